@@ -14,7 +14,7 @@
 namespace understudy::runtime {
 
 // Changes whenever the same log could make a server behave differently.
-inline constexpr uint32_t kRuntimeVersion = 2;
+inline constexpr uint32_t kRuntimeVersion = 3;
 
 // The processor as the server sees it: the features that all members have. Opaque outside the
 // runtime; see cpu_profile.h.

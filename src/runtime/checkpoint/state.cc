@@ -13,7 +13,7 @@
 namespace understudy::runtime {
 namespace {
 
-constexpr uint32_t kStateFormat = 1;
+constexpr uint32_t kStateFormat = 2;
 
 using Spaces = std::map<uint32_t, std::shared_ptr<AddressSpace>>;
 

@@ -1,0 +1,16 @@
+if(NOT TARGET understudy-runtime)
+  return()
+endif()
+
+add_executable(old-kernel old_kernel.cc)
+set_target_properties(old-kernel PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(old-kernel PRIVATE seccomp)
+
+# For a lab's --program, which may differ from node to node.
+file(GENERATE OUTPUT ${PROJECT_BINARY_DIR}/tests/understudy-on-old-kernel
+     CONTENT "#!/bin/sh\nexec '$<TARGET_FILE:old-kernel>' '$<TARGET_FILE:understudy>' \"$@\"\n"
+     FILE_PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ
+                      WORLD_EXECUTE)
+
+add_test(NAME process-on-old-kernel COMMAND old-kernel $<TARGET_FILE:process_test>)
+add_test(NAME link-on-old-kernel COMMAND old-kernel $<TARGET_FILE:link_test>)

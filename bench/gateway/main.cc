@@ -31,7 +31,7 @@ struct Options {
 
 config::Config write_config(const Path& folder, const Options& options) {
   std::string text =
-      "key_file = 'key'\n[defaults]\ncommand = ['true']\n"
+      "key_file = 'key'\n[defaults]\ncommand = ['true']\nports = 'all'\n"
       "[[gateway]]\nname = 'g'\naddress = '127.0.0.1:7400'\n";
   if (options.threads != 0) text += fmt::format("threads = {}\n", options.threads);
   for (size_t i = 1; i <= options.groups; ++i) {

@@ -43,6 +43,7 @@ class Fleet:
     def config(self, key_file: str, server: Server, settings: list[str]) -> str:
         lines = [f"key_file = {json.dumps(key_file)}", "", "[defaults]",
                  f"command = {json.dumps(server.command)}",
+                 f"ports = [{server.port}]",
                  f"directory = {json.dumps(str(server.data))}",
                  f"data = {json.dumps([str(server.data)])}", *settings]
         for number, host in enumerate(self.client_hosts, 1):

@@ -255,6 +255,10 @@ void examine(const Options& options) {
                        config.gateways.size(), config.file.string());
   });
   if (!readable) return exit_with(1);
+  findings.check("ports", [&] {
+    config.require_ports();
+    return std::string("every group says which it publishes");
+  });
   check_layout(findings, config);
   const bool has_key = findings.check("key", [&] {
     return fmt::format("{}, closed to other users",

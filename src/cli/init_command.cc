@@ -107,6 +107,7 @@ std::string why_not_ready(const config::Group& group, const Json& seen) {
 
 void init(const Options& options) {
   const Cluster cluster(options.config);
+  cluster.config().require_ports();
   const Duration limit = seconds(options.timeout_s);
   const Groups groups = find_empty_groups(cluster, cluster.groups(options.group), limit);
   if (groups.empty()) {

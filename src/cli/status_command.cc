@@ -88,6 +88,10 @@ std::string notes(const Json& group) {
     if (replica["name"] != group["primary"]) continue;
     const auto server = field<Json>(replica, "server");
     add(text(server, "stuck"));
+    if (const auto ports = field<std::vector<int>>(replica, "unpublished_ports"); !ports.empty()) {
+      add(fmt::format("the server listens on {}, which `ports` does not publish",
+                      fmt::join(ports, ", ")));
+    }
     if (const std::string exit = text(server, "last_exit"); !exit.empty()) {
       add(fmt::format("the server has been started {} times, and last {}",
                       field<uint64_t>(server, "starts"), exit));

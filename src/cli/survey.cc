@@ -44,6 +44,9 @@ std::pair<std::string, std::string> verdict(const Json& replicas, const Json* pr
   if (formed == 0 && empty == 0) return {"down", "no replica answers"};
   if (primary == nullptr) return {"down", "it has no primary"};
   if (field<int>(*primary, "listeners") == 0) return {"down", explain(*primary)};
+  if (field<Json>(*primary, "unpublished_ports").size() == field<size_t>(*primary, "listeners")) {
+    return {"down", "the server listens on no port that `ports` publishes"};
+  }
   if (field<int>(*primary, "gateways_reached") == 0)
     return {"down", "no gateway reaches the primary"};
   return {problems.empty() ? "protected" : "degraded", why};

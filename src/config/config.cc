@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/paths.h"
+#include "config/ports.h"
 #include "config/setting.h"
 #include "config/suggest.h"
 
@@ -16,8 +17,9 @@ constexpr uint64_t kLargestFile = 16 * kMiB;
 
 // What a group may inherit from [defaults].
 const std::vector<std::string_view> kSharedKeys = {
-    "command",   "directory",  "data",         "logs",         "user",     "environment",
-    "host_name", "open_files", "memory_limit", "volume_limit", "log_size", "scrub_interval"};
+    "command",     "directory",      "data",       "logs",         "user",
+    "environment", "host_name",      "open_files", "memory_limit", "volume_limit",
+    "log_size",    "scrub_interval", "ports"};
 
 std::vector<std::string> read_command(const Setting& setting) {
   std::vector<std::string> command;
@@ -129,6 +131,7 @@ class Parser {
 
   void read_shared(const Setting& table, Group& group) const {
     Server& server = group.server;
+    if (const auto value = table.find("ports")) group.ports = read_ports(*value);
     if (const auto value = table.find("command")) server.command = read_command(*value);
     if (const auto value = table.find("directory")) server.directory = value->path();
     if (const auto value = table.find("data")) server.data = read_folders(*value);
@@ -228,6 +231,17 @@ Member Config::replica(std::string_view name) const {
     }
   }
   throw Error("{} has no replica named \"{}\"; {}", file.string(), name, suggest(name, names));
+}
+
+void Config::require_ports() const {
+  for (const Group& group : groups) {
+    if (!group.ports.ranges.empty()) continue;
+    throw Error(
+        "{}: group \"{}\" has no \"ports\": add those that clients may reach to its [[group]], as "
+        "in ports = [445, \"40000-40100\"]. No host's INPUT firewall covers them. ports = \"all\" "
+        "publishes whatever the server listens on",
+        file.string(), group.name);
+  }
 }
 
 Config parse_config(std::string_view text, const Path& file) {

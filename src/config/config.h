@@ -8,6 +8,7 @@
 
 #include "base/endpoint.h"
 #include "base/files.h"
+#include "base/port_set.h"
 #include "base/position.h"
 #include "base/server_spec.h"
 #include "base/time.h"
@@ -49,6 +50,7 @@ struct Server {
 struct Group {
   std::string name;
   Ipv4 virtual_address = 0;
+  PortSet ports;  // What the gateways publish. Empty if the file does not say.
   Server server;
   uint64_t log_size = kGiB;  // Bytes of log that each replica keeps.
   bool log_may_grow = true;  // Into free disk space, because no size was given.
@@ -76,6 +78,8 @@ struct Config {
   const Gateway& gateway(std::string_view name) const;
   const Group& group(std::string_view name) const;
   Member replica(std::string_view name) const;
+  // Throws unless every group has `ports`. Commands that publish nothing can do without.
+  void require_ports() const;
 };
 
 // Throws an Error that names the line, the cause and the fix.

@@ -25,6 +25,7 @@ class Setting {
   const std::string& key() const { return key_; }
   unsigned line() const { return node_->source().begin.line; }
   bool is_table() const { return node_->is_table(); }
+  bool is_list() const { return node_->is_array(); }
   bool is_integer() const { return integer().has_value(); }
 
   std::string text() const;

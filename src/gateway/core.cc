@@ -171,6 +171,9 @@ void Core::receive(Slot slot, const link::Outbound& outbound, Instant now) {
 
 void Core::receive_from_client(ByteView packet, Instant now) {
   const std::optional<tcp::Segment> segment = tcp::peek_segment(packet);
+  if (!segment) {
+    if (const auto fragment = tcp::parse_fragment(packet)) return take_fragment(*fragment, now);
+  }
   const bool wanted = segment ? segment->destination.address == virtual_address_
                               : is_useful_icmp(packet, virtual_address_);
   if (!wanted) return;
@@ -178,8 +181,20 @@ void Core::receive_from_client(ByteView packet, Instant now) {
   counters_.bytes_in += packet.size();
   // Clients' packets show that this gateway ran and had a network. Else it may have had neither.
   if (now - std::exchange(last_input_, now) > kHarmlessSilence) doubt_for(time_to_redial(), now);
-  if (refusing_ && segment && segment->opens()) return turn_away(packet, now);
+  if (segment && segment->opens()) {
+    if (!published_.contains(segment->destination.port)) {
+      return refuse(packet, counters_.connections_to_closed_ports);
+    }
+    if (refusing_) return turn_away(packet, now);
+  }
   hold(packet, segment ? flow_of(*segment) : 0, now);
+}
+
+void Core::take_fragment(const tcp::Fragment& fragment, Instant now) {
+  const std::optional<Bytes> whole = reassembler_.add(fragment, now);
+  if (!whole) return;
+  ++counters_.packets_reassembled;
+  receive_from_client(*whole, now);
 }
 
 void Core::hold(ByteView packet, Flow flow, Instant now) {
@@ -202,7 +217,7 @@ void Core::doubt_for(Duration time, Instant now) {
 
 void Core::turn_away(ByteView syn, Instant now) {
   if (now >= doubtful_until_) {
-    refuse(syn);
+    refuse(syn, counters_.connections_refused);
   } else if (doubtful_.size() < kMostDoubtfulSyns && syn.size() <= kLargestDoubtfulSyn) {
     doubtful_.push_back({now + kLongestDoubt, copy_of(syn)});
   } else {
@@ -219,17 +234,17 @@ void Core::resolve_doubts(Instant now) {
     const DoubtfulSyn& syn = doubtful_.front();
     if (refusing_ && now < next_refusal()) return;
     if (refusing_) {
-      refuse(syn.packet);
+      refuse(syn.packet, counters_.connections_refused);
     } else if (now < syn.refuse_by) {
       hold(syn.packet, flow_of(*tcp::peek_segment(syn.packet)), now);
     }
   }
 }
 
-void Core::refuse(ByteView packet) {
+void Core::refuse(ByteView packet, uint64_t& count) {
   const std::optional<tcp::Segment> syn = tcp::parse_segment(packet);
   if (!syn) return;
-  ++counters_.connections_refused;
+  ++count;
   tcp::append_segment(refusals_, tcp::reset_for(*syn));
 }
 

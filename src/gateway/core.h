@@ -1,4 +1,4 @@
-// What a gateway does for one group: the fence and its lease, re-delivery, and refusal.
+// What a gateway does for one group: admission, the fence and its lease, re-delivery, and refusal.
 // It does no I/O and reads no clock. After any other calls, call run(), and again by deadline().
 #pragma once
 
@@ -7,7 +7,9 @@
 
 #include "base/distance.h"
 #include "base/endpoint.h"
+#include "base/port_set.h"
 #include "gateway/backlog.h"
+#include "gateway/reassembler.h"
 #include "link/gateway_protocol.h"
 
 namespace understudy::gateway {
@@ -41,6 +43,8 @@ class Core {
     uint64_t bytes_fenced = 0;
     uint64_t bytes_redelivered = 0;
     uint64_t connections_refused = 0;
+    uint64_t connections_to_closed_ports = 0;
+    uint64_t packets_reassembled = 0;
   };
 
   static constexpr size_t kDefaultHeldBytes = 64 * kMiB;
@@ -48,6 +52,8 @@ class Core {
   Core(Ipv4 virtual_address, Ports& ports, Instant now);
 
   void set_held_bytes_limit(size_t bytes) { backlog_.set_byte_limit(bytes); }
+  // New connections to other ports are refused. Open ones carry on.
+  void publish(PortSet ports) { published_ = std::move(ports); }
   void set_control_link(Slot slot, bool up, Instant now);
   void set_data_link(Slot slot, bool up);
   void receive(Slot slot, const link::Grant& grant, Instant now);
@@ -98,16 +104,19 @@ class Core {
   void note_service(Instant now);
   void send_reports(Instant now);
   void send_batches();
+  void take_fragment(const tcp::Fragment& fragment, Instant now);
   void hold(ByteView packet, Flow flow, Instant now);
   Duration time_to_redial() const;
   void doubt_for(Duration time, Instant now);
   void turn_away(ByteView syn, Instant now);
   Instant next_refusal() const;
   void resolve_doubts(Instant now);
-  void refuse(ByteView packet);
+  void refuse(ByteView packet, uint64_t& count);
 
   const Ipv4 virtual_address_;
   Ports& ports_;
+  PortSet published_ = PortSet::all();
+  Reassembler reassembler_;
   std::array<Replica, kReplicas> replicas_;
 
   GroupId group_ = 0;

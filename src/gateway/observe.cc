@@ -11,7 +11,7 @@ struct CounterMetric {
   uint64_t Core::Counters::*value;
 };
 
-constexpr std::array<CounterMetric, 7> kCounters = {{
+constexpr std::array<CounterMetric, 9> kCounters = {{
     {"gateway_received_packets_total", "Packets from clients.", &Core::Counters::packets_in},
     {"gateway_received_bytes_total", "Bytes from clients.", &Core::Counters::bytes_in},
     {"gateway_dropped_packets_total", "Packets from clients that there was no room to hold.",
@@ -23,6 +23,10 @@ constexpr std::array<CounterMetric, 7> kCounters = {{
      &Core::Counters::bytes_redelivered},
     {"gateway_refused_connections_total", "Connections refused for lack of a primary.",
      &Core::Counters::connections_refused},
+    {"gateway_unpublished_connections_total", "Connections refused because `ports` lacks the port.",
+     &Core::Counters::connections_to_closed_ports},
+    {"gateway_reassembled_packets_total", "Packets from clients that came in fragments.",
+     &Core::Counters::packets_reassembled},
 }};
 
 // A failover leaves it ready, or every gateway would be withdrawn at the same moment.

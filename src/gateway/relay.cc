@@ -32,6 +32,7 @@ Relay::~Relay() {
 
 void Relay::configure(const config::Group& group, size_t held_bytes_limit) {
   core_.set_held_bytes_limit(held_bytes_limit);
+  core_.publish(group.ports);
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const config::Node& node = group.replicas.at(slot);
     const config::Node& dialled = replicas_.at(slot).node;

@@ -68,6 +68,7 @@ class Gateway {
   }
 
   void apply(const config::Config& config) {
+    config.require_ports();
     const config::Gateway& self = config.gateway(name_);
     keys_ = link::load_keys(config.key_file);
     hub_.set_keys(keys_);

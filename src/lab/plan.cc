@@ -98,6 +98,7 @@ std::string Plan::config_text() const {
     }
     groups.push_back(with_settings(toml::table{{"name", group.name},
                                                {"virtual_address", group.virtual_address},
+                                               {"ports", "all"},
                                                {"command", array_of(options_.server)},
                                                {"directory", working_directory_.string()},
                                                {"data", array_of(options_.data)},

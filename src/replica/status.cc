@@ -75,6 +75,7 @@ Status Core::status(Instant now) const {
     status.server_alive = execution->server_alive();
     status.server_starts = execution->note().starts;
     status.tcp = execution->stack().counters();
+    status.listening_ports = execution->stack().listening_ports();
   }
   if (primary_ && primary_->clock().ahead() > 2s) {
     status.record.notices.push_back(fmt::format(

@@ -40,6 +40,7 @@ struct Status {
   Keeper::Record record;
   std::string nondeterminism;  // Empty unless copies of the server keep differing.
   tcp::Stack::Counters tcp;
+  std::vector<uint16_t> listening_ports;
 };
 
 }  // namespace understudy::replica

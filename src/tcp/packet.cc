@@ -29,7 +29,8 @@ constexpr size_t kTcpChecksumAt = 16;
 constexpr size_t kIcmpHeaderSize = 8;
 constexpr size_t kQuotedSize = 8;  // How much of a TCP header an ICMP error must quote.
 constexpr uint16_t kDontFragment = 0x4000;
-constexpr uint16_t kFragmentBits = 0x3fff;
+constexpr uint16_t kMoreFragments = 0x2000;
+constexpr uint16_t kFragmentOffset = 0x1fff;  // In units of eight bytes.
 
 enum Option : uint8_t {
   kEndOfOptions = 0,
@@ -67,6 +68,10 @@ struct Datagram {
   uint8_t protocol = 0;
   ByteView header;
   ByteView body;
+
+  uint16_t fragment_bits() const {
+    return load_big_u16(&header[6]) & (kMoreFragments | kFragmentOffset);
+  }
 };
 
 // The body is whatever follows the header, because ICMP errors quote only part of a packet.
@@ -78,15 +83,20 @@ std::optional<Datagram> parse_ip_header(ByteView ip) {
                   ip.subspan(size)};
 }
 
-std::optional<Datagram> parse_datagram(ByteView packet) {
+std::optional<Datagram> parse_datagram_or_fragment(ByteView packet) {
   if (packet.size() < kOffloadHeaderSize) return {};
   const ByteView ip = packet.subspan(kOffloadHeaderSize);
   auto datagram = parse_ip_header(ip);
-  if (!datagram || (load_big_u16(&ip[6]) & kFragmentBits) != 0) return {};
+  if (!datagram) return {};
   const size_t total = load_big_u16(&ip[2]);
   if (total < datagram->header.size() || total > ip.size()) return {};
   datagram->body = datagram->body.first(total - datagram->header.size());
   return datagram;
+}
+
+std::optional<Datagram> parse_datagram(ByteView packet) {
+  const auto datagram = parse_datagram_or_fragment(packet);
+  return datagram && datagram->fragment_bits() == 0 ? datagram : std::nullopt;
 }
 
 // An unknown option, or a known one of the wrong length, is skipped.
@@ -241,6 +251,26 @@ std::optional<Segment> peek_segment(ByteView packet) {
   Segment segment;
   if (!datagram || !parse_tcp(packet, *datagram, segment)) return {};
   return segment;
+}
+
+std::optional<Fragment> parse_fragment(ByteView packet) {
+  const auto piece = parse_datagram_or_fragment(packet);
+  if (!piece || piece->fragment_bits() == 0 || sum_of(piece->header) != 0xffff) return {};
+  const size_t offset = (piece->fragment_bits() & kFragmentOffset) * 8;
+  if (piece->body.empty() || kIpHeaderSize + offset + piece->body.size() > UINT16_MAX) return {};
+  return Fragment{
+      {piece->source, piece->destination, piece->protocol, load_big_u16(&piece->header[4])},
+      offset,
+      (piece->fragment_bits() & kMoreFragments) == 0,
+      piece->body};
+}
+
+Bytes packet_of(const Fragment::Key& key, ByteView body) {
+  Bytes packet(kOffloadHeaderSize + kIpHeaderSize);
+  write_ip_header(&packet[kOffloadHeaderSize], key.source, key.destination, key.protocol,
+                  body.size());
+  append(packet, body);
+  return packet;
 }
 
 void append_headers(Bytes& batch, const Segment& segment, size_t payload_size) {

@@ -75,6 +75,24 @@ struct TooBig {
   uint16_t mtu = 0;
 };
 
+// A piece of an IP packet.
+struct Fragment {
+  // What the pieces of one packet have in common.
+  struct Key {
+    Ipv4 source = 0;
+    Ipv4 destination = 0;
+    uint8_t protocol = 0;
+    uint16_t identification = 0;
+
+    bool operator==(const Key&) const = default;
+  };
+
+  Key key;
+  size_t offset = 0;
+  bool is_last = false;
+  ByteView bytes;  // Never empty.
+};
+
 // Empty for anything malformed, corrupt, fragmented or of another kind. Views borrow the input.
 using Packet = std::variant<std::monostate, Segment, EchoRequest, TooBig>;
 
@@ -83,6 +101,10 @@ Packet parse_packet(ByteView packet);
 std::optional<Segment> parse_segment(ByteView packet);
 // Verifies no checksum: for sorting packets on their way, never for acting on them.
 std::optional<Segment> peek_segment(ByteView packet);
+
+std::optional<Fragment> parse_fragment(ByteView packet);
+// The packet that fragments were cut from. Its offload header vouches for no checksum.
+Bytes packet_of(const Fragment::Key& key, ByteView body);
 
 // These add one packet to a batch. TCP's checksum is left to the kernel or the network card.
 void append_segment(Bytes& batch, const Segment& segment);

@@ -107,4 +107,10 @@ Stack::Counters Stack::counters() const {
   return counters;
 }
 
+std::vector<uint16_t> Stack::listening_ports() const {
+  std::vector<uint16_t> ports;
+  for (const auto& [port, state] : state_->table.commons().ports) ports.push_back(port);
+  return ports;
+}
+
 }  // namespace understudy::tcp

@@ -80,6 +80,7 @@ class Stack {
   Instant deadline() const;
 
   Counters counters() const;
+  std::vector<uint16_t> listening_ports() const;
 
  private:
   struct State;

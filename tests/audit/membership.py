@@ -102,7 +102,7 @@ def add_and_remove_group(scene):
     scene.note("add a group")
     with editing(lab) as config:
         config["group"].append({
-            "name": "added", "virtual_address": NEW_ADDRESS,
+            "name": "added", "virtual_address": NEW_ADDRESS, "ports": [6379],
             "command": ["redis-server", "--save", "", "--protected-mode", "no"],
             "replicas": [{"name": name, "address": f"{address}:{7400 + index}"}
                          for index, name in enumerate(names)]})

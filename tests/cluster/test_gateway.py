@@ -1,16 +1,19 @@
 """The gateway process: several groups, and its own outages."""
 
 import json
+import random
 import re
+import socket
 import subprocess
 import time
 
 import pytest
 from harness.lab import BUILD, wait_for
 from harness.servers import redis
-from operating import under_load
+from operating import editing, hang_up, under_load
 
 HELD_BYTES_LIMIT = 64 << 20
+IP_MTU_DISCOVER = 10
 
 
 def test_an_outage_in_one_group_leaves_another_alone(start_lab, data):
@@ -53,6 +56,54 @@ def test_a_gateway_that_was_away_refuses_nobody_on_its_return(start_lab, data, f
             client.connect((lab.address, server.port))
             client.sendall(b"PING\r\n")
             assert client.recv(7) == b"+PONG\r\n"
+
+
+def answers_ping(client):
+    client.sendall(b"PING\r\n")
+    return client.recv(7) == b"+PONG\r\n"
+
+
+def test_only_the_listed_ports_are_published(start_lab, data):
+    server = redis(data)
+    lab = start_lab(server)
+
+    def publish(ports):
+        with editing(lab) as config:
+            config["group"][0]["ports"] = ports
+        hang_up(lab)
+
+    with lab.connect(server.port) as earlier:
+        publish([22, f"{server.port + 1}-{server.port + 9}"])
+        with pytest.raises(ConnectionRefusedError):
+            lab.connect(server.port)
+        assert answers_ping(earlier)
+    status = lab.understudy("status", check=False)
+    assert status.returncode == 3
+    assert f"listens on {server.port}, which `ports` does not publish" in status.stdout
+
+    publish([f"{server.port - 9}-{server.port}"])
+    with lab.connect(server.port) as later:
+        assert answers_ping(later)
+    assert "publish" not in lab.understudy("status").stdout
+
+
+@pytest.mark.parametrize("offload", [True, False])
+def test_a_client_behind_a_router_that_fragments_is_served(start_lab, data, offload):
+    server = redis(data)
+    lab = start_lab(server, no_offload=not offload)
+    for route in lab.run("ip", "-o", "route", "show", lab.address, on="router").stdout.splitlines():
+        lab.run("ip", "route", "replace", *route.split(), "mtu", "lock", 600, on="router")
+    value = random.Random(1).randbytes(2 << 20)
+    with lab.client_socket() as client, client.makefile("rb") as replies:
+        client.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, 0)
+        client.settimeout(20)
+        client.connect((lab.address, server.port))
+        client.sendall(b"*2\r\n$4\r\nECHO\r\n$%d\r\n%s" % (len(value), value[:1 << 20]))
+        lab.crash()
+        client.sendall(value[1 << 20:] + b"\r\n")
+        assert replies.readline() == b"$%d\r\n" % len(value)
+        assert replies.read(len(value)) == value
+    assert int(lab.run("nstat", "-asz", "IpFragOKs", on="router").stdout.split()[2]) > 1000
 
 
 @pytest.mark.parametrize("options", ["--groups 128 --busy-groups 128", "--bytes 60000"])

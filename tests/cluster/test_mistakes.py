@@ -26,6 +26,19 @@ def test_a_mistake_is_explained(tmp_path, words, code, message):
     assert done.returncode == code and message in done.stderr, done.stderr
 
 
+@pytest.mark.parametrize("words", [
+    "init", "doctor", "gateway --name g1", "replica --name a --state state"])
+def test_a_file_without_ports_publishes_nothing(tmp_path, words):
+    lines = (EXAMPLES / "understudy.toml").read_text().splitlines(keepends=True)
+    config = tmp_path / "understudy.toml"
+    config.write_text("".join(line for line in lines if not line.startswith("ports"))
+                      .replace("10.1.0.", "127.1.0."))
+    subprocess.run([UNDERSTUDY, "keygen", tmp_path / "cluster.key"], check=True)
+    done = subprocess.run(["unshare", "-rn", UNDERSTUDY, *words.split(), "--config", config],
+                          cwd=tmp_path, capture_output=True, text=True, timeout=30)
+    assert done.returncode == 1 and 'has no "ports": add' in done.stdout + done.stderr
+
+
 def test_a_lab_quotes_a_protected_server_that_keeps_exiting(tmp_path):
     with pytest.raises(LabError, match="no licence"):
         Lab(tmp_path / "lab").up([sys.executable, "-S", "-c", "raise SystemExit('no ' 'licence')"])

@@ -144,7 +144,7 @@ def test_gateways_and_groups_come_and_go(start_lab, server):
         with editing(lab) as config:
             second = config["gateway"].pop()
             config["group"].append({
-                "name": "cache", "virtual_address": "198.18.0.99",
+                "name": "cache", "virtual_address": "198.18.0.99", "ports": [6379],
                 "command": ["redis-server", "--save", "", "--protected-mode", "no"],
                 "replicas": [{"name": f"r{i}", "address": f"{spare}:{7400 + i}"}
                              for i in range(3)]})

@@ -90,6 +90,25 @@ environment = { A = "{group}", B = "shared" }
   EXPECT_THAT(group.server.environment, ElementsAre("A=share1", "B=own"));
 }
 
+TEST(Config, ReadsPorts) {
+  const auto ports = [](const std::string& value) {
+    return parse(kExample + "ports = " + value).groups[0].ports;
+  };
+  EXPECT_EQ(ports("[445, \"40000-40100\"]"), (PortSet{{{445, 445}, {40'000, 40'100}}}));
+  EXPECT_EQ(ports("[\"445\", \" 1 - 2 \"]"), (PortSet{{{445, 445}, {1, 2}}}));
+  EXPECT_EQ(ports("445"), ports("[445]"));
+  EXPECT_EQ(ports("\"all\""), PortSet::all());
+  for (const char* bad : {"[]", "[0]", "[65536]", "[-1]", "[\"9-8\"]", "[\"1-\"]", "[\"1-65536\"]",
+                          "\"smb\"", "\"139,445\"", "true", "[4.5]", "[[1]]"}) {
+    EXPECT_THAT(error_of([&] { ports(bad); }), HasSubstr("u.toml:18:")) << bad;
+  }
+}
+
+TEST(Config, PortsAreRequiredOnlyWhereAsked) {
+  EXPECT_THAT(error_of([] { parse(kExample).require_ports(); }), HasSubstr("ports = [445"));
+  EXPECT_NO_THROW(parse(kExample + "[defaults]\nports = [22]").require_ports());
+}
+
 TEST(Config, MistakesNameTheLineAndTheFix) {
   const std::vector<std::array<std::string, 4>> mistakes = {
       {"virtual_address", "virtual_adress", ":9:", "did you mean \"virtual_address\"?"},

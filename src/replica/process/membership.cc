@@ -51,6 +51,7 @@ Route route_of(std::string_view gateway_name) {
 
 Membership Membership::load(const Path& config_file, const std::string& name) {
   Membership membership{config::load_config(config_file), name};
+  membership.config.require_ports();
   membership.slot = membership.config.replica(name).slot;
   membership.keys = link::load_keys(membership.config.key_file);
   std::map<Route, std::string> names;

@@ -33,6 +33,11 @@ std::string describe_stuck(runtime::Launcher* runtime, const Status& status) {
       where.address == 0 ? "" : fmt::format(", and is at address {:#x}", where.address));
 }
 
+std::vector<uint16_t> unpublished(std::vector<uint16_t> ports, const config::Group& group) {
+  std::erase_if(ports, [&](uint16_t port) { return group.ports.contains(port); });
+  return ports;
+}
+
 json scrub_json(const Scrubber::Figures& scrub) {
   return {{"last_pass", or_null(scrub.last_pass, to_seconds)},
           {"progress", scrub.progress},
@@ -67,6 +72,7 @@ json status_json(Process& process) {
       {"serving", status.serving},
       {"draining", status.draining},
       {"listeners", status.tcp.listeners},
+      {"unpublished_ports", unpublished(status.listening_ports, membership.group())},
       {"connections", status.tcp.connections},
       {"lag_ms", to_milliseconds(status.lag)},
       {"committed", status.committed},

@@ -13,11 +13,6 @@
 namespace understudy::volume {
 namespace {
 
-timespec timespec_of(Duration time) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-  return {.tv_sec = seconds.count(), .tv_nsec = (time - seconds).count()};
-}
-
 // An entry of a directory in the target.
 struct Destination {
   int directory;
@@ -150,7 +145,7 @@ class Exporter {
       const mode_t kept = owned ? ALLPERMS : ALLPERMS & ~(S_ISUID | S_ISGID);
       to.check(::fchmodat(to.directory, name.c_str(), attributes.mode & kept, 0));
     }
-    const std::array times = {timespec_of(attributes.accessed), timespec_of(attributes.modified)};
+    const std::array times = {attributes.accessed.to_timespec(), attributes.modified.to_timespec()};
     to.check(::utimensat(to.directory, name.c_str(), times.data(), AT_SYMLINK_NOFOLLOW));
   }
 

@@ -22,7 +22,7 @@ bool is_too_large(uint64_t offset, uint64_t length) {
   return offset > kLargestFile || length > kLargestFile - offset;
 }
 
-void touch(Attributes& attributes, std::optional<Duration> now) {
+void touch(Attributes& attributes, std::optional<FileTime> now) {
   if (now) attributes.modified = attributes.changed = *now;
 }
 
@@ -46,7 +46,7 @@ int64_t FileSystem::read(Inode file, uint64_t offset, MutableBytes into) {
 }
 
 int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
-                          std::optional<Duration> now) {
+                          std::optional<FileTime> now) {
   InodeRecord record = load_inode(store_, file);
   if (const int error = check_regular(record.attributes)) return error;
   if (bytes.empty()) return 0;
@@ -73,7 +73,7 @@ uint64_t FileSystem::room_for(Inode file, uint64_t offset, uint64_t length) {
   return length;
 }
 
-int FileSystem::truncate(Inode file, uint64_t size, Duration now) {
+int FileSystem::truncate(Inode file, uint64_t size, FileTime now) {
   InodeRecord record = load_inode(store_, file);
   if (const int error = check_regular(record.attributes)) return error;
   if (size > kLargestFile) return -EFBIG;
@@ -85,7 +85,7 @@ int FileSystem::truncate(Inode file, uint64_t size, Duration now) {
   return 0;
 }
 
-int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, Duration now) {
+int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now) {
   InodeRecord record = load_inode(store_, file);
   if (const int error = check_regular(record.attributes)) return error;
   if (is_too_large(offset, length)) return -EFBIG;
@@ -96,7 +96,7 @@ int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, Duratio
 }
 
 int FileSystem::allocate(Inode file, uint64_t offset, uint64_t length, bool keep_size,
-                         std::optional<Duration> now) {
+                         std::optional<FileTime> now) {
   InodeRecord record = load_inode(store_, file);
   if (const int error = check_regular(record.attributes)) return error;
   if (length == 0) return -EINVAL;
@@ -141,7 +141,7 @@ FileSystem::Xattrs FileSystem::xattrs(Inode inode) {
 }
 
 int FileSystem::set_xattr(Inode inode, std::string_view name, ByteView value, int flags,
-                          Duration now) {
+                          FileTime now) {
   if (name.empty() || name.size() > XATTR_NAME_MAX) return -ERANGE;
   if (value.size() > XATTR_SIZE_MAX) return -E2BIG;
   Xattrs all = xattrs(inode);
@@ -151,13 +151,13 @@ int FileSystem::set_xattr(Inode inode, std::string_view name, ByteView value, in
   return store_xattrs(inode, all, now);
 }
 
-int FileSystem::remove_xattr(Inode inode, std::string_view name, Duration now) {
+int FileSystem::remove_xattr(Inode inode, std::string_view name, FileTime now) {
   Xattrs all = xattrs(inode);
   if (all.erase(std::string(name)) == 0) return -ENODATA;
   return store_xattrs(inode, all, now);
 }
 
-int FileSystem::store_xattrs(Inode inode, const Xattrs& xattrs, Duration now) {
+int FileSystem::store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now) {
   const Object object = xattr_object(inode);
   const Bytes bytes = xattrs.empty() ? Bytes() : encode(xattrs);
   if (bytes.size() > kMostXattrBytes || room_for(object, 0, bytes.size()) < bytes.size()) {

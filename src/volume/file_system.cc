@@ -73,7 +73,7 @@ int FileSystem::check_new_name(Inode directory, std::string_view name) {
 }
 
 int64_t FileSystem::create(Inode directory, std::string_view name, const NewInode& what,
-                           Duration now) {
+                           FileTime now) {
   if (const int error = check_target(what)) return error;
   if (const int error = check_new_name(directory, name)) return error;
   if (free_blocks() == 0) return -ENOSPC;
@@ -82,7 +82,7 @@ int64_t FileSystem::create(Inode directory, std::string_view name, const NewInod
   return inode;
 }
 
-int64_t FileSystem::create_unnamed(const NewInode& what, Duration now) {
+int64_t FileSystem::create_unnamed(const NewInode& what, FileTime now) {
   if (S_ISDIR(what.mode)) return -EISDIR;
   if (const int error = check_target(what)) return error;
   if (free_blocks() == 0) return -ENOSPC;
@@ -91,7 +91,7 @@ int64_t FileSystem::create_unnamed(const NewInode& what, Duration now) {
   return inode;
 }
 
-Inode FileSystem::add_inode(const NewInode& what, Inode parent, Duration now) {
+Inode FileSystem::add_inode(const NewInode& what, Inode parent, FileTime now) {
   INVARIANT((what.mode & S_IFMT) != 0);
   const Inode inode = header_.next_inode++;
   Attributes attributes{.mode = what.mode & (S_IFMT | ALLPERMS),
@@ -116,7 +116,7 @@ Inode FileSystem::add_inode(const NewInode& what, Inode parent, Duration now) {
 }
 
 // A directory's links are its name, its "." and each subdirectory's "..".
-void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, Duration now) {
+void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, FileTime now) {
   InodeRecord child = load_inode(store_, inode);
   const bool is_directory = S_ISDIR(child.attributes.mode);
   child.attributes.links += is_directory ? 2 : 1;
@@ -133,7 +133,7 @@ void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, D
   Directory(store_, directory).insert({bytes_of(name), inode, type});
 }
 
-void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode, Duration now) {
+void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode, FileTime now) {
   slot_for(directory, name).directory = 0;
   InodeRecord child = load_inode(store_, inode);
   const bool is_directory = S_ISDIR(child.attributes.mode);
@@ -153,7 +153,7 @@ void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode
   }
 }
 
-int FileSystem::link(Inode inode, Inode directory, std::string_view name, Duration now) {
+int FileSystem::link(Inode inode, Inode directory, std::string_view name, FileTime now) {
   if (const int error = check_new_name(directory, name)) return error;
   if (S_ISDIR(attributes(inode).mode)) return -EPERM;
   if (free_blocks() == 0) return -ENOSPC;
@@ -162,16 +162,16 @@ int FileSystem::link(Inode inode, Inode directory, std::string_view name, Durati
   return 0;
 }
 
-int FileSystem::unlink(Inode directory, std::string_view name, Duration now) {
+int FileSystem::unlink(Inode directory, std::string_view name, FileTime now) {
   return remove(directory, name, false, now);
 }
 
-int FileSystem::remove_directory(Inode directory, std::string_view name, Duration now) {
+int FileSystem::remove_directory(Inode directory, std::string_view name, FileTime now) {
   if (is_dots(name)) return name == "." ? -EINVAL : -ENOTEMPTY;
   return remove(directory, name, true, now);
 }
 
-int FileSystem::remove(Inode directory, std::string_view name, bool as_directory, Duration now) {
+int FileSystem::remove(Inode directory, std::string_view name, bool as_directory, FileTime now) {
   const int64_t inode = lookup(directory, name);
   if (inode < 0) return inode;
   if (const int error = check_removal(inode, as_directory)) return error;
@@ -187,7 +187,7 @@ int FileSystem::check_removal(Inode inode, bool as_directory) {
 }
 
 int FileSystem::rename(Inode from_directory, std::string_view from_name, Inode to_directory,
-                       std::string_view to_name, unsigned flags, Duration now) {
+                       std::string_view to_name, unsigned flags, FileTime now) {
   if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) return -EINVAL;
   if (is_dots(from_name) || is_dots(to_name)) return -EBUSY;
   const bool exchange = flags == RENAME_EXCHANGE;
@@ -253,7 +253,7 @@ Attributes FileSystem::attributes(Inode inode) {
   return load_inode(store_, inode).attributes;
 }
 
-void FileSystem::change(Inode inode, const Change& change, Duration now) {
+void FileSystem::change(Inode inode, const Change& change, FileTime now) {
   InodeRecord record = load_inode(store_, inode);
   Attributes& changed = record.attributes;
   changed.mode = (changed.mode & S_IFMT) | (change.permissions.value_or(changed.mode) & ALLPERMS);

@@ -34,8 +34,8 @@ struct Change {
   std::optional<uint32_t> permissions;  // The low twelve bits of the mode.
   std::optional<uint32_t> uid;
   std::optional<uint32_t> gid;
-  std::optional<Duration> accessed;
-  std::optional<Duration> modified;
+  std::optional<FileTime> accessed;
+  std::optional<FileTime> modified;
 };
 
 struct Listed {
@@ -59,14 +59,14 @@ class FileSystem {
 
   // Names. Results are an inode, or zero where there is none to return.
   int64_t lookup(Inode directory, std::string_view name);  // Knows "." and "..".
-  int64_t create(Inode directory, std::string_view name, const NewInode& what, Duration now);
-  int64_t create_unnamed(const NewInode& what, Duration now);  // Not a directory. Hold it at once.
-  int link(Inode inode, Inode directory, std::string_view name, Duration now);
-  int unlink(Inode directory, std::string_view name, Duration now);
-  int remove_directory(Inode directory, std::string_view name, Duration now);
+  int64_t create(Inode directory, std::string_view name, const NewInode& what, FileTime now);
+  int64_t create_unnamed(const NewInode& what, FileTime now);  // Not a directory. Hold it at once.
+  int link(Inode inode, Inode directory, std::string_view name, FileTime now);
+  int unlink(Inode directory, std::string_view name, FileTime now);
+  int remove_directory(Inode directory, std::string_view name, FileTime now);
   // `flags` is zero, RENAME_NOREPLACE or RENAME_EXCHANGE.
   int rename(Inode from_directory, std::string_view from_name, Inode to_directory,
-             std::string_view to_name, unsigned flags, Duration now);
+             std::string_view to_name, unsigned flags, FileTime now);
   // Starts with "." and ".." at offset zero, and goes on while `visit` returns true. Offsets stay
   // valid whatever is added or removed. `visit` must not change this directory.
   int list(Inode directory, uint64_t offset, const std::function<bool(const Listed&)>& visit);
@@ -74,26 +74,26 @@ class FileSystem {
   std::optional<std::string> path_of(Inode directory);
 
   Attributes attributes(Inode inode);
-  void change(Inode inode, const Change& change, Duration now);
+  void change(Inode inode, const Change& change, FileTime now);
   std::string read_link(Inode link);
 
   // Contents of regular files. Results are byte counts; a write is short when the volume fills.
   // Without `now`, the file's times stay as they are.
   int64_t read(Inode file, uint64_t offset, MutableBytes into);
-  int64_t write(Inode file, uint64_t offset, ByteView bytes, std::optional<Duration> now);
-  int truncate(Inode file, uint64_t size, Duration now);
-  int punch_hole(Inode file, uint64_t offset, uint64_t length, Duration now);  // Keeps the size.
+  int64_t write(Inode file, uint64_t offset, ByteView bytes, std::optional<FileTime> now);
+  int truncate(Inode file, uint64_t size, FileTime now);
+  int punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now);  // Keeps the size.
   // As fallocate(2): fills the range's holes, so that writing there cannot meet ENOSPC.
   int allocate(Inode file, uint64_t offset, uint64_t length, bool keep_size,
-               std::optional<Duration> now);
+               std::optional<FileTime> now);
   int64_t seek_data(Inode file, uint64_t offset);  // As SEEK_DATA and SEEK_HOLE.
   int64_t seek_hole(Inode file, uint64_t offset);
 
   // Extended attributes. `flags` is zero, XATTR_CREATE or XATTR_REPLACE.
   using Xattrs = std::map<std::string, Bytes, std::less<>>;
   Xattrs xattrs(Inode inode);
-  int set_xattr(Inode inode, std::string_view name, ByteView value, int flags, Duration now);
-  int remove_xattr(Inode inode, std::string_view name, Duration now);
+  int set_xattr(Inode inode, std::string_view name, ByteView value, int flags, FileTime now);
+  int remove_xattr(Inode inode, std::string_view name, FileTime now);
 
   // An inode outlives its last link until every hold is released. Holds are not in checkpoints:
   // whoever restores an open file holds it again.
@@ -115,14 +115,14 @@ class FileSystem {
   };
 
   int check_new_name(Inode directory, std::string_view name);
-  Inode add_inode(const NewInode& what, Inode parent, Duration now);
-  void add_name(Inode directory, std::string_view name, Inode inode, Duration now);
-  void remove_name(Inode directory, std::string_view name, Inode inode, Duration now);
+  Inode add_inode(const NewInode& what, Inode parent, FileTime now);
+  void add_name(Inode directory, std::string_view name, Inode inode, FileTime now);
+  void remove_name(Inode directory, std::string_view name, Inode inode, FileTime now);
   int check_removal(Inode inode, bool as_directory);
-  int remove(Inode directory, std::string_view name, bool as_directory, Duration now);
+  int remove(Inode directory, std::string_view name, bool as_directory, FileTime now);
   bool contains(Inode ancestor, Inode directory);
   void free_if_unused(Inode inode);
-  int store_xattrs(Inode inode, const Xattrs& xattrs, Duration now);
+  int store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now);
   uint64_t free_blocks() const;
   uint64_t room_for(Inode file, uint64_t offset, uint64_t length);
 

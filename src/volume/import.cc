@@ -16,12 +16,6 @@ namespace {
 
 constexpr uint64_t kWriteBackEvery = 8 * kMiB;
 
-Duration duration_of(const timespec& time) {
-  constexpr time_t kFarthest = 9'000'000'000;
-  return std::chrono::seconds(std::clamp(time.tv_sec, -kFarthest, kFarthest)) +
-         Duration(time.tv_nsec);
-}
-
 // For the volume's results, which are negated errno values.
 int64_t expect(int64_t result, const Path& path) {
   if (result < 0) throw SystemError(-result, fmt::format("cannot import {}", path.string()));
@@ -80,8 +74,7 @@ class Importer {
     }
     copy_xattrs(inode, path);
     files_.change(inode,
-                  {status.st_mode, status.st_uid, status.st_gid, duration_of(status.st_atim),
-                   duration_of(status.st_mtim)},
+                  {status.st_mode, status.st_uid, status.st_gid, status.st_atim, status.st_mtim},
                   now_);
     ++copied_.files;
   }

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "base/time.h"
+#include "base/file_time.h"
 
 namespace understudy::volume {
 
@@ -22,10 +22,10 @@ struct Attributes {
   uint64_t size = 0;
   uint64_t blocks = 0;  // Of kBlockSize; holes do not count.
   uint64_t device = 0;
-  Duration accessed{};  // Since 1970. Reading does not move it, as with `noatime`.
-  Duration modified{};
-  Duration changed{};
-  Duration born{};
+  FileTime accessed;  // Reading does not move it, as with `noatime`.
+  FileTime modified;
+  FileTime changed;
+  FileTime born;
   Inode parent = 0;  // Directories only.
 
   bool operator==(const Attributes&) const = default;

@@ -72,7 +72,7 @@ std::optional<Manifest> load_manifest(const Folder& folder) {
   for (const ByteView copy : {ByteView(*file).first(half), ByteView(*file).last(half)}) {
     const std::optional<Envelope> envelope = open_envelope(copy);
     if (!envelope) continue;
-    if (envelope->version != kFormatVersion) {
+    if (envelope->version < kOldestFormatVersion || envelope->version > kFormatVersion) {
       throw Error(
           "{} has format version {}, and this program reads version {}; run the program that wrote "
           "it, or empty the state folder to rebuild this replica from its peers",

@@ -13,8 +13,10 @@
 
 namespace understudy::volume {
 
-// Covers the manifest, the block files and the file system within them.
-inline constexpr uint32_t kFormatVersion = 1;
+// Covers the manifest, the block files and the file system within them. Format 2 added the eras of
+// file times, and reads format 1 as it is.
+inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kOldestFormatVersion = 1;
 
 // A checkpoint has two stores, so that the server can change one while the other is written.
 enum Part : uint8_t { kFiles, kAttachments };

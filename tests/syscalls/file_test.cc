@@ -121,6 +121,21 @@ TEST(File, Times) {
   EXPECT_NEAR(status.st_mtime, time(nullptr), 5);
 }
 
+// The host's file system may clamp what Linux's calls accept. The volume must not.
+TEST(File, TimesKeepTheirWholeRange) {
+  put_file("f");
+  for (const int64_t seconds : {INT64_MIN, -(int64_t{1} << 40), int64_t{-9'223'372'037},
+                                int64_t{9'223'372'036}, int64_t{253'402'300'799}, INT64_MAX}) {
+    const timespec times[2] = {{seconds, 1}, {seconds, 999'999'999}};
+    OBSERVE(utimensat(AT_FDCWD, "f", times, 0));
+    if (!is_hosted()) continue;
+    EXPECT_EQ(times_of("f"), fmt::format("{0}.1 {0}.999999999", seconds));
+    struct stat status {};
+    stat("f", &status);
+    EXPECT_EQ(status.st_mtime, seconds);
+  }
+}
+
 TEST(File, ExtendedAttributes) {
   put_file("f");
   char value[20] = {};

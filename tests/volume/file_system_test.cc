@@ -123,6 +123,29 @@ TEST_F(FileSystemTest, AFullVolumeRefusesGrowthButNotOverwrites) {
   EXPECT_GT(files.create(kRootInode, "more", {.mode = S_IFREG}, {}), file);
 }
 
+TEST_F(FileSystemTest, TimesKeepTheirWholeRangeBesideTheLargestNumbers) {
+  const Inode file = files.create(
+      kRootInode, "file", {.mode = S_IFREG, .uid = ~0U, .gid = ~0U, .device = UINT64_MAX}, {});
+  files.truncate(file, kLargestFile, {});
+  std::vector<timespec> times = {{INT64_MIN, 0},
+                                 {INT64_MAX, 999'999'999},
+                                 {9'223'372'036, 854'775'807},
+                                 {9'223'372'036, 854'775'808},
+                                 {-9'223'372'037, 145'224'192},
+                                 {-9'223'372'037, 145'224'191},
+                                 {-1, 999'999'999}};
+  std::mt19937_64 random(1);
+  for (int i = 0; i < 10'000; ++i) {
+    times.push_back(
+        {static_cast<int64_t>(random()) >> i % 64, static_cast<int64_t>(random() % 1'000'000'000)});
+  }
+  for (const FileTime time : times) {
+    files.change(file, {.accessed = time, .modified = time}, time);
+    const Attributes found = files.attributes(file);
+    ASSERT_EQ(std::tie(found.accessed, found.modified, found.changed), std::tie(time, time, time));
+  }
+}
+
 TEST_F(FileSystemTest, AllocationFillsOnlyHoles) {
   const Inode file = make("file");
   files.write(file, 2 * kMiB, bytes_of("kept"), 1s);

@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/endpoint.h"
-#include "base/time.h"
+#include "base/file_time.h"
 
 namespace understudy::runtime {
 
@@ -26,7 +26,7 @@ struct HostFacts {
   uint32_t uid = 0;
   uint32_t gid = 0;
   uint64_t size = 0;
-  Duration modified{};
+  FileTime modified;
   uint64_t identity = 0;  // Differs once the file is changed or replaced, and between hosts.
   std::string target;     // Of a symbolic link.
   Bytes access_acl;

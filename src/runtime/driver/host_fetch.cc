@@ -29,11 +29,6 @@ constexpr uint64_t kLongestKeySpelling = 64;
 constexpr uint16_t kDnsPort = 53;
 constexpr timeval kDnsTimeout{.tv_sec = 2};
 
-Duration to_duration(timespec time) {
-  return std::chrono::seconds(std::clamp<int64_t>(time.tv_sec, -INT32_MAX, UINT32_MAX)) +
-         Duration(time.tv_nsec);
-}
-
 uint64_t identity_of(const struct stat& status) {
   return hash_of(encode(std::array<int64_t, 5>{static_cast<int64_t>(status.st_dev),
                                                static_cast<int64_t>(status.st_ino), status.st_size,
@@ -149,7 +144,7 @@ class Walker {
                     .uid = status.st_uid,
                     .gid = status.st_gid,
                     .size = static_cast<uint64_t>(status.st_size),
-                    .modified = to_duration(status.st_mtim),
+                    .modified = status.st_mtim,
                     .identity = identity_of(status)};
     if (S_ISLNK(status.st_mode)) {
       facts.target.resize(PATH_MAX);

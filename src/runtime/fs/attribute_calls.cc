@@ -19,8 +19,6 @@ using Times = std::array<timespec, 2>;  // Accessed and modified.
 
 constexpr uint32_t kUnchanged = UINT32_MAX;
 constexpr Times kBothNow{{{0, UTIME_NOW}, {0, UTIME_NOW}}};
-// Nanoseconds in 64 bits. Like any file system, the volume clamps what it cannot hold.
-constexpr int64_t kMostSeconds = INT64_MAX / 1'000'000'000 - 1;
 
 // Servers tidy the owner and mode of their sockets and of their output, which only they can reach.
 bool is_private_stream(const Node& node) {
@@ -64,12 +62,11 @@ Result change_owner(Thread& thread, const Place& place, uint32_t uid, uint32_t g
   return 0;
 }
 
-std::optional<Duration> chosen_time(timespec time) {
+std::optional<FileTime> chosen_time(timespec time) {
   if (time.tv_nsec == UTIME_OMIT) return std::nullopt;
   if (time.tv_nsec == UTIME_NOW) return host.clocks.real();
   if (time.tv_nsec < 0 || time.tv_nsec >= 1'000'000'000) fail(EINVAL);
-  return std::chrono::seconds(std::clamp(time.tv_sec, -kMostSeconds, kMostSeconds)) +
-         Duration(time.tv_nsec);
+  return time;
 }
 
 Result change_times(Thread& thread, int directory, Address path, const Times& times, int flags) {

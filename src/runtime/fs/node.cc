@@ -12,11 +12,6 @@ constexpr uint64_t kStatBlockSize = 512;
 
 }  // namespace
 
-timespec to_file_time(Duration time) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-  return {seconds.count(), (time - seconds).count()};
-}
-
 struct stat Node::status() const {
   const Attributes facts = attributes();
   const NodeKey identity = key();
@@ -31,9 +26,9 @@ struct stat Node::status() const {
   status.st_size = facts.size;
   status.st_blksize = volume::kBlockSize;
   status.st_blocks = facts.blocks * (volume::kBlockSize / kStatBlockSize);
-  status.st_atim = to_file_time(facts.accessed);
-  status.st_mtim = to_file_time(facts.modified);
-  status.st_ctim = to_file_time(facts.changed);
+  status.st_atim = facts.accessed.to_timespec();
+  status.st_mtim = facts.modified.to_timespec();
+  status.st_ctim = facts.changed.to_timespec();
   return status;
 }
 

@@ -92,9 +92,6 @@ class Node : public Object {
   Mapping* mapping_ = nullptr;  // It holds this node, and clears the pointer when it ends.
 };
 
-// Files may be dated before 1970.
-timespec to_file_time(Duration time);
-
 std::string join_path(std::string_view directory, std::string_view name);
 std::string_view directory_of(std::string_view path);
 std::string_view last_name_of(std::string_view path);

@@ -36,7 +36,7 @@ struct statx extended_status(const Node& node) {
   status.stx_size = basic.st_size;
   status.stx_blocks = basic.st_blocks;
   status.stx_atime = to_statx_time(basic.st_atim);
-  status.stx_btime = to_statx_time(to_file_time(node.attributes().born));
+  status.stx_btime = to_statx_time(node.attributes().born.to_timespec());
   status.stx_ctime = to_statx_time(basic.st_ctim);
   status.stx_mtime = to_statx_time(basic.st_mtim);
   status.stx_rdev_major = major(basic.st_rdev);

@@ -1,5 +1,7 @@
 find_package(CLI11 REQUIRED)
+find_package(tomlplusplus REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(understudy ${sources})
-target_link_libraries(understudy PRIVATE us_replica us_gateway us_lab us_check CLI11::CLI11)
+target_link_libraries(understudy PRIVATE us_replica us_gateway us_lab us_check CLI11::CLI11
+                      tomlplusplus::tomlplusplus)

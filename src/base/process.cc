@@ -4,13 +4,26 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <cstring>
+
+#include "base/error.h"
 
 namespace understudy {
 
 std::string describe_exit(int status) {
   if (WIFEXITED(status)) return fmt::format("exited with status {}", WEXITSTATUS(status));
   return fmt::format("was ended by signal {} ({})", WTERMSIG(status), strsignal(WTERMSIG(status)));
+}
+
+int parse_signal(const std::string& name) {
+  std::string bare = boost::to_upper_copy(name);
+  if (bare.starts_with("SIG")) bare.erase(0, 3);
+  for (int signal = 1; signal < SIGRTMIN; ++signal) {
+    const char* known = sigabbrev_np(signal);
+    if (known != nullptr && (bare == known || bare == std::to_string(signal))) return signal;
+  }
+  throw Error("\"{}\" is not a signal: use a name such as HUP, INT or USR1", name);
 }
 
 uint64_t raise_open_file_limit() {

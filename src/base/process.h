@@ -9,6 +9,9 @@ namespace understudy {
 // `status` is as from wait(2). The words follow a subject: "exited with status 1".
 std::string describe_exit(int status);
 
+// Takes "TERM", "sigterm" or "15". Throws an Error for anything else.
+int parse_signal(const std::string& name);
+
 // Raises this process's limit of open files as far as it may, and returns it.
 uint64_t raise_open_file_limit();
 

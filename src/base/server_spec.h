@@ -1,10 +1,12 @@
 // How to run the server. It is logged at each start, so all replicas use the primary's settings.
 #pragma once
 
+#include <csignal>
 #include <string>
 #include <vector>
 
 #include "base/endpoint.h"
+#include "base/time.h"
 
 namespace understudy {
 
@@ -22,6 +24,9 @@ struct ServerSpec {
   uint64_t open_files = 0;
   uint64_t memory_limit = 0;  // Bytes.
   uint64_t volume_limit = 0;  // Bytes.
+  int32_t stop_signal = SIGTERM;
+  Duration stop_timeout = 90s;
+  bool ignore_sigpipe = true;
 
   bool operator==(const ServerSpec&) const = default;
 };

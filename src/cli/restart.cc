@@ -1,11 +1,17 @@
 #include "cli/restart.h"
 
+#include <random>
+
 #include "base/error.h"
 #include "base/report.h"
 #include "cli/survey.h"
 
 namespace understudy::cli {
 namespace {
+
+constexpr const char* kNoPrimary = "the group has no primary";
+// A server that spins for this long without taking its signal is not busy saving anything.
+constexpr Duration kDeafFor = 10s;
 
 // A replica that cannot vouch for its server may lead without serving.
 std::optional<Slot> find_leader(const Cluster& cluster, const config::Group& group) {
@@ -31,27 +37,91 @@ void reread_everywhere(const Cluster& cluster, const config::Group& group) {
   }
 }
 
-// Only the leader is asked, so that a dead backup delays nothing.
-void await_next_start(const Cluster& cluster, config::Member leader, uint64_t starts, bool force,
-                      Duration limit) {
-  const auto ask = [&](const Json& request) {
-    return cluster.ask_all({{&leader.node(), leader.group.name, request}}, Cluster::kPatience)[0];
-  };
-  wait_until_clear(
-      [&]() -> std::string {
-        const Json seen = ask({{"op", "status"}}).reply;
-        if (text(seen, "role") != "primary") {
-          leader.slot = find_leader(cluster, leader.group).value_or(leader.slot);
-          return "the group has no primary";
-        }
-        if (starts_of(seen) > starts) return text(seen, "why");
-        // The request lives in the primary's memory, so its successor must be told again. That one
-        // ignores it if the log holds a later start.
-        const Answer answer = ask({{"op", "restart"}, {"force", force}, {"after_starts", starts}});
-        return answer ? "the old server has yet to end" : answer.failure;
-      },
-      limit);
-}
+// Only the leader is asked, so that a dead backup delays nothing. A request that it has yet to log
+// ends with it, so the request is repeated. That has no effect once the log holds it.
+class Restart {
+ public:
+  Restart(const Cluster& cluster, const config::Member& leader, bool force)
+      : cluster_(cluster),
+        leader_(leader),
+        force_(force),
+        starts_(starts_of(cluster.ask(leader, {{"op", "status"}}))),
+        request_{{"op", "restart"}, {"force", force}, {"request", std::random_device()()}} {}
+
+  void run(Duration limit) {
+    take(cluster_.ask(leader_, request_));
+    request_["after_starts"] = starts_;
+    wait_until_clear([this] { return obstacle_to_start(); }, stop_timeout_ + limit);
+    wait_until_clear(
+        [this] {
+          const Json seen = look();
+          return seen.is_null() ? kNoPrimary : text(seen, "why");
+        },
+        limit);
+  }
+
+ private:
+  Answer ask(const Json& request) const {
+    return cluster_.ask_all({{&leader_.node(), leader_.group.name, request}},
+                            Cluster::kPatience)[0];
+  }
+
+  // The leader's status, or null.
+  Json look() {
+    Json seen = ask({{"op", "status"}}).reply;
+    if (text(seen, "role") == "primary") return seen;
+    leader_.slot = find_leader(cluster_, leader_.group).value_or(leader_.slot);
+    return {};
+  }
+
+  void take(const Json& reply) {
+    stop_timeout_ = 1s * field<int64_t>(reply, "stop_timeout", stop_timeout_ / 1s);
+    if (!field<bool>(reply, "killed") || std::exchange(killed_, true)) return;
+    fmt::print(stderr, "Warning: killing the server, which loses what it has not saved{}{}\n",
+               holdup_.empty() ? "" : ": ", printable(holdup_));
+  }
+
+  std::string obstacle_to_start() {
+    const Json seen = look();
+    if (seen.is_null()) return kNoPrimary;
+    if (starts_of(seen) > starts_) return "";
+    const auto server = field<Json>(seen, "server");
+    const std::string stuck = text(server, "stuck");
+    const std::string remaining = text(server, "stopping");
+    holdup_ = stuck.empty() && !remaining.empty() ? "still running are " + remaining : stuck;
+
+    const Instant now = Clock::now();
+    if (!signalled_at_ && !holdup_.empty()) signalled_at_ = now;
+    if (!holdup_.empty()) {
+      const bool deaf = force_ && remaining.empty() && now - *signalled_at_ >= kDeafFor;
+      if (deaf || now - *signalled_at_ >= stop_timeout_) give_up_on_server();
+    }
+    const Answer answer = ask(request_);
+    if (!answer) return answer.failure;
+    take(answer.reply);
+    return holdup_.empty() ? "the old server has yet to end" : "the server is stopping: " + holdup_;
+  }
+
+  void give_up_on_server() {
+    request_["kill"] = true;
+    if (force_) return;
+    throw Error(
+        "the server has not stopped after {} s: {}. Nothing was killed, and it is started again "
+        "whenever it ends. If it needs another signal or more time, set `stop_signal` or "
+        "`stop_timeout`. `understudy restart --force` kills it",
+        stop_timeout_ / 1s, holdup_);
+  }
+
+  const Cluster& cluster_;
+  config::Member leader_;
+  bool force_;
+  uint64_t starts_;
+  Json request_;
+  Duration stop_timeout_{};
+  std::optional<Instant> signalled_at_;
+  std::string holdup_;
+  bool killed_ = false;
+};
 
 }  // namespace
 
@@ -59,11 +129,9 @@ void restart_server(const Cluster& cluster, const config::Group& group, bool for
                     Duration limit) {
   const std::optional<Slot> slot = find_leader(cluster, group);
   const config::Member leader = slot ? config::Member{group, *slot} : find_primary(cluster, group);
-  const uint64_t starts = starts_of(cluster.ask(leader, {{"op", "status"}}));
   cluster.ask(leader, {{"op", "reread"}});
   reread_everywhere(cluster, group);
-  cluster.ask(leader, {{"op", "restart"}, {"force", force}});
-  await_next_start(cluster, leader, starts, force, limit);
+  Restart(cluster, leader, force).run(limit);
   fmt::print("{}: the server was restarted, and listens again\n", group.name);
 }
 

@@ -5,7 +5,8 @@
 
 namespace understudy::cli {
 
-// Returns once the new server listens. `force` accepts a copy that no other replica agrees with.
+// Returns once the new server listens. `force` kills one that does not stop in time, and
+// accepts a copy that no other replica agrees with. `limit` does not count the time to stop.
 void restart_server(const Cluster& cluster, const config::Group& group, bool force, Duration limit);
 
 }  // namespace understudy::cli

@@ -1,8 +1,10 @@
 // understudy restart and reload: they act on the server, and leave the replicas running.
-#include <boost/algorithm/string/case_conv.hpp>
-#include <csignal>
+#include <fmt/format.h>
 
-#include "base/error.h"
+#include <boost/algorithm/string/predicate.hpp>
+#include <cstring>
+
+#include "base/process.h"
 #include "cli/commands.h"
 #include "cli/restart.h"
 #include "cli/survey.h"
@@ -24,19 +26,8 @@ void restart(const Options& options) {
                  seconds(options.timeout_s));
 }
 
-int signal_named(std::string name) {
-  boost::to_upper(name);
-  if (name == "NONE") return 0;
-  if (name.starts_with("SIG")) name.erase(0, 3);
-  for (int signal = 1; signal < SIGRTMIN; ++signal) {
-    const char* known = sigabbrev_np(signal);
-    if (known != nullptr && (name == known || name == std::to_string(signal))) return signal;
-  }
-  throw Error("\"{}\" is not a signal: use a name such as HUP or USR1, or \"none\"", name);
-}
-
 void reload(const Options& options) {
-  const int signal = signal_named(options.signal);
+  const int signal = boost::iequals(options.signal, "none") ? 0 : parse_signal(options.signal);
   const Cluster cluster(options.config);
   const config::Group& group = cluster.one_group(options.group);
   cluster.ask(find_primary(cluster, group), {{"op", "reload"}, {"signal", signal}});
@@ -50,16 +41,23 @@ void add_server_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& restarting = *app.add_subcommand(
       "restart", "Restart the server with the primary's settings; its connections end");
-  restarting.footer("It gets SIGTERM, and is killed if it has not ended after 10 s.");
+  restarting.footer(
+      "All its processes get the group's stop_signal. If they have not ended after stop_timeout, "
+      "the command names them and fails, and nothing is killed.");
   add_config_option(restarting, options->config);
   add_group_option(restarting, options->group, "The group, if there are several");
   restarting.add_flag("--force", options->force,
-                      "Keep the primary's files, even though no other replica agrees with them");
-  add_timeout_option(restarting, options->timeout_s, "How long to wait for it to listen again");
+                      "Kill a server that does not stop in time; and keep the primary's files, "
+                      "even if no other replica agrees with them");
+  add_timeout_option(restarting, options->timeout_s,
+                     "How long to wait, once it has stopped, for it to listen again");
   restarting.callback([options] { restart(*options); });
 
   CLI::App& reloading =
       *app.add_subcommand("reload", "Let the server see changed host files, and signal it");
+  reloading.footer(
+      "HUP, USR1 and USR2 go only to a process that handles them: the first, or else the nearest "
+      "below it.");
   add_config_option(reloading, options->config);
   add_group_option(reloading, options->group, "The group, if there are several");
   reloading.add_option("--signal", options->signal, "The signal to send, or \"none\"")

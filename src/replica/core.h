@@ -21,6 +21,12 @@ class Core {
     bool own_is_strained = false;
   };
 
+  struct Restart {
+    uint64_t request = 0;  // The same if it is repeated.
+    bool force = false;    // Settles for a copy of the server that is in dispute, and kills it.
+    bool kill = false;     // Any copy. It takes `force`.
+  };
+
   // `checkpoint` is the note of the committed checkpoint, if there is a sound one.
   Core(Settings settings, Environment& environment, const log::Recovered& recovered,
        std::optional<CheckpointNote> checkpoint, Instant now);
@@ -52,9 +58,10 @@ class Core {
   // The operator's requests. Each throws an Error if it cannot be met.
   void form(const CheckpointNote& checkpoint, Instant now);
   Slot switch_over(std::optional<Slot> successor, Instant now);
-  void restart_server(bool force, Instant now);
-  // Whether a restart that was asked for after that many starts has been dropped in a failover.
-  bool dropped_restart(uint64_t starts) { return primary_or_throw().supervisor().rests_at(starts); }
+  // Returns how long the server should be given to stop, or nothing if it is being killed.
+  std::optional<Duration> restart_server(const Restart& restart, Instant now);
+  // Whether a restart that was asked for after that many starts has yet to lead to another.
+  bool awaits_restart(uint64_t starts) { return primary_or_throw().supervisor().rests_at(starts); }
   void reload_server(int32_t signal);
   // Returns the index that the checkpoint will reach.
   Index request_checkpoint();

@@ -51,17 +51,20 @@ void Execution::ran(const runtime::Ran& ran, Instant now) {
   waiting_bytes_ -= waiting_.front().bytes;
   waiting_.pop_front();
   digests_.add_own(ran.digest);
+  const bool had_exited = has_exited();
   absorb(ran);
-  if (ran.exit_status) exited_at_ = ran.digest.index;
+  const bool exits = ran.exit_status || (has_exited() && !had_exited);
+  if (exits) exited_at_ = ran.digest.index;
   if (!holding_) {
     stack_.apply_actions(ran.actions, now);
-  } else if (!ran.actions.empty() || ran.exit_status) {
+  } else if (!ran.actions.empty() || exits) {
     held_.push_back({ran.digest.index, copy_of(ran.actions), now});
   }
 }
 
 void Execution::absorb(const runtime::Ran& ran) {
   server_alive_ = ran.server_alive;
+  stopping_ = ran.stopping;
   runnable_ = ran.runnable;
   next_timer_ = ran.next_timer;
   for (const runtime::HostRequest& request : ran.requests) open_requests_[request.id] = request;

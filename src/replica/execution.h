@@ -57,7 +57,10 @@ class Execution {
   bool starting() const {
     return executed() < started_at_ || (!held_.empty() && held_.front().index <= started_at_);
   }
-  // The entry in which it last exited.
+  const std::optional<runtime::Stopping>& stopping() const { return stopping_; }
+  // Whether its first process is gone. Others may still be stopping.
+  bool has_exited() const { return !server_alive_ || (stopping_ && stopping_->first_has_ended); }
+  // The entry in which its first or its last process last ended.
   Index exited_at() const { return exited_at_; }
   bool runnable() const { return runnable_; }
   const std::optional<Duration>& next_timer() const { return next_timer_; }
@@ -83,6 +86,7 @@ class Execution {
   bool holding_ = false;
   std::deque<Output> held_;
   bool server_alive_ = false;
+  std::optional<runtime::Stopping> stopping_;
   Index started_at_ = 0;
   Index exited_at_ = 0;
   bool runnable_ = false;

@@ -32,15 +32,17 @@ Slot Core::switch_over(std::optional<Slot> successor, Instant now) {
   return *successor;
 }
 
-void Core::restart_server(bool force, Instant now) {
+std::optional<Duration> Core::restart_server(const Restart& restart, Instant now) {
   Primary& primary = primary_or_throw();
+  Supervisor& supervisor = primary.supervisor();
   const bool disputed = keeper_.diverged_at() || !primary.gate().obstacle().empty();
-  if (!disputed) return primary.supervisor().request_restart(kRestartGrace, now);
-  if (!force) throw Error("{}", why_not_ready(now));
-  if (!primary.can_overrule())
+  if (!disputed && !restart.kill) return supervisor.request_stop(restart.request);
+  if (!restart.force) throw Error("{}", why_not_ready(now));
+  if (disputed && !primary.can_overrule())
     throw Error("this replica has not yet run the whole log; try again in a moment");
-  primary.supervisor().request_restart(0ns, now);
-  primary.overrule(now);
+  supervisor.request_kill();
+  if (disputed) primary.overrule(now);
+  return std::nullopt;
 }
 
 void Core::reload_server(int32_t signal) {

@@ -100,7 +100,7 @@ void OutputGate::weigh_dissent() {
 }
 
 bool OutputGate::exit_is_unconfirmed() const {
-  return !execution_.server_alive() &&
+  return execution_.has_exited() &&
          execution_.exited_at() > std::max(released_.index, execution_.digests().verified());
 }
 

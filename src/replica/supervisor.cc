@@ -1,7 +1,6 @@
 #include "replica/supervisor.h"
 
 #include <algorithm>
-#include <csignal>
 
 #include "replica/status.h"
 #include "runtime/channel/cpu_profile.h"
@@ -33,10 +32,18 @@ Supervisor::Supervisor(const Context& context, const Execution& execution, Insta
       last_start_(context.node.last().index),
       reseeded_(now) {}
 
-void Supervisor::request_restart(Duration grace, Instant now) {
+Duration Supervisor::request_stop(uint64_t request) {
+  if (!stop_ || stop_->request != request) {
+    const ServerSpec server = context_.environment.describe_server();
+    stop_ = {request, server.stop_signal, server.stop_timeout};
+    controls_.emplace_back(*stop_);
+    context_.environment.report(Severity::kInfo, "stopping the server on request");
+  }
+  return stop_->timeout;
+}
+
+void Supervisor::request_kill() {
   restart_ = context_.environment.describe_server();
-  kill_at_ = now + grace;
-  if (grace > 0ns) controls_.emplace_back(runtime::Signal{SIGTERM});
 }
 
 bool Supervisor::rests_at(uint64_t starts) const {
@@ -53,7 +60,7 @@ void Supervisor::host_answered(runtime::HostAnswer answer) {
 }
 
 void Supervisor::turn(bool confirmed, Instant now) {
-  if (restart_) restart_if_asked(now);
+  if (restart_) kill_and_start(now);
   if (!confirmed) return;
   follow_disks(now);
   if (!restart_) start_if_down(now);
@@ -139,23 +146,25 @@ void Supervisor::start(ServerSpec server, runtime::CpuProfile cpu, Instant now) 
   last_start_ = kUnproposed;
   logged_untouched_ = 0;
   exit_noted_ = false;
+  stop_.reset();
   obstacle_.clear();
 }
 
 void Supervisor::start_if_down(Instant now) {
   if (execution_.server_alive() || execution_.executed() < last_start_) return;
   const std::optional<int32_t>& exit = context_.keeper.record().last_exit;
-  if (exit && !std::exchange(exit_noted_, true)) {
+  if (exit && !stop_ && !std::exchange(exit_noted_, true)) {
     starts_.failed(now);
     context_.environment.report(
         Severity::kWarning, fmt::format("the server {}; starting it again", describe_exit(*exit)));
   }
-  if (now < starts_.next_attempt()) return;
+  if (now < starts_.next_attempt() && !stop_) return;
   std::optional<runtime::CpuProfile> cpu = choose_cpu(now);
   if (!cpu) return;
   try {
     start(context_.environment.describe_server(), std::move(*cpu), now);
   } catch (const Error& error) {
+    stop_.reset();
     starts_.failed(now);
     if (std::exchange(obstacle_, error.what()) != obstacle_) {
       context_.environment.report(Severity::kError, obstacle_);
@@ -163,17 +172,15 @@ void Supervisor::start_if_down(Instant now) {
   }
 }
 
-void Supervisor::restart_if_asked(Instant now) {
-  const bool ending = execution_.server_alive() || execution_.executed() < last_start_;
-  if (ending && now < kill_at_) return;
+void Supervisor::kill_and_start(Instant now) {
   const Duration silence = context_.keeper.server_silence(now);
   const bool spinning = silence >= kSpinning;
   if (!spinning && silence > kResponsive) return;
   std::optional<runtime::CpuProfile> cpu = choose_cpu(now);
   if (!cpu) return;
   if (spinning) controls_.emplace_back(runtime::Abandon{context_.environment.server_calls()});
-  context_.environment.report(Severity::kInfo, spinning ? "ending the server, which is spinning"
-                                                        : "restarting the server on request");
+  context_.environment.report(Severity::kWarning, spinning ? "killing the server, which is spinning"
+                                                           : "killing the server on request");
   start(*std::exchange(restart_, std::nullopt), std::move(*cpu), now);
 }
 

@@ -9,21 +9,21 @@
 
 namespace understudy::replica {
 
-inline constexpr Duration kRestartGrace = 10s;
-
 class Supervisor {
  public:
   Supervisor(const Context& context, const Execution& execution, Instant now);
 
-  // Throws if the server cannot be run as configured, and then leaves it running.
-  // The server gets SIGTERM, and this long to save its state and exit.
-  void request_restart(Duration grace, Instant now);
+  // Both throw if the server cannot be run as configured, and then leave it running. The first
+  // sends it its stop signal, once for each `request`, and returns how long it should be given.
+  // Like any other that ends, it is then started again. The second does not wait for that.
+  Duration request_stop(uint64_t request);
+  void request_kill();
   // Whether the log shows just that many starts of the server, and no other is on its way.
   bool rests_at(uint64_t starts) const;
   void request_reload(int32_t signal);
   void host_answered(runtime::HostAnswer answer);
 
-  // `confirmed`: the server's state, running or exited, is known to be the group's. A restart does
+  // `confirmed`: the server's state, running or exited, is known to be the group's. A kill does
   // not wait for that, because a spinning server is never confirmed.
   void turn(bool confirmed, Instant now);
   bool has_controls() const { return !controls_.empty(); }
@@ -43,7 +43,7 @@ class Supervisor {
   void follow_memory();
   void start(ServerSpec server, runtime::CpuProfile cpu, Instant now);
   void start_if_down(Instant now);
-  void restart_if_asked(Instant now);
+  void kill_and_start(Instant now);
   void fetch_from_host();
 
   Context context_;
@@ -55,8 +55,8 @@ class Supervisor {
   bool founded_ = false;
   bool exit_noted_ = false;
   Backoff starts_{100ms, 5s};
-  std::optional<ServerSpec> restart_;
-  Instant kill_at_;
+  std::optional<ServerSpec> restart_;  // To start in place of the one that is to be killed.
+  std::optional<runtime::Stop> stop_;  // Since the last start.
   std::set<uint64_t> fetched_;
   Instant reseeded_;
   uint64_t logged_room_ = UINT64_MAX;

@@ -62,6 +62,7 @@ void ModelServer::apply(const runtime::Control& control) {
                    serve(request.mapped());
                  },
                  [&](const runtime::Signal&) { doomed_ = true; },
+                 [&](const runtime::Stop&) { doomed_ = alive_; },
                  [](const auto&) {},
              },
              control);

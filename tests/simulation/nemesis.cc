@@ -95,7 +95,8 @@ void Nemesis::add_exits(std::vector<Fault>& faults) {
   cluster_.clients.forgive_resets();
   faults.emplace_back([this](ReplicaMachine& replica) {
     replica.order([by_signal = random_.one_in(2)](replica::Core& core, Instant now) {
-      by_signal ? core.reload_server(SIGSEGV) : core.restart_server(false, now);
+      if (by_signal) return core.reload_server(SIGSEGV);
+      core.restart_server({}, now);
     });
   });
 }

@@ -93,7 +93,8 @@ class Scenario {
     clients_.forgive_resets();
     world_.run_for(1s);
     for (ReplicaMachine& replica : cluster_.replicas) {
-      replica.order([](replica::Core& core, Instant now) { core.restart_server(true, now); });
+      replica.order(
+          [](replica::Core& core, Instant now) { core.restart_server({.force = true}, now); });
     }
     outlast_the_exits();
     clients_.set_busy(true);

@@ -25,6 +25,17 @@ std::vector<volume::Import> list_imports(const Membership& membership, const Sta
   return runtime::imports_for(server, host_policy(membership, state.path()));
 }
 
+json restart(Core& core, const json& request) {
+  if (request.contains("after_starts") && !core.awaits_restart(request.at("after_starts"))) {
+    return json::object();
+  }
+  const std::optional<Duration> timeout =
+      core.restart_server({request.value("request", uint64_t{0}), request.value("force", false),
+                           request.value("kill", false)},
+                          Clock::now());
+  return timeout ? json{{"stop_timeout", *timeout / 1s}} : json{{"killed", true}};
+}
+
 }  // namespace
 
 void Admin::accept(link::Link link) {
@@ -58,13 +69,10 @@ json Admin::answer(const std::string& operation, const json& request) {
   if (operation == "status") return status_json(process_);
   if (operation == "history") return history_json(process_);
   if (operation == "switchover") return switch_over(request);
+  if (operation == "restart") return restart(core, request);
   if (operation == "checkpoint") return {{"index", core.request_checkpoint()}};
   if (operation == "reread") {
     process_.reread_configuration();
-  } else if (operation == "restart") {
-    if (!request.contains("after_starts") || core.dropped_restart(request.at("after_starts"))) {
-      core.restart_server(request.value("force", false), Clock::now());
-    }
   } else if (operation == "reload") {
     const int32_t signal = request.value("signal", SIGHUP);
     if (signal < 0 || signal > SIGRTMAX) throw Error("there is no signal {}", signal);

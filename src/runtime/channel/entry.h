@@ -35,7 +35,14 @@ struct Abandon {
 };
 
 struct Signal {
-  int32_t number = 0;  // Sent to the server's first process.
+  int32_t number = 0;  // See signal_server().
+};
+
+// Signals all of the server's processes, and kills none. A request that is under way is ignored.
+struct Stop {
+  uint64_t request = 0;
+  int32_t signal = 0;
+  Duration timeout{};  // If the first process ends later than this, it has done so by itself.
 };
 
 // Forgets cached host files, so that the server's next use fetches them again.
@@ -68,7 +75,7 @@ struct UntouchedMemory {
 };
 
 using Control = std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed,
-                             VolumeRoom, UntouchedMemory>;
+                             VolumeRoom, UntouchedMemory, Stop>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.

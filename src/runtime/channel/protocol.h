@@ -37,6 +37,12 @@ struct HostRequest {
   Bytes request;
 };
 
+// A server whose processes have had their stop signal, and have not all ended.
+struct Stopping {
+  bool first_has_ended = false;
+  std::string remaining;  // For the operator.
+};
+
 // One for each Run, once the server has done all that it will before the next entry. Identical on
 // every replica, and `digest` covers the rest.
 struct Ran {
@@ -45,9 +51,10 @@ struct Ran {
   std::optional<Duration> next_timer;  // The monotonic time at which it next wants one.
   bool server_alive = false;           // False before the first Start, and after an exit.
   std::optional<int32_t> exit_status;  // Set in the entry where it ended; as from wait(2).
-  std::vector<HostRequest> requests;   // New ones.
-  std::vector<std::string> notices;    // For the operator, each once: an unsupported call, say.
-  ByteView actions;                    // tcp::Streams' actions, for tcp::Stack.
+  std::optional<Stopping> stopping;
+  std::vector<HostRequest> requests;  // New ones.
+  std::vector<std::string> notices;   // For the operator, each once: an unsupported call, say.
+  ByteView actions;                   // tcp::Streams' actions, for tcp::Stack.
 };
 
 // The first message: the state restored from the last checkpoint.

@@ -18,7 +18,8 @@ constexpr uint32_t kStateFormat = 2;
 using Spaces = std::map<uint32_t, std::shared_ptr<AddressSpace>>;
 
 void archive_kernel(auto& archive) {
-  archive(kernel.first_process, kernel.last_pid, kernel.last_space, kernel.cpu, kernel.exit_status);
+  archive(kernel.first_process, kernel.last_pid, kernel.last_space, kernel.cpu, kernel.stop,
+          kernel.exit_status);
 }
 
 void archive_host(auto& archive) {

@@ -21,6 +21,14 @@ namespace understudy::runtime {
 inline constexpr int kProcessors = 1;
 inline constexpr Pid kInitPid = 1;  // Adopts and reaps orphans. There is no Process for it.
 
+// From the stop signal until the server's last process has ended.
+struct ServerStop {
+  uint64_t request = 0;
+  Duration deadline{};
+  bool kills = false;             // At the deadline.
+  std::optional<int32_t> status;  // Of the first process, once it has ended.
+};
+
 struct Kernel {
   std::map<Pid, std::unique_ptr<Process>> processes;  // Zombies too.
   boost::unordered_flat_map<Pid, Thread*> threads;    // For look-up only.
@@ -28,6 +36,7 @@ struct Kernel {
   Pid last_pid = kInitPid;
   uint32_t last_space = 0;
   CpuProfile cpu;
+  std::optional<ServerStop> stop;
   std::optional<int32_t> exit_status;  // Of the server; the step takes it.
 };
 

@@ -18,6 +18,10 @@ namespace understudy::runtime {
 
 class AddressSpace;
 
+// Whose process it is: the server's, or that of a command that an operator runs beside it.
+using JobId = uint64_t;
+inline constexpr JobId kServer = 0;
+
 // As prlimit takes it.
 struct Limit {
   uint64_t soft = RLIM_INFINITY;
@@ -50,6 +54,7 @@ struct Process {
   Pid parent = 0;
   Pid group = 0;
   Pid session = 0;
+  JobId job = kServer;
   Duration started{};  // Monotonic.
   ProgramImage image;
   std::array<Limit, RLIM_NLIMITS> limits{};
@@ -79,7 +84,7 @@ struct Process {
   std::optional<int32_t> exit_status;        // Set in a zombie; as from wait(2).
 
   void fields(auto& archive) {
-    archive(pid, parent, group, session, started, image, limits, niceness, dumpable,
+    archive(pid, parent, group, session, job, started, image, limits, niceness, dumpable,
             no_new_privileges, descriptors, fs, actions, signals, signal_arrived, children,
             child_changed, exit_signal, parent_death_signal, holds_parent, has_executed, stopped,
             fatal_signal, last_user, unreported_change, exit_status);

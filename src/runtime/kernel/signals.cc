@@ -150,12 +150,6 @@ void discard_if_ignored(Process& process, int number) {
   if (is_ignored(process, number)) discard(process, signal_bit(number));
 }
 
-void signal_server(int number) {
-  Process* process = find_process(kernel.first_process);
-  if (!process || number < 1 || number > kLastSignal) return;
-  send_signal(*process, {.number = number, .code = SI_USER, .pid = kInitPid});
-}
-
 bool is_ignored(const Process& process, int number) {
   const Address handler = process.actions[number].handler;
   return handler == kIgnore || (handler == kDefault && (signal_bit(number) & kHarmless));

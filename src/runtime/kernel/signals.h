@@ -95,7 +95,4 @@ void set_stopped(Process& process, bool stopped);
 SignalInfo describe_child(const Process& child, int32_t status);
 void report_to_parent(Process& process, int32_t status);
 
-// To the first process, from the operator.
-void signal_server(int number);
-
 }  // namespace understudy::runtime

@@ -15,6 +15,7 @@
 #include "runtime/memory/untouched.h"
 #include "runtime/net/network.h"
 #include "runtime/process/lifecycle.h"
+#include "runtime/process/stopping.h"
 
 namespace understudy::runtime {
 namespace {
@@ -22,17 +23,20 @@ namespace {
 bool entry_is_open = false;
 
 std::optional<Duration> next_timer() {
-  const std::optional<Duration> thread = next_deadline();
-  const std::optional<Duration> file = next_timer_file();
-  if (thread && file) return std::min(*thread, *file);
-  return thread ? thread : file;
+  std::optional<Duration> first;
+  for (const std::optional<Duration>& time :
+       {next_deadline(), next_timer_file(), server_kill_time()}) {
+    if (time && (!first || *time < *first)) first = time;
+  }
+  return first;
 }
 
 Ran describe_server() {
   return {.digest = {host.entry, host.digest.value()},
           .runnable = server_runnable(),
           .next_timer = next_timer(),
-          .server_alive = server_alive()};
+          .server_alive = server_alive(),
+          .stopping = describe_stopping()};
 }
 
 void report_ran() {
@@ -81,6 +85,7 @@ void apply_control(const Control& control, Duration real_time) {
                  [&](const Start& start) { restart(start, real_time); },
                  [](const Abandon& abandon) { abandon_server(abandon); },
                  [](const Signal& signal) { signal_server(signal.number); },
+                 [](const Stop& stop) { stop_server(stop); },
                  [](const Reload&) { fs::reload(); },
                  [](const HostAnswer& answer) { take_answer(answer); },
                  [](const VolumeRoom& room) { fs::set_room(room.bytes); },
@@ -100,6 +105,7 @@ void open_entry(const Run& run) {
   network.apply(entry.network);
   expire_deadlines();
   expire_timer_files();
+  kill_server_if_due();
 }
 
 }  // namespace

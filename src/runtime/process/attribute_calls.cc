@@ -30,6 +30,12 @@ bool group_exists(Pid group, std::optional<Pid> session) {
   });
 }
 
+// The server starts as a session's leader, as under systemd. One that was written to be started by
+// a shell asks to become that, and is not refused.
+bool was_started_as_leader(const Process& process) {
+  return process.pid == kernel.first_process && process.session == process.pid;
+}
+
 Process& process_for_priority(Thread& thread, int which, Pid who) {
   if (which != PRIO_PROCESS) fail(-unsupported(EINVAL, "priorities of groups and users"));
   return named_process(thread, who);
@@ -118,6 +124,7 @@ Result sys_setpgid(Thread& thread, Pid pid, Pid group) {
     return -EACCES;
   }
   if (group == 0) group = process.pid;
+  if (group == process.pid && was_started_as_leader(process)) return 0;
   if (process.session != thread.process->session || process.session == process.pid ||
       (group != process.pid && !group_exists(group, process.session))) {
     return -EPERM;
@@ -128,7 +135,7 @@ Result sys_setpgid(Thread& thread, Pid pid, Pid group) {
 
 Result sys_setsid(Thread& thread) {
   Process& process = *thread.process;
-  if (group_exists(process.pid, {})) return -EPERM;
+  if (group_exists(process.pid, {}) && !was_started_as_leader(process)) return -EPERM;
   return process.session = process.group = process.pid;
 }
 

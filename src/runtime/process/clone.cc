@@ -28,6 +28,7 @@ Process& copy_process(Process& parent, Pid pid, uint64_t flags) {
   child.parent = parent.pid;
   child.group = parent.group;
   child.session = parent.session;
+  child.job = parent.job;
   child.started = host.clocks.monotonic();
   child.image = parent.image;
   child.limits = parent.limits;

@@ -13,15 +13,13 @@
 #include "runtime/process/calls.h"
 #include "runtime/process/futex.h"
 #include "runtime/process/signal_delivery.h"
+#include "runtime/process/stopping.h"
 #include "runtime/process/timers.h"
 
 namespace understudy::runtime {
 namespace {
 
 constexpr Pid kLastPid = 4 * 1024 * 1024 - 1;
-// The server starts in a group and session whose leader is gone. Number 1 would not do, because
-// kill(-1) means every other process.
-constexpr Pid kFirstGroup = kLastPid;
 constexpr uint64_t kStackLimit = 8 * kMiB;
 
 // cpuid traps in the carriers, so it is asked before there are any.
@@ -41,14 +39,6 @@ void release_resources(Process& process) {
   process.memory.reset();
   process.signals = {};
   delete_timers(process.pid);
-}
-
-void end_server_with(int32_t status) {
-  for (const auto& [pid, process] : kernel.processes) release_resources(*process);
-  kernel.processes.clear();
-  kernel.first_process = 0;
-  kernel.exit_status = status;
-  fs::flush_logs();
 }
 
 void reap(Process& process) {
@@ -94,14 +84,6 @@ bool is_in_use(Pid pid) {
   return find_thread(pid) || std::ranges::any_of(kernel.processes, [pid](const auto& entry) {
            return entry.first == pid || entry.second->group == pid || entry.second->session == pid;
          });
-}
-
-// A server that puts itself in the background lives on in its oldest orphan.
-Process* find_successor(const Process& first) {
-  for (const auto& [pid, process] : kernel.processes) {
-    if (process.get() != &first && process->parent == kInitPid) return process.get();
-  }
-  return nullptr;
 }
 
 void report_exit(Process& process) {
@@ -206,11 +188,12 @@ void start_server(const Start& start) {
   Process& process = *(kernel.processes[pid] = std::make_unique<Process>());
   process.pid = pid;
   process.parent = kInitPid;
-  process.group = process.session = kFirstGroup;
+  process.group = process.session = pid;
   process.started = host.clocks.monotonic();
   process.limits[RLIMIT_NOFILE] = {start.server.open_files, start.server.open_files};
   process.limits[RLIMIT_STACK].soft = kStackLimit;
   process.limits[RLIMIT_CORE].soft = 0;
+  if (start.server.ignore_sigpipe) process.actions[SIGPIPE].handler = kIgnore;
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     process.descriptors.put(descriptor, fs::standard_stream(descriptor), false);
   }
@@ -219,8 +202,14 @@ void start_server(const Start& start) {
   thread.in_call = true;  // With no memory, which dispatch() takes for the first exec.
 }
 
-void end_server() {
-  if (server_alive()) end_server_with(SIGKILL);
+void end_server(int32_t status) {
+  if (!server_alive()) return;
+  for (const auto& [pid, process] : kernel.processes) release_resources(*process);
+  kernel.processes.clear();
+  kernel.first_process = 0;
+  kernel.stop.reset();
+  kernel.exit_status = status;
+  fs::flush_logs();
 }
 
 void exit_thread(Thread& thread) {
@@ -238,15 +227,9 @@ void exit_process(Process& process, int32_t status) {
   orphan_children(process);
   process.exit_status = status;
   hang_up_if_orphaned(stopped_groups);
-  if (process.pid == kernel.first_process) {
-    const Process* successor = status == 0 ? find_successor(process) : nullptr;
-    if (const std::string output = fs::last_output(); status != 0 && !output.empty()) {
-      notice("the server's last output was: {}", output);
-    }
-    if (!successor) return end_server_with(status);
-    kernel.first_process = successor->pid;
-  }
+  const Pid pid = process.pid;
   report_exit(process);
+  server_process_ended(pid, status);
 }
 
 void release_parent(Process& process) {

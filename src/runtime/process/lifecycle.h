@@ -21,7 +21,7 @@ void exit_thread(Thread& thread);
 void release_parent(Process& process);
 
 // start_server() expects the last server to have ended, and `host` to be set up.
-void end_server();
+void end_server(int32_t status = SIGKILL);
 void start_server(const Start& start);
 
 // Throws unless this machine has all the features that the server was shown.

@@ -1,0 +1,146 @@
+#include "runtime/process/stopping.h"
+
+#include "runtime/fs/fs.h"
+#include "runtime/host/host.h"
+#include "runtime/kernel/kernel.h"
+#include "runtime/process/lifecycle.h"
+
+namespace understudy::runtime {
+namespace {
+
+constexpr size_t kMostNamed = 8;
+constexpr SignalSet kReloading = signal_bit(SIGHUP) | signal_bit(SIGUSR1) | signal_bit(SIGUSR2);
+
+bool lives_in(const Process& process, JobId job) {
+  return process.job == job && !process.exit_status;
+}
+
+void send_from_init(Process& process, int number) {
+  send_signal(process, {.number = number, .code = SI_USER, .pid = kInitPid});
+}
+
+// A server that puts itself in the background lives on in its oldest orphan.
+Process* find_successor() {
+  for (const auto& [pid, process] : kernel.processes) {
+    if (lives_in(*process, kServer) && process->parent == kInitPid) return process.get();
+  }
+  return nullptr;
+}
+
+void first_process_ended(int32_t status) {
+  std::optional<ServerStop>& stop = kernel.stop;
+  const Duration now = host.clocks.monotonic();
+  if (stop && now < stop->deadline) {
+    stop->status = status;
+    return;
+  }
+  if (const Process* successor = status == 0 ? find_successor() : nullptr) {
+    kernel.first_process = successor->pid;
+    return;
+  }
+  if (const std::string output = fs::last_output(); status != 0 && !output.empty()) {
+    notice("the server's last output was: {}", output);
+  }
+  stop = {.request = stop ? stop->request : 0,
+          .deadline = now + host.server.stop_timeout,
+          .kills = true,
+          .status = status};
+  signal_processes(kServer, host.server.stop_signal);
+}
+
+// One that has it blocked will take it with sigwait or signalfd.
+bool survives(const Process& process, int number) {
+  return process.actions[number].handler != kDefault ||
+         std::ranges::all_of(process.threads, [number](const auto& entry) {
+           return (entry.second->signal_mask & signal_bit(number)) != 0;
+         });
+}
+
+// Passes over start scripts, which such a signal would end, to the programs that they run.
+bool ask_to_reload(Process& first, int number) {
+  bool sent = false;
+  for (std::vector<Process*> left{&first}; !left.empty();) {
+    Process& process = *left.back();
+    left.pop_back();
+    if (process.exit_status) continue;
+    if (survives(process, number)) {
+      send_from_init(process, number);
+      sent = true;
+    } else {
+      for (const Pid child : process.children) left.push_back(find_process(child));
+    }
+  }
+  return sent;
+}
+
+}  // namespace
+
+bool has_processes(JobId job) {
+  return std::ranges::any_of(kernel.processes,
+                             [job](const auto& entry) { return lives_in(*entry.second, job); });
+}
+
+void signal_processes(JobId job, int number) {
+  for (const auto& [pid, process] : kernel.processes) {
+    if (!lives_in(*process, job)) continue;
+    for (const int each : {number, SIGCONT}) send_from_init(*process, each);
+  }
+}
+
+std::string name_processes(JobId job) {
+  std::vector<std::string> names;
+  for (const auto& [pid, process] : kernel.processes) {
+    if (!lives_in(*process, job)) continue;
+    if (names.size() == kMostNamed) {
+      names.emplace_back("and more");
+      break;
+    }
+    names.push_back(fmt::format("{} ({})", process->threads.begin()->second->name, pid));
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+void stop_server(const Stop& stop) {
+  if (!server_alive() || (kernel.stop && kernel.stop->request == stop.request)) return;
+  kernel.stop = {.request = stop.request,
+                 .deadline = host.clocks.monotonic() + stop.timeout,
+                 .status = kernel.stop ? kernel.stop->status : std::nullopt};
+  signal_processes(kServer, stop.signal);
+}
+
+void server_process_ended(Pid pid, int32_t status) {
+  const auto first_has_ended = [] { return kernel.stop && kernel.stop->status; };
+  if (pid == kernel.first_process && !first_has_ended()) first_process_ended(status);
+  if (first_has_ended() && !has_processes(kServer)) end_server(*kernel.stop->status);
+}
+
+std::optional<Duration> server_kill_time() {
+  return kernel.stop && kernel.stop->kills ? std::optional(kernel.stop->deadline) : std::nullopt;
+}
+
+void kill_server_if_due() {
+  if (host.clocks.monotonic() < server_kill_time().value_or(Duration::max())) return;
+  kernel.stop->kills = false;
+  // This one is given however many came before it.
+  host.notices.forget();
+  notice(
+      "killed {}, which had not ended {} s after the server's first process did; check "
+      "`stop_signal` and `stop_timeout`",
+      name_processes(kServer), host.server.stop_timeout / 1s);
+  signal_processes(kServer, SIGKILL);
+}
+
+std::optional<Stopping> describe_stopping() {
+  if (!kernel.stop) return std::nullopt;
+  return Stopping{kernel.stop->status.has_value(), name_processes(kServer)};
+}
+
+void signal_server(int number) {
+  if (!server_alive() || number < 1 || number > kLastSignal) return;
+  Process* first = find_process(kernel.first_process);
+  if (first && !(signal_bit(number) & kReloading)) return send_from_init(*first, number);
+  if (first && ask_to_reload(*first, number)) return;
+  notice("no process of the server handles SIG{}, so it was not sent", sigabbrev_np(number));
+}
+
+}  // namespace understudy::runtime

@@ -91,8 +91,8 @@ def test_only_the_listed_ports_are_published(start_lab, data):
 def test_a_client_behind_a_router_that_fragments_is_served(start_lab, data, offload):
     server = redis(data)
     lab = start_lab(server, no_offload=not offload)
-    for route in lab.run("ip", "-o", "route", "show", lab.address, on="router").stdout.splitlines():
-        lab.run("ip", "route", "replace", *route.split(), "mtu", "lock", 600, on="router")
+    lab.run("ip", "route", "add", lab.address, "via", lab.machine("g1").address,
+            "mtu", "lock", 600, on="router")
     value = random.Random(1).randbytes(2 << 20)
     with lab.client_socket() as client, client.makefile("rb") as replies:
         client.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, 0)

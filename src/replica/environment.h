@@ -21,6 +21,7 @@ struct Settings {
   Ipv4 virtual_address = 0;
   std::vector<GatewaySetting> gateways;
   uint64_t log_size = kGiB;
+  uint64_t volume_limit = 0;
   Slot first_primary = 0;  // Who leads a new group, so that primaries spread over the machines.
   runtime::CpuProfile cpu;
   uint64_t volume_room = UINT64_MAX;  // How many bytes of files this replica's disk can take.

@@ -65,6 +65,7 @@ void Execution::ran(const runtime::Ran& ran, Instant now) {
 void Execution::absorb(const runtime::Ran& ran) {
   server_alive_ = ran.server_alive;
   stopping_ = ran.stopping;
+  volume_ = ran.volume;
   runnable_ = ran.runnable;
   next_timer_ = ran.next_timer;
   for (const runtime::HostRequest& request : ran.requests) open_requests_[request.id] = request;

@@ -62,6 +62,7 @@ class Execution {
   bool has_exited() const { return !server_alive_ || (stopping_ && stopping_->first_has_ended); }
   // The entry in which its first or its last process last ended.
   Index exited_at() const { return exited_at_; }
+  const runtime::VolumeUse& volume() const { return volume_; }
   bool runnable() const { return runnable_; }
   const std::optional<Duration>& next_timer() const { return next_timer_; }
   const std::map<uint64_t, runtime::HostRequest>& open_requests() const { return open_requests_; }
@@ -89,6 +90,7 @@ class Execution {
   std::optional<runtime::Stopping> stopping_;
   Index started_at_ = 0;
   Index exited_at_ = 0;
+  runtime::VolumeUse volume_;
   bool runnable_ = false;
   std::optional<Duration> next_timer_;
   std::map<uint64_t, runtime::HostRequest> open_requests_;

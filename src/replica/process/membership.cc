@@ -80,6 +80,7 @@ Settings Membership::settings() const {
   Settings settings{.slot = slot,
                     .virtual_address = group().virtual_address,
                     .log_size = group().log_size,
+                    .volume_limit = group().server.volume_limit,
                     .first_primary = first_primary_of(config, group()),
                     .cpu = runtime::host_cpu_profile(),
                     .machine = identify_machine()};

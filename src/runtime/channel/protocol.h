@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/position.h"
 #include "base/time.h"
+#include "runtime/channel/volume_use.h"
 
 namespace understudy::runtime {
 
@@ -52,6 +53,7 @@ struct Ran {
   bool server_alive = false;           // False before the first Start, and after an exit.
   std::optional<int32_t> exit_status;  // Set in the entry where it ended; as from wait(2).
   std::optional<Stopping> stopping;
+  VolumeUse volume;
   std::vector<HostRequest> requests;  // New ones.
   std::vector<std::string> notices;   // For the operator, each once: an unsupported call, say.
   ByteView actions;                   // tcp::Streams' actions, for tcp::Stack.

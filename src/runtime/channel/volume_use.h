@@ -1,0 +1,30 @@
+// How full the volume is, in bytes, as the server sees it.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+
+#include "base/bytes.h"
+
+namespace understudy::runtime {
+
+struct VolumeUse {
+  uint64_t used = 0;
+  uint64_t limit = 0;  // Zero before the server's first start.
+  uint64_t free = 0;   // Without the reserves.
+
+  // An upload that fails is often removed, so the last hundredth does not count.
+  bool is_full() const { return free < limit / 100; }
+  bool is_nearly_full() const { return free < limit / 10; }
+};
+
+inline std::string describe_full(const VolumeUse& use, uint64_t configured_limit) {
+  return fmt::format("the volume is {}, with {} of {} MiB used: delete files, or {}",
+                     use.is_full() ? "full" : "nearly full", use.used / kMiB, use.limit / kMiB,
+                     use.limit < configured_limit
+                         ? "give the replicas more disk space"
+                         : "raise `volume_limit` and run `systemctl reload` on the replicas");
+}
+
+}  // namespace understudy::runtime

@@ -1,0 +1,73 @@
+#include "runtime/fs/reserves.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace understudy::runtime::fs {
+namespace {
+
+constexpr uint64_t kLimit = 6400;
+constexpr uint64_t kAccounts = 4;
+constexpr uint64_t kReserve = 100;
+enum : Reserves::Account { kShare, kOtherShare, kState };
+
+class VolumeReserves : public testing::Test {
+ protected:
+  VolumeReserves() { reserves.set_limit(kLimit, kAccounts); }
+
+  uint64_t write(Reserves::Account account, uint64_t wanted = UINT64_MAX) {
+    const uint64_t written = std::min(wanted, reserves.room_of(account, used));
+    reserves.grew(account, used, used + written);
+    used += written;
+    return written;
+  }
+
+  // A login makes a few files and removes them, while an upload takes all that it can.
+  void expect_logins_for_ever() {
+    for (int login = 0; login < 1000; ++login) {
+      ASSERT_EQ(write(kState, 30), 30);
+      ASSERT_EQ(write(kShare), 0);
+      used -= 30;
+      ASSERT_EQ(write(kShare), 0);
+    }
+  }
+
+  Reserves reserves;
+  uint64_t used = 0;
+};
+
+TEST_F(VolumeReserves, AFillerLeavesTheOthersTheirReserves) {
+  EXPECT_EQ(write(kShare), kLimit - (kAccounts - 1) * kReserve);
+  EXPECT_EQ(reserves.common_room(used), 0);
+  expect_logins_for_ever();
+}
+
+TEST_F(VolumeReserves, TheyLastWhenTheLimitFallsBelowWhatIsStored) {
+  write(kShare);
+  reserves.set_limit(kLimit / 2, kAccounts);
+  expect_logins_for_ever();
+}
+
+TEST_F(VolumeReserves, WhatAUserDeletesCanBeWrittenAgain) {
+  write(kShare);
+  write(kOtherShare);
+  for (const Reserves::Account account : {kShare, kOtherShare}) {
+    used -= 7;
+    EXPECT_EQ(write(account), 7);
+  }
+  used = 0;
+  EXPECT_EQ(write(kOtherShare), kLimit - (kAccounts - 1) * kReserve);
+}
+
+TEST_F(VolumeReserves, TheLimitHoldsWhateverHappens) {
+  std::mt19937 random(1);
+  for (int step = 0; step < 100'000; ++step) {
+    write(random() % kAccounts, random() % 200);
+    ASSERT_LE(used, kLimit);
+    if (random() % 3 == 0) used -= std::min<uint64_t>(used, random() % 400);
+  }
+}
+
+}  // namespace
+}  // namespace understudy::runtime::fs

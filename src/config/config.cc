@@ -17,9 +17,9 @@ constexpr uint64_t kLargestFile = 16 * kMiB;
 
 // What a group may inherit from [defaults].
 const std::vector<std::string_view> kSharedKeys = {
-    "command",     "directory",      "data",       "logs",         "user",
-    "environment", "host_name",      "open_files", "memory_limit", "volume_limit",
-    "log_size",    "scrub_interval", "ports"};
+    "command",     "directory",    "data",           "logs",         "user",     "environment",
+    "host_name",   "open_files",   "memory_limit",   "volume_limit", "log_size", "scrub_interval",
+    "stop_signal", "stop_timeout", "ignore_sigpipe", "ports"};
 
 std::vector<std::string> read_command(const Setting& setting) {
   std::vector<std::string> command;
@@ -145,6 +145,9 @@ class Parser {
       server.memory_may_grow = false;
     }
     if (const auto value = table.find("volume_limit")) server.volume_limit = value->size(kMiB);
+    if (const auto value = table.find("stop_signal")) server.stop_signal = value->signal();
+    if (const auto value = table.find("stop_timeout")) server.stop_timeout = value->duration();
+    if (const auto value = table.find("ignore_sigpipe")) server.ignore_sigpipe = value->flag();
     if (const auto value = table.find("log_size")) {
       group.log_size = value->size(4 * kMiB);
       group.log_may_grow = false;

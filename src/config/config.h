@@ -43,6 +43,9 @@ struct Server {
   uint64_t memory_limit = 4 * kGiB;
   bool memory_may_grow = true;  // To suit the machines, because no limit was given.
   uint64_t volume_limit = 64 * kGiB;
+  int32_t stop_signal = ServerSpec().stop_signal;
+  Duration stop_timeout = ServerSpec().stop_timeout;
+  bool ignore_sigpipe = ServerSpec().ignore_sigpipe;
 
   bool operator==(const Server&) const = default;
 };

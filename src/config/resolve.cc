@@ -69,6 +69,7 @@ void resolve_user(const Group& group, ServerSpec& spec) {
   ensure_variable(spec, "HOME", entry->pw_dir);
   ensure_variable(spec, "USER", entry->pw_name);
   ensure_variable(spec, "LOGNAME", entry->pw_name);
+  ensure_variable(spec, "SHELL", entry->pw_shell);
 }
 
 bool is_program(const Path& path) {
@@ -114,7 +115,10 @@ ServerSpec resolve_server(const Group& group) {
                   .logs = server.logs,
                   .open_files = server.open_files,
                   .memory_limit = server.memory_limit,
-                  .volume_limit = server.volume_limit};
+                  .volume_limit = server.volume_limit,
+                  .stop_signal = server.stop_signal,
+                  .stop_timeout = server.stop_timeout,
+                  .ignore_sigpipe = server.ignore_sigpipe};
   resolve_user(group, spec);
   spec.command.at(0) = find_program(group, ensure_variable(spec, "PATH", kSearchPath));
   std::error_code ignored;

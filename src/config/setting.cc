@@ -6,6 +6,7 @@
 #include <charconv>
 #include <map>
 
+#include "base/process.h"
 #include "config/suggest.h"
 
 namespace understudy::config {
@@ -129,6 +130,15 @@ auto Setting::parse_with(Parser parser) const {
   } catch (const Error& error) {
     fail("{}", error.what());
   }
+}
+
+bool Setting::flag() const {
+  if (!node_->is_boolean()) fail("\"{}\" must be true or false, without quotes", key_);
+  return node_->as_boolean()->get();
+}
+
+int Setting::signal() const {
+  return parse_with(parse_signal);
 }
 
 void Setting::check_unicast(Ipv4 address) const {

@@ -37,6 +37,9 @@ class Setting {
   uint64_t size(uint64_t least) const;
   // A string such as "12h", from a second to a year.
   Duration duration() const;
+  bool flag() const;
+  // A name such as "TERM".
+  int signal() const;
   Ipv4 address() const;
   Endpoint endpoint() const;
   std::vector<Setting> list() const;

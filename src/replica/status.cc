@@ -3,6 +3,14 @@
 #include "replica/core.h"
 
 namespace understudy::replica {
+namespace {
+
+std::string describe_stopping(const runtime::Stopping& stopping) {
+  return fmt::format("the server has had its stop signal, and is started again once these end: {}",
+                     stopping.remaining);
+}
+
+}  // namespace
 
 std::string Core::describe_role() const {
   if (node_.group() == 0) return "empty";
@@ -47,6 +55,7 @@ std::string Core::why_not_ready(Instant now) const {
   if (primary_ && !primary_->serving()) return "it is taking over";
   if (execution->starting()) return "the server is starting";
   if (execution->stack().counters().listeners == 0) {
+    if (execution->stopping()) return describe_stopping(*execution->stopping());
     if (!record.last_exit) return "the server does not listen yet";
     return fmt::format("the server {}, and does not listen", describe_exit(*record.last_exit));
   }
@@ -73,6 +82,10 @@ Status Core::status(Instant now) const {
   if (const Execution* execution = keeper_.execution()) {
     status.executed = execution->executed();
     status.server_alive = execution->server_alive();
+    if (const auto& stopping = execution->stopping()) {
+      status.server_stopping = stopping->remaining;
+      status.record.notices.push_back(describe_stopping(*stopping));
+    }
     status.server_starts = execution->note().starts;
     status.tcp = execution->stack().counters();
     status.listening_ports = execution->stack().listening_ports();

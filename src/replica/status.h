@@ -34,6 +34,7 @@ struct Status {
   std::optional<Index> checkpoint;
   CheckpointSchedule::Figures checkpoints;
   bool server_alive = false;
+  std::string server_stopping;  // The processes that have had their stop signal, and remain.
   uint64_t server_starts = 0;
   Duration server_silence{};
   uint64_t takeovers = 0;

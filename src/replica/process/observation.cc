@@ -28,7 +28,8 @@ std::string describe_stuck(runtime::Launcher* runtime, const Status& status) {
   runtime->probe();
   const runtime::Launcher::Whereabouts where = runtime->whereabouts();
   return fmt::format(
-      "thread {} ({}) has made no system call for {:.0f} s{}; `understudy restart` ends it",
+      "thread {} ({}) has made no system call for {:.0f} s{}; `understudy restart --force` kills "
+      "it",
       where.thread_id, where.thread_name, to_seconds(status.server_silence),
       where.address == 0 ? "" : fmt::format(", and is at address {:#x}", where.address));
 }
@@ -94,6 +95,7 @@ json status_json(Process& process) {
       {"volume_room", process.volume_room()},
       {"server",
        {{"alive", status.server_alive},
+        {"stopping", or_null(status.server_stopping)},
         {"starts", status.server_starts},
         {"last_exit", or_null(status.record.last_exit, describe_exit)},
         {"stuck", or_null(describe_stuck(runtime, status))}}},

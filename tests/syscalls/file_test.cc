@@ -191,7 +191,9 @@ TEST(File, HostFilesAreWhole) {
   const std::string all = text_at(file.get(), 0, 16 << 20);
   OBSERVE(all.size());
   OBSERVE(std::hash<std::string>()(all));
-  OBSERVE(facts_of(library));
+  // Not the count of its links, which anything on the host may change, and is not shown.
+  const std::string facts = facts_of(library);
+  OBSERVE(facts.substr(0, facts.find(" links")));
   OBSERVE(names_in("/etc/ld.so.conf.d"));
 }
 

@@ -107,10 +107,13 @@ TEST_F(Permission, OnlyOwnersChangeAttributes) {
       OBSERVE(truncate(path, 0));
       OBSERVE(try_open(path, O_RDONLY | O_TRUNC));
       OBSERVE(try_open(path, O_RDONLY | O_NOATIME));
-      for (const char* name : {"user.a", "trusted.a", "security.a"}) {
+      for (const char* name : {"user.a", "trusted.a"}) {
         OBSERVE(setxattr(path, name, "x", 1, 0));
         OBSERVE(getxattr(path, name, nullptr, 0));
       }
+      if (!is_hosted()) continue;  // Debian's Linux 6.1 allows it.
+      EXPECT_EQ(describe_result(setxattr(path, "security.a", "x", 1, 0)), "EPERM");
+      EXPECT_EQ(describe_result(getxattr(path, "security.a", nullptr, 0)), "ENODATA");
     }
     OBSERVE(mknod("device", S_IFCHR | 0666, 0x101));
   });

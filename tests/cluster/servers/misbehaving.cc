@@ -19,11 +19,17 @@
 
 namespace {
 
-// Does not ask cpuid first, so hiding the instruction does not help.
+// The runtime would serve an rdrand in the program's own code. This one is generated, and nothing
+// asks cpuid first, so hiding the instruction does not help.
 uint64_t hardware_random() {
-  uint64_t value = 0;
-  asm volatile("1: rdrand %0; jnc 1b" : "=r"(value) : : "cc");
-  return value;
+  static void* const code = [] {
+    constexpr std::string_view kCode = "\x48\x0f\xc7\xf0\x73\xfa\xc3";  // 1: rdrand; jnc 1b; ret
+    void* page =
+        mmap(nullptr, kCode.size(), PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    kCode.copy(static_cast<char*>(page), kCode.size());
+    return page;
+  }();
+  return reinterpret_cast<uint64_t (*)()>(code)();
 }
 
 int listen_on(uint16_t port) {

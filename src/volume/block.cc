@@ -69,6 +69,13 @@ size_t branch_towards(const Place& parent, const Place& target) {
          child_span(parent);
 }
 
+Place above(const Place& inner, uint8_t height) {
+  if (height > kTallestObject) {
+    return {inner.object & -span_of(height - kTallestObject), 0, height};
+  }
+  return {inner.object, inner.block & -span_of(height), height};
+}
+
 bool ends_before(const Place& place, const Place& other) {
   if (is_in_table(place)) return place.object + child_span(place) * kFanout <= other.object;
   if (place.object != other.object) return place.object < other.object;

@@ -56,6 +56,8 @@ uint64_t child_span(const Place& parent);
 Place child_of(const Place& parent, size_t index, uint8_t height);
 // The child that covers `target`, if the parent does.
 size_t branch_towards(const Place& parent, const Place& target);
+// The block of that height that covers the start of `inner`.
+Place above(const Place& inner, uint8_t height);
 // Whether all that `place` covers comes before the start of `other`.
 bool ends_before(const Place& place, const Place& other);
 
@@ -79,5 +81,17 @@ std::optional<std::vector<Pointer>> decode_index(ByteView block, const Pointer& 
 
 // For a block of any height.
 bool is_sound(ByteView block, const Pointer& pointer, uint64_t seed);
+
+// Where a tree's stored blocks come from: a file, which knows them by their addresses, or another
+// machine, which knows them by their places.
+class BlockSource {
+ public:
+  virtual ~BlockSource() = default;
+
+  // Unchecked. Several blocks have consecutive addresses and places. Only readers name the place.
+  virtual void read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) = 0;
+  // Throws, because that block is not sound.
+  [[noreturn]] virtual void fail(Address address) const = 0;
+};
 
 }  // namespace understudy::volume

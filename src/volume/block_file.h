@@ -20,13 +20,16 @@ class Overtaken : public Error {
 
 std::string describe_bad_block(const Folder& folder, Part part, Address address);
 
-class BlockFile {
+class BlockFile final : public BlockSource {
  public:
   BlockFile(Folder folder, Part part, Access access);
 
   // Whole blocks, unchecked. What lies beyond the end of the file, or on a bad sector, reads as
   // zeros.
   void read(Address first, MutableBytes into);
+  void read_run(const Place&, std::span<const Pointer> run, MutableBytes into) override {
+    read(run.front().address, into);
+  }
   void write(Address first, ByteView blocks);
 
   // Returns how many steps it took.
@@ -38,7 +41,7 @@ class BlockFile {
   // For a reader: the checkpoint that its pointers come from.
   void read_as_of(uint64_t identity) { identity_ = identity; }
   // Throws Damaged, or Overtaken if that checkpoint has been replaced.
-  [[noreturn]] void fail(Address address) const;
+  [[noreturn]] void fail(Address address) const override;
 
  private:
   // The log's synchronous writes wait behind at most one step.

@@ -53,20 +53,31 @@ Span record_in(Span block, Inode inode) {
   return block.subspan(inode % kPerBlock * kRecordSize, kRecordSize);
 }
 
+// A record opens with its mode.
+bool has_record(ByteView block, Inode inode) {
+  return !block.empty() && record_in(block, inode).front() != 0;
+}
+
 bool has_records(ByteView block) {
   for (size_t i = 0; i < kPerBlock; ++i) {
-    if (record_in(block, i).front() != 0) return true;  // A record opens with its mode.
+    if (has_record(block, i)) return true;
   }
   return false;
 }
 
 }  // namespace
 
+Place record_place(Inode inode) {
+  return {kTable, inode / kPerBlock};
+}
+
+bool has_inode(Store& store, Inode inode) {
+  return has_record(store.view(kTable, inode / kPerBlock), inode);
+}
+
 InodeRecord load_inode(Store& store, Inode inode) {
   const ByteView block = store.view(kTable, inode / kPerBlock);
-  if (block.empty() || record_in(block, inode).front() == 0) {
-    throw Error("the volume has no inode {}", inode);
-  }
+  if (!has_record(block, inode)) throw Error("the volume has no inode {}", inode);
   InodeRecord record;
   StoredTimes times;
   lay_out(Reader(record_in(block, inode)), record, times);

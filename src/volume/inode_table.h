@@ -15,6 +15,9 @@ constexpr Object xattr_object(Inode inode) {
   return inode | uint64_t{1} << 47;
 }
 
+// Of the block that has its record.
+Place record_place(Inode inode);
+bool has_inode(Store& store, Inode inode);
 InodeRecord load_inode(Store& store, Inode inode);
 void save_inode(Store& store, Inode inode, const InodeRecord& record);
 // Frees its content too.

@@ -31,20 +31,35 @@ MutableBytes CheckpointReader::read(std::span<const Located> blocks) {
   return buffer_;
 }
 
-CheckpointReader::Finding CheckpointReader::find(const Located& wanted) {
-  Located here = root(wanted.part);
+CheckpointReader::Finding CheckpointReader::locate(Located root, const Located& wanted,
+                                                   Trail& trail) {
+  Located& here = root;
   while (here.pointer.address != 0 && here.place.height > wanted.place.height) {
-    const auto children = decode_index(read({&here, 1}), here.pointer, seed());
-    if (!children) return {Holding::kOutOfReach};
+    auto& [passed, children] = trail.steps.at(here.place.height);
+    if (passed.address != here.pointer.address || passed.hash != here.pointer.hash) {
+      auto decoded = decode_index(read({&here, 1}), here.pointer, seed());
+      if (!decoded) return {Holding::kOutOfReach, here.pointer.address};
+      passed = here.pointer;
+      children = std::move(*decoded);
+    }
     const size_t index = branch_towards(here.place, wanted.place);
-    if (index >= children->size()) return {};
-    here.pointer = (*children)[index];
+    if (index >= children.size()) return {};
+    here.pointer = children[index];
     here.place = child_of(here.place, index, here.pointer.height);
   }
   if (here.pointer.address == 0 || !here.names(wanted)) return {};
+  return {Holding::kSound, here.pointer.address};
+}
+
+CheckpointReader::Finding CheckpointReader::find(const Located& wanted) {
+  Trail trail;
+  Finding finding = locate(root(wanted.part), wanted, trail);
+  if (finding.holding != Holding::kSound) return finding;
+  const Located here{
+      wanted.part, wanted.place, {wanted.pointer.hash, finding.address, wanted.place.height}};
   const ByteView block = read({&here, 1});
-  if (!is_sound(block, here.pointer, seed())) return {Holding::kDamaged, here.pointer.address};
-  return {Holding::kSound, here.pointer.address, copy_of(block)};
+  if (!is_sound(block, here.pointer, seed())) return {Holding::kDamaged, finding.address};
+  return {Holding::kSound, finding.address, copy_of(block)};
 }
 
 std::vector<Bytes> CheckpointReader::search(std::span<const Located> wanted) {

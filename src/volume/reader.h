@@ -36,6 +36,15 @@ class CheckpointReader {
     Bytes block;  // If it is sound.
   };
 
+  // The index blocks that were last passed, by height. Neighbours share most of their way.
+  struct Trail {
+    struct Step {
+      Pointer pointer;
+      std::vector<Pointer> children;
+    };
+    std::array<Step, kRootHeight + 1> steps;
+  };
+
   // Throws Damaged if the manifest or a file is missing.
   CheckpointReader(const Folder& folder, Access access);
 
@@ -48,6 +57,8 @@ class CheckpointReader {
 
   // Unchecked, and valid until the next call.
   MutableBytes read(std::span<const Located> blocks);
+  // Looks below `root`, which may be a kept checkpoint's. The block itself is not read.
+  Finding locate(Located root, const Located& wanted, Trail& trail);
   Finding find(const Located& wanted);
   // Reads every used block, to find those that are out of reach. Gives their bytes, or none.
   std::vector<Bytes> search(std::span<const Located> wanted);

@@ -20,8 +20,8 @@ constexpr size_t kStretchesPerTick = 256;
 void Reclaimer::tick(BlockFile& file, Space& space) {
   if (auto latest = space.last_committed(); latest != cut_) {
     cut_ = std::move(latest);
-    used_bytes_ = cut_ ? cut_->used.count() * kBlockSize : 0;
-    is_finished_ = !cut_;
+    used_bytes_ = cut_->reserved().count() * kBlockSize;
+    is_finished_ = false;
   }
   if (spare_bytes(file) < kLeastSpare) return;
   DiskFile& disk = file.disk_file();
@@ -53,7 +53,7 @@ bool Reclaimer::punch_free_runs(DiskFile& file, size_t& punches_left) const {
   const uint64_t limit = uint64_t{stretch_} * Space::kStretchBlocks;
   const uint64_t after_header = std::max<uint64_t>(limit - Space::kStretchBlocks, 1);
   for (uint64_t first = after_header, end = 0; first < limit; first = end + 1) {
-    for (end = first; end < limit && !cut_->used.test(end);) ++end;
+    for (end = first; end < limit && !cut_->reserved().test(end);) ++end;
     const uint64_t offset = first * kBlockSize;
     const uint64_t length = (end - first) * kBlockSize;
     if (length == 0 || file.is_hole(offset, length)) continue;

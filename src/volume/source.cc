@@ -19,7 +19,7 @@ void check_request(std::span<const Located> wanted) {
 
 struct Source::State {
   Bytes offer() {
-    reader.emplace(folder, Access::kRead);
+    offered = reader.emplace(folder, Access::kRead).manifest().checkpoint.index;
     const Checkpoint& checkpoint = reader->manifest().checkpoint;
     Offer offer{.identity = checkpoint.identity(), .checkpoint = checkpoint};
     for (const Part part : kParts) offer.blocks[part] = reader->blocks(part);
@@ -65,9 +65,64 @@ struct Source::State {
     return encode(Answer(lend(latest, request)));
   }
 
+  Bytes hold(const Hold& request) {
+    held = request.checkpoints;
+    if (!request.and_latest) return encode(Answer(Blocks{}));
+    Bytes answer = offer();
+    held.insert(held.begin(), *std::exchange(offered, std::nullopt));
+    return answer;
+  }
+
+  Bytes find(const Find& request) {
+    check_request(request.blocks);
+    if (!is_valid_root(request.root)) throw DecodeError("a transfer request is malformed");
+    if (!reader) reader.emplace(folder, Access::kRead);
+    std::vector<Bytes> found(request.blocks.size());
+    const auto find_in_latest = [&] {
+      return find_below(reader->root(kFiles).pointer, latest_trail, request.blocks, found);
+    };
+    find_below(request.root, trail, request.blocks, found);
+    std::optional<Address> bad = find_in_latest();
+    while (std::ranges::any_of(found, &Bytes::empty) && reader->is_replaced()) {
+      reader.emplace(folder, Access::kRead);
+      bad = find_in_latest();
+    }
+    if (bad) throw Damaged("{}", describe_bad_block(folder, kFiles, *bad));
+    return encode(Answer(Found{{found.begin(), found.end()}}));
+  }
+
+  // Fills in what is still lacking. Returns the address of a block that should be sound and is not.
+  std::optional<Address> find_below(const Pointer& root, CheckpointReader::Trail& way,
+                                    std::span<const Located> wanted, std::vector<Bytes>& found) {
+    std::optional<Address> bad;
+    std::vector<Located> located;
+    std::vector<Bytes*> slots;
+    for (size_t i = 0; i < wanted.size(); ++i) {
+      if (!found[i].empty()) continue;
+      const auto finding = reader->locate({kFiles, {.height = kRootHeight}, root}, wanted[i], way);
+      if (finding.holding == Holding::kOutOfReach) return finding.address;
+      if (finding.holding != Holding::kSound) continue;
+      located.emplace_back(wanted[i]).pointer.address = finding.address;
+      slots.push_back(&found[i]);
+    }
+    const ByteView bytes = reader->read(located);
+    for (size_t i = 0; i < located.size(); ++i) {
+      if (is_sound(block_of(bytes, i), located[i].pointer, reader->seed())) {
+        *slots[i] = copy_of(block_of(bytes, i));
+      } else {
+        bad = located[i].pointer.address;
+      }
+    }
+    return bad;
+  }
+
   Folder folder;
   std::vector<Lender> lenders;
   std::optional<CheckpointReader> reader;
+  std::optional<Index> offered;
+  std::vector<Index> held;
+  CheckpointReader::Trail trail;
+  CheckpointReader::Trail latest_trail;
 };
 
 Source::Source(const Folder& folder, std::vector<Lender> lenders)
@@ -76,19 +131,23 @@ Source::Source(const Folder& folder, std::vector<Lender> lenders)
 Source::~Source() = default;
 
 std::optional<Index> Source::offered() const {
-  if (!state_->reader) return std::nullopt;
-  return state_->reader->manifest().checkpoint.index;
+  return state_->offered;
+}
+
+const std::vector<Index>& Source::held() const {
+  return state_->held;
 }
 
 Bytes Source::answer(ByteView request) {
-  return std::visit(
-      Overloaded{[this](const Ask& ask) {
-                   if (ask.format_version == kFormatVersion) return state_->offer();
-                   return encode(Answer(OtherVersion{}));
-                 },
-                 [this](const Fetch& fetch) { return state_->fetch(fetch); },
-                 [this](const Borrow& borrow) { return state_->lend_blocks(borrow); }},
-      decode<Request>(request));
+  return std::visit(Overloaded{[this](const Ask& ask) {
+                                 if (ask.format_version == kFormatVersion) return state_->offer();
+                                 return encode(Answer(OtherVersion{}));
+                               },
+                               [this](const Fetch& fetch) { return state_->fetch(fetch); },
+                               [this](const Borrow& borrow) { return state_->lend_blocks(borrow); },
+                               [this](const Hold& hold) { return state_->hold(hold); },
+                               [this](const Find& find) { return state_->find(find); }},
+                    decode<Request>(request));
 }
 
 }  // namespace understudy::volume

@@ -54,6 +54,11 @@ void Bitmap::set(Address address) {
   words_[address / 64] |= uint64_t{1} << (address % 64);
 }
 
+void Bitmap::add(const Bitmap& other) {
+  words_.resize(std::max(words(), other.words()));
+  for (size_t i = 0; i < other.words(); ++i) words_[i] |= other.words_[i];
+}
+
 uint64_t Bitmap::count() const {
   uint64_t count = 0;
   for (const uint64_t bits : words_) count += std::popcount(bits);
@@ -140,23 +145,22 @@ std::shared_ptr<const Bitmap> Space::cut() {
   return {cut_, &cut_->used};
 }
 
-void Space::commit_cut(Keep keep) {
+void Space::commit_cut(const Kept& kept) {
+  if (!kept.empty()) cut_->with_kept = cut_->used;
+  for (const auto& blocks : kept) cut_->with_kept->add(*blocks);
   const std::lock_guard lock(last_committed_mutex_);
-  last_committed_ = keep == Keep::kNone ? cut_ : nullptr;
-  keep_ = keep;
+  last_committed_ = cut_;
   cut_is_committed_ = true;
 }
 
 uint64_t Space::free_in(size_t word) const {
   const uint64_t header = word == 0 ? 1 : 0;
-  const uint64_t kept = kept_ ? kept_->used.word(word) : 0;
-  return ~(header | kept | live_.word(word) | cut_->used.word(word) | committed_->used.word(word));
+  return ~(header | live_.word(word) | cut_->used.word(word) | committed_->reserved().word(word));
 }
 
 void Space::notice_commit() {
   if (!cut_is_committed_) return;
   cut_is_committed_ = false;
-  if (keep_ != Keep::kTheSame) kept_ = keep_ == Keep::kThePrevious ? committed_ : nullptr;
   // A borrower may still hold the old cut, which is no longer kept up to date.
   std::exchange(committed_, cut_)->untouched_from = kNoStretch;
   cursor_ = 0;

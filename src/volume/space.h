@@ -1,5 +1,5 @@
 // Which blocks of a file are taken. A block is free once neither the live tree, nor the checkpoint
-// being written, nor the committed one, nor one that a peer is copying uses it; so no write can
+// being written, nor the committed one, nor one that is kept for a reader uses it; so no write can
 // ever harm a checkpoint.
 #pragma once
 
@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "volume/block.h"
@@ -26,6 +27,7 @@ class Bitmap {
   bool test(Address address) const { return (word(address / 64) >> (address % 64) & 1) != 0; }
   void set(Address address);
   void clear(Address address) { words_[address / 64] &= ~(uint64_t{1} << (address % 64)); }
+  void add(const Bitmap& other);
   uint64_t count() const;
 
   size_t words() const { return words_.size(); }
@@ -35,8 +37,8 @@ class Bitmap {
   std::vector<uint64_t> words_;
 };
 
-// Which replaced checkpoint a commit leaves readable, for a peer that is copying it.
-enum class Keep : uint8_t { kNone, kThePrevious, kTheSame };
+// The blocks of the replaced checkpoints that a commit leaves readable.
+using Kept = std::vector<std::shared_ptr<const Bitmap>>;
 
 class Space {
  public:
@@ -45,7 +47,11 @@ class Space {
   struct Cut {
     explicit Cut(Bitmap blocks) : used(std::move(blocks)) {}
 
+    // Once it is committed: its own blocks, and those that are kept beside it.
+    const Bitmap& reserved() const { return with_kept ? *with_kept : used; }
+
     const Bitmap used;
+    std::optional<Bitmap> with_kept;
     // From this stretch on, no block has been taken since the cut.
     std::atomic<uint32_t> untouched_from = 0;
   };
@@ -69,10 +75,9 @@ class Space {
 
   std::shared_ptr<const Bitmap> cut();
   // The last cut replaces the committed checkpoint. Any thread may call it, but not beside cut().
-  void commit_cut(Keep keep);
+  void commit_cut(const Kept& kept);
 
-  // One other thread may borrow free blocks, to give their space back to the file system. This is
-  // null while a replaced checkpoint is kept.
+  // One other thread may borrow free blocks, to give their space back to the file system.
   std::shared_ptr<const Cut> last_committed() const {
     const std::lock_guard lock(last_committed_mutex_);
     return last_committed_;
@@ -92,12 +97,10 @@ class Space {
   Bitmap live_;
   std::shared_ptr<Cut> cut_;
   std::shared_ptr<Cut> committed_;
-  std::shared_ptr<const Cut> kept_;
   mutable std::mutex last_committed_mutex_;  // GCC 12's atomic shared_ptr has a race of its own.
   std::shared_ptr<const Cut> last_committed_;
   std::atomic<uint32_t> borrowed_stretch_ = kNoStretch;
   uint32_t entered_stretch_ = kNoStretch;
-  Keep keep_ = Keep::kNone;
   std::atomic<bool> cut_is_committed_ = false;
   uint64_t live_blocks_;
   uint64_t end_;  // Of the blocks in play: a multiple of 64.

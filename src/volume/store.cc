@@ -49,11 +49,16 @@ void for_each_run(std::span<const Pointer> pointers, Visit visit) {
 }  // namespace
 
 Store::Store(const Folder& folder, Part part, Access access)
-    : part_(part), file_(folder, part, access) {}
+    : part_(part), file_(std::in_place, folder, part, access), source_(*file_) {}
+
+Store::Store(BlockSource& source, const Checkpoint& checkpoint)
+    : part_(kFiles), source_(source), space_(std::in_place, Bitmap()) {
+  tree_.emplace(source_, *space_, checkpoint.seed, checkpoint.roots[part_]);
+}
 
 void Store::load(const Manifest& manifest) {
   space_.emplace(Bitmap(manifest.used[part_]));
-  tree_.emplace(file_, *space_, manifest.checkpoint.seed, manifest.checkpoint.roots[part_]);
+  tree_.emplace(source_, *space_, manifest.checkpoint.seed, manifest.checkpoint.roots[part_]);
 }
 
 void Store::read(Object object, uint64_t offset, MutableBytes into) {
@@ -77,11 +82,11 @@ void Store::read_blocks(Object object, uint64_t first, MutableBytes into) {
   for_each_run({pointers.data(), count}, [&](size_t start, size_t length) {
     const MutableBytes run = into.subspan(start * kBlockSize, length * kBlockSize);
     if (pointers[start].address == 0) return std::fill(run.begin(), run.end(), 0);
-    file_.read(pointers[start].address, run);
+    source_.read_run({object, first + start}, {&pointers[start], length}, run);
     for (size_t i = start; i < start + length; ++i) {
       if (!is_sound(into.subspan(i * kBlockSize, kBlockSize), pointers[i], tree_->seed())) {
         std::fill(run.begin(), run.end(), 0);
-        file_.fail(pointers[i].address);
+        source_.fail(pointers[i].address);
       }
     }
   });
@@ -121,7 +126,7 @@ uint64_t Store::write_blocks(Object object, uint64_t first, ByteView blocks) {
     pointers[i] = pointer;
   }
   for_each_run({pointers.data(), count}, [&](size_t start, size_t length) {
-    file_.write(pointers[start].address, blocks.subspan(start * kBlockSize, length * kBlockSize));
+    file_->write(pointers[start].address, blocks.subspan(start * kBlockSize, length * kBlockSize));
   });
   return added;
 }
@@ -152,11 +157,12 @@ void Store::adopt(Object object, uint64_t block, const Pointer& pointer) {
 ByteView Store::view(Object object, uint64_t block) {
   limit_cache();
   Slot* slot = tree_->find({object, block});
-  return slot != nullptr ? tree_->load(*slot).content : ByteView();
+  return slot != nullptr ? tree_->load(*slot, {object, block}).content : ByteView();
 }
 
 MutableBytes Store::edit(Object object, uint64_t block) {
   limit_cache();
+  ++edits_;
   return tree_->edit(tree_->open(object, block), 0).content;
 }
 
@@ -197,7 +203,7 @@ void Store::write_sealed() {
     run.resize(count * kBlockSize);
     const bool continues = i + 1 < blocks.size() && blocks[i + 1].address == blocks[i].address + 1;
     if (continues && count < kLongestRun) continue;
-    file_.write(blocks[i].address + 1 - count, run);
+    file_->write(blocks[i].address + 1 - count, run);
     run.clear();
   }
   sealed_.blocks.clear();
@@ -215,7 +221,7 @@ Frozen Store::freeze() {
 void Store::make_durable() {
   write_sealed();
   has_unwritten_ = false;
-  file_.sync();
+  file_->sync();
 }
 
 Stores::Stores(const Folder& folder, Access access)
@@ -229,14 +235,15 @@ void Stores::load(const Manifest& manifest) {
   for (const Part part : kParts) (*this)[part].load(manifest);
 }
 
-void Stores::commit(Checkpoint checkpoint, const PerPart<Frozen>& frozen, Keep keep) {
+void Stores::commit(Checkpoint checkpoint, const PerPart<Frozen>& frozen,
+                    const PerPart<Kept>& kept) {
   Manifest manifest{.checkpoint = std::move(checkpoint)};
   for (const Part part : kParts) {
     manifest.checkpoint.roots[part] = frozen[part].root;
     manifest.used[part] = frozen[part].used->runs();
   }
   save_manifest(folder_, manifest);
-  for (const Part part : kParts) (*this)[part].committed(keep);
+  for (const Part part : kParts) (*this)[part].committed(kept[part]);
 }
 
 void Stores::commit_now(Checkpoint checkpoint) {
@@ -245,7 +252,7 @@ void Stores::commit_now(Checkpoint checkpoint) {
     frozen[part] = (*this)[part].freeze();
     (*this)[part].make_durable();
   }
-  commit(std::move(checkpoint), frozen, Keep::kNone);
+  commit(std::move(checkpoint), frozen, {});
 }
 
 }  // namespace understudy::volume

@@ -6,6 +6,7 @@
 
 #include <atomic>
 
+#include "volume/block_file.h"
 #include "volume/manifest.h"
 #include "volume/tree.h"
 
@@ -24,6 +25,8 @@ class Store {
   // Opens the file first, and so holds a writer's lock by the time that load() is called.
   Store(const Folder& folder, Part part, Access access);
   void load(const Manifest& manifest);
+  // The files of a checkpoint that is stored elsewhere. It is only read, and needs no load().
+  Store(BlockSource& source, const Checkpoint& checkpoint);
   void set_cache_limit(size_t bytes) { cache_limit_ = bytes; }
 
   // Holes read as zeros. Writing returns how many blocks it added.
@@ -38,6 +41,9 @@ class Store {
   ByteView view(Object object, uint64_t block);
   MutableBytes edit(Object object, uint64_t block);
 
+  // Every change to a file system edits some block.
+  uint64_t edits() const { return edits_; }
+
   bool has(Object object, uint64_t block) { return tree_->find({object, block}) != nullptr; }
   // Whether a stored block of that hash is there.
   bool matches(const Place& place, uint64_t hash);
@@ -50,10 +56,10 @@ class Store {
   // A checkpoint's three steps. The last two may run on another thread.
   Frozen freeze();
   void make_durable();
-  void committed(Keep keep) { space_->commit_cut(keep); }
+  void committed(const Kept& kept) { space_->commit_cut(kept); }
 
   Tree& tree() { return *tree_; }
-  BlockFile& file() { return file_; }
+  BlockFile& file() { return *file_; }
   Space& space() { return *space_; }
 
  private:
@@ -64,10 +70,12 @@ class Store {
   void limit_cache();
 
   Part part_;
-  BlockFile file_;
+  std::optional<BlockFile> file_;
+  BlockSource& source_;
   std::optional<Space> space_;
   std::optional<Tree> tree_;
   size_t cache_limit_ = kDefaultCacheBytes;
+  uint64_t edits_ = 0;
   size_t unevictable_ = 0;  // The cache's dirty bytes at the last eviction.
   // Its memory is kept between cuts, because touching new pages would lengthen the pause.
   Sealed sealed_;
@@ -83,7 +91,7 @@ class Stores {
   Store& operator[](Part part) { return part == kFiles ? files_ : attachments_; }
 
   // Both must be durable. Fills in the checkpoint's roots.
-  void commit(Checkpoint checkpoint, const PerPart<Frozen>& frozen, Keep keep);
+  void commit(Checkpoint checkpoint, const PerPart<Frozen>& frozen, const PerPart<Kept>& kept);
   // All three steps at once.
   void commit_now(Checkpoint checkpoint);
 

@@ -28,7 +28,8 @@ class Source {
 
   // Throws Damaged at a bad block that no lender has, and DecodeError at a bad request.
   Bytes answer(ByteView request);
-  std::optional<Index> offered() const;
+  std::optional<Index> offered() const;    // To a sink.
+  const std::vector<Index>& held() const;  // By a reader of the files.
 
  private:
   struct State;

@@ -1,4 +1,5 @@
-// What a transfer's sink and source say to each other. The source keeps no state between requests.
+// What a transfer's sink and source say to each other. The source keeps no state between requests,
+// but for which checkpoints it should keep readable.
 #pragma once
 
 #include <variant>
@@ -27,7 +28,20 @@ struct Borrow {
   bool search = false;          // For those out of reach, even though that reads everything.
 };
 
-using Request = std::variant<Ask, Fetch, Borrow>;
+// Names the checkpoints whose files a reader still needs, the most pressing first.
+struct Hold {
+  std::vector<Index> checkpoints;
+  bool and_latest = false;  // Which is then answered with an Offer. Otherwise with empty Blocks.
+};
+
+// Asks for Found: blocks of the files, from the checkpoint with that root or else from the latest.
+// So any replica can give what has not changed since.
+struct Find {
+  Pointer root;
+  std::vector<Located> blocks;  // Their addresses mean nothing to it.
+};
+
+using Request = std::variant<Ask, Fetch, Borrow, Hold, Find>;
 
 struct Offer {
   uint64_t identity = 0;  // Of the checkpoint, and so also its checksum.
@@ -48,11 +62,15 @@ struct Loans {
   std::vector<Loan> each;  // In the order wanted.
 };
 
+struct Found {
+  std::vector<ByteView> each;  // In the order wanted. Empty if it is not here.
+};
+
 // Answers an Ask of another version. It stays the first alternative in every version.
 struct OtherVersion {
   uint32_t format_version = kFormatVersion;
 };
 
-using Answer = std::variant<OtherVersion, Offer, Blocks, Loans>;
+using Answer = std::variant<OtherVersion, Offer, Blocks, Loans, Found>;
 
 }  // namespace understudy::volume

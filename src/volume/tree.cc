@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <utility>
 
+#include "base/error.h"
 #include "base/hash.h"
 
 namespace understudy::volume {
@@ -21,24 +23,29 @@ size_t child_index(uint64_t key, int levels) {
 
 }  // namespace
 
-Tree::Tree(BlockFile& file, Space& space, uint64_t seed, const Pointer& root)
-    : file_(file), space_(space), seed_(seed), root_{.pointer = root} {}
+Tree::Tree(BlockSource& source, Space& space, uint64_t seed, const Pointer& root)
+    : source_(source), space_(space), seed_(seed), root_{.pointer = root} {}
 
 Slot* Tree::find(const Place& place) {
   if (place.height > kTallestObject) {
-    return descend(&root_, kTableLevels, place.height - kTallestObject, place.object);
+    return descend(&root_, kTableLevels, place.height - kTallestObject, place);
   }
-  Slot* root = descend(&root_, kTableLevels, 0, place.object);
+  Slot* root = find_root(place.object);
   if (root == nullptr) return nullptr;
   const uint8_t height = root->pointer.height;
   if (height < place.height || place.block >= span_of(height)) return nullptr;
-  return descend(root, height, place.height, place.block);
+  return descend(root, height, place.height, place);
 }
 
-Slot* Tree::descend(Slot* slot, int levels, int wanted_levels, uint64_t key) {
+Slot* Tree::find_root(Object object) {
+  return descend(&root_, kTableLevels, 0, {object});
+}
+
+Slot* Tree::descend(Slot* slot, int levels, int wanted_levels, const Place& target) {
+  const uint64_t key = slot == &root_ ? target.object : target.block;
   for (; !slot->is_empty(); --levels) {
     if (levels == wanted_levels) return slot;
-    std::vector<Slot>& children = (slot->node ? *slot->node : load(*slot)).children;
+    std::vector<Slot>& children = (slot->node ? *slot->node : load(*slot, target)).children;
     const size_t index = child_index(key, levels);
     if (index >= children.size()) break;
     slot = &children[index];
@@ -89,15 +96,15 @@ void Tree::shrink(Slot& root) {
   }
 }
 
-Node& Tree::load(Slot& slot) {
-  if (!slot.node && !try_load(slot)) file_.fail(slot.pointer.address);
+Node& Tree::load(Slot& slot, const Place& within) {
+  if (!slot.node && !try_load(slot, within)) source_.fail(slot.pointer.address);
   return *slot.node;
 }
 
-bool Tree::try_load(Slot& slot) {
+bool Tree::try_load(Slot& slot, const Place& within) {
   auto node = std::make_unique<Node>();
   Bytes block(kBlockSize);
-  file_.read(slot.pointer.address, block);
+  source_.read_run(above(within, slot.pointer.height), {&slot.pointer, 1}, block);
   if (slot.pointer.height == 0) {
     if (!is_sound(block, slot.pointer, seed_)) return false;
     node->content = std::move(block);
@@ -128,19 +135,20 @@ Node& Tree::edit(Slot& slot, uint8_t height) {
 }
 
 std::optional<uint64_t> Tree::next_block(Object object, uint64_t from) {
-  Slot* root = descend(&root_, kTableLevels, 0, object);
+  Slot* root = find_root(object);
   if (root == nullptr) return std::nullopt;
-  return next_leaf(*root, root->pointer.height, from);
+  return next_leaf(*root, root->pointer.height, {object, 0, root->pointer.height}, from);
 }
 
-std::optional<uint64_t> Tree::next_leaf(Slot& slot, int levels, uint64_t from) {
+std::optional<uint64_t> Tree::next_leaf(Slot& slot, int levels, const Place& place, uint64_t from) {
   if (slot.is_empty() || from >= span_of(levels)) return std::nullopt;
   if (levels == 0) return 0;
-  std::vector<Slot>& children = load(slot).children;
+  std::vector<Slot>& children = load(slot, place).children;
   const uint64_t span = span_of(levels - 1);
   for (size_t i = from / span; i < children.size(); ++i) {
     const uint64_t base = i * span;
-    if (auto leaf = next_leaf(children[i], levels - 1, std::max(from, base) - base)) {
+    const Place child = child_of(place, i, children[i].pointer.height);
+    if (auto leaf = next_leaf(children[i], levels - 1, child, std::max(from, base) - base)) {
       return base + *leaf;
     }
   }
@@ -157,7 +165,7 @@ uint64_t Tree::erase_blocks(Object object, uint64_t first, uint64_t end) {
 }
 
 void Tree::erase_objects(Object first, Object end) {
-  if (next_leaf(root_, kTableLevels, first).value_or(end) >= end) return;
+  if (next_leaf(root_, kTableLevels, {.height = kRootHeight}, first).value_or(end) >= end) return;
   erase_leaves(root_, kTableLevels, {first, end}, [this](Slot& root) {
     erase_in_object(root, {0, kObjectBlocks});
   });

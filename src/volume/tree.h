@@ -10,7 +10,7 @@
 #include <optional>
 #include <vector>
 
-#include "volume/block_file.h"
+#include "volume/block.h"
 #include "volume/space.h"
 
 namespace understudy::volume {
@@ -46,7 +46,7 @@ struct Sealed {
 
 class Tree {
  public:
-  Tree(BlockFile& file, Space& space, uint64_t seed, const Pointer& root);
+  Tree(BlockSource& source, Space& space, uint64_t seed, const Pointer& root);
 
   uint64_t seed() const { return seed_; }
   uint64_t blocks() const { return space_.live_blocks() + dirty_blocks_; }
@@ -54,10 +54,12 @@ class Tree {
 
   // Null if nothing is there. A slot is valid until the next call that changes the tree.
   Slot* find(const Place& place);
+  // An object's top block, whatever its height.
+  Slot* find_root(Object object);
   // Dirties the way to a content block. The caller must not leave the slot empty.
   Slot& open(Object object, uint64_t block);
-  // Reads and checks a block, unless it is cached.
-  Node& load(Slot& slot);
+  // Reads and checks a block, unless it is cached. `within` is any place that it covers.
+  Node& load(Slot& slot, const Place& within = {});
   // Makes a slot dirty; an empty one becomes a blank block.
   Node& edit(Slot& slot, uint8_t height);
 
@@ -85,21 +87,21 @@ class Tree {
   };
   using LeafAction = std::function<void(Slot&)>;
 
-  Slot* descend(Slot* slot, int levels, int wanted_levels, uint64_t key);
+  Slot* descend(Slot* slot, int levels, int wanted_levels, const Place& target);
   Slot& open_path(Slot& top, int levels, uint8_t leaf_height, uint64_t key);
   void grow(Slot& root, uint64_t block);
   void shrink(Slot& root);
-  std::optional<uint64_t> next_leaf(Slot& slot, int levels, uint64_t from);
+  std::optional<uint64_t> next_leaf(Slot& slot, int levels, const Place& place, uint64_t from);
   void erase_leaves(Slot& slot, int levels, Range range, const LeafAction& erase);
   uint64_t erase_in_object(Slot& root, Range range);
   void tidy(Slot& slot);
   void discard(Slot& slot);
-  bool try_load(Slot& slot);
+  bool try_load(Slot& slot, const Place& within = {});
   void seal(Slot& slot, Sealed& into);
   void evict(Slot& slot);
   bool prune(Slot& slot, std::optional<Address>& first_unsound);
 
-  BlockFile& file_;
+  BlockSource& source_;
   Space& space_;
   uint64_t seed_;
   Slot root_;

@@ -16,8 +16,8 @@ struct Shared {
   Stores stores;
   std::atomic<uint64_t> cuts = 0;
   uint64_t bytes_reported = 0;
-  Index committed = 0;
-  std::optional<Index> kept;
+  // The blocks of the committed checkpoint, and of those that are kept.
+  PerPart<std::map<Index, std::shared_ptr<const Bitmap>>> readable;
 };
 
 class OpenDraft : public Draft {
@@ -56,14 +56,19 @@ class OpenDraft : public Draft {
     return bytes - std::exchange(shared_.bytes_reported, bytes);
   }
 
-  void commit_keeping(std::optional<Index> copied) override {
+  void commit_keeping(std::optional<Index> copied, const std::vector<Index>& read) override {
     INVARIANT(written_ && cut_ == shared_.cuts);
-    Keep keep = Keep::kNone;
-    if (copied && copied == shared_.kept) keep = Keep::kTheSame;
-    if (copied == shared_.committed) keep = Keep::kThePrevious;
-    shared_.stores.commit(checkpoint_, frozen_, keep);
-    shared_.kept = keep == Keep::kNone ? std::nullopt : copied;
-    shared_.committed = checkpoint_.index;
+    PerPart<Kept> kept;
+    for (const Part part : kParts) {
+      auto& readable = shared_.readable[part];
+      std::erase_if(readable, [&](const auto& each) {
+        return each.first != copied &&
+               (part != kFiles || std::ranges::count(read, each.first) == 0);
+      });
+      for (const auto& [index, blocks] : readable) kept[part].push_back(blocks);
+      readable[checkpoint_.index] = frozen_[part].used;
+    }
+    shared_.stores.commit(checkpoint_, frozen_, kept);
   }
 
  private:
@@ -107,7 +112,10 @@ struct Volume::State : Shared {
     if (const auto damage = known_damage(folder)) throw Damaged("{}", *damage);
     stores.load(manifest);
     opened = std::move(manifest.checkpoint);
-    committed = opened.index;
+    for (const Part part : kParts) {
+      const auto cut = stores[part].space().last_committed();
+      readable[part][opened.index] = {cut, &cut->used};
+    }
     files.emplace(stores[kFiles], opened.file_system);
   }
 
@@ -128,6 +136,10 @@ Volume::~Volume() = default;
 
 FileSystem& Volume::files() {
   return *state_->files;
+}
+
+uint64_t Volume::changes() const {
+  return state_->stores[kFiles].edits();
 }
 
 Index Volume::index() const {

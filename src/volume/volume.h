@@ -40,10 +40,12 @@ class Draft {
   // Makes everything durable, in small steps. Returns the bytes written since the previous cut.
   virtual uint64_t write() = 0;
   // Makes this the checkpoint to restart from, with one rename.
-  void commit() { commit_keeping(std::nullopt); }
+  void commit() { commit_keeping(std::nullopt, {}); }
+  void commit_keeping(std::optional<Index> copied) { commit_keeping(copied, {}); }
   // The checkpoint at `copied` stays readable until the next commit, if it is the one that this
-  // replaces, or was kept by the last commit. It does not outlast the Volume.
-  virtual void commit_keeping(std::optional<Index> copied) = 0;
+  // replaces, or was kept by the last commit. It does not outlast the Volume. Of those at `read`,
+  // the files alone stay likewise.
+  virtual void commit_keeping(std::optional<Index> copied, const std::vector<Index>& read) = 0;
 };
 
 class Volume {
@@ -53,6 +55,8 @@ class Volume {
   ~Volume();
 
   FileSystem& files();
+  // Moves whenever the files change.
+  uint64_t changes() const;
 
   // The checkpoint that was opened. Its attachments can be read until the first cut.
   Index index() const;

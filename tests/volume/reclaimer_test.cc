@@ -97,7 +97,7 @@ TEST(Space, LendsNoStretchThatIsInUseAndAllocatesFromNoneThatIsLent) {
   EXPECT_FALSE(space.with_stretch(*first_cut, 1, [] { ADD_FAILURE(); }));
   EXPECT_TRUE(space.with_stretch(*first_cut, 2, [] {}));
   space.cut();
-  space.commit_cut(Keep::kNone);
+  space.commit_cut({});
   EXPECT_EQ(space.allocate(), 1);
   EXPECT_FALSE(space.with_stretch(*first_cut, 5, [] { ADD_FAILURE(); }));
   EXPECT_FALSE(space.with_stretch(*space.last_committed(), 0, [] { ADD_FAILURE(); }));

@@ -106,7 +106,7 @@ TEST(Transfer, FinishesAKeptCheckpointHoweverMuchIsWritten) {
     replica.volume->files().write(file, 0, Bytes(8 * kMiB, ++index), {});
     const auto draft = replica.volume->cut(index, {});
     draft->write();
-    draft->commit_keeping(kept);
+    draft->commit_keeping(kept, {});
     for (int i = 0; i < 120; ++i) replica.volume->write_back();
   };
   const auto disk = empty_disk();

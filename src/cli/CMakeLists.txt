@@ -3,5 +3,5 @@ find_package(tomlplusplus REQUIRED)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(understudy ${sources})
-target_link_libraries(understudy PRIVATE us_replica us_gateway us_lab us_check CLI11::CLI11
-                      tomlplusplus::tomlplusplus)
+target_link_libraries(understudy PRIVATE us_replica us_gateway us_lab us_check us_view
+                      CLI11::CLI11 tomlplusplus::tomlplusplus)

@@ -15,6 +15,10 @@ void Client::send(ByteView message) {
   dialer_.send_bytes(message);
 }
 
+void Client::flush() {
+  run_until([] { return true; }, 0s);
+}
+
 Bytes Client::receive(Duration timeout) {
   run_until([this] { return !received_.empty(); }, timeout);
   Bytes message = std::move(received_.front());

@@ -15,6 +15,8 @@ class Client {
 
   // Only queues, so that several requests can be in flight.
   void send(ByteView message);
+  // Sends what is queued, without waiting.
+  void flush();
   Bytes receive(Duration timeout);
 
  private:

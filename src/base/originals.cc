@@ -1,0 +1,54 @@
+#include "base/originals.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <deque>
+
+#include "base/error.h"
+#include "base/hash.h"
+
+namespace understudy {
+namespace {
+
+constexpr int kMostLinks = 40;
+
+}  // namespace
+
+Path place_for_original(const Path& folder) {
+  return fmt::format("{}/{:016x}", kOriginalsFolder, hash_of(bytes_of(folder.native())));
+}
+
+std::optional<Path> original_of(const Path& folder) {
+  Path place = place_for_original(folder);
+  struct statx status {};
+  const bool exists = statx(AT_FDCWD, place.c_str(), 0, 0, &status) == 0;
+  if (!exists || (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return std::nullopt;
+  return place;
+}
+
+Uncovered beneath_covers(const Path& path, const std::function<void(const Path&)>& on_link) {
+  std::vector<Uncovered> trail{{"/", "/"}};
+  std::deque<Path> names(path.begin(), path.end());
+  for (int links = 0; !names.empty();) {
+    const Path name = std::move(names.front());
+    names.pop_front();
+    if (name == "/") trail.resize(1);
+    if (name == ".." && trail.size() > 1) trail.pop_back();
+    if (name.empty() || name == "/" || name == "." || name == "..") continue;
+    const Path whole = trail.back().name / name;
+    const Path location = original_of(whole).value_or(trail.back().location / name);
+    std::error_code no_link;
+    const Path target = std::filesystem::read_symlink(location, no_link);
+    if (no_link) {
+      trail.push_back({whole, location});
+      continue;
+    }
+    if (++links > kMostLinks) throw SystemError(ELOOP, path.string());
+    on_link(location);
+    names.insert(names.begin(), target.begin(), target.end());
+  }
+  return trail.back();
+}
+
+}  // namespace understudy

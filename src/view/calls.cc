@@ -1,0 +1,241 @@
+#include "view/calls.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+
+#include "base/report.h"
+
+namespace understudy::view {
+namespace {
+
+constexpr int kAttempts = 3;
+constexpr double kForEver = 1e9;  // Seconds.
+constexpr uint64_t kSectorsPerBlock = volume::kBlockSize / 512;
+
+struct stat status_of(Inode inode, const volume::Attributes& attributes) {
+  struct stat status {};
+  status.st_ino = inode;
+  status.st_mode = attributes.mode;
+  status.st_nlink = attributes.links;
+  status.st_uid = attributes.uid;
+  status.st_gid = attributes.gid;
+  status.st_rdev = attributes.device;
+  status.st_size = attributes.size;
+  status.st_blksize = volume::kBlockSize;
+  status.st_blocks = attributes.blocks * kSectorsPerBlock;
+  status.st_atim = attributes.accessed.to_timespec();
+  status.st_mtim = attributes.modified.to_timespec();
+  status.st_ctim = attributes.changed.to_timespec();
+  return status;
+}
+
+int64_t or_refuse(int64_t result) {
+  if (result < 0) throw Refusal{static_cast<int>(-result)};
+  return result;
+}
+
+void reply_bytes(fuse_req_t request, ByteView bytes) {
+  fuse_reply_buf(request, text_of(bytes).data(), bytes.size());
+}
+
+// A size of zero asks how much room is needed.
+void reply_xattr(fuse_req_t request, ByteView bytes, size_t size) {
+  if (size != 0 && size < bytes.size()) throw Refusal{ERANGE};
+  size == 0 ? void(fuse_reply_xattr(request, bytes.size())) : reply_bytes(request, bytes);
+}
+
+}  // namespace
+
+fuse_lowlevel_ops Calls::operations() {
+  return {.init =
+              [](void*, fuse_conn_info* connection) {
+                connection->want |= FUSE_CAP_POSIX_ACL;
+                connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+              },
+          .lookup = dispatch<&Calls::lookup>,
+          .forget = dispatch<&Calls::forget>,
+          .getattr = dispatch<&Calls::getattr>,
+          .readlink = dispatch<&Calls::readlink>,
+          .open = dispatch<&Calls::open>,
+          .read = dispatch<&Calls::read>,
+          .release = dispatch<&Calls::release>,
+          .opendir = dispatch<&Calls::opendir>,
+          .readdir = dispatch<&Calls::readdir>,
+          .releasedir = dispatch<&Calls::releasedir>,
+          .statfs = dispatch<&Calls::statfs>,
+          .getxattr = dispatch<&Calls::getxattr>,
+          .listxattr = dispatch<&Calls::listxattr>,
+          .lseek = dispatch<&Calls::lseek>};
+}
+
+// Each call either replies or throws.
+template <auto kCall, class... Arguments>
+void Calls::dispatch(fuse_req_t request, Arguments... arguments) {
+  Calls& calls = *static_cast<Calls*>(fuse_req_userdata(request));
+  for (int attempt = 1;; ++attempt) {
+    calls.is_about_present_ = false;
+    try {
+      return (calls.*kCall)(request, arguments...);
+    } catch (const Refusal& refusal) {
+      return void(fuse_reply_err(request, refusal.code));
+    } catch (const std::exception& error) {
+      const bool is_overtaken = dynamic_cast<const volume::Overtaken*>(&error) != nullptr;
+      if (is_overtaken && calls.is_about_present_ && attempt < kAttempts) {
+        calls.present_->discard();
+        continue;
+      }
+      if (std::exchange(calls.complaint_, error.what()) != calls.complaint_) {
+        report_warning("a call on the view fails: {}", calls.complaint_);
+      }
+      return void(fuse_reply_err(request, EIO));
+    }
+  }
+}
+
+Calls::Seen Calls::as_it_is_now(NodeId id) {
+  std::shared_ptr<Version> version = present_ != nullptr ? present_->get() : nullptr;
+  if (!version) throw Refusal{EIO};
+  is_about_present_ = true;
+  const Inode inode = nodes_.inode_in(version, id);
+  return {std::move(version), inode};
+}
+
+Calls::Seen Calls::as_it_was_opened(NodeId id) {
+  const Nodes::Node* node = nodes_.find(id);
+  return node != nullptr && node->opened_at ? Seen{node->opened_at, node->inode} : as_it_is_now(id);
+}
+
+double Calls::lease() const {
+  return std::chrono::duration<double>(present_->lease()).count();
+}
+
+void Calls::lookup(fuse_req_t request, NodeId parent, const char* name) {
+  const auto [version, directory] = as_it_is_now(parent);
+  const Inode inode = or_refuse(version->lookup(directory, name));
+  fuse_entry_param entry{.attr = status_of(inode, version->attributes(inode))};
+  entry.ino = nodes_.remember(version, inode);
+  entry.entry_timeout = lease();
+  entry.attr_timeout = S_ISDIR(entry.attr.st_mode) ? lease() : kForEver;
+  if (fuse_reply_entry(request, &entry) != 0) nodes_.forget(entry.ino, 1);
+}
+
+void Calls::forget(fuse_req_t request, NodeId id, uint64_t lookups) {
+  nodes_.forget(id, lookups);
+  fuse_reply_none(request);
+}
+
+void Calls::getattr(fuse_req_t request, NodeId id, fuse_file_info*) {
+  // systemd starts no service that protects a folder which it cannot inspect, the replica included.
+  volume::Attributes attributes{.mode = S_IFDIR | 0555, .links = 2};
+  Seen seen{.inode = volume::kRootInode};
+  try {
+    seen = as_it_was_opened(id);
+  } catch (const Refusal&) {
+    if (id != kTopNode) throw;
+  }
+  if (seen.version) attributes = seen.version->attributes(seen.inode);
+  const bool may_change = present_ != nullptr && S_ISDIR(attributes.mode);
+  // Were the group to return just now, these permissions would be the ones that count.
+  if (may_change && !seen.version) attributes.mode = S_IFDIR | 0500;
+  const struct stat status = status_of(seen.inode, attributes);
+  fuse_reply_attr(request, &status, may_change ? lease() : kForEver);
+}
+
+void Calls::readlink(fuse_req_t request, NodeId id) {
+  const auto [version, inode] = as_it_is_now(id);
+  fuse_reply_readlink(request, version->snapshot().files().read_link(inode).c_str());
+}
+
+void Calls::open(fuse_req_t request, NodeId id, fuse_file_info* file) {
+  if ((file->flags & O_ACCMODE) != O_RDONLY) throw Refusal{EROFS};
+  std::shared_ptr<Version> version = as_it_is_now(id).version;
+  Nodes::Node& node = *nodes_.find(id);
+  ++node.opens;
+  node.opened_at = std::move(version);
+  file->keep_cache = 1;
+  if (fuse_reply_open(request, file) != 0) close(id);
+}
+
+void Calls::read(fuse_req_t request, NodeId id, size_t size, off_t offset, fuse_file_info*) {
+  const auto [version, inode] = as_it_was_opened(id);
+  buffer_.resize(std::max(buffer_.size(), size));
+  const MutableBytes into = MutableBytes(buffer_).first(size);
+  reply_bytes(request,
+              into.first(or_refuse(version->snapshot().files().read(inode, offset, into))));
+}
+
+void Calls::lseek(fuse_req_t request, NodeId id, off_t offset, int whence, fuse_file_info*) {
+  const auto [version, inode] = as_it_was_opened(id);
+  volume::FileSystem& files = version->snapshot().files();
+  fuse_reply_lseek(request, or_refuse(whence == SEEK_DATA ? files.seek_data(inode, offset)
+                                                          : files.seek_hole(inode, offset)));
+}
+
+void Calls::release(fuse_req_t request, NodeId id, fuse_file_info*) {
+  close(id);
+  fuse_reply_err(request, 0);
+}
+
+void Calls::close(NodeId id) {
+  Nodes::Node* node = nodes_.find(id);
+  if (node != nullptr && --node->opens == 0) node->opened_at.reset();
+}
+
+void Calls::opendir(fuse_req_t request, NodeId id, fuse_file_info* file) {
+  Seen seen = as_it_is_now(id);
+  open_folders_[file->fh = ++last_handle_] = std::move(seen);
+  if (fuse_reply_open(request, file) != 0) open_folders_.erase(last_handle_);
+}
+
+void Calls::readdir(fuse_req_t request, NodeId, size_t size, off_t offset, fuse_file_info* file) {
+  const Seen& folder = open_folders_.at(file->fh);
+  std::string entries(size, '\0');
+  size_t used = 0;
+  std::vector<Inode> listed;
+  folder.version->list(folder.inode, offset, [&](const volume::Listed& entry) {
+    struct stat status {};
+    status.st_ino = entry.inode;
+    status.st_mode = DTTOIF(entry.type);
+    const size_t length = fuse_add_direntry(request, &entries[used], size - used,
+                                            std::string(entry.name).c_str(), &status, entry.next);
+    if (length > size - used) return false;
+    used += length;
+    listed.push_back(entry.inode);
+    return true;
+  });
+  folder.version->snapshot().expect_attributes(listed);
+  fuse_reply_buf(request, entries.data(), used);
+}
+
+void Calls::releasedir(fuse_req_t request, NodeId, fuse_file_info* file) {
+  open_folders_.erase(file->fh);
+  fuse_reply_err(request, 0);
+}
+
+// Monitors ask this of every mount, so it does not count as looking.
+void Calls::statfs(fuse_req_t request, NodeId) {
+  struct statvfs status {};
+  status.f_bsize = status.f_frsize = volume::kBlockSize;
+  status.f_namemax = volume::kLongestName;
+  fuse_reply_statfs(request, &status);
+}
+
+void Calls::getxattr(fuse_req_t request, NodeId id, const char* name, size_t size) {
+  const auto [version, inode] = as_it_was_opened(id);
+  const volume::FileSystem::Xattrs all = version->xattrs(inode);
+  const auto found = all.find(name);
+  if (found == all.end()) throw Refusal{ENODATA};
+  reply_xattr(request, found->second, size);
+}
+
+void Calls::listxattr(fuse_req_t request, NodeId id, size_t size) {
+  const auto [version, inode] = as_it_was_opened(id);
+  std::string names;
+  for (const auto& [name, value] : version->xattrs(inode)) {
+    // The kernel guards their values, and leaves their names to us.
+    if (!name.starts_with("trusted.") || fuse_req_ctx(request)->uid == 0) names += name + '\0';
+  }
+  reply_xattr(request, bytes_of(names), size);
+}
+
+}  // namespace understudy::view

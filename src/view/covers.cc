@@ -1,0 +1,204 @@
+#include "view/covers.h"
+
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <mntent.h>
+#include <sys/file.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/vfs.h>
+
+#include "base/originals.h"
+#include "base/paths.h"
+#include "base/report.h"
+
+namespace understudy::view {
+namespace {
+
+constexpr const char* kViewType = "fuse.understudy";
+constexpr const char* kGuardType = "fuse.understudy-guard";
+
+// Whoever may write above the folder could otherwise lead root's mounts anywhere.
+Fd open_point(const Path& point) {
+  open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  return Fd(must(syscall(SYS_openat2, AT_FDCWD, point.c_str(), &how, sizeof how), "cannot open {}",
+                 point.string()));
+}
+
+std::string path_to(const Fd& fd) {
+  return fmt::format("/proc/self/fd/{}", fd.get());
+}
+
+void detach(const Path& point) {
+  must(umount2(path_to(open_point(point)).c_str(), MNT_DETACH), "cannot unmount {}",
+       point.string());
+}
+
+void refuse_link_of_user(const Path& link) {
+  struct stat status {};
+  if (lstat(link.c_str(), &status) == 0 && status.st_uid == 0) return;
+  throw Error("the symbolic link {} is not root's", link.string());
+}
+
+// The copy is private, or the guard would be passed on to it.
+void put_original_aside(const Path& point, const Fd& folder) {
+  const Path place = place_for_original(point);
+  if (original_of(point)) detach(place);
+  std::filesystem::create_directory(place);
+  const Fd copy(must(open_tree(folder.get(), "",
+                               OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH | AT_RECURSIVE),
+                     "cannot bind {}", point.string()));
+  mount_attr wanted{.attr_set = MOUNT_ATTR_RDONLY, .propagation = MS_PRIVATE};
+  must(mount_setattr(copy.get(), "", AT_EMPTY_PATH | AT_RECURSIVE, &wanted, sizeof wanted),
+       "cannot bind {}", point.string());
+  must(move_mount(copy.get(), "", AT_FDCWD, place.c_str(), MOVE_MOUNT_F_EMPTY_PATH),
+       "cannot mount on {}", place.string());
+}
+
+// libfuse would not mount on a guard, nor without following links.
+Fd mount_fuse(const Cover& cover, const Fd& point, const char* type) {
+  Fd device = open_file("/dev/fuse", O_RDWR);
+  const std::string source = fmt::format("{}:{}", cover.replica, cover.folder.string());
+  const std::string options = fmt::format(
+      "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other", device.get());
+  must(mount(source.c_str(), path_to(point).c_str(), type,
+             MS_RDONLY | MS_NOSUID | MS_NODEV | MS_NOATIME, options.c_str()),
+       "cannot mount on {}", cover.point.string());
+  return device;
+}
+
+// Several replicas of one host may want the same folder.
+Fd lock_covers() {
+  std::filesystem::create_directories(kOriginalsFolder);
+  std::filesystem::permissions(kOriginalsFolder, std::filesystem::perms::owner_all);
+  Fd lock = open_file(kOriginalsFolder, O_RDONLY | O_DIRECTORY);
+  must(flock(lock.get(), LOCK_EX), "cannot lock {}", kOriginalsFolder);
+  return lock;
+}
+
+void require_on_top(const Cover& cover) {
+  if (cover.is_on_top) return;
+  throw Error(
+      "another file system was mounted on {} after its cover; unmount that, and make it "
+      "part of local-fs.target",
+      cover.point.string());
+}
+
+}  // namespace
+
+std::vector<Cover> list_covers() {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                    endmntent);
+  if (!table) throw SystemError(errno, "cannot read /proc/self/mounts");
+  std::vector<Cover> covers;
+  std::vector<char> strings(64 * kKiB);
+  for (mntent entry{}; getmntent_r(table.get(), &entry, strings.data(), strings.size());) {
+    const std::string_view type = entry.mnt_type;
+    const std::string source = entry.mnt_fsname;
+    // Any user may mount a file system of that name, but not as root's.
+    const bool is_roots = hasmntopt(&entry, "user_id=0") != nullptr;
+    const auto known = std::ranges::find(covers, Path(entry.mnt_dir), &Cover::point);
+    const size_t colon = source.find(':');
+    if (known != covers.end()) {
+      known->is_on_top &= type == kViewType && !std::exchange(known->has_view, true);
+    } else if (type == kGuardType && is_roots && colon != std::string::npos) {
+      covers.push_back({source.substr(0, colon), source.substr(colon + 1), entry.mnt_dir});
+    }
+  }
+  return covers;
+}
+
+bool is_served(const Cover& cover) {
+  struct statfs status {};
+  return statfs(cover.point.c_str(), &status) == 0;
+}
+
+void remove_cover(const Cover& cover) {
+  require_on_top(cover);
+  if (cover.has_view) detach(cover.point);
+  detach(cover.point);
+  if (const std::optional<Path> original = original_of(cover.point)) {
+    detach(*original);
+    std::filesystem::remove(*original);
+  }
+  report_info("{} is no longer covered", cover.folder.string());
+}
+
+Covers::~Covers() try {
+  for (const Cover& cover : list_covers()) {
+    if (cover.replica == replica_ && cover.has_view && cover.is_on_top) detach(cover.point);
+  }
+} catch (const Error& error) {
+  report_warning("{}", error.what());
+  return;
+}
+
+std::set<Path> Covers::covered() const {
+  std::set<Path> folders;
+  for (const Cover& cover : list_covers()) {
+    if (cover.replica == replica_) folders.insert(cover.folder);
+  }
+  return folders;
+}
+
+std::vector<std::string> Covers::arrange(const std::set<Path>& folders,
+                                         const std::set<Path>& guard_only) {
+  const Fd lock = lock_covers();
+  std::vector<std::string> problems;
+  const auto attempt = [&](const Path& folder, const std::function<void()>& work) {
+    try {
+      work();
+    } catch (const std::exception& error) {
+      problems.push_back(fmt::format("{}: {}", folder.string(), error.what()));
+    }
+  };
+  std::map<Path, Cover> own;
+  for (const Cover& cover : list_covers()) {
+    if (cover.replica != replica_) continue;
+    own[cover.folder] = cover;
+    if (!folders.contains(cover.folder)) attempt(cover.folder, [&] { remove_cover(cover); });
+  }
+  std::erase_if(shown_, [&](const auto& each) {
+    return !folders.contains(each.first) || guard_only.contains(each.first);
+  });
+  for (const Path& folder : folders) {
+    attempt(folder, [&] {
+      const Cover cover = own.contains(folder) ? own.at(folder) : guard(folder);
+      require_on_top(cover);
+      if (cover.has_view && shown_.contains(folder)) return;
+      if (cover.has_view) detach(cover.point);
+      if (!guard_only.contains(folder)) show(cover);
+    });
+  }
+  return problems;
+}
+
+Cover Covers::guard(const Path& folder) {
+  Cover cover{replica_, folder, beneath_covers(folder, refuse_link_of_user).name};
+  for (const Cover& other : list_covers()) {
+    if (!is_within(cover.point, other.point)) continue;
+    throw Error("it is covered already, for replica \"{}\"", other.replica);
+  }
+  std::filesystem::create_directories(cover.point);
+  const Fd point = open_point(cover.point);
+  put_original_aside(cover.point, point);
+  // The kernel remembers what it is told once, and fails all else when the session has ended.
+  const Session session(nullptr, mount_fuse(cover, point, kGuardType));
+  struct statx status {};
+  must(statx(open_point(cover.point).get(), "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME,
+             &status),
+       "cannot inspect the guard on {}", cover.point.string());
+  return cover;
+}
+
+void Covers::show(const Cover& cover) {
+  shown_.erase(cover.folder);
+  Shown shown{make_present_(cover.folder)};
+  shown.session = std::make_unique<Session>(shown.present.get(),
+                                            mount_fuse(cover, open_point(cover.point), kViewType));
+  shown_.emplace(cover.folder, std::move(shown));
+  report_info("{} shows the group's files", cover.folder.string());
+}
+
+}  // namespace understudy::view

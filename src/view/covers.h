@@ -1,0 +1,55 @@
+// Covers a replica's data folders on its host. A cover is three mounts: the original, put aside;
+// a guard on the folder, which fails every call but `stat`; and the view on top. The first two need
+// no process, so the original stays hidden whatever becomes of this one.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "view/session.h"
+
+namespace understudy::view {
+
+struct Cover {
+  std::string replica;
+  Path folder;  // As in `data`.
+  Path point;   // Where it is mounted.
+  bool has_view = false;
+  bool is_on_top = true;  // Or else another file system has since been mounted there.
+};
+
+// Those of this mount namespace.
+std::vector<Cover> list_covers();
+// Whether the process that mounted its view is still there.
+bool is_served(const Cover& cover);
+void remove_cover(const Cover& cover);
+
+class Covers {
+ public:
+  // What a folder's view is to show.
+  using MakePresent = std::function<std::shared_ptr<Present>(const Path& folder)>;
+
+  Covers(std::string replica, MakePresent make_present)
+      : replica_(std::move(replica)), make_present_(std::move(make_present)) {}
+  // Leaves the guards.
+  ~Covers();
+
+  std::set<Path> covered() const;
+  // Covers those folders and no others. Returns why any could not be given its view.
+  std::vector<std::string> arrange(const std::set<Path>& folders, const std::set<Path>& guard_only);
+
+ private:
+  struct Shown {
+    std::shared_ptr<Present> present;
+    std::unique_ptr<Session> session;
+  };
+
+  Cover guard(const Path& folder);
+  void show(const Cover& cover);
+
+  std::string replica_;
+  MakePresent make_present_;
+  std::map<Path, Shown> shown_;
+};
+
+}  // namespace understudy::view

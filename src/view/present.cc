@@ -1,0 +1,71 @@
+#include "view/present.h"
+
+#include <thread>
+
+#include "base/report.h"
+
+namespace understudy::view {
+namespace {
+
+constexpr Duration kLease = 500ms;
+// The kernel counts in ticks, from when it has the reply.
+constexpr Duration kLeaseMargin = 20ms;
+// For this long after a failure, calls fail at once. A backup would otherwise wait for each file.
+constexpr Duration kRestAfterFailure = 2s;
+
+}  // namespace
+
+std::shared_ptr<Version> Present::get() {
+  if (version_ && Clock::now() < lease_end_) return version_;
+  std::this_thread::sleep_until(lease_end_);
+  tidy();
+  if (!version_ || Clock::now() - as_of_ > max_age_ / 2) ask();
+  if (!version_ && next_.valid()) take_next();
+  if (version_) lease_end_ = Clock::now() + kLease;
+  return version_;
+}
+
+void Present::require() {
+  adopt(supply_());
+}
+
+Duration Present::lease() const {
+  return std::max<Duration>(lease_end_ - kLeaseMargin - Clock::now(), 0ns);
+}
+
+void Present::tidy() {
+  if (Clock::now() < lease_end_) return;
+  if (has_arrived()) take_next();
+  if (!is_young(as_of_)) version_.reset();
+}
+
+bool Present::is_young(Instant as_of) const {
+  return Clock::now() + kLease - as_of < max_age_;
+}
+
+bool Present::has_arrived() const {
+  return next_.valid() && next_.wait_for(0s) == std::future_status::ready;
+}
+
+void Present::ask() {
+  if (next_.valid() || (!failure_.empty() && Clock::now() < failed_at_ + kRestAfterFailure)) return;
+  next_ = std::async(std::launch::async, supply_);
+}
+
+void Present::adopt(const Vouched& vouched) {
+  auto version = std::make_shared<Version>(vouched, top_);
+  if (!is_young(vouched.as_of)) throw Error("the group took too long to write a checkpoint");
+  version_ = std::move(version);
+  as_of_ = vouched.as_of;
+}
+
+void Present::take_next() try {
+  adopt(next_.get());
+  if (!std::exchange(failure_, {}).empty()) report_info("{} is shown again", top_.string());
+} catch (const std::exception& error) {
+  failed_at_ = Clock::now();
+  if (std::exchange(failure_, error.what()) == failure_) return;
+  report_warning("cannot bring {} up to date: {}", top_.string(), failure_);
+}
+
+}  // namespace understudy::view

@@ -1,0 +1,54 @@
+// Which version a view shows now. It asks for a newer one only while someone is looking.
+#pragma once
+
+#include <future>
+
+#include "view/version.h"
+
+namespace understudy::view {
+
+class Present {
+ public:
+  // Blocks until it has the files as they are now, or throws. It runs on another thread.
+  using Supply = std::function<Vouched()>;
+
+  Present(Supply supply, std::function<void()> cancel, Path top, Duration max_age)
+      : supply_(std::move(supply)),
+        cancel_(std::move(cancel)),
+        top_(std::move(top)),
+        max_age_(max_age) {}
+
+  // Waits if there is none that is young enough, and is null if none is to be had.
+  std::shared_ptr<Version> get();
+  // As a first get(), but throws an Error that says why.
+  void require();
+  // Makes the supply give up, for good. Any thread may call it.
+  void cancel() const { cancel_(); }
+  // For how long the kernel may remember what the last get() showed. All such times end together,
+  // before the version changes, so that one version's permissions never open another's files.
+  Duration lease() const;
+  // The replicas no longer have all of it.
+  void discard() { version_.reset(); }
+  // Lets go of what has grown too old, so that no replica keeps it for nobody.
+  void tidy();
+
+ private:
+  bool is_young(Instant as_of) const;
+  bool has_arrived() const;
+  void ask();
+  void adopt(const Vouched& vouched);
+  void take_next();
+
+  Supply supply_;
+  std::function<void()> cancel_;
+  Path top_;
+  Duration max_age_;
+  std::shared_ptr<Version> version_;
+  Instant as_of_;
+  Instant lease_end_;
+  std::string failure_;
+  Instant failed_at_;
+  std::future<Vouched> next_;
+};
+
+}  // namespace understudy::view

@@ -1,0 +1,64 @@
+// What a view shows of one checkpoint: the data folders, and the way to them, and nothing else of
+// the volume.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "volume/snapshot.h"
+
+namespace understudy::view {
+
+using volume::Inode;
+
+struct Ownership {
+  uint32_t permissions = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
+// A group's files, as a replica has vouched for them.
+struct Vouched {
+  std::shared_ptr<volume::Snapshot> snapshot;
+  Instant as_of;  // It has every write that was acknowledged by then.
+  std::vector<std::string> data;
+  // The folders above them, as on that replica's host. They may be all that protects the data.
+  std::map<std::string, Ownership> above;
+};
+
+class Version {
+ public:
+  // Throws an Error unless `top` is a folder that it shows.
+  Version(const Vouched& vouched, const Path& top);
+
+  volume::Snapshot& snapshot() const { return *snapshot_; }
+  Inode top() const { return top_; }
+
+  // As in volume::FileSystem.
+  int64_t lookup(Inode directory, std::string_view name) const;
+  void list(Inode directory, uint64_t offset,
+            const std::function<bool(const volume::Listed&)>& visit) const;
+  volume::Attributes attributes(Inode inode) const;
+  volume::FileSystem::Xattrs xattrs(Inode inode) const;
+
+  // What makes an inode the same one in another version. A folder stays so for as long as it is
+  // shown, and anything else until it changes in any way.
+  uint64_t identity(Inode inode) const;
+  bool shows(Inode inode, uint64_t its_identity) const;
+
+ private:
+  struct Way {
+    Ownership ownership{0755};
+    std::map<std::string, Inode, std::less<>> leads_to;
+  };
+
+  void add_data_folder(const Path& folder, const std::map<std::string, Ownership>& above);
+  bool is_below_top(Inode directory) const;
+
+  std::shared_ptr<volume::Snapshot> snapshot_;
+  volume::FileSystem& files_;
+  std::map<Inode, Way> ways_;
+  Inode top_ = volume::kRootInode;
+};
+
+}  // namespace understudy::view

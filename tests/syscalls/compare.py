@@ -6,6 +6,8 @@ checkpoints. So this also shows that each call is deterministic and that its sta
 
 import argparse
 import difflib
+import json
+import os
 import re
 import subprocess
 import sys
@@ -32,11 +34,25 @@ def run_native(command, scratch):
     return cases_in(output.read_text(errors="replace"))
 
 
-def run_hosted(command, scratch, build, restores):
+def configuration(command, data, settings):
+    replicas = ", ".join(f'{{name = "r{n}", address = "127.0.0.1:{n}"}}' for n in (1, 2, 3))
+    environment = ", ".join(f'{name} = "{value}"' for name, value in os.environ.items()
+                            if name.startswith("SUITE_"))
+    return "\n".join([
+        f'key_file = "{data.parent}/key"', 'gateway = [{name = "g", address = "127.0.0.1:4"}]',
+        "[[group]]", 'name = "suite"', 'virtual_address = "198.18.0.1"', f"replicas = [{replicas}]",
+        f"command = {json.dumps(list(map(str, command)))}", f'data = ["{data}"]',
+        f'directory = "{data}"', f"environment = {{{environment}}}", *settings])
+
+
+def run_hosted(command, scratch, arguments):
+    os.environ["SUITE_IS_HOSTED"] = "1"
+    file = scratch / "understudy.toml"
+    file.write_text(configuration(command, new_folder(scratch, "hosted"), arguments.set))
     check = subprocess.run(
-        [build / "understudy", "check", "--until-exit", "--seconds=600", f"--restores={restores}",
-         "--env=SUITE_IS_HOSTED=1", "--data", new_folder(scratch, "hosted"),
-         "--keep", scratch / "state", "--", *command])
+        [arguments.build / "understudy", "check", "--until-exit", "--seconds=600",
+         f"--restores={arguments.restores}", "--keep", scratch / "state", "--config", file,
+         "--group=suite"])
     output = scratch / "state/first/logs/output.log"
     cases = cases_in(output.read_text(errors="replace")) if output.exists() else {}
     return check.returncode == 0, cases
@@ -47,14 +63,20 @@ def main():
     parser.add_argument("prefix", nargs="?", default="", help="of the cases to run, as in Pipe.")
     parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[2] / "build")
     parser.add_argument("--restores", type=int, default=200)
+    parser.add_argument("--set", action="append", default=[], metavar="SETTING",
+                        help="a line for the group's configuration")
+    parser.add_argument("--seeds", nargs=2, metavar=("FIRST", "COUNT"),
+                        help="for the RandomMappings cases")
     arguments = parser.parse_args()
+    if arguments.seeds:
+        os.environ["SUITE_FIRST_SEED"], os.environ["SUITE_SEEDS"] = arguments.seeds
     command = [arguments.build.resolve() / "tests/syscalls_test", arguments.prefix]
 
     with tempfile.TemporaryDirectory(prefix="syscalls-") as name:
         scratch = Path(name)
         scratch.chmod(0o755)
         native = run_native(command, scratch)
-        replayed, hosted = run_hosted(command, scratch, arguments.build, arguments.restores)
+        replayed, hosted = run_hosted(command, scratch, arguments)
 
     wrong = [name for name, seen in native.items()
              if seen != hosted.get(name) or seen[-1:] != ["passed"]]

@@ -6,24 +6,15 @@
 #include <sys/uio.h>
 
 #include <cstring>
-#include <random>
 
 #include "tests/syscalls/file_support.h"
 #include "tests/syscalls/inet_support.h"
+#include "tests/syscalls/random_steps.h"
 
 namespace understudy::syscalls {
 namespace {
 
-using Steps = std::vector<std::function<void()>>;
-
-class RandomCalls : public testing::Test {
- protected:
-  off_t below(off_t limit) { return static_cast<off_t>(chance_() % limit); }
-  void take_one_of(const Steps& steps) { steps[below(std::ssize(steps))](); }
-
- private:
-  std::mt19937 chance_{1};
-};
+class RandomCalls : public RandomSteps {};
 
 TEST_F(RandomCalls, OnOneFileThatIsAlsoMapped) {
   constexpr off_t kSpan = 70'000;

@@ -1,7 +1,5 @@
 #include "runtime/carrier/host_memory.h"
 
-#include <sys/mman.h>
-
 #include "runtime/host/failure.h"
 
 namespace understudy::runtime {
@@ -12,6 +10,11 @@ void expect_of_host(bool succeeded, std::string_view what) {
                      fmt::format("cannot {} the server's memory: {}; this machine needs more "
                                  "memory, or a higher sysctl vm.max_map_count",
                                  what, std::strerror(errno)));
+}
+
+void protect_on_host(AddressRange range, int protection) {
+  expect_of_host(mprotect(pointer_to(range.start), range.size(), effective(protection)) == 0,
+                 "protect");
 }
 
 // The host may hold one region as several mappings, which older kernels cannot move at once.

@@ -10,6 +10,7 @@
 #include "base/position.h"
 #include "base/server_spec.h"
 #include "base/time.h"
+#include "runtime/channel/host_limits.h"
 
 namespace understudy::runtime {
 
@@ -75,7 +76,7 @@ struct UntouchedMemory {
 };
 
 using Control = std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed,
-                             VolumeRoom, UntouchedMemory, Stop>;
+                             VolumeRoom, UntouchedMemory, Stop, HostLimits>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.

@@ -20,7 +20,8 @@ MemoryImage::MemoryImage(AddressSpace& space)
     : carrier_(space.carrier()),
       id_(space.id()),
       regions_(space.regions().snapshot()),
-      stacks_(space.park_stacks()) {
+      stacks_(space.park_stacks()),
+      has_folded_stacks_(space.has_folded_stacks()) {
   // Joining up pages that relatives share would give each of them a copy.
   const bool repairs = space.regions().charged_bytes() >= kLeastToRepair && !space.has_relatives();
   carrier_.leave_errand([this, repairs] {
@@ -39,6 +40,7 @@ void MemoryImage::attach_to(volume::Draft& draft) {
 }
 
 void MemoryImage::attach_frozen(volume::Draft& draft) {
+  if (has_folded_stacks_) HostMappings::make_all_readable();
   const PageMap page_map;
   for (const RegionsSnapshot::Stretch& stretch : regions_->private_memory) {
     const auto [start, end] = stretch.range;
@@ -74,8 +76,7 @@ void restore_memory(AddressSpace& space, volume::Volume& volume) {
   uint64_t stored = 0;
   for (const auto& [start, size] : extents) stored += size;
   // A huge page around each touched one would fill in all the rest, which is slow and may not fit.
-  const bool sparse =
-      space.regions().charged_bytes() > std::min(host.server.memory_limit, 2 * stored + kGiB);
+  const bool sparse = space.regions().charged_bytes() > std::min(memory_size(), 2 * stored + kGiB);
   space.carrier().call([&] {
     const bool suspend_huge_pages = sparse && prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 0;
     if (suspend_huge_pages) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/server_spec.h"
+#include "runtime/channel/host_limits.h"
 #include "runtime/host/clocks.h"
 #include "runtime/host/digest.h"
 #include "runtime/host/notices.h"
@@ -13,9 +14,10 @@
 namespace understudy::runtime {
 
 struct Host {
-  Index entry = 0;                // The last one taken.
-  ServerSpec server;              // From the last Start.
-  uint64_t untouched_memory = 0;  // As last logged.
+  Index entry = 0;    // The last one taken.
+  ServerSpec server;  // From the last Start.
+  HostLimits limits;  // As last logged, like the next.
+  int64_t untouched_memory = 0;
   Clocks clocks;
   Random random;
   Digest digest;
@@ -24,6 +26,11 @@ struct Host {
 };
 
 inline Host host;
+
+// How much memory the server is told that it has.
+inline uint64_t memory_size() {
+  return host.server.memory_limit != 0 ? host.server.memory_limit : host.limits.machine_memory;
+}
 
 template <class... Args>
 void notice(fmt::format_string<Args...> format, Args&&... args) {

@@ -8,21 +8,14 @@ namespace understudy::runtime {
 namespace {
 
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
+// A change to one range can split a mapping at each of its ends.
+constexpr uint64_t kEnds = 2;
 
 bool host_marks_guards = true;  // Until it refuses.
+uint64_t all_grown_bytes = 0;
 
 bool may_be_marked(const Region& region) {
   return region.kind == Region::kStack && region.untouched;
-}
-
-// As on processors without protection keys, whatever is accessible can be read.
-int effective(int protection) {
-  return protection == PROT_NONE ? PROT_NONE : protection | PROT_READ;
-}
-
-void protect_on_host(AddressRange range, int protection) {
-  expect_of_host(mprotect(pointer_to(range.start), range.size(), effective(protection)) == 0,
-                 "protect");
 }
 
 void map_on_host(const Region& region, int protection) {
@@ -52,16 +45,17 @@ void map_with_content(const Region& region) {
 // Under each thread's stack lies an inaccessible page. Where the host can mark it in the page table
 // instead, all stacks merge into one mapping. That nearly halves the time to fork thousands of
 // them, and keeps them from exhausting vm.max_map_count.
-void mark_if_guard(const Region* region) {
+bool mark_if_guard(const Region* region) {
   if (!host_marks_guards || !region || !may_be_marked(*region) ||
       region->range.size() > kLargestGuard)
-    return;
+    return false;
   protect_on_host(region->range, kReadWrite);
   if (madvise(pointer_to(region->range.start), region->range.size(), kMadviseInstallGuard) == 0) {
-    return;
+    return true;
   }
   host_marks_guards = false;
   protect_on_host(region->range, PROT_NONE);
+  return false;
 }
 
 void discard_on_host(AddressRange range) {
@@ -110,7 +104,12 @@ std::shared_ptr<AddressSpace> AddressSpace::create(uint32_t id) {
   return std::shared_ptr<AddressSpace>(new AddressSpace(id, Carrier::spawn()));
 }
 
+uint64_t AddressSpace::grown_bytes_of_all() {
+  return all_grown_bytes;
+}
+
 AddressSpace::~AddressSpace() {
+  all_grown_bytes -= grown_bytes_;
   if (parked_) or_fail([this] { parked_->copy_all(); });
 }
 
@@ -119,10 +118,17 @@ std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id) {
   std::shared_ptr<AddressSpace> child(new AddressSpace(id, Carrier::fork()));
   child->lineage_ = lineage_;
   child->regions_ = regions_;
+  child->inherited_bytes_ = regions_.charged_bytes();
+  child->host_mappings_ = host_mappings_;
   child->heap = heap;
   child->trampoline_areas = trampoline_areas;
   for (const auto& entry : regions_.all()) {
     const Region& region = entry.second;
+    if (region.locked) {
+      Region unlocked = region;
+      unlocked.locked = false;
+      child->regions_.put(std::move(unlocked));
+    }
     if (region.on_fork == Region::kWipe) child->carrier_->call([&] { child->discard(region); });
     if (region.on_fork == Region::kDrop) child->carrier_->call([&] { child->unmap(region.range); });
   }
@@ -137,7 +143,9 @@ bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
     if (!region || !(effective(region->protection) & protection)) return false;
     const Address usable = usable_end(*region);
     if (start >= usable) return false;
-    if (!region->maps_descriptor() && !(parked_ && region->kind == Region::kStack)) {
+    if (region->kind == Region::kStack && (parked_ || has_folded_stacks())) {
+      unfold(*region);
+    } else if (!region->maps_descriptor()) {
       windows_[next_window_++ % windows_.size()] = {region->range.start, region->range.size(),
                                                     effective(region->protection)};
     }
@@ -148,29 +156,66 @@ bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
 
 void AddressSpace::record(Region region) {
   charge_work(kMappingWork);
-  windows_ = {};
   regions_.put(std::move(region));
+  regions_changed();
+}
+
+void AddressSpace::regions_changed() {
+  windows_ = {};
+  const uint64_t grown = std::max(regions_.charged_bytes(), inherited_bytes_) - inherited_bytes_;
+  all_grown_bytes += grown - std::exchange(grown_bytes_, grown);
+}
+
+void AddressSpace::make_room_on_host(uint64_t mappings) {
+  if (!host_mappings_.has_room(mappings)) {
+    unpark(kAllOfGuest);
+    windows_ = {};
+    host_mappings_.make_room(regions_, [](const Region& part) { map_on_host(part, kReadWrite); });
+  }
+  host_mappings_.expect_more(mappings);
+}
+
+bool AddressSpace::unfold(const Region& region) {
+  if (!has_folded_stacks()) return false;
+  host_mappings_.keep_open(region);
+  if (!host_mappings_.is_folded(region.range)) return false;
+  make_room_on_host(kEnds);
+  host_mappings_.unfold(region);
+  return true;
+}
+
+bool AddressSpace::bring_back_stack(Address address) {
+  if (unpark({address, address + 1})) return true;
+  const Region* region = regions_.find(address);
+  return region && region->protection != PROT_NONE && unfold(*region);
 }
 
 void AddressSpace::map(Region region) {
+  make_room_on_host(kEnds);
   unpark(region.range);
+  host_mappings_.forget(region.range);
   region.untouched = region.protection == PROT_NONE && !region.content;
   map_with_content(region);
+  if (may_be_marked(region)) HostMappings::prepare_for_folding(regions_, region.range);
   record(std::move(region));
 }
 
 void AddressSpace::unmap(AddressRange range) {
+  make_room_on_host(kEnds);
   unpark(range);
+  host_mappings_.forget(range);
   expect_of_host(munmap(pointer_to(range.start), range.size()) == 0, "unmap");
   charge_work(kMappingWork);
-  windows_ = {};
   regions_.remove(range);
+  regions_changed();
 }
 
 void AddressSpace::protect(Region part, uint8_t protection) {
   if (part.protection == protection) return;
   const Address start = part.range.start;
+  make_room_on_host(kEnds + (part.kind == Region::kStack ? kEnds : 0));
   unpark({start - kLargestGuard, part.range.end});
+  host_mappings_.forget(part.range);
   if (may_be_marked(part)) madvise(pointer_to(start), part.range.size(), kMadviseRemoveGuard);
   protect_on_host(part.range, protection);
   part.protection = protection;
@@ -179,22 +224,28 @@ void AddressSpace::protect(Region part, uint8_t protection) {
   mark_if_guard(regions_.find(start - 1));
 }
 
-void AddressSpace::set_on_fork(Region part, Region::OnFork on_fork) {
-  part.on_fork = on_fork;
+void AddressSpace::relabel(Region part) {
+  unfold(part);
   record(std::move(part));
 }
 
 void AddressSpace::discard(const Region& part) {
   if (part.shared || part.kind == Region::kTrampolines) return;
   unpark(part.range);
-  if (part.is_copy()) return map_with_content(part);
+  if (part.is_copy()) {
+    make_room_on_host(kEnds);
+    return map_with_content(part);
+  }
   if (part.content || !part.is_charged()) return discard_on_host(part.range);
   discard_keeping_huge_pages(part.range, regions_.find(part.range.start)->range);
 }
 
 void AddressSpace::move(Region part, Address to) {
+  make_room_on_host(2 * kEnds);
+  unfold(part);
   unpark(part.range);
   unpark({to, to + part.range.size()});
+  host_mappings_.forget({to, to + part.range.size()});
   move_on_host(part.range.start, part.range.size(), to);
   regions_.remove(part.range);
   part.range = {to, to + part.range.size()};
@@ -203,6 +254,7 @@ void AddressSpace::move(Region part, Address to) {
 
 void AddressSpace::overwrite_code(Address address, ByteView code) {
   charge_work(kMappingWork);
+  make_room_on_host(kEnds);
   const AddressRange pages{page_floor(address), page_ceiling(address + code.size())};
   protect_on_host(pages, kReadWrite);
   std::memcpy(pointer_to(address), code.data(), code.size());
@@ -213,13 +265,18 @@ void AddressSpace::overwrite_code(Address address, ByteView code) {
 // bringing one back costs ten times what forking it does, which only a server with time to spare
 // can spread out unnoticed.
 std::shared_ptr<ParkedStacks> AddressSpace::park_stacks() {
-  const bool worthwhile =
-      host_marks_guards && load_.mostly_idle() && !regions_.snapshot()->stack_spans.empty();
+  const size_t spans = regions_.snapshot()->stack_spans.size();
+  const bool worthwhile = host_marks_guards && load_.mostly_idle() && spans != 0;
   if (!worthwhile && !parked_) return nullptr;
   carrier_->call([&] {
     unpark(kAllOfGuest);
     windows_ = {};
-    parked_ = worthwhile ? ParkedStacks::park(regions_.snapshot()) : nullptr;
+    parked_ = nullptr;
+    if (!worthwhile) return;
+    make_room_on_host(kEnds * (ParkedStacks::kMostScatteredRuns + 2 * spans));
+    if (host_mappings_.has_room(0) && !has_folded_stacks()) {
+      parked_ = ParkedStacks::park(regions_.snapshot());
+    }
   });
   return parked_;
 }
@@ -229,18 +286,25 @@ void AddressSpace::between_entries() {
   if (parked_ && parked_->bring_back_some()) parked_.reset();
 }
 
+// Stacks and their guards are filled as one mapping, so that they can merge again.
 void AddressSpace::restore(const std::function<void()>& fill) {
   const auto while_filling = [](const Region& region) -> int {
+    if (region.may_fold()) return kReadWrite;
     return region.shared || region.untouched ? region.protection : kReadWrite;
   };
-  for (const auto& [start, region] : regions_.all()) {
-    map_on_host(region, while_filling(region));
-    mark_if_guard(&region);
-  }
+  regions_changed();
+  for (const auto& [start, region] : regions_.all()) map_on_host(region, while_filling(region));
   fill();
   for (const auto& [start, region] : regions_.all()) {
-    if (region.protection != while_filling(region))
+    if (!region.may_fold() && region.protection != while_filling(region)) {
       protect_on_host(region.range, region.protection);
+    }
+  }
+  host_mappings_.expect_more(regions_.mapping_cost());
+  for (const auto& [start, region] : regions_.all()) {
+    if (!region.may_fold() || region.protection != PROT_NONE || mark_if_guard(&region)) continue;
+    protect_on_host(region.range, PROT_NONE);
+    make_room_on_host(kEnds);
   }
 }
 

@@ -7,13 +7,15 @@
 
 #include "runtime/carrier/carrier.h"
 #include "runtime/carrier/load_meter.h"
+#include "runtime/kernel/host_mappings.h"
 #include "runtime/kernel/parked_stacks.h"
 #include "runtime/kernel/regions.h"
 
 namespace understudy::runtime {
 
 // Whatever changes memory must run in this space's carrier, and expects valid, whole pages. If the
-// host refuses, that is this machine's failure and never a result for the server.
+// host refuses, that is this machine's failure and never a result for the server: callers first
+// check the logged limits (memory/allowance.h).
 class AddressSpace {
  public:
   // Empty, in a new carrier.
@@ -29,6 +31,9 @@ class AddressSpace {
   // Whether the host may share its private pages with another living space.
   bool has_relatives() const { return lineage_.use_count() > 1; }
 
+  // The sum over all spaces of what each is charged beyond what it inherited from a fork.
+  static uint64_t grown_bytes_of_all();
+
   // Whether touching the range in that way would not fault.
   bool allows(Address start, uint64_t size, int protection) {
     for (const Window& window : windows_) {
@@ -43,7 +48,8 @@ class AddressSpace {
   void unmap(AddressRange range);
   // These take a part of one region, as Regions::within() gives it.
   void protect(Region part, uint8_t protection);
-  void set_on_fork(Region part, Region::OnFork on_fork);
+  // It differs in `on_fork` or `locked`, of which the host knows nothing.
+  void relabel(Region part);
   void discard(const Region& part);
   void move(Region part, Address to);
 
@@ -52,17 +58,21 @@ class AddressSpace {
   // For a checkpoint, from any carrier. Null if there is nothing to gain. The methods above bring
   // back what they concern, so the server cannot tell.
   std::shared_ptr<ParkedStacks> park_stacks();
-  // Returns whether any of the range was parked.
-  bool unpark(AddressRange range) { return parked_ && parked_->bring_back(range); }
+  // After a fault. If a stack had been parked or folded there, it is back, and this returns true.
+  bool bring_back_stack(Address address);
+  bool has_folded_stacks() const { return host_mappings_.has_folded(); }
   void between_entries();
 
   // After loading: maps everything, has `fill` write the saved pages, and then protects them.
   void restore(const std::function<void()>& fill);
 
-  void fields(auto& archive) { archive(regions_, heap, trampoline_areas); }
+  void fields(auto& archive) {
+    archive(regions_, inherited_bytes_, heap, trampoline_areas, locks_new_mappings);
+  }
 
   AddressRange heap;  // What brk has given.
   std::vector<Address> trampoline_areas;
+  bool locks_new_mappings = false;
 
  private:
   // A recently used region.
@@ -75,11 +85,19 @@ class AddressSpace {
   AddressSpace(uint32_t id, Carrier::Handle carrier);
   bool look_up(Address start, uint64_t size, int protection);
   void record(Region region);
+  void regions_changed();
+  bool unpark(AddressRange range) { return parked_ && parked_->bring_back(range); }
+  bool unfold(const Region& region);
+  // Precedes whatever may add that many to the host's mappings.
+  void make_room_on_host(uint64_t mappings);
 
   uint32_t id_;
   Carrier::Handle carrier_;
   std::shared_ptr<const void> lineage_ = std::make_shared<char>();
   Regions regions_;
+  uint64_t inherited_bytes_ = 0;
+  uint64_t grown_bytes_ = 0;
+  HostMappings host_mappings_;
   std::shared_ptr<ParkedStacks> parked_;
   LoadMeter load_;
   std::array<Window, 4> windows_{};

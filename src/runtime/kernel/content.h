@@ -10,6 +10,11 @@ namespace understudy::runtime {
 // None of this ever waits for the host: a host file is fetched whole before it is opened.
 class Content : public Object {
  public:
+  Content() { ++count_; }
+  ~Content() override { --count_; }
+  // Each may take one of the host's descriptors.
+  static uint64_t count() { return count_; }
+
   virtual uint64_t size() const = 0;
   // Short only at the end of the file.
   virtual size_t read(uint64_t offset, MutableBytes into) const = 0;
@@ -28,6 +33,9 @@ class Content : public Object {
 
   virtual std::string path() const = 0;
   virtual uint64_t inode_number() const = 0;
+
+ private:
+  static inline uint64_t count_ = 0;
 };
 
 }  // namespace understudy::runtime

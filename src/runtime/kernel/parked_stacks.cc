@@ -13,8 +13,6 @@ namespace {
 
 // Each takes about 10 µs from the server.
 constexpr int kRunsAtATime = 4;
-// Each run that is back amid others that are away costs two of vm.max_map_count's 65,530.
-constexpr size_t kMostScatteredRuns = 8192;
 
 // Free addresses that lie within their gigabytes as `range` does.
 std::optional<Address> reserve_place_for(AddressRange range) {

@@ -19,6 +19,9 @@ namespace understudy::runtime {
 
 class ParkedStacks {
  public:
+  // Each run that is back amid others that are away costs the host two mappings.
+  static constexpr size_t kMostScatteredRuns = 8192;
+
   // Pages, by their addresses in the server.
   using Copy = std::vector<std::pair<Address, Bytes>>;
 

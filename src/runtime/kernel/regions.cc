@@ -9,8 +9,12 @@ bool continues(const Region& low, const Region& high) {
   return low.range.end == high.range.start && low.protection == high.protection &&
          low.kind == high.kind && low.on_fork == high.on_fork && low.shared == high.shared &&
          low.may_write == high.may_write && low.untouched == high.untouched &&
-         low.content == high.content && low.file == high.file &&
+         low.locked == high.locked && low.content == high.content && low.file == high.file &&
          (!low.content || low.offset + low.range.size() == high.offset);
+}
+
+bool are_joined(const Region& low, const Region& high) {
+  return low.range.end == high.range.start && low.may_fold() && high.may_fold();
 }
 
 AddressRange clamp_to_mappings(AddressRange range) {
@@ -106,6 +110,36 @@ void Regions::remove_gap(AddressRange gap) {
   gaps_.erase({gap.size(), gap.start});
 }
 
+void Regions::count(Map::const_iterator position, int64_t sign) {
+  const Region& region = position->second;
+  const uint64_t bytes = sign * region.range.size();
+  mapped_bytes_ += bytes;
+  if (region.is_charged()) charged_bytes_ += bytes;
+  if (region.is_data()) data_bytes_ += bytes;
+  if (region.locked) locked_bytes_ += bytes;
+  const auto next = std::next(position);
+  if (next != regions_.end() && are_joined(region, next->second)) joints_ += sign;
+  if (position != regions_.begin() && are_joined(std::prev(position)->second, region)) {
+    joints_ += sign;
+  }
+  snapshot_.reset();
+}
+
+// Near the limit, the change is tried on a copy of what it concerns.
+bool Regions::has_room_to_replace(AddressRange range, const Region* region, uint64_t limit) const {
+  constexpr uint64_t kMostGrowth = 3;
+  if (mapping_cost() + kMostGrowth <= limit) return true;
+  Regions trial;
+  for (auto at = first_ending_after(range.start - 1);
+       at != regions_.end() && at->first <= range.end; ++at) {
+    trial.insert(at->second);
+  }
+  const uint64_t before = trial.cost_in_thirds();
+  region ? trial.put(*region) : trial.remove(range);
+  const uint64_t after = trial.cost_in_thirds();
+  return after <= before || cost_in_thirds() + (after - before) <= 3 * limit;
+}
+
 void Regions::insert(Region region) {
   const AddressRange range = region.range;
   const auto next = regions_.lower_bound(range.start);
@@ -113,21 +147,16 @@ void Regions::insert(Region region) {
   remove_gap(gap);
   add_gap({gap.start, range.start});
   add_gap({range.end, gap.end});
-  snapshot_.reset();
-  mapped_bytes_ += range.size();
-  if (region.is_charged()) charged_bytes_ += range.size();
-  regions_.emplace_hint(next, range.start, std::move(region));
+  count(regions_.emplace_hint(next, range.start, std::move(region)), 1);
 }
 
 Region Regions::extract(Map::const_iterator position) {
   const auto next = std::next(position);
   remove_gap(gap_before(position));
   remove_gap(gap_before(next));
+  count(position, -1);
   Region region = std::move(regions_.extract(position).mapped());
   add_gap(gap_before(next));
-  snapshot_.reset();
-  mapped_bytes_ -= region.range.size();
-  if (region.is_charged()) charged_bytes_ -= region.range.size();
   return region;
 }
 

@@ -25,6 +25,7 @@ struct Region {
   OnFork on_fork = kCopy;
   bool shared = false;
   bool may_write = true;
+  bool locked = false;
   bool untouched = false;  // It has never been accessible, so checkpoints need not look at it.
   Ref<Content> content;    // Null for private, anonymous memory.
   uint64_t offset = 0;
@@ -35,6 +36,13 @@ struct Region {
   bool is_copy() const { return content && !maps_descriptor(); }
   // Counts against the memory limit. Stacks are mostly never touched, so they do not.
   bool is_charged() const { return ((protection & PROT_WRITE) && kind != kStack) || is_copy(); }
+  // Counts against RLIMIT_DATA.
+  bool is_data() const { return (protection & PROT_WRITE) && !shared && range.end != kStackTop; }
+  // A stack or a guard, which the host can hold in one mapping with its like: see host_mappings.h.
+  bool may_fold() const {
+    return kind == kStack && !content && on_fork == kCopy &&
+           (protection == PROT_NONE || protection == (PROT_READ | PROT_WRITE));
+  }
   Region part(AddressRange within) const;
 };
 
@@ -61,6 +69,15 @@ class Regions {
   const Map& all() const { return regions_; }
   uint64_t mapped_bytes() const { return mapped_bytes_; }
   uint64_t charged_bytes() const { return charged_bytes_; }
+  uint64_t data_bytes() const { return data_bytes_; }
+  uint64_t locked_bytes() const { return locked_bytes_; }
+  // No fewer than the mappings that any host needs for them. A run of stacks and guards needs one.
+  // Each further member counts a third, so that freeing a stack, which splits the run, adds
+  // nothing.
+  uint64_t mapping_cost() const { return (cost_in_thirds() + 2) / 3; }
+  // Whether that stays within `limit`, or at least does not grow, if the range is replaced with
+  // `region` or with nothing.
+  bool has_room_to_replace(AddressRange range, const Region* region, uint64_t limit) const;
 
   const Region* find(Address address) const;
   // The regions that overlap the range, cut to it.
@@ -88,6 +105,8 @@ class Regions {
   AddressRange gap_before(Map::const_iterator next) const;
   void add_gap(AddressRange gap);
   void remove_gap(AddressRange gap);
+  uint64_t cost_in_thirds() const { return 3 * regions_.size() - 2 * joints_; }
+  void count(Map::const_iterator position, int64_t sign);
   void insert(Region region);
   Region extract(Map::const_iterator position);
 
@@ -95,6 +114,9 @@ class Regions {
   std::set<std::pair<uint64_t, Address>> gaps_;  // Sizes and starts.
   uint64_t mapped_bytes_ = 0;
   uint64_t charged_bytes_ = 0;
+  uint64_t data_bytes_ = 0;
+  uint64_t locked_bytes_ = 0;
+  uint64_t joints_ = 0;  // Between regions that may fold.
   mutable std::shared_ptr<const RegionsSnapshot> snapshot_;
 };
 

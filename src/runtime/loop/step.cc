@@ -10,6 +10,7 @@
 #include "runtime/host/host.h"
 #include "runtime/host/replica.h"
 #include "runtime/io/timer_file.h"
+#include "runtime/kernel/host_mappings.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/loop/scheduler.h"
 #include "runtime/memory/untouched.h"
@@ -89,7 +90,13 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const Reload&) { fs::reload(); },
                  [](const HostAnswer& answer) { take_answer(answer); },
                  [](const VolumeRoom& room) { fs::set_room(room.bytes); },
-                 [](const UntouchedMemory& memory) { host.untouched_memory = memory.bytes; },
+                 [](const UntouchedMemory& memory) {
+                   host.untouched_memory = static_cast<int64_t>(memory.bytes);
+                 },
+                 [](const HostLimits& limits) {
+                   host.limits = limits;
+                   HostMappings::reread_host_limit();
+                 },
                  [](const Reseed& reseed) { host.random.mix(reseed.seed); },
                  [](const LoggedDigest&) {},
              },

@@ -94,11 +94,10 @@ void save_context(const ucontext_t& context, Registers& registers) {
 }
 
 // If so, it is back now, and the instruction can run again as after any page fault.
-bool touched_parked_stack(const siginfo_t& fault) {
+bool touched_absent_stack(const siginfo_t& fault) {
   const auto address = reinterpret_cast<Address>(fault.si_addr);
-  return fault.si_code == SEGV_MAPERR && address < kGuestEnd && or_fail([&] {
-           return current_space().unpark({address, address + 1});
-         });
+  return fault.si_code != SI_KERNEL && address < kGuestEnd &&
+         or_fail([&] { return current_space().bring_back_stack(address); });
 }
 
 // Returns true if the server is to be abandoned where it is.
@@ -151,7 +150,7 @@ extern "C" void understudy_handle_signal(int number, siginfo_t* info, ucontext_t
   } else if (fs_base == processor.fs_base) {
     report_own_fault(number);
     return die_of(number);
-  } else if (number == SIGSEGV && touched_parked_stack(*info)) {
+  } else if (number == SIGSEGV && touched_absent_stack(*info)) {
     return;
   }
   save_context(*context, *processor.registers);

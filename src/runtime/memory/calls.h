@@ -20,5 +20,9 @@ Result sys_madvise(Thread& thread, Address start, uint64_t size, int advice);
 Result sys_mincore(Thread& thread, Address start, uint64_t size, Address resident);
 Result sys_msync(Thread& thread, Address start, uint64_t size, int flags);
 Result sys_mlock(Thread& thread, Address start, uint64_t size);
+Result sys_mlock2(Thread& thread, Address start, uint64_t size, int flags);
+Result sys_munlock(Thread& thread, Address start, uint64_t size);
+Result sys_mlockall(Thread& thread, int flags);
+Result sys_munlockall(Thread& thread);
 
 }  // namespace understudy::runtime

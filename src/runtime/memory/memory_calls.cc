@@ -6,6 +6,7 @@
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
+#include "runtime/memory/allowance.h"
 #include "runtime/memory/calls.h"
 #include "runtime/memory/shared_memory.h"
 
@@ -28,23 +29,6 @@ AddressRange mapped_pages_at(Thread& thread, Address start, uint64_t size) {
   const AddressRange range = pages_at(start, size, ENOMEM);
   if (!space_of(thread).regions().covers(range)) fail(ENOMEM);
   return range;
-}
-
-// Whether the process may gain that much writable memory.
-bool has_room(Thread& thread, uint64_t gain) {
-  const uint64_t total = space_of(thread).regions().charged_bytes() + gain;
-  const uint64_t limit = host.server.memory_limit;
-  if (gain == 0 || limit == 0 || total <= limit + host.untouched_memory) return true;
-  notice("the server was refused memory: a process has reached memory_limit, {} bytes", limit);
-  return false;
-}
-
-uint64_t uncharged_bytes(const Regions& regions, AddressRange range) {
-  uint64_t bytes = range.size();
-  for (const Region& part : regions.within(range)) {
-    if (part.is_charged()) bytes -= part.range.size();
-  }
-  return bytes;
 }
 
 AddressRange choose_range(const Regions& regions, Address hint, uint64_t size, int flags) {
@@ -73,6 +57,7 @@ void attach_file(Thread& thread, int descriptor, uint64_t offset, Region& region
   if (offset > INT64_MAX - region.range.size()) fail(EOVERFLOW);
   fs::Mappable mappable;
   checked(fs::open_mapping(*file, region.shared, mappable));
+  if (mappable.content && !may_keep(*mappable.content)) fail(ENFILE);
   region.may_write = !region.shared || mappable.may_write;
   if (!region.may_write && (region.protection & PROT_WRITE)) fail(EACCES);
   region.content = mappable.content;
@@ -84,29 +69,36 @@ void attach_file(Thread& thread, int descriptor, uint64_t offset, Region& region
   }
 }
 
-// Maps more of the same after the end of `part`.
-void extend(AddressSpace& space, Region part, uint64_t more) {
+// More of the same, after the end of `part`.
+Region extension_of(Region part, uint64_t more) {
   if (part.content) part.offset += part.range.size();
   part.range = {part.range.end, part.range.end + more};
-  space.map(std::move(part));
+  return part;
+}
+
+void set_on_fork(AddressSpace& space, Region part, Region::OnFork on_fork) {
+  part.on_fork = on_fork;
+  if (!has_mappings_for(space, part)) fail(EAGAIN);
+  space.relabel(std::move(part));
 }
 
 Result advise(AddressSpace& space, const Region& part, int advice) {
   switch (advice) {
     case MADV_FREE:  // Left to the host, when the pages vanish would differ between replicas.
     case MADV_WIPEONFORK:
-      if (part.content) return -EINVAL;
-      advice == MADV_FREE ? space.discard(part) : space.set_on_fork(part, Region::kWipe);
+      if (part.content || (part.locked && advice == MADV_FREE)) return -EINVAL;
+      advice == MADV_FREE ? space.discard(part) : set_on_fork(space, part, Region::kWipe);
       return 0;
     case MADV_DONTNEED:
+      if (part.locked) return -EINVAL;
       space.discard(part);
       return 0;
     case MADV_DONTFORK:
-      space.set_on_fork(part, Region::kDrop);
+      set_on_fork(space, part, Region::kDrop);
       return 0;
     case MADV_DOFORK:
     case MADV_KEEPONFORK:
-      space.set_on_fork(part, Region::kCopy);
+      set_on_fork(space, part, Region::kCopy);
       return 0;
     default:
       return unsupported(EINVAL, "madvise {}", advice);
@@ -136,12 +128,16 @@ Result sys_mmap(Thread& thread, Address hint, uint64_t size, int protection, int
   Region region{.range = choose_range(space.regions(), hint, page_ceiling(size), flags),
                 .protection = static_cast<uint8_t>(protection & kAllProtections),
                 .kind = flags & MAP_STACK ? Region::kStack : Region::kPlain,
-                .shared = type != MAP_PRIVATE};
+                .shared = type != MAP_PRIVATE,
+                .locked = (flags & MAP_LOCKED) || space.locks_new_mappings};
+  if ((flags & MAP_LOCKED) && !may_lock_at_all(thread)) return -EPERM;
   if (!(flags & MAP_ANONYMOUS)) attach_file(thread, descriptor, offset, region);
-  if (region.is_charged() && !has_room(thread, uncharged_bytes(space.regions(), region.range))) {
-    return -ENOMEM;
+  if (region.shared && !region.content) {
+    checked(allow_shared_memory(region.range.size()));
+    region.content = make<SharedMemory>(region.range.size());
   }
-  if (region.shared && !region.content) region.content = make<SharedMemory>(region.range.size());
+  region.untouched = region.protection == PROT_NONE && !region.content;
+  checked(allow_mapping(thread, region));
   const Address start = region.range.start;
   space.map(std::move(region));
   return static_cast<Result>(start);
@@ -149,7 +145,9 @@ Result sys_mmap(Thread& thread, Address hint, uint64_t size, int protection, int
 
 Result sys_munmap(Thread& thread, Address start, uint64_t size) {
   if (size == 0) return -EINVAL;
-  space_of(thread).unmap(pages_at(start, size, EINVAL));
+  const AddressRange range = pages_at(start, size, EINVAL);
+  if (!may_unmap(space_of(thread), range)) return -ENOMEM;
+  space_of(thread).unmap(range);
   return 0;
 }
 
@@ -165,9 +163,12 @@ Result sys_mprotect(Thread& thread, Address start, uint64_t size, int protection
     if (protection & PROT_WRITE) {
       if (!part.may_write) return -EACCES;
       if (part.shared && !part.content->allow_stores()) return -ENOMEM;
-      const bool gains = !part.is_charged() && part.kind != Region::kStack;
-      if (gains && !has_room(thread, part.range.size())) return -ENOMEM;
     }
+    if (part.protection == protection) continue;
+    Region changed = part;
+    changed.protection = protection;
+    changed.untouched = false;
+    checked(allow_mapping(thread, changed));
     space.protect(std::move(part), protection);
   }
   return 0;
@@ -185,7 +186,7 @@ Result sys_mremap(Thread& thread, Address start, uint64_t old_size, uint64_t siz
   size = page_ceiling(size);
   Region kept = region->part({start, start + std::min(size, old.size())});
   const uint64_t more = size - kept.range.size();
-  if (kept.is_charged() && !has_room(thread, more)) return -ENOMEM;
+  if (more != 0) checked(allow_growth(thread, kept, more));
 
   if (flags & MREMAP_FIXED) {
     const AddressRange wanted = pages_at(target, size, EINVAL);
@@ -197,10 +198,17 @@ Result sys_mremap(Thread& thread, Address start, uint64_t old_size, uint64_t siz
     if (!(flags & MREMAP_MAYMOVE)) return -ENOMEM;
     target = choose_range(space.regions(), 0, size, 0).start;
   }
-  if (kept.range.end < old.end) space.unmap({kept.range.end, old.end});
+  if (target != start && !may_move(space)) return -ENOMEM;
+  if (kept.range.end < old.end) {
+    if (!may_unmap(space, {kept.range.end, old.end})) return -ENOMEM;
+    space.unmap({kept.range.end, old.end});
+  }
+  if (target == start && more != 0 && !has_mappings_for(space, extension_of(kept, more))) {
+    return -ENOMEM;
+  }
   if (target != start) space.move(kept, target);
   kept.range = {target, target + kept.range.size()};
-  if (more != 0) extend(space, std::move(kept), more);
+  if (more != 0) space.map(extension_of(std::move(kept), more));
   return static_cast<Result>(target);
 }
 
@@ -210,12 +218,16 @@ Result sys_brk(Thread& thread, Address end) {
   if (end < space.heap.start || end > kGuestEnd) return unchanged;
   const Address old_top = page_ceiling(space.heap.end);
   const Address top = page_ceiling(end);
-  if (top < old_top) space.unmap({top, old_top});
+  if (top < old_top) {
+    if (!may_unmap(space, {top, old_top})) return unchanged;
+    space.unmap({top, old_top});
+  }
   if (top > old_top) {
-    if (!space.regions().is_free({old_top, top}) || !has_room(thread, top - old_top)) {
-      return unchanged;
-    }
-    space.map({.range = {old_top, top}, .protection = PROT_READ | PROT_WRITE});
+    const Region more{.range = {old_top, top},
+                      .protection = PROT_READ | PROT_WRITE,
+                      .locked = space.locks_new_mappings};
+    if (!space.regions().is_free(more.range) || allow_mapping(thread, more) != 0) return unchanged;
+    space.map(more);
   }
   space.heap.end = end;
   return static_cast<Result>(end);
@@ -244,11 +256,6 @@ Result sys_msync(Thread& thread, Address start, uint64_t size, int flags) {
   for (const Region& part : space_of(thread).regions().within(range)) {
     if (part.shared && part.may_write) part.content->sync(part.offset, part.range.size());
   }
-  return 0;
-}
-
-Result sys_mlock(Thread& thread, Address start, uint64_t size) {
-  mapped_pages_at(thread, page_floor(start), size + start % kPageSize);
   return 0;
 }
 

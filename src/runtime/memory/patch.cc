@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "runtime/kernel/address_space.h"
+#include "runtime/memory/allowance.h"
 
 namespace understudy::runtime {
 namespace {
@@ -82,9 +83,11 @@ std::optional<Address> area_near(AddressSpace& space, Address site) {
   }
   const std::optional<Address> area = space.regions().find_gap_below(site, kAreaSize, kReach);
   if (!area) return {};
-  space.map({.range = {*area, *area + kAreaSize},
-             .protection = PROT_READ | PROT_EXEC,
-             .kind = Region::kTrampolines});
+  const Region region{.range = {*area, *area + kAreaSize},
+                      .protection = PROT_READ | PROT_EXEC,
+                      .kind = Region::kTrampolines};
+  if (!has_mappings_for(space, region)) return {};
+  space.map(region);
   space.trampoline_areas.push_back(*area);
   return area;
 }

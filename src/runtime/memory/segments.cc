@@ -9,6 +9,7 @@
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/memory/allowance.h"
 #include "runtime/memory/calls.h"
 #include "runtime/memory/shared_memory.h"
 
@@ -61,9 +62,10 @@ Result create_segment(const Thread& thread, int32_t key, uint64_t length, int fl
   if (length == 0 || length > kGuestEnd) return -EINVAL;
   uint64_t total = length;
   for (const auto& [number, segment] : segments) total += segment->size();
-  const uint64_t limit = host.server.memory_limit;
-  if ((flags & SHM_HUGETLB) != 0 || (limit != 0 && total > limit)) return -ENOMEM;
+  // No process's death frees them, so they get no allowance for what is untouched.
+  if ((flags & SHM_HUGETLB) != 0 || total > memory_size()) return -ENOMEM;
   if (segments.size() == kMostSegments) return -ENOSPC;
+  checked(allow_shared_memory(page_ceiling(length)));
 
   const Ref<Segment> segment = make<Segment>(page_ceiling(length));
   auto number = static_cast<int32_t>(segment->id() & INT32_MAX);
@@ -133,11 +135,14 @@ Result sys_shmat(Thread& thread, int32_t number, Address start, int flags) {
       !space.regions().is_free(range)) {
     return -EINVAL;
   }
-  space.map({.range = range,
-             .protection = static_cast<uint8_t>(PROT_READ | (writable ? PROT_WRITE : 0)),
-             .shared = true,
-             .may_write = writable,
-             .content = Ref<Content>(&segment)});
+  const Region region{.range = range,
+                      .protection = static_cast<uint8_t>(PROT_READ | (writable ? PROT_WRITE : 0)),
+                      .shared = true,
+                      .may_write = writable,
+                      .locked = space.locks_new_mappings,
+                      .content = Ref<Content>(&segment)};
+  checked(allow_mapping(thread, region));
+  space.map(region);
   return static_cast<Result>(start);
 }
 

@@ -9,6 +9,8 @@
 namespace understudy::runtime {
 namespace {
 
+constexpr size_t kMostHeaders = 64 * kKiB / sizeof(Elf64_Phdr);  // As on Linux.
+
 void read_exactly(const Content& content, uint64_t offset, void* into, size_t size) {
   if (offset > content.size() ||
       content.read(offset, {static_cast<uint8_t*>(into), size}) != size) {
@@ -20,7 +22,7 @@ bool is_program(const Elf64_Ehdr& header) {
   return std::memcmp(header.e_ident, ELFMAG, SELFMAG) == 0 &&
          header.e_ident[EI_CLASS] == ELFCLASS64 && header.e_machine == EM_X86_64 &&
          (header.e_type == ET_EXEC || header.e_type == ET_DYN) &&
-         header.e_phentsize == sizeof(Elf64_Phdr);
+         header.e_phentsize == sizeof(Elf64_Phdr) && header.e_phnum <= kMostHeaders;
 }
 
 bool is_sound(const Elf64_Phdr& segment, uint64_t file_size) {

@@ -1,0 +1,131 @@
+#include "runtime/memory/allowance.h"
+
+#include "runtime/host/host.h"
+#include "runtime/kernel/memory_room.h"
+#include "runtime/kernel/process.h"
+
+namespace understudy::runtime {
+namespace {
+
+// Of each kind that has a limit.
+struct Amounts {
+  uint64_t mapped = 0;
+  uint64_t data = 0;
+  uint64_t charged = 0;
+  uint64_t locked = 0;
+
+  void add(const Region& region, uint64_t bytes) {
+    mapped += bytes;
+    if (region.is_data()) data += bytes;
+    if (region.is_charged()) charged += bytes;
+    if (region.locked) locked += bytes;
+  }
+};
+
+bool has_memory_for(const Regions& regions, uint64_t gain) {
+  const uint64_t limit = host.server.memory_limit;
+  if (limit == 0 || regions.charged_bytes() + gain <= limit) return server_may_grow_by(gain);
+  notice("the server was refused memory: a process has reached memory_limit, {} bytes", limit);
+  return false;
+}
+
+// What does not grow is allowed even beyond its limit.
+Result allow_change(const Thread& thread, const Amounts& from, const Amounts& to) {
+  const Process& process = *thread.process;
+  const Regions& regions = process.memory->regions();
+  const auto exceeds = [](uint64_t now, uint64_t from, uint64_t to, uint64_t limit) {
+    return to > from && now + (to - from) > limit;
+  };
+  // Valgrind sets the soft limit to zero to stop brk alone, and Linux lets it.
+  const Limit& data = process.limits[RLIMIT_DATA];
+  if (to.locked > from.locked &&
+      !may_have_locked(thread, regions.locked_bytes() + (to.locked - from.locked))) {
+    return -EAGAIN;
+  }
+  if (exceeds(regions.mapped_bytes(), from.mapped, to.mapped, process.limits[RLIMIT_AS].soft) ||
+      exceeds(regions.data_bytes(), from.data, to.data, data.soft != 0 ? data.soft : data.hard) ||
+      (to.charged > from.charged && !has_memory_for(regions, to.charged - from.charged))) {
+    return -ENOMEM;
+  }
+  return 0;
+}
+
+bool report_mappings_unless(bool allowed) {
+  if (!allowed) {
+    notice(
+        "the server was refused a mapping: a process has {}; raise sysctl vm.max_map_count on "
+        "all three machines",
+        host.limits.mappings);
+  }
+  return allowed;
+}
+
+bool has_descriptors_for(uint64_t mapped_objects) {
+  if (mapped_objects <= host.limits.mapped_objects) return true;
+  notice(
+      "the server was refused a mapping: it has mapped {} files and shared memories; raise the "
+      "replicas' limit on open files",
+      host.limits.mapped_objects);
+  return false;
+}
+
+}  // namespace
+
+Result allow_mapping(const Thread& thread, const Region& region) {
+  const AddressSpace& space = *thread.process->memory;
+  Amounts from;
+  for (const Region& part : space.regions().within(region.range)) from.add(part, part.range.size());
+  Amounts to;
+  to.add(region, region.range.size());
+  return has_mappings_for(space, region) ? allow_change(thread, from, to) : -ENOMEM;
+}
+
+Result allow_growth(const Thread& thread, const Region& region, uint64_t bytes) {
+  Amounts more;
+  more.add(region, bytes);
+  return allow_change(thread, {}, more);
+}
+
+bool has_mappings_for(const AddressSpace& space, const Region& region) {
+  return report_mappings_unless(
+      space.regions().has_room_to_replace(region.range, &region, host.limits.mappings));
+}
+
+bool may_unmap(const AddressSpace& space, AddressRange range) {
+  return report_mappings_unless(
+      space.regions().has_room_to_replace(range, nullptr, host.limits.mappings));
+}
+
+// Like Linux, it asks for enough for the worst case.
+bool may_move(const AddressSpace& space) {
+  constexpr uint64_t kMostGrowth = 6;
+  return report_mappings_unless(space.regions().mapping_cost() + kMostGrowth <=
+                                host.limits.mappings);
+}
+
+Result allow_shared_memory(uint64_t size) {
+  if (size > host.limits.largest_shared_memory) return -ENOMEM;
+  return has_descriptors_for(Content::count() + 1) ? 0 : -ENFILE;
+}
+
+bool may_keep(const Content& content) {
+  return content.references() > 1 || has_descriptors_for(Content::count());
+}
+
+// Memory that no machine can swap out is as good as locked.
+bool may_lock_at_all(const Thread& thread) {
+  if (host.limits.may_swap) {
+    notice(
+        "the server may not lock memory, since a machine could swap it out: turn swap off, or "
+        "run the replicas with MemorySwapMax=0");
+    return false;
+  }
+  return may_have_locked(thread, 1);
+}
+
+bool may_have_locked(const Thread& thread, uint64_t bytes) {
+  return bytes <= thread.process->limits[RLIMIT_MEMLOCK].soft ||
+         thread.credentials.can(CAP_IPC_LOCK);
+}
+
+}  // namespace understudy::runtime

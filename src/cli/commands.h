@@ -41,6 +41,7 @@ void add_handover_command(CLI::App& app);
 void add_server_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_trust_command(CLI::App& app);
+void add_upgrade_command(CLI::App& app);
 void add_lab_command(CLI::App& app);
 void add_manual_command(CLI::App& app);
 

@@ -43,6 +43,7 @@ int run(int argc, char** argv) {
   add_server_command(app);
   add_export_command(app);
   add_trust_command(app);
+  add_upgrade_command(app);
   add_lab_command(app);
   add_manual_command(app);
   try {

@@ -88,4 +88,9 @@ struct CheckpointNote {
   uint64_t starts = 0;
 };
 
+// Of a group's first checkpoint, which holds only files.
+inline CheckpointNote founding_note(GroupId group) {
+  return {.group = group, .base = {.position = {0, 1}, .chain = group}};
+}
+
 }  // namespace understudy::replica

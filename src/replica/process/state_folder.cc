@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/report.h"
 #include "replica/process/disk_share.h"
+#include "replica/process/state_version.h"
 #include "volume/manifest.h"
 #include "volume/stored.h"
 
@@ -15,16 +16,24 @@ namespace understudy::replica {
 
 namespace fs = std::filesystem;
 
-StateFolder::StateFolder(const Path& path) : path_(fs::weakly_canonical(fs::absolute(path))) {
-  if (create_durable_folder(path_)) fs::permissions(path_, fs::perms::owner_all);
-  lock_ = open_file(path_, O_RDONLY | O_DIRECTORY);
+Fd StateFolder::try_lock(const Path& path) {
+  Fd lock = open_file(path, O_RDONLY | O_DIRECTORY);
   // A process that was just killed may need a moment to let go.
-  for (const Instant limit = Clock::now() + 2s; flock(lock_.get(), LOCK_EX | LOCK_NB) != 0;) {
-    if (Clock::now() > limit) {
-      throw Error("{} is in use by another replica; give each its own --state", path_.string());
-    }
+  for (const Instant limit = Clock::now() + 2s; flock(lock.get(), LOCK_EX | LOCK_NB) != 0;) {
+    if (Clock::now() > limit) return {};
     std::this_thread::sleep_for(20ms);
   }
+  return lock;
+}
+
+StateFolder::StateFolder(const Path& path) : path_(fs::weakly_canonical(fs::absolute(path))) {
+  if (create_durable_folder(path_)) fs::permissions(path_, fs::perms::owner_all);
+  lock_ = try_lock(path_);
+  if (!lock_) {
+    throw Error("{} is in use by another replica; give each its own --state", path_.string());
+  }
+  refuse_old_state(path_);
+  stamp_state(path_);
   // It also keeps the servers of other groups on this machine out.
   marker_ = DiskShare::announce(path_);
 }

@@ -10,8 +10,10 @@ namespace understudy::replica {
 
 class StateFolder {
  public:
-  // Creates it if need be.
+  // Creates it if need be. Throws if it must be upgraded first.
   explicit StateFolder(const Path& path);
+  // The lock that a replica holds. Empty if another process has it.
+  static Fd try_lock(const Path& path);
 
   const Path& path() const { return path_; }
   Path log() const { return path_ / "log"; }

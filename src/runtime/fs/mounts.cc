@@ -141,7 +141,7 @@ void Mounts::mount(Thread& thread, Mount mount) {
     mount.root = folder;
     mount.path = mount.covered->path();
     if (mount.kind != Kind::kData) {
-      overlay().lay_over(*folder, mount.path);
+      overlay().lay_tree_over(*folder, mount.path);
       overlay().follow_host(thread, *folder);
     }
   }

@@ -1,5 +1,9 @@
 #include "runtime/fs/overlay.h"
 
+#include <dirent.h>
+
+#include <climits>
+
 #include "runtime/fs/acl.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/open_file.h"
@@ -36,6 +40,23 @@ Overlay& overlay() {
 
 void Overlay::lay_over(VolumeNode& directory, std::string host_path) {
   beneath_[directory.inode()].path = std::move(host_path);
+}
+
+void Overlay::lay_tree_over(VolumeNode& directory, const std::string& host_path) {
+  if (lies_over_host(directory)) return lay_over(directory, host_path);
+  std::vector<std::pair<Inode, std::string>> waiting{{directory.inode(), host_path}};
+  while (!waiting.empty()) {
+    const Inode inode = waiting.back().first;
+    const std::string& path = beneath_[inode].path = std::move(waiting.back().second);
+    waiting.pop_back();
+    store().list(inode, 0, [&](const volume::Listed& item) {
+      if (item.type == DT_DIR && item.name != "." && item.name != "..") {
+        std::string inner = join_path(path, item.name);
+        if (inner.size() < PATH_MAX) waiting.emplace_back(item.inode, std::move(inner));
+      }
+      return true;
+    });
+  }
 }
 
 Overlay::Beneath* Overlay::beneath(const VolumeNode& directory) {

@@ -14,6 +14,8 @@ namespace understudy::runtime::fs {
 class Overlay {
  public:
   void lay_over(VolumeNode& directory, std::string host_path);
+  // Also the directories in it. They outlast an upgrade, whereas this record of them does not.
+  void lay_tree_over(VolumeNode& directory, const std::string& host_path);
   bool lies_over_host(const VolumeNode& directory) const {
     return beneath_.contains(directory.inode());
   }

@@ -1,0 +1,243 @@
+// understudy upgrade. journal/upgrade.md has the argument for its safety.
+#include <grp.h>
+#include <linux/capability.h>
+#include <pwd.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "base/error.h"
+#include "base/report.h"
+#include "cli/commands.h"
+#include "cli/survey.h"
+#include "cli/upgrade/meeting.h"
+#include "cli/upgrade/old_folder.h"
+#include "cli/upgrade/wind_down.h"
+
+namespace understudy::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Long enough for the other two to see what this one has seen, before it stops showing it.
+constexpr Duration kLinger = 1s;
+constexpr Duration kWaitForConfirmation = 10s;
+
+struct Options {
+  std::string config;
+  std::string name;
+  std::string state;
+  std::string old_programs;
+  std::string signal;
+  Consent consent;
+  double timeout_s = 3600;
+};
+
+// Root takes on what the packaged service has, so that new files get the right owner, and the old
+// replica reads for the server what it could before.
+void become_owner_of(const Path& state) {
+  struct stat folder {};
+  must(stat(state.c_str(), &folder), "cannot find the state folder {}", state.string());
+  if (!S_ISDIR(folder.st_mode)) throw Error("{} is not a folder", state.string());
+  if (folder.st_uid == geteuid()) return;
+  if (geteuid() != 0) throw Error("{} belongs to another user: use sudo", state.string());
+  const passwd* owner = getpwuid(folder.st_uid);
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
+  constexpr uint32_t kRead = CAP_TO_MASK(CAP_DAC_READ_SEARCH);
+  std::array<__user_cap_data_struct, 2> kept{{{kRead, kRead, kRead}}};
+  if ((owner ? initgroups(owner->pw_name, folder.st_gid) : setgroups(0, nullptr)) != 0 ||
+      setgid(folder.st_gid) != 0 || prctl(PR_SET_KEEPCAPS, 1) != 0 || setuid(folder.st_uid) != 0 ||
+      syscall(SYS_capset, &header, kept.data()) != 0 ||
+      prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE, CAP_DAC_READ_SEARCH, 0, 0) != 0) {
+    throw SystemError(errno, "cannot become the owner of " + state.string());
+  }
+}
+
+// What two propose, or else the first's.
+GroupId choose(const std::array<Progress, kReplicas>& progress) {
+  return progress[1].group == progress[2].group ? progress[1].group : progress[0].group;
+}
+
+class Upgrade {
+ public:
+  Upgrade(const Options& options, const Cluster& cluster, Path state)
+      : options_(options),
+        cluster_(cluster),
+        member_(cluster.config().replica(options.name)),
+        signal_(options.signal.empty() ? SIGTERM : std::stoi(options.signal)),
+        state_(std::move(state)),
+        program_(find_old_program(options.old_programs)),
+        folder_(state_),
+        old_(program_, cluster.config(), member_, state_, OldFolder::work_folder(state_)) {}
+
+  void run() {
+    std::optional<Announcer> announcer;
+    while (!folder_.new_group()) {
+      announcer.reset();
+      if (!folder_.proposal()) prepare();
+      announcer.emplace(cluster_, member_, Progress{*folder_.proposal()});
+      if (const std::optional<GroupId> group = agree()) {
+        switch_to(*group);
+      } else {
+        folder_.hand_to_old_replica();
+      }
+    }
+    if (!announcer) announcer.emplace(cluster_, member_, Progress{});
+    announcer->announce({*folder_.new_group(), true});
+    if (see_peers_through()) fs::remove_all(OldFolder::work_folder(state_));
+    fmt::print("{}: upgraded; start its replica\n", options_.name);
+  }
+
+ private:
+  const std::string& name_of(Slot slot) const { return member_.group.replicas.at(slot).name; }
+
+  void prepare() {
+    folder_.hand_to_old_replica();
+    old_.start_replica();
+    WindDown wind_down(old_, member_, options_.consent, signal_);
+    Json own;
+    try {
+      wait_until_clear(
+          [&] {
+            const Json replicas = old_.survey();
+            own = replicas.at(member_.slot);
+            const std::string obstacle = wind_down.step(replicas);
+            return obstacle.empty() || peer_has_seen_it_through(replicas) ? "" : obstacle;
+          },
+          seconds(options_.timeout_s));
+    } catch (const Error& error) {
+      std::this_thread::sleep_for(kLinger);
+      throw Error("{}. This folder is still the old release's", error.what());
+    }
+    old_.stop_replica();
+    if (const std::string end = text(field<Json>(own, "server"), "last_exit"); !end.empty()) {
+      report_info("the server {}", end);
+    }
+    folder_.prepare(group_id_of(own));
+  }
+
+  // A peer stops its old replica once it has seen all three last checkpoints. That is no news from
+  // an earlier attempt, since this replica would not count without having heard from it.
+  bool peer_has_seen_it_through(const Json& replicas) const {
+    const auto answers = [](const Json& replica) { return field<bool>(replica, "reachable"); };
+    if (std::ranges::all_of(replicas, answers)) return false;
+    const Json& own = replicas.at(member_.slot);
+    const auto progress = ask_progress(cluster_, member_.group, group_id_of(own));
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      if (!progress.at(slot).upgraded) continue;
+      throw Error(
+          "{0} is upgraded, but this folder is empty, or a copy from before that, or has been run "
+          "since. To go "
+          "on with the files of {0}, empty this folder and start its replica",
+          name_of(slot));
+    }
+    return has_come_to_rest(own) &&
+           std::ranges::any_of(progress, [](Progress peer) { return peer.group != 0; });
+  }
+
+  // Nothing if a peer has had to begin again, which it cannot do without this old replica.
+  std::optional<GroupId> agree() {
+    std::optional<GroupId> group;
+    wait_until_clear(
+        [&]() -> std::string {
+          const auto progress = ask_progress(cluster_, member_.group, folder_.old_group());
+          const auto upgraded = std::ranges::find(progress, true, &Progress::upgraded);
+          const auto missing = std::ranges::find(progress, 0, &Progress::group);
+          if (upgraded != progress.end() || missing == progress.end()) {
+            group = upgraded != progress.end() ? upgraded->group : choose(progress);
+            return "";
+          }
+          for (const Json& replica : old_.survey()) {
+            if (field<bool>(replica, "reachable") && !field<bool>(replica, "counts")) return "";
+          }
+          return fmt::format("{} is not prepared: run `understudy upgrade` there",
+                             name_of(missing - progress.begin()));
+        },
+        seconds(options_.timeout_s));
+    return group;
+  }
+
+  void switch_to(GroupId group) {
+    if (group != folder_.proposal()) {
+      report_warning("the files here differ from a peer's, and the replica will copy those");
+    }
+    folder_.switch_to(group);
+  }
+
+  // A peer that is only prepared needs to hear from one that is upgraded, or from its replica.
+  bool see_peers_through() const {
+    std::array<bool, kReplicas> confirmed{};
+    for (const Instant limit = Clock::now() + kWaitForConfirmation;
+         !std::ranges::all_of(confirmed, std::identity()) && Clock::now() < limit;) {
+      const auto progress = ask_progress(cluster_, member_.group, folder_.old_group());
+      for (Slot slot = 0; slot < kReplicas; ++slot)
+        confirmed.at(slot) |= progress.at(slot).upgraded;
+      std::this_thread::sleep_for(50ms);
+    }
+    std::this_thread::sleep_for(kLinger);
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      if (confirmed.at(slot)) continue;
+      report_warning(
+          "{} has not said that it is upgraded. If it is not, start the replica here, and run "
+          "`understudy upgrade` there again",
+          name_of(slot));
+    }
+    return std::ranges::all_of(confirmed, std::identity());
+  }
+
+  const Options& options_;
+  const Cluster& cluster_;
+  config::Member member_;
+  int signal_;
+  Path state_;
+  Path program_;
+  OldFolder folder_;
+  OldGroup old_;
+};
+
+void upgrade(const Options& options) {
+  const Cluster cluster(options.config);
+  const Path state = fs::weakly_canonical(fs::absolute(options.state));
+  become_owner_of(state);
+  if (!OldFolder::is_finished(state)) return Upgrade(options, cluster, state).run();
+  if (!exists(state / "volume")) {
+    throw Error("{} is this release's, but holds no files: empty it, if it is to take part",
+                state.string());
+  }
+  fmt::print("{}: already upgraded\n", cluster.config().replica(options.name).node().name);
+}
+
+}  // namespace
+
+void add_upgrade_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand(
+      "upgrade", "Convert a stopped replica's state folder from the last release, in place");
+  command.footer(
+      "Run it for all three replicas of the group at the same time. It stops the server, whose "
+      "connections end. If it is interrupted, run it again.");
+  add_config_option(command, options->config);
+  command.add_option("--name", options->name, "Which replica this is")
+      ->type_name("NAME")
+      ->required();
+  command.add_option("--state", options->state, "Its state folder")->type_name("DIR")->required();
+  command
+      .add_option(
+          "--old-programs", options->old_programs,
+          "The folder with the old release's programs; default: where the package kept them")
+      ->type_name("DIR");
+  command.add_option("--signal", options->signal, "What stops the server; default: `stop_signal`")
+      ->type_name("NAME");
+  command.add_flag("--kill", options->consent.kill,
+                   "Kill what the signal does not reach, or has not ended after `stop_timeout`");
+  command.add_flag("--trust", options->consent.trust,
+                   "Go on though a folder is empty or has lost its log; may lose data");
+  command.add_flag("--force", options->consent.force,
+                   "Keep the primary's files, even though no other replica agrees with them");
+  add_timeout_option(command, options->timeout_s, "How long to wait for the other two");
+  command.callback([options] { upgrade(*options); });
+}
+
+}  // namespace understudy::cli

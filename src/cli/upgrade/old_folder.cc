@@ -1,0 +1,132 @@
+#include "cli/upgrade/old_folder.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <semaphore>
+#include <set>
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "log/store.h"
+#include "replica/messages.h"
+#include "replica/process/state_folder.h"
+#include "replica/process/state_version.h"
+#include "volume/files_only.h"
+#include "volume/manifest.h"
+
+namespace understudy::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr GroupId kAncestry = 0xffff'ffff'0000'0000;
+
+GroupId ancestry_of(GroupId old_group) {
+  return hash_of(encode(old_group)) & kAncestry;
+}
+
+// It is the log that all three would have had if `init` had run on each, so they vouch for one
+// another when they start.
+void start_log(const Path& folder, GroupId group) {
+  std::counting_semaphore<> news(0);
+  log::Store store(folder, [&] { news.release(); });
+  store.submit(log::Write{
+      1, {log::Promise{.group = group}, log::Reset{replica::founding_note(group).base}}});
+  while (store.take_results().empty()) news.acquire();
+}
+
+}  // namespace
+
+bool descends_from(GroupId proposal, GroupId old_group) {
+  return (proposal & kAncestry) == ancestry_of(old_group);
+}
+
+OldFolder::OldFolder(Path state) : state_(std::move(state)) {
+  lock();
+  create_durable_folder(work_folder(state_));
+  upgrade_lock_ = open_file(work_folder(state_), O_RDONLY | O_DIRECTORY);
+  if (flock(upgrade_lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw Error("{} is being upgraded already", state_.string());
+  }
+  if (!exists(record_file(state_))) return;
+  record_ = decode<Record>(read_file(record_file(state_)));
+  if (record_.new_group != 0 && replica::is_stamped(state_)) return;
+  const std::optional<volume::Manifest> manifest = volume::load_manifest(state_ / "volume");
+  if (manifest && manifest->checkpoint.note == first_note()) {
+    finish_switch();
+  } else {
+    record_.new_group = 0;
+    if (record_.fingerprint != fingerprint()) record_ = {};
+  }
+}
+
+bool OldFolder::is_finished(const Path& state) {
+  return replica::is_stamped(state) &&
+         (!exists(record_file(state)) || !replica::StateFolder::try_lock(state));
+}
+
+void OldFolder::lock() {
+  replica_lock_ = replica::StateFolder::try_lock(state_);
+  if (replica_lock_) return;
+  throw Error("a replica or another upgrade is running in {}: stop it first", state_.string());
+}
+
+std::optional<GroupId> OldFolder::proposal() const {
+  if (record_.proposal == 0 || record_.new_group != 0) return std::nullopt;
+  return record_.proposal;
+}
+
+std::optional<GroupId> OldFolder::new_group() const {
+  return record_.new_group != 0 ? std::optional(record_.new_group) : std::nullopt;
+}
+
+void OldFolder::hand_to_old_replica() {
+  record_ = {};
+  fs::remove(record_file(state_));
+  sync_directory(work_folder(state_));
+  replica_lock_.reset();
+}
+
+void OldFolder::prepare(GroupId old_group) {
+  lock();
+  const uint64_t files = volume::files_identity(state_ / "volume");
+  record_ = {old_group, ancestry_of(old_group) | (files & ~kAncestry) | 1, fingerprint()};
+  replace_file(record_file(state_), encode(record_));
+}
+
+// Of the bytes, since a power loss may undo a change of the times.
+uint64_t OldFolder::fingerprint() const {
+  std::error_code missing;
+  std::set<Path> files(fs::recursive_directory_iterator(state_ / "log", missing), {});
+  files.insert(state_ / "volume/manifest");
+  uint64_t hash = 0;
+  for (const Path& file : files) {
+    if (is_regular_file(file)) hash = hash_of(read_file(file), hash);
+  }
+  return hash;
+}
+
+// A checkpoint of no group is not run, but its blocks spare the transfer that replaces it.
+Bytes OldFolder::first_note() const {
+  replica::CheckpointNote note = replica::founding_note(record_.new_group);
+  if (record_.new_group != record_.proposal) note.group = 0;
+  return encode(note);
+}
+
+// The new manifest is the point of no return: the old release refuses it.
+void OldFolder::switch_to(GroupId group) {
+  record_.new_group = group;
+  replace_file(record_file(state_), encode(record_));
+  volume::keep_files_only(state_ / "volume", replica::founding_note(group).base.position.index,
+                          first_note());
+  finish_switch();
+}
+
+void OldFolder::finish_switch() {
+  for (const char* name : {"log", "claims.0", "claims.1"}) fs::remove_all(state_ / name);
+  start_log(state_ / "log", record_.new_group);
+  replica::stamp_state(state_);
+}
+
+}  // namespace understudy::cli

@@ -1,0 +1,57 @@
+// Brings the old group to rest: its replicas agree on the log, the server ends, and each replica
+// writes a checkpoint after that.
+//
+// All three upgrades watch the same status and come to the same verdicts. The one beside the
+// primary acts on the server.
+#pragma once
+
+#include <map>
+
+#include "cli/upgrade/old_group.h"
+
+namespace understudy::cli {
+
+// What the operator allows.
+struct Consent {
+  bool trust = false;  // To go on from disks that nobody vouches for.
+  bool force = false;  // To settle for the primary's files, where the copies differ.
+  bool kill = false;   // To kill processes of the server.
+};
+
+class WindDown {
+ public:
+  WindDown(OldGroup& old, const config::Member& member, Consent consent, int signal);
+
+  // Acts on the three replicas' status. Returns what it waits for, which is nothing once all three
+  // checkpoints are the last. Throws if only the operator can help.
+  std::string step(const Json& replicas);
+
+ private:
+  std::string await_primary(const Json& replicas);
+  std::string settle_dispute(const Json& primary);
+  std::string stop_server(const Json& primary);
+  void check_signal_reaches_server(const Json& replicas) const;
+  std::string await_checkpoints(const Json& replicas, const Json& primary);
+
+  bool is_own(const Json& replica) const { return text(replica, "name") == member_.node().name; }
+  // Whether each step has found `what` for that long, since the last change of primary.
+  bool has_lasted(std::string_view what, Duration time);
+  // True at most once in each `interval`.
+  bool is_due(std::string_view what, Duration interval);
+
+  OldGroup& old_;
+  config::Member member_;
+  Consent consent_;
+  int signal_;
+  Epoch epoch_ = 0;
+  bool signalled_ = false;
+  std::optional<Index> ended_by_;  // The server had ended when this entry was run.
+  std::map<std::string_view, Instant> found_since_;
+  std::map<std::string_view, Instant> found_now_;
+  std::map<std::string_view, Instant> next_time_;
+};
+
+// Whether this replica has heard from both peers since it started, and its server has ended.
+bool has_come_to_rest(const Json& replica);
+
+}  // namespace understudy::cli

@@ -40,6 +40,10 @@ FileSystem::FileSystem(Store& store, ByteView header) : store_(store) {
   save_inode(store_, kRootInode, root);
 }
 
+uint64_t FileSystem::changes() const {
+  return store_.edits();
+}
+
 Bytes FileSystem::save() const {
   return encode(header_);
 }

@@ -105,6 +105,8 @@ class FileSystem {
   // Beyond the limit, whatever needs more room fails with ENOSPC. Checkpoints keep it.
   void set_limit(uint64_t bytes) { header_.limit = bytes; }
   Usage usage() const;
+  // Moves with every change to a file. It is not saved.
+  uint64_t changes() const;
 
  private:
   struct Header {

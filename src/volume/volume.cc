@@ -138,10 +138,6 @@ FileSystem& Volume::files() {
   return *state_->files;
 }
 
-uint64_t Volume::changes() const {
-  return state_->stores[kFiles].edits();
-}
-
 Index Volume::index() const {
   return state_->opened.index;
 }

@@ -55,8 +55,6 @@ class Volume {
   ~Volume();
 
   FileSystem& files();
-  // Moves whenever the files change.
-  uint64_t changes() const;
 
   // The checkpoint that was opened. Its attachments can be read until the first cut.
   Index index() const;

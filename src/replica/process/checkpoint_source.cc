@@ -3,6 +3,11 @@
 #include "base/report.h"
 
 namespace understudy::replica {
+namespace {
+
+constexpr size_t kMostKeptForReaders = 8;
+
+}  // namespace
 
 void CheckpointSource::accept(link::Link link) {
   const uint64_t caller = ++next_caller_;
@@ -25,12 +30,25 @@ std::optional<Index> CheckpointSource::being_copied() const {
   return std::nullopt;
 }
 
+std::vector<Index> CheckpointSource::being_read() const {
+  std::vector<Index> indices;
+  for (size_t rank = 0; rank < kMostKeptForReaders; ++rank) {
+    for (const auto& [number, caller] : callers_) {
+      if (rank >= caller.held.size() || indices.size() == kMostKeptForReaders) continue;
+      if (std::ranges::count(indices, caller.held[rank]) == 0) indices.push_back(caller.held[rank]);
+    }
+  }
+  return indices;
+}
+
 void CheckpointSource::answer(uint64_t caller, volume::Source& source, ByteView request) {
   try {
     Bytes answer = source.answer(request);
-    loop_.post([caller, this, answer = std::move(answer), offered = source.offered()] {
+    loop_.post([caller, this, answer = std::move(answer), offered = source.offered(),
+                held = source.held()] {
       if (!callers_.contains(caller)) return;
       callers_.at(caller).offered = offered;
+      callers_.at(caller).held = held;
       callers_.at(caller).link.send_bytes(answer);
     });
   } catch (const std::exception& error) {

@@ -1,4 +1,4 @@
-// Serves this replica's committed checkpoint to peers, and to `understudy export`. It also lends
+// Serves this replica's committed checkpoint to peers, and to `export` and `mount`. It also lends
 // single blocks, even from a checkpoint that is damaged.
 #pragma once
 
@@ -19,11 +19,14 @@ class CheckpointSource {
   void accept(link::Link link);
   // The checkpoint that the earliest caller is copying. Others may have to start again.
   std::optional<Index> being_copied() const;
+  // Those whose files are being read: each reader's most pressing first, and a few at most.
+  std::vector<Index> being_read() const;
 
  private:
   struct Caller {
     link::Link link;
     std::optional<Index> offered;
+    std::vector<Index> held;
   };
 
   void answer(uint64_t caller, volume::Source& source, ByteView request);

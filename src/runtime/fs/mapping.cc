@@ -198,6 +198,10 @@ void Mapping::write_back() {
   });
 }
 
+bool Mapping::any_is_writable() {
+  return !reserved_mappings.empty();
+}
+
 void Mapping::write_back_all() {
   for (const auto& [id, mapping] : reserved_mappings) mapping->write_back();
 }

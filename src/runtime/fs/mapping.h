@@ -25,6 +25,8 @@ class Mapping : public Saved<Mapping, Content> {
   // There is at most one for a node.
   static Ref<Mapping> of(Node& node);
   static void write_back_all();
+  // Whether the server can change some file without a system call.
+  static bool any_is_writable();
   // After each entry: unless it has just done so, looks at the next few slices of the files that
   // can be stored to.
   static void sweep();

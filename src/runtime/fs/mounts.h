@@ -34,6 +34,7 @@ class Mounts {
   bool is_mount(const Node& directory) const;
   bool is_at_or_above_mount(const Node& directory) const;
 
+  bool holds_data(const std::string& volume_path) const;
   // Where the server sees a directory of the volume.
   std::string path_of(std::string_view volume_path) const;
   const std::vector<Mount>& all() const { return mounted_; }
@@ -42,7 +43,6 @@ class Mounts {
 
  private:
   void mount(Thread& thread, Mount mount);
-  bool holds_data(const std::string& volume_path) const;
   Ref<Node> make_way(Thread& thread, std::string path) const;
 
   Ref<Node> root_;

@@ -91,5 +91,7 @@ Config parse_config(std::string_view text, const Path& file);
 
 // Looks up the user and the program on this host, and throws if either is missing.
 ServerSpec resolve_server(const Group& group);
+// Only the user, and its variables.
+void resolve_user(const Group& group, ServerSpec& spec);
 
 }  // namespace understudy::config

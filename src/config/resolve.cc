@@ -40,38 +40,6 @@ std::optional<uid_t> numeric_user(const std::string& user) {
   return uid;
 }
 
-void resolve_user(const Group& group, ServerSpec& spec) {
-  const std::string& user = group.server.user;
-  const std::optional<uid_t> uid = numeric_user(user);
-  passwd storage{};
-  passwd* entry = nullptr;
-  std::vector<char> strings(64 * kKiB);
-  if (uid) {
-    getpwuid_r(*uid, &storage, strings.data(), strings.size(), &entry);
-  } else {
-    getpwnam_r(user.c_str(), &storage, strings.data(), strings.size(), &entry);
-  }
-  if (entry == nullptr) {
-    if (!uid) {
-      throw Error("this host has no user \"{}\": create it, or change {}", user,
-                  origin_of("user", group));
-    }
-    spec.uid = *uid;
-    spec.gid = user.empty() ? getegid() : *uid;
-    return;
-  }
-  spec.uid = entry->pw_uid;
-  spec.gid = entry->pw_gid;
-  int count = kMostGroups;
-  spec.groups.resize(count);
-  getgrouplist(entry->pw_name, entry->pw_gid, spec.groups.data(), &count);
-  spec.groups.resize(std::min(count, kMostGroups));
-  ensure_variable(spec, "HOME", entry->pw_dir);
-  ensure_variable(spec, "USER", entry->pw_name);
-  ensure_variable(spec, "LOGNAME", entry->pw_name);
-  ensure_variable(spec, "SHELL", entry->pw_shell);
-}
-
 bool is_program(const Path& path) {
   using std::filesystem::perms;
   std::error_code ignored;
@@ -103,6 +71,38 @@ std::string find_program(const Group& group, const std::string& search_path) {
 }
 
 }  // namespace
+
+void resolve_user(const Group& group, ServerSpec& spec) {
+  const std::string& user = group.server.user;
+  const std::optional<uid_t> uid = numeric_user(user);
+  passwd storage{};
+  passwd* entry = nullptr;
+  std::vector<char> strings(64 * kKiB);
+  if (uid) {
+    getpwuid_r(*uid, &storage, strings.data(), strings.size(), &entry);
+  } else {
+    getpwnam_r(user.c_str(), &storage, strings.data(), strings.size(), &entry);
+  }
+  if (entry == nullptr) {
+    if (!uid) {
+      throw Error("this host has no user \"{}\": create it, or change {}", user,
+                  origin_of("user", group));
+    }
+    spec.uid = *uid;
+    spec.gid = user.empty() ? getegid() : *uid;
+    return;
+  }
+  spec.uid = entry->pw_uid;
+  spec.gid = entry->pw_gid;
+  int count = kMostGroups;
+  spec.groups.resize(count);
+  getgrouplist(entry->pw_name, entry->pw_gid, spec.groups.data(), &count);
+  spec.groups.resize(std::min(count, kMostGroups));
+  ensure_variable(spec, "HOME", entry->pw_dir);
+  ensure_variable(spec, "USER", entry->pw_name);
+  ensure_variable(spec, "LOGNAME", entry->pw_name);
+  ensure_variable(spec, "SHELL", entry->pw_shell);
+}
 
 ServerSpec resolve_server(const Group& group) {
   const Server& server = group.server;

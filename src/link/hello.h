@@ -18,6 +18,7 @@ enum class Purpose : uint8_t {
   kTransfer,
   kAdmin,
   kLane,  // One more connection for the data link between the same two nodes.
+  kJob,
 };
 
 // This layout is the same in every version.

@@ -11,6 +11,7 @@
 #include "link/gateway_protocol.h"
 #include "log/disk.h"
 #include "replica/messages.h"
+#include "runtime/channel/job_protocol.h"
 #include "runtime/channel/protocol.h"
 
 namespace understudy::replica {
@@ -42,6 +43,8 @@ class Environment {
   virtual size_t queued_for(Route gateway) const = 0;
   // While paused, few further Inbound batches arrive.
   virtual void pause_intake(bool paused) = 0;
+  // To whoever runs that job through this replica.
+  virtual void send_to_caller(const runtime::FromJob&) {}
 
   virtual void ask_disk(log::DiskRequest request) = 0;
   // By how many bytes the log may outgrow `log_size` at present.

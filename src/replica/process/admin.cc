@@ -25,6 +25,15 @@ std::vector<volume::Import> list_imports(const Membership& membership, const Sta
   return runtime::imports_for(server, host_policy(membership, state.path()));
 }
 
+json account_of(const std::string& user) {
+  ServerSpec spec;
+  config::resolve_user({.server = {.user = user}}, spec);
+  return {{"uid", spec.uid},
+          {"gid", spec.gid},
+          {"groups", spec.groups},
+          {"environment", spec.environment}};
+}
+
 json restart(Core& core, const json& request) {
   if (request.contains("after_starts") && !core.awaits_restart(request.at("after_starts"))) {
     return json::object();
@@ -70,6 +79,7 @@ json Admin::answer(const std::string& operation, const json& request) {
   if (operation == "history") return history_json(process_);
   if (operation == "switchover") return switch_over(request);
   if (operation == "restart") return restart(core, request);
+  if (operation == "account") return account_of(request.at("user"));
   if (operation == "checkpoint") return {{"index", core.request_checkpoint()}};
   if (operation == "reread") {
     process_.reread_configuration();

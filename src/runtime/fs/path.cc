@@ -144,14 +144,14 @@ Ref<Node> root_directory(Thread& thread, const Process& process) {
 
 Ref<Node> working_directory(Thread& thread, Process& process) {
   if (process.fs.directory) return as_node(process.fs.directory);
-  const std::string& path = host.server.directory;
+  const std::string& path = process.fs.first_directory;
   try {
     const Place place = Walk(thread, {}).run(nullptr, join_path("/", path) + "/");
     if (!place.node) fail(ENOENT);
     process.fs.directory = place.node;
     return place.node;
   } catch (const CallEnded& ended) {
-    if (is_blocked(ended.result)) throw;
+    if (is_blocked(ended.result) || process.job != kServer) throw;
     notice("the server cannot enter {}: {}; correct `directory`", path,
            std::strerror(-ended.result));
     throw;

@@ -17,6 +17,7 @@ class ByteQueue {
   ByteView view() const { return ByteView(bytes_).subspan(taken_); }
 
   size_t push(Buffers& from, size_t most) { return from.append_to(bytes_, most); }
+  void push(ByteView bytes) { append(bytes_, bytes); }
 
   // Moves the rest down only once it is the smaller part, so each byte is moved once on average.
   void pop(size_t count) {

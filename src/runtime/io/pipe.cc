@@ -44,7 +44,7 @@ struct Pipe : Saved<Pipe, Object> {
   }
 
   size_t room() const { return capacity - bytes.size(); }
-  void fields(auto& archive) { archive(bytes, capacity, reading, writing, place, inode); }
+  void fields(auto& archive) { archive(bytes, capacity, reading, writing, place, inode, mode); }
 
   ByteQueue bytes;
   size_t capacity = 64 * kKiB;
@@ -52,6 +52,7 @@ struct Pipe : Saved<Pipe, Object> {
   Side writing;
   Ref<File> place;  // Of a named pipe.
   ino_t inode = 0;
+  mode_t mode = 0600;
 };
 
 class PipeEnd : public Saved<PipeEnd, File> {
@@ -125,13 +126,15 @@ class PipeEnd : public Saved<PipeEnd, File> {
 
   struct stat status() const override {
     if (pipe_->place) return pipe_->place->status();
-    struct stat status = status_of_type(S_IFIFO | 0600);
+    struct stat status = status_of_type(S_IFIFO | pipe_->mode);
     status.st_ino = pipe_->id();
     return status;
   }
   std::string link_text() const override {
     return pipe_->place ? pipe_->place->link_text() : fmt::format("pipe:[{}]", pipe_->id());
   }
+
+  Pipe& pipe() const { return *pipe_; }
 
   void fields(auto& archive) { archive(pipe_, others_missed_); }
 
@@ -155,6 +158,10 @@ class PipeEnd : public Saved<PipeEnd, File> {
   Ref<Pipe> pipe_;
   uint64_t others_missed_ = 0;
 };
+
+Pipe& pipe_of(File& end) {
+  return static_cast<PipeEnd&>(end).pipe();
+}
 
 Ref<Pipe> pipe_at(const Ref<File>& place) {
   const ino_t inode = place->status().st_ino;
@@ -181,6 +188,38 @@ Ref<File> open_named_pipe(Thread& thread, const Ref<File>& place, int flags) {
   auto& end = static_cast<PipeEnd&>(*thread.call.file);
   if (may_wait && !end.has_met_other_side()) checked(block_on(thread, end.writers()));
   return Ref<File>(&end);
+}
+
+PipeEnds make_job_pipe() {
+  const Ref<Pipe> pipe = make<Pipe>();
+  pipe->capacity = kLargestPipe / 2;
+  pipe->mode = 0666;
+  return {make<PipeEnd>(pipe, O_RDONLY), make<PipeEnd>(pipe, O_WRONLY)};
+}
+
+size_t fill_pipe(File& writer, ByteView bytes) {
+  Pipe& pipe = pipe_of(writer);
+  const size_t count = std::min(bytes.size(), pipe.room());
+  pipe.bytes.push(bytes.first(count));
+  if (count > 0) pipe.reading.notify(kReadable);
+  return count;
+}
+
+size_t drain_pipe(File& reader, ByteQueue& into, size_t most) {
+  Pipe& pipe = pipe_of(reader);
+  const size_t count = std::min(most, pipe.bytes.size());
+  into.push(pipe.bytes.view().first(count));
+  pipe.bytes.pop(count);
+  if (count > 0) pipe.writing.notify(kWritable);
+  return count;
+}
+
+bool pipe_is_empty(File& reader) {
+  return pipe_of(reader).bytes.empty();
+}
+
+bool pipe_has_writer(File& reader) {
+  return pipe_of(reader).writing.is_open();
 }
 
 Result sys_pipe(Thread& thread, Address descriptors) {

@@ -11,16 +11,13 @@
 #include <string>
 #include <vector>
 
+#include "runtime/channel/job_protocol.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/thread.h"
 
 namespace understudy::runtime {
 
 class AddressSpace;
-
-// Whose process it is: the server's, or that of a command that an operator runs beside it.
-using JobId = uint64_t;
-inline constexpr JobId kServer = 0;
 
 // As prlimit takes it.
 struct Limit {
@@ -39,10 +36,11 @@ struct ProgramImage {
 
 // Copied by fork, kept by exec, and reset at exit.
 struct FileContext {
-  Ref<Object> directory;  // Null until the first lookup, which enters the ServerSpec's.
+  Ref<Object> directory;  // Null until the first lookup, which enters `first_directory`.
   Ref<Object> root;       // Null unless chroot changed it.
   Ref<Object> program;    // For /proc/self/exe: set it to the Content that exec loaded.
   uint32_t umask = 022;
+  std::string first_directory;
 };
 
 struct Process {

@@ -8,6 +8,9 @@
 #include <fcntl.h>
 #include <sys/wait.h>
 
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
+
 #include "runtime/carrier/processor.h"
 #include "runtime/channel/cpu_profile.h"
 #include "runtime/fs/fs.h"
@@ -18,6 +21,7 @@
 #include "runtime/process/calls.h"
 #include "runtime/process/elf.h"
 #include "runtime/process/futex.h"
+#include "runtime/process/jobs.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/timers.h"
 
@@ -34,6 +38,7 @@ constexpr size_t kLongestScriptLine = 256;
 constexpr int kMostInterpreters = 5;
 constexpr size_t kLongestName = 15;
 constexpr int kCannotRun = 127;
+constexpr int kNotExecutable = 126;
 
 struct Invocation {
   int directory = AT_FDCWD;
@@ -241,9 +246,44 @@ Result exec(Thread& thread, Invocation call) {
   return 0;
 }
 
+Words places_of_program(const ServerSpec& spec) {
+  const std::string& name = spec.command.front();
+  if (name.empty() || name.find('/') != std::string::npos) return {name};
+  Words paths;
+  for (const std::string& variable : spec.environment) {
+    if (variable.starts_with("PATH="))
+      boost::split(paths, variable.substr(5), boost::is_any_of(":"));
+  }
+  for (std::string& path : paths) path = Path(path) / name;
+  return paths;
+}
+
+// Searches, and fails, as a shell does.
+Result exec_job_program(Thread& thread) {
+  Process& process = *thread.process;
+  const ServerSpec& spec = job_spec(process.job);
+  Result failure = -ENOENT;
+  for (const std::string& path : places_of_program(spec)) {
+    try {
+      return exec(thread,
+                  {.path = path, .arguments = spec.command, .environment = spec.environment});
+    } catch (const CallEnded& ended) {
+      if (is_blocked(ended.result)) return ended.result;
+      if (ended.result != -ENOENT) failure = ended.result;
+    }
+  }
+  const bool entered = static_cast<bool>(process.fs.directory);
+  remark_on_job(process.job, fmt::format("cannot {} {}: {}", entered ? "run" : "enter",
+                                         entered ? spec.command.front() : spec.directory,
+                                         std::strerror(static_cast<int>(-failure))));
+  exit_process(process, W_EXITCODE(entered && failure == -ENOENT ? kCannotRun : kNotExecutable, 0));
+  return failure;
+}
+
 }  // namespace
 
 Result exec_first_program(Thread& thread) {
+  if (thread.process->job != kServer) return exec_job_program(thread);
   const ServerSpec& server = host.server;
   const std::string path = server.command.empty() ? "" : server.command.front();
   try {

@@ -5,7 +5,7 @@
 
 namespace understudy::runtime {
 
-// Serves as the first call of the server's first thread. A failure ends the server with 127.
+// Serves as the first call of the first thread of the server, or of a job. A failure ends it.
 Result exec_first_program(Thread& thread);
 
 }  // namespace understudy::runtime

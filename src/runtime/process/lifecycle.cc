@@ -12,6 +12,7 @@
 #include "runtime/kernel/run_queue.h"
 #include "runtime/process/calls.h"
 #include "runtime/process/futex.h"
+#include "runtime/process/jobs.h"
 #include "runtime/process/signal_delivery.h"
 #include "runtime/process/stopping.h"
 #include "runtime/process/timers.h"
@@ -174,7 +175,7 @@ Thread& add_thread(Process& process, Pid tid) {
 }
 
 void check_processor() {
-  if (server_alive() && !can_run(kHostCpu, kernel.cpu)) {
+  if ((server_alive() || !kernel.processes.empty()) && !can_run(kHostCpu, kernel.cpu)) {
     throw LocalFailure(Failed::Cause::kUnfit,
                        "this processor lacks features that the server is using: run `understudy "
                        "restart` while all three replicas are up");
@@ -183,29 +184,44 @@ void check_processor() {
 
 void start_server(const Start& start) {
   kernel.cpu = start.cpu;
-  const Pid pid = kernel.first_process = new_pid();
+  kernel.first_process = new_pid();
   check_processor();
+  start_process(kernel.first_process, kServer, start.server,
+                {fs::standard_stream(STDIN_FILENO), fs::standard_stream(STDOUT_FILENO),
+                 fs::standard_stream(STDERR_FILENO)});
+}
+
+void start_process(Pid pid, JobId job, const ServerSpec& spec,
+                   const std::array<Ref<File>, 3>& streams) {
   Process& process = *(kernel.processes[pid] = std::make_unique<Process>());
   process.pid = pid;
   process.parent = kInitPid;
   process.group = process.session = pid;
+  process.job = job;
+  process.fs.first_directory = spec.directory;
   process.started = host.clocks.monotonic();
-  process.limits[RLIMIT_NOFILE] = {start.server.open_files, start.server.open_files};
+  process.limits[RLIMIT_NOFILE] = {spec.open_files, spec.open_files};
   process.limits[RLIMIT_STACK].soft = kStackLimit;
   process.limits[RLIMIT_CORE].soft = 0;
-  if (start.server.ignore_sigpipe) process.actions[SIGPIPE].handler = kIgnore;
+  if (spec.ignore_sigpipe) process.actions[SIGPIPE].handler = kIgnore;
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    process.descriptors.put(descriptor, fs::standard_stream(descriptor), false);
+    process.descriptors.put(descriptor, streams.at(descriptor), false);
   }
   Thread& thread = add_thread(process, pid);
-  thread.credentials = credentials_for(start.server);
+  thread.credentials = credentials_for(spec);
   thread.in_call = true;  // With no memory, which dispatch() takes for the first exec.
+}
+
+void remove_processes(JobId job) {
+  for (const auto& [pid, process] : kernel.processes) {
+    if (process->job == job) release_resources(*process);
+  }
+  std::erase_if(kernel.processes, [job](const auto& entry) { return entry.second->job == job; });
 }
 
 void end_server(int32_t status) {
   if (!server_alive()) return;
-  for (const auto& [pid, process] : kernel.processes) release_resources(*process);
-  kernel.processes.clear();
+  remove_processes(kServer);
   kernel.first_process = 0;
   kernel.stop.reset();
   kernel.exit_status = status;
@@ -228,8 +244,9 @@ void exit_process(Process& process, int32_t status) {
   process.exit_status = status;
   hang_up_if_orphaned(stopped_groups);
   const Pid pid = process.pid;
+  const JobId job = process.job;
   report_exit(process);
-  server_process_ended(pid, status);
+  job == kServer ? server_process_ended(pid, status) : job_process_ended(job, pid, status);
 }
 
 void release_parent(Process& process) {

@@ -20,6 +20,12 @@ void exit_thread(Thread& thread);
 // Lets the parent of a vfork go on.
 void release_parent(Process& process);
 
+// The first of a job, or of the server, with its descriptors 0 to 2.
+void start_process(Pid pid, JobId job, const ServerSpec& spec,
+                   const std::array<Ref<File>, 3>& streams);
+// At once, and without a word to anyone.
+void remove_processes(JobId job);
+
 // start_server() expects the last server to have ended, and `host` to be set up.
 void end_server(int32_t status = SIGKILL);
 void start_server(const Start& start);

@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "base/originals.h"
 #include "base/paths.h"
 #include "config/config.h"
 
@@ -43,7 +44,8 @@ std::optional<uid_t> numeric_user(const std::string& user) {
 bool is_program(const Path& path) {
   using std::filesystem::perms;
   std::error_code ignored;
-  const std::filesystem::file_status status = std::filesystem::status(path, ignored);
+  const std::filesystem::file_status status =
+      std::filesystem::status(beneath_covers(path).location, ignored);
   const perms executable = perms::owner_exec | perms::group_exec | perms::others_exec;
   return is_regular_file(status) && (status.permissions() & executable) != perms::none;
 }
@@ -123,7 +125,7 @@ ServerSpec resolve_server(const Group& group) {
   spec.command.at(0) = find_program(group, ensure_variable(spec, "PATH", kSearchPath));
   std::error_code ignored;
   if (!is_replicated(server, server.directory) &&
-      !std::filesystem::is_directory(server.directory, ignored)) {
+      !std::filesystem::is_directory(beneath_covers(server.directory).location, ignored)) {
     throw Error("this host has no folder {}: create it, or change {}", server.directory,
                 origin_of("directory", group));
   }

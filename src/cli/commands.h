@@ -40,6 +40,7 @@ void add_history_command(CLI::App& app);
 void add_handover_command(CLI::App& app);
 void add_server_command(CLI::App& app);
 void add_export_command(CLI::App& app);
+void add_mount_command(CLI::App& app);
 void add_trust_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 void add_lab_command(CLI::App& app);

@@ -1,0 +1,80 @@
+#include "cli/coverage.h"
+
+#include "base/paths.h"
+#include "view/covers.h"
+
+namespace understudy::cli {
+namespace {
+
+// One that is running old entries again may know only an earlier list.
+bool knows_folders(const Answer& answer) {
+  return field<bool>(answer.reply, "in_step") && field<Json>(answer.reply, "data").is_array();
+}
+
+}  // namespace
+
+std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& member,
+                                const Path& state, const std::set<Path>& covered) {
+  const Json request = {{"op", "files"}};
+  std::vector<Answer> answers =
+      cluster.ask_all({{&member.node(), member.group.name, request}}, Cluster::kPatience);
+  if (!knows_folders(answers.front())) answers = cluster.ask_replicas({&member.group}, request);
+  const std::vector<std::string>& configured = member.group.server.data;
+  std::vector<std::string> folders;
+  if (const auto answer = std::ranges::find_if(answers, knows_folders); answer != answers.end()) {
+    // Root mounts nowhere on a replica's word alone.
+    for (const std::string& folder : field<std::vector<std::string>>(answer->reply, "data")) {
+      const auto is_it = [&](const Path& other) { return tidy(other) == tidy(folder); };
+      if (std::ranges::any_of(configured, is_it) || std::ranges::any_of(covered, is_it)) {
+        folders.push_back(folder);
+      }
+    }
+  } else {
+    const auto is_formed = [](const Answer& each) { return field<bool>(each.reply, "formed"); };
+    if (!exists(state / "volume/manifest") && std::ranges::none_of(answers, is_formed)) return {};
+    if (!covered.empty()) return covered;
+    folders = configured;
+  }
+  const std::vector<Path> tops = outermost(folders);
+  return {tops.begin(), tops.end()};
+}
+
+std::string describe_rivalry(const config::Config& config, const config::Member& member,
+                             const Path& folder) {
+  const auto is_beside = [&](const config::Node& node) {
+    return node.address.address == member.node().address.address;
+  };
+  const auto overlaps = [&](const Path& other) {
+    return is_within(tidy(other), folder) || is_within(folder, tidy(other));
+  };
+  for (const config::Group& group : config.groups) {
+    if (group.name == member.group.name || std::ranges::none_of(group.replicas, is_beside) ||
+        std::ranges::none_of(group.server.data, overlaps)) {
+      continue;
+    }
+    return fmt::format(
+        "groups \"{}\" and \"{}\" both have files at {} on this host, so it shows neither: back "
+        "each up through `understudy mount --group`",
+        member.group.name, group.name, folder.string());
+  }
+  return "";
+}
+
+std::string why_not_shown(const config::Config& config, const config::Member& member,
+                          const Path& folder) {
+  if (std::string rivalry = describe_rivalry(config, member, folder); !rivalry.empty()) {
+    return rivalry;
+  }
+  const std::string service = "understudy-cover@" + member.node().name;
+  for (const view::Cover& cover : view::list_covers()) {
+    if (cover.folder != folder || !cover.is_on_top) continue;
+    if (cover.has_view && view::is_served(cover)) return "";
+    return fmt::format("{} is covered, but shows nothing: start {}", folder.string(), service);
+  }
+  return fmt::format(
+      "{} is not covered, so once the group is formed, backups and edits here reach only a stale "
+      "copy: start {}, or see its log",
+      folder.string(), service);
+}
+
+}  // namespace understudy::cli

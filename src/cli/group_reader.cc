@@ -1,0 +1,211 @@
+#include "cli/group_reader.h"
+
+#include <condition_variable>
+
+#include "base/report.h"
+
+namespace understudy::cli {
+namespace {
+
+constexpr Duration kDialTimeout = 2s;
+constexpr Duration kAnswerTimeout = 10s;
+constexpr Duration kPollInterval = 30ms;
+constexpr Duration kFailoverTime = 3s;
+constexpr Duration kHoldInterval = 1s;
+// A checkpoint that has not been read for this long is no longer kept for its reader.
+constexpr Duration kLongestIdleHold = 10min;
+constexpr double kInStepMilliseconds = 500;
+constexpr double kHopelessLagMilliseconds = 10'000;
+
+// Pauses between two polls, or throws with the obstacle if the time is up.
+using Wait = std::function<void(const std::string& obstacle)>;
+
+const Json kFilesRequest = {{"op", "files"}};
+
+// A second replica in its epoch shows that it has not been replaced.
+Slot find_primary(const config::Group& group, const std::vector<Answer>& answers) {
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const Json& reply = answers[slot].reply;
+    const auto in_its_epoch = [&](const Answer& other) {
+      return field<Epoch>(other.reply, "epoch") == field<Epoch>(reply, "epoch");
+    };
+    if (field<bool>(reply, "serving") && std::ranges::count_if(answers, in_its_epoch) > 1) {
+      return slot;
+    }
+  }
+  throw Error("group \"{}\" has no primary: `understudy status` says why", group.name);
+}
+
+// An entry after which the files did not change, up to the primary's latest commit.
+Index find_last_change(const Cluster& cluster, const config::Group& group,
+                       const std::vector<Answer>& answers, const Wait& wait) {
+  const config::Member primary{group, find_primary(group, answers)};
+  Json reply = answers[primary.slot].reply;
+  const auto committed = field<Index>(reply, "committed");
+  while (field<Index>(reply, "executed") < committed) {
+    wait(fmt::format("the server on {} has yet to run all of the log", primary.node().name));
+    reply = cluster.ask(primary, kFilesRequest, kDialTimeout);
+    if (!field<bool>(reply, "serving")) throw Error("the primary has changed");
+  }
+  return std::clamp<Index>(field<Index>(reply, "changed_at"), 1, committed);
+}
+
+// A backup, so that the primary's clients are spared. Of two, the one that need not write a
+// checkpoint, or else the one whose turn it is anyway.
+Slot choose_source(const config::Group& group, const std::vector<Answer>& answers, Index wanted) {
+  const auto rank = [&](const Answer& answer) {
+    const auto lag = field<double>(answer.reply, "lag_ms");
+    const auto checkpoint = field<Index>(answer.reply, "checkpoint");
+    const bool can = field<bool>(answer.reply, "sound") && lag < kHopelessLagMilliseconds;
+    return std::tuple(checkpoint == 0, !can, text(answer.reply, "role") != "backup",
+                      lag >= kInStepMilliseconds, checkpoint < wanted,
+                      checkpoint < wanted ? checkpoint : ~checkpoint);
+  };
+  const auto best = std::ranges::min_element(answers, {}, rank);
+  if (!*best) throw Error("no replica of group \"{}\" answers", group.name);
+  return best - answers.begin();
+}
+
+void add_folders(const Json& reply, view::Vouched& vouched) {
+  vouched.data = reply.at("data");
+  for (const auto& [path, folder] : reply.at("above").items()) {
+    vouched.above[path] = {folder.at("mode"), folder.at("uid"), folder.at("gid")};
+  }
+}
+
+}  // namespace
+
+GroupReader::GroupReader(std::string config_file, std::string group)
+    : config_file_(std::move(config_file)),
+      group_(std::move(group)),
+      cluster_(std::make_shared<Cluster>(config_file_)) {
+  group_ = cluster_->one_group(group_).name;
+  holder_ = std::jthread([this](const std::stop_token& stop) { keep_holding(stop); });
+}
+
+// A mount may outlive keys and members.
+std::shared_ptr<const Cluster> GroupReader::cluster(bool reread) {
+  const std::lock_guard lock(cluster_mutex_);
+  try {
+    if (reread) cluster_ = std::make_shared<Cluster>(config_file_);
+  } catch (const Error& error) {
+    report_warning("keeping the old configuration: {}", error.what());
+  }
+  return cluster_;
+}
+
+void GroupReader::send(Slot replica, ByteView request) {
+  std::unique_ptr<link::Client>& link = links_.at(replica);
+  if (!link) {
+    const auto known = cluster(false);
+    const config::Node& node = known->config().group(group_).replicas.at(replica);
+    link = std::make_unique<link::Client>(
+        known->keys(), node.address,
+        link::Hello{link::Purpose::kTransfer, group_, "reader", node.name}, kDialTimeout);
+  }
+  link->send(request);
+  link->flush();
+}
+
+Bytes GroupReader::receive(Slot replica) {
+  return links_.at(replica)->receive(kAnswerTimeout);
+}
+
+view::Vouched GroupReader::latest(const Wish& wish) {
+  cluster(true);
+  const Instant deadline = Clock::now() + wish.timeout;
+  for (Instant progress = Clock::now();; std::this_thread::sleep_for(kPollInterval)) {
+    try {
+      return attempt(wish, deadline, progress);
+    } catch (const Error&) {
+      if (is_cancelled_ || Clock::now() > std::min(deadline, progress + kFailoverTime)) throw;
+    }
+  }
+}
+
+view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& progress) {
+  const auto known = cluster(false);
+  const config::Group& group = known->config().group(group_);
+  view::Vouched vouched{.as_of = Clock::now()};
+  const std::vector<Answer> answers = known->ask_replicas({&group}, kFilesRequest);
+  const Wait wait = [&](const std::string& obstacle) {
+    progress = Clock::now();
+    if (is_cancelled_ || progress > deadline) throw Error("gave up waiting: {}", obstacle);
+    std::this_thread::sleep_for(kPollInterval);
+  };
+  const Index wanted = wish.checkpoint_only ? 1 : find_last_change(*known, group, answers, wait);
+  const config::Member source = wish.replica.empty()
+                                    ? config::Member{group, choose_source(group, answers, wanted)}
+                                    : known->config().replica(wish.replica);
+  const auto ask = [&](const Json& request) { return known->ask(source, request, kDialTimeout); };
+  Index requested = 0;
+  for (;; wait(source.node().name + " is writing a checkpoint")) {
+    if (field<Index>(ask(kFilesRequest), "checkpoint") < wanted) {
+      if (requested < wanted) requested = field<Index>(ask({{"op", "checkpoint"}}), "index");
+      continue;
+    }
+    vouched.snapshot = hold_latest(source.slot);
+    const Index held = vouched.snapshot->origin().checkpoint.index;
+    // A commit that had begun before the hold does not know of it.
+    const Json after = ask(kFilesRequest);
+    const bool is_kept =
+        !field<bool>(after, "committing") && field<Index>(after, "checkpoint") == held;
+    if (is_kept && held >= wanted) break;
+  }
+  if (wish.with_folders) add_folders(known->ask(source, {{"op", "folders"}}), vouched);
+  return vouched;
+}
+
+std::shared_ptr<volume::Snapshot> GroupReader::hold_latest(Slot replica) {
+  const std::lock_guard lock(held_mutex_);
+  volume::Fetcher::Origin origin = fetcher_.hold_latest(replica, held_at(replica));
+  for (Held& held : held_) {
+    auto snapshot = held.snapshot.lock();
+    if (snapshot && snapshot->origin().replica == replica &&
+        snapshot->origin().checkpoint.identity() == origin.checkpoint.identity()) {
+      held.last_read = Clock::now();
+      return snapshot;
+    }
+  }
+  auto snapshot = std::make_shared<volume::Snapshot>(fetcher_, std::move(origin));
+  held_.push_back({snapshot, 0, Clock::now()});
+  return snapshot;
+}
+
+std::vector<Index> GroupReader::held_at(Slot replica) {
+  const Instant now = Clock::now();
+  std::erase_if(held_, [](const Held& held) { return held.snapshot.expired(); });
+  std::multimap<Instant, Index, std::greater<>> by_use;
+  for (Held& held : held_) {
+    const auto snapshot = held.snapshot.lock();
+    if (!snapshot || snapshot->origin().replica != replica) continue;
+    if (const uint64_t reads = snapshot->reads(); std::exchange(held.reads, reads) != reads) {
+      held.last_read = now;
+    }
+    if (now - held.last_read > kLongestIdleHold) continue;
+    by_use.emplace(held.last_read, snapshot->origin().checkpoint.index);
+  }
+  std::vector<Index> indices;
+  for (const auto& [when, index] : by_use) indices.push_back(index);
+  return indices;
+}
+
+// It also keeps the links alive. A replica that has gone is asked only now and then, since readers
+// wait meanwhile.
+void GroupReader::keep_holding(const std::stop_token& stop) {
+  std::array<Instant, kReplicas> next_try{};
+  std::condition_variable_any never;
+  std::unique_lock lock(held_mutex_);
+  while (!never.wait_for(lock, stop, kHoldInterval, [&] { return stop.stop_requested(); })) {
+    for (Slot replica = 0; replica < kReplicas; ++replica) {
+      const std::vector<Index> indices = held_at(replica);
+      if (indices.empty()) {
+        fetcher_.let_go(replica);
+      } else if (Clock::now() >= next_try.at(replica) && !fetcher_.hold(replica, indices)) {
+        next_try.at(replica) = Clock::now() + kAnswerTimeout;
+      }
+    }
+  }
+}
+
+}  // namespace understudy::cli

@@ -1,0 +1,60 @@
+// Reads a running group's files in place, for `export` and `mount`. It finds a replica that can
+// vouch for a checkpoint, and has that replica keep it for as long as its snapshot is in use.
+#pragma once
+
+#include <thread>
+
+#include "cli/cluster.h"
+#include "link/client.h"
+#include "view/version.h"
+
+namespace understudy::cli {
+
+class GroupReader : private volume::Sources {
+ public:
+  struct Wish {
+    std::string replica;  // Empty: a backup.
+    bool checkpoint_only = false;
+    bool with_folders = false;  // Fills in `data` and `above`.
+    Duration timeout{};
+  };
+
+  GroupReader(std::string config_file, std::string group);
+
+  // Has every write that was acknowledged before the call. The snapshot must not outlive this
+  // object, and is the last one again if the files have not changed.
+  view::Vouched latest(const Wish& wish);
+  // Makes latest() give up soon, now and from now on. Any thread may call it.
+  void cancel() { is_cancelled_ = true; }
+  uint64_t bytes_fetched() const { return fetcher_.bytes_fetched(); }
+
+ private:
+  struct Held {
+    std::weak_ptr<volume::Snapshot> snapshot;
+    uint64_t reads = 0;
+    Instant last_read;
+  };
+
+  void send(Slot replica, ByteView request) override;
+  Bytes receive(Slot replica) override;
+  void hang_up(Slot replica) override { links_.at(replica).reset(); }
+
+  std::shared_ptr<const Cluster> cluster(bool reread);
+  view::Vouched attempt(const Wish& wish, Instant deadline, Instant& progress);
+  std::shared_ptr<volume::Snapshot> hold_latest(Slot replica);
+  std::vector<Index> held_at(Slot replica);
+  void keep_holding(const std::stop_token& stop);
+
+  const std::string config_file_;
+  std::string group_;
+  std::atomic<bool> is_cancelled_ = false;
+  std::mutex cluster_mutex_;
+  std::shared_ptr<const Cluster> cluster_;
+  std::array<std::unique_ptr<link::Client>, kReplicas> links_;
+  volume::Fetcher fetcher_{*this};
+  std::mutex held_mutex_;  // Also keeps what the replicas are told in order.
+  std::vector<Held> held_;
+  std::jthread holder_;
+};
+
+}  // namespace understudy::cli

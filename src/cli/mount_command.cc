@@ -1,0 +1,154 @@
+// understudy mount, and understudy cover, which keeps such views over a host's data folders.
+#include "base/paths.h"
+#include "base/report.h"
+#include "cli/commands.h"
+#include "cli/coverage.h"
+#include "cli/group_reader.h"
+#include "service/service.h"
+#include "view/covers.h"
+
+namespace understudy::cli {
+namespace {
+
+constexpr Duration kCheckpointTimeout = 55s;
+constexpr Duration kReviewInterval = 500ms;
+
+struct Options {
+  std::string config;
+  std::string group;
+  std::string mount_point;
+  std::string path = "/";
+  double max_age_s = 60;
+  std::string name;
+  std::string state;
+  bool remove = false;
+};
+
+// A group's files, as they are now.
+struct Feed {
+  Feed(const Options& options, const std::string& group, const Path& top)
+      : reader(options.config, group),
+        present(
+            [this] { return reader.latest({.with_folders = true, .timeout = kCheckpointTimeout}); },
+            [this] { reader.cancel(); }, top, seconds(options.max_age_s)) {}
+
+  GroupReader reader;
+  view::Present present;
+};
+
+// Calls `turn` now and then, until a signal or `stop` says otherwise. Make it before any thread.
+struct Service {
+  void run(const std::function<void()>& turn) {
+    turn();
+    service::notify_started();
+    for (loop.wait(Clock::now() + kReviewInterval); !is_stopped;
+         loop.wait(Clock::now() + kReviewInterval)) {
+      turn();
+    }
+  }
+
+  EventLoop loop;
+  bool is_stopped = false;
+  service::ServiceSignals signals{loop, [this] { is_stopped = true; }, [] {}};
+};
+
+void mount(const Options& options) {
+  if (!options.path.starts_with('/')) throw Error("--path must be absolute");
+  std::error_code failure;
+  const Path where = std::filesystem::canonical(options.mount_point, failure);
+  if (failure || !is_directory(where)) {
+    throw SystemError(failure ? failure.value() : ENOTDIR,
+                      "cannot mount on " + options.mount_point);
+  }
+  const std::string group = Cluster(options.config).one_group(options.group).name;
+  Service service;
+  Feed feed(options, group, options.path);
+  feed.present.require();
+  const view::Session session(feed.present, where, group,
+                              [&] { service.loop.post([&] { service.is_stopped = true; }); });
+  report_info("{} shows the files of group {}, until it is unmounted or this command is stopped",
+              where.string(), group);
+  service.run([] {});
+}
+
+void cover(const Options& options) {
+  if (options.remove) {
+    for (const view::Cover& cover : view::list_covers()) {
+      if (options.name.empty() || cover.replica == options.name) view::remove_cover(cover);
+    }
+    return;
+  }
+  if (options.name.empty() || options.state.empty())
+    throw CLI::RequiredError("--name with --state");
+  const std::string group = Cluster(options.config).config().replica(options.name).group.name;
+  if (geteuid() != 0) throw Error("only root can cover folders");
+  Service service;
+  view::Covers covers(options.name, [&](const Path& folder) {
+    const auto feed = std::make_shared<Feed>(options, group, folder);
+    return std::shared_ptr<view::Present>(feed, &feed->present);
+  });
+  std::vector<std::string> reported;
+  service.run([&] {
+    std::vector<std::string> problems;
+    try {
+      const Cluster cluster(options.config);
+      const config::Member member = cluster.config().replica(options.name);
+      const std::set<Path> folders =
+          folders_to_cover(cluster, member, options.state, covers.covered());
+      std::set<Path> contested;
+      for (const Path& folder : folders) {
+        const std::string rivalry = describe_rivalry(cluster.config(), member, folder);
+        if (rivalry.empty()) continue;
+        contested.insert(folder);
+        problems.push_back(rivalry);
+      }
+      std::ranges::move(covers.arrange(folders, contested), std::back_inserter(problems));
+    } catch (const std::exception& error) {
+      problems.emplace_back(error.what());
+    }
+    for (const std::string& problem : problems) {
+      if (std::ranges::count(reported, problem) == 0) report_warning("{}", problem);
+    }
+    reported = std::move(problems);
+  });
+}
+
+void add_max_age_option(CLI::App& command, double& seconds) {
+  command.add_option("--max-age", seconds, "Fail rather than show files that are older")
+      ->type_name("SECONDS")
+      ->check(number_of("seconds", 2, 1e7))
+      ->capture_default_str();
+}
+
+}  // namespace
+
+void add_mount_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("mount", "Show a group's files, read-only, until stopped");
+  command.add_option("mountpoint", options->mount_point, "An existing folder")
+      ->type_name("DIR")
+      ->required();
+  add_config_option(command, options->config);
+  add_group_option(command, options->group, "The group, if there are several");
+  command
+      .add_option("--path", options->path,
+                  "Show this folder alone; default: `data`, under the absolute paths")
+      ->type_name("PATH");
+  add_max_age_option(command, options->max_age_s);
+  command.callback([options] { mount(*options); });
+
+  CLI::App& covering = *app.add_subcommand(
+      "cover", "Keep the group's files mounted over this host's stale data folders");
+  covering.footer("The package runs it beside each replica, as understudy-cover@NAME.");
+  add_config_option(covering, options->config);
+  covering.add_option("--name", options->name, "This host's replica")->type_name("REPLICA");
+  covering.add_option("--state", options->state, "Its state folder")->type_name("DIR");
+  add_max_age_option(covering, options->max_age_s);
+  covering.add_flag(
+      "--remove", options->remove,
+      "Uncover the folders of that replica, or of all, and exit; stop the service first");
+  covering.callback([options] { cover(*options); });
+}
+
+}  // namespace understudy::cli

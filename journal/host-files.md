@@ -74,3 +74,21 @@ of the code sees only directories of the volume, and renaming one needs no speci
 Linux judged the result: random calls by two users over a tree on the host, run under the runtime
 and then on the tree itself. It found two faults that 48 written cases had missed, both in which
 error `rename` gives when several apply. After those, 261,000 calls agreed.
+
+## Changes on the host
+
+Until 0.2.0 the server saw no change on the host before `understudy reload`. That was documented, and still
+a wrong answer: a key removed from `authorized_keys` went on admitting its owner, and a renewed certificate
+was not served.
+
+| Option | Why not |
+|---|---|
+| Expire entries, and ask again on use, as NFS does | A single-threaded server would wait one commit for each file that it uses, every few seconds, for ever |
+| inotify on the primary | A new primary does not know what is remembered, misses what changed meanwhile, and needs a watch for each folder |
+| **The runtime asks, in the background, which remembered names have changed** | Chosen. Questions are not logged, and the answer is a dozen bytes when nothing has |
+
+The hard part is the failover. Identities differ between hosts, so the new primary would call everything
+changed, and a configuration file that only the first primary had would vanish in the middle of a failover.
+Comparing sizes and times has the same fault. So each name remembers who last looked at it. Another host
+calls it changed only if its own file, or the folder that lacks it, has a change time later than that look.
+Otherwise it adopts the name, and compares its own identities from then on.

@@ -167,22 +167,30 @@ def test_scratch_lies_over_the_host(start, scratch):
     assert (scratch / "file").read_text() == "the host's"
 
 
-def test_host_files_and_misses_are_kept_until_a_reload(start, scratch):
+@pytest.mark.parametrize("then", ["nothing", "crash", "reload"])
+def test_changes_on_the_host_reach_the_server(start, scratch, then):
     server = start()
     server(f"globals().update(held=open('{scratch}/file'))")
     assert server.read(scratch / "late") == "ENOENT"
+    assert server.read(scratch / "folder/inner") == "inner"
     assert server(f"os.stat('{scratch}/folder').st_uid") == os.getuid()
     (scratch / "file").write_text("edited")
     (scratch / "late").write_text("arrived")
+    (scratch / "folder/inner").unlink()
     (scratch / "folder").chmod(0o711)
-    server.lab.crash()
-    assert [server.read(scratch / name) for name in ("file", "late")] == ["the host's", "ENOENT"]
+    if then == "crash":
+        server.lab.crash()
+    if then == "reload":
+        server.lab.understudy("reload")
 
-    server.lab.understudy("reload")
-    wait_for(lambda: server.read(scratch / "file") == "edited", "the reload")
-    assert server.read(scratch / "late") == "arrived"
-    assert server(f"os.stat('{scratch}/folder').st_mode") & 0o777 == 0o711
+    def seen():
+        return [*(server.read(scratch / name) for name in ("file", "late", "folder/inner")),
+                server(f"os.stat('{scratch}/folder').st_mode") & 0o777, server.names(scratch)]
+
+    wait_for(lambda: seen() == ["edited", "arrived", "ENOENT", 0o711, ["file", "folder", "late"]],
+             "the changes")
     assert server("held.read()") == "the host's"
+    assert not any(each.get("divergences") for each in server.lab.group()["replicas"])
 
 
 def test_a_file_that_changes_across_a_failover_is_never_a_mixture(start, scratch):

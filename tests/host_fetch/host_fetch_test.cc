@@ -52,6 +52,43 @@ TEST_F(HostFetch, OneAnswerCoversTheLinksAndTheFirstPiece) {
   EXPECT_EQ(text_of(answer.content->bytes), "text");
 }
 
+class Recheck : public HostFetch {
+ protected:
+  Recheck() { replace_file(folder_ / "file", bytes_of("text")); }
+
+  Sighting look(const Path& name, Duration later = {}) {
+    const WalkAnswer answer = walk(name);
+    return {answer.witness, answer.steps.back().facts.identity,
+            std::chrono::system_clock::now().time_since_epoch() + later};
+  }
+
+  std::vector<RecheckAnswer::News> news(const Path& name, const Sighting& seen) {
+    return ask<RecheckAnswer>(RecheckQuestion{{{folder_ / name, seen}}}).news;
+  }
+};
+
+TEST_F(Recheck, FindsWhatWasReplacedAddedOrRemoved) {
+  const Sighting file = look("file", 1h);
+  const Sighting missing = look("missing", 1h);
+  EXPECT_THAT(news("file", file), testing::IsEmpty());
+  EXPECT_THAT(news("missing", missing), testing::IsEmpty());
+  filesystem::rename(folder_ / "file", folder_ / "missing");
+  EXPECT_TRUE(news("file", file).at(0).changed);
+  EXPECT_TRUE(news("missing", missing).at(0).changed);
+  replace_file(folder_ / "file", bytes_of("text"));
+  EXPECT_TRUE(news("file", file).at(0).changed);
+}
+
+TEST_F(Recheck, AnotherHostsFileStandsUnlessThisOneChangedSince) {
+  const Duration now = look("file").time;
+  for (const char* name : {"file", "missing"}) {
+    const RecheckAnswer::News older = news(name, {1, 1, now + 1h}).at(0);
+    EXPECT_FALSE(older.changed);
+    EXPECT_EQ(older.identity, look(name).identity);
+    EXPECT_TRUE(news(name, {1, 1, now - 1h}).at(0).changed);
+  }
+}
+
 TEST_F(HostFetch, AMissEndsTheWalk) {
   const WalkAnswer answer = walk("missing/more");
   EXPECT_EQ(answer.steps.back().path, folder_ / "missing");

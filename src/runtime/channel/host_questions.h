@@ -52,6 +52,7 @@ struct HostName {
 };
 
 struct WalkAnswer {
+  uint64_t witness = 0;  // Names the process that answered.
   std::vector<WalkStep> steps;
   std::optional<Piece> content;  // Of the last step.
 };
@@ -69,6 +70,31 @@ struct DnsQuestion {
   Bytes message;  // Without TCP's length prefix, as is the reply.
 };
 
-using HostQuestion = std::variant<WalkQuestion, PieceQuestion, DnsQuestion>;
+// How a name was when it was last looked at.
+struct Sighting {
+  uint64_t witness = 0;
+  uint64_t identity = 0;  // Zero if nothing was there.
+  Duration time{};        // Since 1970.
+
+  bool operator==(const Sighting&) const = default;
+};
+
+// Asks which of these have changed since.
+struct RecheckQuestion {
+  std::vector<std::pair<std::string, Sighting>> names;
+};
+
+struct RecheckAnswer {
+  struct News {
+    uint32_t place = 0;  // In the question.
+    uint64_t identity = 0;
+    bool changed = false;  // If not, it merely has another identity for this witness.
+  };
+
+  uint64_t witness = 0;
+  std::vector<News> news;
+};
+
+using HostQuestion = std::variant<WalkQuestion, PieceQuestion, DnsQuestion, RecheckQuestion>;
 
 }  // namespace understudy::runtime

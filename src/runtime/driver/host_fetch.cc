@@ -18,6 +18,7 @@
 #include "base/hash.h"
 #include "base/overloaded.h"
 #include "runtime/channel/host_questions.h"
+#include "runtime/driver/host_recheck.h"
 
 namespace understudy::runtime {
 namespace {
@@ -28,12 +29,6 @@ constexpr size_t kMostAclBytes = 4 * kKiB;
 constexpr uint64_t kLongestKeySpelling = 64;
 constexpr uint16_t kDnsPort = 53;
 constexpr timeval kDnsTimeout{.tv_sec = 2};
-
-uint64_t identity_of(const struct stat& status) {
-  return hash_of(encode(std::array<int64_t, 5>{static_cast<int64_t>(status.st_dev),
-                                               static_cast<int64_t>(status.st_ino), status.st_size,
-                                               status.st_ctim.tv_sec, status.st_ctim.tv_nsec}));
-}
 
 // Names the very file that a descriptor holds, whatever has happened to its path.
 std::string path_to(const Fd& fd) {
@@ -222,7 +217,7 @@ Piece read_piece(Walker& walker, uint64_t offset, const HostPolicy& policy) {
 
 Bytes answer_walk(const WalkQuestion& question, const HostPolicy& policy) {
   Walker walker(policy);
-  WalkAnswer answer;
+  WalkAnswer answer{this_witness()};
   if (walker.walk(question.path) && question.with_content) {
     answer.content = read_piece(walker, 0, policy);
   }
@@ -281,6 +276,7 @@ Bytes answer_host_request(ByteView request, const HostPolicy& policy) {
                         [&](const WalkQuestion& walk) { return answer_walk(walk, policy); },
                         [&](const PieceQuestion& piece) { return answer_piece(piece, policy); },
                         [](const DnsQuestion& dns) { return answer_dns(dns); },
+                        [](const RecheckQuestion& names) { return encode(recheck(names)); },
                     },
                     decode<HostQuestion>(request));
 }
@@ -306,7 +302,10 @@ std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPoli
 }
 
 bool waits_for_network(ByteView request) {
-  return std::holds_alternative<DnsQuestion>(decode<HostQuestion>(request));
+  const auto question = decode<HostQuestion>(request);
+  // A remembered file may lie on a network file system that has since hung.
+  return std::holds_alternative<DnsQuestion>(question) ||
+         std::holds_alternative<RecheckQuestion>(question);
 }
 
 }  // namespace understudy::runtime

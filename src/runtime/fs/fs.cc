@@ -51,6 +51,7 @@ void take_answer(ByteView question, ByteView answer) {
 }
 
 void end_entry() {
+  host_cache().recheck();
   Mapping::sweep();
 }
 

@@ -16,6 +16,11 @@ constexpr uint64_t kBytesPerName = 512;
 
 constexpr uint32_t kMostRestarts = 3;
 
+// The rest between passes grows with the names, so that the host's effort stays small.
+constexpr size_t kNamesPerRecheck = 256;
+constexpr Duration kShortestRest = 2s;
+constexpr Duration kRestPerName = 500us;
+
 // Others, such as EIO or EMFILE on the primary, may pass.
 bool is_lasting(int error) {
   return error == ENOENT || error == ENOTDIR || error == EACCES || error == ENAMETOOLONG;
@@ -124,8 +129,10 @@ void HostCache::take_answer(ByteView question, ByteView answer) {
   const auto asked = decode<HostQuestion>(question);
   if (const auto* walk = std::get_if<WalkQuestion>(&asked)) {
     take_walk(*walk, decode<WalkAnswer>(answer), open.mapped().needed);
+  } else if (const auto* piece = std::get_if<PieceQuestion>(&asked)) {
+    take_piece(*piece, decode<Piece>(answer));
   } else {
-    take_piece(std::get<PieceQuestion>(asked), decode<Piece>(answer));
+    take_recheck(std::get<RecheckQuestion>(asked), decode<RecheckAnswer>(answer));
   }
   if (auto waiters = waiters_.extract(open.mapped().needed)) waiters.mapped().wake_all();
 }
@@ -138,17 +145,21 @@ void HostCache::take_walk(const WalkQuestion& question, WalkAnswer answer,
                           const std::string& needed) {
   for (const WalkStep& step : answer.steps) {
     if (known_.contains(step.path)) continue;
-    remember(step.path, {step.error ? nullptr : make<HostNode>(step.path, step.facts), step.error});
+    remember(step.path, {step.error ? nullptr : make<HostNode>(step.path, step.facts),
+                         step.error,
+                         {answer.witness, step.facts.identity, host.clocks.real()}});
   }
   // This host's folders may differ from those that were cached, so the walk may have gone astray.
   WalkStep& last = answer.steps.back();
-  remember(needed, {.error = last.error != 0 ? last.error : ENOENT});
+  remember(needed, {.error = last.error != 0 ? last.error : ENOENT,
+                    .seen = {answer.witness, 0, host.clocks.real()}});
 
   HostNode* reached = answer.content ? node_without_content(last.path) : nullptr;
   if (reached && reached->type() == (last.facts.mode & S_IFMT)) {
     reached->begin_content(std::move(last.facts), *answer.content);
     if (reached->content_error() == 0) {
       (reached->is_regular() ? content_bytes_ : name_bytes_) += answer.content->total_size;
+      known_.at(last.path).content_bytes += answer.content->total_size;
     }
   }
   HostNode* missed = question.with_content ? node_without_content(question.path) : nullptr;
@@ -166,6 +177,48 @@ void HostCache::take_piece(const PieceQuestion& question, const Piece& piece) {
   node.drop_content(gives_up ? ESTALE : 0);
 }
 
+// The way to a mount stays as it is, so only its listings can go stale.
+void HostCache::recheck() {
+  if (host.clocks.monotonic() < recheck_at_) return;
+  RecheckQuestion question;
+  auto next = known_.lower_bound(recheck_from_);
+  for (; next != known_.end() && question.names.size() < kNamesPerRecheck; ++next) {
+    const auto& [path, known] = *next;
+    if (known.node && known.node->is_fetching()) continue;
+    if (pinned_.contains(path) && !known.node->is_complete()) continue;
+    question.names.emplace_back(path, known.seen);
+  }
+  recheck_from_ = next == known_.end() ? "" : next->first;
+  recheck_at_ = question.names.empty() ? host.clocks.monotonic() + kShortestRest : Duration::max();
+  recheck_asked_ = host.clocks.real();
+  if (!question.names.empty()) ask(question, "");
+}
+
+void HostCache::take_recheck(const RecheckQuestion& question, const RecheckAnswer& answer) {
+  auto news = answer.news.begin();
+  for (uint32_t place = 0; place < question.names.size(); ++place) {
+    const auto& [path, asked] = question.names[place];
+    const bool is_news = news != answer.news.end() && news->place == place;
+    const auto now = is_news ? *news++ : RecheckAnswer::News{place, asked.identity};
+    const auto found = known_.find(path);
+    if (found == known_.end() || found->second.seen != asked) continue;
+    found->second.seen = {answer.witness, now.identity, recheck_asked_};
+    if (now.changed) forget_changed(path);
+  }
+  const Duration rest = std::max<Duration>(kShortestRest, known_.size() * kRestPerName);
+  recheck_at_ = host.clocks.monotonic() + (recheck_from_.empty() ? rest : 0s);
+}
+
+void HostCache::forget_changed(const std::string& path) {
+  Known& known = known_.at(path);
+  uint64_t& sum = known.node && known.node->is_regular() ? content_bytes_ : name_bytes_;
+  sum -= std::min(sum, std::exchange(known.content_bytes, 0));
+  if (pinned_.contains(path)) return known.node->drop_content();
+  name_bytes_ -= std::min(name_bytes_, kBytesPerName + path.size());
+  known_.erase(path);
+  ++generation_;
+}
+
 HostNode* HostCache::node_without_content(const std::string& path) const {
   const auto found = known_.find(path);
   HostNode* node = found == known_.end() ? nullptr : found->second.node.get();
@@ -181,6 +234,7 @@ void HostCache::make_room() {
 void HostCache::forget() {
   for (const auto& [question, open] : open_) host.requests.cancel(open.id);
   open_.clear();
+  recheck_at_ = host.clocks.monotonic() + kShortestRest;
   drop_known(false);
   for (auto& [path, waiters] : std::exchange(waiters_, {})) waiters.wake_all();
 }

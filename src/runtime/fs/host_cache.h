@@ -1,5 +1,6 @@
 // What is known of the host's files, and of names that it lacks. Each question costs a commit, so
-// answers are kept, as replicated state, until a reload or until there are too many.
+// answers are kept, as replicated state, until the host's file changes, until a reload, or until
+// there are too many.
 #pragma once
 
 #include <map>
@@ -29,6 +30,8 @@ class HostCache {
   // Names and DT_* types.
   std::map<std::string, uint8_t> pinned_in(std::string_view directory) const;
 
+  // Asks whether the next few of the remembered names have changed, if it is time to.
+  void recheck();
   void take_answer(ByteView question, ByteView answer);
   // Keeps only what is pinned. Open files keep their content.
   void forget();
@@ -37,13 +40,16 @@ class HostCache {
   uint64_t generation() const { return generation_; }
 
   void fields(auto& archive) {
-    archive(known_, pinned_, open_, restarts_, waiters_, name_bytes_, content_bytes_, generation_);
+    archive(known_, pinned_, open_, restarts_, waiters_, name_bytes_, content_bytes_, generation_,
+            recheck_from_, recheck_at_, recheck_asked_);
   }
 
  private:
   struct Known {
     Ref<HostNode> node;
     int32_t error = 0;
+    Sighting seen;
+    uint64_t content_bytes = 0;  // What it has added to one of the two sums.
   };
 
   struct OpenQuestion {
@@ -63,6 +69,8 @@ class HostCache {
   void remember(const std::string& path, const Known& known);
   void take_walk(const WalkQuestion& question, WalkAnswer answer, const std::string& needed);
   void take_piece(const PieceQuestion& question, const Piece& piece);
+  void take_recheck(const RecheckQuestion& question, const RecheckAnswer& answer);
+  void forget_changed(const std::string& path);
   HostNode* node_without_content(const std::string& path) const;
 
   std::map<std::string, Known, std::less<>> known_;
@@ -73,6 +81,9 @@ class HostCache {
   uint64_t name_bytes_ = 0;
   uint64_t content_bytes_ = 0;
   uint64_t generation_ = 1;
+  std::string recheck_from_;
+  Duration recheck_at_{};  // The greatest while a question is open.
+  Duration recheck_asked_{};
 };
 
 HostCache& host_cache();

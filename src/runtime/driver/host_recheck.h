@@ -1,0 +1,17 @@
+// Tells which of the files that the runtime remembers have changed on this host.
+#pragma once
+
+#include <sys/stat.h>
+
+#include "runtime/channel/host_questions.h"
+
+namespace understudy::runtime {
+
+// As in HostFacts.
+uint64_t identity_of(const struct stat& status);
+// Identities can be compared only if they have the same witness. Each process is another.
+uint64_t this_witness();
+
+RecheckAnswer recheck(const RecheckQuestion& question);
+
+}  // namespace understudy::runtime

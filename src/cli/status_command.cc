@@ -40,8 +40,16 @@ std::string headline(const Json& group) {
                                   ? "DEGRADED, serving but might not survive a crash"
                               : state == "unformed" ? "NOT FORMED, " + text(group, "why")
                                                     : "DOWN, " + text(group, "why");
-  return fmt::format("{} ({}): {}", text(group, "name"), text(group, "virtual_address"),
-                     printable(verdict));
+  return fmt::format("{} ({}): {}{}", text(group, "name"), text(group, "virtual_address"),
+                     printable(verdict),
+                     field<bool>(group["volume"], "full") ? "; VOLUME FULL" : "");
+}
+
+std::string volume_line(const Json& volume) {
+  const auto size = [&](const char* key) { return format_bytes(field<uint64_t>(volume, key)); };
+  if (volume.is_null()) return "";
+  return fmt::format("  volume: {} of {} used, {} free\n", size("used"), size("limit"),
+                     size("free"));
 }
 
 std::string remark(const Json& replica) {
@@ -88,6 +96,7 @@ std::string notes(const Json& group) {
     if (replica["name"] != group["primary"]) continue;
     const auto server = field<Json>(replica, "server");
     add(text(server, "stuck"));
+    add(text(group["volume"], "warning"));
     if (const auto ports = field<std::vector<int>>(replica, "unpublished_ports"); !ports.empty()) {
       add(fmt::format("the server listens on {}, which `ports` does not publish",
                       fmt::join(ports, ", ")));
@@ -141,7 +150,8 @@ std::string format_status(const Json& document) {
           fmt::format("{}; primary {}, {} connections\n{}", headline(group), text(group, "primary"),
                       field<uint64_t>(group, "connections"), notes(group));
     } else {
-      page += fmt::format("{}\n{}{}", headline(group), replica_table(group), notes(group));
+      page += fmt::format("{}\n{}{}{}", headline(group), replica_table(group),
+                          volume_line(group["volume"]), notes(group));
     }
   }
   std::vector<Row> rows = {{"GATEWAY", "ADDRESS", "STATE"}};

@@ -79,6 +79,7 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
           {"epoch", primary != nullptr ? field<Epoch>(*primary, "epoch") : epoch},
           {"primary", primary != nullptr ? primary->at("name") : Json()},
           {"connections", primary != nullptr ? field<uint64_t>(*primary, "connections") : 0},
+          {"volume", primary != nullptr ? field<Json>(*primary, "volume") : Json()},
           {"replicas", replicas}};
 }
 

@@ -15,8 +15,6 @@ constexpr Duration kReseedInterval = 60s;
 constexpr Duration kSpinning = 1s;
 constexpr Duration kResponsive = 20ms;
 constexpr size_t kMostOpenFetches = 64;
-// A smaller part of the room is not worth an entry.
-constexpr uint64_t kNoticedShare = 64;
 constexpr uint64_t kNoticedMemory = 64 * kMiB;
 
 uint64_t difference(uint64_t one, uint64_t other) {
@@ -62,7 +60,8 @@ void Supervisor::host_answered(runtime::HostAnswer answer) {
 void Supervisor::turn(bool confirmed, Instant now) {
   if (restart_) kill_and_start(now);
   if (!confirmed) return;
-  follow_disks(now);
+  if (const auto room = volume_.follow(now)) controls_.emplace_back(*room);
+  volume_.report(execution_.volume());
   if (!restart_) start_if_down(now);
   fetch_from_host();
 }
@@ -103,31 +102,6 @@ void Supervisor::fit_to_memories(ServerSpec& server, Instant now) const {
   server.memory_limit = std::max(server.memory_limit, room);
 }
 
-// A full volume gives the server ENOSPC. Three full disks would stop the group.
-void Supervisor::fit_to_disks(ServerSpec& server, Instant now) const {
-  const uint64_t room =
-      context_.peers.least(&Condition::volume_room, context_.settings.volume_room, now);
-  if (room >= server.volume_limit) return;
-  server.volume_limit = room;
-  context_.environment.report(
-      Severity::kInfo,
-      fmt::format("the server may store {} MiB, which is what the smallest disk has room for",
-                  room / kMiB));
-}
-
-// The room that two disks have. One full disk takes out its replica, and clients must not notice.
-void Supervisor::follow_disks(Instant now) {
-  std::array<uint64_t, kReplicas> rooms{};
-  rooms.at(context_.settings.slot) = context_.settings.volume_room;
-  context_.peers.for_each(
-      now, [&](Slot slot, const Condition& peer) { rooms.at(slot) = peer.volume_room; });
-  std::ranges::sort(rooms);
-  const uint64_t room = rooms[kReplicas / 2];
-  if (room == 0 || difference(room, logged_room_) <= room / kNoticedShare) return;
-  logged_room_ = room;
-  controls_.emplace_back(runtime::VolumeRoom{room});
-}
-
 // Like Linux, the default limit lets a server map more than it uses. One that was set does not.
 void Supervisor::follow_memory() {
   if (context_.settings.memory_room == 0 || execution_.executed() < last_start_) return;
@@ -139,10 +113,10 @@ void Supervisor::follow_memory() {
 
 void Supervisor::start(ServerSpec server, runtime::CpuProfile cpu, Instant now) {
   fit_to_memories(server, now);
-  fit_to_disks(server, now);
   founded_ |= execution_.note().starts == 0;
   controls_.emplace_back(
       runtime::Start{.server = std::move(server), .cpu = std::move(cpu), .seed = draw_seed()});
+  controls_.emplace_back(volume_.at_start(now));
   last_start_ = kUnproposed;
   logged_untouched_ = 0;
   exit_noted_ = false;

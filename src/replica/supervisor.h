@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replica/context.h"
+#include "replica/volume_watch.h"
 
 namespace understudy::replica {
 
@@ -38,8 +39,6 @@ class Supervisor {
   std::array<uint64_t, 4> draw_seed();
   std::optional<runtime::CpuProfile> choose_cpu(Instant now) const;
   void fit_to_memories(ServerSpec& server, Instant now) const;
-  void fit_to_disks(ServerSpec& server, Instant now) const;
-  void follow_disks(Instant now);
   void follow_memory();
   void start(ServerSpec server, runtime::CpuProfile cpu, Instant now);
   void start_if_down(Instant now);
@@ -59,7 +58,7 @@ class Supervisor {
   std::optional<runtime::Stop> stop_;  // Since the last start.
   std::set<uint64_t> fetched_;
   Instant reseeded_;
-  uint64_t logged_room_ = UINT64_MAX;
+  VolumeWatch volume_{context_};
   uint64_t logged_untouched_ = UINT64_MAX;
   std::string obstacle_;
 };

@@ -65,9 +65,11 @@ struct Reseed {
   std::array<uint64_t, 4> seed{};
 };
 
-// How many bytes of files the disks can take now. The server gets the lesser of this and its limit.
+// How many bytes of files the settings allow, and the disks can take now. Zero if it is unknown.
 struct VolumeRoom {
-  uint64_t bytes = 0;
+  uint64_t configured = 0;
+  uint64_t on_every_disk = 0;
+  uint64_t on_two_disks = 0;
 };
 
 // How much the server has mapped and not touched. It may exceed its limit on memory by that much.

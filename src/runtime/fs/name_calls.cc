@@ -2,6 +2,7 @@
 #include <cstdio>
 
 #include "runtime/fs/calls.h"
+#include "runtime/fs/growth.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/path.h"
@@ -188,6 +189,7 @@ Result sys_linkat(Thread& thread, int from_directory, Address from, int to_direc
   const Ref<VolumeNode> file = writable_node(thread, source);
   if (file->attributes().links == 0 && !file->awaits_name()) return -ENOENT;
   directory.digest_change({file->inode()}, place.name);
+  const Growth growth(directory, 0, file->attributes().uid);
   checked(store().link(file->inode(), directory.inode(), place.name, host.clocks.real()));
   file->set_awaits_name(false);
   return 0;

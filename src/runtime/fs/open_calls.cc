@@ -4,6 +4,7 @@
 
 #include "runtime/fs/calls.h"
 #include "runtime/fs/directory_file.h"
+#include "runtime/fs/growth.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/host/host.h"
@@ -148,6 +149,7 @@ Result sys_memfd_create(Thread& thread, Address name, uint32_t flags) {
   if (flags & ~(MFD_CLOEXEC | MFD_ALLOW_SEALING)) return -EINVAL;
   const std::string_view label = guest::read_string(name, kLongestMemoryName, EINVAL);
   const Credentials& who = thread.credentials;
+  const Growth growth(*VolumeNode::of(volume::kRootInode, false), 0, who.uid.file);
   const Inode inode = checked(store().create_unnamed(
       {.mode = S_IFREG | 0777, .uid = who.uid.file, .gid = who.gid.file}, host.clocks.real()));
   const Ref<VolumeNode> node = VolumeNode::of(inode, false);

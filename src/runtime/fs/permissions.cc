@@ -1,5 +1,6 @@
 #include "runtime/fs/permissions.h"
 
+#include "runtime/fs/growth.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/process.h"
 
@@ -135,6 +136,7 @@ Ref<VolumeNode> create_node(Thread& thread, VolumeNode& directory, std::string_v
     what.mode &= ~(inherited ? ACCESSPERMS & ~inherited->permissions() : thread.process->fs.umask);
   }
   const Duration now = host.clocks.real();
+  const Growth growth(directory, 0, what.uid);
   const Inode inode = checked(name.empty() ? store().create_unnamed(what, now)
                                            : store().create(directory.inode(), name, what, now));
   Ref<VolumeNode> node = name.empty() ? directory.named(inode, fmt::format("#{}", inode))

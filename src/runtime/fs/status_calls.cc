@@ -5,6 +5,7 @@
 #include <sys/sysmacros.h>
 
 #include "runtime/fs/calls.h"
+#include "runtime/fs/growth.h"
 #include "runtime/fs/open_file.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
@@ -45,7 +46,7 @@ struct statx extended_status(const Node& node) {
   return status;
 }
 
-Result write_file_system_status(const Node& node, Address into) {
+Result write_file_system_status(const Thread& thread, Node& node, Address into) {
   const Device device = node.key().device;
   struct statfs status {};
   status.f_type = device == Device::kMadeUp && node.path().starts_with("/proc") ? PROC_SUPER_MAGIC
@@ -55,13 +56,14 @@ Result write_file_system_status(const Node& node, Address into) {
   status.f_namelen = volume::kLongestName;
   status.f_flags = kFlagsAreValid | ST_NOSUID | ST_NODEV | ST_NOATIME;
   if (device == Device::kHost) status.f_flags |= ST_RDONLY;
-  if (device == Device::kVolume) {
-    const volume::Usage usage = server_usage();
-    const uint64_t free_bytes = usage.limit - std::min(usage.limit, usage.bytes);
-    status.f_blocks = usage.limit / volume::kBlockSize;
-    status.f_bfree = status.f_bavail = free_bytes / volume::kBlockSize;
-    status.f_ffree = free_bytes / kBytesPerInode;
-    status.f_files = status.f_ffree + usage.inodes;
+  if (const VolumeNode* place = VolumeNode::from(node)) {
+    const VolumeUse use = server_use();
+    const uint64_t room = room_at(*place, thread.credentials.uid.file);
+    status.f_blocks = use.limit / volume::kBlockSize;
+    status.f_bfree = std::max(use.limit - std::min(use.limit, use.used), room) / volume::kBlockSize;
+    status.f_bavail = room / volume::kBlockSize;
+    status.f_ffree = room / kBytesPerInode;
+    status.f_files = status.f_ffree + store().usage().inodes;
   }
   guest::write(into, status);
   return 0;
@@ -111,12 +113,13 @@ Result sys_statx(Thread& thread, int directory, Address path, int flags, uint32_
 }
 
 Result sys_statfs(Thread& thread, Address path, Address status) {
-  return write_file_system_status(*resolve_existing(thread, AT_FDCWD, path, {}).node, status);
+  return write_file_system_status(thread, *resolve_existing(thread, AT_FDCWD, path, {}).node,
+                                  status);
 }
 
 Result sys_fstatfs(Thread& thread, int descriptor, Address status) {
   File* file = find_file_or_path(thread, descriptor);
-  return file ? write_file_system_status(*node_of(*file), status) : -EBADF;
+  return file ? write_file_system_status(thread, *node_of(*file), status) : -EBADF;
 }
 
 Result sys_access(Thread& thread, Address path, int wanted) {

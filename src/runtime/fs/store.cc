@@ -9,18 +9,28 @@ namespace understudy::runtime::fs {
 namespace {
 
 constexpr uint64_t kNoLimit = uint64_t{1} << 50;
+constexpr uint64_t kFixedFolders = 5;  // The scratch folders, and files without a name.
 
 volume::FileSystem* attached = nullptr;
 int64_t own_bytes = 0;
-uint64_t room = kNoLimit;
+uint64_t on_every_disk = 0;  // The most that the smallest disk has offered this server.
+uint64_t on_two_disks = kNoLimit;
 
+// One disk that fills up takes out its replica, and clients must not notice. So only two that do
+// can lower the limit.
 uint64_t server_limit() {
-  const uint64_t limit = host.server.volume_limit;
-  return limit == 0 ? room : std::min(limit, room);
+  const auto if_known = [](uint64_t bytes) { return bytes == 0 ? kNoLimit : bytes; };
+  return std::min({if_known(host.server.volume_limit), if_known(on_every_disk), on_two_disks});
 }
 
 uint64_t allowance() {
   return std::max<int64_t>(own_bytes, 0);
+}
+
+void apply_limit() {
+  const uint64_t folders = kFixedFolders + host.server.data.size() + host.server.logs.size();
+  reserves().set_limit(server_limit() / volume::kBlockSize, folders * kAccountsPerFolder);
+  allow_common_room();
 }
 
 }  // namespace
@@ -33,24 +43,39 @@ volume::FileSystem& store() {
   return *attached;
 }
 
+Reserves& reserves() {
+  static auto* const instance = new Reserves;
+  return *instance;
+}
+
 void start_store() {
   store().free_orphans();
   own_bytes = 0;
-  store().set_limit(server_limit());
+  on_every_disk = 0;
+  apply_limit();
 }
 
-void set_room(uint64_t bytes) {
-  room = std::min(bytes, kNoLimit);
-  store().set_limit(server_limit() + allowance());
-  if (server_usage().bytes > room) {
-    notice("the disks are nearly full, so the server may store no more until there is room");
-  }
+void set_room(const VolumeRoom& room) {
+  host.server.volume_limit = room.configured;
+  on_every_disk = std::max(on_every_disk, room.on_every_disk);
+  if (room.on_two_disks != 0) on_two_disks = std::min(room.on_two_disks, kNoLimit);
+  apply_limit();
+}
+
+void allow_blocks(uint64_t blocks) {
+  store().set_limit(store().usage().bytes + blocks * volume::kBlockSize);
+}
+
+void allow_common_room() {
+  store().set_limit(reserves().common_limit() * volume::kBlockSize + allowance());
 }
 
 void without_limit(const std::function<void()>& work) {
-  store().set_limit(UINT64_MAX);
+  const uint64_t limit = store().usage().limit;
+  const uint64_t allowed = allowance();
+  store().set_limit(2 * kNoLimit);
   work();
-  store().set_limit(server_limit() + allowance());
+  store().set_limit(limit + allowance() - allowed);
 }
 
 void on_own_account(const std::function<void()>& work) {
@@ -61,11 +86,15 @@ void on_own_account(const std::function<void()>& work) {
   });
 }
 
-volume::Usage server_usage() {
-  volume::Usage usage = store().usage();
-  usage.bytes -= std::min(usage.bytes, allowance());
-  usage.limit = server_limit();
-  return usage;
+uint64_t server_blocks() {
+  const uint64_t bytes = store().usage().bytes;
+  return (bytes - std::min(bytes, allowance())) / volume::kBlockSize;
+}
+
+VolumeUse server_use() {
+  return {.used = server_blocks() * volume::kBlockSize,
+          .limit = host.server.command.empty() ? 0 : server_limit(),
+          .free = reserves().common_room(server_blocks()) * volume::kBlockSize};
 }
 
 bool is_within(Inode directory, Inode ancestor) {
@@ -101,11 +130,11 @@ Inode make_directories(std::string_view path) {
 }
 
 void save_store(Writer& writer) {
-  writer(own_bytes, room);
+  writer(own_bytes, on_every_disk, on_two_disks, reserves());
 }
 
 void load_store(Reader& reader) {
-  reader(own_bytes, room);
+  reader(own_bytes, on_every_disk, on_two_disks, reserves());
 }
 
 }  // namespace understudy::runtime::fs

@@ -5,6 +5,9 @@
 #include <string_view>
 
 #include "base/codec.h"
+#include "runtime/channel/entry.h"
+#include "runtime/channel/volume_use.h"
+#include "runtime/fs/reserves.h"
 #include "volume/file_system.h"
 
 namespace understudy::runtime::fs {
@@ -16,8 +19,13 @@ volume::FileSystem& store();
 
 // Frees what the last server left open, and applies the new server's limit.
 void start_store();
-// Lowers that limit to what the disks have room for, until the next call.
-void set_room(uint64_t bytes);
+void set_room(const VolumeRoom& room);
+
+// For growth.h.
+inline constexpr uint64_t kAccountsPerFolder = 2;
+Reserves& reserves();
+void allow_blocks(uint64_t blocks);
+void allow_common_room();
 
 // For the little that the runtime adds to the server's files, and that must not fail.
 void without_limit(const std::function<void()>& work);
@@ -25,8 +33,9 @@ void without_limit(const std::function<void()>& work);
 // volume must still be able to load a library.
 void on_own_account(const std::function<void()>& work);
 
-// As the server should see it.
-volume::Usage server_usage();
+// As the server should see them.
+uint64_t server_blocks();
+VolumeUse server_use();
 
 // True also if they are the same.
 bool is_within(Inode directory, Inode ancestor);

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "runtime/fs/growth.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/overlay.h"
@@ -47,6 +48,11 @@ void VolumeNode::set_name(Ref<VolumeNode> directory, std::string_view name) {
   if (is_directory()) return;
   directory_ = std::move(directory);
   name_ = name;
+}
+
+Inode VolumeNode::directory() const {
+  if (is_directory()) return inode_;
+  return directory_ ? directory_->inode() : volume::kRootInode;
 }
 
 std::string VolumeNode::path() const {
@@ -101,6 +107,7 @@ Result VolumeNode::keep_reserved(uint64_t size) {
 }
 
 Result VolumeNode::write(uint64_t offset, ByteView bytes) {
+  const Growth growth(*this, bytes.size());
   if (const Result error = keep_reserved(offset)) return error;
   const int64_t count = store().write(inode_, offset, bytes, host.clocks.real());
   if (count > 0) {
@@ -122,6 +129,7 @@ Result VolumeNode::truncate(uint64_t size) {
 
 Result VolumeNode::allocate(uint64_t offset, uint64_t length, bool keep_size) {
   if (is_log_) return 0;
+  const Growth growth(*this, length);
   Result result = keep_size ? 0 : keep_reserved(offset);
   if (result == 0) result = store().allocate(inode_, offset, length, keep_size, host.clocks.real());
   if (mapping()) mapping()->follow_size();

@@ -2,6 +2,7 @@
 #include <sys/xattr.h>
 
 #include "runtime/fs/calls.h"
+#include "runtime/fs/growth.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/host/host.h"
@@ -110,6 +111,7 @@ Result set(Thread& thread, const Place& place, Address name_address, Address val
   require_may_change(thread.credentials, place, name);
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({hash_of(bytes)}, name);
+  const Growth growth(*node, size);
   if (is_acl(name)) return set_acl(thread.credentials, *node, name, bytes);
   return store().set_xattr(node->inode(), name, bytes, flags, host.clocks.real());
 }

@@ -37,7 +37,8 @@ Ran describe_server() {
           .runnable = server_runnable(),
           .next_timer = next_timer(),
           .server_alive = server_alive(),
-          .stopping = describe_stopping()};
+          .stopping = describe_stopping(),
+          .volume = fs::server_use()};
 }
 
 void report_ran() {
@@ -89,7 +90,7 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const Stop& stop) { stop_server(stop); },
                  [](const Reload&) { fs::reload(); },
                  [](const HostAnswer& answer) { take_answer(answer); },
-                 [](const VolumeRoom& room) { fs::set_room(room.bytes); },
+                 [](const VolumeRoom& room) { fs::set_room(room); },
                  [](const UntouchedMemory& memory) {
                    host.untouched_memory = static_cast<int64_t>(memory.bytes);
                  },

@@ -1,0 +1,27 @@
+// The primary's care of the volume's size: keeps the server's limit in step with the configuration
+// and the disks, and says when the volume is full.
+#pragma once
+
+#include "replica/context.h"
+
+namespace understudy::replica {
+
+class VolumeWatch {
+ public:
+  explicit VolumeWatch(const Context& context) : context_(context) {}
+
+  // To be logged right after a Start.
+  runtime::VolumeRoom at_start(Instant now);
+  // What to log now, if anything.
+  std::optional<runtime::VolumeRoom> follow(Instant now);
+  void report(const runtime::VolumeUse& use);
+
+ private:
+  runtime::VolumeRoom measure(Instant now) const;
+
+  Context context_;
+  std::optional<runtime::VolumeRoom> logged_;
+  bool reported_full_ = false;
+};
+
+}  // namespace understudy::replica

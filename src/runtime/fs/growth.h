@@ -1,0 +1,28 @@
+// Lets a call that adds to the volume use its account's reserve: see reserves.h. Each data, scratch
+// or logs folder has two accounts, for root's files and for everyone else's.
+#pragma once
+
+#include "runtime/fs/volume_node.h"
+
+namespace understudy::runtime::fs {
+
+// While it lives. Without one, only the common room can be used. One within another adds nothing.
+class Growth {
+ public:
+  // `place` is the file, or the directory of a new one, whose `owner` is then given. It will grow
+  // by about `bytes`.
+  explicit Growth(const VolumeNode& place, uint64_t bytes = 0,
+                  std::optional<uint32_t> owner = std::nullopt);
+  ~Growth();
+  Growth(const Growth&) = delete;
+  Growth& operator=(const Growth&) = delete;
+
+ private:
+  std::optional<Reserves::Account> account_;
+  uint64_t blocks_before_ = 0;
+};
+
+// How many bytes that user could add there.
+uint64_t room_at(const VolumeNode& place, uint32_t owner);
+
+}  // namespace understudy::runtime::fs

@@ -90,7 +90,7 @@ def test_restart_ends_a_spinning_server(start_evaluator, data, tmp_path):
         evaluate(connection, "open('kept', 'w').write('yes')")
         connection.sendall(b"all(iter(lambda: 1, 0))\n")
         time.sleep(1.5)
-        lab.understudy("restart")
+        assert "killing the server" in lab.understudy("restart", "--force").stderr
         assert connection.recv(1) == b""
     wait_for_starts(lab, 2)
     # The request that spins is still in the log, and they must get past it again.
@@ -113,7 +113,7 @@ def test_a_server_that_spins_on_a_mapped_file_leaves_it_the_same_everywhere(
         connection.sendall(b"any(map(pages.__setitem__, iter(lambda: slice(8), 0), "
                            b"map(int.to_bytes, range(1 << 62), iter(lambda: 8, 0))))\n")
         time.sleep(1.5)
-        lab.understudy("restart")
+        assert "killing the server" in lab.understudy("restart", "--force").stderr
         assert connection.recv(1) == b""
     wait_for_starts(lab, 2)
     for name in "abc":

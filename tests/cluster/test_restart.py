@@ -18,7 +18,7 @@ def test_the_server_may_save_its_state_first(start_lab, data):
 
 
 def test_a_restart_outlives_its_primary(start_lab, data):
-    """Redis ignores SIGTERM while it cannot save, so the request waits out its grace."""
+    """Redis ignores SIGTERM while it cannot save, so the request waits out its time."""
     (data / "dump.rdb").mkdir()
     lab = start_lab(redis(data, "--save", "3600 1", "--dbfilename", "other.rdb",
                           "--enable-protected-configs", "yes"))
@@ -29,9 +29,10 @@ def test_a_restart_outlives_its_primary(start_lab, data):
     assert ask("CONFIG", "SET", "dbfilename", "dump.rdb") == ["OK"]
     with editing(lab) as config:
         config["group"][0]["command"] += ["--timeout", "777"]
+        config["group"][0]["stop_timeout"] = "3s"
     output = lab.machine(lab.primary()).state_folder / "logs" / "output.log"
     with ThreadPoolExecutor() as pool:
-        restart = pool.submit(lab.understudy, "restart")
+        restart = pool.submit(lab.understudy, "restart", "--force")
         wait_for(lambda: "Errors trying to shut down" in output.read_text(), "a failed save")
         lab.crash()
         restart.result()

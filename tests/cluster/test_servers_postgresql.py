@@ -80,3 +80,13 @@ def test_open_transactions_cursors_and_locks_survive(lab):
     for holder in holders:
         assert holder.ask("COMMIT; SELECT 1;") == "1"
     assert observer.ask("SELECT count(*) FROM notes;") == "10"
+
+
+def test_a_restart_is_a_clean_shutdown_though_a_client_stays(lab):
+    """Recovery from a crash would empty the unlogged table."""
+    idle = Session(lab)
+    assert idle.ask("create unlogged table t as select generate_series(1, 1000); select 1;") == "1"
+    lab.understudy("restart")
+    wait_for(lambda: lab.run("pg_isready", "-d", CONNECTION, check=False).returncode == 0,
+             "PostgreSQL")
+    assert Session(lab).ask("select count(*) from t;") == "1000"

@@ -1,0 +1,156 @@
+"""The server is started, signalled and stopped as its systemd unit would have it."""
+
+import shlex
+import signal
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from evaluator import EVALUATOR, evaluate
+from harness.lab import wait_for
+from harness.servers import diod, redis
+from operating import editing
+
+
+def wrapped(command):
+    """A start script that stays, because it has more to do afterwards."""
+    return ["/bin/sh", "-c", shlex.join(map(str, command)) + "; echo ended"]
+
+
+def ask_redis(lab, *words):
+    return lab.run("redis-cli", "-h", "server", *words).stdout.strip()
+
+
+def server_of(lab):
+    group = lab.group()
+    return next(each["server"] for each in group["replicas"] if each["name"] == group["primary"])
+
+
+def start_child(connection, *statements):
+    """Has the evaluator start a process, which runs these and then sleeps."""
+    program = "\n".join(["import os, signal, time", *statements, "print(flush=True)",
+                         "time.sleep(1000)"])
+    return evaluate(connection, "(child := __import__('subprocess').Popen("
+                    f"['python3', '-c', {program!r}], stdout=-1)).stdout.readline() and child.pid")
+
+
+def on_signal(name, action):
+    return f"signal.signal(signal.{name}, lambda *_: ({action}))"
+
+
+def test_a_server_behind_a_start_script_is_reloaded_and_saves_its_state(start_lab, data):
+    lab = start_lab(wrapped(redis(data, "--save", "3600 1").command), data=[data])
+    assert ask_redis(lab, "SET", "kept", "yes") == "OK"
+    lab.understudy("reload")
+    assert ask_redis(lab, "GET", "kept") == "yes"
+    assert server_of(lab)["starts"] == 1
+    lab.understudy("restart")
+    assert ask_redis(lab, "GET", "kept") == "yes"
+
+
+def test_a_reload_reaches_the_handler_and_ends_nothing(start_lab):
+    lab = start_lab(wrapped(EVALUATOR))
+    with lab.connect(7000) as connection:
+        evaluate(connection, "(heard := [], signal := __import__('signal'))")
+        lab.understudy("reload")
+        wait_for(lambda: "no process of the server handles SIGHUP" in lab.logs(), "a notice")
+        evaluate(connection, "signal.signal(signal.SIGHUP, lambda *_: heard.append('HUP'))")
+        lab.understudy("reload")
+        wait_for(lambda: evaluate(connection, "heard") == "['HUP']", "the signal")
+
+
+def test_a_server_that_does_not_stop_is_killed_only_by_force(start_lab, data):
+    """Redis refuses to stop while it cannot save."""
+    (data / "dump.rdb").mkdir()
+    lab = start_lab(redis(data, "--save", "3600 1", "--dbfilename", "other.rdb",
+                          "--enable-protected-configs", "yes"))
+    ask_redis(lab, "SET", "kept", "yes")
+    assert ask_redis(lab, "CONFIG", "SET", "dbfilename", "dump.rdb") == "OK"
+    with editing(lab) as config:
+        config["group"][0]["stop_timeout"] = "1s"
+    refused = lab.understudy("restart", check=False)
+    assert refused.returncode == 1
+    assert "redis-server (" in refused.stderr and "--force" in refused.stderr
+    assert ask_redis(lab, "GET", "kept") == "yes"
+    assert "has had its stop signal" in lab.understudy("status", check=False).stdout
+
+    assert "killing the server" in lab.understudy("restart", "--force").stderr
+    assert ask_redis(lab, "GET", "kept") == ""
+    assert server_of(lab)["stopping"] is None
+
+
+def test_a_stop_reaches_every_process_once_and_waits_through_a_failover(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], set=[f'directory="{data}"'])
+    with editing(lab) as config:
+        config["group"][0]["stop_signal"] = "USR2"
+    with lab.connect(7000) as connection:
+        child = start_child(connection, on_signal(
+            "SIGUSR2", "print('begun', file=open('saved', 'a')), time.sleep(3), "
+            "print('done', file=open('saved', 'a')), os._exit(0)"))
+        evaluate(connection, f"os.kill({child}, {signal.SIGSTOP.value})")
+    with ThreadPoolExecutor() as pool:
+        restart = pool.submit(lab.understudy, "restart")
+        wait_for(lambda: server_of(lab).get("stopping") == f"python3 ({child})", "the stop")
+        lab.crash()
+        assert "kill" not in restart.result().stderr
+    with lab.connect(7000) as connection:
+        assert evaluate(connection, "open('saved').read().split()") == "['begun', 'done']"
+
+
+def test_what_outlives_a_crash_may_save_and_is_then_killed_aloud(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], set=[f'directory="{data}"', 'stop_timeout="2s"'])
+    with lab.connect(7000) as connection:
+        start_child(connection, on_signal(
+            "SIGTERM", "time.sleep(0.5), print('yes', file=open('saved', 'w')), os._exit(0)"))
+        deaf = start_child(connection, on_signal("SIGTERM", ""))
+        evaluate(connection, "os.abort()")
+    wait_for(lambda: server_of(lab)["starts"] == 2, "the next start")
+    lab.wait_ready()
+    assert f"killed python3 ({deaf}), which had not ended 2 s after" in lab.logs()
+    assert "signal 6" in server_of(lab)["last_exit"]
+    with lab.connect(7000) as connection:
+        assert evaluate(connection, "open('saved').read().strip()") == "yes"
+
+
+def test_diod_outlives_downloads_that_are_aborted(start_lab, data):
+    def message(kind, body, tag=0):
+        return struct.pack("<IBH", 7 + len(body), kind, tag) + body
+
+    def text(value):
+        return struct.pack("<H", len(value)) + value.encode()
+
+    def open_file():
+        connection = lab.connect(564)
+        for kind, body in [(100, struct.pack("<I", 65536) + text("9P2000.L")),
+                           (104, struct.pack("<Ii", 0, -1) + text("") + text(str(data)) + bytes(4)),
+                           (110, struct.pack("<IIH", 0, 1, 1) + text("file")),
+                           (12, struct.pack("<II", 1, 0))]:
+            connection.sendall(message(kind, body))
+            assert connection.recv(4096)[4] == kind + 1
+        return connection
+
+    def read(count, tag=0):
+        return message(116, struct.pack("<IQI", 1, 0, count), tag)
+
+    (data / "file").write_bytes(b"x" * 60000)
+    lab = start_lab(diod(data))
+    with open_file() as bystander:
+        for _ in range(30):
+            with open_file() as leaver:
+                leaver.sendall(b"".join(read(60000, tag) for tag in range(64)))
+        bystander.sendall(read(3))
+        assert bystander.recv(4096).endswith(b"xxx")
+
+
+@pytest.mark.parametrize("settings, handler", [([], "1"), (["ignore_sigpipe=false"], "0")])
+def test_the_server_starts_as_a_service_does(start_lab, settings, handler):
+    # Python sets SIGPIPE aside for itself, so the shell looks first.
+    script = 'sh -c "kill -PIPE \\$\\$"; export IGNORED=$(($? == 0)); exec "$@"'
+    lab = start_lab(["/bin/sh", "-c", script, "sh", *EVALUATOR], set=settings)
+    with lab.connect(7000) as connection:
+        assert evaluate(connection, "os.environ['IGNORED']") == handler
+        assert evaluate(connection, "os.getpid() == os.getpgid(0) == os.getsid(0)") == "True"
+        assert evaluate(connection, "os.setpgid(0, 0), os.setsid()") == "(None, None)"
+        assert evaluate(connection, "oct(os.umask(0)), os.read(0, 1)") == "('0o22', b'')"
+        assert evaluate(connection, "__import__('signal').pthread_sigmask(0, [])") == "set()"
+        assert evaluate(connection, "{'HOME', 'USER', 'SHELL'} <= os.environ.keys()") == "True"

@@ -45,6 +45,22 @@ groups:
         annotations:
           summary: "The copies of {{ $labels.group }}'s server differ. Run `understudy check`."
 
+      - alert: UnderstudyVolumeNearlyFull
+        expr: >
+          max by (group) (understudy_volume_free_bytes / understudy_volume_limit_bytes) < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The volume of {{ $labels.group }} is nearly full. Run `understudy status`."
+
+      - alert: UnderstudyVolumeFull
+        expr: >
+          max by (group) (understudy_volume_free_bytes / understudy_volume_limit_bytes) < 0.01
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The volume of {{ $labels.group }} is full. Run `understudy status`."
+
       - alert: UnderstudyDiskDamaged
         expr: >
           understudy_replica_damaged_blocks > 0

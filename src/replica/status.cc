@@ -88,6 +88,7 @@ Status Core::status(Instant now) const {
     }
     status.server_starts = execution->note().starts;
     status.tcp = execution->stack().counters();
+    status.volume = execution->volume();
     status.listening_ports = execution->stack().listening_ports();
   }
   if (primary_ && primary_->clock().ahead() > 2s) {

@@ -42,6 +42,7 @@ struct Status {
   std::string nondeterminism;  // Empty unless copies of the server keep differing.
   tcp::Stack::Counters tcp;
   std::vector<uint16_t> listening_ports;
+  runtime::VolumeUse volume;
 };
 
 }  // namespace understudy::replica

@@ -37,3 +37,22 @@ tests:
         exp_alerts:
           - exp_labels: {group: share, severity: critical}
             exp_annotations: {summary: "share is not being served. Run `understudy status`."}
+
+  # The volume fills up.
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_volume_limit_bytes{group="share",replica="a"}', values: 1000x40}
+      - {series: 'understudy_volume_free_bytes{group="share",replica="a"}', values: 500x9 50x19 0x10}
+    alert_rule_test:
+      - {alertname: UnderstudyVolumeNearlyFull, eval_time: 15m, exp_alerts: []}
+      - {alertname: UnderstudyVolumeFull, eval_time: 25m, exp_alerts: []}
+      - alertname: UnderstudyVolumeNearlyFull
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {group: share, severity: warning}
+            exp_annotations: {summary: "The volume of share is nearly full. Run `understudy status`."}
+      - alertname: UnderstudyVolumeFull
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {group: share, severity: critical}
+            exp_annotations: {summary: "The volume of share is full. Run `understudy status`."}

@@ -46,6 +46,13 @@ def spawn_node(lab, verb, name, on, *words, program=(UNDERSTUDY,)):
                          stdout=log, stderr=log)
 
 
+def fetch(lab, machine, path):
+    """The HTTP status and the body."""
+    output = lab.run("curl", "-s", "--noproxy", "*", "-w", "%{http_code}",
+                     f"http://127.0.0.1:9740{path}", on=machine, check=False).stdout
+    return int(output[-3:]), output[:-3]
+
+
 def wait_protected(lab):
     wait_for(lambda: lab.understudy("status", check=False).returncode == 0, "protection", 60)
 

@@ -8,19 +8,12 @@ import subprocess
 import pytest
 from harness.lab import UNDERSTUDY, wait_for
 from harness.servers import diod
-from operating import EXAMPLES, editing, hang_up, under_load, wait_protected
+from operating import EXAMPLES, editing, fetch, hang_up, under_load, wait_protected
 
 
 @pytest.fixture
 def server(data):
     return diod(data)
-
-
-def fetch(lab, machine, path):
-    """The HTTP status and the body."""
-    output = lab.run("curl", "-s", "--noproxy", "*", "-w", "%{http_code}",
-                     f"http://127.0.0.1:9740{path}", on=machine, check=False).stdout
-    return int(output[-3:]), output[:-3]
 
 
 def test_status_says_first_whether_a_crash_would_be_survived(start_lab, server):

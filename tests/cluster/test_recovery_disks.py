@@ -121,6 +121,20 @@ def test_the_volume_follows_the_room_on_the_disks(start_lab, data):
         wait_for(lambda: volume_size(connection) > 500 * 2**20, "the volume to grow")
 
 
+def test_larger_disks_take_effect_without_a_restart(start_lab, data):
+    lab = start_lab(EVALUATOR, data=data)
+    for name in "abc":
+        give_disk_in_memory(lab, name, "1G")
+    lab.understudy("restart")
+    with lab.connect(7000, timeout=60) as connection:
+        assert "No space left on device" in evaluate(connection, "fill('big')")
+        assert "more disk space" in lab.understudy("status", check=False).stdout
+        for name in "abc":
+            resize_disk(lab, name, "2G")
+        wait_for(lambda: volume_size(connection) > 500 * 2**20, "the volume to grow")
+        assert evaluate(connection, "open('more', 'wb', 0).write(bytes(10**8))") == str(10**8)
+
+
 def test_groups_that_share_disks_cannot_fill_them(start_lab, data):
     lab = start_lab(EVALUATOR, data=data, groups=3, set=[])
     for machine in "abc":

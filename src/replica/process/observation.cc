@@ -39,6 +39,16 @@ std::vector<uint16_t> unpublished(std::vector<uint16_t> ports, const config::Gro
   return ports;
 }
 
+json volume_json(const runtime::VolumeUse& use, const config::Group& group) {
+  if (use.limit == 0) return {};
+  return {{"used", use.used},
+          {"limit", use.limit},
+          {"free", use.free},
+          {"full", use.is_full()},
+          {"warning",
+           or_null(use.is_nearly_full() ? describe_full(use, group.server.volume_limit) : "")}};
+}
+
 json scrub_json(const Scrubber::Figures& scrub) {
   return {{"last_pass", or_null(scrub.last_pass, to_seconds)},
           {"progress", scrub.progress},
@@ -92,6 +102,7 @@ json status_json(Process& process) {
                                          {"whole", progress.transfer.whole}};
                            })},
       {"scrub", scrub_json(process.scrubber().figures())},
+      {"volume", volume_json(status.volume, membership.group())},
       {"volume_room", process.volume_room()},
       {"server",
        {{"alive", status.server_alive},
@@ -158,6 +169,11 @@ service::Observation observe(Process& process) {
   gauge("half_open_connections", "Handshakes under way.", status.tcp.half_open);
   counter("sent_resets", "Resets sent to clients.", status.tcp.resets_sent);
   service::Metrics& metrics = observation.metrics;
+  if (const runtime::VolumeUse& volume = status.volume; volume.limit != 0) {
+    metrics.gauge("volume_used_bytes", "What the server's files take.", labels, volume.used);
+    metrics.gauge("volume_limit_bytes", "What they may take.", labels, volume.limit);
+    metrics.gauge("volume_free_bytes", "What is left, without the reserves.", labels, volume.free);
+  }
   metrics.gauge("server_alive", "1 while the server runs.", labels, status.server_alive);
   metrics.gauge("server_nondeterministic", "1 if copies of the server keep differing.", labels,
                 !status.nondeterminism.empty());

@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "runtime/fs/acl.h"
+#include "runtime/fs/growth.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/open_file.h"
 #include "runtime/host/host.h"
@@ -145,6 +146,7 @@ Ref<VolumeNode> Overlay::copy_up(Thread& thread, VolumeNode& directory, std::str
   const Duration now = host.clocks.real();
   const volume::NewInode what{
       .mode = facts.mode, .uid = facts.uid, .gid = facts.gid, .target = facts.target};
+  const Growth growth(directory, facts.size, facts.uid);
   const Inode inode = checked(store().create(directory.inode(), name, what, now));
   if (has_content && !copy_content(*original, inode)) {
     store().unlink(directory.inode(), name, now);

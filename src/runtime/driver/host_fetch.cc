@@ -16,6 +16,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/originals.h"
 #include "base/overloaded.h"
 #include "runtime/channel/host_questions.h"
 #include "runtime/driver/host_recheck.h"
@@ -117,7 +118,8 @@ class Walker {
     WalkStep& step = steps_.emplace_back();
     step.path = trail_.empty() ? name : (Path(trail_.back().path) / name).string();
     try {
-      Fd fd(must(openat(folder, name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC), "open"));
+      const Path location = original_of(step.path).value_or(name);
+      Fd fd(must(openat(folder, location.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC), "open"));
       step.facts = describe(fd);
       trail_.push_back({step.path, std::move(fd)});
     } catch (const SystemError& error) {
@@ -297,7 +299,9 @@ std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPoli
   static_assert(volume::Import::kOverlap >= kLongestKeySpelling);
   std::vector<volume::Import> imports;
   imports.reserve(server.data.size());
-  for (const std::string& folder : server.data) imports.push_back({folder, folder, inspect});
+  for (const std::string& folder : server.data) {
+    imports.push_back({beneath_covers(folder).location, folder, inspect});
+  }
   return imports;
 }
 

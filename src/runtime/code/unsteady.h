@@ -1,0 +1,34 @@
+// The unsteady instructions: those that ask the processor itself, and that not every host can trap.
+//
+// Each has the escape byte 0x0f. Putting kMark in its place makes the instruction fault on any
+// processor, while it keeps its length and still says what it was, wherever it may be copied.
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+
+namespace understudy::runtime::code {
+
+inline constexpr uint8_t kMark = 0xfa;  // cli
+
+// From the two bytes that follow the escape or the mark.
+constexpr bool is_unsteady_opcode(uint8_t first, uint8_t second) {
+  return first == 0xa2 || (first == 0x01 && second == 0xd0) || (first == 0xc7 && second >= 0xf0) ||
+         (first == 0x03 && second >= 0xc0);
+}
+
+struct Unsteady {
+  enum Kind : uint8_t { kCpuid, kXgetbv, kRandom, kRdpid, kLsl };
+
+  Kind kind = kCpuid;
+  uint8_t size = 0;
+  uint8_t width = 4;  // Of the result, in bytes.
+  uint8_t reg = 0;    // The registers that ModRM names, numbered as the processor does.
+  uint8_t rm = 0;
+};
+
+// The instruction that the bytes begin with, whether it is marked or not.
+std::optional<Unsteady> decode_unsteady(ByteView bytes);
+
+}  // namespace understudy::runtime::code

@@ -94,6 +94,77 @@ TEST(Registers, SurviveASignalHandler) {
   EXPECT_EQ(std::fegetround(), FE_DOWNWARD);
 }
 
+struct WideValues {
+  std::array<uint64_t, 256> vectors{};
+  std::array<uint64_t, 8> masks{};
+
+  bool operator==(const WideValues&) const = default;
+};
+
+// Through a trapped instruction, and then a call.
+[[gnu::target("avx512f,avx512bw")]] void carry_wide(WideValues& values, int64_t number,
+                                                    uint64_t first, uint64_t second) {
+  asm volatile(R"(
+      .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31
+      vmovdqu64 64*\n(%%rbx), %%zmm\n
+      .endr
+      .irp n, 0,1,2,3,4,5,6,7
+      kmovq 2048+8*\n(%%rbx), %%k\n
+      .endr
+      rdtsc
+      mov %[number], %%rax
+      syscall
+      cmp $-4096, %%rax
+      .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31
+      vmovdqu64 %%zmm\n, 64*\n(%%rbx)
+      .endr
+      .irp n, 0,1,2,3,4,5,6,7
+      kmovq %%k\n, 2048+8*\n(%%rbx)
+      .endr
+      vzeroall)"
+               :
+               : "b"(&values), "D"(first), "S"(second), [number] "r"(number)
+               : "memory", "rax", "rcx", "rdx", "r11", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4",
+                 "xmm5", "xmm6", "xmm7", "xmm8", "xmm9", "xmm10", "xmm11", "xmm12", "xmm13",
+                 "xmm14", "xmm15");
+}
+
+void expect_wide_kept(uint64_t seed, int64_t number, uint64_t first, uint64_t second) {
+  for (int round = 0; round < 20; ++round) {
+    WideValues values;
+    std::iota(values.vectors.begin(), values.vectors.end(), seed << 40 | round << 20);
+    std::iota(values.masks.begin(), values.masks.end(), seed << 48 | round << 20);
+    WideValues carried = values;
+    carry_wide(carried, number, first, second);
+    ASSERT_TRUE(carried == values) << seed << " in round " << round;
+  }
+}
+
+void sleep_with_wide_registers(uint64_t seed) {
+  const timespec pause{.tv_nsec = 2'000'000};
+  expect_wide_kept(seed, SYS_nanosleep, reinterpret_cast<uint64_t>(&pause), 0);
+}
+
+// The runtime does not show AVX-512, so only trying tells whether the processor has it.
+bool can_run_wide() {
+  return 0 == reap(spawn([] {
+           signal(SIGILL, [](int) { _exit(1); });
+           WideValues values;
+           carry_wide(values, SYS_getpid, 0, 0);
+         }));
+}
+
+TEST(Registers, ThoseOfAvx512SurviveThoughItWasNotOffered) {
+  if (!OBSERVE(can_run_wide())) return;
+  const pid_t child = spawn([] { sleep_with_wide_registers(1); });
+  std::thread other(sleep_with_wide_registers, 2);
+  sleep_with_wide_registers(3);
+  other.join();
+  EXPECT_EQ(reap(child), 0);
+  signal(SIGUSR1, [](int) { expect_wide_kept(4, SYS_getpid, 0, 0); });
+  expect_wide_kept(5, SYS_kill, getpid(), SIGUSR1);
+}
+
 // Returns whether the comparison found an error, having reached it through the call or around it.
 bool compare_after(int64_t value, bool call) {
   bool error = false;

@@ -7,7 +7,7 @@
 namespace understudy::runtime {
 
 void set_runtime_stack(MutableBytes stack) {
-  processor = {.stack = stack.data() + stack.size()};
+  processor = {.stack = stack.data() + stack.size(), .has_wide = kHostWideLayout.front() != 0};
   asm volatile("rdfsbase %0; wrgsbase %1" : "=&r"(processor.fs_base) : "r"(&processor) : "memory");
 }
 
@@ -16,6 +16,12 @@ void release_x87() {
   SavedState state;
   asm volatile("fxsave64 %0" : "+m"(state));
   state.copy_x87_to(*processor.registers);
+}
+
+void release_wide() {
+  processor.registers->wide = wide_registers_from(processor.wide, kHostWideLayout);
+  processor.wide.parts = 0;
+  asm volatile("xrstor64 %0" : : "m"(processor.wide), "a"(kWideParts), "d"(0));
 }
 
 }  // namespace understudy::runtime

@@ -4,6 +4,7 @@
 #include "base/bytes.h"
 #include "runtime/carrier/layout.h"
 #include "runtime/carrier/registers.h"
+#include "runtime/carrier/wide_registers.h"
 
 namespace understudy::runtime {
 
@@ -15,6 +16,8 @@ struct Processor {
   uint64_t fs_base = 0;  // The runtime's.
   Address resume = 0;
   bool holds_x87 = false;
+  bool has_wide = false;
+  WideArea wide;  // Has parts only on the way in from a call, or on the way out.
 };
 
 // The main thread's storage is private to each carrier, and at one address in all.
@@ -26,5 +29,9 @@ void set_runtime_stack(MutableBytes stack);
 // The x87 registers stay in the processor while one thread makes call after call. This moves them
 // into its Registers, as anything must that reads those whole, frees them or runs another thread.
 void release_x87();
+
+// After a call that was made with AVX-512's registers in use. They go into the thread's Registers,
+// and the processor's own are cleared for whoever runs next.
+void release_wide();
 
 }  // namespace understudy::runtime

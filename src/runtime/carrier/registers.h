@@ -1,7 +1,8 @@
-// A thread's processor state. The server is shown no vector extension beyond AVX2.
+// A thread's processor state.
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <cstring>
 
@@ -25,17 +26,22 @@ struct Registers {
   // another thread is to run.
   std::array<uint64_t, 20> x87{0x37f};
   std::array<uint64_t, 32> upper{};  // The high halves of the ymm registers.
+  Bytes wide;                        // See wide_registers.h. Empty while the thread runs.
 
   // As raw bytes, which is many times quicker, and without the upper halves if they are not in use.
   void fields(Writer& writer) const {
-    writer(ByteView(reinterpret_cast<const uint8_t*>(this), stored_size()));
+    writer(ByteView(reinterpret_cast<const uint8_t*>(this), stored_size()), wide);
   }
   void fields(Reader& reader) {
     const auto bytes = reader.read<ByteView>();
-    std::memcpy(static_cast<void*>(this), bytes.data(), std::min(bytes.size(), sizeof(*this)));
+    std::memcpy(static_cast<void*>(this), bytes.data(),
+                std::min(bytes.size(), offsetof(Registers, wide)));
     if (bytes.size() != stored_size()) throw DecodeError("a thread's registers are cut short");
+    reader(wide);
   }
-  size_t stored_size() const { return sizeof(*this) - (upper_in_use ? 0 : sizeof(upper)); }
+  size_t stored_size() const {
+    return upper_in_use ? offsetof(Registers, wide) : offsetof(Registers, upper);
+  }
 };
 
 }  // namespace understudy::runtime

@@ -7,6 +7,9 @@
 #define PROCESSOR_STACK %gs:16
 #define PROCESSOR_FS_BASE %gs:24
 #define PROCESSOR_RESUME %gs:32
+#define PROCESSOR_HAS_WIDE %gs:41
+#define PROCESSOR_WIDE %gs:64
+#define PROCESSOR_WIDE_PARTS %gs:576
 
 // Offsets in Registers.
 #define R11 24
@@ -21,6 +24,8 @@
 #define XMM 160
 #define UPPER 576
 
+#define WIDE_PARTS 0xe0
+#define ALIGNMENT_CHECK 0x40000
 #define MXCSR_CONTROL 0xffc0
 #define MXCSR_DEFAULT 0x1f80
 
@@ -75,6 +80,16 @@ function understudy_call_entry
   save rax, R11
   cld
 
+  // Any AVX instruction clears the top of a zmm register, so these come first.
+  cmpb $0, PROCESSOR_HAS_WIDE
+  je 0f
+  mov $1, %ecx
+  xgetbv  // Which parts are in use.
+  and $WIDE_PARTS, %eax
+  jz 0f
+  xor %edx, %edx
+  xsave64 PROCESSOR_WIDE
+0:
   .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15
   vmovdqu %xmm\n, XMM+16*\n(%r11)
   .endr
@@ -123,6 +138,13 @@ resume:
   vinserti128 $1, UPPER+16*\n(%r11), %ymm\n, %ymm\n
   .endr
 3:
+  mov PROCESSOR_WIDE_PARTS, %eax
+  test %eax, %eax
+  jz 4f
+  xor %edx, %edx
+  xrstor64 PROCESSOR_WIDE
+  movl $0, PROCESSOR_WIDE_PARTS
+4:
   pushq FLAGS(%r11)
   popfq
   each_plain_register load
@@ -144,9 +166,12 @@ function understudy_switch_stack
 // The host's signal handler. It passes the interrupted %fs base as a fourth argument.
 function understudy_signal_entry
   .cfi_startproc
+  pushfq  // Linux leaves this flag as the server had it.
+  .cfi_adjust_cfa_offset 8
+  andl $~ALIGNMENT_CHECK, (%rsp)
+  popfq
   rdfsbase %rcx
   push %rcx
-  .cfi_adjust_cfa_offset 8
   mov PROCESSOR_FS_BASE, %rax
   wrfsbase %rax
   call understudy_handle_signal

@@ -36,6 +36,7 @@ namespace {
 
 static_assert(offsetof(Registers, fs_base) == 144 && offsetof(Registers, xmm) == 160 &&
               offsetof(Registers, upper) == 576);
+static_assert(offsetof(Processor, has_wide) == 41 && offsetof(Processor, wide) == 64);
 
 constinit thread_local siginfo_t last_signal{};
 
@@ -51,6 +52,9 @@ Registers* schedule() {
                  : "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9",
                    "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15");
     processor.holds_x87 = true;
+  }
+  if (!registers.wide.empty()) {
+    put_wide_registers(std::exchange(registers.wide, {}), processor.wide, kHostWideLayout);
   }
   return &registers;
 }
@@ -90,6 +94,8 @@ void save_context(const ucontext_t& context, Registers& registers) {
   std::memcpy(&registers.general, context.uc_mcontext.gregs, sizeof(registers.general));
   registers.general.flags &= ~kResumeFlag;
   reinterpret_cast<const SavedState*>(context.uc_mcontext.fpregs)->copy_to(registers);
+  registers.wide = wide_registers_from(
+      *reinterpret_cast<const WideArea*>(context.uc_mcontext.fpregs), kHostWideLayout);
   processor.holds_x87 = false;
 }
 
@@ -136,6 +142,7 @@ void die_of(int number) {
 }  // namespace
 
 extern "C" Registers* understudy_serve_call() {
+  if (processor.wide.parts != 0) or_fail(release_wide);
   if (!or_fail(abandon_if_due)) running_thread().in_call = true;
   return schedule();
 }

@@ -19,7 +19,6 @@ constexpr uint64_t kArithmeticFlags = 0xcd5;
 constexpr uint64_t kDirectionFlag = 0x400;
 constexpr uint64_t kFixedFlags = 0x202;
 constexpr uint32_t kEndMagic = FP_XSTATE_MAGIC2;
-constexpr uint64_t kStateSize = sizeof(SavedState) + sizeof(kEndMagic);
 
 struct Context {
   uint64_t flags = kContextFlags;
@@ -46,13 +45,32 @@ struct Frame {
 
 static_assert(offsetof(Context, mask) == offsetof(ucontext_t, uc_sigmask));
 
+uint64_t state_size(const Registers& registers) {
+  return registers.wide.empty() ? sizeof(SavedState) : sizeof(WideArea);
+}
+
 void write_saved_state(Address address, const Registers& registers) {
+  const uint64_t size = state_size(registers);
   SavedState state = SavedState::from(registers);
-  state.reserved[6] = FP_XSTATE_MAGIC1 | kStateSize << 32;
+  if (!registers.wide.empty()) {
+    WideArea area;
+    put_wide_registers(registers.wide, area, kShownWideLayout);
+    guest::write(address, area);
+    state.parts |= area.parts;
+  }
+  state.reserved[6] = FP_XSTATE_MAGIC1 | (size + sizeof(kEndMagic)) << 32;
   state.reserved[7] = state.parts;
-  state.reserved[8] = sizeof(SavedState);
+  state.reserved[8] = size;
   guest::write(address, state);
-  guest::write(address + sizeof(state), kEndMagic);
+  guest::write(address + size, kEndMagic);
+}
+
+void read_saved_state(Address address, Registers& registers) {
+  const auto state = guest::read<SavedState>(address);
+  state.copy_to(registers);
+  if (state.parts & kWideParts) {
+    registers.wide = wide_registers_from(guest::read<WideArea>(address), kShownWideLayout);
+  }
 }
 
 void reset_floating_point(Registers& registers) {
@@ -72,7 +90,8 @@ bool enter_signal_handler(Thread& thread, const SignalInfo& info, const SignalAc
   const SignalStack& stack = thread.signal_stack;
   const bool switches = (action.flags & SA_ONSTACK) && stack.size && !is_on_signal_stack(thread);
   const Address top = switches ? stack.start + stack.size : registers.rsp - kRedZone;
-  const Address state = (top - kStateSize) & -alignof(SavedState);
+  const Address state =
+      (top - state_size(thread.registers) - sizeof(kEndMagic)) & -alignof(SavedState);
   const Address start = ((state - sizeof(Frame)) & ~Address{15}) - sizeof(Address);
   if (!(action.flags & kHasRestorer) || !space.allows(start, top - start, PROT_WRITE) ||
       ((switches || is_on_signal_stack(thread)) && start < stack.start)) {
@@ -111,7 +130,7 @@ Result sys_rt_sigreturn(Thread& thread) {
     const auto context = guest::read<Context>(registers.general.rsp);
     if (context.general.rip >= kGuestEnd) fail(EFAULT);
     reset_floating_point(registers);
-    if (context.saved_state) guest::read<SavedState>(context.saved_state).copy_to(registers);
+    if (context.saved_state) read_saved_state(context.saved_state, registers);
     registers.general = context.general;
     registers.general.flags = (context.general.flags & kArithmeticFlags) | kFixedFlags;
     set_signal_mask(thread, context.mask);

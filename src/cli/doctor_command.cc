@@ -159,13 +159,6 @@ void check_replica_host(Findings& findings, const Groups& groups, const Path& st
   const std::vector<std::string> missing = runtime::missing_host_features();
   for (const std::string& feature : missing) findings.bad("kernel", feature);
   if (missing.empty()) findings.good("kernel", "it and the processor have what the runtime needs");
-  if (runtime::can_trap_cpuid()) {
-    findings.good("processor", "its features can be hidden from the server");
-  } else {
-    findings.doubt("processor",
-                   "cpuid cannot be trapped, so the server sees the real processor: "
-                   "use one model for a whole group, and try `understudy check`");
-  }
   uint64_t log_bytes = 0;
   for (const config::Group* group : groups) {
     log_bytes += group->log_size;

@@ -14,3 +14,6 @@ file(GENERATE OUTPUT ${PROJECT_BINARY_DIR}/tests/understudy-on-old-kernel
 
 add_test(NAME process-on-old-kernel COMMAND old-kernel $<TARGET_FILE:process_test>)
 add_test(NAME link-on-old-kernel COMMAND old-kernel $<TARGET_FILE:link_test>)
+add_test(NAME syscalls-on-old-kernel
+         COMMAND old-kernel /usr/bin/python3 ${PROJECT_SOURCE_DIR}/tests/syscalls/compare.py
+                 --build ${PROJECT_BINARY_DIR})

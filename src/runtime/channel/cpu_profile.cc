@@ -2,12 +2,9 @@
 #include "runtime/channel/cpu_profile.h"
 
 #include <asm/hwcap2.h>
-#include <asm/prctl.h>
 #include <cpuid.h>
 #include <sys/auxv.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <array>
 #include <cstring>
@@ -31,8 +28,8 @@ struct FeatureWord {
   uint32_t shown;
 };
 
-// Left out: whatever is not deterministic (rdrand, rdseed, rdpid, transactions) and whatever has
-// registers that the runtime does not save (AVX-512, AMX, protection keys).
+// Left out: whatever is not deterministic by itself (rdrand, rdseed, rdpid, transactions), and
+// whatever has registers that are slow to save (AVX-512) or are not saved (AMX, protection keys).
 constexpr std::array kFeatureWords{
     FeatureWord{1, &CpuidResult::ecx,
                 bit_SSE3 | bit_PCLMUL | bit_SSSE3 | bit_FMA | bit_CMPXCHG16B | bit_SSE4_1 |
@@ -65,11 +62,11 @@ CpuidResult brand_part(uint32_t part) {
   return result;
 }
 
-// xgetbv cannot be trapped, so a program may save state that it was not shown. The size leaves
-// room for all that glibc asks for.
+// XSAVE cannot be trapped, so a program may save state that it was not shown. The size leaves room
+// for all that glibc asks for.
 CpuidResult describe_saved_state(uint32_t subleaf) {
   constexpr uint32_t kSizeWithAvx512 = 2696;
-  if (subleaf == 0) return {0b111, kSizeWithAvx512, kSizeWithAvx512, 0};
+  if (subleaf == 0) return {kShownStateParts, kSizeWithAvx512, kSizeWithAvx512, 0};
   if (subleaf == 2) return {256, 576, 0, 0};
   return {};
 }
@@ -137,10 +134,6 @@ std::vector<std::string> missing_host_features() {
     missing.emplace_back("the processor has no AVX2: pass it to the virtual machine");
   }
   return missing;
-}
-
-bool can_trap_cpuid() {
-  return syscall(SYS_arch_prctl, ARCH_SET_CPUID, 1) == 0;
 }
 
 CpuidResult emulate_cpuid(const CpuProfile& profile, uint32_t leaf, uint32_t subleaf) {

@@ -14,8 +14,9 @@ bool can_run(const CpuProfile& host, const CpuProfile& wanted);
 
 // What keeps this machine from running a server, each with its fix. Empty if nothing does.
 std::vector<std::string> missing_host_features();
-// Without this the server sees the real processor, and is free to use rdrand.
-bool can_trap_cpuid();
+
+// Of XSAVE: x87, SSE and AVX.
+inline constexpr uint32_t kShownStateParts = 0b111;
 
 struct CpuidResult {
   uint32_t eax = 0, ebx = 0, ecx = 0, edx = 0;

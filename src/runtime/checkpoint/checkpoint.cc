@@ -8,6 +8,7 @@
 #include "runtime/fs/fs.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/replica.h"
+#include "runtime/memory/new_code.h"
 #include "runtime/process/lifecycle.h"
 
 namespace understudy::runtime {
@@ -136,7 +137,10 @@ void restore_checkpoint(volume::Volume& volume) {
   if (volume.attachments().empty()) return;
   load_state(volume.read_attachment(kStateAttachment));
   check_processor();
-  for (AddressSpace* space : all_address_spaces()) restore_memory(*space, volume);
+  for (AddressSpace* space : all_address_spaces()) {
+    restore_memory(*space, volume);
+    space->carrier().call([space] { prepare_restored_code(*space); });
+  }
 }
 
 void cut_checkpoint(Index index, Bytes note) {

@@ -27,8 +27,8 @@ extern "C" char data_start[], end[];
 namespace understudy::runtime {
 namespace {
 
-// Nothing saves the AVX-512 registers, and the server's XSAVE would copy what the runtime left in
-// them into its memory. So the C library must not use them.
+// The server's XSAVE would copy what the runtime left in the AVX-512 registers into its memory. So
+// the C library must not use them.
 constexpr const char* kTunables =
     "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX512F,-AVX512VL,-AVX512BW,-AVX512DQ,-AVX512CD";
 // With a much larger limit, the kernel would put the runtime's mappings among the server's.
@@ -64,11 +64,6 @@ void check_host() {
   }
   if (reinterpret_cast<Address>(data_start) < kGuestEnd) {
     throw LocalFailure(Failed::Cause::kUnfit, "set sysctl vm.legacy_va_layout to 0");
-  }
-  if (!can_trap_cpuid()) {
-    report_warning(
-        "this machine cannot trap cpuid, so the server sees the real processor, and diverges if "
-        "it uses rdrand or if the replicas' processors differ");
   }
 }
 

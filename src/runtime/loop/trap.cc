@@ -1,10 +1,8 @@
 #include "runtime/loop/trap.h"
 
-#include <asm/prctl.h>
 #include <immintrin.h>
 #include <linux/audit.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <ucontext.h>
 #include <unwind.h>
 
@@ -21,6 +19,7 @@
 #include "runtime/kernel/run_queue.h"
 #include "runtime/loop/instructions.h"
 #include "runtime/loop/scheduler.h"
+#include "runtime/memory/generated_code.h"
 #include "runtime/memory/patch.h"
 #include "runtime/process/signal_delivery.h"
 
@@ -160,6 +159,7 @@ extern "C" void understudy_handle_signal(int number, siginfo_t* info, ucontext_t
   } else if (number == SIGSEGV && touched_absent_stack(*info)) {
     return;
   }
+  if (or_fail([&] { return step_generated_code(*info, *context); })) return;
   save_context(*context, *processor.registers);
   last_signal = *info;
   understudy_switch_stack([] {
@@ -184,7 +184,7 @@ void install_traps(MutableBytes signal_stack) {
              nullptr),
        "cannot turn on Syscall User Dispatch");
   must(prctl(PR_SET_TSC, PR_TSC_SIGSEGV), "cannot trap rdtsc");
-  syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0);  // The runtime warned at its start if this fails.
+  trap_cpuid();
 }
 
 void enter_scheduler_after(std::function<void()> work) {

@@ -1,4 +1,5 @@
-// Takes the processor back from the server: at a system call, a fault, rdtsc, cpuid or a probe.
+// Takes the processor back from the server: at a system call, a fault, a probe, or an
+// instruction that the runtime serves.
 //
 // Syscall User Dispatch turns every system call made below kGuestEnd into a signal. The site is
 // then patched (patch.h), so that later calls enter the runtime by a jump.

@@ -8,6 +8,7 @@
 #include "runtime/kernel/process.h"
 #include "runtime/memory/allowance.h"
 #include "runtime/memory/calls.h"
+#include "runtime/memory/new_code.h"
 #include "runtime/memory/shared_memory.h"
 
 namespace understudy::runtime {
@@ -92,6 +93,7 @@ Result advise(AddressSpace& space, const Region& part, int advice) {
     case MADV_DONTNEED:
       if (part.locked) return -EINVAL;
       space.discard(part);
+      if (part.content) prepare_code(space, part);
       return 0;
     case MADV_DONTFORK:
       set_on_fork(space, part, Region::kDrop);
@@ -138,9 +140,9 @@ Result sys_mmap(Thread& thread, Address hint, uint64_t size, int protection, int
   }
   region.untouched = region.protection == PROT_NONE && !region.content;
   checked(allow_mapping(thread, region));
-  const Address start = region.range.start;
-  space.map(std::move(region));
-  return static_cast<Result>(start);
+  space.map(region);
+  prepare_code(space, region);
+  return static_cast<Result>(region.range.start);
 }
 
 Result sys_munmap(Thread& thread, Address start, uint64_t size) {
@@ -170,6 +172,7 @@ Result sys_mprotect(Thread& thread, Address start, uint64_t size, int protection
     changed.untouched = false;
     checked(allow_mapping(thread, changed));
     space.protect(std::move(part), protection);
+    prepare_code(space, changed);
   }
   return 0;
 }
@@ -208,7 +211,11 @@ Result sys_mremap(Thread& thread, Address start, uint64_t old_size, uint64_t siz
   }
   if (target != start) space.move(kept, target);
   kept.range = {target, target + kept.range.size()};
-  if (more != 0) space.map(extension_of(std::move(kept), more));
+  if (more != 0) {
+    const Region extension = extension_of(std::move(kept), more);
+    space.map(extension);
+    prepare_code(space, extension);
+  }
   return static_cast<Result>(target);
 }
 

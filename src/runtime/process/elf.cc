@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "runtime/kernel/call.h"
+#include "runtime/memory/new_code.h"
 
 namespace understudy::runtime {
 namespace {
@@ -84,10 +85,12 @@ void ElfFile::load_segment(AddressSpace& space, const Elf64_Phdr& segment, Addre
   const uint8_t protection = protection_of(segment);
   AddressRange zeros{page_floor(start), page_ceiling(start + segment.p_memsz)};
   if (segment.p_filesz != 0) {
-    space.map({.range = {page_floor(start), page_ceiling(file_end)},
-               .protection = protection,
-               .content = content_,
-               .offset = page_floor(segment.p_offset)});
+    const Region region{.range = {page_floor(start), page_ceiling(file_end)},
+                        .protection = protection,
+                        .content = content_,
+                        .offset = page_floor(segment.p_offset)};
+    space.map(region);
+    prepare_code(space, region);
     zeros.start = page_ceiling(file_end);
     if (segment.p_memsz > segment.p_filesz && (protection & PROT_WRITE)) {
       std::memset(pointer_to(file_end), 0, zeros.start - file_end);

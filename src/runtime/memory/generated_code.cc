@@ -1,0 +1,130 @@
+#include "runtime/memory/generated_code.h"
+
+#include <asm/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "runtime/kernel/address_space.h"
+
+namespace understudy::runtime {
+namespace {
+
+constexpr int64_t kMostSteps = 10'000;
+constexpr int64_t kStepsPerEntry = 4;  // What changing the protection twice costs.
+// Steps come back at this rate, for code that is made later. It holds them to 0.3% of the time.
+constexpr auto kTimePerStep = std::chrono::milliseconds(1);
+constexpr uint64_t kMostSearched = kMiB;
+
+constexpr greg_t kTrapFlag = 0x100;
+constexpr greg_t kWasFetch = 0x10;  // In a page fault's error code.
+constexpr std::string_view kCpuid = "\x0f\xa2";
+constexpr std::string_view kPushFlags = "\x9c";
+
+// Each carrier has its own, which a fork copies along with the host's protections.
+constinit thread_local struct {
+  bool host_traps = false;
+  int64_t steps_left = kMostSteps;
+  std::chrono::steady_clock::time_point topped_up;
+  // The region that is being stepped through, if any.
+  AddressRange range;
+  int protection = PROT_NONE;
+  bool pushed_flags = false;
+} watch;
+
+// If the host refuses to withhold it, digests are left to catch what comes of that.
+void allow_execution(AddressRange range, int protection, bool allowed) {
+  mprotect(pointer_to(range.start), range.size(),
+           PROT_READ | (allowed ? protection : protection & ~PROT_EXEC));
+}
+
+bool may_hold_cpuid(const Region& region) {
+  if (region.content || (region.protection & PROT_WRITE) || region.range.size() > kMostSearched) {
+    return true;
+  }
+  return text_of({pointer_to(region.range.start), region.range.size()}).find(kCpuid) !=
+         std::string_view::npos;
+}
+
+bool starts_with(Address address, std::string_view code) {
+  return current_space().allows(address, code.size(), PROT_EXEC) &&
+         text_of({pointer_to(address), code.size()}) == code;
+}
+
+void stop_stepping(gregset_t& registers) {
+  registers[REG_EFL] &= ~kTrapFlag;
+  if (watch.steps_left > 0) allow_execution(watch.range, watch.protection, false);
+  watch.range = {};
+}
+
+bool take_step(siginfo_t& signal, gregset_t& registers) {
+  const auto next = static_cast<Address>(registers[REG_RIP]);
+  const bool inside = next - watch.range.start < watch.range.size();
+  if (inside && starts_with(next, kCpuid)) {
+    watch.steps_left = kMostSteps;
+    stop_stepping(registers);
+    signal = {.si_signo = SIGSEGV, .si_code = SI_KERNEL};
+    return false;
+  }
+  if (inside && --watch.steps_left > 0) {
+    watch.pushed_flags = starts_with(next, kPushFlags);
+    registers[REG_EFL] |= kTrapFlag;
+  } else {
+    stop_stepping(registers);
+  }
+  return true;
+}
+
+// Null unless the fault is for want of what was withheld.
+const Region* withheld_region(const siginfo_t& signal, const gregset_t& registers) {
+  if (signal.si_signo != SIGSEGV || signal.si_code != SEGV_ACCERR ||
+      !(registers[REG_ERR] & kWasFetch)) {
+    return nullptr;
+  }
+  const Region* region = current_space().regions().find(reinterpret_cast<Address>(signal.si_addr));
+  return region && (region->protection & PROT_EXEC) ? region : nullptr;
+}
+
+}  // namespace
+
+void trap_cpuid() {
+  watch.host_traps = syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0) == 0;
+}
+
+void watch_generated_code(const Region& region) {
+  if (watch.host_traps || !may_hold_cpuid(region)) return;
+  const int64_t earned = (std::chrono::steady_clock::now() - watch.topped_up) / kTimePerStep;
+  watch.topped_up += earned * kTimePerStep;
+  watch.steps_left = std::min(kMostSteps, watch.steps_left + earned);
+  if (watch.steps_left > 0) allow_execution(region.range, region.protection, false);
+}
+
+bool step_generated_code(siginfo_t& signal, ucontext_t& context) {
+  if (watch.host_traps) return false;
+  gregset_t& registers = context.uc_mcontext.gregs;
+  const bool stepping = watch.range.size() != 0;
+  if (const Region* region = withheld_region(signal, registers)) {
+    allow_execution(region->range, region->protection, true);
+    // One instruction may lie in two regions, and the server may be stepping by itself.
+    if (registers[REG_EFL] & kTrapFlag) return true;
+    watch.range = region->range;
+    watch.protection = region->protection;
+    watch.steps_left -= kStepsPerEntry;
+    if (static_cast<Address>(registers[REG_RIP]) >= watch.range.start)
+      return take_step(signal, registers);
+    watch.range = {};
+    return true;
+  }
+  if (!stepping) return false;
+  if (signal.si_signo == SIGTRAP && signal.si_code == TRAP_TRACE) {
+    if (watch.pushed_flags) pointer_to(registers[REG_RSP])[1] &= ~(kTrapFlag >> 8);
+    return take_step(signal, registers);
+  }
+  if (signal.si_signo == SIGSYS) registers[REG_R11] &= ~kTrapFlag;
+  stop_stepping(registers);
+  return false;
+}
+
+}  // namespace understudy::runtime

@@ -1,0 +1,94 @@
+#include "runtime/memory/new_code.h"
+
+#include <algorithm>
+
+#include "runtime/code/finder.h"
+#include "runtime/code/unsteady.h"
+#include "runtime/fs/mapping.h"
+#include "runtime/kernel/address_space.h"
+#include "runtime/memory/generated_code.h"
+
+namespace understudy::runtime {
+namespace {
+
+using Offsets = std::vector<uint64_t>;
+
+constexpr size_t kMostRemembered = 1024;
+
+// By the id of the node, which outlives its mappings. A restored replica has forgotten these, so
+// the search must not be charged for.
+auto& searched_files = *new std::map<uint64_t, Offsets>;
+
+code::CodeFile as_code(const Content& content) {
+  return code::CodeFile(
+      [&content](uint64_t offset, MutableBytes into) { return content.read(offset, into); });
+}
+
+Offsets search(const Content& content) {
+  code::CodeFile file = as_code(content);
+  return code::find_unsteady(file);
+}
+
+Offsets unsteady_in(const Content& content) {
+  const auto* mapping = dynamic_cast<const fs::Mapping*>(&content);
+  if (!mapping || !content.is_immutable()) return search(content);
+  const uint64_t id = mapping->node().id();
+  if (const auto known = searched_files.find(id); known != searched_files.end()) {
+    return known->second;
+  }
+  if (searched_files.size() == kMostRemembered) searched_files.erase(searched_files.begin());
+  return searched_files[id] = search(content);
+}
+
+// The server may have written to its copy. A page's marks are made together, at the price of one.
+void mark(AddressSpace& space, const Region& part) {
+  const Offsets offsets = unsteady_in(*part.content);
+  const auto address_of = [&](uint64_t offset) { return part.range.start + offset - part.offset; };
+  auto next = std::ranges::lower_bound(offsets, part.offset);
+  const auto last = std::ranges::lower_bound(offsets, part.offset + part.range.size());
+  while (next != last) {
+    const Address page = page_floor(address_of(*next));
+    Bytes bytes(pointer_to(page), pointer_to(page + kPageSize));
+    bool changed = false;
+    for (; next != last && address_of(*next) < page + kPageSize; ++next) {
+      std::array<uint8_t, 2> original{};
+      part.content->read(*next, original);
+      const MutableBytes site = MutableBytes(bytes).subspan(address_of(*next) - page);
+      if (!std::equal(site.begin(), site.begin() + std::min(original.size(), site.size()),
+                      original.begin())) {
+        continue;
+      }
+      site[0] = code::kMark;
+      changed = true;
+    }
+    if (changed) space.overwrite_code(page, bytes);
+  }
+}
+
+bool is_from_program(const Region& region) {
+  return region.content && !region.shared && !as_code(*region.content).text().empty();
+}
+
+bool is_code(const Region& region) {
+  return (region.protection & PROT_EXEC) && region.kind == Region::kPlain;
+}
+
+void watch_if_generated(const Region& region) {
+  if ((region.protection & PROT_WRITE) || !is_from_program(region)) watch_generated_code(region);
+}
+
+}  // namespace
+
+void prepare_code(AddressSpace& space, const Region& part) {
+  if (!is_code(part)) return;
+  if (part.content && !part.shared) mark(space, part);
+  watch_if_generated(part);
+}
+
+void prepare_restored_code(AddressSpace& space) {
+  for (const auto& [start, region] : space.regions().all()) {
+    if (is_code(region)) watch_if_generated(region);
+  }
+}
+
+}  // namespace understudy::runtime

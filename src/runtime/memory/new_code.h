@@ -1,0 +1,22 @@
+// Keeps the host's processor from showing through code that has just become executable.
+//
+// In programs and libraries the unsteady instructions (code/unsteady.h) are marked, so that they
+// fault. That is done on every host alike, even one that could trap cpuid, so the marks are
+// ordinary server memory, saved in checkpoints. The file itself is unchanged. All other code is
+// left to generated_code.h.
+#pragma once
+
+#include "runtime/kernel/regions.h"
+
+namespace understudy::runtime {
+
+class AddressSpace;
+
+// In the space's carrier, once the part has been mapped, protected or read afresh from its file.
+// Does nothing unless it is executable.
+void prepare_code(AddressSpace& space, const Region& part);
+
+// In the space's carrier, once its memory is back from a checkpoint.
+void prepare_restored_code(AddressSpace& space);
+
+}  // namespace understudy::runtime

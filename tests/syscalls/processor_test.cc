@@ -1,0 +1,200 @@
+// Under the runtime, nothing of the host's processor shows, whether or not the host can trap cpuid.
+// What the cases write to files goes into the digests, which the second run must repeat.
+#include <cpuid.h>
+#include <sys/mman.h>
+
+#include <cstring>
+#include <random>
+#include <set>
+
+#include "tests/syscalls/file_support.h"
+
+// Each function returns the first four letters of the processor's name.
+asm(R"(
+    .macro ask_name
+      push %rbx
+      mov $0x80000002, %eax
+      cpuid
+      pop %rbx
+      ret
+    .endm
+
+    .pushsection .text
+    .balign 4096
+  name_without_unwind_information:
+    ask_name
+  table_among_code:
+    mov $0x80000002, %eax
+    cpuid
+    rdrand %rax
+    ret
+  name_from_a_switch:
+    .cfi_startproc
+    jmp *%rdi
+  case_of_the_switch:
+    ask_name
+    .cfi_endproc
+  operand_like_cpuid:
+    .cfi_startproc
+    mov $0xa20fa20f, %eax
+    ret
+  table_in_a_function:
+    cpuid
+    ret
+    .cfi_endproc
+    .popsection
+
+    .pushsection .rodata
+  generated_name:
+    ask_name
+  generated_flags:
+    pushfq
+    mov $39, %eax
+    syscall
+    pop %rax
+    or %r11, %rax
+    ret
+  generated_end:
+    .popsection)");
+
+extern "C" {
+uint32_t name_without_unwind_information();
+uint32_t name_from_a_switch(const void* target);
+uint32_t operand_like_cpuid();
+extern const char case_of_the_switch[], table_among_code[], table_in_a_function[];
+extern const char generated_name[], generated_flags[], generated_end[];
+}
+
+namespace understudy::syscalls {
+namespace {
+
+constexpr size_t kPage = 4096;
+constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;
+
+uint32_t processor_name() {
+  uint32_t name = 0, ebx = 0, ecx = 0, edx = 0;
+  __cpuid(0x80000002, name, ebx, ecx, edx);
+  return name;
+}
+
+void expect_shown(uint32_t name) {
+  EXPECT_EQ(name, processor_name());
+  EXPECT_EQ(std::memcmp(&name, "Unde", sizeof name) == 0, is_hosted());
+}
+
+char* page_of(const char* address) {
+  return const_cast<char*>(address) - reinterpret_cast<uintptr_t>(address) % kPage;
+}
+
+char* map_code(int protection, int flags = kAnonymous, int file = -1) {
+  return static_cast<char*>(mmap(nullptr, kPage, protection, flags, file, 0));
+}
+
+void generate(char* at) {
+  std::memcpy(at, generated_name, generated_end - generated_name);
+}
+
+uint32_t run(char* code) {
+  return reinterpret_cast<uint32_t (*)()>(code)();
+}
+
+TEST(Processor, ShowsItsProfileHoweverTheCodeIsReached) {
+  expect_shown(name_without_unwind_information());
+  expect_shown(name_from_a_switch(case_of_the_switch));
+  EXPECT_FALSE(is_hosted() && __builtin_cpu_supports("avx512f"));
+}
+
+TEST(Processor, StillDoesAfterTheCodeIsReadAfresh) {
+  OBSERVE(madvise(page_of(table_among_code), kPage, MADV_DONTNEED));
+  expect_shown(name_without_unwind_information());
+  OBSERVE(mprotect(page_of(table_among_code), kPage, PROT_READ));
+  OBSERVE(madvise(page_of(table_among_code), kPage, MADV_DONTNEED));
+  OBSERVE(mprotect(page_of(table_among_code), kPage, PROT_READ | PROT_EXEC));
+  expect_shown(name_without_unwind_information());
+}
+
+TEST(Processor, DataAmongCodeAndTheFileAreLeftAlone) {
+  OBSERVE(std::string_view(table_among_code, 12));
+  OBSERVE(std::string_view(table_in_a_function, 3));
+  OBSERVE(operand_like_cpuid());
+  const Fd program(open("/proc/self/exe", O_RDONLY));
+  const std::string_view mapped(
+      static_cast<char*>(mmap(nullptr, 64 << 20, PROT_READ, MAP_PRIVATE, program.get(), 0)),
+      lseek(program.get(), 0, SEEK_END));
+  OBSERVE(std::hash<std::string_view>()(mapped));
+  EXPECT_TRUE(text_at(program.get(), 0, mapped.size()) == mapped);
+}
+
+TEST(Processor, ShowsItsProfileToCodeThatIsGeneratedAndThenProtected) {
+  char* const code = map_code(PROT_READ | PROT_WRITE);
+  generate(code);
+  OBSERVE(mprotect(code, kPage, PROT_READ | PROT_EXEC));
+  for (int round = 0; round < 10; ++round) {
+    expect_shown(run(code));
+    let_others_block();
+  }
+  EXPECT_EQ(reap(spawn([&] { expect_shown(run(code)); })), 0);
+  EXPECT_EQ(std::memcmp(code, generated_name, generated_end - generated_name), 0);
+}
+
+TEST(Processor, ShowsItsProfileToCodeThatIsWrittenWhileExecutable) {
+  char* const code = map_code(PROT_READ | PROT_WRITE | PROT_EXEC);
+  code[0] = '\xc3';
+  run(code);
+  generate(code + 1);
+  expect_shown(run(code + 1));
+
+  constexpr uint32_t kTrapFlag = 0x100;
+  EXPECT_EQ(run(code + 1 + (generated_flags - generated_name)) & kTrapFlag, 0);
+}
+
+TEST(Processor, ShowsItsProfileToCodeThatIsWrittenThroughAnotherMapping) {
+  const Fd file(open("code", O_RDWR | O_CREAT, 0700));
+  ASSERT_EQ(ftruncate(file.get(), kPage), 0);
+  char* const code = map_code(PROT_READ | PROT_EXEC, MAP_SHARED, file.get());
+  generate(map_code(PROT_READ | PROT_WRITE, MAP_SHARED, file.get()));
+  expect_shown(run(code));
+}
+
+TEST(Processor, GeneratedCodeThatRunsLongIsNotHeldUp) {
+  // mov $100000000, %ecx; 1: dec %ecx; jnz 1b; mov $7, %eax; ret
+  constexpr std::string_view kLoop("\xb9\x00\xe1\xf5\x05\xff\xc9\x75\xfc\xb8\x07\0\0\0\xc3", 15);
+  char* const code = map_code(PROT_READ | PROT_WRITE | PROT_EXEC);
+  kLoop.copy(code, kLoop.size());
+  OBSERVE(run(code));
+}
+
+// The host need not have these instructions.
+TEST(Processor, RandomNumbersComeFromTheLog) {
+  if (!is_hosted()) return;
+  std::set<uint64_t> numbers{std::random_device()()};
+  for (int round = 0; round < 10; ++round) {
+    uint64_t wide = 0, seed = 0, narrow = UINT64_MAX, half = UINT64_MAX;
+    bool valid = false;
+    asm volatile("rdrand %%r11; mov %%r11, %0; rdrand %k2; rdrand %w3; clc; rdseed %1"
+                 : "=&r"(wide), "=&r"(seed), "+r"(narrow), "+r"(half), "=@ccc"(valid)
+                 :
+                 : "r11");
+    EXPECT_TRUE(valid);
+    EXPECT_EQ(narrow >> 32, 0);
+    EXPECT_EQ(half | UINT16_MAX, UINT64_MAX);
+    numbers.insert({wide, seed, narrow});
+  }
+  EXPECT_EQ(numbers.size(), 31);
+  put_file("numbers", fmt::format("{}", fmt::join(numbers, " ")));
+}
+
+TEST(Processor, HasOneCoreAndNoStateBeyondAvx) {
+  if (!is_hosted()) return;
+  uint64_t core = 1, limit = 1;
+  uint32_t parts = 0, high = 1;
+  asm volatile("rdpid %0; lsl %k2, %k1" : "=&r"(core), "+r"(limit) : "r"(0x7b) : "cc");
+  asm volatile("xgetbv" : "=a"(parts), "=d"(high) : "c"(0));
+  EXPECT_EQ(core, 0);
+  EXPECT_EQ(limit, 0);
+  EXPECT_EQ(parts, 0b111);
+  EXPECT_EQ(high, 0);
+}
+
+}  // namespace
+}  // namespace understudy::syscalls

@@ -41,7 +41,6 @@ class Draft {
   virtual uint64_t write() = 0;
   // Makes this the checkpoint to restart from, with one rename.
   void commit() { commit_keeping(std::nullopt, {}); }
-  void commit_keeping(std::optional<Index> copied) { commit_keeping(copied, {}); }
   // The checkpoint at `copied` stays readable until the next commit, if it is the one that this
   // replaces, or was kept by the last commit. It does not outlast the Volume. Of those at `read`,
   // the files alone stay likewise.

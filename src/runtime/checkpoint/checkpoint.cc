@@ -79,9 +79,9 @@ class Checkpoints {
     in_background([this, pause = Clock::now() - start] { write(pause); });
   }
 
-  void commit(std::optional<Index> keep) {
-    in_background([this, keep] {
-      std::exchange(draft_, nullptr)->commit_keeping(keep);
+  void commit(std::optional<Index> keep, const std::vector<Index>& read) {
+    in_background([this, keep, read] {
+      std::exchange(draft_, nullptr)->commit_keeping(keep, read);
       send_outcome(CheckpointCommitted{index_});
     });
   }
@@ -147,8 +147,8 @@ void cut_checkpoint(Index index, Bytes note) {
   checkpoints->cut(index, std::move(note));
 }
 
-void commit_checkpoint(std::optional<Index> keep) {
-  checkpoints->commit(keep);
+void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read) {
+  checkpoints->commit(keep, read);
 }
 
 }  // namespace understudy::runtime

@@ -14,7 +14,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/bin/understudy DESTINATION bin)
 # The prefix is known only when installing.
 install(CODE "
   set(program \${CMAKE_INSTALL_PREFIX}/bin/understudy)
-  foreach(node replica gateway)
+  foreach(node replica gateway cover)
     set(unit lib/systemd/system/understudy-\${node}@.service)
     configure_file(${CMAKE_CURRENT_SOURCE_DIR}/systemd/understudy-\${node}@.service.in
                    ${CMAKE_CURRENT_BINARY_DIR}/\${unit} @ONLY)
@@ -75,7 +75,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "iproute2, nftables")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "keepalived, curl")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "keepalived, curl, fuse3")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
 include(CPack)

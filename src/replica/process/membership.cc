@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/hash.h"
+#include "base/originals.h"
 #include "runtime/channel/cpu_profile.h"
 
 namespace understudy::replica {
@@ -93,7 +94,7 @@ Settings Membership::settings() const {
 }
 
 runtime::HostPolicy host_policy(const Membership& membership, const Path& state) {
-  return {{membership.config.key_file, state}, link::secrets_of(membership.keys)};
+  return {{membership.config.key_file, state, kOriginalsFolder}, link::secrets_of(membership.keys)};
 }
 
 }  // namespace understudy::replica

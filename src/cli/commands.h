@@ -39,6 +39,7 @@ void add_status_command(CLI::App& app);
 void add_history_command(CLI::App& app);
 void add_handover_command(CLI::App& app);
 void add_server_command(CLI::App& app);
+void add_exec_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_trust_command(CLI::App& app);

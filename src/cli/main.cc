@@ -41,6 +41,7 @@ int run(int argc, char** argv) {
   add_history_command(app);
   add_handover_command(app);
   add_server_command(app);
+  add_exec_command(app);
   add_export_command(app);
   add_mount_command(app);
   add_trust_command(app);

@@ -9,8 +9,10 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/paths.h"
 #include "base/report.h"
 #include "cli/commands.h"
+#include "cli/coverage.h"
 #include "cli/survey.h"
 #include "cli/table.h"
 #include "gateway/routes.h"
@@ -174,6 +176,16 @@ void check_replica_host(Findings& findings, const Groups& groups, const Path& st
   }
 }
 
+void check_covers(Findings& findings, const config::Config& config, const config::Member& member) {
+  for (const Path& folder : outermost(member.group.server.data)) {
+    if (const std::string why = why_not_shown(config, member, folder); !why.empty()) {
+      findings.doubt("data folder", why);
+    } else {
+      findings.good("data folder", folder.string() + " shows the group's files");
+    }
+  }
+}
+
 void check_this_host(Findings& findings, const config::Config& config, const Options& options) {
   const auto is_here = [&](const config::Node& node) {
     return options.name.empty() ? gateway::is_local(node.address.address)
@@ -181,8 +193,10 @@ void check_this_host(Findings& findings, const config::Config& config, const Opt
   };
   Groups groups;
   for (const config::Group& group : config.groups) {
-    if (std::any_of(group.replicas.begin(), group.replicas.end(), is_here))
-      groups.push_back(&group);
+    const auto* const own = std::ranges::find_if(group.replicas, is_here);
+    if (own == group.replicas.end()) continue;
+    groups.push_back(&group);
+    check_covers(findings, config, config.replica(own->name));
   }
   const bool has_gateway = std::any_of(config.gateways.begin(), config.gateways.end(), is_here);
   if (has_gateway) check_gateway_host(findings, config);

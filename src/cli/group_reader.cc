@@ -36,12 +36,16 @@ Slot find_primary(const config::Group& group, const std::vector<Answer>& answers
   throw Error("group \"{}\" has no primary: `understudy status` says why", group.name);
 }
 
-// An entry after which the files did not change, up to the primary's latest commit.
-Index find_last_change(const Cluster& cluster, const config::Group& group,
-                       const std::vector<Answer>& answers, const Wait& wait) {
+// A checkpoint will do if the files have not changed since, up to the primary's latest commit.
+Index find_least_entry(const Cluster& cluster, const config::Group& group,
+                       const std::vector<Answer>& answers, const GroupReader::Wish& wish,
+                       const Wait& wait) {
+  if (wish.checkpoint_only) return 1;
   const config::Member primary{group, find_primary(group, answers)};
   Json reply = answers[primary.slot].reply;
   const auto committed = field<Index>(reply, "committed");
+  // Whoever names a replica wants its own copy, which may have changed where the primary's has not.
+  if (!wish.replica.empty()) return committed;
   while (field<Index>(reply, "executed") < committed) {
     wait(fmt::format("the server on {} has yet to run all of the log", primary.node().name));
     reply = cluster.ask(primary, kFilesRequest, kDialTimeout);
@@ -133,7 +137,7 @@ view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& 
     if (is_cancelled_ || progress > deadline) throw Error("gave up waiting: {}", obstacle);
     std::this_thread::sleep_for(kPollInterval);
   };
-  const Index wanted = wish.checkpoint_only ? 1 : find_last_change(*known, group, answers, wait);
+  const Index wanted = find_least_entry(*known, group, answers, wish, wait);
   const config::Member source = wish.replica.empty()
                                     ? config::Member{group, choose_source(group, answers, wanted)}
                                     : known->config().replica(wish.replica);

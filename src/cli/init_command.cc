@@ -123,7 +123,8 @@ void init(const Options& options) {
   if (std::none_of(groups.begin(), groups.end(), has_data)) return;
   fmt::print(
       "\nThe server's files now live in the replicas' state folders. The host's copy of the\n"
-      "data folders is never updated again: take backups with `understudy export` instead.\n");
+      "data folders is never updated again. The packaged services cover it with a read-only view\n"
+      "of the current files; without them, take backups with `understudy mount` or `export`.\n");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <sys/random.h>
 
 #include "base/codec.h"
+#include "base/report.h"
 #include "base/worker.h"
 #include "runtime/channel/cpu_profile.h"
 #include "runtime/channel/entry.h"
@@ -138,6 +139,9 @@ class Recorder {
 
 void prepare_state(const Trial& trial, const Path& state) {
   create_directories(state / "volume");
+  if (trial.server.uid == 0 && !trial.server.data.empty() && !volume::can_read_trusted_xattrs()) {
+    report_warning("without CAP_SYS_ADMIN, the server's files lack any trusted.* attributes");
+  }
   volume::create(state / "volume", runtime::imports_for(trial.server, trial.policy), kFirstIndex,
                  {});
 }

@@ -6,6 +6,7 @@
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/export_replay.h"
+#include "cli/export_target.h"
 #include "cli/survey.h"
 #include "link/client.h"
 #include "volume/transfer.h"
@@ -27,45 +28,8 @@ struct Options {
   std::string state;
   std::vector<std::string> paths;
   bool checkpoint_only = false;
-  bool skip_damaged = false;
-  bool accept_lost_attributes = false;
+  ExportForm form;
   double timeout_s = 120;
-};
-
-// All work happens in a folder whose name says so, and the tree moves out of it only when whole.
-class Workplace {
- public:
-  explicit Workplace(const Path& target) : target_(fs::absolute(target)) {
-    // On the server's host, the folders above `data` may have been all that protected it.
-    std::error_code failure;
-    if (fs::create_directories(target_, failure)) fs::permissions(target_, fs::perms::owner_all);
-    if (failure) throw SystemError(failure.value(), "cannot create the folder " + target.string());
-    if (!fs::is_empty(target_))
-      throw Error("{} is not empty; export to a new folder", target.string());
-    fs::create_directory(scratch());
-    fs::permissions(scratch(), fs::perms::owner_all);
-  }
-
-  ~Workplace() {
-    std::error_code ignored;
-    fs::remove_all(scratch(), ignored);
-  }
-
-  Path scratch() const { return target_ / "export-incomplete"; }
-
-  volume::Copied write_tree(const Path& volume, const std::vector<std::string>& paths,
-                            volume::OnDamage on_damage) const {
-    const Path tree = scratch() / "tree";
-    volume::Copied copied = volume::export_tree(volume, paths, tree, on_damage);
-    for (const Path& top : std::vector<Path>(fs::directory_iterator(tree), {})) {
-      fs::rename(top, target_ / top.filename());
-    }
-    sync_directory(target_);
-    return copied;
-  }
-
- private:
-  Path target_;
 };
 
 // A backup, if one is ready, so that the primary's clients are spared.
@@ -132,20 +96,20 @@ std::vector<std::string> paths_to_export(const Options& options) {
   return group.server.data;
 }
 
-// A restore from such a tree would change who may read what.
-void report_refusals(const volume::Copied& copied, bool accepted) {
-  if (copied.refused == 0) return;
-  const std::string loss = fmt::format(
-      "the export lacks {} owners, access lists, other extended attributes or devices, first at {}",
-      copied.refused, printable(copied.first_refused.string()));
-  if (accepted) return report_warning("{}", loss);
-  throw Error("{}; export as root to a file system that has them, or add --accept-lost-attributes",
-              loss);
+void warn_of_later_writes(const Options& options) {
+  if (options.checkpoint_only) {
+    report_warning("the export lacks whatever was written after that checkpoint");
+  } else if (!options.state.empty()) {
+    report_warning(
+        "the export lacks any write that this replica had not received when it stopped. Of any two "
+        "replicas, at least one has every acknowledged write");
+  }
 }
 
 void export_files(const Options& options) try {
   const std::vector<std::string> paths = paths_to_export(options);
   const Fd lock = options.state.empty() ? Fd() : lock_stopped(options.state);
+  const bool from_image = lock && volume::is_image(options.state);
   const Workplace workplace(options.target);
   Path volume = workplace.scratch() / "volume";
   std::string moment;
@@ -158,18 +122,19 @@ void export_files(const Options& options) try {
     if (!options.checkpoint_only)
       await_fresh_checkpoint(cluster, source, seconds(options.timeout_s));
     moment = fmt::format("log entry {}", fetch_files(cluster, source, volume));
-  } else if (options.checkpoint_only) {
+  } else if (options.checkpoint_only || from_image) {
     volume = Path(options.state) / "volume";
-    moment = "its last checkpoint";
+    moment = from_image ? "the image" : "its last checkpoint";
   } else {
     moment = fmt::format("log entry {}", replay_log(options.state, workplace.scratch()));
   }
-  const volume::Copied copied = workplace.write_tree(
-      volume, paths, options.skip_damaged ? volume::OnDamage::kSkip : volume::OnDamage::kThrow);
+  volume::CommittedFiles committed(volume);
+  const volume::Copied copied = workplace.write(committed.files(), paths, options.form);
   fmt::print("Exported {} files and folders ({} bytes) to {}, as of {}\n", copied.files,
              copied.bytes, options.target, moment);
-  report_refusals(copied, options.accept_lost_attributes || copied.damaged > 0);
-  if (copied.damaged > 0) throw Error("{} damaged files or folders were skipped", copied.damaged);
+  if (options.paths.empty()) warn_of_scratch_files(committed.files());
+  if (!from_image) warn_of_later_writes(options);
+  report_losses(copied, options.form);
 } catch (const volume::Damaged& damage) {
   throw Error(
       "{}; export from another replica, or rescue the rest with --checkpoint-only --skip-damaged",
@@ -187,12 +152,15 @@ void add_export_command(CLI::App& app) {
       ->required();
   add_config_option(command, options->config);
   add_group_option(command, options->group, "The group, if there are several");
+  command.add_flag("--image", options->form.as_image,
+                   "Write an image for `init --image`, which is whole on any file system");
   CLI::Option* replica =
       command
           .add_option("--from", options->replica, "The running replica to ask; default: a backup")
           ->type_name("REPLICA");
   CLI::Option* state =
-      command.add_option("--state", options->state, "Read this stopped replica's folder instead")
+      command
+          .add_option("--state", options->state, "Read this stopped replica's folder, or an image")
           ->type_name("DIR")
           ->excludes(replica);
   command
@@ -203,9 +171,10 @@ void add_export_command(CLI::App& app) {
       command.add_flag("--checkpoint-only", options->checkpoint_only,
                        "Settle for the last checkpoint, which lacks the writes made since");
   command
-      .add_flag("--skip-damaged", options->skip_damaged, "Leave out damaged files, and name them")
+      .add_flag("--skip-damaged", options->form.skip_damaged,
+                "Leave out damaged files, and name them")
       ->needs(state, checkpoint_only);
-  command.add_flag("--accept-lost-attributes", options->accept_lost_attributes,
+  command.add_flag("--accept-lost-attributes", options->form.accept_lost_attributes,
                    "Succeed even if owners, access lists or devices cannot be kept");
   add_timeout_option(command, options->timeout_s, "How long to wait for a fresh checkpoint");
   command.callback([options] { export_files(*options); });

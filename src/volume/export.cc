@@ -1,195 +1,231 @@
-// Writes a stored volume out as a plain tree. Everything is created anew, relative to an open
-// directory, so no name or link that a client made can lead outside the target.
+// Writes a volume out as a plain tree. Everything is created anew, relative to an open directory,
+// so no name or link that a client made can lead outside the target. What the target refuses costs
+// only that item.
 #include <fcntl.h>
-#include <sys/stat.h>
-#include <sys/xattr.h>
 
-#include "base/paths.h"
-#include "base/report.h"
-#include "volume/file_system.h"
-#include "volume/store.h"
-#include "volume/stored.h"
+#include <unordered_map>
+
+#include "volume/export_attributes.h"
+#include "volume/tree_copy.h"
 
 namespace understudy::volume {
 namespace {
 
-// An entry of a directory in the target.
-struct Destination {
-  int directory;
-  Path path;  // From the target's root.
-
-  std::string name() const { return path.filename(); }
-
-  template <class Result>
-  Result check(Result result) const {
-    return must(result, "cannot export /{}", printable(path.string()));
+// Gives files their further names. A second link to each waits in a folder of its own, where the
+// depth and the modes of the tree cannot put it out of reach.
+class Links {
+ public:
+  explicit Links(const Path& target) : path_(target / "links-XXXXXX") {
+    must(::mkdtemp(path_.data()) != nullptr ? 0 : -1, "cannot write to {}", target.string());
+    folder_ = open_file(path_, O_PATH | O_DIRECTORY);
   }
+
+  bool knows(Inode inode) const { return errors_.contains(inode); }
+
+  void remember(Inode inode, const HostEntry& entry) {
+    const std::string name = std::to_string(inode);
+    ::unlinkat(folder_.get(), name.c_str(), 0);
+    const int result = ::linkat(entry.directory, entry.name, folder_.get(), name.c_str(), 0);
+    errors_[inode] = result < 0 ? errno : 0;
+  }
+
+  // Returns an errno, or zero.
+  int add_name(Inode inode, const HostEntry& entry) {
+    int& error = errors_.at(inode);
+    if (error != 0) return error;
+    const std::string name = std::to_string(inode);
+    if (::linkat(folder_.get(), name.c_str(), entry.directory, entry.name, 0) == 0) return 0;
+    if (errno != EMLINK) return errno;
+    // The waiting link takes the last place.
+    error = EMLINK;
+    const int moved =
+        ::renameat2(folder_.get(), name.c_str(), entry.directory, entry.name, RENAME_NOREPLACE);
+    return moved == 0 ? 0 : EMLINK;
+  }
+
+  void finish() const { remove_tree(path_); }
+
+ private:
+  std::string path_;
+  Fd folder_;
+  std::unordered_map<Inode, int> errors_;  // Why a file can get no more names.
 };
 
-class Exporter {
+class Exporter : public TreeCopy {
  public:
-  Exporter(FileSystem& files, const Path& target, OnDamage on_damage)
-      : files_(files),
-        on_damage_(on_damage),
-        target_(target),
-        root_(open_file(target, O_RDONLY | O_DIRECTORY)) {}
+  using TreeCopy::TreeCopy;
 
-  void export_path(const Path& path) {
-    const Path relative = (path.has_filename() ? path : path.parent_path()).relative_path();
-    const Inode inode = resolve(relative);
-    if (relative.empty()) return write_children(inode, root_.get(), {});
-    const Path parent = target_ / relative.parent_path();
-    std::filesystem::create_directories(parent);
-    write(inode, {open_file(parent, O_RDONLY | O_DIRECTORY).get(), relative});
-  }
-
-  Copied finish() {
-    must(::syncfs(root_.get()), "cannot sync {}", target_.string());
-    return copied_;
+  Copied write_to(const Path& target) {
+    const Fd top = open_file(target, O_RDONLY | O_DIRECTORY);
+    descent_.emplace(open_file(target, O_PATH | O_DIRECTORY));
+    links_.emplace(target);
+    Copied copied = run();
+    links_->finish();
+    must(::syncfs(top.get()), "cannot sync {}", target.string());
+    return copied;
   }
 
  private:
-  Inode resolve(const Path& path) {
-    int64_t inode = kRootInode;
-    for (const Path& name : path) {
-      inode = name == ".." ? -ENOENT : files_.lookup(inode, name.native());
-      if (inode < 0)
-        throw Error(
-            "the group's files do not include /{}; name a folder of `data`, by its whole path",
-            path.string());
-    }
-    return inode;
+  HostEntry entry_of(const Item& item) const { return {descent_->here(), item.name.c_str()}; }
+
+  bool enter(const Item& directory) override {
+    const HostEntry entry = entry_of(directory);
+    if (::mkdirat(entry.directory, entry.name, S_IRWXU) != 0) return miss(directory, errno);
+    if (!start_afresh(directory)) return false;
+    descent_->enter(Fd(
+        must(::openat(entry.directory, entry.name, O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC),
+             "cannot export {}", trail_.shown())));
+    ++depth_;
+    return true;
   }
 
-  void write(Inode inode, const Destination& to) {
+  // Only now does it get its default access list, which its children must not inherit.
+  void leave(const Item& directory) override {
+    descent_->leave(trail_);
+    --depth_;
+    const Shortfall shortfall =
+        set_attributes(entry_of(directory), directory.attributes, files_.xattrs(directory.inode));
+    if (!directory.is_above) report(shortfall);
+  }
+
+  bool copy_file(const Item& item) override {
+    const HostEntry entry = entry_of(item);
+    const bool is_known = links_->knows(item.inode);
+    const int link_error = is_known ? links_->add_name(item.inode, entry) : 0;
+    if (is_known && link_error == 0) {
+      if (cut_short_.contains(item.inode)) report_loss(copied_.incomplete, "is cut short too");
+      return false;
+    }
+    const FileSystem::Xattrs xattrs = files_.xattrs(item.inode);
+    if (!make(item) || !start_afresh(item)) return false;
+    if (item.attributes.links > 1) links_->remember(item.inode, entry);
+    Shortfall shortfall = set_attributes(entry, item.attributes, xattrs);
+    if (is_known) {
+      shortfall.lacks.push_back(fmt::format("its hard link to earlier names, and is a copy ({})",
+                                            std::strerror(link_error)));
+    }
+    report(shortfall);
+    return true;
+  }
+
+  bool make(const Item& item) {
+    const HostEntry entry = entry_of(item);
+    const uint32_t mode = item.attributes.mode;
+    if (S_ISREG(mode)) return make_regular(item);
+    const int result =
+        S_ISLNK(mode)
+            ? ::symlinkat(files_.read_link(item.inode).c_str(), entry.directory, entry.name)
+            : ::mknodat(entry.directory, entry.name, (mode & S_IFMT) | S_IRUSR | S_IWUSR,
+                        item.attributes.device);
+    return result == 0 || miss(item, errno);
+  }
+
+  bool make_regular(const Item& item) {
+    const HostEntry entry = entry_of(item);
+    Fd file(::openat(entry.directory, entry.name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    if (!file) return miss(item, errno);
+    int error = 0;
     try {
-      write_sound(inode, to);
-    } catch (const Damaged& damage) {
-      if (on_damage_ == OnDamage::kThrow) throw;
-      // A directory stays, with the entries that came before the damage.
-      ::unlinkat(to.directory, to.name().c_str(), 0);
-      linked_.erase(inode);
-      report_warning("/{} is missing or incomplete: {}", to.path.string(), damage.what());
-      ++copied_.damaged;
+      error = write_data(item.inode, file);
+    } catch (const Damaged&) {
+      discard(item);
+      throw;
     }
-  }
-
-  void write_sound(Inode inode, const Destination& to) {
-    const Attributes attributes = files_.attributes(inode);
-    const std::string name = to.name();
-    if (const auto first = linked_.find(inode); first != linked_.end()) {
-      to.check(::linkat(root_.get(), first->second.c_str(), to.directory, name.c_str(), 0));
-      return;
+    const bool has_all_data = error == 0;
+    if (has_all_data && ::ftruncate(file.get(), item.attributes.size) != 0) error = errno;
+    const off_t size = ::lseek(file.get(), 0, SEEK_END);
+    // A part of a file would take the room that others need.
+    const bool is_kept = has_all_data || error == EFBIG;
+    const int closing_error = ::close(file.release()) != 0 ? errno : 0;
+    if (!is_kept || closing_error != 0) {
+      discard(item);
+      return miss(item, is_kept ? closing_error : error);
     }
-    if (S_ISDIR(attributes.mode)) {
-      to.check(::mkdirat(to.directory, name.c_str(), 0700));
-      const Fd directory = open(to, O_RDONLY | O_DIRECTORY);
-      write_children(inode, directory.get(), to.path);
-    } else if (S_ISREG(attributes.mode)) {
-      write_content(inode, attributes.size, to);
-    } else if (S_ISLNK(attributes.mode)) {
-      to.check(::symlinkat(files_.read_link(inode).c_str(), to.directory, name.c_str()));
-    } else if (!tolerate(::mknodat(to.directory, name.c_str(), attributes.mode & (S_IFMT | 0600),
-                                   attributes.device),
-                         to)) {
-      return;
-    }
-    if (!S_ISDIR(attributes.mode) && attributes.links > 1) linked_[inode] = to.path;
-    write_attributes(inode, attributes, to);
-    ++copied_.files;
+    if (error == 0) return true;
+    cut_short_.insert(item.inode);
+    report_loss(
+        copied_.incomplete,
+        fmt::format("is cut short at {} of {} bytes, and lacks {} ({})", size, item.attributes.size,
+                    has_all_data ? "only a final hole" : "data", std::strerror(error)));
+    return true;
   }
 
-  static Fd open(const Destination& to, int flags) {
-    return Fd(
-        to.check(::openat(to.directory, to.name().c_str(), flags | O_NOFOLLOW | O_CLOEXEC, 0600)));
-  }
-
-  void write_children(Inode inode, int directory, const Path& path) {
-    files_.list(inode, 0, [&](const Listed& entry) {
-      if (entry.name == "." || entry.name == "..") return true;
-      if (entry.name.empty() || entry.name.find('/') != std::string_view::npos) {
-        throw Error("directory {} of the volume is malformed", inode);
-      }
-      write(entry.inode, {directory, path / entry.name});
-      return true;
-    });
-  }
-
-  void write_content(Inode inode, uint64_t size, const Destination& to) {
-    const Fd file = open(to, O_WRONLY | O_CREAT | O_EXCL);
-    for (int64_t offset = 0; (offset = files_.seek_data(inode, offset)) >= 0;) {
-      for (const int64_t hole = files_.seek_hole(inode, offset); offset < hole;) {
-        const auto piece = MutableBytes(buffer_).first(std::min<uint64_t>(hole - offset, kMiB));
-        files_.read(inode, offset, piece);
+  // Returns the target's errno, or zero.
+  int write_data(Inode inode, const Fd& file) {
+    int error = 0;
+    read_content(inode, [&](uint64_t offset, ByteView piece) {
+      try {
         write_at(file.get(), piece, offset);
         // Starting the disk now keeps the final sync from stalling a replica on the same disk.
-        to.check(::sync_file_range(file.get(), offset, piece.size(), SYNC_FILE_RANGE_WRITE));
-        offset += piece.size();
-        copied_.bytes += piece.size();
+        ::sync_file_range(file.get(), offset, piece.size(), SYNC_FILE_RANGE_WRITE);
+      } catch (const SystemError& refusal) {
+        error = refusal.code();
       }
-    }
-    to.check(::ftruncate(file.get(), size));
+      return error == 0;
+    });
+    return error;
   }
 
-  void write_attributes(Inode inode, const Attributes& attributes, const Destination& to) {
-    const std::string name = to.name();
-    const bool owned = tolerate(
-        ::fchownat(to.directory, name.c_str(), attributes.uid, attributes.gid, AT_SYMLINK_NOFOLLOW),
-        to);
-    const std::string path = fmt::format("/proc/self/fd/{}/{}", to.directory, name);
-    for (const auto& [key, value] : files_.xattrs(inode)) {
-      tolerate(::lsetxattr(path.c_str(), key.c_str(), value.data(), value.size(), 0), to);
-    }
-    if (!S_ISLNK(attributes.mode)) {
-      // A program must not become set-user-id to whoever exports it.
-      const mode_t kept = owned ? ALLPERMS : ALLPERMS & ~(S_ISUID | S_ISGID);
-      to.check(::fchmodat(to.directory, name.c_str(), attributes.mode & kept, 0));
-    }
-    const std::array times = {attributes.accessed.to_timespec(), attributes.modified.to_timespec()};
-    to.check(::utimensat(to.directory, name.c_str(), times.data(), AT_SYMLINK_NOFOLLOW));
+  // Only the target itself has anything to hand down.
+  bool start_afresh(const Item& item) {
+    const int error = depth_ == 0 ? disinherit(entry_of(item), item.attributes.mode) : 0;
+    if (error != 0) discard(item);
+    return error == 0 || miss(item, error);
   }
 
-  // For calls that an ordinary user, or the target's file system, may be refused.
-  bool tolerate(int result, const Destination& to) {
-    if (result >= 0) return true;
-    if (errno != EPERM && errno != EINVAL && errno != ENOTSUP) to.check(result);
-    if (copied_.refused++ == 0) copied_.first_refused = "/" / to.path;
+  void discard(const Item& item) {
+    const int flags = S_ISDIR(item.attributes.mode) ? AT_REMOVEDIR : 0;
+    must(::unlinkat(descent_->here(), item.name.c_str(), flags), "cannot remove the unfinished {}",
+         trail_.shown());
+  }
+
+  // A device, socket or pipe has nothing but its attributes.
+  bool miss(const Item& item, int error) {
+    const uint32_t mode = item.attributes.mode;
+    const std::string what = fmt::format(
+        "is missing{} ({})", S_ISDIR(mode) ? ", with all that is in it" : "", std::strerror(error));
+    if (S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode)) {
+      report_loss(copied_.incomplete, what);
+    } else {
+      report_refusal(what);
+    }
     return false;
   }
 
-  FileSystem& files_;
-  OnDamage on_damage_;
-  Path target_;
-  Fd root_;
-  std::map<Inode, Path> linked_;
-  Bytes buffer_ = Bytes(kMiB);
-  Copied copied_;
+  void report(const Shortfall& shortfall) {
+    if (shortfall.rounds_times) ++copied_.rounded;
+    if (shortfall.lacks.empty()) return;
+    report_refusal(fmt::format("lacks {}", fmt::join(shortfall.lacks, ", ")));
+  }
+
+  void report_refusal(std::string_view what) {
+    if (copied_.refused == 0) copied_.first_refused = trail_.shown();
+    report_loss(copied_.refused, what);
+  }
+
+  std::optional<Descent> descent_;
+  size_t depth_ = 0;
+  std::optional<Links> links_;
+  std::set<Inode> cut_short_;
 };
 
 }  // namespace
 
-Copied export_tree(const Folder& folder, const std::vector<std::string>& paths, const Path& target,
-                   OnDamage on_damage) try {
-  const Manifest manifest = require_manifest(folder);
-  Store store(folder, kFiles, Access::kRead);
-  store.load(manifest);
-  store.file().read_as_of(manifest.checkpoint.identity());
-  FileSystem files(store, manifest.checkpoint.file_system);
-
+Copied export_tree(FileSystem& files, const std::vector<std::string>& paths, const Path& target,
+                   OnDamage on_damage, const Expect& expect) try {
+  Exporter exporter(files, paths, on_damage, expect);
   std::filesystem::create_directories(target);
   if (!std::filesystem::is_empty(target)) {
     throw Error("{} is not empty; export to a new folder", target.string());
   }
-  Exporter exporter(files, target, on_damage);
-  std::optional<Path> last;
-  for (const Path& path : std::set<Path>(paths.begin(), paths.end())) {
-    if (last && is_within(path, *last)) continue;
-    exporter.export_path(path);
-    last = path;
-  }
-  return exporter.finish();
+  return exporter.write_to(target);
 } catch (const std::filesystem::filesystem_error& error) {
   throw SystemError(error.code().value(), fmt::format("cannot write {}", error.path1().string()));
+}
+
+Copied export_tree(const Folder& folder, const std::vector<std::string>& paths, const Path& target,
+                   OnDamage on_damage) {
+  return export_tree(CommittedFiles(folder).files(), paths, target, on_damage);
 }
 
 }  // namespace understudy::volume

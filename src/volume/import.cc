@@ -1,131 +1,140 @@
 // Makes a volume's first checkpoint from directories on this host.
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 
 #include <algorithm>
-#include <random>
 
 #include "base/paths.h"
-#include "volume/file_system.h"
-#include "volume/store.h"
+#include "volume/builder.h"
 #include "volume/stored.h"
 
 namespace understudy::volume {
 namespace {
 
-constexpr uint64_t kWriteBackEvery = 8 * kMiB;
-
 // For the volume's results, which are negated errno values.
-int64_t expect(int64_t result, const Path& path) {
-  if (result < 0) throw SystemError(-result, fmt::format("cannot import {}", path.string()));
+int64_t expect(int64_t result, std::string_view path) {
+  if (result < 0) throw SystemError(-result, fmt::format("cannot import {}", path));
   return result;
 }
 
 class Importer {
  public:
-  Importer(Store& store, FileSystem& files) : store_(store), files_(files) {}
+  Importer(Builder& builder, const TrustedXattrs& trusted)
+      : builder_(builder), files_(builder.files()), trusted_(trusted) {}
 
   void import(const Import& import) {
-    const Path to = import.to;
     inspect_ = import.inspect;
-    Inode directory = kRootInode;
-    for (const Path& name : to.relative_path()) {
+    top_ = kRootInode;
+    for (const Path& name : Path(import.to).relative_path()) {
       if (name.empty()) continue;
-      int64_t next = files_.lookup(directory, name.native());
-      if (next == -ENOENT) {
-        next = files_.create(directory, name.native(), {.mode = S_IFDIR | 0755}, now_);
-      }
-      directory = expect(next, to);
+      int64_t next = files_.lookup(top_, name.native());
+      if (next == -ENOENT)
+        next = files_.create(top_, name.native(), {.mode = S_IFDIR | 0755}, now_);
+      top_ = expect(next, import.to);
     }
-    fill(directory, import.from, status_of(import.from));
+    walk_host(
+        import.from, [this](const HostItem& item) { enter(item); },
+        [this](const HostItem& item) { leave(item); });
   }
 
   Copied copied() const { return copied_; }
 
  private:
-  static struct stat status_of(const Path& path) {
-    struct stat status {};
-    must(::lstat(path.c_str(), &status), "cannot import {}", path.string());
-    return status;
-  }
+  static constexpr Inode kFurtherName = 0;
 
-  void add(Inode directory, const Path& path) {
-    const struct stat status = status_of(path);
-    const std::string name = path.filename();
-    const std::pair identity(status.st_dev, status.st_ino);
+  void enter(const HostItem& item) { open_.push_back(open_.empty() ? top_ : add(item)); }
+
+  Inode add(const HostItem& item) {
+    const struct stat& status = item.status;
+    const std::string path = item.trail.shown();
+    const HostIdentity identity = HostIdentity::of(status);
     if (const auto first = linked_.find(identity); first != linked_.end()) {
-      expect(files_.link(first->second, directory, name, now_), path);
-      return;
+      expect(files_.link(first->second, open_.back(), item.entry.name, now_), path);
+      return kFurtherName;
     }
-    const std::string target = S_ISLNK(status.st_mode) ? std::filesystem::read_symlink(path) : "";
+    const std::string target = S_ISLNK(status.st_mode) ? read_link(item) : "";
     const NewInode what{.mode = status.st_mode, .device = status.st_rdev, .target = target};
-    const Inode inode = expect(files_.create(directory, name, what, now_), path);
+    const Inode inode = expect(files_.create(open_.back(), item.entry.name, what, now_), path);
     if (!S_ISDIR(status.st_mode) && status.st_nlink > 1) linked_[identity] = inode;
-    fill(inode, path, status);
+    if (S_ISREG(status.st_mode)) copy_content(inode, item, path);
+    return inode;
   }
 
-  void fill(Inode inode, const Path& path, const struct stat& status) {
-    if (S_ISREG(status.st_mode)) copy_content(inode, path, status.st_size);
-    if (S_ISDIR(status.st_mode)) {
-      std::vector<Path> children(std::filesystem::directory_iterator(path), {});
-      std::sort(children.begin(), children.end());
-      for (const Path& child : children) add(inode, child);
-    }
-    copy_xattrs(inode, path);
+  void leave(const HostItem& item) {
+    const Inode inode = open_.back();
+    open_.pop_back();
+    if (inode == kFurtherName) return;
+    ++copied_.files;
+    const struct stat& status = item.status;
+    copy_xattrs(inode, item);
     files_.change(inode,
                   {status.st_mode, status.st_uid, status.st_gid, status.st_atim, status.st_mtim},
                   now_);
-    ++copied_.files;
   }
 
-  void copy_content(Inode inode, const Path& path, uint64_t size) {
-    inspect_(path, {});
-    const Fd file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
-    for (uint64_t offset = 0; offset < size;) {
-      const off_t data = ::lseek(file.get(), offset, SEEK_DATA);
-      if (data < 0 && errno == ENXIO) break;
-      offset = must(data, "cannot read {}", path.string());
-      const off_t hole =
-          must(::lseek(file.get(), data, SEEK_HOLE), "cannot read {}", path.string());
+  static std::string read_link(const HostItem& item) {
+    std::string target(PATH_MAX, 0);
+    target.resize(must(::readlinkat(item.entry.directory, item.entry.name, target.data(), PATH_MAX),
+                       "cannot read {}", item.trail.shown()));
+    return target;
+  }
+
+  void copy_content(Inode inode, const HostItem& item, const std::string& path) {
+    const Path inspected = path;
+    inspect_(inspected, {});
+    const Fd file(must(::openat(item.entry.directory, item.entry.name,
+                                O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC),
+                       "cannot open {}", path));
+    const uint64_t size = item.status.st_size;
+    // Finding a hole can cost as much as the data before it, so each is sought once.
+    for (uint64_t offset = 0, hole = 0; offset < size;) {
+      if (offset >= hole) {
+        const off_t data = ::lseek(file.get(), offset, SEEK_DATA);
+        if (data < 0 && errno == ENXIO) break;
+        offset = must(data, "cannot read {}", path);
+        hole = must(::lseek(file.get(), data, SEEK_HOLE), "cannot read {}", path);
+      }
       const uint64_t overlap = std::min(offset, Import::kOverlap);
       MutableBytes piece = MutableBytes(buffer_).first(overlap + std::min(hole - offset, kMiB));
-      piece = piece.first(read_at(file.get(), piece, offset - overlap));
+      piece = piece.first(read(file, piece, offset - overlap, path));
       if (piece.size() <= overlap) break;
-      inspect_(path, piece);
+      inspect_(inspected, piece);
       offset += expect(files_.write(inode, offset, piece.subspan(overlap), now_), path);
       copied_.bytes += piece.size() - overlap;
-      write_back_if_due();
+      builder_.write_back_if_due();
     }
     expect(files_.truncate(inode, size, now_), path);
   }
 
-  void write_back_if_due() {
-    BlockFile& file = store_.file();
-    if (file.bytes_written() - written_back_ < kWriteBackEvery) return;
-    written_back_ = file.bytes_written();
-    file.write_back();
-  }
-
-  void copy_xattrs(Inode inode, const Path& path) {
-    auto* text = reinterpret_cast<char*>(buffer_.data());
-    const ssize_t length = ::llistxattr(path.c_str(), text, buffer_.size());
-    if (length < 0 && errno == ENOTSUP) return;
-    const std::string names(text, must(length, "cannot list the attributes of {}", path.string()));
-    for (const char* name = names.c_str(); name < names.data() + length; name += strlen(name) + 1) {
-      const size_t size = must(::lgetxattr(path.c_str(), name, text, buffer_.size()),
-                               "cannot read attribute {} of {}", name, path.string());
-      expect(files_.set_xattr(inode, name, ByteView(buffer_).first(size), 0, now_), path);
+  static size_t read(const Fd& file, MutableBytes into, uint64_t offset, std::string_view path) {
+    try {
+      return read_at(file.get(), into, offset);
+    } catch (const SystemError& error) {
+      throw SystemError(error.code(), fmt::format("cannot read {}", path));
     }
   }
 
-  Store& store_;
+  void copy_xattrs(Inode inode, const HostItem& item) {
+    FileSystem::Xattrs xattrs = item.xattrs();
+    if (const auto more = trusted_.find(HostIdentity::of(item.status)); more != trusted_.end()) {
+      xattrs.insert(more->second.begin(), more->second.end());
+    }
+    for (const auto& [name, value] : xattrs) {
+      if (files_.set_xattr(inode, name, value, 0, now_) == 0) continue;
+      throw Error("cannot import {}: its extended attributes are more than the volume can hold",
+                  item.trail.shown());
+    }
+  }
+
+  Builder& builder_;
   FileSystem& files_;
-  Duration now_ = std::chrono::system_clock::now().time_since_epoch();
-  std::map<std::pair<dev_t, ino_t>, Inode> linked_;
+  const TrustedXattrs& trusted_;
+  FileTime now_ = std::chrono::system_clock::now().time_since_epoch();
   Import::Inspect inspect_;
+  Inode top_ = kRootInode;
+  std::vector<Inode> open_;  // What has been entered and not left.
+  std::map<HostIdentity, Inode> linked_;
   Bytes buffer_ = Bytes(Import::kOverlap + kMiB);
-  uint64_t written_back_ = 0;
   Copied copied_;
 };
 
@@ -151,21 +160,13 @@ std::vector<Import> checked(std::vector<Import> imports, const Folder& folder) {
 
 }  // namespace
 
-Copied create(const Folder& folder, const std::vector<Import>& imports, Index index,
-              Bytes note) try {
+Copied create(const Folder& folder, const std::vector<Import>& imports, Index index, Bytes note,
+              const TrustedXattrs& trusted) try {
   const std::vector<Import> sources = checked(imports, folder);
-  std::random_device device;
-  const uint64_t seed = std::uniform_int_distribution<uint64_t>()(device);
-  Stores stores(folder, Access::kWrite);
-  stores.load(manifest_or_blank(folder));
-  for (const Part part : kParts) stores[part].tree().clear(seed);
-
-  FileSystem files(stores[kFiles], {});
-  Importer importer(stores[kFiles], files);
+  Builder builder(folder);
+  Importer importer(builder, trusted);
   for (const Import& import : sources) importer.import(import);
-  stores.commit_now(
-      {.seed = seed, .index = index, .note = std::move(note), .file_system = files.save()});
-  forget_damage(folder);
+  builder.commit(index, std::move(note));
   return importer.copied();
 } catch (const std::filesystem::filesystem_error& error) {
   throw SystemError(error.code().value(), fmt::format("cannot import {}", error.path1().string()));

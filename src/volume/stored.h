@@ -8,6 +8,7 @@
 
 #include "base/position.h"
 #include "volume/disk.h"
+#include "volume/trusted_xattrs.h"
 
 namespace understudy::volume {
 
@@ -37,21 +38,54 @@ struct Import {
 struct Copied {
   uint64_t files = 0;  // Of every type.
   uint64_t bytes = 0;
-  uint64_t damaged = 0;  // Files and directories that an export skipped.
-  uint64_t refused = 0;  // Owners, devices and extended attributes that it was not allowed to set.
-  Path first_refused;
+  // What an export lost. Each such item is named in a warning, and in a line of `losses`.
+  uint64_t damaged = 0;     // Skipped, because the volume is damaged.
+  uint64_t incomplete = 0;  // Files, directories and links that the target lacks, or has a part of.
+  uint64_t refused = 0;     // Items that lack an attribute, and missing devices, sockets and pipes.
+  std::string first_refused;
+  std::string losses;
+  uint64_t rounded = 0;  // Items whose times the target keeps less finely.
 };
 
 // Commits a checkpoint that holds the imports and no attachments, in place of any other. Owners,
-// modes, times, hard links, holes and extended attributes are kept.
-Copied create(const Folder& folder, const std::vector<Import>& imports, Index index, Bytes note);
+// modes, times, hard links, holes and extended attributes are kept. `trusted` adds those that this
+// process cannot see.
+Copied create(const Folder& folder, const std::vector<Import>& imports, Index index, Bytes note,
+              const TrustedXattrs& trusted = {});
+
+// The files of the committed checkpoint, for reading. No runtime may be using the folder.
+class CommittedFiles {
+ public:
+  explicit CommittedFiles(const Folder& folder);
+  ~CommittedFiles();
+
+  FileSystem& files() { return *files_; }
+
+ private:
+  std::unique_ptr<Store> store_;
+  std::optional<FileSystem> files_;
+};
 
 // Skipping rescues what it can from a last copy, and names each loss in a warning.
 enum class OnDamage : uint8_t { kThrow, kSkip };
+// Is told of inodes shortly before they are read.
+using Expect = std::function<void(std::span<const Inode>)>;
 
 // Writes each of `paths` (absolute, in the volume) to the same path below `target`, which must be
-// empty or missing. To export a running replica, transfer its checkpoint to a new folder first.
+// empty or missing.
+Copied export_tree(FileSystem& files, const std::vector<std::string>& paths, const Path& target,
+                   OnDamage on_damage = OnDamage::kThrow, const Expect& expect = {});
 Copied export_tree(const Folder& folder, const std::vector<std::string>& paths, const Path& target,
                    OnDamage on_damage = OnDamage::kThrow);
+
+// As create(), from `paths` of another volume. Only their inode numbers change.
+Copied clone(FileSystem& files, const std::vector<std::string>& paths, const Folder& to,
+             Index index, Bytes note, OnDamage on_damage = OnDamage::kThrow,
+             const Expect& expect = {});
+
+// An image is a backup that holds everything, whatever its file system: a folder with a volume in
+// it, as a replica's state folder has, but with no note.
+Folder volume_of_image(const Path& image);
+bool is_image(const Path& folder);
 
 }  // namespace understudy::volume

@@ -1,0 +1,35 @@
+// The folder that an export writes, and what the operator is told of what it lacks.
+#pragma once
+
+#include "volume/stored.h"
+
+namespace understudy::cli {
+
+struct ExportForm {
+  bool as_image = false;
+  bool skip_damaged = false;
+  bool accept_lost_attributes = false;
+};
+
+// All work happens in a folder whose name says so, and the result moves out of it only at the end.
+class Workplace {
+ public:
+  explicit Workplace(const Path& target);
+  ~Workplace();
+
+  Path scratch() const { return target_ / "export-incomplete"; }
+  // After an exception it may be called again.
+  volume::Copied write(volume::FileSystem& files, const std::vector<std::string>& paths,
+                       const ExportForm& form, const volume::Expect& expect = {}) const;
+
+ private:
+  void list_losses(const std::string& losses) const;
+
+  Path target_;
+};
+
+// Throws if anything was lost that `form` does not accept.
+void report_losses(const volume::Copied& copied, const ExportForm& form);
+void warn_of_scratch_files(volume::FileSystem& files);
+
+}  // namespace understudy::cli

@@ -1,0 +1,37 @@
+#include "volume/builder.h"
+
+#include <random>
+
+namespace understudy::volume {
+namespace {
+
+constexpr uint64_t kWriteBackEvery = 8 * kMiB;
+
+uint64_t draw_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+}  // namespace
+
+Builder::Builder(const Folder& folder)
+    : folder_(folder), seed_(draw_seed()), stores_(folder, Access::kWrite) {
+  stores_.load(manifest_or_blank(folder));
+  for (const Part part : kParts) stores_[part].tree().clear(seed_);
+  files_.emplace(stores_[kFiles], ByteView());
+}
+
+void Builder::write_back_if_due() {
+  BlockFile& file = stores_[kFiles].file();
+  if (file.bytes_written() - written_back_ < kWriteBackEvery) return;
+  written_back_ = file.bytes_written();
+  file.write_back();
+}
+
+void Builder::commit(Index index, Bytes note) {
+  stores_.commit_now(
+      {.seed = seed_, .index = index, .note = std::move(note), .file_system = files_->save()});
+  forget_damage(folder_);
+}
+
+}  // namespace understudy::volume

@@ -1,0 +1,102 @@
+// Copies chosen paths from one volume to a new one, which can hold whatever the first did.
+#include <sys/stat.h>
+
+#include <unordered_map>
+
+#include "volume/builder.h"
+#include "volume/tree_copy.h"
+
+namespace understudy::volume {
+namespace {
+
+// Each call is given the time that leaves the original's times of birth and change.
+class Cloner : public TreeCopy {
+ public:
+  using TreeCopy::TreeCopy;
+
+  Copied write_to(const Folder& folder, Index index, Bytes note) {
+    builder_.emplace(folder);
+    Copied copied = run();
+    builder_->commit(index, std::move(note));
+    return copied;
+  }
+
+ private:
+  FileSystem& to() { return builder_->files(); }
+
+  int64_t expect(int64_t result) const {
+    if (result < 0) throw SystemError(-result, fmt::format("cannot copy {}", trail_.shown()));
+    return result;
+  }
+
+  bool enter(const Item& directory) override {
+    directories_.push_back(make(directory));
+    return true;
+  }
+
+  void leave(const Item& directory) override {
+    const Inode copy = directories_.back();
+    directories_.pop_back();
+    finish(directory, copy);
+  }
+
+  bool copy_file(const Item& item) override {
+    if (const auto first = linked_.find(item.inode); first != linked_.end()) {
+      expect(to().link(first->second, directories_.back(), item.name, item.attributes.changed));
+      return false;
+    }
+    const Inode copy = make(item);
+    try {
+      if (S_ISREG(item.attributes.mode)) copy_content(item, copy);
+      finish(item, copy);
+    } catch (const Damaged&) {
+      to().unlink(directories_.back(), item.name, {});
+      throw;
+    }
+    if (item.attributes.links > 1) linked_[item.inode] = copy;
+    return true;
+  }
+
+  // It is closed to all until it is finished.
+  Inode make(const Item& item) {
+    const Attributes& original = item.attributes;
+    const std::string target = files_.read_link(item.inode);
+    const NewInode what{original.mode & S_IFMT, original.uid, original.gid, original.device,
+                        target};
+    return expect(to().create(directories_.back(), item.name, what, original.born));
+  }
+
+  void copy_content(const Item& item, Inode copy) {
+    read_content(item.inode, [&](uint64_t offset, ByteView piece) {
+      expect(to().write(copy, offset, piece, std::nullopt));
+      builder_->write_back_if_due();
+      return true;
+    });
+    expect(to().truncate(copy, item.attributes.size, {}));
+  }
+
+  void finish(const Item& item, Inode copy) {
+    const Attributes& original = item.attributes;
+    for (const auto& [name, value] : files_.xattrs(item.inode)) {
+      expect(to().set_xattr(copy, name, value, 0, {}));
+    }
+    to().change(copy,
+                {.permissions = original.mode,
+                 .accessed = original.accessed,
+                 .modified = original.modified},
+                original.changed);
+  }
+
+  std::optional<Builder> builder_;
+  std::vector<Inode> directories_ = {kRootInode};
+  std::unordered_map<Inode, Inode> linked_;
+};
+
+}  // namespace
+
+Copied clone(FileSystem& files, const std::vector<std::string>& paths, const Folder& to,
+             Index index, Bytes note, OnDamage on_damage, const Expect& expect) {
+  return Cloner(files, paths, on_damage, expect).write_to(to, index, std::move(note));
+}
+
+}  // namespace understudy::volume

@@ -1,0 +1,28 @@
+// Where a walk is in a tree, for messages. Clients decide how deep that is.
+#pragma once
+
+#include <climits>
+#include <string>
+#include <string_view>
+
+namespace understudy::volume {
+
+class Trail {
+ public:
+  void push(std::string_view name) { (path_ += '/') += name; }
+  void pop() { path_.resize(path_.rfind('/')); }
+
+  // The middle of a very long path is left out.
+  std::string shown() const {
+    if (path_.size() <= kLongest) return path_.empty() ? "/" : path_;
+    return path_.substr(0, path_.rfind('/', kLongest / 2)) + "/..." +
+           path_.substr(path_.find('/', path_.size() - kLongest / 2));
+  }
+
+ private:
+  static constexpr size_t kLongest = size_t{2} * PATH_MAX;
+
+  std::string path_;
+};
+
+}  // namespace understudy::volume

@@ -1,0 +1,136 @@
+#include "volume/tree_copy.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/report.h"
+
+namespace understudy::volume {
+namespace {
+
+constexpr size_t kEntriesAtOnce = 64;
+
+}  // namespace
+
+TreeCopy::TreeCopy(FileSystem& files, const std::vector<std::string>& paths, OnDamage on_damage,
+                   Expect expect)
+    : files_(files), on_damage_(on_damage), expect_(std::move(expect)) {
+  std::vector<std::vector<Item>> chains;
+  std::set<Inode> chosen;
+  for (const std::string& path : paths) {
+    chosen.insert(chains.emplace_back(resolve(path)).back().inode);
+  }
+  if (!chosen.contains(kRootInode)) above_[kRootInode];
+  for (const std::vector<Item>& chain : chains) {
+    for (size_t i = 1; i < chain.size() && !chosen.contains(chain[i - 1].inode); ++i) {
+      above_[chain[i - 1].inode][chain[i].name] = chain[i].inode;
+    }
+  }
+}
+
+// From the root on.
+std::vector<TreeCopy::Item> TreeCopy::resolve(const Path& path) {
+  std::vector<Item> chain = {{"", kRootInode}};
+  for (const Path& name : path.relative_path()) {
+    if (name.empty() || name == ".") continue;
+    const int64_t inode = name == ".." ? -ENOENT : files_.lookup(chain.back().inode, name.native());
+    if (inode < 0) {
+      throw Error(
+          "the group's files do not include /{}; name a folder of `data`, by its whole path",
+          path.relative_path().string());
+    }
+    chain.push_back({name, static_cast<Inode>(inode)});
+  }
+  return chain;
+}
+
+Copied TreeCopy::run() {
+  levels_.push_back({{.inode = kRootInode, .is_above = above_.contains(kRootInode)}});
+  for (;;) {
+    Level& level = levels_.back();
+    if (!level.waiting.empty()) {
+      Item item = std::move(level.waiting.back());
+      level.waiting.pop_back();
+      visit(std::move(item));
+    } else if (level.offset) {
+      despite_damage([&] { list_more(level); });
+      std::ranges::reverse(level.waiting);
+    } else if (levels_.size() > 1) {
+      despite_damage([&] { leave(level.directory); });
+      levels_.pop_back();
+      trail_.pop();
+    } else {
+      return std::move(copied_);
+    }
+  }
+}
+
+// The entries that came before any damage are kept.
+void TreeCopy::list_more(Level& level) {
+  const Inode directory = level.directory.inode;
+  const uint64_t offset = *std::exchange(level.offset, std::nullopt);
+  if (level.directory.is_above) {
+    for (const auto& [name, inode] : above_.at(directory)) {
+      level.waiting.push_back({name, inode, {}, above_.contains(inode)});
+    }
+    return;
+  }
+  std::vector<Inode> inodes;
+  files_.list(directory, offset, [&](const Listed& entry) {
+    if (entry.name == "." || entry.name == "..") return true;
+    if (entry.name.empty() || entry.name.find('/') != std::string_view::npos) {
+      throw Error("directory {} of the volume is malformed", directory);
+    }
+    level.waiting.push_back({std::string(entry.name), entry.inode});
+    inodes.push_back(entry.inode);
+    if (inodes.size() == kEntriesAtOnce) level.offset = entry.next;
+    return !level.offset;
+  });
+  if (expect_ && !inodes.empty()) expect_(inodes);
+}
+
+void TreeCopy::visit(Item item) {
+  trail_.push(item.name);
+  bool is_made = false;
+  despite_damage([&] {
+    item.attributes = files_.attributes(item.inode);
+    is_made = S_ISDIR(item.attributes.mode) ? enter(item) : copy_file(item);
+  });
+  if (is_made && !item.is_above) ++copied_.files;
+  if (is_made && S_ISDIR(item.attributes.mode)) {
+    levels_.push_back({std::move(item)});
+  } else {
+    trail_.pop();
+  }
+}
+
+void TreeCopy::despite_damage(const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const Damaged& damage) {
+    if (on_damage_ == OnDamage::kThrow) throw;
+    report_loss(copied_.damaged, fmt::format("is missing or incomplete: {}", damage.what()));
+  }
+}
+
+void TreeCopy::read_content(Inode file, const std::function<bool(uint64_t, ByteView)>& take) {
+  for (int64_t offset = 0; (offset = files_.seek_data(file, offset)) >= 0;) {
+    for (const int64_t hole = files_.seek_hole(file, offset); offset < hole;) {
+      const auto piece = MutableBytes(buffer_).first(std::min<uint64_t>(hole - offset, kMiB));
+      files_.read(file, offset, piece);
+      if (!take(offset, piece)) return;
+      offset += piece.size();
+      copied_.bytes += piece.size();
+    }
+  }
+}
+
+void TreeCopy::report_loss(uint64_t& count, std::string_view what) {
+  ++count;
+  const std::string line = fmt::format("{} {}", trail_.shown(), what);
+  report_warning("{}", line);
+  (copied_.losses += printable(line)) += '\n';
+}
+
+}  // namespace understudy::volume

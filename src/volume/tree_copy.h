@@ -1,0 +1,64 @@
+// What every copy out of a volume shares: the walk over the chosen paths, to any depth, and what
+// becomes of damage.
+#pragma once
+
+#include <map>
+
+#include "volume/file_system.h"
+#include "volume/stored.h"
+#include "volume/trail.h"
+
+namespace understudy::volume {
+
+class TreeCopy {
+ public:
+  // Throws if the volume lacks one of `paths`.
+  TreeCopy(FileSystem& files, const std::vector<std::string>& paths, OnDamage on_damage,
+           Expect expect);
+  virtual ~TreeCopy() = default;
+
+  Copied run();
+
+ protected:
+  struct Item {
+    std::string name;
+    Inode inode = 0;
+    Attributes attributes;
+    bool is_above = false;  // A directory that only leads to the chosen paths.
+  };
+
+  // These return whether they made a new inode. A directory that was made is left after its
+  // children.
+  virtual bool copy_file(const Item& item) = 0;
+  virtual bool enter(const Item& directory) = 0;
+  virtual void leave(const Item& directory) = 0;
+
+  // Gives a regular file's data in order, holes left out, while `take` returns true.
+  void read_content(Inode file, const std::function<bool(uint64_t offset, ByteView)>& take);
+  // Names the present item in a warning, and counts it.
+  void report_loss(uint64_t& count, std::string_view what);
+
+  FileSystem& files_;
+  Trail trail_;
+  Copied copied_;
+
+ private:
+  struct Level {
+    Item directory;
+    std::vector<Item> waiting;           // The next comes last.
+    std::optional<uint64_t> offset = 0;  // Of what is still to be listed.
+  };
+
+  std::vector<Item> resolve(const Path& path);
+  void list_more(Level& level);
+  void visit(Item item);
+  void despite_damage(const std::function<void()>& step);
+
+  OnDamage on_damage_;
+  Expect expect_;
+  std::map<Inode, std::map<std::string, Inode>> above_;  // With the children that are wanted.
+  std::vector<Level> levels_;
+  Bytes buffer_ = Bytes(kMiB);
+};
+
+}  // namespace understudy::volume

@@ -1,0 +1,26 @@
+#include "volume/trusted_xattrs.h"
+
+#include <sys/mman.h>
+#include <sys/xattr.h>
+
+#include "base/error.h"
+
+namespace understudy::volume {
+
+// Only a change is refused openly. The capability itself counts for nothing in a user namespace.
+bool can_read_trusted_xattrs() {
+  const Fd file(must(::memfd_create("probe", MFD_CLOEXEC), "cannot create a file in memory"));
+  return ::fremovexattr(file.get(), "trusted.probe") == 0 || errno == ENODATA || errno == ENOTSUP;
+}
+
+TrustedXattrs read_trusted_xattrs(const Path& top) {
+  TrustedXattrs all;
+  const auto read = [&](const HostItem& item) {
+    FileSystem::Xattrs found = item.xattrs("trusted.");
+    if (!found.empty()) all[HostIdentity::of(item.status)] = std::move(found);
+  };
+  walk_host(top, read, [](const HostItem&) {});
+  return all;
+}
+
+}  // namespace understudy::volume

@@ -81,6 +81,7 @@ int main(int count, char** arguments) {
   }
   scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ALLOW);
   must(seccomp_attr_set(filter, SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_ALLOW));
+  must(seccomp_attr_set(filter, SCMP_FLTATR_CTL_NNP, geteuid() != 0));  // Root needs no such vow.
   refuse_what_is_new(filter);
   must(seccomp_load(filter));
   execvp(arguments[1], arguments + 1);

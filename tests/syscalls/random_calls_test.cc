@@ -79,6 +79,15 @@ int unread_in(const Fd& fd) {
   return ioctl(fd.get(), FIONREAD, &count) < 0 ? -1 : count;
 }
 
+// Kernels differ in which they report of a datagram socket that is both shut down and unconnected.
+ssize_t send_three(const Fd& fd) {
+  const ssize_t sent = send(fd.get(), "abc", 3, MSG_DONTWAIT);
+  if (sent < 0 && errno == ENOTCONN && option_of(fd, SOL_SOCKET, SO_TYPE) == SOCK_DGRAM) {
+    errno = EPIPE;
+  }
+  return sent;
+}
+
 class RandomSocketCalls : public RandomCalls {
  protected:
   void run(const std::function<Ends()>& connect) {
@@ -100,7 +109,7 @@ class RandomSocketCalls : public RandomCalls {
  private:
   void use(Fd& fd, bool may_close) {
     Steps steps{
-        [&] { OBSERVE(send(fd.get(), "abc", 3, MSG_DONTWAIT)); },
+        [&] { OBSERVE(send_three(fd)); },
         [&] { OBSERVE(take(fd, 2, MSG_DONTWAIT)); },
         [&] { OBSERVE(take(fd, 9, MSG_DONTWAIT | MSG_PEEK)); },
         [&] { OBSERVE(take(fd, 9, MSG_DONTWAIT | MSG_WAITALL)); },

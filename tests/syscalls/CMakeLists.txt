@@ -10,3 +10,8 @@ target_include_directories(syscalls_test PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(syscalls_test PRIVATE us_base GTest::gmock)
 add_test(NAME syscalls
          COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/compare.py --build ${PROJECT_BINARY_DIR})
+# With so little, pages leave memory all the time, and stores into holes find no room.
+add_test(NAME random_mappings
+         COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/compare.py --build ${PROJECT_BINARY_DIR}
+                 --seeds 100 20 --restores 100 --set "memory_limit = '64 MiB'"
+                 --set "volume_limit = '2 MiB'" RandomMappings)

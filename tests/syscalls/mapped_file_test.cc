@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <filesystem>
 
 #include "tests/syscalls/file_support.h"
 
@@ -109,6 +110,102 @@ TEST(MappedFile, PrivateStoresStayPrivate) {
   OBSERVE(file_text("mapped"));
 }
 
+int signal_from(const std::function<void()>& access) {
+  return reap(spawn(access)) & 0x7f;
+}
+
+TEST(MappedFile, APrivateOneShowsLaterChangesToPagesThatItHasNotWritten) {
+  const Fd file = open_sized(3 * kPage);
+  char* const pages = map(file, 3 * kPage, MAP_PRIVATE);
+  OBSERVE(pages[0] + pages[kPage]);
+  pages[2 * kPage] = 'p';
+  settle();
+  OBSERVE(pwrite(file.get(), "w", 1, 0) + pwrite(file.get(), "w", 1, 2 * kPage));
+  map(file, 3 * kPage)[kPage] = 's';
+  settle();
+  OBSERVE(std::string{pages[0], pages[kPage], pages[2 * kPage]});
+  OBSERVE(madvise(pages + 2 * kPage, kPage, MADV_DONTNEED));
+  OBSERVE(pages[2 * kPage]);
+}
+
+TEST(MappedFile, TruncationTakesPrivateCopiesButAHoleDoesNot) {
+  const Fd file = open_sized(2 * kPage);
+  volatile char* const pages = map(file, 2 * kPage, MAP_PRIVATE);
+  pages[0] = 'p';
+  pages[kPage] = 'p';
+  settle();
+  OBSERVE(fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kPage));
+  EXPECT_EQ(0, reap(spawn([&] { OBSERVE(ftruncate(file.get(), kPage)); })));
+  settle();
+  OBSERVE(signal_from([&] { pages[kPage] = 1; }));
+  OBSERVE(ftruncate(file.get(), 2 * kPage));
+  OBSERVE(pages[0] + 256 * pages[kPage]);
+}
+
+TEST(MappedFile, ASparseOneStaysSparse) {
+  constexpr off_t kSize = off_t{1} << 40;
+  const Fd file = open_sized(kSize);
+  char* const pages = map(file, kSize);
+  ASSERT_NE(pages, MAP_FAILED);
+  for (off_t at = 0; at < kSize; at += kSize / 8) pages[at] = pages[at + kSize / 16] + 1;
+  settle();
+  OBSERVE(munmap(pages, kSize));
+  OBSERVE(text_at(file.get(), kSize / 2, 2));
+  struct stat status {};
+  fstat(file.get(), &status);
+  EXPECT_LT(status.st_blocks * 512, 32 << 20);
+  if (!is_hosted()) return;  // Linux may take blocks for a whole huge page.
+  EXPECT_EQ(status.st_blocks * 512, 8 * kPage);
+}
+
+TEST(MappedFile, ServesAsABufferForItsOwnFile) {
+  constexpr size_t kHalf = 200 * kPage;
+  const Fd file = open_sized(2 * kHalf);
+  char* const pages = map(file, 2 * kHalf);
+  std::strcpy(pages + kHalf - 9, "first");
+  OBSERVE(pwrite(file.get(), pages, kHalf, kHalf));
+  settle();
+  OBSERVE(pwrite(file.get(), "F", 1, 2 * kHalf - 9));
+  OBSERVE(pread(file.get(), pages, kHalf, kHalf));
+  settle();
+  OBSERVE(text_at(file.get(), kHalf - 9, 5));
+}
+
+TEST(MappedFile, ReplaysAnAppendAfterOnlyAPrivateOneIsLeft) {
+  const Fd file = open_sized(kPage);
+  map(file, kPage, MAP_PRIVATE, 0, PROT_READ);
+  char* const header = map(file, kPage);
+  header[0] = 1;
+  munmap(header, kPage);
+  for (int i = 0; i < 300; ++i) {
+    EXPECT_EQ(pwrite(file.get(), "x", 1, kPage + i), 1);
+    usleep(1);
+  }
+}
+
+TEST(MappedFile, KeepsAStorePastItsEndAcrossRestores) {
+  volatile char* const page = map(open_sized(2), kPage);
+  page[100] = 7;
+  for (int i = 0; i < 300; ++i) usleep(1);
+  if (!is_hosted()) return;  // Linux keeps it only until it writes the page back.
+  EXPECT_EQ(page[100], 7);
+}
+
+TEST(MappedFile, ARunningProgramCannotBeChanged) {
+  std::filesystem::copy_file("/bin/sleep", "mapped");
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe2(ends.data(), O_CLOEXEC), 0);
+  const pid_t child = spawn([] { execl("./mapped", "sleep", "20", nullptr); });
+  close(ends[1]);
+  char none = 0;
+  OBSERVE(read(ends[0], &none, 1));
+  OBSERVE(try_open("mapped", O_WRONLY));
+  OBSERVE(truncate("mapped", 0));
+  kill(child, SIGKILL);
+  OBSERVE(reap(child));
+  OBSERVE(try_open("mapped", O_WRONLY));
+}
+
 TEST(MappedFile, NeedsTheRightDescriptor) {
   put_file("mapped", "text");
   const auto outcome = [](const char* pages) { return pages == MAP_FAILED ? -1 : 0; };
@@ -133,7 +230,7 @@ bool is_backdated() {
 
 TEST(MappedFile, StoresMoveItsModificationTime) {
   const Fd file = open_sized(40 * kPage);
-  for (const std::string_view then : {"msync", "munmap", "wait"}) {
+  for (const std::string_view then : {"msync", "munmap", "wait", "nothing"}) {
     backdate();
     char* const pages = map(file, 40 * kPage);
     pages[39 * kPage] = then[1];

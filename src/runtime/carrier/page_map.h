@@ -24,7 +24,7 @@ class PageMap {
 };
 
 // Shows each run of set bits as the addresses that it stands for.
-void for_each_run(const PageMap::Pages& pages, Address start, const auto& visit) {
+void for_each_run(const auto& pages, Address start, const auto& visit) {
   if (pages.none()) return;
   for (size_t page = 0; page < pages.size(); ++page) {
     const size_t first = page;

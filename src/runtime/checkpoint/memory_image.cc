@@ -14,6 +14,17 @@ bool is_zero(Address page) {
   return is_all_zeros({page, page + kPageSize});
 }
 
+void restore_pages(const Region& part, volume::Volume& volume, volume::AttachmentId id) {
+  const auto [start, end] = part.range;
+  if (!part.paged()) return volume.read_attachment(id, start, {pointer_to(start), end - start});
+  Bytes piece;
+  for (Address at = start; at < end; at += piece.size()) {
+    piece.resize(std::min(end - at, kMiB));
+    volume.read_attachment(id, at, piece);
+    std::memcpy(pointer_to(at), piece.data(), piece.size());
+  }
+}
+
 }  // namespace
 
 MemoryImage::MemoryImage(AddressSpace& space)
@@ -62,7 +73,9 @@ void MemoryImage::attach_frozen(volume::Draft& draft) {
 void MemoryImage::attach_own(volume::Draft& draft, AddressRange piece, PageMap::Pages pages,
                              bool over_file) {
   if (pages.none()) return;
-  if (pages.count() >= pages.size() / 2) full_huge_pages_.push_back(piece.start & -kHugePageSize);
+  if (!over_file && pages.count() >= pages.size() / 2) {
+    full_huge_pages_.push_back(piece.start & -kHugePageSize);
+  }
   for (size_t page = 0; page < pages.size() && !over_file; ++page) {
     if (pages[page] && is_zero(piece.start + page * kPageSize)) pages.reset(page);
   }
@@ -85,7 +98,9 @@ void restore_memory(AddressSpace& space, volume::Volume& volume) {
         if (!is_guest_range(start, size) || !space.regions().covers({start, start + size})) {
           throw volume::Damaged("the checkpoint has memory at {:#x}, which is not mapped", start);
         }
-        volume.read_attachment(space.id(), start, {pointer_to(start), size});
+        for (const Region& part : space.regions().within({start, start + size})) {
+          restore_pages(part, volume, space.id());
+        }
       }
     });
     if (suspend_huge_pages) prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0);

@@ -1,5 +1,6 @@
 // Calls on a file's content, other than reading and writing.
 #include "runtime/fs/calls.h"
+#include "runtime/fs/mapping.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
@@ -50,6 +51,7 @@ Result sys_truncate(Thread& thread, Address path, int64_t size) {
   if (!place.node->is_regular()) return place.node->is_directory() ? -EISDIR : -EINVAL;
   require_writable(place);
   require_access(thread.credentials, *place.node, W_OK);
+  require_not_running(*place.node);
   return resize(thread, *writable_node(thread, place), size);
 }
 

@@ -3,6 +3,7 @@
 #include <dirent.h>
 
 #include "runtime/fs/overlay.h"
+#include "runtime/kernel/guest.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -26,6 +27,12 @@ size_t put_record(const volume::Listed& entry, MutableBytes into) {
 }  // namespace
 
 Result DirectoryFile::read_entries(Thread& thread, MutableBytes into) {
+  if (guest::is_paged(into)) {
+    Bytes records(std::min(into.size(), kMiB));
+    const Result count = read_entries(thread, records);
+    std::copy_n(records.begin(), std::max<Result>(count, 0), into.begin());
+    return count;
+  }
   size_t used = 0;
   bool is_full = false;
   const Visitor visit = [&](const volume::Listed& entry) {

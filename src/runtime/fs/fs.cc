@@ -52,7 +52,7 @@ void take_answer(ByteView question, ByteView answer) {
 
 void end_entry() {
   host_cache().recheck();
-  Mapping::sweep();
+  Mapping::settle_all();
 }
 
 void prepare_cut() {
@@ -64,7 +64,6 @@ void save(Writer& writer) {
   save_store(writer);
   save_lock_waits(writer);
   OpenFile::save_outside_files(writer);
-  Mapping::save_sweep(writer);
 }
 
 void load(Reader& reader) {
@@ -72,7 +71,6 @@ void load(Reader& reader) {
   load_store(reader);
   load_lock_waits(reader);
   OpenFile::load_outside_files(reader);
-  Mapping::load_sweep(reader);
 }
 
 void flush_logs() {

@@ -64,10 +64,11 @@ LocalLogs::~LocalLogs() {
 }
 
 void LocalLogs::write(const std::string& path, ByteView bytes) {
+  // Reading a mapped file may find the volume damaged, and the logs are then flushed.
+  const Bytes kept = copy_of(bytes.first(std::min(bytes.size(), kMostQueued)));
   const std::lock_guard lock(mutex_);
   if (queue_.empty() && !writing_) changed_.notify_all();
   if (queued_bytes_ < kMostQueued) {
-    const ByteView kept = bytes.first(std::min(bytes.size(), kMostQueued));
     Queued& queued = queue_[path];
     append(queued.bytes, kept);
     queued.dropped += bytes.size() - kept.size();

@@ -1,209 +1,197 @@
 #include "runtime/fs/mapping.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 
 #include "base/files.h"
+#include "runtime/fs/growth.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
+#include "runtime/kernel/address_space.h"
+#include "runtime/kernel/kernel.h"
 
 namespace understudy::runtime::fs {
 namespace {
 
-constexpr uint64_t kChunkSize = 256 * kKiB;
-constexpr uint64_t kSliceSize = 16 * kKiB;
-constexpr int kSlicesPerSweep = 4;
-constexpr Duration kBetweenSweeps = 2ms;  // Holds them to about 1% of the server's time.
-// Some databases sync their whole mapping at each commit.
-constexpr uint64_t kMostHashedAtSync = 4 * kMiB;
+// A host file up to this size is copied whole. Most are libraries, in which each new process would
+// otherwise take hundreds of faults.
+constexpr uint64_t kLargestWhole = 4 * kMiB;
 
-auto& reserved_mappings = *new std::map<uint64_t, Mapping*>;  // By id.
+static_assert(volume::kBlockSize == kPageSize);
 
-struct {
-  uint64_t mapping = 0;
-  uint64_t offset = 0;
-} next_swept;
-Duration next_sweep{};  // Monotonic.
+auto& unsettled_mappings = *new std::map<uint64_t, Mapping*>;  // By id.
 
-void mark_modified(Inode inode) {
-  store().change(inode, {.modified = host.clocks.real()}, host.clocks.real());
-}
-
-bool is_zero(ByteView bytes) {
-  return std::all_of(bytes.begin(), bytes.end(), [](uint8_t byte) { return byte == 0; });
-}
-
-void write_changed_blocks(Inode inode, uint64_t offset, ByteView current, ByteView stored) {
-  for (size_t at = 0; at < current.size(); at += volume::kBlockSize) {
-    const ByteView block = current.subspan(at, std::min(volume::kBlockSize, current.size() - at));
-    if (std::equal(block.begin(), block.end(), stored.begin() + at)) continue;
-    const int64_t written = store().write(inode, offset + at, block, std::nullopt);
-    INVARIANT(written == static_cast<int64_t>(block.size()));
+// Each visit is made in the process's carrier.
+void for_each_region_of(const Content& content,
+                        const std::function<void(AddressSpace&, const Region&)>& visit) {
+  for (const auto& [pid, process] : kernel.processes) {
+    AddressSpace* const space = process->memory.get();
+    if (space == nullptr) continue;
+    for (const auto& entry : space->regions().all()) {
+      const Region& region = entry.second;
+      if (region.content.get() == &content) space->carrier().call([&] { visit(*space, region); });
+    }
   }
 }
 
 }  // namespace
 
 Mapping::Mapping(Ref<Node> node) : node_(std::move(node)), size_(node_->attributes().size) {
+  is_paged_ = node_->key().device == Device::kVolume || size_ > kLargestWhole;
   node_->set_mapping(this);
 }
 
 Mapping::~Mapping() {
   or_fail([this] {
-    notice_stores(0, size_);
     write_back();
+    date_stores();
   });
-  reserved_mappings.erase(id());
   node_->set_mapping(nullptr);
-}
-
-void Mapping::restored() {
-  node_->set_mapping(this);
-  if (reserved_) reserved_mappings[id()] = this;
 }
 
 Ref<Mapping> Mapping::of(Node& node) {
   return node.mapping() ? Ref<Mapping>(node.mapping()) : make<Mapping>(Ref<Node>(&node));
 }
 
-size_t Mapping::read(uint64_t offset, MutableBytes into) const {
-  return has_pages() ? read_pages(offset, into) : node_->read(offset, into);
-}
-
-size_t Mapping::read_pages(uint64_t offset, MutableBytes into) const {
-  if (offset >= size_) return 0;
-  return read_at(pages_.get(), into.first(std::min(into.size(), size_ - offset)), offset);
-}
-
 int Mapping::descriptor() {
-  if (!pages_) pages_ = copy_to_memory();
-  return pages_.get();
-}
-
-Fd Mapping::copy_to_memory() const {
-  Fd pages(must(memfd_create("mapping", MFD_CLOEXEC), "cannot make memory for a mapped file"));
-  must(ftruncate(pages.get(), size_), "cannot size the memory for a mapped file");
-  Bytes chunk(std::min(kChunkSize, size_));
-  for (uint64_t offset = 0; offset < size_; offset += kChunkSize) {
-    if (!is_immutable()) {
-      const int64_t data = store().seek_data(inode_number(), offset);
-      if (data < 0) break;
-      offset = data;
+  if (is_paged_) return PagedContent::descriptor();
+  if (!whole_) {
+    whole_ = make_memory(size_);
+    Bytes chunk(std::min(kChunkSize, size_));
+    for (uint64_t offset = 0; offset < size_; offset += kChunkSize) {
+      write_at(whole_.get(), ByteView(chunk).first(read(offset, chunk)), offset);
     }
-    const ByteView bytes = ByteView(chunk).first(node_->read(offset, chunk));
-    if (!is_zero(bytes)) write_at(pages.get(), bytes, offset);
   }
-  return pages;
+  return whole_.get();
 }
 
-bool Mapping::allow_stores() {
-  if (reserved_) return true;
-  if (size_ != 0 && store().allocate(inode_number(), 0, size_, true, std::nullopt) != 0) {
-    notice("the volume lacks the room to map {} for writing; raise `volume_limit`", path());
-    return false;
+void Mapping::read_stored(uint64_t offset, MutableBytes pages) const {
+  const MutableBytes rest = pages.subspan(read(offset, pages));
+  std::ranges::fill(rest, 0);
+  if (rest.size() == past_end_.size()) std::ranges::copy(past_end_, rest.begin());
+}
+
+void Mapping::write_stored(uint64_t offset, ByteView pages) {
+  const ByteView bytes = pages.first(std::min(pages.size(), size_ - offset));
+  const int64_t written = store().write(inode_number(), offset, bytes, std::nullopt);
+  INVARIANT(written == std::ssize(bytes));
+  if (bytes.size() < pages.size()) keep_past_end(pages.subspan(bytes.size()));
+}
+
+void Mapping::keep_past_end(ByteView bytes) {
+  const bool is_zero = std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+  past_end_ = is_zero ? Bytes() : copy_of(bytes);
+}
+
+VolumeNode& Mapping::in_volume() const {
+  return *VolumeNode::from(*node_);
+}
+
+bool Mapping::is_hole(uint64_t offset) const {
+  return store().seek_data(inode_number(), offset) != static_cast<int64_t>(offset);
+}
+
+bool Mapping::can_fill_holes(AddressRange range) const {
+  const Growth growth(in_volume(), range.size());
+  const volume::Usage usage = store().usage();
+  uint64_t room = page_floor(usage.limit - std::min(usage.limit, usage.bytes));
+  for (uint64_t at = page_floor(range.start); at + room < range.end; at += kPageSize) {
+    if (!is_hole(at)) continue;
+    if (room == 0) return false;
+    room -= kPageSize;
   }
-  reserved_ = true;
-  reserved_mappings[id()] = this;
-  hash_slices(0, size_);
   return true;
+}
+
+void Mapping::fill_hole(uint64_t offset) {
+  const Growth growth(in_volume(), kPageSize);
+  without_limit([&] { store().allocate(inode_number(), offset, kPageSize, true, std::nullopt); });
+  count_stores(hash_of({}, offset));
+}
+
+void Mapping::punch_hole(uint64_t offset, uint64_t length) {
+  node_->digest_change({offset, length});
+  checked(in_volume().punch_hole(offset, length));
+}
+
+void Mapping::count_stores(uint64_t difference) {
+  if (difference == 0) return;
+  unsettled_ += difference;
+  unsettled_mappings.try_emplace(id(), this);
+}
+
+bool Mapping::digest_stores() {
+  unsettled_mappings.erase(id());
+  if (unsettled_ == 0) return false;
+  node_->digest_change({std::exchange(unsettled_, 0)});
+  return true;
+}
+
+// The clock steps, so that no two contents have the same time.
+void Mapping::date_stores() {
+  if (!digest_stores()) return;
+  host.clocks.tick();
+  store().change(inode_number(), {.modified = host.clocks.real()}, host.clocks.real());
+}
+
+void Mapping::settle() {
+  Pager::find_stores();
+  date_stores();
+}
+
+void Mapping::settle_all() {
+  Pager::end_turn();
+  while (!unsettled_mappings.empty()) unsettled_mappings.begin()->second->date_stores();
+}
+
+void Mapping::follow_time() {
+  Pager::find_stores();
+  digest_stores();
 }
 
 void Mapping::follow_write(uint64_t offset, ByteView bytes) {
   follow_size();
-  if (pages_) write_at(pages_.get(), bytes, offset);
-  hash_slices(offset, bytes.size());
+  follow_bytes(offset, bytes);
 }
 
 void Mapping::follow_size() {
   const uint64_t old_size = std::exchange(size_, node_->attributes().size);
   if (size_ == old_size) return;
-  if (pages_) must(ftruncate(pages_.get(), size_), "cannot size the memory for a mapped file");
-  if (size_ < old_size) {
-    hash_slices(size_ - size_ % kSliceSize, kSliceSize);
-  } else {
-    // What was stored past the old end is in no checkpoint, so some replicas would lack it.
-    follow_hole(old_size, size_ - old_size);
-  }
-}
-
-void Mapping::follow_hole(uint64_t offset, uint64_t length) {
-  if (pages_) {
-    must(fallocate(pages_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length),
-         "cannot clear the memory of a mapped file");
-  }
-  hash_slices(offset, length);
-}
-
-bool Mapping::hash_slices(uint64_t offset, uint64_t length) {
-  if (!reserved_ || length == 0) return false;
-  slice_hashes_.resize((size_ + kSliceSize - 1) / kSliceSize);
-  static std::array<uint8_t, kSliceSize> slice;
-  bool changed = false;
-  for (uint64_t index = offset / kSliceSize; index * kSliceSize < std::min(offset + length, size_);
-       ++index) {
-    const uint64_t hash = hash_of(ByteView(slice).first(read(index * kSliceSize, slice)));
-    host.digest.add(hash);
-    changed |= std::exchange(slice_hashes_[index], hash) != hash;
-  }
-  return changed;
-}
-
-void Mapping::notice_stores(uint64_t offset, uint64_t length) {
-  if (hash_slices(offset, length)) mark_modified(inode_number());
-}
-
-void Mapping::sync(uint64_t offset, uint64_t length) {
-  if (reserved_ && std::min(length, size_) > kMostHashedAtSync)
-    return mark_modified(inode_number());
-  notice_stores(offset, length);
-}
-
-void Mapping::sweep() {
-  if (host.clocks.monotonic() < next_sweep) return;
-  next_sweep = host.clocks.monotonic() + kBetweenSweeps;
-  for (int left = kSlicesPerSweep; left > 0 && !reserved_mappings.empty(); --left) {
-    auto next = reserved_mappings.lower_bound(next_swept.mapping);
-    if (next == reserved_mappings.end()) next = reserved_mappings.begin();
-    const auto [id, mapping] = *next;
-    if (id != next_swept.mapping) next_swept = {id, 0};
-    mapping->notice_stores(next_swept.offset, kSliceSize);
-    next_swept.offset += kSliceSize;
-    if (next_swept.offset >= mapping->size_) next_swept = {id + 1, 0};
-  }
-}
-
-void Mapping::save_sweep(Writer& writer) {
-  writer(next_swept.mapping, next_swept.offset, next_sweep);
-}
-
-void Mapping::load_sweep(Reader& reader) {
-  reader(next_swept.mapping, next_swept.offset, next_sweep);
-}
-
-void Mapping::write_back() {
-  if (!pages_ || !reserved_) return;
-  const Inode inode = inode_number();
-  Bytes current(std::min(kChunkSize, size_));
-  Bytes stored(current.size());
-  without_limit([&] {
-    // A hole in the pages was never stored to, so the volume has zeros there too.
-    for (off_t offset = 0; (offset = lseek(pages_.get(), offset, SEEK_DATA)) >= 0;
-         offset += kChunkSize) {
-      const size_t count = read_pages(offset, current);
-      store().read(inode, offset, stored);
-      write_changed_blocks(inode, offset, ByteView(current).first(count), stored);
-    }
+  past_end_.clear();
+  follow_zeros({std::min(size_, old_size), page_ceiling(old_size)});
+  const uint64_t end = page_ceiling(size_);
+  if (end >= old_size || !was_mapped_privately) return;
+  for_each_region_of(*this, [end](AddressSpace& space, const Region& region) {
+    const uint64_t kept = end - std::min(end, region.offset);
+    if (kept < region.range.size())
+      space.discard(region.part({region.range.start + kept, kGuestEnd}));
   });
 }
 
-bool Mapping::any_is_writable() {
-  return !reserved_mappings.empty();
+void Mapping::follow_hole(uint64_t offset, uint64_t length) {
+  Bytes rest = past_end_;
+  for (uint64_t at = std::max(offset, size_); at < std::min(offset + length, size_ + rest.size());
+       ++at) {
+    rest[at - size_] = 0;
+  }
+  keep_past_end(rest);
+  follow_zeros({offset, offset + length});
 }
 
-void Mapping::write_back_all() {
-  for (const auto& [id, mapping] : reserved_mappings) mapping->write_back();
+void Mapping::follow_copy(Ref<Node> copy) {
+  std::exchange(node_, std::move(copy))->set_mapping(nullptr);
+  node_->set_mapping(this);
+  if (std::exchange(is_paged_, true) || !whole_) return;
+  adopt(std::move(whole_));
+  for_each_region_of(
+      *this, [](AddressSpace& space, const Region& region) { space.pager().attach(region); });
+}
+
+void require_not_running(const Node& node) {
+  if (node.mapping() == nullptr) return;
+  for (const auto& [pid, process] : kernel.processes) {
+    if (process->memory && process->fs.program.get() == node.mapping()) fail(ETXTBSY);
+  }
 }
 
 }  // namespace understudy::runtime::fs

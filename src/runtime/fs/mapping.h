@@ -1,20 +1,19 @@
 // A regular file that is mapped, or loaded as a program.
 #pragma once
 
-#include "base/fd.h"
-#include "runtime/fs/node.h"
-#include "runtime/kernel/content.h"
+#include "runtime/fs/volume_node.h"
+#include "runtime/kernel/paged_content.h"
 
 namespace understudy::runtime::fs {
 
-// The volume cannot be mapped, so the server maps a copy in memory: the pages. While they exist,
-// reads come from them and writes go to both. What the server stores in them reaches the volume at
-// each cut and when the last mapping ends. That must be invisible, since replicas cut at different
-// times: so the file's blocks are reserved beforehand, and its times are left alone.
+// The volume cannot be mapped, so the server maps pages that are copied from it when touched.
+// Writes go to both. Stores reach the volume later, at moments that differ between replicas, so
+// that changes nothing but the bytes: a hole is filled at the first store, and times are left
+// alone.
 //
-// Stores are noticed instead at points that all replicas share, by hashing slices of the file.
-// Each hash goes into the digest, and one that has changed moves the modification time.
-class Mapping : public Saved<Mapping, Content> {
+// Stores take effect instead at points that all replicas share: the end of each entry, and calls
+// that read or set the file's times. There they enter the digest and move the modification time.
+class Mapping : public Saved<Mapping, PagedContent> {
  public:
   static constexpr std::string_view kKind = "mapping";
 
@@ -24,50 +23,57 @@ class Mapping : public Saved<Mapping, Content> {
 
   // There is at most one for a node.
   static Ref<Mapping> of(Node& node);
-  static void write_back_all();
-  // Whether the server can change some file without a system call.
-  static bool any_is_writable();
-  // After each entry: unless it has just done so, looks at the next few slices of the files that
-  // can be stored to.
-  static void sweep();
-  static void save_sweep(Writer& writer);
-  static void load_sweep(Reader& reader);
+  static void settle_all();
+  void settle();
 
   Node& node() const { return *node_; }
   uint64_t size() const override { return size_; }
-  size_t read(uint64_t offset, MutableBytes into) const override;
+  size_t read(uint64_t offset, MutableBytes into) const override {
+    return node_->read(offset, into);
+  }
   int descriptor() override;
+  PagedContent* paged() override { return is_paged_ ? this : nullptr; }
+  void punch_hole(uint64_t offset, uint64_t length) override;
   bool is_immutable() const override { return node_->key().device != Device::kVolume; }
   std::string path() const override { return node_->path(); }
   uint64_t inode_number() const override { return node_->key().inode; }
 
-  bool allow_stores() override;
-  void sync(uint64_t offset, uint64_t length) override;
-  bool is_reserved() const { return reserved_; }
+  bool is_hole(uint64_t offset) const override;
+  bool can_fill_holes(AddressRange range) const override;
+  void fill_hole(uint64_t offset) override;
 
-  bool has_pages() const { return static_cast<bool>(pages_); }
-  size_t read_pages(uint64_t offset, MutableBytes into) const;
+  using PagedContent::add_stores;
   // Each follows a change that has been made in the volume.
   void follow_write(uint64_t offset, ByteView bytes);
   void follow_size();
   void follow_hole(uint64_t offset, uint64_t length);
-  void follow_time() { hash_slices(0, size_); }
+  void follow_time();
+  // From a host file to the server's own copy of it.
+  void follow_copy(Ref<Node> copy);
 
-  void fields(auto& archive) { archive(node_, size_, reserved_, slice_hashes_); }
-  void restored() override;
+  void fields(auto& archive) { archive(node_, size_, is_paged_, past_end_); }
+  void restored() override { node_->set_mapping(this); }
 
  private:
-  Fd copy_to_memory() const;
-  void write_back();
-  // Returns whether any slice that overlaps the range has changed.
-  bool hash_slices(uint64_t offset, uint64_t length);
-  void notice_stores(uint64_t offset, uint64_t length);
+  void read_stored(uint64_t offset, MutableBytes pages) const override;
+  void write_stored(uint64_t offset, ByteView pages) override;
+  void count_stores(uint64_t difference) override;
+  // Only such a file can be stored to.
+  VolumeNode& in_volume() const;
+  // Returns whether there were any.
+  bool digest_stores();
+  void date_stores();
+  void keep_past_end(ByteView bytes);
 
   Ref<Node> node_;
   uint64_t size_ = 0;
-  bool reserved_ = false;
-  std::vector<uint64_t> slice_hashes_;  // Empty unless reserved.
-  Fd pages_;
+  bool is_paged_ = false;
+  Bytes past_end_;  // The rest of the last page, unless it is zeros.
+  uint64_t unsettled_ = 0;
+  Fd whole_;  // Of a file that is not paged.
 };
+
+// ETXTBSY if a process runs the file, since it would see the change.
+void require_not_running(const Node& node);
 
 }  // namespace understudy::runtime::fs

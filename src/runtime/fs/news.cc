@@ -1,26 +1,21 @@
 #include "runtime/fs/news.h"
 
 #include "base/paths.h"
-#include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/host.h"
-#include "runtime/host/replica.h"
 
 namespace understudy::runtime::fs {
 namespace {
 
 uint64_t told_changes = 0;
-uint64_t told_calls = 0;
 size_t told_mounts = SIZE_MAX;
 
 }  // namespace
 
 bool take_change() {
   const uint64_t changes = store().changes();
-  const uint64_t calls = vitals().calls.load(std::memory_order_relaxed);
-  const bool has_run = std::exchange(told_calls, calls) != calls;
-  return std::exchange(told_changes, changes) != changes || (has_run && Mapping::any_is_writable());
+  return std::exchange(told_changes, changes) != changes;
 }
 
 // Each start takes all the mounts away, and each data folder is then admitted as it is mounted.

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "runtime/fs/directory_file.h"
+#include "runtime/fs/mapping.h"
 #include "runtime/fs/regular_file.h"
 #include "runtime/host/host.h"
 
@@ -13,6 +14,7 @@ constexpr uint64_t kStatBlockSize = 512;
 }  // namespace
 
 struct stat Node::status() const {
+  if (mapping_) mapping_->settle();
   const Attributes facts = attributes();
   const NodeKey identity = key();
   struct stat status {};

@@ -5,6 +5,7 @@
 #include "runtime/fs/calls.h"
 #include "runtime/fs/directory_file.h"
 #include "runtime/fs/growth.h"
+#include "runtime/fs/mapping.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/host/host.h"
@@ -55,6 +56,7 @@ void require_not_planted(const Credentials& who, const Place& place) {
 }
 
 Ref<Node> prepare_to_write(Thread& thread, const Place& place, int flags) {
+  require_not_running(*place.node);
   const Ref<VolumeNode> file = writable_node(thread, place);
   if (flags & O_TRUNC) {
     file->digest_change({0});

@@ -8,13 +8,24 @@
 #include "runtime/kernel/process.h"
 
 namespace understudy::runtime::fs {
+namespace {
+
+// Stands in for a part of a buffer that lies in a mapped file, which may even be this one.
+MutableBytes stand_in(size_t size) {
+  static Bytes bytes(256 * kKiB);
+  return MutableBytes(bytes).first(std::min(size, bytes.size()));
+}
+
+}  // namespace
 
 Result RegularFile::read(Thread&, Buffers& into, Offset offset) {
   const uint64_t start = offset.value_or(position());
   uint64_t total = 0;
   while (!into.empty()) {
-    const MutableBytes piece = into.front();
+    const bool is_paged = guest::is_paged(into.front());
+    const MutableBytes piece = is_paged ? stand_in(into.front().size()) : into.front();
     const size_t count = node().read(start + total, piece);
+    if (is_paged) std::memcpy(into.front().data(), piece.data(), count);
     into.advance(count);
     total += count;
     if (count < piece.size()) break;
@@ -32,7 +43,11 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
 
   uint64_t total = 0;
   while (!from.empty() && total < room) {
-    const ByteView piece = from.front().first(std::min(from.front().size(), room - total));
+    MutableBytes piece = from.front().first(std::min(from.front().size(), room - total));
+    if (guest::is_paged(piece)) {
+      piece = stand_in(piece.size());
+      std::memcpy(piece.data(), from.front().data(), piece.size());
+    }
     const Result count = file.write(start + total, piece);
     if (count < 0 && total == 0) return count;
     if (count < 0) break;

@@ -94,21 +94,13 @@ Ref<File> VolumeNode::open(Thread& thread, int flags) {
 }
 
 size_t VolumeNode::read(uint64_t offset, MutableBytes into) const {
-  if (mapping() && mapping()->has_pages()) return mapping()->read_pages(offset, into);
-  return checked(store().read(inode_, offset, into));
-}
-
-// A page of a writable mapping may be written at any time, so there must be no holes under it.
-Result VolumeNode::keep_reserved(uint64_t size) {
-  if (!mapping() || !mapping()->is_reserved()) return 0;
-  const uint64_t old_size = attributes().size;
-  if (size <= old_size) return 0;
-  return store().allocate(inode_, old_size, size - old_size, false, host.clocks.real());
+  const size_t count = checked(store().read(inode_, offset, into));
+  if (mapping()) mapping()->add_stores(offset, into.first(count));
+  return count;
 }
 
 Result VolumeNode::write(uint64_t offset, ByteView bytes) {
   const Growth growth(*this, bytes.size());
-  if (const Result error = keep_reserved(offset)) return error;
   const int64_t count = store().write(inode_, offset, bytes, host.clocks.real());
   if (count > 0) {
     host.digest.add(inode_ ^ (offset << 16));
@@ -120,8 +112,7 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) {
 
 Result VolumeNode::truncate(uint64_t size) {
   if (is_log_) return 0;
-  Result result = keep_reserved(size);
-  if (result == 0) result = store().truncate(inode_, size, host.clocks.real());
+  const Result result = store().truncate(inode_, size, host.clocks.real());
   host.digest.add(size);
   if (mapping()) mapping()->follow_size();
   return result;
@@ -130,24 +121,14 @@ Result VolumeNode::truncate(uint64_t size) {
 Result VolumeNode::allocate(uint64_t offset, uint64_t length, bool keep_size) {
   if (is_log_) return 0;
   const Growth growth(*this, length);
-  Result result = keep_size ? 0 : keep_reserved(offset);
-  if (result == 0) result = store().allocate(inode_, offset, length, keep_size, host.clocks.real());
+  const Result result = store().allocate(inode_, offset, length, keep_size, host.clocks.real());
   if (mapping()) mapping()->follow_size();
   return result;
 }
 
 Result VolumeNode::punch_hole(uint64_t offset, uint64_t length) {
   if (is_log_) return 0;
-  const Duration now = host.clocks.real();
-  Result result = 0;
-  if (mapping() && mapping()->is_reserved()) {
-    without_limit([&] {
-      result = store().punch_hole(inode_, offset, length, now);
-      if (const uint64_t size = attributes().size) store().allocate(inode_, 0, size, true, now);
-    });
-  } else {
-    result = store().punch_hole(inode_, offset, length, now);
-  }
+  const Result result = store().punch_hole(inode_, offset, length, host.clocks.real());
   if (result == 0 && mapping()) mapping()->follow_hole(offset, length);
   return result;
 }

@@ -60,7 +60,6 @@ class VolumeNode : public Saved<VolumeNode, Node> {
 
  private:
   void enter();
-  Result keep_reserved(uint64_t size);
 
   Inode inode_ = 0;
   bool is_log_ = false;

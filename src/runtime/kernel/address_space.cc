@@ -2,6 +2,7 @@
 
 #include "runtime/carrier/host_memory.h"
 #include "runtime/host/failure.h"
+#include "runtime/kernel/paged_content.h"
 #include "runtime/kernel/run_queue.h"
 
 namespace understudy::runtime {
@@ -20,7 +21,7 @@ bool may_be_marked(const Region& region) {
 
 void map_on_host(const Region& region, int protection) {
   void* start = pointer_to(region.range.start);
-  const bool file = region.maps_descriptor();
+  const bool file = static_cast<bool>(region.content);
   const int flags = MAP_FIXED | MAP_NORESERVE | (region.shared ? MAP_SHARED : MAP_PRIVATE) |
                     (file ? 0 : MAP_ANONYMOUS);
   expect_of_host(mmap(start, region.range.size(), effective(protection), flags,
@@ -32,14 +33,6 @@ void map_on_host(const Region& region, int protection) {
     madvise(start, region.range.size(),
             region.kind == Region::kPlain ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   }
-}
-
-void map_with_content(const Region& region) {
-  if (!region.is_copy()) return map_on_host(region, region.protection);
-  map_on_host(region, kReadWrite);
-  region.content->read(region.offset, {pointer_to(region.range.start), region.range.size()});
-  protect_on_host(region.range, region.protection);
-  charge_bytes(region.range.size());
 }
 
 // Under each thread's stack lies an inaccessible page. Where the host can mark it in the page table
@@ -87,7 +80,7 @@ void discard_keeping_huge_pages(AddressRange range, AddressRange region) {
 
 // Pages wholly past the end of a mapped file raise SIGBUS.
 Address usable_end(const Region& region) {
-  if (!region.maps_descriptor()) return region.range.end;
+  if (!region.content) return region.range.end;
   const uint64_t file_end = page_ceiling(region.content->size());
   return region.range.start +
          std::min(region.range.size(), file_end - std::min(file_end, region.offset));
@@ -109,6 +102,7 @@ uint64_t AddressSpace::grown_bytes_of_all() {
 }
 
 AddressSpace::~AddressSpace() {
+  or_fail([this] { pager_.detach(kAllOfGuest); });
   all_grown_bytes -= grown_bytes_;
   if (parked_) or_fail([this] { parked_->copy_all(); });
 }
@@ -122,6 +116,13 @@ std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id) {
   child->host_mappings_ = host_mappings_;
   child->heap = heap;
   child->trampoline_areas = trampoline_areas;
+  if (pager_.is_used()) {
+    child->carrier_->call([&] {
+      for (const auto& [start, region] : regions_.all()) {
+        if (region.paged()) child->pager_.attach(region);
+      }
+    });
+  }
   for (const auto& entry : regions_.all()) {
     const Region& region = entry.second;
     if (region.locked) {
@@ -143,15 +144,45 @@ bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
     if (!region || !(effective(region->protection) & protection)) return false;
     const Address usable = usable_end(*region);
     if (start >= usable) return false;
+    if (region->paged() &&
+        !prepare_pages(region->part({start, std::min(end, usable)}), protection)) {
+      return false;
+    }
     if (region->kind == Region::kStack && (parked_ || has_folded_stacks())) {
       unfold(*region);
-    } else if (!region->maps_descriptor()) {
+    } else if (!region->content) {
       windows_[next_window_++ % windows_.size()] = {region->range.start, region->range.size(),
                                                     effective(region->protection)};
     }
     start = usable;
   }
   return true;
+}
+
+// The runtime cannot take SIGBUS, nor load a page while the volume reads it. See guest::is_paged().
+bool AddressSpace::prepare_pages(const Region& part, int protection) {
+  PagedContent& file = *part.paged();
+  const AddressRange range{part.offset, part.offset + part.range.size()};
+  if (protection & PROT_WRITE) {
+    pager_.expect_stores();
+    return !part.shared || file.can_fill_holes(range);
+  }
+  if (range.size() <= PagedContent::kChunkSize) {
+    file.bring_in(range.start);
+    file.bring_in(range.end - 1);
+  }
+  return true;
+}
+
+bool AddressSpace::is_paged(Address start, uint64_t size) const {
+  return pager_.is_used() && !window_around(start, size) &&
+         std::ranges::any_of(regions_.within({start, start + size}), &Region::paged);
+}
+
+void AddressSpace::map_afresh(const Region& region, int protection) {
+  pager_.detach(region.range);
+  map_on_host(region, protection);
+  if (region.paged()) pager_.attach(region);
 }
 
 void AddressSpace::record(Region region) {
@@ -170,7 +201,8 @@ void AddressSpace::make_room_on_host(uint64_t mappings) {
   if (!host_mappings_.has_room(mappings)) {
     unpark(kAllOfGuest);
     windows_ = {};
-    host_mappings_.make_room(regions_, [](const Region& part) { map_on_host(part, kReadWrite); });
+    host_mappings_.make_room(regions_,
+                             [this](const Region& part) { map_afresh(part, kReadWrite); });
   }
   host_mappings_.expect_more(mappings);
 }
@@ -195,7 +227,7 @@ void AddressSpace::map(Region region) {
   unpark(region.range);
   host_mappings_.forget(region.range);
   region.untouched = region.protection == PROT_NONE && !region.content;
-  map_with_content(region);
+  map_afresh(region, region.protection);
   if (may_be_marked(region)) HostMappings::prepare_for_folding(regions_, region.range);
   record(std::move(region));
 }
@@ -204,6 +236,7 @@ void AddressSpace::unmap(AddressRange range) {
   make_room_on_host(kEnds);
   unpark(range);
   host_mappings_.forget(range);
+  pager_.detach(range);
   expect_of_host(munmap(pointer_to(range.start), range.size()) == 0, "unmap");
   charge_work(kMappingWork);
   regions_.remove(range);
@@ -217,8 +250,13 @@ void AddressSpace::protect(Region part, uint8_t protection) {
   unpark({start - kLargestGuard, part.range.end});
   host_mappings_.forget(part.range);
   if (may_be_marked(part)) madvise(pointer_to(start), part.range.size(), kMadviseRemoveGuard);
-  protect_on_host(part.range, protection);
+  const bool stored_to_file = part.stores_to_file();
   part.protection = protection;
+  if (stored_to_file || part.stores_to_file()) {
+    map_afresh(part, protection);
+  } else {
+    protect_on_host(part.range, protection);
+  }
   part.untouched = false;
   record(std::move(part));
   mark_if_guard(regions_.find(start - 1));
@@ -232,10 +270,6 @@ void AddressSpace::relabel(Region part) {
 void AddressSpace::discard(const Region& part) {
   if (part.shared || part.kind == Region::kTrampolines) return;
   unpark(part.range);
-  if (part.is_copy()) {
-    make_room_on_host(kEnds);
-    return map_with_content(part);
-  }
   if (part.content || !part.is_charged()) return discard_on_host(part.range);
   discard_keeping_huge_pages(part.range, regions_.find(part.range.start)->range);
 }
@@ -246,7 +280,12 @@ void AddressSpace::move(Region part, Address to) {
   unpark(part.range);
   unpark({to, to + part.range.size()});
   host_mappings_.forget({to, to + part.range.size()});
-  move_on_host(part.range.start, part.range.size(), to);
+  pager_.detach({to, to + part.range.size()});
+  if (part.paged()) {
+    pager_.move(part, to);
+  } else {
+    move_on_host(part.range.start, part.range.size(), to);
+  }
   regions_.remove(part.range);
   part.range = {to, to + part.range.size()};
   record(std::move(part));
@@ -293,7 +332,7 @@ void AddressSpace::restore(const std::function<void()>& fill) {
     return region.shared || region.untouched ? region.protection : kReadWrite;
   };
   regions_changed();
-  for (const auto& [start, region] : regions_.all()) map_on_host(region, while_filling(region));
+  for (const auto& [start, region] : regions_.all()) map_afresh(region, while_filling(region));
   fill();
   for (const auto& [start, region] : regions_.all()) {
     if (!region.may_fold() && region.protection != while_filling(region)) {

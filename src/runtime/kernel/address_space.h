@@ -8,6 +8,7 @@
 #include "runtime/carrier/carrier.h"
 #include "runtime/carrier/load_meter.h"
 #include "runtime/kernel/host_mappings.h"
+#include "runtime/kernel/pager.h"
 #include "runtime/kernel/parked_stacks.h"
 #include "runtime/kernel/regions.h"
 
@@ -27,6 +28,7 @@ class AddressSpace {
   uint32_t id() const { return id_; }
   Carrier& carrier() const { return *carrier_; }
   const Regions& regions() const { return regions_; }
+  Pager& pager() { return pager_; }
 
   // Whether the host may share its private pages with another living space.
   bool has_relatives() const { return lineage_.use_count() > 1; }
@@ -36,13 +38,11 @@ class AddressSpace {
 
   // Whether touching the range in that way would not fault.
   bool allows(Address start, uint64_t size, int protection) {
-    for (const Window& window : windows_) {
-      if (start - window.start < window.size && size <= window.size - (start - window.start)) {
-        return window.protection & protection;
-      }
-    }
-    return look_up(start, size, protection);
+    const Window* const window = window_around(start, size);
+    return window ? (window->protection & protection) != 0 : look_up(start, size, protection);
   }
+  // Whether any of the range is of a paged file.
+  bool is_paged(Address start, uint64_t size) const;
 
   void map(Region region);
   void unmap(AddressRange range);
@@ -75,7 +75,7 @@ class AddressSpace {
   bool locks_new_mappings = false;
 
  private:
-  // A recently used region.
+  // A recently used region that has no content.
   struct Window {
     Address start = 0;
     uint64_t size = 0;
@@ -83,7 +83,17 @@ class AddressSpace {
   };
 
   AddressSpace(uint32_t id, Carrier::Handle carrier);
+  const Window* window_around(Address start, uint64_t size) const {
+    for (const Window& window : windows_) {
+      if (start - window.start < window.size && size <= window.size - (start - window.start)) {
+        return &window;
+      }
+    }
+    return nullptr;
+  }
   bool look_up(Address start, uint64_t size, int protection);
+  bool prepare_pages(const Region& part, int protection);
+  void map_afresh(const Region& region, int protection);
   void record(Region region);
   void regions_changed();
   bool unpark(AddressRange range) { return parked_ && parked_->bring_back(range); }
@@ -95,6 +105,7 @@ class AddressSpace {
   Carrier::Handle carrier_;
   std::shared_ptr<const void> lineage_ = std::make_shared<char>();
   Regions regions_;
+  Pager pager_{*carrier_};
   uint64_t inherited_bytes_ = 0;
   uint64_t grown_bytes_ = 0;
   HostMappings host_mappings_;

@@ -7,6 +7,8 @@
 
 namespace understudy::runtime {
 
+class PagedContent;
+
 // None of this ever waits for the host: a host file is fetched whole before it is opened.
 class Content : public Object {
  public:
@@ -19,16 +21,14 @@ class Content : public Object {
   // Short only at the end of the file.
   virtual size_t read(uint64_t offset, MutableBytes into) const = 0;
 
-  // A host descriptor with the file's bytes and size, valid while this object lives. A MAP_SHARED
-  // mapping of it is coherent with the server's reads, writes and truncations, and the file system
-  // checkpoints its pages. The number is local: ask again after a restore.
+  // A host descriptor to map, valid while this object lives. The number is local: ask again after a
+  // restore. Checkpoints need save only the pages that the server wrote in a private mapping of it.
   virtual int descriptor() = 0;
-  // Must precede any shared mapping that has PROT_WRITE. False if there is not the room.
-  virtual bool allow_stores() { return true; }
-  // As msync.
-  virtual void sync(uint64_t /*offset*/, uint64_t /*length*/) {}
-  // True for host files. Then a MAP_PRIVATE mapping of descriptor() need save only the pages that
-  // the server wrote. Private mappings of other files must be copies, made with read().
+  // Null if the descriptor has the file's size and all of its bytes.
+  virtual PagedContent* paged() { return nullptr; }
+  // Only if it may be mapped shared and writable.
+  virtual void punch_hole(uint64_t offset, uint64_t length) = 0;
+  // True for host files, until the server changes them.
   virtual bool is_immutable() const = 0;
 
   virtual std::string path() const = 0;

@@ -14,6 +14,11 @@ MutableBytes writable(Address address, size_t size) {
   return {pointer_to(address), size};
 }
 
+bool is_paged(ByteView view) {
+  const auto start = reinterpret_cast<Address>(view.data());
+  return start < kGuestEnd && !view.empty() && current_space().is_paged(start, view.size());
+}
+
 std::string_view read_string(Address address, size_t limit, int too_long) {
   for (size_t length = 0; length < limit;) {
     const Address at = address + length;

@@ -15,6 +15,11 @@ namespace understudy::runtime::guest {
 ByteView readable(Address address, size_t size);
 MutableBytes writable(Address address, size_t size);
 
+// Whether any of a view lies in a file that is paged. Touching it may then use the volume, so
+// neither the volume nor a host call may be given it. The exception is a string or an attribute's
+// value, which the volume may read: so short a view is loaded when it is checked.
+bool is_paged(ByteView view);
+
 // Fails with `too_long` unless it ends within `limit` bytes, counting the NUL.
 std::string_view read_string(Address address, size_t limit = 4096, int too_long = ENAMETOOLONG);
 

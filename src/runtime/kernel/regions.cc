@@ -196,7 +196,7 @@ const std::shared_ptr<const RegionsSnapshot>& Regions::snapshot() const {
     }
     if (region.shared || region.untouched) continue;
     made.private_memory.push_back(
-        {region.range, region.maps_descriptor(), region.protection != PROT_NONE});
+        {region.range, static_cast<bool>(region.content), region.protection != PROT_NONE});
   }
   add_if_long(made.stack_spans, stacks);
   return snapshot_ = std::make_shared<const RegionsSnapshot>(std::move(made));

@@ -31,11 +31,14 @@ struct Region {
   uint64_t offset = 0;
   Ref<Object> file;  // What mmap was given, whose locks last as long as the mapping.
 
-  // The host maps the content's descriptor. Otherwise it holds any content as a copy.
-  bool maps_descriptor() const { return content && (shared || content->is_immutable()); }
-  bool is_copy() const { return content && !maps_descriptor(); }
-  // Counts against the memory limit. Stacks are mostly never touched, so they do not.
-  bool is_charged() const { return ((protection & PROT_WRITE) && kind != kStack) || is_copy(); }
+  PagedContent* paged() const { return content ? content->paged() : nullptr; }
+  bool stores_to_file() const { return shared && (protection & PROT_WRITE) && paged(); }
+  uint64_t offset_of(Address address) const { return offset + (address - range.start); }
+  // Counts against the memory limit. Stacks are mostly never touched, so they do not. Nor does a
+  // shared file, whose pages can leave memory.
+  bool is_charged() const {
+    return (protection & PROT_WRITE) && kind != kStack && !stores_to_file();
+  }
   // Counts against RLIMIT_DATA.
   bool is_data() const { return (protection & PROT_WRITE) && !shared && range.end != kStackTop; }
   // A stack or a guard, which the host can hold in one mapping with its like: see host_mappings.h.

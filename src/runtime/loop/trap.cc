@@ -43,6 +43,7 @@ constexpr uint64_t kResumeFlag = 1 << 16;
 
 Registers* schedule() {
   Registers& registers = or_fail([] { return &next_thread(); })->registers;
+  current_space().pager().expect_stores();
   if (!processor.holds_x87) {
     SavedState state = SavedState::from(registers);
     asm volatile("fxrstor64 %0"
@@ -105,6 +106,22 @@ bool touched_absent_stack(const siginfo_t& fault) {
          or_fail([&] { return current_space().bring_back_stack(address); });
 }
 
+// If so, it has the page now. The runtime's own copies to and from the server's memory fault too.
+bool touched_paged_file(const siginfo_t& signal, const ucontext_t& context, bool by_server) {
+  constexpr greg_t kWasPresent = 1;
+  constexpr greg_t kIsWrite = 2;
+  const auto address = reinterpret_cast<Address>(signal.si_addr);
+  if (signal.si_code != BUS_ADRERR || address >= kGuestEnd || !Carrier::self().space) return false;
+  const Region* const region = current_space().regions().find(address);
+  if (!region || !region->paged()) return false;
+  const greg_t error = context.uc_mcontext.gregs[REG_ERR];
+  const PageFault fault{address, (error & kIsWrite) != 0, (error & kWasPresent) != 0, by_server};
+  const int interrupted_errno = errno;
+  const bool served = or_fail([&] { return current_space().pager().serve(*region, fault); });
+  errno = interrupted_errno;
+  return served;
+}
+
 // Returns true if the server is to be abandoned where it is.
 bool answer_probe(Address address) {
   if (address >= kGuestEnd) return false;
@@ -153,6 +170,9 @@ extern "C" void understudy_handle_signal(int number, siginfo_t* info, ucontext_t
     if (!answer_probe(context->uc_mcontext.gregs[REG_RIP])) return;
   } else if (info->si_code <= 0) {
     return die_of(number);  // It was sent from outside.
+  } else if (number == SIGBUS &&
+             touched_paged_file(*info, *context, fs_base != processor.fs_base)) {
+    return;
   } else if (fs_base == processor.fs_base) {
     report_own_fault(number);
     return die_of(number);

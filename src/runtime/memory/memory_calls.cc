@@ -65,9 +65,6 @@ void attach_file(Thread& thread, int descriptor, uint64_t offset, Region& region
   if (!region.content) return;
   region.offset = offset;
   region.file = Ref<Object>(file);
-  if (region.shared && (region.protection & PROT_WRITE) && !region.content->allow_stores()) {
-    fail(ENOMEM);
-  }
 }
 
 // More of the same, after the end of `part`.
@@ -94,6 +91,11 @@ Result advise(AddressSpace& space, const Region& part, int advice) {
       if (part.locked) return -EINVAL;
       space.discard(part);
       if (part.content) prepare_code(space, part);
+      return 0;
+    case MADV_REMOVE:
+      if (!part.content || part.locked) return -EINVAL;
+      if (!part.shared || !part.may_write) return -EACCES;
+      part.content->punch_hole(part.offset, part.range.size());
       return 0;
     case MADV_DONTFORK:
       set_on_fork(space, part, Region::kDrop);
@@ -162,10 +164,7 @@ Result sys_mprotect(Thread& thread, Address start, uint64_t size, int protection
   AddressRange range = mapped_pages_at(thread, start, size);
   if (whole_stack && size != 0) range.start = space.regions().find(start)->range.start;
   for (Region& part : space.regions().within(range)) {
-    if (protection & PROT_WRITE) {
-      if (!part.may_write) return -EACCES;
-      if (part.shared && !part.content->allow_stores()) return -ENOMEM;
-    }
+    if ((protection & PROT_WRITE) && !part.may_write) return -EACCES;
     if (part.protection == protection) continue;
     Region changed = part;
     changed.protection = protection;
@@ -256,13 +255,11 @@ Result sys_mincore(Thread& thread, Address start, uint64_t size, Address residen
   return 0;
 }
 
+// The log has made every store durable already.
 Result sys_msync(Thread& thread, Address start, uint64_t size, int flags) {
   constexpr int kBoth = MS_ASYNC | MS_SYNC;
   if ((flags & ~(kBoth | MS_INVALIDATE)) || (flags & kBoth) == kBoth) return -EINVAL;
-  const AddressRange range = mapped_pages_at(thread, start, size);
-  for (const Region& part : space_of(thread).regions().within(range)) {
-    if (part.shared && part.may_write) part.content->sync(part.offset, part.range.size());
-  }
+  mapped_pages_at(thread, start, size);
   return 0;
 }
 

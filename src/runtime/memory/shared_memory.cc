@@ -1,5 +1,6 @@
 #include "runtime/memory/shared_memory.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include "base/files.h"
@@ -14,6 +15,11 @@ void SharedMemory::create(uint64_t size) {
 
 size_t SharedMemory::read(uint64_t offset, MutableBytes into) const {
   return read_at(memory_.get(), into, offset);
+}
+
+void SharedMemory::punch_hole(uint64_t offset, uint64_t length) {
+  must(fallocate(memory_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length),
+       "cannot free shared memory");
 }
 
 // The size, then pieces and their offsets, then an empty piece.

@@ -17,6 +17,7 @@ class SharedMemory : public Saved<SharedMemory, Content> {
   uint64_t size() const override { return size_; }
   size_t read(uint64_t offset, MutableBytes into) const override;
   int descriptor() override { return memory_.get(); }
+  void punch_hole(uint64_t offset, uint64_t length) override;
   bool is_immutable() const override { return false; }
   std::string path() const override { return "/dev/zero (deleted)"; }
   uint64_t inode_number() const override { return id(); }

@@ -1,0 +1,267 @@
+#include "runtime/kernel/paged_content.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "base/files.h"
+#include "runtime/carrier/page_map.h"
+#include "runtime/host/host.h"
+#include "volume/inode.h"
+
+namespace understudy::runtime {
+namespace {
+
+constexpr uint64_t kChunkSize = PagedContent::kChunkSize;
+// A cut writes this many back while the server waits.
+constexpr size_t kMostDirtyPages = 2048;
+
+size_t most_chunks() {
+  constexpr uint64_t kLargest = 4 * kGiB;
+  const uint64_t limit = memory_size();
+  return (limit == 0 ? kLargest : std::clamp(limit / 8, 8 * kMiB, kLargest)) / kChunkSize;
+}
+
+uint64_t chunk_start(uint64_t offset) {
+  return offset & -kChunkSize;
+}
+
+size_t page_in_chunk(uint64_t offset) {
+  return offset % kChunkSize / kPageSize;
+}
+
+AddressRange overlap(AddressRange one, AddressRange other) {
+  return {std::max(one.start, other.start), std::min(one.end, other.end)};
+}
+
+// Room for a part of one chunk, each byte in its own place.
+MutableBytes scratch(AddressRange part) {
+  static std::array<uint8_t, kChunkSize> bytes;
+  return MutableBytes(bytes).subspan(part.start % kChunkSize, part.size());
+}
+
+void resize(const Fd& memory, uint64_t size) {
+  must(ftruncate(memory.get(), size), "cannot size the memory for a mapped file");
+}
+
+// This takes them from every process, but for its private copies.
+void free_pages(const Fd& memory, AddressRange run) {
+  must(fallocate(memory.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, run.start, run.size()),
+       "cannot free the memory of a mapped file");
+}
+
+void for_each_chunk(auto& chunks, AddressRange range, const auto& visit) {
+  if (range.start >= range.end) return;
+  for (auto at = chunks.lower_bound(chunk_start(range.start));
+       at != chunks.end() && at->first < range.end; ++at) {
+    visit(at->second);
+  }
+}
+
+}  // namespace
+
+struct PagedContent::Cache {
+  template <Hook Chunk::*kHook>
+  using List = boost::intrusive::list<Chunk, boost::intrusive::constant_time_size<false>,
+                                      boost::intrusive::member_hook<Chunk, Hook, kHook>>;
+
+  // The oldest are first.
+  List<&Chunk::use_hook> by_use;
+  List<&Chunk::dirty_hook> dirty;
+  size_t chunks = 0;
+  size_t dirty_pages = 0;
+};
+
+PagedContent::Cache& PagedContent::cache() {
+  static auto& only = *new Cache;
+  return only;
+}
+
+PagedContent::Pages PagedContent::Chunk::overlapping(AddressRange range) const {
+  Pages pages;
+  range = overlap(range, {start, start + kChunkSize});
+  for (uint64_t at = page_floor(range.start); at < range.end; at += kPageSize) {
+    pages.set(page_in_chunk(at));
+  }
+  return pages;
+}
+
+PagedContent::~PagedContent() {
+  cache().chunks -= chunks_.size();
+}
+
+Fd PagedContent::make_memory(uint64_t size) {
+  Fd memory(must(memfd_create("mapping", MFD_CLOEXEC), "cannot make memory for a mapped file"));
+  resize(memory, size);
+  return memory;
+}
+
+// It never shrinks. That would take private copies of its pages from a checkpoint's frozen fork
+// too.
+int PagedContent::descriptor() {
+  if (!memory_) memory_ = make_memory(volume::kLargestFile);
+  return memory_.get();
+}
+
+void PagedContent::adopt(Fd memory) {
+  memory_ = std::move(memory);
+  resize(memory_, volume::kLargestFile);
+  free_pages(memory_, {0, volume::kLargestFile});
+}
+
+void PagedContent::make_room() {
+  while (cache().chunks >= most_chunks()) {
+    Chunk& oldest = cache().by_use.front();
+    PagedContent& file = *oldest.file;
+    file.write_back(oldest, oldest.watched);
+    file.drop(oldest, oldest.loaded);
+    file.chunks_.erase(uint64_t{oldest.start});
+    --cache().chunks;
+  }
+}
+
+AddressRange PagedContent::bring_in(uint64_t offset) {
+  const uint64_t start = chunk_start(offset);
+  if (!chunks_.contains(start)) {
+    make_room();
+    ++cache().chunks;
+  }
+  Chunk& chunk = chunks_[start];
+  chunk.file = this;
+  chunk.start = start;
+  chunk.use_hook.unlink();
+  cache().by_use.push_back(chunk);
+
+  const AddressRange whole{start, std::min(start + kChunkSize, page_ceiling(size()))};
+  const Pages missing = chunk.overlapping(whole) & ~chunk.loaded;
+  for_each_run(missing, start, [&](AddressRange run) {
+    read_stored(run.start, scratch(run));
+    write_at(descriptor(), scratch(run), run.start);
+  });
+  chunk.loaded |= missing;
+  return whole;
+}
+
+void PagedContent::watch(uint64_t offset, ByteView page) {
+  if (is_watched(offset)) return;
+  Chunk& chunk = chunks_.at(chunk_start(offset));
+  chunk.hashes[page_in_chunk(offset)] = hash_of(page, offset);
+  chunk.watched.set(page_in_chunk(offset));
+}
+
+bool PagedContent::is_watched(uint64_t offset) const {
+  const auto chunk = chunks_.find(chunk_start(offset));
+  return chunk != chunks_.end() && chunk->second.watched[page_in_chunk(offset)];
+}
+
+bool PagedContent::note(uint64_t offset, ByteView page) {
+  Chunk& chunk = chunks_.at(chunk_start(offset));
+  const uint64_t difference = page.empty() ? rehash(chunk, Pages().set(page_in_chunk(offset)))
+                                           : rehash(chunk, offset, page);
+  count_stores(difference);
+  return difference != 0;
+}
+
+// Both return the difference. The second leaves the pages in the scratch.
+uint64_t PagedContent::rehash(Chunk& chunk, uint64_t offset, ByteView page) {
+  const size_t index = page_in_chunk(offset);
+  const uint64_t hash = hash_of(page, offset);
+  const uint64_t difference = hash - std::exchange(chunk.hashes[index], hash);
+  if (difference != 0 && !chunk.dirty[index]) {
+    if (chunk.dirty.none()) cache().dirty.push_back(chunk);
+    chunk.dirty.set(index);
+    ++cache().dirty_pages;
+  }
+  return difference;
+}
+
+uint64_t PagedContent::rehash(Chunk& chunk, Pages pages) {
+  uint64_t difference = 0;
+  for_each_run(pages, chunk.start, [&](AddressRange run) {
+    read_at(memory_.get(), scratch(run), run.start);
+    for (uint64_t at = run.start; at < run.end; at += kPageSize) {
+      difference += rehash(chunk, at, scratch({at, at + kPageSize}));
+    }
+  });
+  return difference;
+}
+
+void PagedContent::mark_clean(Chunk& chunk, Pages pages) {
+  cache().dirty_pages -= (chunk.dirty & pages).count();
+  chunk.dirty &= ~pages;
+  if (chunk.dirty.none()) chunk.dirty_hook.unlink();
+}
+
+// What is written is hashed again, or a later store that undid a recent one would go unnoticed.
+void PagedContent::write_back(Chunk& chunk, Pages pages) {
+  count_stores(rehash(chunk, pages));
+  for_each_run(chunk.dirty, chunk.start,
+               [&](AddressRange run) { write_stored(run.start, scratch(run)); });
+  mark_clean(chunk, chunk.dirty);
+}
+
+void PagedContent::write_back() {
+  for (auto& [start, chunk] : chunks_) write_back(chunk, chunk.watched);
+}
+
+void PagedContent::write_back_all() {
+  while (!cache().dirty.empty()) {
+    Chunk& oldest = cache().dirty.front();
+    oldest.file->write_back(oldest, oldest.dirty);
+  }
+}
+
+void PagedContent::write_back_excess() {
+  while (cache().dirty_pages > kMostDirtyPages) {
+    Chunk& oldest = cache().dirty.front();
+    oldest.file->write_back(oldest, oldest.dirty);
+  }
+}
+
+void PagedContent::drop(Chunk& chunk, Pages pages) {
+  for_each_run(pages & chunk.loaded, chunk.start,
+               [&](AddressRange run) { free_pages(memory_, run); });
+  mark_clean(chunk, pages);
+  chunk.watched &= ~pages;
+  chunk.loaded &= ~pages;
+}
+
+void PagedContent::add_stores(uint64_t offset, MutableBytes bytes) const {
+  const AddressRange range{offset, offset + bytes.size()};
+  for_each_chunk(chunks_, range, [&](const Chunk& chunk) {
+    for_each_run(chunk.watched & chunk.overlapping(range), chunk.start, [&](AddressRange run) {
+      run = overlap(run, range);
+      read_at(memory_.get(), bytes.subspan(run.start - offset, run.size()), run.start);
+    });
+  });
+}
+
+// The change is no store, so it is kept out of the sum.
+void PagedContent::follow_bytes(uint64_t offset, ByteView bytes) {
+  const AddressRange range{offset, offset + bytes.size()};
+  for_each_chunk(chunks_, range, [&](Chunk& chunk) {
+    const Pages pages = chunk.loaded & chunk.overlapping(range);
+    count_stores(rehash(chunk, pages & chunk.watched));
+    for_each_run(pages, chunk.start, [&](AddressRange run) {
+      run = overlap(run, range);
+      write_at(memory_.get(), bytes.subspan(run.start - offset, run.size()), run.start);
+    });
+    rehash(chunk, pages & chunk.watched);
+  });
+}
+
+void PagedContent::follow_zeros(AddressRange range) {
+  static constexpr std::array<uint8_t, kPageSize> kZeros{};
+  const uint64_t first = std::min(page_ceiling(range.start), range.end);
+  const AddressRange whole{first, std::max(page_floor(range.end), first)};
+  follow_bytes(range.start, ByteView(kZeros).first(whole.start - range.start));
+  follow_bytes(whole.end, ByteView(kZeros).first(range.end - whole.end));
+  for_each_chunk(chunks_, whole, [&](Chunk& chunk) {
+    const Pages pages = chunk.overlapping(whole);
+    count_stores(rehash(chunk, pages & chunk.watched));
+    drop(chunk, pages);
+  });
+}
+
+}  // namespace understudy::runtime

@@ -1,0 +1,97 @@
+// A file whose pages are brought into memory when they are touched, and leave it again.
+//
+// All such files share one cache of a bounded size. What is in it differs between replicas, and so
+// does the moment at which a store is noticed or written back. None of that may show. So stores are
+// reported as a sum, over pages, of the hash after less the hash before: whatever lay between
+// cancels out.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <boost/intrusive/list.hpp>
+#include <map>
+
+#include "base/fd.h"
+#include "runtime/carrier/layout.h"
+#include "runtime/kernel/content.h"
+
+namespace understudy::runtime {
+
+// Offsets are the file's. Only watch() and note() may be given the server's memory.
+class PagedContent : public Content {
+ public:
+  // What is loaded and dropped together.
+  static constexpr uint64_t kChunkSize = 64 * kKiB;
+
+  ~PagedContent() override;
+
+  int descriptor() override;
+
+  // Brings in the chunk around `offset`, and returns as much of it as the file has.
+  AddressRange bring_in(uint64_t offset);
+
+  // A loaded page must be watched before it can be stored to. That ends if it leaves memory.
+  void watch(uint64_t offset, ByteView page);
+  bool is_watched(uint64_t offset) const;
+  // Looks for stores in a watched page, and says whether there were any. Given no view, it reads.
+  bool note(uint64_t offset, ByteView page = {});
+
+  virtual bool is_hole(uint64_t offset) const = 0;
+  virtual bool can_fill_holes(AddressRange range) const = 0;
+  // Whether or not there is room.
+  virtual void fill_hole(uint64_t offset) = 0;
+
+  // Both write back the stores that have been noted: all, or enough to keep a cut short.
+  static void write_back_all();
+  static void write_back_excess();
+
+  bool was_mapped_privately = false;  // In this run of the runtime. It only saves a search.
+
+ protected:
+  static Fd make_memory(uint64_t size);
+  // Empties memory that is mapped already, and pages the file there.
+  void adopt(Fd memory);
+
+  // Whole pages, as they were last written back.
+  virtual void read_stored(uint64_t offset, MutableBytes pages) const = 0;
+  virtual void write_stored(uint64_t offset, ByteView pages) = 0;
+  virtual void count_stores(uint64_t difference) = 0;
+
+  // Corrects bytes that were read from the stored file.
+  void add_stores(uint64_t offset, MutableBytes bytes) const;
+  // These follow a change to the stored file. Pages that are cleared whole leave memory.
+  void follow_bytes(uint64_t offset, ByteView bytes);
+  void follow_zeros(AddressRange range);
+  // Notes and writes back all stores. The derived class must, before it ends.
+  void write_back();
+
+ private:
+  using Pages = std::bitset<kChunkSize / kPageSize>;
+  using Hook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  struct Chunk {
+    PagedContent* file = nullptr;
+    uint64_t start = 0;
+    // Each is a subset of the one before.
+    Pages loaded, watched, dirty;
+    std::array<uint64_t, Pages().size()> hashes{};  // Of the watched pages, when last looked at.
+    Hook use_hook, dirty_hook;
+
+    Pages overlapping(AddressRange range) const;
+  };
+  struct Cache;
+
+  static Cache& cache();
+  static void make_room();
+  static uint64_t rehash(Chunk& chunk, uint64_t offset, ByteView page);
+  static void mark_clean(Chunk& chunk, Pages pages);
+  uint64_t rehash(Chunk& chunk, Pages pages);
+  void write_back(Chunk& chunk, Pages pages);
+  void drop(Chunk& chunk, Pages pages);
+
+  Fd memory_;
+  std::map<uint64_t, Chunk> chunks_;  // By their starts.
+};
+
+}  // namespace understudy::runtime

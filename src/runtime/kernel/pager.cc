@@ -1,0 +1,134 @@
+#include "runtime/kernel/pager.h"
+
+#include "runtime/carrier/host_memory.h"
+#include "runtime/kernel/paged_content.h"
+
+namespace understudy::runtime {
+namespace {
+
+// Protecting a page and opening it again costs about as much as this many hashes of it.
+constexpr uint32_t kMostIdleTurns = 16;
+constexpr size_t kMostOpenPages = 2048;
+
+// Those that may have stores that nobody has noted.
+auto& expecting = *new boost::intrusive::list<Pager, boost::intrusive::constant_time_size<false>>;
+
+ByteView page_at(Address address) {
+  return {pointer_to(address), kPageSize};
+}
+
+}  // namespace
+
+void Pager::attach(const Region& region) {
+  if (!faults_) faults_.emplace();
+  faults_->catch_in(region.range, region.stores_to_file());
+  // A page that came along through a fork or a move would not be protected.
+  if (region.stores_to_file()) {
+    expect_of_host(madvise(pointer_to(region.range.start), region.range.size(), MADV_DONTNEED) == 0,
+                   "page");
+  }
+  if (!region.shared) region.paged()->was_mapped_privately = true;
+}
+
+// The host stops catching faults in a mapping that moves, and in any that it then merges with.
+void Pager::move(Region region, Address to) {
+  detach(region.range);
+  faults_->stop_catching_in(region.range);
+  move_on_host(region.range.start, region.range.size(), to);
+  region.range = {to, to + region.range.size()};
+  attach(region);
+}
+
+void Pager::detach(AddressRange range) {
+  for (auto at = open_.lower_bound(range.start); at != open_.end() && at->first < range.end;) {
+    if (is_linked()) note(at->first, at->second);
+    at = open_.erase(at);
+  }
+  PagedContent::write_back_excess();
+}
+
+bool Pager::serve(const Region& region, const PageFault& fault) {
+  PagedContent& file = *region.paged();
+  const uint64_t offset = region.offset_of(page_floor(fault.address));
+  if (offset >= file.size()) return false;
+  const AddressRange chunk = file.bring_in(offset);
+  const Address shift = region.range.start - region.offset;
+  const AddressRange window{std::max(chunk.start, region.offset) + shift,
+                            std::min(chunk.end + shift, region.range.end)};
+  if (!fault.was_shown) {
+    faults_->show(window);
+    if (region.stores_to_file()) faults_->set_protected(window, true);
+  }
+  return !fault.is_store || !region.stores_to_file() || open(region, fault, window.end);
+}
+
+// A hole is never open, so every replica fills it at the same store.
+bool Pager::open(const Region& region, const PageFault& fault, Address limit) {
+  PagedContent& file = *region.paged();
+  const Address page = page_floor(fault.address);
+  if (const uint64_t offset = region.offset_of(page); file.is_hole(offset)) {
+    if (fault.by_server && !file.can_fill_holes({offset, offset + kPageSize})) return false;
+    file.fill_hole(offset);
+  }
+  AddressRange run{page, page + kPageSize};
+  if (open_.contains(page - kPageSize) && open_.contains(page - 2 * kPageSize)) {
+    while (run.end < limit && !file.is_hole(region.offset_of(run.end))) run.end += kPageSize;
+  }
+  if (open_.size() >= kMostOpenPages) {
+    close_idle(0);
+    PagedContent::write_back_excess();
+  }
+  for (Address at = run.start; at < run.end; at += kPageSize) {
+    file.watch(region.offset_of(at), page_at(at));
+    open_[at] = {&file, region.offset_of(at)};
+  }
+  faults_->set_protected(run, false);
+  expect_stores();
+  return true;
+}
+
+void Pager::enlist() {
+  expecting.push_back(*this);
+}
+
+// A page that is no longer watched has left memory, and its stores were noted then.
+bool Pager::note(Address address, const OpenPage& page) const {
+  return page.file->is_watched(page.offset) &&
+         page.file->note(page.offset,
+                         &carrier_ == &Carrier::self() ? page_at(address) : ByteView());
+}
+
+void Pager::close_idle(uint32_t most_turns) {
+  AddressRange run;
+  const auto protect_run = [&] {
+    if (run.size() != 0) faults_->set_protected(run, true);
+  };
+  for (auto at = open_.begin(); at != open_.end();) {
+    auto& [address, page] = *at;
+    page.idle_turns = note(address, page) ? 0 : page.idle_turns + 1;
+    if (page.idle_turns < most_turns) {
+      ++at;
+      continue;
+    }
+    if (address != run.end) {
+      protect_run();
+      run.start = address;
+    }
+    run.end = address + kPageSize;
+    at = open_.erase(at);
+  }
+  protect_run();
+}
+
+void Pager::find_stores() {
+  for (Pager& pager : expecting) pager.close_idle(kMostIdleTurns);
+}
+
+void Pager::end_turn() {
+  if (expecting.empty()) return;
+  find_stores();
+  expecting.clear();
+  PagedContent::write_back_excess();
+}
+
+}  // namespace understudy::runtime

@@ -39,7 +39,7 @@ Bytes program_of(ByteView text) {
 
 std::vector<uint64_t> found_in(const Bytes& bytes) {
   CodeFile file = as_code(bytes);
-  return find_unsteady(file);
+  return find_unsteady(file).certain;
 }
 
 TEST(Finder, FollowsBranchesAndCallsButNotIntoData) {
@@ -84,7 +84,7 @@ TEST(Finder, FindsNothingInRandomTables) {
 TEST(Finder, PassesOverOpenSslsTables) {
   const Bytes library = read_library("libcrypto.so.3");
   CodeFile file = as_code(library);
-  const std::vector<uint64_t> found = find_unsteady(file);
+  const std::vector<uint64_t> found = find_unsteady(file).certain;
   std::vector<uint64_t> in_functions;
   file.for_each_function([&](Span function) {
     const uint64_t start = file.offset_of(function.start);

@@ -34,6 +34,11 @@ asm(R"(
   case_of_the_switch:
     ask_name
     .cfi_endproc
+    .balign 4096
+  .Lname_that_nothing_leads_to:
+    mov $39, %eax
+    syscall
+    ask_name
   operand_like_cpuid:
     .cfi_startproc
     mov $0xa20fa20f, %eax
@@ -42,6 +47,11 @@ asm(R"(
     cpuid
     ret
     .cfi_endproc
+    .popsection
+
+    .pushsection .data
+  name_through_a_pointer:
+    .quad .Lname_that_nothing_leads_to
     .popsection
 
     .pushsection .rodata
@@ -61,6 +71,7 @@ extern "C" {
 uint32_t name_without_unwind_information();
 uint32_t name_from_a_switch(const void* target);
 uint32_t operand_like_cpuid();
+extern uint32_t (*name_through_a_pointer)();
 extern const char case_of_the_switch[], table_among_code[], table_in_a_function[];
 extern const char generated_name[], generated_flags[], generated_end[];
 }
@@ -102,6 +113,13 @@ TEST(Processor, ShowsItsProfileHoweverTheCodeIsReached) {
   expect_shown(name_without_unwind_information());
   expect_shown(name_from_a_switch(case_of_the_switch));
   EXPECT_FALSE(is_hosted() && __builtin_cpu_supports("avx512f"));
+}
+
+TEST(Processor, ShowsItsProfileToCodeThatOnlyRunningCanFind) {
+  for (int round = 0; round < 5; ++round) {
+    expect_shown(name_through_a_pointer());
+    let_others_block();
+  }
 }
 
 TEST(Processor, StillDoesAfterTheCodeIsReadAfresh) {

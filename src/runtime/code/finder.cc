@@ -60,11 +60,15 @@ class Finder {
  public:
   explicit Finder(CodeFile& file) : file_(file) {}
 
-  std::vector<uint64_t> run() {
+  Findings run() {
     collect_suspects();
     if (!suspects_.empty()) judge_by_unwind_information();
     if (!suspects_.empty()) judge_by_references();
-    std::ranges::sort(found_);
+    for (const uint64_t suspect : suspects_) {
+      if (looks_like_cpuid(suspect)) found_.doubtful.push_back(file_.offset_of(suspect));
+    }
+    std::ranges::sort(found_.certain);
+    std::ranges::sort(found_.doubtful);
     return std::move(found_);
   }
 
@@ -74,6 +78,11 @@ class Finder {
     std::vector<std::pair<uint64_t, bool>> verdicts;  // Each suspect, and whether it is real.
     bool jumps_indirectly = false;
     bool refers_to_itself = false;
+  };
+
+  struct Approaches {
+    bool arrive = false;  // At the opcode of an instruction.
+    bool pass = false;
   };
 
   // Where a function may start, and the call or jump that says so. Zero if the file itself does.
@@ -156,7 +165,7 @@ class Finder {
   void accept(Walk walk) {
     std::ranges::sort(walk.verdicts);
     for (const auto& [address, real] : walk.verdicts) {
-      if (suspects_.erase(address) && real) found_.push_back(file_.offset_of(address));
+      if (suspects_.erase(address) && real) found_.certain.push_back(file_.offset_of(address));
     }
   }
 
@@ -211,23 +220,34 @@ class Finder {
     return starts;
   }
 
-  // An instruction starts within any 15 bytes of code. So if decoding from each of 15 bytes further
-  // back either fails or arrives at this opcode, then the code does.
-  bool is_opcode(uint64_t address) {
+  // Decodes up to the address from each of 15 bytes further back. If those are code, then an
+  // instruction starts among them, so one of these runs is the processor's own.
+  Approaches approach(uint64_t address) {
     constexpr uint64_t kRunUp = 64;
     const uint64_t first = file_.in_text(address - kRunUp) ? address - kRunUp : address;
     file_.bytes_at(first, 2 * kRunUp, kCodeWindow);
-    bool arrived = false;
+    Approaches runs;
     for (uint64_t start = first; start < first + kLongestInstruction && start <= address; ++start) {
       uint64_t at = start;
       std::optional<Instruction> instruction;
       while ((instruction = decode_at(at)) && at + instruction->size <= address) {
         at += instruction->size;
       }
-      if (instruction && at + instruction->prefixes != address) return false;
-      arrived |= instruction.has_value();
+      if (instruction) (at + instruction->prefixes == address ? runs.arrive : runs.pass) = true;
     }
-    return arrived;
+    return runs;
+  }
+
+  bool is_opcode(uint64_t address) {
+    const Approaches runs = approach(address);
+    return runs.arrive && !runs.pass;
+  }
+
+  bool looks_like_cpuid(uint64_t address) {
+    const auto found = decode_unsteady(file_.bytes_at(address, kLongestInstruction, kCodeWindow));
+    if (!found || found->kind != Unsteady::kCpuid) return false;
+    const Approaches runs = approach(address);
+    return (runs.arrive || !runs.pass) && follow_nearby(address);
   }
 
   std::optional<Walk> follow_nearby(uint64_t start) {
@@ -250,13 +270,13 @@ class Finder {
 
   CodeFile& file_;
   std::set<uint64_t> suspects_;  // Addresses of escape bytes that have yet to be judged.
-  std::vector<uint64_t> found_;
+  Findings found_;
   size_t decoded_ = 0;
 };
 
 }  // namespace
 
-std::vector<uint64_t> find_unsteady(CodeFile& file) {
+Findings find_unsteady(CodeFile& file) {
   return Finder(file).run();
 }
 

@@ -2,8 +2,7 @@
 //
 // Their bytes also occur inside other instructions, and in tables that lie among the code. So a
 // place counts only if following the code leads to it, from the start of a function, and nothing on
-// any path from that start is other than a program's instruction. What is in doubt is left out.
-// See journal/processor.md.
+// any path from that start is other than a program's instruction. See journal/processor.md.
 #pragma once
 
 #include <vector>
@@ -12,7 +11,14 @@
 
 namespace understudy::runtime::code {
 
-// The offsets in the file of their escape bytes, in order. It depends on the file's bytes alone.
-std::vector<uint64_t> find_unsteady(CodeFile& file);
+// Offsets in the file of escape bytes, in order.
+struct Findings {
+  std::vector<uint64_t> certain;
+  // What looks like a cpuid, but nothing is known to lead to it. Only running it can tell.
+  std::vector<uint64_t> doubtful;
+};
+
+// It depends on the file's bytes alone.
+Findings find_unsteady(CodeFile& file);
 
 }  // namespace understudy::runtime::code

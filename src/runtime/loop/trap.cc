@@ -19,8 +19,8 @@
 #include "runtime/kernel/run_queue.h"
 #include "runtime/loop/instructions.h"
 #include "runtime/loop/scheduler.h"
-#include "runtime/memory/generated_code.h"
 #include "runtime/memory/patch.h"
+#include "runtime/memory/stepping.h"
 #include "runtime/process/signal_delivery.h"
 
 extern "C" {
@@ -179,7 +179,7 @@ extern "C" void understudy_handle_signal(int number, siginfo_t* info, ucontext_t
   } else if (number == SIGSEGV && touched_absent_stack(*info)) {
     return;
   }
-  if (or_fail([&] { return step_generated_code(*info, *context); })) return;
+  if (or_fail([&] { return step_watched_code(*info, *context); })) return;
   save_context(*context, *processor.registers);
   last_signal = *info;
   understudy_switch_stack([] {

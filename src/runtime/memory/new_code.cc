@@ -6,30 +6,30 @@
 #include "runtime/code/unsteady.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/kernel/address_space.h"
-#include "runtime/memory/generated_code.h"
+#include "runtime/memory/stepping.h"
 
 namespace understudy::runtime {
 namespace {
-
-using Offsets = std::vector<uint64_t>;
 
 constexpr size_t kMostRemembered = 1024;
 
 // By the id of the node, which outlives its mappings. A restored replica has forgotten these, so
 // the search must not be charged for.
-auto& searched_files = *new std::map<uint64_t, Offsets>;
+auto& searched_files = *new std::map<uint64_t, code::Findings>;
 
 code::CodeFile as_code(const Content& content) {
   return code::CodeFile(
       [&content](uint64_t offset, MutableBytes into) { return content.read(offset, into); });
 }
 
-Offsets search(const Content& content) {
+code::Findings search(const Content& content) {
   code::CodeFile file = as_code(content);
   return code::find_unsteady(file);
 }
 
-Offsets unsteady_in(const Content& content) {
+code::Findings unsteady_in(const Region& region) {
+  if (!region.content || region.shared) return {};
+  const Content& content = *region.content;
   const auto* mapping = dynamic_cast<const fs::Mapping*>(&content);
   if (!mapping || !content.is_immutable()) return search(content);
   const uint64_t id = mapping->node().id();
@@ -41,8 +41,7 @@ Offsets unsteady_in(const Content& content) {
 }
 
 // The server may have written to its copy. A page's marks are made together, at the price of one.
-void mark(AddressSpace& space, const Region& part) {
-  const Offsets offsets = unsteady_in(*part.content);
+void mark(AddressSpace& space, const Region& part, const std::vector<uint64_t>& offsets) {
   const auto address_of = [&](uint64_t offset) { return part.range.start + offset - part.offset; };
   auto next = std::ranges::lower_bound(offsets, part.offset);
   const auto last = std::ranges::lower_bound(offsets, part.offset + part.range.size());
@@ -73,21 +72,27 @@ bool is_code(const Region& region) {
   return (region.protection & PROT_EXEC) && region.kind == Region::kPlain;
 }
 
-void watch_if_generated(const Region& region) {
-  if ((region.protection & PROT_WRITE) || !is_from_program(region)) watch_generated_code(region);
+void watch(const Region& region, const std::vector<uint64_t>& doubtful) {
+  if ((region.protection & PROT_WRITE) || !is_from_program(region)) return watch_code(region);
+  for (const uint64_t offset : doubtful) {
+    if (offset - region.offset >= region.range.size()) continue;
+    watch_page(region, page_floor(region.range.start + offset - region.offset));
+  }
 }
 
 }  // namespace
 
 void prepare_code(AddressSpace& space, const Region& part) {
   if (!is_code(part)) return;
-  if (part.content && !part.shared) mark(space, part);
-  watch_if_generated(part);
+  const code::Findings found = unsteady_in(part);
+  mark(space, part, found.certain);
+  watch(part, found.doubtful);
 }
 
 void prepare_restored_code(AddressSpace& space) {
+  if (host_traps_cpuid()) return;
   for (const auto& [start, region] : space.regions().all()) {
-    if (is_code(region)) watch_if_generated(region);
+    if (is_code(region)) watch(region, unsteady_in(region).doubtful);
   }
 }
 

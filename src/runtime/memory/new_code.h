@@ -2,8 +2,8 @@
 //
 // In programs and libraries the unsteady instructions (code/unsteady.h) are marked, so that they
 // fault. That is done on every host alike, even one that could trap cpuid, so the marks are
-// ordinary server memory, saved in checkpoints. The file itself is unchanged. All other code is
-// left to generated_code.h.
+// ordinary server memory, saved in checkpoints. The file itself is unchanged. What cannot be
+// marked is left to stepping.h.
 #pragma once
 
 #include "runtime/kernel/regions.h"

@@ -5,6 +5,7 @@
 
 #include "runtime/kernel/address_space.h"
 #include "runtime/memory/allowance.h"
+#include "runtime/memory/stepping.h"
 
 namespace understudy::runtime {
 namespace {
@@ -56,7 +57,11 @@ class Code {
     add({0x65, 0xff, 0x24, 0x25, 0, 0, 0, 0});  // jmp *%gs:0
   }
 
-  void install(AddressSpace& space) const { space.overwrite_code(start_, bytes_); }
+  void install(AddressSpace& space) const {
+    space.overwrite_code(start_, bytes_);
+    keep_watching(page_floor(start_));
+    keep_watching(page_floor(start_ + bytes_.size() - 1));
+  }
 
  private:
   Address start_;

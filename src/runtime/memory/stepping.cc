@@ -1,4 +1,4 @@
-#include "runtime/memory/generated_code.h"
+#include "runtime/memory/stepping.h"
 
 #include <asm/prctl.h>
 #include <sys/syscall.h>
@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "runtime/carrier/host_memory.h"
+#include "runtime/code/decoder.h"
 #include "runtime/kernel/address_space.h"
 
 namespace understudy::runtime {
@@ -17,6 +19,7 @@ constexpr int64_t kStepsPerEntry = 4;  // What changing the protection twice cos
 // Steps come back at this rate, for code that is made later. It holds them to 0.3% of the time.
 constexpr auto kTimePerStep = std::chrono::milliseconds(1);
 constexpr uint64_t kMostSearched = kMiB;
+constexpr size_t kMostPages = 16;  // Each splits a mapping on the host.
 
 constexpr greg_t kTrapFlag = 0x100;
 constexpr greg_t kWasFetch = 0x10;  // In a page fault's error code.
@@ -28,16 +31,28 @@ constinit thread_local struct {
   bool host_traps = false;
   int64_t steps_left = kMostSteps;
   std::chrono::steady_clock::time_point topped_up;
-  // The region that is being stepped through, if any.
+  std::array<Address, kMostPages> pages{};
+  size_t page_count = 0;
+  // The region or page that is being stepped through, if any.
   AddressRange range;
   int protection = PROT_NONE;
   bool pushed_flags = false;
 } watch;
 
-// If the host refuses to withhold it, digests are left to catch what comes of that.
-void allow_execution(AddressRange range, int protection, bool allowed) {
-  mprotect(pointer_to(range.start), range.size(),
-           PROT_READ | (allowed ? protection : protection & ~PROT_EXEC));
+// If the host refuses, digests are left to catch what comes of that.
+void withhold_execution(AddressRange range, int protection) {
+  if (watch.steps_left <= 0) return;
+  mprotect(pointer_to(range.start), range.size(), PROT_READ | (protection & ~PROT_EXEC));
+}
+
+void top_up() {
+  const int64_t earned = (std::chrono::steady_clock::now() - watch.topped_up) / kTimePerStep;
+  watch.topped_up += earned * kTimePerStep;
+  watch.steps_left = std::min(kMostSteps, watch.steps_left + earned);
+}
+
+bool is_watched(Address page) {
+  return std::count(watch.pages.begin(), watch.pages.begin() + watch.page_count, page) != 0;
 }
 
 bool may_hold_cpuid(const Region& region) {
@@ -55,13 +70,15 @@ bool starts_with(Address address, std::string_view code) {
 
 void stop_stepping(gregset_t& registers) {
   registers[REG_EFL] &= ~kTrapFlag;
-  if (watch.steps_left > 0) allow_execution(watch.range, watch.protection, false);
+  withhold_execution(watch.range, watch.protection);
   watch.range = {};
 }
 
 bool take_step(siginfo_t& signal, gregset_t& registers) {
   const auto next = static_cast<Address>(registers[REG_RIP]);
-  const bool inside = next - watch.range.start < watch.range.size();
+  // The first instruction may begin just before the range.
+  const bool inside =
+      next + code::kLongestInstruction > watch.range.start && next < watch.range.end;
   if (inside && starts_with(next, kCpuid)) {
     watch.steps_left = kMostSteps;
     stop_stepping(registers);
@@ -93,29 +110,45 @@ void trap_cpuid() {
   watch.host_traps = syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0) == 0;
 }
 
-void watch_generated_code(const Region& region) {
-  if (watch.host_traps || !may_hold_cpuid(region)) return;
-  const int64_t earned = (std::chrono::steady_clock::now() - watch.topped_up) / kTimePerStep;
-  watch.topped_up += earned * kTimePerStep;
-  watch.steps_left = std::min(kMostSteps, watch.steps_left + earned);
-  if (watch.steps_left > 0) allow_execution(region.range, region.protection, false);
+bool host_traps_cpuid() {
+  return watch.host_traps;
 }
 
-bool step_generated_code(siginfo_t& signal, ucontext_t& context) {
+void watch_code(const Region& region) {
+  if (watch.host_traps || !may_hold_cpuid(region)) return;
+  top_up();
+  withhold_execution(region.range, region.protection);
+}
+
+void watch_page(const Region& region, Address page) {
+  if (watch.host_traps) return;
+  if (!is_watched(page)) {
+    if (watch.page_count == kMostPages) return;
+    watch.pages[watch.page_count++] = page;
+  }
+  top_up();
+  withhold_execution({page, page + kPageSize}, region.protection);
+}
+
+void keep_watching(Address page) {
+  if (is_watched(page)) watch_page(*current_space().regions().find(page), page);
+}
+
+bool step_watched_code(siginfo_t& signal, ucontext_t& context) {
   if (watch.host_traps) return false;
   gregset_t& registers = context.uc_mcontext.gregs;
   const bool stepping = watch.range.size() != 0;
   if (const Region* region = withheld_region(signal, registers)) {
-    allow_execution(region->range, region->protection, true);
-    // One instruction may lie in two regions, and the server may be stepping by itself.
+    const Address page = page_floor(reinterpret_cast<Address>(signal.si_addr));
+    const AddressRange range =
+        is_watched(page) ? AddressRange{page, page + kPageSize} : region->range;
+    protect_on_host(range, region->protection);
+    // One instruction may lie in two ranges, and the server may be stepping by itself.
     if (registers[REG_EFL] & kTrapFlag) return true;
-    watch.range = region->range;
+    watch.range = range;
     watch.protection = region->protection;
     watch.steps_left -= kStepsPerEntry;
-    if (static_cast<Address>(registers[REG_RIP]) >= watch.range.start)
-      return take_step(signal, registers);
-    watch.range = {};
-    return true;
+    return take_step(signal, registers);
   }
   if (!stepping) return false;
   if (signal.si_signo == SIGTRAP && signal.si_code == TRAP_TRACE) {

@@ -116,6 +116,20 @@ std::vector<AddressRange> Arena::take_unused() {
   return ranges;
 }
 
+size_t Arena::resident_bytes() {
+  std::unique_lock guard(lock_);
+  const AddressRange used{start_, page_ceiling(start_ + used_)};
+  guard.unlock();
+  std::array<uint8_t, 16 * kKiB> resident;
+  size_t pages = 0;
+  for (Address at = used.start; at < used.end; at += resident.size() * kPageSize) {
+    const size_t count = std::min(resident.size(), (used.end - at) / kPageSize);
+    if (mincore(pointer_to(at), count * kPageSize, resident.data()) != 0) continue;
+    pages += std::count(resident.begin(), resident.begin() + count, 1);
+  }
+  return pages * kPageSize;
+}
+
 void Arena::sweep() {
   for (const AddressRange gap : merge_neighbours(take_unused())) {
     if (gap.size() >= kLeastGapToEmpty) {

@@ -39,6 +39,8 @@ class Arena {
   void* take(uint32_t size_class);
   void give_back(void* block, uint32_t size_class);
   void sweep();
+  // How much of the host's memory it holds.
+  size_t resident_bytes();
 
  private:
   // The first bytes of a free block or a gap.

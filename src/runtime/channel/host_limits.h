@@ -8,14 +8,14 @@ namespace understudy::runtime {
 
 // Of vm.max_map_count, for the runtime's own mappings and for its room to manoeuvre.
 inline constexpr uint64_t kReservedMappings = 8192;
+inline constexpr uint64_t kMostProcesses = 16384;
 
 // The defaults hold until a log says otherwise.
 struct HostLimits {
   uint64_t mappings = 65530 - kReservedMappings;  // For each process; see Regions::mapping_cost().
-  uint64_t processes = 16384;
+  uint64_t processes = kMostProcesses;
   uint64_t mapped_objects = 65536;  // Files and shared memories, each of which takes a descriptor.
-  uint64_t largest_shared_memory = UINT64_MAX;
-  uint64_t memory = UINT64_MAX;  // In real use, by all processes and by the runtime for them.
+  uint64_t memory = UINT64_MAX;     // In real use, by all processes and by the runtime for them.
   uint64_t machine_memory =
       16 * kGiB;  // What the server is told that it has, if it has no `memory_limit`.
   bool may_swap = false;

@@ -6,6 +6,7 @@
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/memory_room.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -97,7 +98,10 @@ Result set_lock(Thread& thread, OpenFile& file, const RangeLock& wanted, bool wa
     thread.call.file = Ref<Object>(&file);
     return wait_for_range(thread, locks, wanted.owner.process, held->owner.process);
   }
-  if (wanted.type != LockType::kNone && locks.range_count() >= kMostRangesPerFile) return -ENOLCK;
+  if (wanted.type != LockType::kNone &&
+      (locks.range_count() >= kMostRangesPerFile || !may_make_objects())) {
+    return -ENOLCK;
+  }
   locks.set_range(wanted);
   return 0;
 }

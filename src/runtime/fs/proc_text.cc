@@ -76,7 +76,7 @@ std::string describe_memory(const Viewing&) {
   return fmt::format(
       "MemTotal: {0} kB\nMemFree: {0} kB\nMemAvailable: {0} kB\nBuffers: 0 kB\nCached: 0 kB\n"
       "SwapTotal: 0 kB\nSwapFree: 0 kB\n",
-      host.server.memory_limit / kKiB);
+      memory_size() / kKiB);
 }
 
 std::string describe_system(const Viewing&) {
@@ -167,7 +167,7 @@ std::string describe_state_briefly(const Viewing& view) {
       "{} ({}) {} {} {} {} 0 -1 0 0 0 0 0 {} 0 0 0 20 {} {} 0 {} {} {} {} 0 0 {} 0 0 0 0 0 0 0 0 0 "
       "{} 0 0 0 0 0 0 0 0 0 {} {} {} {} 0\n",
       id_of(view), name_of(view), state_of(view).front(), process.parent, process.group,
-      process.session, host.clocks.busy() / kTick, process.niceness, process.threads.size(),
+      process.session, process.busy / kTick, process.niceness, process.threads.size(),
       process.started / kTick, size_of(process), resident_size_of(process) / kPageSize,
       process.limits[RLIMIT_RSS].soft, image.stack, process.exit_signal, image.arguments,
       image.environment, image.environment, image.environment_end);

@@ -4,6 +4,7 @@
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/epoll.h"
 #include "runtime/kernel/guest.h"
+#include "runtime/kernel/memory_room.h"
 #include "runtime/kernel/signals.h"
 
 namespace understudy::runtime {
@@ -51,7 +52,10 @@ Result sys_epoll_ctl(Thread& thread, int epoll_fd, int operation, int fd, Addres
   }
 
   Interest* const interest = epoll.find(*file, fd);
-  if (operation == EPOLL_CTL_ADD) return interest ? -EEXIST : epoll.add(thread, *file, fd, event);
+  if (operation == EPOLL_CTL_ADD) {
+    if (interest) return -EEXIST;
+    return may_make_objects() ? epoll.add(thread, *file, fd, event) : -ENOMEM;
+  }
   if (operation != EPOLL_CTL_MOD && operation != EPOLL_CTL_DEL) return -EINVAL;
   if (interest == nullptr) return -ENOENT;
   if (operation == EPOLL_CTL_DEL) {

@@ -13,6 +13,7 @@
 #include "runtime/io/transfer.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
+#include "runtime/kernel/memory_room.h"
 
 namespace understudy::runtime {
 namespace {
@@ -96,6 +97,7 @@ class PipeEnd : public Saved<PipeEnd, File> {
       return -EPIPE;
     }
     if (pipe_->room() < std::min<size_t>(from.size(), PIPE_BUF)) return -EAGAIN;
+    if (!may_buffer(pipe_->bytes.size() + from.size())) return -ENOMEM;
     const size_t count = pipe_->bytes.push(from, pipe_->room());
     pipe_->reading.notify(kReadable);
     return static_cast<Result>(count);

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "runtime/kernel/guest.h"
+#include "runtime/kernel/memory_room.h"
 #include "runtime/kernel/process.h"
 
 namespace understudy::runtime {
@@ -75,6 +76,7 @@ File& file_for_call(Thread& thread, int descriptor) {
 }
 
 bool has_free_descriptor(Thread& thread) {
+  if (!may_make_objects()) fail(ENFILE);
   return is_within_limit(*thread.process, thread.process->descriptors.lowest_free());
 }
 
@@ -82,6 +84,7 @@ Result install_file(Thread& thread, Ref<File> file, bool close_on_exec, int leas
   DescriptorTable& table = thread.process->descriptors;
   const int descriptor = table.lowest_free(least);
   if (!is_within_limit(*thread.process, descriptor)) return -EMFILE;
+  if (!may_make_objects()) return -ENFILE;
   table.put(descriptor, std::move(file), close_on_exec);
   return descriptor;
 }
@@ -94,6 +97,7 @@ Result install_pair(Thread& thread, Ref<File> first, Ref<File> second, bool clos
   const int lowest = table.lowest_free();
   const Pair pair{lowest, table.lowest_free(lowest + 1)};
   if (!is_within_limit(*thread.process, pair[1])) return -EMFILE;
+  if (!may_make_objects()) return -ENFILE;
   table.put(pair[0], std::move(first), close_on_exec);
   table.put(pair[1], std::move(second), close_on_exec);
   guest::write(descriptors, pair);

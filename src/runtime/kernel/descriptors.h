@@ -52,7 +52,7 @@ File* find_file_or_path(Thread& thread, int descriptor);
 // the descriptor has been closed and reused. Fails with EBADF.
 File& file_for_call(Thread& thread, int descriptor);
 
-// False if install_file() would return -EMFILE.
+// False if install_file() would return -EMFILE. Fails with ENFILE if it would return that.
 bool has_free_descriptor(Thread& thread);
 // Returns the new descriptor.
 Result install_file(Thread& thread, Ref<File> file, bool close_on_exec, int least = 0);

@@ -6,7 +6,7 @@
 namespace understudy::runtime {
 namespace {
 
-constexpr uint64_t kMarginShare = 8;
+constexpr uint64_t kMostKeptFree = 2 * kGiB;
 
 uint64_t estimated_use() {
   const auto mapped = static_cast<int64_t>(AddressSpace::grown_bytes_of_all());
@@ -28,8 +28,11 @@ bool server_may_grow_by(uint64_t bytes) {
 }
 
 bool may_make_objects() {
+  // The limit is half of what the machines have.
+  const uint64_t limit = host.limits.memory;
+  const uint64_t margin = limit - std::min(limit / 2, kMostKeptFree);
   const uint64_t use = estimated_use();
-  return is_within_limit(use - use / kMarginShare);
+  return is_within_limit(use - std::min(use, margin));
 }
 
 }  // namespace understudy::runtime

@@ -9,10 +9,14 @@
 
 namespace understudy::runtime {
 
-// Both tell the operator of a refusal.
+// All tell the operator of a refusal.
 bool server_may_grow_by(uint64_t bytes);
-// For threads, descriptors, buffers and the like. They have a margin, so that a server which has
-// been refused memory can still report it and save its files.
+// For threads, descriptors, locks and the like. They are refused only when the machines are nearly
+// full, so that a server which cannot grow can still serve and save its files.
 bool may_make_objects();
+// For a pipe or a socket that would hold that much. A wake-up always fits.
+inline bool may_buffer(uint64_t bytes) {
+  return bytes <= 4096 || may_make_objects();
+}
 
 }  // namespace understudy::runtime

@@ -63,6 +63,7 @@ struct Process {
   DescriptorTable descriptors;
   FileContext fs;
   std::shared_ptr<AddressSpace> memory;  // Shared with the parent between vfork and exec.
+  Duration busy{};                       // Its part of Clocks::busy().
   std::map<Pid, std::unique_ptr<Thread>> threads;
 
   std::array<SignalAction, kLastSignal + 1> actions{};
@@ -83,7 +84,7 @@ struct Process {
 
   void fields(auto& archive) {
     archive(pid, parent, group, session, job, started, image, limits, niceness, dumpable,
-            no_new_privileges, descriptors, fs, actions, signals, signal_arrived, children,
+            no_new_privileges, descriptors, fs, busy, actions, signals, signal_arrived, children,
             child_changed, exit_signal, parent_death_signal, holds_parent, has_executed, stopped,
             fatal_signal, last_user, unreported_change, exit_status);
   }

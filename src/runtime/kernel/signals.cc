@@ -6,6 +6,7 @@
 
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/memory_room.h"
 #include "runtime/kernel/run_queue.h"
 
 namespace understudy::runtime {
@@ -156,7 +157,7 @@ bool is_ignored(const Process& process, int number) {
 }
 
 bool is_full(const PendingSignals& pending) {
-  return pending.queue.size() >= kMostQueued;
+  return pending.queue.size() >= kMostQueued || !may_make_objects();
 }
 
 bool is_orphaned(Pid group) {

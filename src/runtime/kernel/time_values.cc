@@ -1,6 +1,8 @@
 #include "runtime/kernel/time_values.h"
 
 #include "runtime/host/host.h"
+#include "runtime/kernel/process.h"
+#include "runtime/kernel/run_queue.h"
 
 namespace understudy::runtime {
 namespace {
@@ -35,7 +37,7 @@ Duration read_clock(int clock) {
       return host.clocks.monotonic();
     default:
       if (!counts_processor_time(clock)) fail(EINVAL);
-      return host.clocks.busy();
+      return run_queue.running->process->busy;
   }
 }
 

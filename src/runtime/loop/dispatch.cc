@@ -15,6 +15,7 @@
 #include "runtime/memory/calls.h"
 #include "runtime/process/calls.h"
 #include "runtime/process/exec.h"
+#include "runtime/process/resource_limits.h"
 
 namespace understudy::runtime {
 namespace {
@@ -101,6 +102,7 @@ Result dispatch(Thread& thread) {
   const auto number = static_cast<uint32_t>(thread.registers.general.rax);
   prefetcher.step();
   host.clocks.tick();
+  charge_processor_time(*thread.process);
   charge_work(1);
   const Result result = tracing ? run_traced(thread, number) : run_handler(thread, number);
   host.digest.add(number);

@@ -103,8 +103,7 @@ bool may_move(const AddressSpace& space) {
                                 host.limits.mappings);
 }
 
-Result allow_shared_memory(uint64_t size) {
-  if (size > host.limits.largest_shared_memory) return -ENOMEM;
+Result allow_shared_memory(uint64_t /*size*/) {
   return has_descriptors_for(Content::count() + 1) ? 0 : -ENFILE;
 }
 

@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include "runtime/kernel/memory_room.h"
 #include "runtime/kernel/process.h"
 #include "runtime/net/network.h"
 
@@ -140,6 +141,7 @@ Result LocalSocket::send_bytes(LocalSocket& target, Buffers& from, Parcel parcel
   const size_t count = std::min(from.size(), room());
   if (count < from.size()) target.stalled_.emplace(*this);
   if (count == 0) return -EAGAIN;
+  if (!may_buffer(target.queued_ + count)) return -ENOBUFS;
 
   Parcel* const last = target.inbox_.empty() ? nullptr : &target.inbox_.back();
   if (last && last->files.empty() && parcel.files.empty() && last->sender == parcel.sender) {
@@ -159,6 +161,7 @@ Result LocalSocket::send_datagram(LocalSocket& target, Buffers& from, Parcel par
     target.stalled_.emplace(*this);
     return -EAGAIN;
   }
+  if (!may_buffer(target.queued_ + from.size())) return -ENOBUFS;
   if (SocketName name = local_name(); name.size() > sizeof(sa_family_t)) {
     parcel.source = std::move(name);
   }

@@ -79,16 +79,6 @@ bool owns(const Credentials& caller, const Process& process) {
   return are_all(target.uid, caller.uid.real) && are_all(target.gid, caller.gid.real);
 }
 
-// Refusing would stop servers that set these only as a precaution.
-void report_unless_enforced(uint32_t resource, const Limit& limit) {
-  if (limit.soft == RLIM_INFINITY) return;
-  if (resource == RLIMIT_AS || resource == RLIMIT_DATA) {
-    notice("not supported: the server's own limit on memory; use `memory_limit`");
-  } else if (resource == RLIMIT_CPU || resource == RLIMIT_NPROC) {
-    notice("not supported: limits on processor time and on the number of processes");
-  }
-}
-
 }  // namespace
 
 Result sys_getpid(Thread& thread) {
@@ -151,7 +141,6 @@ Result sys_prlimit64(Thread& thread, Pid pid, uint32_t resource, Address wanted,
     if (limit.soft > limit.hard) return -EINVAL;
     const bool too_many = resource == RLIMIT_NOFILE && limit.hard > kMostOpenFiles;
     if (limit.hard > previous.hard && (!privileged || too_many)) return -EPERM;
-    report_unless_enforced(resource, limit);
     process.limits[resource] = limit;
   }
   guest::write_if_asked(old, previous);

@@ -9,12 +9,10 @@
 #include "runtime/kernel/run_queue.h"
 #include "runtime/process/calls.h"
 #include "runtime/process/lifecycle.h"
+#include "runtime/process/resource_limits.h"
 
 namespace understudy::runtime {
 namespace {
-
-constexpr size_t kMostThreads = 131072;
-constexpr size_t kMostProcesses = 16384;
 
 constexpr uint64_t kThreadFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD;
 constexpr uint64_t kVforkFlags = CLONE_VM | CLONE_VFORK;
@@ -84,12 +82,7 @@ Result sys_clone(Thread& thread, uint64_t flags, Address stack, Address parent_t
   }
   if ((flags & CSIGNAL) > kLastSignal) return -EINVAL;
   if ((flags & CLONE_SETTLS) && tls >= kGuestEnd) return -EPERM;
-  if (kernel.threads.size() >= kMostThreads ||
-      (!same_process && kernel.processes.size() >= kMostProcesses)) {
-    notice("the server has reached the limit of {} threads or {} processes", kMostThreads,
-           kMostProcesses);
-    return -EAGAIN;
-  }
+  checked(allow_clone(thread, same_process));
 
   const Pid tid = new_pid();
   Process& process = same_process ? *thread.process : copy_process(*thread.process, tid, flags);

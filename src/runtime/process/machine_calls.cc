@@ -16,7 +16,6 @@ namespace understudy::runtime {
 namespace {
 
 constexpr uint64_t kAllProcessors = (uint64_t{1} << kProcessors) - 1;
-constexpr uint64_t kMemoryWithoutLimit = 16 * kGiB;
 constexpr size_t kMostRandomBytes = 32 * kMiB;
 
 void check_exists(Pid tid) {
@@ -42,7 +41,7 @@ Result sys_sysinfo(Thread& thread, Address address) {
   struct sysinfo machine;
   std::memset(&machine, 0, sizeof(machine));
   machine.uptime = host.clocks.monotonic() / 1s;
-  machine.totalram = host.server.memory_limit ? host.server.memory_limit : kMemoryWithoutLimit;
+  machine.totalram = memory_size();
   machine.freeram = machine.totalram - std::min(machine.totalram, writable_bytes(*thread.process));
   machine.procs = std::min<size_t>(kernel.threads.size(), UINT16_MAX);
   machine.mem_unit = 1;

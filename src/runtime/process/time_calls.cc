@@ -56,8 +56,8 @@ Result sys_nanosleep(Thread& thread, Address time, Address left) {
   return sys_clock_nanosleep(thread, CLOCK_MONOTONIC, 0, time, left);
 }
 
-Result sys_times(Thread&, Address times) {
-  guest::write_if_asked(times, tms{.tms_utime = host.clocks.busy() / kClockTick});
+Result sys_times(Thread& thread, Address times) {
+  guest::write_if_asked(times, tms{.tms_utime = thread.process->busy / kClockTick});
   return host.clocks.monotonic() / kClockTick;
 }
 
@@ -65,7 +65,7 @@ Result sys_getrusage(Thread& thread, int who, Address address) {
   if (who != RUSAGE_SELF && who != RUSAGE_THREAD && who != RUSAGE_CHILDREN) return -EINVAL;
   rusage usage{};
   if (who != RUSAGE_CHILDREN) {
-    usage.ru_utime = to_timeval(host.clocks.busy());
+    usage.ru_utime = to_timeval(thread.process->busy);
     usage.ru_maxrss = static_cast<int64_t>(writable_bytes(*thread.process) / kKiB);
   }
   guest::write(address, usage);

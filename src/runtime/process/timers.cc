@@ -6,6 +6,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/memory_room.h"
 #include "runtime/kernel/time_values.h"
 #include "runtime/process/calls.h"
 
@@ -180,7 +181,7 @@ Result sys_timer_create(Thread& thread, int clock, Address event, Address id_add
   const Pid pid = thread.process->pid;
   int32_t id = 0;
   while (timers.contains({pid, id})) ++id;
-  if (id >= kMostTimers) return -EAGAIN;
+  if (id >= kMostTimers || !may_make_objects()) return -EAGAIN;
   const Notification notification =
       event == 0 ? Notification{static_cast<uint64_t>(id)} : guest::read<Notification>(event);
   Timer timer{.clock = clock, .signal = 0, .value = notification.value};

@@ -1,0 +1,24 @@
+// The limits on a server's processes: on their number, their processor time, and the machines'
+// memory.
+#pragma once
+
+#include "runtime/host/clocks.h"
+#include "runtime/kernel/process.h"
+
+namespace understudy::runtime {
+
+// Zero, or what Linux answers at a limit.
+Result allow_clone(const Thread& thread, bool same_process);
+
+void enforce_processor_limit(Process& process);
+
+// For each call. Like Linux, it looks at the limit only now and then.
+inline void charge_processor_time(Process& process) {
+  constexpr Duration kTick = 1024 * Clocks::kStep;
+  if ((process.busy += Clocks::kStep) % kTick == 0ns) enforce_processor_limit(process);
+}
+
+// As Linux's out-of-memory killer does, with the processes that share its memory.
+void kill_for_memory(Pid pid);
+
+}  // namespace understudy::runtime

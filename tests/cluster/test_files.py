@@ -255,12 +255,13 @@ def test_a_host_file_stays_one_file_for_those_who_have_it_open(start, scratch):
     assert server(f"__import__('fcntl').flock({first}, {fcntl.LOCK_EX})") is None
     server.lab.understudy("reload")
     assert try_lock(os.O_RDONLY) == "EAGAIN"
-    server(f"(pages := __import__('mmap').mmap({first}, 3, prot={mmap.PROT_READ}))")
-    assert server.write(scratch / "file", "new") == "ETXTBSY"
-    server("pages.close()")
+    server(f"(maps := list(map(lambda flags: __import__('mmap').mmap({first}, 3, flags, "
+           f"{mmap.PROT_READ}), [{mmap.MAP_SHARED}, {mmap.MAP_PRIVATE}])))")
+    assert server("[pages[:].decode() for pages in maps]") == ["old", "old"]
     assert try_lock(os.O_RDWR) == "EAGAIN"
     server.write(scratch / "file", "new")
     assert server(f"os.read({first}, 9).decode()") == "new"
+    assert server("[pages[:].decode() for pages in maps]") == ["new", "new"]
 
 
 def test_a_full_volume_still_lets_the_server_load_libraries(start, data):

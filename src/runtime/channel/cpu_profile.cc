@@ -10,6 +10,8 @@
 #include <cstring>
 #include <string_view>
 
+#include "runtime/channel/userfault.h"
+
 namespace understudy::runtime {
 namespace {
 
@@ -125,6 +127,11 @@ std::vector<std::string> missing_host_features() {
   std::vector<std::string> missing;
   if (prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, 0, 0, 0) != 0) {
     missing.emplace_back("the kernel has no Syscall User Dispatch: use Linux 5.11 or later");
+  }
+  if (!open_userfault()) {
+    missing.emplace_back(
+        "userfaultfd cannot page shared memory: use Linux 6.1 or later, and allow that system call "
+        "in any container's seccomp profile");
   }
   if ((getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) {
     missing.emplace_back(

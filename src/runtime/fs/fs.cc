@@ -107,7 +107,7 @@ int64_t open_program(Thread& thread, int directory, const std::string& path, int
   });
 }
 
-int64_t open_mapping(File& file, bool shared, Mappable& mappable) {
+int64_t open_mapping(File& file, Mappable& mappable) {
   if (!file.may_read()) return -EACCES;
   mappable.may_write = file.may_write();
   if (const auto* device = dynamic_cast<DeviceFile*>(&file)) {
@@ -115,7 +115,6 @@ int64_t open_mapping(File& file, bool shared, Mappable& mappable) {
   }
   auto* regular = dynamic_cast<RegularFile*>(&file);
   if (!regular) return -ENODEV;
-  if (shared) regular->note_shared_mapping();
   mappable.content = Mapping::of(regular->node());
   return 0;
 }

@@ -52,7 +52,7 @@ struct Mappable {
   bool may_write = false;  // Whether a shared mapping may have, or later gain, PROT_WRITE.
 };
 // Returns 0, -ENODEV or -EACCES.
-int64_t open_mapping(File& file, bool shared, Mappable& mappable);
+int64_t open_mapping(File& file, Mappable& mappable);
 
 // For Unix sockets. Both return a number that names the socket's file, and is never reused.
 int64_t create_socket_file(Thread& thread, const std::string& path, uint32_t permissions);

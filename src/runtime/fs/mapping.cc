@@ -181,10 +181,14 @@ void Mapping::follow_hole(uint64_t offset, uint64_t length) {
 void Mapping::follow_copy(Ref<Node> copy) {
   std::exchange(node_, std::move(copy))->set_mapping(nullptr);
   node_->set_mapping(this);
-  if (std::exchange(is_paged_, true) || !whole_) return;
-  adopt(std::move(whole_));
-  for_each_region_of(
-      *this, [](AddressSpace& space, const Region& region) { space.pager().attach(region); });
+  is_paged_ = true;
+  if (whole_) {
+    adopt(std::move(whole_));
+    for_each_region_of(
+        *this, [](AddressSpace& space, const Region& region) { space.pager().attach(region); });
+  }
+  follow_zeros({0, page_ceiling(size_)});  // The copy may be of a newer version.
+  follow_size();
 }
 
 void require_not_running(const Node& node) {

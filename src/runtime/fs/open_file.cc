@@ -80,12 +80,15 @@ void OpenFile::move_to_copy(const Node& original, const Ref<Node>& copy) {
   for (const Weak<OpenFile>& opening : file.mapped().openings) opening.get()->node_ = copy;
 }
 
-bool OpenFile::is_mapped_shared(const Node& original) {
-  const auto file = outside_files.find(original.key().inode);
-  return file != outside_files.end() &&
-         std::ranges::any_of(file->second.openings, [](const Weak<OpenFile>& opening) {
-           return opening.get()->was_mapped_shared_ && opening.get()->node_->mapping();
-         });
+std::set<Mapping*> OpenFile::mappings_of(const Node& original) {
+  std::set<Mapping*> mappings{original.mapping()};
+  if (const auto file = outside_files.find(original.key().inode); file != outside_files.end()) {
+    for (const Weak<OpenFile>& opening : file->second.openings) {
+      mappings.insert(opening.get()->node_->mapping());
+    }
+  }
+  mappings.erase(nullptr);
+  return mappings;
 }
 
 void OpenFile::save_outside_files(Writer& writer) {
@@ -125,12 +128,12 @@ std::string OpenFile::link_text() const {
 
 void OpenFile::save(Writer& writer) const {
   File::save(writer);
-  writer(node_, position_, was_mapped_shared_);
+  writer(node_, position_);
 }
 
 void OpenFile::load(Reader& reader) {
   File::load(reader);
-  reader(node_, position_, was_mapped_shared_);
+  reader(node_, position_);
 }
 
 OpenFile& open_file_at(Thread& thread, int descriptor, int otherwise) {

@@ -1,6 +1,8 @@
 // An open file that came from a path.
 #pragma once
 
+#include <set>
+
 #include "runtime/fs/node.h"
 
 namespace understudy::runtime::fs {
@@ -30,9 +32,8 @@ class OpenFile : public File {
 
   // Whatever has the host's file open goes on with its copy in the volume, locks and all.
   static void move_to_copy(const Node& original, const Ref<Node>& copy);
-  // A mapping cannot be moved there, and would go on showing the old bytes.
-  static bool is_mapped_shared(const Node& original);
-  void note_shared_mapping() { was_mapped_shared_ = true; }
+  // One for each time that the file was fetched from the host and then mapped.
+  static std::set<Mapping*> mappings_of(const Node& original);
   static void save_outside_files(Writer& writer);
   static void load_outside_files(Reader& reader);
 
@@ -42,7 +43,6 @@ class OpenFile : public File {
  private:
   Ref<Node> node_;
   uint64_t position_ = 0;
-  bool was_mapped_shared_ = false;
 };
 
 // Opened with O_PATH.

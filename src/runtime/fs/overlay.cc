@@ -7,6 +7,7 @@
 #include "runtime/fs/acl.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/host_cache.h"
+#include "runtime/fs/mapping.h"
 #include "runtime/fs/open_file.h"
 #include "runtime/host/host.h"
 
@@ -133,15 +134,16 @@ void Overlay::follow_host(Thread& thread, VolumeNode& directory) {
 
 Ref<VolumeNode> Overlay::copy_up(Thread& thread, VolumeNode& directory, std::string_view name,
                                  Node& file) {
-  if (OpenFile::is_mapped_shared(file)) {
+  const bool has_content = file.is_regular() && !directory.is_log();
+  const Ref<Node> original = has_content ? file.with_content(thread) : Ref<Node>(&file);
+  const std::set<Mapping*> mappings = OpenFile::mappings_of(*original);
+  if (mappings.size() > 1) {
     notice(
-        "the server cannot change the host's file {} while it has it mapped; put its folder in "
-        "`data`",
+        "the server cannot change the host's file {} while it has several versions of it mapped; "
+        "put its folder in `data`",
         file.path());
     fail(ETXTBSY);
   }
-  const bool has_content = file.is_regular() && !directory.is_log();
-  const Ref<Node> original = has_content ? file.with_content(thread) : Ref<Node>(&file);
   const HostFacts& facts = static_cast<HostNode&>(*original).facts();
   const Duration now = host.clocks.real();
   const volume::NewInode what{
@@ -155,7 +157,9 @@ Ref<VolumeNode> Overlay::copy_up(Thread& thread, VolumeNode& directory, std::str
   set_access_acl(inode, facts.access_acl, now);
   store().change(inode, {.modified = facts.modified}, now);
   Ref<VolumeNode> copy = directory.named(inode, name);
-  if (!copy->is_log()) OpenFile::move_to_copy(file, copy);
+  if (copy->is_log()) return copy;
+  OpenFile::move_to_copy(file, copy);
+  for (Mapping* mapping : mappings) mapping->follow_copy(copy);
   return copy;
 }
 

@@ -57,7 +57,7 @@ void attach_file(Thread& thread, int descriptor, uint64_t offset, Region& region
   if (!file) fail(EBADF);
   if (offset > INT64_MAX - region.range.size()) fail(EOVERFLOW);
   fs::Mappable mappable;
-  checked(fs::open_mapping(*file, region.shared, mappable));
+  checked(fs::open_mapping(*file, mappable));
   if (mappable.content && !may_keep(*mappable.content)) fail(ENFILE);
   region.may_write = !region.shared || mappable.may_write;
   if (!region.may_write && (region.protection & PROT_WRITE)) fail(EACCES);

@@ -75,6 +75,18 @@ void change_a_file(std::string_view how) {
   if (how == "fallocate") fallocate(file, 0, number >> 24, 1);
 }
 
+// Far into a large file, and without telling the client.
+void store_a_number(int client) {
+  constexpr size_t kSize = 32 << 20;
+  char request = 0;
+  if (read(client, &request, 1) != 1) return;
+  const int file = open("file", O_RDWR | O_CREAT, 0600);
+  if (ftruncate(file, kSize) != 0) _exit(1);
+  auto* const words = static_cast<uint64_t*>(mmap(nullptr, kSize, PROT_WRITE, MAP_SHARED, file, 0));
+  words[kSize / sizeof *words - 1] = hardware_random();
+  send(client, &request, 1, MSG_NOSIGNAL);
+}
+
 volatile uint64_t secret = 0;
 
 }  // namespace
@@ -93,6 +105,7 @@ int main(int, char** argv) {
   const int listener = listen_on(7000);
   for (;;) {
     const int client = accept(listener, nullptr, nullptr);
+    if (how == "store-rdrand") store_a_number(client);
     if (how == "send-rdrand") std::thread(draw_numbers, client).detach();
   }
 }

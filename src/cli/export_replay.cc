@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/report.h"
 #include "log/store.h"
+#include "replica/coroner.h"
 #include "replica/digest_book.h"
 #include "replica/messages.h"
 #include "replica/process/claim_files.h"
@@ -67,45 +68,118 @@ class LogTail {
   Index last_ = first_ - 1;
 };
 
-template <class Control>
-std::vector<Control> controls_in(const std::vector<log::Entry>& entries) {
-  std::vector<Control> found;
-  for (const log::Entry& entry : entries) {
-    if (entry.payload->empty()) continue;
-    for (const runtime::Control& control : decode<runtime::Entry>(*entry.payload).controls) {
-      if (const auto* wanted = std::get_if<Control>(&control)) found.push_back(*wanted);
-    }
-  }
-  return found;
+replica::LogSurvey survey_of(LogTail& tail, const replica::CheckpointNote& checkpoint) {
+  replica::LogSurvey survey(checkpoint);
+  tail.for_each_batch([&](const std::vector<log::Entry>& entries) {
+    for (const log::Entry& entry : entries)
+      survey.read({entry.position}, replica::content_of(entry));
+  });
+  return survey;
 }
 
-void run_entries(LogTail& tail, const std::vector<replica::Claim>& claims, const Path& state) {
-  EventLoop loop;
-  runtime::Runner runner(loop, state, kPatience);
-  tail.for_each_batch([&](const std::vector<log::Entry>& entries) {
-    for (const auto& abandon : controls_in<runtime::Abandon>(entries)) {
-      runner.abandon(abandon.after_calls);
+// The log's entries, run on a copy of the checkpoint until they make a new one.
+class Replay {
+ public:
+  Replay(LogTail& tail, const replica::CheckpointNote& checkpoint,
+         std::vector<replica::Claim> claims, Path state)
+      : tail_(tail),
+        survey_(survey_of(tail, checkpoint)),
+        claims_(std::move(claims)),
+        state_(std::move(state)) {
+    std::erase_if(claims_, [this](replica::Claim claim) {
+      return !tail_.is_subject_to(claim) || is_rewritten(claim.digest.index);
+    });
+  }
+
+  // If the runtime keeps dying, it kills the server as the group would have.
+  void run() {
+    for (replica::Deaths deaths;;) {
+      try {
+        return run_once();
+      } catch (const runtime::RuntimeFailed& error) {
+        if (!error.failure.is_death()) throw;
+        deaths.ran(executed_);
+        const uint64_t moment = executed_ < tail_.last() ? error.failure.moment : 0;
+        deaths.died({.at = {std::min(executed_, tail_.last()) + 1, moment}});
+        if (deaths.stuck() && !kill_server(*deaths.stuck(), error.what())) throw;
+      }
     }
-  });
-  replica::DigestBook digests({tail.first() - 1, runner.restored().digest});
-  tail.for_each_batch([&](const std::vector<log::Entry>& entries) {
-    for (const log::Entry& entry : entries) runner.run(entry.position.index, *entry.payload);
-    for (size_t i = 0; i < entries.size(); ++i) digests.add_own(runner.await().digest);
-    for (const auto& logged : controls_in<runtime::LoggedDigest>(entries)) {
-      digests.add_logged(logged.value);
+  }
+
+ private:
+  bool is_rewritten(Index index) const {
+    return std::ranges::any_of(survey_.kills(),
+                               [&](const runtime::Kill& kill) { return kill.rewrites(index); });
+  }
+
+  bool kill_server(const replica::Death& death, std::string_view why) {
+    Index last_output = survey_.vouched();
+    for (const replica::Claim claim : claims_)
+      last_output = std::max(last_output, claim.digest.index);
+    if (death.at.entry <= last_output) return false;
+    std::optional<runtime::Kill> kill = replica::next_kill(death, last_output, own_kills_);
+    if (!kill) return false;
+    kill->until = tail_.last() + 1;
+    own_kills_.push_back(*kill);
+    report_warning(
+        "{}. The server is killed in log entry {}; as far as this replica knows, no client has had "
+        "a reply from there on",
+        why, kill->from.entry);
+    return true;
+  }
+
+  void run_once() {
+    replica::LogSurvey survey = survey_;
+    const Index after_log = tail_.last() + 1;
+    survey.read({{0, after_log}}, {.controls = {own_kills_.begin(), own_kills_.end()}});
+    executed_ = tail_.first() - 1;
+    EventLoop loop;
+    runtime::Runner runner(loop, state_, kPatience, survey.needs_memory());
+    for (const auto& [index, abandon] : survey.abandons()) runner.abandon(abandon.after_calls);
+    replica::DigestBook digests({executed_, runner.restored().digest});
+    tail_.for_each_batch([&](const std::vector<log::Entry>& entries) {
+      for (const log::Entry& entry : entries) {
+        runner.run(entry.position.index, *entry.payload, survey.kills_in(entry.position.index));
+      }
+      for (const log::Entry& entry : entries) {
+        digests.add_own(runner.await().digest);
+        ++executed_;
+        check_logged_digests(entry, digests);
+      }
+    });
+    check_claims(digests);
+    if (!own_kills_.empty()) {
+      runner.run(after_log, {}, survey.kills_in(after_log));
+      runner.await();
+    }
+    runner.checkpoint();
+  }
+
+  void check_logged_digests(const log::Entry& entry, replica::DigestBook& digests) const {
+    for (const runtime::Control& control : replica::content_of(entry).controls) {
+      const auto* logged = std::get_if<runtime::LoggedDigest>(&control);
+      if (logged && !is_rewritten(logged->value.index)) digests.add_logged(logged->value);
     }
     if (const std::optional<Index> index = digests.diverged_at()) {
       throw Error("the server diverged from the group's by entry {}", *index);
     }
-  });
-  // Output leaves before its digest is logged.
-  for (const replica::Claim claim : claims) {
-    const bool differs = digests.compare(claim.digest) == replica::DigestBook::Verdict::kDifferent;
-    if (!differs || !tail.is_subject_to(claim)) continue;
-    throw Error("the server diverged from its first run by entry {}", claim.digest.index);
   }
-  runner.checkpoint();
-}
+
+  // Output leaves before its digest is logged.
+  void check_claims(const replica::DigestBook& digests) const {
+    for (const replica::Claim claim : claims_) {
+      if (digests.compare(claim.digest) != replica::DigestBook::Verdict::kDifferent) continue;
+      throw Error("the server diverged from its first run by entry {}", claim.digest.index);
+    }
+  }
+
+  LogTail& tail_;
+  replica::LogSurvey survey_;
+  std::vector<replica::Claim> claims_;
+  Path state_;
+  std::vector<runtime::Kill> own_kills_;
+  Index executed_ = 0;
+};
 
 }  // namespace
 
@@ -118,7 +192,7 @@ Index replay_log(const Path& state, const Path& scratch) {
     LogTail tail(scratch / "log", note);
     replica::StoredClaims stored = replica::ClaimFiles::peek(state);
     if (stored.group != note.group) stored = {};
-    if (tail.last() > note.base.position.index) run_entries(tail, stored.claims, scratch);
+    if (tail.last() > note.base.position.index) Replay(tail, note, stored.claims, scratch).run();
     return tail.last();
   } catch (const Error& error) {
     throw Error(

@@ -93,6 +93,7 @@ std::string notes(const Json& group) {
   for (const Json& replica : group["replicas"]) {
     add(text(replica, "nondeterministic"));
     add(damage_note(replica));
+    add(text(field<Json>(replica, "server"), "last_kill"));
     if (replica["name"] != group["primary"]) continue;
     const auto server = field<Json>(replica, "server");
     add(text(server, "stuck"));

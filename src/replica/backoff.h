@@ -18,6 +18,8 @@ class Backoff {
     next_attempt_ = now + wait_;
   }
 
+  void forgive() { next_attempt_ = Instant::min(); }
+
   Instant next_attempt() const { return next_attempt_; }
 
  private:

@@ -42,6 +42,11 @@ class CheckpointSchedule {
   void commit() { phase_ = Phase::kCommitting; }
   CheckpointNote committed(Instant now);
 
+  // The cut that the runtime is writing or committing.
+  std::optional<Index> in_progress() const {
+    const bool busy = phase_ == Phase::kWriting || phase_ == Phase::kCommitting;
+    return busy ? std::optional(note_.base.position.index) : std::nullopt;
+  }
   const Figures& figures() const { return figures_; }
 
  private:

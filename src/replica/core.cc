@@ -37,6 +37,7 @@ Core::Core(Settings settings, Environment& environment, const log::Recovered& re
               [this] { end_primary(); }),
       reporter_(context()),
       succession_(context()),
+      coroner_(context()),
       next_hand_over_(now),
       next_review_(now),
       next_condition_(now),
@@ -67,8 +68,11 @@ VoteNote Core::vote_note(Instant now) const {
 Standing Core::standing() const {
   // Until then, the checkpoint may be from a history that the group has dropped.
   const bool current = node_.has_state() && node_.epoch_is_committed();
-  return {keeper_.sound(), draining_, current ? keeper_.checkpoint() : std::nullopt, keeper_.wish(),
-          handing_over_};
+  Standing standing = keeper_.standing();
+  standing.draining = draining_;
+  standing.handing_over = handing_over_;
+  if (!current) standing.checkpoint.reset();
+  return standing;
 }
 
 Condition Core::condition(Instant now) const {
@@ -226,6 +230,7 @@ void Core::turn(Instant now) {
     next_hand_over_ = now;
   }
   keeper_.turn(now);
+  coroner_.turn(serving(), now);
   follow_role(now);
   reporter_.turn(now);
   if (primary_) run_primary(now);

@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 
+#include "replica/coroner.h"
 #include "replica/primary.h"
 #include "replica/reporter.h"
 #include "replica/status.h"
@@ -61,7 +62,9 @@ class Core {
   // Returns how long the server should be given to stop, or nothing if it is being killed.
   std::optional<Duration> restart_server(const Restart& restart, Instant now);
   // Whether a restart that was asked for after that many starts has yet to lead to another.
-  bool awaits_restart(uint64_t starts) { return primary_or_throw().supervisor().rests_at(starts); }
+  bool awaits_restart(uint64_t starts) {
+    return is_stranded() || primary_or_throw().supervisor().rests_at(starts);
+  }
   void reload_server(int32_t signal);
   // Returns the index that the checkpoint will reach.
   Index request_checkpoint();
@@ -98,6 +101,9 @@ class Core {
   Condition condition(Instant now) const;
   link::Grant grant(uint64_t serial) const;
   Primary& primary_or_throw();
+  // Whether it leads, and its runtime has died in an entry that it has yet to get past.
+  bool is_stranded() const;
+  void restart_stranded_server(bool force, Instant now);
   size_t gateway_number(Route route) const;
 
   void hear(Slot peer, const Condition& condition, Instant now);
@@ -123,6 +129,7 @@ class Core {
   Keeper keeper_;
   Reporter reporter_;
   Succession succession_;
+  Coroner coroner_;
   std::unique_ptr<Primary> primary_;
 
   Epoch epoch_ = 0;  // At the last turn.

@@ -57,8 +57,8 @@ class Environment {
   // The note of the checkpoint on disk. Nothing if there is none, or it is known to be damaged.
   virtual std::optional<CheckpointNote> stored_checkpoint() = 0;
   // Starts from the committed checkpoint. Outcomes go to Core::runtime_said(), and none follows
-  // stop_runtime().
-  virtual void start_runtime() = 0;
+  // stop_runtime(). The server's memory is not needed if the first entry kills it.
+  virtual void start_runtime(bool with_memory) = 0;
   virtual void stop_runtime() = 0;
   // Whether the stopped runtime may still write. Nothing else may use the checkpoint until then.
   virtual bool runtime_lingers() const { return false; }

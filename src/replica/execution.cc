@@ -1,6 +1,5 @@
 #include "replica/execution.h"
 
-#include "base/codec.h"
 #include "base/overloaded.h"
 
 namespace understudy::replica {
@@ -16,33 +15,28 @@ Execution::Execution(Environment& environment, Ipv4 address, const CheckpointNot
   absorb(restored);
 }
 
-std::optional<runtime::Abandon> Execution::deliver(const log::Entry& entry, Instant now) {
-  INVARIANT(entry.position.index == delivered() + 1);
-  const ByteView payload = *entry.payload;
-  const auto content = payload.empty() ? runtime::Entry{} : decode<runtime::Entry>(payload);
-  Waiting& waiting = waiting_.emplace_back(Waiting{.bytes = payload.size() + 256});
+void Execution::deliver(const runtime::Run& run, const runtime::Entry& content, Instant now) {
+  INVARIANT(run.index == delivered() + 1);
+  Waiting& waiting = waiting_.emplace_back(Waiting{.bytes = run.payload.size() + 256});
   waiting_bytes_ += waiting.bytes;
-  std::optional<runtime::Abandon> abandon;
   for (const runtime::Control& control : content.controls) {
     std::visit(
         Overloaded{
             [&](const runtime::Start& start) {
               note_.cpu = start.cpu;
               ++note_.starts;
-              started_at_ = entry.position.index;
+              started_at_ = run.index;
             },
-            [&](const runtime::Abandon& logged) { abandon = logged; },
+            [&](const runtime::Abandon& abandon) { environment_.abandon(abandon.after_calls); },
             [&](const runtime::HostAnswer& answer) { waiting.answers.push_back(answer.request); },
             [&](const runtime::LoggedDigest& logged) { digests_.add_logged(logged.value); },
             [](const auto&) {},
         },
         control);
   }
-  if (!payload.empty()) note_.times = {content.real_time, content.monotonic_time};
-  if (abandon) environment_.abandon(abandon->after_calls);
-  environment_.command(runtime::Run{entry.position.index, payload});
+  if (content.real_time != 0ns) note_.times = {content.real_time, content.monotonic_time};
+  environment_.command(run);
   stack_.apply_events(content.network, now);
-  return abandon;
 }
 
 void Execution::ran(const runtime::Ran& ran, Instant now) {

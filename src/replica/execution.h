@@ -5,7 +5,6 @@
 #include <deque>
 #include <map>
 
-#include "log/entry.h"
 #include "replica/backlog_limit.h"
 #include "replica/digest_book.h"
 #include "replica/environment.h"
@@ -30,8 +29,8 @@ class Execution {
   // A primary stops logging input well before that, so that an Abandon can still get through.
   bool is_backed_up() const { return waiting_bytes_ >= backlog_limit_.bytes(); }
   bool server_is_quick() const { return backlog_limit_.server_is_quick(); }
-  // Returns the entry's Abandon, if it has one.
-  std::optional<runtime::Abandon> deliver(const log::Entry& entry, Instant now);
+  // `content` is the decoded payload.
+  void deliver(const runtime::Run& run, const runtime::Entry& content, Instant now);
   void ran(const runtime::Ran& ran, Instant now);
 
   // A primary holds output back. When it stops, the rest goes into the table unconfirmed: nothing

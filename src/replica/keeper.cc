@@ -25,8 +25,22 @@ Keeper::Keeper(const Settings& settings, Environment& environment, log::Node& no
       environment_(environment),
       node_(node),
       peers_(peers),
-      stopping_(std::move(stopping)),
-      checkpoint_(std::move(checkpoint)) {}
+      stopping_(std::move(stopping)) {
+  if (checkpoint) set_checkpoint(*checkpoint);
+}
+
+void Keeper::set_checkpoint(const CheckpointNote& checkpoint) {
+  checkpoint_ = checkpoint;
+  survey_.start_from(checkpoint);
+}
+
+Standing Keeper::standing() const {
+  return {.sound = sound(),
+          .checkpoint = checkpoint(),
+          .wish = wish_,
+          .stuck = deaths_.stuck(),
+          .cannot_cut = deaths_.cannot_cut()};
+}
 
 std::optional<Index> Keeper::checkpoint() const {
   if (!checkpoint_ || transferring()) return std::nullopt;
@@ -44,17 +58,26 @@ void Keeper::overrule() {
   execution_->digests().overrule();
 }
 
-void Keeper::turn(Instant now) {
+void Keeper::forget_dropped_entries() {
+  const log::Base& read = survey_.end();
+  const bool stands = !node_.has_state() || (read.position.index <= node_.last().index &&
+                                             node_.base_at(read.position.index) == read);
+  if (stands && !node_.delivered_is_void()) return;
   if (node_.delivered_is_void()) {
     environment_.report(Severity::kWarning,
                         "the group went on without entries that this replica ran and no client "
                         "saw; starting again from the checkpoint");
     claims_.retract();
-    stop();
-    abandons_.clear();
-    lag_ = {};
-    node_.rewind();
   }
+  stop();
+  survey_ = checkpoint_ ? LogSurvey(*checkpoint_) : LogSurvey();
+  deaths_ = {};
+  lag_ = {};
+  node_.rewind();
+}
+
+void Keeper::turn(Instant now) {
+  forget_dropped_entries();
   if (!node_.has_state()) stop();
   notice_divergence();
   if (!transferring()) {
@@ -66,10 +89,15 @@ void Keeper::turn(Instant now) {
     if (const auto wish = std::exchange(granted_, std::nullopt)) {
       environment_.fetch_checkpoint(wish->from, wish->at_least);
     }
-    if (phase_ == Phase::kStopped && node_.has_state() && now >= restarts_.next_attempt())
+    const bool has_read =
+        survey_.end().position.index >= std::min(read_ahead_to_.value_or(0), node_.commit().index);
+    if (phase_ == Phase::kStopped && node_.has_state() && has_read &&
+        now >= restarts_.next_attempt()) {
       start(now);
+    }
   }
   lag_.committed(node_.commit().index, now);
+  read_log(now);
   if (!execution_) return;
   lag_.ran(execution_->executed());
   if (lag(now) < kInStep && node_.commit().index > *checkpoint()) copies_while_behind_ = 0;
@@ -79,7 +107,6 @@ void Keeper::turn(Instant now) {
       execution_->executed() == execution_->delivered()) {
     server_moved_ = now;
   }
-  deliver(now);
   tend_checkpoints(now);
 }
 
@@ -90,11 +117,13 @@ void Keeper::start(Instant now) {
   if (stored->base != checkpoint_->base) return adopt(*stored, now);
   phase_ = Phase::kRestoring;
   delivered_ = {stored->base.position.index, stored->base.bytes};
-  node_.rewind();
   lag_.assume_behind(node_.commit().index, now);
-  environment_.start_runtime();
-  abandons_.erase(abandons_.begin(), abandons_.upper_bound(node_.delivered()));
-  for (const auto& [index, abandon] : abandons_) environment_.abandon(abandon.after_calls);
+  environment_.start_runtime(survey_.needs_memory());
+}
+
+void Keeper::start_over() {
+  stop();
+  read_ahead_to_ = node_.commit().index;
 }
 
 void Keeper::stop() {
@@ -114,7 +143,8 @@ void Keeper::runtime_said(const runtime::Outcome& outcome, Instant now) {
                  [&](const runtime::Ran& said) { ran(said, now); },
                  [&](const runtime::CheckpointWritten& said) { schedule_.written(said, now); },
                  [&](const runtime::CheckpointCommitted& said) {
-                   checkpoint_ = schedule_.committed(now);
+                   set_checkpoint(schedule_.committed(now));
+                   deaths_.checkpoint_committed();
                    node_.discard_through(said.index);
                  },
                  [&](const runtime::Failed& said) { failed(said, now); },
@@ -125,6 +155,9 @@ void Keeper::runtime_said(const runtime::Outcome& outcome, Instant now) {
 void Keeper::restored(const runtime::Ran& state, Instant now) {
   phase_ = Phase::kRunning;
   record_.trouble.clear();
+  read_ahead_to_.reset();
+  node_.rewind();
+  for (const auto& [index, abandon] : survey_.abandons()) environment_.abandon(abandon.after_calls);
   execution_ =
       std::make_unique<Execution>(environment_, settings_.virtual_address, *checkpoint_, state);
   schedule_.restart(settings_.log_size, environment_.random(), now);
@@ -132,6 +165,7 @@ void Keeper::restored(const runtime::Ran& state, Instant now) {
 
 void Keeper::ran(const runtime::Ran& ran, Instant now) {
   execution_->ran(ran, now);
+  deaths_.ran(ran.digest.index);
   server_moved_ = now;
   if (ran.exit_status) record_.last_exit = ran.exit_status;
   for (const std::string& notice : ran.notices) {
@@ -146,10 +180,27 @@ void Keeper::failed(const runtime::Failed& failure, Instant now) {
   using Cause = runtime::Failed::Cause;
   if (failure.cause == Cause::kDamaged) return checkpoint_is_damaged(failure.message, now);
   if (failure.cause == Cause::kOverrun) claims_.retract();
+  if (failure.is_death()) note_death(failure, now);
   record_.trouble = failure.message;
   environment_.report(Severity::kError, failure.message + "; starting again from the checkpoint");
-  stop();
+  start_over();
   restarts_.failed(now);
+}
+
+void Keeper::note_death(const runtime::Failed& failure, Instant now) {
+  ++record_.deaths;
+  const Index executed = execution_ ? execution_->executed() : *checkpoint();
+  Death death{.at = {executed + 1, failure.moment},
+              .process = failure.process,
+              .restoring = !execution_,
+              .message = failure.message,
+              .since = node_.commit().index,
+              .surveyed = survey_.end().position.index};
+  deaths_.died(death);
+  const std::optional<Index> cut = schedule_.in_progress();
+  if (!execution_ || !cut || *cut > executed) return;
+  death.at = {*cut};
+  deaths_.died_while_cutting(std::move(death), now);
 }
 
 void Keeper::checkpoint_is_damaged(const std::string& message, Instant now) {
@@ -166,19 +217,44 @@ void Keeper::heard_of_commit(Index index, bool after_gap, Instant now) {
   after_gap ? lag_.assume_behind(index, now) : lag_.committed(index, now);
 }
 
-void Keeper::deliver(Instant now) {
+// After a failure it goes on without a runtime, since what gets the next one past may lie far
+// ahead.
+void Keeper::read_log(Instant now) {
   delivery_cut_short_ = false;
-  for (uint64_t bytes = 0; !delivery_cut_short_ && execution_->has_room();) {
+  for (uint64_t bytes = 0; !delivery_cut_short_;) {
+    const bool reads_ahead = read_ahead_to_ && survey_.end().position.index < node_.commit().index;
+    if (!(execution_ ? execution_->has_room() : reads_ahead)) return;
     const std::optional<log::Entry> entry = node_.next_committed();
     if (!entry) return;
-    if (const auto abandon = execution_->deliver(*entry, now)) {
-      abandons_[entry->position.index] = *abandon;
+    const runtime::Entry content = content_of(*entry);
+    if (const Index index = entry->position.index; index > survey_.end().position.index) {
+      if (const auto* kill = survey_.read(node_.base_at(index), content)) take_kill(*kill);
     }
-    delivered_ = {entry->position.index, delivered_.bytes + entry->payload->size()};
-    schedule_.count_entry(entry->payload->size());
+    if (execution_) deliver(*entry, content, now);
     bytes += entry->payload->size() + kKiB;
     delivery_cut_short_ = bytes >= kDeliveryPerTurn;
   }
+}
+
+void Keeper::deliver(const log::Entry& entry, const runtime::Entry& content, Instant now) {
+  const Index index = entry.position.index;
+  execution_->deliver({index, *entry.payload, survey_.kills_in(index)}, content, now);
+  delivered_ = {index, delivered_.bytes + entry.payload->size()};
+  schedule_.count_entry(entry.payload->size());
+}
+
+// A checkpoint after it spares every later start the deadly entry.
+void Keeper::take_kill(const runtime::Kill& kill) {
+  if (!record_.last_kill || record_.last_kill->until < kill.until) {
+    ++record_.kills;
+    record_.last_kill = kill;
+    environment_.report(Severity::kError, describe_kill(kill));
+  }
+  if (execution_ && kill.rewrites(execution_->delivered())) start_over();
+  deaths_.kill_logged();
+  restarts_.forgive();
+  rebuilds_.forgive();
+  schedule_.wanted_at(kill.until);
 }
 
 void Keeper::notice_divergence() {
@@ -213,6 +289,7 @@ std::optional<CheckpointWish> Keeper::make_wish(Instant now) const {
     }
     return wish;
   }
+  if (const std::optional<Death> death = deaths_.stuck()) return wish_to_get_past(*death, now);
   const std::optional<Index> diverged = diverged_at();
   if (!diverged) return wish_to_skip_ahead(now);
   if (now < rebuilds_.next_attempt()) return std::nullopt;
@@ -244,12 +321,24 @@ std::optional<CheckpointWish> Keeper::wish_to_skip_ahead(Instant now) const {
   return stands ? *wish_ : CheckpointWish{from, source.executed};
 }
 
+// What this machine cannot run or restore, another may have got past.
+std::optional<CheckpointWish> Keeper::wish_to_get_past(const Death& death, Instant now) const {
+  if (now < rebuilds_.next_attempt()) return std::nullopt;
+  const Index at_least = std::max({death.at.entry, death.since, survey_.last_kill()});
+  std::optional<CheckpointWish> wish;
+  peers_.for_each(now, [&](Slot slot, const Condition& peer) {
+    const bool is_past = peer.standing.sound && !peer.standing.stuck && peer.executed >= at_least;
+    if (is_past && (!wish || slot != node_.leader())) wish = {slot, at_least};
+  });
+  return wish;
+}
+
 void Keeper::fetch_if_offered(Instant now) {
   if (!wish_ || now < transfers_.next_attempt()) return;
   const Condition* source = peers_.find(wish_->from, now);
   if (source == nullptr || source->epoch != node_.epoch()) return;
   if (source->standing.checkpoint < std::optional(wish_->at_least)) return;
-  if (diverged_at()) rebuilds_.failed(now);
+  if (diverged_at() || deaths_.stuck()) rebuilds_.failed(now);
   environment_.report(Severity::kInfo,
                       fmt::format("copying a checkpoint from {}", settings_.names.at(wish_->from)));
   stop();
@@ -277,11 +366,13 @@ void Keeper::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Ins
   wish_.reset();
   if (!checkpoint) return transfers_.failed(now);
   ++copies_while_behind_;
+  deaths_.copied_checkpoint();
   adopt(*checkpoint, now);
 }
 
 void Keeper::adopt(const CheckpointNote& checkpoint, Instant now) {
-  checkpoint_ = checkpoint;
+  set_checkpoint(checkpoint);
+  read_ahead_to_.reset();
   delivered_ = {checkpoint.base.position.index, checkpoint.base.bytes};
   if (checkpoint.group != node_.group()) {
     return checkpoint_is_damaged("the checkpoint copied belongs to another group", now);
@@ -317,7 +408,8 @@ void Keeper::tend_checkpoints(Instant now) {
     schedule_.commit();
     environment_.command(runtime::CommitCheckpoint{environment_.checkpoint_being_copied()});
   }
-  if (schedule_.cut_is_due(committed, execution_->delivered(), is_awaited(now), now)) {
+  if (deaths_.may_cut(lag(now) < kReadyLag, now) &&
+      schedule_.cut_is_due(committed, execution_->delivered(), is_awaited(now), now)) {
     CheckpointNote note = execution_->note();
     note.base = node_.base_at(execution_->delivered());
     environment_.command(runtime::CutCheckpoint{encode(note)});

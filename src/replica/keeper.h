@@ -3,15 +3,16 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 
 #include "log/node.h"
 #include "replica/backoff.h"
 #include "replica/checkpoint_schedule.h"
 #include "replica/claims.h"
+#include "replica/deaths.h"
 #include "replica/execution.h"
 #include "replica/lag_meter.h"
+#include "replica/log_survey.h"
 #include "replica/peers.h"
 
 namespace understudy::replica {
@@ -25,6 +26,9 @@ class Keeper {
     std::deque<std::string> notices;
     uint64_t divergences = 0;
     std::optional<Index> last_divergence;
+    uint64_t deaths = 0;  // Of the runtime.
+    uint64_t kills = 0;
+    std::optional<runtime::Kill> last_kill;
   };
 
   // `stopping` is called just before an Execution is destroyed.
@@ -34,7 +38,7 @@ class Keeper {
   void runtime_said(const runtime::Outcome& outcome, Instant now);
   // With nothing, the transfer failed and left the old checkpoint as it was.
   void transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now);
-  void formed(const CheckpointNote& checkpoint) { checkpoint_ = checkpoint; }
+  void formed(const CheckpointNote& checkpoint) { set_checkpoint(checkpoint); }
   void checkpoint_is_damaged(const std::string& message, Instant now);
   // The primary's commit index, which a replica that is catching up has not reached. After a gap in
   // the news, there is no telling how long ago that was committed.
@@ -43,10 +47,12 @@ class Keeper {
   void forget_hearsay() { lag_.limit(node_.commit().index); }
   void outvoted(Index index) { outvoted_at_ = index; }
   void overrule();
+  // Stops the runtime. Before the next one runs, the log is read to its end.
+  void start_over();
   void want_checkpoint(Index index) { schedule_.wanted_at(index); }
 
   void turn(Instant now);
-  bool has_more_to_deliver() const { return execution_ && delivery_cut_short_; }
+  bool has_more_to_deliver() const { return delivery_cut_short_; }
 
   // Null unless the runtime is up.
   Execution* execution() const { return execution_.get(); }
@@ -57,7 +63,10 @@ class Keeper {
   Duration server_silence(Instant now) const { return execution_ ? now - server_moved_ : 0ns; }
   LogPlace delivered() const { return delivered_; }
   std::optional<Index> checkpoint() const;
-  const std::optional<CheckpointWish>& wish() const { return wish_; }
+  // The parts of it that concern the copy of the server.
+  Standing standing() const;
+  const LogSurvey& survey() const { return survey_; }
+  const Deaths& deaths() const { return deaths_; }
   bool transferring() const { return phase_ == Phase::kTransferring; }
   Claims& claims() { return claims_; }
   const Claims& claims() const { return claims_; }
@@ -67,17 +76,23 @@ class Keeper {
  private:
   enum class Phase : uint8_t { kStopped, kRestoring, kRunning, kTransferring };
 
+  void set_checkpoint(const CheckpointNote& checkpoint);
+  void forget_dropped_entries();
   void start(Instant now);
   void stop();
   void adopt(const CheckpointNote& checkpoint, Instant now);
   void restored(const runtime::Ran& state, Instant now);
   void ran(const runtime::Ran& ran, Instant now);
   void failed(const runtime::Failed& failure, Instant now);
-  void deliver(Instant now);
+  void note_death(const runtime::Failed& failure, Instant now);
+  void read_log(Instant now);
+  void deliver(const log::Entry& entry, const runtime::Entry& content, Instant now);
+  void take_kill(const runtime::Kill& kill);
   void notice_divergence();
   std::optional<Slot> current_backup(Instant now) const;
   std::optional<CheckpointWish> make_wish(Instant now) const;
   std::optional<CheckpointWish> wish_to_skip_ahead(Instant now) const;
+  std::optional<CheckpointWish> wish_to_get_past(const Death& death, Instant now) const;
   void fetch_if_offered(Instant now);
   void mend_if_stranded(Instant now);
   bool is_awaited(Instant now) const;
@@ -99,7 +114,9 @@ class Keeper {
   uint64_t server_calls_ = 0;
   Instant server_moved_;
   bool delivery_cut_short_ = false;
-  std::map<Index, runtime::Abandon> abandons_;
+  LogSurvey survey_;
+  std::optional<Index> read_ahead_to_;  // At least, before the runtime is started again.
+  Deaths deaths_;
   std::optional<Index> outvoted_at_;
   bool divergence_noticed_ = false;
   std::optional<CheckpointWish> wish_;

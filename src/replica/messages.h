@@ -26,13 +26,27 @@ struct LogPlace {
   uint64_t bytes = 0;  // As in log::Base.
 };
 
+// The latest of several deaths of a replica's runtime.
+struct Death {
+  runtime::Point at;
+  int32_t process = runtime::kWholeServer;
+  bool restoring = false;
+  std::string message;
+  Index since = 0;     // Where the log stood at the first.
+  Index surveyed = 0;  // It knew of every Kill up to here.
+
+  bool operator==(const Death&) const = default;
+};
+
 // The part of a Condition that peers hear of as soon as it changes.
 struct Standing {
   bool sound = false;  // Its server runs and has not diverged.
   bool draining = false;
   std::optional<Index> checkpoint;
   std::optional<CheckpointWish> wish;
-  std::string handing_over;  // Why, on a primary that is.
+  std::string handing_over;    // Why, on a primary that is.
+  std::optional<Death> stuck;  // See Deaths.
+  std::optional<Death> cannot_cut;
 
   bool operator==(const Standing&) const = default;
 };

@@ -32,7 +32,24 @@ Slot Core::switch_over(std::optional<Slot> successor, Instant now) {
   return *successor;
 }
 
+bool Core::is_stranded() const {
+  return node_.role() == log::Role::kLeader && keeper_.deaths().is_retrying() && !serving();
+}
+
+// The operator asks again until the server has been started.
+void Core::restart_stranded_server(bool force, Instant now) {
+  if (coroner_.obstacle(now).empty()) return;
+  if (!force) throw Error("{}", why_not_ready(now));
+  if (const std::optional<Slot> other = coroner_.force(now)) {
+    hand_over({*other, "its copy of the server gets further"}, now);
+  }
+}
+
 std::optional<Duration> Core::restart_server(const Restart& restart, Instant now) {
+  if (is_stranded()) {
+    restart_stranded_server(restart.force, now);
+    return std::nullopt;
+  }
   Primary& primary = primary_or_throw();
   Supervisor& supervisor = primary.supervisor();
   const bool disputed = keeper_.diverged_at() || !primary.gate().obstacle().empty();

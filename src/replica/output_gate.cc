@@ -21,6 +21,18 @@ constexpr Duration kLongestUnlogged = 1500ms;
 
 }  // namespace
 
+// Only the gateways know, and their last reports are complete only for the epochs that they had
+// fenced off. Some claims are about entries that no client saw, and that the group has dropped,
+// replaced or made to run differently.
+bool may_have_released(const Context& context, Claim claim) {
+  const log::Node& node = context.node;
+  const Index index = claim.digest.index;
+  if (claim.epoch < node.epoch() && context.gateways.all_testify(node.epoch())) return false;
+  return index > context.keeper.checkpoint() && index <= node.last().index &&
+         node.base_at(index).position.epoch <= claim.epoch &&
+         !context.keeper.survey().is_rewritten(index);
+}
+
 OutputGate::OutputGate(const Context& context, Execution& execution, const VoteNote& own,
                        Instant now)
     : context_(context),
@@ -69,14 +81,9 @@ bool OutputGate::reproduces_the_past() {
       return false;
     }
   }
-  // A replica's claim may be a digest that never let any output leave. Only the gateways know, and
-  // their last reports are complete only for the epochs that they had fenced off.
-  const bool testified = context_.gateways.all_testify(context_.node.epoch());
   for (const auto& [epoch, claim] : claims_) {
-    if (testified && epoch < context_.node.epoch()) continue;
-    // Some are about entries that no client saw, and that the group has dropped or replaced.
     if (claim.index <= book.verified() || book.compare(claim) != Verdict::kDifferent ||
-        context_.node.base_at(claim.index).position.epoch > epoch) {
+        !may_have_released(context_, {epoch, claim})) {
       continue;
     }
     obstacle_ = fmt::format(

@@ -13,6 +13,9 @@
 
 namespace understudy::replica {
 
+// Whether a replica's claim binds this leader. It may be a digest that never let any output leave.
+bool may_have_released(const Context& context, Claim claim);
+
 class OutputGate {
  public:
   OutputGate(const Context& context, Execution& execution, const VoteNote& own, Instant now);

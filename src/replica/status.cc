@@ -28,6 +28,12 @@ std::string Core::why_not_ready(Instant now) const {
     return "it is waiting for a checkpoint from a peer";
   const Execution* execution = keeper_.execution();
   const Keeper::Record& record = keeper_.record();
+  if (const std::optional<Death> death = keeper_.deaths().stuck()) {
+    const std::string obstacle = coroner_.obstacle(now);
+    return fmt::format("its runtime keeps dying {} log entry {}: {}{}{}",
+                       death->restoring ? "as it restores the checkpoint before" : "in",
+                       death->at.entry, death->message, obstacle.empty() ? "" : ". ", obstacle);
+  }
   if (!execution) return record.trouble.empty() ? "it is restoring its checkpoint" : record.trouble;
   if (const std::optional<Index> index = keeper_.diverged_at()) {
     return fmt::format(
@@ -76,6 +82,7 @@ Status Core::status(Instant now) const {
                 .gateways_reached = gateways_.reached(now),
                 .checkpoint = keeper_.checkpoint(),
                 .checkpoints = keeper_.figures(),
+                .server_starts = keeper_.survey().starts(),
                 .server_silence = keeper_.server_silence(now),
                 .takeovers = takeover_count_,
                 .record = keeper_.record()};
@@ -86,7 +93,6 @@ Status Core::status(Instant now) const {
       status.server_stopping = stopping->remaining;
       status.record.notices.push_back(describe_stopping(*stopping));
     }
-    status.server_starts = execution->note().starts;
     status.tcp = execution->stack().counters();
     status.volume = execution->volume();
     status.listening_ports = execution->stack().listening_ports();
@@ -96,6 +102,11 @@ Status Core::status(Instant now) const {
         "the server's clock is {} s ahead of the machines', and runs a tenth slow until they catch "
         "up; `understudy restart` resets it",
         primary_->clock().ahead() / 1s));
+  }
+  if (const std::optional<Death> death = keeper_.deaths().cannot_cut()) {
+    status.record.notices.push_back(
+        fmt::format("{}'s runtime keeps dying as it writes checkpoints: {}",
+                    settings_.names.at(settings_.slot), death->message));
   }
   std::optional<Index> differed = unmatched_at_;
   if (!differed && status.record.divergences > 1) differed = status.record.last_divergence;

@@ -87,8 +87,20 @@ bool Succession::should_resign(Instant now) const {
   return starved && fit == kReplicas - 1;
 }
 
-// A diverged copy cannot rebuild this one. But the operator can settle for it, if it leads.
+// A diverged copy cannot rebuild this one. But the operator can settle for it, if it leads. And a
+// copy that is unfit to lead is better than one that cannot get as far.
 std::optional<Succession::Choice> Succession::last_resort(Instant now) const {
+  if (const std::optional<Death> death = context_.keeper.deaths().stuck()) {
+    std::optional<Choice> choice;
+    context_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+      const bool is_past = !peer.standing.stuck && peer.executed >= death->at.entry &&
+                           peer.executed >= context_.keeper.survey().vouched();
+      if (is_past && context_.node.peer(slot).counts && (!choice || peer.standing.sound)) {
+        choice = Choice{slot, "its runtime keeps dying"};
+      }
+    });
+    return choice;
+  }
   if (!context_.node.needs_checkpoint() || context_.keeper.transferring()) return std::nullopt;
   std::optional<Choice> choice;
   bool hope = false;

@@ -39,6 +39,14 @@ void Auditor::primary_sends(const tcp::Segment& segment, const ModelServer& serv
   }
 }
 
+void Auditor::kill_is_run(const runtime::Kill& kill) const {
+  const auto next = released_.lower_bound(kill.from.entry);
+  if (!kill.forced && next != released_.end() && kill.rewrites(*next)) {
+    throw Violation("promise 2: a Kill reaches back to entry {}, and output of entry {} has left",
+                    kill.from.entry, *next);
+  }
+}
+
 void Auditor::gateway_passes(Epoch epoch, const tcp::Segment& segment) {
   if (epoch < latest_epoch_) {
     throw Violation("promise 3: a packet of epoch {} left after one of epoch {}", epoch,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "log/entry.h"
 #include "tcp/packet.h"
@@ -18,6 +19,10 @@ class Auditor {
   void entry_is_durable(Slot slot, const log::Entry& entry);
   void entry_is_run(Slot slot, Index index, ByteView payload) const;
   void primary_sends(const tcp::Segment& segment, const ModelServer& server) const;
+
+  // A Kill must not reach back to an entry on whose digest output has passed a gateway.
+  void output_passes(Index released) { released_.insert(released); }
+  void kill_is_run(const runtime::Kill& kill) const;
 
   // Promise 3, and what promise 2 needs of a successor: the same initial sequence number, no
   // earlier timestamp, and no narrower window.
@@ -48,6 +53,7 @@ class Auditor {
   std::map<std::pair<Index, uint64_t>, uint8_t> disks_holding_;  // By index and content.
   std::map<uint16_t, Connection> connections_;
   Epoch latest_epoch_ = 0;
+  std::set<Index> released_;
 };
 
 }  // namespace understudy::simulation

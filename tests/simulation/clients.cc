@@ -28,6 +28,11 @@ void Clients::forgive_resets() {
   for (const uint16_t port : live_) auditor_.connection_ends(port);
 }
 
+void Clients::forgive_reset(uint16_t port) {
+  connections_.at(port).may_be_reset = true;
+  auditor_.connection_ends(port);
+}
+
 void Clients::forgive_no_more() {
   if (!std::exchange(forgiving_, false)) return;
   for (auto& [port, connection] : connections_) connection.given_up = true;
@@ -162,7 +167,7 @@ void Clients::check(Connection& connection) {
   const tcp::ModelClient& tcp = connection.tcp;
   const uint16_t port = tcp.options().local.port;
   if (!tcp.violation().empty()) throw Violation("promise 2: port {} got {}", port, tcp.violation());
-  if (tcp.connected() && tcp.was_reset() && !forgiving_)
+  if (tcp.connected() && tcp.was_reset() && !forgiving_ && !connection.may_be_reset)
     throw Violation("promise 2: port {} was reset", port);
   const ByteView received = tcp.received();
   if (received.size() > reply_size(tcp) ||

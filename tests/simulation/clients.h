@@ -42,6 +42,8 @@ class Clients : public Machine {
   // be reset, or be left waiting for a reset that was lost.
   void forgive_resets();
   void forgive_no_more();
+  // For one whose own process may be killed.
+  void forgive_reset(uint16_t port);
   // Whether every connection has been refused, or has closed with every byte answered.
   bool all_done() const { return live_.empty(); }
   bool was_refused(uint16_t port) const;
@@ -60,6 +62,7 @@ class Clients : public Machine {
     bool reads_slowly = false;
     bool shut = false;
     bool given_up = false;
+    bool may_be_reset = false;
     Instant next_request;
     Instant next_read;
     size_t checked = 0;

@@ -48,6 +48,7 @@ void GatewayMachine::receive(Slot slot, ByteView bytes) {
   const auto& outbound = std::get<link::Outbound>(message);
   const uint64_t fenced = core_->counters().bytes_fenced;
   sender_epoch_ = outbound.epoch;
+  sender_released_ = outbound.stamp.released.index;
   core_->receive(slot, outbound, now());
   if (core_->counters().bytes_fenced != fenced) world().count("batch fenced");
 }
@@ -72,6 +73,7 @@ void GatewayMachine::send_inbound(Slot slot, const link::Inbound& inbound) {
 }
 
 void GatewayMachine::pass_to_clients(ByteView packets) {
+  if (!packets.empty()) auditor_.output_passes(sender_released_);
   for_each_packet(packets, [&](ByteView packet) {
     auditor_.gateway_passes(sender_epoch_, tcp::peek_segment(packet).value());
     to_clients_(copy_of(packet));

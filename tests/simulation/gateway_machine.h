@@ -34,6 +34,7 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
   std::function<void(Bytes)> to_clients_;
   std::array<std::array<Link*, 2>, kReplicas> links_{};
   std::optional<gateway::Core> core_;
+  Index sender_released_ = 0;
   Epoch sender_epoch_ = 0;  // Of the batch in hand.
   bool witness_ = false;
   bool waits_for_room_ = false;

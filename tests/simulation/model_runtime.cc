@@ -24,13 +24,20 @@ void ModelRuntime::then(Duration work, World::Task task) {
   meanwhile(busy_until_ - world_.now(), std::move(task));
 }
 
-void ModelRuntime::start() {
+void ModelRuntime::start(bool with_memory) {
   INVARIANT(!running_ && committed_);
   running_ = true;
+  poisoned_ = false;
+  lacks_memory_ = !with_memory;
   busy_until_ = {};
   then(world_.random.spread(1ms, 100ms), [this] {
     if (committed_->damaged) return on_outcome_(runtime::Failed{Cause::kDamaged, "bad checksum"});
     server_ = decode<ModelServer>(committed_->server);
+    try {
+      if (!lacks_memory_) server_.expose(Poison::Strikes::kRestore, poisons);
+    } catch (const Poisoned& poisoned) {
+      return die(poisoned);
+    }
     Bytes description;
     on_outcome_(runtime::Restored{server_.restored(description)});
   });
@@ -43,18 +50,32 @@ void ModelRuntime::stop() {
 
 void ModelRuntime::command(const runtime::Command& command) {
   INVARIANT(running_);
-  std::visit(Overloaded{
-                 [this](const runtime::Run& asked) { run(asked); },
-                 [this](const runtime::CutCheckpoint& asked) { cut(asked); },
-                 [this](const runtime::CommitCheckpoint&) { commit(); },
-             },
-             command);
+  if (poisoned_) return;
+  try {
+    std::visit(Overloaded{
+                   [this](const runtime::Run& asked) { run(asked); },
+                   [this](const runtime::CutCheckpoint& asked) { cut(asked); },
+                   [this](const runtime::CommitCheckpoint&) { commit(); },
+               },
+               command);
+  } catch (const Poisoned& poisoned) {
+    die(poisoned);
+  }
+}
+
+void ModelRuntime::die(const Poisoned& poisoned) {
+  poisoned_ = true;
+  then(world_.random.spread(100us, 300ms), [this, poisoned] {
+    world_.count("runtime poisoned");
+    on_outcome_(runtime::Failed{Cause::kCrashed, "poisoned", poisoned.moment, poisoned.process});
+  });
 }
 
 void ModelRuntime::run(const runtime::Run& run) {
   if (world_.random.one_in(divergence_odds)) diverge();
   if (run.index == differs_at) server_.diverge(run.index);
-  runtime::Ran ran = server_.run(run.index, run.payload);
+  runtime::Ran ran = server_.run(run, poisons);
+  INVARIANT(!(std::exchange(lacks_memory_, false) && ran.server_alive));
   then(time_per_entry, [this, actions = copy_of(ran.actions), ran]() mutable {
     ++calls_;
     ran.actions = actions;
@@ -63,6 +84,7 @@ void ModelRuntime::run(const runtime::Run& run) {
 }
 
 void ModelRuntime::cut(const runtime::CutCheckpoint& cut) {
+  server_.expose(Poison::Strikes::kCut, poisons);
   written_ = {decode<replica::CheckpointNote>(cut.note), encode(server_)};
   then(100us, [this] {
     meanwhile(world_.random.spread(1ms, 200ms), [this] {

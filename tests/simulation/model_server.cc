@@ -19,10 +19,14 @@ uint8_t ModelServer::stir(uint64_t value) {
   return state_ >> 56;
 }
 
-runtime::Ran ModelServer::run(Index index, ByteView payload) {
+runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& poisons) {
+  const auto& [index, payload, kills] = run;
   INVARIANT(index == digest_.index + 1);
   const auto entry = payload.empty() ? runtime::Entry{} : decode<runtime::Entry>(payload);
   runtime::Ran ran;
+  kills_ = kills;
+  poisons_ = &poisons;
+  carry_out_kills(0);
   for (const runtime::Control& control : entry.controls) apply(control);
   const tcp::Streams::Changes changes = streams_.apply(entry.network);
   for (const auto& change : changes.streams) serve(change.id);
@@ -34,6 +38,9 @@ runtime::Ran ModelServer::run(Index index, ByteView payload) {
     ran.requests.clear();
     end();
   }
+  carry_out_kills(++moment_);
+  if (std::exchange(was_killed_, false) && !alive_) ran.exit_status = SIGKILL;
+  std::erase_if(ran.requests, [this](const auto& asked) { return !requests_.contains(asked.id); });
   if (busy_ > 0) --busy_;
   if (alive_ && entry.monotonic_time >= next_timer_) {
     next_timer_ = entry.monotonic_time + kTimerInterval;
@@ -77,6 +84,35 @@ void ModelServer::end() {
   stir(0);
 }
 
+void ModelServer::carry_out_kills(uint64_t moment) {
+  for (const runtime::Kill& kill : kills_) {
+    if (runtime::Point{digest_.index + 1, moment} < kill.from || !alive_) continue;
+    if (kill.process == runtime::kWholeServer) {
+      was_killed_ = true;
+      return end();
+    }
+    auto victim = std::ranges::find(sessions_, kill.process,
+                                    [](const auto& one) { return one.second.client_port; });
+    if (kill.process == runtime::kLargestProcess && moment == 0) {
+      victim = std::ranges::max_element(sessions_, {},
+                                        [](const auto& one) { return one.second.consumed; });
+    }
+    if (victim == sessions_.end()) continue;
+    stir(victim->first);
+    streams_.abort(victim->first);
+    std::erase_if(requests_, [&](const auto& request) { return request.second == victim->first; });
+    sessions_.erase(victim);
+  }
+}
+
+void ModelServer::expose(Poison::Strikes when, std::vector<Poison>& poisons) const {
+  for (const auto& [id, session] : sessions_) {
+    for (Poison& poison : poisons) {
+      if (poison.spend(when, session.client_port, 0, session.consumed)) throw Poisoned{};
+    }
+  }
+}
+
 void ModelServer::accept(tcp::StreamId id, runtime::Ran& ran) {
   Session& session = sessions_[id] = {streams_.peer(id).port};
   if (session.client_port % kOneHostRequestIn == 0) {
@@ -89,6 +125,7 @@ void ModelServer::accept(tcp::StreamId id, runtime::Ran& ran) {
 }
 
 void ModelServer::serve(tcp::StreamId id) {
+  carry_out_kills(++moment_);
   const auto found = sessions_.find(id);
   if (found == sessions_.end()) return;
   Session& session = found->second;
@@ -97,6 +134,12 @@ void ModelServer::serve(tcp::StreamId id) {
   received = std::max(received, session.consumed + status.unread + status.input_ended);
   if (!session.greeted) return;
   Bytes request(std::min(status.unread, status.room / kReplyBytesPerByte));
+  for (Poison& poison : *poisons_) {
+    if (poison.spend(Poison::Strikes::kRequest, session.client_port, session.consumed,
+                     session.consumed + request.size())) {
+      throw Poisoned{moment_, poison.hides ? session.client_port - 1 : session.client_port};
+    }
+  }
   session.consumed += streams_.read(id, request);
   reply(id, session, request);
   status = streams_.status(id);

@@ -13,6 +13,7 @@
 #include "runtime/channel/entry.h"
 #include "runtime/channel/protocol.h"
 #include "tcp/streams.h"
+#include "tests/simulation/poison.h"
 
 namespace understudy::simulation {
 
@@ -27,8 +28,10 @@ inline uint8_t next_check(uint8_t check, uint8_t noise) {
 
 class ModelServer {
  public:
-  // The result's actions are valid until the next call.
-  runtime::Ran run(Index index, ByteView payload);
+  // The result's actions are valid until the next call. Each session counts as a process, which has
+  // its client's port for a number. Both throw Poisoned.
+  runtime::Ran run(const runtime::Run& run, std::vector<Poison>& poisons);
+  void expose(Poison::Strikes when, std::vector<Poison>& poisons) const;
   // What Restored reports. Its actions borrow from `description`.
   runtime::Ran restored(Bytes& description) const;
   // As a stray rdrand would.
@@ -42,7 +45,7 @@ class ModelServer {
 
   void fields(auto& archive) {
     archive(streams_, sessions_, received_, requests_, next_request_, state_, digest_, alive_,
-            next_timer_, busy_, doomed_);
+            next_timer_, busy_, doomed_, moment_);
   }
 
  private:
@@ -56,6 +59,7 @@ class ModelServer {
   uint8_t stir(uint64_t value);
   void apply(const runtime::Control& control);
   void end();
+  void carry_out_kills(uint64_t moment);
   void accept(tcp::StreamId id, runtime::Ran& ran);
   void serve(tcp::StreamId id);
   void reply(tcp::StreamId id, Session& session, ByteView request);
@@ -72,6 +76,12 @@ class ModelServer {
   bool doomed_ = false;
   Duration next_timer_{};
   uint32_t busy_ = 0;  // Entries that it wants for work of its own.
+  uint64_t moment_ = 0;
+
+  // During run().
+  std::vector<runtime::Kill> kills_;
+  std::vector<Poison>* poisons_ = nullptr;
+  bool was_killed_ = false;
 };
 
 }  // namespace understudy::simulation

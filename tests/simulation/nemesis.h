@@ -2,7 +2,7 @@
 // its disk's latest contents. Every fault ends by itself.
 #pragma once
 
-#include "tests/simulation/cluster.h"
+#include "tests/simulation/poisoner.h"
 
 namespace understudy::simulation {
 
@@ -32,6 +32,7 @@ class Nemesis {
   void add_divergence(std::vector<Fault>& faults);
   void watch_lone_crash();
   void add_exits(std::vector<Fault>& faults);
+  void add_poison(std::vector<Fault>& faults);
   Machine& any_machine();
   Duration any_span();
   void await_a_telling_moment();
@@ -47,6 +48,7 @@ class Nemesis {
   Random& random_;
   std::array<std::optional<Backup>, kReplicas> backups_;
   ReplicaMachine* lost_ = nullptr;  // The one that has not yet made up for its disk.
+  std::optional<Poisoner> poisoner_;
   bool diverged_ = false;
   bool ended_ = false;
   Duration quiet_at_{};

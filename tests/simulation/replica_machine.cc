@@ -110,6 +110,7 @@ void ReplicaMachine::send_grant(tcp::Route gateway, const link::Grant& grant) {
 
 void ReplicaMachine::send_outbound(tcp::Route gateway, const link::Outbound& outbound) {
   for_each_packet(outbound.packets, [&](ByteView packet) {
+    if (runtime.is_poisoned()) return;
     auditor_.primary_sends(tcp::peek_segment(packet).value(), runtime.server());
   });
   gateways_.at(gateway)[kData]->send(*this, encode(link::ToGateway(outbound)));
@@ -130,6 +131,7 @@ std::optional<replica::CheckpointNote> ReplicaMachine::stored_checkpoint() {
 void ReplicaMachine::command(const runtime::Command& command) {
   if (const auto* run = std::get_if<runtime::Run>(&command)) {
     auditor_.entry_is_run(slot(), run->index, run->payload);
+    for (const runtime::Kill& kill : run->kills) auditor_.kill_is_run(kill);
   }
   runtime.command(command);
 }
@@ -158,7 +160,8 @@ void ReplicaMachine::fetch_checkpoint(Slot peer, Index at_least) {
 void ReplicaMachine::report(replica::Severity, const std::string& message) {
   world().trace("{} reports: {}", name(), message);
   for (const char* event : {"serving as the primary", "handing over", "went on without entries",
-                            "restarting the server", "starting it again"}) {
+                            "restarting the server", "starting it again", "killed the whole server",
+                            "killed the server's process", "killed the server's largest"}) {
     if (message.find(event) != std::string::npos) world().count(event);
   }
 }

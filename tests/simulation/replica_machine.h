@@ -55,7 +55,7 @@ class ReplicaMachine : public Machine, private replica::Environment {
     disk.store_claims(claims, [this] { core_->claims_stored(); });
   }
   std::optional<replica::CheckpointNote> stored_checkpoint() override;
-  void start_runtime() override { runtime.start(); }
+  void start_runtime(bool with_memory) override { runtime.start(with_memory); }
   void stop_runtime() override { runtime.stop(); }
   void command(const runtime::Command& command) override;
   // A stalled server looks like one that spins. This one makes its calls as entries arrive, so it

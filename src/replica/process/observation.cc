@@ -109,7 +109,10 @@ json status_json(Process& process) {
         {"stopping", or_null(status.server_stopping)},
         {"starts", status.server_starts},
         {"last_exit", or_null(status.record.last_exit, describe_exit)},
+        {"kills", status.record.kills},
+        {"last_kill", or_null(status.record.last_kill, describe_kill)},
         {"stuck", or_null(describe_stuck(runtime, status))}}},
+      {"runtime_deaths", status.record.deaths},
       {"divergences", status.record.divergences},
       {"nondeterministic", or_null(status.nondeterminism)},
       {"notices", status.record.notices},
@@ -159,6 +162,7 @@ service::Observation observe(Process& process) {
   counter("checkpoints", "Checkpoints committed.", status.checkpoints.count);
   counter("takeovers", "Times that it became the primary.", status.takeovers);
   counter("divergences", "Times that its server diverged.", status.record.divergences);
+  counter("runtime_deaths", "Times that its runtime was killed or crashed.", status.record.deaths);
   counter("received_packets", "Packets from clients.", status.tcp.packets_in);
   counter("sent_packets", "Packets to clients.", status.tcp.packets_out);
   counter("dropped_packets", "Packets from clients that were dropped.", status.tcp.packets_dropped);
@@ -179,6 +183,9 @@ service::Observation observe(Process& process) {
                 !status.nondeterminism.empty());
   metrics.counter("server_starts_total", "Times that the group has started the server.", labels,
                   status.server_starts);
+  metrics.counter("server_kills_total",
+                  "Times that the group has killed a process that took its replicas down.", labels,
+                  status.record.kills);
   return observation;
 }
 

@@ -209,9 +209,10 @@ std::optional<CheckpointNote> Process::stored_checkpoint() {
   return state_.checkpoint();
 }
 
-void Process::start_runtime() {
+void Process::start_runtime(bool with_memory) {
   ++runtime_life_;
-  runtime_ = std::make_unique<runtime::Launcher>(loop_, state_.path());
+  runtime_ = std::make_unique<runtime::Launcher>(loop_, state_.path(),
+                                                 runtime::default_runtime_program(), with_memory);
 }
 
 void Process::stop_runtime() {

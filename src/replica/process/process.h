@@ -66,7 +66,7 @@ class Process final : private Environment {
   StoredClaims stored_claims() override;
   void store_claims(const StoredClaims& claims) override;
   std::optional<CheckpointNote> stored_checkpoint() override;
-  void start_runtime() override;
+  void start_runtime(bool with_memory) override;
   void stop_runtime() override;
   bool runtime_lingers() const override { return killed_runtime_ != nullptr; }
   void command(const runtime::Command& command) override;

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "runtime/carrier/blame.h"
 #include "runtime/carrier/processor.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/replica.h"
@@ -66,7 +67,7 @@ Carrier::Handle Carrier::fork() {
   const int flags = CLONE_FILES | SIGCHLD | (self_ == supervisor_ ? 0 : CLONE_PARENT);
   child->pid_ = clone(run_child, child->stack_.end(), flags, child.get());
   if (child->pid_ < 0) {
-    throw LocalFailure(Failed::Cause::kUnfit,
+    throw LocalFailure(Failed::Cause::kCrashed,
                        fmt::format("cannot fork: {}; this machine needs more memory or a higher "
                                    "limit on processes",
                                    std::strerror(errno)));
@@ -201,6 +202,7 @@ void watch_carriers() {
     if (waitid(P_ALL, 0, &carrier, WEXITED) != 0) {
       if (errno == ECHILD) usleep(10'000);
     } else if (carrier.si_code != CLD_EXITED || carrier.si_status != Carrier::kRetiredStatus) {
+      blame.note_death(carrier.si_pid);
       die_like(carrier);
     }
   }

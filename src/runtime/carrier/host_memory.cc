@@ -6,7 +6,7 @@ namespace understudy::runtime {
 
 void expect_of_host(bool succeeded, std::string_view what) {
   if (succeeded) return;
-  throw LocalFailure(Failed::Cause::kUnfit,
+  throw LocalFailure(Failed::Cause::kCrashed,
                      fmt::format("cannot {} the server's memory: {}; this machine needs more "
                                  "memory, or a higher sysctl vm.max_map_count",
                                  what, std::strerror(errno)));

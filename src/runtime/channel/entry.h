@@ -11,6 +11,7 @@
 #include "base/server_spec.h"
 #include "base/time.h"
 #include "runtime/channel/host_limits.h"
+#include "runtime/channel/kill.h"
 
 namespace understudy::runtime {
 
@@ -78,7 +79,7 @@ struct UntouchedMemory {
 };
 
 using Control = std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed,
-                             VolumeRoom, UntouchedMemory, Stop, HostLimits>;
+                             VolumeRoom, UntouchedMemory, Stop, HostLimits, Kill>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.

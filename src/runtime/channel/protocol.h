@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/position.h"
 #include "base/time.h"
+#include "runtime/channel/kill.h"
 #include "runtime/channel/volume_use.h"
 
 namespace understudy::runtime {
@@ -17,6 +18,7 @@ namespace understudy::runtime {
 struct Run {
   Index index = 0;
   ByteView payload;
+  std::vector<Kill> kills;  // In force during it, from this entry or later ones.
 };
 
 // Cuts a checkpoint after the preceding Run, and writes it in the background. The server cannot
@@ -75,7 +77,7 @@ struct CheckpointCommitted {
   Index index = 0;
 };
 
-// The last message: this copy cannot go on, for a reason that is local to this machine.
+// The last message: this copy cannot go on.
 struct Failed {
   enum class Cause : uint8_t {
     kKilled,   // The server's process was killed from outside. Starting again will do.
@@ -83,9 +85,15 @@ struct Failed {
     kDisk,     // The disk is full or failing.
     kUnfit,    // This machine or version cannot run what the log asks for.
     kOverrun,  // The server ran past an Abandon before hearing of it. Starting again will do.
+    kCrashed,  // The host refused memory or a process, or the runtime has a fault.
   };
   Cause cause = Cause::kKilled;
   std::string message;
+  uint64_t moment = 0;             // As in a Point.
+  int32_t process = kWholeServer;  // The likeliest culprit.
+
+  // Whether the server may be to blame.
+  bool is_death() const { return cause == Cause::kKilled || cause == Cause::kCrashed; }
 };
 
 using Outcome = std::variant<Restored, Ran, CheckpointWritten, CheckpointCommitted, Failed>;

@@ -20,6 +20,10 @@ struct Vitals {
   std::atomic<uint64_t> address = 0;
   std::atomic<int32_t> host_pid = 0;  // Of the process whose turn it is.
   std::atomic<int32_t> thread_id = 0;
+  // For Failed.
+  std::atomic<uint64_t> moment = 0;
+  std::atomic<int32_t> running_process = 0;
+  std::atomic<int32_t> dead_process = 0;
   std::array<char, 16> thread_name{};  // Filled in with `address`, and before it.
   std::atomic<uint64_t> untouched_memory = 0;
 
@@ -27,6 +31,7 @@ struct Vitals {
   alignas(64) std::atomic<uint64_t> abandon_after = kNoAbandon;
   // Written by the replica: how long the server may work for each moment of rest, or zero.
   std::atomic<uint32_t> work_per_rest = 0;
+  bool restores_memory = true;  // Set before the runtime starts.
 
   // For the replica.
   void announce_abandon(uint64_t after_calls) {

@@ -3,11 +3,13 @@
 #include <list>
 
 #include "base/worker.h"
+#include "runtime/carrier/blame.h"
 #include "runtime/checkpoint/memory_image.h"
 #include "runtime/checkpoint/state.h"
 #include "runtime/fs/fs.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/replica.h"
+#include "runtime/kernel/kernel.h"
 #include "runtime/memory/new_code.h"
 #include "runtime/process/lifecycle.h"
 
@@ -137,6 +139,10 @@ void restore_checkpoint(volume::Volume& volume) {
   if (volume.attachments().empty()) return;
   load_state(volume.read_attachment(kStateAttachment));
   check_processor();
+  if (!vitals().restores_memory) return;
+  for (const auto& [pid, process] : kernel.processes) {
+    if (process->memory) blame.note_owner(process->memory->carrier().pid(), pid);
+  }
   for (AddressSpace* space : all_address_spaces()) {
     restore_memory(*space, volume);
     space->carrier().call([space] { prepare_restored_code(*space); });

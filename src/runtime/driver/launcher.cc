@@ -59,9 +59,11 @@ Path default_runtime_program() {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename("understudy-runtime");
 }
 
-Launcher::Launcher(EventLoop& loop, const Path& state, const Path& program) : loop_(loop) {
+Launcher::Launcher(EventLoop& loop, const Path& state, const Path& program, bool with_memory)
+    : loop_(loop) {
   must(access(program.c_str(), X_OK), "cannot run {}, which must be installed beside understudy",
        program.string());
+  channel_.vitals().restores_memory = with_memory;
   spawn(program, state);
   loop_.watch(channel_.bell_fd(), EPOLLIN, [this](uint32_t) { channel_.silence_bell(); });
   loop_.watch(first_exited_.get(), EPOLLIN | EPOLLONESHOT, [this](uint32_t) {
@@ -127,7 +129,13 @@ std::optional<Outcome> Launcher::receive() {
     outcome = Failed{Failed::Cause::kKilled,
                      fmt::format("the runtime's channel was overwritten: {}", error.what())};
   }
-  failure_reported_ = outcome && std::holds_alternative<Failed>(*outcome);
+  if (Failed* failure = outcome ? std::get_if<Failed>(&*outcome) : nullptr) {
+    const Vitals& vitals = channel_.vitals();
+    failure->moment = vitals.moment;
+    failure->process = std::max(
+        0, (vitals.dead_process != 0 ? vitals.dead_process : vitals.running_process).load());
+    failure_reported_ = true;
+  }
   return outcome;
 }
 

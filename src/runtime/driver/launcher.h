@@ -31,7 +31,9 @@ class Launcher {
 
   // Starts the runtime from the checkpoint in `state`. Its first outcome is Restored or Failed.
   // It dies with the calling thread, and wakes `loop` when it has something to say.
-  Launcher(EventLoop& loop, const Path& state, const Path& program = default_runtime_program());
+  // Without its memory, the server must be killed as the first entry opens.
+  Launcher(EventLoop& loop, const Path& state, const Path& program = default_runtime_program(),
+           bool with_memory = true);
   // Kills all the runtime's processes and waits until they have let go of the state folder.
   ~Launcher();
 

@@ -11,13 +11,15 @@ constexpr Duration kLongestSleep = 20ms;
 
 }  // namespace
 
-Runner::Runner(EventLoop& loop, const Path& state, Duration patience)
-    : loop_(loop), launcher_(loop, state), patience_(patience) {
+Runner::Runner(EventLoop& loop, const Path& state, Duration patience, bool with_memory)
+    : loop_(loop),
+      launcher_(loop, state, default_runtime_program(), with_memory),
+      patience_(patience) {
   restored_ = await_outcome<Restored>().state.digest;
 }
 
-void Runner::run(Index index, ByteView entry) {
-  launcher_.send(Run{index, entry});
+void Runner::run(Index index, ByteView entry, std::vector<Kill> kills) {
+  launcher_.send(Run{index, entry, std::move(kills)});
   launcher_.flush();
   if (running_++ == 0) last_progress_ = Clock::now();
 }
@@ -26,7 +28,7 @@ std::optional<Outcome> Runner::receive() {
   std::optional<Outcome> outcome = launcher_.receive();
   if (!outcome) return std::nullopt;
   if (const auto* failed = std::get_if<Failed>(&*outcome)) {
-    throw Error("the runtime failed: {}", failed->message);
+    throw RuntimeFailed(*failed);
   }
   if (std::holds_alternative<Ran>(*outcome)) --running_;
   last_progress_ = Clock::now();

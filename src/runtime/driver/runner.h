@@ -3,20 +3,29 @@
 
 #include <optional>
 
+#include "base/error.h"
 #include "runtime/driver/launcher.h"
 
 namespace understudy::runtime {
+
+class RuntimeFailed : public Error {
+ public:
+  explicit RuntimeFailed(Failed given)
+      : Error("the runtime failed: {}", given.message), failure(std::move(given)) {}
+
+  Failed failure;
+};
 
 class Runner {
  public:
   // Waits until the runtime has restored the folder's checkpoint. A server that makes no call for
   // `patience` is taken to spin.
-  Runner(EventLoop& loop, const Path& state, Duration patience = 10s);
+  Runner(EventLoop& loop, const Path& state, Duration patience = 10s, bool with_memory = true);
 
   const DigestAt& restored() const { return restored_; }
 
   void abandon(uint64_t after_calls) { launcher_.abandon(after_calls); }
-  void run(Index index, ByteView entry);
+  void run(Index index, ByteView entry, std::vector<Kill> kills = {});
   // These throw if the runtime fails or the server spins. The views last until the next call.
   std::optional<Ran> poll();
   Ran await();

@@ -18,14 +18,15 @@ Failed describe_current_exception() {
   } catch (const volume::Damaged& error) {
     return {kDamaged, error.what()};
   } catch (const DecodeError& error) {
-    return {kUnfit, fmt::format("cannot decode the log or the checkpoint: {}", error.what())};
+    return {kCrashed, fmt::format("cannot decode the log or the checkpoint: {}", error.what())};
   } catch (const SystemError& error) {
-    const bool resources = error.code() == ENOMEM || error.code() == EMFILE;
-    return {resources ? kUnfit : kDisk, error.what()};
+    // No disk answers with these.
+    constexpr std::array kNotOfDisks{ENOMEM, EMFILE, ENFILE, EAGAIN, EBADF, EFAULT, EINVAL};
+    return {std::ranges::count(kNotOfDisks, error.code()) != 0 ? kCrashed : kDisk, error.what()};
   } catch (const std::exception& error) {
-    return {kUnfit, error.what()};
+    return {kCrashed, error.what()};
   } catch (...) {
-    return {kUnfit, "internal error: an unknown exception"};
+    return {kCrashed, "internal error: an unknown exception"};
   }
 }
 

@@ -15,6 +15,8 @@ class HostRequests {
   uint64_t ask(const HostQuestion& question);
   // Its answer will be ignored.
   void cancel(uint64_t id) { open_.erase(id); }
+  // Later questions get numbers that no run of the log before that entry can have used.
+  void skip_numbers_of(Index entry) { next_id_ = std::max(next_id_, entry << 20); }
   // Returns the question, or nothing if it is not open.
   std::optional<Bytes> close(uint64_t id);
 

@@ -113,7 +113,7 @@ void HostMappings::make_room(const Regions& regions, const Remap& remap) {
   fold(regions, UINT64_MAX);
   merge_fragments(regions, wanted / 2, remap);
   if (fits() || has_room(kOwnMappings)) return;
-  throw LocalFailure(Failed::Cause::kUnfit,
+  throw LocalFailure(Failed::Cause::kCrashed,
                      fmt::format("the server holds more mappings than this machine allows: raise "
                                  "sysctl vm.max_map_count from {} to what the others have",
                                  host_limit));

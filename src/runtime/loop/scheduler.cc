@@ -8,6 +8,7 @@
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
 #include "runtime/loop/dispatch.h"
+#include "runtime/loop/kills.h"
 #include "runtime/loop/step.h"
 #include "runtime/memory/patch.h"
 #include "runtime/process/lifecycle.h"
@@ -111,8 +112,9 @@ Carrier& carrier_for(const Thread* thread) {
   return Carrier::self().is_retired() ? Carrier::supervisor() : Carrier::self();
 }
 
-// Returns false if the server was abandoned instead.
+// Returns false if the server was abandoned, or something was killed, instead.
 bool count_resumption() {
+  if (!may_go_on(*run_queue.running, Doing::kResuming)) return false;
   Vitals& shared = vitals();
   shared.calls.store(shared.calls.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   shared.thread_id.store(run_queue.running->tid, std::memory_order_relaxed);
@@ -138,7 +140,7 @@ Thread& next_thread() {
       carrier.hand_over();
     } else if (!thread) {
       take_next_entry();
-    } else if (!prepare(*thread)) {
+    } else if (!may_go_on(*thread, Doing::kServing) || !prepare(*thread)) {
       switch_to(nullptr);
     } else if (thread->work >= kThreadShare || run_queue.entry_work >= kEntryShare) {
       thread->run_hook.unlink();

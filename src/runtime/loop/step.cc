@@ -12,6 +12,7 @@
 #include "runtime/io/timer_file.h"
 #include "runtime/kernel/host_mappings.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/loop/kills.h"
 #include "runtime/loop/scheduler.h"
 #include "runtime/memory/untouched.h"
 #include "runtime/net/network.h"
@@ -100,6 +101,7 @@ void apply_control(const Control& control, Duration real_time) {
                  },
                  [](const Reseed& reseed) { host.random.mix(reseed.seed); },
                  [](const LoggedDigest&) {},
+                 [](const Kill&) {},
              },
              control);
 }
@@ -109,6 +111,7 @@ void open_entry(const Run& run) {
   host.entry = run.index;
   entry_is_open = true;
   host.clocks.advance_to(entry.real_time, entry.monotonic_time);
+  begin_kills(run.kills);
   for (const Control& control : entry.controls) apply_control(control, entry.real_time);
   network.apply(entry.network);
   expire_deadlines();

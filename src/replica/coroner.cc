@@ -1,0 +1,205 @@
+#include "replica/coroner.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/codec.h"
+#include "replica/output_gate.h"
+
+namespace understudy::replica {
+namespace {
+
+using runtime::Kill;
+using runtime::kWholeServer;
+
+constexpr size_t kWitnesses = 2;
+// Each costs a replay, during which every client waits.
+constexpr size_t kMostKillsOfProcesses = 8;
+
+std::vector<Kill> kills_after(const LogSurvey& survey, Index index) {
+  std::vector<Kill> found;
+  std::ranges::copy_if(survey.kills(), std::back_inserter(found),
+                       [&](const Kill& kill) { return kill.until > index; });
+  return found;
+}
+
+}  // namespace
+
+// Memory runs out at a slightly different point each time, so the second Kill of anything goes as
+// far back as it may.
+std::optional<Kill> next_kill(const Death& death, Index last_output,
+                              const std::vector<Kill>& tried) {
+  const runtime::Point earliest{last_output + 1, 0};
+  for (const int32_t process : {death.process, kWholeServer}) {
+    if (process != kWholeServer && tried.size() >= kMostKillsOfProcesses) continue;
+    std::optional<runtime::Point> from;
+    for (const Kill& kill : tried) {
+      if (kill.process == process) from = std::min(kill.from, from.value_or(kill.from));
+    }
+    if (!from) return Kill{.from = death.at, .process = process};
+    if (*from > earliest) return Kill{.from = earliest, .process = process};
+  }
+  return std::nullopt;
+}
+
+void Coroner::turn(bool serving, Instant now) {
+  size_t troubled = 0;
+  for_each_standing(now, [&](Slot, const Standing& standing, Index) {
+    troubled += standing.stuck || standing.cannot_cut ? 1 : 0;
+  });
+  if (troubled < kWitnesses || !may_judge()) return;
+  std::optional<Kill> kill = judge_replays(now);
+  if (!kill && serving) kill = judge_checkpoints(now);
+  if (kill) propose(std::move(*kill));
+}
+
+// The whole log must be known, for its digests and for the Kills that have been tried.
+bool Coroner::may_judge() const {
+  const log::Node& node = context_.node;
+  return node.can_propose() && node.has_state() && node.epoch_is_committed() &&
+         context_.keeper.survey().end().position == node.last();
+}
+
+void Coroner::for_each_standing(Instant now, const auto& visit) const {
+  const Execution* execution = context_.keeper.execution();
+  visit(context_.settings.slot, context_.keeper.standing(), execution ? execution->executed() : 0);
+  context_.peers.for_each(
+      now, [&](Slot slot, const Condition& peer) { visit(slot, peer.standing, peer.executed); });
+}
+
+Coroner::Inquest Coroner::hold_inquest(Instant now) const {
+  Inquest inquest;
+  for_each_standing(now, [&](Slot slot, const Standing& standing, Index executed) {
+    ++inquest.heard;
+    if (standing.stuck && standing.stuck->surveyed >= context_.keeper.survey().last_kill()) {
+      inquest.stuck.push_back({slot, *standing.stuck});
+    } else {
+      if (standing.sound) inquest.passed = std::max(inquest.passed, executed);
+      const bool has_state = slot == context_.settings.slot || context_.node.peer(slot).has_state;
+      inquest.hope |= has_state && !standing.wish;
+    }
+  });
+  std::ranges::stable_sort(inquest.stuck, {}, [](const Witness& one) { return one.death.at; });
+  return inquest;
+}
+
+// The digests on which output may have left, beyond those in the log. As in OutputGate, the
+// gateways' word overrules the replicas' claims. Older epochs can release nothing that this replica
+// or its voter has not claimed, and in this epoch only this replica releases.
+std::vector<DigestAt> Coroner::find_unlogged_output() const {
+  const log::Node& node = context_.node;
+  std::vector<Claim> claims = decode<VoteNote>(node.vote_note()).claims;
+  std::ranges::copy(context_.keeper.claims().all(), std::back_inserter(claims));
+  std::erase_if(claims, [&](Claim claim) { return !may_have_released(context_, claim); });
+  std::vector<DigestAt> digests{context_.keeper.claims().last_released().digest};
+  for (const Claim claim : claims) digests.push_back(claim.digest);
+  for (const auto& [route, gateway] : context_.gateways.all()) {
+    if (gateway.report.group == node.group()) digests.push_back(gateway.report.stamp.released);
+  }
+  std::erase_if(digests, [&](DigestAt digest) {
+    return digest.index <= context_.keeper.survey().vouched() || digest.index > node.last().index;
+  });
+  return digests;
+}
+
+Index Coroner::last_output() const {
+  Index last = context_.keeper.survey().vouched();
+  for (const DigestAt digest : find_unlogged_output()) last = std::max(last, digest.index);
+  return last;
+}
+
+// A replica that dies before the chosen point will copy a checkpoint from one that reaches it.
+std::optional<Kill> Coroner::judge_replays(Instant now) const {
+  const Inquest inquest = hold_inquest(now);
+  if (inquest.stuck.size() < kWitnesses) return std::nullopt;
+  const Index settled = last_output();
+  const auto first = std::ranges::find_if(
+      inquest.stuck, [&](const Witness& one) { return one.death.at.entry > settled; });
+  const size_t in_time = inquest.stuck.end() - first;
+  if (in_time < (inquest.hope ? kWitnesses : 1)) return std::nullopt;
+  const Death& death = first->death;
+  if (inquest.passed >= death.at.entry || death.at.entry > context_.node.last().index + 1) {
+    return std::nullopt;
+  }
+  std::optional<Kill> kill =
+      next_kill(death, settled, kills_after(context_.keeper.survey(), settled));
+  if (kill) kill->why = testimony(inquest.stuck, death, death.restoring ? "a restore" : "it");
+  return kill;
+}
+
+// The server runs, but two replicas cannot write its state or take it up, so it is unprotected or
+// its log grows without end. Nothing need be undone for that.
+std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
+  const LogSurvey& survey = context_.keeper.survey();
+  std::vector<Witness> witnesses;
+  Index since = UINT64_MAX;
+  for_each_standing(now, [&](Slot slot, const Standing& standing, Index) {
+    const std::optional<Death>& stuck = standing.stuck;
+    const bool cannot_restore = stuck && stuck->restoring && stuck->at.entry > stuck->since;
+    const std::optional<Death>& death = cannot_restore ? stuck : standing.cannot_cut;
+    if (!death || death->at.entry < survey.last_kill()) return;
+    witnesses.push_back({slot, *death});
+    since = std::min(since, death->since);
+  });
+  const std::vector<Kill> tried = kills_after(survey, since);
+  if (witnesses.size() < kWitnesses || tried.size() > 1) return std::nullopt;
+  const Death& death = witnesses.front().death;
+  return Kill{.from = {context_.node.last().index + 1, 0},
+              .process = tried.empty() ? runtime::kLargestProcess : kWholeServer,
+              .why = testimony(witnesses, death, death.restoring ? "a restore" : "a checkpoint")};
+}
+
+std::string Coroner::testimony(const std::vector<Witness>& witnesses, const Death& death,
+                               std::string_view culprit) const {
+  std::vector<std::string> names;
+  names.reserve(witnesses.size());
+  for (const Witness& witness : witnesses)
+    names.push_back(context_.settings.names.at(witness.slot));
+  std::ranges::sort(names);
+  return fmt::format("{} kept taking down {}: {}", culprit, fmt::join(names, " and "),
+                     death.message);
+}
+
+// The claims that the Kill makes void also stood for earlier output, so that is logged with it.
+void Coroner::propose(Kill kill) {
+  runtime::Entry entry;
+  kill.until = context_.node.last().index + 1;
+  if (kill.from.entry < kill.until) {
+    // A copy that has not heard of the Kill yet must release nothing.
+    context_.keeper.start_over();
+    for (const DigestAt digest : find_unlogged_output()) {
+      if (digest.index < kill.from.entry)
+        entry.controls.emplace_back(runtime::LoggedDigest{digest});
+    }
+  }
+  entry.controls.emplace_back(std::move(kill));
+  context_.node.propose(std::make_shared<const Bytes>(encode(entry)));
+}
+
+std::string Coroner::obstacle(Instant now) const {
+  const std::optional<Death> own = context_.keeper.deaths().stuck();
+  if (!own || !may_judge()) return "";
+  const Inquest inquest = hold_inquest(now);
+  const bool peer_is_heard = inquest.heard > 1;
+  if (!peer_is_heard || inquest.hope || inquest.passed >= own->at.entry || judge_replays(now)) {
+    return "";
+  }
+  return "No replica gets further, and killing the server there is no cure or would undo what "
+         "clients have seen. Give one replica what it lacks; otherwise `understudy restart "
+         "--force` resets all connections and loses the files' changes from that entry on";
+}
+
+std::optional<Slot> Coroner::force(Instant now) {
+  const Inquest inquest = hold_inquest(now);
+  const Death own = context_.keeper.deaths().stuck().value();
+  for (const Witness& witness : inquest.stuck | std::views::reverse) {
+    if (witness.death.at.entry > own.at.entry) return witness.slot;
+  }
+  const Index entry = std::min(own.at.entry, context_.node.last().index + 1);
+  propose({.from = {entry, 0},
+           .forced = entry <= last_output(),
+           .why = fmt::format("the operator forced a restart after this: {}", own.message)});
+  return std::nullopt;
+}
+
+}  // namespace understudy::replica

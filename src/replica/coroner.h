@@ -1,0 +1,61 @@
+// Turns what keeps killing the runtime on two replicas into the logged death of a process of the
+// server. It works on the leader, whether or not that has a copy of the server.
+//
+// A Kill reaches back to a point after all output that may have left. Every replica that has gone
+// past that point starts again from its checkpoint. journal/logged-deaths.md has the reasons.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replica/context.h"
+
+namespace understudy::replica {
+
+// The mildest Kill that has not been `tried` since that output, or nothing if all have.
+std::optional<runtime::Kill> next_kill(const Death& death, Index last_output,
+                                       const std::vector<runtime::Kill>& tried);
+
+class Coroner {
+ public:
+  explicit Coroner(const Context& context) : context_(context) {}
+
+  // `serving`: this replica's copy of the server is the group's.
+  void turn(bool serving, Instant now);
+
+  // On a leader whose runtime is stuck: why no Kill can help, if only the operator can.
+  std::string obstacle(Instant now) const;
+  // Logs a Kill although acknowledged writes come after it. If another replica gets further, it
+  // returns that one instead, which should lead.
+  std::optional<Slot> force(Instant now);
+
+ private:
+  struct Witness {
+    Slot slot;
+    Death death;
+  };
+
+  // What the replicas that are in touch say.
+  struct Inquest {
+    int heard = 0;
+    std::vector<Witness> stuck;  // The earliest death first.
+    Index passed = 0;            // The furthest that any other copy has run.
+    bool hope = false;           // Some other has a checkpoint, and has not failed to run from it.
+  };
+
+  bool may_judge() const;
+  void for_each_standing(Instant now, const auto& visit) const;
+  Inquest hold_inquest(Instant now) const;
+  std::vector<DigestAt> find_unlogged_output() const;
+  Index last_output() const;
+  std::optional<runtime::Kill> judge_replays(Instant now) const;
+  std::optional<runtime::Kill> judge_checkpoints(Instant now) const;
+  std::string testimony(const std::vector<Witness>& witnesses, const Death& death,
+                        std::string_view culprit) const;
+  void propose(runtime::Kill kill);
+
+  Context context_;
+};
+
+}  // namespace understudy::replica

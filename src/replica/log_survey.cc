@@ -1,0 +1,85 @@
+#include "replica/log_survey.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+
+namespace understudy::replica {
+namespace {
+
+constexpr size_t kKillsRemembered = 16;
+
+}  // namespace
+
+runtime::Entry content_of(const log::Entry& entry) {
+  return entry.payload->empty() ? runtime::Entry{} : decode<runtime::Entry>(*entry.payload);
+}
+
+std::string describe_kill(const runtime::Kill& kill) {
+  const std::string victim = kill.process == runtime::kWholeServer ? "the whole server"
+                             : kill.process == runtime::kLargestProcess
+                                 ? "the server's largest process"
+                                 : fmt::format("the server's process {}", kill.process);
+  return fmt::format("the group killed {} in log entry {}, because {}", victim, kill.from.entry,
+                     kill.why);
+}
+
+LogSurvey::LogSurvey(const CheckpointNote& checkpoint)
+    : checkpoint_(checkpoint.base.position.index),
+      end_(checkpoint.base),
+      vouched_(checkpoint_),
+      starts_(checkpoint.starts) {}
+
+const runtime::Kill* LogSurvey::read(const log::Base& base, const runtime::Entry& entry) {
+  const Index index = base.position.index;
+  INVARIANT(index == end_.position.index + 1);
+  end_ = base;
+  for (const runtime::Control& control : entry.controls) {
+    std::visit(Overloaded{
+                   [&](const runtime::Start&) { ++starts_; },
+                   [&](const runtime::Abandon& abandon) { abandons_[index] = abandon; },
+                   [&](const runtime::Kill& kill) { kills_.push_back(kill); },
+                   [&](const runtime::LoggedDigest& logged) {
+                     vouched_ = std::max(vouched_, logged.value.index);
+                   },
+                   [](const auto&) {},
+               },
+               control);
+  }
+  return last_kill() == index ? &kills_.back() : nullptr;
+}
+
+void LogSurvey::start_from(const CheckpointNote& checkpoint) {
+  const Index index = checkpoint.base.position.index;
+  if (index < checkpoint_ || index > end_.position.index) *this = LogSurvey(checkpoint);
+  checkpoint_ = index;
+  vouched_ = std::max(vouched_, index);
+  abandons_.erase(abandons_.begin(), abandons_.upper_bound(index));
+  while (kills_.size() > kKillsRemembered && kills_.front().until <= index) {
+    kills_.erase(kills_.begin());
+  }
+}
+
+std::vector<runtime::Kill> LogSurvey::kills_in(Index index) const {
+  std::vector<runtime::Kill> found;
+  if (index > last_kill()) return found;
+  std::ranges::copy_if(kills_, std::back_inserter(found), [&](const runtime::Kill& kill) {
+    return kill.rewrites(index) || index == kill.until;
+  });
+  return found;
+}
+
+bool LogSurvey::is_rewritten(Index index) const {
+  return std::ranges::any_of(
+      kills_, [&](const runtime::Kill& kill) { return kill.rewrites(index) && !kill.forced; });
+}
+
+bool LogSurvey::needs_memory() const {
+  const runtime::Point next{checkpoint_ + 1, 0};
+  return std::ranges::none_of(kills_in(next.entry), [&](const runtime::Kill& kill) {
+    return kill.process == runtime::kWholeServer && kill.from <= next;
+  });
+}
+
+}  // namespace understudy::replica

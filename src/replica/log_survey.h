@@ -1,0 +1,53 @@
+// What a copy of the server must know of the entries ahead of it: those that reach back to end the
+// server or one of its processes, and how far the log vouches for output. It outlives the runtime.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "log/entry.h"
+#include "replica/messages.h"
+
+namespace understudy::replica {
+
+class LogSurvey {
+ public:
+  LogSurvey() = default;
+  explicit LogSurvey(const CheckpointNote& checkpoint);
+
+  // The entry after end(). Returns its Kill, if it has one.
+  const runtime::Kill* read(const log::Base& base, const runtime::Entry& entry);
+  // The replica now starts from there. What was read of the log after it is kept.
+  void start_from(const CheckpointNote& checkpoint);
+
+  const log::Base& end() const { return end_; }
+  // The last entry that the checkpoint or a logged digest covers.
+  Index vouched() const { return vouched_; }
+  uint64_t starts() const { return starts_; }
+
+  const std::map<Index, runtime::Abandon>& abandons() const { return abandons_; }
+  // The latest few, and all after the checkpoint, in the log's order.
+  const std::vector<runtime::Kill>& kills() const { return kills_; }
+  Index last_kill() const { return kills_.empty() ? 0 : kills_.back().until; }
+  // For that entry's Run.
+  std::vector<runtime::Kill> kills_in(Index index) const;
+  // Whether digests of that entry may stem from before a Kill, which none of them released.
+  bool is_rewritten(Index index) const;
+  // False if the server is killed before it would run again.
+  bool needs_memory() const;
+
+ private:
+  Index checkpoint_ = 0;
+  log::Base end_;
+  Index vouched_ = 0;
+  uint64_t starts_ = 0;
+  std::map<Index, runtime::Abandon> abandons_;
+  std::vector<runtime::Kill> kills_;
+};
+
+// An entry that opens an epoch has an empty payload.
+runtime::Entry content_of(const log::Entry& entry);
+
+std::string describe_kill(const runtime::Kill& kill);
+
+}  // namespace understudy::replica

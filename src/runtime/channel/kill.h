@@ -1,0 +1,35 @@
+// The logged death of a process that takes the runtime down with it. See replica/coroner.h.
+#pragma once
+
+#include <compare>
+#include <string>
+
+#include "base/position.h"
+
+namespace understudy::runtime {
+
+// A place in the server's run that is the same on every replica.
+struct Point {
+  Index entry = 0;
+  uint64_t moment = 0;  // Rises with each call and each return from one. Zero as the entry opens.
+
+  auto operator<=>(const Point&) const = default;
+};
+
+inline constexpr int32_t kWholeServer = 0;
+// Only for a Kill that begins in its own entry.
+inline constexpr int32_t kLargestProcess = -1;
+
+// From a point until the end of the entry that holds this control, that process gets SIGKILL if it
+// lives. The point usually lies in an earlier entry, so the replica passes it on with each Run.
+struct Kill {
+  Point from;
+  Index until = 0;
+  int32_t process = kWholeServer;
+  bool forced = false;  // By the operator, although output after the point may have left.
+  std::string why;
+
+  bool rewrites(Index index) const { return index >= from.entry && index < until; }
+};
+
+}  // namespace understudy::runtime

@@ -1,0 +1,73 @@
+#include "runtime/loop/kills.h"
+
+#include "runtime/carrier/blame.h"
+#include "runtime/host/host.h"
+#include "runtime/host/replica.h"
+#include "runtime/kernel/address_space.h"
+#include "runtime/kernel/kernel.h"
+#include "runtime/kernel/run_queue.h"
+#include "runtime/process/lifecycle.h"
+
+namespace understudy::runtime {
+namespace {
+
+std::vector<Kill> in_force;
+
+Pid largest_process() {
+  std::pair<uint64_t, Pid> largest{0, kWholeServer};
+  for (const auto& [pid, process] : kernel.processes) {
+    if (!process->memory) continue;
+    largest = std::max(largest, {process->memory->regions().charged_bytes(), pid});
+  }
+  return largest.second;
+}
+
+bool kill_server() {
+  if (!server_alive()) return false;
+  end_server();
+  return true;
+}
+
+// It ends in its own carrier, and before any other thread can want its memory.
+bool kill_process(const Kill& kill) {
+  Process* process = find_process(kill.process);
+  if (!process || process->threads.empty() || process->fatal_signal != 0) return false;
+  Thread& thread = *process->threads.begin()->second;
+  notice("the group killed process {} ({}), which ran {}", process->pid, thread.name,
+         process->image.path);
+  send_signal(*process, {.number = SIGKILL, .code = SI_KERNEL});
+  thread.run_hook.unlink();
+  run_queue.runnable.push_front(thread);
+  return true;
+}
+
+bool kill_what_is_due(uint64_t moment) {
+  bool killed = false;
+  for (const Kill& kill : in_force) {
+    if (Point{host.entry, moment} < kill.from) continue;
+    killed |= kill.process == kWholeServer ? kill_server() : kill_process(kill);
+  }
+  return killed;
+}
+
+}  // namespace
+
+void begin_kills(const std::vector<Kill>& kills) {
+  in_force = kills;
+  for (Kill& kill : in_force) {
+    if (kill.process == kLargestProcess) kill.process = largest_process();
+    // The log may hold answers to what the server asked when it lived on.
+    host.requests.skip_numbers_of(kill.until);
+  }
+  kill_what_is_due(0);
+}
+
+bool may_go_on(const Thread& thread, Doing doing) {
+  Vitals& shared = vitals();
+  const uint64_t moment = 2 * shared.calls.load(std::memory_order_relaxed) + uint64_t(doing);
+  shared.moment.store(moment, std::memory_order_relaxed);
+  blame.note_running(thread.process->pid);
+  return in_force.empty() || !kill_what_is_due(moment);
+}
+
+}  // namespace understudy::runtime

@@ -1,0 +1,37 @@
+// A client whose session takes one machine's runtime down, as a lack of memory would.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace understudy::simulation {
+
+struct Poison {
+  enum class Strikes : uint8_t {
+    kRequest,  // As the server reads past `offset`.
+    kCut,      // From then on, while the session lasts.
+    kRestore,  // The same.
+  };
+
+  Strikes strikes = Strikes::kRequest;
+  uint16_t port = 0;
+  uint64_t offset = 0;
+  uint64_t times = UINT64_MAX;
+  bool hides = false;  // Another process gets the blame.
+
+  // Whether it strikes in a session that has read from `before` to `after`.
+  bool spend(Strikes when, uint16_t client_port, uint64_t before, uint64_t after) {
+    if (when != strikes || client_port != port || times == 0) return false;
+    if (before > offset || after <= offset) return false;
+    --times;
+    return true;
+  }
+};
+
+// Thrown through the model server, which is of no use afterwards.
+struct Poisoned {
+  uint64_t moment = 0;
+  int32_t process = 0;
+};
+
+}  // namespace understudy::simulation

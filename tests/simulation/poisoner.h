@@ -1,0 +1,40 @@
+// The fault of a client that kills runtimes. Each run has one kind of it, and it never ends: the
+// group must get past it alone, and may reset no more connections than that kind calls for.
+#pragma once
+
+#include "tests/simulation/cluster.h"
+
+namespace understudy::simulation {
+
+class Poisoner {
+ public:
+  explicit Poisoner(Cluster& cluster);
+
+  // Opens a connection, which turns deadly after a while.
+  void strike();
+  // Whether the whole server may have to be killed.
+  bool ends_the_server() const { return kind_ >= Kind::kBlameIsWrong; }
+
+ private:
+  enum class Kind : uint8_t {
+    // Nothing may be killed.
+    kOneReplica,
+    kTwoByCoincidence,
+    // Only the poisoned session may be.
+    kEverywhere,
+    kTwoReplicas,
+    kAtDifferentPoints,
+    // Anything may be.
+    kBlameIsWrong,
+    kInCuts,
+    kInRestores,
+  };
+
+  Cluster& cluster_;
+  Random& random_;
+  Kind kind_;
+  ReplicaMachine& special_;  // The only one that dies, or the only one that is spared.
+  bool has_struck_ = false;
+};
+
+}  // namespace understudy::simulation

@@ -100,7 +100,7 @@ class Replay {
         if (!error.failure.is_death()) throw;
         deaths.ran(executed_);
         const uint64_t moment = executed_ < tail_.last() ? error.failure.moment : 0;
-        deaths.died({.at = {std::min(executed_, tail_.last()) + 1, moment}});
+        deaths.died({.at = {std::min(executed_, tail_.last()) + 1, moment}}, true);
         if (deaths.stuck() && !kill_server(*deaths.stuck(), error.what())) throw;
       }
     }

@@ -8,8 +8,8 @@ void Deaths::Streak::add(Death death) {
   ++count;
 }
 
-void Deaths::died(Death death) {
-  furthest_ = is_retrying() ? std::max(furthest_, death.at.entry) : death.at.entry;
+void Deaths::died(Death death, bool in_entry) {
+  furthest_ = std::max(is_retrying() ? furthest_ : 0, death.at.entry - (in_entry ? 0 : 1));
   in_runs_.add(std::move(death));
 }
 

@@ -10,11 +10,12 @@ namespace understudy::replica {
 
 class Deaths {
  public:
-  // `death.since` is the last entry known to be committed.
-  void died(Death death);
+  // `death.since` is the last entry known to be committed. Without `in_entry`, it had none to run.
+  void died(Death death, bool in_entry);
   // The same, once more, if a checkpoint was being cut. `death.at` is the cut.
   void died_while_cutting(Death death, Instant now);
 
+  // Also once it has restored a checkpoint of that entry.
   void ran(Index index);
   void checkpoint_committed() { in_cuts_ = {}; }
   // What killed the runtime so far may not do so again.

@@ -160,6 +160,7 @@ void Keeper::restored(const runtime::Ran& state, Instant now) {
   for (const auto& [index, abandon] : survey_.abandons()) environment_.abandon(abandon.after_calls);
   execution_ =
       std::make_unique<Execution>(environment_, settings_.virtual_address, *checkpoint_, state);
+  deaths_.ran(execution_->executed());
   schedule_.restart(settings_.log_size, environment_.random(), now);
 }
 
@@ -196,7 +197,7 @@ void Keeper::note_death(const runtime::Failed& failure, Instant now) {
               .message = failure.message,
               .since = node_.commit().index,
               .surveyed = survey_.end().position.index};
-  deaths_.died(death);
+  deaths_.died(death, execution_ && execution_->delivered() > executed);
   const std::optional<Index> cut = schedule_.in_progress();
   if (!execution_ || !cut || *cut > executed) return;
   death.at = {*cut};

@@ -30,6 +30,7 @@ struct CutCheckpoint {
 // Makes the written checkpoint the one to restart from.
 struct CommitCheckpoint {
   std::optional<Index> keep;  // An older one that is being copied, and is to stay readable.
+  std::vector<Index> read;    // Older ones whose files alone are to.
 };
 
 using Command = std::variant<Run, CutCheckpoint, CommitCheckpoint>;
@@ -59,6 +60,10 @@ struct Ran {
   std::vector<HostRequest> requests;  // New ones.
   std::vector<std::string> notices;   // For the operator, each once: an unsupported call, say.
   ByteView actions;                   // tcp::Streams' actions, for tcp::Stack.
+
+  // These two are neither identical nor covered.
+  bool files_changed = false;
+  std::optional<std::vector<std::string>> data_folders;  // If they have changed.
 };
 
 // The first message: the state restored from the last checkpoint.

@@ -7,8 +7,10 @@ add_part_test(process us_check)
 set(runtime ${PROJECT_SOURCE_DIR}/src/runtime)
 target_sources(process_test PRIVATE ${runtime}/kernel/regions.cc ${runtime}/kernel/object.cc
                ${runtime}/kernel/footprint.cc)
-target_compile_definitions(process_test PRIVATE RUNTIME_PROGRAM="$<TARGET_FILE:understudy-runtime>")
-add_dependencies(process_test understudy-runtime)
+add_executable(crowd programs/crowd.cc)
+target_compile_definitions(process_test PRIVATE RUNTIME_PROGRAM="$<TARGET_FILE:understudy-runtime>"
+                                                CROWD_PROGRAM="$<TARGET_FILE:crowd>")
+add_dependencies(process_test understudy-runtime crowd)
 
 add_test(NAME system-calls-page
          COMMAND sh -c "$<TARGET_FILE:understudy-runtime> --system-calls | diff - docs/system-calls.md"

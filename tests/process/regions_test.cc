@@ -68,6 +68,42 @@ TEST(Regions, AgreeWithAPageByPageModelAlsoAfterLoading) {
   }
 }
 
+TEST(Regions, RefuseJustWhatWouldTakeThemPastALimit) {
+  std::mt19937 random(2);
+  constexpr uint64_t kLimit = 8;
+  Regions regions;
+  int refusals = 0;
+  for (int step = 0; step < 5000; ++step) {
+    const size_t first = random() % kPages;
+    const Region region{.range = {address_of(first), address_of(first + 1 + random() % 12)},
+                        .protection = static_cast<uint8_t>(random() % 4),
+                        .kind = random() % 4 ? Region::kStack : Region::kPlain};
+    const bool removes = random() % 3 == 0;
+    Regions changed = regions;
+    removes ? changed.remove(region.range) : changed.put(region);
+    const bool fits = changed.mapping_cost() <= kLimit;
+    ASSERT_EQ(regions.has_room_to_replace(region.range, removes ? nullptr : &region, kLimit), fits);
+    if (fits) regions = changed;
+    refusals += !fits;
+  }
+  EXPECT_GT(refusals, 100);
+}
+
+// The C library aborts if it cannot free a thread's stack.
+TEST(Regions, CostNoMoreWhenAStackLeavesItsRun) {
+  Regions regions;
+  for (size_t page = 0; page < kPages; ++page) {
+    const uint8_t protection = page % 2 ? PROT_READ | PROT_WRITE : PROT_NONE;
+    regions.put({{address_of(page), address_of(page + 1)}, protection, Region::kStack});
+  }
+  const uint64_t cost = regions.mapping_cost();
+  for (size_t page = 2; page < kPages; page += 4) {
+    regions.remove({address_of(page), address_of(page + 2)});
+    EXPECT_LE(regions.mapping_cost(), cost);
+  }
+  EXPECT_GE(regions.mapping_cost(), kPages / 4);
+}
+
 TEST(Regions, FindTheNearestGapBelowAnAddress) {
   Regions regions;
   regions.put({.range = {address_of(10), address_of(20)}});

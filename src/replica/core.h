@@ -66,6 +66,8 @@ class Core {
     return is_stranded() || primary_or_throw().supervisor().rests_at(starts);
   }
   void reload_server(int32_t signal);
+  // Drops it unless this replica serves.
+  void tell_job(runtime::ToJob message);
   // Returns the index that the checkpoint will reach.
   Index request_checkpoint();
   void drain(bool draining) { draining_ = draining; }
@@ -84,6 +86,10 @@ class Core {
   }
   const std::deque<Takeover>& takeovers() const { return takeovers_; }
   bool serving() const { return primary_ && primary_->serving(); }
+  // The number of the takeover since which it has served without a break.
+  std::optional<uint64_t> serving_since() const {
+    return serving() ? std::optional(takeover_count_) : std::nullopt;
+  }
   const log::Node& node() const { return node_; }
 
  private:

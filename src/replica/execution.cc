@@ -51,7 +51,8 @@ void Execution::ran(const runtime::Ran& ran, Instant now) {
   if (exits) exited_at_ = ran.digest.index;
   if (!holding_) {
     stack_.apply_actions(ran.actions, now);
-  } else if (!ran.actions.empty() || exits) {
+  } else if (!ran.actions.empty() || exits || !ran.job_replies.empty()) {
+    for (const auto& reply : ran.job_replies) job_replies_.emplace_back(ran.digest.index, reply);
     held_.push_back({ran.digest.index, copy_of(ran.actions), now});
   }
 }
@@ -67,6 +68,7 @@ void Execution::absorb(const runtime::Ran& ran) {
 
 void Execution::stop_holding(Instant now) {
   release_through(executed(), now);
+  job_replies_.clear();
   holding_ = false;
 }
 

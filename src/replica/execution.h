@@ -39,6 +39,8 @@ class Execution {
   void stop_holding(Instant now);
   void release_through(Index index, Instant now);
   const std::deque<Output>& held() const { return held_; }
+  // What jobs have said while output was held, by entry. The primary takes from the front.
+  std::deque<std::pair<Index, runtime::FromJob>>& job_replies() { return job_replies_; }
 
   tcp::Stack& stack() { return stack_; }
   const tcp::Stack& stack() const { return stack_; }
@@ -85,6 +87,7 @@ class Execution {
   BacklogLimit backlog_limit_;
   bool holding_ = false;
   std::deque<Output> held_;
+  std::deque<std::pair<Index, runtime::FromJob>> job_replies_;
   bool server_alive_ = false;
   std::optional<runtime::Stopping> stopping_;
   Index started_at_ = 0;

@@ -66,6 +66,10 @@ void Core::reload_server(int32_t signal) {
   primary_or_throw().supervisor().request_reload(signal);
 }
 
+void Core::tell_job(runtime::ToJob message) {
+  if (serving()) primary_->supervisor().add_control(std::move(message));
+}
+
 Index Core::request_checkpoint() {
   if (!keeper_.sound()) throw Error("this replica cannot write a checkpoint until it is ready");
   const Index index = std::max(commit_heard_, node_.commit().index);

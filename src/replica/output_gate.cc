@@ -50,6 +50,7 @@ void OutputGate::overrule(Index index) {
   cleared_ = false;
   must_confirm_ = index;
   agreement_ = {};
+  execution_.job_replies().clear();
 }
 
 void OutputGate::turn(Index stored, Instant now) {
@@ -64,10 +65,25 @@ void OutputGate::turn(Index stored, Instant now) {
   const DigestBook& book = execution_.digests();
   agreement_.compare(book);
   weigh_dissent();
+  answer_callers();
   const Index confirmed = std::max(agreement_.on_two_disks(stored), book.verified());
   if (confirmed <= released_.index) return;
   released_ = book.at(confirmed);
   execution_.release_through(confirmed, now);
+}
+
+void OutputGate::answer_callers() {
+  auto& replies = execution_.job_replies();
+  for (; !replies.empty() && replies.front().first <= execution_.digests().verified();
+       replies.pop_front()) {
+    context_.environment.send_to_caller(replies.front().second);
+  }
+}
+
+bool OutputGate::callers_wait() const {
+  return std::ranges::any_of(execution_.job_replies(), [this](const auto& reply) {
+    return reply.first > logged_ && reply.first <= released_.index;
+  });
 }
 
 bool OutputGate::reproduces_the_past() {
@@ -157,7 +173,8 @@ std::optional<DigestAt> OutputGate::take_digest_to_log(Instant now) {
       const std::optional<DigestAt>& dissent = agreement_.dissent(slot);
       if (dissent && dissent->index > agreement_.matched()) unmatched_at_ = dissent->index;
     }
-  } else if (released_.index <= logged_ || now - logged_at_ < kLoggingInterval) {
+  } else if (released_.index <= logged_ ||
+             (now - logged_at_ < kLoggingInterval && !callers_wait())) {
     return std::nullopt;
   }
   logged_ = digest.index;

@@ -37,6 +37,9 @@ class OutputGate {
 
   // When output will have waited so long for a backup that its digest must be logged instead.
   Instant vouch_at(Instant now) const;
+  // Gateways tell the next primary what clients have seen, and nobody does that for a job's caller.
+  // So its replies leave only under a logged digest. This says whether one should be logged now.
+  bool callers_wait() const;
   // The digest to put in the entry being proposed, if any. Backups check themselves against these,
   // and checkpoints wait for them.
   std::optional<DigestAt> take_digest_to_log(Instant now);
@@ -49,6 +52,7 @@ class OutputGate {
  private:
   bool reproduces_the_past();
   void weigh_dissent();
+  void answer_callers();
   bool needs_second_copy(Instant now) const;
   Duration patience(Instant now) const;
 

@@ -85,7 +85,7 @@ Instant Primary::wanted_at(Instant now) const {
   Instant wanted = gate_.vouch_at(now);
   if (!traffic_) return wanted;
   const Index ahead = context_.node.last().index - execution_.executed();
-  if (execution_.stack().events_are_urgent(now)) return now;
+  if (execution_.stack().events_are_urgent(now) || gate_.callers_wait()) return now;
   if (execution_.runnable() && ahead < kEntriesAhead && !someone_lags(now)) return now;
   if (ahead > 0) return wanted;
   // A server that is never idle would outrun a replica that is catching up, so it rests half the
@@ -143,6 +143,7 @@ void Primary::overrule(Instant now) {
   clock_.advance(execution_.note().times, now);
   traffic_.reset();
   const Bytes events = execution_.stack().abandon_all();
+  supervisor_.add_control(runtime::DropJobs{});
   context_.keeper.overrule();
   gate_.overrule(context_.node.last().index + 1);
   inherited_ = propose(events, now);

@@ -22,6 +22,7 @@ class Supervisor {
   // Whether the log shows just that many starts of the server, and no other is on its way.
   bool rests_at(uint64_t starts) const;
   void request_reload(int32_t signal);
+  void add_control(runtime::Control control) { controls_.push_back(std::move(control)); }
   void host_answered(runtime::HostAnswer answer);
 
   // `confirmed`: the server's state, running or exited, is known to be the group's. A kill does

@@ -110,6 +110,7 @@ void Process::reread_configuration() {
 void Process::accept(const link::Hello& hello, link::Link link) {
   using link::Purpose;
   if (hello.purpose == Purpose::kAdmin) return admin_.accept(std::move(link));
+  if (hello.purpose == Purpose::kJob) return jobs_.accept(std::move(link));
   if (hello.purpose == Purpose::kTransfer) return source_.accept(std::move(link));
   const std::optional<Slot> peer = membership_.slot_of(hello.sender);
   const Route route = route_of(hello.sender);
@@ -161,6 +162,7 @@ void Process::turn() {
   scrubber_.follow(core_->soundness(now));
   fetcher_.watch_source();
   peers_.turn(now);
+  jobs_.turn();
   if (runtime_) runtime_->flush();
   hub_.flush(now);
 }

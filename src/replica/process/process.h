@@ -11,6 +11,7 @@
 #include "replica/process/claim_files.h"
 #include "replica/process/disk_share.h"
 #include "replica/process/gateway_links.h"
+#include "replica/process/job_links.h"
 #include "replica/process/peer_links.h"
 #include "replica/process/state_folder.h"
 #include "runtime/driver/launcher.h"
@@ -59,6 +60,7 @@ class Process final : private Environment {
   void send_outbound(Route gateway, const link::Outbound& outbound) override;
   size_t queued_for(Route gateway) const override;
   void pause_intake(bool paused) override;
+  void send_to_caller(const runtime::FromJob& reply) override { jobs_.send(reply); }
   void ask_disk(log::DiskRequest request) override;
   uint64_t spare_log_room() const override {
     return membership_.group().log_may_grow ? disk_.spare_log_room() : 0;
@@ -100,6 +102,7 @@ class Process final : private Environment {
   std::unique_ptr<Core> core_;
   PeerLinks peers_;
   GatewayLinks gateways_;
+  JobLinks jobs_{*core_};
   DiskWatcher disk_watcher_;
   Scrubber scrubber_;
   CheckpointSource source_;

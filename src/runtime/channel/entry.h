@@ -11,6 +11,7 @@
 #include "base/server_spec.h"
 #include "base/time.h"
 #include "runtime/channel/host_limits.h"
+#include "runtime/channel/job_protocol.h"
 #include "runtime/channel/kill.h"
 
 namespace understudy::runtime {
@@ -79,7 +80,7 @@ struct UntouchedMemory {
 };
 
 using Control = std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed,
-                             VolumeRoom, UntouchedMemory, Stop, HostLimits, Kill>;
+                             VolumeRoom, UntouchedMemory, Stop, HostLimits, Kill, ToJob, DropJobs>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.

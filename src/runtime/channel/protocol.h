@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/position.h"
 #include "base/time.h"
+#include "runtime/channel/job_protocol.h"
 #include "runtime/channel/kill.h"
 #include "runtime/channel/volume_use.h"
 
@@ -56,6 +57,7 @@ struct Ran {
   bool server_alive = false;           // False before the first Start, and after an exit.
   std::optional<int32_t> exit_status;  // Set in the entry where it ended; as from wait(2).
   std::optional<Stopping> stopping;
+  std::vector<FromJob> job_replies;
   VolumeUse volume;
   std::vector<HostRequest> requests;  // New ones.
   std::vector<std::string> notices;   // For the operator, each once: an unsupported call, say.

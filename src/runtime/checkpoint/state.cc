@@ -8,6 +8,7 @@
 #include "runtime/kernel/run_queue.h"
 #include "runtime/net/network.h"
 #include "runtime/process/futex.h"
+#include "runtime/process/jobs.h"
 #include "runtime/process/timers.h"
 
 namespace understudy::runtime {
@@ -98,6 +99,7 @@ void save_state_part(size_t part, Bytes& into) {
         save_scheduler(writer);
         save_futexes(writer);
         save_timers(writer);
+        save_jobs(writer);
       },
       [](Writer& writer) {
         fs::save(writer);
@@ -117,6 +119,7 @@ void load_state(ByteView state) {
   load_scheduler(reader);
   load_futexes(reader);
   load_timers(reader);
+  load_jobs(reader);
   fs::load(reader);
   archive_host(reader);
   if (!reader.empty()) throw DecodeError("bytes are left over");

@@ -33,12 +33,13 @@ void attach(volume::Volume& volume, const Path& local_logs) {
   start_local_logs(local_logs);
 }
 
-void start() {
+void start(bool beside_jobs) {
+  console_tail().clear();
+  start_store(beside_jobs);
+  if (beside_jobs) return reload();
   mounts().clear();
   host_cache().forget_pins();
   host_cache().forget();
-  console_tail().clear();
-  start_store();
   mounts().plan();
 }
 

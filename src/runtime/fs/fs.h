@@ -22,8 +22,9 @@ namespace understudy::runtime::fs {
 // Once, before anything else, in the runtime's first process.
 void attach(volume::Volume& volume, const Path& local_logs);
 
-// At each Start, with host.server set and the old server's processes gone.
-void start();
+// At each Start, with host.server set and the old server's processes gone. Jobs that run on keep
+// their folders, which the Start must not have changed.
+void start(bool beside_jobs);
 void reload();
 void take_answer(ByteView question, ByteView answer);
 

@@ -48,9 +48,9 @@ Reserves& reserves() {
   return *instance;
 }
 
-void start_store() {
+void start_store(bool beside_jobs) {
   store().free_orphans();
-  own_bytes = 0;
+  if (!beside_jobs) own_bytes = 0;
   on_every_disk = 0;
   apply_limit();
 }

@@ -18,7 +18,7 @@ void attach_store(volume::FileSystem& files);
 volume::FileSystem& store();
 
 // Frees what the last server left open, and applies the new server's limit.
-void start_store();
+void start_store(bool beside_jobs);
 void set_room(const VolumeRoom& room);
 
 // For growth.h.

@@ -6,6 +6,7 @@
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "runtime/process/jobs.h"
 #include "runtime/process/lifecycle.h"
 
 namespace understudy::runtime {
@@ -23,8 +24,9 @@ Pid largest_process() {
 }
 
 bool kill_server() {
-  if (!server_alive()) return false;
+  if (kernel.processes.empty()) return false;
   end_server();
+  kill_jobs("the group had to kill all its processes");
   return true;
 }
 

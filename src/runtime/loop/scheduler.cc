@@ -11,6 +11,7 @@
 #include "runtime/loop/kills.h"
 #include "runtime/loop/step.h"
 #include "runtime/memory/patch.h"
+#include "runtime/process/jobs.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/signal_delivery.h"
 #include "runtime/process/timers.h"
@@ -41,6 +42,7 @@ bool may_have_stored_lastingly(const Thread& thread) {
 void abandon_here() {
   run_queue.abandoned.first = run_queue.abandoned.last = vitals().calls;
   end_server();
+  kill_jobs("it or the server was spinning", true);
 }
 
 void end_call(Thread& thread, Result result) {
@@ -168,7 +170,7 @@ void abandon_server(const Abandon& abandon) {
   if (count >= run_queue.abandoned.first && count <= run_queue.abandoned.last) return;
   if (count <= vitals().calls) overran();
   // Another Abandon got there first. The count moves on, so that this one spares the next server.
-  if (server_alive()) abandon_here();
+  if (!kernel.processes.empty()) abandon_here();
   vitals().calls = run_queue.abandoned.last = count;
 }
 

@@ -16,6 +16,7 @@
 #include "runtime/loop/scheduler.h"
 #include "runtime/memory/untouched.h"
 #include "runtime/net/network.h"
+#include "runtime/process/jobs.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/stopping.h"
 
@@ -45,7 +46,9 @@ Ran describe_server() {
 void report_ran() {
   fs::end_entry();
   measure_untouched_memory();
+  std::vector<FromJob> job_replies = tend_jobs();
   Ran ran = describe_server();
+  ran.job_replies = std::move(job_replies);
   ran.exit_status = std::exchange(kernel.exit_status, std::nullopt);
   if (ran.exit_status) fs::flush_logs();
   ran.requests = host.requests.take_new();
@@ -66,13 +69,14 @@ void restart(const Start& start, Duration real_time) {
   }
   end_server();
   kernel.exit_status.reset();
+  const bool beside_jobs = carry_jobs_over(start);
   vitals().drop_past_abandons();
   host.clocks.reset_real(real_time);
   host.server = start.server;
   host.untouched_memory = 0;
   host.random.mix(start.seed);
   host.notices.forget();
-  fs::start();
+  fs::start(beside_jobs);
   start_server(start);
 }
 
@@ -89,6 +93,8 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const Abandon& abandon) { abandon_server(abandon); },
                  [](const Signal& signal) { signal_server(signal.number); },
                  [](const Stop& stop) { stop_server(stop); },
+                 [](const ToJob& message) { tell_job(message); },
+                 [](const DropJobs&) { drop_jobs(); },
                  [](const Reload&) { fs::reload(); },
                  [](const HostAnswer& answer) { take_answer(answer); },
                  [](const VolumeRoom& room) { fs::set_room(room); },

@@ -1,0 +1,38 @@
+#include "replica/process/job_links.h"
+
+namespace understudy::replica {
+
+using runtime::Serving;
+using runtime::ToCaller;
+
+void JobLinks::accept(link::Link link) {
+  const uint64_t number = ++next_caller_;
+  link.set_handlers({
+      .message =
+          [number, this](ByteView bytes) {
+            auto message = decode<runtime::ToJob>(bytes);
+            callers_.at(number).job = message.job;
+            core_.tell_job(std::move(message));
+          },
+      .down = [number, this](const std::string&) { callers_.erase(number); },
+  });
+  greet(callers_[number] = {std::move(link)});
+}
+
+void JobLinks::turn() {
+  const std::optional<uint64_t> tenure = core_.serving_since();
+  if (std::exchange(tenure_, tenure) == tenure) return;
+  for (auto& [number, caller] : callers_) greet(caller);
+}
+
+void JobLinks::send(const runtime::FromJob& reply) {
+  for (auto& [number, caller] : callers_) {
+    if (caller.job == reply.job) caller.link.send(ToCaller{reply});
+  }
+}
+
+void JobLinks::greet(Caller& caller) const {
+  caller.link.send(ToCaller{tenure_ ? Serving{core_.node().epoch()} : Serving{}});
+}
+
+}  // namespace understudy::replica

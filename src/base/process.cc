@@ -7,7 +7,10 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <cstring>
 
+#include <fstream>
+
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace understudy {
 
@@ -32,6 +35,12 @@ uint64_t raise_open_file_limit() {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_max;
+}
+
+uint64_t identify_machine() {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return hash_of(bytes_of(boot));
 }
 
 }  // namespace understudy

@@ -15,4 +15,7 @@ int parse_signal(const std::string& name);
 // Raises this process's limit of open files as far as it may, and returns it.
 uint64_t raise_open_file_limit();
 
+// The same for all processes under one running kernel.
+uint64_t identify_machine();
+
 }  // namespace understudy

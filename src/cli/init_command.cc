@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "base/report.h"
 #include "cli/commands.h"
+#include "cli/init_trusted.h"
 #include "cli/survey.h"
 #include "cli/table.h"
 
@@ -17,6 +18,8 @@ constexpr uint64_t kHopelessStarts = 4;
 struct Options {
   std::string config;
   std::string group;
+  std::string image;
+  bool accept_lost_attributes = false;
   double timeout_s = 600;
 };
 
@@ -61,14 +64,22 @@ Groups find_empty_groups(const Cluster& cluster, const Groups& groups, Duration 
   return empty;
 }
 
-void form(const Cluster& cluster, const Groups& groups) {
+void form(const Cluster& cluster, const Groups& groups, const Options& options) {
   std::vector<Question> questions;
   for (const config::Group* group : groups) {
-    questions.push_back({&group->replicas.front(), group->name, {{"op", "form"}}});
+    Json request = {{"op", "form"}};
+    if (options.image.empty()) {
+      request["trusted"] = supply_trusted_xattrs(cluster, *group, options.accept_lost_attributes);
+    } else {
+      request["image"] = std::filesystem::absolute(options.image);
+    }
+    questions.push_back({&group->replicas.front(), group->name, std::move(request)});
+  }
+  for (const config::Group* group : groups) {
     if (group->server.data.empty()) continue;
-    fmt::print("{}: importing {} from the host of \"{}\"\n", group->name,
+    fmt::print("{}: importing {} from {}the host of \"{}\"\n", group->name,
                printable(fmt::format("{}", fmt::join(group->server.data, ", "))),
-               group->replicas[0].name);
+               options.image.empty() ? "" : "the image on ", group->replicas[0].name);
   }
   std::fflush(stdout);
   const std::vector<Answer> answers = cluster.ask_all(questions, kLongestImport);
@@ -80,6 +91,11 @@ void form(const Cluster& cluster, const Groups& groups) {
     fmt::print("{}: formed with {} files, {}\n", groups[i]->name,
                field<uint64_t>(answers[i].reply, "files"),
                format_bytes(field<uint64_t>(answers[i].reply, "bytes")));
+    if (const auto flagged = field<uint64_t>(answers[i].reply, "flagged")) {
+      report_warning(
+          "{} files, such as {}, are immutable or append-only, which the group's copies are not",
+          flagged, text(answers[i].reply, "first_flagged"));
+    }
   }
   std::fflush(stdout);
 }
@@ -109,12 +125,14 @@ void init(const Options& options) {
   const Cluster cluster(options.config);
   cluster.config().require_ports();
   const Duration limit = seconds(options.timeout_s);
-  const Groups groups = find_empty_groups(cluster, cluster.groups(options.group), limit);
+  const Groups named = options.image.empty() ? cluster.groups(options.group)
+                                             : Groups{&cluster.one_group(options.group)};
+  const Groups groups = find_empty_groups(cluster, named, limit);
   if (groups.empty()) {
     throw Error("{} already formed, and nothing was changed: an empty replica joins by itself",
                 options.group.empty() ? "every group is" : "the group is");
   }
-  form(cluster, groups);
+  form(cluster, groups, options);
   wait_for_groups(cluster, groups, limit, why_not_ready);
   for (const config::Group* group : groups) {
     fmt::print("{}: ready at {}\n", group->name, format_address(group->virtual_address));
@@ -134,6 +152,12 @@ void add_init_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("init", "Form each group whose three replicas are empty");
   add_config_option(command, options->config);
   add_group_option(command, options->group, "Only this group");
+  command
+      .add_option("--image", options->image,
+                  "Take the files from this image, on the first replica's host")
+      ->type_name("DIR");
+  command.add_flag("--accept-lost-attributes", options->accept_lost_attributes,
+                   "Go on even if nobody can read the files' trusted.* attributes");
   add_timeout_option(command, options->timeout_s, "How long to wait for the replicas");
   command.callback([options] { init(*options); });
 }

@@ -67,9 +67,17 @@ class Importer {
     ++copied_.files;
     const struct stat& status = item.status;
     copy_xattrs(inode, item);
+    if (is_flagged(item) && copied_.refused++ == 0) copied_.first_refused = item.trail.shown();
     files_.change(inode,
                   {status.st_mode, status.st_uid, status.st_gid, status.st_atim, status.st_mtim},
                   now_);
+  }
+
+  // With chattr(1), in a way that restrains the server. The volume has no such flags.
+  static bool is_flagged(const HostItem& item) {
+    struct statx status {};
+    ::statx(item.entry.directory, item.entry.name, AT_SYMLINK_NOFOLLOW, 0, &status);
+    return (status.stx_attributes & (STATX_ATTR_IMMUTABLE | STATX_ATTR_APPEND)) != 0;
   }
 
   static std::string read_link(const HostItem& item) {

@@ -49,7 +49,7 @@ struct Copied {
 
 // Commits a checkpoint that holds the imports and no attachments, in place of any other. Owners,
 // modes, times, hard links, holes and extended attributes are kept. `trusted` adds those that this
-// process cannot see.
+// process cannot see. Files that lose an immutable or append-only flag count as refused.
 Copied create(const Folder& folder, const std::vector<Import>& imports, Index index, Bytes note,
               const TrustedXattrs& trusted = {});
 

@@ -3,7 +3,9 @@
 #include <sys/mman.h>
 #include <sys/xattr.h>
 
-#include "base/error.h"
+#include "base/codec.h"
+#include "base/hash.h"
+#include "base/process.h"
 
 namespace understudy::volume {
 
@@ -11,6 +13,16 @@ namespace understudy::volume {
 bool can_read_trusted_xattrs() {
   const Fd file(must(::memfd_create("probe", MFD_CLOEXEC), "cannot create a file in memory"));
   return ::fremovexattr(file.get(), "trusted.probe") == 0 || errno == ENODATA || errno == ENOTSUP;
+}
+
+uint64_t identify_folders(const std::vector<std::string>& folders) {
+  std::vector<HostIdentity> found;
+  for (const std::string& folder : folders) {
+    if (struct stat status{}; ::stat(folder.c_str(), &status) == 0) {
+      found.push_back(HostIdentity::of(status));
+    }
+  }
+  return hash_of(encode(found), identify_machine());
 }
 
 TrustedXattrs read_trusted_xattrs(const Path& top) {

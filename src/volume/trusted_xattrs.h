@@ -9,6 +9,8 @@ namespace understudy::volume {
 using TrustedXattrs = std::map<HostIdentity, FileSystem::Xattrs>;
 
 bool can_read_trusted_xattrs();
+// The same for two processes if they see the same folders of the same machine.
+uint64_t identify_folders(const std::vector<std::string>& folders);
 // Of `top` and all below it.
 TrustedXattrs read_trusted_xattrs(const Path& top);
 

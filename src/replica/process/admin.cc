@@ -7,23 +7,11 @@
 #include "base/report.h"
 #include "replica/process/observation.h"
 #include "replica/process/process.h"
-#include "runtime/driver/host_fetch.h"
-#include "volume/stored.h"
 
 namespace understudy::replica {
 namespace {
 
 using nlohmann::json;
-
-std::vector<volume::Import> list_imports(const Membership& membership, const StateFolder& state) {
-  const ServerSpec server = config::resolve_server(membership.group());
-  for (const std::string& folder : server.data) {
-    if (std::filesystem::is_directory(folder)) continue;
-    throw Error("the data folder {} is missing on the host of {}; create it there", folder,
-                membership.name);
-  }
-  return runtime::imports_for(server, host_policy(membership, state.path()));
-}
 
 json account_of(const std::string& user) {
   ServerSpec spec;
@@ -66,7 +54,7 @@ void Admin::handle(uint64_t caller, ByteView message) {
   try {
     const json request = json::parse(text_of(message));
     const std::string operation = request.at("op");
-    if (operation == "form") return form(caller);
+    if (operation == "form") return form(caller, request);
     reply(caller, answer(operation, request));
   } catch (const std::exception& error) {
     reply(caller, {{"error", error.what()}});
@@ -77,6 +65,8 @@ json Admin::answer(const std::string& operation, const json& request) {
   Core& core = process_.core();
   if (operation == "status") return status_json(process_);
   if (operation == "history") return history_json(process_);
+  if (operation == "folders") return first_files_.describe(process_.membership());
+  if (operation == "trusted") return first_files_.take_trusted(request);
   if (operation == "switchover") return switch_over(request);
   if (operation == "restart") return restart(core, request);
   if (operation == "account") return account_of(request.at("user"));
@@ -111,7 +101,7 @@ json Admin::switch_over(const json& request) {
   return {{"to", membership.node(process_.core().switch_over(successor, Clock::now())).name}};
 }
 
-void Admin::form(uint64_t caller) {
+void Admin::form(uint64_t caller, const json& request) {
   const StateFolder& state = process_.state();
   if (forming_) throw Error("the group is already being formed");
   if (process_.core().node().group() != 0) throw Error("the group has already been formed");
@@ -122,12 +112,10 @@ void Admin::form(uint64_t caller) {
   std::random_device entropy;
   const GroupId group = std::uniform_int_distribution<GroupId>(1)(entropy);
   const CheckpointNote note{.group = group, .base = {.position = {0, 1}, .chain = group}};
-  importer_.submit([=, this, imports = list_imports(process_.membership(), state)] {
+  importer_.submit([=, this, job = first_files_.job_for(request, process_.membership(), state)] {
     json outcome;
     try {
-      const volume::Copied copied = volume::create(process_.state().volume(), imports,
-                                                   note.base.position.index, encode(note));
-      outcome = {{"files", copied.files}, {"bytes", copied.bytes}};
+      outcome = job(note);
     } catch (const std::exception& error) {
       outcome = {{"error", error.what()}};
     }

@@ -7,6 +7,7 @@
 
 #include "base/worker.h"
 #include "link/link.h"
+#include "replica/process/first_files.h"
 
 namespace understudy::replica {
 
@@ -22,12 +23,13 @@ class Admin {
   void handle(uint64_t caller, ByteView message);
   nlohmann::json answer(const std::string& operation, const nlohmann::json& request);
   nlohmann::json switch_over(const nlohmann::json& request);
-  void form(uint64_t caller);
+  void form(uint64_t caller, const nlohmann::json& request);
   void reply(uint64_t caller, const nlohmann::json& body);
 
   Process& process_;
   uint64_t next_caller_ = 0;
   std::map<uint64_t, link::Link> callers_;
+  FirstFiles first_files_;
   bool forming_ = false;
   Worker importer_;
 };

@@ -1,10 +1,10 @@
 #include "replica/process/membership.h"
 
-#include <fstream>
 #include <map>
 
 #include "base/hash.h"
 #include "base/originals.h"
+#include "base/process.h"
 #include "runtime/channel/cpu_profile.h"
 
 namespace understudy::replica {
@@ -36,12 +36,6 @@ std::optional<Slot> only_replica_at(const config::Group& group, Ipv4 machine) {
     found = slot;
   }
   return found;
-}
-
-uint64_t identify_machine() {
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  return hash_of(bytes_of(boot));
 }
 
 }  // namespace

@@ -1,0 +1,75 @@
+#include "replica/process/first_files.h"
+
+#include <boost/algorithm/hex.hpp>
+
+#include "base/codec.h"
+#include "runtime/driver/host_fetch.h"
+
+namespace understudy::replica {
+namespace {
+
+using nlohmann::json;
+
+ServerSpec server_with_folders(const Membership& membership) {
+  ServerSpec server = config::resolve_server(membership.group());
+  for (const std::string& folder : server.data) {
+    if (std::filesystem::is_directory(folder)) continue;
+    throw Error("the data folder {} is missing on the host of {}; create it there", folder,
+                membership.name);
+  }
+  return server;
+}
+
+json outcome_of(const volume::Copied& copied) {
+  return {{"files", copied.files},
+          {"bytes", copied.bytes},
+          {"flagged", copied.refused},
+          {"first_flagged", copied.first_refused}};
+}
+
+}  // namespace
+
+json FirstFiles::describe(const Membership& membership) {
+  trusted_.clear();
+  const ServerSpec server = server_with_folders(membership);
+  const auto is_empty = [](const Path& folder) { return std::filesystem::is_empty(folder); };
+  return {{"reads_trusted", volume::can_read_trusted_xattrs()},
+          {"server_is_root", server.uid == 0},
+          {"is_empty", std::ranges::all_of(server.data, is_empty)},
+          {"folders", volume::identify_folders(server.data)}};
+}
+
+json FirstFiles::take_trusted(const json& request) {
+  const std::string bytes = boost::algorithm::unhex(request.at("xattrs").get<std::string>());
+  trusted_.merge(decode<volume::TrustedXattrs>(bytes_of(bytes)));
+  return json::object();
+}
+
+FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membership,
+                                    const StateFolder& state) {
+  const Path folder = state.volume();
+  if (request.contains("image")) {
+    const Path image = request.at("image").get<std::string>();
+    if (!volume::is_image(image)) {
+      throw Error("{} on the host of {} is not an image; `understudy export --image` writes one",
+                  image.string(), membership.name);
+    }
+    return [=, data = membership.group().server.data](const CheckpointNote& note) {
+      volume::CommittedFiles original(volume::volume_of_image(image));
+      return outcome_of(
+          volume::clone(original.files(), data, folder, note.base.position.index, encode(note)));
+    };
+  }
+  if (request.value("trusted", size_t{0}) != trusted_.size()) {
+    throw Error("the replica restarted, or another `init` is running; try again");
+  }
+  return [folder, trusted = std::exchange(trusted_, {}),
+          imports = runtime::imports_for(server_with_folders(membership),
+                                         host_policy(membership, state.path()))](
+             const CheckpointNote& note) {
+    return outcome_of(
+        volume::create(folder, imports, note.base.position.index, encode(note), trusted));
+  };
+}
+
+}  // namespace understudy::replica

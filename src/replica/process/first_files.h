@@ -1,0 +1,27 @@
+// Where a new group's files come from: this host's data folders, or an image.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "replica/process/membership.h"
+#include "replica/process/state_folder.h"
+#include "volume/stored.h"
+
+namespace understudy::replica {
+
+class FirstFiles {
+ public:
+  // It takes long, and may run on another thread. Returns the reply for `init`.
+  using Job = std::function<nlohmann::json(const CheckpointNote&)>;
+
+  // Tells `init` whether it must read the trusted attributes, and forgets any that it sent before.
+  nlohmann::json describe(const Membership& membership);
+  nlohmann::json take_trusted(const nlohmann::json& request);
+  Job job_for(const nlohmann::json& request, const Membership& membership,
+              const StateFolder& state);
+
+ private:
+  volume::TrustedXattrs trusted_;
+};
+
+}  // namespace understudy::replica

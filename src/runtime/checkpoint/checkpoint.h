@@ -20,6 +20,6 @@ void restore_checkpoint(volume::Volume& volume);
 
 // Between entries. They send CheckpointWritten and CheckpointCommitted when they are done.
 void cut_checkpoint(Index index, Bytes note);
-void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read = {});
+void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read);
 
 }  // namespace understudy::runtime

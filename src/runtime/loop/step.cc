@@ -5,6 +5,7 @@
 #include "runtime/channel/entry.h"
 #include "runtime/checkpoint/checkpoint.h"
 #include "runtime/fs/fs.h"
+#include "runtime/fs/news.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
@@ -57,6 +58,8 @@ void report_ran() {
   ran.actions = network.streams.take_actions();
   host.digest.add(ran.actions);
   ran.digest.digest = host.digest.value();
+  ran.files_changed = fs::take_change();
+  ran.data_folders = fs::take_data_folders();
   send_outcome(std::move(ran));
 }
 
@@ -133,18 +136,20 @@ void report_restored() {
   Ran state = describe_server();
   state.requests = host.requests.all_open();
   state.actions = description;
+  state.data_folders = fs::take_data_folders();
   send_outcome(Restored{std::move(state)});
 }
 
 void step() {
   if (std::exchange(entry_is_open, false)) report_ran();
   while (!entry_is_open) {
-    std::visit(Overloaded{
-                   [](const Run& run) { open_entry(run); },
-                   [](const CutCheckpoint& cut) { cut_checkpoint(host.entry, cut.note); },
-                   [](const CommitCheckpoint& commit) { commit_checkpoint(commit.keep); },
-               },
-               receive_command());
+    std::visit(
+        Overloaded{
+            [](const Run& run) { open_entry(run); },
+            [](const CutCheckpoint& cut) { cut_checkpoint(host.entry, cut.note); },
+            [](const CommitCheckpoint& commit) { commit_checkpoint(commit.keep, commit.read); },
+        },
+        receive_command());
   }
 }
 

@@ -73,12 +73,15 @@ CLI::Validator number_of(const std::string& unit, double least, double most) {
   return {[=](std::string& value) { return range(value).empty() ? "" : complaint; }, ""};
 }
 
+// Not CLI11's envname(): where two commands share `file`, that of the one that was not given would
+// overwrite --config.
 void add_config_option(CLI::App& command, std::string& file) {
-  file = "/etc/understudy/understudy.toml";
-  command.add_option("--config", file, "The configuration file")
+  constexpr const char* kUsual = "/etc/understudy/understudy.toml";
+  const char* chosen = getenv("UNDERSTUDY_CONFIG");
+  file = chosen != nullptr && *chosen != '\0' ? chosen : kUsual;
+  command.add_option("--config", file, "The configuration file, or else $UNDERSTUDY_CONFIG")
       ->type_name("FILE")
-      ->envname("UNDERSTUDY_CONFIG")
-      ->capture_default_str();
+      ->default_str(kUsual);
 }
 
 void add_group_option(CLI::App& command, std::string& group, const std::string& help) {

@@ -14,6 +14,8 @@ from operating import EXAMPLES
     ("status --timeout 5s", 64, "give a plain number of seconds"),
     ("lab shape --delay 5ms", 64, "give a plain number of milliseconds"),
     ("lab exec redis-cli -h server", 1, "no lab is up"),
+    ("restart --config other.toml", 1, "cannot read the configuration other.toml"),
+    ("switchover --config other.toml", 1, "cannot read the configuration other.toml"),
     ("drain g1", 1, '"g1" is a gateway'),
     ("export cluster.key", 1, "cannot create the folder cluster.key"),
 ])

@@ -7,6 +7,7 @@
 #include "replica/digest_book.h"
 #include "replica/messages.h"
 #include "replica/process/claim_files.h"
+#include "replica/process/state_version.h"
 #include "runtime/channel/entry.h"
 #include "runtime/driver/runner.h"
 #include "volume/transfer.h"
@@ -184,6 +185,7 @@ class Replay {
 }  // namespace
 
 Index replay_log(const Path& state, const Path& scratch) {
+  replica::refuse_old_state(state);
   volume::transfer(state / "volume", scratch / "volume");
   const auto note =
       decode<replica::CheckpointNote>(volume::read_committed(scratch / "volume")->note);

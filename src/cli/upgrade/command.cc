@@ -6,9 +6,8 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include <csignal>
-
 #include "base/error.h"
+#include "base/process.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/survey.h"
@@ -66,7 +65,8 @@ class Upgrade {
       : options_(options),
         cluster_(cluster),
         member_(cluster.config().replica(options.name)),
-        signal_(options.signal.empty() ? SIGTERM : std::stoi(options.signal)),
+        signal_(options.signal.empty() ? member_.group.server.stop_signal
+                                       : parse_signal(options.signal)),
         state_(std::move(state)),
         program_(find_old_program(options.old_programs)),
         folder_(state_),
@@ -112,9 +112,7 @@ class Upgrade {
       throw Error("{}. This folder is still the old release's", error.what());
     }
     old_.stop_replica();
-    if (const std::string end = text(field<Json>(own, "server"), "last_exit"); !end.empty()) {
-      report_info("the server {}", end);
-    }
+    report_end_of_server(own);
     folder_.prepare(group_id_of(own));
   }
 
@@ -233,7 +231,7 @@ void add_upgrade_command(CLI::App& app) {
   command.add_flag("--kill", options->consent.kill,
                    "Kill what the signal does not reach, or has not ended after `stop_timeout`");
   command.add_flag("--trust", options->consent.trust,
-                   "Go on though a folder is empty or has lost its log; may lose data");
+                   "Go on from one folder, if the other two are lost; may lose data");
   command.add_flag("--force", options->consent.force,
                    "Keep the primary's files, even though no other replica agrees with them");
   add_timeout_option(command, options->timeout_s, "How long to wait for the other two");

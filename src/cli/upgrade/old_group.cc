@@ -81,6 +81,8 @@ OldGroup::OldGroup(Path program, const config::Config& config, const config::Mem
       member_(member),
       state_(std::move(state)),
       work_(std::move(work)) {
+  // The old `restart` prefers it to --config.
+  unsetenv("UNDERSTUDY_CONFIG");
   replace_file(config_file(), bytes_of(old_config(config, member.group, stand_in())));
 }
 

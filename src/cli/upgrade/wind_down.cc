@@ -64,6 +64,13 @@ bool has_come_to_rest(const Json& replica) {
          !is_alive(replica);
 }
 
+void report_end_of_server(const Json& replica) {
+  const std::string end = text(server_of(replica), "last_exit");
+  if (end.empty()) return;
+  if (end == "exited with status 0") return report_info("the server {}", end);
+  report_warning("the server's first process {}, and any others were killed with it", end);
+}
+
 WindDown::WindDown(OldGroup& old, const config::Member& member, Consent consent, int signal)
     : old_(old), member_(member), consent_(consent), signal_(signal) {}
 
@@ -117,10 +124,9 @@ std::string WindDown::await_primary(const Json& replicas) {
   }
   if (!consent_.trust) {
     throw Error(
-        "a folder is empty or has lost its log, so the others cannot be sure that they are "
-        "current. "
-        "Check --state on each machine. If it is right, add --trust on all three: with two whole "
-        "folders left that loses nothing, unless one is an old copy");
+        "two folders are empty or have lost their logs, and the third may lack writes that clients "
+        "were told are safe. Check --state on each machine. If they are really lost, add --trust "
+        "on all three");
   }
   if (is_due("trust", kAskAgain)) old_.trust();
   return "the old group is taking its disks as they are";
@@ -161,7 +167,7 @@ std::string WindDown::stop_server(const Json& primary) {
         !is_own(primary) || !field<bool>(primary, "serving") || old_.signal_server(signal_);
     if (signalled_) report_info("stopping the server with SIG{}", name);
   }
-  const Duration limit = 90s;
+  const Duration limit = member_.group.server.stop_timeout;
   if (!has_lasted("a signalled server", limit)) return "the server has yet to end";
   if (!consent_.kill) {
     throw Error(

@@ -53,5 +53,7 @@ class WindDown {
 
 // Whether this replica has heard from both peers since it started, and its server has ended.
 bool has_come_to_rest(const Json& replica);
+// Says how, if this replica saw it.
+void report_end_of_server(const Json& replica);
 
 }  // namespace understudy::cli

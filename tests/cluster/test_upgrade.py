@@ -1,0 +1,222 @@
+"""State folders of 0.2.0 open whole, whatever happens to the upgrade on its way."""
+
+import os
+import random
+import shutil
+import subprocess
+import tempfile
+import time
+
+import pytest
+from harness.lab import BUILD, UNDERSTUDY, wait_for
+from upgrading import (REPLICAS, CallClient, Fixture, Interrupter, contents, end_old_group, finish,
+                       old_programs, replace_state, run_old, serve, spawn_upgrade, state, upgrade)
+
+
+@pytest.fixture
+def fixture(request, start_lab, tmp_path):
+    return Fixture(start_lab, tmp_path, getattr(request, "param", "power-loss"))
+
+
+def has_copied(lab, name):
+    return "copying a checkpoint" in lab.machine(name).log.read_text().rpartition("listens on")[2]
+
+
+@pytest.mark.parametrize("fixture", ["power-loss", "clean-stop"], indirect=True)
+def test_every_replica_serves_all_that_was_acknowledged(fixture):
+    lab = fixture.lab
+    stores = [state(lab, name) / "volume/files" for name in REPLICAS]
+    inodes = [store.stat().st_ino for store in stores]
+    assert all("the server exited with status 0" in said for said in upgrade(lab))
+    assert [store.stat().st_ino for store in stores] == inodes
+    assert not any((state(lab, name) / "upgrade").exists() for name in REPLICAS)
+    assert all("already upgraded" in said for said in upgrade(lab))
+    serve(lab)
+    for name in REPLICAS:
+        lab.understudy("switchover", "--to", name)
+        fixture.check()
+        assert not has_copied(lab, name)
+    lab.crash()
+    fixture.check()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changes user")
+def test_root_leaves_a_folder_to_its_owner(fixture):
+    """The key is root's alone, so the old replica needs the packaged service's capability."""
+    lab = fixture.lab
+    with tempfile.TemporaryDirectory() as place:
+        os.chmod(place, 0o755)
+        programs = shutil.copytree(old_programs(), f"{place}/old")
+        for name in REPLICAS:
+            state(lab, name).symlink_to(shutil.move(state(lab, name), place))
+            subprocess.run(["chown", "-R", "nobody:nogroup", f"{place}/{name}"], check=True)
+        upgrade(lab, programs=programs)
+        for name in REPLICAS:
+            owners = {(path.owner(), path.group()) for path in contents(state(lab, name))}
+            assert owners == {("nobody", "nogroup")}
+        serve(lab)
+        fixture.check()
+        lab.stop(*REPLICAS)
+
+
+def test_mistakes_are_refused_and_change_nothing(fixture, tmp_path):
+    lab, folder = fixture.lab, state(fixture.lab, "a")
+    before = contents(folder)
+    for command in (["replica", "--config", lab.config, "--name", "a"],
+                    ["export", "--config", lab.config, tmp_path / "out"]):
+        refused = lab.run(UNDERSTUDY, *command, "--state", folder, on="a", check=False)
+        assert refused.returncode == 1 and "run `understudy upgrade" in refused.stderr
+    for programs, complaint in ((tmp_path, "are not in"), (BUILD, "of release 0.2")):
+        assert complaint in upgrade(lab, names="a", code=1, programs=programs)[0]
+    assert contents(folder) == before
+
+    run_old(lab, "c", "g1")
+    wait_for(lambda: "listens on" in lab.machine("c").log.read_text().rpartition("lab: c")[2], "c")
+    lab.config.write_text(lab.new_config)
+    said = upgrade(lab, timeout=3, code=1)
+    assert "c does not take part" in said[0] and "is running in" in said[2]
+    lab.stop("c", "g1")
+    upgrade(lab)
+    serve(lab)
+    fixture.check()
+
+
+def test_any_machines_may_be_interrupted_again_and_again(fixture):
+    lab, chance = fixture.lab, random.Random(1)
+    running = {name: spawn_upgrade(lab, name) for name in REPLICAS}
+    for step in range(1, 11):
+        time.sleep(step * 0.35)
+        for name in chance.sample(REPLICAS, chance.randint(1, 3)):
+            running[name].kill()
+            running[name].wait()
+            running[name] = spawn_upgrade(lab, name)
+        if all(each.poll() is not None for each in running.values()):
+            break
+    finish(running.values())
+    serve(lab)
+    fixture.check()
+
+
+def test_the_switch_may_be_interrupted_at_each_step(fixture, tmp_path):
+    """The other two are upgraded, and in the end run as replicas."""
+    lab, interrupter = fixture.lab, Interrupter(tmp_path)
+    interrupter.prepare_all(lab)
+    shutil.copytree(state(lab, "a"), tmp_path / "prepared")
+    upgrade(lab)
+    serve(lab)
+    for step in range(1, 100):
+        lab.stop("a")
+        replace_state(lab, "a", tmp_path / "prepared")
+        first = spawn_upgrade(lab, "a", environment=interrupter.at(step, lab, "a"))
+        if first.wait(60) == 0:
+            break
+        finish([first], -9)
+        upgrade(lab, names="a")
+        lab.start("a")
+        lab.wait_ready()
+        lab.understudy("switchover", "--to", "a")
+        fixture.check()
+        assert not has_copied(lab, "a")
+    assert step > 10
+
+
+def test_a_replica_that_was_left_behind_finishes_when_all_repeat(fixture, tmp_path):
+    lab = fixture.lab
+    slow = Interrupter(tmp_path).at(2, lab, "c", delay=1)
+    others = [spawn_upgrade(lab, name) for name in "ab"]
+    finish([spawn_upgrade(lab, "c", environment=slow)], -9)
+    assert all("c has not said that it is upgraded" in said for said in finish(others))
+    old = lab.run(old_programs() / "understudy", "export", "--state", state(lab, "a"),
+                  "--path", "/", tmp_path / "out", check=False)
+    assert "has format version" in old.stderr
+    upgrade(lab)
+    serve(lab)
+    fixture.check()
+
+
+def test_the_old_release_can_be_gone_back_to_until_the_switch(fixture, tmp_path):
+    lab = fixture.lab
+    Interrupter(tmp_path).prepare_all(lab)
+    run_old(lab, *REPLICAS, "g1")
+    lab.wait_ready()
+    fixture.check()
+    client = CallClient(lab)
+    client.write("last/later", b"written after going back")
+    client.call("remember", b"later\n")
+    fixture.acknowledged["tree"] = client.survey()
+    fixture.acknowledged["notes"] += "later\n"
+    end_old_group(lab)
+    upgrade(lab)
+    serve(lab)
+    fixture.check()
+
+
+def test_a_folder_whose_files_differ_takes_those_of_the_other_two(fixture, tmp_path):
+    """Each run saves the server's notes at another time."""
+    lab, interrupter = fixture.lab, Interrupter(tmp_path)
+    interrupter.prepare_all(lab)
+    shutil.copytree(state(lab, "a"), tmp_path / "other")
+    fixture.restore()
+    interrupter.prepare_all(lab)
+    replace_state(lab, "a", tmp_path / "other")
+    assert ["files here differ" in said for said in upgrade(lab)] == [True, False, False]
+    serve(lab)
+    assert has_copied(lab, "a")
+    lab.understudy("switchover", "--to", "a")
+    fixture.check()
+
+
+def test_a_damaged_checkpoint_is_rebuilt(fixture):
+    lab = fixture.lab
+    (state(lab, "b") / "volume/manifest").write_bytes(b"rot")
+    (state(lab, "c") / "volume/attachments").write_bytes(bytes(100_000))
+    upgrade(lab)
+    serve(lab)
+    fixture.check()
+
+
+def test_an_empty_folder_is_filled(fixture):
+    """Of the two that are left, one is far behind."""
+    lab = fixture.lab
+    shutil.rmtree(state(lab, "c"))
+    assert "cannot find the state folder" in upgrade(lab, names="c", code=1)[0]
+    state(lab, "c").mkdir()
+    upgrade(lab)
+    serve(lab)
+    lab.understudy("switchover", "--to", "c")
+    fixture.check()
+
+
+def test_one_folder_alone_takes_trust(fixture):
+    lab = fixture.lab
+    for name in "ac":
+        shutil.rmtree(state(lab, name))
+        state(lab, name).mkdir()
+    assert all("add --trust" in said for said in upgrade(lab, code=1))
+    upgrade(lab, "--trust")
+    serve(lab)
+    fixture.check()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="runs dpkg")
+def test_the_package_keeps_the_old_programs(fixture, tmp_path):
+    def run(*command):
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    old, root = tmp_path / "old", tmp_path / "root"
+    shutil.copytree(old_programs(), old / "usr/lib/understudy")
+    (old / "DEBIAN").mkdir()
+    (old / "DEBIAN/control").write_text("Package: understudy\nVersion: 0.2.0\nMaintainer: test\n"
+                                        "Architecture: amd64\nDescription: the old programs\n")
+    run("dpkg-deb", "-Znone", "--build", old, tmp_path / "old.deb")
+    run("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", tmp_path / "new")
+    [new] = tmp_path.glob("new/*.deb")
+    (root / "var/lib/dpkg").mkdir(parents=True)
+    dpkg = ["dpkg", f"--root={root}", f"--log={tmp_path}/dpkg.log", "--force-script-chrootless"]
+    run(*dpkg, "--install", tmp_path / "old.deb")
+    # Unpacking runs no script that would touch this host. A second time must not lose them.
+    run(*dpkg, "--unpack", new)
+    run(*dpkg, "--unpack", new)
+    upgrade(fixture.lab, installed=root / "usr/bin/understudy")
+    serve(fixture.lab)
+    fixture.check()

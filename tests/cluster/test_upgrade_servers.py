@@ -1,0 +1,160 @@
+"""Upgrades of groups that 0.2.0 is running when they lose power."""
+
+import os
+import random
+import signal
+import struct
+import threading
+from contextlib import suppress
+
+from evaluator import EVALUATOR, SOURCE, evaluate
+from harness.lab import wait_for
+from harness.load import Load
+from harness.servers import diod, redis
+from misbehaving import misbehaving_server, needs_rdrand
+from operating import editing, under_load
+from upgrading import end_old_group, old_programs, serve, start_old_group, upgrade
+
+
+class Uploader(threading.Thread):
+    """Appends to a file over 9P until its connection fails, and keeps what diod acknowledged."""
+
+    def __init__(self, lab, data, name):
+        super().__init__()
+        self.connection, self.acknowledged = lab.connect(564, timeout=2), bytearray()
+        self.replies = self.connection.makefile("rb")
+
+        def text(value):
+            return struct.pack("<H", len(value)) + value.encode()
+
+        self.ask(100, struct.pack("<I", 65536) + text("9P2000.L"))
+        self.ask(104, struct.pack("<Ii", 1, -1) + text("root") + text(str(data)) + bytes(4))
+        self.ask(14, struct.pack("<I", 1) + text(name) + struct.pack("<III", 0o101, 0o644, 0))
+        self.start()
+
+    def ask(self, kind, body):
+        self.connection.sendall(struct.pack("<IBH", 7 + len(body), kind, 0) + body)
+        size, answer = struct.unpack("<IBxx", self.replies.read(7))
+        assert answer == kind + 1
+        return self.replies.read(size - 7)
+
+    def run(self):
+        with suppress(OSError):
+            while piece := random.randbytes(3000):
+                where = struct.pack("<IQI", 1, len(self.acknowledged), len(piece))
+                assert self.ask(118, where + piece) == where[-4:]
+                self.acknowledged += piece
+
+
+def ask(lab, expression):
+    with lab.connect(7000) as client:
+        return evaluate(client, expression)
+
+
+def test_diod_under_load_with_one_replica_far_behind(start_lab, data):
+    server = diod(data)
+    lab = start_old_group(start_lab, server, set=['log_size="16MiB"'])
+    behind = lab.backups()[0]
+    with Load(lab, server, connections=200) as load:
+        load.wait_until_flowing()
+        lab.pause(behind)
+        uploader = Uploader(lab, data, "upload")
+
+        def checkpoints():
+            return max(each.get("checkpoint", {}).get("count", 0)
+                       for each in lab.group()["replicas"])
+
+        wanted = checkpoints() + 4
+        wait_for(lambda: checkpoints() >= wanted, "the log to be trimmed", 60)
+        end_old_group(lab)
+    uploader.join()
+    upgrade(lab)
+    serve(lab)
+    lab.understudy("switchover", "--to", behind)
+    found = lab.run("diodcat", "-s", lab.address, "-a", data, "upload", text=False).stdout
+    assert len(uploader.acknowledged) > 100_000 and found.startswith(uploader.acknowledged)
+    with under_load(lab, server):
+        lab.crash()
+
+
+def test_two_groups_at_once_save_what_redis_holds(start_lab, data):
+    lab = start_old_group(start_lab, redis(data, "--save", "3600 1"), groups=2)
+    for address in lab.addresses:
+        lab.run("redis-cli", "-h", address, "SET", "own", address)
+    end_old_group(lab)
+    names = [name + number for number in "12" for name in "abc"]
+    upgrade(lab, names=names)
+    serve(lab, names)
+    for address in lab.addresses:
+        assert lab.run("redis-cli", "-h", address, "GET", "own").stdout.strip() == address
+
+
+def test_a_server_is_not_killed_unless_the_operator_says_so(start_lab, data):
+    """The old `restart` would kill it after 10 s."""
+    lab = start_old_group(start_lab, EVALUATOR, data=[data], set=['stop_timeout="1s"'])
+    ask(lab, "[(signal := __import__('signal')).signal(15, signal.SIG_IGN), signal.signal(10, "
+        "lambda *_: [__import__('time').sleep(11), os.mkdir('saved'), os._exit(0)])]")
+    end_old_group(lab)
+    assert all("was left running" in said for said in upgrade(lab, code=1))
+    with editing(lab) as config:
+        config["group"][0]["stop_timeout"] = "60s"
+    upgrade(lab, "--signal", "USR1")
+    serve(lab)
+    assert ask(lab, "os.listdir()") == "['saved']"
+
+
+def test_a_server_that_spins_can_be_killed(start_lab, data):
+    lab = start_old_group(start_lab, EVALUATOR, data=[data], set=['stop_timeout="1s"'])
+    with lab.connect(7000) as client:
+        evaluate(client, "os.mkdir('kept')")
+        client.sendall(b"any(iter(int, 1))\n")
+        wait_for(lambda: any(each["server"]["stuck"] for each in lab.group()["replicas"]), "a spin")
+    end_old_group(lab)
+    assert all("killing the server" in said for said in upgrade(lab, "--kill"))
+    serve(lab)
+    assert ask(lab, "os.listdir()") == "['kept']"
+
+
+def test_a_server_behind_a_shell_is_not_killed_silently(start_lab, data):
+    lab = start_old_group(start_lab, ["sh", "-c", 'python3 -c "$0"; true', SOURCE], data=[data])
+    ask(lab, "os.mkdir('kept')")
+    end_old_group(lab)
+    assert all("started by a script" in said for said in upgrade(lab, code=1))
+    assert all("were killed with it" in said for said in upgrade(lab, "--kill"))
+    serve(lab)
+    assert ask(lab, "os.listdir()") == "['kept']"
+
+
+def test_a_server_that_does_not_start_keeps_its_files_and_sees_the_hosts(start_lab, data, tmp_path):
+    """The folder of a host file lies in /tmp, where the volume has a copy of it."""
+    (tmp_path / "of the host").write_text("seen")
+    lab = start_old_group(start_lab, EVALUATOR, data=[data])
+    ask(lab, "os.mkdir('kept')")
+    with editing(lab) as config:
+        config["group"][0]["command"] = ["/bin/false"]
+    lab.run(old_programs() / "understudy", "restart", "--config", lab.config, "--timeout", 1,
+            on="router", check=False)
+    assert lab.group()["replicas"][0]["server"]["starts"] > 1
+    end_old_group(lab)
+    upgrade(lab)
+    serve(lab)
+    assert ask(lab, f"os.listdir(), open('{tmp_path}/of the host').read()") == "(['kept'], 'seen')"
+
+
+@needs_rdrand
+def test_a_server_that_is_not_deterministic_takes_force(start_lab, data, tmp_path):
+    """Only the primary runs the draw that a client sees, and then the power fails."""
+    (data / "kept").write_text("yes")
+    lab = start_old_group(start_lab, misbehaving_server(tmp_path, "send-rdrand"), data=[data])
+    with lab.connect(7000) as client:
+        for name in lab.backups():
+            for runtime in lab.machine(name).processes()[1:]:
+                os.kill(runtime, signal.SIGSTOP)
+        client.send(b"?")
+        client.recv(1)
+        end_old_group(lab)
+    assert all("Add --force" in said for said in upgrade(lab, code=1))
+    upgrade(lab, "--force")
+    serve(lab)
+    lab.understudy("export", tmp_path / "out")
+    assert (tmp_path / f"out{data}/kept").read_text() == "yes"

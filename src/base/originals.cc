@@ -29,7 +29,8 @@ std::optional<Path> original_of(const Path& folder) {
 
 Uncovered beneath_covers(const Path& path, const std::function<void(const Path&)>& on_link) {
   std::vector<Uncovered> trail{{"/", "/"}};
-  std::deque<Path> names(path.begin(), path.end());
+  const Path from_root = absolute(path);
+  std::deque<Path> names(from_root.begin(), from_root.end());
   for (int links = 0; !names.empty();) {
     const Path name = std::move(names.front());
     names.pop_front();

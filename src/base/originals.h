@@ -20,7 +20,7 @@ struct Uncovered {
   Path location;  // Where to find what has that name, if there were no covers.
 };
 
-// Follows an absolute path as if there were no covers. What is missing is taken as it is written.
+// Follows a path as if there were no covers. What is missing is taken as it is written.
 // `on_link` is given the location of each symbolic link, and may throw.
 Uncovered beneath_covers(
     const Path& path, const std::function<void(const Path&)>& on_link = [](const Path&) {});

@@ -156,7 +156,7 @@ view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& 
         !field<bool>(after, "committing") && field<Index>(after, "checkpoint") == held;
     if (is_kept && held >= wanted) break;
   }
-  if (wish.with_folders) add_folders(known->ask(source, {{"op", "folders"}}), vouched);
+  if (wish.with_folders) add_folders(known->ask(source, {{"op", "above"}}), vouched);
   return vouched;
 }
 

@@ -3,6 +3,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "base/codec.h"
+#include "base/originals.h"
 #include "base/report.h"
 #include "volume/trusted_xattrs.h"
 
@@ -38,7 +39,9 @@ size_t supply_trusted_xattrs(const Cluster& cluster, const config::Group& group,
   if (volume::can_read_trusted_xattrs() &&
       field<uint64_t>(theirs, "folders") == volume::identify_folders(data)) {
     volume::TrustedXattrs all;
-    for (const Path folder : data) all.merge(volume::read_trusted_xattrs(canonical(folder)));
+    for (const Path folder : data) {
+      all.merge(volume::read_trusted_xattrs(beneath_covers(folder).location));
+    }
     send(cluster, first, all);
     return all.size();
   }

@@ -82,8 +82,8 @@ ByteView Fetcher::get(const Origin& origin, const Located& block) {
   // Those that have failed come last, since they may keep us waiting.
   std::array<ReplicaSlot, kReplicas> order{};
   for (ReplicaSlot i = 0; i < kReplicas; ++i) order.at(i) = (origin.replica + i) % kReplicas;
-  std::ranges::stable_partition(order,
-                                [&](ReplicaSlot slot) { return failures_.at(slot).empty(); });
+  std::stable_partition(order.begin(), order.end(),
+                        [&](ReplicaSlot slot) { return failures_.at(slot).empty(); });
   for (const ReplicaSlot replica : order) {
     ask(replica, origin, {&block, 1});
     if (arrives()) return cache_.at(key);

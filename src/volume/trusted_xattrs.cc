@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/originals.h"
 #include "base/process.h"
 
 namespace understudy::volume {
@@ -18,7 +19,7 @@ bool can_read_trusted_xattrs() {
 uint64_t identify_folders(const std::vector<std::string>& folders) {
   std::vector<HostIdentity> found;
   for (const std::string& folder : folders) {
-    if (struct stat status{}; ::stat(folder.c_str(), &status) == 0) {
+    if (struct stat status{}; ::stat(beneath_covers(folder).location.c_str(), &status) == 0) {
       found.push_back(HostIdentity::of(status));
     }
   }

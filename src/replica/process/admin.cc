@@ -55,6 +55,7 @@ void Admin::handle(uint64_t caller, ByteView message) {
     const json request = json::parse(text_of(message));
     const std::string operation = request.at("op");
     if (operation == "form") return form(caller, request);
+    if (operation == "above") return list_folders(caller);
     reply(caller, answer(operation, request));
   } catch (const std::exception& error) {
     reply(caller, {{"error", error.what()}});
@@ -64,6 +65,7 @@ void Admin::handle(uint64_t caller, ByteView message) {
 json Admin::answer(const std::string& operation, const json& request) {
   Core& core = process_.core();
   if (operation == "status") return status_json(process_);
+  if (operation == "files") return files_.describe(process_);
   if (operation == "history") return history_json(process_);
   if (operation == "folders") return first_files_.describe(process_.membership());
   if (operation == "trusted") return first_files_.take_trusted(request);
@@ -99,6 +101,18 @@ json Admin::switch_over(const json& request) {
     if (!successor) throw Error("group {} has no replica {}", membership.group().name, name);
   }
   return {{"to", membership.node(process_.core().switch_over(successor, Clock::now())).name}};
+}
+
+void Admin::list_folders(uint64_t caller) {
+  importer_.submit([=, this, data = files_.data_folders(process_)] {
+    json outcome;
+    try {
+      outcome = describe_folders(data);
+    } catch (const std::exception& error) {
+      outcome = {{"error", error.what()}};
+    }
+    process_.loop().post([=, this] { reply(caller, outcome); });
+  });
 }
 
 void Admin::form(uint64_t caller, const json& request) {

@@ -7,6 +7,7 @@
 
 #include "base/worker.h"
 #include "link/link.h"
+#include "replica/process/file_report.h"
 #include "replica/process/first_files.h"
 
 namespace understudy::replica {
@@ -18,12 +19,14 @@ class Admin {
   explicit Admin(Process& process) : process_(process) {}
 
   void accept(link::Link link);
+  FileReport& files() { return files_; }
 
  private:
   void handle(uint64_t caller, ByteView message);
   nlohmann::json answer(const std::string& operation, const nlohmann::json& request);
   nlohmann::json switch_over(const nlohmann::json& request);
   void form(uint64_t caller, const nlohmann::json& request);
+  void list_folders(uint64_t caller);
   void reply(uint64_t caller, const nlohmann::json& body);
 
   Process& process_;
@@ -31,6 +34,7 @@ class Admin {
   std::map<uint64_t, link::Link> callers_;
   FirstFiles first_files_;
   bool forming_ = false;
+  FileReport files_;
   Worker importer_;
 };
 

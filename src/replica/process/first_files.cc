@@ -3,6 +3,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "base/codec.h"
+#include "base/originals.h"
 #include "runtime/driver/host_fetch.h"
 
 namespace understudy::replica {
@@ -13,7 +14,7 @@ using nlohmann::json;
 ServerSpec server_with_folders(const Membership& membership) {
   ServerSpec server = config::resolve_server(membership.group());
   for (const std::string& folder : server.data) {
-    if (std::filesystem::is_directory(folder)) continue;
+    if (std::filesystem::is_directory(beneath_covers(folder).location)) continue;
     throw Error("the data folder {} is missing on the host of {}; create it there", folder,
                 membership.name);
   }
@@ -32,7 +33,9 @@ json outcome_of(const volume::Copied& copied) {
 json FirstFiles::describe(const Membership& membership) {
   trusted_.clear();
   const ServerSpec server = server_with_folders(membership);
-  const auto is_empty = [](const Path& folder) { return std::filesystem::is_empty(folder); };
+  const auto is_empty = [](const Path& folder) {
+    return std::filesystem::is_empty(beneath_covers(folder).location);
+  };
   return {{"reads_trusted", volume::can_read_trusted_xattrs()},
           {"server_is_root", server.uid == 0},
           {"is_empty", std::ranges::all_of(server.data, is_empty)},

@@ -1,0 +1,86 @@
+#include "replica/process/file_report.h"
+
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include "base/originals.h"
+#include "base/paths.h"
+#include "replica/process/process.h"
+
+namespace understudy::replica {
+namespace {
+
+using nlohmann::json;
+
+// One that this host lacks protects nothing. An access list may shut out anyone but the owner.
+struct stat inspect(const Path& folder) {
+  const Path location = beneath_covers(folder).location;
+  struct stat status {};
+  if (stat(location.c_str(), &status) != 0) status.st_mode = errno == ENOENT ? 0755 : 0700;
+  if (getxattr(location.c_str(), "system.posix_acl_access", nullptr, 0) > 0) status.st_mode &= 0700;
+  return status;
+}
+
+// The folders above a link's target protect it too.
+bool leads_behind_closed_folder(const Path& path) {
+  const Path target = beneath_covers(path).name;
+  for (Path above = target.parent_path(); !is_within(path, above); above = above.parent_path()) {
+    if ((inspect(above).st_mode & S_IXOTH) == 0) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void FileReport::runtime_said(const runtime::Outcome& outcome) {
+  const auto* ran = std::get_if<runtime::Ran>(&outcome);
+  const auto* restored = std::get_if<runtime::Restored>(&outcome);
+  if (restored != nullptr) ran = &restored->state;
+  if (ran != nullptr && ran->data_folders) data_ = ran->data_folders;
+  if (ran != nullptr && (ran->files_changed || restored != nullptr))
+    changed_at_ = ran->digest.index;
+  if (restored != nullptr || std::holds_alternative<runtime::CheckpointCommitted>(outcome)) {
+    is_committing_ = false;
+  }
+}
+
+json FileReport::describe(Process& process) const {
+  const Instant now = Clock::now();
+  const Status status = process.core().status(now);
+  const bool is_sound = process.core().soundness(now).own;
+  return {{"formed", status.group != 0},
+          {"role", status.role},
+          {"epoch", status.epoch},
+          {"serving", status.serving},
+          {"sound", is_sound},
+          {"lag_ms", to_milliseconds(status.lag)},
+          {"in_step", is_sound && status.primary && status.lag < kReadyLag},
+          {"committed", status.committed},
+          {"executed", status.executed},
+          {"changed_at", changed_at_},
+          {"checkpoint", status.checkpoint.value_or(0)},
+          {"committing", is_committing_ && process.runtime() != nullptr},
+          {"data", data_folders(process)}};
+}
+
+std::vector<std::string> FileReport::data_folders(const Process& process) const {
+  return data_.value_or(process.membership().group().server.data);
+}
+
+json describe_folders(const std::vector<std::string>& data) {
+  json above = json::object();
+  for (const Path& folder : outermost(data)) {
+    for (Path inner = folder; inner.has_relative_path(); inner = inner.parent_path()) {
+      const struct stat status = inspect(inner.parent_path());
+      json& known = above[inner.parent_path()];
+      if (known.is_null()) {
+        known = {
+            {"mode", status.st_mode & ALLPERMS}, {"uid", status.st_uid}, {"gid", status.st_gid}};
+      }
+      if (leads_behind_closed_folder(inner)) known = {{"mode", 0700}, {"uid", 0}, {"gid", 0}};
+    }
+  }
+  return {{"data", data}, {"above", above}};
+}
+
+}  // namespace understudy::replica

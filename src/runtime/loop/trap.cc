@@ -170,14 +170,14 @@ extern "C" void understudy_handle_signal(int number, siginfo_t* info, ucontext_t
     if (!answer_probe(context->uc_mcontext.gregs[REG_RIP])) return;
   } else if (info->si_code <= 0) {
     return die_of(number);  // It was sent from outside.
-  } else if (number == SIGBUS &&
-             touched_paged_file(*info, *context, fs_base != processor.fs_base)) {
-    return;
-  } else if (fs_base == processor.fs_base) {
-    report_own_fault(number);
-    return die_of(number);
-  } else if (number == SIGSEGV && touched_absent_stack(*info)) {
-    return;
+  } else {
+    const bool by_server = fs_base != processor.fs_base;
+    if (number == SIGBUS && touched_paged_file(*info, *context, by_server)) return;
+    if (!by_server) {
+      report_own_fault(number);
+      return die_of(number);
+    }
+    if (number == SIGSEGV && touched_absent_stack(*info)) return;
   }
   if (or_fail([&] { return step_watched_code(*info, *context); })) return;
   save_context(*context, *processor.registers);

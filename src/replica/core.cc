@@ -91,7 +91,7 @@ Condition Core::condition(Instant now) const {
           .claims = keeper_.claims().all(),
           .cpu = settings_.cpu,
           .volume_room = settings_.volume_room,
-          .memory_room = settings_.memory_room,
+          .host_room = environment_.host_room(),
           .real_time = environment_.real_time()};
 }
 

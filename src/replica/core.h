@@ -91,6 +91,7 @@ class Core {
     return serving() ? std::optional(takeover_count_) : std::nullopt;
   }
   const log::Node& node() const { return node_; }
+  const Peers& peers() const { return peers_; }
 
  private:
   // Who led before this replica, as far as it knows.

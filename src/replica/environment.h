@@ -26,8 +26,7 @@ struct Settings {
   Slot first_primary = 0;  // Who leads a new group, so that primaries spread over the machines.
   runtime::CpuProfile cpu;
   uint64_t volume_room = UINT64_MAX;  // How many bytes of files this replica's disk can take.
-  uint64_t memory_room = 0;  // How far its machine lets the server's limit on memory be raised.
-  uint64_t machine = 0;      // Equal on replicas that run on one kernel.
+  uint64_t machine = 0;               // Equal on replicas that run on one kernel.
 };
 
 enum class Severity : uint8_t { kInfo, kWarning, kError };
@@ -67,8 +66,8 @@ class Environment {
   // Has the server rest between entries, for one moment after that many of work. Zero ends it.
   virtual void set_work_per_rest(uint32_t) {}
   virtual uint64_t server_calls() const = 0;
-  // How much the server has mapped and not touched, on this machine.
-  virtual uint64_t untouched_memory() const { return 0; }
+  virtual runtime::ServerUse server_use() const { return {}; }
+  virtual HostRoom host_room() const { return {}; }
 
   // The answer goes to Core::host_answered().
   virtual void ask_host(const runtime::HostRequest& request) = 0;

@@ -10,6 +10,7 @@
 #include "replica/claims.h"
 #include "replica/gateway_roster.h"
 #include "replica/group_clock.h"
+#include "replica/host_room.h"
 #include "runtime/channel/entry.h"
 
 namespace understudy::replica {
@@ -67,7 +68,7 @@ struct Condition {
   std::vector<Claim> claims;  // For a peer that restarted, and so forgot its own.
   runtime::CpuProfile cpu;
   uint64_t volume_room = UINT64_MAX;
-  uint64_t memory_room = 0;
+  HostRoom host_room;
   Duration real_time{};
 };
 

@@ -12,6 +12,7 @@ namespace understudy::replica {
 class Peers {
  public:
   void heard(Slot slot, Condition condition, Instant now) {
+    rooms_.at(slot) = condition.host_room;
     peers_.at(slot) = Peer{std::move(condition), now};
   }
 
@@ -39,6 +40,9 @@ class Peers {
     return own;
   }
 
+  // Also of a peer that is down.
+  const HostRooms& last_rooms() const { return rooms_; }
+
   // What the peers' wall clocks say now.
   std::vector<Duration> real_times(Instant now) const {
     std::vector<Duration> times;
@@ -57,6 +61,7 @@ class Peers {
   };
 
   std::array<std::optional<Peer>, kReplicas> peers_;
+  HostRooms rooms_;
 };
 
 }  // namespace understudy::replica

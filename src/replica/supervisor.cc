@@ -15,11 +15,6 @@ constexpr Duration kReseedInterval = 60s;
 constexpr Duration kSpinning = 1s;
 constexpr Duration kResponsive = 20ms;
 constexpr size_t kMostOpenFetches = 64;
-constexpr uint64_t kNoticedMemory = 64 * kMiB;
-
-uint64_t difference(uint64_t one, uint64_t other) {
-  return std::max(one, other) - std::min(one, other);
-}
 
 }  // namespace
 
@@ -59,6 +54,7 @@ void Supervisor::host_answered(runtime::HostAnswer answer) {
 
 void Supervisor::turn(bool confirmed, Instant now) {
   if (restart_) kill_and_start(now);
+  kill_if_out_of_memory();
   if (!confirmed) return;
   if (const auto room = volume_.follow(now)) controls_.emplace_back(*room);
   volume_.report(execution_.volume());
@@ -68,7 +64,7 @@ void Supervisor::turn(bool confirmed, Instant now) {
 
 std::vector<runtime::Control> Supervisor::take_controls(Index index, Instant now) {
   if (last_start_ == kUnproposed) last_start_ = index;
-  follow_memory();
+  rationing_.add_controls(host_rooms(), context_.environment.server_use(), index, controls_);
   if (now - reseeded_ >= kReseedInterval) {
     controls_.emplace_back(runtime::Reseed{draw_seed()});
     reseeded_ = now;
@@ -96,29 +92,31 @@ std::optional<runtime::CpuProfile> Supervisor::choose_cpu(Instant now) const {
   return cpu;
 }
 
-void Supervisor::fit_to_memories(ServerSpec& server, Instant now) const {
-  const uint64_t room =
-      context_.peers.least(&Condition::memory_room, context_.settings.memory_room, now);
-  server.memory_limit = std::max(server.memory_limit, room);
+HostRooms Supervisor::host_rooms() const {
+  HostRooms rooms = context_.peers.last_rooms();
+  rooms.at(context_.settings.slot) = context_.environment.host_room();
+  return rooms;
 }
 
-// Like Linux, the default limit lets a server map more than it uses. One that was set does not.
-void Supervisor::follow_memory() {
-  if (context_.settings.memory_room == 0 || execution_.executed() < last_start_) return;
-  const uint64_t untouched = context_.environment.untouched_memory();
-  if (difference(untouched, logged_untouched_) < kNoticedMemory) return;
-  logged_untouched_ = untouched;
-  controls_.emplace_back(runtime::UntouchedMemory{untouched});
+void Supervisor::kill_if_out_of_memory() {
+  const runtime::ServerUse use = context_.environment.server_use();
+  if (use.memory <= use.limits.memory || use.entry < last_start_) return;
+  const std::optional<runtime::OutOfMemory> victim = rationing_.choose_victim(host_rooms(), use);
+  if (!victim) return;
+  controls_.emplace_back(*victim);
+  context_.environment.report(
+      Severity::kError,
+      fmt::format("out of memory: the server uses {} MiB, nearly all that two machines have for "
+                  "it; killing its largest process, {}",
+                  use.memory / kMiB, victim->process));
 }
 
 void Supervisor::start(ServerSpec server, runtime::CpuProfile cpu, Instant now) {
-  fit_to_memories(server, now);
   founded_ |= execution_.note().starts == 0;
   controls_.emplace_back(
       runtime::Start{.server = std::move(server), .cpu = std::move(cpu), .seed = draw_seed()});
   controls_.emplace_back(volume_.at_start(now));
   last_start_ = kUnproposed;
-  logged_untouched_ = 0;
   exit_noted_ = false;
   stop_.reset();
   obstacle_.clear();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replica/context.h"
+#include "replica/rationing.h"
 #include "replica/volume_watch.h"
 
 namespace understudy::replica {
@@ -39,8 +40,8 @@ class Supervisor {
  private:
   std::array<uint64_t, 4> draw_seed();
   std::optional<runtime::CpuProfile> choose_cpu(Instant now) const;
-  void fit_to_memories(ServerSpec& server, Instant now) const;
-  void follow_memory();
+  HostRooms host_rooms() const;
+  void kill_if_out_of_memory();
   void start(ServerSpec server, runtime::CpuProfile cpu, Instant now);
   void start_if_down(Instant now);
   void kill_and_start(Instant now);
@@ -60,7 +61,7 @@ class Supervisor {
   std::set<uint64_t> fetched_;
   Instant reseeded_;
   VolumeWatch volume_{context_};
-  uint64_t logged_untouched_ = UINT64_MAX;
+  Rationing rationing_;
   std::string obstacle_;
 };
 

@@ -61,62 +61,6 @@ TEST(Lifetime, AStoppedServerAsksForNoEntries) {
   EXPECT_TRUE(rig.settle({Signal{SIGCONT}}).next_timer);
 }
 
-TEST(Lifetime, MemoryBeyondTheLimitIsRefused) {
-  Rig rig;
-  const char* program = "small = bytearray(100 << 20); print('fits'); bytearray(200 << 20)";
-  EXPECT_EQ(rig.settle({start_of({"/usr/bin/python3", "-c", program})}).exit_status,
-            W_EXITCODE(1, 0));
-  EXPECT_THAT(rig.output(), testing::AllOf(HasSubstr("fits"), HasSubstr("MemoryError")));
-  EXPECT_THAT(rig.notices, Contains(HasSubstr("memory_limit")));
-}
-
-// Each signal has it map another 200 MiB, and touch one page in each huge page.
-constexpr const char* kReserver = R"(
-import mmap, signal, time
-kept = []
-def reserve(*_):
-    try:
-        kept.append(mmap.mmap(-1, 200 << 20, mmap.MAP_PRIVATE))
-        kept[-1][::2 << 20] = b'x' * 100
-        print('mapped', flush=True)
-    except OSError:
-        print('refused', flush=True)
-signal.signal(signal.SIGUSR1, reserve)
-while True:
-    time.sleep(1000)
-)";
-
-TEST(Lifetime, UntouchedMemoryRaisesTheLimitOnceItIsLogged) {
-  Rig rig;
-  const Start start = start_of({"/usr/bin/python3", "-c", kReserver});
-  rig.settle({start});
-  rig.settle({Signal{SIGUSR1}});
-  rig.settle({Signal{SIGUSR1}});
-  rig.settle({UntouchedMemory{200 * kMiB}});
-  rig.checkpoint();
-  rig.restart();
-  rig.settle({Signal{SIGUSR1}});
-  rig.settle({Signal{SIGUSR1}});
-
-  rig.settle({start});
-  rig.settle({Signal{SIGUSR1}});
-  rig.settle({Signal{SIGUSR1}});
-  rig.settle({Signal{SIGKILL}});
-  EXPECT_THAT(rig.output(),
-              testing::EndsWith("mapped\nrefused\nmapped\nrefused\nmapped\nrefused\n"));
-}
-
-TEST(Lifetime, AServerBeyondTheLimitIsRestoredWithoutHugePages) {
-  Rig rig;
-  rig.settle({start_of({"/usr/bin/python3", "-c", kReserver}), UntouchedMemory{200 * kMiB}});
-  rig.settle({Signal{SIGUSR1}});
-  rig.settle({Signal{SIGUSR1}});
-  rig.checkpoint();
-  rig.restart();
-  EXPECT_GT(rig.launcher().untouched_memory(), 350 * kMiB);
-  EXPECT_LT(rig.launcher().untouched_memory(), 410 * kMiB);
-}
-
 TEST(Lifetime, AProcessorThatLacksAFeatureIsUnfit) {
   Rig rig;
   Start start = start_of_script(kFamily);

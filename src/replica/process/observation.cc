@@ -49,6 +49,21 @@ json volume_json(const runtime::VolumeUse& use, const config::Group& group) {
            or_null(use.is_nearly_full() ? describe_full(use, group.server.volume_limit) : "")}};
 }
 
+json limits_json(const runtime::HostLimits& limits) {
+  return {{"memory", limits.memory},
+          {"processes", limits.processes},
+          {"mappings", limits.mappings},
+          {"mapped_files", limits.mapped_objects}};
+}
+
+// The server is held to what the least machine allows, as soon as the primary knows of that one.
+std::vector<std::string> find_shortfalls(Process& process) {
+  HostRooms others = process.core().peers().last_rooms();
+  const runtime::ServerUse use = process.server_use();
+  if (use.entry != 0) others.at(process.membership().slot) = HostRoom{use.limits};
+  return process.host_room().shortfalls(others);
+}
+
 json scrub_json(const Scrubber::Figures& scrub) {
   return {{"last_pass", or_null(scrub.last_pass, to_seconds)},
           {"progress", scrub.progress},
@@ -63,6 +78,7 @@ json status_json(Process& process) {
   const Membership& membership = process.membership();
   const Status status = process.core().status(Clock::now());
   runtime::Launcher* runtime = process.runtime();
+  const runtime::ServerUse use = process.server_use();
   json keys = json::array();
   for (const link::Key& key : membership.keys) keys.push_back(key.fingerprint());
   return {
@@ -113,6 +129,10 @@ json status_json(Process& process) {
         {"last_kill", or_null(status.record.last_kill, describe_kill)},
         {"stuck", or_null(describe_stuck(runtime, status))}}},
       {"runtime_deaths", status.record.deaths},
+      {"memory_used", use.memory},
+      {"limits", use.entry == 0 ? json() : limits_json(use.limits)},
+      {"host_limits", limits_json(process.host_room().most)},
+      {"shortfalls", find_shortfalls(process)},
       {"divergences", status.record.divergences},
       {"nondeterministic", or_null(status.nondeterminism)},
       {"notices", status.record.notices},
@@ -179,6 +199,12 @@ service::Observation observe(Process& process) {
     metrics.gauge("volume_free_bytes", "What is left, without the reserves.", labels, volume.free);
   }
   metrics.gauge("server_alive", "1 while the server runs.", labels, status.server_alive);
+  if (const runtime::ServerUse use = process.server_use(); use.limits.memory != UINT64_MAX) {
+    metrics.gauge("server_memory_bytes", "Memory that the server uses on this machine.", labels,
+                  use.memory);
+    metrics.gauge("server_memory_limit_bytes", "What the machines can spare for it.", labels,
+                  use.limits.memory);
+  }
   metrics.gauge("server_nondeterministic", "1 if copies of the server keep differing.", labels,
                 !status.nondeterminism.empty());
   metrics.counter("server_starts_total", "Times that the group has started the server.", labels,

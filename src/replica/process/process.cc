@@ -36,6 +36,9 @@ Process::Process(Membership membership, const StateFolder& state)
       hub_(loop_, membership_.keys),
       store_(state.log(), [this] { loop_.post([] {}); }),
       claims_(state.path()),
+      host_([this](HostResources host) {
+        loop_.post([=, this] { host_.update(host, server_use()); });
+      }),
       core_(std::make_unique<Core>(settings(), static_cast<Environment&>(*this),
                                    store_.take_recovered(), state.checkpoint(), Clock::now())),
       peers_(hub_, *core_),
@@ -66,10 +69,6 @@ Settings Process::settings() const {
   Settings settings = membership_.settings();
   settings.log_size = log_size();
   settings.volume_room = volume_room();
-  if (membership_.group().server.memory_may_grow) {
-    // The other half is for the pages that are copied while a checkpoint is written.
-    settings.memory_room = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 2;
-  }
   return settings;
 }
 
@@ -213,6 +212,7 @@ std::optional<CheckpointNote> Process::stored_checkpoint() {
 
 void Process::start_runtime(bool with_memory) {
   ++runtime_life_;
+  host_.is_checkpointing = false;
   runtime_ = std::make_unique<runtime::Launcher>(loop_, state_.path(),
                                                  runtime::default_runtime_program(), with_memory);
 }
@@ -223,6 +223,8 @@ void Process::stop_runtime() {
 }
 
 void Process::command(const runtime::Command& command) {
+  if (std::holds_alternative<runtime::CutCheckpoint>(command)) host_.is_checkpointing = true;
+  if (std::holds_alternative<runtime::CommitCheckpoint>(command)) host_.is_checkpointing = false;
   runtime_->send(command);
 }
 
@@ -238,8 +240,8 @@ uint64_t Process::server_calls() const {
   return runtime_->calls();
 }
 
-uint64_t Process::untouched_memory() const {
-  return runtime_ ? runtime_->untouched_memory() : 0;
+runtime::ServerUse Process::server_use() const {
+  return runtime_ ? runtime_->use() : runtime::ServerUse();
 }
 
 void Process::ask_host(const runtime::HostRequest& request) {
@@ -270,7 +272,9 @@ bool Process::mend_checkpoint() {
 }
 
 ServerSpec Process::describe_server() {
-  return config::resolve_server(membership_.group());
+  ServerSpec server = config::resolve_server(membership_.group());
+  if (membership_.group().server.memory_may_grow) server.memory_limit = 0;
+  return server;
 }
 
 uint64_t Process::random() {

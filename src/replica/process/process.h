@@ -11,6 +11,7 @@
 #include "replica/process/claim_files.h"
 #include "replica/process/disk_share.h"
 #include "replica/process/gateway_links.h"
+#include "replica/process/host_watcher.h"
 #include "replica/process/job_links.h"
 #include "replica/process/peer_links.h"
 #include "replica/process/state_folder.h"
@@ -44,6 +45,8 @@ class Process final : private Environment {
   const CheckpointFetcher& fetcher() const { return fetcher_; }
   const Scrubber& scrubber() const { return scrubber_; }
   uint64_t volume_room() const;
+  HostRoom host_room() const override { return host_.room(); }
+  runtime::ServerUse server_use() const override;
   runtime::Launcher* runtime() { return runtime_.get(); }
 
  private:
@@ -75,7 +78,6 @@ class Process final : private Environment {
   void abandon(uint64_t after_calls) override;
   void set_work_per_rest(uint32_t ratio) override;
   uint64_t server_calls() const override;
-  uint64_t untouched_memory() const override;
   void ask_host(const runtime::HostRequest& request) override;
   bool waits_for_network(const runtime::HostRequest& request) const override;
   void fetch_checkpoint(Slot peer, Index at_least) override;
@@ -99,6 +101,7 @@ class Process final : private Environment {
   std::unique_ptr<runtime::Launcher> runtime_;
   std::unique_ptr<runtime::Launcher> killed_runtime_;
   uint64_t runtime_life_ = 0;
+  HostWatcher host_;
   std::unique_ptr<Core> core_;
   PeerLinks peers_;
   GatewayLinks gateways_;

@@ -74,13 +74,19 @@ struct VolumeRoom {
   uint64_t on_two_disks = 0;
 };
 
-// How much the server has mapped and not touched. It may exceed its limit on memory by that much.
+// By how much the server's real use of memory lies below what it has mapped: see memory_room.h.
 struct UntouchedMemory {
-  uint64_t bytes = 0;
+  int64_t bytes = 0;
 };
 
-using Control = std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed,
-                             VolumeRoom, UntouchedMemory, Stop, HostLimits, Kill, ToJob, DropJobs>;
+// The machines are about to run out of memory, and this process is the largest. It gets SIGKILL.
+struct OutOfMemory {
+  int32_t process = 0;
+};
+
+using Control =
+    std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed, VolumeRoom,
+                 UntouchedMemory, Stop, HostLimits, Kill, ToJob, DropJobs, OutOfMemory>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.

@@ -7,6 +7,8 @@
 #include <csignal>
 #include <cstdint>
 
+#include "runtime/channel/server_use.h"
+
 namespace understudy::runtime {
 
 // The replica sends this to `host_pid` to have `address` sampled, and after announcing an Abandon.
@@ -25,7 +27,7 @@ struct Vitals {
   std::atomic<int32_t> running_process = 0;
   std::atomic<int32_t> dead_process = 0;
   std::array<char, 16> thread_name{};  // Filled in with `address`, and before it.
-  std::atomic<uint64_t> untouched_memory = 0;
+  ServerUseGauge use;
 
   // The earliest announced Abandon that may concern the running server.
   alignas(64) std::atomic<uint64_t> abandon_after = kNoAbandon;

@@ -58,8 +58,7 @@ class Launcher {
   void set_work_per_rest(uint32_t ratio) { channel_.vitals().work_per_rest = ratio; }
   // How many times the server's code has been resumed, which is what Abandon counts.
   uint64_t calls() const { return channel_.vitals().calls; }
-  // Of the server's largest process, lately. It differs between replicas.
-  uint64_t untouched_memory() const { return channel_.vitals().untouched_memory; }
+  ServerUse use() const { return channel_.vitals().use.read(); }
   // Samples the server's instruction pointer. The server cannot tell. See whereabouts() a moment
   // later.
   void probe();

@@ -19,6 +19,7 @@
 #include "runtime/loop/dispatch.h"
 #include "runtime/loop/step.h"
 #include "runtime/loop/trap.h"
+#include "runtime/memory/use_meter.h"
 #include "volume/volume.h"
 
 // From the linker: the bounds of the writable globals.
@@ -83,14 +84,6 @@ void prepare_process() {
   }
 }
 
-// Slowly, because what the next checkpoint or burst would only fetch again should stay.
-[[noreturn]] void keep_heap_small() {
-  for (;;) {
-    std::this_thread::sleep_for(15s);
-    or_fail(sweep_heap);
-  }
-}
-
 void start(const Path& state) {
   check_host();
   prepare_process();
@@ -104,7 +97,7 @@ void start(const Path& state) {
   };
   restore_checkpoint(*volume);
   std::thread(keep_house, std::ref(*volume)).detach();
-  std::thread(keep_heap_small).detach();
+  std::thread(run_use_meter).detach();
   report_restored();
 }
 

@@ -15,10 +15,11 @@
 #include "runtime/kernel/kernel.h"
 #include "runtime/loop/kills.h"
 #include "runtime/loop/scheduler.h"
-#include "runtime/memory/untouched.h"
+#include "runtime/memory/use_meter.h"
 #include "runtime/net/network.h"
 #include "runtime/process/jobs.h"
 #include "runtime/process/lifecycle.h"
+#include "runtime/process/resource_limits.h"
 #include "runtime/process/stopping.h"
 
 namespace understudy::runtime {
@@ -46,7 +47,7 @@ Ran describe_server() {
 
 void report_ran() {
   fs::end_entry();
-  measure_untouched_memory();
+  tell_use_meter();
   std::vector<FromJob> job_replies = tend_jobs();
   Ran ran = describe_server();
   ran.job_replies = std::move(job_replies);
@@ -101,9 +102,8 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const Reload&) { fs::reload(); },
                  [](const HostAnswer& answer) { take_answer(answer); },
                  [](const VolumeRoom& room) { fs::set_room(room); },
-                 [](const UntouchedMemory& memory) {
-                   host.untouched_memory = static_cast<int64_t>(memory.bytes);
-                 },
+                 [](const UntouchedMemory& memory) { host.untouched_memory = memory.bytes; },
+                 [](const OutOfMemory& memory) { kill_for_memory(memory.process); },
                  [](const HostLimits& limits) {
                    host.limits = limits;
                    HostMappings::reread_host_limit();
@@ -131,7 +131,7 @@ void open_entry(const Run& run) {
 }  // namespace
 
 void report_restored() {
-  measure_untouched_memory();
+  tell_use_meter();
   const Bytes description = network.streams.describe();
   Ran state = describe_server();
   state.requests = host.requests.all_open();

@@ -1,0 +1,34 @@
+// What one replica's machine can give the server.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/host_resources.h"
+#include "runtime/channel/server_use.h"
+
+namespace understudy::replica {
+
+struct HostRoom;
+// What each machine last said. Nothing if it never has.
+using HostRooms = std::array<std::optional<HostRoom>, kReplicas>;
+
+struct HostRoom {
+  static HostRoom of(const HostResources& host, const runtime::ServerUse& use);
+
+  // While a checkpoint is written, or before the server has been measured, part of what it holds
+  // would seem to be another program's.
+  void keep_at_least(const HostRoom& earlier);
+  // Where this machine's settings allow less than the best of the others', and what to do.
+  std::vector<std::string> shortfalls(const HostRooms& others) const;
+
+  runtime::HostLimits most;  // If the server had the machine to itself.
+  // Beside the other groups and programs that are there now.
+  uint64_t memory = UINT64_MAX;
+  uint64_t fatal_memory = UINT64_MAX;
+  uint64_t processes = UINT64_MAX;
+};
+
+}  // namespace understudy::replica

@@ -1,0 +1,27 @@
+// Keeps a replica's account of what its machine can give the server.
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "replica/host_room.h"
+
+namespace understudy::replica {
+
+class HostWatcher {
+ public:
+  // Throws if the machine has a limit that would kill the runtime. `measured` is called regularly,
+  // on a thread of its own.
+  explicit HostWatcher(std::function<void(HostResources)> measured);
+
+  void update(const HostResources& host, const runtime::ServerUse& use);
+  const HostRoom& room() const { return room_; }
+
+  bool is_checkpointing = false;
+
+ private:
+  HostRoom room_;
+  std::jthread thread_;
+};
+
+}  // namespace understudy::replica

@@ -1,0 +1,188 @@
+#include "runtime/memory/use_meter.h"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <condition_variable>
+#include <thread>
+
+#include "base/host_resources.h"
+#include "runtime/carrier/shared_heap.h"
+#include "runtime/host/failure.h"
+#include "runtime/host/host.h"
+#include "runtime/host/replica.h"
+#include "runtime/kernel/address_space.h"
+#include "runtime/kernel/kernel.h"
+
+namespace understudy::runtime {
+namespace {
+
+constexpr Duration kShortestInterval = 5ms;
+constexpr Duration kLongestInterval = 1s;
+constexpr uint64_t kFastestGrowthPerMillisecond = 4 * kMiB;
+constexpr int kRestPerWork = 10;
+// Slowly, because what the next checkpoint or burst would only fetch again should stay.
+constexpr Duration kSweepInterval = 15s;
+// A smaller change in what is mapped can wait for the next measurement.
+constexpr uint64_t kNoticedShare = 32;
+constexpr uint64_t kLastFreeMemory = 256 * kMiB;
+
+struct Subject {
+  Pid pid = 0;
+  pid_t carrier = 0;
+  bool has_relatives = false;
+  uint64_t bytes = 0;
+};
+
+// What the meter's thread knows of the server.
+struct Brief {
+  Index entry = 0;
+  HostLimits limits;
+  uint64_t mapped = 0;
+  std::vector<Subject> subjects;
+};
+
+std::mutex mutex;
+std::condition_variable changed;
+Brief brief;
+bool is_news = false;
+std::atomic<Index> last_entry = 0;
+
+std::vector<Subject> list_subjects() {
+  std::vector<Subject> subjects;
+  for (const auto& [pid, process] : kernel.processes) {
+    const AddressSpace* space = process->memory.get();
+    if (space && !(process->holds_parent && process->memory.use_count() > 1)) {
+      subjects.push_back({pid, space->carrier().pid(), space->has_relatives()});
+    }
+  }
+  return subjects;
+}
+
+std::string describe(const Subject& subject, std::string_view file) {
+  return read_kernel_file(fmt::format("/proc/{}/{}", subject.carrier, file));
+}
+
+// Pages that forked processes share count for each, unless `exactly`, which walks the page tables.
+uint64_t measure_processes(std::vector<Subject>& subjects, bool exactly) {
+  uint64_t total = 0;
+  for (Subject& subject : subjects) {
+    const std::string status = describe(subject, "status");
+    uint64_t pages = labelled_number(status, "RssAnon:") + labelled_number(status, "VmSwap:");
+    if (exactly && subject.has_relatives) {
+      const std::string shares = describe(subject, "smaps_rollup");
+      pages = labelled_number(shares, "Pss_Anon:") + labelled_number(shares, "SwapPss:");
+    }
+    total += subject.bytes = (pages + labelled_number(status, "VmPTE:")) * kKiB;
+  }
+  return total;
+}
+
+dev_t device_of_memory_files() {
+  const Fd sample(must(memfd_create("sample", MFD_CLOEXEC), "cannot create shared memory"));
+  struct stat status {};
+  fstat(sample.get(), &status);
+  return status.st_dev;
+}
+
+uint64_t measure_memory_files() {
+  static const dev_t kDevice = device_of_memory_files();
+  uint64_t total = 0;
+  for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd")) {
+    struct stat status {};
+    if (fstat(std::stoi(descriptor.path().filename()), &status) == 0 && status.st_dev == kDevice) {
+      total += status.st_blocks * S_BLKSIZE;
+    }
+  }
+  return total;
+}
+
+// The primary's verdict cannot reach a process that fills the machine within one entry. It is
+// killed here as the kernel soon would, but before the replica has been starved.
+void spare_the_host(const Subject& largest, uint64_t used) {
+  const HostResources machine = HostResources::measure();
+  if (machine.free_memory + machine.free_swap > std::min(used / 16, kLastFreeMemory)) return;
+  if (getpgid(largest.carrier) == getpid()) kill(largest.carrier, SIGKILL);
+}
+
+ServerUse measure(Brief known) {
+  const uint64_t limit = known.limits.memory;
+  const uint64_t mapped_before = AddressSpace::grown_bytes_of_all();
+  uint64_t used = measure_processes(known.subjects, false);
+  if (used > limit / 4 && std::ranges::any_of(known.subjects, &Subject::has_relatives)) {
+    used = measure_processes(known.subjects, true);
+  }
+  const uint64_t mapped = std::min(mapped_before, AddressSpace::grown_bytes_of_all());
+  used += measure_memory_files();
+  uint64_t heap = resident_heap_bytes();
+  if (used + heap > limit && heap > limit / 4) {
+    for (int sweeps = 2; sweeps > 0; --sweeps) sweep_heap();
+    heap = resident_heap_bytes();
+  }
+  used += heap;
+
+  ServerUse use{.entry = known.entry,
+                .memory = used,
+                .untouched_memory = static_cast<int64_t>(mapped - used),
+                .processes = known.subjects.size(),
+                .limits = known.limits};
+  if (known.subjects.empty()) return use;
+  const Subject largest = std::ranges::max(known.subjects, {}, &Subject::bytes);
+  use.largest_process = largest.pid;
+  if (used > limit) spare_the_host(largest, used);
+  return use;
+}
+
+// The soonest that the server could reach its limit.
+Duration interval_after(const ServerUse& use) {
+  const uint64_t room = use.limits.memory - std::min(use.limits.memory, use.memory);
+  return std::min<uint64_t>(room / kFastestGrowthPerMillisecond, kLongestInterval / 1ms) * 1ms;
+}
+
+Brief await_brief(Duration patience) {
+  std::unique_lock lock(mutex);
+  changed.wait_for(lock, patience, [] { return is_news; });
+  is_news = false;
+  brief.entry = last_entry;
+  return brief;
+}
+
+}  // namespace
+
+void tell_use_meter() {
+  static std::tuple<uint32_t, Pid, size_t> listed;
+  const std::tuple population{kernel.last_space, kernel.last_pid, kernel.threads.size()};
+  const uint64_t mapped = AddressSpace::grown_bytes_of_all();
+  const bool urgent = last_entry == 0 || host.limits != brief.limits ||
+                      std::max(mapped, brief.mapped) - std::min(mapped, brief.mapped) >
+                          host.limits.memory / kNoticedShare;
+  if (urgent || population != listed) {
+    const std::lock_guard lock(mutex);
+    listed = population;
+    brief.subjects = list_subjects();
+    last_entry = host.entry;
+    if (!urgent) return;
+    brief.limits = host.limits;
+    brief.mapped = mapped;
+    is_news = true;
+    changed.notify_one();
+  }
+  last_entry.store(host.entry, std::memory_order_release);
+}
+
+void run_use_meter() {
+  Instant swept = Clock::now();
+  for (Duration patience = kLongestInterval;;) {
+    Brief known = await_brief(patience);
+    const Instant start = Clock::now();
+    const ServerUse use = or_fail([&] { return measure(std::move(known)); });
+    vitals().use.write(use);
+    patience = interval_after(use);
+    std::this_thread::sleep_for(std::max(kShortestInterval, (Clock::now() - start) * kRestPerWork));
+    if (start < swept + kSweepInterval) continue;
+    swept = start;
+    or_fail(sweep_heap);
+  }
+}
+
+}  // namespace understudy::runtime

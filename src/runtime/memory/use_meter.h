@@ -1,0 +1,13 @@
+// Measures the memory that the server really uses, for the vitals: its processes' pages and page
+// tables, shared memory, and the runtime's heap.
+#pragma once
+
+namespace understudy::runtime {
+
+// Call between entries.
+void tell_use_meter();
+
+// For a thread of the supervisor. It also gives the heap's unused pages back to the host.
+[[noreturn]] void run_use_meter();
+
+}  // namespace understudy::runtime

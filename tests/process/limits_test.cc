@@ -1,0 +1,184 @@
+// What a server is answered at each logged limit, and what the runtime measures for the primary.
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "tests/process/rig.h"
+
+namespace understudy::runtime {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr HostLimits kSmallMachines{.memory = 256 * kMiB, .machine_memory = 256 * kMiB};
+
+// Each SIGUSR1 has it take one of the steps, and print the name of the error, if any.
+constexpr const char* kStepper = R"(
+import ctypes, errno, fcntl, mmap, os, select, signal, socket, sys, threading, time
+kept = []
+libc = ctypes.CDLL(None, use_errno=True)
+def c(result):
+    if result == -1:
+        raise OSError(ctypes.get_errno(), '')
+def reserve(mebibytes, flags=mmap.MAP_PRIVATE):
+    kept.append(mmap.mmap(-1, mebibytes << 20, flags))
+def touch(stride=4096):
+    kept[-1][::stride] = b'x' * (len(kept[-1]) // stride)
+def child(work=lambda: None):
+    if os.fork() == 0:
+        work()
+        time.sleep(1000)
+    time.sleep(1)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGRTMIN])
+for step in sys.argv[1:]:
+    signal.sigwait([signal.SIGUSR1])
+    try:
+        exec(step)
+        print('ok', end=' ', flush=True)
+    except OSError as error:
+        print(errno.errorcode[error.errno], end=' ', flush=True)
+signal.sigwait([signal.SIGUSR1])
+)";
+
+Start stepper(std::vector<std::string> steps, uint64_t memory_limit = 0) {
+  steps.insert(steps.begin(), {"/usr/bin/python3", "-c", kStepper});
+  Start start = start_of(std::move(steps));
+  start.server.memory_limit = memory_limit;
+  return start;
+}
+
+void take_steps(Rig& rig, int count = 1) {
+  for (; count > 0; --count) rig.settle({Signal{SIGUSR1}});
+}
+
+std::string results(Rig& rig) {
+  rig.settle({Signal{SIGKILL}});
+  return rig.output();
+}
+
+// After all the entries so far.
+ServerUse measure(Rig& rig) {
+  const Index last = rig.run().digest.index;
+  const Instant deadline = Clock::now() + 20s;
+  while (rig.launcher().use().entry < last && Clock::now() < deadline) {
+    std::this_thread::sleep_for(5ms);
+  }
+  return rig.launcher().use();
+}
+
+TEST(Limits, AMemoryLimitThatIsSetBoundsEachProcessTouchedOrNot) {
+  Rig rig;
+  rig.settle({stepper({"reserve(100)", "reserve(200)"}, 256 * kMiB), UntouchedMemory{kGiB}});
+  take_steps(rig, 2);
+  EXPECT_EQ(results(rig), "ok ENOMEM ");
+  EXPECT_THAT(rig.notices, Contains(HasSubstr("memory_limit")));
+}
+
+TEST(Limits, UntouchedMemoryRaisesTheDefaultOnceItIsLoggedUntilTheNextStart) {
+  Rig rig;
+  const Start start = stepper(std::vector<std::string>(4, "reserve(200)"));
+  rig.settle({kSmallMachines, start});
+  take_steps(rig, 2);
+  rig.settle({UntouchedMemory{200 * kMiB}});
+  rig.checkpoint();
+  rig.restart();
+  take_steps(rig, 2);
+  rig.settle({start});
+  take_steps(rig, 2);
+  EXPECT_EQ(results(rig), "ok ENOMEM ok ENOMEM ok ENOMEM ");
+}
+
+TEST(Limits, TheDefaultBoundsAllProcessesTogetherButNotWhatTheyInherit) {
+  Rig rig;
+  rig.settle({kSmallMachines, stepper({"reserve(100)", "[child() for _ in range(5)]",
+                                       "child(lambda: reserve(100, mmap.MAP_SHARED))",
+                                       "reserve(100)", "reserve(20)"})});
+  take_steps(rig, 3);
+  rig.checkpoint();
+  rig.restart();
+  take_steps(rig, 2);
+  EXPECT_EQ(results(rig), "ok ok ok ENOMEM ok ");
+}
+
+TEST(Limits, ObjectsAreRefusedWhenTheMachinesAreNearlyFull) {
+  Rig rig;
+  rig.settle({kSmallMachines,
+              stepper({"pipe = os.pipe(); pair = socket.socketpair(); polled = select.epoll();"
+                       "file = open('/tmp/locked', 'w')",
+                       "os.close(os.dup(0))", "os.dup(0)", "os.pipe()", "open('/tmp/new', 'w')",
+                       "os.write(pipe[1], b'wake')", "os.write(pipe[1], bytes(9000))",
+                       "pair[0].send(bytes(9000))", "polled.register(pipe[0])",
+                       "fcntl.lockf(file, fcntl.LOCK_EX)", "os.fork()",
+                       "c(libc.timer_create(0, None, ctypes.byref(ctypes.c_long())))",
+                       "c(libc.sigqueue(os.getpid(), signal.SIGRTMIN, 0))"})});
+  take_steps(rig);
+  rig.settle({UntouchedMemory{-300 * int64_t{kMiB}}});
+  take_steps(rig);
+  rig.settle({UntouchedMemory{-400 * int64_t{kMiB}}});
+  take_steps(rig, 11);
+  EXPECT_EQ(results(rig),
+            "ok ok ENFILE ENFILE ENFILE ok ENOMEM ENOBUFS ENOMEM ENOLCK ENOMEM EAGAIN EAGAIN ");
+}
+
+TEST(Limits, ProcessesMappedFilesAndLockingFollowTheLog) {
+  Rig rig;
+  const char* fill = "for _ in range(200): reserve(1, mmap.MAP_SHARED)";
+  const char* lock = "c(libc.mlockall(1))";
+  rig.settle({HostLimits{.processes = 2, .mapped_objects = 100, .may_swap = true},
+              stepper({"child()", "child()", fill, "import _bz2", lock, "child()", fill, lock})});
+  take_steps(rig, 3);
+  rig.checkpoint();
+  rig.restart();
+  rig.settle({HostLimits{.processes = 2, .may_swap = true}});
+  take_steps(rig, 2);
+  rig.settle({HostLimits{}});
+  take_steps(rig, 3);
+  EXPECT_EQ(results(rig), "ok EAGAIN ENFILE ok EPERM ok ok ok ");
+}
+
+TEST(Limits, UseIsMeasuredOnceWhereverItLies) {
+  Rig rig;
+  rig.settle({kSmallMachines, stepper({"reserve(64); touch(); [child() for _ in range(3)]",
+                                       "reserve(32, mmap.MAP_SHARED); touch(); child(touch)",
+                                       "for _ in range(32):\n kept.append(os.pipe());"
+                                       "fcntl.fcntl(kept[-1][1], fcntl.F_SETPIPE_SZ, 1 << 20);"
+                                       "os.write(kept[-1][1], bytes(1 << 20))"})});
+  auto before = static_cast<double>(measure(rig).memory);
+  for (const double mebibytes : {64, 32, 32}) {
+    take_steps(rig);
+    const auto now = static_cast<double>(measure(rig).memory);
+    EXPECT_NEAR((now - std::exchange(before, now)) / kMiB, mebibytes + 4, 12);
+  }
+}
+
+TEST(Limits, TheLargestProcessIsFoundAndKilledAlone) {
+  Rig rig;
+  rig.settle({kSmallMachines, stepper({"child(); child(lambda: (reserve(100), touch())); child()",
+                                       "print(os.wait()[1], end=' ')"})});
+  take_steps(rig);
+  const ServerUse before = measure(rig);
+  ASSERT_TRUE(rig.settle({OutOfMemory{before.largest_process}}).server_alive);
+  const ServerUse after = measure(rig);
+  EXPECT_EQ(after.processes, 3U);
+  EXPECT_LT(after.memory + 90 * kMiB, before.memory);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok 9 ok ");
+  EXPECT_THAT(rig.notices, Contains(HasSubstr("out of memory")));
+}
+
+TEST(Limits, AServerBeyondTheLimitIsRestoredWithoutHugePages) {
+  Rig rig;
+  const char* sparse = "reserve(200); touch(2 << 20)";
+  rig.settle({kSmallMachines, stepper({sparse, sparse}), UntouchedMemory{200 * kMiB}});
+  take_steps(rig, 2);
+  rig.checkpoint();
+  rig.restart();
+  const ServerUse use = measure(rig);
+  EXPECT_LT(use.memory, 60 * kMiB);
+  EXPECT_NEAR(static_cast<double>(use.untouched_memory + use.memory) / kMiB, 405, 5);
+}
+
+}  // namespace
+}  // namespace understudy::runtime

@@ -154,6 +154,7 @@ void Process::turn() {
   for (const Instant limit = now + kLongestRuntimeTurn; runtime_ && now < limit;) {
     const std::optional<runtime::Outcome> outcome = runtime_->receive();
     if (!outcome) break;
+    admin_.files().runtime_said(*outcome);
     core_->runtime_said(*outcome, now);
     now = Clock::now();
   }
@@ -225,7 +226,13 @@ void Process::stop_runtime() {
 void Process::command(const runtime::Command& command) {
   if (std::holds_alternative<runtime::CutCheckpoint>(command)) host_.is_checkpointing = true;
   if (std::holds_alternative<runtime::CommitCheckpoint>(command)) host_.is_checkpointing = false;
-  runtime_->send(command);
+  const auto* commit = std::get_if<runtime::CommitCheckpoint>(&command);
+  if (commit == nullptr) return runtime_->send(command);
+  // The core knows nothing of those who read the files from outside.
+  runtime::CommitCheckpoint keeping = *commit;
+  if (disk_.has_slack()) keeping.read = source_.being_read();
+  admin_.files().commit_began();
+  runtime_->send(keeping);
 }
 
 void Process::abandon(uint64_t after_calls) {

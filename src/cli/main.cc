@@ -22,6 +22,24 @@ std::string explain_mistake(const CLI::App* command, const CLI::Error& error) {
                      config::suggest(unknown.front(), choices));
 }
 
+// CLI11 takes a word such as "[ -f x ]" for a list, and splits it. So each word that ends like one
+// gets a null byte, which no real word has, and every option drops that again.
+std::vector<std::string> guard_words(int argc, char** argv) {
+  std::vector<std::string> reversed(argv + 1, argv + argc);
+  std::ranges::reverse(reversed);
+  for (std::string& word : reversed) {
+    if (word.ends_with(']')) word += '\0';
+  }
+  return reversed;
+}
+
+void unguard_words(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    option->transform([](const std::string& word) { return word.substr(0, word.find('\0')); });
+  }
+  for (CLI::App* inner : command.get_subcommands({})) unguard_words(*inner);
+}
+
 int run(int argc, char** argv) {
   CLI::App app(
       "Runs an unchanged TCP server on three machines, so that its connections survive "
@@ -48,8 +66,9 @@ int run(int argc, char** argv) {
   add_upgrade_command(app);
   add_lab_command(app);
   add_manual_command(app);
+  unguard_words(app);
   try {
-    app.parse(argc, argv);
+    app.parse(guard_words(argc, argv));
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {

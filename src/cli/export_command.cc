@@ -2,22 +2,21 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <condition_variable>
+
 #include "base/error.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/export_replay.h"
 #include "cli/export_target.h"
-#include "cli/survey.h"
-#include "link/client.h"
-#include "volume/transfer.h"
+#include "cli/group_reader.h"
 
 namespace understudy::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kDialTimeout = 2s;
-constexpr Duration kAnswerTimeout = 20s;
+constexpr int kAttempts = 5;
 constexpr Duration kProgressInterval = 5s;
 
 struct Options {
@@ -31,50 +30,6 @@ struct Options {
   ExportForm form;
   double timeout_s = 120;
 };
-
-// A backup, if one is ready, so that the primary's clients are spared.
-config::Member choose_source(const Cluster& cluster, const config::Group& group) {
-  const Json seen = survey_group(cluster, group);
-  for (const Json& replica : seen["replicas"]) {
-    if (text(replica, "role") == "backup" && field<bool>(replica, "ready")) {
-      return cluster.config().replica(text(replica, "name"));
-    }
-  }
-  return find_primary(cluster, group);
-}
-
-// The primary names the entry, since a backup may not have heard of the latest commit.
-void await_fresh_checkpoint(const Cluster& cluster, const config::Member& source, Duration limit) {
-  const Json status = {{"op", "status"}};
-  const auto wanted =
-      field<Index>(cluster.ask(find_primary(cluster, source.group), status), "committed");
-  Index asked = 0;
-  wait_until_clear(
-      [&]() -> std::string {
-        const Json checkpoint = field<Json>(cluster.ask(source, status), "checkpoint");
-        if (field<Index>(checkpoint, "index") >= wanted) return "";
-        if (asked < wanted)
-          asked = field<Index>(cluster.ask(source, {{"op", "checkpoint"}}), "index");
-        return fmt::format("{} is writing a checkpoint", source.node().name);
-      },
-      limit);
-}
-
-Index fetch_files(const Cluster& cluster, const config::Member& source, const Path& folder) {
-  const link::Hello hello{link::Purpose::kTransfer, source.group.name, "export",
-                          source.node().name};
-  link::Client client(cluster.keys(), source.node().address, hello, kDialTimeout);
-  volume::Sink sink(folder, volume::Sink::Scope::kFilesOnly);
-  for (Instant told = Clock::now(); !sink.done();) {
-    while (const std::optional<Bytes> request = sink.next_request()) client.send(*request);
-    sink.receive(client.receive(kAnswerTimeout));
-    if (Clock::now() - told < kProgressInterval) continue;
-    told = Clock::now();
-    fmt::print(stderr, "Copied {} of about {} MiB\n", sink.progress().fetched / kMiB,
-               sink.progress().whole / kMiB);
-  }
-  return sink.committed().index;
-}
 
 // Also keeps the replica from starting meanwhile.
 Fd lock_stopped(const Path& state) {
@@ -96,45 +51,81 @@ std::vector<std::string> paths_to_export(const Options& options) {
   return group.server.data;
 }
 
-void warn_of_later_writes(const Options& options) {
-  if (options.checkpoint_only) {
+void report_export(const Options& options, volume::FileSystem& files, const volume::Copied& copied,
+                   const std::string& moment) {
+  fmt::print("Exported {} files and folders ({} bytes) to {}, as of {}\n", copied.files,
+             copied.bytes, options.target, moment);
+  if (options.paths.empty()) warn_of_scratch_files(files);
+  const bool is_from_image = !options.state.empty() && volume::is_image(options.state);
+  if (options.checkpoint_only && !is_from_image) {
     report_warning("the export lacks whatever was written after that checkpoint");
-  } else if (!options.state.empty()) {
+  } else if (!options.state.empty() && !is_from_image) {
     report_warning(
         "the export lacks any write that this replica had not received when it stopped. Of any two "
         "replicas, at least one has every acknowledged write");
   }
+  report_losses(copied, options.form);
 }
 
-void export_files(const Options& options) try {
-  const std::vector<std::string> paths = paths_to_export(options);
-  const Fd lock = options.state.empty() ? Fd() : lock_stopped(options.state);
-  const bool from_image = lock && volume::is_image(options.state);
+void tell_progress(const GroupReader& reader, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any never;
+  while (!never.wait_for(lock, stop, kProgressInterval, [&] { return stop.stop_requested(); })) {
+    const uint64_t bytes = reader.bytes_fetched();
+    fmt::print(
+        stderr, "{}\n",
+        bytes == 0 ? "Waiting for a checkpoint" : fmt::format("Copied {} MiB", bytes / kMiB));
+  }
+}
+
+// If its source is lost, other replicas have whatever has not changed since. For anything else it
+// must begin again, since the export is of one moment.
+void export_running(const Options& options, const std::vector<std::string>& paths) {
+  GroupReader reader(options.config,
+                     Cluster(options.config).one_group(options.group, options.replica).name);
   const Workplace workplace(options.target);
-  Path volume = workplace.scratch() / "volume";
-  std::string moment;
-  if (!lock) {
-    const Cluster cluster(options.config);
-    const config::Group& group = cluster.one_group(options.group, options.replica);
-    const config::Member source = options.replica.empty()
-                                      ? choose_source(cluster, group)
-                                      : cluster.config().replica(options.replica);
-    if (!options.checkpoint_only)
-      await_fresh_checkpoint(cluster, source, seconds(options.timeout_s));
-    moment = fmt::format("log entry {}", fetch_files(cluster, source, volume));
-  } else if (options.checkpoint_only || from_image) {
-    volume = Path(options.state) / "volume";
-    moment = from_image ? "the image" : "its last checkpoint";
-  } else {
+  const std::jthread teller([&](const std::stop_token& stop) { tell_progress(reader, stop); });
+  for (int attempt = 1;; ++attempt) {
+    const std::shared_ptr<volume::Snapshot> snapshot =
+        reader
+            .latest({.replica = options.replica,
+                     .checkpoint_only = options.checkpoint_only,
+                     .timeout = seconds(options.timeout_s)})
+            .snapshot;
+    try {
+      const volume::Copied copied = workplace.write(
+          snapshot->files(), paths, options.form,
+          [&](std::span<const volume::Inode> next) { snapshot->expect_contents(next); });
+      return report_export(options, snapshot->files(), copied,
+                           fmt::format("log entry {}", snapshot->origin().checkpoint.index));
+    } catch (const volume::Overtaken& error) {
+      if (attempt == kAttempts) {
+        throw Error("{}. A replica keeps them only while its disk has room to spare", error.what());
+      }
+      report_warning("{}; beginning again", error.what());
+    }
+  }
+}
+
+void export_stopped(const Options& options, const std::vector<std::string>& paths) {
+  const Fd lock = lock_stopped(options.state);
+  const Workplace workplace(options.target);
+  Path volume = Path(options.state) / "volume";
+  std::string moment = "its last checkpoint";
+  if (volume::is_image(options.state)) {
+    moment = "the image";
+  } else if (!options.checkpoint_only) {
+    volume = workplace.scratch() / "volume";
     moment = fmt::format("log entry {}", replay_log(options.state, workplace.scratch()));
   }
   volume::CommittedFiles committed(volume);
-  const volume::Copied copied = workplace.write(committed.files(), paths, options.form);
-  fmt::print("Exported {} files and folders ({} bytes) to {}, as of {}\n", copied.files,
-             copied.bytes, options.target, moment);
-  if (options.paths.empty()) warn_of_scratch_files(committed.files());
-  if (!from_image) warn_of_later_writes(options);
-  report_losses(copied, options.form);
+  report_export(options, committed.files(), workplace.write(committed.files(), paths, options.form),
+                moment);
+}
+
+void export_files(const Options& options) try {
+  (options.state.empty() ? export_running : export_stopped)(options, paths_to_export(options));
 } catch (const volume::Damaged& damage) {
   throw Error(
       "{}; export from another replica, or rescue the rest with --checkpoint-only --skip-damaged",
@@ -147,7 +138,7 @@ void add_export_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command =
       *app.add_subcommand("export", "Write the server's data folders out as a plain tree");
-  command.add_option("target", options->target, "A new or empty folder, with room for two copies")
+  command.add_option("target", options->target, "A new or empty folder")
       ->type_name("DIR")
       ->required();
   add_config_option(command, options->config);
@@ -164,7 +155,8 @@ void add_export_command(CLI::App& app) {
           ->type_name("DIR")
           ->excludes(replica);
   command
-      .add_option("--path", options->paths, "Export this folder of the server's; default: `data`")
+      .add_option("--path", options->paths,
+                  "Export this file or folder of the server's; default: `data`")
       ->type_name("PATH")
       ->allow_extra_args(false);
   CLI::Option* checkpoint_only =

@@ -42,8 +42,7 @@ struct InFlight {
 }  // namespace
 
 struct Sink::State {
-  State(const Folder& target, Scope wanted_scope)
-      : folder(target), scope(wanted_scope), stores(target, Access::kWrite) {
+  explicit State(const Folder& target) : folder(target), stores(target, Access::kWrite) {
     stores.load(manifest_or_blank(folder));
     if (known_damage(folder)) prune();
   }
@@ -128,11 +127,6 @@ struct Sink::State {
     if (checkpoint.index < at_least) {
       throw DecodeError("the peer offers entry {}, which is before entry {}", checkpoint.index,
                         at_least);
-    }
-    if (scope == Scope::kFilesOnly) {
-      checkpoint.roots[kAttachments] = {};
-      checkpoint.attachment_sizes.clear();
-      offered.blocks[kAttachments] = 0;
     }
     progress.index = checkpoint.index;
     progress.whole = (offered.blocks[kFiles] + offered.blocks[kAttachments]) * kBlockSize;
@@ -232,7 +226,6 @@ struct Sink::State {
   }
 
   Folder folder;
-  Scope scope;
   Stores stores;
   bool pruned = false;
   Index at_least = 0;
@@ -246,7 +239,7 @@ struct Sink::State {
   std::future<void> writing_back;  // Last, so that it ends before the stores do.
 };
 
-Sink::Sink(const Folder& folder, Scope scope) : state_(std::make_unique<State>(folder, scope)) {}
+Sink::Sink(const Folder& folder) : state_(std::make_unique<State>(folder)) {}
 
 Sink::~Sink() = default;
 

@@ -47,10 +47,8 @@ struct TransferProgress {
 // valid until the new one is durable.
 class Sink {
  public:
-  enum class Scope : uint8_t { kEverything, kFilesOnly };  // Files alone will do for an export.
-
   // If damage was found in the folder, this reads all of it, to learn which blocks are bad.
-  explicit Sink(const Folder& folder, Scope scope = Scope::kEverything);
+  explicit Sink(const Folder& folder);
   ~Sink();
 
   // Nothing when enough requests are in flight, or none is needed now.

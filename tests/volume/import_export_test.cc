@@ -53,7 +53,7 @@ TEST_F(ImportExport, RoundTripsThroughATransfer) {
   EXPECT_LT(in.bytes, 2 * kMiB);
   EXPECT_EQ(read_committed(volume)->note, Bytes{7});
   {
-    Sink sink(folder / "copy", Sink::Scope::kFilesOnly);
+    Sink sink(folder / "copy");
     transfer(volume, sink);
   }
   const Copied out =

@@ -35,12 +35,13 @@ void attach(volume::Volume& volume, const Path& local_logs) {
 
 void start(bool beside_jobs) {
   console_tail().clear();
-  start_store(beside_jobs);
-  if (beside_jobs) return reload();
-  mounts().clear();
-  host_cache().forget_pins();
+  if (!beside_jobs) {
+    mounts().clear();
+    host_cache().forget_pins();
+  }
   host_cache().forget();
-  mounts().plan();
+  start_store(beside_jobs);
+  if (!beside_jobs) mounts().plan();
 }
 
 void reload() {

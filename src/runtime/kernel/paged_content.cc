@@ -144,19 +144,16 @@ AddressRange PagedContent::bring_in(uint64_t offset) {
 }
 
 void PagedContent::watch(uint64_t offset, ByteView page) {
-  if (is_watched(offset)) return;
   Chunk& chunk = chunks_.at(chunk_start(offset));
+  if (chunk.watched[page_in_chunk(offset)]) return;
   chunk.hashes[page_in_chunk(offset)] = hash_of(page, offset);
   chunk.watched.set(page_in_chunk(offset));
 }
 
-bool PagedContent::is_watched(uint64_t offset) const {
-  const auto chunk = chunks_.find(chunk_start(offset));
-  return chunk != chunks_.end() && chunk->second.watched[page_in_chunk(offset)];
-}
-
 bool PagedContent::note(uint64_t offset, ByteView page) {
-  Chunk& chunk = chunks_.at(chunk_start(offset));
+  const auto found = chunks_.find(chunk_start(offset));
+  if (found == chunks_.end() || !found->second.watched[page_in_chunk(offset)]) return false;
+  Chunk& chunk = found->second;
   const uint64_t difference = page.empty() ? rehash(chunk, Pages().set(page_in_chunk(offset)))
                                            : rehash(chunk, offset, page);
   count_stores(difference);

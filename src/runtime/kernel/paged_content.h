@@ -32,8 +32,8 @@ class PagedContent : public Content {
 
   // A loaded page must be watched before it can be stored to. That ends if it leaves memory.
   void watch(uint64_t offset, ByteView page);
-  bool is_watched(uint64_t offset) const;
-  // Looks for stores in a watched page, and says whether there were any. Given no view, it reads.
+  // Looks for stores in a page, if it is still watched, and says whether there were any. Given no
+  // view, it reads the page.
   bool note(uint64_t offset, ByteView page = {});
 
   virtual bool is_hole(uint64_t offset) const = 0;

@@ -7,7 +7,7 @@ namespace understudy::runtime {
 namespace {
 
 // Protecting a page and opening it again costs about as much as this many hashes of it.
-constexpr uint32_t kMostIdleTurns = 16;
+constexpr uint32_t kMostIdleTurns = 8;
 constexpr size_t kMostOpenPages = 2048;
 
 // Those that may have stores that nobody has noted.
@@ -75,12 +75,12 @@ bool Pager::open(const Region& region, const PageFault& fault, Address limit) {
     while (run.end < limit && !file.is_hole(region.offset_of(run.end))) run.end += kPageSize;
   }
   if (open_.size() >= kMostOpenPages) {
-    close_idle(0);
+    look_at_open_pages(true);
     PagedContent::write_back_excess();
   }
   for (Address at = run.start; at < run.end; at += kPageSize) {
     file.watch(region.offset_of(at), page_at(at));
-    open_[at] = {&file, region.offset_of(at)};
+    open_[at] = {&file, region.offset_of(at), closed_.contains(at) || closed_before_.contains(at)};
   }
   faults_->set_protected(run, false);
   expect_stores();
@@ -91,14 +91,16 @@ void Pager::enlist() {
   expecting.push_back(*this);
 }
 
-// A page that is no longer watched has left memory, and its stores were noted then.
 bool Pager::note(Address address, const OpenPage& page) const {
-  return page.file->is_watched(page.offset) &&
-         page.file->note(page.offset,
+  return page.file->note(page.offset,
                          &carrier_ == &Carrier::self() ? page_at(address) : ByteView());
 }
 
-void Pager::close_idle(uint32_t most_turns) {
+void Pager::look_at_open_pages(bool closes_all) {
+  if (++turns_ % kMostIdleTurns == 0 || closed_.size() >= kMostOpenPages) {
+    closed_.swap(closed_before_);
+    closed_.clear();
+  }
   AddressRange run;
   const auto protect_run = [&] {
     if (run.size() != 0) faults_->set_protected(run, true);
@@ -106,7 +108,7 @@ void Pager::close_idle(uint32_t most_turns) {
   for (auto at = open_.begin(); at != open_.end();) {
     auto& [address, page] = *at;
     page.idle_turns = note(address, page) ? 0 : page.idle_turns + 1;
-    if (page.idle_turns < most_turns) {
+    if (!closes_all && page.is_hot && page.idle_turns < kMostIdleTurns) {
       ++at;
       continue;
     }
@@ -115,13 +117,14 @@ void Pager::close_idle(uint32_t most_turns) {
       run.start = address;
     }
     run.end = address + kPageSize;
+    closed_.insert(address);
     at = open_.erase(at);
   }
   protect_run();
 }
 
 void Pager::find_stores() {
-  for (Pager& pager : expecting) pager.close_idle(kMostIdleTurns);
+  for (Pager& pager : expecting) pager.look_at_open_pages(false);
 }
 
 void Pager::end_turn() {

@@ -1,11 +1,13 @@
 // Serves one process's faults in mapped files, and finds what it has stored there.
 //
 // A page of a shared mapping is protected until the process stores to it. Then it is open: stores
-// cost nothing, and the page is hashed after each of the process's turns. One that has stopped
-// changing is protected again. Which pages are open differs between replicas, and must not show.
+// cost nothing, and when the process's turn ends the page is hashed and protected again. One that
+// is soon opened again is hot, and stays open until it has stopped changing. Which pages are open
+// differs between replicas, and must not show.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <optional>
 
@@ -51,17 +53,22 @@ class Pager : public boost::intrusive::list_base_hook<
   struct OpenPage {
     PagedContent* file = nullptr;
     uint64_t offset = 0;
+    bool is_hot = false;
     uint32_t idle_turns = 0;
   };
 
   void enlist();
   bool open(const Region& region, const PageFault& fault, Address limit);
   bool note(Address address, const OpenPage& page) const;
-  void close_idle(uint32_t most_turns);
+  // Notes the stores in all open pages, and protects those that are not hot, or all.
+  void look_at_open_pages(bool closes_all);
 
   const Carrier& carrier_;
   std::optional<PageFaults> faults_;
   std::map<Address, OpenPage> open_;
+  // The pages that were closed lately, and in the period before.
+  boost::unordered_flat_set<Address> closed_, closed_before_;
+  uint32_t turns_ = 0;
 };
 
 }  // namespace understudy::runtime

@@ -139,6 +139,7 @@ Thread& next_thread() {
 
     if (Carrier& carrier = carrier_for(thread); &carrier != &Carrier::self()) {
       switch_to(nullptr);
+      Pager::end_turn();  // Here the pages can be read in place.
       carrier.hand_over();
     } else if (!thread) {
       take_next_entry();

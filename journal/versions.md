@@ -20,4 +20,4 @@ state folders, refused with both version numbers. The old programs then opened t
 every key in place, and their export started the new release. `tests/formats` keeps a state folder of
 0.1.0.
 
-What is still missing is an upgrade across runtime versions that needs no copy of the files.
+From 0.2.0 on, [an upgrade](upgrade.md) needs no copy of the files.

@@ -1,5 +1,6 @@
 """State folders of 0.2.0 open whole, whatever happens to the upgrade on its way."""
 
+import itertools
 import os
 import random
 import shutil
@@ -98,26 +99,30 @@ def test_any_machines_may_be_interrupted_again_and_again(fixture):
 
 
 def test_the_switch_may_be_interrupted_at_each_step(fixture, tmp_path):
-    """The other two are upgraded, and in the end run as replicas."""
+    """The other two are upgraded, and run as replicas."""
     lab, interrupter = fixture.lab, Interrupter(tmp_path)
     interrupter.prepare_all(lab)
     shutil.copytree(state(lab, "a"), tmp_path / "prepared")
     upgrade(lab)
+    uninterrupted = contents(state(lab, "a") / "volume")
     serve(lab)
-    for step in range(1, 100):
+    for step in itertools.count(1):
         lab.stop("a")
         replace_state(lab, "a", tmp_path / "prepared")
         first = spawn_upgrade(lab, "a", environment=interrupter.at(step, lab, "a"))
-        if first.wait(60) == 0:
-            break
-        finish([first], -9)
-        upgrade(lab, names="a")
+        if first.wait(60) != 0:
+            finish([first], -9)
+            upgrade(lab, names="a")
+        assert contents(state(lab, "a") / "volume") == uninterrupted
         lab.start("a")
         lab.wait_ready()
-        lab.understudy("switchover", "--to", "a")
-        fixture.check()
         assert not has_copied(lab, "a")
+        if first.returncode == 0:
+            break
+    print(step, "steps")
     assert step > 10
+    lab.understudy("switchover", "--to", "a")
+    fixture.check()
 
 
 def test_a_replica_that_was_left_behind_finishes_when_all_repeat(fixture, tmp_path):

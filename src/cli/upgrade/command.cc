@@ -150,7 +150,7 @@ class Upgrade {
           for (const Json& replica : old_.survey()) {
             if (field<bool>(replica, "reachable") && !field<bool>(replica, "counts")) return "";
           }
-          return fmt::format("{} is not prepared: run `understudy upgrade` there",
+          return fmt::format("{} has not got this far; `understudy upgrade` must be running there",
                              name_of(missing - progress.begin()));
         },
         seconds(options_.timeout_s));

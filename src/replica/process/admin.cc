@@ -125,7 +125,7 @@ void Admin::form(uint64_t caller, const json& request) {
   }
   std::random_device entropy;
   const GroupId group = std::uniform_int_distribution<GroupId>(1)(entropy);
-  const CheckpointNote note{.group = group, .base = {.position = {0, 1}, .chain = group}};
+  const CheckpointNote note = founding_note(group);
   importer_.submit([=, this, job = first_files_.job_for(request, process_.membership(), state)] {
     json outcome;
     try {

@@ -17,11 +17,16 @@ on a server that we test.
 | A reserve for the scratch folders | Samba's password and share databases must be in `data` |
 | A quota for each folder, as if each were a disk | Every inode needs its folder, so a 0.2.0 volume must be walked. Renames and hard links between folders, which work today, move whole trees between quotas. And the operator must say which folder is the large one |
 
-**Chosen: count what is added once the volume is full, not what is stored.** A sixteenth of the limit,
-at most 64 MiB for each account, is held back. An account is a folder from the configuration and one
-bit: whether root owns the file. It draws on its reserve only when the common part is gone. Whoever
-fills the volume spends their own reserve too, and nobody else's. Nothing is stored in inodes, and until
-the last sixteenth a write costs one comparison more.
+**Chosen: count what is added once the volume is full, not what is stored.** An eighth of the limit,
+at most 1 GiB, is held back. An account is a folder from the configuration and one bit: whether root owns
+the file. Once the common part is gone, an account may draw a third of what the others have left. So
+whoever fills the volume leaves two thirds of the rest, and no number of fillers leaves nothing. Nothing is
+stored in inodes, and until the last eighth a write costs one comparison more.
+
+The first version held back a sixteenth, in equal reserves for all sixteen accounts, most of which never
+write. On a 64 MiB volume that was 256 KiB each. Forty logins in a row worked, and I took it for done. After
+a restart they failed: smbd empties its databases and grows them again, 1.5 MiB in all, and each then wants
+a quarter more at its first use. Thirds give `/run` 1.8 MiB there.
 
 The bit is the file's owner, not the caller's user, because smbd grows root's `locking.tdb` while it
 acts as the user. With it, a share and Samba's state may even lie in one `data` folder. What is left
@@ -36,7 +41,7 @@ removes them, a thousand times, while an upload retries in between.
 
 | Freed space goes to | In that story |
 |---|---|
-| The common part | The upload takes the 30 blocks each time, and the fourth login fails |
+| The common part | The upload takes the 30 blocks each time, and logins soon fail |
 | Every account that has drawn, smallest first | Works. But with two full shares, a user deletes a file in one and the other gets the room |
 | The same, leaving out accounts that have spent everything | Works; the full shares compete for the rest, as on any disk |
 

@@ -9,12 +9,12 @@ namespace {
 
 constexpr uint64_t kLimit = 6400;
 constexpr uint64_t kAccounts = 4;
-constexpr uint64_t kReserve = 100;
+constexpr uint64_t kLeftByAFiller = 534;  // Two thirds of an eighth.
 enum : Reserves::Account { kShare, kOtherShare, kState };
 
 class VolumeReserves : public testing::Test {
  protected:
-  VolumeReserves() { reserves.set_limit(kLimit, kAccounts); }
+  VolumeReserves() { reserves.set_limit(kLimit); }
 
   uint64_t write(Reserves::Account account, uint64_t wanted = UINT64_MAX) {
     const uint64_t written = std::min(wanted, reserves.room_of(account, used));
@@ -38,14 +38,14 @@ class VolumeReserves : public testing::Test {
 };
 
 TEST_F(VolumeReserves, AFillerLeavesTheOthersTheirReserves) {
-  EXPECT_EQ(write(kShare), kLimit - (kAccounts - 1) * kReserve);
+  EXPECT_EQ(write(kShare), kLimit - kLeftByAFiller);
   EXPECT_EQ(reserves.common_room(used), 0);
   expect_logins_for_ever();
 }
 
 TEST_F(VolumeReserves, TheyLastWhenTheLimitFallsBelowWhatIsStored) {
   write(kShare);
-  reserves.set_limit(kLimit / 2, kAccounts);
+  reserves.set_limit(kLimit / 2);
   expect_logins_for_ever();
 }
 
@@ -57,7 +57,7 @@ TEST_F(VolumeReserves, WhatAUserDeletesCanBeWrittenAgain) {
     EXPECT_EQ(write(account), 7);
   }
   used = 0;
-  EXPECT_EQ(write(kOtherShare), kLimit - (kAccounts - 1) * kReserve);
+  EXPECT_EQ(write(kOtherShare), kLimit - kLeftByAFiller);
 }
 
 TEST_F(VolumeReserves, TheLimitHoldsWhateverHappens) {

@@ -23,7 +23,7 @@ Inode folder_of(const VolumeNode& place) {
 }
 
 Reserves::Account account_of(const VolumeNode& place, uint32_t owner) {
-  return folder_of(place) * kAccountsPerFolder + (owner == 0 ? 0 : 1);
+  return folder_of(place) * 2 + (owner == 0 ? 0 : 1);
 }
 
 }  // namespace

@@ -6,8 +6,8 @@
 namespace understudy::runtime::fs {
 namespace {
 
-constexpr uint64_t kPartHeldBack = 16;
-constexpr uint64_t kLargestReserve = 16'384;  // 64 MiB.
+constexpr uint64_t kPartHeldBack = 8;
+constexpr uint64_t kMostHeldBack = 1 << 18;  // 1 GiB.
 
 uint64_t excess(uint64_t value, uint64_t over) {
   return value - std::min(value, over);
@@ -15,9 +15,13 @@ uint64_t excess(uint64_t value, uint64_t over) {
 
 }  // namespace
 
-void Reserves::set_limit(uint64_t limit, uint64_t accounts) {
-  reserve_ = std::min(limit / kPartHeldBack / accounts, kLargestReserve);
-  common_ = limit - reserve_ * accounts;
+void Reserves::set_limit(uint64_t limit) {
+  held_back_ = std::min(limit / kPartHeldBack, kMostHeldBack);
+  common_ = limit - held_back_;
+}
+
+uint64_t Reserves::unspent(uint64_t debt) const {
+  return excess(excess(held_back_, owed_ - debt) / 3, debt);
 }
 
 uint64_t Reserves::common_room(uint64_t used) const {
@@ -27,7 +31,7 @@ uint64_t Reserves::common_room(uint64_t used) const {
 uint64_t Reserves::room_of(Account account, uint64_t used) {
   repay(used);
   const auto debt = debts_.find(account);
-  return common_room(used) + excess(reserve_, debt == debts_.end() ? 0 : debt->second);
+  return common_room(used) + unspent(debt == debts_.end() ? 0 : debt->second);
 }
 
 void Reserves::grew(Account account, uint64_t before, uint64_t after) {
@@ -47,7 +51,7 @@ void Reserves::repay(uint64_t used) {
   }
   std::vector<std::pair<uint64_t, Account>> by_size;
   for (const auto& [account, debt] : debts_) {
-    if (debt < reserve_) by_size.emplace_back(debt, account);
+    if (unspent(debt) > 0) by_size.emplace_back(debt, account);
   }
   std::sort(by_size.begin(), by_size.end());
   for (const auto& [debt, account] : by_size) {

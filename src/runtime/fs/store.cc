@@ -9,7 +9,6 @@ namespace understudy::runtime::fs {
 namespace {
 
 constexpr uint64_t kNoLimit = uint64_t{1} << 50;
-constexpr uint64_t kFixedFolders = 5;  // The scratch folders, and files without a name.
 
 volume::FileSystem* attached = nullptr;
 int64_t own_bytes = 0;
@@ -28,8 +27,7 @@ uint64_t allowance() {
 }
 
 void apply_limit() {
-  const uint64_t folders = kFixedFolders + host.server.data.size() + host.server.logs.size();
-  reserves().set_limit(server_limit() / volume::kBlockSize, folders * kAccountsPerFolder);
+  reserves().set_limit(server_limit() / volume::kBlockSize);
   allow_common_room();
 }
 

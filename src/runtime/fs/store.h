@@ -22,7 +22,6 @@ void start_store(bool beside_jobs);
 void set_room(const VolumeRoom& room);
 
 // For growth.h.
-inline constexpr uint64_t kAccountsPerFolder = 2;
 Reserves& reserves();
 void allow_blocks(uint64_t blocks);
 void allow_common_room();

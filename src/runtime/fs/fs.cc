@@ -48,6 +48,13 @@ void reload() {
   host_cache().forget();
 }
 
+int64_t await_current_host_files(Thread& thread) {
+  return result_of([&]() -> Result {
+    host_cache().await_recheck(thread);
+    return 0;
+  });
+}
+
 void take_answer(ByteView question, ByteView answer) {
   host_cache().take_answer(question, answer);
 }

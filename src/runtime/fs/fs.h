@@ -26,6 +26,8 @@ void attach(volume::Volume& volume, const Path& local_logs);
 // their folders, which the Start must not have changed.
 void start(bool beside_jobs);
 void reload();
+// Until the host's files are seen as they were when the thread's call began, or later.
+int64_t await_current_host_files(Thread& thread);
 void take_answer(ByteView question, ByteView answer);
 
 // Before the digest is reported: adds some of what has been stored in shared mappings.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/host/host.h"
+#include "runtime/kernel/thread.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -20,6 +21,7 @@ constexpr uint32_t kMostRestarts = 3;
 constexpr size_t kNamesPerRecheck = 256;
 constexpr Duration kShortestRest = 2s;
 constexpr Duration kRestPerName = 500us;
+constexpr Duration kLongestAwaitedPass = 2s;
 
 // Others, such as EIO or EMFILE on the primary, may pass.
 bool is_lasting(int error) {
@@ -189,9 +191,28 @@ void HostCache::recheck() {
     question.names.emplace_back(path, known.seen);
   }
   recheck_from_ = next == known_.end() ? "" : next->first;
-  recheck_at_ = question.names.empty() ? host.clocks.monotonic() + kShortestRest : Duration::max();
+  if (question.names.empty()) return end_pass();
+  recheck_at_ = Duration::max();
   recheck_asked_ = host.clocks.real();
-  if (!question.names.empty()) ask(question, "");
+  ask(question, "");
+}
+
+void HostCache::end_pass() {
+  const Duration rest = std::max<Duration>(kShortestRest, known_.size() * kRestPerName);
+  recheck_at_ = host.clocks.monotonic() + (++passes_ < wanted_passes_ ? 0s : rest);
+  if (auto waiters = waiters_.extract("")) waiters.mapped().wake_all();
+}
+
+void HostCache::await_recheck(Thread& thread) {
+  uint64_t& wanted = thread.call.progress;
+  if (wanted == 0) {
+    const bool is_under_way = recheck_at_ == Duration::max() || !recheck_from_.empty();
+    wanted = wanted_passes_ = passes_ + (is_under_way ? 2 : 1);
+    if (!is_under_way) recheck_at_ = {};
+  }
+  if (passes_ < wanted && !timed_out(thread, kLongestAwaitedPass)) wait(thread, "");
+  if (passes_ < wanted) forget();
+  thread.call.deadline.reset();
 }
 
 void HostCache::take_recheck(const RecheckQuestion& question, const RecheckAnswer& answer) {
@@ -205,8 +226,8 @@ void HostCache::take_recheck(const RecheckQuestion& question, const RecheckAnswe
     found->second.seen = {answer.witness, now.identity, recheck_asked_};
     if (now.changed) forget_changed(path);
   }
-  const Duration rest = std::max<Duration>(kShortestRest, known_.size() * kRestPerName);
-  recheck_at_ = host.clocks.monotonic() + (recheck_from_.empty() ? rest : 0s);
+  recheck_at_ = {};
+  if (recheck_from_.empty()) end_pass();
 }
 
 void HostCache::forget_changed(const std::string& path) {
@@ -234,6 +255,7 @@ void HostCache::make_room() {
 void HostCache::forget() {
   for (const auto& [question, open] : open_) host.requests.cancel(open.id);
   open_.clear();
+  passes_ = std::max(passes_, wanted_passes_);
   recheck_at_ = host.clocks.monotonic() + kShortestRest;
   drop_known(false);
   for (auto& [path, waiters] : std::exchange(waiters_, {})) waiters.wake_all();

@@ -32,6 +32,9 @@ class HostCache {
 
   // Asks whether the next few of the remembered names have changed, if it is time to.
   void recheck();
+  // Parks the thread until all that was remembered when its call began has been rechecked. If that
+  // takes long, it is all forgotten instead.
+  void await_recheck(Thread& thread);
   void take_answer(ByteView question, ByteView answer);
   // Keeps only what is pinned. Open files keep their content.
   void forget();
@@ -41,7 +44,7 @@ class HostCache {
 
   void fields(auto& archive) {
     archive(known_, pinned_, open_, restarts_, waiters_, name_bytes_, content_bytes_, generation_,
-            recheck_from_, recheck_at_, recheck_asked_);
+            recheck_from_, recheck_at_, recheck_asked_, passes_, wanted_passes_);
   }
 
  private:
@@ -70,6 +73,7 @@ class HostCache {
   void take_walk(const WalkQuestion& question, WalkAnswer answer, const std::string& needed);
   void take_piece(const PieceQuestion& question, const Piece& piece);
   void take_recheck(const RecheckQuestion& question, const RecheckAnswer& answer);
+  void end_pass();
   void forget_changed(const std::string& path);
   HostNode* node_without_content(const std::string& path) const;
 
@@ -84,6 +88,8 @@ class HostCache {
   std::string recheck_from_;
   Duration recheck_at_{};  // The greatest while a question is open.
   Duration recheck_asked_{};
+  uint64_t passes_ = 0;
+  uint64_t wanted_passes_ = 0;
 };
 
 HostCache& host_cache();

@@ -260,6 +260,7 @@ Words places_of_program(const ServerSpec& spec) {
 
 // Searches, and fails, as a shell does.
 Result exec_job_program(Thread& thread) {
+  if (const Result blocked = fs::await_current_host_files(thread)) return blocked;
   Process& process = *thread.process;
   const ServerSpec& spec = job_spec(process.job);
   Result failure = -ENOENT;

@@ -1,6 +1,5 @@
 #include "runtime/process/jobs.h"
 
-#include "runtime/fs/fs.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/process/job_streams.h"
@@ -11,11 +10,13 @@ namespace understudy::runtime {
 namespace {
 
 constexpr size_t kMostJobs = 64;
+// A group that serves logs an entry every second. In a longer gap, no caller could be heard.
+constexpr Duration kLongestGap = 2s;
 
 struct Job {
   bool started() const { return first != 0; }
 
-  Duration heard{};  // From its caller.
+  Duration silence{};  // Of its caller.
   bool owes_reply = false;
   bool deserted = false;
   ServerSpec spec;
@@ -29,7 +30,7 @@ struct Job {
   std::string remark;
 
   void fields(auto& archive) {
-    archive(heard, deserted, spec, first, input, outputs, signal, kill_at, status, finished,
+    archive(silence, deserted, spec, first, input, outputs, signal, kill_at, status, finished,
             remark);
   }
 };
@@ -38,9 +39,10 @@ struct Jobs {
   std::map<JobId, Job> all;
   // Not before the first Start, nor between an Abandon and the next, when no thread may run.
   bool may_start = false;
+  Duration tended_at{};
   std::vector<FromJob> refusals;  // Of this entry.
 
-  void fields(auto& archive) { archive(all, may_start); }
+  void fields(auto& archive) { archive(all, may_start, tended_at); }
 };
 
 Jobs& jobs() {
@@ -70,7 +72,6 @@ ServerSpec spec_for(const JobStart& start) {
 }
 
 void launch(JobId id, Job& job, const JobStart& start) {
-  fs::reload();
   job.spec = spec_for(start);
   const Ref<File> input = job.input.open();
   const Ref<File> output = job.outputs[0].open();
@@ -92,7 +93,7 @@ void desert(JobId id, Job& job) {
 // Like ssh, it waits for whoever holds the output open, even after the first process has ended.
 void see_to_its_end(JobId id, Job& job) {
   const Duration now = host.clocks.monotonic();
-  if (now - job.heard >= kJobLease) desert(id, job);
+  if (job.silence >= kJobLease) desert(id, job);
   if (job.finished) return;
   if (job.kill_at && now >= *job.kill_at && has_processes(id)) {
     job.remark = fmt::format("killed {}, which had not ended {} s after being told to",
@@ -136,7 +137,7 @@ void tell_job(const ToJob& message) {
   }
   Job& job = found->second;
   if (message.kind == ToJob::Kind::kLeave) return desert(id, job);
-  job.heard = host.clocks.monotonic();
+  job.silence = {};
   if (message.start && !message.start->command.empty() && !job.started()) {
     if (!jobs().may_start) {
       all.erase(found);
@@ -159,7 +160,10 @@ void tell_job(const ToJob& message) {
 
 std::vector<FromJob> tend_jobs() {
   std::vector<FromJob> replies = std::exchange(jobs().refusals, {});
+  const Duration now = host.clocks.monotonic();
+  const Duration gap = std::min(now - std::exchange(jobs().tended_at, now), kLongestGap);
   for (auto& [id, job] : jobs().all) {
+    job.silence += gap;
     job.owes_reply |= job.input.pass_on();
     for (JobOutput& output : job.outputs) job.owes_reply |= output.collect();
     see_to_its_end(id, job);

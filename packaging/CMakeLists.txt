@@ -22,6 +22,7 @@ install(CODE "
          DESTINATION \${CMAKE_INSTALL_PREFIX}/lib/systemd/system)
   endforeach()")
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME understudy.conf)
+install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 30-understudy.conf)
 
 install(FILES completion/understudy.bash DESTINATION share/bash-completion/completions
         RENAME understudy)

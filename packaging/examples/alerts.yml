@@ -61,6 +61,14 @@ groups:
         annotations:
           summary: "The volume of {{ $labels.group }} is full. Run `understudy status`."
 
+      - alert: UnderstudyServerShortOfMemory
+        expr: >
+          max by (group) (understudy_server_memory_bytes / understudy_server_memory_limit_bytes) > 0.9
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The server of {{ $labels.group }} uses nearly all that its machines can spare."
+
       - alert: UnderstudyDiskDamaged
         expr: >
           understudy_replica_damaged_blocks > 0

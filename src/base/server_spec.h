@@ -22,7 +22,7 @@ struct ServerSpec {
   std::vector<std::string> data;  // Absolute paths, as are the logs.
   std::vector<std::string> logs;
   uint64_t open_files = 0;
-  uint64_t memory_limit = 0;  // Bytes.
+  uint64_t memory_limit = 0;  // Bytes, for each process. Zero if only the machines limit it.
   uint64_t volume_limit = 0;  // Bytes.
   int32_t stop_signal = SIGTERM;
   Duration stop_timeout = 90s;

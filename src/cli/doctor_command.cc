@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/host_resources.h"
 #include "base/paths.h"
 #include "base/report.h"
 #include "cli/commands.h"
@@ -25,6 +26,8 @@ namespace {
 constexpr size_t kProbeBlock = 4 * kKiB;
 constexpr size_t kProbeWrites = 100;
 constexpr Duration kSlowDisk = 10ms;
+constexpr uint64_t kAmpleMappings = 262144;
+constexpr uint64_t kAmpleProcesses = 4096;
 
 struct Options {
   std::string config;
@@ -157,10 +160,40 @@ void check_disk(Findings& findings, const Path& state, uint64_t log_bytes) {
                              format_bytes(free), format_bytes(log_bytes)));
 }
 
+void check_kernel_limits(Findings& findings) {
+  for (const std::string& obstacle : lift_fatal_limits()) findings.bad("limits", obstacle);
+  const uint64_t mappings = HostResources::measure().mappings;
+  if (mappings >= kAmpleMappings)
+    return findings.good("limits", fmt::format("vm.max_map_count is {}", mappings));
+  findings.doubt("limits",
+                 fmt::format("vm.max_map_count is {}, which limits the server's mappings and slows "
+                             "one with over 30,000 threads: run `sysctl vm.max_map_count=1048576`, "
+                             "and put that setting in /etc/sysctl.d",
+                             mappings));
+}
+
+// Only a running replica knows the limits of its service.
+void check_service_limits(Findings& findings, const Json& replica) {
+  const auto doubt = [&](const std::string& words) {
+    findings.doubt("limits", fmt::format("{}: {}", text(replica, "name"), words));
+  };
+  const auto shortfalls = field<std::vector<std::string>>(replica, "shortfalls");
+  std::ranges::for_each(shortfalls, doubt);
+  const auto processes =
+      field<uint64_t>(field<Json>(replica, "host_limits"), "processes", UINT64_MAX);
+  if (shortfalls.empty() && processes < kAmpleProcesses) {
+    doubt(
+        fmt::format("its machine allows the server {} processes: for more, raise TasksMax, "
+                    "LimitNPROC and LimitNOFILE as the packaged service does",
+                    processes));
+  }
+}
+
 void check_replica_host(Findings& findings, const Groups& groups, const Path& state) {
   const std::vector<std::string> missing = runtime::missing_host_features();
   for (const std::string& feature : missing) findings.bad("kernel", feature);
   if (missing.empty()) findings.good("kernel", "it and the processor have what the runtime needs");
+  check_kernel_limits(findings);
   uint64_t log_bytes = 0;
   for (const config::Group* group : groups) {
     log_bytes += group->log_size;
@@ -231,6 +264,7 @@ void check_peers(Findings& findings, const Cluster& cluster) {
   size_t agreeing = 0;
   for (const Json& node : nodes) {
     const std::string who = fmt::format("\"{}\" at {}", text(node, "name"), text(node, "address"));
+    check_service_limits(findings, node);
     if (field<bool>(node, "refused")) {
       findings.bad("peers", fmt::format("{}: {}", who, text(node, "why")));
     } else if (!field<bool>(node, "reachable")) {

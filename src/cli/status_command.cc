@@ -93,6 +93,9 @@ std::string notes(const Json& group) {
   for (const Json& replica : group["replicas"]) {
     add(text(replica, "nondeterministic"));
     add(damage_note(replica));
+    for (const auto& shortfall : field<std::vector<std::string>>(replica, "shortfalls")) {
+      add(fmt::format("{}: {}", text(replica, "name"), shortfall));
+    }
     add(text(field<Json>(replica, "server"), "last_kill"));
     if (replica["name"] != group["primary"]) continue;
     const auto server = field<Json>(replica, "server");

@@ -56,3 +56,16 @@ tests:
         exp_alerts:
           - exp_labels: {group: share, severity: critical}
             exp_annotations: {summary: "The volume of share is full. Run `understudy status`."}
+
+  # The server leaks.
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_server_memory_limit_bytes{group="share",replica="a"}', values: 1000x20}
+      - {series: 'understudy_server_memory_bytes{group="share",replica="a"}', values: 500+50x20}
+    alert_rule_test:
+      - {alertname: UnderstudyServerShortOfMemory, eval_time: 8m, exp_alerts: []}
+      - alertname: UnderstudyServerShortOfMemory
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {group: share, severity: warning}
+            exp_annotations: {summary: "The server of share uses nearly all that its machines can spare."}

@@ -200,10 +200,11 @@ service::Observation observe(Process& process) {
   }
   metrics.gauge("server_alive", "1 while the server runs.", labels, status.server_alive);
   if (const runtime::ServerUse use = process.server_use(); use.limits.memory != UINT64_MAX) {
+    const auto& server = process.membership().group().server;
     metrics.gauge("server_memory_bytes", "Memory that the server uses on this machine.", labels,
                   use.memory);
     metrics.gauge("server_memory_limit_bytes", "What the machines can spare for it.", labels,
-                  use.limits.memory);
+                  std::max(use.limits.memory, server.memory_may_grow ? 0 : server.memory_limit));
   }
   metrics.gauge("server_nondeterministic", "1 if copies of the server keep differing.", labels,
                 !status.nondeterminism.empty());

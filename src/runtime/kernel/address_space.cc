@@ -12,8 +12,8 @@ constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 // A change to one range can split a mapping at each of its ends.
 constexpr uint64_t kEnds = 2;
 
-bool host_marks_guards = true;  // Until it refuses.
-uint64_t all_grown_bytes = 0;
+bool host_marks_guards = true;              // Until it refuses.
+std::atomic<uint64_t> all_grown_bytes = 0;  // Other threads measure beside it.
 
 bool may_be_marked(const Region& region) {
   return region.kind == Region::kStack && region.untouched;

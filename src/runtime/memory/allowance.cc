@@ -36,7 +36,7 @@ Result allow_change(const Thread& thread, const Amounts& from, const Amounts& to
   const auto exceeds = [](uint64_t now, uint64_t from, uint64_t to, uint64_t limit) {
     return to > from && now + (to - from) > limit;
   };
-  // Valgrind sets the soft limit to zero to stop brk alone, and Linux lets it.
+  // As on Linux, a soft limit of zero leaves the hard one in force.
   const Limit& data = process.limits[RLIMIT_DATA];
   if (to.locked > from.locked &&
       !may_have_locked(thread, regions.locked_bytes() + (to.locked - from.locked))) {
@@ -103,7 +103,7 @@ bool may_move(const AddressSpace& space) {
                                 host.limits.mappings);
 }
 
-Result allow_shared_memory(uint64_t /*size*/) {
+Result allow_shared_memory() {
   return has_descriptors_for(Content::count() + 1) ? 0 : -ENFILE;
 }
 

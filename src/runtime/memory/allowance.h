@@ -17,7 +17,7 @@ bool may_unmap(const AddressSpace& space, AddressRange range);
 bool may_move(const AddressSpace& space);
 
 // Before one is made.
-Result allow_shared_memory(uint64_t size);
+Result allow_shared_memory();
 // For a file that has just been opened for mapping.
 bool may_keep(const Content& content);
 

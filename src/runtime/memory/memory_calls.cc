@@ -137,7 +137,7 @@ Result sys_mmap(Thread& thread, Address hint, uint64_t size, int protection, int
   if ((flags & MAP_LOCKED) && !may_lock_at_all(thread)) return -EPERM;
   if (!(flags & MAP_ANONYMOUS)) attach_file(thread, descriptor, offset, region);
   if (region.shared && !region.content) {
-    checked(allow_shared_memory(region.range.size()));
+    checked(allow_shared_memory());
     region.content = make<SharedMemory>(region.range.size());
   }
   region.untouched = region.protection == PROT_NONE && !region.content;

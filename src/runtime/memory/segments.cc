@@ -65,7 +65,7 @@ Result create_segment(const Thread& thread, int32_t key, uint64_t length, int fl
   // No process's death frees them, so they get no allowance for what is untouched.
   if ((flags & SHM_HUGETLB) != 0 || total > memory_size()) return -ENOMEM;
   if (segments.size() == kMostSegments) return -ENOSPC;
-  checked(allow_shared_memory(page_ceiling(length)));
+  checked(allow_shared_memory());
 
   const Ref<Segment> segment = make<Segment>(page_ceiling(length));
   auto number = static_cast<int32_t>(segment->id() & INT32_MAX);

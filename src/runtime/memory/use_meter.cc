@@ -133,9 +133,11 @@ ServerUse measure(Brief known) {
   return use;
 }
 
-// The soonest that the server could reach its limit.
+// The soonest that the server could reach its limit or, from beyond that, fill the machines.
 Duration interval_after(const ServerUse& use) {
-  const uint64_t room = use.limits.memory - std::min(use.limits.memory, use.memory);
+  const uint64_t limit = use.limits.memory;
+  const uint64_t next = use.memory <= limit ? limit : limit / 4 * 7;
+  const uint64_t room = next - std::min(next, use.memory);
   return std::min<uint64_t>(room / kFastestGrowthPerMillisecond, kLongestInterval / 1ms) * 1ms;
 }
 

@@ -61,11 +61,10 @@ struct Ran {
   VolumeUse volume;
   std::vector<HostRequest> requests;  // New ones.
   std::vector<std::string> notices;   // For the operator, each once: an unsupported call, say.
-  ByteView actions;                   // tcp::Streams' actions, for tcp::Stack.
-
-  // These two are neither identical nor covered.
+  // These two alone are neither identical nor covered. The folders are there if they have changed.
   bool files_changed = false;
-  std::optional<std::vector<std::string>> data_folders;  // If they have changed.
+  std::optional<std::vector<std::string>> data_folders;
+  ByteView actions;  // tcp::Streams' actions, for tcp::Stack.
 };
 
 // The first message: the state restored from the last checkpoint.

@@ -50,6 +50,20 @@ std::string error_of(const std::function<void()>& action) {
   return "no error";
 }
 
+TEST(Config, ReadsHowTheServerIsStopped) {
+  const auto server_with = [](const std::string& lines) {
+    return parse(edited("[[group]]", "[[group]]\n" + lines)).groups[0].server;
+  };
+  EXPECT_EQ(server_with("").stop_signal, SIGTERM);
+  EXPECT_EQ(server_with("").stop_timeout, 90s);
+  EXPECT_EQ(server_with("stop_signal = 'SIGINT'").stop_signal, SIGINT);
+  EXPECT_EQ(server_with("stop_timeout = '5m'").stop_timeout, 5min);
+  EXPECT_THAT(error_of([&] { server_with("stop_signal = 'HALT'"); }),
+              testing::HasSubstr("\"HALT\" is not a signal"));
+  EXPECT_THAT(error_of([&] { server_with("ignore_sigpipe = 'no'"); }),
+              testing::HasSubstr("true or false"));
+}
+
 TEST(Config, ReadsTheExample) {
   const Config config = parse(kExample);
   EXPECT_EQ(config.key_file, "/etc/understudy/cluster.key");

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/hash.h"
+#include "base/unreadable.h"
 
 namespace understudy::log {
 namespace {
@@ -42,7 +43,7 @@ std::optional<uint64_t> read_salt(const Path& folder) {
   if (!std::filesystem::exists(folder / kLabelFile)) return std::nullopt;
   Label label;
   try {
-    label = decode<Label>(read_file(folder / kLabelFile));
+    label = decode<Label>(read_remains(folder / kLabelFile).content);
   } catch (const DecodeError&) {
     return std::nullopt;
   }
@@ -70,17 +71,31 @@ class Surveyor {
       note_strays(content, end);
     }
     judge();
+    if (!unreadable_.empty()) survey_.damage = unreadable_;
   }
 
  private:
-  ByteView load(const SegmentFile& file, uint64_t size) {
+  ByteView load(const SegmentFile& file, uint64_t size) try {
     const Fd fd = open_segment(segment_path(folder_, file.number), O_RDONLY);
     const MutableBytes content = buffer_.blocks(size);
     // A write that a dying process left in the disk's cache is about to be called durable.
     must(::fdatasync(fd.get()), "cannot sync the log in {}", folder_.string());
     // Where O_DIRECT is refused or ignored, a write that failed stays in memory and looks clean.
     ::posix_fadvise(fd.get(), 0, 0, POSIX_FADV_DONTNEED);
-    return content.first(read_at(fd.get(), content, 0));
+    const PartlyRead read = read_around_losses(fd.get(), content);
+    if (read.first_loss) note_loss(file, *read.first_loss);
+    return content.first(read.count);
+  } catch (const SystemError& error) {
+    if (!is_unreadable(error)) throw;
+    note_loss(file, 0);
+    return {};
+  }
+
+  // What cannot be read may have been the newest frame, even in a file that looks like a spare.
+  void note_loss(const SegmentFile& file, uint64_t offset) {
+    if (!unreadable_.empty()) return;
+    unreadable_ = fmt::format("byte {} of {} cannot be read", offset,
+                              segment_path(folder_, file.number).string());
   }
 
   uint64_t claimed_sequence(const SegmentFile& file) {
@@ -145,6 +160,7 @@ class Surveyor {
   Survey& survey_;
   BlockBuffer buffer_;
   Catalog before_break_;
+  std::string unreadable_;
   Location latest_stray_;  // Of the intact frames that no run reaches.
 };
 
@@ -160,7 +176,8 @@ Survey survey_log(const Path& folder) {
     }
   }
   const std::optional<uint64_t> salt = read_salt(folder);
-  if (!salt && !files.empty()) return {.damage = "its label is missing or fails its checksum"};
+  if (!salt && !files.empty())
+    return {.damage = "its label is missing, cannot be read, or fails its checksum"};
   survey.salt = salt ? *salt : write_label(folder, draw_salt());
   // A process that died while it made a spare may not have synced the name.
   sync_directory(folder);
@@ -184,7 +201,7 @@ bool mend_label(const Path& folder, uint64_t salt) {
 }
 
 bool shows_damage(const SystemError& error) {
-  return error.code() == EIO || error.code() == ENOENT;
+  return is_unreadable(error) || error.code() == ENOENT;
 }
 
 }  // namespace understudy::log

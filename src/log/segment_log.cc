@@ -128,7 +128,12 @@ bool SegmentLog::read_run(const Run& run, std::vector<Entry>& into) {
   const uint64_t start = run.entries.front().payload.offset / kBlockSize * kBlockSize;
   const MutableBytes blocks =
       read_buffer_.blocks(run.entries.back().payload.offset + run.entries.back().size - start);
-  read_at(open_segment(segment_path(folder_, run.file), O_RDONLY).get(), blocks, start);
+  const Path path = segment_path(folder_, run.file);
+  try {
+    read_at(open_segment(path, O_RDONLY).get(), blocks, start);
+  } catch (const SystemError& error) {
+    throw SystemError(error.code(), "cannot read " + path.string());
+  }
   Base previous = run.previous;
   for (const CatalogEntry& stored : run.entries) {
     const ByteView payload = blocks.subspan(stored.payload.offset - start, stored.size);

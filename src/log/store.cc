@@ -33,7 +33,12 @@ void salvage(SegmentLog& into, const Path& folder, Survey survey, const Store::O
   if (last == base.position.index) return;
   SegmentLog damaged(folder, std::move(survey), options.smallest_segment, options.largest_segment);
   for (Index first = base.position.index + 1; first <= last; first += kEntriesPerCopy) {
-    const auto entries = damaged.read(first, std::min(last, first + kEntriesPerCopy - 1));
+    std::vector<Entry> entries;
+    try {
+      entries = damaged.read(first, std::min(last, first + kEntriesPerCopy - 1));
+    } catch (const Error&) {
+      return;  // The disk has lost more since the survey.
+    }
     write_all(into, std::vector<Record>(entries.begin(), entries.end()));
   }
 }

@@ -4,6 +4,8 @@
 #include <bit>
 
 #include "base/codec.h"
+#include "base/report.h"
+#include "base/unreadable.h"
 
 namespace understudy::volume {
 namespace {
@@ -27,7 +29,10 @@ void BlockFile::read(Address first, MutableBytes into) {
   try {
     count = file_->read(into, first * kBlockSize);
   } catch (const SystemError& error) {
-    if (error.code() != EIO) throw;
+    if (!is_unreadable(error)) throw;
+    // Any other block is named when it fails its checksum.
+    if (first == 0 && into.size() == kBlockSize)
+      report_warning("{}; check this disk", error.what());
     for (size_t i = 0; into.size() > kBlockSize && count < into.size(); ++i, count += kBlockSize) {
       read(first + i, block_of(into, i));
     }

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/time.h"
+#include "base/unreadable.h"
 #include "volume/inode.h"
 
 namespace understudy::volume {
@@ -141,7 +142,7 @@ class LocalDisk : public Disk {
 
   std::optional<Bytes> load(const std::string& file) override {
     if (is_missing(file)) return std::nullopt;
-    return read_file(path_ / file);
+    return read_remains(path_ / file).content;
   }
 
   void replace(const std::string& file, ByteView content) override {

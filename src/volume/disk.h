@@ -54,6 +54,7 @@ class Disk {
   // For kWrite: creates the file if need be, and excludes other writers until it is closed.
   // Otherwise: throws Damaged if it is missing.
   virtual std::unique_ptr<DiskFile> open(const std::string& file, Access access) = 0;
+  // What cannot be read is zeros.
   virtual std::optional<Bytes> load(const std::string& file) = 0;
   // Atomic and durable.
   virtual void replace(const std::string& file, ByteView content) = 0;

@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/report.h"
 
 namespace understudy::volume {
 namespace {
@@ -33,7 +34,7 @@ std::optional<Envelope> open_envelope(ByteView copy) {
 
 std::optional<Manifest> decode_manifest(ByteView body) {
   try {
-    auto manifest = decode<Manifest>(body);
+    auto manifest = Reader(body).read<Manifest>();
     for (const Part part : kParts) {
       uint64_t blocks = 0;
       for (const uint32_t run : manifest.used[part]) blocks += run;
@@ -47,12 +48,33 @@ std::optional<Manifest> decode_manifest(ByteView body) {
   }
 }
 
+Bytes seal(ByteView body, uint64_t checksum) {
+  return encode(Envelope{std::string(kMagic), kFormatVersion, body, checksum});
+}
+
+// A copy fills whole blocks, so that no lost sector holds a part of both. The padding ends the
+// body, because every version must be able to open the envelope. Its last byte is varied until the
+// checksum takes the room that was left for it.
+Bytes padded_copy(Bytes body) {
+  body.push_back(0);
+  while (const size_t over = seal(body, UINT64_MAX).size() % kBlockSize) {
+    body.resize(body.size() + kBlockSize - over);
+  }
+  for (;; ++body.back()) {
+    Bytes copy = seal(body, hash_of(body, kFormatVersion));
+    if (copy.size() % kBlockSize == 0) return copy;
+  }
+}
+
 void write_manifest(const Folder& folder, const Manifest& manifest) {
-  const Bytes body = encode(manifest);
-  const Envelope envelope{std::string(kMagic), kFormatVersion, body, hash_of(body, kFormatVersion)};
-  Bytes file;
-  Writer{file}(envelope, envelope);
+  const Bytes copy = padded_copy(encode(manifest));
+  Bytes file = copy;
+  append(file, copy);
   folder->replace(kManifestFile, file);
+}
+
+std::array<ByteView, 2> copies_in(ByteView file) {
+  return {file.first(file.size() / 2), file.last(file.size() / 2)};
 }
 
 }  // namespace
@@ -68,8 +90,7 @@ bool is_valid_root(const Pointer& root) {
 std::optional<Manifest> load_manifest(const Folder& folder) {
   const std::optional<Bytes> file = folder->load(kManifestFile);
   if (!file) return std::nullopt;
-  const size_t half = file->size() / 2;
-  for (const ByteView copy : {ByteView(*file).first(half), ByteView(*file).last(half)}) {
+  for (const ByteView copy : copies_in(*file)) {
     const std::optional<Envelope> envelope = open_envelope(copy);
     if (!envelope) continue;
     if (envelope->version < kOldestFormatVersion || envelope->version > kFormatVersion) {
@@ -105,6 +126,15 @@ void refresh_manifest(const Folder& folder) {
   folder->exclusively([&] { write_manifest(folder, require_manifest(folder)); });
 }
 
+void mend_manifest(const Folder& folder) {
+  const Bytes file = folder->load(kManifestFile).value_or(Bytes());
+  const auto [first, second] = copies_in(file);
+  if (open_envelope(first).has_value() == open_envelope(second).has_value()) return;
+  refresh_manifest(folder);
+  report_warning("mended {}/{} from its other copy; check this disk", folder->name(),
+                 kManifestFile);
+}
+
 void mark_damage(const Folder& folder, const std::string& what) {
   try {
     folder->replace(kDamageFile, bytes_of(what));
@@ -121,7 +151,11 @@ void report_damage(const Folder& folder, const std::string& what) {
 std::optional<std::string> known_damage(const Folder& folder) {
   const std::optional<Bytes> marker = folder->load(kDamageFile);
   if (!marker) return std::nullopt;
-  return std::string(text_of(*marker));
+  const std::string_view text = text_of(*marker);
+  if (text.empty() || text.find('\0') != std::string_view::npos) {
+    return fmt::format("{}/{} records damage, and cannot be read", folder->name(), kDamageFile);
+  }
+  return std::string(text);
 }
 
 void forget_damage(const Folder& folder) {

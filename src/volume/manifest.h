@@ -14,7 +14,7 @@
 namespace understudy::volume {
 
 // Covers the manifest, the block files and the file system within them. Format 2 added the eras of
-// file times, and reads format 1 as it is.
+// file times and the manifest's padding, and reads format 1 as it is.
 inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr uint32_t kOldestFormatVersion = 1;
 
@@ -56,6 +56,8 @@ Manifest manifest_or_blank(const Folder& folder);
 void save_manifest(const Folder& folder, const Manifest& manifest);
 // Writes it again as it is. Safe beside a runtime.
 void refresh_manifest(const Folder& folder);
+// Likewise, but only if one of its two copies is damaged, and then with a warning.
+void mend_manifest(const Folder& folder);
 
 void mark_damage(const Folder& folder, const std::string& what);
 // Marks it, and throws Damaged.

@@ -25,7 +25,13 @@ Scrub::Position load_position(const Folder& folder) {
 
 }  // namespace
 
-Scrub::Scrub(const Folder& folder) : folder_(folder), position_(load_position(folder)) {}
+Scrub::Scrub(const Folder& folder) : folder_(folder), position_(load_position(folder)) {
+  try {
+    mend_manifest(folder_);
+  } catch (const Error&) {
+    // The next commit or pass writes it again.
+  }
+}
 
 void Scrub::save_position() const {
   folder_->replace(kPositionFile, encode(position_));

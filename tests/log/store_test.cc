@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "log/frame.h"
 #include "tests/log/scratch_store.h"
+#include "tests/log/unreadable_sector.h"
 #include "tests/simulation/world/disk.h"
 
 namespace understudy::log::testing {
@@ -166,6 +167,43 @@ TEST_P(StoreTest, ReportsDamageAndKeepsWhatCameBefore) {
     store.close();
     damage_entry(damaged);
     expect_salvaged(store.reopen(), damaged - 1);
+  }
+}
+
+// Only a checksum can show that the last frame was torn. This one was acknowledged.
+TEST_P(StoreTest, AnUnreadableSectorIsDamageEvenInTheLastFrame) {
+  for (const auto& [lost, code] : {std::pair<Index, int>{3, EIO}, {20, ENODATA}, {40, EIO}}) {
+    while (model.last().index < 40) append(1000);
+    store.close();
+    const auto [path, offset] = find_payload(lost);
+    const UnreadableSector sector(path, offset, code);
+    const Recovered found = store.reopen();
+    EXPECT_THAT(found.damage, HasSubstr(path.string() + " cannot be read"));
+    EXPECT_TRUE(found.promise.incomplete);
+    expect_salvaged(found, lost - 1);
+    model.promise.incomplete = false;
+    write({model.promise});
+  }
+}
+
+TEST_P(StoreTest, NoUnreadableSectorLetsAShorterLogPassForWhole) {
+  while (model.last().index < 12) append(1000);
+  store.close();
+  const Path current = store.folder() / "current";
+  const Path original = store.folder() / "original";
+  std::filesystem::rename(current, original);
+  for (const auto& file : std::filesystem::directory_iterator(original)) {
+    for (uint64_t offset = 0; offset < file.file_size(); offset += kBlockSize) {
+      std::filesystem::remove_all(current);
+      std::filesystem::copy(original, current);
+      const UnreadableSector sector(current / file.path().filename(), offset);
+      const Recovered found = store.reopen();
+      store.close();
+      EXPECT_THAT(found.damage, HasSubstr("cannot be read"));
+      EXPECT_TRUE(found.promise.group == 0 || found.promise.incomplete);
+      EXPECT_TRUE(std::ranges::mismatch(found.entries, model.recover().entries).in1 ==
+                  found.entries.end());
+    }
   }
 }
 

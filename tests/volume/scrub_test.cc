@@ -103,6 +103,8 @@ TEST(Scrub, MendsOneCopyOfTheManifest) {
   const Bytes sound = replica.disk->content("manifest");
   replica.disk->content("manifest")[30] ^= 1;
   Scrub scrub(replica.disk);
+  EXPECT_EQ(replica.disk->content("manifest"), sound);
+  replica.disk->content("manifest")[30] ^= 1;
   run_pass(scrub);
   EXPECT_EQ(replica.disk->content("manifest"), sound);
 }

@@ -261,6 +261,33 @@ TEST(Damage, TheManifestSurvivesAnyOneFlippedBit) {
   }
 }
 
+TEST(Damage, TheManifestSurvivesAnyOneLostBlock) {
+  const auto disk = blank_disk();
+  Manifest manifest = require_manifest(disk);
+  for (size_t size = 0; size < 5 * kBlockSize; size += 7) {
+    manifest.checkpoint.note.resize(size, 1);
+    save_manifest(disk, manifest);
+    const Bytes sound = disk->content("manifest");
+    for (size_t at = 0; at < sound.size(); at += kBlockSize) {
+      Bytes& file = disk->content("manifest") = sound;
+      std::fill_n(&file[at], std::min(kBlockSize, file.size() - at), 0);
+      ASSERT_EQ(require_manifest(disk).checkpoint.note.size(), size);
+    }
+  }
+}
+
+TEST(Damage, AnUnreadableHeaderIsWrittenAgain) {
+  Replica replica(10, 50);
+  for (const char* file : {"files", "attachments"}) replica.disk->spoil_sector(file, 0);
+  verify(replica.disk);
+  replica.advance(5);
+  for (const char* file : {"files", "attachments"}) {
+    Bytes header(kBlockSize);
+    replica.disk->open(file, Access::kRead)->read(header, 0);
+    EXPECT_NE(text_of(header).find(file), std::string_view::npos);
+  }
+}
+
 TEST(Damage, ALostManifestMeansAWholeTransfer) {
   const Replica source(11, 100);
   const auto disk = source.disk->clone();

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/unreadable.h"
 
 namespace understudy::replica {
 namespace {
@@ -21,10 +22,15 @@ Path path_of(const Path& folder, size_t number) {
 ClaimFiles::ClaimFiles(const Path& folder) {
   for (size_t number = 0; number < files_.size(); ++number) {
     const Path path = path_of(folder, number);
+    if (exists(path)) {
+      const Remains remains = read_remains(path);
+      take(remains.content, path);
+      // Otherwise its record could come back, and pass for a later one of the same number.
+      if (!remains.is_whole) replace_file(path, remains.content);
+    }
     files_.at(number) = log::open_segment(path, O_WRONLY | O_CREAT | O_DSYNC);
     // A process that was killed may have left its last write in the disk's cache.
     must(::fsync(files_.at(number).get()), "cannot sync {}", path.string());
-    read(path);
   }
   sync_directory(folder);
 }
@@ -32,13 +38,13 @@ ClaimFiles::ClaimFiles(const Path& folder) {
 StoredClaims ClaimFiles::peek(const Path& folder) {
   ClaimFiles files;
   for (size_t number = 0; number < files.files_.size(); ++number) {
-    if (const Path path = path_of(folder, number); exists(path)) files.read(path);
+    const Path path = path_of(folder, number);
+    if (exists(path)) files.take(read_remains(path).content, path);
   }
   return files.found_;
 }
 
-void ClaimFiles::read(const Path& path) {
-  const Bytes content = read_file(path);
+void ClaimFiles::take(ByteView content, const Path& path) {
   try {
     Reader file(content);
     const auto body = file.read<ByteView>();

@@ -23,7 +23,7 @@ class ClaimFiles {
 
  private:
   ClaimFiles() = default;
-  void read(const Path& path);
+  void take(ByteView content, const Path& path);
 
   std::array<Fd, 2> files_;
   uint64_t next_ = 0;  // Numbers the records, and so chooses the file.

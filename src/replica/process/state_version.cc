@@ -1,9 +1,9 @@
 #include "replica/process/state_version.h"
 
-#include <fstream>
 #include <optional>
+#include <sstream>
 
-#include "base/error.h"
+#include "base/unreadable.h"
 #include "runtime/channel/entry.h"
 
 namespace understudy::replica {
@@ -14,9 +14,10 @@ constexpr std::string_view kStampWord = "runtime";
 
 // Nothing if the stamp is missing or damaged.
 std::optional<uint32_t> stamped_version(const Path& state) {
+  if (!exists(state / kStampFile)) return std::nullopt;
   std::string word;
   uint32_t version = 0;
-  std::ifstream stamp(state / kStampFile);
+  std::istringstream stamp(std::string(text_of(read_remains(state / kStampFile).content)));
   if (stamp >> word >> version && word == kStampWord) return version;
   return std::nullopt;
 }

@@ -56,8 +56,8 @@ void Coroner::turn(bool serving, Instant now) {
 // The whole log must be known, for its digests and for the Kills that have been tried.
 bool Coroner::may_judge() const {
   const log::Node& node = context_.node;
-  return node.can_propose() && node.has_state() && node.epoch_is_committed() &&
-         context_.keeper.survey().end().position == node.last();
+  return node.can_propose() && node.has_state() && !context_.keeper.transferring() &&
+         node.epoch_is_committed() && context_.keeper.survey().end().position == node.last();
 }
 
 void Coroner::for_each_standing(Instant now, const auto& visit) const {
@@ -68,12 +68,16 @@ void Coroner::for_each_standing(Instant now, const auto& visit) const {
 }
 
 Coroner::Inquest Coroner::hold_inquest(Instant now) const {
+  const auto is_fresh = [this](const std::optional<Death>& death) {
+    return death && death->surveyed >= context_.keeper.survey().last_kill();
+  };
   Inquest inquest;
   for_each_standing(now, [&](Slot slot, const Standing& standing, Index executed) {
     ++inquest.heard;
-    if (standing.stuck && standing.stuck->surveyed >= context_.keeper.survey().last_kill()) {
+    if (is_fresh(standing.stuck)) {
       inquest.stuck.push_back({slot, *standing.stuck});
     } else {
+      if (is_fresh(standing.last_death)) inquest.other = standing.last_death;
       if (standing.sound) inquest.passed = std::max(inquest.passed, executed);
       const bool has_state = slot == context_.settings.slot || context_.node.peer(slot).has_state;
       inquest.hope |= has_state && !standing.wish;
@@ -108,21 +112,44 @@ Index Coroner::last_output() const {
   return last;
 }
 
+// Those of replicas that have been beyond that output, if they are proof enough. While a third
+// replica may yet succeed, it takes two, or the same death there.
+std::vector<Death> Coroner::deaths_after(Index last_output, const Inquest& inquest) {
+  const auto is_beyond = [&](const Death& death) {
+    return std::max(death.at.entry, death.furthest) > last_output;
+  };
+  std::vector<Death> deaths;
+  bool third_agrees = false;
+  for (const auto& [slot, death] : inquest.stuck) {
+    if (is_beyond(death)) deaths.push_back(death);
+    third_agrees |= inquest.other && inquest.other->process == death.process &&
+                    inquest.other->furthest > last_output;
+  }
+  if (third_agrees) deaths.push_back(*inquest.other);
+  if (inquest.hope && !third_agrees && deaths.size() < kWitnesses) deaths.clear();
+  return deaths;
+}
+
 // A replica that dies before the chosen point will copy a checkpoint from one that reaches it.
 std::optional<Kill> Coroner::judge_replays(Instant now) const {
   const Inquest inquest = hold_inquest(now);
   if (inquest.stuck.size() < kWitnesses) return std::nullopt;
   const Index settled = last_output();
-  const auto first = std::ranges::find_if(
-      inquest.stuck, [&](const Witness& one) { return one.death.at.entry > settled; });
-  const size_t in_time = inquest.stuck.end() - first;
-  if (in_time < (inquest.hope ? kWitnesses : 1)) return std::nullopt;
-  const Death& death = first->death;
+  const std::vector<Death> deaths = deaths_after(settled, inquest);
+  if (deaths.empty()) return std::nullopt;
+  const std::vector<Kill> tried = kills_after(context_.keeper.survey(), settled);
+  const auto in_time =
+      std::ranges::find_if(deaths, [&](auto& one) { return one.at.entry > settled; });
+  Death death = in_time == deaths.end() ? deaths.front() : *in_time;
+  if (in_time == deaths.end()) {
+    // Only a lucky life gets there. It must find the Kill, or it would set a new record and die.
+    death.at = {settled + 1, 0};
+    if (std::ranges::count(tried, death.at, &Kill::from) != 0) return std::nullopt;
+  }
   if (inquest.passed >= death.at.entry || death.at.entry > context_.node.last().index + 1) {
     return std::nullopt;
   }
-  std::optional<Kill> kill =
-      next_kill(death, settled, kills_after(context_.keeper.survey(), settled));
+  std::optional<Kill> kill = next_kill(death, settled, tried);
   if (kill) kill->why = testimony(inquest.stuck, death, death.restoring ? "a restore" : "it");
   return kill;
 }
@@ -156,8 +183,8 @@ std::string Coroner::testimony(const std::vector<Witness>& witnesses, const Deat
   for (const Witness& witness : witnesses)
     names.push_back(context_.settings.names.at(witness.slot));
   std::ranges::sort(names);
-  return fmt::format("{} kept taking down {}: {}", culprit, fmt::join(names, " and "),
-                     death.message);
+  return fmt::format("{} kept taking down {}: {}", culprit,
+                     fmt::join(names, names.size() > 2 ? ", " : " and "), death.message);
 }
 
 // The claims that the Kill makes void also stood for earlier output, so that is logged with it.

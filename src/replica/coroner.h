@@ -40,6 +40,7 @@ class Coroner {
   struct Inquest {
     int heard = 0;
     std::vector<Witness> stuck;  // The earliest death first.
+    std::optional<Death> other;  // Of one that is not stuck yet.
     Index passed = 0;            // The furthest that any other copy has run.
     bool hope = false;           // Some other has a checkpoint, and has not failed to run from it.
   };
@@ -49,6 +50,7 @@ class Coroner {
   Inquest hold_inquest(Instant now) const;
   std::vector<DigestAt> find_unlogged_output() const;
   Index last_output() const;
+  static std::vector<Death> deaths_after(Index last_output, const Inquest& inquest);
   std::optional<runtime::Kill> judge_replays(Instant now) const;
   std::optional<runtime::Kill> judge_checkpoints(Instant now) const;
   std::string testimony(const std::vector<Witness>& witnesses, const Death& death,

@@ -1,32 +1,71 @@
 #include "replica/deaths.h"
 
 namespace understudy::replica {
+namespace {
 
-void Deaths::Streak::add(Death death) {
-  death.since = last ? last->since : std::max(death.since, death.at.entry);
-  last = std::move(death);
-  ++count;
+constexpr size_t kDeathsRemembered = 3;
+// The first may have been the doing of an entry that ran meanwhile.
+constexpr int kDeadlyCuts = 3;
+
+bool are_alike(const Death& one, const Death& other) {
+  return one.process == other.process && one.restoring == other.restoring;
 }
 
+}  // namespace
+
 void Deaths::died(Death death, bool in_entry) {
-  furthest_ = std::max(is_retrying() ? furthest_ : 0, death.at.entry - (in_entry ? 0 : 1));
-  in_runs_.add(std::move(death));
+  death.furthest =
+      std::max(is_retrying() ? in_runs_.back().furthest : 0, death.at.entry - (in_entry ? 0 : 1));
+  death.since = is_retrying() ? in_runs_.back().since : std::max(death.since, death.at.entry);
+  in_runs_.push_back(std::move(death));
+  if (in_runs_.size() > kDeathsRemembered) in_runs_.pop_front();
 }
 
 void Deaths::died_while_cutting(Death death, Instant now) {
-  in_cuts_.add(std::move(death));
+  if (death.at.entry == kill_) kill_ = 0;
+  if (in_cut_) death.since = in_cut_->since;
+  in_cut_ = std::move(death);
+  ++deadly_cuts_;
   cuts_.failed(now);
 }
 
 void Deaths::ran(Index index) {
-  if (is_retrying() && index >= furthest_) in_runs_ = {};
+  if (is_retrying() && index >= in_runs_.back().furthest) in_runs_.clear();
 }
 
-// One more death shows that it was no cure.
-void Deaths::kill_logged() {
-  in_runs_.count = std::min(in_runs_.count, kDeathsInRuns - 1);
-  in_cuts_.count = std::min(in_cuts_.count, kDeathsInCuts - 1);
+void Deaths::checkpoint_committed() {
+  in_cut_.reset();
+  deadly_cuts_ = 0;
+}
+
+// One more death shows that it was no cure. A checkpoint from before it is no better than it was.
+void Deaths::kill_logged(Index index) {
+  kill_ = index;
+  while (in_runs_.size() > 1 && !in_runs_.back().restoring) in_runs_.pop_front();
   cuts_.forgive();
+}
+
+// An accident among them must not get an innocent process killed.
+std::optional<Death> Deaths::stuck() const {
+  for (auto death = in_runs_.rbegin(); death != in_runs_.rend(); ++death) {
+    if (death->at.entry <= copied_) return std::nullopt;
+    const auto is_like_it = [&](const Death& earlier) { return are_alike(earlier, *death); };
+    if (std::any_of(death + 1, in_runs_.rend(), is_like_it)) return *death;
+  }
+  return in_runs_.size() == kDeathsRemembered ? std::optional(in_runs_.back()) : std::nullopt;
+}
+
+std::optional<Death> Deaths::last() const {
+  return is_retrying() ? std::optional(in_runs_.back()) : std::nullopt;
+}
+
+std::optional<Death> Deaths::cannot_cut() const {
+  return deadly_cuts_ >= kDeadlyCuts ? in_cut_ : std::nullopt;
+}
+
+bool Deaths::may_cut(Index index, bool caught_up, Instant now) const {
+  if (index == kill_) return true;
+  return !is_retrying() && (!in_cut_ || (caught_up && now >= cuts_.next_attempt()));
 }
 
 }  // namespace understudy::replica

@@ -1,6 +1,7 @@
 // Follows the deaths of this replica's runtime, and says when they are no longer accidents.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "replica/backoff.h"
@@ -17,39 +18,30 @@ class Deaths {
 
   // Also once it has restored a checkpoint of that entry.
   void ran(Index index);
-  void checkpoint_committed() { in_cuts_ = {}; }
-  // What killed the runtime so far may not do so again.
-  void copied_checkpoint() { in_runs_.count = 0; }
-  void kill_logged();
+  void checkpoint_committed();
+  // Deaths before that entry say nothing of what the runtime will do now.
+  void copied_checkpoint(Index index) { copied_ = index; }
+  void kill_logged(Index index);
 
-  // Set once successive lives have died no further on than the first.
-  std::optional<Death> stuck() const { return in_runs_.after(kDeathsInRuns); }
+  // Set once two lives have died of one process, or three of any, without getting further.
+  std::optional<Death> stuck() const;
+  // Until the runtime has got further.
+  std::optional<Death> last() const;
   // Set once successive cuts have been deadly.
-  std::optional<Death> cannot_cut() const { return in_cuts_.after(kDeathsInCuts); }
+  std::optional<Death> cannot_cut() const;
   // Whether the runtime has yet to pass the entry in which it died.
-  bool is_retrying() const { return in_runs_.last.has_value(); }
+  bool is_retrying() const { return !in_runs_.empty(); }
   // A death in a replay must be the replay's doing, and one in a cut must not keep the server away.
-  bool may_cut(bool caught_up, Instant now) const {
-    return !is_retrying() && (!in_cuts_.last || (caught_up && now >= cuts_.next_attempt()));
-  }
+  // But just after a Kill the server is as small as it will get.
+  bool may_cut(Index index, bool caught_up, Instant now) const;
 
  private:
-  static constexpr int kDeathsInRuns = 2;
-  // One more, since the first may have been the doing of an entry that ran meanwhile.
-  static constexpr int kDeathsInCuts = 3;
-
-  struct Streak {
-    std::optional<Death> last;
-    int count = 0;
-
-    void add(Death death);
-    std::optional<Death> after(int deaths) const { return count >= deaths ? last : std::nullopt; }
-  };
-
-  Streak in_runs_;
-  Index furthest_ = 0;
-  Streak in_cuts_;
+  std::deque<Death> in_runs_;  // The latest.
+  Index copied_ = 0;
+  std::optional<Death> in_cut_;
+  int deadly_cuts_ = 0;
   Backoff cuts_{1s, 60s};
+  Index kill_ = 0;  // The last one's entry, unless a cut there was deadly too.
 };
 
 }  // namespace understudy::replica

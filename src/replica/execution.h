@@ -26,6 +26,7 @@ class Execution {
 
   // Whether the runtime may be given more. The table runs ahead of the server by this much.
   bool has_room() const { return waiting_bytes_ < kMostWaitingBytes; }
+  uint64_t waiting_bytes() const { return waiting_bytes_; }
   // A primary stops logging input well before that, so that an Abandon can still get through.
   bool is_backed_up() const { return waiting_bytes_ >= backlog_limit_.bytes(); }
   bool server_is_quick() const { return backlog_limit_.server_is_quick(); }

@@ -39,6 +39,7 @@ Standing Keeper::standing() const {
           .checkpoint = checkpoint(),
           .wish = wish_,
           .stuck = deaths_.stuck(),
+          .last_death = deaths_.last(),
           .cannot_cut = deaths_.cannot_cut()};
 }
 
@@ -224,7 +225,7 @@ void Keeper::read_log(Instant now) {
   delivery_cut_short_ = false;
   for (uint64_t bytes = 0; !delivery_cut_short_;) {
     const bool reads_ahead = read_ahead_to_ && survey_.end().position.index < node_.commit().index;
-    if (!(execution_ ? execution_->has_room() : reads_ahead)) return;
+    if (!(execution_ ? may_deliver(now) : reads_ahead)) return;
     const std::optional<log::Entry> entry = node_.next_committed();
     if (!entry) return;
     const runtime::Entry content = content_of(*entry);
@@ -233,8 +234,16 @@ void Keeper::read_log(Instant now) {
     }
     if (execution_) deliver(*entry, content, now);
     bytes += entry->payload->size() + kKiB;
-    delivery_cut_short_ = bytes >= kDeliveryPerTurn;
+    // A checkpoint is cut just after a Kill.
+    delivery_cut_short_ = bytes >= kDeliveryPerTurn || entry->position.index == survey_.last_kill();
   }
+}
+
+// Entries that wait take memory, and a replay must not have less than the run that died. But a
+// server that spins needs the Abandon that lies ahead.
+bool Keeper::may_deliver(Instant now) const {
+  const bool is_frugal = deaths_.is_retrying() && server_silence(now) < kSpinning;
+  return is_frugal ? execution_->waiting_bytes() < kDeliveryPerTurn : execution_->has_room();
 }
 
 void Keeper::deliver(const log::Entry& entry, const runtime::Entry& content, Instant now) {
@@ -252,7 +261,7 @@ void Keeper::take_kill(const runtime::Kill& kill) {
     environment_.report(Severity::kError, describe_kill(kill));
   }
   if (execution_ && kill.rewrites(execution_->delivered())) start_over();
-  deaths_.kill_logged();
+  deaths_.kill_logged(kill.until);
   restarts_.forgive();
   rebuilds_.forgive();
   schedule_.wanted_at(kill.until);
@@ -367,7 +376,8 @@ void Keeper::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Ins
   wish_.reset();
   if (!checkpoint) return transfers_.failed(now);
   ++copies_while_behind_;
-  deaths_.copied_checkpoint();
+  if (deaths_.stuck()) restarts_.forgive();
+  deaths_.copied_checkpoint(checkpoint->base.position.index);
   adopt(*checkpoint, now);
 }
 
@@ -409,7 +419,7 @@ void Keeper::tend_checkpoints(Instant now) {
     schedule_.commit();
     environment_.command(runtime::CommitCheckpoint{environment_.checkpoint_being_copied()});
   }
-  if (deaths_.may_cut(lag(now) < kReadyLag, now) &&
+  if (deaths_.may_cut(execution_->delivered(), lag(now) < kReadyLag, now) &&
       schedule_.cut_is_due(committed, execution_->delivered(), is_awaited(now), now)) {
     CheckpointNote note = execution_->note();
     note.base = node_.base_at(execution_->delivered());

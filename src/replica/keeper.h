@@ -17,6 +17,9 @@
 
 namespace understudy::replica {
 
+// A server that has had work for this long and made no system call is taken to spin.
+inline constexpr Duration kSpinning = 1s;
+
 class Keeper {
  public:
   // What the operator may want to know of the server.
@@ -86,6 +89,7 @@ class Keeper {
   void failed(const runtime::Failed& failure, Instant now);
   void note_death(const runtime::Failed& failure, Instant now);
   void read_log(Instant now);
+  bool may_deliver(Instant now) const;
   void deliver(const log::Entry& entry, const runtime::Entry& content, Instant now);
   void take_kill(const runtime::Kill& kill);
   void notice_divergence();

@@ -34,6 +34,7 @@ struct Death {
   bool restoring = false;
   std::string message;
   Index since = 0;     // Where the log stood at the first.
+  Index furthest = 0;  // The last entry that any of those lives began.
   Index surveyed = 0;  // It knew of every Kill up to here.
 
   bool operator==(const Death&) const = default;
@@ -47,6 +48,7 @@ struct Standing {
   std::optional<CheckpointWish> wish;
   std::string handing_over;    // Why, on a primary that is.
   std::optional<Death> stuck;  // See Deaths.
+  std::optional<Death> last_death;
   std::optional<Death> cannot_cut;
 
   bool operator==(const Standing&) const = default;

@@ -11,8 +11,6 @@ namespace {
 constexpr Index kUnproposed = UINT64_MAX;
 constexpr Duration kWaitForPeers = 5s;
 constexpr Duration kReseedInterval = 60s;
-// A restart gives up on a server that has had work for this long and made no system call.
-constexpr Duration kSpinning = 1s;
 constexpr Duration kResponsive = 20ms;
 constexpr size_t kMostOpenFetches = 64;
 

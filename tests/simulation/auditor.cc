@@ -39,11 +39,13 @@ void Auditor::primary_sends(const tcp::Segment& segment, const ModelServer& serv
   }
 }
 
-void Auditor::kill_is_run(const runtime::Kill& kill) const {
-  const auto next = released_.lower_bound(kill.from.entry);
-  if (!kill.forced && next != released_.end() && kill.rewrites(*next)) {
+// A later epoch may have gone on without the Kill, and with other entries in those places.
+void Auditor::kill_is_run(Epoch logged_in, const runtime::Kill& kill) const {
+  for (auto next = released_.lower_bound({kill.from.entry, 0});
+       next != released_.end() && kill.rewrites(next->first); ++next) {
+    if (kill.forced || next->second > logged_in) continue;
     throw Violation("promise 2: a Kill reaches back to entry {}, and output of entry {} has left",
-                    kill.from.entry, *next);
+                    kill.from.entry, next->first);
   }
 }
 

@@ -21,8 +21,8 @@ class Auditor {
   void primary_sends(const tcp::Segment& segment, const ModelServer& server) const;
 
   // A Kill must not reach back to an entry on whose digest output has passed a gateway.
-  void output_passes(Index released) { released_.insert(released); }
-  void kill_is_run(const runtime::Kill& kill) const;
+  void output_passes(Epoch epoch, Index released) { released_.emplace(released, epoch); }
+  void kill_is_run(Epoch logged_in, const runtime::Kill& kill) const;
 
   // Promise 3, and what promise 2 needs of a successor: the same initial sequence number, no
   // earlier timestamp, and no narrower window.
@@ -53,7 +53,7 @@ class Auditor {
   std::map<std::pair<Index, uint64_t>, uint8_t> disks_holding_;  // By index and content.
   std::map<uint16_t, Connection> connections_;
   Epoch latest_epoch_ = 0;
-  std::set<Index> released_;
+  std::set<std::pair<Index, Epoch>> released_;
 };
 
 }  // namespace understudy::simulation

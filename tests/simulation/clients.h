@@ -46,6 +46,7 @@ class Clients : public Machine {
   void forgive_reset(uint16_t port);
   // Whether every connection has been refused, or has closed with every byte answered.
   bool all_done() const { return live_.empty(); }
+  bool is_live(uint16_t port) const { return live_.contains(port); }
   bool was_refused(uint16_t port) const;
   size_t received(uint16_t port) const { return connections_.at(port).tcp.received().size(); }
   std::string describe_unfinished() const;

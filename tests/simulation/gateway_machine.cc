@@ -73,7 +73,7 @@ void GatewayMachine::send_inbound(Slot slot, const link::Inbound& inbound) {
 }
 
 void GatewayMachine::pass_to_clients(ByteView packets) {
-  if (!packets.empty()) auditor_.output_passes(sender_released_);
+  if (!packets.empty()) auditor_.output_passes(sender_epoch_, sender_released_);
   for_each_packet(packets, [&](ByteView packet) {
     auditor_.gateway_passes(sender_epoch_, tcp::peek_segment(packet).value());
     to_clients_(copy_of(packet));

@@ -28,6 +28,8 @@ void ModelRuntime::start(bool with_memory) {
   INVARIANT(!running_ && committed_);
   running_ = true;
   poisoned_ = false;
+  const uint64_t luck = poisons.empty() ? 0 : world_.random.between(0, poisons.front().jitter);
+  for (Poison& poison : poisons) poison.luck = std::min(luck, poison.jitter);
   lacks_memory_ = !with_memory;
   busy_until_ = {};
   then(world_.random.spread(1ms, 100ms), [this] {

@@ -51,6 +51,7 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
   } else if (random_.one_in(8)) {
     add_exits(chosen);
   }
+  if (random_.one_in(diverged_ ? 8 : 3)) add_poison(chosen);
   return chosen;
 }
 
@@ -99,6 +100,14 @@ void Nemesis::add_exits(std::vector<Fault>& faults) {
       core.restart_server({}, now);
     });
   });
+}
+
+void Nemesis::add_poison(std::vector<Fault>& faults) {
+  if (poisoner_.emplace(cluster_).ends_the_server()) {
+    ended_ = true;
+    cluster_.clients.forgive_resets();
+  }
+  faults.insert(faults.end(), 2, [this](ReplicaMachine&) { poisoner_->strike(); });
 }
 
 void Nemesis::run() {
@@ -164,6 +173,7 @@ bool Nemesis::may_lose_disk(ReplicaMachine& replica) {
   const auto has_state = [](const ReplicaMachine& other) {
     return other.is_up() && other.core().node().has_state() && !other.checkpoint->damaged;
   };
+  if (poisoner_ && poisoner_->singles_one_out()) return false;
   return replica.is_up() && (!lost_ || lost_ == &replica) &&
          has_state(cluster_.after(replica, 1)) && has_state(cluster_.after(replica, 2));
 }

@@ -15,6 +15,12 @@ class Nemesis {
   // Returns once every fault has ended.
   void wait_out();
   void restart(Machine& machine);
+  // Call it once the machines and the network are calm.
+  void relent() {
+    if (!poisoner_) return;
+    poisoner_->wait_out();
+    poisoner_->cure_a_lone_victim();
+  }
 
   bool has_lost_a_disk() const { return lost_ != nullptr; }
   bool has_caused_divergence() const { return diverged_; }

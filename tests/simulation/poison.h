@@ -17,12 +17,14 @@ struct Poison {
   uint16_t port = 0;
   uint64_t offset = 0;
   uint64_t times = UINT64_MAX;
+  uint64_t jitter = 0;  // Each life of the runtime gets further by up to this much.
+  uint64_t luck = 0;
   bool hides = false;  // Another process gets the blame.
 
   // Whether it strikes in a session that has read from `before` to `after`.
   bool spend(Strikes when, uint16_t client_port, uint64_t before, uint64_t after) {
     if (when != strikes || client_port != port || times == 0) return false;
-    if (before > offset || after <= offset) return false;
+    if (before > offset + luck || after <= offset + luck) return false;
     --times;
     return true;
   }

@@ -10,13 +10,14 @@ Poisoner::Poisoner(Cluster& cluster)
 
 void Poisoner::strike() {
   using enum Kind;
-  if (std::exchange(has_struck_, true) && kind_ == kTwoByCoincidence) return;
+  if (!dealt_.empty() && kind_ == kTwoByCoincidence) return;
   cluster_.world.count("poisoned connection");
   Poison poison{.port = cluster_.clients.open_eager(),
                 .offset = random_.below(10 * kEagerRequest),
                 .hides = kind_ == kBlameIsWrong};
   cluster_.world.trace("port {} is poisoned, in way {}", poison.port, static_cast<int>(kind_));
   if (kind_ == kTwoByCoincidence) poison.times = 1;
+  if (kind_ == kAtChangingPoints) poison.jitter = 3 * kEagerRequest;
   if (kind_ == kInCuts) poison.strikes = Poison::Strikes::kCut;
   if (kind_ == kInRestores) poison.strikes = Poison::Strikes::kRestore;
   if (kind_ >= kEverywhere) cluster_.clients.forgive_reset(poison.port);
@@ -26,8 +27,32 @@ void Poisoner::strike() {
   for (ReplicaMachine& replica : cluster_.replicas) {
     if (&replica == &special_ ? spares_one : kind_ == kOneReplica) continue;
     if (kind_ == kAtDifferentPoints) poison.offset = random_.below(10 * kEagerRequest);
+    if (!replica.runtime.poisons.empty()) poison.luck = replica.runtime.poisons.front().luck;
     replica.runtime.poisons.push_back(poison);
   }
+  dealt_.push_back(poison);
+}
+
+void Poisoner::wait_out() {
+  const auto is_spent = [this](const Poison& poison) {
+    return !cluster_.clients.is_live(poison.port) ||
+           cluster_.clients.received(poison.port) > (poison.offset + 1) * kReplyBytesPerByte;
+  };
+  if (!ends_the_server()) return;
+  cluster_.world.run_until([&] { return std::ranges::all_of(dealt_, is_spent); }, 60s);
+}
+
+void Poisoner::cure_a_lone_victim() {
+  if (kind_ != Kind::kInRestores) return;
+  cluster_.world.run_for(20s);
+  ReplicaMachine& one = cluster_.after(special_, 1);
+  ReplicaMachine& other = cluster_.after(special_, 2);
+  if (!one.status().why_not_ready.empty() && !other.status().why_not_ready.empty()) {
+    cluster_.world.run_for(40s);
+    if (!one.status().why_not_ready.empty() && !other.status().why_not_ready.empty()) return;
+  }
+  one.runtime.poisons.clear();
+  other.runtime.poisons.clear();
 }
 
 }  // namespace understudy::simulation

@@ -14,6 +14,15 @@ class Poisoner {
   void strike();
   // Whether the whole server may have to be killed.
   bool ends_the_server() const { return kind_ >= Kind::kBlameIsWrong; }
+  // Whether one replica may be alone in being able to run the log.
+  bool singles_one_out() const {
+    return kind_ == Kind::kTwoReplicas || kind_ == Kind::kAtDifferentPoints ||
+           kind_ == Kind::kInRestores;
+  }
+  // The server is not killed for a single replica that cannot restore it, so that one is cured.
+  void cure_a_lone_victim();
+  // Until every poisoned connection has done its harm.
+  void wait_out();
 
  private:
   enum class Kind : uint8_t {
@@ -24,6 +33,7 @@ class Poisoner {
     kEverywhere,
     kTwoReplicas,
     kAtDifferentPoints,
+    kAtChangingPoints,
     // Anything may be.
     kBlameIsWrong,
     kInCuts,
@@ -34,7 +44,7 @@ class Poisoner {
   Random& random_;
   Kind kind_;
   ReplicaMachine& special_;  // The only one that dies, or the only one that is spared.
-  bool has_struck_ = false;
+  std::vector<Poison> dealt_;
 };
 
 }  // namespace understudy::simulation

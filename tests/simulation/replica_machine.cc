@@ -131,7 +131,9 @@ std::optional<replica::CheckpointNote> ReplicaMachine::stored_checkpoint() {
 void ReplicaMachine::command(const runtime::Command& command) {
   if (const auto* run = std::get_if<runtime::Run>(&command)) {
     auditor_.entry_is_run(slot(), run->index, run->payload);
-    for (const runtime::Kill& kill : run->kills) auditor_.kill_is_run(kill);
+    for (const runtime::Kill& kill : run->kills) {
+      auditor_.kill_is_run(core_->node().base_at(kill.until).position.epoch, kill);
+    }
   }
   runtime.command(command);
 }

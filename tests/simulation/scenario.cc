@@ -28,7 +28,9 @@ class Scenario {
     nemesis_.run();
     nemesis_.wait_out();
     cluster_.make_calm();
+    nemesis_.relent();
     if (!recovers()) return;
+    if (poisoned() && !nemesis_.has_caused_divergence()) expect_checkpoints();
     if (nemesis_.has_ended_the_server()) outlast_the_exits();
     finish_clients();
     // A copy that diverged with nothing to say since may not have been found out yet.
@@ -43,7 +45,8 @@ class Scenario {
                         &Scenario::lose_majority, &Scenario::lose_power, &Scenario::run_on_two});
     (this->*finale)(port);
     finish_clients();
-    if (random_.one_in(8)) replay_differently();
+    if (random_.one_in(8)) return replay_differently();
+    if (random_.one_in(8)) poison_the_past();
   }
 
  private:
@@ -88,13 +91,40 @@ class Scenario {
     return true;
   }
 
+  bool poisoned() const {
+    return std::ranges::any_of(
+        cluster_.replicas, [](const auto& replica) { return !replica.runtime.poisons.empty(); });
+  }
+
+  void expect_checkpoints() {
+    const Index now = cluster_.primary()->status().committed;
+    expect("checkpoints are written despite the poison", [&] {
+      bool written = true;
+      for (ReplicaMachine& replica : cluster_.replicas) {
+        if (replica.status().checkpoint >= now) continue;
+        written = false;
+        replica.order([](replica::Core& core, Instant) { core.request_checkpoint(); });
+      }
+      return written;
+    });
+  }
+
+  void order_a_forced_restart() {
+    for (ReplicaMachine& replica : cluster_.replicas) {
+      replica.order(
+          [](replica::Core& core, Instant now) { core.restart_server({.force = true}, now); });
+    }
+  }
+
   // The operator's way out resets connections, but must not contradict them either.
   void force_a_restart() {
     clients_.forgive_resets();
     world_.run_for(1s);
-    for (ReplicaMachine& replica : cluster_.replicas) {
-      replica.order(
-          [](replica::Core& core, Instant now) { core.restart_server({.force = true}, now); });
+    order_a_forced_restart();
+    // As the command does. The first only gets a runtime past its death.
+    for (int left = 300; left > 0 && poisoned() && !cluster_.is_healthy(); --left) {
+      world_.run_for(100ms);
+      if (status_says("restart --force")) order_a_forced_restart();
     }
     outlast_the_exits();
     clients_.set_busy(true);
@@ -226,9 +256,7 @@ class Scenario {
     world_.count("restart beside a dead replica tested");
   }
 
-  // Every machine loses power, and afterwards all copies of the server agree on something other
-  // than what they did before. The client objects if it is shown both.
-  void replay_differently() {
+  uint16_t open_on_a_whole_group() {
     for (ReplicaMachine& replica : cluster_.replicas) {
       if (!replica.is_up()) replica.start();
     }
@@ -237,16 +265,39 @@ class Scenario {
     const uint16_t port = clients_.open_eager();
     expect_progress("a new connection is served", port, kTimeToRecover);
     world_.run_for(random_.spread(100us, 100ms));
+    return port;
+  }
+
+  // Every machine loses power, and afterwards none can do again what a client has had replies to.
+  // That client must not be reset unless the operator says so.
+  void poison_the_past() {
+    const uint16_t port = open_on_a_whole_group();
+    for (Machine* machine : cluster_.machines()) nemesis_.restart(*machine);
+    for (ReplicaMachine& replica : cluster_.replicas) {
+      const auto strikes = random_.one_of({Poison::Strikes::kRequest, Poison::Strikes::kRestore});
+      replica.runtime.poisons.push_back({strikes, port, random_.below(kEagerRequest)});
+    }
+    expect_progress_or_a_reason(port, "a deadly replay tested");
+  }
+
+  // Every machine loses power, and afterwards all copies of the server agree on something other
+  // than what they did before. The client objects if it is shown both.
+  void replay_differently() {
+    const uint16_t port = open_on_a_whole_group();
     const ReplicaMachine* primary = cluster_.primary();
     if (!primary) return;
     const Index differs_at = primary->status().executed - random_.below(4);
     for (Machine* machine : cluster_.machines()) nemesis_.restart(*machine);
     for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.differs_at = differs_at;
+    expect_progress_or_a_reason(port, "a different replay tested");
+  }
+
+  void expect_progress_or_a_reason(uint16_t port, const char* test) {
     nemesis_.wait_out();
     const size_t target = clients_.received(port) + 3 * kEagerRequest * kReplyBytesPerByte;
     expect("a group whose server replays differently goes on, or says why it cannot",
            [&] { return clients_.received(port) >= target || status_says("restart --force"); });
-    world_.count("a different replay tested");
+    world_.count(test);
     if (clients_.received(port) < target) force_a_restart();
   }
 

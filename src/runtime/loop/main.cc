@@ -1,4 +1,5 @@
 // understudy-runtime: hosts a replica's copy of the server. The replica starts it; see launcher.h.
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 
@@ -68,7 +69,17 @@ void check_host() {
   }
 }
 
+// The host's OOM killer must take a carrier and not the replica, which has to witness that.
+void offer_to_oom_killer() {
+  constexpr const char* kPath = "/proc/self/oom_score_adj";
+  const int inherited = std::stoi(std::string(text_of(read_file(kPath))));
+  const std::string raised = std::to_string(std::min(inherited + 500, 1000));
+  const Fd file(open(kPath, O_WRONLY));
+  std::ignore = write(file.get(), raised.data(), raised.size());
+}
+
 void prepare_process() {
+  offer_to_oom_killer();
   raise_open_file_limit();
   signal(SIGCHLD, SIG_DFL);
   signal(SIGPIPE, SIG_IGN);

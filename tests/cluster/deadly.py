@@ -1,0 +1,76 @@
+"""Makes a lab's runtimes die, by means that work on any machine and exhaust none."""
+
+import collections
+import contextlib
+import os
+import resource
+import signal
+import threading
+from pathlib import Path
+
+from harness.usage import family_of
+
+MIB = 2**20
+
+
+def memory_of(pid):
+    """How much anonymous memory a process has touched; nothing if it is gone."""
+    with contextlib.suppress(OSError):
+        for line in Path(f"/proc/{pid}/status").read_text().splitlines():
+            if line.startswith("RssAnon:"):
+                return int(line.split()[1]) * 1024
+    return 0
+
+
+class OomKiller:
+    """Watches the descendants of `parents` for processes that have touched more than the limit.
+
+    If a parent has more of them than `room`, it kills the oldest, or the one that `takes` picks. It
+    stops after `times` victims of one parent.
+    """
+
+    def __init__(self, parents, limit, times=None, room=0, takes=0):
+        self.parents = parents
+        self.victims = collections.defaultdict(set)
+        self._rule = limit, times, room, takes
+        self._done = threading.Event()
+        self._thread = threading.Thread(target=self._watch)
+
+    def __enter__(self):
+        self._thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self._done.set()
+        self._thread.join()
+
+    def _watch(self):
+        limit, times, room, takes = self._rule
+        while not self._done.wait(0.005):
+            for parent in self.parents:
+                large = [pid for pid in family_of(parent)[1:] if memory_of(pid) > limit]
+                if len(large) > room and len(self.victims[parent]) != times:
+                    self.victims[parent].add(large[takes])
+                    send(large[takes], signal.SIGKILL)
+
+
+def send(pid, number):
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, number)
+
+
+def replica_processes(lab):
+    return [each.pid for each in lab.nodes() if each.kind == "replica"]
+
+
+def signal_runtimes(lab, names, number):
+    for pid in [pid for name in names for pid in lab.machine(name).processes()[1:]]:
+        send(pid, number)
+
+
+def limit_data(lab, size, names="abc"):
+    """Has the host refuse those replicas' processes, present and future, more private memory."""
+    for name in names:
+        for pid in lab.machine(name).processes():
+            with contextlib.suppress(ProcessLookupError):
+                resource.prlimit(pid, resource.RLIMIT_DATA, (size, resource.RLIM_INFINITY))

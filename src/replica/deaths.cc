@@ -14,8 +14,13 @@ bool are_alike(const Death& one, const Death& other) {
 }  // namespace
 
 void Deaths::died(Death death, bool in_entry) {
-  death.furthest =
-      std::max(is_retrying() ? in_runs_.back().furthest : 0, death.at.entry - (in_entry ? 0 : 1));
+  if (!is_retrying()) {
+    goal_ = 0;
+    record_ = {};
+  }
+  goal_ = std::max(goal_, death.at.entry - (in_entry ? 0 : 1));
+  if (in_entry && death.at > record_.at) record_ = death;
+  if (!death.restoring && death.message == record_.message) death.furthest = record_.at.entry;
   death.since = is_retrying() ? in_runs_.back().since : std::max(death.since, death.at.entry);
   in_runs_.push_back(std::move(death));
   if (in_runs_.size() > kDeathsRemembered) in_runs_.pop_front();
@@ -30,7 +35,7 @@ void Deaths::died_while_cutting(Death death, Instant now) {
 }
 
 void Deaths::ran(Index index) {
-  if (is_retrying() && index >= in_runs_.back().furthest) in_runs_.clear();
+  if (is_retrying() && index >= goal_) in_runs_.clear();
 }
 
 void Deaths::checkpoint_committed() {

@@ -37,6 +37,8 @@ class Deaths {
 
  private:
   std::deque<Death> in_runs_;  // The latest.
+  Index goal_ = 0;             // A life that has run this entry has got further.
+  Death record_;               // The furthest within an entry.
   Index copied_ = 0;
   std::optional<Death> in_cut_;
   int deadly_cuts_ = 0;

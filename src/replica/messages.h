@@ -34,7 +34,7 @@ struct Death {
   bool restoring = false;
   std::string message;
   Index since = 0;     // Where the log stood at the first.
-  Index furthest = 0;  // The last entry that any of those lives began.
+  Index furthest = 0;  // The last entry in which any of those lives died in the same way.
   Index surveyed = 0;  // It knew of every Kill up to here.
 
   bool operator==(const Death&) const = default;

@@ -28,7 +28,7 @@ TEST_P(Crowding, LeavesMemoryAsItIsAcrossACheckpoint) {
   EXPECT_EQ(std::get<Ran>(again).digest, first.digest);
 }
 
-INSTANTIATE_TEST_SUITE_P(, Crowding, testing::Values("threads", "fragments"));
+INSTANTIATE_TEST_SUITE_P(, Crowding, testing::Values("threads", "fragments", "file"));
 
 }  // namespace
 }  // namespace understudy::runtime

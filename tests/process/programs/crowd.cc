@@ -1,5 +1,6 @@
-// A server that wants more mappings than Linux allows by default. `crowd threads` and `crowd
-// fragments` build themselves up, and then check themselves at each SIGUSR1.
+// A server that wants more mappings than Linux allows by default. It builds up what its argument
+// names, and checks that at each SIGUSR1.
+#include <fcntl.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <sys/mman.h>
@@ -119,6 +120,31 @@ void gather_fragments() {
   }
 }
 
+// Likewise, because pages that were written apart are recorded apart. One in two is only read.
+void gather_file_fragments() {
+  constexpr size_t kPages = 2 * kFragments;
+  const int file = open("/tmp/fragments", O_RDWR | O_CREAT, 0600);
+  require(ftruncate(file, kPages * kPage) == 0, "file");
+  pages = map(kPages);
+  munmap(pages, kPages * kPage);
+  const auto map_page = [file](size_t number) {
+    require(mmap(&page(pages, number), kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED, file,
+                 static_cast<off_t>(number * kPage)) != MAP_FAILED,
+            "mmap");
+  };
+  for (size_t i = 0; i < kFragments; ++i) {
+    map_page(2 * i + 1);
+    page(pages, 2 * i + 1) = i;
+    map_page(2 * i);
+  }
+}
+
+void check_file_fragments(size_t) {
+  for (size_t i = 0; i < kFragments; ++i) {
+    require(page(pages, 2 * i) == 0 && page(pages, 2 * i + 1) == i, "page");
+  }
+}
+
 void check_fragments(size_t) {
   for (size_t i = 0; i < kFragments; ++i) require(page(pages, i) == i, "page");
 }
@@ -126,14 +152,18 @@ void check_fragments(size_t) {
 }  // namespace
 
 int main(int, char** arguments) {
-  const bool threads = std::string_view(arguments[1]) == "threads";
+  const std::string_view what = arguments[1];
+  const auto [build, check] = what == "threads" ? std::pair(&start_threads, &check_threads)
+                              : what == "fragments"
+                                  ? std::pair(&gather_fragments, &check_fragments)
+                                  : std::pair(&gather_file_fragments, &check_file_fragments);
   sigset_t wanted;
   sigemptyset(&wanted);
   sigaddset(&wanted, SIGUSR1);
   sigprocmask(SIG_BLOCK, &wanted, nullptr);
-  threads ? start_threads() : gather_fragments();
+  build();
   for (size_t round = 1;; ++round) {
     sigwaitinfo(&wanted, nullptr);
-    threads ? check_threads(round) : check_fragments(round);
+    check(round);
   }
 }

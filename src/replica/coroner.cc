@@ -43,6 +43,7 @@ std::optional<Kill> next_kill(const Death& death, Index last_output,
 }
 
 void Coroner::turn(bool serving, Instant now) {
+  if (std::optional<Kill> kill = judge_spinning_job(now)) return propose(std::move(*kill));
   size_t troubled = 0;
   for_each_standing(now, [&](Slot, const Standing& standing, Index) {
     troubled += standing.stuck || standing.cannot_cut ? 1 : 0;
@@ -174,6 +175,19 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
   return Kill{.from = {context_.node.last().index + 1, 0},
               .process = tried.empty() ? runtime::kLargestProcess : kWholeServer,
               .why = testimony(witnesses, death, death.restoring ? "a restore" : "a checkpoint")};
+}
+
+// It holds up every client, and no signal can reach it. Unlike the server, it is not worth the
+// wait.
+std::optional<Kill> Coroner::judge_spinning_job(Instant now) const {
+  if (context_.keeper.server_silence(now) < runtime::kJobGrace || !may_judge()) return std::nullopt;
+  const auto job = context_.environment.running_job();
+  const Index entry = context_.keeper.execution()->executed() + 1;
+  if (!job || std::max(hold_inquest(now).passed, last_output()) >= entry) return std::nullopt;
+  return Kill{.from = {entry, job->first},
+              .process = job->second,
+              .why = fmt::format("a command of `understudy exec` made no system call for {} s",
+                                 runtime::kJobGrace / 1s)};
 }
 
 std::string Coroner::testimony(const std::vector<Witness>& witnesses, const Death& death,

@@ -66,6 +66,8 @@ class Environment {
   // Has the server rest between entries, for one moment after that many of work. Zero ends it.
   virtual void set_work_per_rest(uint32_t) {}
   virtual uint64_t server_calls() const = 0;
+  // If a job's process is running its own code: since which moment of the entry, and which process.
+  virtual std::optional<std::pair<uint64_t, int32_t>> running_job() const { return std::nullopt; }
   virtual runtime::ServerUse server_use() const { return {}; }
   virtual HostRoom host_room() const { return {}; }
 

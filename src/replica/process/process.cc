@@ -251,6 +251,12 @@ runtime::ServerUse Process::server_use() const {
   return runtime_ ? runtime_->use() : runtime::ServerUse();
 }
 
+std::optional<std::pair<uint64_t, int32_t>> Process::running_job() const {
+  const runtime::Vitals& vitals = runtime_->vitals();
+  if (!vitals.in_job) return std::nullopt;
+  return std::pair(vitals.moment.load(), vitals.running_process.load());
+}
+
 void Process::ask_host(const runtime::HostRequest& request) {
   const runtime::HostPolicy policy = host_policy(membership_, state_.path());
   Worker& worker =

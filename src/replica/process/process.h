@@ -78,6 +78,7 @@ class Process final : private Environment {
   void abandon(uint64_t after_calls) override;
   void set_work_per_rest(uint32_t ratio) override;
   uint64_t server_calls() const override;
+  std::optional<std::pair<uint64_t, int32_t>> running_job() const override;
   void ask_host(const runtime::HostRequest& request) override;
   bool waits_for_network(const runtime::HostRequest& request) const override;
   void fetch_checkpoint(Slot peer, Index at_least) override;

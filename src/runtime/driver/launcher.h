@@ -57,6 +57,7 @@ class Launcher {
   void abandon(uint64_t after_calls);
   void set_work_per_rest(uint32_t ratio) { channel_.vitals().work_per_rest = ratio; }
   // How many times the server's code has been resumed, which is what Abandon counts.
+  const Vitals& vitals() const { return channel_.vitals(); }
   uint64_t calls() const { return channel_.vitals().calls; }
   ServerUse use() const { return channel_.vitals().use.read(); }
   // Samples the server's instruction pointer. The server cannot tell. See whereabouts() a moment

@@ -37,6 +37,10 @@ bool kill_process(const Kill& kill) {
   Thread& thread = *process->threads.begin()->second;
   notice("the group killed process {} ({}), which ran {}", process->pid, thread.name,
          process->image.path);
+  if (process->job != kServer) {
+    remark_on_job(process->job,
+                  fmt::format("the group killed {}, because {}", thread.name, kill.why));
+  }
   send_signal(*process, {.number = SIGKILL, .code = SI_KERNEL});
   thread.run_hook.unlink();
   run_queue.runnable.push_front(thread);
@@ -68,6 +72,8 @@ bool may_go_on(const Thread& thread, Doing doing) {
   Vitals& shared = vitals();
   const uint64_t moment = 2 * shared.calls.load(std::memory_order_relaxed) + uint64_t(doing);
   shared.moment.store(moment, std::memory_order_relaxed);
+  shared.in_job.store(doing == Doing::kResuming && thread.process->job != kServer,
+                      std::memory_order_relaxed);
   blame.note_running(thread.process->pid);
   return in_force.empty() || !kill_what_is_due(moment);
 }

@@ -1,4 +1,7 @@
-# Shared mappings are a copy in memory, written back at each cut
+# Shared mappings as a whole copy in memory: the first design
+
+0.2.0 worked as described here. [Paging](paged-mappings.md) has replaced the copy, the filling of
+holes and the sweep. The last three sections still hold.
 
 **Problem.** Samba keeps its locks and sessions in files that all its processes map. The volume is a
 tree of checksummed blocks, so it has no host file to map. And replicas cut checkpoints at different

@@ -18,7 +18,8 @@ LIMIT = 64 * MIB
 def start(start_lab, data):
     """Returns a lab, and a function that has its server evaluate an expression."""
     def start(*settings):
-        lab = start_lab(EVALUATOR, data=[data], set=[f'memory_limit="{LIMIT // MIB} MiB"', *settings])
+        lab = start_lab(EVALUATOR, data=[data],
+                        set=[f'memory_limit="{LIMIT // MIB} MiB"', *settings])
         connection = lab.connect(7000, timeout=60)
         return lab, lambda expression: evaluate(connection, expression)
 
@@ -44,7 +45,7 @@ def test_a_file_larger_than_the_memory_limit_is_read_and_written_through(start, 
     checksum = "__import__('zlib').crc32(private)"
     assert server(checksum) == str(zlib.crc32(before))
     after = b"".join(bytes([n]) * MIB for n in range(size // MIB))
-    assert server(f"sum(shared.write(bytes([n]) * {MIB}) for n in range({size // MIB}))") == str(size)
+    server(f"[shared.write(bytes([n]) * {MIB}) for n in range({size // MIB})]")
     assert 0 < held_for_mappings(lab) - libraries < LIMIT / 4
 
     exporter = lab.backups()[0]

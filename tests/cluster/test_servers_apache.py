@@ -31,7 +31,8 @@ def test_a_download_larger_than_its_memory_goes_on_through_crashes(start_lab, fo
     pattern = random.Random(1).randbytes(MIB - 8)
     with (folder / "share/large").open("wb") as file:
         file.writelines(piece.to_bytes(8) + pattern for piece in range(SIZE // MIB))
-    lab = start_lab(apache(folder / "share"), data=[folder / "share"], set=['memory_limit="128 MiB"'])
+    lab = start_lab(apache(folder / "share"), data=[folder / "share"],
+                    set=['memory_limit="128 MiB"'])
     libraries = held_for_mappings(lab)
     client = http.client.HTTPConnection("server")
     client.sock = lab.connect(80, timeout=60)

@@ -142,6 +142,20 @@ TEST(MappedFile, TruncationTakesPrivateCopiesButAHoleDoesNot) {
   OBSERVE(pages[0] + 256 * pages[kPage]);
 }
 
+TEST(MappedFile, AdviceCanPunchAHole) {
+  const Fd file = open_sized(2 * kPage);
+  char* const anonymous = map(Fd(), 2 * kPage, MAP_SHARED | MAP_ANONYMOUS);
+  for (char* const pages : {map(file, 2 * kPage), anonymous}) {
+    std::memset(pages, 1, 2 * kPage);
+    OBSERVE(madvise(pages, kPage, MADV_REMOVE));
+    settle();
+    OBSERVE(pages[0] + 2 * pages[kPage]);
+  }
+  OBSERVE(text_at(file.get(), kPage - 1, 2));
+  OBSERVE(madvise(map(file, kPage, MAP_PRIVATE), kPage, MADV_REMOVE));
+  OBSERVE(madvise(map(Fd(), kPage, MAP_PRIVATE | MAP_ANONYMOUS), kPage, MADV_REMOVE));
+}
+
 TEST(MappedFile, ASparseOneStaysSparse) {
   constexpr off_t kSize = off_t{1} << 40;
   const Fd file = open_sized(kSize);

@@ -126,7 +126,7 @@ bool can_run(const CpuProfile& host, const CpuProfile& wanted) {
 std::vector<std::string> missing_host_features() {
   std::vector<std::string> missing;
   if (prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, 0, 0, 0) != 0) {
-    missing.emplace_back("the kernel has no Syscall User Dispatch: use Linux 5.11 or later");
+    missing.emplace_back("the kernel has no Syscall User Dispatch: use Linux 6.1 or later");
   }
   if (!open_userfault()) {
     missing.emplace_back(

@@ -10,7 +10,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kScratchRoot = "/.scratch";
+using volume::kScratchRoot;
 
 class ScratchCensus : public volume::TreeCopy {
  public:
@@ -21,9 +21,9 @@ class ScratchCensus : public volume::TreeCopy {
   uint64_t count() const { return count_; }
 
  private:
-  // The server's logs have only their names here.
   bool enter(const Item&) override { return true; }
   void leave(const Item&) override {}
+  // The server's logs are empty here.
   bool copy_file(const Item& item) override {
     if (!S_ISREG(item.attributes.mode) || item.attributes.size == 0) return false;
     if (count_++ == 0) first_ = trail_.shown().substr(kScratchRoot.size());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "base/file_time.h"
 
@@ -10,6 +11,9 @@ namespace understudy::volume {
 using Inode = uint64_t;  // Never reused, and below 2^47.
 
 inline constexpr Inode kRootInode = 1;
+// The server's scratch folders lie below it, where they cannot be confused with a data folder that
+// lies inside one.
+inline constexpr std::string_view kScratchRoot = "/.scratch";
 inline constexpr uint64_t kBlockSize = 4096;
 inline constexpr uint64_t kLargestFile = uint64_t{1} << 52;
 inline constexpr size_t kLongestName = 255;

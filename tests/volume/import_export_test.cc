@@ -2,9 +2,20 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include "tests/volume/support.h"
+
+namespace {
+std::atomic<int> holes_sought = 0;
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" off_t lseek(int fd, off_t offset, int whence) noexcept {
+  if (whence == SEEK_HOLE) ++holes_sought;
+  return ::syscall(SYS_lseek, fd, offset, whence);
+}
 
 namespace understudy::volume {
 namespace {
@@ -73,6 +84,14 @@ TEST_F(ImportExport, SkipsADamagedFileOnlyIfAsked) {
   expected.erase("inner/file");
   expected.erase("again");
   EXPECT_TRUE(describe(folder / "out/a") == expected);
+}
+
+// On tmpfs each search costs as much as the rest of the file.
+TEST_F(ImportExport, SeeksEachHoleOnce) {
+  replace_file(data / "inner/empty/dense", Bytes(8 * kMiB, 'x'));
+  holes_sought = 0;
+  create(volume, {{data / "inner/empty", "/a"}}, 1, {});
+  EXPECT_EQ(holes_sought, 1);
 }
 
 TEST_F(ImportExport, NamesWhatIsWrong) {

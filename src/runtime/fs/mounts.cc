@@ -14,8 +14,7 @@ namespace {
 
 using Kind = Mounts::Kind;
 
-// In the volume, where they cannot be confused with a data folder that lies inside one.
-constexpr std::string_view kScratchRoot = "/.scratch";
+using volume::kScratchRoot;
 constexpr std::string_view kLogsRoot = "/.scratch/logs";
 
 std::string normalized(std::string_view path) {

@@ -150,6 +150,7 @@ void Calls::open(fuse_req_t request, NodeId id, fuse_file_info* file) {
   if ((file->flags & O_ACCMODE) != O_RDONLY) throw Refusal{EROFS};
   std::shared_ptr<Version> version = as_it_is_now(id).version;
   Nodes::Node& node = *nodes_.find(id);
+  version->snapshot().notice_opening(node.inode);
   ++node.opens;
   node.opened_at = std::move(version);
   file->keep_cache = 1;

@@ -69,7 +69,7 @@ void Fetcher::want(const Origin& origin, std::span<const Located> blocks) {
 
 void Fetcher::read(const Origin& origin, const Located& block, MutableBytes into) {
   const std::lock_guard lock(mutex_);
-  std::ranges::copy(get(origin, block), into.begin());
+  std::copy_n(get(origin, block).data(), kBlockSize, into.data());
 }
 
 ByteView Fetcher::get(const Origin& origin, const Located& block) {

@@ -1,5 +1,7 @@
 #include "volume/snapshot.h"
 
+#include <numeric>
+
 #include "base/codec.h"
 #include "base/hash.h"
 
@@ -11,6 +13,8 @@ constexpr uint64_t kFirstWindow = 32;
 constexpr uint64_t kWidestWindow = 1024;
 constexpr uint64_t kIndexWindow = 32;
 constexpr size_t kMostStreams = 64;
+constexpr uint64_t kNeighbours = 64;
+constexpr int kOpeningsBeforeNeighbours = 4;
 constexpr size_t kCacheBytes = 16 * kMiB;
 
 }  // namespace
@@ -59,6 +63,15 @@ void Snapshot::expect_contents(std::span<const Inode> inodes) {
   wanted.clear();
   for (const Inode inode : inodes) list_content(inode, 0, kFirstWindow, wanted);
   fetcher_.want(origin_, wanted);
+}
+
+void Snapshot::notice_opening(Inode file) {
+  if (openings_.size() > kMostStreams) openings_.clear();
+  if (++openings_[file / kNeighbours] != kOpeningsBeforeNeighbours) return;
+  std::vector<Inode> neighbours(kNeighbours);
+  std::iota(neighbours.begin(), neighbours.end(), file / kNeighbours * kNeighbours);
+  std::erase(neighbours, Inode{0});
+  expect_contents(neighbours);
 }
 
 void Snapshot::read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) {

@@ -25,6 +25,9 @@ class Snapshot : private BlockSource {
   // These fetch together what would otherwise take round trips for each inode.
   void expect_attributes(std::span<const Inode> inodes);
   void expect_contents(std::span<const Inode> inodes);
+  // For a reader that cannot say what comes next. Files that were made together tend to be read
+  // together, so a few of them bring the start of the rest.
+  void notice_opening(Inode file);
 
  private:
   // How far the reading of one object has come, in blocks.
@@ -47,6 +50,7 @@ class Snapshot : private BlockSource {
   Store store_;
   FileSystem files_;
   std::map<Object, Stream> streams_;
+  std::map<uint64_t, int> openings_;  // By neighbourhood.
 };
 
 }  // namespace understudy::volume

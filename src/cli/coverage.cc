@@ -11,6 +11,10 @@ bool knows_folders(const Answer& answer) {
   return field<bool>(answer.reply, "in_step") && field<Json>(answer.reply, "data").is_array();
 }
 
+bool has_files(const Path& state) {
+  return exists(state / "volume/manifest");
+}
+
 }  // namespace
 
 std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& member,
@@ -24,19 +28,23 @@ std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& me
   if (const auto answer = std::ranges::find_if(answers, knows_folders); answer != answers.end()) {
     // Root mounts nowhere on a replica's word alone.
     for (const std::string& folder : field<std::vector<std::string>>(answer->reply, "data")) {
-      const auto is_it = [&](const Path& other) { return tidy(other) == tidy(folder); };
+      const auto is_it = [&](const Path& other) { return other == folder; };
       if (std::ranges::any_of(configured, is_it) || std::ranges::any_of(covered, is_it)) {
         folders.push_back(folder);
       }
     }
   } else {
     const auto is_formed = [](const Answer& each) { return field<bool>(each.reply, "formed"); };
-    if (!exists(state / "volume/manifest") && std::ranges::none_of(answers, is_formed)) return {};
+    if (!has_files(state) && std::ranges::none_of(answers, is_formed)) return {};
     if (!covered.empty()) return covered;
     folders = configured;
   }
-  const std::vector<Path> tops = outermost(folders);
-  return {tops.begin(), tops.end()};
+  return {folders.begin(), folders.end()};
+}
+
+bool is_settled(const config::Member& member, const Path& state, const std::set<Path>& covered) {
+  const std::vector<std::string>& configured = member.group.server.data;
+  return has_files(state) && covered == std::set<Path>(configured.begin(), configured.end());
 }
 
 std::string describe_rivalry(const config::Config& config, const config::Member& member,
@@ -45,7 +53,7 @@ std::string describe_rivalry(const config::Config& config, const config::Member&
     return node.address.address == member.node().address.address;
   };
   const auto overlaps = [&](const Path& other) {
-    return is_within(tidy(other), folder) || is_within(folder, tidy(other));
+    return is_within(other, folder) || is_within(folder, other);
   };
   for (const config::Group& group : config.groups) {
     if (group.name == member.group.name || std::ranges::none_of(group.replicas, is_beside) ||

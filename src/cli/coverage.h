@@ -13,6 +13,9 @@ namespace understudy::cli {
 std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& member,
                                 const Path& state, const std::set<Path>& covered);
 
+// Whether asking the group is unlikely to change anything.
+bool is_settled(const config::Member& member, const Path& state, const std::set<Path>& covered);
+
 // Empty unless another group on that host has the folder too, or one above or below it.
 std::string describe_rivalry(const config::Config& config, const config::Member& member,
                              const Path& folder);

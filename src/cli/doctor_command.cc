@@ -10,7 +10,6 @@
 
 #include "base/error.h"
 #include "base/host_resources.h"
-#include "base/paths.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/coverage.h"
@@ -210,7 +209,7 @@ void check_replica_host(Findings& findings, const Groups& groups, const Path& st
 }
 
 void check_covers(Findings& findings, const config::Config& config, const config::Member& member) {
-  for (const Path& folder : outermost(member.group.server.data)) {
+  for (const Path folder : member.group.server.data) {
     if (const std::string why = why_not_shown(config, member, folder); !why.empty()) {
       findings.doubt("data folder", why);
     } else {

@@ -1,5 +1,4 @@
 // understudy mount, and understudy cover, which keeps such views over a host's data folders.
-#include "base/paths.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/coverage.h"
@@ -12,6 +11,7 @@ namespace {
 
 constexpr Duration kCheckpointTimeout = 55s;
 constexpr Duration kReviewInterval = 500ms;
+constexpr Duration kSettledInterval = 10s;
 
 struct Options {
   std::string config;
@@ -71,15 +71,35 @@ void mount(const Options& options) {
   service.run([] {});
 }
 
-void cover(const Options& options) {
-  if (options.remove) {
-    for (const view::Cover& cover : view::list_covers()) {
-      if (options.name.empty() || cover.replica == options.name) view::remove_cover(cover);
-    }
-    return;
+// Brings the covers into line, and returns what stands in the way.
+std::vector<std::string> review(view::Covers& covers, const Options& options,
+                                Instant& asked_at) try {
+  const Cluster cluster(options.config);
+  const config::Member member = cluster.config().replica(options.name);
+  std::set<Path> folders = covers.covered();
+  if (!is_settled(member, options.state, folders) || Clock::now() - asked_at > kSettledInterval) {
+    folders = folders_to_cover(cluster, member, options.state, folders);
+    asked_at = Clock::now();
   }
-  if (options.name.empty() || options.state.empty())
+  std::vector<std::string> problems;
+  std::set<Path> contested;
+  for (const Path& folder : folders) {
+    const std::string rivalry = describe_rivalry(cluster.config(), member, folder);
+    if (rivalry.empty()) continue;
+    contested.insert(folder);
+    problems.push_back(rivalry);
+  }
+  std::ranges::move(covers.arrange(folders, contested), std::back_inserter(problems));
+  return problems;
+} catch (const std::exception& error) {
+  return {error.what()};
+}
+
+void cover(const Options& options) {
+  if (options.remove) return view::remove_covers(options.name);
+  if (options.name.empty() || options.state.empty()) {
     throw CLI::RequiredError("--name with --state");
+  }
   const std::string group = Cluster(options.config).config().replica(options.name).group.name;
   if (geteuid() != 0) throw Error("only root can cover folders");
   Service service;
@@ -87,25 +107,10 @@ void cover(const Options& options) {
     const auto feed = std::make_shared<Feed>(options, group, folder);
     return std::shared_ptr<view::Present>(feed, &feed->present);
   });
+  Instant asked_at;
   std::vector<std::string> reported;
   service.run([&] {
-    std::vector<std::string> problems;
-    try {
-      const Cluster cluster(options.config);
-      const config::Member member = cluster.config().replica(options.name);
-      const std::set<Path> folders =
-          folders_to_cover(cluster, member, options.state, covers.covered());
-      std::set<Path> contested;
-      for (const Path& folder : folders) {
-        const std::string rivalry = describe_rivalry(cluster.config(), member, folder);
-        if (rivalry.empty()) continue;
-        contested.insert(folder);
-        problems.push_back(rivalry);
-      }
-      std::ranges::move(covers.arrange(folders, contested), std::back_inserter(problems));
-    } catch (const std::exception& error) {
-      problems.emplace_back(error.what());
-    }
+    std::vector<std::string> problems = review(covers, options, asked_at);
     for (const std::string& problem : problems) {
       if (std::ranges::count(reported, problem) == 0) report_warning("{}", problem);
     }

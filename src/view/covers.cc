@@ -85,6 +85,17 @@ void require_on_top(const Cover& cover) {
       cover.point.string());
 }
 
+void remove_cover(const Cover& cover) {
+  require_on_top(cover);
+  if (cover.has_view) detach(cover.point);
+  detach(cover.point);
+  if (const std::optional<Path> original = original_of(cover.point)) {
+    detach(*original);
+    std::filesystem::remove(*original);
+  }
+  report_info("{} is no longer covered", cover.folder.string());
+}
+
 }  // namespace
 
 std::vector<Cover> list_covers() {
@@ -114,15 +125,14 @@ bool is_served(const Cover& cover) {
   return statfs(cover.point.c_str(), &status) == 0;
 }
 
-void remove_cover(const Cover& cover) {
-  require_on_top(cover);
-  if (cover.has_view) detach(cover.point);
-  detach(cover.point);
-  if (const std::optional<Path> original = original_of(cover.point)) {
-    detach(*original);
-    std::filesystem::remove(*original);
+// A later one may hide an earlier one.
+void remove_covers(const std::string& replica) {
+  if (list_covers().empty()) return;
+  const Fd lock = lock_covers();
+  const std::vector<Cover> covers = list_covers();
+  for (auto cover = covers.rbegin(); cover != covers.rend(); ++cover) {
+    if (replica.empty() || cover->replica == replica) remove_cover(*cover);
   }
-  report_info("{} is no longer covered", cover.folder.string());
 }
 
 Covers::~Covers() try {

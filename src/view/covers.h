@@ -22,7 +22,8 @@ struct Cover {
 std::vector<Cover> list_covers();
 // Whether the process that mounted its view is still there.
 bool is_served(const Cover& cover);
-void remove_cover(const Cover& cover);
+// That replica's, or all if the name is empty.
+void remove_covers(const std::string& replica);
 
 class Covers {
  public:

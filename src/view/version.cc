@@ -10,7 +10,7 @@ namespace understudy::view {
 
 Version::Version(const Vouched& vouched, const Path& top)
     : snapshot_(vouched.snapshot), files_(snapshot_->files()), ways_{{volume::kRootInode, {}}} {
-  for (const Path& folder : outermost(vouched.data)) add_data_folder(folder, vouched.above);
+  for (const Path folder : vouched.data) add_data_folder(folder, vouched.above);
   for (const Path& name : tidy(top).relative_path()) {
     const int64_t next = lookup(top_, name.native());
     if (next < 0 || !S_ISDIR(files_.attributes(next).mode)) {

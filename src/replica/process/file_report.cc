@@ -69,7 +69,7 @@ std::vector<std::string> FileReport::data_folders(const Process& process) const 
 
 json describe_folders(const std::vector<std::string>& data) {
   json above = json::object();
-  for (const Path& folder : outermost(data)) {
+  for (const Path folder : data) {
     for (Path inner = folder; inner.has_relative_path(); inner = inner.parent_path()) {
       const struct stat status = inspect(inner.parent_path());
       json& known = above[inner.parent_path()];

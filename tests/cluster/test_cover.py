@@ -1,0 +1,199 @@
+"""The package's view over the data folders, run by its unit's own command. As under systemd, each
+replica has a mount namespace of its own, which follows the host's."""
+
+import os
+import re
+import shutil
+import signal
+import time
+
+import pytest
+from evaluator import EVALUATOR
+from harness.lab import ROOT, UNDERSTUDY, wait_for
+from operating import editing, wait_protected
+from viewing import error_of, inside, mount_types, needs_fuse, serve, wait_for_text
+
+pytestmark = needs_fuse
+
+UNITS = ROOT / "packaging/systemd"
+GUARD = ["fuse.understudy-guard"]
+VIEW = [*GUARD, "fuse.understudy"]
+
+
+class Host:
+    """Replica a's machine. The lab's machines share one file system, so the others see it too."""
+
+    def __init__(self, lab, folder):
+        self.lab = lab
+        self.folder = folder
+        self.replicas = {}
+        lab.stop(*(each.name for each in lab.machines() if each.kind == "replica"))
+        lab.run("sh", "-ec", "mount -t tmpfs run /run; mount --make-rshared /")
+
+    def run_unit(self, unit, name, *wrapper, options=()):
+        text = (UNITS / f"understudy-{unit}@.service.in").read_text()
+        [command] = re.findall(r"^ExecStart=(.*)", text, re.MULTILINE)
+        for packaged, own in {"@program@": UNDERSTUDY, "/var/lib/understudy": self.folder,
+                              "/etc/understudy/understudy.toml": self.lab.config}.items():
+            command = command.replace(packaged, str(own))
+        [allowed] = re.findall(r"^CapabilityBoundingSet=(.*)", text, re.MULTILINE)
+        bounds = ",".join(["-all", *allowed.lower().replace("cap_", "+").split()])
+        with open(self.lab.folder / f"{unit}-{name}.log", "a") as log:
+            return self.lab.spawn(*wrapper, "setpriv", f"--bounding-set={bounds}",
+                                  *command.replace("%i", name).split(), *options, on=name,
+                                  stderr=log)
+
+    def start_replicas(self, names="abc"):
+        for name in names:
+            (self.folder / name).mkdir(parents=True, exist_ok=True)
+            self.replicas[name] = self.run_unit("replica", name, "unshare", "--mount",
+                                                "--propagation=slave")
+
+    def stop_replicas(self):
+        for replica in self.replicas.values():
+            replica.kill()
+            replica.wait()
+
+    def start_cover(self, name="a"):
+        return self.run_unit("cover", name, options=["--max-age", 2])
+
+    def wait_for_mounts(self, folder, types):
+        wait_for(lambda: mount_types(self.lab, folder) == types, f"{types} on {folder}")
+
+    def doctor(self, name="a"):
+        return self.lab.understudy("doctor", "--name", name, "--state", self.folder,
+                                   check=False).stdout
+
+
+@pytest.fixture
+def start_host(start_lab, tmp_path):
+    return lambda **options: Host(start_lab(EVALUATOR, **options), tmp_path / "state")
+
+
+def test_the_stale_files_never_show_until_a_restore(start_host, data):
+    assert "Wants=understudy-cover@%i.service" in (
+        UNITS / "understudy-replica@.service.in").read_text()
+    (data / "note").write_text("imported")
+    host = start_host(data=[data])
+    lab, note = host.lab, inside(host.lab, data / "note")
+    cover = host.start_cover()
+    host.start_replicas()
+    assert f"{data} is not covered" in host.doctor()
+    lab.understudy("init")
+    serve(lab, "open('note', 'w').write('current')")
+    wait_for_text(note, "current")
+    assert error_of(lambda: note.write_text("edit")) == error_of(note.unlink) == "EROFS"
+    assert f"{data} shows the group's files" in host.doctor()
+
+    for ending in (signal.SIGKILL, signal.SIGTERM):
+        cover.send_signal(ending)
+        cover.wait()
+        assert error_of(note.read_text) == error_of(lambda: os.listdir(note.parent)) == "ENOTCONN"
+        assert "shows nothing" in host.doctor()
+        if ending == signal.SIGTERM:
+            assert note.parent.is_dir()  # systemd must be able to tell, if it is /home.
+            lab.understudy("restart")
+            assert serve(lab, "open('note').read()") == "current"
+        cover = host.start_cover()
+        while error_of(note.read_text):
+            assert cover.poll() is None
+        assert note.read_text() == "current"
+    assert mount_types(lab, data) == VIEW
+
+    # A boot, while the group is down.
+    host.stop_replicas()
+    cover.kill()
+    lab.run(UNDERSTUDY, "cover", "--remove")
+    assert note.read_text() == "imported"
+    assert not os.listdir(inside(lab, "/run/understudy/originals"))
+    host.start_cover()
+    host.wait_for_mounts(data, VIEW)
+    assert error_of(note.read_text) == "EIO"
+    host.start_replicas()
+    wait_for_text(note, "current")
+
+    host.stop_replicas()
+    shutil.rmtree(host.folder)
+    host.wait_for_mounts(data, [])
+    lab.run("sh", "-ec", f"rm -r {data}; mkdir {data}; printf restored > {data}/note")
+    host.start_replicas()
+    lab.understudy("init")
+    host.wait_for_mounts(data, VIEW)
+    assert note.read_text() == serve(lab, "open('note').read()") == "restored"
+
+
+def test_covers_follow_the_folders_that_the_server_has(start_host, data, tmp_path):
+    dropped, added, full, link = (tmp_path / name for name in ("dropped", "added", "full", "link"))
+    for folder in (data, dropped, full, tmp_path / "target"):
+        folder.mkdir(exist_ok=True)
+        (folder / "note").write_text("host's")
+    link.symlink_to("target")
+    host = start_host(data=[data])
+    lab = host.lab
+
+    def configure(*folders):
+        with editing(lab) as config:
+            config["group"][0]["data"] = [str(each) for each in (data, *folders)]
+
+    configure(dropped, link)
+    host.start_cover()
+    host.start_replicas()
+    lab.understudy("init")
+    for folder in (data, dropped, link):
+        serve(lab, f"open('{folder}/note', 'w').write('current')")
+        wait_for_text(inside(lab, folder / "note"), "current")
+
+    configure(added)
+    time.sleep(1)
+    assert mount_types(lab, dropped) == VIEW and mount_types(lab, added) == []
+    lab.understudy("restart")
+    assert serve(lab, f"open('{dropped}/note').read()") == "host's"
+    host.wait_for_mounts(dropped, [])
+    serve(lab, f"open('{added}/note', 'w').write('new')")
+    wait_for_text(inside(lab, added / "note"), "new")
+
+    configure(added, full)
+    assert lab.understudy("restart", "--timeout", 2, check=False).returncode == 1
+    assert "has files that `init` did not import" in lab.logs(1000)
+    assert inside(lab, full / "note").read_text() == "host's"
+    assert inside(lab, added / "note").read_text() == "new"
+
+
+def test_a_folder_that_two_groups_have_on_one_host_shows_neither(start_host, data):
+    (data / "note").write_text("imported")
+    host = start_host(data=[data], groups=2)
+    lab = host.lab
+    with editing(lab) as config:
+        first, second = (group["replicas"][0] for group in config["group"])
+        address, port = first["address"].split(":")
+        second["address"] = f"{address}:{int(port) + 1}"
+    spawn = lab.spawn
+    lab.spawn = lambda *words, on="client", **options: spawn(*words, on=on.replace("a2", "a1"),
+                                                             **options)
+    host.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+    for name in ("a1", "a2"):
+        host.start_cover(name)
+    lab.understudy("init", "--group", "group1")
+    host.wait_for_mounts(data, GUARD)
+    assert error_of(inside(lab, data / "note").read_text) == "ENOTCONN"
+    assert "both have files at" in host.doctor("a1")
+    lab.run("kill", "-HUP", lab.machine("g1").pid)
+    lab.understudy("init", "--group", "group2")
+    wait_protected(lab)
+    lab.understudy("export", data.parent / "out", "--group", "group2")
+    assert (data.parent / f"out{data}/note").read_text() == "imported"
+    assert mount_types(lab, data) == GUARD
+
+
+def test_a_users_symbolic_link_cannot_lead_a_cover_elsewhere(start_host, tmp_path):
+    (tmp_path / "target").mkdir()
+    (tmp_path / "link").symlink_to("target")
+    os.lchown(tmp_path / "link", 65534, 65534)
+    host = start_host(data=[tmp_path / "target"])
+    with editing(host.lab) as config:
+        config["group"][0]["data"] = [str(tmp_path / "link")]
+    host.start_cover()
+    host.start_replicas()
+    host.lab.understudy("init")
+    wait_for(lambda: "is not root's" in host.lab.logs(), "the refusal")
+    assert mount_types(host.lab, tmp_path / "target") == []

@@ -56,7 +56,7 @@ Ref<Mapping> Mapping::of(Node& node) {
 int Mapping::descriptor() {
   if (is_paged_) return PagedContent::descriptor();
   if (!whole_) {
-    whole_ = make_memory(size_);
+    whole_ = make_memory();
     Bytes chunk(std::min(kChunkSize, size_));
     for (uint64_t offset = 0; offset < size_; offset += kChunkSize) {
       write_at(whole_.get(), ByteView(chunk).first(read(offset, chunk)), offset);

@@ -8,7 +8,6 @@
 #include "base/files.h"
 #include "runtime/carrier/page_map.h"
 #include "runtime/host/host.h"
-#include "volume/inode.h"
 
 namespace understudy::runtime {
 namespace {
@@ -39,10 +38,6 @@ AddressRange overlap(AddressRange one, AddressRange other) {
 MutableBytes scratch(AddressRange part) {
   static std::array<uint8_t, kChunkSize> bytes;
   return MutableBytes(bytes).subspan(part.start % kChunkSize, part.size());
-}
-
-void resize(const Fd& memory, uint64_t size) {
-  must(ftruncate(memory.get(), size), "cannot size the memory for a mapped file");
 }
 
 // This takes them from every process, but for its private copies.
@@ -91,23 +86,20 @@ PagedContent::~PagedContent() {
   cache().chunks -= chunks_.size();
 }
 
-Fd PagedContent::make_memory(uint64_t size) {
-  Fd memory(must(memfd_create("mapping", MFD_CLOEXEC), "cannot make memory for a mapped file"));
-  resize(memory, size);
-  return memory;
+Fd PagedContent::make_memory() {
+  return Fd(must(memfd_create("mapping", MFD_CLOEXEC), "cannot make memory for a mapped file"));
 }
 
-// It never shrinks. That would take private copies of its pages from a checkpoint's frozen fork
-// too.
+// It grows as pages come in; a touch beyond its end faults like any other. It must never shrink,
+// which would take private copies of its pages from a checkpoint's frozen fork too.
 int PagedContent::descriptor() {
-  if (!memory_) memory_ = make_memory(volume::kLargestFile);
+  if (!memory_) memory_ = make_memory();
   return memory_.get();
 }
 
 void PagedContent::adopt(Fd memory) {
   memory_ = std::move(memory);
-  resize(memory_, volume::kLargestFile);
-  free_pages(memory_, {0, volume::kLargestFile});
+  free_pages(memory_, {0, page_ceiling(size() + 1)});
 }
 
 void PagedContent::make_room() {

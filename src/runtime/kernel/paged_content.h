@@ -48,8 +48,8 @@ class PagedContent : public Content {
   bool was_mapped_privately = false;  // In this run of the runtime. It only saves a search.
 
  protected:
-  static Fd make_memory(uint64_t size);
-  // Empties memory that is mapped already, and pages the file there.
+  static Fd make_memory();
+  // Empties a whole copy that is mapped already, and pages the file there.
   void adopt(Fd memory);
 
   // Whole pages, as they were last written back.

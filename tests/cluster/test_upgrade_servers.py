@@ -115,10 +115,16 @@ def test_a_server_that_spins_can_be_killed(start_lab, data):
     assert ask(lab, "os.listdir()") == "['kept']"
 
 
-def test_a_server_behind_a_shell_is_not_killed_silently(start_lab, data):
-    lab = start_old_group(start_lab, ["sh", "-c", 'python3 -c "$0"; true', SOURCE], data=[data])
+def test_a_server_behind_a_shell_is_not_killed_silently(start_lab, data, tmp_path):
+    script = tmp_path / "start-server"
+    script.write_text('#!/bin/sh\n/usr/bin/python3 -c "$1"\ntrue\n')
+    script.chmod(0o755)
+    lab = start_old_group(start_lab, [script, SOURCE], data=[data])
     ask(lab, "os.mkdir('kept')")
     end_old_group(lab)
+    with editing(lab) as config:
+        config["group"][0] |= {"command": [script.name, SOURCE],
+                               "environment": {"PATH": str(tmp_path)}}
     assert all("started by a script" in said for said in upgrade(lab, code=1))
     assert all("were killed with it" in said for said in upgrade(lab, "--kill"))
     serve(lab)

@@ -42,12 +42,15 @@ bool is_disputed(const Json& replica) {
   return text(replica, "why").find("restart --force") != std::string::npos;
 }
 
-bool is_script(const config::Server& server) {
-  const Path program = server.command.at(0);
-  std::string start(2, '\0');
+// A program that this host cannot show may be one too.
+bool may_be_script(const config::Group& group) try {
+  const Path program = config::resolve_server(group).command.at(0);
+  std::string start = "#!";
   std::ifstream(program).read(start.data(), 2);
   return start == "#!" || program.filename() == "sh" || program.filename() == "bash" ||
          program.filename() == "dash";
+} catch (const Error&) {
+  return true;
 }
 
 // The old runtime has a child for each of the server's processes.
@@ -151,9 +154,10 @@ std::string WindDown::settle_dispute(const Json& primary) {
 // The old runtime signals only the first process, and kills the rest when that one ends. It does
 // not tell whether the signal will be passed on, but a shell does so only if it is told to.
 void WindDown::check_signal_reaches_server(const Json& replicas) const {
-  if (!is_script(member_.group.server) || count_processes(replicas.at(member_.slot)) < 2) return;
+  if (!may_be_script(member_.group) || count_processes(replicas.at(member_.slot)) < 2) return;
   throw Error(
-      "the server is started by a script, and the old release can signal only the first of its "
+      "the server seems to be started by a script, and the old release can signal only the first "
+      "of its "
       "processes: any others are killed when that ends. If the script uses `exec` or passes SIG{} "
       "on, or the server holds nothing unsaved, add --kill on all three. Otherwise first run the "
       "old release again, and have the server save by a command of its own",

@@ -22,8 +22,8 @@ blocks. The padding is inside the body: outside, an older release would call the
 replace it, instead of naming its version.
 
 **EIO is not the only answer.** The log uses direct reads, and those pass on the block layer's own
-code, which for a bad medium is ENODATA. That is from our knowledge of Linux, and was not seen on a
-failing disk: all tests inject the error.
+code, which for a bad medium is ENODATA. That is from the kernel's `blk_errors` table, and was not
+seen on a failing disk: all tests inject the error.
 
 **A claims file is replaced**, not just skipped. Its record's number is used again, so a sector that
 became readable later could have passed for the newer record.

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import struct
 import subprocess
 import tempfile
 from pathlib import Path
@@ -65,6 +66,27 @@ def test_an_image_brings_everything_back(start_lab, data, tmp_path):
     subprocess.run([UNDERSTUDY, "export", tmp_path / "one", "--state", image, "--path",
                     data / "plain"], check=True)
     assert (tmp_path / "one" / data.relative_to("/") / "plain").read_text() == "precious"
+
+
+def test_a_deep_tree_comes_back_with_nothing_from_the_target(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=data)
+    descend = "[(os.makedirs('d' * 200, exist_ok=True), os.chdir('d' * 200)) for _ in range(25)]"
+    look = "os.stat('payroll').st_mode, os.listxattr('payroll'), os.stat('.').st_mode"
+    before = ask(lab, descend, "open('payroll', 'w').close(), os.chmod('payroll', 0o640)", look)
+    backups = tmp_path / "backups"
+    backups.mkdir()
+    backups.chmod(0o2755)
+    nobody_reads = struct.pack("<I" + "HHi" * 5, 2, 1, 7, -1, 2, 5, 65534, 4, 5, -1, 16, 5, -1,
+                               32, 0, -1)
+    os.setxattr(backups, "system.posix_acl_default", nobody_reads)
+    lab.understudy("export", backups)
+    assert os.listxattr(backups / data.parts[1]) == []
+    data.rmdir()
+    (backups / data.relative_to("/")).rename(data)
+    start_empty_and_unprivileged(lab)
+    lab.understudy("init")
+    wait_protected(lab)
+    assert ask(lab, descend, look) == before
 
 
 def test_ext4_loses_only_what_it_cannot_hold(start_lab, data, tmp_path):

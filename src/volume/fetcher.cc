@@ -134,7 +134,7 @@ void Fetcher::give_up_on(ReplicaSlot replica, const Error& error) {
 
 void Fetcher::hang_up(ReplicaSlot replica) {
   sources_.hang_up(replica);
-  in_flight_.at(replica).clear();
+  if (!std::exchange(in_flight_.at(replica), {}).empty()) ++setbacks_;
   std::erase_if(awaited_, [&](const auto& each) { return each.second == replica; });
 }
 

@@ -57,6 +57,8 @@ class Fetcher {
   // Unreachable if that cannot be known.
   void read(const Origin& origin, const Located& block, MutableBytes into);
 
+  // Moves whenever blocks that were on their way are given up.
+  uint64_t setbacks() const { return setbacks_; }
   uint64_t bytes_fetched() const { return bytes_fetched_; }
 
  private:
@@ -87,6 +89,7 @@ class Fetcher {
   std::unordered_map<Key, ReplicaSlot, KeyHash> awaited_;
   std::unordered_map<Key, Bytes, KeyHash> cache_;
   std::deque<Key> arrivals_;
+  std::atomic<uint64_t> setbacks_ = 0;
   std::atomic<uint64_t> bytes_fetched_ = 0;
 };
 

@@ -76,10 +76,10 @@ void Snapshot::notice_opening(Inode file) {
 
 void Snapshot::read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) {
   ++reads_;
-  if (first.height == 0) read_ahead(first, run.size());
   if (first.height == 1 && first.block > 0) read_index_ahead(first);
   for (size_t i = 0; i < run.size(); ++i) {
     const Located block{kFiles, {first.object, first.block + i, first.height}, run[i]};
+    if (first.height == 0) read_ahead(block.place, run.size() - i);
     fetcher_.read(origin_, block, block_of(into, i));
   }
 }
@@ -89,10 +89,12 @@ void Snapshot::fail(Address) const {
 }
 
 void Snapshot::read_ahead(const Place& first, uint64_t count) {
-  if (streams_.size() > kMostStreams) streams_.clear();
+  const uint64_t setbacks = fetcher_.setbacks();
+  if (std::exchange(setbacks_, setbacks) != setbacks || streams_.size() > kMostStreams)
+    streams_.clear();
   Stream& stream = streams_[first.object];
   // The kernel's own reading ahead may arrive a little out of order.
-  if (stream.window == 0 || first.block + stream.window < stream.next ||
+  if (stream.window == 0 || first.block + count + stream.window < stream.next ||
       first.block > stream.wanted_to) {
     stream = {.wanted_to = first.block, .window = kFirstWindow};
   }

@@ -50,6 +50,7 @@ class Snapshot : private BlockSource {
   Store store_;
   FileSystem files_;
   std::map<Object, Stream> streams_;
+  uint64_t setbacks_ = 0;
   std::map<uint64_t, int> openings_;  // By neighbourhood.
 };
 

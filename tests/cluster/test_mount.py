@@ -4,6 +4,7 @@ import mmap
 import os
 import random
 import shutil
+import signal
 import stat
 import subprocess
 import tempfile
@@ -244,20 +245,31 @@ def test_export_of_one_file_fetches_little_more(start, work):
     assert bytes_received(lab) - received < MIB
 
 
-def test_export_is_of_one_moment_despite_the_crash_of_its_source(start, work):
-    size = 24 * MIB
-    (work / "data/busy").write_bytes(bytes(size))
+@pytest.mark.parametrize("overwritten", [False, True])
+def test_export_is_of_one_moment_despite_the_crash_of_its_source(start, work, overwritten):
+    size = 48 * MIB
+    (work / "data/file").write_bytes(b"o" * size)
     (work / "data/small").touch()
-    lab = start(set=['log_size = "64MiB"'])
-    lab.shape(*lab.backups(), delay_ms=25)
-    with rewriting(lab, "busy", size):
-        export = lab.spawn(UNDERSTUDY, "export", "--config", lab.config, work / "out", on="router")
-        source = source_of(lab, export)
-        assert export.poll() is None
-        lab.crash(source)
-        assert export.wait(90) == 0
-    busy = (work / f"out{work}/data/busy").read_bytes()
-    assert busy == busy[:1] * size
+    lab = start()
+    lab.shape("client", delay_ms=25)
+    export = lab.spawn(UNDERSTUDY, "export", "--config", lab.config, work / "out",
+                       stderr=subprocess.PIPE, text=True)
+
+    def written():
+        return sum(each.stat().st_blocks * 512 for each in (work / "out").rglob("file*"))
+
+    wait_for(lambda: written() > MIB, "the export to begin")
+    export.send_signal(signal.SIGSTOP)
+    assert written() < size / 2
+    source = source_of(lab, export, on="client")
+    lab.crash(source)
+    if overwritten:
+        serve(lab, f"open('file', 'r+').write('n' * {size})")
+        cut(lab, work, *set("abc") - {source})
+    export.send_signal(signal.SIGCONT)
+    complaints = export.communicate(timeout=90)[1]
+    assert export.returncode == 0 and ("beginning again" in complaints) == overwritten
+    assert (work / f"out{work}/data/file").read_bytes() == (b"n" if overwritten else b"o") * size
 
 
 @needs_fuse

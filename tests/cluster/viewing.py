@@ -62,10 +62,10 @@ def bytes_received(lab):
     return int(values[names.index("InOctets")])
 
 
-def source_of(lab, process):
+def source_of(lab, process, on="router"):
     """The replica that the command has received most from."""
     def find():
-        lines = lab.run("ss", "-tinpOH", on="router").stdout.splitlines()
+        lines = lab.run("ss", "-tinpOH", on=on).stdout.splitlines()
         links = [(int(line.split("bytes_received:")[1].split()[0]), line.split()[4].split(":")[0])
                  for line in lines if f"pid={process.pid}," in line and "bytes_received:" in line]
         return [each.name for each in lab.machines()

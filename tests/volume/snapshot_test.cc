@@ -112,6 +112,21 @@ TEST(Snapshot, FetchesLittleMoreThanIsReadAndSeldomWaits) {
   EXPECT_LT(group.fetcher.bytes_fetched(), 34 * kMiB);
 }
 
+TEST(Snapshot, ReadsAheadAgainAfterLosingItsSource) {
+  Replica replica(1);
+  const Inode file = add_random_file(replica, 16 * kMiB);
+  Group group;
+  group.sources[0].emplace(replica.disk);
+  group.sources[1].emplace(replica.disk);
+  Snapshot snapshot(group.fetcher, group.fetcher.hold_latest(0, {}));
+  Bytes half(8 * kMiB);
+  snapshot.files().read(file, 0, half);
+  group.sources[0].reset();
+  group.round_trips = 0;
+  snapshot.files().read(file, half.size(), half);
+  EXPECT_LE(group.round_trips, 12);
+}
+
 TEST(Snapshot, OutlastsCommitsWhileItIsHeldAndThenFails) {
   Replica replica(1);
   const Inode file = add_random_file(replica, 4 * kMiB);

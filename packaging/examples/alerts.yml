@@ -69,6 +69,12 @@ groups:
         annotations:
           summary: "The server of {{ $labels.group }} uses nearly all that its machines can spare."
 
+      - alert: UnderstudyKilledAProcess
+        expr: max by (group) (increase(understudy_server_kills_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} killed a process of its server. Run `understudy status`."
+
       - alert: UnderstudyDiskDamaged
         expr: >
           understudy_replica_damaged_blocks > 0

@@ -150,6 +150,10 @@ std::optional<Kill> Coroner::judge_replays(Instant now) const {
   if (inquest.passed >= death.at.entry || death.at.entry > context_.node.last().index + 1) {
     return std::nullopt;
   }
+  // Some parent replaces each victim with another, and output leaves in between.
+  if (context_.keeper.survey().kills_in_a_row() >= kMostKillsOfProcesses) {
+    death.process = kWholeServer;
+  }
   std::optional<Kill> kill = next_kill(death, settled, tried);
   if (kill) kill->why = testimony(inquest.stuck, death, death.restoring ? "a restore" : "it");
   return kill;

@@ -35,11 +35,12 @@ const runtime::Kill* LogSurvey::read(const log::Base& base, const runtime::Entry
   const Index index = base.position.index;
   INVARIANT(index == end_.position.index + 1);
   end_ = base;
+  time_ = std::max(time_, entry.monotonic_time);
   for (const runtime::Control& control : entry.controls) {
     std::visit(Overloaded{
                    [&](const runtime::Start&) { ++starts_; },
                    [&](const runtime::Abandon& abandon) { abandons_[index] = abandon; },
-                   [&](const runtime::Kill& kill) { kills_.push_back(kill); },
+                   [&](const runtime::Kill& kill) { add(kill); },
                    [&](const runtime::LoggedDigest& logged) {
                      vouched_ = std::max(vouched_, logged.value.index);
                    },
@@ -48,6 +49,12 @@ const runtime::Kill* LogSurvey::read(const log::Base& base, const runtime::Entry
                control);
   }
   return last_kill() == index ? &kills_.back() : nullptr;
+}
+
+void LogSurvey::add(const runtime::Kill& kill) {
+  kills_.push_back(kill);
+  in_a_row_ = kill.process == runtime::kWholeServer ? 0 : kills_in_a_row() + 1;
+  killed_at_ = time_;
 }
 
 void LogSurvey::start_from(const CheckpointNote& checkpoint) {

@@ -29,6 +29,8 @@ class LogSurvey {
   // The latest few, and all after the checkpoint, in the log's order.
   const std::vector<runtime::Kill>& kills() const { return kills_; }
   Index last_kill() const { return kills_.empty() ? 0 : kills_.back().until; }
+  // Kills of single processes, up to now, that have left the server no time to work.
+  size_t kills_in_a_row() const { return time_ - killed_at_ < kRespite ? in_a_row_ : 0; }
   // For that entry's Run.
   std::vector<runtime::Kill> kills_in(Index index) const;
   // Whether digests of that entry may stem from before a Kill, which none of them released.
@@ -37,12 +39,19 @@ class LogSurvey {
   bool needs_memory() const;
 
  private:
+  static constexpr Duration kRespite = 2s;
+
+  void add(const runtime::Kill& kill);
+
   Index checkpoint_ = 0;
   log::Base end_;
   Index vouched_ = 0;
   uint64_t starts_ = 0;
   std::map<Index, runtime::Abandon> abandons_;
   std::vector<runtime::Kill> kills_;
+  Duration time_{};  // Monotonic.
+  Duration killed_at_{};
+  size_t in_a_row_ = 0;
 };
 
 // An entry that opens an epoch has an empty payload.

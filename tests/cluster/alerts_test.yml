@@ -69,3 +69,14 @@ tests:
         exp_alerts:
           - exp_labels: {group: share, severity: warning}
             exp_annotations: {summary: "The server of share uses nearly all that its machines can spare."}
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_server_kills_total{group="share",replica="a"}', values: 0x9 1x80}
+    alert_rule_test:
+      - {alertname: UnderstudyKilledAProcess, eval_time: 5m, exp_alerts: []}
+      - alertname: UnderstudyKilledAProcess
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {group: share, severity: warning}
+            exp_annotations: {summary: "share killed a process of its server. Run `understudy status`."}
+      - {alertname: UnderstudyKilledAProcess, eval_time: 80m, exp_alerts: []}

@@ -104,6 +104,19 @@ def test_the_process_that_the_host_chose_is_killed(lab):
         assert_only_it_was_killed(lab, pid, bystander)
 
 
+def test_the_whole_server_is_killed_if_one_process_after_another_is_deadly(lab):
+    limit_data(lab, DATA_LIMIT)
+    with connect(lab) as bystander, connect(lab) as guilty:
+        evaluate(guilty, "write('answered')")
+        evaluate(guilty, "signal.signal(signal.SIGCHLD, signal.SIG_DFL)")
+        guilty.sendall(b"[os.wait() if os.fork() else reserve() for _ in range(1000)]\n")
+        assert has_ended(bystander)
+    wait_for(lambda: servers(lab, "starts") == [2, 2, 2], "the server to start again")
+    wait_protected(lab)
+    with connect(lab) as connection:
+        assert evaluate(connection, "open('answered').read()") == "answered"
+
+
 def test_redis_is_started_again_with_every_acknowledged_write(start_lab, data):
     lab = start_lab(redis(data, "--appendonly", "yes", "--proto-max-bulk-len", "4gb"))
 

@@ -6,6 +6,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from deadly import MIB, limit_data
 from harness.lab import wait_for
 from harness.recovery import wait_for_checkpoints
 from ordeal import Load, run_ordeal
@@ -54,6 +55,18 @@ def transferrer(session, account):
             COMMIT;""") == str(next(balances))
 
     return step
+
+
+def test_a_query_that_kills_runtimes_ends_as_under_the_oom_killer(lab):
+    session = Session(lab)
+    assert session.ask("CREATE TABLE kept AS SELECT 42 AS answer; SELECT 1;") == "1"
+    limit_data(lab, 900 * MIB)
+    assert session.ask("SELECT length(repeat('x', 1000000000));") == ""
+    # The postmaster lives on, sees the signal, and recovers by itself.
+    assert wait_for(lambda: Session(lab).ask("SELECT * FROM kept;"), "recovery") == "42"
+    lab.wait_ready()
+    assert {(each["server"]["starts"], each["server"]["kills"])
+            for each in lab.group()["replicas"]} == {(1, 1)}
 
 
 def test_open_transactions_cursors_and_locks_survive(lab):

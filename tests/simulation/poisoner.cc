@@ -2,6 +2,13 @@
 
 namespace understudy::simulation {
 
+namespace {
+
+// Eight Kills in a row rightly end the whole server, and each poison may take two.
+constexpr size_t kMostMildPoisons = 3;
+
+}  // namespace
+
 Poisoner::Poisoner(Cluster& cluster)
     : cluster_(cluster),
       random_(cluster.world.random),
@@ -11,6 +18,7 @@ Poisoner::Poisoner(Cluster& cluster)
 void Poisoner::strike() {
   using enum Kind;
   if (!dealt_.empty() && kind_ == kTwoByCoincidence) return;
+  if (dealt_.size() == kMostMildPoisons && !ends_the_server()) return;
   cluster_.world.count("poisoned connection");
   Poison poison{.port = cluster_.clients.open_eager(),
                 .offset = random_.below(10 * kEagerRequest),

@@ -1,7 +1,6 @@
 #include "replica/coroner.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/codec.h"
 #include "replica/output_gate.h"
@@ -237,8 +236,8 @@ std::string Coroner::obstacle(Instant now) const {
 std::optional<Slot> Coroner::force(Instant now) {
   const Inquest inquest = hold_inquest(now);
   const Death own = context_.keeper.deaths().stuck().value();
-  for (const Witness& witness : inquest.stuck | std::views::reverse) {
-    if (witness.death.at.entry > own.at.entry) return witness.slot;
+  if (!inquest.stuck.empty() && inquest.stuck.back().death.at.entry > own.at.entry) {
+    return inquest.stuck.back().slot;
   }
   const Index entry = std::min(own.at.entry, context_.node.last().index + 1);
   propose({.from = {entry, 0},

@@ -36,6 +36,7 @@ def confine():
 @pytest.mark.parametrize("step", [2 * MIB, 400 * MIB])
 def test_redis_outgrows_its_machines(confine, start_lab, data, step):
     lab = start_lab(redis(data, "--appendonly", "yes", "--enable-debug-command", "yes"),
+                    timeout=200,
                     set=['memory_limit="4GiB"'])  # Or Redis would be refused the memory in time.
     for name in "abc":
         confine(lab, name, 200 * MIB)

@@ -1,0 +1,65 @@
+# How does the group get past an entry that kills every runtime?
+
+**Problem.** In 0.2.0, one request that made a server map 70,000 pages kept all three replicas down for
+good. The entry was in the log, so each replay died again, and so did `restart --force` and
+`export --state`. An OOM kill, a refused `fork` and a fault in the runtime take the same path. Counting
+resources makes this rare, but no count covers every cause.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Skip the entry, or drop the guilty connection's bytes | An entry holds every client's input, and TCP has acknowledged it. The cause may be a timer, or an earlier request |
+| Let the runtime outlive a killed carrier, and log the death afterwards | The carrier dies at another instruction on each replica, perhaps holding the heap's lock. It is no help for a fault in the runtime |
+| Reuse `Abandon` | It ends the whole server, needs a primary with a running copy, and races the runtime for its count of calls |
+| Go back to the checkpoint's files | It loses acknowledged writes. It is kept as the operator's last resort |
+| **A `Kill` that reaches back to a point after the last output** | Chosen. The others were rejected on paper, and not built |
+
+## The decision
+
+- **Where.** A point is an entry and a count of calls and returns, which the runtime leaves in shared
+  memory at the cost of three stores. So what the process did earlier in that entry stays.
+- **Safety is one comparison.** The point lies after the last digest on which output may have left.
+  The leader knows that without a server: from the logged digests, the gateways' stamps and the claims
+  in its votes, by the same rule as the output gate. It stops its own copy before it proposes, and a
+  later primary releases nothing before the end of the log it inherits. Claims between the point and the
+  `Kill` are then void. They also stood for earlier output, so the `Kill`'s entry logs those digests.
+- **No race with the runtime.** A `Kill` travels with each `Run` that it concerns. A replica that learns of
+  it late starts again, even if its runtime had not got there. That can cost a restore, and needs no proof.
+- **Learning of it in time.** Reading the whole log before every start would double each recovery's
+  reads. So a replica reads ahead only after a death, and all cut a checkpoint just after a `Kill`. A
+  power loss within that moment costs one more death.
+- **Evidence.** Two replicas, each with two lives that got no further. A replica that gets past vetoes it,
+  and the others copy its checkpoint, which they formerly did only when far behind.
+- **Questions to the host** get new numbers after a `Kill`. The log may hold answers to what the server
+  asked when it lived on, and the same number could now stand for another file.
+
+## What the simulator changed
+
+| Seen | Change |
+|---|---|
+| 2 of 600 seeds: a runtime killed while idle never "got past", since a stalled group logs nothing, and `restart --force` was ignored | A death with no entry to run is passed on catching up |
+| Two replicas that could not restore took turns at copying, so they were never witnesses at once | A copy no longer resets the count |
+| 2 of 6,000: an unrelated kill was a witness's last death, and the whole server died for it | Two deaths must blame the same process, or there must be three |
+| 1 of 6,000: after the whole server was killed, slow replicas cut only once it had grown again, and never managed a checkpoint | The cut is made exactly at the `Kill`, even in a replay, once |
+
+Two more came from thinking through a server that grows slowly. Each replay dies at a slightly different
+entry. My first rule wanted a repeated death after the last output. But a life that gets that far serves
+clients, moves the last output on and sets a new record, so the rule would never fire. The `Kill` is now
+logged ahead of that lucky life. And a replay held up to 128 MiB of waiting entries, so it had less memory
+than the run that it had to match; after a death it holds 2 MiB.
+
+I also expected that killing one process at a time always ends. A parent that replaces each victim
+lets output leave in between, so each death looked like a first one. Eight in quick succession now end the
+server.
+
+## What it cannot do
+
+If no replica can reach the last output, there is no right answer to give. The simulator shows how
+close a creeping OOM is to that. With a limit drawn anew for each life, every seed recovers. When each of
+several deadly clients drew its own, 6 of 5,000 were still waiting for luck after 90 s. Memory held in
+reserve and freed for a replay would widen the margin, at a cost to every group; it was not built.
+
+A checkpoint that no replica can restore is the same case. The log after it is input, which only the
+server's memory can turn into files. So the group acts earlier where it can: while one copy still runs,
+it kills the largest process, and the next checkpoint is small.

@@ -28,7 +28,7 @@ uint64_t processes_for(uint64_t tasks) {
 
 // Half of the memory is for the pages that are copied while a checkpoint is written.
 HostRoom HostRoom::of(const HostResources& host, const runtime::ServerUse& use) {
-  const uint64_t memory = std::min(host.memory, use.memory + host.free_memory);
+  const uint64_t memory = std::min(host.memory, use.memory.used + host.free_memory);
   return {.most = {.mappings = beyond(host.mappings, runtime::kReservedMappings),
                    .processes = std::min({runtime::kMostProcesses, processes_for(host.tasks),
                                           host.descriptors / kDescriptorsPerProcess}),

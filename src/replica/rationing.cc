@@ -36,8 +36,12 @@ HostLimits what_all_allow(const HostRooms& rooms) {
   return least.value();
 }
 
+uint64_t distance(uint64_t one, uint64_t other) {
+  return std::max(one, other) - std::min(one, other);
+}
+
 uint64_t steadied(uint64_t now, uint64_t logged) {
-  return std::max(now, logged) - std::min(now, logged) <= now / kNoticedShare ? logged : now;
+  return distance(now, logged) <= now / kNoticedShare ? logged : now;
 }
 
 }  // namespace
@@ -49,7 +53,7 @@ void Rationing::add_controls(const HostRooms& rooms, const runtime::ServerUse& u
         return std::holds_alternative<runtime::Start>(control);
       })) {
     measured_after_ = index;
-    logged_untouched_ = 0;
+    logged_memory_.emplace();
   }
 
   HostLimits limits = what_all_allow(rooms);
@@ -63,18 +67,18 @@ void Rationing::add_controls(const HostRooms& rooms, const runtime::ServerUse& u
 
   if (use.entry < measured_after_) return;
   const uint64_t unnoticed = std::min(limits.memory / kNoticedShare, kMostUnnoticedMemory);
-  if (logged_untouched_ &&
-      static_cast<uint64_t>(std::abs(use.untouched_memory - *logged_untouched_)) < unnoticed) {
+  if (logged_memory_ && distance(use.memory.used, logged_memory_->used) < unnoticed &&
+      distance(use.memory.mapped, logged_memory_->mapped) < unnoticed) {
     return;
   }
-  logged_untouched_ = use.untouched_memory;
-  controls.emplace_back(runtime::UntouchedMemory{use.untouched_memory});
+  logged_memory_ = use.memory;
+  controls.emplace_back(use.memory);
 }
 
 std::optional<runtime::OutOfMemory> Rationing::choose_victim(const HostRooms& rooms,
                                                              const runtime::ServerUse& use) {
   if (use.entry < measured_after_ || use.largest_process == 0 ||
-      use.memory <= what_two_have(rooms, &HostRoom::fatal_memory)) {
+      use.memory.used <= what_two_have(rooms, &HostRoom::fatal_memory)) {
     return std::nullopt;
   }
   measured_after_ = kUnproposed;

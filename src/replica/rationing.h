@@ -26,7 +26,7 @@ class Rationing {
   static constexpr Index kUnproposed = UINT64_MAX;
 
   std::optional<runtime::HostLimits> logged_;
-  std::optional<int64_t> logged_untouched_;
+  std::optional<runtime::MeasuredMemory> logged_memory_;
   // A measurement from before this entry describes processes that have since been ended.
   Index measured_after_ = 1;
 };

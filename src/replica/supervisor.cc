@@ -98,7 +98,7 @@ HostRooms Supervisor::host_rooms() const {
 
 void Supervisor::kill_if_out_of_memory() {
   const runtime::ServerUse use = context_.environment.server_use();
-  if (use.memory <= use.limits.memory || use.entry < last_start_) return;
+  if (use.memory.used <= use.limits.memory || use.entry < last_start_) return;
   const std::optional<runtime::OutOfMemory> victim = rationing_.choose_victim(host_rooms(), use);
   if (!victim) return;
   controls_.emplace_back(*victim);
@@ -106,7 +106,7 @@ void Supervisor::kill_if_out_of_memory() {
       Severity::kError,
       fmt::format("out of memory: the server uses {} MiB, nearly all that two machines have for "
                   "it; killing its largest process, {}",
-                  use.memory / kMiB, victim->process));
+                  use.memory.used / kMiB, victim->process));
 }
 
 void Supervisor::start(ServerSpec server, runtime::CpuProfile cpu, Instant now) {

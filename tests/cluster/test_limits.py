@@ -108,12 +108,12 @@ def test_the_default_memory_limit_bounds_what_all_processes_touch(start_lab, mac
     lab = start_lab(EVALUATOR, program=machines.program)
     ask = session(lab)
     assert ask("os.sysconf('SC_PHYS_PAGES') * 4096") == 400 * MIB
-    assert ask("until_refused(lambda: (reserve(200), time.sleep(0.3)), 5)") == ("never", 5)
+    assert ask("until_refused(lambda: (reserve(300), time.sleep(0.1)), 20)") == ("never", 20)
     ask("[in_child(lambda: (reserve(100), touch(kept[-1]))) for _ in range(2)], time.sleep(1)")
     assert_no_runtime_died(lab)
     lab.crash()
     error, count = ask("until_refused(lambda: (reserve(20), touch(kept[-1])), 30)")
-    assert error == "ENOMEM" and 2 <= count <= 10
+    assert error == "ENOMEM" and 2 <= count <= 12
 
 
 def test_a_memory_limit_that_is_set_counts_what_is_untouched(start_lab):
@@ -131,7 +131,7 @@ def test_a_process_that_touches_more_than_the_machines_have_is_killed_alone(star
         machines.set(name, mebibytes=512)
     lab = start_lab(EVALUATOR, program=machines.program)
     ask = session(lab)
-    assert ask("until_refused(lambda: (reserve(128), time.sleep(0.3)), 6)") == ("never", 6)
+    assert ask("until_refused(lambda: reserve(128), 6)") == ("never", 6)
     touch_all = "[touch(memory) for memory in kept], os._exit(0)"
     assert ask(f"os.waitpid(in_child(lambda: ({touch_all})), 0)[1]") == 9
     assert "out of memory: process" in lab.understudy("status", check=False).stdout

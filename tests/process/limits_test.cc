@@ -70,31 +70,42 @@ ServerUse measure(Rig& rig) {
 
 TEST(Limits, AMemoryLimitThatIsSetBoundsEachProcessTouchedOrNot) {
   Rig rig;
-  rig.settle({stepper({"reserve(100)", "reserve(200)"}, 256 * kMiB), UntouchedMemory{kGiB}});
+  rig.settle({stepper({"reserve(100)", "reserve(200)"}, 256 * kMiB)});
   take_steps(rig, 2);
   EXPECT_EQ(results(rig), "ok ENOMEM ");
   EXPECT_THAT(rig.notices, Contains(HasSubstr("memory_limit")));
 }
 
-TEST(Limits, UntouchedMemoryRaisesTheDefaultOnceItIsLoggedUntilTheNextStart) {
+TEST(Limits, TheDefaultGoesByWhatWasLastMeasuredUntilTheNextStart) {
   Rig rig;
-  const Start start = stepper(std::vector<std::string>(4, "reserve(200)"));
-  rig.settle({kSmallMachines, start});
+  const Start start = stepper(std::vector<std::string>(5, "reserve(5000)"));
+  rig.settle({HostLimits{.memory = 8 * kGiB}, start});
   take_steps(rig, 2);
-  rig.settle({UntouchedMemory{200 * kMiB}});
+  rig.settle({MeasuredMemory{.used = kGiB, .mapped = 5000 * kMiB}});
   rig.checkpoint();
   rig.restart();
   take_steps(rig, 2);
+  rig.settle({MeasuredMemory{.used = 8 * kGiB, .mapped = 20 * kGiB}});
+  take_steps(rig);
   rig.settle({start});
   take_steps(rig, 2);
-  EXPECT_EQ(results(rig), "ok ENOMEM ok ENOMEM ok ENOMEM ");
+  EXPECT_EQ(results(rig), "ok ENOMEM ok ENOMEM ENOMEM ok ENOMEM ");
+}
+
+TEST(Limits, ASmallMachineAllowsABurstButNoRequestBeyondItsSize) {
+  Rig rig;
+  const char* burst = "for _ in range(10): reserve(300)";
+  rig.settle({kSmallMachines, stepper({"reserve(600)", burst, burst})});
+  take_steps(rig, 3);
+  EXPECT_EQ(results(rig), "ENOMEM ok ENOMEM ");
 }
 
 TEST(Limits, TheDefaultBoundsAllProcessesTogetherButNotWhatTheyInherit) {
   Rig rig;
-  rig.settle({kSmallMachines, stepper({"reserve(100)", "[child() for _ in range(5)]",
-                                       "child(lambda: reserve(100, mmap.MAP_SHARED))",
-                                       "reserve(100)", "reserve(20)"})});
+  rig.settle(
+      {HostLimits{.memory = 8 * kGiB}, stepper({"reserve(3000)", "[child() for _ in range(5)]",
+                                                "child(lambda: reserve(3000, mmap.MAP_SHARED))",
+                                                "reserve(3000)", "reserve(2000)"})});
   take_steps(rig, 3);
   rig.checkpoint();
   rig.restart();
@@ -114,9 +125,9 @@ TEST(Limits, ObjectsAreRefusedWhenTheMachinesAreNearlyFull) {
                        "c(libc.timer_create(0, None, ctypes.byref(ctypes.c_long())))",
                        "c(libc.sigqueue(os.getpid(), signal.SIGRTMIN, 0))"})});
   take_steps(rig);
-  rig.settle({UntouchedMemory{-300 * int64_t{kMiB}}});
+  rig.settle({MeasuredMemory{.used = 300 * kMiB}});
   take_steps(rig);
-  rig.settle({UntouchedMemory{-400 * int64_t{kMiB}}});
+  rig.settle({MeasuredMemory{.used = 400 * kMiB}});
   take_steps(rig, 11);
   EXPECT_EQ(results(rig),
             "ok ok ENFILE ENFILE ENFILE ok ENOMEM ENOBUFS ENOMEM ENOLCK ENOMEM EAGAIN EAGAIN ");
@@ -145,10 +156,10 @@ TEST(Limits, UseIsMeasuredOnceWhereverItLies) {
                                        "for _ in range(32):\n kept.append(os.pipe());"
                                        "fcntl.fcntl(kept[-1][1], fcntl.F_SETPIPE_SZ, 1 << 20);"
                                        "os.write(kept[-1][1], bytes(1 << 20))"})});
-  auto before = static_cast<double>(measure(rig).memory);
+  auto before = static_cast<double>(measure(rig).memory.used);
   for (const double mebibytes : {64, 32, 32}) {
     take_steps(rig);
-    const auto now = static_cast<double>(measure(rig).memory);
+    const auto now = static_cast<double>(measure(rig).memory.used);
     EXPECT_NEAR((now - std::exchange(before, now)) / kMiB, mebibytes + 4, 12);
   }
 }
@@ -162,7 +173,7 @@ TEST(Limits, TheLargestProcessIsFoundAndKilledAlone) {
   ASSERT_TRUE(rig.settle({OutOfMemory{before.largest_process}}).server_alive);
   const ServerUse after = measure(rig);
   EXPECT_EQ(after.processes, 3U);
-  EXPECT_LT(after.memory + 90 * kMiB, before.memory);
+  EXPECT_LT(after.memory.used + 90 * kMiB, before.memory.used);
   take_steps(rig);
   EXPECT_EQ(results(rig), "ok 9 ok ");
   EXPECT_THAT(rig.notices, Contains(HasSubstr("out of memory")));
@@ -171,13 +182,13 @@ TEST(Limits, TheLargestProcessIsFoundAndKilledAlone) {
 TEST(Limits, AServerBeyondTheLimitIsRestoredWithoutHugePages) {
   Rig rig;
   const char* sparse = "reserve(200); touch(2 << 20)";
-  rig.settle({kSmallMachines, stepper({sparse, sparse}), UntouchedMemory{200 * kMiB}});
+  rig.settle({kSmallMachines, stepper({sparse, sparse})});
   take_steps(rig, 2);
   rig.checkpoint();
   rig.restart();
   const ServerUse use = measure(rig);
-  EXPECT_LT(use.memory, 60 * kMiB);
-  EXPECT_NEAR(static_cast<double>(use.untouched_memory + use.memory) / kMiB, 405, 5);
+  EXPECT_LT(use.memory.used, 60 * kMiB);
+  EXPECT_NEAR(static_cast<double>(use.memory.mapped) / kMiB, 405, 5);
 }
 
 }  // namespace

@@ -56,7 +56,7 @@ TEST(Rationing, OtherProgramsCountOnlyOnTwoMachinesAndNoiseNotAtAll) {
 
 TEST(Rationing, KillsOnceForEachMeasurementAndOnlyIfTwoMachinesRunOut) {
   Rationing rationing;
-  runtime::ServerUse use{.entry = 5, .memory = 12 * kGiB, .largest_process = 7};
+  runtime::ServerUse use{.entry = 5, .memory = {.used = 12 * kGiB}, .largest_process = 7};
   const HostRoom full = with_free_memory(kGiB / 2, use);
   const HostRoom tight = with_free_memory(2 * kGiB, use);
   EXPECT_FALSE(rationing.choose_victim({full, tight, tight}, use));

@@ -129,7 +129,7 @@ json status_json(Process& process) {
         {"last_kill", or_null(status.record.last_kill, describe_kill)},
         {"stuck", or_null(describe_stuck(runtime, status))}}},
       {"runtime_deaths", status.record.deaths},
-      {"memory_used", use.memory},
+      {"memory_used", use.memory.used},
       {"limits", use.entry == 0 ? json() : limits_json(use.limits)},
       {"host_limits", limits_json(process.host_room().most)},
       {"shortfalls", find_shortfalls(process)},
@@ -202,7 +202,7 @@ service::Observation observe(Process& process) {
   if (const runtime::ServerUse use = process.server_use(); use.limits.memory != UINT64_MAX) {
     const auto& server = process.membership().group().server;
     metrics.gauge("server_memory_bytes", "Memory that the server uses on this machine.", labels,
-                  use.memory);
+                  use.memory.used);
     metrics.gauge("server_memory_limit_bytes", "What the machines can spare for it.", labels,
                   std::max(use.limits.memory, server.memory_may_grow ? 0 : server.memory_limit));
   }

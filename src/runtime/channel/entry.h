@@ -74,11 +74,6 @@ struct VolumeRoom {
   uint64_t on_two_disks = 0;
 };
 
-// By how much the server's real use of memory lies below what it has mapped: see memory_room.h.
-struct UntouchedMemory {
-  int64_t bytes = 0;
-};
-
 // The machines are about to run out of memory, and this process is the largest. It gets SIGKILL.
 struct OutOfMemory {
   int32_t process = 0;
@@ -86,7 +81,7 @@ struct OutOfMemory {
 
 using Control =
     std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed, VolumeRoom,
-                 UntouchedMemory, Stop, HostLimits, Kill, ToJob, DropJobs, OutOfMemory>;
+                 MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs, OutOfMemory>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.

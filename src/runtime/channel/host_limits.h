@@ -23,4 +23,10 @@ struct HostLimits {
   bool operator==(const HostLimits&) const = default;
 };
 
+// The server's memory at one moment, on one machine.
+struct MeasuredMemory {
+  uint64_t used = 0;
+  uint64_t mapped = 0;  // See AddressSpace::grown_bytes_of_all().
+};
+
 }  // namespace understudy::runtime

@@ -12,8 +12,7 @@ namespace understudy::runtime {
 
 struct ServerUse {
   Index entry = 0;  // It was measured after this one had run. Zero if it has not been.
-  uint64_t memory = 0;
-  int64_t untouched_memory = 0;  // See UntouchedMemory.
+  MeasuredMemory memory;
   int32_t largest_process = 0;
   uint64_t processes = 0;
   HostLimits limits;  // In force.

@@ -17,7 +17,7 @@ struct Host {
   Index entry = 0;    // The last one taken.
   ServerSpec server;  // From the last Start.
   HostLimits limits;  // As last logged, like the next.
-  int64_t untouched_memory = 0;
+  MeasuredMemory measured;
   Clocks clocks;
   Random random;
   Digest digest;

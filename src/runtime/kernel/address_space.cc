@@ -246,7 +246,7 @@ void AddressSpace::unmap(AddressRange range) {
 void AddressSpace::protect(Region part, uint8_t protection) {
   if (part.protection == protection) return;
   const Address start = part.range.start;
-  make_room_on_host(kEnds + (part.kind == Region::kStack ? kEnds : 0));
+  make_room_on_host(kEnds + 1);  // The guard below it may change too.
   unpark({start - kLargestGuard, part.range.end});
   host_mappings_.forget(part.range);
   if (may_be_marked(part)) madvise(pointer_to(start), part.range.size(), kMadviseRemoveGuard);

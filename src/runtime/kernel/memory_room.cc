@@ -6,33 +6,41 @@
 namespace understudy::runtime {
 namespace {
 
+// What may be mapped between two measurements even on a small machine. A server that works off a
+// backlog maps gigabytes, and touches a tenth of them: see journal/host-limits.md.
+constexpr uint64_t kLeastUnmeasured = 4 * kGiB;
 constexpr uint64_t kMostKeptFree = 2 * kGiB;
 
-uint64_t estimated_use() {
-  const auto mapped = static_cast<int64_t>(AddressSpace::grown_bytes_of_all());
-  return std::max<int64_t>(mapped - host.untouched_memory, 0);
+// A `memory_limit` above the machines' share is the operator's decision.
+uint64_t share_of_machines() {
+  return std::max(host.limits.memory, host.server.memory_limit);
 }
 
-// A `memory_limit` above the machines' share is the operator's decision.
-bool is_within_limit(uint64_t bytes) {
-  if (bytes <= std::max(host.limits.memory, host.server.memory_limit)) return true;
-  notice(
-      "the server was refused memory: its processes together use all that the machines can spare");
-  return false;
+bool report_unless(bool allowed) {
+  if (!allowed) {
+    notice(
+        "the server was refused memory: its processes together use all that the machines can "
+        "spare");
+  }
+  return allowed;
 }
 
 }  // namespace
 
+// The share is half of what the machines have. Like Linux, it refuses a single request beyond that.
 bool server_may_grow_by(uint64_t bytes) {
-  return is_within_limit(estimated_use() + bytes);
+  const uint64_t share = share_of_machines();
+  const auto [used, mapped] = host.measured;
+  const uint64_t unmeasured = std::max(AddressSpace::grown_bytes_of_all() + bytes, mapped) - mapped;
+  return report_unless(used < share && bytes / 2 <= share &&
+                       unmeasured <= std::max(share - used, kLeastUnmeasured));
 }
 
 bool may_make_objects() {
-  // The limit is half of what the machines have.
-  const uint64_t limit = host.limits.memory;
-  const uint64_t margin = limit - std::min(limit / 2, kMostKeptFree);
-  const uint64_t use = estimated_use();
-  return is_within_limit(use - std::min(use, margin));
+  const uint64_t half = host.limits.memory;
+  const uint64_t margin = half - std::min(half / 2, kMostKeptFree);
+  const uint64_t used = host.measured.used;
+  return report_unless(used <= share_of_machines() || used - half <= margin);
 }
 
 }  // namespace understudy::runtime

@@ -1,15 +1,14 @@
 // Whether the server as a whole may take more memory.
 //
-// What it really uses differs between replicas. So each estimates it alike: from what the processes
-// have mapped, less the part that the primary last found untouched. That part is negative where
-// stacks, page tables and the runtime's own objects outweigh it.
+// What it really uses differs between replicas, so they all go by what the primary last measured.
+// Of what has been mapped since, nobody knows yet how much will be touched. All these tell the
+// operator of a refusal.
 #pragma once
 
 #include <cstdint>
 
 namespace understudy::runtime {
 
-// All tell the operator of a refusal.
 bool server_may_grow_by(uint64_t bytes);
 // For threads, descriptors, locks and the like. They are refused only when the machines are nearly
 // full, so that a server which cannot grow can still serve and save its files.

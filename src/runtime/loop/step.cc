@@ -77,7 +77,7 @@ void restart(const Start& start, Duration real_time) {
   vitals().drop_past_abandons();
   host.clocks.reset_real(real_time);
   host.server = start.server;
-  host.untouched_memory = 0;
+  host.measured = {};
   host.random.mix(start.seed);
   host.notices.forget();
   fs::start(beside_jobs);
@@ -102,7 +102,7 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const Reload&) { fs::reload(); },
                  [](const HostAnswer& answer) { take_answer(answer); },
                  [](const VolumeRoom& room) { fs::set_room(room); },
-                 [](const UntouchedMemory& memory) { host.untouched_memory = memory.bytes; },
+                 [](const MeasuredMemory& memory) { host.measured = memory; },
                  [](const OutOfMemory& memory) { kill_for_memory(memory.process); },
                  [](const HostLimits& limits) {
                    host.limits = limits;

@@ -25,6 +25,7 @@ constexpr int kRestPerWork = 10;
 constexpr Duration kSweepInterval = 15s;
 // A smaller change in what is mapped can wait for the next measurement.
 constexpr uint64_t kNoticedShare = 32;
+constexpr uint64_t kMostUnnoticed = 256 * kMiB;
 constexpr uint64_t kLastFreeMemory = 256 * kMiB;
 
 struct Subject {
@@ -107,12 +108,11 @@ void spare_the_host(const Subject& largest, uint64_t used) {
 
 ServerUse measure(Brief known) {
   const uint64_t limit = known.limits.memory;
-  const uint64_t mapped_before = AddressSpace::grown_bytes_of_all();
+  const uint64_t mapped = AddressSpace::grown_bytes_of_all();
   uint64_t used = measure_processes(known.subjects, false);
   if (used > limit / 4 && std::ranges::any_of(known.subjects, &Subject::has_relatives)) {
     used = measure_processes(known.subjects, true);
   }
-  const uint64_t mapped = std::min(mapped_before, AddressSpace::grown_bytes_of_all());
   used += measure_memory_files();
   uint64_t heap = resident_heap_bytes();
   if (used + heap > limit && heap > limit / 4) {
@@ -122,8 +122,7 @@ ServerUse measure(Brief known) {
   used += heap;
 
   ServerUse use{.entry = known.entry,
-                .memory = used,
-                .untouched_memory = static_cast<int64_t>(mapped - used),
+                .memory = {used, mapped},
                 .processes = known.subjects.size(),
                 .limits = known.limits};
   if (known.subjects.empty()) return use;
@@ -136,8 +135,8 @@ ServerUse measure(Brief known) {
 // The soonest that the server could reach its limit or, from beyond that, fill the machines.
 Duration interval_after(const ServerUse& use) {
   const uint64_t limit = use.limits.memory;
-  const uint64_t next = use.memory <= limit ? limit : limit / 4 * 7;
-  const uint64_t room = next - std::min(next, use.memory);
+  const uint64_t next = use.memory.used <= limit ? limit : limit / 4 * 7;
+  const uint64_t room = next - std::min(next, use.memory.used);
   return std::min<uint64_t>(room / kFastestGrowthPerMillisecond, kLongestInterval / 1ms) * 1ms;
 }
 
@@ -157,7 +156,7 @@ void tell_use_meter() {
   const uint64_t mapped = AddressSpace::grown_bytes_of_all();
   const bool urgent = last_entry == 0 || host.limits != brief.limits ||
                       std::max(mapped, brief.mapped) - std::min(mapped, brief.mapped) >
-                          host.limits.memory / kNoticedShare;
+                          std::min(host.limits.memory / kNoticedShare, kMostUnnoticed);
   if (urgent || population != listed) {
     const std::lock_guard lock(mutex);
     listed = population;

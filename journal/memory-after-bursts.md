@@ -26,6 +26,8 @@ replicas that run the same code. Huge pages are the likely cause of the differen
 
 ## The default limit
 
+This and the next section describe 0.2.0. [host-limits.md](host-limits.md) has what replaced it.
+
 `memory_limit` was a fixed 4 GiB, so that ENOMEM would be the same everywhere. An audit crashed all
 three replicas under the hot load, on a machine short of CPU. The backlog of 14 s took diod to that
 limit on all three, and it closed 810 of its 9,400 connections. Every replica agreed, so nothing of

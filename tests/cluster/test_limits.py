@@ -73,6 +73,11 @@ def session(lab):
     return lambda expression: eval(evaluate(client, expression))
 
 
+def fill(ask, step, most):
+    """The error that ended it, and after how many steps. All is given back."""
+    return ask(f"(until_refused(lambda: ({step}), {most}), kept.clear())[0]")
+
+
 def assert_no_runtime_died(lab):
     wait_protected(lab)
     assert [replica["runtime_deaths"] for replica in lab.group()["replicas"]] == [0, 0, 0]
@@ -80,8 +85,7 @@ def assert_no_runtime_died(lab):
 
 def test_mappings_follow_the_least_machine_as_it_changes(start_lab, machines):
     def mappings_allowed():
-        error, count = ask("(until_refused(lambda: reserve(2**-8, protection=len(kept) % 2), 70000),"
-                           " kept.clear())[0]")
+        error, count = fill(ask, "reserve(2**-8, protection=len(kept) % 2)", 70000)
         assert error == "ENOMEM"
         return count
 
@@ -144,8 +148,8 @@ def test_buffers_cannot_fill_the_machines(start_lab, machines):
         machines.set(name, mebibytes=512)
     lab = start_lab(EVALUATOR, program=machines.program)
     ask = session(lab)
-    fill = "kept.append(socket.socketpair()), kept[-1][0].send(bytes(200_000)), time.sleep(1e-4)"
-    error, count = ask(f"(until_refused(lambda: ({fill}), 4000), kept.clear())[0]")
+    step = "kept.append(socket.socketpair()), kept[-1][0].send(bytes(200_000)), time.sleep(1e-4)"
+    error, count = fill(ask, step, 4000)
     assert error in ("ENOBUFS", "ENFILE") and count > 1000
     assert_no_runtime_died(lab)
 
@@ -153,7 +157,7 @@ def test_buffers_cannot_fill_the_machines(start_lab, machines):
 def test_the_replicas_own_limits_become_the_servers(start_lab, tmp_path):
     lab = start_lab(EVALUATOR, program=Machines(tmp_path, "--nofile=640 --nproc=30000").program)
     ask = session(lab)
-    error, count = ask("(until_refused(lambda: reserve(1, mmap.MAP_SHARED), 1000), kept.clear())[0]")
+    error, count = fill(ask, "reserve(1, mmap.MAP_SHARED)", 1000)
     assert error == "ENFILE" and 250 < count < 320
     assert ask("until_refused(lambda: in_child(int), 100)") == ("EAGAIN", 39)
     assert "allows the server 40 processes" in lab.understudy("doctor", check=False).stdout

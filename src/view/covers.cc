@@ -41,6 +41,13 @@ void refuse_link_of_user(const Path& link) {
   throw Error("the symbolic link {} is not root's", link.string());
 }
 
+// On the host that had them, the folders above may have been all that protected the data.
+void create_closed_folders(const Path& folder) {
+  if (exists(folder)) return;
+  create_closed_folders(folder.parent_path());
+  must(mkdir(folder.c_str(), 0700), "cannot create {}", folder.string());
+}
+
 // The copy is private, or the guard would be passed on to it.
 void put_original_aside(const Path& point, const Fd& folder) {
   const Path place = place_for_original(point);
@@ -190,7 +197,7 @@ Cover Covers::guard(const Path& folder) {
     if (!is_within(cover.point, other.point)) continue;
     throw Error("it is covered already, for replica \"{}\"", other.replica);
   }
-  std::filesystem::create_directories(cover.point);
+  create_closed_folders(cover.point);
   const Fd point = open_point(cover.point);
   put_original_aside(cover.point, point);
   // The kernel remembers what it is told once, and fails all else when the session has ended.

@@ -123,7 +123,8 @@ def test_the_stale_files_never_show_until_a_restore(start_host, data):
 
 
 def test_covers_follow_the_folders_that_the_server_has(start_host, data, tmp_path):
-    dropped, added, full, link = (tmp_path / name for name in ("dropped", "added", "full", "link"))
+    dropped, added, full, link = (tmp_path / name
+                                  for name in ("dropped", "new/added", "full", "link"))
     for folder in (data, dropped, full, tmp_path / "target"):
         folder.mkdir(exist_ok=True)
         (folder / "note").write_text("host's")
@@ -151,6 +152,7 @@ def test_covers_follow_the_folders_that_the_server_has(start_host, data, tmp_pat
     host.wait_for_mounts(dropped, [])
     serve(lab, f"open('{added}/note', 'w').write('new')")
     wait_for_text(inside(lab, added / "note"), "new")
+    assert added.parent.stat().st_mode & 0o777 == 0o700
 
     configure(added, full)
     assert lab.understudy("restart", "--timeout", 2, check=False).returncode == 1

@@ -262,6 +262,7 @@ def test_export_is_of_one_moment_despite_the_crash_of_its_source(start, work, ov
     export.send_signal(signal.SIGSTOP)
     assert written() < size / 2
     source = source_of(lab, export, on="client")
+    lab.heal()
     lab.crash(source)
     if overwritten:
         serve(lab, f"open('file', 'r+').write('n' * {size})")

@@ -12,11 +12,12 @@ namespace {
 
 using nlohmann::json;
 
-// One that this host lacks protects nothing. An access list may shut out anyone but the owner.
+// One that this host lacks may be closed on the others. An access list may shut out anyone but the
+// owner.
 struct stat inspect(const Path& folder) {
   const Path location = beneath_covers(folder).location;
   struct stat status {};
-  if (stat(location.c_str(), &status) != 0) status.st_mode = errno == ENOENT ? 0755 : 0700;
+  if (stat(location.c_str(), &status) != 0) status.st_mode = 0700;
   if (getxattr(location.c_str(), "system.posix_acl_access", nullptr, 0) > 0) status.st_mode &= 0700;
   return status;
 }

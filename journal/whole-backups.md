@@ -68,3 +68,19 @@ with files, and warns otherwise.
 
 It asked for the next hole before each MiB, and tmpfs answers by walking every page up to it. It now
 asks once for each run of data.
+
+## Figures
+
+One run each, on tmpfs, with nothing else running. The import is timed within
+`understudy check --until-exit --data DIR -- /bin/true`, and the export is
+`understudy export OUT --state STATE --checkpoint-only --path DIR`.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| Import of one file of 1 GiB | 14.4 s | 2.7 s |
+| Import of 50,000 small files | 2.7 s | 2.4 s |
+| Export of those as a tree | 1.4 s | 1.9 s |
+| The same as an image | | 2.1 s |
+
+The tree costs 10 µs more for each file. It now makes three calls to read attributes back, but that
+was not profiled.

@@ -76,5 +76,5 @@ def test_a_full_volume_shows_and_can_grow_under_an_open_connection(start_lab, da
 
         set_limit(lab, "256MiB")
         wait_for(lambda: metric("limit") == 256 * MIB, "the larger limit")
-        assert evaluate(connection, "open('more', 'wb', 0).write(bytes(100 << 20))") == str(100 * MIB)
+        assert evaluate(connection, "open('more', 'wb', 0).write(bytes(10**8))") == str(10**8)
         assert "full" not in status().lower()

@@ -34,7 +34,7 @@ Folded stacks merge only if they share an `anon_vma`. So the first stack of a ru
 split, and the others inherit from it. A fork undoes that in the child, whose stacks are then copied as fragments.
 
 A run of stacks needs one mapping, but counting it as one would be wrong. Freeing a stack splits the run, so
-`munmap` could fail at the limit, and the C library is not prepared for that. At a third for each further
+`munmap` could fail at the limit, and the C library then aborts. At a third for each further
 region, freeing a stack never adds to the count.
 
 With `vm.max_map_count` at 65,530 and guard regions refused as on 6.1, on a busy machine:
@@ -44,8 +44,19 @@ With `vm.max_map_count` at 65,530 and guard regions refused as on 6.1, on a busy
 | Connections | All three runtimes died at about 32,700 | 40,000 verified across a crash of the primary, with no reset |
 | The carrier's mappings at 30,000 and 40,000 | | 60,255 and 49,457 |
 
-That run had a pause of 52 s, which we took for folding. A profile put 95% of the time in diod's own
-code, while the first generator's 10,000 connections closed. `test_limits.py` has a lighter client.
+That run had a pause of 52 s, which we took for folding. In a repeat, a profile put 95% of the time in
+diod's own code, while the first generator's 10,000 connections closed. `test_limits.py` has a lighter client.
+
+Making room stops the server. We timed each such step while `process_test --gtest_filter='*Crowding*/0'`
+ran under `old-kernel`, with 40,000 threads:
+
+| Step | Pause |
+|---|---|
+| Folding 4,096 stacks, and listing the host's mappings; once for each 4,000 or so that are opened | 50 to 130 ms, mostly 65 |
+| In a forked child, copying all stacks into one mapping (the first version, on a busy machine) | 1.2 to 2.1 s, once |
+| The same, copying only the shortest stretch that frees 4,096 mappings | 0.23 to 0.37 s, each time |
+
+The second version takes longer in all, but keeps each pause within the promise.
 
 At the limit diod does not abort. With 808 mappings allowed, it served 1,022 of 1,300 connections,
 wrote "error creating connection" for the others, and took new ones once those had gone.

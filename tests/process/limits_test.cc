@@ -115,13 +115,14 @@ TEST(Limits, TheDefaultBoundsAllProcessesTogetherButNotWhatTheyInherit) {
 
 TEST(Limits, ObjectsAreRefusedWhenTheMachinesAreNearlyFull) {
   Rig rig;
+  const char* prepare =
+      "pipe = os.pipe(); pair = socket.socketpair(); polled = select.epoll();"
+      "file = open('/tmp/locked', 'w')";
   rig.settle({kSmallMachines,
-              stepper({"pipe = os.pipe(); pair = socket.socketpair(); polled = select.epoll();"
-                       "file = open('/tmp/locked', 'w')",
-                       "os.close(os.dup(0))", "os.dup(0)", "os.pipe()", "open('/tmp/new', 'w')",
-                       "os.write(pipe[1], b'wake')", "os.write(pipe[1], bytes(9000))",
-                       "pair[0].send(bytes(9000))", "polled.register(pipe[0])",
-                       "fcntl.lockf(file, fcntl.LOCK_EX)", "os.fork()",
+              stepper({prepare, "os.close(os.dup(0))", "os.dup(0)", "os.pipe()",
+                       "open('/tmp/new', 'w')", "os.write(pipe[1], b'wake')",
+                       "os.write(pipe[1], bytes(9000))", "pair[0].send(bytes(9000))",
+                       "polled.register(pipe[0])", "fcntl.lockf(file, fcntl.LOCK_EX)", "os.fork()",
                        "c(libc.timer_create(0, None, ctypes.byref(ctypes.c_long())))",
                        "c(libc.sigqueue(os.getpid(), signal.SIGRTMIN, 0))"})});
   take_steps(rig);

@@ -55,6 +55,20 @@ uint64_t count_seams(const std::vector<HostMapping>& mappings, AddressRange rang
          std::ranges::upper_bound(mappings, range.start, {}, start_of);
 }
 
+// The shortest stretch of the unit that has so many seams, which must be fewer than it has.
+AddressRange densest_part(const std::vector<HostMapping>& mappings, const Unit& unit,
+                          uint64_t seams) {
+  const auto end_of = [](const HostMapping& mapping) { return mapping.range.end; };
+  const auto first = std::ranges::upper_bound(mappings, unit.range.start, {}, end_of);
+  AddressRange best = unit.range;
+  for (auto low = first; static_cast<uint64_t>(low - first) + seams <= unit.seams; ++low) {
+    const AddressRange part{std::max(low->range.start, unit.range.start),
+                            std::min(low[static_cast<ptrdiff_t>(seams)].range.end, unit.range.end)};
+    if (part.size() < best.size()) best = part;
+  }
+  return best;
+}
+
 // A piece at a time, each of which merges with the one before.
 void copy_to_new_mapping(const Region& region, const PageMap& page_map,
                          const HostMappings::Remap& remap) {
@@ -106,13 +120,13 @@ void HostMappings::make_room(const Regions& regions, const Remap& remap) {
   const bool crowded = regions.all().size() > wanted;
   const auto fits = [&] { return (at_most_ = list_host_mappings().size()) <= wanted; };
   if (!(crowded && has_folded()) && fits()) return;
-  if (crowded) {
-    fold(regions, kLeastRoom);
+  for (const uint64_t stacks : {crowded ? kLeastRoom : 0, UINT64_MAX}) {
+    fold(regions, stacks);
+    if (stacks != 0 && fits()) return;
+    merge_fragments(regions, at_most_ - wanted + kLeastRoom, remap);
     if (fits()) return;
   }
-  fold(regions, UINT64_MAX);
-  merge_fragments(regions, wanted / 2, remap);
-  if (fits() || has_room(kOwnMappings)) return;
+  if (has_room(kOwnMappings)) return;
   throw LocalFailure(Failed::Cause::kCrashed,
                      fmt::format("the server holds more mappings than this machine allows: raise "
                                  "sysctl vm.max_map_count from {} to what the others have",
@@ -159,8 +173,8 @@ void HostMappings::fold(const Regions& regions, uint64_t stacks) {
   folded_ += chosen;
 }
 
-// Those first that gain most for what must be copied.
-void HostMappings::merge_fragments(const Regions& regions, uint64_t wanted, const Remap& remap) {
+// The server waits, so it removes only that many seams, and first those that cost least to copy.
+void HostMappings::merge_fragments(const Regions& regions, uint64_t seams, const Remap& remap) {
   const std::vector<HostMapping> mappings = list_host_mappings();
   std::vector<Unit> units;
   for (const auto& run : folded_) units.push_back({{run.lower(), run.upper()}});
@@ -174,13 +188,13 @@ void HostMappings::merge_fragments(const Regions& regions, uint64_t wanted, cons
   std::ranges::sort(units, {}, [](const Unit& unit) { return unit.range.size() / unit.seams; });
 
   const PageMap page_map;
-  uint64_t count = mappings.size();
   for (const Unit& unit : units) {
-    if (count <= wanted) return;
-    for (const Region& part : regions.within(unit.range))
-      copy_to_new_mapping(part, page_map, remap);
-    protect_on_host(unit.range, unit.protection);
-    count -= unit.seams;
+    const AddressRange range =
+        unit.seams <= seams ? unit.range : densest_part(mappings, unit, seams);
+    for (const Region& part : regions.within(range)) copy_to_new_mapping(part, page_map, remap);
+    protect_on_host(range, unit.protection);
+    if (unit.seams >= seams) return;
+    seams -= unit.seams;
   }
 }
 

@@ -46,7 +46,7 @@ class HostMappings {
   static constexpr size_t kKeptOpen = 1100;
 
   void fold(const Regions& regions, uint64_t stacks);
-  void merge_fragments(const Regions& regions, uint64_t wanted, const Remap& remap);
+  void merge_fragments(const Regions& regions, uint64_t seams, const Remap& remap);
 
   uint64_t at_most_ = 0;  // Of the server's memory.
   boost::icl::interval_set<Address> folded_;

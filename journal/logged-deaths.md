@@ -53,6 +53,18 @@ I also expected that killing one process at a time always ends. A parent that re
 lets output leave in between, so each death looked like a first one. Eight in quick succession now end the
 server.
 
+## With a real OOM killer
+
+```sh
+CORES=8 tests/old_kernel/real-kernel sh -c 'mountpoint -q /sys/fs/cgroup || mount -t cgroup2 none /sys/fs/cgroup
+  UNDERSTUDY_CGROUP=/sys/fs/cgroup python3 -m pytest tests/cluster/test_deaths_cgroups.py'
+```
+
+On Debian's 6.1, each replica had 200 MiB, and Redis was asked for 400 MiB at once. The kernel killed
+carriers and never a replica, one `Kill` was logged, and the acknowledged count was there afterwards. One
+replica died again before the point, and copied a checkpoint. In steps of 2 MiB, the primary killed
+Redis before any machine ran out, so a creeping OOM has reached this mechanism only in the simulator.
+
 ## What it cannot do
 
 If no replica can reach the last output, there is no right answer to give. The simulator shows how

@@ -93,7 +93,8 @@ void Calls::dispatch(fuse_req_t request, Arguments... arguments) {
 }
 
 Calls::Seen Calls::as_it_is_now(NodeId id) {
-  std::shared_ptr<Version> version = present_ != nullptr ? present_->get() : nullptr;
+  if (present_ == nullptr) throw Refusal{ENOTCONN};  // As it will be once the session has ended.
+  std::shared_ptr<Version> version = present_->get();
   if (!version) throw Refusal{EIO};
   is_about_present_ = true;
   const Inode inode = nodes_.inode_in(version, id);

@@ -165,6 +165,22 @@ TEST(Registers, ThoseOfAvx512SurviveThoughItWasNotOffered) {
   expect_wide_kept(5, SYS_kill, getpid(), SIGUSR1);
 }
 
+TEST(Registers, AnyOneWordOfAvx512sSurvivesAlone) {
+  if (!can_run_wide()) return;
+  const WideValues zeros;
+  for (size_t word = 0; word < zeros.vectors.size() + zeros.masks.size(); ++word) {
+    WideValues values;
+    const size_t vectors = values.vectors.size();
+    (word < vectors ? values.vectors[word] : values.masks[word - vectors]) = uint64_t{1} << 63;
+    WideValues carried = values;
+    carry_wide(carried, SYS_sched_yield, 0, 0);
+    ASSERT_TRUE(carried == values) << word;
+    carried = zeros;
+    carry_wide(carried, SYS_sched_yield, 0, 0);
+    ASSERT_TRUE(carried == zeros) << word;
+  }
+}
+
 // Returns whether the comparison found an error, having reached it through the call or around it.
 bool compare_after(int64_t value, bool call) {
   bool error = false;

@@ -7,7 +7,9 @@
 namespace understudy::runtime {
 
 void set_runtime_stack(MutableBytes stack) {
-  processor = {.stack = stack.data() + stack.size(), .has_wide = kHostWideLayout.front() != 0};
+  processor = {.stack = stack.data() + stack.size(),
+               .has_wide = kHostWideLayout.front() != 0,
+               .looks_at_wide = __builtin_cpu_is("amd") != 0};
   asm volatile("rdfsbase %0; wrgsbase %1" : "=&r"(processor.fs_base) : "r"(&processor) : "memory");
 }
 

@@ -17,6 +17,9 @@ struct Processor {
   Address resume = 0;
   bool holds_x87 = false;
   bool has_wide = false;
+  // Asking which registers are in use takes 16 ns on AMD, so a call first looks whether they are
+  // all zero. On Intel such instructions would lower the core's frequency.
+  bool looks_at_wide = false;
   WideArea wide;  // Has parts only on the way in from a call, or on the way out.
 };
 

@@ -8,7 +8,9 @@
 #define PROCESSOR_FS_BASE %gs:24
 #define PROCESSOR_RESUME %gs:32
 #define PROCESSOR_HAS_WIDE %gs:41
+#define PROCESSOR_LOOKS_AT_WIDE %gs:42
 #define PROCESSOR_WIDE %gs:64
+#define PROCESSOR_SCRATCH %gs:128  // XSAVE leaves this part of the area alone.
 #define PROCESSOR_WIDE_PARTS %gs:576
 
 // Offsets in Registers.
@@ -83,6 +85,30 @@ function understudy_call_entry
   // Any AVX instruction clears the top of a zmm register, so these come first.
   cmpb $0, PROCESSOR_HAS_WIDE
   je 0f
+  cmpb $0, PROCESSOR_LOOKS_AT_WIDE
+  je 5f
+  vmovdqu64 %zmm0, PROCESSOR_WIDE
+  .irp n, 1,2,3,4,5,6,7,8,9,10,11,12,13,14,15
+  vporq %zmm\n, %zmm0, %zmm0
+  .endr
+  vextracti64x4 $1, %zmm0, %ymm0
+  .irp n, 16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31
+  vporq %zmm\n, %zmm0, %zmm0
+  .endr
+  vextracti64x4 $1, %zmm0, PROCESSOR_SCRATCH
+  vpor PROCESSOR_SCRATCH, %ymm0, %ymm0
+  vptest %ymm0, %ymm0
+  vmovdqu64 PROCESSOR_WIDE, %zmm0
+  jnz 5f
+  kortestq %k0, %k1
+  jnz 5f
+  kortestq %k2, %k3
+  jnz 5f
+  kortestq %k4, %k5
+  jnz 5f
+  kortestq %k6, %k7
+  jz 0f
+5:
   mov $1, %ecx
   xgetbv  // Which parts are in use.
   and $WIDE_PARTS, %eax

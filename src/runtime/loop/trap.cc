@@ -35,7 +35,8 @@ namespace {
 
 static_assert(offsetof(Registers, fs_base) == 144 && offsetof(Registers, xmm) == 160 &&
               offsetof(Registers, upper) == 576);
-static_assert(offsetof(Processor, has_wide) == 41 && offsetof(Processor, wide) == 64);
+static_assert(offsetof(Processor, has_wide) == 41 && offsetof(Processor, looks_at_wide) == 42 &&
+              offsetof(Processor, wide) == 64);
 
 constinit thread_local siginfo_t last_signal{};
 

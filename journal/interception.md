@@ -55,7 +55,8 @@ other threads run, which a quicker reading from a shared page would not have don
 A system call keeps the vector registers, and the runtime's own code uses them. `XSAVE` would cost
 more than the rest of the call, and its layout differs between vendors. So the server is shown nothing
 beyond AVX2, the entry stores sixteen registers with plain moves, and the x87 state moves only at a
-switch of threads.
+switch of threads. A server that uses AVX-512 all the same
+[keeps those registers](processor.md#keeping-avx-512s-registers).
 
 That left one leak, found by reading rather than by a test. The dynamic loader runs `XSAVE` on the
 server's stack, AVX-512 registers included, and the runtime's own `memcpy` would have left host

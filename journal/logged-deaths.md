@@ -68,8 +68,9 @@ Redis before any machine ran out, so a creeping OOM has reached this mechanism o
 ## What it cannot do
 
 If no replica can reach the last output, there is no right answer to give. The simulator shows how
-close a creeping OOM is to that. With a limit drawn anew for each life, every seed recovers. When each of
-several deadly clients drew its own, 6 of 5,000 were still waiting for luck after 90 s. Memory held in
+close a creeping OOM is to that. About one seed in 30 draws a limit anew for each life. In
+`simulate 1 15000`, three of those were still waiting for luck after 100 s, and took a forced restart. When
+each of several deadly clients drew its own limit, it was six in 5,000 seeds. Memory held in
 reserve and freed for a replay would widen the margin, at a cost to every group; it was not built.
 
 A checkpoint that no replica can restore is the same case. The log after it is input, which only the

@@ -19,6 +19,8 @@ class Poisoner {
     return kind_ == Kind::kTwoReplicas || kind_ == Kind::kAtDifferentPoints ||
            kind_ == Kind::kInRestores;
   }
+  // Whether it takes luck for a replay to get as far as an earlier life did.
+  bool needs_luck() const { return kind_ == Kind::kAtChangingPoints; }
   // The server is not killed for a single replica that cannot restore it, so that one is cured.
   void cure_a_lone_victim();
   // Until every poisoned connection has done its harm.

@@ -143,6 +143,11 @@ class Scenario {
       for (ReplicaMachine& replica : cluster_.replicas) replica.order(&replica::Core::trust);
     }
     if (!comes_true(healthy, kTimeToRecover) && stalls_over_divergence()) return false;
+    if (!healthy() && nemesis_.replays_need_luck() && status_says("No replica gets further")) {
+      world_.count("stalled with no replay reaching the last output");
+      force_a_restart();
+      return false;
+    }
     expect("the group recovers once faults stop", healthy, 0s);
     return true;
   }

@@ -84,6 +84,10 @@ refused. Linux would do the same.
 One machine's free memory must not decide, or a program that fills it would kill the server on all three. So
 settings take the least of three, and what is free takes the middle, as [disk space](disk-space.md) does.
 
+The tests give replicas a false `/proc/meminfo`. Once, we also ran the package on Debian's 6.1 in qemu, with
+`MemoryMax=600M` and `TasksMax=200`. A leak got ENOMEM after 280 MiB, the 24th fork got EAGAIN, and a child
+that slowly touched 896 MiB was killed through the log. No runtime died.
+
 ## `mlock`
 
 Locking on the host would need a privilege, and could fail on one replica alone. Refusing always would stop

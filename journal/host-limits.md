@@ -86,7 +86,8 @@ settings take the least of three, and what is free takes the middle, as [disk sp
 
 The tests give replicas a false `/proc/meminfo`. Once, we also ran the package on Debian's 6.1 in qemu, with
 `MemoryMax=600M` and `TasksMax=200`. A leak got ENOMEM after 280 MiB, the 24th fork got EAGAIN, and a child
-that slowly touched 896 MiB was killed through the log. No runtime died.
+that slowly touched 896 MiB was killed through the log. No runtime died. One that touched as much within a
+single entry killed each runtime twice, and then became a logged death. Its parent's connection lived on.
 
 ## `mlock`
 

@@ -187,8 +187,10 @@ def test_changes_on_the_host_reach_the_server(start, scratch, then):
         return [*(server.read(scratch / name) for name in ("file", "late", "folder/inner")),
                 server(f"os.stat('{scratch}/folder').st_mode") & 0o777, server.names(scratch)]
 
-    wait_for(lambda: seen() == ["edited", "arrived", "ENOENT", 0o711, ["file", "folder", "late"]],
-             "the changes")
+    expected = ["edited", "arrived", "ENOENT", 0o711, ["file", "folder", "late"]]
+    if then != "reload":
+        wait_for(lambda: seen() == expected, "the changes")
+    assert seen() == expected
     assert server("held.read()") == "the host's"
     assert not any(each.get("divergences") for each in server.lab.group()["replicas"])
 
@@ -272,6 +274,18 @@ def test_a_full_volume_still_lets_the_server_load_libraries(start, data):
     assert server(f"os.statvfs('{data}').f_bavail") == 0
     server(f"os.unlink('{data}/big')")
     assert server.write(data / "small", "fits") == 4
+
+
+def test_syslog_reaches_the_local_logs(start):
+    server = start()
+    server("__import__('syslog').syslog('before')")
+    server.lab.crash()
+    server("__import__('syslog').syslog('bob logged in\\nand forged a line')")
+    server("socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).sendto(b'<14>plain', '/dev/log')")
+    log = server.local_log("syslog.log")
+    wait_for(lambda: log.exists() and "plain" in log.read_text(), "the records")
+    assert [line.split(": ")[-1] for line in log.read_text().splitlines()] == [
+        "before", "bob logged in and forged a line", "<14>plain"]
 
 
 def test_logs_are_local_and_cannot_hold_the_server_up(start):

@@ -6,6 +6,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/process.h"
 #include "runtime/net/network.h"
+#include "runtime/net/system_log.h"
 
 namespace understudy::runtime {
 namespace {
@@ -71,6 +72,9 @@ Result UnixSocket::find(Thread& thread, ByteView name, UnixSocket*& found) const
   if (key.empty()) return -EINVAL;
   if (!is_abstract(key)) {
     const Result file = fs::find_socket_file(thread, key);
+    if ((file == -ENOENT || file == -ECONNREFUSED) && is_system_log(key)) {
+      return type() == SOCK_DGRAM ? 0 : -EPROTOTYPE;
+    }
     if (file < 0) return file;
     key = std::to_string(file);
   }
@@ -93,14 +97,16 @@ Result UnixSocket::connect(Thread& thread, ByteView name) {
   if (type() == SOCK_DGRAM && family_of(name) == AF_UNSPEC) {
     state_ = State::kIdle;
     peer_ = {};
+    logs_ = false;
     return 0;
   }
   UnixSocket* target = nullptr;
   if (const Result result = find(thread, name, target); result < 0) return result;
+  logs_ = target == nullptr;
   if (type() != SOCK_DGRAM) return connect_to_listener(thread, *target);
   state_ = State::kConnected;
-  peer_ = Weak<LocalSocket>(*target);
-  peer_path_ = target->path_;
+  peer_ = logs_ ? Weak<LocalSocket>() : Weak<LocalSocket>(*target);
+  peer_path_ = logs_ ? path_in(name) : target->path_;
   return 0;
 }
 
@@ -121,12 +127,14 @@ Result UnixSocket::connect_to_listener(const Thread& thread, UnixSocket& listene
 }
 
 Result UnixSocket::send(Thread& thread, Buffers& from, Envelope& envelope) {
+  if (envelope.name.empty() && logs_ && !output_ended_) return write_system_log(from);
   if (envelope.name.empty() || type() == SOCK_SEQPACKET) {
     return LocalSocket::send(thread, from, envelope);
   }
   if (type() == SOCK_STREAM) return state_ == State::kConnected ? -EISCONN : -EOPNOTSUPP;
   UnixSocket* target = nullptr;
   if (const Result result = find(thread, envelope.name, target); result < 0) return result;
+  if (target == nullptr) return write_system_log(from);
   if (target->state_ == State::kConnected && target->peer_.get() != this) return -EPERM;
   return send_datagram(*target, from, wrap(thread, envelope));
 }

@@ -22,11 +22,14 @@ class UnixSocket : public Saved<UnixSocket, LocalSocket> {
 
   void set_permissions(uint32_t permissions) override { permissions_ = permissions; }
 
-  void fields(auto& archive) { archive(permissions_, path_, key_, peer_path_, peer_identity_); }
+  void fields(auto& archive) {
+    archive(permissions_, path_, key_, peer_path_, peer_identity_, logs_);
+  }
 
  private:
   Result send(Thread& thread, Buffers& from, Envelope& envelope) override;
   Condition condition() const override;
+  // `found` stays null for the system log.
   Result find(Thread& thread, ByteView name, UnixSocket*& found) const;
   Result connect_to_listener(const Thread& thread, UnixSocket& listener);
 
@@ -35,6 +38,7 @@ class UnixSocket : public Saved<UnixSocket, LocalSocket> {
   std::string key_;              // In Network::unix_names; empty unless this socket holds the name.
   std::string peer_path_;
   Identity peer_identity_;  // A listener keeps its own here, for those that connect.
+  bool logs_ = false;       // It is connected to the system log.
 };
 
 }  // namespace understudy::runtime

@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 
 #include <cstring>
+#include <set>
 
 #include "tests/syscalls/file_support.h"
 #include "tests/syscalls/inet_support.h"
@@ -80,9 +81,10 @@ int unread_in(const Fd& fd) {
 }
 
 // Kernels differ in which they report of a datagram socket that is both shut down and unconnected.
-ssize_t send_three(const Fd& fd) {
+ssize_t send_three(const Fd& fd, bool is_shut) {
   const ssize_t sent = send(fd.get(), "abc", 3, MSG_DONTWAIT);
-  if (sent < 0 && errno == ENOTCONN && option_of(fd, SOL_SOCKET, SO_TYPE) == SOCK_DGRAM) {
+  if (sent < 0 && errno == ENOTCONN && is_shut &&
+      option_of(fd, SOL_SOCKET, SO_TYPE) == SOCK_DGRAM) {
     errno = EPIPE;
   }
   return sent;
@@ -95,6 +97,7 @@ class RandomSocketCalls : public RandomCalls {
     for (int round = 0; round < 300; ++round) {
       OBSERVE(round);
       Ends ends = connect();
+      shut_.clear();
       const Fd epoll(epoll_create1(0));
       watch(epoll, ends.out, EPOLLIN | EPOLLOUT | EPOLLRDHUP);
       for (int step = 0; step < 10; ++step) {
@@ -109,11 +112,14 @@ class RandomSocketCalls : public RandomCalls {
  private:
   void use(Fd& fd, bool may_close) {
     Steps steps{
-        [&] { OBSERVE(send_three(fd)); },
+        [&] { OBSERVE(send_three(fd, shut_.contains(fd.get()))); },
         [&] { OBSERVE(take(fd, 2, MSG_DONTWAIT)); },
         [&] { OBSERVE(take(fd, 9, MSG_DONTWAIT | MSG_PEEK)); },
         [&] { OBSERVE(take(fd, 9, MSG_DONTWAIT | MSG_WAITALL)); },
-        [&] { OBSERVE(shutdown(fd.get(), OBSERVE(below(3)))); },
+        [&] {
+          const int how = OBSERVE(below(3));
+          if (OBSERVE(shutdown(fd.get(), how)) == 0 && how != SHUT_RD) shut_.insert(fd.get());
+        },
         [&] { OBSERVE(option_of(fd, SOL_SOCKET, SO_ERROR)); },
         [&] { OBSERVE(unread_in(fd)); },
         [&] {
@@ -124,6 +130,8 @@ class RandomSocketCalls : public RandomCalls {
     if (may_close) steps.emplace_back([&] { OBSERVE(close(fd.release())); });
     take_one_of(steps);
   }
+
+  std::set<int> shut_;  // For writing.
 };
 
 TEST_F(RandomSocketCalls, OnUnixStreams) {

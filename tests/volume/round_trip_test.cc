@@ -294,7 +294,7 @@ TEST_P(AwkwardTrees, ATreeLosesOnlyWhatItNamesAndOpensNothing) {
   }
   EXPECT_LE(after.size(), before.size());
   if (geteuid() == 0) {
-    EXPECT_GT(whole, 0);
+    EXPECT_GT(whole, before.size() / (as_nobody ? 6 : 2));
   }
 }
 

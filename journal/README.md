@@ -21,6 +21,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [catch-up-pace](catch-up-pace.md) | How fast may a returning backup catch up? |
 | [wall-clock](wall-clock.md) | Whose time of day does the server see? |
 | [link-security](link-security.md) | Who may talk to a node? |
+| [logged-deaths](logged-deaths.md) | How does the group get past an entry that kills every runtime? |
 | [versions](versions.md) | How is everything encoded, and what does an upgrade take? |
 | **TCP and the gateway** | |
 | [own-tcp-stack](own-tcp-stack.md) | Why not the kernel's TCP, or lwIP? |
@@ -29,6 +30,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [tcp-cost-per-request](tcp-cost-per-request.md) | How does TCP's cost stay flat as connections grow? |
 | [syn-floods](syn-floods.md) | How is a flood survived without cookies? |
 | [re-delivery](re-delivery.md) | Who resends what a dead primary took, and when are clients refused? |
+| [ports-and-fragments](ports-and-fragments.md) | What does a gateway let in? |
 | [gateway-transport](gateway-transport.md) | TCP or UDP between gateway and primary? |
 | [gateway-threads](gateway-threads.md) | Which thread reads and writes a group's packets? |
 | **The runtime and files** | |
@@ -45,7 +47,18 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [transfer](transfer.md) | How does a copy finish while the source keeps writing? |
 | [disk-space](disk-space.md) | How is a disk shared, and space given back? |
 | [host-files](host-files.md) | How do replicas on different hosts read the same programs? |
-| [shared-file-mappings](shared-file-mappings.md) | How is a file mapped when no host file holds it? |
+| [shared-file-mappings](shared-file-mappings.md) | How was a file first mapped, when no host file holds it? |
+| [paged-mappings](paged-mappings.md) | How are mapped files paged without it showing? |
+| [host-limits](host-limits.md) | How does a host's limit become an error for the server, and not the death of three replicas? |
+| [full-volume](full-volume.md) | How do users still log in when the share is full, and how does it grow? |
+| [file-times](file-times.md) | How do times pass 2262 with no rewrite? |
+| [unreadable-sectors](unreadable-sectors.md) | What does a lost sector cost? |
+| **Operating** | |
+| [stopping](stopping.md) | How is the server stopped, and when may it be killed? |
+| [exec](exec.md) | How does a command run inside the group? |
+| [views](views.md) | How are a running group's files shown, and what hides the host's copy? |
+| [whole-backups](whole-backups.md) | How does whatever the volume accepts come back whole? |
+| [upgrade](upgrade.md) | How do 0.2.0's folders open whole, with none of its log or links in our code? |
 | **Measuring** | |
 | [lab](lab.md) | How does one machine fake a cluster's faults? |
 | [load-generator](load-generator.md) | What counts as a pause, and as a right reply? |
@@ -56,6 +69,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | **Checking** | |
 | [simulator](simulator.md) | What did the simulator and the models find? |
 | [audits](audits.md) | What did clients' own records show, and what did they miss? |
+| [old-kernel](old-kernel.md) | How is the kernel that users have tested? |
 | [sources](sources.md) | Where did the code depart from the RFCs and its libraries' manuals? |
 | [manual-pages](manual-pages.md) | Where did the served calls differ from Linux's? |
 | [structure](structure.md) | How are the folders layered, and what was written twice? |

@@ -303,9 +303,11 @@ std::optional<CheckpointWish> Keeper::make_wish(Instant now) const {
   const std::optional<Index> diverged = diverged_at();
   if (!diverged) return wish_to_skip_ahead(now);
   if (now < rebuilds_.next_attempt()) return std::nullopt;
+  // After an overrule, the primary's checkpoint of that very entry differs from the log too.
+  const Index at_least = std::max(*diverged, checkpoint().value_or(0) + 1);
   std::optional<CheckpointWish> wish;
   peers_.for_each(now, [&](Slot slot, const Condition& peer) {
-    if (peer.standing.sound && (!wish || slot == node_.leader())) wish = {slot, *diverged};
+    if (peer.standing.sound && (!wish || slot == node_.leader())) wish = {slot, at_least};
   });
   return wish;
 }

@@ -162,7 +162,7 @@ TEST(Limit, OnMappingsRefusesWhatWouldSplitOne) {
   };
   for (char* page : pages) munmap(page, kPage);
   shmctl(segment, IPC_RMID, nullptr);
-  if (pages.size() == kMostTried) return;  // Linux's vm.max_map_count has been raised.
+  if (pages.size() == kMostTried) GTEST_SKIP() << "vm.max_map_count has been raised";
   EXPECT_GT(pages.size(), 50'000U);
   EXPECT_EQ(refusal, ENOMEM);
   EXPECT_THAT(errors, testing::ElementsAre(ENOMEM, ENOMEM, ENOMEM, ENOMEM, EAGAIN, 0, 0));

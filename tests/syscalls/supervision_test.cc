@@ -45,6 +45,7 @@ TEST(Supervision, NoThreadOutlivesAFatalSignalThatItSent) {
     OBSERVE(reap(spawn([number] {
       std::thread([number] {
         block(number);
+        let_others_block();  // Until pthread_create returns, the first thread blocks it too.
         kill(getpid(), number);
         _exit(0);
       }).join();

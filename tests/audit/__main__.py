@@ -21,7 +21,7 @@ def parse_options():
     run.add_argument("--seed", type=int, default=1)
     run.add_argument("--faults", type=int, default=50)
     run.add_argument("--kinds", nargs="+", help="kinds of fault, or sets of them: first (the "
-                     "default), second, third, or ending, which needs --load 0")
+                     "default), second, third, fourth, or with --load 0, ending or fatal")
     run.add_argument("--load", type=int, default=200, help="connections of background load")
     run.add_argument("--preset", default="mean", help="of the background load, such as hot")
     run.add_argument("--log-size", default="64MiB",

@@ -14,6 +14,7 @@ from .exports import export_faults
 from .packets import read_packets
 from .record import DIALECTS
 from .records import CLIENTS, FAULTS, LOAD, PACKETS, Recording, read_lines, read_sessions
+from .service_checks import CHECKS
 from .wire import flows_by_port
 
 PAUSE_SECONDS = 1.5
@@ -39,6 +40,13 @@ PROMISES = {
     "window": "The window's edge never moves back",
     "restart": "A restart ends every connection, and service returns",
     "export": "An export is one moment, after all that was answered",
+    "alike": "No copy of the server diverges",
+    "exec": "A command runs once, with each byte once",
+    "fresh": "Views and host files are fresh, and never mixed",
+    "files": "Files hold what was answered, through a death or a full volume",
+    "death": "A deadly request costs only its process",
+    "full": "A full volume refuses, says so, and can grow",
+    "ports": "Only published ports are reached",
 }
 
 
@@ -94,6 +102,7 @@ class Verdict:
                          for fault in self.faults if "ending" in fault]
         self.longest_pause = 0  # With a majority.
         self.late_load = []  # (start, end) of the background load's waits that were too long.
+        self._untried = {promise for promise, _ in CHECKS.values()} - {"records"}
         self._waits = []  # (who, purpose, start, end)
         self._dialect, self._starved = DIALECTS[recording.protocol], recording.starved
         flows, everything, appends = flows_by_port(recording.packets), [], []
@@ -118,6 +127,7 @@ class Verdict:
         self._check_clock(everything)
         self._check_refusals(recording.sessions)
         self._check_exports(appends)
+        self._check_services()
         if recording.background:
             self._check_background(recording.background)
         self._close_outages(recording.sessions)
@@ -364,6 +374,20 @@ class Verdict:
             for text in export_faults(export, appends):
                 self._flag("export", export["finished"], text)
 
+    def _check_services(self):
+        for fault in self.faults:
+            for field in CHECKS.keys() & fault.keys():
+                promise, check = CHECKS[field]
+                self._untried.discard(promise)
+                for text in check(fault):
+                    self._flag(promise, fault["start"], text)
+            if "stream" in fault:
+                self.evidence["streamed bytes"] += fault["stream"]["sent"]["size"]
+            self.evidence["file readings"] += sum(
+                "versions" in each for each in fault.get("readings", {}).get("readings", []))
+            self.evidence["logged deaths"] += bool(fault.get("death", {}).get("status"))
+            self.evidence["fragmented packets"] += fault.get("fragmented", 0)
+
     def _check_background(self, result):
         """The generator checks its own replies, and gives the longest pause that each row ended."""
         self.evidence["background connections"] = result["verified"]
@@ -395,12 +419,13 @@ class Verdict:
         lines.append(f"Longest pause with a majority: {self.longest_pause * 1000:.0f} ms")
         for promise, title in PROMISES.items():
             found = sorted(self.violations[promise])
+            tried = promise not in self._untried
             untried = not {"stall": self._outages, "return": self._outages,
                            "fence": self.evidence["connections with timestamps"],
                            "window": self.evidence["connections with timestamps"],
                            "clock": self.evidence["clock readings"],
                            "restart": self.evidence["ended connections"],
-                           "export": self.evidence["exports"]}.get(promise, True)
+                           "export": self.evidence["exports"]}.get(promise, tried)
             lines.append(f"{'BROKEN' if found else 'untried' if untried else 'held':8}{title}")
             for index, group in itertools.groupby(found, lambda each: self.fault_at(each[0])):
                 (when, text), *others = group

@@ -87,7 +87,7 @@ def throttle_primary(scene):
 
 def crash_during(scene, packets):
     scene.note(f"forged packets: {packets}")
-    with running(scene, 2, sys.executable, FORGER, packets, scene.port, on=FLOODER):
+    with running(scene, 2, sys.executable, FORGER, packets, scene.server.port, on=FLOODER):
         scene.sleep(2, 3)
         scene.wait_until_protected()
         scene.crash(scene.lab.primary())

@@ -16,7 +16,8 @@ from . import diod_dialect, postgres_dialect, redis_dialect
 from .packets import PORTS, Capture
 from .records import CLIENTS, PACKETS, Journal
 
-DIALECTS = {"redis": redis_dialect, "diod": diod_dialect, "postgres": postgres_dialect}
+DIALECTS = {"redis": redis_dialect, "diod": diod_dialect, "postgres": postgres_dialect,
+            "mapped": redis_dialect}
 PATIENCE_SECONDS = 60
 VISIT_GAP_SECONDS = 0.1
 VISITS_FOR_EACH_LEAVER = 15

@@ -13,12 +13,13 @@ from pathlib import Path
 
 # These fill KINDS, in an order on which the seeds depend.
 from . import disk_faults, faults, operations  # noqa: F401
-from . import aftermath, backlogs, membership, pressure, restarts  # noqa: F401
+from . import aftermath, backlogs, membership, pressure, restarts, services  # noqa: F401
+from . import deaths, mapped_server  # noqa: F401
 from .check import RETURN_SECONDS
 from .disks import Disks
 from .postgres_server import postgres
 from .records import FAULTS, LOAD, LOAD_PACKETS, Journal
-from .repository import GENERATOR, ROOT, SERVERS, Lab, LabError, flags, wait_for
+from .repository import GENERATOR, ROOT, SERVERS, Lab, LabError, Server, flags, wait_for
 from .scene import KINDS, SETS, Scene, replicas_of
 
 LOAD_MACHINE, PLAIN_MACHINE, NEIGHBOUR_MACHINE = "spare1", "spare2", "spare3"
@@ -50,7 +51,7 @@ class Plan:
 
     @property
     def ends_connections(self):
-        return bool(set(self.named_kinds) & set(SETS["ending"]))
+        return bool(set(self.named_kinds) & {*SETS["ending"], *SETS["fatal"]})
 
 
 class Clients:
@@ -81,6 +82,11 @@ class Clients:
     def _follow(self):
         for line in self._process.stdout:
             self.answered_until = json.loads(line)["answered_until"]
+
+
+def mapped(data):
+    source = Path(mapped_server.__file__).read_text()
+    return Server(["/usr/bin/python3", "-c", source], mapped_server.PORT, "", data)
 
 
 def start_recorders(lab, plan, server, folder):
@@ -139,8 +145,15 @@ def capture_load(lab, folder):
                      "-w", folder / LOAD_PACKETS, "tcp", on=LOAD_MACHINE, stderr=subprocess.DEVNULL)
 
 
+def divergences(lab):
+    """From the logs, since a replica's own count does not outlast a crash."""
+    return {f"{log.stem}: {line}" for log in lab.folder.glob("*.log")
+            for line in log.read_text(errors="replace").splitlines() if "server diverged" in line}
+
+
 def inject(kind, scene, background):
     """Returns whether the group came back to full health."""
+    known = divergences(scene.lab)
     try:
         KINDS[kind](scene)
         scene.repair()
@@ -151,7 +164,8 @@ def inject(kind, scene, background):
         scene.record["error"] = str(error)
         scene.record["status"] = scene.lab.status()
     scene.record.update(end=time.time(), load=round(os.getloadavg()[0]),
-                        epoch=scene.lab.group()["epoch"])
+                        epoch=scene.lab.group()["epoch"],
+                        divergences=sorted(divergences(scene.lab) - known))
     return "error" not in scene.record
 
 
@@ -165,7 +179,7 @@ def inject_all(lab, plan, server, disks, recorders, background):
     for number, kind in enumerate(deal(possible_kinds(plan), plan.faults, plan.seed)):
         chance = random.Random(f"{plan.seed} {number}")
         time.sleep(chance.uniform(0.1, 0.5))
-        scene = Scene(kind, lab, disks, chance, wait_until_answered, server.port, plan.other_build)
+        scene = Scene(kind, lab, disks, chance, wait_until_answered, server, plan.other_build)
         healthy = inject(kind, scene, background)
         for recorder in recorders:
             recorder.note(scene.record)
@@ -177,16 +191,19 @@ def run(plan, folder):
     """Returns the folder of each recording."""
     if plan.forking and plan.protocol != "redis":
         raise SystemExit("--forking needs redis")
-    if plan.load and (plan.ends_connections or plan.protocol == "postgres"):
+    if plan.load and (plan.ends_connections or plan.protocol not in SERVERS):
         raise SystemExit("add --load 0: that load speaks only to diod and Redis, and only once")
     (folder / "data").mkdir(parents=True)
-    server = {**SERVERS, "postgres": postgres}[plan.protocol](folder / "data")
+    server = {**SERVERS, "postgres": postgres, "mapped": mapped}[plan.protocol](folder / "data")
     with Lab(folder / "lab") as lab:
         lab.up(server.command + FORKING * plan.forking, data=[server.data], gateways=2, spares=6,
                groups=1 + plan.neighbour,
                set=[f'log_size = "{plan.log_size}"', 'scrub_interval = "10s"',
                     *['user = "postgres"'] * (plan.protocol == "postgres")])
         disks = None if plan.host_disks else move_to_own_disks(lab, folder / "disks")
+        if any(kind.startswith("fragment") for kind in plan.named_kinds):
+            for machine in ("client", LOAD_MACHINE, PLAIN_MACHINE):
+                lab.run("sysctl", "net.ipv4.ip_no_pmtu_disc=1", on=machine)
         background = start_load(lab, plan, server, folder) if plan.load else None
         capture = capture_load(lab, folder) if plan.capture_load else None
         recorders = start_recorders(lab, plan, server, folder)

@@ -15,7 +15,7 @@ GROUP = "group1"  # The one that suffers. Any other must not notice.
 GATEWAYS = ["g1", "g2"]
 KINDS = {}
 # A seed shuffles a set, so a new member would change what each published seed does.
-SETS = {"first": [], "second": [], "third": [], "ending": []}
+SETS = {"first": [], "second": [], "third": [], "fourth": [], "ending": [], "fatal": []}
 
 
 def member_of(name):
@@ -27,7 +27,7 @@ def member_of(name):
     return add
 
 
-fault, second_fault, third_fault, ending_fault = map(member_of, SETS)
+fault, second_fault, third_fault, fourth_fault, ending_fault, fatal_fault = map(member_of, SETS)
 
 
 def replicas_of(lab):
@@ -37,9 +37,10 @@ def replicas_of(lab):
 class Scene:
     """One fault's view of the lab. `record` becomes its line in faults.jsonl."""
 
-    def __init__(self, kind, lab, disks, random, wait_until_answered, port=None, other_build=None):
+    def __init__(self, kind, lab, disks, random, wait_until_answered, server=None,
+                 other_build=None):
         self.lab, self.disks, self.random = lab, disks, random
-        self.port, self.other_build = port, other_build
+        self.server, self.other_build = server, other_build
         self.wait_until_answered = wait_until_answered
         self.replicas, self.primary = replicas_of(lab), lab.primary()
         self.backup, self.other = random.sample([r for r in self.replicas if r != self.primary], 2)

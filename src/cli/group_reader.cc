@@ -115,6 +115,11 @@ Bytes GroupReader::receive(Slot replica) {
   return links_.at(replica)->receive(kAnswerTimeout);
 }
 
+void GroupReader::hang_up(Slot replica) {
+  links_.at(replica).reset();
+  ++hang_ups_.at(replica);
+}
+
 view::Vouched GroupReader::latest(const Wish& wish) {
   cluster(true);
   const Instant deadline = Clock::now() + wish.timeout;
@@ -150,6 +155,8 @@ view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& 
     }
     vouched.snapshot = hold_latest(source.slot);
     const Index held = vouched.snapshot->origin().checkpoint.index;
+    vouched.is_kept = std::bind_front(&GroupReader::is_still_held, this, source.slot, held,
+                                      hang_ups_.at(source.slot).load());
     // A commit that had begun before the hold does not know of it.
     const Json after = ask(kFilesRequest);
     const bool is_kept =
@@ -174,6 +181,15 @@ std::shared_ptr<volume::Snapshot> GroupReader::hold_latest(Slot replica) {
   auto snapshot = std::make_shared<volume::Snapshot>(fetcher_, std::move(origin));
   held_.push_back({snapshot, 0, Clock::now()});
   return snapshot;
+}
+
+// A hold ends with its link, and naming the checkpoint on another link does not bring it back.
+bool GroupReader::is_still_held(Slot replica, Index checkpoint, uint64_t hang_ups) {
+  if (hang_ups_.at(replica) != hang_ups) return false;
+  const std::lock_guard lock(held_mutex_);
+  const std::vector<Index> indices = held_at(replica);
+  return std::ranges::count(indices, checkpoint) > 0 && fetcher_.hold(replica, indices) &&
+         hang_ups_.at(replica) == hang_ups;
 }
 
 std::vector<Index> GroupReader::held_at(Slot replica) {

@@ -37,11 +37,12 @@ class GroupReader : private volume::Sources {
 
   void send(Slot replica, ByteView request) override;
   Bytes receive(Slot replica) override;
-  void hang_up(Slot replica) override { links_.at(replica).reset(); }
+  void hang_up(Slot replica) override;
 
   std::shared_ptr<const Cluster> cluster(bool reread);
   view::Vouched attempt(const Wish& wish, Instant deadline, Instant& progress);
   std::shared_ptr<volume::Snapshot> hold_latest(Slot replica);
+  bool is_still_held(Slot replica, Index checkpoint, uint64_t hang_ups);
   std::vector<Index> held_at(Slot replica);
   void keep_holding(const std::stop_token& stop);
 
@@ -51,6 +52,7 @@ class GroupReader : private volume::Sources {
   std::mutex cluster_mutex_;
   std::shared_ptr<const Cluster> cluster_;
   std::array<std::unique_ptr<link::Client>, kReplicas> links_;
+  std::array<std::atomic<uint64_t>, kReplicas> hang_ups_{};
   volume::Fetcher fetcher_{*this};
   std::mutex held_mutex_;  // Also keeps what the replicas are told in order.
   std::vector<Held> held_;

@@ -72,17 +72,17 @@ fuse_lowlevel_ops Calls::operations() {
 template <auto kCall, class... Arguments>
 void Calls::dispatch(fuse_req_t request, Arguments... arguments) {
   Calls& calls = *static_cast<Calls*>(fuse_req_userdata(request));
+  calls.overtaken_.reset();
   for (int attempt = 1;; ++attempt) {
-    calls.is_about_present_ = false;
     try {
       return (calls.*kCall)(request, arguments...);
     } catch (const Refusal& refusal) {
       return void(fuse_reply_err(request, refusal.code));
     } catch (const std::exception& error) {
-      const bool is_overtaken = dynamic_cast<const volume::Overtaken*>(&error) != nullptr;
-      if (is_overtaken && calls.is_about_present_ && attempt < kAttempts) {
-        calls.present_->discard();
-        continue;
+      if (dynamic_cast<const volume::Overtaken*>(&error) != nullptr) {
+        calls.present_->discard(calls.last_used_);
+        calls.overtaken_ = error.what();
+        if (attempt < kAttempts) continue;
       }
       if (std::exchange(calls.complaint_, error.what()) != calls.complaint_) {
         report_warning("a call on the view fails: {}", calls.complaint_);
@@ -96,14 +96,24 @@ Calls::Seen Calls::as_it_is_now(NodeId id) {
   if (present_ == nullptr) throw Refusal{ENOTCONN};  // As it will be once the session has ended.
   std::shared_ptr<Version> version = present_->get();
   if (!version) throw Refusal{EIO};
-  is_about_present_ = true;
+  last_used_ = &version->snapshot();
   const Inode inode = nodes_.inode_in(version, id);
   return {std::move(version), inode};
 }
 
 Calls::Seen Calls::as_it_was_opened(NodeId id) {
-  const Nodes::Node* node = nodes_.find(id);
-  return node != nullptr && node->opened_at ? Seen{node->opened_at, node->inode} : as_it_is_now(id);
+  Nodes::Node* node = nodes_.find(id);
+  if (node == nullptr || !node->opened_at) return as_it_is_now(id);
+  if (overtaken_) node->opened_at = move_to_present(id).version;
+  last_used_ = &node->opened_at->snapshot();
+  return {node->opened_at, node->inode};
+}
+
+// A changed file cannot move even if none of it has been read, since its size and times are known.
+Calls::Seen Calls::move_to_present(NodeId id) try {
+  return as_it_is_now(id);
+} catch (const Refusal&) {
+  throw Error("{}", overtaken_.value_or(""));
 }
 
 double Calls::lease() const {
@@ -189,8 +199,12 @@ void Calls::opendir(fuse_req_t request, NodeId id, fuse_file_info* file) {
   if (fuse_reply_open(request, file) != 0) open_folders_.erase(last_handle_);
 }
 
-void Calls::readdir(fuse_req_t request, NodeId, size_t size, off_t offset, fuse_file_info* file) {
-  const Seen& folder = open_folders_.at(file->fh);
+void Calls::readdir(fuse_req_t request, NodeId id, size_t size, off_t offset,
+                    fuse_file_info* file) {
+  Seen& folder = open_folders_.at(file->fh);
+  if (overtaken_ && offset != 0) throw Error("{}", *overtaken_);
+  if (overtaken_) folder = move_to_present(id);
+  last_used_ = &folder.version->snapshot();
   std::string entries(size, '\0');
   size_t used = 0;
   std::vector<Inode> listed;

@@ -28,6 +28,8 @@ class Calls {
   Seen as_it_is_now(NodeId id);
   // For calls that may come through an open file, with no sign of that.
   Seen as_it_was_opened(NodeId id);
+  // For what is open, once its version has been overtaken. Fails the call if the node has changed.
+  Seen move_to_present(NodeId id);
   double lease() const;
 
   void lookup(fuse_req_t request, NodeId parent, const char* name);
@@ -51,7 +53,8 @@ class Calls {
   Nodes nodes_;
   std::unordered_map<uint64_t, Seen> open_folders_;
   uint64_t last_handle_ = 0;
-  bool is_about_present_ = false;  // Rather than about something that is open.
+  const volume::Snapshot* last_used_ = nullptr;  // Only to compare: it may be gone.
+  std::optional<std::string> overtaken_;         // Why this call is being made again, if it is.
   std::string complaint_;
   Bytes buffer_;
 };

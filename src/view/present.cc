@@ -19,8 +19,12 @@ std::shared_ptr<Version> Present::get() {
   if (version_ && Clock::now() < lease_end_) return version_;
   std::this_thread::sleep_until(lease_end_);
   tidy();
-  if (!version_ || Clock::now() - as_of_ > max_age_ / 2) ask();
-  if (!version_ && next_.valid()) take_next();
+  // A file that is opened at a version which nobody keeps could fail halfway, so that is only a
+  // last resort.
+  const bool needs_next = !version_ || !is_kept_();
+  if (needs_next || Clock::now() - as_of_ > max_age_ / 2) ask();
+  if (needs_next && next_.valid()) take_next();
+  tidy();
   if (version_) lease_end_ = Clock::now() + kLease;
   return version_;
 }
@@ -31,6 +35,10 @@ void Present::require() {
 
 Duration Present::lease() const {
   return std::max<Duration>(lease_end_ - kLeaseMargin - Clock::now(), 0ns);
+}
+
+void Present::discard(const volume::Snapshot* overtaken) {
+  if (version_ && &version_->snapshot() == overtaken) version_.reset();
 }
 
 void Present::tidy() {
@@ -57,6 +65,7 @@ void Present::adopt(const Vouched& vouched) {
   if (!is_young(vouched.as_of)) throw Error("the group took too long to write a checkpoint");
   version_ = std::move(version);
   as_of_ = vouched.as_of;
+  is_kept_ = vouched.is_kept;
 }
 
 void Present::take_next() try {

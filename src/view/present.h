@@ -18,7 +18,7 @@ class Present {
         top_(std::move(top)),
         max_age_(max_age) {}
 
-  // Waits if there is none that is young enough, and is null if none is to be had.
+  // Waits if there is none that is young enough and still kept, and is null if none is to be had.
   std::shared_ptr<Version> get();
   // As a first get(), but throws an Error that says why.
   void require();
@@ -27,8 +27,8 @@ class Present {
   // For how long the kernel may remember what the last get() showed. All such times end together,
   // before the version changes, so that one version's permissions never open another's files.
   Duration lease() const;
-  // The replicas no longer have all of it.
-  void discard() { version_.reset(); }
+  // The replicas no longer have all of that snapshot, which need not be the present one.
+  void discard(const volume::Snapshot* overtaken);
   // Lets go of what has grown too old, so that no replica keeps it for nobody.
   void tidy();
 
@@ -45,6 +45,7 @@ class Present {
   Duration max_age_;
   std::shared_ptr<Version> version_;
   Instant as_of_;
+  std::function<bool()> is_kept_;
   Instant lease_end_;
   std::string failure_;
   Instant failed_at_;

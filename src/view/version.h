@@ -21,6 +21,8 @@ struct Ownership {
 struct Vouched {
   std::shared_ptr<volume::Snapshot> snapshot;
   Instant as_of;  // It has every write that was acknowledged by then.
+  // Asks whether that replica still keeps it for us. It may wait for the network.
+  std::function<bool()> is_kept;
   std::vector<std::string> data;
   // The folders above them, as on that replica's host. They may be all that protects the data.
   std::map<std::string, Ownership> above;

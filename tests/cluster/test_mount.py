@@ -14,6 +14,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+from deadly import signal_runtimes
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, LabError, wait_for
 from viewing import (NOBODY, bytes_received, checkpoints, error_of, inside, mount, mount_types,
@@ -328,3 +329,42 @@ def test_mistakes_are_explained(start, work):
     lab.crash("a", "b")
     with pytest.raises(LabError, match="has no primary"):
         lab.understudy("mount", work)
+
+
+def overwrite_everywhere(lab, work, expression):
+    """Until no replica has a block of what was there before."""
+    for turn in "123":
+        serve(lab, expression.format(turn=turn))
+        cut(lab, work, "a", "b", "c")
+
+
+@needs_fuse
+@pytest.mark.parametrize("what", ["replicas", "runtimes"])
+def test_a_backup_succeeds_after_a_rolling_restart(start, work, what):
+    size = 8 * MIB
+    (work / "data/folder").mkdir()
+    for name in ("file", "opened", "calm"):
+        (work / "data" / name).write_bytes(b"o" * size)
+    (work / "data/small").touch()
+    lab = start()
+    mount(lab, work / "view", "--path", work / "data", "--max-age", 600)
+    view = inside(lab, work / "view")
+    assert (view / "file").stat().st_size == size
+    with (open(view / "opened", "rb") as opened, open(view / "calm", "rb") as calm,
+          os.scandir(view / "folder") as listing):
+        for name in "abc":
+            if what == "replicas":
+                lab.stop(name)
+                lab.start()
+            else:
+                old = lab.machine(name).processes()[1]
+                signal_runtimes(lab, name, signal.SIGKILL)
+                wait_for(lambda: set(lab.machine(name).processes()[1:2]) - {old}, "a new runtime")
+            lab.wait_ready()
+        overwrite_everywhere(lab, work, "open('folder/{turn}', 'w'), [open(name, 'r+').write("
+                             f"'{{turn}}' * {size + 1}) for name in ('file', 'opened')]")
+        assert (view / "file").read_bytes() == b"3" * (size + 1)
+        assert error_of(opened.read) == "EIO"
+        assert (view / "opened").read_bytes() == b"3" * (size + 1)
+        assert calm.read() == b"o" * size
+        assert sorted(each.name for each in listing) in ([], ["1", "2", "3"])

@@ -41,6 +41,10 @@ std::vector<Index> CheckpointSource::being_read() const {
   return indices;
 }
 
+void CheckpointSource::hang_up_on_readers() {
+  std::erase_if(callers_, [](const auto& each) { return !each.second.held.empty(); });
+}
+
 void CheckpointSource::answer(uint64_t caller, volume::Source& source, ByteView request) {
   try {
     Bytes answer = source.answer(request);

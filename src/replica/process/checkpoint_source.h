@@ -21,6 +21,8 @@ class CheckpointSource {
   std::optional<Index> being_copied() const;
   // Those whose files are being read: each reader's most pressing first, and a few at most.
   std::vector<Index> being_read() const;
+  // That is how they learn that their checkpoints are no longer kept.
+  void hang_up_on_readers();
 
  private:
   struct Caller {

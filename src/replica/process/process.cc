@@ -221,6 +221,7 @@ void Process::start_runtime(bool with_memory) {
 void Process::stop_runtime() {
   runtime_->kill_all();
   killed_runtime_ = std::move(runtime_);
+  source_.hang_up_on_readers();
 }
 
 void Process::command(const runtime::Command& command) {

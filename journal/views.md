@@ -44,6 +44,25 @@ that changed a file, and any confirmed checkpoint from there on will do.
 A commit that began before a reader's hold does not keep that reader's checkpoint, and its blocks are
 reused at once. So the reader asks again after taking hold.
 
+## When a replica loses the checkpoint
+
+A view went on showing a young checkpoint after its replica had restarted and forgotten it. Lookups
+came from the cache, so nothing noticed until a `read`, and a failed read did not drop the version:
+after a rolling restart and an overwrite, `md5sum` got EIO three times in a row.
+
+| Option | Why not enough |
+|---|---|
+| Drop the version when any call misses a block | That call has failed, and so has the backup |
+| Move an unread file to the new version | Its size and times have been given out, and `tar` has written its header |
+| Read a file's first block when it is opened | The server may have overwritten only the middle |
+| **Ask, before each lease of 0.5 s, whether the hold is unbroken** | |
+
+A hold ends with its link, so the question is one round trip on that link, and a replica whose
+runtime ends hangs up on its readers. If no new version is to be had, the old one serves while it is
+young. A miss also drops the version, and moves an open file that has not changed, or a listing that
+has not begun. That is all there is for a hold given up for lack of room: hanging up then could
+have a full disk's views ask for one checkpoint after another.
+
 ## What hides the stale folder
 
 A view's process ends, and a mount cannot be replaced in one step before Linux 6.5. So something must
@@ -63,6 +82,13 @@ only what the server has would not do either: the server's start inspects each `
 folder taken out of `data` is read before the cover can know. So the original is bound elsewhere, and
 the replica's walk turns there by name without touching the cover. The bind must be private before
 it is attached, or the guard propagates onto it.
+
+That walk first turned to the original of any covered folder, so one group's server silently read
+another's stale files. Now it does so only along its own `data`. Reading the other's view instead
+would hold up all of a server's host files for another group's checkpoint or outage, so it gets an
+error. A folder that has just left `data` would then fail the server's first start, so the walk waits
+for the replica's own cover to go. The background recheck of host files takes what is covered as
+gone. It used to `lstat` into views, and a stopped view ended all rechecks.
 
 Two groups with one path on one host get the guard alone. Showing either would let a backup succeed
 without the other.

@@ -1,9 +1,13 @@
 #include "base/originals.h"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <deque>
+#include <memory>
+#include <utility>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -14,6 +18,28 @@ namespace {
 constexpr int kMostLinks = 40;
 
 }  // namespace
+
+std::vector<Cover> list_covers() {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                    endmntent);
+  if (!table) throw SystemError(errno, "cannot read /proc/self/mounts");
+  std::vector<Cover> covers;
+  std::vector<char> strings(64 * kKiB);
+  for (mntent entry{}; getmntent_r(table.get(), &entry, strings.data(), strings.size());) {
+    const std::string_view type = entry.mnt_type;
+    const std::string source = entry.mnt_fsname;
+    // Any user may mount a file system of that name, but not as root's.
+    const bool is_roots = hasmntopt(&entry, "user_id=0") != nullptr;
+    const auto known = std::ranges::find(covers, Path(entry.mnt_dir), &Cover::point);
+    const size_t colon = source.find(':');
+    if (known != covers.end()) {
+      known->is_on_top &= type == kViewType && !std::exchange(known->has_view, true);
+    } else if (type == kGuardType && is_roots && colon != std::string::npos) {
+      covers.push_back({source.substr(0, colon), source.substr(colon + 1), entry.mnt_dir});
+    }
+  }
+  return covers;
+}
 
 Path place_for_original(const Path& folder) {
   return fmt::format("{}/{:016x}", kOriginalsFolder, hash_of(bytes_of(folder.native())));

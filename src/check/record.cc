@@ -36,6 +36,7 @@ class Recorder {
         wire_(trial.server.virtual_address, start_),
         controls_{start_of(trial.server)} {
     policy_.hidden.push_back(state);
+    policy_.data = trial.server.data;
   }
 
   void run() {

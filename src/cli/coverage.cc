@@ -74,7 +74,7 @@ std::string why_not_shown(const config::Config& config, const config::Member& me
     return rivalry;
   }
   const std::string service = "understudy-cover@" + member.node().name;
-  for (const view::Cover& cover : view::list_covers()) {
+  for (const Cover& cover : list_covers()) {
     if (cover.folder != folder || !cover.is_on_top) continue;
     if (cover.has_view && view::is_served(cover)) return "";
     return fmt::format("{} is covered, but shows nothing: start {}", folder.string(), service);

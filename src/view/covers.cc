@@ -2,22 +2,17 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
-#include <mntent.h>
 #include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/vfs.h>
 
-#include "base/originals.h"
 #include "base/paths.h"
 #include "base/report.h"
 
 namespace understudy::view {
 namespace {
-
-constexpr const char* kViewType = "fuse.understudy";
-constexpr const char* kGuardType = "fuse.understudy-guard";
 
 // Whoever may write above the folder could otherwise lead root's mounts anywhere.
 Fd open_point(const Path& point) {
@@ -104,28 +99,6 @@ void remove_cover(const Cover& cover) {
 }
 
 }  // namespace
-
-std::vector<Cover> list_covers() {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
-                                                    endmntent);
-  if (!table) throw SystemError(errno, "cannot read /proc/self/mounts");
-  std::vector<Cover> covers;
-  std::vector<char> strings(64 * kKiB);
-  for (mntent entry{}; getmntent_r(table.get(), &entry, strings.data(), strings.size());) {
-    const std::string_view type = entry.mnt_type;
-    const std::string source = entry.mnt_fsname;
-    // Any user may mount a file system of that name, but not as root's.
-    const bool is_roots = hasmntopt(&entry, "user_id=0") != nullptr;
-    const auto known = std::ranges::find(covers, Path(entry.mnt_dir), &Cover::point);
-    const size_t colon = source.find(':');
-    if (known != covers.end()) {
-      known->is_on_top &= type == kViewType && !std::exchange(known->has_view, true);
-    } else if (type == kGuardType && is_roots && colon != std::string::npos) {
-      covers.push_back({source.substr(0, colon), source.substr(colon + 1), entry.mnt_dir});
-    }
-  }
-  return covers;
-}
 
 bool is_served(const Cover& cover) {
   struct statfs status {};

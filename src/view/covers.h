@@ -6,20 +6,11 @@
 #include <map>
 #include <set>
 
+#include "base/originals.h"
 #include "view/session.h"
 
 namespace understudy::view {
 
-struct Cover {
-  std::string replica;
-  Path folder;  // As in `data`.
-  Path point;   // Where it is mounted.
-  bool has_view = false;
-  bool is_on_top = true;  // Or else another file system has since been mounted there.
-};
-
-// Those of this mount namespace.
-std::vector<Cover> list_covers();
 // Whether the process that mounted its view is still there.
 bool is_served(const Cover& cover);
 // That replica's, or all if the name is empty.

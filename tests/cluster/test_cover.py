@@ -199,3 +199,81 @@ def test_a_users_symbolic_link_cannot_lead_a_cover_elsewhere(start_host, tmp_pat
     host.lab.understudy("init")
     wait_for(lambda: "is not root's" in host.lab.logs(), "the refusal")
     assert mount_types(host.lab, tmp_path / "target") == []
+
+
+def test_a_server_is_refused_another_groups_stale_files(start_host, data, tmp_path):
+    for name in ("note", "known"):
+        (data / name).write_text("imported")
+    (tmp_path / "other").mkdir()
+    host = start_host(data=[data], groups=2)
+    lab = host.lab
+    with editing(lab) as config:
+        config["group"][1].update(data=[str(tmp_path / "other")], directory=str(tmp_path / "other"))
+    host.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+    lab.understudy("init")
+    wait_protected(lab)
+
+    def cat(name):
+        return lab.understudy("exec", "--group", "group2", "--", "cat", data / name, check=False)
+
+    assert cat("known").stdout == "imported"
+    serve(lab, "open('note', 'w').write('current')")
+    cover = host.start_cover("a1")
+    wait_for_text(inside(lab, data / "note"), "current")
+    wait_for(lambda: cat("known").returncode != 0, "what was remembered to be forgotten")
+    refused = cat("note")
+    assert refused.returncode != 0 and refused.stdout == ""
+    wait_for(lambda: f"was refused {data}" in lab.logs(1000), "the notice")
+    assert "another group's data folder" in lab.logs(1000)
+
+    cover.terminate()
+    cover.wait()
+    lab.run(UNDERSTUDY, "cover", "--remove")
+    wait_for(lambda: cat("note").stdout == "imported", "the host's own file")
+
+
+def test_a_dropped_folder_is_refused_while_it_is_covered(start_host, data, tmp_path):
+    dropped = tmp_path / "dropped"
+    dropped.mkdir()
+    (dropped / "note").write_text("host's")
+    host = start_host(data=[data])
+    lab = host.lab
+    with editing(lab) as config:
+        config["group"][0]["data"] = [str(data), str(dropped)]
+    cover = host.start_cover()
+    host.start_replicas()
+    lab.understudy("init")
+    host.wait_for_mounts(dropped, VIEW)
+    cover.terminate()
+    cover.wait()
+    with editing(lab) as config:
+        config["group"][0]["data"] = [str(data)]
+    lab.understudy("restart")
+    refused = lab.understudy("exec", "--", "cat", dropped / "note", check=False)
+    assert refused.returncode != 0 and refused.stdout == ""
+    wait_for(lambda: f"was refused {dropped}" in lab.logs(1000), "the notice")
+    host.start_cover()
+    host.wait_for_mounts(dropped, [])
+    assert serve(lab, f"open('{dropped}/note').read()") == "host's"
+
+
+def test_rechecking_the_hosts_files_leaves_views_alone(start_host, data, tmp_path):
+    (data / "note").write_text("imported")
+    (tmp_path / "link").symlink_to(data)
+    (tmp_path / "plain").write_text("old")
+    host = start_host(data=[data])
+    lab = host.lab
+    cover = host.start_cover()
+    host.start_replicas()
+    lab.understudy("init")
+    host.wait_for_mounts(data, VIEW)
+    # The walk through the link remembers the names under the cover.
+    assert serve(lab, f"open('{tmp_path}/link/note').read()") == "imported"
+    assert serve(lab, f"open('{tmp_path}/plain').read()") == "old"
+    cover.send_signal(signal.SIGSTOP)
+    try:
+        for text in ("new", "newer"):
+            (tmp_path / "plain").write_text(text)
+            wait_for(lambda: serve(lab, f"open('{tmp_path}/plain').read()") == text, "a recheck")
+    finally:
+        cover.send_signal(signal.SIGCONT)

@@ -88,7 +88,10 @@ Settings Membership::settings() const {
 }
 
 runtime::HostPolicy host_policy(const Membership& membership, const Path& state) {
-  return {{membership.config.key_file, state, kOriginalsFolder}, link::secrets_of(membership.keys)};
+  return {.hidden = {membership.config.key_file, state, kOriginalsFolder},
+          .keys = link::secrets_of(membership.keys),
+          .data = membership.group().server.data,
+          .replica = membership.name};
 }
 
 }  // namespace understudy::replica

@@ -2,6 +2,7 @@
 // stored formats.
 #pragma once
 
+#include <cerrno>
 #include <optional>
 #include <string>
 #include <variant>
@@ -31,6 +32,9 @@ struct HostFacts {
   std::string target;     // Of a symbolic link.
   Bytes access_acl;
 };
+
+// The error for what lies under a cover, and is not in the server's own data folders.
+inline constexpr int32_t kCovered = EREMOTE;
 
 struct WalkStep {
   std::string path;  // Free of links and dots.

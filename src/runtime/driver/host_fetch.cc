@@ -13,11 +13,13 @@
 #include <climits>
 #include <cstring>
 #include <deque>
+#include <thread>
 
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/originals.h"
 #include "base/overloaded.h"
+#include "base/paths.h"
 #include "runtime/channel/host_questions.h"
 #include "runtime/driver/host_recheck.h"
 
@@ -29,6 +31,8 @@ constexpr size_t kMostStepBytes = 32 * kKiB;
 constexpr size_t kMostAclBytes = 4 * kKiB;
 constexpr uint64_t kLongestKeySpelling = 64;
 constexpr uint16_t kDnsPort = 53;
+constexpr Duration kUncoveringTime = 3s;
+constexpr Duration kUncoveringPoll = 20ms;
 constexpr timeval kDnsTimeout{.tv_sec = 2};
 
 // Names the very file that a descriptor holds, whatever has happened to its path.
@@ -62,11 +66,35 @@ bool spells_key(ByteView content, const HostPolicy& policy) {
          });
 }
 
+enum class Relation { kUnrelated, kOnTheWay, kInside };
+
+Relation relation_to_data(const Path& path, const HostPolicy& policy) {
+  Relation relation = Relation::kUnrelated;
+  for (const std::string& written : policy.data) {
+    for (const Path& folder : {tidy(written), beneath_covers(written).name}) {
+      if (is_within(path, folder)) return Relation::kInside;
+      if (is_within(folder, path)) relation = Relation::kOnTheWay;
+    }
+  }
+  return relation;
+}
+
+// The server may want a folder that has just left `data` before its cover has learnt of that.
+void await_uncovering(const Path& point, const HostPolicy& policy) {
+  const auto is_about_to_go = [&](const Cover& cover) {
+    return cover.point == point && cover.replica == policy.replica && cover.has_view;
+  };
+  if (std::ranges::none_of(list_covers(), is_about_to_go)) return;
+  const Instant deadline = Clock::now() + kUncoveringTime;
+  while (original_of(point) && Clock::now() < deadline)
+    std::this_thread::sleep_for(kUncoveringPoll);
+}
+
 // Goes down a path one name at a time, never letting the kernel follow a link, so that every file
 // on the way is checked against the policy through the descriptor that is then used.
 class Walker {
  public:
-  explicit Walker(const HostPolicy& policy) {
+  explicit Walker(const HostPolicy& policy) : policy_(policy) {
     for (const Path& path : policy.hidden) {
       struct stat status {};
       if (stat(path.c_str(), &status) == 0) hidden_.emplace_back(status.st_dev, status.st_ino);
@@ -94,11 +122,17 @@ class Walker {
 
   std::vector<WalkStep>& steps() { return steps_; }
   const Fd& end() const { return trail_.back().fd; }
+  // It is under a cover, and was entered only as the way to a data folder.
+  bool is_end_stale() const {
+    return trail_.back().is_covered &&
+           relation_to_data(trail_.back().path, policy_) != Relation::kInside;
+  }
 
  private:
   struct Level {
     std::string path;
     Fd fd;
+    bool is_covered = false;
   };
 
   void push_names(const Path& path) {
@@ -118,15 +152,28 @@ class Walker {
     WalkStep& step = steps_.emplace_back();
     step.path = trail_.empty() ? name : (Path(trail_.back().path) / name).string();
     try {
-      const Path location = original_of(step.path).value_or(name);
+      const std::optional<Path> original = original_to_enter(step.path);
+      const bool is_covered = original || (!trail_.empty() && trail_.back().is_covered);
+      if (is_covered && is_unrelated(step.path)) throw SystemError(kCovered, "covered");
+      const Path location = original.value_or(name);
       Fd fd(must(openat(folder, location.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC), "open"));
       step.facts = describe(fd);
-      trail_.push_back({step.path, std::move(fd)});
+      trail_.push_back({step.path, std::move(fd), is_covered});
     } catch (const SystemError& error) {
       step.error = error.code();
     }
     step_bytes_ += encode(step).size();
     return step.error == 0;
+  }
+
+  bool is_unrelated(const Path& path) const {
+    return relation_to_data(path, policy_) == Relation::kUnrelated;
+  }
+
+  std::optional<Path> original_to_enter(const Path& path) const {
+    if (!original_of(path)) return std::nullopt;
+    if (is_unrelated(path)) await_uncovering(path, policy_);
+    return original_of(path);
   }
 
   HostFacts describe(const Fd& fd) const {
@@ -162,6 +209,7 @@ class Walker {
     return acl;
   }
 
+  const HostPolicy& policy_;
   std::vector<std::pair<dev_t, ino_t>> hidden_;
   std::deque<std::string> names_;
   std::vector<Level> trail_;
@@ -209,6 +257,7 @@ Piece piece_of_file(const Fd& handle, uint64_t offset, const HostPolicy& policy)
 // Devices, pipes and sockets are never opened.
 Piece read_piece(Walker& walker, uint64_t offset, const HostPolicy& policy) {
   try {
+    if (walker.is_end_stale()) return {.error = kCovered};
     const uint32_t mode = walker.steps().back().facts.mode;
     if (S_ISDIR(mode)) return piece_of_listing(walker.end(), offset);
     return S_ISREG(mode) ? piece_of_file(walker.end(), offset, policy) : Piece{.error = EACCES};

@@ -23,6 +23,10 @@ struct HostPolicy {
   std::vector<Path> hidden;
   // The cluster's keys. A file that holds one, raw or in hexadecimal, is unreadable.
   std::vector<Bytes> keys;
+  // What lies under a cover is stale. It is shown only for the server's own data folders, which the
+  // runtime inspects before it puts the volume's in their place.
+  std::vector<std::string> data;
+  std::string replica;  // Whose covers are about to go if they are not of those folders.
 };
 
 // Blocks, and may be called from several threads at once. Failures are part of the answer, so it

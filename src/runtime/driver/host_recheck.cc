@@ -1,10 +1,13 @@
 #include "runtime/driver/host_recheck.h"
 
+#include <map>
 #include <random>
 
 #include "base/codec.h"
 #include "base/files.h"
 #include "base/hash.h"
+#include "base/originals.h"
+#include "base/paths.h"
 
 namespace understudy::runtime {
 namespace {
@@ -12,13 +15,46 @@ namespace {
 // For hosts' clocks, and for the time that an answer takes to be logged.
 constexpr Duration kSlack = 2s;
 
+// Never looks into a view: that would have its group write checkpoints, and could wait for them.
+class Inspector {
+ public:
+  bool is_covered(const Path& path) {
+    const std::optional<Path>& folder = uncovered_name_of(path.parent_path());
+    return !folder || original_of(*folder / path.filename());
+  }
+
+  bool inspect(const Path& path, struct stat& status) {
+    return !is_covered(path) && lstat(path.c_str(), &status) == 0;
+  }
+
+ private:
+  // None if the way there passes a cover.
+  const std::optional<Path>& uncovered_name_of(const Path& folder) {
+    const auto [known, is_new] = names_.try_emplace(folder);
+    if (!is_new) return known->second;
+    const auto is_original = [](const Path& place) { return is_within(place, kOriginalsFolder); };
+    try {
+      bool passes_cover = false;
+      const Uncovered end =
+          beneath_covers(folder, [&](const Path& link) { passes_cover |= is_original(link); });
+      if (!passes_cover && !is_original(end.location)) known->second = end.name;
+    } catch (const SystemError&) {
+      known->second.reset();  // A loop of links leads nowhere either.
+    }
+    return known->second;
+  }
+
+  std::map<Path, std::optional<Path>> names_;
+};
+
 // A folder's change time moves when it gains or loses a name, and when it is renamed. A name that
 // is missing goes by its nearest folder alone, so that one which this host never had stays
 // remembered.
-bool may_have_changed(Path path, bool exists, FileTime since) {
+bool may_have_changed(Inspector& host, Path path, bool exists, FileTime since) {
+  if (host.is_covered(path)) return true;
   for (;; path = path.parent_path()) {
     struct stat status {};
-    if (lstat(path.c_str(), &status) == 0) {
+    if (host.inspect(path, status)) {
       if (FileTime(status.st_ctim) >= since) return true;
       if (!exists) return false;
     }
@@ -44,14 +80,15 @@ uint64_t this_witness() {
 
 RecheckAnswer recheck(const RecheckQuestion& question) {
   RecheckAnswer answer{this_witness()};
+  Inspector host;
   for (uint32_t place = 0; place < question.names.size(); ++place) {
     const auto& [path, seen] = question.names[place];
     struct stat status {};
-    const uint64_t identity = lstat(path.c_str(), &status) == 0 ? identity_of(status) : 0;
+    const uint64_t identity = host.inspect(path, status) ? identity_of(status) : 0;
     if (identity == seen.identity && (identity == 0 || seen.witness == answer.witness)) continue;
-    const bool changed =
-        identity != seen.identity && (seen.witness == answer.witness ||
-                                      may_have_changed(path, identity != 0, seen.time - kSlack));
+    const bool changed = identity != seen.identity &&
+                         (seen.witness == answer.witness ||
+                          may_have_changed(host, path, identity != 0, seen.time - kSlack));
     answer.news.push_back({place, identity, changed});
   }
   return answer;

@@ -41,7 +41,14 @@ HostCache& host_cache() {
   return *cache;
 }
 
-void report_host_refusal(std::string_view path) {
+void report_host_error(std::string_view path, int error) {
+  if (error == kCovered) {
+    notice(
+        "the server was refused {}: it is in another group's data folder, or in one that has left "
+        "`data` and is still covered, so the host's own copy is stale",
+        path);
+  }
+  if (error != EACCES) return;
   notice(
       "the server was refused {}: it is the cluster's key or state, or the user that runs the "
       "replica may not read it",
@@ -52,9 +59,13 @@ Ref<HostNode> HostCache::find(Thread& thread, const std::string& path, const Ahe
   const Known& known = look_up_or_ask(thread, path, ahead);
   if (known.node || known.error == ENOENT) return known.node;
   const int error = known.error;
-  if (error == EACCES) report_host_refusal(path);
+  report_host_error(path, error);
   if (!is_lasting(error)) known_.erase(path);
   fail(error);
+}
+
+void HostCache::fail_if_covered(Thread& thread, const std::string& path) {
+  if (look_up_or_ask(thread, path, {}).error == kCovered) find(thread, path, {});
 }
 
 const HostCache::Known* HostCache::look_up(const std::string& path) const {

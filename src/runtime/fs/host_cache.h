@@ -19,6 +19,7 @@ class HostCache {
   Ref<HostNode> find_readable(Thread& thread, const std::string& path) {
     return look_up_or_ask(thread, path, {}).node;
   }
+  void fail_if_covered(Thread& thread, const std::string& path);
   // The file or directory, either complete or with a content_error().
   Ref<HostNode> fetch(Thread& thread, const std::string& path);
   // Asks now for what will be needed soon. This path may hold links.
@@ -94,7 +95,7 @@ class HostCache {
 
 HostCache& host_cache();
 
-// For an EACCES that came from the host, where the server's own permissions do not explain it.
-void report_host_refusal(std::string_view path);
+// Explains an error that came from the host, if it is a refusal of ours.
+void report_host_error(std::string_view path, int error);
 
 }  // namespace understudy::runtime::fs

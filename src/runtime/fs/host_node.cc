@@ -76,7 +76,7 @@ Ref<Node> HostNode::with_content(Thread& thread) {
     notice("the host's file {} is too large to replicate on demand; put its folder in `data`",
            path_);
   }
-  if (error == EACCES) report_host_refusal(path_);
+  report_host_error(path_, error);
   if (error != EFBIG && error != EACCES) current->drop_content();  // Worth another try.
   fail(error);
 }

@@ -68,6 +68,8 @@ Overlay::Beneath* Overlay::beneath(const VolumeNode& directory) {
 
 // With the listing at hand, the host need not be asked about each temporary name.
 Ref<HostNode> Overlay::find_listed(Thread& thread, const Beneath& beneath) {
+  // Otherwise it would seem empty.
+  host_cache().fail_if_covered(thread, beneath.path);
   const Ref<HostNode> directory = host_cache().find_readable(thread, beneath.path);
   if (!directory || !directory->is_directory()) return nullptr;
   return host_cache().fetch(thread, beneath.path);

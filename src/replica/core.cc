@@ -285,6 +285,7 @@ void Core::run_primary(Instant now) {
   if (unmatched && !std::exchange(unmatched_at_, unmatched)) {
     environment_.report(Severity::kError, status(now).nondeterminism);
   }
+  if (primary_->gate().needs_replay(now)) keeper_.replay_exit();
 }
 
 void Core::record_takeover(Instant now) {

@@ -73,6 +73,7 @@ void Keeper::forget_dropped_entries() {
   stop();
   survey_ = checkpoint_ ? LogSurvey(*checkpoint_) : LogSurvey();
   deaths_ = {};
+  replayed_exit_ = 0;
   lag_ = {};
   node_.rewind();
 }
@@ -125,6 +126,21 @@ void Keeper::start(Instant now) {
 void Keeper::start_over() {
   stop();
   read_ahead_to_ = node_.commit().index;
+}
+
+void Keeper::replay_exit() {
+  replayed_exit_ = execution_->exited_at();
+  environment_.report(Severity::kWarning,
+                      fmt::format("the server ended in log entry {}, which no other replica can "
+                                  "reach; starting again from the checkpoint to confirm it",
+                                  replayed_exit_));
+  start_over();
+}
+
+bool Keeper::exit_is_explained() const {
+  const Index exit = execution_->exited_at();
+  return exit <= replayed_exit_ || std::ranges::count(survey_.kills_in(exit), runtime::kWholeServer,
+                                                      &runtime::Kill::process) != 0;
 }
 
 void Keeper::stop() {

@@ -52,6 +52,10 @@ class Keeper {
   void overrule();
   // Stops the runtime. Before the next one runs, the log is read to its end.
   void start_over();
+  // Starts over, to see whether the server exits again.
+  void replay_exit();
+  // Whether the log ordered the server's last exit, or it came again in a replay, and no later.
+  bool exit_is_explained() const;
   void want_checkpoint(Index index) { schedule_.wanted_at(index); }
 
   void turn(Instant now);
@@ -121,6 +125,7 @@ class Keeper {
   LogSurvey survey_;
   std::optional<Index> read_ahead_to_;  // At least, before the runtime is started again.
   Deaths deaths_;
+  Index replayed_exit_ = 0;
   std::optional<Index> outvoted_at_;
   bool divergence_noticed_ = false;
   std::optional<CheckpointWish> wish_;

@@ -127,16 +127,29 @@ bool OutputGate::exit_is_unconfirmed() const {
          execution_.exited_at() > std::max(released_.index, execution_.digests().verified());
 }
 
-bool OutputGate::needs_second_copy(Instant now) const {
-  if (!exit_is_unconfirmed()) return false;
-  // A crash may be this machine's doing, so an exit waits for a second witness if there can be one.
+// A crash may be this machine's doing, so an exit waits for a second witness if there can be one.
+// Peers that wait for this copy's checkpoint cannot be, since that follows the exit. If their
+// runtimes die on the way there, a replay stands in, unless a restore could be the end of it too.
+OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
+  if (!exit_is_unconfirmed()) return Witness::kNone;
   bool all_need_this_copy = true;
   bool alone = true;
+  bool one_is_stuck = false;
+  bool restores_are_deadly = false;
   context_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    const std::optional<Death>& stuck = peer.standing.stuck;
     all_need_this_copy &= peer.standing.wish.has_value();
     alone = false;
+    one_is_stuck |= stuck.has_value();
+    restores_are_deadly |= stuck && stuck->restoring;
   });
-  return alone || !all_need_this_copy;
+  if (alone || !all_need_this_copy) return Witness::kPeer;
+  const bool in_doubt = execution_.exited_at() > logged_ && !context_.keeper.exit_is_explained();
+  return in_doubt && one_is_stuck && !restores_are_deadly ? Witness::kReplay : Witness::kNone;
+}
+
+bool OutputGate::needs_replay(Instant now) const {
+  return cleared_ && context_.keeper.sound() && awaited_witness(now) == Witness::kReplay;
 }
 
 Duration OutputGate::patience(Instant now) const {
@@ -155,7 +168,8 @@ Duration OutputGate::patience(Instant now) const {
 
 Instant OutputGate::vouch_at(Instant now) const {
   const Index covered = std::max(logged_, released_.index);
-  if (!cleared_ || !context_.keeper.sound() || needs_second_copy(now)) return kNever;
+  if (!cleared_ || !context_.keeper.sound() || awaited_witness(now) != Witness::kNone)
+    return kNever;
   if (execution_.executed() <= covered || execution_.executed() < hold_until_) return kNever;
   if (covered < must_confirm_) return cleared_at_ + patience(now);
   const auto& held = execution_.held();

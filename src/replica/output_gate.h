@@ -29,6 +29,8 @@ class OutputGate {
   bool open() const { return cleared_ && released_.index >= must_confirm_; }
   // Whether the server has exited here, and no other replica has seen that yet.
   bool exit_is_unconfirmed() const;
+  // Whether only another life of this copy can show if that exit is the server's own doing.
+  bool needs_replay(Instant now) const;
   DigestAt released() const { return released_; }
   // Why it is not open, if that needs an operator.
   const std::string& obstacle() const { return obstacle_; }
@@ -50,10 +52,12 @@ class OutputGate {
   void overrule(Index index);
 
  private:
+  enum class Witness : uint8_t { kNone, kPeer, kReplay };
+
   bool reproduces_the_past();
   void weigh_dissent();
   void answer_callers();
-  bool needs_second_copy(Instant now) const;
+  Witness awaited_witness(Instant now) const;
   Duration patience(Instant now) const;
 
   Context context_;

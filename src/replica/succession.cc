@@ -88,7 +88,8 @@ bool Succession::should_resign(Instant now) const {
 }
 
 // A diverged copy cannot rebuild this one. But the operator can settle for it, if it leads. And a
-// copy that is unfit to lead is better than one that cannot get as far.
+// copy that is unfit to lead is better than one that cannot get as far. Even that one is better
+// than no copy: it cuts no checkpoint to rebuild from, and only a leader with state can log a Kill.
 std::optional<Succession::Choice> Succession::last_resort(Instant now) const {
   if (const std::optional<Death> death = context_.keeper.deaths().stuck()) {
     std::optional<Choice> choice;
@@ -105,9 +106,12 @@ std::optional<Succession::Choice> Succession::last_resort(Instant now) const {
   std::optional<Choice> choice;
   bool hope = false;
   context_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const log::PeerView view = context_.node.peer(slot);
+    // A copy from before this leader's log begins cannot be brought up to date from here.
+    if (view.matched < context_.node.epoch_start()) return;
     hope |= peer.standing.sound;
-    const bool runs = peer.executed > 0 && context_.node.peer(slot).counts;
-    if (runs) choice = Choice{slot, "it has no copy of the server"};
+    const bool would_do = peer.executed > 0 || (!choice && peer.standing.stuck && view.has_state);
+    if (would_do && view.counts) choice = Choice{slot, "it has no copy of the server"};
   });
   return hope ? std::nullopt : choice;
 }

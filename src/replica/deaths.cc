@@ -43,6 +43,13 @@ void Deaths::checkpoint_committed() {
   deadly_cuts_ = 0;
 }
 
+// It may follow a Kill that cured the cuts. If not, a peer can cut, so the log does not grow for
+// ever.
+void Deaths::copied_checkpoint(Index index) {
+  copied_ = index;
+  if (in_cut_ && index > in_cut_->since) checkpoint_committed();
+}
+
 // One more death shows that it was no cure. A checkpoint from before it is no better than it was.
 void Deaths::kill_logged(Index index) {
   kill_ = index;

@@ -20,7 +20,7 @@ class Deaths {
   void ran(Index index);
   void checkpoint_committed();
   // Deaths before that entry say nothing of what the runtime will do now.
-  void copied_checkpoint(Index index) { copied_ = index; }
+  void copied_checkpoint(Index index);
   void kill_logged(Index index);
 
   // Set once two lives have died of one process, or three of any, without getting further.

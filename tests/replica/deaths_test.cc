@@ -56,6 +56,23 @@ TEST(Deaths, ACutAfterAKillIsTriedOnlyOnceDuringAReplay) {
   EXPECT_TRUE(deaths.may_cut(20, true, Instant{} + 1s));
 }
 
+TEST(Deaths, DeadlyCutsAreCountedAnewAfterALaterCheckpointIsCopied) {
+  Deaths deaths;
+  const auto cut_three_times = [&](Index first) {
+    for (Index index = first; index < first + 3; ++index) {
+      EXPECT_FALSE(deaths.cannot_cut());
+      deaths.died_while_cutting({.at = {index}, .since = index}, {});
+    }
+  };
+  cut_three_times(10);
+  deaths.copied_checkpoint(9);
+  EXPECT_EQ(deaths.cannot_cut().value().since, 10);
+  deaths.kill_logged(20);
+  deaths.copied_checkpoint(20);
+  cut_three_times(30);
+  EXPECT_EQ(deaths.cannot_cut().value().since, 30);
+}
+
 TEST(NextKill, GoesBackAndThenWidensUntilNothingIsLeft) {
   std::vector<Kill> tried;
   std::vector<std::pair<int32_t, Point>> steps;

@@ -22,6 +22,17 @@ std::vector<Kill> kills_after(const LogSurvey& survey, Index index) {
   return found;
 }
 
+// The process of which two replicas' luckiest lives died, beyond that output.
+std::optional<int32_t> blamed_beyond(Index last_output, const std::vector<Death>& deaths) {
+  std::vector<int32_t> blamed;
+  for (const Death& death : deaths) {
+    if (death.furthest <= last_output) continue;
+    if (std::ranges::count(blamed, death.furthest_process) != 0) return death.furthest_process;
+    blamed.push_back(death.furthest_process);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 // Memory runs out at a slightly different point each time, so the second Kill of anything goes as
@@ -144,7 +155,14 @@ std::optional<Kill> Coroner::judge_replays(Instant now) const {
   if (in_time == deaths.end()) {
     // Only a lucky life gets there. It must find the Kill, or it would set a new record and die.
     death.at = {settled + 1, 0};
-    if (std::ranges::count(tried, death.at, &Kill::from) != 0) return std::nullopt;
+    // What ends that life need not be what ends the others.
+    const std::optional<int32_t> blamed = blamed_beyond(settled, deaths);
+    const auto awaits_it = [&](const Kill& kill) {
+      return kill.from == death.at &&
+             (!blamed || kill.process == blamed || kill.process == kWholeServer);
+    };
+    if (std::ranges::any_of(tried, awaits_it)) return std::nullopt;
+    death.process = blamed.value_or(death.process);
   }
   if (inquest.passed >= death.at.entry || death.at.entry > context_.node.last().index + 1) {
     return std::nullopt;

@@ -20,7 +20,10 @@ void Deaths::died(Death death, bool in_entry) {
   }
   goal_ = std::max(goal_, death.at.entry - (in_entry ? 0 : 1));
   if (in_entry && death.at > record_.at) record_ = death;
-  if (!death.restoring && death.message == record_.message) death.furthest = record_.at.entry;
+  if (!death.restoring && death.message == record_.message) {
+    death.furthest = record_.at.entry;
+    death.furthest_process = record_.process;
+  }
   death.since = is_retrying() ? in_runs_.back().since : std::max(death.since, death.at.entry);
   in_runs_.push_back(std::move(death));
   if (in_runs_.size() > kDeathsRemembered) in_runs_.pop_front();

@@ -35,7 +35,8 @@ struct Death {
   std::string message;
   Index since = 0;     // Where the log stood at the first.
   Index furthest = 0;  // The last entry in which any of those lives died in the same way.
-  Index surveyed = 0;  // It knew of every Kill up to here.
+  int32_t furthest_process = runtime::kWholeServer;  // The one that was blamed there.
+  Index surveyed = 0;                                // It knew of every Kill up to here.
 
   bool operator==(const Death&) const = default;
 };

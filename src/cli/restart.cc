@@ -12,6 +12,7 @@ namespace {
 constexpr const char* kNoPrimary = "the group has no primary";
 // A server that spins for this long without taking its signal is not busy saving anything.
 constexpr Duration kDeafFor = 10s;
+constexpr Duration kLongestAnswer = 10s;
 
 // A replica that cannot vouch for its server may lead without serving.
 std::optional<Slot> find_leader(const Cluster& cluster, const config::Group& group) {
@@ -41,29 +42,50 @@ void reread_everywhere(const Cluster& cluster, const config::Group& group) {
 // ends with it, so the request is repeated. That has no effect once the log holds it.
 class Restart {
  public:
-  Restart(const Cluster& cluster, const config::Member& leader, bool force)
+  Restart(const Cluster& cluster, const config::Member& leader, bool force, Duration limit)
       : cluster_(cluster),
         leader_(leader),
         force_(force),
-        starts_(starts_of(cluster.ask(leader, {{"op", "status"}}))),
+        limit_(limit),
         request_{{"op", "restart"}, {"force", force}, {"request", std::random_device()()}} {}
 
-  void run(Duration limit) {
-    take(cluster_.ask(leader_, request_));
-    request_["after_starts"] = starts_;
-    wait_until_clear([this] { return obstacle_to_start(); }, stop_timeout_ + limit);
+  void run() {
+    insist([] { return Json{{"op", "reread"}}; });
+    reread_everywhere(cluster_, leader_.group);
+    starts_ = starts_of(insist([] { return Json{{"op", "status"}}; }));
+    take(insist([this] {
+      Json request = request_;
+      request_["after_starts"] = starts_;
+      return request;
+    }));
+    wait_until_clear([this] { return obstacle_to_start(); }, stop_timeout_.value_or(0s) + limit_);
     wait_until_clear(
         [this] {
           const Json seen = look();
           return seen.is_null() ? kNoPrimary : text(seen, "why");
         },
-        limit);
+        limit_);
   }
 
  private:
-  Answer ask(const Json& request) const {
-    return cluster_.ask_all({{&leader_.node(), leader_.group.name, request}},
-                            Cluster::kPatience)[0];
+  Answer ask(const Json& request, Duration patience = Cluster::kPatience) const {
+    return cluster_.ask_all({{&leader_.node(), leader_.group.name, request}}, patience)[0];
+  }
+
+  // Follows the leader through failovers. Throws if one refuses, and goes on leading.
+  Json insist(const std::function<Json()>& make_request) {
+    Answer answer;
+    wait_until_clear(
+        [&]() -> std::string {
+          if (look().is_null()) return kNoPrimary;
+          answer = ask(make_request(), kLongestAnswer);
+          if (answer.refused && !look().is_null()) {
+            throw Error("replica \"{}\": {}", leader_.node().name, answer.failure);
+          }
+          return answer.failure;
+        },
+        limit_);
+    return answer.reply;
   }
 
   // The leader's status, or null.
@@ -75,7 +97,7 @@ class Restart {
   }
 
   void take(const Json& reply) {
-    stop_timeout_ = 1s * field<int64_t>(reply, "stop_timeout", stop_timeout_ / 1s);
+    if (reply.contains("stop_timeout")) stop_timeout_ = 1s * field<int64_t>(reply, "stop_timeout");
     if (!field<bool>(reply, "killed") || std::exchange(killed_, true)) return;
     fmt::print(stderr, "Warning: killing the server, which loses what it has not saved{}{}\n",
                holdup_.empty() ? "" : ": ", printable(holdup_));
@@ -92,9 +114,9 @@ class Restart {
 
     const Instant now = Clock::now();
     if (!signalled_at_ && !holdup_.empty()) signalled_at_ = now;
-    if (!holdup_.empty()) {
+    if (!holdup_.empty() && stop_timeout_) {
       const bool deaf = force_ && remaining.empty() && now - *signalled_at_ >= kDeafFor;
-      if (deaf || now - *signalled_at_ >= stop_timeout_) give_up_on_server();
+      if (deaf || now - *signalled_at_ >= *stop_timeout_) give_up_on_server();
     }
     const Answer answer = ask(request_);
     if (!answer) return answer.failure;
@@ -109,15 +131,16 @@ class Restart {
         "the server has not stopped after {} s: {}. Nothing was killed, and it is started again "
         "whenever it ends. If it needs another signal or more time, set `stop_signal` or "
         "`stop_timeout`. `understudy restart --force` kills it",
-        stop_timeout_ / 1s, holdup_);
+        *stop_timeout_ / 1s, holdup_);
   }
 
   const Cluster& cluster_;
   config::Member leader_;
   bool force_;
-  uint64_t starts_;
+  Duration limit_;
+  uint64_t starts_ = 0;
   Json request_;
-  Duration stop_timeout_{};
+  std::optional<Duration> stop_timeout_;
   std::optional<Instant> signalled_at_;
   std::string holdup_;
   bool killed_ = false;
@@ -129,9 +152,7 @@ void restart_server(const Cluster& cluster, const config::Group& group, bool for
                     Duration limit) {
   const std::optional<Slot> slot = find_leader(cluster, group);
   const config::Member leader = slot ? config::Member{group, *slot} : find_primary(cluster, group);
-  cluster.ask(leader, {{"op", "reread"}});
-  reread_everywhere(cluster, group);
-  Restart(cluster, leader, force).run(limit);
+  Restart(cluster, leader, force, limit).run();
   fmt::print("{}: the server was restarted, and listens again\n", group.name);
 }
 

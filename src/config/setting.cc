@@ -18,7 +18,7 @@ constexpr Ipv4 kFirstMulticast = 0xe000'0000;
 
 using Units = std::map<std::string, uint64_t>;
 
-const Units kSecondsIn = {{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
+const Units kSecondsIn = {{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}, {"d", 86'400}};
 const Units kBytesIn = {{"", 1},
                         {"b", 1},
                         {"kib", kKiB},

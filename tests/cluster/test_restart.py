@@ -1,8 +1,9 @@
 """What `understudy restart` gives a server before it ends it, and when it starts it."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.lab import wait_for
+from harness.lab import UNDERSTUDY, wait_for
 from harness.servers import redis
 from operating import editing
 
@@ -12,6 +13,19 @@ def test_the_server_may_save_its_state_first(start_lab, data):
     assert lab.run("redis-cli", "-h", "server", "SET", "kept", "yes").stdout == "OK\n"
     lab.understudy("restart")
     assert lab.run("redis-cli", "-h", "server", "GET", "kept").stdout == "yes\n"
+
+
+def test_a_restart_outlives_a_primary_that_dies_before_it_is_asked(start_lab, data):
+    """From far away each question takes a while, so the crash falls between the first few."""
+    lab = start_lab(redis(data))
+    lab.shape("client", delay_ms=50)
+    with ThreadPoolExecutor() as pool:
+        restart = pool.submit(lab.run, UNDERSTUDY, "restart", "--config", lab.config)
+        time.sleep(1)
+        lab.crash()
+        restart.result()
+    wait_for(lambda: all(each["server"]["starts"] == 2 for each in lab.group()["replicas"]
+                         if each["reachable"]), "one restart")
 
 
 def test_a_restart_outlives_its_primary(start_lab, data):

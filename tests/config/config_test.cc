@@ -58,6 +58,7 @@ TEST(Config, ReadsHowTheServerIsStopped) {
   EXPECT_EQ(server_with("").stop_timeout, 90s);
   EXPECT_EQ(server_with("stop_signal = 'SIGINT'").stop_signal, SIGINT);
   EXPECT_EQ(server_with("stop_timeout = '5m'").stop_timeout, 5min);
+  EXPECT_EQ(server_with("stop_timeout = '5min'").stop_timeout, 5min);
   EXPECT_THAT(error_of([&] { server_with("stop_signal = 'HALT'"); }),
               testing::HasSubstr("\"HALT\" is not a signal"));
   EXPECT_THAT(error_of([&] { server_with("ignore_sigpipe = 'no'"); }),

@@ -22,17 +22,6 @@ std::vector<Kill> kills_after(const LogSurvey& survey, Index index) {
   return found;
 }
 
-// The process of which two replicas' luckiest lives died, beyond that output.
-std::optional<int32_t> blamed_beyond(Index last_output, const std::vector<Death>& deaths) {
-  std::vector<int32_t> blamed;
-  for (const Death& death : deaths) {
-    if (death.furthest <= last_output) continue;
-    if (std::ranges::count(blamed, death.furthest_process) != 0) return death.furthest_process;
-    blamed.push_back(death.furthest_process);
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 // Memory runs out at a slightly different point each time, so the second Kill of anything goes as
@@ -154,15 +143,18 @@ std::optional<Kill> Coroner::judge_replays(Instant now) const {
   Death death = in_time == deaths.end() ? deaths.front() : *in_time;
   if (in_time == deaths.end()) {
     // Only a lucky life gets there. It must find the Kill, or it would set a new record and die.
-    death.at = {settled + 1, 0};
     // What ends that life need not be what ends the others.
-    const std::optional<int32_t> blamed = blamed_beyond(settled, deaths);
-    const auto awaits_it = [&](const Kill& kill) {
-      return kill.from == death.at &&
-             (!blamed || kill.process == blamed || kill.process == kWholeServer);
-    };
-    if (std::ranges::any_of(tried, awaits_it)) return std::nullopt;
-    death.process = blamed.value_or(death.process);
+    const runtime::Point earliest{settled + 1, 0};
+    const auto untried = std::ranges::find_if(deaths, [&](const Death& one) {
+      return std::ranges::none_of(tried, [&](const Kill& kill) {
+        return kill.from == earliest &&
+               (kill.process == one.furthest_process || kill.process == kWholeServer);
+      });
+    });
+    if (untried == deaths.end()) return std::nullopt;
+    death = *untried;
+    death.at = earliest;
+    death.process = death.furthest_process;
   }
   if (inquest.passed >= death.at.entry || death.at.entry > context_.node.last().index + 1) {
     return std::nullopt;

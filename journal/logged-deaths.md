@@ -42,6 +42,17 @@ resources makes this rare, but no count covers every cause.
 | Two replicas that could not restore took turns at copying, so they were never witnesses at once | A copy no longer resets the count |
 | 2 of 6,000: an unrelated kill was a witness's last death, and the whole server died for it | Two deaths must blame the same process, or there must be three |
 | 1 of 6,000: after the whole server was killed, slow replicas cut only once it had grown again, and never managed a checkpoint | The cut is made exactly at the `Kill`, even in a replay, once |
+| Seeds 22687 and 27961: the leader had lost its checkpoint. The peer with state kept dying, so it cut none to copy, and only a leader with state can log a `Kill` | The leader hands over to that peer. A copy from before the leader's log begins no longer counts as hope |
+| Seed 24082: the primary's server alone crashed while both backups were stuck, and its word was taken | It replays, and accepts the exit only if that comes again |
+| Seed 26525: two replicas copied the checkpoint after a `Kill` of the whole server, and kept their counts of deadly cuts. When cuts turned deadly again, that `Kill` seemed to have been no cure, so none followed and the log grew for ever | Copying a later checkpoint resets that count |
+| Seeds 34851, 75094 and 76033: most lives died of one process before the last output, and the lucky ones of another after it. Only the first was killed | The `Kill` that awaits a lucky life names the process of the furthest death. My first fix wanted two replicas to agree on it, but in 75094 only one ever got there |
+
+These seeds, and 20359, run with `ctest -R simulation`.
+
+The replay after a lone exit has a price: it gives up the only running copy, at an entry that two others
+could not reach. Accepting the exit instead resets every connection for what may be one machine's fault.
+So the exit is still accepted where a peer dies in restores, since this copy might not come back either.
+So it is where the peers only need rebuilding: they may have diverged, and then a replay would too.
 
 Two more came from thinking through a server that grows slowly. Each replay dies at a slightly different
 entry. My first rule wanted a repeated death after the last output. But a life that gets that far serves

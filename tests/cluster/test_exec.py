@@ -232,7 +232,9 @@ def test_no_process_outlives_its_caller(start):
     vanished.kill()
     stubborn = spawn_until_ready(lab, "trap '' TERM; echo ready; sleep 1000", stderr=PIPE)
     stubborn.terminate()
-    interrupted = spawn_until_ready(lab, "echo ready; sleep 1000 | cat")
+    # A shell starts its background jobs, perhaps these tests, with SIGINT ignored.
+    interrupted = spawn_until_ready(lab, "echo ready; sleep 1000 | cat",
+                                    preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))
     interrupted.send_signal(signal.SIGINT)
     assert interrupted.wait(30) == 128 + signal.SIGINT
     assert "left running" in shell(lab, "exec > /dev/null 2>&1; sleep 1000 &").stderr

@@ -56,6 +56,10 @@ def ask_for_too_much(scene, strike, *request):
     scene.lose_majority(0)  # Promise 4 does not cover the replays.
     scene.record["death"] = {"answer": answer, "status": scribe.status}
     ledger.close()
+    # An export cuts a checkpoint. Without one, the next shortage would forbid the replay of a
+    # request that was answered, and the group would rightly stall until it had the memory.
+    for name in scene.replicas if answer else ():
+        export(scene, "--from", name)
 
 
 @with_each_mishap

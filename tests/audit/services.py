@@ -130,6 +130,7 @@ def fill_volume(scene, strike):
     wait_for(lambda: scene.lab.group()["volume"]["limit"] == limit, "the smaller limit")
     with Scribe(scene, "--user", "nobody", "--directory", "/") as scribe:
         ledger = Ledger(scene, scribe)
+        ledger.append(MIB)  # The command may take a while to start.
         with repeating(scene, lambda: ledger.append(MIB), 0.005):
             strike()
             wait_for(lambda: ledger.appends[-1]["answer"] == "ENOSPC"

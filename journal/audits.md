@@ -1,7 +1,7 @@
 # Auditing from outside
 
 **Problem.** The simulator and the load generator were written beside the code, and share its
-assumptions. So five audits were made by models that had not written the product, the first four from
+assumptions. So six audits were made by models that had not written the product, the first four from
 the documentation alone. Each recorded what clients sent and received while nodes failed, and judged the record.
 
 ## The first two audits
@@ -260,6 +260,70 @@ and a bare server nearly misses 1.5 s on the worst, so we blame the path. Three 
 **Wrong guess: the clients' tunnel device.** It had dropped 14,440 packets in the failed run, but none in the 8,583 ms one. In that one the thawed
 gateway also refused again, since it took 0.88 s to reach the primary. One primary in all these runs left a slow machine, while the
 hypervisor took a quarter of its processors.
+
+## The sixth audit
+
+It came after the runtime's memory, mappings and checkpoints were rewritten, and added the sets `fourth` and
+`fatal`, the server `mapped`, and a search of the replicas' logs for divergences. In 469 faults and 3.6 million
+replies it saw no wrong byte, stale packet or divergence, and no runtime died that a fault had not killed.
+
+| Fault | How it showed | Outcome |
+|---|---|---|
+| `restart` gave up if the primary crashed during its first three questions, as in 0.2.0 | Exit status 1, and no restart | Fixed in a469976 |
+| A replay must repeat a spike of memory that was answered | The group stalled for 62 s | Not changed. See below |
+
+**The spike.** A request touched 900 MiB on machines that had just rebooted, and was answered. No checkpoint
+followed. The next fault's OOM killer took anything over 500 MiB on all three, and so every replay of that request.
+The group stalled, `status` said why, and it served again once the killer had gone. That is
+[the case for an operator](../docs/deaths.md#what-needs-an-operator), and not what the fault meant to try, so the audit
+now cuts checkpoints after such an answer. The same seed then had the same request answered, and held. A cut
+after each spike would narrow this for real servers too.
+
+Its other mistakes:
+
+- **Nothing was fragmented.** The lab replaced our rule on the router, and one on the clients did not clear
+  "don't fragment". A count of fragments caught that. The clients now set `ip_no_pmtu_disc`.
+- **The command that fills the volume** could not enter pytest's folder as `nobody`, and once had not answered
+  at all by the end of a power loss, which stopped the audit.
+
+**Wrong guess:** that PostgreSQL had become slower, since a replica took up to 18 s to be ready again. A visit
+cost a backup 20 ms of processor on 0.2.0, and 21 ms now. The replay of ten such visits a second is the wait.
+
+The commands are `python3 -m tests.audit run SERVER DIR --seed SEED` with these options, and "old" is under
+`build/tests/old-kernel`. Three ran at a time on 32 shared CPUs, at load averages of 33 to 103. Replies include those
+of plain clients and the neighbour. The runs up to seed 807 had 21 kinds in the fourth set, without the OOM killer.
+`DEATHS` is the kinds `refuse_memory`, `run_out_of_memory` and `view`, each `_through_crash`, `_through_partition`
+and `_through_power_loss`.
+
+| Build | Server, seed | Options | Replies | Worst, ms | Verdict |
+|---|---|---|--:|--:|---|
+| 1ee4e9a | diod 801 | `--faults 57 --plain-clients --neighbour` | 502,388 | 1,042 | Held |
+| | Redis 802, old | `--faults 57 --forking` | 263,569 | 1,034 | Held |
+| | PostgreSQL 803 | `--faults 61 --kinds first ending --load 0` | 627,783 | 1,044 | Held |
+| 6209ab7 | mapped 804 | `--faults 21 --kinds fourth --load 0` | 8,725 | 83 | **Stopped** at the first: our rule was gone |
+| | mapped 804 | The same | 158,960 | 522 | **Records**: nothing fragmented. The rest held |
+| | diod 805 | `--faults 21 --kinds fourth` | 87,049 | 524 | The same |
+| 85d5da3 | mapped 806, old | `--faults 40 --kinds first fourth ending --load 0` | 282,035 | 1,001 | Held |
+| | Redis 807 | `--faults 21 --kinds fourth --load 1000 --plain-clients` | 310,378 | 504 | Held |
+| | diod 808 | `--faults 23 --kinds second third --load 1000` | 156,389 | 1,130 | Held |
+| cd5ee19 | diod 809 | `--faults 6 --load 0 --kinds fatal` and the three of `run_out_of_memory` | 23,317 | 498 | Held |
+| f58269b | Redis 810 | `--faults 23 --kinds second third --forking` | 200,154 | 1,037 | Held |
+| | diod 811, old | `--faults 24 --kinds fourth --load 1000` | 99,092 | 646 | Held |
+| | PostgreSQL 812 | `--faults 14 --load 0 --kinds third` and `DEATHS` without partitions | 181,656 | 911 | Held |
+| 50eea33 | diod 815, old | `--faults 11 --kinds ending fatal --load 0 --plain-clients` | 8,406 | 110 | **Stopped** at the second: `restart` |
+| | mapped 816 | `--faults 20 --kinds second third --load 0` | 187,929 | 1,036 | Held |
+| eed2673 | diod 817, old | `--faults 20 --load 3125` | 119,542 | 1,045 | Held |
+| | diod 818, old | As 815 | 101,496 | 138 | Held |
+| a469976 | diod 815, old | As before | 86,493 | 381 | Held |
+| | diod 819 | `--faults 24 --kinds fourth` | | | **Stopped** in the first: the command had not answered |
+| | diod 819 | The same, with that mended | 104,479 | 522 | Held |
+| | mapped 820 | `--faults 9 --load 0 --kinds DEATHS` | 6,958 | 60,508 | **1, 2, 4** at the third: the spike. Clients gave up |
+| | mapped 820 | The same, with the cuts | 63,405 | 134 | Held |
+| 0.2.0 | Redis 813 | `--faults 1 --kinds fragment_through_crash --load 0` | 57,820 | 60,067 | **2, 4**, as it should be |
+| | diod 814 | `--faults 1 --kinds crowd_diod_through_crash --load 0` | 1,258 | 60,528 | **1, 2, 4**, as it should be |
+
+It left out the hot load, separate machines, `understudy upgrade`, the covers, imports, `stop_signal`, the limits'
+own errors, and a real Linux 6.1.
 
 ## The tutorial
 

@@ -46,6 +46,7 @@ resources makes this rare, but no count covers every cause.
 | Seed 24082: the primary's server alone crashed while both backups were stuck, and its word was taken | It replays, and accepts the exit only if that comes again |
 | Seed 26525: two replicas copied the checkpoint after a `Kill` of the whole server, and kept their counts of deadly cuts. When cuts turned deadly again, that `Kill` seemed to have been no cure, so none followed and the log grew for ever | Copying a later checkpoint resets that count |
 | Seeds 34851, 75094 and 76033: most lives died of one process before the last output, and the lucky ones of another after it. Only the first was killed | The `Kill` that awaits a lucky life names the process of the furthest death. My first fix wanted two replicas to agree on it, but in 75094 only one ever got there |
+| Seed 52743: one witness's runtime was killed twice by accident, which blames no process, and the whole server died although the other witness named one | A process that any witness blames is tried first |
 
 These seeds, and 20359, run with `ctest -R simulation`.
 

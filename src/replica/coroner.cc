@@ -159,6 +159,12 @@ std::optional<Kill> Coroner::judge_replays(Instant now) const {
   if (inquest.passed >= death.at.entry || death.at.entry > context_.node.last().index + 1) {
     return std::nullopt;
   }
+  // Accidents blame no process either, so one that a witness does blame is tried first.
+  const auto blames = std::find_if(in_time, deaths.end(), [&](const Death& one) {
+    return one.process != kWholeServer && one.at.entry > settled &&
+           one.at.entry <= context_.node.last().index + 1;
+  });
+  if (blames != deaths.end()) death = *blames;
   // Some parent replaces each victim with another, and output leaves in between.
   if (context_.keeper.survey().kills_in_a_row() >= kMostKillsOfProcesses) {
     death.process = kWholeServer;

@@ -9,7 +9,7 @@ set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BIN
 target_link_libraries(simulate PRIVATE simulated_world us_replica_core us_gateway)
 add_test(NAME simulation COMMAND simulate 1 200 4)
 # These found faults that are too rare for that range. journal/logged-deaths.md describes them.
-foreach(seed 20359 22687 24082 26525 27961 34851 75094 76033)
+foreach(seed 20359 22687 24082 26525 27961 34851 52743 75094 76033)
   add_test(NAME simulation_${seed} COMMAND simulate ${seed})
 endforeach()
 add_custom_target(simulation_test DEPENDS simulate)

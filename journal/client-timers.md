@@ -84,3 +84,25 @@ So the echo does not shorten the worst wait. It thins out the later ones: of the
 three runs, 7 had begun over a second after the crash, and with it at most one. But in one of the padded
 runs three of the five longest had, so some clients still lose their windows. We infer that their requests
 were committed by the old primary, so that the new one acknowledges them with an echo of zero.
+
+## A lost SYN-ACK made the client's timer three seconds
+
+`test_a_crash_during_loss_recovery`, with 5% loss each way, once paused a client for 17.4 s against its limit of
+15. My first guess was bad luck, six losses in a row, which the arithmetic put at one run in a thousand. That
+run kept no packets, so I repeated it 240 times with a capture. The slowest idle client had waited 4.8 s for only
+two losses: its timer stood at 1.5 s on a path of 10 ms.
+
+Its first SYN-ACK had been lost. Our timer and the client's both ran a second, ours fired first, and our repeat
+echoed the first SYN's timestamp. So the client's first round trip measured 1 s and its timer became 3 s, which an
+idle connection takes long to wear down. Three losses at 2.5 s are 17.5 s. That fits, though it cannot be shown
+for the run that failed.
+
+The SYN-ACK is now repeated 0.2 s later than before, and echoes the latest SYN. Neither helps alone: the client's
+own SYN must come first, and it must be the one that is echoed. Echoing zero would also cover a second SYN that is
+lost, but only Linux and lwIP could be tried with it.
+
+| Worst pause of a run; 240 runs each, on a busy machine | Before | After |
+|---|---|---|
+| Median | 683 ms | 457 ms |
+| Runs over 1.5 s | 46 | 6 |
+| Worst | 4,839 ms | 2,855 ms |

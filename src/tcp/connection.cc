@@ -17,6 +17,8 @@ constexpr size_t kBulkSize = 16 * kKiB;
 // An acknowledgment of this much may free a blocked writer, so it is logged at once.
 constexpr size_t kUrgentProgress = 16 * kKiB;
 
+constexpr Duration kAfterClient = 200ms;
+
 template <class Number>
 bool differs_twofold(Number a, Number b, Number floor) {
   return std::max(a, b) > 2 * std::max(std::min(a, b), floor);
@@ -92,6 +94,7 @@ void Connection::receive_unacceptable(const Segment& segment, Claimed at, Route 
                                       Instant now) {
   const bool near = receiver_.acceptable(at, segment.length() + kLargestBuffer);
   if (near) note_path(route, now);
+  if (near && !established_ && segment.opens()) receiver_.note_timestamp(segment, at, now);
   if (near && established_ && !segment.has(kSyn) && !segment.payload.empty()) {
     receiver_.report_repeat(at, segment.length());
   } else {
@@ -250,7 +253,10 @@ Instant Connection::give_up_at() const {
 
 Instant Connection::prompt_at() const {
   if (prompt_due_) return kNever;
-  if (!established_) return prompted_at_ + 500ms * (1 << std::clamp<int>(prompts_, 1, 6));
+  // Just after the client's own timer. A repeat that it has not asked for echoes an old timestamp,
+  // and the client would take the wait for a round trip.
+  if (!established_)
+    return prompted_at_ + kAfterClient + 500ms * (1 << std::clamp<int>(prompts_, 1, 6));
   const Patience& patience = record_.patience;
   if (!patience.keepalive || record_.released || in_time_wait_ || sender_.waiting()) return kNever;
   return prompts_ == 0 ? heard_at_ + std::chrono::seconds(patience.idle_seconds)
@@ -345,7 +351,9 @@ Segment Connection::syn_ack(Instant now) {
   segment.mss = context_.mss;
   if (handshake.peer_scale) segment.window_scale = kWindowScale;
   segment.sack_permitted = handshake.sack;
-  if (segment.timestamps) segment.timestamps->echo = handshake.timestamp.value_or(0);
+  if (segment.timestamps && segment.timestamps->echo == 0) {
+    segment.timestamps->echo = handshake.timestamp.value_or(0);
+  }
   prompted(now);
   return segment;
 }

@@ -40,11 +40,24 @@ TEST_F(Opening, AnUnansweredSynAckIsRepeatedAndThenForgotten) {
   receive(syn);
   settle_and_hear();
   for (const auto wait : {1s, 2s, 4s, 8s, 16s}) {
-    EXPECT_EQ(after(wait - 10ms), "");
+    EXPECT_EQ(after(wait + 190ms), "");
     EXPECT_EQ(after(11ms), "syn ack 0");
   }
   EXPECT_EQ(after(32s), "");
   EXPECT_EQ(stack().counters().half_open, 0);
+}
+
+TEST_F(Opening, ARepeatedSynHasItsOwnTimestampEchoed) {
+  syn.timestamps = {100};
+  receive(syn);
+  settle_and_hear();
+  EXPECT_EQ(after(1100ms), "");
+  for (const uint32_t timestamp : {1200, 100}) {
+    syn.timestamps = {timestamp};
+    receive(syn);
+    EXPECT_EQ(settle_and_hear(), "syn ack 0");
+    EXPECT_EQ(heard.back().timestamps->echo, 1200);
+  }
 }
 
 TEST_F(Opening, AClosedPortRefusesOnlyAfterTheLogConfirmsTheLeader) {

@@ -106,3 +106,6 @@ lost, but only Linux and lwIP could be tried with it.
 | Median | 683 ms | 457 ms |
 | Runs over 1.5 s | 46 | 6 |
 | Worst | 4,839 ms | 2,855 ms |
+
+That build kept the timestamp in a new field, which put an idle connection just over its tested 3 KiB. It now
+goes where RFC 7323 has it, in TS.Recent: 120 more runs had a median of 456 ms and one over 1.5 s, at 3,942 ms.

@@ -50,6 +50,10 @@ resources makes this rare, but no count covers every cause.
 
 These seeds, and 20359, run with `ctest -R simulation`.
 
+A cluster test found a relative, once. All three runtimes were killed from outside, two then could not map
+memory in a replay, and the third's first death counted as agreement since it blamed the same process. Its
+last words must now be the same too.
+
 The replay after a lone exit has a price: it gives up the only running copy, at an entry that two others
 could not reach. Accepting the exit instead resets every connection for what may be one machine's fault.
 So the exit is still accepted where a peer dies in restores, since this copy might not come back either.

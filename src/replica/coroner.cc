@@ -123,6 +123,7 @@ std::vector<Death> Coroner::deaths_after(Index last_output, const Inquest& inque
   for (const auto& [slot, death] : inquest.stuck) {
     if (is_beyond(death)) deaths.push_back(death);
     third_agrees |= inquest.other && inquest.other->process == death.process &&
+                    inquest.other->message == death.message &&
                     inquest.other->furthest > last_output;
   }
   if (third_agrees) deaths.push_back(*inquest.other);

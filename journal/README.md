@@ -65,6 +65,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [baseline](baseline.md) | What did the first working build do? |
 | [prefetching](prefetching.md) | How does a busy server wait less for its memory? |
 | [bottlenecks](bottlenecks.md) | Where did the time go, as it moved? |
+| [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
 | [fleet](fleet.md) | What got in the way on separate machines? |
 | **Checking** | |
 | [simulator](simulator.md) | What did the simulator and the models find? |

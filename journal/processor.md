@@ -97,5 +97,5 @@ A host file is searched once, so a server that keeps starting programs pays only
 marked pages.
 
 I had taken `xgetbv` for a few cycles. It takes 16 ns on this processor, a fifth of a patched call.
-So on AMD a call first ORs the wide registers together, and asks only if a bit is set. What that
-leaves of the 16 ns has not been measured; `bench/call_cost patched` would show it.
+So on AMD a call first ORs the wide registers together, and asks only if a bit is set. With that, all
+of this release's additions to a call [come to 9 ns](cost-of-safety.md).

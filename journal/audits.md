@@ -325,6 +325,40 @@ and `_through_power_loss`.
 It left out the hot load, separate machines, `understudy upgrade`, the covers, imports, `stop_signal`, the limits'
 own errors, and a real Linux 6.1.
 
+### Again, on 1b01cbf
+
+That build has the later fixes to logged deaths and to the repeated SYN-ACK. In 204 faults and 1.5 million replies the
+six promises held, but one run found a stale host file. Three ran at a time, beside the tests, at load averages of 29 to 71.
+
+| Server, seed | Options | Replies | Worst, ms | Verdict |
+|---|---|--:|--:|---|
+| diod 901 | `--faults 57 --plain-clients --neighbour` | 556,773 | 1,039 | Held |
+| diod 902 | `--faults 24 --kinds fourth` | 105,850 | 518 | Held |
+| Redis 903, old | `--faults 57 --forking` | 274,941 | 1,080 | Held |
+| diod 815, old | `--faults 11 --kinds ending fatal --load 0 --plain-clients` | 77,363 | 596 | Held |
+| mapped 905, old | `--faults 40 --kinds first fourth ending --load 0` | 304,293 | 1,008 | **Host files** at the 36th. The rest held |
+| PostgreSQL 906 | `--faults 15 --kinds first ending --load 0` | 137,694 | 763 | Held |
+
+**The stale host file.** It was edited 0.3 s before a takeover, and the server still read the old content 11.3 s later,
+when the audit gave up. The 27th fault had put the primary's clock an hour ahead. The server's never goes back, and its
+replies show it still 3,590 s ahead. Each look at a host's file is stamped by the server's clock, and a new primary
+[compares its own file's change time with that stamp](host-files.md). So it found the edit older than the look, and took the
+new file for the one that was remembered. By the code, only another edit or a reload ends that. Two edits before the
+jump were seen within 5.2 s. This cause is read from the records and the code; the run was not repeated.
+
+Three changed tests were also reviewed:
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The cuts after a spike, 793e453 | It asked for what [the manual](../docs/deaths.md#what-needs-an-operator) rules out, but the stall is real | No: the audit no longer meets it. `test_what_clients_saw_is_undone_only_by_the_operator` covers the stall and its cure |
+| The SYN-ACK's times, e9b042a | Outdated. RFC 6298 allows a later repeat | For the repeats. But a half-open life of 64 s, not 63, failed the old test and passes the new |
+| SIGINT in `exec`, 0a4e2b1 | Yes. `exec` rightly leaves an ignored signal ignored, and the old test then times out | Yes, with the same assertions |
+
+e9b042a itself departs from RFC 7323 in two ways, each shown by a unit test that passed before it. A half-open connection
+takes TS.Recent from any SYN up to 4 MiB before its window; if that has a later timestamp, the true client's ACK fails PAWS.
+And TS.Recent starts empty, so an older copy of the SYN that comes second is echoed. Taking only a later timestamp,
+from a SYN with the same sequence number, passed both tests.
+
 ## The tutorial
 
 It was followed word for word on three emulated Debian 12 machines, where `diodcat` kept its checksum

@@ -30,6 +30,11 @@ bool differs_much(const Path& a, const Path& b) {
          differs_twofold<uint32_t>(a.congestion_window, b.congestion_window, 10 * a.mss);
 }
 
+bool is_later_copy(const Segment& syn, const Handshake& first) {
+  return syn.opens() && syn.sequence == first.peer_isn && syn.timestamps && first.timestamp &&
+         precedes(*first.timestamp, syn.timestamps->value);
+}
+
 }  // namespace
 
 Connection::Connection(const Record& record, Context& context, bool inherited, Instant now)
@@ -94,7 +99,9 @@ void Connection::receive_unacceptable(const Segment& segment, Claimed at, Route 
                                       Instant now) {
   const bool near = receiver_.acceptable(at, segment.length() + kLargestBuffer);
   if (near) note_path(route, now);
-  if (near && !established_ && segment.opens()) receiver_.note_timestamp(segment, at, now);
+  if (!established_ && is_later_copy(segment, record_.handshake)) {
+    receiver_.note_timestamp(segment, at, now);
+  }
   if (near && established_ && !segment.has(kSyn) && !segment.payload.empty()) {
     receiver_.report_repeat(at, segment.length());
   } else {

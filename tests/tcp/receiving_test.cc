@@ -43,7 +43,7 @@ TEST_F(Opening, AnUnansweredSynAckIsRepeatedAndThenForgotten) {
     EXPECT_EQ(after(wait + 190ms), "");
     EXPECT_EQ(after(11ms), "syn ack 0");
   }
-  EXPECT_EQ(after(32s), "");
+  EXPECT_EQ(after(31s), "");
   EXPECT_EQ(stack().counters().half_open, 0);
 }
 
@@ -58,6 +58,24 @@ TEST_F(Opening, ARepeatedSynHasItsOwnTimestampEchoed) {
     EXPECT_EQ(settle_and_hear(), "syn ack 0");
     EXPECT_EQ(heard.back().timestamps->echo, 1200);
   }
+}
+
+TEST_F(Opening, NeitherAnOlderCopyNorAnotherSynIsEchoed) {
+  syn.timestamps = {1200};
+  receive(syn);
+  settle_and_hear();
+  Segment older = syn;
+  older.timestamps = {100};
+  Segment other = syn;
+  other.sequence -= 100'000;
+  other.timestamps = {900'000};
+  for (const Segment& stray : {older, other}) {
+    receive(stray);
+    EXPECT_EQ(settle_and_hear(), "syn ack 0");
+    EXPECT_EQ(heard.back().timestamps->echo, 1200);
+  }
+  exchange({.timestamps = Timestamps{1210}});
+  EXPECT_EQ(streams.acceptable(kServer.port), 1);
 }
 
 TEST_F(Opening, AClosedPortRefusesOnlyAfterTheLogConfirmsTheLeader) {

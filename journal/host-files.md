@@ -92,3 +92,8 @@ changed, and a configuration file that only the first primary had would vanish i
 Comparing sizes and times has the same fault. So each name remembers who last looked at it. Another host
 calls it changed only if its own file, or the folder that lacks it, has a change time later than that look.
 Otherwise it adopts the name, and compares its own identities from then on.
+
+The first version dated each look by the server's clock. An audit set two machines' clocks an hour ahead and back,
+which leaves the server's ahead, and an edit just before a failover was then never seen. A look is now dated twice,
+by the looking host's clock and by its age in the server's monotonic time, and the earlier counts. The first is
+wrong if that clock is ahead, and the second if the group was down meanwhile.

@@ -56,10 +56,9 @@ class Recheck : public HostFetch {
  protected:
   Recheck() { replace_file(folder_ / "file", bytes_of("text")); }
 
-  Sighting look(const Path& name, Duration later = {}) {
+  Sighting look(const Path& name) {
     const WalkAnswer answer = walk(name);
-    return {answer.witness, answer.steps.back().facts.identity,
-            std::chrono::system_clock::now().time_since_epoch() + later};
+    return {answer.witness, answer.steps.back().facts.identity, answer.time};
   }
 
   std::vector<RecheckAnswer::News> news(const Path& name, const Sighting& seen) {
@@ -68,8 +67,8 @@ class Recheck : public HostFetch {
 };
 
 TEST_F(Recheck, FindsWhatWasReplacedAddedOrRemoved) {
-  const Sighting file = look("file", 1h);
-  const Sighting missing = look("missing", 1h);
+  const Sighting file = look("file");
+  const Sighting missing = look("missing");
   EXPECT_THAT(news("file", file), testing::IsEmpty());
   EXPECT_THAT(news("missing", missing), testing::IsEmpty());
   filesystem::rename(folder_ / "file", folder_ / "missing");
@@ -82,10 +81,11 @@ TEST_F(Recheck, FindsWhatWasReplacedAddedOrRemoved) {
 TEST_F(Recheck, AnotherHostsFileStandsUnlessThisOneChangedSince) {
   const Duration now = look("file").time;
   for (const char* name : {"file", "missing"}) {
-    const RecheckAnswer::News older = news(name, {1, 1, now + 1h}).at(0);
+    const RecheckAnswer::News older = news(name, {1, 1, now + 1h, 1h}).at(0);
     EXPECT_FALSE(older.changed);
     EXPECT_EQ(older.identity, look(name).identity);
-    EXPECT_TRUE(news(name, {1, 1, now - 1h}).at(0).changed);
+    EXPECT_TRUE(news(name, {1, 1, now - 1h, 1h}).at(0).changed) << "before an outage";
+    EXPECT_TRUE(news(name, {1, 1, now + 1h, 0s}).at(0).changed) << "by a clock that is ahead";
   }
 }
 

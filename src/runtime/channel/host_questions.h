@@ -57,6 +57,7 @@ struct HostName {
 
 struct WalkAnswer {
   uint64_t witness = 0;  // Names the process that answered.
+  Duration time{};       // By its clock, since 1970.
   std::vector<WalkStep> steps;
   std::optional<Piece> content;  // Of the last step.
 };
@@ -78,7 +79,8 @@ struct DnsQuestion {
 struct Sighting {
   uint64_t witness = 0;
   uint64_t identity = 0;  // Zero if nothing was there.
-  Duration time{};        // Since 1970.
+  Duration time{};        // By the witness's clock.
+  Duration monotonic{};   // The server's.
 
   bool operator==(const Sighting&) const = default;
 };
@@ -86,6 +88,7 @@ struct Sighting {
 // Asks which of these have changed since.
 struct RecheckQuestion {
   std::vector<std::pair<std::string, Sighting>> names;
+  Duration monotonic{};
 };
 
 struct RecheckAnswer {
@@ -96,6 +99,7 @@ struct RecheckAnswer {
   };
 
   uint64_t witness = 0;
+  Duration time{};
   std::vector<News> news;
 };
 

@@ -268,7 +268,7 @@ Piece read_piece(Walker& walker, uint64_t offset, const HostPolicy& policy) {
 
 Bytes answer_walk(const WalkQuestion& question, const HostPolicy& policy) {
   Walker walker(policy);
-  WalkAnswer answer{this_witness()};
+  WalkAnswer answer{this_witness(), witness_time()};
   if (walker.walk(question.path) && question.with_content) {
     answer.content = read_piece(walker, 0, policy);
   }

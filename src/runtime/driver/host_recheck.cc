@@ -78,17 +78,23 @@ uint64_t this_witness() {
   return witness;
 }
 
+Duration witness_time() {
+  return std::chrono::system_clock::now().time_since_epoch();
+}
+
 RecheckAnswer recheck(const RecheckQuestion& question) {
-  RecheckAnswer answer{this_witness()};
+  RecheckAnswer answer{this_witness(), witness_time()};
   Inspector host;
   for (uint32_t place = 0; place < question.names.size(); ++place) {
     const auto& [path, seen] = question.names[place];
     struct stat status {};
     const uint64_t identity = host.inspect(path, status) ? identity_of(status) : 0;
     if (identity == seen.identity && (identity == 0 || seen.witness == answer.witness)) continue;
-    const bool changed = identity != seen.identity &&
-                         (seen.witness == answer.witness ||
-                          may_have_changed(host, path, identity != 0, seen.time - kSlack));
+    // The other host's clock may be ahead, and the server's monotonic one leaves out outages.
+    const Duration since = std::min(seen.time, answer.time - (question.monotonic - seen.monotonic));
+    const bool changed =
+        identity != seen.identity && (seen.witness == answer.witness ||
+                                      may_have_changed(host, path, identity != 0, since - kSlack));
     answer.news.push_back({place, identity, changed});
   }
   return answer;

@@ -11,6 +11,7 @@ namespace understudy::runtime {
 uint64_t identity_of(const struct stat& status);
 // Identities can be compared only if they have the same witness. Each process is another.
 uint64_t this_witness();
+Duration witness_time();
 
 RecheckAnswer recheck(const RecheckQuestion& question);
 

@@ -158,14 +158,15 @@ void HostCache::take_walk(const WalkQuestion& question, WalkAnswer answer,
                           const std::string& needed) {
   for (const WalkStep& step : answer.steps) {
     if (known_.contains(step.path)) continue;
-    remember(step.path, {step.error ? nullptr : make<HostNode>(step.path, step.facts),
-                         step.error,
-                         {answer.witness, step.facts.identity, host.clocks.real()}});
+    remember(step.path,
+             {step.error ? nullptr : make<HostNode>(step.path, step.facts),
+              step.error,
+              {answer.witness, step.facts.identity, answer.time, host.clocks.monotonic()}});
   }
   // This host's folders may differ from those that were cached, so the walk may have gone astray.
   WalkStep& last = answer.steps.back();
   remember(needed, {.error = last.error != 0 ? last.error : ENOENT,
-                    .seen = {answer.witness, 0, host.clocks.real()}});
+                    .seen = {answer.witness, 0, answer.time, host.clocks.monotonic()}});
 
   HostNode* reached = answer.content ? node_without_content(last.path) : nullptr;
   if (reached && reached->type() == (last.facts.mode & S_IFMT)) {
@@ -193,7 +194,7 @@ void HostCache::take_piece(const PieceQuestion& question, const Piece& piece) {
 // The way to a mount stays as it is, so only its listings can go stale.
 void HostCache::recheck() {
   if (host.clocks.monotonic() < recheck_at_) return;
-  RecheckQuestion question;
+  RecheckQuestion question{.monotonic = host.clocks.monotonic()};
   auto next = known_.lower_bound(recheck_from_);
   for (; next != known_.end() && question.names.size() < kNamesPerRecheck; ++next) {
     const auto& [path, known] = *next;
@@ -204,7 +205,6 @@ void HostCache::recheck() {
   recheck_from_ = next == known_.end() ? "" : next->first;
   if (question.names.empty()) return end_pass();
   recheck_at_ = Duration::max();
-  recheck_asked_ = host.clocks.real();
   ask(question, "");
 }
 
@@ -234,7 +234,7 @@ void HostCache::take_recheck(const RecheckQuestion& question, const RecheckAnswe
     const auto now = is_news ? *news++ : RecheckAnswer::News{place, asked.identity};
     const auto found = known_.find(path);
     if (found == known_.end() || found->second.seen != asked) continue;
-    found->second.seen = {answer.witness, now.identity, recheck_asked_};
+    found->second.seen = {answer.witness, now.identity, answer.time, question.monotonic};
     if (now.changed) forget_changed(path);
   }
   recheck_at_ = {};

@@ -45,7 +45,7 @@ class HostCache {
 
   void fields(auto& archive) {
     archive(known_, pinned_, open_, restarts_, waiters_, name_bytes_, content_bytes_, generation_,
-            recheck_from_, recheck_at_, recheck_asked_, passes_, wanted_passes_);
+            recheck_from_, recheck_at_, passes_, wanted_passes_);
   }
 
  private:
@@ -88,7 +88,6 @@ class HostCache {
   uint64_t generation_ = 1;
   std::string recheck_from_;
   Duration recheck_at_{};  // The greatest while a question is open.
-  Duration recheck_asked_{};
   uint64_t passes_ = 0;
   uint64_t wanted_passes_ = 0;
 };

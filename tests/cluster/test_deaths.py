@@ -1,5 +1,6 @@
 """What kills the runtime on several replicas becomes the logged death of one process."""
 
+import re
 import resource
 import signal
 import subprocess
@@ -216,7 +217,18 @@ def test_a_process_whose_checkpoints_are_deadly_is_killed(start_lab, data):
                 assert evaluate(bystander, f"len('{'x' * MIB}')") == str(MIB)
             assert has_ended(large)
             assert_only_it_was_killed(lab, pid, bystander)
-    wait_for(lambda: all(each["checkpoint"]["count"] for each in lab.group()["replicas"]), "cuts")
+
+        def checkpoints():
+            return [each["checkpoint"] for each in lab.group()["replicas"]]
+
+        def all_have_cut():
+            assert evaluate(bystander, f"len('{'x' * MIB}')") == str(MIB)
+            return all(each["count"] for each in checkpoints())
+
+        # A replica may copy the checkpoint that follows the kill, and cut only when more is logged.
+        killed_at = int(re.search(r"largest process in log entry (\d+)", lab.logs())[1])
+        wait_for(lambda: all(each["index"] >= killed_at for each in checkpoints()), "checkpoints")
+        wait_for(all_have_cut, "cuts")
 
 
 @pytest.mark.parametrize("cure", ["more memory", "force"])

@@ -359,6 +359,27 @@ takes TS.Recent from any SYN up to 4 MiB before its window; if that has a later 
 And TS.Recent starts empty, so an older copy of the SYN that comes second is echoed. Taking only a later timestamp,
 from a SYN with the same sequence number, passed both tests.
 
+### Again, on f6df96d
+
+That build mends the stale host file (7589ed4) and the echoed SYN (28fa713). Every check that was tried held, in 120 faults
+and 0.9 million replies. The three ran together, once each, at load averages of 16 to 50.
+
+| Server, seed | Options | Replies | Worst, ms | Verdict |
+|---|---|--:|--:|---|
+| mapped 905, old | `--faults 40 --kinds first fourth ending --load 0` | 313,269 | 1,011 | Held |
+| diod 911 | `--faults 40 --plain-clients --neighbour` | 395,087 | 1,034 | Held |
+| Redis 912 | `--faults 40 --forking` | 208,515 | 1,119 | Held |
+
+Seed 905 again put the primary's clock an hour ahead in the 27th fault. The edit in the 36th was seen after 1.5 s.
+Only that run tried host files.
+
+| Change | Is the new test as strict? |
+|---|---|
+| The half-open life, 28fa713 | Yes. It must again end by 63 s. A new test covers both departures from RFC 7323 |
+| Another host's file, 7589ed4 | Yes, and it adds a clock that is ahead |
+| The same host's file, 7589ed4 | **No.** `FindsWhatWasReplacedAddedOrRemoved` no longer dates its looks an hour ahead, so change times alone satisfy it. With the rule for the same witness taken out of `recheck`, all 13 tests of `host_fetch_test` pass. With both of a look's times an hour ahead, it fails without the rule and passes with it |
+| Checkpoints after a kill, caaa3ac | Yes. By the code the old one was wrong: a copied checkpoint is not counted, and no cut is due until more is logged. Each replica must now hold one from after the kill with no more requests, and must still cut its own |
+
 ## The tutorial
 
 It was followed word for word on three emulated Debian 12 machines, where `diodcat` kept its checksum

@@ -377,7 +377,7 @@ Only that run tried host files.
 |---|---|
 | The half-open life, 28fa713 | Yes. It must again end by 63 s. A new test covers both departures from RFC 7323 |
 | Another host's file, 7589ed4 | Yes, and it adds a clock that is ahead |
-| The same host's file, 7589ed4 | **No.** `FindsWhatWasReplacedAddedOrRemoved` no longer dates its looks an hour ahead, so change times alone satisfy it. With the rule for the same witness taken out of `recheck`, all 13 tests of `host_fetch_test` pass. With both of a look's times an hour ahead, it fails without the rule and passes with it |
+| The same host's file, 7589ed4 | **No.** `FindsWhatWasReplacedAddedOrRemoved` no longer dates its looks an hour ahead, so change times alone satisfy it. With the rule for the same witness taken out of `recheck`, all 13 tests of `host_fetch_test` pass. With both of a look's times an hour ahead, it fails without the rule and passes with it. The test now does that |
 | Checkpoints after a kill, caaa3ac | Yes. By the code the old one was wrong: a copied checkpoint is not counted, and no cut is due until more is logged. Each replica must now hold one from after the kill with no more requests, and must still cut its own |
 
 ## The tutorial

@@ -56,9 +56,9 @@ class Recheck : public HostFetch {
  protected:
   Recheck() { replace_file(folder_ / "file", bytes_of("text")); }
 
-  Sighting look(const Path& name) {
+  Sighting look(const Path& name, Duration later = {}) {
     const WalkAnswer answer = walk(name);
-    return {answer.witness, answer.steps.back().facts.identity, answer.time};
+    return {answer.witness, answer.steps.back().facts.identity, answer.time + later, later};
   }
 
   std::vector<RecheckAnswer::News> news(const Path& name, const Sighting& seen) {
@@ -67,8 +67,8 @@ class Recheck : public HostFetch {
 };
 
 TEST_F(Recheck, FindsWhatWasReplacedAddedOrRemoved) {
-  const Sighting file = look("file");
-  const Sighting missing = look("missing");
+  const Sighting file = look("file", 1h);
+  const Sighting missing = look("missing", 1h);
   EXPECT_THAT(news("file", file), testing::IsEmpty());
   EXPECT_THAT(news("missing", missing), testing::IsEmpty());
   filesystem::rename(folder_ / "file", folder_ / "missing");

@@ -101,11 +101,12 @@ struct Sink::State {
           "both",
           other->format_version, kFormatVersion);
     }
-    if (std::holds_alternative<Loans>(answer)) throw DecodeError("a loan came unasked");
     if (const auto* blocks = std::get_if<Blocks>(&answer)) {
       return take_blocks(request.blocks, blocks->bytes);
     }
-    if (request.blocks.empty()) return begin_round(std::get<Offer>(answer));
+    const auto* offer = std::get_if<Offer>(&answer);
+    if (offer == nullptr) throw DecodeError("an answer came unasked");
+    if (request.blocks.empty()) return begin_round(*offer);
     ++progress.overtaken;
     end_round();
   }

@@ -1,8 +1,11 @@
-# add_part(NAME LIBRARIES...): the library us_NAME, from this folder's sources.
+# add_part(NAME LIBRARIES... [FOLDERS FOLDER...]): the library us_NAME, from the sources in this
+# folder and in those.
 function(add_part name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 part "" "" FOLDERS)
+  list(TRANSFORM part_FOLDERS APPEND /*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${part_FOLDERS})
   add_library(us_${name} STATIC ${sources})
-  target_link_libraries(us_${name} PUBLIC ${ARGN})
+  target_link_libraries(us_${name} PUBLIC ${part_UNPARSED_ARGUMENTS})
 endfunction()
 
 # add_part_test(NAME LIBRARIES...): the GoogleTest program NAME_test, from this folder's sources.

@@ -1,4 +1,4 @@
-/* Elections, commits and the restart rule (src/log/standing.cc).
+/* Elections, commits and the restart rule (src/log/protocol/standing.cc).
  *
  * Claim: whoever leads holds everything that a gateway has shown to clients, and gateways never
  * show two histories. Replicas restart and forget their votes; one may come back with an older log.

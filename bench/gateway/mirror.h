@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "config/config.h"
-#include "link/bundle.h"
-#include "link/gateway_protocol.h"
+#include "link/gateway/protocol.h"
+#include "link/transport/bundle.h"
 
 namespace understudy::bench {
 

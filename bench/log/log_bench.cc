@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/time.h"
-#include "log/frame.h"
+#include "log/disk/frame.h"
 #include "tests/log/scratch_store.h"
 
 namespace understudy::log {
@@ -64,7 +64,7 @@ void time_store(const char* what, uint64_t entry_size, uint64_t bytes_per_second
   constexpr Duration kLength = 6s;
   ScratchStore store(Store::Options{});
   store.reopen();
-  const auto payload = std::make_shared<const Bytes>(entry_size, 7);
+  const auto payload = SharedBytes(Bytes(entry_size, 7));
   Base last;
   Base trimmed;
   uint64_t read_through = 0;

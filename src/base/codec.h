@@ -88,7 +88,7 @@ class Writer {
       put_number(value.size());
       append(out_, value);
     } else if constexpr (std::is_same_v<T, SharedBytes>) {
-      put(*value);
+      put(ByteView(value));
     } else if constexpr (kIsA<T, std::optional>) {
       put(value.has_value());
       if (value) put(*value);
@@ -201,7 +201,7 @@ class Reader {
     } else if constexpr (std::is_same_v<T, Bytes>) {
       value = copy_of(read<ByteView>());
     } else if constexpr (std::is_same_v<T, SharedBytes>) {
-      value = std::make_shared<const Bytes>(read<Bytes>());
+      value = SharedBytes(read<Bytes>());
     } else if constexpr (kIsA<T, std::optional>) {
       value.reset();
       if (read<bool>()) value = read<typename T::value_type>();

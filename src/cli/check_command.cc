@@ -6,7 +6,7 @@
 #include "check/check.h"
 #include "cli/commands.h"
 #include "config/config.h"
-#include "link/keys.h"
+#include "link/transport/keys.h"
 
 namespace understudy::cli {
 namespace {

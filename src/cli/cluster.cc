@@ -5,7 +5,7 @@
 
 #include "base/process.h"
 #include "cli/commands.h"
-#include "link/link.h"
+#include "link/transport/link.h"
 
 namespace understudy::cli {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "base/time.h"
 #include "config/config.h"
-#include "link/hello.h"
-#include "link/keys.h"
+#include "link/transport/hello.h"
+#include "link/transport/keys.h"
 
 namespace understudy::cli {
 

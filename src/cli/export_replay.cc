@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "base/report.h"
-#include "log/store.h"
+#include "log/disk/store.h"
 #include "replica/coroner.h"
 #include "replica/digest_book.h"
 #include "replica/messages.h"
@@ -140,7 +140,7 @@ class Replay {
     replica::DigestBook digests({executed_, runner.restored().digest});
     tail_.for_each_batch([&](const std::vector<log::Entry>& entries) {
       for (const log::Entry& entry : entries) {
-        runner.run(entry.position.index, *entry.payload, survey.kills_in(entry.position.index));
+        runner.run(entry.position.index, entry.payload, survey.kills_in(entry.position.index));
       }
       for (const log::Entry& entry : entries) {
         digests.add_own(runner.await().digest);

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "cli/cluster.h"
-#include "link/client.h"
+#include "link/transport/client.h"
 #include "view/version.h"
 
 namespace understudy::cli {

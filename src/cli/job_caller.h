@@ -4,7 +4,7 @@
 
 #include "base/worker.h"
 #include "cli/cluster.h"
-#include "link/link.h"
+#include "link/transport/link.h"
 #include "runtime/channel/job_protocol.h"
 
 namespace understudy::cli {

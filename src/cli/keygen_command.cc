@@ -3,7 +3,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
-#include "link/keys.h"
+#include "link/transport/keys.h"
 
 namespace understudy::cli {
 namespace {

@@ -10,7 +10,7 @@
 #include "base/port_set.h"
 #include "gateway/backlog.h"
 #include "gateway/reassembler.h"
-#include "link/gateway_protocol.h"
+#include "link/gateway/protocol.h"
 
 namespace understudy::gateway {
 

@@ -16,7 +16,7 @@
 #include "base/position.h"
 #include "base/time.h"
 #include "gateway/tun.h"
-#include "link/writer_pool.h"
+#include "link/transport/writer_pool.h"
 
 namespace understudy::gateway {
 

@@ -5,7 +5,7 @@
 #include "config/config.h"
 #include "gateway/core.h"
 #include "gateway/egress.h"
-#include "link/bundle.h"
+#include "link/transport/bundle.h"
 
 namespace understudy::gateway {
 

@@ -1,3 +1,3 @@
 find_package(OpenSSL 3 REQUIRED)
 
-add_part(link us_base OpenSSL::SSL)
+add_part(link us_base OpenSSL::SSL FOLDERS transport)

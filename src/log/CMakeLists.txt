@@ -1,1 +1,1 @@
-add_part(log us_base)
+add_part(log us_base FOLDERS protocol disk)

@@ -6,12 +6,19 @@
 
 namespace understudy::log {
 
+Entry::Entry(Position place, SharedBytes bytes)
+    : position(place), payload(std::move(bytes)), hash(hash_of(payload)) {}
+
+void Entry::fields(Reader& archive) {
+  archive(position, payload);
+  hash = hash_of(payload);
+}
+
 Base extend(const Base& previous, const Entry& entry) {
-  const std::array<uint64_t, 3> link{entry.position.epoch, entry.position.index,
-                                     hash_of(*entry.payload)};
+  const std::array<uint64_t, 3> link{entry.position.epoch, entry.position.index, entry.hash};
   const ByteView link_bytes(reinterpret_cast<const uint8_t*>(link.data()), sizeof link);
   return {entry.position, hash_of(link_bytes, previous.chain),
-          previous.bytes + entry.payload->size()};
+          previous.bytes + entry.payload.size()};
 }
 
 }  // namespace understudy::log

@@ -1,7 +1,7 @@
 // Log entries, and the names for places between them.
 #pragma once
 
-#include "base/bytes.h"
+#include "base/codec.h"
 #include "base/position.h"
 
 namespace understudy::log {
@@ -15,9 +15,17 @@ struct Base {
   bool operator==(const Base&) const = default;
 };
 
+// Each replica hashes the payload once: when it makes the entry, receives it or reads it back.
 struct Entry {
+  Entry() = default;
+  Entry(Position place, SharedBytes bytes);
+
+  void fields(Writer& archive) const { archive(position, payload); }
+  void fields(Reader& archive);
+
   Position position;
-  SharedBytes payload;  // Never null. Empty in the entry that opens an epoch.
+  SharedBytes payload;  // Empty in the entry that opens an epoch.
+  uint64_t hash = 0;
 };
 
 inline constexpr uint64_t kMaxPayload = 64 * kMiB;

@@ -1,7 +1,7 @@
 // The parts of a replica's core, as the primary's duties see them.
 #pragma once
 
-#include "log/node.h"
+#include "log/protocol/node.h"
 #include "replica/environment.h"
 #include "replica/gateway_roster.h"
 #include "replica/keeper.h"

@@ -234,7 +234,7 @@ void Coroner::propose(Kill kill) {
     }
   }
   entry.controls.emplace_back(std::move(kill));
-  context_.node.propose(std::make_shared<const Bytes>(encode(entry)));
+  context_.node.propose(SharedBytes(encode(entry)));
 }
 
 std::string Coroner::obstacle(Instant now) const {

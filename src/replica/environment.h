@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/error.h"
-#include "link/gateway_protocol.h"
-#include "log/disk.h"
+#include "link/gateway/protocol.h"
+#include "log/requests.h"
 #include "replica/messages.h"
 #include "runtime/channel/job_protocol.h"
 #include "runtime/channel/protocol.h"

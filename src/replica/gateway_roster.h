@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "link/gateway_protocol.h"
+#include "link/gateway/protocol.h"
 #include "tcp/stack.h"
 
 namespace understudy::replica {

@@ -249,7 +249,7 @@ void Keeper::read_log(Instant now) {
       if (const auto* kill = survey_.read(node_.base_at(index), content)) take_kill(*kill);
     }
     if (execution_) deliver(*entry, content, now);
-    bytes += entry->payload->size() + kKiB;
+    bytes += entry->payload.size() + kKiB;
     // A checkpoint is cut just after a Kill.
     delivery_cut_short_ = bytes >= kDeliveryPerTurn || entry->position.index == survey_.last_kill();
   }
@@ -264,9 +264,9 @@ bool Keeper::may_deliver(Instant now) const {
 
 void Keeper::deliver(const log::Entry& entry, const runtime::Entry& content, Instant now) {
   const Index index = entry.position.index;
-  execution_->deliver({index, *entry.payload, survey_.kills_in(index)}, content, now);
-  delivered_ = {index, delivered_.bytes + entry.payload->size()};
-  schedule_.count_entry(entry.payload->size());
+  execution_->deliver({index, entry.payload, survey_.kills_in(index)}, content, now);
+  delivered_ = {index, delivered_.bytes + entry.payload.size()};
+  schedule_.count_entry(entry.payload.size());
 }
 
 // A checkpoint after it spares every later start the deadly entry.

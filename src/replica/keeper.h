@@ -5,7 +5,7 @@
 #include <deque>
 #include <memory>
 
-#include "log/node.h"
+#include "log/protocol/node.h"
 #include "replica/backoff.h"
 #include "replica/checkpoint_schedule.h"
 #include "replica/claims.h"

@@ -13,7 +13,7 @@ constexpr size_t kKillsRemembered = 16;
 }  // namespace
 
 runtime::Entry content_of(const log::Entry& entry) {
-  return entry.payload->empty() ? runtime::Entry{} : decode<runtime::Entry>(*entry.payload);
+  return entry.payload.empty() ? runtime::Entry{} : decode<runtime::Entry>(entry.payload);
 }
 
 std::string describe_kill(const runtime::Kill& kill) {

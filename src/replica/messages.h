@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "log/message.h"
+#include "log/protocol/message.h"
 #include "replica/claims.h"
 #include "replica/gateway_roster.h"
 #include "replica/group_clock.h"

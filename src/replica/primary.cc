@@ -128,11 +128,11 @@ Index Primary::propose(const Bytes& events, Instant now) {
   if (const auto digest = gate_.take_digest_to_log(now)) {
     entry.controls.emplace_back(runtime::LoggedDigest{*digest});
   }
-  auto payload = std::make_shared<Bytes>();
-  payload->reserve(events.size() + 64);
-  Writer{*payload}(entry);
+  Bytes payload;
+  payload.reserve(events.size() + 64);
+  Writer{payload}(entry);
   last_proposal_ = now;
-  return context_.node.propose(std::move(payload));
+  return context_.node.propose(SharedBytes(std::move(payload)));
 }
 
 bool Primary::can_overrule() const {

@@ -10,7 +10,7 @@
 
 #include "base/codec.h"
 #include "base/temporary_folder.h"
-#include "log/store.h"
+#include "log/disk/store.h"
 #include "replica/messages.h"
 #include "volume/transfer.h"
 #include "volume/volume.h"
@@ -104,9 +104,9 @@ TEST_F(FirstRelease, TheLogJoinsTheCheckpointAndEveryEntryDecodes) {
   ASSERT_EQ(entries.size(), kLastEntry + 1 - first);
   std::string network;
   for (const log::Entry& entry : entries) {
-    if (entry.payload->empty()) continue;
-    const auto content = decode<runtime::Entry>(*entry.payload);
-    EXPECT_EQ(encode(content), *entry.payload);
+    if (entry.payload.empty()) continue;
+    const auto content = decode<runtime::Entry>(entry.payload);
+    EXPECT_EQ(encode(content), copy_of(entry.payload));
     network += text_of(content.network);
   }
   EXPECT_THAT(network, testing::HasSubstr("after the checkpoint\n"));

@@ -1,6 +1,6 @@
 // What a caller can send to a node: a handshake without the key, or any frames with it.
-#include "link/hello.h"
-#include "link/tls.h"
+#include "link/transport/hello.h"
+#include "link/transport/tls.h"
 
 namespace understudy::link {
 namespace {

@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "base/hash.h"
-#include "log/frame.h"
+#include "log/disk/frame.h"
 #include "tests/log/scratch_store.h"
 
 namespace understudy::log {
@@ -40,7 +40,7 @@ std::vector<Base> write_log(ScratchStore& store, Input& input) {
   Index trimmed = 0;
   store.write({Promise{.group = kGroup}});
   for (int left = input.between(1, 24); left > 0; --left) {
-    const auto payload = std::make_shared<const Bytes>(input.between(0, 9000), left);
+    const auto payload = SharedBytes(Bytes(input.between(0, 9000), left));
     const Entry entry{{1, bases.size()}, payload};
     bases.push_back(extend(bases.back(), entry));
     std::vector<Record> records{entry};
@@ -102,7 +102,7 @@ void run(Input& input) {
     INVARIANT(found.damage.empty() || found.promise.incomplete || found.promise.group == 0);
   }
   INVARIANT(store.read(base + 1, last).size() == found.entries.size());
-  store.write({Entry{{2, last + 1}, std::make_shared<const Bytes>(100)}});
+  store.write({Entry{{2, last + 1}, SharedBytes(Bytes(100))}});
   const Recovered again = store.reopen();
   INVARIANT(again.damage.empty() && again.entries.size() == found.entries.size() + 1);
 }

@@ -1,5 +1,5 @@
 // Two bundles on loopback, which are told that their path is long.
-#include "link/bundle.h"
+#include "link/transport/bundle.h"
 
 #include <gmock/gmock.h>
 

@@ -1,5 +1,5 @@
 // Real sockets on loopback, with both ends in one loop.
-#include "link/link.h"
+#include "link/transport/link.h"
 
 #include <gmock/gmock.h>
 #include <sys/socket.h>
@@ -8,7 +8,7 @@
 #include <list>
 #include <random>
 
-#include "link/client.h"
+#include "link/transport/client.h"
 
 namespace understudy::link {
 namespace {

@@ -1,4 +1,4 @@
-#include "link/tls.h"
+#include "link/transport/tls.h"
 
 #include <gmock/gmock.h>
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "log/standing.h"
+#include "log/protocol/standing.h"
 
 namespace understudy::log::testing {
 namespace {
@@ -100,7 +100,7 @@ void Replica::propose() {
   const Workload& workload = cluster_.workload;
   if (!node_->can_propose() || now() < next_proposal_) return;
   const uint64_t size = world().random.spread(workload.least_payload, workload.most_payload);
-  node_->propose(std::make_shared<const Bytes>(world().random.bytes(size)));
+  node_->propose(SharedBytes(world().random.bytes(size)));
   next_proposal_ = now() + workload.interval;
 }
 

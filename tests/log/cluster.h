@@ -6,7 +6,7 @@
 #include <deque>
 #include <map>
 
-#include "log/node.h"
+#include "log/protocol/node.h"
 #include "tests/simulation/world/disk.h"
 #include "tests/simulation/world/network.h"
 

@@ -1,7 +1,7 @@
 // Stories, each about one thing that the log must do. Set LOG_TRACE to see one unfold.
 #include <gmock/gmock.h>
 
-#include "log/standing.h"
+#include "log/protocol/standing.h"
 #include "tests/log/cluster.h"
 
 namespace understudy::log::testing {
@@ -227,7 +227,7 @@ TEST_P(NodeStory, ALeaderThatResignsStaysOutThoughItsLogIsTheLongest) {
   set_delay(b, c, 5ms);
   start();
   a.order([](Node& node, Instant now) {
-    node.propose(std::make_shared<const Bytes>());
+    node.propose(SharedBytes());
     node.resign(now);
   });
   EXPECT_LT(time_to_new_epoch(), 100ms);
@@ -239,7 +239,7 @@ TEST_P(NodeStory, ALeaderThatResignsComesBackIfItIsNeeded) {
   start();
   c.crash();
   a.order([](Node& node, Instant now) {
-    node.propose(std::make_shared<const Bytes>());
+    node.propose(SharedBytes());
     node.resign(now);
   });
   EXPECT_LT(time_to_new_epoch(), 600ms);

@@ -9,7 +9,7 @@
 
 #include "base/error.h"
 #include "base/temporary_folder.h"
-#include "log/store.h"
+#include "log/disk/store.h"
 
 namespace understudy::log::testing {
 

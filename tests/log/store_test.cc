@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/hash.h"
-#include "log/frame.h"
+#include "log/disk/frame.h"
 #include "tests/log/scratch_store.h"
 #include "tests/log/unreadable_sector.h"
 #include "tests/simulation/world/disk.h"
@@ -32,7 +32,7 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
   }
 
   Entry entry_at(Index index, size_t size) {
-    return {{model.promise.epoch, index}, std::make_shared<const Bytes>(random.bytes(size))};
+    return {{model.promise.epoch, index}, SharedBytes(random.bytes(size))};
   }
 
   void append(size_t size) { write({entry_at(model.last().index + 1, size)}); }
@@ -62,7 +62,7 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
     const std::vector<Entry> entries = store.read(first, first + count - 1);
     ASSERT_EQ(entries.size(), count);
     for (size_t i = 0; i < count; ++i)
-      EXPECT_TRUE(*entries[i].payload == *model.entries[i].payload);
+      EXPECT_TRUE(std::ranges::equal(entries[i].payload, model.entries[i].payload));
   }
 
   void expect_intact(const Recovered& found) {
@@ -82,7 +82,7 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
   }
 
   std::pair<Path, size_t> find_payload(Index index) {
-    const Bytes& payload = *model.entries[index - model.base.position.index - 1].payload;
+    const ByteView payload = model.entries[index - model.base.position.index - 1].payload;
     for (const Path& path : store.segments()) {
       const size_t offset = text_of(read_file(path)).find(text_of(payload));
       if (offset != std::string_view::npos) return {path, offset};

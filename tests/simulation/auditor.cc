@@ -15,7 +15,7 @@ void advance(std::optional<uint32_t>& furthest, uint32_t value) {
 }  // namespace
 
 void Auditor::entry_is_durable(Slot slot, const log::Entry& entry) {
-  disks_holding_[{entry.position.index, hash_of(*entry.payload)}] |= 1 << slot;
+  disks_holding_[{entry.position.index, hash_of(entry.payload)}] |= 1 << slot;
 }
 
 void Auditor::entry_is_run(Slot slot, Index index, ByteView payload) const {

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "cli/upgrade/old_folder.h"
-#include "link/link.h"
+#include "link/transport/link.h"
 
 namespace understudy::cli {
 

@@ -8,7 +8,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
-#include "log/store.h"
+#include "log/disk/store.h"
 #include "replica/messages.h"
 #include "replica/process/state_folder.h"
 #include "replica/process/state_version.h"

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/worker.h"
-#include "link/link.h"
+#include "link/transport/link.h"
 #include "replica/process/file_report.h"
 #include "replica/process/first_files.h"
 

@@ -1,7 +1,7 @@
 #include "replica/process/checkpoint_fetcher.h"
 
 #include "base/report.h"
-#include "link/client.h"
+#include "link/transport/client.h"
 #include "replica/process/lenders.h"
 
 namespace understudy::replica {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/worker.h"
-#include "link/link.h"
+#include "link/transport/link.h"
 #include "replica/process/scrubber.h"
 #include "volume/transfer.h"
 

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "base/files.h"
-#include "log/frame.h"
+#include "log/disk/frame.h"
 #include "replica/messages.h"
 
 namespace understudy::replica {

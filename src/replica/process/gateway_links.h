@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "link/bundle.h"
+#include "link/transport/bundle.h"
 #include "replica/core.h"
 
 namespace understudy::replica {

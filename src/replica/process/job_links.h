@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "link/link.h"
+#include "link/transport/link.h"
 #include "replica/core.h"
 
 namespace understudy::replica {

@@ -1,6 +1,6 @@
 #include "replica/process/lenders.h"
 
-#include "link/client.h"
+#include "link/transport/client.h"
 
 namespace understudy::replica {
 namespace {

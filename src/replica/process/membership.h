@@ -5,8 +5,8 @@
 #include <string>
 
 #include "config/config.h"
-#include "link/hello.h"
-#include "link/keys.h"
+#include "link/transport/hello.h"
+#include "link/transport/keys.h"
 #include "replica/environment.h"
 #include "runtime/driver/host_fetch.h"
 

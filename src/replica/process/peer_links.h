@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "link/bundle.h"
+#include "link/transport/bundle.h"
 #include "replica/core.h"
 #include "replica/process/membership.h"
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/worker.h"
-#include "log/store.h"
+#include "log/disk/store.h"
 #include "replica/process/admin.h"
 #include "replica/process/checkpoint_fetcher.h"
 #include "replica/process/checkpoint_source.h"

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/event_loop.h"
-#include "log/store.h"
+#include "log/disk/store.h"
 #include "replica/core.h"
 #include "replica/process/membership.h"
 #include "volume/scrub.h"

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "log/disk.h"
+#include "log/requests.h"
 #include "replica/messages.h"
 #include "tests/simulation/world/machine.h"
 

@@ -1,0 +1,141 @@
+// Framed messages over TCP under TLS 1.3, with the cluster's key as the pre-shared key.
+//
+// A thread's links share a Hub, and its loop reads:
+//   loop.wait(std::min(hub.deadline(), ...));   // runs the handlers
+//   ...                                         // send() only queues
+//   hub.flush(Clock::now());                    // one write for each link that has output
+//
+// Messages arrive in order or the link goes down. An idle link is pinged, and one that falls
+// silent is dropped. Each link reads at most 256 KiB a turn, so none can starve another, and
+// bulk output is encrypted and sent by other threads.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/codec.h"
+#include "base/endpoint.h"
+#include "base/event_loop.h"
+#include "link/transport/frames.h"
+#include "link/transport/hello.h"
+#include "link/transport/keys.h"
+
+namespace understudy::link {
+
+class Connection;
+class Switchboard;
+
+// Must outlive its links, dialers and listeners.
+class Hub {
+ public:
+  // Other threads help with bulk that goes one way. When it goes both ways over one link, the two
+  // threads wait for each other, and the loop is quicker alone.
+  enum class BulkWriter { kOtherThreads, kLoop };
+
+  Hub(EventLoop& loop, Keys keys, BulkWriter bulk_writer = BulkWriter::kOtherThreads);
+  ~Hub();
+
+  // Drops the links that were made with a key that is now gone.
+  void set_keys(Keys keys);
+  // Writes what was queued, and runs pings, timeouts and redials. It may call `down` handlers.
+  void flush(Instant now);
+  // Already past when output waits for flush(), or when the last flush() emptied a long queue, so
+  // that a sender held back by queued_bytes() gets another turn.
+  Instant deadline() const;
+
+  Switchboard& switchboard() { return *switchboard_; }
+
+ private:
+  std::unique_ptr<Switchboard> switchboard_;
+};
+
+// Any may be empty. They run inside EventLoop::wait() or Hub::flush(), never inside a call on the
+// link, and may destroy any link, their own included.
+struct Handlers {
+  // The bytes last until it returns. If it throws DecodeError, the link goes down.
+  std::function<void(ByteView message)> message;
+  // Each time a Dialer gets through. An accepted Link is up from the start.
+  std::function<void()> up;
+  // Once for each time the link was up.
+  std::function<void(const std::string& reason)> down;
+};
+
+// Destroying it closes the connection, after one attempt to write what is queued.
+class Link {
+ public:
+  Link() = default;
+  explicit Link(std::shared_ptr<Connection> connection);
+  Link(Link&& other) noexcept = default;
+  Link& operator=(Link&& other) noexcept;
+  ~Link();
+
+  void set_handlers(Handlers handlers);
+  bool up() const;
+  Endpoint peer() const;
+  // Why it is not up, in words. Empty until it, or an attempt to dial, has failed.
+  std::string failure() const;
+
+  // These drop the message unless the link is up. Parts are encoded one after another, and `rest`
+  // follows them as it is.
+  template <class... Parts>
+  void send_bytes(ByteView rest, const Parts&... parts) {
+    if (!up()) return;
+    Bytes& message = begin_message();
+    Writer{message}(parts...);
+    append(message, rest);
+    end_message();
+  }
+  template <class... Parts>
+  void send(const Parts&... parts) {
+    send_bytes({}, parts...);
+  }
+
+  // Not yet taken by the kernel, which itself takes little more than it can send at once.
+  // Senders of bulk data bound this; the link goes down if it passes twice kMaxMessageSize.
+  size_t queued_bytes() const;
+  bool socket_is_full() const;
+  // How much more could leave now, without waiting for an acknowledgment. It asks the kernel.
+  size_t window_room() const;
+  // Back-pressure on the sender. Messages that were already read are still delivered.
+  void pause_reading(bool paused);
+  // Takes the link down at the next flush(). A Dialer then dials again.
+  void drop(const std::string& reason);
+
+ protected:
+  std::shared_ptr<Connection> connection_;
+
+ private:
+  Bytes& begin_message();
+  void end_message();
+};
+
+// A link that dials, and redials until it is destroyed. Unless its purpose is administration, it
+// reports a refusal or a wrong key to the operator, once.
+class Dialer : public Link {
+ public:
+  Dialer() = default;
+  Dialer(Hub& hub, Endpoint address, Hello hello, Handlers handlers);
+
+  // Whether something answered the last attempt and turned it down, so that waiting will not help.
+  bool refused() const;
+};
+
+// Only callers that hold the key, speak this version and ask for this `group` and `name` reach
+// `accept`. It sets the link's handlers and keeps it, or throws an Error that the caller is shown.
+class Listener {
+ public:
+  using Accept = std::function<void(const Hello& hello, Link link)>;
+
+  Listener(Hub& hub, Endpoint address, std::string group, std::string name, Accept accept);
+  ~Listener();
+
+  // With the chosen port, if port 0 was asked for.
+  Endpoint address() const;
+
+ private:
+  class Door;
+  std::unique_ptr<Door> door_;
+};
+
+}  // namespace understudy::link

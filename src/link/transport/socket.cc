@@ -1,0 +1,95 @@
+#include "link/transport/socket.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <string_view>
+
+namespace understudy::link {
+namespace {
+
+constexpr int kUnsentInKernel = 128 * 1024;
+// TCP_RTO_MIN_US, from Linux 6.15. The usual 200 ms would stall every client for one lost packet.
+constexpr int kLeastTimeoutOption = 45;
+constexpr int kLeastTimeoutMicroseconds = 20'000;
+constexpr uint32_t kInitialSegments = 10;
+
+tcp_info state_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+// The kernel halves the window for each timeout's worth of idling, but only as it next sends.
+uint32_t window_after_idling(const tcp_info& info) {
+  if (info.tcpi_unacked != 0) return info.tcpi_snd_cwnd;
+  const uint32_t halvings = info.tcpi_last_data_sent / std::max(info.tcpi_rto / 1000, 1U);
+  const uint32_t least = std::min(info.tcpi_snd_cwnd, kInitialSegments);
+  return std::max(info.tcpi_snd_cwnd >> std::min(halvings, 31U), least);
+}
+
+}  // namespace
+
+Fd make_socket() {
+  Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return socket;
+  const auto set = [&](int option, int value) {
+    setsockopt(socket.get(), IPPROTO_TCP, option, &value, sizeof value);
+  };
+  set(TCP_NODELAY, 1);
+  set(TCP_NOTSENT_LOWAT, kUnsentInKernel);
+  set(kLeastTimeoutOption, kLeastTimeoutMicroseconds);
+  // A link must follow a path that becomes slower, and a backup's idle link must fill at once at a
+  // takeover. BBR keeps its old round trip for ten seconds. CUBIC leaves slow start at the first
+  // rise in delay, and then grows slowly. Reno doubles until it loses, and is always allowed.
+  constexpr std::string_view kReno = "reno";
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
+  return socket;
+}
+
+Fd start_connecting(Endpoint address) {
+  Fd socket = make_socket();
+  const sockaddr_in target = to_sockaddr(address);
+  if (socket &&
+      connect(socket.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target) != 0 &&
+      errno != EINPROGRESS) {
+    return {};
+  }
+  return socket;
+}
+
+bool is_connecting(int socket) {
+  pollfd request{socket, POLLOUT, 0};
+  return poll(&request, 1, 0) == 0;
+}
+
+int error_of(int socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
+  return error;
+}
+
+Duration round_trip_of(int socket) {
+  return std::chrono::microseconds(state_of(socket).tcpi_rtt);
+}
+
+bool has_left_slow_start(int socket) {
+  constexpr uint32_t kNoThreshold = 0x7fffffff;
+  return state_of(socket).tcpi_snd_ssthresh < kNoThreshold;
+}
+
+size_t room_in_window(int socket) {
+  const tcp_info info = state_of(socket);
+  const int64_t segments = window_after_idling(info);
+  const int64_t segment = info.tcpi_snd_mss;
+  // Before Linux 5.4 the receiver's window is not reported.
+  const int64_t offered = info.tcpi_snd_wnd != 0 ? info.tcpi_snd_wnd : INT32_MAX;
+  const int64_t window = std::min(segments * segment, offered);
+  return std::max<int64_t>(0, window - info.tcpi_unacked * segment - info.tcpi_notsent_bytes);
+}
+
+}  // namespace understudy::link

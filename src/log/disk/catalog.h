@@ -1,0 +1,49 @@
+// What a run of stored records amounts to, and where each live entry's payload lies. Writing and
+// recovery both build it, record by record.
+#pragma once
+
+#include <deque>
+
+#include "log/disk/frame.h"
+
+namespace understudy::log {
+
+struct Location {
+  uint64_t sequence = 0;
+  uint64_t offset = 0;
+
+  auto operator<=>(const Location&) const = default;
+};
+
+struct CatalogEntry {
+  Base base;
+  Location payload;
+  uint64_t size = 0;
+};
+
+class Catalog {
+ public:
+  // `end` is where the record ends.
+  void apply(const StoredRecord& record, Location end);
+
+  const Promise& promise() const { return promise_; }
+  const Base& base() const { return base_; }
+  const std::deque<CatalogEntry>& entries() const { return entries_; }
+  // Null if the entry is not live.
+  const CatalogEntry* find(Index index) const;
+  const Base& base_before(Index index) const;
+  Opening opening() const { return {promise_, base_, last_}; }
+  // False if some live entries lie in segments that were not applied.
+  bool is_complete() const { return entries_.size() == last_ - base_.position.index; }
+
+ private:
+  void add(const StoredEntry& entry, Location end);
+  void trim(const Base& base);
+
+  Promise promise_;
+  Base base_;
+  Index last_ = 0;
+  std::deque<CatalogEntry> entries_;  // Consecutive, and ending at `last_`.
+};
+
+}  // namespace understudy::log

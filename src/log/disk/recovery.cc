@@ -1,0 +1,207 @@
+#include "log/disk/recovery.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/hash.h"
+#include "base/unreadable.h"
+
+namespace understudy::log {
+namespace {
+
+constexpr std::string_view kLabelFile = "label";
+constexpr std::string_view kLabelName = "understudy log";
+
+// Every format version keeps this as it is.
+struct Label {
+  std::string name;
+  uint32_t version = 0;
+  uint64_t salt = 0;
+  uint64_t checksum = 0;
+};
+
+uint64_t checksum_of(Label label) {
+  label.checksum = 0;
+  return hash_of(encode(label));
+}
+
+uint64_t draw_salt() {
+  std::random_device random;
+  return uint64_t{random()} << 32 | random() | 1;
+}
+
+uint64_t write_label(const Path& folder, uint64_t salt) {
+  Label label{std::string(kLabelName), kFormatVersion, salt};
+  label.checksum = checksum_of(label);
+  replace_file(folder / kLabelFile, encode(label));
+  return label.salt;
+}
+
+std::optional<uint64_t> read_salt(const Path& folder) {
+  if (!std::filesystem::exists(folder / kLabelFile)) return std::nullopt;
+  Label label;
+  try {
+    label = decode<Label>(read_remains(folder / kLabelFile).content);
+  } catch (const DecodeError&) {
+    return std::nullopt;
+  }
+  if (label.name != kLabelName || label.checksum != checksum_of(label)) return std::nullopt;
+  if (label.version != kFormatVersion) {
+    throw Error(
+        "the log in {} has format version {}, and this program reads version {}; run the release "
+        "that wrote it, or empty the state folder to rebuild this replica from its peers",
+        folder.string(), label.version, kFormatVersion);
+  }
+  return label.salt;
+}
+
+class Surveyor {
+ public:
+  Surveyor(const Path& folder, Survey& survey) : folder_(folder), survey_(survey) {}
+
+  void run(const std::vector<SegmentFile>& files) {
+    std::multimap<uint64_t, SegmentFile> by_sequence;
+    for (const SegmentFile& file : files) by_sequence.emplace(claimed_sequence(file), file);
+    for (const auto& [sequence, file] : by_sequence) {
+      const ByteView content = load(file, file.size);
+      const uint64_t end = replay(file, sequence, content);
+      if (end == 0) survey_.spares.push_back(file);
+      note_strays(content, end);
+    }
+    judge();
+    if (!unreadable_.empty()) survey_.damage = unreadable_;
+  }
+
+ private:
+  ByteView load(const SegmentFile& file, uint64_t size) try {
+    const Fd fd = open_segment(segment_path(folder_, file.number), O_RDONLY);
+    const MutableBytes content = buffer_.blocks(size);
+    // A write that a dying process left in the disk's cache is about to be called durable.
+    must(::fdatasync(fd.get()), "cannot sync the log in {}", folder_.string());
+    // Where O_DIRECT is refused or ignored, a write that failed stays in memory and looks clean.
+    ::posix_fadvise(fd.get(), 0, 0, POSIX_FADV_DONTNEED);
+    const PartlyRead read = read_around_losses(fd.get(), content);
+    if (read.first_loss) note_loss(file, *read.first_loss);
+    return content.first(read.count);
+  } catch (const SystemError& error) {
+    if (!is_unreadable(error)) throw;
+    note_loss(file, 0);
+    return {};
+  }
+
+  // What cannot be read may have been the newest frame, even in a file that looks like a spare.
+  void note_loss(const SegmentFile& file, uint64_t offset) {
+    if (!unreadable_.empty()) return;
+    unreadable_ = fmt::format("byte {} of {} cannot be read", offset,
+                              segment_path(folder_, file.number).string());
+  }
+
+  uint64_t claimed_sequence(const SegmentFile& file) {
+    return header_starting(load(file, kBlockSize)).sequence;
+  }
+
+  // Applies the segment's unbroken run of frames, and returns where that ends.
+  uint64_t replay(const SegmentFile& file, uint64_t sequence, ByteView content) {
+    uint64_t end = 0;
+    while (const std::optional<Frame> frame = frame_at(content, end, survey_.salt)) {
+      if (frame->header.sequence != sequence) break;
+      if (frame->header.previous != survey_.last_checksum) {
+        if (end != 0) break;
+        start_again();
+      }
+      apply(*frame);
+      survey_.last_checksum = frame->header.checksum;
+      end = frame->end();
+    }
+    if (end != 0) survey_.segments[sequence] = {file, end};
+    return end;
+  }
+
+  // Segments before a break do not matter if they turn out to have been trimmed.
+  void start_again() {
+    if (!survey_.segments.empty() && survey_.catalog.is_complete()) {
+      before_break_ = std::move(survey_.catalog);
+    }
+    survey_.catalog = {};
+  }
+
+  void apply(const Frame& frame) {
+    const uint64_t body_end = frame.header.offset + sizeof frame.header + frame.body.size();
+    for (Reader reader(frame.body); !reader.empty();) {
+      const auto record = reader.read<StoredRecord>();
+      survey_.catalog.apply(record, {frame.header.sequence, body_end - reader.rest().size()});
+    }
+  }
+
+  void note_strays(ByteView content, uint64_t offset) {
+    while (offset < content.size()) {
+      const std::optional<Frame> frame = frame_at(content, offset, survey_.salt);
+      if (frame) latest_stray_ = std::max(latest_stray_, {frame->header.sequence, offset});
+      offset = frame ? frame->end() : offset + kBlockSize;
+    }
+  }
+
+  void judge() {
+    Catalog& catalog = survey_.catalog;
+    const uint64_t newest = survey_.segments.empty() ? 0 : survey_.segments.rbegin()->first;
+    if (latest_stray_.sequence != 0 && latest_stray_.sequence >= newest) {
+      survey_.damage = "a record fails its checksum, and later ones are intact";
+    }
+    if (catalog.is_complete()) return;
+    survey_.damage = "a segment is missing or fails its checksum";
+    const Promise promise = catalog.promise();
+    catalog = std::move(before_break_);
+    catalog.apply(promise, {});
+  }
+
+  const Path& folder_;
+  Survey& survey_;
+  BlockBuffer buffer_;
+  Catalog before_break_;
+  std::string unreadable_;
+  Location latest_stray_;  // Of the intact frames that no run reaches.
+};
+
+}  // namespace
+
+Survey survey_log(const Path& folder) {
+  Survey survey;
+  std::vector<SegmentFile> files;
+  for (const auto& item : std::filesystem::directory_iterator(folder)) {
+    if (const std::optional<uint64_t> number = segment_number(item.path())) {
+      files.push_back({*number, item.file_size()});
+      survey.next_number = std::max(survey.next_number, *number + 1);
+    }
+  }
+  const std::optional<uint64_t> salt = read_salt(folder);
+  if (!salt && !files.empty())
+    return {.damage = "its label is missing, cannot be read, or fails its checksum"};
+  survey.salt = salt ? *salt : write_label(folder, draw_salt());
+  // A process that died while it made a spare may not have synced the name.
+  sync_directory(folder);
+  try {
+    Surveyor(folder, survey).run(files);
+  } catch (const DecodeError& error) {
+    return {.damage = error.what()};
+  }
+  return survey;
+}
+
+bool mend_label(const Path& folder, uint64_t salt) {
+  try {
+    ::posix_fadvise(open_file(folder / kLabelFile, O_RDONLY).get(), 0, 0, POSIX_FADV_DONTNEED);
+    if (read_salt(folder) == salt) return false;
+  } catch (const SystemError& error) {
+    if (!shows_damage(error)) throw;
+  }
+  write_label(folder, salt);
+  return true;
+}
+
+bool shows_damage(const SystemError& error) {
+  return is_unreadable(error) || error.code() == ENOENT;
+}
+
+}  // namespace understudy::log

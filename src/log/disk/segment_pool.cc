@@ -1,0 +1,118 @@
+#include "log/disk/segment_pool.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/error.h"
+#include "log/disk/frame.h"
+
+namespace understudy::log {
+namespace {
+
+constexpr std::string_view kExtension = ".segment";
+// Small enough that a commit never waits long behind one step.
+constexpr uint64_t kZeroingStep = 256 * kKiB;
+
+}  // namespace
+
+Path segment_path(const Path& folder, uint64_t number) {
+  return folder / fmt::format("{}{}", number, kExtension);
+}
+
+std::optional<uint64_t> segment_number(const Path& path) {
+  const std::string name = path.filename();
+  uint64_t number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number);
+  if (segment_path({}, number) != name) return std::nullopt;
+  return number;
+}
+
+SegmentPool::SegmentPool(Path folder, uint64_t smallest, uint64_t largest,
+                         std::vector<SegmentFile> spares, uint64_t next_number)
+    : folder_(std::move(folder)),
+      smallest_(smallest),
+      largest_(largest),
+      next_number_(next_number),
+      spares_(std::move(spares)) {}
+
+std::optional<SegmentFile> SegmentPool::take() {
+  const std::lock_guard lock(mutex_);
+  if (spares_.empty()) return std::nullopt;
+  const SegmentFile file = spares_.back();
+  spares_.pop_back();
+  return file;
+}
+
+SegmentFile SegmentPool::create(uint64_t size, bool in_haste) {
+  SegmentFile file{next_number_++, 0};
+  const Path path = segment_path(folder_, file.number);
+  try {
+    const Fd fd = open_segment(path, O_WRONLY | O_CREAT | O_TRUNC);
+    if (in_haste && ::fallocate(fd.get(), 0, 0, static_cast<off_t>(size)) == 0) file.size = size;
+    BlockBuffer zeros;
+    while (file.size < size && !closing_) {
+      const ByteView step = zeros.blocks(std::min(kZeroingStep, size - file.size));
+      write_at(fd.get(), step, file.size);
+      file.size += step.size();
+    }
+    must(::fsync(fd.get()), "cannot sync {}", path.string());
+    sync_directory(folder_);
+  } catch (const Error&) {
+    ::unlink(path.c_str());
+    throw;
+  }
+  return file;
+}
+
+uint64_t SegmentPool::reserve_for(uint64_t log_bytes) const {
+  return std::clamp(log_bytes / 2, smallest_, largest_);
+}
+
+uint64_t SegmentPool::spare_bytes() const {
+  uint64_t bytes = 0;
+  for (const SegmentFile& file : spares_) bytes += file.size;
+  return bytes;
+}
+
+void SegmentPool::provide_for(uint64_t log_bytes) {
+  const uint64_t size = reserve_for(log_bytes);
+  const std::lock_guard lock(mutex_);
+  if (growing_ || 2 * spare_bytes() >= size) return;
+  growing_ = true;
+  worker_.submit([this, size] { grow(size); });
+}
+
+// Zeros double what a growing log writes. When it grows fast, that costs its commits more than the
+// file system's journal does.
+void SegmentPool::grow(uint64_t size) {
+  std::optional<SegmentFile> file;
+  try {
+    file = create(size, size == largest_ && Clock::now() - grown_at_ < 1s);
+    grown_at_ = Clock::now();
+  } catch (const Error&) {
+    // The log goes on by extending its last segment, and reports the disk if that fails too.
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  const std::lock_guard lock(mutex_);
+  if (file) spares_.push_back(*file);
+  growing_ = false;
+}
+
+void SegmentPool::recycle(const std::vector<SegmentFile>& files, uint64_t log_bytes) {
+  const std::lock_guard lock(mutex_);
+  std::sort(spares_.begin(), spares_.end(),
+            [](const SegmentFile& a, const SegmentFile& b) { return a.size < b.size; });
+  while (spare_bytes() > 2 * reserve_for(log_bytes)) {
+    discard(spares_.back());
+    spares_.pop_back();
+  }
+  spares_.insert(spares_.end(), files.begin(), files.end());
+}
+
+void SegmentPool::discard(const SegmentFile& file) {
+  worker_.submit([path = segment_path(folder_, file.number)] { ::unlink(path.c_str()); });
+}
+
+}  // namespace understudy::log

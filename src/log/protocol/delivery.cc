@@ -1,0 +1,83 @@
+#include "log/protocol/delivery.h"
+
+#include <algorithm>
+
+namespace understudy::log {
+namespace {
+
+// A small entry can take a block of its own.
+constexpr uint64_t kDiskBytesPerEntry = 4 * kKiB;
+
+}  // namespace
+
+Delivery::Delivery(const Options& options, History& history, const Peers& peers)
+    : options_(options), history_(history), peers_(peers) {}
+
+std::optional<Entry> Delivery::next() {
+  if (void_ || delivered_ >= history_.commit() || !has_state()) return std::nullopt;
+  std::optional<Entry> entry = history_.fetch(options_.slot, delivered_ + 1);
+  if (entry) ++delivered_;
+  return entry;
+}
+
+void Delivery::rewind() {
+  delivered_ = checkpoint_ ? checkpoint_->position.index : 0;
+  void_ = false;
+}
+
+void Delivery::discard_through(Index index) {
+  if (void_ || !has_state() || index > delivered_ || index < checkpoint_->position.index) return;
+  checkpoint_ = history_.at(index);
+  history_.trim(trim_limit());
+}
+
+bool Delivery::install(const Base& checkpoint) {
+  // A log that goes further may hold entries that this replica has vouched for. If it does not join
+  // the checkpoint, the leader corrects it or a later checkpoint is fetched.
+  const bool supersedes_log = checkpoint_ != checkpoint && !history_.holds(checkpoint) &&
+                              history_.last().position <= checkpoint.position;
+  if (supersedes_log) history_.reset(checkpoint);
+  history_.take_replaced();
+  checkpoint_ = checkpoint;
+  rewind();
+  if (has_state()) history_.commit_through(delivered_);
+  return supersedes_log;
+}
+
+void Delivery::check_replaced() {
+  const std::optional<Index> replaced = history_.take_replaced();
+  if (replaced && *replaced <= delivered_) void_ = true;
+}
+
+// A peer that is a little behind, or briefly away, is cheaper to serve from the log.
+Index Delivery::trim_limit() const {
+  const Index checkpoint = checkpoint_->position.index;
+  Index limit = std::min({checkpoint, history_.durable(), history_.commit()});
+  for (const Peer& peer : peers_) {
+    const Index needed = peer.incarnation != 0 ? peer.status.commit : history_.first_index();
+    if (needed < std::max(history_.first_index(), unkept_) || needed >= checkpoint) continue;
+    const uint64_t bytes =
+        history_.weight(needed, checkpoint) + (checkpoint - needed) * kDiskBytesPerEntry;
+    if (bytes <= options_.retain_bytes) limit = std::min(limit, needed);
+  }
+  return limit;
+}
+
+void Delivery::tidy(Index sent) {
+  Index unwanted = sent;
+  // Were this replica elected, it would have to send a peer what that one lacks.
+  for (const Peer& peer : peers_) {
+    if (peer.connected) unwanted = std::min(unwanted, peer.status.last.index);
+  }
+  if (has_state()) {
+    const Index checkpoint = checkpoint_->position.index;
+    unwanted = std::min(unwanted, delivered_);
+    history_.commit_through(checkpoint);
+    if (history_.first_index() < checkpoint && trim_limit() == checkpoint) {
+      history_.trim(checkpoint);
+    }
+  }
+  history_.evict(unwanted);
+}
+
+}  // namespace understudy::log

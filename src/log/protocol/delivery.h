@@ -1,0 +1,42 @@
+// Hands committed entries to the replica, from its checkpoint on, and trims the log behind that.
+#pragma once
+
+#include "log/protocol/history.h"
+#include "log/protocol/peers.h"
+
+namespace understudy::log {
+
+class Delivery {
+ public:
+  Delivery(const Options& options, History& history, const Peers& peers);
+
+  bool has_state() const { return checkpoint_ && history_.holds(*checkpoint_); }
+  Index delivered() const { return delivered_; }
+  bool is_void() const { return void_; }
+
+  std::optional<Entry> next();
+  void rewind();
+  void discard_through(Index index);
+  void keep_for_no_peer() { unkept_ = history_.last_index(); }
+  // Returns whether the log had to start again from the checkpoint.
+  bool install(const Base& checkpoint);
+  void forget_checkpoint() { checkpoint_.reset(); }
+
+  // Call it after anything that may replace entries.
+  void check_replaced();
+  // Frees memory up to `sent` at most, and disk space, as far as nobody needs them.
+  void tidy(Index sent);
+
+ private:
+  Index trim_limit() const;
+
+  const Options& options_;
+  History& history_;
+  const Peers& peers_;
+  std::optional<Base> checkpoint_;
+  Index delivered_ = 0;
+  Index unkept_ = 0;
+  bool void_ = false;
+};
+
+}  // namespace understudy::log

@@ -1,0 +1,102 @@
+#include "log/protocol/follower.h"
+
+#include <algorithm>
+
+namespace understudy::log {
+namespace {
+
+bool is_well_formed(const Append& append, Epoch epoch) {
+  Position previous = append.previous.position;
+  for (const Entry& entry : append.entries) {
+    const Position position = entry.position;
+    if (position.index != previous.index + 1 || position.epoch < previous.epoch ||
+        position.epoch > epoch || entry.payload.size() > kMaxPayload) {
+      return false;
+    }
+    previous = position;
+  }
+  return true;
+}
+
+}  // namespace
+
+Follower::Follower(History& history, Peers& peers)
+    : history_(history), peers_(peers), leader_(owner_of(history.epoch())) {}
+
+void Follower::receive(const Append& append) {
+  if (!is_well_formed(append, history_.epoch())) return;
+  round_ = append.round;
+  Index index = append.previous.position.index;
+  if (!history_.holds(append.previous)) {
+    reject(where_to_retry(index));
+    return;
+  }
+  for (const Entry& entry : append.entries) {
+    ++index;
+    const bool is_new =
+        index > history_.last_index() || !history_.holds(extend(history_.at(index - 1), entry));
+    if (is_new) history_.append(entry);
+  }
+  accept(index);
+}
+
+std::optional<Index> Follower::where_to_retry(Index previous) const {
+  const Index first = history_.first_index();
+  if (previous > history_.last_index()) return history_.last_index();
+  if (previous < first) return first;
+  if (previous == first) return std::nullopt;
+  const Index before_epoch = history_.start_of_epoch(previous) - 1;
+  return history_.commit() < previous ? std::max(before_epoch, history_.commit()) : before_epoch;
+}
+
+void Follower::receive(const Rebase& rebase, bool has_state) {
+  round_ = rebase.round;
+  const Index index = rebase.base.position.index;
+  if (!history_.holds(rebase.base)) {
+    if (rebase.cause != Rebase::Cause::kConflict && index < history_.first_index()) {
+      reject(history_.first_index());
+      return;
+    }
+    if (rebase.cause == Rebase::Cause::kBehindAndNeeded && has_state) {
+      joined_ = false;
+      checkpoint_awaited_ = index;
+      return;
+    }
+    history_.reset(rebase.base);
+    matched_ = 0;
+  }
+  accept(index);
+}
+
+void Follower::accept(Index through) {
+  joined_ = true;
+  matched_ = std::max(matched_, through);
+  checkpoint_awaited_.reset();
+}
+
+void Follower::reject(std::optional<Index> retry_from) {
+  joined_ = false;
+  peers_.send(leader_, Channel::kData, Rejected{round_, retry_from});
+}
+
+void Follower::ask_again() {
+  matched_ = 0;
+  checkpoint_awaited_.reset();
+  reject(history_.last_index());
+}
+
+void Follower::tick(bool counts) {
+  const Index durable = std::min(matched_, history_.durable());
+  if (joined_ && (!reported_ || reported_->round != round_ || reported_->durable != durable)) {
+    reported_ = {round_, durable};
+    peers_.send(leader_, Channel::kData, *reported_);
+  }
+  history_.commit_through(std::min(matched_, leader_progress_.commit));
+  const Index on_both_disks = std::min(durable, leader_progress_.durable);
+  if (counts && on_both_disks > history_.commit() &&
+      history_.at(on_both_disks).position.epoch == history_.epoch()) {
+    history_.commit_through(on_both_disks);
+  }
+}
+
+}  // namespace understudy::log

@@ -1,0 +1,39 @@
+// A follower's work during one epoch: making its log the leader's, and learning what is committed.
+#pragma once
+
+#include "log/protocol/history.h"
+#include "log/protocol/peers.h"
+
+namespace understudy::log {
+
+class Follower {
+ public:
+  Follower(History& history, Peers& peers);
+
+  void receive(const Append& append);
+  void receive(const Rebase& rebase, bool has_state);
+  void receive(const Advance& advance) { leader_progress_ = advance; }
+  // The log was replaced by a checkpoint, so the leader must look for its place again.
+  void ask_again();
+  // Set while the log cannot go on without a checkpoint at this index or later.
+  std::optional<Index> checkpoint_awaited() const { return checkpoint_awaited_; }
+
+  void tick(bool counts);
+
+ private:
+  std::optional<Index> where_to_retry(Index previous) const;
+  void accept(Index through);
+  void reject(std::optional<Index> retry_from);
+
+  History& history_;
+  Peers& peers_;
+  Slot leader_;
+  uint64_t round_ = 0;
+  bool joined_ = false;
+  Index matched_ = 0;  // The log is known to be the leader's up to here.
+  std::optional<Accepted> reported_;
+  Advance leader_progress_;
+  std::optional<Index> checkpoint_awaited_;
+};
+
+}  // namespace understudy::log

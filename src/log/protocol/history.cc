@@ -1,0 +1,186 @@
+#include "log/protocol/history.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+
+namespace understudy::log {
+namespace {
+
+// So that limits in bytes also bound a run of empty entries.
+constexpr uint64_t kWeightPerEntry = 128;
+
+}  // namespace
+
+History::History(const Options& options, const Recovered& recovered)
+    : options_(options),
+      promise_(recovered.promise),
+      durable_promise_(recovered.promise),
+      base_(recovered.base) {
+  for (const Base& entry : recovered.entries) items_.push_back({entry, {}});
+  durable_ = evicted_ = last_index();
+  commit_ = first_index();
+}
+
+const Base& History::at(Index index) const {
+  INVARIANT(index >= first_index() && index <= last_index());
+  return index == first_index() ? base_ : items_[index - first_index() - 1].base;
+}
+
+bool History::holds(const Base& base) const {
+  const Index index = base.position.index;
+  return index >= first_index() && index <= last_index() && at(index) == base;
+}
+
+Index History::start_of_epoch(Index index) const {
+  const Epoch epoch = at(index).position.epoch;
+  const auto start = std::partition_point(items_.begin(), items_.end(), [&](const Item& item) {
+    return item.base.position.epoch < epoch;
+  });
+  return first_index() + 1 + (start - items_.begin());
+}
+
+uint64_t History::weight(Index after, Index through) const {
+  after = std::clamp(after, first_index(), last_index());
+  through = std::clamp(through, after, last_index());
+  return at(through).bytes - at(after).bytes + (through - after) * kWeightPerEntry;
+}
+
+Position History::durable_position() const {
+  return at(std::max(durable_, first_index())).position;
+}
+
+void History::commit_through(Index index) {
+  INVARIANT(index <= last_index());
+  commit_ = std::max(commit_, index);
+}
+
+void History::set_promise(const Promise& promise) {
+  if (promise == promise_) return;
+  promise_ = promise;
+  unsent_records_.emplace_back(promise);
+}
+
+void History::append(const Entry& entry) {
+  const Index index = entry.position.index;
+  const Base base = extend(at(index - 1), entry);
+  if (index <= last_index()) {
+    note_replaced(index);
+    items_.resize(index - 1 - first_index());
+  }
+  items_.push_back({base, entry});
+  unsent_records_.emplace_back(entry);
+}
+
+void History::reset(const Base& base) {
+  note_replaced(base.position.index);
+  // Until the Reset is written, nothing on the disk is part of this log.
+  durable_ = 0;
+  for (PendingWrite& write : pending_writes_) write.last = 0;
+  items_.clear();
+  base_ = base;
+  commit_ = evicted_ = first_index();
+  unsent_records_.emplace_back(Reset{base});
+}
+
+void History::note_replaced(Index from) {
+  const Index kept = std::max<Index>(from, 1) - 1;
+  if (commit_ > kept) replaced_ = std::min(replaced_.value_or(from), from);
+  commit_ = std::min(commit_, kept);
+  durable_ = std::min(durable_, kept);
+  evicted_ = std::min(evicted_, kept);
+  for (PendingWrite& write : pending_writes_) write.last = std::min(write.last, kept);
+  readers_ = {};
+}
+
+void History::trim(Index through) {
+  if (through <= first_index()) return;
+  INVARIANT(through <= durable_ && through <= commit_);
+  const Base base = at(through);
+  items_.erase(items_.begin(), items_.begin() + static_cast<ptrdiff_t>(through - first_index()));
+  base_ = base;
+  evicted_ = std::max(evicted_, through);
+  unsent_records_.emplace_back(Trim{base});
+}
+
+std::optional<Index> History::take_replaced() {
+  return std::exchange(replaced_, std::nullopt);
+}
+
+std::optional<Entry> History::fetch(ReaderId id, Index index) {
+  INVARIANT(index > first_index() && index <= last_index());
+  ReadAhead& reader = readers_[id];
+  if (index > evicted_) {
+    reader.entries.clear();
+    return item(index).entry;
+  }
+  while (!reader.entries.empty() && reader.entries.front().position.index != index) {
+    reader.entries.pop_front();
+  }
+  if (reader.entries.empty()) {
+    read_ahead(reader, index);
+    return std::nullopt;
+  }
+  const Index buffered = reader.entries.back().position.index;
+  if (weight(index, buffered) < 2 * options_.batch_bytes) read_ahead(reader, buffered + 1);
+  Entry entry = std::move(reader.entries.front());
+  reader.entries.pop_front();
+  return entry;
+}
+
+void History::read_ahead(ReadAhead& reader, Index first) {
+  if (reader.awaited != 0 || first > evicted_) return;
+  Index last = first;
+  while (last < evicted_ && weight(first - 1, last) < options_.batch_bytes) ++last;
+  reader.awaited = ++serial_;
+  unsent_reads_.emplace_back(Read{serial_, first, last});
+}
+
+void History::evict(Index unwanted) {
+  while (evicted_ < durable_ &&
+         (evicted_ < unwanted || weight(evicted_, durable_) > options_.cache_bytes)) {
+    item(++evicted_).entry.payload = {};
+  }
+}
+
+void History::disk_finished(const DiskResult& result) {
+  std::visit([this](const auto& alternative) { this->finish(alternative); }, result);
+}
+
+void History::finish(const Written& written) {
+  while (!pending_writes_.empty() && pending_writes_.front().serial <= written.serial) {
+    durable_ = std::max(durable_, pending_writes_.front().last);
+    durable_promise_ = pending_writes_.front().promise;
+    pending_writes_.pop_front();
+  }
+}
+
+void History::finish(const ReadBack& read) {
+  for (ReadAhead& reader : readers_) {
+    if (reader.awaited != read.serial) continue;
+    reader.awaited = 0;
+    for (const Entry& entry : read.entries) {
+      const Index index = entry.position.index;
+      if (index <= first_index()) continue;
+      INVARIANT(extend(at(index - 1), entry) == at(index));
+      reader.entries.push_back(entry);
+    }
+  }
+}
+
+std::vector<DiskRequest> History::take_disk_requests(Instant now) {
+  std::vector<DiskRequest> requests = std::exchange(unsent_reads_, {});
+  if (!unsent_records_.empty()) {
+    pending_writes_.push_back({++serial_, last_index(), promise_, now});
+    requests.emplace_back(Write{serial_, std::exchange(unsent_records_, {})});
+  }
+  return requests;
+}
+
+std::optional<Instant> History::oldest_unfinished_write() const {
+  if (pending_writes_.empty()) return std::nullopt;
+  return pending_writes_.front().asked;
+}
+
+}  // namespace understudy::log

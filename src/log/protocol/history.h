@@ -1,0 +1,101 @@
+// A replica's log as the protocol sees it: the identity of every entry, the payloads of the recent
+// ones, and how much of it the disk has caught up with.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "log/protocol/options.h"
+#include "log/requests.h"
+
+namespace understudy::log {
+
+class History {
+ public:
+  // Each reader moves forward at its own pace: a peer's slot, or this replica's own for delivery.
+  using ReaderId = Slot;
+
+  History(const Options& options, const Recovered& recovered);
+
+  const Promise& promise() const { return promise_; }
+  const Promise& durable_promise() const { return durable_promise_; }
+  Epoch epoch() const { return promise_.epoch; }
+  const Base& base() const { return base_; }
+  const Base& last() const { return items_.empty() ? base_ : items_.back().base; }
+  Index first_index() const { return base_.position.index; }
+  Index last_index() const { return first_index() + items_.size(); }
+  // From first_index(), which is the base, to last_index().
+  const Base& at(Index index) const;
+  bool holds(const Base& base) const;
+  // The first index whose entry has the same epoch as the one at `index`.
+  Index start_of_epoch(Index index) const;
+  // The memory that the entries in (after, through] take. Both are clamped to the log.
+  uint64_t weight(Index after, Index through) const;
+
+  // The disk holds this log up to here.
+  Index durable() const { return durable_; }
+  Position durable_position() const;
+  // Never goes back, except where entries are replaced.
+  Index commit() const { return commit_; }
+  void commit_through(Index index);
+
+  void set_promise(const Promise& promise);
+  // Replaces the entry at its index, if there is one, and all later ones.
+  void append(const Entry& entry);
+  void reset(const Base& base);
+  void trim(Index through);
+  // The lowest committed index that was replaced since the last call.
+  std::optional<Index> take_replaced();
+
+  // Nothing while the entry is being read from disk.
+  std::optional<Entry> fetch(ReaderId id, Index index);
+  // Frees durable payloads up to `unwanted`, and further if the cache is over its limit.
+  void evict(Index unwanted);
+
+  void disk_finished(const DiskResult& result);
+  std::vector<DiskRequest> take_disk_requests(Instant now);
+  std::optional<Instant> oldest_unfinished_write() const;
+
+ private:
+  struct Item {
+    Base base;
+    Entry entry;  // Without its payload once that is evicted.
+  };
+
+  struct PendingWrite {
+    uint64_t serial = 0;
+    Index last = 0;
+    Promise promise;
+    Instant asked;
+  };
+
+  struct ReadAhead {
+    std::deque<Entry> entries;
+    uint64_t awaited = 0;  // A Read's serial.
+  };
+
+  Item& item(Index index) { return items_[index - first_index() - 1]; }
+  void note_replaced(Index from);
+  void read_ahead(ReadAhead& reader, Index first);
+  void finish(const Written& written);
+  void finish(const ReadBack& read);
+
+  const Options& options_;
+  Promise promise_;
+  Promise durable_promise_;
+  Base base_;
+  std::deque<Item> items_;
+  Index durable_ = 0;
+  Index commit_ = 0;
+  Index evicted_ = 0;  // Payloads up to here are only on the disk.
+  std::optional<Index> replaced_;
+
+  uint64_t serial_ = 0;
+  std::vector<Record> unsent_records_;
+  std::vector<DiskRequest> unsent_reads_;
+  std::deque<PendingWrite> pending_writes_;
+  std::array<ReadAhead, kReplicas> readers_;
+};
+
+}  // namespace understudy::log

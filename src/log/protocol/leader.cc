@@ -1,0 +1,235 @@
+#include "log/protocol/leader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+
+namespace understudy::log {
+namespace {
+
+// A shorter backlog does little harm at any speed.
+constexpr uint64_t kBatchesWorthPacing = 4;
+
+}  // namespace
+
+Leader::Leader(const Options& options, History& history, Peers& peers, const Delivery& delivery)
+    : options_(options),
+      history_(history),
+      peers_(peers),
+      delivery_(delivery),
+      epoch_start_(history.last_index() + 1) {
+  for (const Peer& peer : peers_) start_round_at_the_end(followers_[peer.slot]);
+  propose({});
+}
+
+void Leader::start_round(Progress& follower, Index after) {
+  follower = {.round = follower.round + 1,
+              .round_start = after,
+              .sent = after,
+              .durable = follower.durable,
+              .told = follower.told};
+}
+
+void Leader::start_round_at_the_end(Progress& follower) {
+  start_round(follower, history_.last_index());
+  follower.guessed = true;
+}
+
+Index Leader::sent_to_all() const {
+  Index sent = history_.last_index();
+  for (const Peer& peer : peers_) {
+    if (peer.connected && peer.data_up) sent = std::min(sent, followers_[peer.slot].sent);
+  }
+  return sent;
+}
+
+bool Leader::can_propose() const {
+  const Index last = history_.last_index();
+  return !hand_over_ && history_.weight(history_.commit(), last) < options_.window_bytes &&
+         history_.weight(history_.durable(), last) < 2 * options_.window_bytes;
+}
+
+Index Leader::propose(SharedBytes payload) {
+  INVARIANT(payload.size() <= kMaxPayload);
+  history_.append({{history_.epoch(), history_.last_index() + 1}, std::move(payload)});
+  return history_.last_index();
+}
+
+bool Leader::hand_over(Slot successor, Instant now) {
+  if (successor == options_.slot) return false;
+  const Peer& peer = peers_[successor];
+  if (hand_over_) return hand_over_->successor == successor;
+  if (!peer.connected || !peer.data_up || !peer.status.counts) return false;
+  hand_over_ = {successor, now + options_.longest_suspicion + 2 * peer.distance.get()};
+  return true;
+}
+
+void Leader::receive(Slot from, const Accepted& accepted) {
+  Progress& follower = followers_[from];
+  if (accepted.durable > history_.last_index()) return;
+  follower.durable = std::max(follower.durable, accepted.durable);
+  if (accepted.round == follower.round) follower.joined = true;
+}
+
+void Leader::receive(Slot from, const Rejected& rejected) {
+  Progress& follower = followers_[from];
+  if (rejected.round != follower.round) return;
+  const bool conflicts = !rejected.retry_from || *rejected.retry_from > history_.last_index();
+  start_round(follower, conflicts ? 0 : *rejected.retry_from);
+  follower.conflicts = conflicts;
+}
+
+void Leader::link_came_up(Slot slot, Channel channel) {
+  Progress& follower = followers_[slot];
+  if (channel == Channel::kData) start_round_at_the_end(follower);
+  follower.told = {};
+}
+
+void Leader::peer_restarted(Slot slot) {
+  // It may have lost what it acknowledged, and it is about to be told that this is all that counts.
+  followers_[slot].durable = 0;
+  link_came_up(slot, Channel::kData);
+}
+
+void Leader::tick(Instant now) {
+  advance_commit();
+  deadline_ = kNever;
+  for (const Peer& peer : peers_) {
+    const Peer& other = peers_.other_than(peer.slot);
+    const bool undisturbed = !other.connected || !followers_[other.slot].pace;
+    promptness_[peer.slot].update(matched(peer.slot), history_.last_index(), undisturbed, now);
+  }
+  for (const Peer& peer : peers_) {
+    if (!peer.connected) continue;
+    if (peer.data_up && replicate(peer, now)) deadline_ = now;
+    send_advance(peer);
+  }
+  if (hand_over_) continue_hand_over(now);
+}
+
+void Leader::advance_commit() {
+  std::array<Index, kReplicas> durable{};
+  durable[options_.slot] = history_.durable();
+  for (const Peer& peer : peers_) {
+    if (peer.status.counts) durable[peer.slot] = followers_[peer.slot].durable;
+  }
+  std::sort(durable.begin(), durable.end());
+  // An inherited entry on two disks can still be replaced, until one of this epoch follows it.
+  if (durable[1] >= epoch_start_) history_.commit_through(durable[1]);
+}
+
+bool Leader::window_is_open(const Progress& follower) const {
+  const Index acknowledged = std::max(follower.durable, follower.round_start);
+  return follower.sent < history_.last_index() &&
+         history_.weight(acknowledged, follower.sent) < options_.window_bytes;
+}
+
+// The peer's Status shows where its log ends, which saves the round trips of asking.
+void Leader::foresee_place(const Peer& peer) {
+  Progress& follower = followers_[peer.slot];
+  const Position last = peer.status.last;
+  const bool is_prefix = peer.epoch == history_.epoch() && last.index >= history_.first_index() &&
+                         last.index <= follower.sent && history_.at(last.index).position == last;
+  if (!is_prefix) return;
+  if (last.index < follower.round_start) start_round(follower, last.index);
+  follower.will_join = true;
+}
+
+void Leader::set_pace(const Peer& peer, Instant now) {
+  Progress& follower = followers_[peer.slot];
+  const Peer& other = peers_.other_than(peer.slot);
+  const Promptness& others = promptness_[other.slot];
+  const bool is_spare = other.connected && other.status.counts && !hand_over_ &&
+                        matched(other.slot) > follower.sent &&
+                        now < others.stalls_at(other.distance.get());
+  const uint64_t backlog = history_.weight(follower.sent, history_.last_index());
+  if (!is_spare) {
+    follower.pace.reset();
+  } else if (follower.pace) {
+    const bool clients_wait = strained_ || others.is_late(other.distance.get(), now);
+    follower.pace->update(history_.last().bytes, clients_wait, now);
+  } else if (backlog > kBatchesWorthPacing * options_.batch_bytes) {
+    follower.pace.emplace(history_.last().bytes, now);
+  }
+}
+
+bool Leader::replicate(const Peer& peer, Instant now) {
+  Progress& follower = followers_[peer.slot];
+  if (follower.held_back && state_is_safe_without(peer)) {
+    start_round(follower, history_.last_index());
+  }
+  if (follower.guessed && !follower.joined && !follower.will_join) foresee_place(peer);
+  const bool streams = follower.joined || follower.will_join;
+  if (follower.asked && !streams) return false;
+  if (follower.conflicts || follower.sent < history_.first_index()) {
+    send_rebase(peer);
+    return false;
+  }
+  set_pace(peer, now);
+  const Index previous = follower.sent;
+  Append append{follower.round, history_.at(previous), take_batch(peer.slot)};
+  if (append.entries.empty() && follower.asked) return false;
+  follower.asked = true;
+  peers_.send(peer.slot, Channel::kData, std::move(append));
+  return streams && history_.weight(previous, follower.sent) >= options_.batch_bytes;
+}
+
+std::vector<Entry> Leader::take_batch(Slot slot) {
+  Progress& follower = followers_[slot];
+  const Index previous = follower.sent;
+  std::vector<Entry> entries;
+  while (window_is_open(follower) &&
+         history_.weight(previous, follower.sent) < options_.batch_bytes) {
+    if (follower.pace && !follower.pace->allows_more()) {
+      deadline_ = std::min(deadline_, follower.pace->deadline());
+      break;
+    }
+    std::optional<Entry> entry = history_.fetch(slot, follower.sent + 1);
+    if (!entry) break;
+    if (follower.pace) follower.pace->spend(entry->payload.size());
+    entries.push_back(std::move(*entry));
+    ++follower.sent;
+  }
+  return entries;
+}
+
+bool Leader::state_is_safe_without(const Peer& peer) const {
+  const Peer& other = peers_.other_than(peer.slot);
+  return delivery_.has_state() && (other.incarnation == 0 || other.status.has_state);
+}
+
+void Leader::send_rebase(const Peer& peer) {
+  Progress& follower = followers_[peer.slot];
+  Rebase::Cause cause = Rebase::Cause::kBehind;
+  if (!state_is_safe_without(peer)) cause = Rebase::Cause::kBehindAndNeeded;
+  if (follower.conflicts) cause = Rebase::Cause::kConflict;
+  start_round(follower, history_.first_index());
+  follower.asked = true;
+  follower.held_back = cause == Rebase::Cause::kBehindAndNeeded && peer.status.has_state;
+  peers_.send(peer.slot, Channel::kData, Rebase{follower.round, history_.base(), cause});
+}
+
+void Leader::send_advance(const Peer& peer) {
+  Progress& follower = followers_[peer.slot];
+  const Advance advance{history_.durable(), history_.commit()};
+  const Index on_both_disks = std::min(follower.told.durable, follower.durable);
+  const Index inferred = peer.status.counts && on_both_disks >= epoch_start_ ? on_both_disks : 0;
+  const bool knows_commit = std::max(follower.told.commit, inferred) >= advance.commit;
+  if (knows_commit && follower.told.durable == advance.durable) return;
+  follower.told = advance;
+  peers_.send(peer.slot, Channel::kControl, advance);
+}
+
+void Leader::continue_hand_over(Instant now) {
+  if (now >= hand_over_->give_up_at) {
+    hand_over_.reset();
+    return;
+  }
+  deadline_ = std::min(deadline_, hand_over_->give_up_at);
+  if (hand_over_->invited || matched(hand_over_->successor) < history_.last_index()) return;
+  hand_over_->invited = true;
+  peers_.send(hand_over_->successor, Channel::kControl, TakeOver{});
+}
+
+}  // namespace understudy::log

@@ -1,0 +1,87 @@
+// A leader's work during one epoch: streaming its log to both peers, committing, and handing over.
+#pragma once
+
+#include <array>
+
+#include "log/protocol/delivery.h"
+#include "log/protocol/history.h"
+#include "log/protocol/pace.h"
+#include "log/protocol/peers.h"
+
+namespace understudy::log {
+
+class Leader {
+ public:
+  // Logs the entry that opens the epoch.
+  Leader(const Options& options, History& history, Peers& peers, const Delivery& delivery);
+
+  Index epoch_start() const { return epoch_start_; }
+  Index matched(Slot slot) const { return followers_[slot].durable; }
+  // Whether the peer's log is known to join this one.
+  bool has_joined(Slot slot) const { return followers_[slot].joined; }
+  // Entries up to here have been sent to every connected peer.
+  Index sent_to_all() const;
+
+  bool can_propose() const;
+  Index propose(SharedBytes payload);
+  bool hand_over(Slot successor, Instant now);
+  bool handing_over() const { return hand_over_.has_value(); }
+  void set_strained(bool strained) { strained_ = strained; }
+
+  void receive(Slot from, const Accepted& accepted);
+  void receive(Slot from, const Rejected& rejected);
+  void link_came_up(Slot slot, Channel channel);
+  void peer_restarted(Slot slot);
+
+  void tick(Instant now);
+  Instant deadline() const { return deadline_; }
+
+ private:
+  struct Progress {
+    uint64_t round = 0;
+    Index round_start = 0;
+    Index sent = 0;
+    Index durable = 0;
+    bool guessed = false;    // The round starts at the end, for want of anything better.
+    bool asked = false;      // Whether the round's first message has gone.
+    bool will_join = false;  // If that is not known, no more go until it has joined.
+    bool joined = false;
+    bool conflicts = false;
+    bool held_back = false;    // It was told to fetch a checkpoint first.
+    std::optional<Pace> pace;  // While it catches up, and commits do not need it.
+    Advance told;
+  };
+
+  struct HandOver {
+    Slot successor = 0;
+    Instant give_up_at;
+    bool invited = false;
+  };
+
+  void start_round(Progress& follower, Index after);
+  void start_round_at_the_end(Progress& follower);
+  void advance_commit();
+  void set_pace(const Peer& peer, Instant now);
+  void foresee_place(const Peer& peer);
+  // Returns whether more could be sent at once.
+  bool replicate(const Peer& peer, Instant now);
+  std::vector<Entry> take_batch(Slot slot);
+  bool state_is_safe_without(const Peer& peer) const;
+  void send_rebase(const Peer& peer);
+  bool window_is_open(const Progress& follower) const;
+  void send_advance(const Peer& peer);
+  void continue_hand_over(Instant now);
+
+  const Options& options_;
+  History& history_;
+  Peers& peers_;
+  const Delivery& delivery_;
+  Index epoch_start_;
+  std::array<Progress, kReplicas> followers_;
+  std::array<Promptness, kReplicas> promptness_;
+  std::optional<HandOver> hand_over_;
+  bool strained_ = false;
+  Instant deadline_ = kNever;
+};
+
+}  // namespace understudy::log

@@ -1,0 +1,443 @@
+#include "log/protocol/node.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+#include "base/overloaded.h"
+#include "log/protocol/delivery.h"
+#include "log/protocol/election.h"
+#include "log/protocol/follower.h"
+#include "log/protocol/history.h"
+#include "log/protocol/leader.h"
+#include "log/protocol/peers.h"
+#include "log/protocol/standing.h"
+
+namespace understudy::log {
+namespace {
+
+// Nobody's failover waits on a follower's Status, so followers speak less often.
+constexpr int kLeaderBeatsPerFollowerBeat = 5;
+
+}  // namespace
+
+struct Node::State {
+  State(Options given, const Recovered& recovered, Instant start)
+      : options(std::move(given)), now(start), history(options, recovered) {}
+
+  GroupId group() const { return history.promise().group; }
+
+  void set_time(Instant time) {
+    now = std::max(now, time);
+    has_news = true;
+  }
+
+  // Gives the replica the Leader or Follower that its role and epoch call for.
+  void settle_role() {
+    if (role_epoch != history.epoch()) {
+      role_epoch = history.epoch();
+      leader.reset();
+      follower.reset();
+    }
+    if (election.role() != Role::kLeader) {
+      leader.reset();
+    } else if (!leader) {
+      leader.emplace(options, history, peers, delivery);
+    }
+  }
+
+  void adopt(Epoch epoch) {
+    election.adopt(epoch, now);
+    settle_role();
+  }
+
+  bool admit(Peer& peer, const Message& message) {
+    const auto* status = std::get_if<Status>(&message.body);
+    if (!status && (message.from != peer.incarnation || message.to != options.incarnation)) {
+      return false;
+    }
+    peer.group = message.group;
+    peer.last_heard = now;
+    if (group() == 0 && message.group != 0) history.set_promise({message.group, 0, {}, true});
+    if (message.group != 0 && message.group != group()) {
+      forget(peer.slot);
+      peer.connected = false;
+      peer.status = {};
+      peer.refusal = fmt::format(
+          "it belongs to group {:016x}, not to this one ({:016x}); if its data is not needed, "
+          "empty its state folder",
+          message.group, group());
+      return false;
+    }
+    peer.refusal.clear();
+    if (status) {
+      if (message.from != peer.incarnation) forget(peer.slot);
+      peers.note_status(peer.slot, message, *status, now);
+    }
+    return message.group != 0;
+  }
+
+  // Disowns what an earlier incarnation of the peer said about its disk.
+  void forget(Slot slot) {
+    if (leader) leader->peer_restarted(slot);
+    if (slot == owner_of(history.epoch())) follower.reset();
+    election.lost(slot, now);
+  }
+
+  void dispatch(const Peer& peer, const Message::Body& body) {
+    const Slot from = peer.slot;
+    const auto as_follower = [&](auto&& act) {
+      if (from != owner_of(history.epoch())) return;
+      if (!follower) follower.emplace(history, peers);
+      // Entries can trail a leader's resignation, which comes on the other link.
+      if (peer.epoch < history.epoch() || peer.status.role != Role::kFollower) {
+        election.heard_leader(now);
+      }
+      act();
+    };
+    const auto as_leader = [&](const auto& answer) {
+      if (!leader) return;
+      leader->receive(from, answer);
+      election.heard_follower(peer, now);
+    };
+    std::visit(
+        Overloaded{
+            [&](const Status& status) { note_role(peer, status); },
+            [&](const VoteRequest& request) { election.receive(from, request, now); },
+            [&](const Vote& vote) { election.receive(from, vote, now); },
+            [&](const TakeOver&) { as_follower([&] { election.take_over(now); }); },
+            [&](const Append& append) { as_follower([&] { follower->receive(append); }); },
+            [&](const Advance& advance) { as_follower([&] { follower->receive(advance); }); },
+            [&](const Rebase& rebase) {
+              as_follower([&] { follower->receive(rebase, delivery.has_state()); });
+            },
+            [&](const Accepted& accepted) { as_leader(accepted); },
+            [&](const Rejected& rejected) { as_leader(rejected); },
+        },
+        body);
+  }
+
+  void note_role(const Peer& peer, const Status& status) {
+    if (status.role == Role::kLeader && peer.slot == owner_of(history.epoch())) {
+      election.heard_leader(now);
+    } else if (status.role == Role::kFollower) {
+      election.lost(peer.slot, now);
+    }
+    if (status.led) election.heard_follower(peer, now);
+  }
+
+  Duration beat() const {
+    if (leader) return idle ? options.idle_beat : options.beat;
+    const std::optional<Slot> leading = election.leader();
+    const Duration pace = leading ? peers[*leading].status.beat : options.beat;
+    return std::clamp(pace, options.beat, std::max(options.beat, options.idle_beat)) *
+           kLeaderBeatsPerFollowerBeat;
+  }
+
+  void announce() {
+    // A group that a power loss could still erase must not spread.
+    if (history.durable_promise().group != group()) return;
+    Status status;
+    standing.testify(status);
+    status.role = election.role();
+    status.has_state = delivery.has_state();
+    status.led = election.leader().has_value();
+    status.commit = history.commit();
+    status.beat = beat();
+    peers.announce(status, now);
+  }
+
+  Options options;
+  Instant now;
+  History history;
+  Peers peers{options, history};
+  Delivery delivery{options, history, peers};
+  Standing standing{options, history, peers, delivery};
+  Election election{options, history, peers, standing, now};
+  std::optional<Leader> leader;
+  std::optional<Follower> follower;
+  Epoch role_epoch = 0;
+  std::optional<Slot> hung_up;  // A leader whose control link broke since the last tick.
+  bool idle = false;
+  bool has_news = true;  // Something has happened since the last tick.
+};
+
+Node::Node(Options options, const Recovered& recovered, std::optional<Base> checkpoint, Instant now)
+    : state_(std::make_unique<State>(std::move(options), recovered, now)) {
+  INVARIANT(state_->options.slot < kReplicas && state_->options.incarnation != 0);
+  if (group() != 0) {
+    if (checkpoint) install(*checkpoint);
+  } else if (last().index != 0) {
+    // Whatever is here could be from any group.
+    state_->history.reset({});
+    state_->history.take_replaced();
+  }
+}
+
+Node::~Node() = default;
+
+void Node::receive(Slot from, const Message& message, Instant now) {
+  State& state = *state_;
+  state.set_time(now);
+  Peer& peer = state.peers[from];
+  if (!state.admit(peer, message)) return;
+  state.adopt(message.epoch);
+  if (message.epoch != epoch()) return;
+  state.dispatch(peer, message.body);
+  state.settle_role();
+  state.delivery.check_replaced();
+}
+
+void Node::link_up(Slot peer, Channel channel) {
+  state_->has_news = true;
+  state_->peers.set_link(peer, channel, true);
+  if (state_->leader) state_->leader->link_came_up(peer, channel);
+}
+
+void Node::link_down(Slot peer, Channel channel) {
+  state_->has_news = true;
+  state_->peers.set_link(peer, channel, false);
+  if (channel == Channel::kControl && leader() == peer) state_->hung_up = peer;
+}
+
+void Node::gateway_reported(size_t gateway, const GatewayReport& report, Instant now) {
+  state_->set_time(now);
+  state_->standing.set_gateway(gateway, report);
+}
+
+void Node::gateway_lost(size_t gateway) {
+  state_->has_news = true;
+  state_->standing.set_gateway(gateway, std::nullopt);
+}
+
+void Node::set_gateways(size_t count) {
+  state_->has_news = true;
+  state_->standing.set_gateways(count);
+}
+
+void Node::set_retain_bytes(uint64_t bytes) {
+  state_->options.retain_bytes = bytes;
+}
+
+void Node::disk_finished(const DiskResult& result) {
+  state_->has_news = true;
+  state_->history.disk_finished(result);
+}
+
+void Node::tick(Instant now) {
+  State& state = *state_;
+  state.set_time(now);
+  if (state.hung_up) state.election.lost(*std::exchange(state.hung_up, {}), state.now);
+  state.adopt(state.standing.required_epoch(leader().has_value()));
+  state.standing.update(leader().has_value(), state.now);
+  const bool had_leader = leader().has_value();
+  state.election.tick(state.now);
+  state.settle_role();
+  if (state.leader) state.leader->tick(state.now);
+  if (state.follower) state.follower->tick(counts());
+  state.delivery.tidy(state.leader ? state.leader->sent_to_all() : last().index);
+  state.announce();
+  state.has_news = had_leader != leader().has_value();
+}
+
+Instant Node::deadline() const {
+  const State& state = *state_;
+  if (state.has_news) return state.now;
+  const bool may_announce = state.history.durable_promise().group == group();
+  return std::min({may_announce ? state.peers.deadline() : kNever, state.standing.deadline(),
+                   state.election.deadline(), state.leader ? state.leader->deadline() : kNever});
+}
+
+std::vector<Outgoing> Node::take_messages() {
+  return state_->peers.take_messages();
+}
+
+std::vector<DiskRequest> Node::take_disk_requests() {
+  return state_->history.take_disk_requests(state_->now);
+}
+
+bool Node::can_propose() const {
+  return state_->leader && state_->leader->can_propose();
+}
+
+Index Node::propose(SharedBytes payload) {
+  INVARIANT(state_->leader);
+  state_->has_news = true;
+  return state_->leader->propose(std::move(payload));
+}
+
+std::optional<Entry> Node::next_committed() {
+  return state_->delivery.next();
+}
+
+Index Node::delivered() const {
+  return state_->delivery.delivered();
+}
+
+void Node::rewind() {
+  state_->delivery.rewind();
+}
+
+bool Node::delivered_is_void() const {
+  return state_->delivery.is_void();
+}
+
+Base Node::base_at(Index index) const {
+  return state_->history.at(index);
+}
+
+void Node::keep_for_no_peer() {
+  state_->delivery.keep_for_no_peer();
+}
+
+void Node::discard_through(Index index) {
+  state_->delivery.discard_through(index);
+}
+
+void Node::install(const Base& checkpoint) {
+  State& state = *state_;
+  state.has_news = true;
+  if (group() == 0) return;
+  state.adopt(checkpoint.position.epoch);
+  const bool log_replaced = state.delivery.install(checkpoint);
+  INVARIANT(!(log_replaced && state.leader));
+  if (state.follower && (log_replaced || state.follower->checkpoint_awaited())) {
+    state.follower->ask_again();
+  }
+}
+
+void Node::forget_checkpoint() {
+  state_->has_news = true;
+  state_->delivery.forget_checkpoint();
+}
+
+bool Node::has_state() const {
+  return state_->delivery.has_state();
+}
+
+std::optional<CheckpointNeed> Node::needs_checkpoint() const {
+  const State& state = *state_;
+  const std::optional<Index> awaited =
+      state.follower ? state.follower->checkpoint_awaited() : std::nullopt;
+  if (has_state() && !awaited) return std::nullopt;
+  // Only the leader's history, or one that it has checked, is sure to last.
+  for (const Peer& peer : state.peers) {
+    const bool checked = state.leader ? state.leader->has_joined(peer.slot) &&
+                                            state.leader->matched(peer.slot) >= epoch_start()
+                                      : leader() == peer.slot;
+    if (checked && peer.connected && peer.status.has_state) {
+      return CheckpointNeed{peer.slot, awaited.value_or(state.history.first_index())};
+    }
+  }
+  return std::nullopt;
+}
+
+void Node::form(GroupId group, const Base& checkpoint, Instant now) {
+  State& state = *state_;
+  INVARIANT(group != 0 && checkpoint.position.epoch == 0 && checkpoint.position.index > 0);
+  if (state.group() != 0) throw Error("this replica already belongs to a group");
+  state.set_time(now);
+  state.delivery.install(checkpoint);
+  state.history.set_promise({.group = group});
+  state.standing.found();
+}
+
+void Node::trust(Instant now) {
+  state_->set_time(now);
+  if (group() != 0 && !leader()) state_->adopt(state_->standing.trust());
+}
+
+bool Node::hand_over(Slot successor, Instant now) {
+  state_->set_time(now);
+  return state_->leader && state_->leader->hand_over(successor, state_->now);
+}
+
+void Node::resign(Instant now) {
+  state_->set_time(now);
+  state_->has_news = true;
+  state_->election.resign(state_->now);
+  state_->settle_role();
+}
+
+bool Node::handing_over() const {
+  return state_->leader && state_->leader->handing_over();
+}
+
+void Node::set_reluctant(bool reluctant) {
+  state_->election.set_reluctant(reluctant);
+}
+
+void Node::set_strained(bool strained) {
+  if (state_->leader) state_->leader->set_strained(strained);
+}
+
+void Node::set_idle(bool idle) {
+  if (std::exchange(state_->idle, idle) != idle) state_->has_news = true;
+}
+
+GroupId Node::group() const {
+  return state_->group();
+}
+
+Epoch Node::epoch() const {
+  return state_->history.epoch();
+}
+
+Role Node::role() const {
+  return state_->election.role();
+}
+
+std::optional<Slot> Node::leader() const {
+  return state_->election.leader();
+}
+
+Position Node::last() const {
+  return state_->history.last().position;
+}
+
+Position Node::commit() const {
+  return state_->history.at(state_->history.commit()).position;
+}
+
+bool Node::epoch_is_committed() const {
+  return epoch() != 0 && commit().epoch == epoch();
+}
+
+Index Node::epoch_start() const {
+  return state_->leader ? state_->leader->epoch_start() : 0;
+}
+
+const Bytes& Node::vote_note() const {
+  return state_->election.vote_note();
+}
+
+bool Node::counts() const {
+  return state_->standing.counts();
+}
+
+std::string Node::obstacle() const {
+  return state_->standing.obstacle(leader().has_value());
+}
+
+PeerView Node::peer(Slot slot) const {
+  const Peer& peer = state_->peers[slot];
+  return {.connected = peer.connected,
+          .last_heard = peer.last_heard,
+          .round_trip = peer.round_trip,
+          .incarnation = peer.incarnation,
+          .group = peer.group,
+          .counts = peer.status.counts,
+          .has_state = peer.status.has_state,
+          .matched = state_->leader ? state_->leader->matched(slot) : 0,
+          .refusal = peer.refusal};
+}
+
+Duration Node::distance_to(Slot slot) const {
+  return state_->peers[slot].distance.get();
+}
+
+std::optional<Instant> Node::oldest_unfinished_write() const {
+  return state_->history.oldest_unfinished_write();
+}
+
+}  // namespace understudy::log

@@ -1,0 +1,133 @@
+// One replica's part in the replicated log. It does no I/O and reads no clock.
+//
+// Each turn of the owner's loop feeds in what has arrived, proposes, calls tick(), and then drains
+// take_messages() and take_disk_requests(). docs/log.md explains the protocol.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/protocol/message.h"
+#include "log/protocol/options.h"
+#include "log/requests.h"
+
+namespace understudy::log {
+
+struct PeerView {
+  bool connected = false;  // Heard from on the present control link.
+  std::optional<Instant> last_heard;
+  Duration round_trip{};
+  Incarnation incarnation = 0;
+  GroupId group = 0;
+  bool counts = false;
+  bool has_state = false;
+  Index matched = 0;    // On a leader: how much of its log is durable there.
+  std::string refusal;  // Why its messages are ignored, if they are.
+};
+
+struct CheckpointNeed {
+  Slot from = 0;
+  Index at_least = 0;  // An older checkpoint would not join up with the log.
+};
+
+class Node {
+ public:
+  // `checkpoint` is the one that the replica's state starts from. Delivery starts after it.
+  Node(Options options, const Recovered& recovered, std::optional<Base> checkpoint, Instant now);
+  ~Node();
+
+  // Input. Nothing from a link may be passed in after anything from the link that replaced it.
+  void receive(Slot from, const Message& message, Instant now);
+  void link_up(Slot peer, Channel channel);
+  void link_down(Slot peer, Channel channel);
+  void gateway_reported(size_t gateway, const GatewayReport& report, Instant now);
+  void gateway_lost(size_t gateway);
+  // The cluster now has this many gateways. Forgets their reports.
+  void set_gateways(size_t count);
+  void set_retain_bytes(uint64_t bytes);
+  void disk_finished(const DiskResult& result);
+
+  // Acts on all input so far. Call it every turn, after reading the links.
+  void tick(Instant now);
+  Instant deadline() const;
+  std::vector<Outgoing> take_messages();
+  std::vector<DiskRequest> take_disk_requests();
+
+  // False on a follower, during a hand-over, and while too much is uncommitted or unwritten.
+  bool can_propose() const;
+  Index propose(SharedBytes payload);
+
+  // The next committed entry, in order. Nothing if there is none, or it is still being read back.
+  std::optional<Entry> next_committed();
+  Index delivered() const;
+  // Starts delivery again after the checkpoint.
+  void rewind();
+  // Whether delivered entries have been replaced. That takes a lost disk elsewhere, and no client
+  // saw them. Delivery stops until the owner drops what it built from them and calls rewind().
+  bool delivered_is_void() const;
+
+  // For an index from the checkpoint's to last().index, while has_state(). Keep it in a
+  // checkpoint's note.
+  Base base_at(Index index) const;
+  // This replica's own checkpoint at a delivered index is durable: the log before it may go.
+  void discard_through(Index index);
+  // The entries stored so far go as soon as a checkpoint allows, even if a peer lacks them.
+  void keep_for_no_peer();
+  // The state now starts from this durable checkpoint, from a peer or not. Keeps whatever follows
+  // it in the log, and rewinds.
+  void install(const Base& checkpoint);
+  // The checkpoint is damaged or wrong. Delivery stops until install(); the log is kept.
+  void forget_checkpoint();
+  // Whether the checkpoint joins up with the log. If not, nothing is delivered.
+  bool has_state() const;
+  // Set when a checkpoint is needed and a connected peer has one. The leader is preferred.
+  std::optional<CheckpointNeed> needs_checkpoint() const;
+
+  // Founds a group, on one of three empty replicas, from its first checkpoint.
+  void form(GroupId group, const Base& checkpoint, Instant now);
+  // The operator's word that the disks at hand hold everything. Does nothing while there is a
+  // leader. It must be given to two replicas.
+  void trust(Instant now);
+  // Stops proposing, catches `successor` up and has it elected. Gives up after a while, and
+  // returns false at once if this replica does not lead or that one cannot.
+  bool hand_over(Slot successor, Instant now);
+  bool handing_over() const;
+  // Stops leading at once, and leaves it to the other two to elect one of themselves.
+  void resign(Instant now);
+  // A reluctant replica stands late, so that it wins only if it must.
+  void set_reluctant(bool reluctant);
+  // A leader whose clients are kept waiting sends a laggard its backlog more slowly.
+  void set_strained(bool strained);
+  // An idle leader beats slowly, and takes longer to be missed.
+  void set_idle(bool idle);
+
+  GroupId group() const;
+  Epoch epoch() const;  // Tell the gateways whenever it changes, even while not counting.
+  Role role() const;
+  std::optional<Slot> leader() const;
+  Position last() const;
+  Position commit() const;
+  // Whether an entry of the present epoch is committed, and so the whole inherited log.
+  bool epoch_is_committed() const;
+  // On a leader: the index of the empty entry that opened its epoch.
+  Index epoch_start() const;
+  // On a leader: the note of the peer that elected it.
+  const Bytes& vote_note() const;
+  // Whether this replica may vote, grant leases and count towards a commit.
+  bool counts() const;
+  // Why it does not count, or cannot help to elect a leader. Empty if nothing is in the way.
+  std::string obstacle() const;
+  PeerView peer(Slot slot) const;
+  // The round trip that the path to a peer takes by itself, without the waits of busy machines.
+  Duration distance_to(Slot slot) const;
+  // When the oldest write that the disk has not finished was asked for.
+  std::optional<Instant> oldest_unfinished_write() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace understudy::log

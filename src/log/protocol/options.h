@@ -1,0 +1,29 @@
+// A Node's settings.
+#pragma once
+
+#include <functional>
+
+#include "base/time.h"
+#include "log/protocol/message.h"
+
+namespace understudy::log {
+
+struct Options {
+  Slot slot = 0;
+  Incarnation incarnation = 0;
+  size_t gateways = 0;  // How many the cluster has. They are numbered from zero.
+  // Called as this replica casts a vote. The winner finds the result in Node::vote_note().
+  std::function<Bytes()> make_vote_note;
+
+  Duration beat = 10ms;
+  Duration idle_beat = 100ms;
+  Duration suspicion = 60ms;  // Of silence. It grows with the round trip, and in an idle group.
+  Duration longest_suspicion = 500ms;
+
+  uint64_t window_bytes = 48 * kMiB;   // Sent to one peer and not yet durable there.
+  uint64_t batch_bytes = 1 * kMiB;     // In one message, and in one read from disk.
+  uint64_t cache_bytes = 64 * kMiB;    // Durable entries kept in memory for a reader that lags.
+  uint64_t retain_bytes = 256 * kMiB;  // Kept on disk behind a checkpoint for a peer that lags.
+};
+
+}  // namespace understudy::log

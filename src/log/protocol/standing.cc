@@ -1,0 +1,237 @@
+#include "log/protocol/standing.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace understudy::log {
+namespace {
+
+// Time for both peers' links to come up. A new era is safe without it, but needless.
+constexpr int kSuspicionsBeforeNewEra = 4;
+
+Epoch era_of(Epoch epoch) {
+  return epoch - epoch % kEpochsPerEra;
+}
+
+// Leaves half an era or more for elections that no witness has heard of.
+Epoch era_beyond(Epoch epoch) {
+  return era_of(epoch + kEpochsPerEra / 2) + kEpochsPerEra;
+}
+
+}  // namespace
+
+Standing::Standing(const Options& options, History& history, const Peers& peers,
+                   const Delivery& delivery)
+    : options_(options),
+      history_(history),
+      peers_(peers),
+      delivery_(delivery),
+      gateways_(options.gateways) {}
+
+void Standing::set_gateway(size_t gateway, const std::optional<GatewayReport>& report) {
+  gateways_.at(gateway) = report;
+}
+
+void Standing::found() {
+  recover({});
+}
+
+Epoch Standing::trust() {
+  vouched_era_ = trusted_from_ = era_beyond(std::max(history_.epoch(), required_epoch(false)));
+  wanted_era_ = 0;
+  Position best;
+  for (const Peer& peer : peers_) {
+    if (in_group(peer)) best = std::max(best, peer.status.last);
+  }
+  recover(best);
+  return vouched_era_;
+}
+
+bool Standing::in_group(const Peer& peer) const {
+  return peer.connected && peer.group != 0 && peer.group == history_.promise().group;
+}
+
+bool Standing::is_witness(const Peer& peer) const {
+  return in_group(peer) && peer.status.witness;
+}
+
+const GatewayReport* Standing::report_of(size_t gateway) const {
+  const auto& report = gateways_[gateway];
+  const bool ours = report && report->group != 0 && report->group == history_.promise().group;
+  return ours ? &*report : nullptr;
+}
+
+bool Standing::every_gateway_is_witness() const {
+  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
+    if (!report_of(gateway) || !report_of(gateway)->witness) return false;
+  }
+  return !gateways_.empty();
+}
+
+Position Standing::gateways_committed() const {
+  Position highest;
+  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
+    if (const auto* report = report_of(gateway)) highest = std::max(highest, report->committed);
+  }
+  return highest.epoch < trusted_from_ ? Position{} : highest;
+}
+
+Epoch Standing::highest_era_on_two_disks() const {
+  Epoch highest = 0;
+  for (const Peer& peer : peers_) {
+    if (in_group(peer)) highest = std::max(highest, peer.status.durable_epoch);
+  }
+  return era_of(std::min(highest, history_.durable_promise().epoch));
+}
+
+Epoch Standing::required_epoch(bool has_leader) const {
+  Epoch required = 0;
+  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
+    if (const auto* report = report_of(gateway)) required = std::max(required, report->epoch);
+  }
+  // A peer that merely cannot reach a healthy leader must not depose it.
+  for (const Peer& peer : peers_) {
+    if (in_group(peer) && !has_leader) required = std::max(required, peer.status.wanted_epoch);
+  }
+  // An era's second epoch is named only once two disks hold the era. A gateway that reports it
+  // cannot restart and get a lease without learning of the era again.
+  if (wanted_era_ != 0 && highest_era_on_two_disks() >= wanted_era_) {
+    required = std::max(required, wanted_era_ + 1);
+  }
+  return required;
+}
+
+void Standing::update(bool has_leader, Instant now) {
+  hear_peers();
+  hear_gateways(has_leader, now);
+  const Position floor = std::max(history_.promise().floor, gateways_committed());
+  if (floor <= history_.durable_position()) {
+    set_floor({});
+  } else if (floor > history_.last().position) {
+    set_floor(floor);
+  }
+}
+
+void Standing::hear_peers() {
+  bool both_testify = true;
+  Position held = history_.promise().floor;
+  Epoch on_every_disk = history_.durable_promise().epoch;
+  for (const Peer& peer : peers_) {
+    both_testify = both_testify && is_witness(peer);
+    held = std::max(held, peer.status.held);
+    on_every_disk = std::min(on_every_disk, in_group(peer) ? peer.status.durable_epoch : 0);
+    if (!in_group(peer) || !peer.status.counts) continue;
+    vouched_era_ = std::max(vouched_era_, era_of(peer.epoch));
+    // Only the founder has state before the first election, which it alone can win.
+    if (!recovered_ && peer.epoch == 0 && peer.status.has_state) recover(peer.status.held);
+  }
+  vouched_era_ = std::max(vouched_era_, era_of(on_every_disk));
+  if (!recovered_ && both_testify) recover(held);
+}
+
+// A floor taken from a peer may name entries that were never committed and are now gone.
+bool Standing::floor_is_out_of_reach() const {
+  const Position floor = history_.promise().floor;
+  return floor > history_.last().position &&
+         std::none_of(peers_.begin(), peers_.end(), [&](const Peer& peer) {
+           return in_group(peer) && peer.status.last >= floor;
+         });
+}
+
+void Standing::hear_gateways(bool has_leader, Instant now) {
+  const bool would_help =
+      !counts() || (floor_is_out_of_reach() && gateways_committed() < history_.promise().floor);
+  const bool has_peer =
+      std::any_of(peers_.begin(), peers_.end(), [&](const Peer& peer) { return in_group(peer); });
+  if (has_leader || !would_help || !has_peer || !every_gateway_is_witness()) {
+    wanted_era_ = 0;
+    asking_at_ = kNever;
+    return;
+  }
+  if (wanted_era_ == 0) {
+    wanted_era_ = era_beyond(history_.epoch());
+    asking_at_ = now + (kSuspicionsBeforeNewEra + options_.slot) * options_.suspicion;
+  }
+  if (now >= asking_at_) asking_at_ = kNever;
+  const auto has_fenced = [&](const auto& report) { return report->epoch > wanted_era_; };
+  if (!std::all_of(gateways_.begin(), gateways_.end(), has_fenced)) return;
+  vouched_era_ = std::max(vouched_era_, wanted_era_);
+  recover(gateways_committed());
+  wanted_era_ = 0;
+  asking_at_ = now;
+}
+
+void Standing::recover(Position floor) {
+  recovered_ = true;
+  Promise promise = history_.promise();
+  promise.floor = floor > history_.durable_position() ? floor : Position{};
+  promise.incomplete = false;
+  history_.set_promise(promise);
+}
+
+void Standing::set_floor(Position floor) {
+  Promise promise = history_.promise();
+  promise.floor = floor;
+  history_.set_promise(promise);
+}
+
+bool Standing::counts() const {
+  return recovered_ && era_of(history_.epoch()) <= vouched_era_;
+}
+
+Position Standing::vote_threshold() const {
+  return std::max(history_.last().position, history_.promise().floor);
+}
+
+// A leader whose log joins no checkpoint could serve nobody. Worse, it could replace entries that
+// the only checkpoint left, on an absent replica, is built on.
+bool Standing::state_is_within_reach() const {
+  return delivery_.has_state() || std::any_of(peers_.begin(), peers_.end(), [&](const Peer& peer) {
+           return in_group(peer) && peer.status.has_state &&
+                  peer.status.last.index >= history_.first_index();
+         });
+}
+
+bool Standing::may_stand() const {
+  return counts() && history_.last_index() > 0 && history_.last().position >= vote_threshold() &&
+         state_is_within_reach();
+}
+
+void Standing::testify(Status& status) const {
+  status.counts = counts();
+  status.witness = history_.promise().group != 0 && !history_.promise().incomplete;
+  // Entries that are only in memory could vanish, and leave the peer with a floor beyond every log.
+  status.held = std::max(history_.durable_position(), history_.promise().floor);
+  status.last = history_.last().position;
+  status.durable_epoch = history_.durable_promise().epoch;
+  status.wanted_epoch = asking_at_ == kNever ? wanted_era_ : 0;
+}
+
+std::string Standing::obstacle(bool has_leader) const {
+  if (history_.promise().group == 0) {
+    return "it is empty and has found no group to join; `understudy init` forms a new one";
+  }
+  const auto peers = std::count_if(peers_.begin(), peers_.end(),
+                                   [&](const Peer& peer) { return is_witness(peer); });
+  size_t gateways = 0;
+  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
+    if (report_of(gateway) && report_of(gateway)->witness) ++gateways;
+  }
+  if (!counts()) {
+    return fmt::format(
+        "it cannot yet be sure that its disk is current: that takes both peers, or one peer and "
+        "every gateway, and {} of 2 peers and {} of {} gateways can vouch for it. Bring the others "
+        "back, or accept the disks as they are with `understudy trust`",
+        peers, gateways, gateways_.size());
+  }
+  const Position floor = history_.promise().floor;
+  // A leader holds the entries of its own epoch, though a gateway's news of them may come first.
+  if (!floor_is_out_of_reach() || (has_leader && floor.epoch == history_.epoch())) return {};
+  return fmt::format(
+      "clients may have seen entry {} of epoch {}, which no replica within reach holds. Bring the "
+      "others back, or accept the loss with `understudy trust`",
+      floor.index, floor.epoch);
+}
+
+}  // namespace understudy::log

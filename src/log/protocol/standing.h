@@ -1,0 +1,75 @@
+// The restart rule: when a replica may vote, grant leases and count towards a commit.
+//
+// An old disk looks valid from inside, so a replica that starts trusts nothing that it remembers
+// until witnesses have told it what it may have promised. Either both peers do, or one peer and
+// every gateway do. In the second case the absent peer may hold epochs and entries that nobody else
+// knows of, so the group moves to a new era: a range of epochs above any that it could have won.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/protocol/delivery.h"
+#include "log/protocol/history.h"
+#include "log/protocol/peers.h"
+
+namespace understudy::log {
+
+inline constexpr Epoch kEpochsPerEra = 1'000'000;
+
+class Standing {
+ public:
+  Standing(const Options& options, History& history, const Peers& peers, const Delivery& delivery);
+
+  void set_gateways(size_t count) { gateways_.assign(count, std::nullopt); }
+  void set_gateway(size_t gateway, const std::optional<GatewayReport>& report);
+  // For a group's founder: there is nothing that it could have forgotten.
+  void found();
+  // Returns the epoch to move to.
+  Epoch trust();
+
+  // The epoch that the gateways, a peer's request or this replica's own new era call for.
+  Epoch required_epoch(bool has_leader) const;
+  // Weighs the witnesses. Call it once required_epoch() has been adopted.
+  void update(bool has_leader, Instant now);
+  Instant deadline() const { return asking_at_; }
+
+  bool counts() const;
+  // The least that a candidate's log must reach to get this replica's vote.
+  Position vote_threshold() const;
+  bool may_stand() const;
+  // Fills in what this replica tells its peers as their witness.
+  void testify(Status& status) const;
+  std::string obstacle(bool has_leader) const;
+
+ private:
+  bool in_group(const Peer& peer) const;
+  bool is_witness(const Peer& peer) const;
+  const GatewayReport* report_of(size_t gateway) const;
+  bool every_gateway_is_witness() const;
+  Position gateways_committed() const;
+  Epoch highest_era_on_two_disks() const;
+  bool floor_is_out_of_reach() const;
+  bool state_is_within_reach() const;
+
+  void hear_peers();
+  void hear_gateways(bool has_leader, Instant now);
+  void recover(Position floor);
+  void set_floor(Position floor);
+
+  const Options& options_;
+  History& history_;
+  const Peers& peers_;
+  const Delivery& delivery_;
+  std::vector<std::optional<GatewayReport>> gateways_;
+  bool recovered_ = false;
+  // The first epoch of the latest era that every future set of witnesses is sure to know of.
+  // Nobody counts in a later one, so nobody is elected in it.
+  Epoch vouched_era_ = 0;
+  Epoch wanted_era_ = 0;
+  Epoch trusted_from_ = 0;      // The operator has given up what gateways saw in earlier epochs.
+  Instant asking_at_ = kNever;  // For `wanted_era_`. Never, once it has asked.
+};
+
+}  // namespace understudy::log

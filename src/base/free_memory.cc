@@ -5,6 +5,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/buffer_pool.h"
 #include "base/time.h"
 
 namespace understudy {
@@ -19,6 +20,7 @@ void start_returning_free_memory() {
     for (;;) {
       std::this_thread::sleep_for(30s);
       malloc_trim(0);
+      process_pool().sweep();
     }
   }).detach();
   pthread_sigmask(SIG_SETMASK, &before, nullptr);

@@ -1,0 +1,75 @@
+#include "base/buffer.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <random>
+#include <thread>
+
+namespace understudy {
+namespace {
+
+size_t resident_bytes(const BufferPool& pool) {
+  struct stat status {};
+  fstat(pool.fd(), &status);
+  return status.st_blocks * 512;
+}
+
+TEST(Buffer, IsWholeAlignedBlocksAndLittleMore) {
+  for (size_t size = 1; size < 64 * kMiB; size += 1 + size / 7) {
+    const Buffer buffer(size);
+    EXPECT_EQ(reinterpret_cast<uintptr_t>(buffer.data()) % Buffer::kBlockSize, 0);
+    EXPECT_EQ(buffer.capacity() % Buffer::kBlockSize, 0);
+    EXPECT_GE(buffer.capacity(), size);
+    EXPECT_LT(buffer.capacity(), size + size / 4 + Buffer::kBlockSize);
+  }
+}
+
+TEST(Buffer, SharesAPrefixThatOutlivesIt) {
+  Buffer buffer(10);
+  buffer.append(bytes_of("one"));
+  const SharedBytes prefix = buffer.share();
+  buffer.append(bytes_of("two"));
+  EXPECT_EQ(text_of(buffer.share()), "onetwo");
+  buffer = Buffer();
+  Buffer other(10);
+  other.append(bytes_of("three"));
+  EXPECT_EQ(text_of(prefix), "one");
+  EXPECT_TRUE(process_pool().offset_of(prefix));
+  EXPECT_FALSE(process_pool().offset_of(bytes_of("elsewhere")));
+}
+
+TEST(Buffer, ThreadsNeverGetTheSameMemory) {
+  const auto work = [](uint8_t mark) {
+    std::minstd_rand random(mark);
+    std::array<Bytes, 8> expected;
+    std::array<SharedBytes, 8> held;
+    for (int step = 0; step < 2000; ++step) {
+      const size_t slot = random() % held.size();
+      ASSERT_EQ(text_of(held[slot]), text_of(expected[slot]));
+      expected[slot] = Bytes(1 + random() % 20000, mark);
+      Buffer buffer(expected[slot].size());
+      buffer.append(expected[slot]);
+      held[slot] = buffer.share();
+      if (mark == 1 && step % 50 == 0) process_pool().sweep();
+    }
+  };
+  const std::array threads{std::jthread(work, 1), std::jthread(work, 2), std::jthread(work, 3)};
+}
+
+TEST(BufferPool, KeepsWhatIsInSteadyUseAndReturnsABurst) {
+  BufferPool pool;
+  std::vector<MutableBytes> burst(8);
+  for (MutableBytes& run : burst) std::ranges::fill(run = pool.take(2 * kMiB), 1);
+  for (const MutableBytes run : burst) pool.give_back(run);
+  for (int round = 0; round < 3; ++round) {
+    pool.sweep();
+    EXPECT_EQ(resident_bytes(pool), round == 0 ? 16 * kMiB : 2 * kMiB);
+    const MutableBytes run = pool.take(2 * kMiB);
+    EXPECT_EQ(run.data(), burst.back().data());
+    pool.give_back(run);
+  }
+}
+
+}  // namespace
+}  // namespace understudy

@@ -41,13 +41,17 @@ sys.stdin.read()
 
 def latency(bench: Bench, preset: str, allowance_ms: int) -> Iterator[Line]:
     bare, ours = bench.compare(diod, preset=preset, threads=4)
-    carried = ours["requests_per_second"] / bare["requests_per_second"]
-    yield Line(f"p99 at the {preset} load",
-               "{p99_ms:.2f} ms (p50 {p50_ms:.2f}, p99.9 {p999_ms:.1f})".format_map(ours)
-               + "; bare {p99_ms:.2f} ms ({p50_ms:.2f}, {p999_ms:.1f})".format_map(bare)
-               + f"; {carried:.0%} of bare's requests", f"bare + {allowance_ms} ms",
-               ours["p99_ms"] <= bare["p99_ms"] + allowance_ms and carried > 0.95)
-    yield cpu_line(f"{preset} load", bare, ours)
+    load = bench.titled(f"{preset} load")
+    figures = "{p99_ms:.2f} ms (p50 {p50_ms:.2f}, p99.9 {p999_ms:.1f})".format_map(ours)
+    if bare:
+        carried = ours["requests_per_second"] / bare["requests_per_second"]
+        yield Line(f"p99 at the {load}", figures
+                   + "; bare {p99_ms:.2f} ms ({p50_ms:.2f}, {p999_ms:.1f})".format_map(bare)
+                   + f"; {carried:.0%} of bare's requests", f"bare + {allowance_ms} ms",
+                   ours["p99_ms"] <= bare["p99_ms"] + allowance_ms and carried > 0.95)
+    else:
+        yield Line(f"p99 at the {load}", f"{figures}; {ours['requests_per_second']:,.0f}/s")
+    yield cpu_line(load, bare, ours)
 
 
 def latency_mean(bench: Bench) -> Iterator[Line]:
@@ -59,8 +63,7 @@ def latency_hot(bench: Bench) -> Iterator[Line]:
 
 
 def redis_rate(bench: Bench, *settings: str, bare: bool) -> Result:
-    with bench.lab(lambda data: redis(data, *settings), bare) as (lab, server):
-        return bench.steady(lab, server, preset="requests", threads=8)
+    return bench.measure(lambda data: redis(data, *settings), bare, preset="requests", threads=8)
 
 
 def describe_rate(result: Result) -> str:
@@ -68,12 +71,17 @@ def describe_rate(result: Result) -> str:
 
 
 def redis_peak(bench: Bench) -> Iterator[Line]:
+    measure = "Redis, 3,000 connections, unpipelined SET and GET"
+    ours = redis_rate(bench, bare=False)
+    if not bench.with_bare:
+        yield Line(measure, describe_rate(ours))
+        yield cpu_line("Redis at its peak", None, ours)
+        return
     plain = redis_rate(bench, bare=True)
     threaded = redis_rate(bench, "--io-threads", "8", "--io-threads-do-reads", "yes", bare=True)
-    ours = redis_rate(bench, bare=False)
     best = max(plain, threaded, key=lambda result: float(result["requests_per_second"]))
     ratio = ours["requests_per_second"] / best["requests_per_second"]
-    yield Line("Redis, 3,000 connections, unpipelined SET and GET",
+    yield Line(measure,
                f"{ratio:.2f}×: {describe_rate(ours)}; bare with 8 I/O threads "
                f"{describe_rate(threaded)}; bare with one {describe_rate(plain)}",
                "2× bare at its best", ratio >= 2)
@@ -100,15 +108,26 @@ def redis_own_replication(bench: Bench) -> Iterator[Line]:
                describe_rate(result))
 
 
-def bulk(bench: Bench) -> Iterator[Line]:
-    for preset, target in (("upload", 0.5), ("download", None)):
-        bare, ours = bench.compare(diod, preset=preset, threads=4)
-        rate = f"{preset}_mb_per_second"
+def bulk(bench: Bench, preset: str, target: float | None) -> Iterator[Line]:
+    bare, ours = bench.compare(diod, preset=preset, threads=4)
+    peak, rate = bench.titled(f"peak {preset}"), f"{preset}_mb_per_second"
+    figures = f"{ours[rate]:.0f} MB/s (p50 {ours['p50_ms']:.1f} ms, p99 {ours['p99_ms']:.0f})"
+    if bare:
         ratio = ours[rate] / bare[rate]
-        yield Line(f"diod's peak {preset}, bare = 1",
-                   f"{ratio:.2f}: {ours[rate]:.0f} MB/s; bare {bare[rate]:.0f} MB/s",
+        yield Line(f"diod's {peak}, bare = 1",
+                   f"{ratio:.2f}: {figures}; bare {bare[rate]:.0f} MB/s",
                    str(target or ""), ratio >= target if target else None)
-        yield cpu_line(f"peak {preset}", bare, ours)
+    else:
+        yield Line(f"diod's {peak}", figures)
+    yield cpu_line(peak, bare, ours)
+
+
+def upload(bench: Bench) -> Iterator[Line]:
+    return bulk(bench, "upload", 0.5)
+
+
+def download(bench: Bench) -> Iterator[Line]:
+    return bulk(bench, "download", None)
 
 
 def open_idle_connections(lab: Lab, count: int) -> None:
@@ -152,7 +171,8 @@ def durable_write_ms(folder: Path) -> float:
 
 
 def lone_connection(bench: Bench) -> Iterator[Line]:
-    bare, ours = bench.compare(redis, preset="requests", connections=1)
+    bare, ours = (bench.measure(redis, bare, preset="requests", connections=1)
+                  for bare in (True, False))
     with bench.lab(redis, bare=True) as (_, server):
         write = durable_write_ms(server.data)
     # To the gateway, to the primary and to a backup.

@@ -89,8 +89,9 @@ class Lab:
     and return the names that they acted on.
     """
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, program: Path = UNDERSTUDY) -> None:
         self.folder = folder
+        self.program = program
         self.config = folder / "understudy.toml"
         self.environment = {**os.environ, "UNDERSTUDY_LAB": str(folder)}
         self.addresses: list[str] = []
@@ -121,7 +122,7 @@ class Lab:
 
     def command(self, *words: Word) -> str:
         """Runs `understudy lab WORDS`, and returns its output."""
-        done = subprocess.run([str(UNDERSTUDY), "lab", *map(str, words)], env=self.environment,
+        done = subprocess.run([str(self.program), "lab", *map(str, words)], env=self.environment,
                               capture_output=True, text=True, stdin=subprocess.DEVNULL)
         if done.returncode != 0:
             raise LabError(f"lab {words[0]}: {done.stderr.strip()}")
@@ -223,7 +224,7 @@ class Lab:
     def understudy(self, verb: str, *words: Word,
                    **options: Any) -> subprocess.CompletedProcess[Any]:
         """Runs an operator's command, with --config, where no cut hides a node."""
-        return self.run(UNDERSTUDY, verb, "--config", self.config, *words, on="router", **options)
+        return self.run(self.program, verb, "--config", self.config, *words, on="router", **options)
 
     def client_socket(self) -> socket.socket:
         """An unconnected TCP socket of the client machine."""
@@ -251,6 +252,5 @@ class Lab:
     def _act(self, *words: str) -> list[str]:
         return [line.split()[-1] for line in self.command(*words).splitlines()]
 
-    @staticmethod
-    def _exec(machine: str, command: Sequence[Word]) -> list[str]:
-        return [str(UNDERSTUDY), "lab", "exec", "--on", machine, "--", *map(str, command)]
+    def _exec(self, machine: str, command: Sequence[Word]) -> list[str]:
+        return [str(self.program), "lab", "exec", "--on", machine, "--", *map(str, command)]

@@ -12,20 +12,23 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NoReturn
 
-from .lab import Lab, LabError
+from .lab import UNDERSTUDY, Lab, LabError
 from .load import Load
 from .servers import Server
 
 
 @contextmanager
-def temporary_lab(make_server: Callable[[Path], Server],
-                  **options: Any) -> Iterator[tuple[Lab, Server]]:
-    """A lab and an empty data folder in $TMPDIR, or in /var/tmp, which is on a real disk."""
-    parent = os.environ.get("TMPDIR", "/var/tmp")
+def temporary_lab(make_server: Callable[[Path], Server], program: Path = UNDERSTUDY,
+                  in_memory: bool = False, **options: Any) -> Iterator[tuple[Lab, Server]]:
+    """A lab and an empty data folder in $TMPDIR, or in /var/tmp, which is on a real disk.
+
+    `program` makes the lab as well as its nodes, since each build knows only its own settings.
+    """
+    parent = "/dev/shm" if in_memory else os.environ.get("TMPDIR", "/var/tmp")
     with tempfile.TemporaryDirectory(prefix="understudy-", dir=parent) as folder:
         server = make_server(Path(folder) / "data")
         server.data.mkdir(exist_ok=True)
-        with Lab(Path(folder) / "lab") as lab:
+        with Lab(Path(folder) / "lab", program) as lab:
             try:
                 yield lab.up(server.command, data=server.data, **options), server
             except (AssertionError, LabError):

@@ -6,6 +6,7 @@ import glob
 import os
 from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 
 def _read(path: Path) -> str:
@@ -29,6 +30,26 @@ def cpu_seconds(pids: Iterable[int]) -> float:
     ticks = sum(int(field) for pid in pids
                 for field in _read(Path(f"/proc/{pid}/stat")).rpartition(")")[2].split()[11:15])
     return ticks / os.sysconf("SC_CLK_TCK")
+
+
+class ThreadUse(NamedTuple):
+    name: str
+    cpu_seconds: float
+    time_slices: int
+
+
+def thread_use(pids: Iterable[int]) -> dict[int, ThreadUse]:
+    """By thread id. A thread without a name of its own has its process's, and a plus sign."""
+    threads = {}
+    for pid in pids:
+        process = _read(Path(f"/proc/{pid}/comm")).strip()
+        for task in map(Path, glob.glob(f"/proc/{pid}/task/*")):
+            name, counts = _read(task / "comm").strip(), _read(task / "schedstat").split()
+            if name == process and int(task.name) != pid:
+                name += "+"
+            if counts:
+                threads[int(task.name)] = ThreadUse(name, int(counts[0]) / 1e9, int(counts[2]))
+    return threads
 
 
 def machine_cpu_seconds() -> float:

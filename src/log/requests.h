@@ -29,9 +29,14 @@ struct Trim {
   Base base;
 };
 
+// Opaque to the log, and small. It replaces the Note before it, and no other record touches it.
+struct Note {
+  Bytes bytes;
+};
+
 // A stored format: alternatives are only ever added at the end. An Entry replaces the one at its
 // index, and drops all later ones.
-using Record = std::variant<Promise, Entry, Reset, Trim>;
+using Record = std::variant<Promise, Entry, Reset, Trim, Note>;
 
 // Writes become durable in order: a crash keeps some prefix of the unfinished records.
 struct Write {
@@ -73,6 +78,7 @@ struct Recovered {
   Base base;                  // What comes before the first entry.
   std::vector<Base> entries;  // Payloads stay on the disk.
   std::string damage;         // For the operator, if more than a torn tail was cut.
+  Bytes note;                 // The latest. After damage it may be an older one, or empty.
 };
 
 }  // namespace understudy::log

@@ -1,12 +1,10 @@
-// A state folder that release 0.1.0 wrote must open whole. Never make the archive again.
+// The files that release 0.1.0 stored must open whole. Never make the archive again.
 //
 // It is a backup's, from a lab whose server echoed its input and appended it to `received`. A
 // client sent a line, the backup cut a checkpoint, the client sent another, the primary changed,
 // and the backup was killed.
 #include <gmock/gmock.h>
 #include <sys/stat.h>
-
-#include <semaphore>
 
 #include "base/codec.h"
 #include "base/temporary_folder.h"
@@ -22,7 +20,6 @@ using volume::Inode;
 
 constexpr GroupId kGroup = 0x6f4d'3f69'099e'1971;
 constexpr Index kCheckpoint = 15;
-constexpr Index kLastEntry = 20;
 
 class FirstRelease : public testing::Test {
  protected:
@@ -47,15 +44,6 @@ std::string read(volume::FileSystem& files, const Path& path, uint64_t offset = 
   Bytes bytes(2 * kMiB);
   bytes.resize(files.read(find(files, path), offset, bytes));
   return std::string(text_of(bytes));
-}
-
-std::vector<log::Entry> read_log(log::Store& store, std::counting_semaphore<>& news, Index first) {
-  store.submit(log::Read{.serial = 1, .first = first, .last = kLastEntry});
-  for (;; news.acquire()) {
-    for (log::DiskResult& result : store.take_results()) {
-      if (auto* back = std::get_if<log::ReadBack>(&result)) return std::move(back->entries);
-    }
-  }
 }
 
 TEST_F(FirstRelease, FilesKeepTheirContentsAndAttributes) {
@@ -88,28 +76,10 @@ TEST_F(FirstRelease, TheCheckpointIsSoundAndIsRebuiltToTheSameHashes) {
             std::tuple(kGroup, kCheckpoint, 1U));
 }
 
-TEST_F(FirstRelease, TheLogJoinsTheCheckpointAndEveryEntryDecodes) {
-  std::counting_semaphore<> news(0);
-  log::Store store(state_ / "log", [&] { news.release(); });
-  log::Recovered found = store.take_recovered();
-  EXPECT_EQ(found.damage, "");
-  EXPECT_EQ(found.promise.group, kGroup);
-  EXPECT_EQ(found.promise.epoch, 5);
-  const Index first = found.base.position.index + 1;
-  found.entries.push_back(found.base);
-  const Bytes note = volume::read_committed(state_ / "volume")->note;
-  EXPECT_THAT(found.entries, testing::Contains(decode<replica::CheckpointNote>(note).base));
-
-  const std::vector<log::Entry> entries = read_log(store, news, first);
-  ASSERT_EQ(entries.size(), kLastEntry + 1 - first);
-  std::string network;
-  for (const log::Entry& entry : entries) {
-    if (entry.payload.empty()) continue;
-    const auto content = decode<runtime::Entry>(entry.payload);
-    EXPECT_EQ(encode(content), copy_of(entry.payload));
-    network += text_of(content.network);
-  }
-  EXPECT_THAT(network, testing::HasSubstr("after the checkpoint\n"));
+TEST_F(FirstRelease, TheLogIsRefusedAndLeftAsItIs) {
+  EXPECT_THAT([&] { log::Store(state_ / "log", [] {}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("has format version 1")));
+  EXPECT_FALSE(exists(state_ / "log/damaged"));
 }
 
 }  // namespace

@@ -42,6 +42,7 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
     const Index last = model.last().index;
     const size_t size = random.one_in(50) ? 3 * kMiB : random.spread(0, 30'000);
     if (random.one_in(15)) return Promise{9, model.promise.epoch + 1, {1, random.below(9)}};
+    if (random.one_in(15)) return Note{random.bytes(random.spread(0, 6000))};
     if (random.one_in(60)) return Reset{{{model.promise.epoch, random.below(2 * last + 1)}, 1, 2}};
     if (last == base || !random.one_in(6)) return entry_at(last + 1, size);
     const Index index = random.between(base + 1, last);
@@ -68,6 +69,7 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
   void expect_intact(const Recovered& found) {
     EXPECT_EQ(found.damage, "");
     EXPECT_EQ(found.promise, model.promise);
+    EXPECT_EQ(found.note, model.note);
     EXPECT_EQ(found.base, model.base);
     ASSERT_EQ(found.entries, model.recover().entries);
     expect_readable(found.entries.size());
@@ -152,7 +154,7 @@ TEST_P(StoreTest, CutsATornTail) {
     }
     const Recovered found = store.reopen();
     if (found.entries != model.recover().entries || found.promise != model.promise ||
-        found.base != model.base) {
+        found.base != model.base || found.note != model.note) {
       model = earlier;
       ++torn;
     }
@@ -162,6 +164,7 @@ TEST_P(StoreTest, CutsATornTail) {
 }
 
 TEST_P(StoreTest, ReportsDamageAndKeepsWhatCameBefore) {
+  write({Note{random.bytes(40)}});
   for (const Index damaged : {3, 20, 39}) {
     while (model.last().index < 40) append(1000);
     store.close();
@@ -246,7 +249,7 @@ TEST_P(StoreTest, RefusesAnotherFormatVersion) {
   label.checksum = hash_of(encode(label));
   store.close();
   replace_file(store.folder() / "current/label", encode(label));
-  EXPECT_THAT([&] { store.reopen(); }, ThrowsMessage<Error>(HasSubstr("format version 2")));
+  EXPECT_THAT([&] { store.reopen(); }, ThrowsMessage<Error>(HasSubstr("format version 3")));
 }
 
 TEST_P(StoreTest, DamageFoundByAReadIsAFailure) {
@@ -310,6 +313,7 @@ TEST_P(StoreTest, AWriteThatFailsIsNeverAcknowledged) {
 }
 
 TEST_P(StoreTest, ReusesItsFiles) {
+  write({Note{random.bytes(40)}});
   for (int cycle = 0; cycle < 20; ++cycle) {
     for (int left = 30; left > 0; --left) append(6000);
     write({Trim{model.recover().entries.back()}});

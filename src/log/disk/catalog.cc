@@ -7,6 +7,7 @@ namespace understudy::log {
 void Catalog::apply(const StoredRecord& record, Location end) {
   std::visit(Overloaded{
                  [&](const Promise& promise) { promise_ = promise; },
+                 [&](const Note& note) { note_ = note; },
                  [&](const StoredEntry& entry) { add(entry, end); },
                  [&](const Trim& trimmed) { trim(trimmed.base); },
                  [&](const Reset& reset) {
@@ -17,6 +18,7 @@ void Catalog::apply(const StoredRecord& record, Location end) {
                  [&](const Opening& opening) {
                    if (opening.last != last_) entries_.clear();
                    promise_ = opening.promise;
+                   note_ = opening.note;
                    last_ = opening.last;
                    trim(opening.base);
                  },

@@ -27,12 +27,13 @@ class Catalog {
   void apply(const StoredRecord& record, Location end);
 
   const Promise& promise() const { return promise_; }
+  const Note& note() const { return note_; }
   const Base& base() const { return base_; }
   const std::deque<CatalogEntry>& entries() const { return entries_; }
   // Null if the entry is not live.
   const CatalogEntry* find(Index index) const;
   const Base& base_before(Index index) const;
-  Opening opening() const { return {promise_, base_, last_}; }
+  Opening opening() const { return {promise_, base_, last_, note_}; }
   // False if some live entries lie in segments that were not applied.
   bool is_complete() const { return entries_.size() == last_ - base_.position.index; }
 
@@ -41,6 +42,7 @@ class Catalog {
   void trim(const Base& base);
 
   Promise promise_;
+  Note note_;
   Base base_;
   Index last_ = 0;
   std::deque<CatalogEntry> entries_;  // Consecutive, and ending at `last_`.

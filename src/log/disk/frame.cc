@@ -53,7 +53,8 @@ MutableBytes BlockBuffer::blocks(uint64_t size) {
 
 uint64_t FrameBuilder::bound_of(const Record& record) {
   const auto* entry = std::get_if<Entry>(&record);
-  return kRecordBound + (entry ? entry->payload.size() : 0);
+  const auto* note = std::get_if<Note>(&record);
+  return kRecordBound + (entry ? entry->payload.size() : 0) + (note ? note->bytes.size() : 0);
 }
 
 void FrameBuilder::start(uint64_t size_bound) {

@@ -12,7 +12,7 @@
 
 namespace understudy::log {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr uint64_t kBlockSize = 4 * kKiB;
 
 inline uint64_t round_up_to_block(uint64_t size) {
@@ -29,9 +29,10 @@ struct Opening {
   Promise promise;
   Base base;
   Index last = 0;
+  Note note;
 };
 
-using StoredRecord = std::variant<Promise, StoredEntry, Reset, Trim, Opening>;
+using StoredRecord = std::variant<Promise, StoredEntry, Reset, Trim, Opening, Note>;
 
 struct FrameHeader {
   uint64_t checksum = 0;  // Of the rest of the header and the body.

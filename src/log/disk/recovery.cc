@@ -152,7 +152,9 @@ class Surveyor {
     if (catalog.is_complete()) return;
     survey_.damage = "a segment is missing or fails its checksum";
     const Promise promise = catalog.promise();
+    const Note note = catalog.note();
     catalog = std::move(before_break_);
+    catalog.apply(note, {});
     catalog.apply(promise, {});
   }
 

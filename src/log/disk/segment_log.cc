@@ -56,7 +56,7 @@ StoredRecord SegmentLog::stored_form(const Record& record) const {
 
 size_t SegmentLog::write_some(std::span<const Record> records) {
   size_t count = 0;
-  uint64_t bound = FrameBuilder::kOverheadBound;
+  uint64_t bound = FrameBuilder::kOverheadBound + catalog_.note().bytes.size();
   while (count < records.size() && bound < kFrameTarget) {
     bound += FrameBuilder::bound_of(records[count++]);
   }

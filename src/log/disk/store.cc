@@ -29,7 +29,7 @@ void salvage(SegmentLog& into, const Path& folder, Survey survey, const Store::O
   promise.incomplete = promise.group != 0;
   const Base base = survey.catalog.base();
   const Index last = survey.catalog.opening().last;
-  write_all(into, std::vector<Record>{promise, Reset{base}});
+  write_all(into, std::vector<Record>{promise, Reset{base}, survey.catalog.note()});
   if (last == base.position.index) return;
   SegmentLog damaged(folder, std::move(survey), options.smallest_segment, options.largest_segment);
   for (Index first = base.position.index + 1; first <= last; first += kEntriesPerCopy) {
@@ -70,6 +70,7 @@ struct Store::State {
     }
     const Catalog& catalog = log->catalog();
     recovered.promise = catalog.promise();
+    recovered.note = catalog.note().bytes;
     recovered.base = catalog.base();
     for (const CatalogEntry& entry : catalog.entries()) recovered.entries.push_back(entry.base);
   }

@@ -8,6 +8,7 @@ void DiskImage::apply(const log::Record& record) {
   const Index first = base.position.index;
   std::visit(Overloaded{
                  [&](const log::Promise& stored) { promise = stored; },
+                 [&](const log::Note& stored) { note = stored.bytes; },
                  [&](const log::Entry& entry) {
                    const Index index = entry.position.index;
                    INVARIANT(index > first && index <= last().index + 1);
@@ -30,7 +31,7 @@ void DiskImage::apply(const log::Record& record) {
 }
 
 log::Recovered DiskImage::recover() const {
-  log::Recovered recovered{promise, base, {}, {}};
+  log::Recovered recovered{promise, base, {}, {}, note};
   log::Base previous = base;
   for (const log::Entry& entry : entries) {
     previous = log::extend(previous, entry);
@@ -113,6 +114,7 @@ void Disk::damage() {
   image.promise.epoch = world_.random.between(image.last().epoch, image.promise.epoch);
   image.promise.floor = {};
   image.claims = {};
+  image.note = {};
   image.promise.incomplete = image.promise.group != 0;
 }
 

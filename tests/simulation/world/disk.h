@@ -16,6 +16,7 @@ struct DiskImage {
   Position last() const { return entries.empty() ? base.position : entries.back().position; }
 
   log::Promise promise;
+  Bytes note;
   log::Base base;
   std::deque<log::Entry> entries;
   replica::StoredClaims claims;

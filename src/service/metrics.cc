@@ -24,6 +24,15 @@ std::string escaped(std::string_view value) {
   return result;
 }
 
+std::string sample(std::string_view name, std::string_view suffix, const Metrics::Labels& labels,
+                   double value) {
+  std::vector<std::string> pairs;
+  for (const auto& [label, text] : labels) {
+    pairs.push_back(fmt::format("{}=\"{}\"", label, escaped(text)));
+  }
+  return fmt::format("understudy_{}{}{{{}}} {}\n", name, suffix, fmt::join(pairs, ","), value);
+}
+
 // httplib's own pool queues callers without limit. This one leaves them in the kernel's backlog.
 class BoundedPool : public httplib::TaskQueue {
  public:
@@ -46,26 +55,37 @@ class BoundedPool : public httplib::TaskQueue {
 
 void Metrics::gauge(std::string_view name, std::string_view help, const Labels& labels,
                     double value) {
-  add("gauge", name, help, labels, value);
+  family("gauge", name, help) += sample(name, "", labels, value);
 }
 
 void Metrics::counter(std::string_view name, std::string_view help, const Labels& labels,
                       double value) {
-  add("counter", name, help, labels, value);
+  family("counter", name, help) += sample(name, "", labels, value);
 }
 
-void Metrics::add(std::string_view type, std::string_view name, std::string_view help,
-                  const Labels& labels, double value) {
-  std::string& family = families_[std::string(name)];
-  if (family.empty()) {
-    family =
-        fmt::format("# HELP understudy_{0} {1}\n# TYPE understudy_{0} {2}\n", name, help, type);
+void Metrics::histogram(std::string_view name, std::string_view help, Labels labels,
+                        const Histogram& histogram) {
+  std::string& text = family("histogram", name, help);
+  uint64_t count = 0;
+  for (size_t i = 0; i < histogram.counts.size(); ++i) {
+    const std::string bound = i < Histogram::kBounds.size()
+                                  ? fmt::to_string(Histogram::kBounds[i].count() / 1e9)
+                                  : "+Inf";
+    count += histogram.counts[i];
+    labels.emplace_back("le", bound);
+    text += sample(name, "_bucket", labels, count);
+    labels.pop_back();
   }
-  std::vector<std::string> pairs;
-  for (const auto& [label, text] : labels) {
-    pairs.push_back(fmt::format("{}=\"{}\"", label, escaped(text)));
+  text += sample(name, "_sum", labels, histogram.sum.count());
+  text += sample(name, "_count", labels, count);
+}
+
+std::string& Metrics::family(std::string_view type, std::string_view name, std::string_view help) {
+  std::string& text = families_[std::string(name)];
+  if (text.empty()) {
+    text = fmt::format("# HELP understudy_{0} {1}\n# TYPE understudy_{0} {2}\n", name, help, type);
   }
-  family += fmt::format("understudy_{}{{{}}} {}\n", name, fmt::join(pairs, ","), value);
+  return text;
 }
 
 std::string Metrics::text() const {

@@ -12,6 +12,7 @@
 
 #include "base/endpoint.h"
 #include "base/event_loop.h"
+#include "service/histogram.h"
 
 namespace understudy::service {
 
@@ -22,12 +23,14 @@ class Metrics {
   // Names get the prefix "understudy_". A counter's name ends in "_total".
   void gauge(std::string_view name, std::string_view help, const Labels& labels, double value);
   void counter(std::string_view name, std::string_view help, const Labels& labels, double value);
+  // In seconds.
+  void histogram(std::string_view name, std::string_view help, Labels labels,
+                 const Histogram& histogram);
 
   std::string text() const;
 
  private:
-  void add(std::string_view type, std::string_view name, std::string_view help,
-           const Labels& labels, double value);
+  std::string& family(std::string_view type, std::string_view name, std::string_view help);
 
   std::map<std::string, std::string> families_;
 };

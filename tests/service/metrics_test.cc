@@ -20,5 +20,21 @@ understudy_lag{group="b"} 2
 )");
 }
 
+TEST(Metrics, GiveAHistogramsBucketsCumulativelyInSeconds) {
+  Histogram histogram;
+  for (const Duration value : std::array<Duration, 4>{0ns, 1ms, 499ms, 3s}) histogram.add(value);
+  Metrics metrics;
+  metrics.histogram("wait_seconds", "Waits.", {{"stage", "disk"}}, histogram);
+  for (const char* line :
+       {"# TYPE understudy_wait_seconds histogram\n",
+        "wait_seconds_bucket{stage=\"disk\",le=\"0.0005\"} 1\n",
+        "wait_seconds_bucket{stage=\"disk\",le=\"0.001\"} 2\n",
+        "wait_seconds_bucket{stage=\"disk\",le=\"2.5\"} 3\n",
+        "wait_seconds_bucket{stage=\"disk\",le=\"+Inf\"} 4\n",
+        "wait_seconds_sum{stage=\"disk\"} 3.5\n", "wait_seconds_count{stage=\"disk\"} 4\n"}) {
+    EXPECT_THAT(metrics.text(), testing::HasSubstr(line));
+  }
+}
+
 }  // namespace
 }  // namespace understudy::service

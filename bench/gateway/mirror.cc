@@ -59,8 +59,8 @@ void Mirror::admit_control(Slot slot, link::Link link) {
 // The path is short, so no lane calls.
 void Mirror::admit_data(link::Link link) {
   std::optional<link::Bundle>& kept = data_links_.emplace_back();
-  kept.emplace(hub_, link::Handlers{.message = [this, &kept](ByteView bytes) {
-                 echo(*kept, std::get<link::Inbound>(decode<link::ToReplica>(bytes)));
+  kept.emplace(hub_, link::Handlers{.message = [this, &kept](const link::Message& message) {
+                 echo(*kept, std::get<link::Inbound>(message.as<link::ToReplica>()));
                }});
   kept->accept(link::Purpose::kGatewayData, std::move(link));
 }

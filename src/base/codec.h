@@ -5,6 +5,9 @@
 // A plain struct is its members in order. Any other class lists its state in
 //   void fields(auto& archive) { archive(first_, second_); }
 // A decoded ByteView borrows from the input.
+//
+// SharedBytes and Pieces encode alike. Where there is a list for attachments, a large one leaves
+// only its count in the bytes, and travels in that list without being copied.
 #pragma once
 
 #include <algorithm>
@@ -19,6 +22,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/pieces.h"
 
 namespace understudy {
 
@@ -26,6 +30,8 @@ class DecodeError : public Error {
  public:
   using Error::Error;
 };
+
+inline constexpr size_t kLeastAttachment = 4 * kKiB;
 
 namespace codec_detail {
 
@@ -55,7 +61,8 @@ concept Map = Container<T> && requires {
 // Appends to a buffer.
 class Writer {
  public:
-  explicit Writer(Bytes& out) : out_(out) {}
+  explicit Writer(Bytes& out, std::vector<Pieces>* attachments = nullptr)
+      : out_(out), attachments_(attachments) {}
 
   template <class... Values>
   void operator()(const Values&... values) {
@@ -66,6 +73,13 @@ class Writer {
   void put_number(uint64_t number) {
     for (; number >= 0x80; number >>= 7) out_.push_back(static_cast<uint8_t>(number | 0x80));
     out_.push_back(static_cast<uint8_t>(number));
+  }
+
+  template <class Run>
+  bool attach(const Run& run) {
+    if (attachments_ == nullptr || run.size() < kLeastAttachment) return false;
+    attachments_->emplace_back(run);
+    return true;
   }
 
   template <class T>
@@ -88,7 +102,11 @@ class Writer {
       put_number(value.size());
       append(out_, value);
     } else if constexpr (std::is_same_v<T, SharedBytes>) {
-      put(ByteView(value));
+      put_number(value.size());
+      if (!attach(value)) append(out_, value);
+    } else if constexpr (std::is_same_v<T, Pieces>) {
+      put_number(value.size());
+      if (!attach(value)) value.for_each([this](ByteView piece) { append(out_, piece); });
     } else if constexpr (kIsA<T, std::optional>) {
       put(value.has_value());
       if (value) put(*value);
@@ -106,12 +124,14 @@ class Writer {
   }
 
   Bytes& out_;
+  std::vector<Pieces>* attachments_;
 };
 
 // Throws DecodeError on malformed input, and allocates no more elements than the input has bytes.
 class Reader {
  public:
-  explicit Reader(ByteView in) : in_(in) {}
+  explicit Reader(ByteView in, std::span<const SharedBytes> attachments = {})
+      : in_(in), attachments_(attachments) {}
 
   template <class... Values>
   void operator()(Values&... values) {
@@ -125,7 +145,7 @@ class Reader {
     return value;
   }
 
-  bool empty() const { return in_.empty(); }
+  bool empty() const { return in_.empty() && attachments_.empty(); }
   ByteView rest() const { return in_; }
 
  private:
@@ -158,6 +178,23 @@ class Reader {
     const uint64_t count = get_number(UINT64_MAX);
     if (count > in_.size()) reject("a length runs past the end");
     return count;
+  }
+
+  SharedBytes get_shared() {
+    const uint64_t count = get_number(UINT64_MAX);
+    if (count >= kLeastAttachment && !attachments_.empty()) {
+      const SharedBytes& attachment = attachments_.front();
+      if (attachment.size() != count) reject("an attachment has the wrong length");
+      attachments_ = attachments_.subspan(1);
+      return attachment;
+    }
+    if (count > in_.size()) reject("a length runs past the end");
+    if (count == 0) return {};
+    std::shared_ptr<uint8_t[]> copy = std::make_shared_for_overwrite<uint8_t[]>(count);
+    const ByteView view(copy.get(), count);
+    std::memcpy(copy.get(), in_.data(), count);
+    in_ = in_.subspan(count);
+    return {std::move(copy), view};
   }
 
   template <class Variant, size_t... Indices>
@@ -200,8 +237,8 @@ class Reader {
       value = text_of(read<ByteView>());
     } else if constexpr (std::is_same_v<T, Bytes>) {
       value = copy_of(read<ByteView>());
-    } else if constexpr (std::is_same_v<T, SharedBytes>) {
-      value = SharedBytes(read<Bytes>());
+    } else if constexpr (std::is_same_v<T, SharedBytes> || std::is_same_v<T, Pieces>) {
+      value = T(get_shared());
     } else if constexpr (kIsA<T, std::optional>) {
       value.reset();
       if (read<bool>()) value = read<typename T::value_type>();
@@ -219,6 +256,7 @@ class Reader {
   }
 
   ByteView in_;
+  std::span<const SharedBytes> attachments_;
 };
 
 template <class T>
@@ -229,8 +267,8 @@ Bytes encode(const T& value) {
 }
 
 template <class T>
-T decode(ByteView in) {
-  Reader reader(in);
+T decode(ByteView in, std::span<const SharedBytes> attachments = {}) {
+  Reader reader(in, attachments);
   T value = reader.read<T>();
   if (!reader.empty()) throw DecodeError("bytes are left over");
   return value;

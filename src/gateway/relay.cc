@@ -60,9 +60,9 @@ void Relay::dial(Slot slot, const config::Node& node) {
 }
 
 link::Handlers Relay::handlers(Slot slot, const std::function<void(bool up)>& changed) {
-  const auto receive = [this, slot](ByteView bytes) {
+  const auto receive = [this, slot](const link::Message& received) {
     std::visit([&](const auto& message) { core_.receive(slot, message, Clock::now()); },
-               decode<link::ToGateway>(bytes));
+               received.as<link::ToGateway>());
     update_fence();
   };
   return {receive, [changed] { changed(true); }, [changed](const std::string&) { changed(false); }};

@@ -58,5 +58,30 @@ TEST(Codec, RefusesNumbersAndLengthsOutOfRange) {
   EXPECT_THROW(decode<runtime::Command>(encode(200U)), DecodeError);
 }
 
+TEST(Codec, LargeRunsTravelAsAttachmentsWhereThereIsAList) {
+  const SharedBytes large(Bytes(kLeastAttachment, 1));
+  const SharedBytes small(Bytes(kLeastAttachment - 1, 2));
+  Pieces gathered;
+  gathered.copy(Bytes{3});
+  gathered.refer(small);
+  const std::pair<std::vector<SharedBytes>, Pieces> sent{{small, large}, gathered};
+
+  Bytes bytes;
+  std::vector<Pieces> attached;
+  Writer{bytes, &attached}(sent);
+  ASSERT_EQ(attached.size(), 2);
+  std::vector<SharedBytes> arrived{attached[0].joined(), attached[1].joined()};
+  using Received = std::pair<std::vector<SharedBytes>, SharedBytes>;
+  const auto received = decode<Received>(bytes, arrived);
+  EXPECT_EQ(received.first.at(1).data(), large.data());
+  EXPECT_EQ(encode(received), encode(sent));
+  EXPECT_EQ(encode(decode<Received>(encode(sent))), encode(sent));
+
+  EXPECT_THROW(decode<Received>(bytes), DecodeError);
+  EXPECT_THROW(decode<Received>(bytes, std::vector{large, small}), DecodeError);
+  arrived.push_back(large);
+  EXPECT_THROW(decode<Received>(bytes, arrived), DecodeError);
+}
+
 }  // namespace
 }  // namespace understudy

@@ -14,12 +14,12 @@ void tamper(ByteView input) {
   Bytes wire = stranger.output();
   wire.resize(std::max(wire.size(), input.size()));
   for (size_t i = 0; i < input.size(); ++i) wire[i] ^= input[i];
-  FrameReader frames;
+  Bytes plain;
   try {
-    listener.decrypt(wire, frames);
+    listener.decrypt(wire, plain);
   } catch (const TlsError&) {
   }
-  INVARIANT(!listener.established() && !frames.next());
+  INVARIANT(!listener.established() && plain.empty());
 }
 
 std::vector<Bytes> cut_into_messages(ByteView input, size_t piece_size) {
@@ -28,10 +28,12 @@ std::vector<Bytes> cut_into_messages(ByteView input, size_t piece_size) {
   try {
     while (!input.empty()) {
       const size_t count = std::min(piece_size, input.size());
-      std::memcpy(frames.room(count).data(), input.data(), count);
-      frames.filled(count);
-      input = input.subspan(count);
-      while (const std::optional<ByteView> next = frames.next()) messages.push_back(copy_of(*next));
+      input = input.subspan(count - frames.fill_from(input.first(count)).size());
+      while (const std::optional<Message> next = frames.next()) {
+        for (const SharedBytes& attachment : next->attachments)
+          messages.push_back(copy_of(attachment));
+        messages.push_back(copy_of(next->bytes));
+      }
     }
   } catch (const DecodeError&) {
   }

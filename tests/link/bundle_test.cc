@@ -29,10 +29,10 @@ class Bundles : public testing::Test {
   }
 
   void accept(const Hello& hello, Link link) {
-    if (hello.purpose != Purpose::kLane || lanes_to_divert == 0) {
+    if (hello.purpose != Purpose::kStrand || strands_to_divert == 0) {
       return callee.bundle.accept(hello.purpose, std::move(link));
     }
-    --lanes_to_divert;
+    --strands_to_divert;
     diverted.emplace_back(std::move(link)).set_handlers({.message = [this](ByteView piece) {
       diverted_bytes += piece.size();
     }});
@@ -45,11 +45,11 @@ class Bundles : public testing::Test {
     }
   }
 
-  void open_lanes() {
+  void open_strands() {
     caller.bundle.set_round_trip(Bundle::kLongPath, Clock::now());
-    caller.bundle.open_lanes();
-    run_until([&] { return callee.bundle.lanes() + diverted.size() == Bundle::kLanes; });
-    // The lanes' verdicts were sent before this.
+    caller.bundle.open_strands();
+    run_until([&] { return callee.bundle.strands() + diverted.size() == Bundle::kStrands; });
+    // The strands' verdicts were sent before this.
     callee.bundle.send(0);
     run_until([&] { return !std::exchange(caller.heard, {}).empty(); });
   }
@@ -80,7 +80,7 @@ class Bundles : public testing::Test {
   Hub hub{loop, {Key::generate()}};
   End caller{hub};
   End callee{hub};
-  size_t lanes_to_divert = 0;
+  size_t strands_to_divert = 0;
   std::list<Link> diverted;
   size_t diverted_bytes = 0;
   Listener listener{
@@ -96,20 +96,20 @@ TEST_F(Bundles, AShortPathTakesOneConnection) {
   });
   caller.bundle.set_round_trip(1ms, Clock::now());
   exchange_assorted();
-  EXPECT_EQ(caller.bundle.lanes() + callee.bundle.lanes(), 0);
+  EXPECT_EQ(caller.bundle.strands() + callee.bundle.strands(), 0);
 }
 
-TEST_F(Bundles, KeepOrderWhileLanesOpenAndAfterwards) {
-  caller.bundle.open_lanes();
+TEST_F(Bundles, KeepOrderWhileStrandsOpenAndAfterwards) {
+  caller.bundle.open_strands();
   exchange_assorted();
-  open_lanes();
+  open_strands();
   exchange_assorted();
   EXPECT_EQ(caller.downs, 0);
 }
 
-TEST_F(Bundles, ALostLaneTakesAllDownAndNothingPassesTheGap) {
-  lanes_to_divert = Bundle::kLanes;
-  open_lanes();
+TEST_F(Bundles, ALostStrandTakesAllDownAndNothingPassesTheGap) {
+  strands_to_divert = Bundle::kStrands;
+  open_strands();
   const std::vector<Bytes> sent = send_assorted(caller.bundle);
   run_until([&] { return diverted_bytes > 0; });
   diverted.pop_front();
@@ -121,9 +121,9 @@ TEST_F(Bundles, ALostLaneTakesAllDownAndNothingPassesTheGap) {
   exchange_assorted();
 }
 
-TEST_F(Bundles, PaddingTravelsOnLanesAndIsNotDelivered) {
-  lanes_to_divert = Bundle::kLanes / 2;
-  open_lanes();
+TEST_F(Bundles, PaddingTravelsOnStrandsAndIsNotDelivered) {
+  strands_to_divert = Bundle::kStrands / 2;
+  open_strands();
   caller.bundle.warm_up(8 * kMiB, Clock::now());
   run_until([&] { return diverted_bytes > 0; });
   caller.bundle.send(7U);
@@ -131,8 +131,8 @@ TEST_F(Bundles, PaddingTravelsOnLanesAndIsNotDelivered) {
   EXPECT_THAT(callee.heard, testing::ElementsAre(encode(7U)));
 }
 
-TEST_F(Bundles, APausedReaderHearsNoLane) {
-  open_lanes();
+TEST_F(Bundles, APausedReaderHearsNoStrand) {
+  open_strands();
   callee.bundle.pause_reading(true);
   const std::vector<Bytes> sent = send_assorted(caller.bundle);
   const Instant end = Clock::now() + 100ms;
@@ -143,13 +143,13 @@ TEST_F(Bundles, APausedReaderHearsNoLane) {
   run_until([&] { return callee.heard == sent; });
 }
 
-TEST_F(Bundles, LanesCloseOnceThePathHasStayedShort) {
-  open_lanes();
+TEST_F(Bundles, StrandsCloseOnceThePathHasStayedShort) {
+  open_strands();
   caller.bundle.set_round_trip(1ms, Clock::now());
   EXPECT_TRUE(caller.bundle.up());
   caller.bundle.set_round_trip(1ms, Clock::now() + Bundle::kLinger);
   run_until([&] { return caller.ups == 2; });
-  EXPECT_EQ(caller.bundle.lanes() + callee.bundle.lanes(), 0);
+  EXPECT_EQ(caller.bundle.strands() + callee.bundle.strands(), 0);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ TEST(Tls, ChangesItsTrafficKeyWithoutLosingAByte) {
   const Keys keys = {Key::generate()};
   Tls dialer(Tls::Role::kDialer, keys, 25'000);
   Tls listener(Tls::Role::kListener, keys);
-  FrameReader received;
+  Bytes received;
   for (int i = 0; i < 2; ++i) {
     listener.decrypt(std::exchange(dialer.output(), {}), received);
     dialer.decrypt(std::exchange(listener.output(), {}), received);
@@ -21,13 +21,10 @@ TEST(Tls, ChangesItsTrafficKeyWithoutLosingAByte) {
   std::vector<size_t> sizes;
   for (uint8_t i = 0; i < 6; ++i) {
     const Bytes message(10'000, i);
-    FrameWriter frames;
-    append(frames.begin(), message);
-    frames.end();
-    ASSERT_TRUE(dialer.encrypt(frames.bytes()));
+    ASSERT_TRUE(dialer.encrypt(message));
     sizes.push_back(dialer.output().size());
     listener.decrypt(std::exchange(dialer.output(), {}), received);
-    EXPECT_EQ(copy_of(received.next().value()), message);
+    EXPECT_EQ(std::exchange(received, {}), message);
   }
   const size_t plain = sizes[0];
   const auto with_update = testing::Gt(plain);
@@ -39,7 +36,6 @@ TEST(Tls, ChangesItsTrafficKeyWithoutLosingAByte) {
 TEST(Tls, BothEndsChangeKeysAtOnceWhileRecordsArriveInPieces) {
   const Keys keys = {Key::generate()};
   std::array<Tls, 2> ends{Tls(Tls::Role::kDialer, keys, 3000), Tls(Tls::Role::kListener, keys, 1)};
-  std::array<FrameReader, 2> readers;
   std::array<uint32_t, 2> sent{};
   std::array<uint32_t, 2> received{};
   std::mt19937 random(1);
@@ -47,18 +43,14 @@ TEST(Tls, BothEndsChangeKeysAtOnceWhileRecordsArriveInPieces) {
     const size_t from = random() % 2;
     const size_t to = 1 - from;
     if (ends[from].established() && random() % 3 == 0) {
-      FrameWriter frames;
-      append(frames.begin(), encode(sent[from]++));
-      frames.end();
-      ASSERT_TRUE(ends[from].encrypt(frames.bytes()));
+      ASSERT_TRUE(ends[from].encrypt(encode(sent[from]++)));
     }
     Bytes& wire = ends[from].output();
     const size_t size = std::min<size_t>(wire.size(), random() % 40);
-    ends[to].decrypt(ByteView(wire).first(size), readers[to]);
+    Bytes plain;
+    ends[to].decrypt(ByteView(wire).first(size), plain);
     wire.erase(wire.begin(), wire.begin() + static_cast<ptrdiff_t>(size));
-    while (const std::optional<ByteView> message = readers[to].next()) {
-      ASSERT_EQ(decode<uint32_t>(*message), received[to]++);
-    }
+    for (Reader reader(plain); !reader.empty();) ASSERT_EQ(reader.read<uint32_t>(), received[to]++);
   }
 }
 

@@ -11,10 +11,15 @@ namespace {
 // What a link is given cannot be taken back, should the path turn out to have become long.
 constexpr size_t kMostBehindAFullSocket = 256 * kKiB;
 constexpr size_t kMostDealtToALoneLink = 1 * kMiB;
-constexpr size_t kPieceOverhead = 16;  // Its frame and its header.
+constexpr size_t kPieceOverhead = 20;  // Its frames and its header.
 // The kernel has no event for a window that opens.
 constexpr Duration kWindowPoll = 1ms;
 constexpr Duration kLongestWarmUp = 2s;
+
+// The length of its frames.
+size_t charge_for(const Draft& draft) {
+  return draft.size() + sizeof(frame::Length) * (1 + draft.attachments.size());
+}
 
 }  // namespace
 
@@ -26,16 +31,16 @@ Bundle::~Bundle() {
 
 void Bundle::dial(Endpoint address, Hello hello) {
   replace_link(Dialer(hub_, address, hello, {}));
-  hello.purpose = Purpose::kLane;
+  hello.purpose = Purpose::kStrand;
   callee_ = {address, std::move(hello)};
 }
 
 void Bundle::accept(Purpose purpose, Link link) {
-  if (purpose != Purpose::kLane) {
+  if (purpose != Purpose::kStrand) {
     replace_link(std::move(link));
     begin();
-  } else if (up() && lanes_.size() < kLanes) {
-    add_lane(std::move(link));
+  } else if (up() && strands_.size() < kStrands) {
+    add_strand(std::move(link));
   }
 }
 
@@ -49,12 +54,12 @@ void Bundle::replace_link(Link link) {
   close();
   link_ = std::move(link);
   link_.pause_reading(paused_);
-  link_.set_handlers({.message = [this](ByteView bytes) { receive_on_link(bytes); },
+  link_.set_handlers({.message = [this](const Message& message) { receive_on_link(message); },
                       .up = [this] { begin(); },
                       .down = [this](const std::string& reason) { end(reason); }});
 }
 
-// Numbers start at random, so a lane that was meant for another link brings no piece that fits.
+// Numbers start at random, so a strand that was meant for another link brings no piece that fits.
 void Bundle::begin() {
   begun_ = true;
   std::random_device entropy;
@@ -64,34 +69,35 @@ void Bundle::begin() {
 }
 
 void Bundle::end(const std::string& reason) {
-  lanes_.clear();
+  strands_.clear();
   held_.clear();
+  cutting_ = {};
   dealt_ = held_bytes_ = padding_ = 0;
   next_to_assemble_.reset();
   early_.clear();
   early_bytes_ = 0;
-  partial_ = Bytes();
+  assembled_ = {};
   if (std::exchange(begun_, false) && handlers_.down) handlers_.down(reason);
 }
 
-void Bundle::add_lane(Link lane) {
-  lane.set_handlers({.message = [this](ByteView bytes) { receive(bytes); },
-                     .down = [this](const std::string& reason) { link_.drop(reason); }});
-  lane.pause_reading(paused_);
-  lanes_.push_back(std::move(lane));
+void Bundle::add_strand(Link strand) {
+  strand.set_handlers({.message = [this](const Message& message) { receive(message); },
+                       .down = [this](const std::string& reason) { link_.drop(reason); }});
+  strand.pause_reading(paused_);
+  strands_.push_back(std::move(strand));
 }
 
 void Bundle::set_round_trip(Duration round_trip, Instant now) {
   path_is_long_ = round_trip >= kLongPath;
   if (path_is_long_) long_at_ = now;
-  if (!callee_ || !up() || (lanes_.empty() && !path_is_long_)) return probe_.cancel();
-  if (lanes_.empty() && probe_.poll(callee_->address, now) >= kLongPath / 2) open_lanes();
-  // A lane cannot close by itself without losing pieces, and a short path is soon dialled again.
+  if (!callee_ || !up() || (strands_.empty() && !path_is_long_)) return probe_.cancel();
+  if (strands_.empty() && probe_.poll(callee_->address, now) >= kLongPath / 2) open_strands();
+  // A strand cannot close by itself without losing pieces, and a short path is soon dialled again.
   if (now - long_at_ >= kLinger) link_.drop("the path is short again");
 }
 
-void Bundle::open_lanes() {
-  while (lanes_.size() < kLanes) add_lane(Dialer(hub_, callee_->address, callee_->hello, {}));
+void Bundle::open_strands() {
+  while (strands_.size() < kStrands) add_strand(Dialer(hub_, callee_->address, callee_->hello, {}));
 }
 
 void Bundle::warm_up(size_t bytes, Instant now) {
@@ -104,7 +110,7 @@ void Bundle::warm_up(size_t bytes, Instant now) {
 void Bundle::pause_reading(bool paused) {
   paused_ = paused;
   link_.pause_reading(paused);
-  for (Link& lane : lanes_) lane.pause_reading(paused);
+  for (Link& strand : strands_) strand.pause_reading(paused);
 }
 
 size_t Bundle::queued_bytes() const {
@@ -115,10 +121,8 @@ bool Bundle::link_is_full() const {
   return link_.socket_is_full() && link_.queued_bytes() >= kMostBehindAFullSocket;
 }
 
-void Bundle::hold(Bytes message) {
-  INVARIANT(message.size() <= kMaxMessageSize);
-  held_bytes_ += message.size();
-  held_.push_back(std::move(message));
+void Bundle::note_held() {
+  held_bytes_ += charge_for(held_.back());
   if (held_bytes_ > 2 * kMaxMessageSize) link_.drop("it does not read what it is sent");
   hub_.switchboard().deal_soon(*this);
 }
@@ -128,88 +132,95 @@ Instant Bundle::deal(Instant now) {
   if (now < full_until_) return full_until_;
   const size_t before = held_bytes_;
   if (spreads()) {
-    deal_to_lanes(now);
+    deal_to_strands(now);
   } else if (!link_is_full()) {
-    padding_ = 0;
-    fill(link_, kMostDealtToALoneLink - std::min(link_.queued_bytes(), kMostDealtToALoneLink));
+    deal_to_lone_link();
   }
   hub_.switchboard().queue_shrank(before, held_bytes_);
-  return held_.empty() && padding_ == 0 ? kNever : now + kWindowPoll;
+  return held_bytes_ == 0 && padding_ == 0 ? kNever : now + kWindowPoll;
+}
+
+void Bundle::deal_to_lone_link() {
+  padding_ = 0;
+  if (cutting_.size() > 0) fill(link_, cutting_.size() - dealt_ + kPieceOverhead);
+  while (!held_.empty() && link_.queued_bytes() < kMostDealtToALoneLink) {
+    link_.send_draft(held_.front(), Header{next_to_send_++, true});
+    held_bytes_ -= charge_for(held_.front());
+    held_.pop_front();
+  }
 }
 
 // Padding leaves the link itself free for the small messages that come before a burst.
-void Bundle::deal_to_lanes(Instant now) {
+void Bundle::deal_to_strands(Instant now) {
   fill(link_, link_.window_room());
-  if (!held_.empty() || now >= pad_until_) padding_ = 0;
-  for (Link& lane : lanes_) {
-    if (!held_.empty()) fill(lane, lane.window_room());
-    if (padding_ > 0) pad(lane);
+  if (held_bytes_ > 0 || now >= pad_until_) padding_ = 0;
+  for (Link& strand : strands_) {
+    if (held_bytes_ > 0) fill(strand, strand.window_room());
+    if (padding_ > 0) pad(strand);
   }
-  if (!held_.empty() || padding_ > 0) full_until_ = now + kWindowPoll;
+  if (held_bytes_ > 0 || padding_ > 0) full_until_ = now + kWindowPoll;
 }
 
-void Bundle::pad(Link& lane) {
-  const size_t room = lane.window_room();
+void Bundle::pad(Link& strand) {
+  const size_t room = strand.window_room();
   if (room <= kPieceOverhead) return;
   const Bytes zeros(std::min(padding_, room - kPieceOverhead));
-  lane.send_bytes(zeros, Header{});
+  strand.send_bytes(zeros, Header{});
   padding_ -= zeros.size();
 }
 
 void Bundle::fill(Link& link, size_t room) {
-  while (!held_.empty() && room > kPieceOverhead) {
-    const ByteView rest = ByteView(held_.front()).subspan(dealt_);
-    const ByteView piece = rest.first(std::min(rest.size(), room - kPieceOverhead));
-    const bool ends_message = piece.size() == rest.size();
-    link.send_bytes(piece, Header{next_to_send_++, ends_message});
+  while (held_bytes_ > 0 && room > kPieceOverhead) {
+    if (cutting_.size() == 0) {
+      cutting_.write(held_.front().bytes, held_.front().attachments);
+      held_.pop_front();
+    }
+    Pieces piece;
+    piece.add(cutting_.frames(), dealt_, room - kPieceOverhead);
+    link.send(Header{next_to_send_++, false}, piece);
     room -= piece.size() + kPieceOverhead;
     held_bytes_ -= piece.size();
-    dealt_ = ends_message ? 0 : dealt_ + piece.size();
-    if (ends_message) held_.pop_front();
+    dealt_ += piece.size();
+    if (dealt_ < cutting_.size()) continue;
+    cutting_.frames().clear();
+    dealt_ = 0;
   }
 }
 
-void Bundle::receive_on_link(ByteView bytes) {
-  if (next_to_assemble_) return receive(bytes);
-  next_to_assemble_ = decode<uint64_t>(bytes);
+void Bundle::receive_on_link(const Message& message) {
+  if (next_to_assemble_) return receive(message);
+  next_to_assemble_ = message.as<uint64_t>();
   assemble_early_pieces();
 }
 
-void Bundle::receive(ByteView bytes) {
-  Reader reader(bytes);
+// If the handler throws, the number stays, so that nothing later is delivered.
+void Bundle::receive(const Message& message) {
+  Reader reader(message.bytes, message.attachments);
   const auto header = reader.read<Header>();
   if (header.number == kPadding) return;
-  if (header.number == next_to_assemble_) {
-    assemble(header.ends_message, reader.rest());
-    return assemble_early_pieces();
+  if (header.whole) {
+    if (header.number != next_to_assemble_) throw DecodeError("a message is out of order");
+    if (handlers_.message) handlers_.message({reader.rest(), message.attachments});
+    ++*next_to_assemble_;
+  } else {
+    const SharedBytes& piece = early_[header.number] = reader.read<SharedBytes>();
+    early_bytes_ += piece.size() + kPieceOverhead;
+    if (early_bytes_ > kMaxMessageSize) throw DecodeError("a piece is missing");
   }
-  early_bytes_ += reader.rest().size() + kPieceOverhead;
-  if (early_bytes_ > kMaxMessageSize) throw DecodeError("a piece is missing");
-  early_[header.number] = {header.ends_message, copy_of(reader.rest())};
+  if (next_to_assemble_) assemble_early_pieces();
 }
 
 void Bundle::assemble_early_pieces() {
-  while (auto early = early_.extract(*next_to_assemble_)) {
-    const Piece& piece = early.mapped();
-    early_bytes_ -= piece.bytes.size() + kPieceOverhead;
-    assemble(piece.ends_message, piece.bytes);
+  while (const auto early = early_.extract(*next_to_assemble_)) {
+    early_bytes_ -= early.mapped().size() + kPieceOverhead;
+    for (ByteView rest = early.mapped(); !rest.empty();) {
+      rest = assembled_.fill_from(rest);
+      while (const std::optional<Message> message = assembled_.next()) {
+        if (handlers_.message) handlers_.message(*message);
+      }
+    }
+    ++*next_to_assemble_;
   }
-}
-
-// If the handler throws, the number stays, so that nothing later is delivered.
-void Bundle::assemble(bool ends_message, ByteView bytes) {
-  if (!ends_message || !partial_.empty()) {
-    if (partial_.size() + bytes.size() > kMaxMessageSize)
-      throw DecodeError("a message is too long");
-    append(partial_, bytes);
-    bytes = partial_;
-  }
-  if (ends_message) {
-    if (handlers_.message) handlers_.message(bytes);
-    partial_.clear();
-    if (partial_.capacity() > frame::kKeptCapacity) partial_ = Bytes();
-  }
-  ++*next_to_assemble_;
 }
 
 }  // namespace understudy::link

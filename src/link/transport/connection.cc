@@ -82,7 +82,6 @@ void Connection::set_handlers(Handlers handlers) {
 }
 
 void Connection::end_message() {
-  outgoing_.end();
   if (queued_bytes() > 2 * kMaxMessageSize) drop("it does not read what it is sent");
   if (!blocked_) want_flush();
 }
@@ -276,7 +275,8 @@ void Connection::read() {
   if (count <= 0) return fail(count == 0 ? "it hung up" : std::strerror(errno), kRetrySoon);
   if (phase_ == Phase::kUp) heard_ = Clock::now();
 
-  wire_->decrypt(buffer.first(count), incoming_);
+  Bytes plain;
+  wire_->decrypt(buffer.first(count), plain);
   if (phase_ == Phase::kSecuring) {
     want_flush();
     handshake_bytes_ += count;
@@ -286,18 +286,22 @@ void Connection::read() {
     }
     enter(Phase::kGreeting);
     if (dials_) {
-      Writer{begin_message()}(hello_);
+      outgoing_.write({}, {}, hello_);
       end_message();
     }
   }
-  while (phase_ != Phase::kClosed && !dropped_) {
-    const std::optional<ByteView> message = incoming_.next();
-    if (!message) break;
-    deliver(*message);
+  for (ByteView rest = plain; phase_ != Phase::kClosed && !dropped_;) {
+    if (const std::optional<Message> message = incoming_.next()) {
+      deliver(*message);
+    } else if (rest.empty()) {
+      break;
+    } else {
+      rest = incoming_.fill_from(rest);
+    }
   }
 }
 
-void Connection::deliver(ByteView message) {
+void Connection::deliver(const Message& message) {
   if (phase_ == Phase::kUp) {
     delivered_ = true;
     const std::shared_ptr<const Handlers> handlers = handlers_;
@@ -312,7 +316,7 @@ void Connection::deliver(ByteView message) {
 void Connection::admit(const Hello& hello) {
   const auto say = [this](const std::string& verdict) {
     outgoing_ = {};
-    Writer{begin_message()}(verdict);
+    outgoing_.write({}, {}, verdict);
     end_message();
   };
   hello_ = hello;
@@ -343,7 +347,7 @@ void Connection::hear_verdict(const std::string& refusal) {
 
 void Connection::write() {
   if (outgoing_.size() > 0) spoke_ = Clock::now();
-  wire_->queue(outgoing_.bytes());
+  wire_->queue(outgoing_.frames());
   const size_t before = wire_->queued_bytes();
   const Wire::Outcome outcome = wire_->write(before >= kWorthAWriter ? board_.writers() : nullptr);
   blocked_ = outcome == Wire::Outcome::kBlocked;

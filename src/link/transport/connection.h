@@ -33,7 +33,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Endpoint peer() const { return peer_; }
   const std::string& failure() const { return failure_; }
   bool refused() const { return !complaint_.empty() && complaint_ == failure_; }
-  Bytes& begin_message() { return outgoing_.begin(); }
+  FrameWriter& begin_message() { return outgoing_; }
   void end_message();
   size_t queued_bytes() const;
   bool socket_is_full() const { return blocked_; }
@@ -60,7 +60,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void finish_connecting();
   void on_ready(uint32_t events);
   void read();
-  void deliver(ByteView message);
+  void deliver(const Message& message);
   void admit(const Hello& hello);
   void hear_verdict(const std::string& refusal);
   void write();

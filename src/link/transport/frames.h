@@ -1,93 +1,97 @@
-// Cuts a byte stream into messages. A frame is a length of four little-endian bytes and then the
-// message; a ping is the length kPing alone.
+// Messages as a stream of bytes.
+//
+// A frame is a length of four little-endian bytes and then that many bytes. A message is a frame
+// for each attachment, with kAttachment set in its length, and then one for the rest. A ping is the
+// length kPing alone.
 #pragma once
 
-#include <cstring>
 #include <optional>
 
-#include "base/codec.h"
+#include "base/buffer.h"
+#include "link/transport/message.h"
 
 namespace understudy::link {
-
-inline constexpr size_t kMaxMessageSize = 256 * kMiB;
 
 namespace frame {
 using Length = uint32_t;
 inline constexpr Length kPing = UINT32_MAX;
-// A buffer that grew past this for a burst is freed once it is empty.
-inline constexpr size_t kKeptCapacity = 4 * kMiB;
+inline constexpr Length kAttachment = 1U << 31;
 }  // namespace frame
+
+// A message that has been encoded, and has yet to be framed.
+struct Draft {
+  Bytes bytes;
+  std::vector<Pieces> attachments;
+
+  template <class... Parts>
+  void add(const Parts&... parts) {
+    Writer{bytes, &attachments}(parts...);
+  }
+  size_t size() const;
+};
 
 class FrameWriter {
  public:
-  // The caller appends the message to the result, and then calls end().
-  Bytes& begin() {
-    start_ = bytes_.size();
-    bytes_.resize(start_ + sizeof(frame::Length));
-    return bytes_;
+  // Parts are encoded one after another, and `rest` and its attachments follow them as they are.
+  template <class... Parts>
+  void write(ByteView rest, std::span<const Pieces> attachments, const Parts&... parts) {
+    draft_.add(parts...);
+    finish(rest, attachments);
   }
-
-  void end() {
-    const size_t length = bytes_.size() - start_ - sizeof(frame::Length);
-    INVARIANT(length <= kMaxMessageSize);
-    set_length(length);
-  }
-
-  void ping() {
-    begin();
-    set_length(frame::kPing);
-  }
+  void ping() { put_length(frame::kPing); }
 
   // The whole frames so far, for the sender to take.
-  Bytes& bytes() { return bytes_; }
-  size_t size() const { return bytes_.size(); }
+  Pieces& frames() { return frames_; }
+  size_t size() const { return frames_.size(); }
 
  private:
-  void set_length(frame::Length length) { std::memcpy(&bytes_[start_], &length, sizeof length); }
+  void finish(ByteView rest, std::span<const Pieces> attachments);
+  void put_attachments(std::span<const Pieces> attachments);
+  void put_length(frame::Length length);
 
-  Bytes bytes_;
-  size_t start_ = 0;
+  Pieces frames_;
+  Draft draft_;
 };
 
+// A message that owns its bytes.
+struct KeptMessage {
+  SharedBytes bytes;
+  std::vector<SharedBytes> attachments;
+
+  Message view() const { return {bytes, attachments}; }
+};
+
+// The caller writes into room() and calls filled(), and then next() until it returns nothing. The
+// room for a large frame is the Buffer in which it stays.
 class FrameReader {
  public:
-  // Room for at least `count` more bytes. Ends the life of the messages that next() returned.
-  MutableBytes room(size_t count) {
-    if (begin_ == end_) {
-      begin_ = end_ = 0;
-      if (bytes_.size() > frame::kKeptCapacity) bytes_ = Bytes();
-    }
-    if (bytes_.size() - end_ < count && begin_ > 0) {
-      std::memmove(bytes_.data(), bytes_.data() + begin_, end_ - begin_);
-      end_ -= std::exchange(begin_, 0);
-    }
-    if (bytes_.size() - end_ < count) bytes_.resize(2 * end_ + count);
-    return MutableBytes(bytes_).subspan(end_);
-  }
-
-  void filled(size_t count) { end_ += count; }
+  // Never empty. Ends the life of the message that next() returned.
+  MutableBytes room();
+  void filled(size_t count);
+  // Fills from the front of `bytes`, and returns the rest.
+  ByteView fill_from(ByteView bytes);
 
   // Throws DecodeError on an impossible length.
-  std::optional<ByteView> next() {
-    frame::Length length = 0;
-    while (end_ - begin_ >= sizeof length) {
-      std::memcpy(&length, &bytes_[begin_], sizeof length);
-      if (length == frame::kPing) {
-        begin_ += sizeof length;
-        continue;
-      }
-      if (length > kMaxMessageSize) throw DecodeError("a message claims {} bytes", length);
-      if (end_ - begin_ - sizeof length < length) break;
-      begin_ += sizeof length + length;
-      return ByteView(bytes_).subspan(begin_ - length, length);
-    }
-    return std::nullopt;
-  }
+  std::optional<Message> next();
+  // Takes over the message that next() has just returned.
+  KeptMessage keep(const Message& message);
 
  private:
-  Bytes bytes_;
+  void start_large_frame(frame::Length length);
+  ByteView unread() const { return ByteView(small_).subspan(begin_, end_ - begin_); }
+
+  Bytes small_;
   size_t begin_ = 0;
   size_t end_ = 0;
+
+  // The frame that is arriving, if it is large.
+  std::optional<Buffer> large_;
+  size_t large_size_ = 0;
+  bool large_is_attachment_ = false;
+
+  KeptMessage message_;
+  size_t message_size_ = 0;
+  bool returned_ = false;
 };
 
 }  // namespace understudy::link

@@ -17,7 +17,7 @@ enum class Purpose : uint8_t {
   kGatewayData,
   kTransfer,
   kAdmin,
-  kLane,  // One more connection for the data link between the same two nodes.
+  kStrand,  // One more connection for the data link between the same two nodes.
   kJob,
 };
 

@@ -69,7 +69,7 @@ void Link::drop(const std::string& reason) {
   if (connection_) connection_->drop(reason);
 }
 
-Bytes& Link::begin_message() {
+FrameWriter& Link::begin_message() {
   return connection_->begin_message();
 }
 

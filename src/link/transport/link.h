@@ -53,8 +53,8 @@ class Hub {
 // Any may be empty. They run inside EventLoop::wait() or Hub::flush(), never inside a call on the
 // link, and may destroy any link, their own included.
 struct Handlers {
-  // The bytes last until it returns. If it throws DecodeError, the link goes down.
-  std::function<void(ByteView message)> message;
+  // If it throws DecodeError, the link goes down.
+  std::function<void(const Message& message)> message;
   // Each time a Dialer gets through. An accepted Link is up from the start.
   std::function<void()> up;
   // Once for each time the link was up.
@@ -77,18 +77,18 @@ class Link {
   std::string failure() const;
 
   // These drop the message unless the link is up. Parts are encoded one after another, and `rest`
-  // follows them as it is.
-  template <class... Parts>
-  void send_bytes(ByteView rest, const Parts&... parts) {
-    if (!up()) return;
-    Bytes& message = begin_message();
-    Writer{message}(parts...);
-    append(message, rest);
-    end_message();
-  }
+  // follows them as it is. Large SharedBytes and Pieces among them are sent from where they lie.
   template <class... Parts>
   void send(const Parts&... parts) {
-    send_bytes({}, parts...);
+    write({}, {}, parts...);
+  }
+  template <class... Parts>
+  void send_bytes(ByteView rest, const Parts&... parts) {
+    write(rest, {}, parts...);
+  }
+  template <class... Parts>
+  void send_draft(const Draft& rest, const Parts&... parts) {
+    write(rest.bytes, rest.attachments, parts...);
   }
 
   // Not yet taken by the kernel, which itself takes little more than it can send at once.
@@ -106,7 +106,13 @@ class Link {
   std::shared_ptr<Connection> connection_;
 
  private:
-  Bytes& begin_message();
+  template <class... Parts>
+  void write(ByteView rest, std::span<const Pieces> attachments, const Parts&... parts) {
+    if (!up()) return;
+    begin_message().write(rest, attachments, parts...);
+    end_message();
+  }
+  FrameWriter& begin_message();
   void end_message();
 };
 

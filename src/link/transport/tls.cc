@@ -140,17 +140,17 @@ void Tls::throw_unless_starved(int result) {
                  reason != nullptr ? reason : "no reason given");
 }
 
-void Tls::decrypt(ByteView wire, FrameReader& into) {
+void Tls::decrypt(ByteView wire, Bytes& into) {
   input_ = wire;
   ERR_clear_error();
   if (!established_) shake_hands();
   // With room for a whole record, OpenSSL keeps no plaintext back.
   while (!input_.empty()) {
-    const MutableBytes room = into.room(SSL3_RT_MAX_PLAIN_LENGTH);
+    std::array<uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> room;
     size_t count = 0;
     const int result = SSL_read_ex(ssl_.get(), room.data(), room.size(), &count);
     if (result != 1) throw_unless_starved(result);
-    into.filled(count);
+    append(into, {room.data(), count});
   }
 }
 

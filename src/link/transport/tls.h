@@ -37,7 +37,7 @@ class Tls {
   ~Tls();
 
   // Takes all of `wire`. After a TlsError, output() may hold an alert for the peer.
-  void decrypt(ByteView wire, FrameReader& into);
+  void decrypt(ByteView wire, Bytes& into);
   // Fails only if the session has.
   [[nodiscard]] bool encrypt(ByteView plain);
   // For the peer. The caller erases what it has sent.

@@ -27,12 +27,15 @@ std::unique_lock<std::mutex> Wire::lock_tls() {
   return lock;
 }
 
-void Wire::decrypt(ByteView received, FrameReader& into) {
+void Wire::decrypt(ByteView received, Bytes& into) {
   const std::unique_lock lock = lock_tls();
   tls_->decrypt(received, into);
 }
 
-void Wire::queue(Bytes& plain) {
+void Wire::queue(Pieces& frames) {
+  Bytes& plain = flat_;
+  frames.for_each([&](ByteView piece) { append(plain, piece); });
+  frames.clear();
   if (plain.empty()) return;
   queued_bytes_ += plain.size();
   const std::lock_guard lock(queue_mutex_);
@@ -84,7 +87,7 @@ bool Wire::encrypt_next() {
     const std::lock_guard lock(queue_mutex_);
     plain_.clear();
     plain_taken_ = 0;
-    if (plain_.capacity() > frame::kKeptCapacity) plain_ = Bytes();
+    if (plain_.capacity() > 4 * kMiB) plain_ = Bytes();
     if (!queue_.empty()) {
       if (spares_.size() < kMostSpares) spares_.push_back(std::move(plain_));
       plain_ = std::move(queue_.front());

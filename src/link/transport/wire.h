@@ -23,10 +23,10 @@ class Wire : public std::enable_shared_from_this<Wire> {
   void secure(Tls::Role role, Keys keys) { tls_.emplace(role, std::move(keys)); }
   bool established() const { return tls_->established(); }
   const Key& key() const { return tls_->key(); }
-  void decrypt(ByteView received, FrameReader& into);
+  void decrypt(ByteView received, Bytes& into);
 
   // Takes the bytes, and leaves an empty buffer in their place.
-  void queue(Bytes& plain);
+  void queue(Pieces& frames);
   size_t queued_bytes() const { return queued_bytes_; }
 
   enum class Outcome {
@@ -54,6 +54,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
 
   std::mutex queue_mutex_;
   std::deque<Bytes> queue_;
+  Bytes flat_;
   std::vector<Bytes> spares_;
   bool with_writer_ = false;
   bool writer_was_blocked_ = false;

@@ -14,8 +14,8 @@ void GatewayLinks::configure(const std::vector<GatewaySetting>& gateways) {
 link::Handlers GatewayLinks::handlers(Route route, std::function<void()> down) {
   return {
       .message =
-          [route, this](ByteView message) {
-            core_.gateway_said(route, decode<link::ToReplica>(message), Clock::now());
+          [route, this](const link::Message& message) {
+            core_.gateway_said(route, message.as<link::ToReplica>(), Clock::now());
           },
       .down = [down = std::move(down)](const std::string&) { down(); },
   };
@@ -35,7 +35,7 @@ bool GatewayLinks::accept(Route route, link::Purpose purpose, link::Link link) {
     link.set_handlers(handlers(route, [route, this] { core_.gateway_control_lost(route); }));
     links.control = std::move(link);
     core_.gateway_control_lost(route);
-  } else if (purpose == link::Purpose::kGatewayData || purpose == link::Purpose::kLane) {
+  } else if (purpose == link::Purpose::kGatewayData || purpose == link::Purpose::kStrand) {
     links.data->accept(purpose, std::move(link));
   } else {
     return false;

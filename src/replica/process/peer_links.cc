@@ -21,9 +21,9 @@ PeerLinks::PeerLinks(link::Hub& hub, Core& core) : hub_(hub), core_(core) {
 link::Handlers PeerLinks::handlers(Slot peer, Channel channel) {
   return {
       .message =
-          [=, this](ByteView message) {
+          [=, this](const link::Message& message) {
             if (channel == Channel::kData) intake_ += message.size();
-            core_.peer_said(peer, decode<PeerMessage>(message), Clock::now());
+            core_.peer_said(peer, message.as<PeerMessage>(), Clock::now());
           },
       .up = [=, this] { core_.peer_link_changed(peer, channel, true, Clock::now()); },
       .down =
@@ -62,7 +62,7 @@ bool PeerLinks::accept(Slot peer, Purpose purpose, link::Link link) {
     link.set_handlers(handlers(peer, Channel::kControl));
     replace_control(peer, std::move(link));
     core_.peer_link_changed(peer, Channel::kControl, true, Clock::now());
-  } else if (purpose == Purpose::kPeerData || purpose == Purpose::kLane) {
+  } else if (purpose == Purpose::kPeerData || purpose == Purpose::kStrand) {
     peers_.at(peer).data->accept(purpose, std::move(link));
   } else {
     return false;

@@ -1,4 +1,4 @@
-/* Digests across failover (src/replica/output_gate.cc, reporter.cc and claims.h).
+/* Digests across failover (src/replica/commit/output_gate.cc, reporter.cc and claims.h).
  *
  * Claim: however the copies of the server differ, clients are never shown two histories.
  *

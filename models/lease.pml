@@ -1,5 +1,5 @@
 /* The gateway's lease and a new primary's fence (src/gateway/core.cc,
- * src/replica/gateway_roster.cc).
+ * src/replica/group/gateway_roster.cc).
  *
  * Claim: once the new primary has begun to transmit, through any gateway, this gateway passes
  * nothing more from the old one.

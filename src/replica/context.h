@@ -2,10 +2,10 @@
 #pragma once
 
 #include "log/protocol/node.h"
-#include "replica/environment.h"
-#include "replica/gateway_roster.h"
-#include "replica/keeper.h"
-#include "replica/peers.h"
+#include "replica/group/environment.h"
+#include "replica/group/gateway_roster.h"
+#include "replica/server/keeper.h"
+#include "replica/group/peers.h"
 
 namespace understudy::replica {
 

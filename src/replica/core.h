@@ -7,7 +7,7 @@
 
 #include "replica/coroner.h"
 #include "replica/primary.h"
-#include "replica/reporter.h"
+#include "replica/commit/reporter.h"
 #include "replica/status.h"
 #include "replica/succession.h"
 

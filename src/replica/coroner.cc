@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "replica/output_gate.h"
+#include "replica/commit/output_gate.h"
 
 namespace understudy::replica {
 namespace {

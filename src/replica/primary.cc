@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "replica/intake.h"
+#include "replica/policy/intake.h"
 
 namespace understudy::replica {
 namespace {

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "replica/gateway_traffic.h"
-#include "replica/headroom.h"
-#include "replica/output_gate.h"
+#include "replica/policy/headroom.h"
+#include "replica/commit/output_gate.h"
 #include "replica/supervisor.h"
 
 namespace understudy::replica {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "replica/context.h"
-#include "replica/delay_meter.h"
+#include "replica/policy/delay_meter.h"
 
 namespace understudy::replica {
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/process.h"
-#include "replica/keeper.h"
+#include "replica/server/keeper.h"
 #include "tcp/stack.h"
 
 namespace understudy::replica {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "replica/context.h"
-#include "replica/rationing.h"
+#include "replica/policy/rationing.h"
 #include "replica/volume_watch.h"
 
 namespace understudy::replica {

@@ -9,7 +9,7 @@
 #include "base/codec.h"
 #include "base/temporary_folder.h"
 #include "log/disk/store.h"
-#include "replica/messages.h"
+#include "replica/group/messages.h"
 #include "volume/transfer.h"
 #include "volume/volume.h"
 

@@ -1,4 +1,4 @@
-#include "replica/checkpoint_schedule.h"
+#include "replica/policy/checkpoint_schedule.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "replica/delay_meter.h"
+#include "replica/policy/delay_meter.h"
 
 #include <gtest/gtest.h>
 

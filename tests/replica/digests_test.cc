@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "replica/agreement.h"
+#include "replica/commit/agreement.h"
 
 namespace understudy::replica {
 namespace {

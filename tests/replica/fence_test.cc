@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "replica/gateway_roster.h"
+#include "replica/group/gateway_roster.h"
 
 namespace understudy::replica {
 namespace {

@@ -1,9 +1,9 @@
 // What a replica does when its server has more input than it can handle.
 #include <gtest/gtest.h>
 
-#include "replica/backlog_limit.h"
-#include "replica/headroom.h"
-#include "replica/intake.h"
+#include "replica/policy/backlog_limit.h"
+#include "replica/policy/headroom.h"
+#include "replica/policy/intake.h"
 #include "runtime/channel/duty.h"
 
 namespace understudy::replica {

@@ -1,7 +1,7 @@
 // The runtime process as a replica's core sees it, around a ModelServer.
 #pragma once
 
-#include "replica/messages.h"
+#include "replica/group/messages.h"
 #include "tests/simulation/model_server.h"
 #include "tests/simulation/world/machine.h"
 

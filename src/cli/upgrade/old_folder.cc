@@ -9,7 +9,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "log/disk/store.h"
-#include "replica/messages.h"
+#include "replica/group/messages.h"
 #include "replica/process/state_folder.h"
 #include "replica/process/state_version.h"
 #include "volume/files_only.h"

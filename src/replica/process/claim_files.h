@@ -5,7 +5,7 @@
 
 #include "base/files.h"
 #include "log/disk/frame.h"
-#include "replica/messages.h"
+#include "replica/group/messages.h"
 
 namespace understudy::replica {
 

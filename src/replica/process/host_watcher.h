@@ -4,7 +4,7 @@
 #include <functional>
 #include <thread>
 
-#include "replica/host_room.h"
+#include "replica/group/host_room.h"
 
 namespace understudy::replica {
 

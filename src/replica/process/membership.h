@@ -7,7 +7,7 @@
 #include "config/config.h"
 #include "link/transport/hello.h"
 #include "link/transport/keys.h"
-#include "replica/environment.h"
+#include "replica/group/environment.h"
 #include "runtime/driver/host_fetch.h"
 
 namespace understudy::replica {

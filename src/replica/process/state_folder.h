@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/files.h"
-#include "replica/messages.h"
+#include "replica/group/messages.h"
 
 namespace understudy::replica {
 

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "log/requests.h"
-#include "replica/messages.h"
+#include "replica/group/messages.h"
 #include "tests/simulation/world/machine.h"
 
 namespace understudy::simulation {

@@ -1,4 +1,4 @@
-#include "replica/log_survey.h"
+#include "replica/group/log_survey.h"
 
 #include <algorithm>
 

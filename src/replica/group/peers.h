@@ -5,7 +5,7 @@
 #include <array>
 #include <optional>
 
-#include "replica/messages.h"
+#include "replica/group/messages.h"
 
 namespace understudy::replica {
 

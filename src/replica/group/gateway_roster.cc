@@ -1,4 +1,4 @@
-#include "replica/gateway_roster.h"
+#include "replica/group/gateway_roster.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "replica/digest_book.h"
+#include "replica/commit/digest_book.h"
 
 #include "base/error.h"
 

@@ -7,7 +7,7 @@
 
 #include <optional>
 
-#include "replica/host_room.h"
+#include "replica/group/host_room.h"
 #include "runtime/channel/entry.h"
 
 namespace understudy::replica {

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "replica/lag_meter.h"
+#include "replica/policy/lag_meter.h"
 
 namespace understudy::replica {
 

@@ -1,4 +1,4 @@
-#include "replica/deaths.h"
+#include "replica/server/deaths.h"
 
 namespace understudy::replica {
 namespace {

@@ -5,9 +5,9 @@
 #include <deque>
 #include <map>
 
-#include "replica/backlog_limit.h"
-#include "replica/digest_book.h"
-#include "replica/environment.h"
+#include "replica/policy/backlog_limit.h"
+#include "replica/commit/digest_book.h"
+#include "replica/group/environment.h"
 #include "tcp/stack.h"
 
 namespace understudy::replica {

@@ -1,4 +1,4 @@
-#include "replica/execution.h"
+#include "replica/server/execution.h"
 
 #include "base/overloaded.h"
 

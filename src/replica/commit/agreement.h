@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "replica/digest_book.h"
+#include "replica/commit/digest_book.h"
 
 namespace understudy::replica {
 

@@ -4,8 +4,8 @@
 #include <deque>
 #include <optional>
 
-#include "replica/backoff.h"
-#include "replica/messages.h"
+#include "replica/policy/backoff.h"
+#include "replica/group/messages.h"
 
 namespace understudy::replica {
 

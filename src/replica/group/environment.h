@@ -10,7 +10,7 @@
 #include "base/error.h"
 #include "link/gateway/protocol.h"
 #include "log/requests.h"
-#include "replica/messages.h"
+#include "replica/group/messages.h"
 #include "runtime/channel/job_protocol.h"
 #include "runtime/channel/protocol.h"
 

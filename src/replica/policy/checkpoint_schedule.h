@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "replica/messages.h"
+#include "replica/group/messages.h"
 #include "runtime/channel/protocol.h"
 
 namespace understudy::replica {

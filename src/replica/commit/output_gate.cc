@@ -1,4 +1,4 @@
-#include "replica/output_gate.h"
+#include "replica/commit/output_gate.h"
 
 #include <algorithm>
 

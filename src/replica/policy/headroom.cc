@@ -1,8 +1,8 @@
-#include "replica/headroom.h"
+#include "replica/policy/headroom.h"
 
 #include <algorithm>
 
-#include "replica/lag_meter.h"
+#include "replica/policy/lag_meter.h"
 
 namespace understudy::replica {
 namespace {

@@ -1,4 +1,4 @@
-#include "replica/keeper.h"
+#include "replica/server/keeper.h"
 
 #include <algorithm>
 

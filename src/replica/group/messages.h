@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "log/protocol/message.h"
-#include "replica/claims.h"
-#include "replica/gateway_roster.h"
-#include "replica/group_clock.h"
-#include "replica/host_room.h"
+#include "replica/commit/claims.h"
+#include "replica/group/gateway_roster.h"
+#include "replica/group/group_clock.h"
+#include "replica/group/host_room.h"
 #include "runtime/channel/entry.h"
 
 namespace understudy::replica {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "log/entry.h"
-#include "replica/messages.h"
+#include "replica/group/messages.h"
 
 namespace understudy::replica {
 

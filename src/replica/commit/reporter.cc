@@ -1,4 +1,4 @@
-#include "replica/reporter.h"
+#include "replica/commit/reporter.h"
 
 #include <algorithm>
 

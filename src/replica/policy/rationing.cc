@@ -1,4 +1,4 @@
-#include "replica/rationing.h"
+#include "replica/policy/rationing.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "replica/agreement.h"
+#include "replica/commit/agreement.h"
 
 namespace understudy::replica {
 

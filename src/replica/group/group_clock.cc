@@ -1,4 +1,4 @@
-#include "replica/group_clock.h"
+#include "replica/group/group_clock.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "replica/host_room.h"
+#include "replica/group/host_room.h"
 
 #include <fmt/format.h>
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "replica/agreement.h"
+#include "replica/commit/agreement.h"
 #include "replica/context.h"
 
 namespace understudy::replica {

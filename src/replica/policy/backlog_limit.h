@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "replica/lag_meter.h"
+#include "replica/policy/lag_meter.h"
 
 namespace understudy::replica {
 

@@ -6,14 +6,14 @@
 #include <memory>
 
 #include "log/protocol/node.h"
-#include "replica/backoff.h"
-#include "replica/checkpoint_schedule.h"
-#include "replica/claims.h"
-#include "replica/deaths.h"
-#include "replica/execution.h"
-#include "replica/lag_meter.h"
-#include "replica/log_survey.h"
-#include "replica/peers.h"
+#include "replica/policy/backoff.h"
+#include "replica/policy/checkpoint_schedule.h"
+#include "replica/commit/claims.h"
+#include "replica/server/deaths.h"
+#include "replica/server/execution.h"
+#include "replica/policy/lag_meter.h"
+#include "replica/group/log_survey.h"
+#include "replica/group/peers.h"
 
 namespace understudy::replica {
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+from pathlib import Path
 
 from .lab import Json, Lab, wait_for
 
@@ -10,6 +11,12 @@ from .lab import Json, Lab, wait_for
 def replica(lab: Lab, name: str) -> Json:
     """Its part of `status --json`."""
     return dict({each["name"]: each for each in lab.group()["replicas"]}[name])
+
+
+def holding(state: Path, text: bytes) -> list[tuple[Path, int]]:
+    """Where the log has this, each as a file and an offset."""
+    return [(path, path.read_bytes().index(text)) for path in state.glob("log/*/*.segment")
+            if text in path.read_bytes()]
 
 
 def copies_made_by(lab: Lab, name: str) -> list[tuple[int, int]]:

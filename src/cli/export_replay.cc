@@ -3,10 +3,10 @@
 #include "base/codec.h"
 #include "base/report.h"
 #include "log/disk/store.h"
-#include "replica/coroner.h"
 #include "replica/commit/digest_book.h"
+#include "replica/commit/reporter.h"
+#include "replica/coroner.h"
 #include "replica/group/messages.h"
-#include "replica/process/claim_files.h"
 #include "replica/process/state_version.h"
 #include "runtime/channel/entry.h"
 #include "runtime/driver/runner.h"
@@ -31,17 +31,17 @@ class LogTail {
     const bool continues = found.base == checkpoint.base ||
                            std::count(found.entries.begin(), found.entries.end(), checkpoint.base);
     if (continues) last_ = found.base.position.index + found.entries.size();
-    entries_ = std::move(found.entries);
+    claims_ = replica::stored_claims(found);
+    std::erase_if(claims_, [&](replica::Claim claim) {
+      const Position entry{claim.epoch, claim.digest.index};
+      return std::ranges::count(found.entries, entry, &log::Base::position) == 0;
+    });
   }
 
   Index first() const { return first_; }
   Index last() const { return last_; }
-  // An entry from a later epoch has replaced the one that the claim was about.
-  bool is_subject_to(replica::Claim claim) const {
-    return std::ranges::any_of(entries_, [&](const log::Base& entry) {
-      return entry.position.index == claim.digest.index && entry.position.epoch <= claim.epoch;
-    });
-  }
+  // Those that are about entries which the log still has.
+  const std::vector<replica::Claim>& claims() const { return claims_; }
 
   void for_each_batch(const std::function<void(const std::vector<log::Entry>&)>& visit) {
     for (Index index = first_; index <= last_;) {
@@ -64,7 +64,7 @@ class LogTail {
 
   EventLoop loop_;
   log::Store store_;
-  std::vector<log::Base> entries_;
+  std::vector<replica::Claim> claims_;
   Index first_;
   Index last_ = first_ - 1;
 };
@@ -81,15 +81,13 @@ replica::LogSurvey survey_of(LogTail& tail, const replica::CheckpointNote& check
 // The log's entries, run on a copy of the checkpoint until they make a new one.
 class Replay {
  public:
-  Replay(LogTail& tail, const replica::CheckpointNote& checkpoint,
-         std::vector<replica::Claim> claims, Path state)
+  Replay(LogTail& tail, const replica::CheckpointNote& checkpoint, Path state)
       : tail_(tail),
         survey_(survey_of(tail, checkpoint)),
-        claims_(std::move(claims)),
+        claims_(tail.claims()),
         state_(std::move(state)) {
-    std::erase_if(claims_, [this](replica::Claim claim) {
-      return !tail_.is_subject_to(claim) || is_rewritten(claim.digest.index);
-    });
+    std::erase_if(claims_,
+                  [this](replica::Claim claim) { return is_rewritten(claim.digest.index); });
   }
 
   // If the runtime keeps dying, it kills the server as the group would have.
@@ -192,9 +190,7 @@ Index replay_log(const Path& state, const Path& scratch) {
   std::filesystem::copy(state / "log", scratch / "log", std::filesystem::copy_options::recursive);
   try {
     LogTail tail(scratch / "log", note);
-    replica::StoredClaims stored = replica::ClaimFiles::peek(state);
-    if (stored.group != note.group) stored = {};
-    if (tail.last() > note.base.position.index) Replay(tail, note, stored.claims, scratch).run();
+    if (tail.last() > note.base.position.index) Replay(tail, note, scratch).run();
     return tail.last();
   } catch (const Error& error) {
     throw Error(

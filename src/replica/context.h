@@ -4,8 +4,8 @@
 #include "log/protocol/node.h"
 #include "replica/group/environment.h"
 #include "replica/group/gateway_roster.h"
-#include "replica/server/keeper.h"
 #include "replica/group/peers.h"
+#include "replica/server/keeper.h"
 
 namespace understudy::replica {
 

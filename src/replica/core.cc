@@ -35,7 +35,7 @@ Core::Core(Settings settings, Environment& environment, const log::Recovered& re
       keeper_(settings_, environment, node_, peers_,
               if_of_group(std::move(checkpoint), recovered.promise.group),
               [this] { end_primary(); }),
-      reporter_(context()),
+      reporter_(node_, keeper_.claims()),
       succession_(context()),
       coroner_(context()),
       next_hand_over_(now),
@@ -43,9 +43,7 @@ Core::Core(Settings settings, Environment& environment, const log::Recovered& re
       next_condition_(now),
       last_traffic_(now) {
   gateways_.configure(settings_.gateways, now);
-  if (const StoredClaims stored = environment_.stored_claims(); stored.group == node_.group()) {
-    for (const Claim claim : stored.claims) keeper_.claims().add(claim);
-  }
+  for (const Claim claim : stored_claims(recovered)) keeper_.claims().add(claim);
   if (!recovered.damage.empty()) environment_.report(Severity::kError, recovered.damage);
 }
 
@@ -111,9 +109,9 @@ size_t Core::gateway_number(Route route) const {
 }
 
 void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant now) {
+  if (primary_) primary_->gate().agreement().forget(peer);
+  if (peer == node_.leader()) reporter_.report_again();
   if (channel == log::Channel::kControl) {
-    if (primary_) primary_->gate().agreement().forget(peer);
-    if (peer == node_.leader()) reporter_.report_again();
     if (!node_.leader() || peer == node_.leader()) in_touch_ = false;
     peers_.lost(peer);
     // Ahead of the log's messages, so that a peer that restarted learns of released output before
@@ -128,11 +126,7 @@ void Core::peer_said(Slot peer, const PeerMessage& message, Instant now) {
   std::visit(Overloaded{
                  [&](const log::Message& said) { node_.receive(peer, said, now); },
                  [&](const Condition& said) { hear(peer, said, now); },
-                 [&](const Digests& said) {
-                   peers_.heard_lag(peer, said.lag);
-                   if (!primary_ || said.epoch != primary_->epoch()) return;
-                   primary_->gate().agreement().add(peer, said.first, said.digests);
-                 },
+                 [&](const Digests& said) { hear(peer, said); },
              },
              message);
 }
@@ -151,6 +145,19 @@ void Core::hear(Slot peer, const Condition& condition, Instant now) {
   commit_heard_ = condition.committed;
   keeper_.heard_of_commit(condition.committed, !std::exchange(in_touch_, true), now);
   if (predecessor_) predecessor_->handed_over = condition.standing.handing_over;
+}
+
+// A report must not outlive the process that made it, whose disk may be gone.
+void Core::hear(Slot peer, const Digests& report) {
+  peers_.heard_lag(peer, report.lag);
+  if (!primary_ || report.epoch != primary_->epoch() || !node_.is_current(peer, report.from))
+    return;
+  primary_->gate().agreement().add(peer, report.first, report.digests);
+}
+
+void Core::disk_finished(const log::DiskResult& result) {
+  node_.disk_finished(result);
+  reporter_.disk_finished();
 }
 
 void Core::gateway_control_lost(Route route) {
@@ -232,7 +239,6 @@ void Core::turn(Instant now) {
   keeper_.turn(now);
   coroner_.turn(serving(), now);
   follow_role(now);
-  reporter_.turn(now);
   if (primary_) run_primary(now);
   if (now >= next_review_ || standing() != announced_standing_) review(now);
   node_.tick(now);
@@ -240,6 +246,16 @@ void Core::turn(Instant now) {
   for (log::Outgoing& outgoing : node_.take_messages()) {
     environment_.send_to_peer(outgoing.to, outgoing.channel, std::move(outgoing.message));
   }
+  store_and_report(now);
+}
+
+void Core::store_and_report(Instant now) {
+  reporter_.turn(keeper_.sound() ? &keeper_.execution()->effects() : nullptr);
+  if (std::optional<Digests> report = reporter_.take_report()) {
+    report->lag = keeper_.lag(now);
+    environment_.send_to_peer(*node_.leader(), log::Channel::kData, *std::move(report));
+  }
+  if (node_.has_records_to_write() || reporter_.wants_write()) reporter_.add_note();
   for (log::DiskRequest& request : node_.take_disk_requests()) {
     environment_.ask_disk(std::move(request));
   }
@@ -266,7 +282,7 @@ void Core::end_primary() {
                         fmt::format("no longer the primary, after epoch {}", primary_->epoch()));
   }
   primary_.reset();
-  keeper_.execution()->stop_holding(now_);
+  keeper_.execution()->effects().stop_holding(now_);
 }
 
 void Core::run_primary(Instant now) {

@@ -5,9 +5,9 @@
 #include <deque>
 #include <memory>
 
+#include "replica/commit/reporter.h"
 #include "replica/coroner.h"
 #include "replica/primary.h"
-#include "replica/commit/reporter.h"
 #include "replica/status.h"
 #include "replica/succession.h"
 
@@ -40,8 +40,7 @@ class Core {
   void gateway_said(Route route, const link::ToReplica& message, Instant now);
 
   // Results of what was asked of the Environment.
-  void disk_finished(const log::DiskResult& result) { node_.disk_finished(result); }
-  void claims_stored() { reporter_.write_finished(); }
+  void disk_finished(const log::DiskResult& result);
   void runtime_said(const runtime::Outcome& outcome, Instant now);
   void host_answered(runtime::HostAnswer answer);
   void transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now);
@@ -114,7 +113,9 @@ class Core {
   size_t gateway_number(Route route) const;
 
   void hear(Slot peer, const Condition& condition, Instant now);
+  void hear(Slot peer, const Digests& report);
   void hear(Route route, GatewayRoster::Gateway& gateway, const link::Report& report, Instant now);
+  void store_and_report(Instant now);
   void follow_role(Instant now);
   void end_primary();
   void run_primary(Instant now);

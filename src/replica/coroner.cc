@@ -94,7 +94,9 @@ std::vector<DigestAt> Coroner::find_unlogged_output() const {
   const log::Node& node = context_.node;
   std::vector<Claim> claims = decode<VoteNote>(node.vote_note()).claims;
   std::ranges::copy(context_.keeper.claims().all(), std::back_inserter(claims));
-  std::erase_if(claims, [&](Claim claim) { return !may_have_released(context_, claim); });
+  std::erase_if(claims, [&](Claim claim) {
+    return !may_have_released(node, context_.gateways, context_.keeper.survey(), claim);
+  });
   std::vector<DigestAt> digests{context_.keeper.claims().last_released().digest};
   for (const Claim claim : claims) digests.push_back(claim.digest);
   for (const auto& [route, gateway] : context_.gateways.all()) {

@@ -58,19 +58,19 @@ Bytes* GatewayTraffic::outlet(Route route, Instant now) {
   return nullptr;
 }
 
-void GatewayTraffic::settle(Lane& lane, Index delivered, Instant now) {
+void GatewayTraffic::settle(Lane& lane, Index committed, Instant now) {
   if (lane.received != lane.proposed && stack_.pending_event_bytes() == 0) {
     lane.unsettled.push_back({lane.received, context_.node.last().index});
     lane.proposed = lane.received;
   }
-  while (!lane.unsettled.empty() && lane.unsettled.front().index <= delivered) {
+  while (!lane.unsettled.empty() && lane.unsettled.front().index <= committed) {
     lane.settled = lane.unsettled.front().serial;
     lane.due = std::min(lane.due, now + kSettleDelay);
     lane.unsettled.pop_front();
   }
 }
 
-void GatewayTraffic::turn(DigestAt released, Index delivered, Instant now) {
+void GatewayTraffic::turn(DigestAt released, Index committed, Instant now) {
   const bool full = stack_.pending_event_bytes() >= kMostPendingEvents;
   if (std::exchange(intake_paused_, full) != full) context_.environment.pause_intake(full);
 
@@ -80,12 +80,12 @@ void GatewayTraffic::turn(DigestAt released, Index delivered, Instant now) {
   backed_up_since_ = lacked_room_ ? std::min(backed_up_since_, now) : kNever;
   const log::Node& node = context_.node;
   for (auto& [route, lane] : lanes_) {
-    settle(lane, delivered, now);
+    settle(lane, committed, now);
     if (lane.packets.empty() && now < lane.due) continue;
     context_.environment.send_outbound(route, {.epoch = node.epoch(),
                                                .stamp = {node.commit(), released},
                                                .settled = lane.settled,
-                                               .log_bytes = node.base_at(delivered).bytes,
+                                               .log_bytes = node.base_at(committed).bytes,
                                                .packets = lane.packets});
     lane.packets.clear();
     lane.due = kNever;

@@ -23,7 +23,7 @@ class GatewayTraffic {
   void owe_stamp(Route route) { lanes_[route].due = Instant::min(); }
 
   // Call after proposing.
-  void turn(DigestAt released, Index delivered, Instant now);
+  void turn(DigestAt released, Index committed, Instant now);
   Instant deadline() const;
   // Since when output has been waiting for room on a gateway's link, if it is.
   Instant backed_up_since() const { return backed_up_since_; }
@@ -45,7 +45,7 @@ class GatewayTraffic {
 
   void note_stalls(Instant now);
   Bytes* outlet(Route route, Instant now);
-  void settle(Lane& lane, Index delivered, Instant now);
+  void settle(Lane& lane, Index committed, Instant now);
 
   Context context_;
   tcp::Stack& stack_;

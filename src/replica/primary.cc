@@ -23,12 +23,11 @@ Primary::Primary(const Context& context, Execution& execution, const VoteNote& o
       execution_(execution),
       epoch_(context.node.epoch()),
       inherited_(context.node.last().index),
-      gate_(context, execution, own, now),
+      gate_(context.node, context.gateways, context.peers, context.keeper.survey(),
+            execution.effects(), own, now),
       supervisor_(context, execution, now),
       clock_(now),
-      last_proposal_(now - kGathering) {
-  execution_.hold_output();
-}
+      last_proposal_(now - kGathering) {}
 
 Primary::~Primary() {
   context_.environment.set_work_per_rest(0);
@@ -41,11 +40,11 @@ void Primary::turn(Index stored, Instant now) {
     ran_all_at_ = now;
   }
   make_headroom(now);
-  gate_.turn(stored, now);
+  release_output(stored, now);
   tcp::Stack& stack = execution_.stack();
   if (!context_.keeper.sound()) {
     traffic_.reset();
-  } else if (!traffic_ && gate_.open() && execution_.delivered() >= inherited_) {
+  } else if (!traffic_ && gate_.open()) {
     traffic_.emplace(context_, stack, now);
   }
   supervisor_.turn(serving() && !gate_.exit_is_unconfirmed(), now);
@@ -53,9 +52,20 @@ void Primary::turn(Index stored, Instant now) {
   if (may_propose() && now >= wanted_at(now) && now >= allowed_at(now)) {
     propose(traffic_ ? stack.take_events() : Bytes{}, now);
   }
-  if (traffic_) traffic_->turn(gate_.released(), execution_.delivered(), now);
+  if (traffic_) traffic_->turn(gate_.released(), execution_.effects().committed(), now);
   context_.node.set_strained(traffic_ && (traffic_->backed_up_since() < now - kStrain ||
                                           context_.keeper.lag(now) > kStrain));
+}
+
+void Primary::release_output(Index stored, Instant now) {
+  Keeper& keeper = context_.keeper;
+  OutputGate::Copy copy{.sound = keeper.sound(), .lag = keeper.lag(now), .stored = stored};
+  if (execution_.has_exited()) {
+    copy.exited = execution_.exited_at();
+    copy.exit_is_explained = keeper.exit_is_explained();
+  }
+  if (const std::optional<Index> differs = gate_.turn(copy, now)) keeper.outvoted(*differs);
+  while (const auto reply = gate_.take_job_reply()) context_.environment.send_to_caller(*reply);
 }
 
 void Primary::make_headroom(Instant now) {
@@ -136,7 +146,8 @@ Index Primary::propose(const Bytes& events, Instant now) {
 }
 
 bool Primary::can_overrule() const {
-  return may_propose() && execution_.executed() == context_.node.last().index;
+  const Index last = context_.node.last().index;
+  return may_propose() && execution_.executed() == last && execution_.effects().committed() == last;
 }
 
 void Primary::overrule(Instant now) {

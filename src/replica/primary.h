@@ -4,9 +4,9 @@
 
 #include <optional>
 
+#include "replica/commit/output_gate.h"
 #include "replica/gateway_traffic.h"
 #include "replica/policy/headroom.h"
-#include "replica/commit/output_gate.h"
 #include "replica/supervisor.h"
 
 namespace understudy::replica {
@@ -39,6 +39,7 @@ class Primary {
   Supervisor& supervisor() { return supervisor_; }
 
  private:
+  void release_output(Index stored, Instant now);
   void make_headroom(Instant now);
   bool may_propose() const;
   bool someone_lags(Instant now) const;

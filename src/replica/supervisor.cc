@@ -155,7 +155,7 @@ void Supervisor::kill_and_start(Instant now) {
 }
 
 void Supervisor::fetch_from_host() {
-  const auto& open = execution_.open_requests();
+  const auto& open = execution_.effects().open_requests();
   std::erase_if(fetched_, [&](uint64_t request) { return !open.contains(request); });
   // Counted apart, so that a dead name server does not hold up files.
   std::array<size_t, 2> counts{};

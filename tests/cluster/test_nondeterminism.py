@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.lab import wait_for
-from harness.recovery import replica
+from harness.recovery import holding, replica
 from misbehaving import misbehaving_server, needs_rdrand
 
 REPLY_SIZE = 8 * 32768
@@ -117,8 +117,8 @@ def test_an_export_must_match_stored_digests_not_yet_logged(start_lab, tmp_path,
     primary, backups = lab.primary(), lab.backups()
     state = lab.machine(backups[0]).state_folder
 
-    def claims():
-        return [file.read_bytes() for file in sorted(state.glob("claims.*"))]
+    def executed():
+        return replica(lab, backups[0])["executed"]
 
     # The primary logs requests and no digests, and cannot hand over.
     for name in backups:
@@ -126,9 +126,11 @@ def test_an_export_must_match_stored_digests_not_yet_logged(start_lab, tmp_path,
     for pid in lab.machine(primary).processes()[1:]:
         os.kill(pid, signal.SIGSTOP)
     for _ in range(4):
-        before = claims()
+        before = executed()
         drawer.connection.send(b"?")
-        wait_for(lambda: claims() != before, "a digest to be stored")
+        wait_for(lambda: executed() > before, "the request to be run")
+    drawer.connection.send(b"last")
+    wait_for(lambda: holding(state, b"last"), "their digests to be stored with a later entry")
     lab.crash(*backups, primary)
 
     done = lab.understudy("export", tmp_path / "out", "--state", state, check=False)

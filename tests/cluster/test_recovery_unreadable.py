@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
-from harness.recovery import copies_made_by, replica
+from harness.recovery import copies_made_by, holding, replica
 
 # Stands in for the disk. The sector fails until the file is replaced or the sector written.
 BAD_SECTOR = r"""
@@ -42,17 +42,9 @@ def bad_sector(tmp_path_factory):
     return library
 
 
-def holding(state, text):
-    """Where the log has this, each as a file and an offset."""
-    return [(path, path.read_bytes().index(text)) for path in state.glob("log/*/*.segment")
-            if text in path.read_bytes()]
-
-
 @pytest.mark.parametrize("name, offset, may_copy", [
     ("log/current/N.segment", None, True),
     ("log/current/label", 0, True),
-    ("claims.0", 0, False),
-    ("claims.1", 0, False),
     ("version", 0, False),
     ("volume/manifest", 0, False),
     ("volume/manifest", -1, False),
@@ -66,8 +58,7 @@ def test_an_unreadable_sector_is_mended(start_lab, data, tmp_path, bad_sector, n
     with lab.connect(7000) as connection:
         for number in range(3):
             evaluate(connection, f"open('note', 'w').write('written {number}')")
-        wait_for(lambda: (state / "volume/scrub").exists()
-                 and all((state / f"claims.{n}").stat().st_size for n in (0, 1)), "c's files")
+        wait_for((state / "volume/scrub").exists, "c's files")
         [last_request] = wait_for(lambda: holding(state, b"written 2"), "c to store it")
         lab.crash("c")
         path = state / name

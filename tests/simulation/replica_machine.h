@@ -50,10 +50,6 @@ class ReplicaMachine : public Machine, private replica::Environment {
   // The simulated clients send too little for it to matter.
   void pause_intake(bool) override {}
   void ask_disk(log::DiskRequest request) override;
-  replica::StoredClaims stored_claims() override { return disk.image.claims; }
-  void store_claims(const replica::StoredClaims& claims) override {
-    disk.store_claims(claims, [this] { core_->claims_stored(); });
-  }
   std::optional<replica::CheckpointNote> stored_checkpoint() override;
   void start_runtime(bool with_memory) override { runtime.start(with_memory); }
   void stop_runtime() override { runtime.stop(); }

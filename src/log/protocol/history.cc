@@ -104,6 +104,11 @@ void History::trim(Index through) {
   unsent_records_.emplace_back(Trim{base});
 }
 
+uint64_t History::write_note(Bytes note) {
+  unsent_records_.emplace_back(Note{std::move(note)});
+  return ++note_;
+}
+
 std::optional<Index> History::take_replaced() {
   return std::exchange(replaced_, std::nullopt);
 }
@@ -152,6 +157,7 @@ void History::finish(const Written& written) {
   while (!pending_writes_.empty() && pending_writes_.front().serial <= written.serial) {
     durable_ = std::max(durable_, pending_writes_.front().last);
     durable_promise_ = pending_writes_.front().promise;
+    durable_note_ = pending_writes_.front().note;
     pending_writes_.pop_front();
   }
 }
@@ -172,7 +178,7 @@ void History::finish(const ReadBack& read) {
 std::vector<DiskRequest> History::take_disk_requests(Instant now) {
   std::vector<DiskRequest> requests = std::exchange(unsent_reads_, {});
   if (!unsent_records_.empty()) {
-    pending_writes_.push_back({++serial_, last_index(), promise_, now});
+    pending_writes_.push_back({++serial_, last_index(), promise_, note_, now});
     requests.emplace_back(Write{serial_, std::exchange(unsent_records_, {})});
   }
   return requests;

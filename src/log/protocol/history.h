@@ -45,6 +45,8 @@ class History {
   void append(const Entry& entry);
   void reset(const Base& base);
   void trim(Index through);
+  uint64_t write_note(Bytes note);
+  uint64_t durable_note() const { return durable_note_; }
   // The lowest committed index that was replaced since the last call.
   std::optional<Index> take_replaced();
 
@@ -54,6 +56,7 @@ class History {
   void evict(Index unwanted);
 
   void disk_finished(const DiskResult& result);
+  bool has_records_to_write() const { return !unsent_records_.empty(); }
   std::vector<DiskRequest> take_disk_requests(Instant now);
   std::optional<Instant> oldest_unfinished_write() const;
 
@@ -67,6 +70,7 @@ class History {
     uint64_t serial = 0;
     Index last = 0;
     Promise promise;
+    uint64_t note = 0;
     Instant asked;
   };
 
@@ -91,6 +95,8 @@ class History {
   Index evicted_ = 0;  // Payloads up to here are only on the disk.
   std::optional<Index> replaced_;
 
+  uint64_t note_ = 0;
+  uint64_t durable_note_ = 0;
   uint64_t serial_ = 0;
   std::vector<Record> unsent_records_;
   std::vector<DiskRequest> unsent_reads_;

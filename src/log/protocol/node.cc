@@ -256,6 +256,18 @@ std::vector<DiskRequest> Node::take_disk_requests() {
   return state_->history.take_disk_requests(state_->now);
 }
 
+bool Node::has_records_to_write() const {
+  return state_->history.has_records_to_write();
+}
+
+uint64_t Node::write_note(Bytes note) {
+  return state_->history.write_note(std::move(note));
+}
+
+uint64_t Node::durable_note() const {
+  return state_->history.durable_note();
+}
+
 bool Node::can_propose() const {
   return state_->leader && state_->leader->can_propose();
 }
@@ -373,6 +385,14 @@ void Node::set_strained(bool strained) {
 
 void Node::set_idle(bool idle) {
   if (std::exchange(state_->idle, idle) != idle) state_->has_news = true;
+}
+
+Incarnation Node::incarnation() const {
+  return state_->options.incarnation;
+}
+
+bool Node::is_current(Slot peer, Incarnation incarnation) const {
+  return state_->peers[peer].connected && state_->peers[peer].incarnation == incarnation;
 }
 
 GroupId Node::group() const {

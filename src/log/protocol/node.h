@@ -54,6 +54,11 @@ class Node {
   Instant deadline() const;
   std::vector<Outgoing> take_messages();
   std::vector<DiskRequest> take_disk_requests();
+  bool has_records_to_write() const;
+
+  // Stores it after the entries so far, in place of the last. Returns its number, from 1.
+  uint64_t write_note(Bytes note);
+  uint64_t durable_note() const;
 
   // False on a follower, during a hand-over, and while too much is uncommitted or unwritten.
   bool can_propose() const;
@@ -103,6 +108,9 @@ class Node {
   // An idle leader beats slowly, and takes longer to be missed.
   void set_idle(bool idle);
 
+  Incarnation incarnation() const;
+  // Whether that is the process at the other end of the control link to the peer.
+  bool is_current(Slot peer, Incarnation incarnation) const;
   GroupId group() const;
   Epoch epoch() const;  // Tell the gateways whenever it changes, even while not counting.
   Role role() const;

@@ -6,25 +6,21 @@
 #include <utility>
 #include <vector>
 
-#include "base/position.h"
+#include "replica/group/messages.h"
 
 namespace understudy::replica {
 
-struct Claim {
-  Epoch epoch = 0;  // When it was made. If the entry is from a later epoch, it is another entry.
-  DigestAt digest;
-
-  bool operator==(const Claim&) const = default;
-};
-
 class Claims {
  public:
-  // A report covers earlier ones from the same life of the runtime, because digests run on.
-  void reported(Claim claim) { reported_ = claim; }
+  // A report covers earlier ones from the same life of the runtime, because digests run on. But an
+  // entry that is not committed may be lost, so each of those has a claim of its own.
+  void reported(std::vector<Claim> run) { reported_ = std::move(run); }
   // The next life may compute something else, so its reports must not replace this one's.
-  void end_life() { add(std::exchange(reported_, {})); }
+  void end_life() {
+    for (const Claim claim : std::exchange(reported_, {})) add(claim);
+  }
   // The present life's reports are known to have released nothing that the log does not cover.
-  void retract() { reported_ = {}; }
+  void retract() { reported_.clear(); }
 
   void released(Claim claim) {
     if (std::pair(claim.epoch, claim.digest.index) >
@@ -47,12 +43,13 @@ class Claims {
 
   std::vector<Claim> all() const {
     std::vector<Claim> claims = others_;
-    claims.insert(claims.end(), {reported_, released_});
+    claims.insert(claims.end(), reported_.begin(), reported_.end());
+    claims.push_back(released_);
     return claims;
   }
 
  private:
-  Claim reported_;
+  std::vector<Claim> reported_;
   Claim released_;
   std::vector<Claim> others_;
 };

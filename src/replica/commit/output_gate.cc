@@ -24,25 +24,28 @@ constexpr Duration kLongestUnlogged = 1500ms;
 // Only the gateways know, and their last reports are complete only for the epochs that they had
 // fenced off. Some claims are about entries that no client saw, and that the group has dropped,
 // replaced or made to run differently.
-bool may_have_released(const Context& context, Claim claim) {
-  const log::Node& node = context.node;
+bool may_have_released(const log::Node& node, const GatewayRoster& gateways,
+                       const LogSurvey& survey, Claim claim) {
   const Index index = claim.digest.index;
-  if (claim.epoch < node.epoch() && context.gateways.all_testify(node.epoch())) return false;
-  return index > context.keeper.checkpoint() && index <= node.last().index &&
-         node.base_at(index).position.epoch <= claim.epoch &&
-         !context.keeper.survey().is_rewritten(index);
+  if (claim.epoch < node.epoch() && gateways.all_testify(node.epoch())) return false;
+  return index > survey.checkpoint() && index <= node.last().index &&
+         node.base_at(index).position.epoch == claim.epoch && !survey.is_rewritten(index);
 }
 
-OutputGate::OutputGate(const Context& context, Execution& execution, const VoteNote& own,
-                       Instant now)
-    : context_(context),
-      execution_(execution),
-      must_confirm_(context.node.last().index),
+OutputGate::OutputGate(const log::Node& node, const GatewayRoster& gateways, const Peers& peers,
+                       const LogSurvey& survey, Effects& effects, const VoteNote& own, Instant now)
+    : node_(node),
+      gateways_(gateways),
+      peers_(peers),
+      survey_(survey),
+      effects_(effects),
+      must_confirm_(node.last().index),
       logged_at_(now) {
-  for (const VoteNote& note : {own, decode<VoteNote>(context.node.vote_note())}) {
+  for (const VoteNote& note : {own, decode<VoteNote>(node.vote_note())}) {
     fence_.add(note.leases, now);
     claims_.insert(claims_.end(), note.claims.begin(), note.claims.end());
   }
+  effects_.hold_output();
 }
 
 void OutputGate::overrule(Index index) {
@@ -50,81 +53,89 @@ void OutputGate::overrule(Index index) {
   cleared_ = false;
   must_confirm_ = index;
   agreement_ = {};
-  execution_.job_replies().clear();
+  effects_.job_replies().clear();
 }
 
-void OutputGate::turn(Index stored, Instant now) {
-  if (!context_.keeper.sound() || execution_.executed() < hold_until_) return;
-  if (!cleared_) {
-    if (now < fence_.closes_at(context_.gateways, context_.node.epoch())) return;
-    if (execution_.executed() < must_confirm_ || !reproduces_the_past()) return;
-    cleared_ = true;
-    cleared_at_ = now;
-    obstacle_.clear();
+std::optional<Index> OutputGate::turn(const Copy& copy, Instant now) {
+  copy_ = copy;
+  if (!copy_.sound || effects_.executed() < hold_until_) return std::nullopt;
+  std::optional<Index> outvoted = cleared_ ? std::nullopt : try_to_clear(now);
+  if (cleared_) {
+    agreement_.compare(effects_.digests());
+    outvoted = weigh_dissent();
   }
-  const DigestBook& book = execution_.digests();
-  agreement_.compare(book);
-  weigh_dissent();
-  answer_callers();
-  const Index confirmed = std::max(agreement_.on_two_disks(stored), book.verified());
-  if (confirmed <= released_.index) return;
-  released_ = book.at(confirmed);
-  execution_.release_through(confirmed, now);
+  copy_.sound = !outvoted;
+  if (!may_release()) return outvoted;
+  const Index stored = std::min(agreement_.on_two_disks(copy_.stored), effects_.committed());
+  const Index confirmed = std::max(stored, effects_.digests().verified());
+  if (confirmed > released_.index) {
+    released_ = effects_.digests().at(confirmed);
+    effects_.release_through(confirmed, now);
+  }
+  return std::nullopt;
 }
 
-void OutputGate::answer_callers() {
-  auto& replies = execution_.job_replies();
-  for (; !replies.empty() && replies.front().first <= execution_.digests().verified();
-       replies.pop_front()) {
-    context_.environment.send_to_caller(replies.front().second);
+std::optional<runtime::FromJob> OutputGate::take_job_reply() {
+  auto& replies = effects_.job_replies();
+  if (!may_release() || replies.empty() || replies.front().first > effects_.digests().verified()) {
+    return std::nullopt;
   }
+  runtime::FromJob reply = std::move(replies.front().second);
+  replies.pop_front();
+  return reply;
 }
 
 bool OutputGate::callers_wait() const {
-  return std::ranges::any_of(execution_.job_replies(), [this](const auto& reply) {
+  return std::ranges::any_of(effects_.job_replies(), [this](const auto& reply) {
     return reply.first > logged_ && reply.first <= released_.index;
   });
 }
 
-bool OutputGate::reproduces_the_past() {
-  if (overruled_) return true;
-  const DigestBook& book = execution_.digests();
-  for (const auto& [route, gateway] : context_.gateways.all()) {
-    const DigestAt seen = gateway.report.stamp.released;
-    if (gateway.report.group == context_.node.group() &&
-        book.compare(seen) == Verdict::kDifferent) {
-      context_.keeper.outvoted(seen.index);
-      return false;
-    }
+// The inherited log must be committed, since only then do the digests in it bind this copy.
+std::optional<Index> OutputGate::try_to_clear(Instant now) {
+  if (now < fence_.closes_at(gateways_, node_.epoch()) ||
+      std::min(effects_.executed(), effects_.committed()) < must_confirm_) {
+    return std::nullopt;
   }
-  for (const auto& [epoch, claim] : claims_) {
-    if (claim.index <= book.verified() || book.compare(claim) != Verdict::kDifferent ||
-        !may_have_released(context_, {epoch, claim})) {
+  const DigestBook& book = effects_.digests();
+  const auto differs = [&](DigestAt digest) {
+    return !overruled_ && book.compare(digest) == Verdict::kDifferent;
+  };
+  for (const auto& [route, gateway] : gateways_.all()) {
+    const DigestAt seen = gateway.report.stamp.released;
+    if (gateway.report.group == node_.group() && differs(seen)) return seen.index;
+  }
+  for (const Claim claim : claims_) {
+    if (claim.digest.index <= book.verified() || !differs(claim.digest) ||
+        !may_have_released(node_, gateways_, survey_, claim)) {
       continue;
     }
     obstacle_ = fmt::format(
         "two copies of the server differ at log entry {}, and without every gateway it is unknown "
         "which one clients saw. Bring the gateways back; if one has restarted, `understudy restart "
         "--force` resets all connections and keeps the primary's files",
-        claim.index);
-    return false;
+        claim.digest.index);
+    return std::nullopt;
   }
-  return true;
+  cleared_ = true;
+  cleared_at_ = now;
+  obstacle_.clear();
+  return std::nullopt;
 }
 
 // What is already logged or released stands, whoever disagrees with it.
-void OutputGate::weigh_dissent() {
+std::optional<Index> OutputGate::weigh_dissent() const {
   const Index settled = std::max({logged_, released_.index, agreement_.matched()});
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const std::optional<DigestAt>& dissent = agreement_.dissent(slot);
     if (!dissent || dissent->index <= settled || overruled_) continue;
-    if (agreement_.outvoted_at() || exit_is_unconfirmed()) context_.keeper.outvoted(dissent->index);
+    if (agreement_.outvoted_at() || exit_is_unconfirmed()) return dissent->index;
   }
+  return std::nullopt;
 }
 
 bool OutputGate::exit_is_unconfirmed() const {
-  return execution_.has_exited() &&
-         execution_.exited_at() > std::max(released_.index, execution_.digests().verified());
+  return copy_.exited && *copy_.exited > std::max(released_.index, effects_.digests().verified());
 }
 
 // A crash may be this machine's doing, so an exit waits for a second witness if there can be one.
@@ -136,7 +147,7 @@ OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
   bool alone = true;
   bool one_is_stuck = false;
   bool restores_are_deadly = false;
-  context_.peers.for_each(now, [&](Slot, const Condition& peer) {
+  peers_.for_each(now, [&](Slot, const Condition& peer) {
     const std::optional<Death>& stuck = peer.standing.stuck;
     all_need_this_copy &= peer.standing.wish.has_value();
     alone = false;
@@ -144,22 +155,22 @@ OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
     restores_are_deadly |= stuck && stuck->restoring;
   });
   if (alone || !all_need_this_copy) return Witness::kPeer;
-  const bool in_doubt = execution_.exited_at() > logged_ && !context_.keeper.exit_is_explained();
+  const bool in_doubt = *copy_.exited > logged_ && !copy_.exit_is_explained;
   return in_doubt && one_is_stuck && !restores_are_deadly ? Witness::kReplay : Witness::kNone;
 }
 
 bool OutputGate::needs_replay(Instant now) const {
-  return cleared_ && context_.keeper.sound() && awaited_witness(now) == Witness::kReplay;
+  return cleared_ && copy_.sound && awaited_witness(now) == Witness::kReplay;
 }
 
 Duration OutputGate::patience(Instant now) const {
   bool disputed = false;
   bool expected = false;
-  context_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+  peers_.for_each(now, [&](Slot slot, const Condition& peer) {
     if (agreement_.dissent(slot)) {
       disputed |= peer.standing.sound;
     } else {
-      expected |= peer.standing.sound && peer.lag < context_.keeper.lag(now) + kUsefulLag;
+      expected |= peer.standing.sound && peer.lag < copy_.lag + kUsefulLag;
     }
   });
   if (!expected) return 0ns;
@@ -168,11 +179,11 @@ Duration OutputGate::patience(Instant now) const {
 
 Instant OutputGate::vouch_at(Instant now) const {
   const Index covered = std::max(logged_, released_.index);
-  if (!cleared_ || !context_.keeper.sound() || awaited_witness(now) != Witness::kNone)
+  if (!may_release() || awaited_witness(now) != Witness::kNone || effects_.executed() <= covered) {
     return kNever;
-  if (execution_.executed() <= covered || execution_.executed() < hold_until_) return kNever;
+  }
   if (covered < must_confirm_) return cleared_at_ + patience(now);
-  const auto& held = execution_.held();
+  const auto& held = effects_.held();
   const auto first = std::partition_point(held.begin(), held.end(),
                                           [&](const auto& one) { return one.index <= covered; });
   if (first != held.end()) return first->produced + patience(now);
@@ -182,7 +193,7 @@ Instant OutputGate::vouch_at(Instant now) const {
 std::optional<DigestAt> OutputGate::take_digest_to_log(Instant now) {
   DigestAt digest = released_;
   if (now >= vouch_at(now)) {
-    digest = execution_.digests().latest();
+    digest = effects_.digests().latest();
     for (Slot slot = 0; slot < kReplicas; ++slot) {
       const std::optional<DigestAt>& dissent = agreement_.dissent(slot);
       if (dissent && dissent->index > agreement_.matched()) unmatched_at_ = dissent->index;
@@ -197,7 +208,7 @@ std::optional<DigestAt> OutputGate::take_digest_to_log(Instant now) {
 }
 
 Instant OutputGate::deadline(Instant now) const {
-  const Instant fenced = fence_.closes_at(context_.gateways, context_.node.epoch());
+  const Instant fenced = fence_.closes_at(gateways_, node_.epoch());
   return !cleared_ && fenced > now ? fenced : kNever;
 }
 

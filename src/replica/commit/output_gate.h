@@ -1,29 +1,46 @@
 // Decides which of a primary's output may leave, so that no replica ever contradicts a client.
 //
 // Nothing leaves until older epochs are fenced off and this copy of the server has reproduced all
-// that they may have sent. After that, an entry's output leaves once a backup has computed the same
-// digest and two replicas have it on disk or, failing that, once the digest itself is committed.
+// that they may have sent. After that, a committed entry's output leaves once a backup has computed
+// the same digest and two replicas have it on disk or, failing that, once the digest is committed.
 #pragma once
 
 #include <string>
 #include <vector>
 
+#include "log/protocol/node.h"
 #include "replica/commit/agreement.h"
-#include "replica/context.h"
+#include "replica/commit/effects.h"
+#include "replica/group/log_survey.h"
+#include "replica/group/peers.h"
 
 namespace understudy::replica {
 
 // Whether a replica's claim binds this leader. It may be a digest that never let any output leave.
-bool may_have_released(const Context& context, Claim claim);
+bool may_have_released(const log::Node& node, const GatewayRoster& gateways,
+                       const LogSurvey& survey, Claim claim);
 
 class OutputGate {
  public:
-  OutputGate(const Context& context, Execution& execution, const VoteNote& own, Instant now);
+  // This replica's copy of the server, at each turn.
+  struct Copy {
+    bool sound = false;
+    Duration lag{};
+    Index stored = 0;             // The last entry whose digest is on this replica's disk.
+    std::optional<Index> exited;  // The entry in which it did, while it is down.
+    bool exit_is_explained = false;
+  };
+
+  // `own` is what this replica would say in a vote.
+  OutputGate(const log::Node& node, const GatewayRoster& gateways, const Peers& peers,
+             const LogSurvey& survey, Effects& effects, const VoteNote& own, Instant now);
 
   Agreement& agreement() { return agreement_; }
-  // `stored` is the last entry whose digest is on this replica's disk.
-  void turn(Index stored, Instant now);
+  // Returns where this copy differs from the group's, if it does. It then releases nothing.
+  [[nodiscard]] std::optional<Index> turn(const Copy& copy, Instant now);
   Instant deadline(Instant now) const;
+  // For those who run jobs, in order.
+  std::optional<runtime::FromJob> take_job_reply();
 
   // Whether everything in the connection table, inherited output included, may be sent.
   bool open() const { return cleared_ && released_.index >= must_confirm_; }
@@ -54,14 +71,18 @@ class OutputGate {
  private:
   enum class Witness : uint8_t { kNone, kPeer, kReplay };
 
-  bool reproduces_the_past();
-  void weigh_dissent();
-  void answer_callers();
+  bool may_release() const { return cleared_ && copy_.sound && effects_.executed() >= hold_until_; }
+  std::optional<Index> try_to_clear(Instant now);
+  std::optional<Index> weigh_dissent() const;
   Witness awaited_witness(Instant now) const;
   Duration patience(Instant now) const;
 
-  Context context_;
-  Execution& execution_;
+  const log::Node& node_;
+  const GatewayRoster& gateways_;
+  const Peers& peers_;
+  const LogSurvey& survey_;
+  Effects& effects_;
+  Copy copy_;
   Agreement agreement_;
   Fence fence_;
   std::vector<Claim> claims_;

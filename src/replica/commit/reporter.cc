@@ -2,43 +2,80 @@
 
 #include <algorithm>
 
-namespace understudy::replica {
+#include "base/codec.h"
 
-void Reporter::turn(Instant now) {
-  const log::Node& node = context_.node;
-  const std::optional<Slot> primary = node.leader();
-  if (!primary || !node.epoch_is_committed() || !context_.keeper.sound()) {
-    // The next write withdraws the offer, which nothing may then rest on.
-    stored_ = reported_ = 0;
-    if (writing_) writing_ = 0;
-    return store({});
-  }
-  if (primary != context_.settings.slot) report(*primary, now);
-  store({node.epoch(), context_.keeper.execution()->digests().latest()});
+namespace understudy::replica {
+namespace {
+
+// Bounds a note, which has a claim for each entry from the last committed one.
+constexpr Index kMostUncommitted = 64;
+
+}  // namespace
+
+std::vector<Claim> stored_claims(const log::Recovered& recovered) {
+  if (recovered.note.empty()) return {};
+  auto stored = decode<StoredClaims>(recovered.note);
+  return stored.group == recovered.promise.group ? std::move(stored.claims) : std::vector<Claim>();
 }
 
-void Reporter::report(Slot primary, Instant now) {
-  const DigestBook& book = context_.keeper.execution()->digests();
-  Digests message{context_.node.epoch(), std::max(reported_, book.verified()) + 1};
-  if (message.first > stored_) return;
-  for (Index index = message.first; index <= stored_; ++index) {
-    message.digests.push_back(book.at(index).digest);
+void Reporter::turn(const Effects* effects) {
+  // Otherwise what it has run may not be the leader's history.
+  const bool is_current = effects && node_.leader() &&
+                          (node_.epoch_is_committed() ||
+                           node_.base_at(effects->executed()).position.epoch == node_.epoch());
+  effects_ = is_current ? effects : nullptr;
+  if (!is_current) {
+    // The next write withdraws the offer, which nothing may then rest on.
+    withdraws_ |= std::exchange(offered_, 0) != 0;
+    writing_.clear();
+    stored_.clear();
+    reported_ = 0;
   }
-  message.lag = context_.keeper.lag(now);
-  reported_ = stored_;
-  context_.keeper.claims().reported({message.epoch, book.at(stored_)});
-  context_.environment.send_to_peer(primary, log::Channel::kControl, message);
+}
+
+void Reporter::disk_finished() {
+  for (; !writing_.empty() && writing_.front().note <= node_.durable_note(); writing_.pop_front()) {
+    stored_ = std::move(writing_.front().run);
+  }
+}
+
+std::optional<Digests> Reporter::take_report() {
+  if (!effects_ || node_.role() == log::Role::kLeader) return std::nullopt;
+  const DigestBook& book = effects_->digests();
+  Digests report{.epoch = node_.epoch(),
+                 .from = node_.incarnation(),
+                 .first = std::max(reported_, book.verified()) + 1};
+  if (report.first > stored()) return std::nullopt;
+  for (Index index = report.first; index <= stored(); ++index) {
+    report.digests.push_back(book.at(index).digest);
+  }
+  reported_ = stored();
+  claims_.reported(stored_);
+  return report;
+}
+
+Index Reporter::next_offer() const {
+  return effects_ ? std::min(effects_->executed(), effects_->committed() + kMostUncommitted) : 0;
+}
+
+bool Reporter::wants_write() const {
+  return withdraws_ || (next_offer() > offered_ && effects_->awaited() > offered_);
 }
 
 // An offer becomes one of the claims only once it is reported or released. Until then only the
 // disk has it, so a copy that is outvoted first leaves no claim to hold its successor back.
-void Reporter::store(Claim offer) {
-  if (writing_ || offer == offered_) return;
+void Reporter::add_note() {
+  const Index offer = next_offer();
+  if (!std::exchange(withdraws_, false) && offer == offered_) return;
   offered_ = offer;
-  writing_ = offer.digest.index;
-  StoredClaims record{context_.node.group(), context_.keeper.claims().all()};
-  record.claims.push_back(offer);
-  context_.environment.store_claims(record);
+  std::vector<Claim> run;
+  for (Index index = effects_ ? std::min(offer, effects_->committed()) : 1; index <= offer;
+       ++index) {
+    run.push_back({node_.base_at(index).position.epoch, effects_->digests().at(index)});
+  }
+  StoredClaims note{node_.group(), claims_.all()};
+  note.claims.insert(note.claims.end(), run.begin(), run.end());
+  writing_.push_back({node_.write_note(encode(note)), std::move(run)});
 }
 
 }  // namespace understudy::replica

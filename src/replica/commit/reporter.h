@@ -1,34 +1,55 @@
-// Puts this replica's digests on its disk, and only then lets them count towards releasing output.
-// So whatever a client has seen, two disks hold a digest that every later primary must match.
+// Puts this replica's digests in its log's frames, and only then lets them count towards releasing
+// output. So whatever a client has seen, two disks hold a digest that every later primary must
+// match.
 #pragma once
 
+#include <deque>
 #include <optional>
 
-#include "replica/context.h"
+#include "log/protocol/node.h"
+#include "replica/commit/claims.h"
+#include "replica/commit/effects.h"
 
 namespace understudy::replica {
 
+// What a replica's last Note says, if that is from this group.
+std::vector<Claim> stored_claims(const log::Recovered& recovered);
+
 class Reporter {
  public:
-  explicit Reporter(const Context& context) : context_(context) {}
+  Reporter(log::Node& node, Claims& claims) : node_(node), claims_(claims) {}
 
-  // On a backup, sends the primary what the disk now holds. Then starts the next write.
-  void turn(Instant now);
-  void write_finished() { stored_ = std::exchange(writing_, std::nullopt).value_or(0); }
+  void disk_finished();
+  // `effects` is null unless this copy of the server is sound. It must outlast the calls below.
+  void turn(const Effects* effects);
+  // On a backup, the digests that the disk now holds and the primary has not been sent.
+  std::optional<Digests> take_report();
   // The primary may have dropped the reports so far.
   void report_again() { reported_ = 0; }
 
+  // Whether a digest is worth a write of its own. Others ride with the next entry.
+  bool wants_write() const;
+  // Call it before each write of the log.
+  void add_note();
+
   // The last entry whose digest, from the present life of the runtime, is on the disk.
-  Index stored() const { return stored_; }
+  Index stored() const { return stored_.empty() ? 0 : stored_.back().digest.index; }
 
  private:
-  void report(Slot primary, Instant now);
-  void store(Claim offer);
+  struct Offer {
+    uint64_t note = 0;
+    std::vector<Claim> run;
+  };
 
-  Context context_;
-  Claim offered_;                 // In the latest write.
-  std::optional<Index> writing_;  // What that write will make of `stored_`.
-  Index stored_ = 0;
+  Index next_offer() const;
+
+  log::Node& node_;
+  Claims& claims_;
+  const Effects* effects_ = nullptr;
+  Index offered_ = 0;  // In the latest note.
+  bool withdraws_ = false;
+  std::deque<Offer> writing_;
+  std::vector<Claim> stored_;
   Index reported_ = 0;
 };
 

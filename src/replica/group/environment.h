@@ -48,10 +48,6 @@ class Environment {
   virtual void ask_disk(log::DiskRequest request) = 0;
   // By how many bytes the log may outgrow `log_size` at present.
   virtual uint64_t spare_log_room() const { return 0; }
-  // What the disk held when this replica started.
-  virtual StoredClaims stored_claims() = 0;
-  // Replaces them durably, one call at a time. Core::claims_stored() follows.
-  virtual void store_claims(const StoredClaims& claims) = 0;
 
   // The note of the checkpoint on disk. Nothing if there is none, or it is known to be damaged.
   virtual std::optional<CheckpointNote> stored_checkpoint() = 0;

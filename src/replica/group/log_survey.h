@@ -20,6 +20,7 @@ class LogSurvey {
   // The replica now starts from there. What was read of the log after it is kept.
   void start_from(const CheckpointNote& checkpoint);
 
+  Index checkpoint() const { return checkpoint_; }
   const log::Base& end() const { return end_; }
   // The last entry that the checkpoint or a logged digest covers.
   Index vouched() const { return vouched_; }

@@ -7,13 +7,20 @@
 #include <vector>
 
 #include "log/protocol/message.h"
-#include "replica/commit/claims.h"
 #include "replica/group/gateway_roster.h"
 #include "replica/group/group_clock.h"
 #include "replica/group/host_room.h"
 #include "runtime/channel/entry.h"
 
 namespace understudy::replica {
+
+// A digest on which output may have left.
+struct Claim {
+  Epoch epoch = 0;  // Of its entry. A log with another there has lost that entry.
+  DigestAt digest;
+
+  bool operator==(const Claim&) const = default;
+};
 
 struct CheckpointWish {
   Slot from = 0;
@@ -75,9 +82,11 @@ struct Condition {
   Duration real_time{};
 };
 
-// From a backup to the primary of its epoch: its digests after entries `first` and onwards.
+// From a backup to the primary of its epoch: its digests after entries `first` and onwards. It
+// leaves together with the log's news of the write that stored them.
 struct Digests {
   Epoch epoch = 0;
+  log::Incarnation from = 0;
   Index first = 0;
   std::vector<uint64_t> digests;
   Duration lag{};
@@ -91,7 +100,7 @@ struct VoteNote {
   Leases leases;
 };
 
-// What a replica keeps on disk for its votes after a restart. This is a stored format.
+// What a replica keeps in its log's Note for its votes after a restart. This is a stored format.
 struct StoredClaims {
   GroupId group = 0;
   std::vector<Claim> claims;

@@ -35,7 +35,6 @@ Process::Process(Membership membership, const StateFolder& state)
           }),
       hub_(loop_, membership_.keys),
       store_(state.log(), [this] { loop_.post([] {}); }),
-      claims_(state.path()),
       host_([this](HostResources host) {
         loop_.post([=, this] { host_.update(host, server_use()); });
       }),
@@ -189,21 +188,6 @@ void Process::pause_intake(bool paused) {
 
 void Process::ask_disk(log::DiskRequest request) {
   store_.submit(std::move(request));
-}
-
-StoredClaims Process::stored_claims() {
-  return claims_.found();
-}
-
-void Process::store_claims(const StoredClaims& claims) {
-  claim_writer_.submit([this, claims] {
-    try {
-      claims_.write(claims);
-      loop_.post([this] { core_->claims_stored(); });
-    } catch (const Error& error) {
-      loop_.post([error] { throw LogFailure("the log's disk has failed: {}", error.what()); });
-    }
-  });
 }
 
 std::optional<CheckpointNote> Process::stored_checkpoint() {

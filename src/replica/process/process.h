@@ -8,7 +8,6 @@
 #include "replica/process/admin.h"
 #include "replica/process/checkpoint_fetcher.h"
 #include "replica/process/checkpoint_source.h"
-#include "replica/process/claim_files.h"
 #include "replica/process/disk_share.h"
 #include "replica/process/gateway_links.h"
 #include "replica/process/host_watcher.h"
@@ -68,8 +67,6 @@ class Process final : private Environment {
   uint64_t spare_log_room() const override {
     return membership_.group().log_may_grow ? disk_.spare_log_room() : 0;
   }
-  StoredClaims stored_claims() override;
-  void store_claims(const StoredClaims& claims) override;
   std::optional<CheckpointNote> stored_checkpoint() override;
   void start_runtime(bool with_memory) override;
   void stop_runtime() override;
@@ -98,7 +95,6 @@ class Process final : private Environment {
   service::ServiceSignals signals_;
   link::Hub hub_;
   log::Store store_;
-  ClaimFiles claims_;
   std::unique_ptr<runtime::Launcher> runtime_;
   std::unique_ptr<runtime::Launcher> killed_runtime_;
   uint64_t runtime_life_ = 0;
@@ -115,7 +111,6 @@ class Process final : private Environment {
   link::Listener listener_;
   std::optional<service::MetricsServer> metrics_;
   std::optional<Instant> stop_by_;
-  Worker claim_writer_;
   Worker host_files_;
   std::array<Worker, 16> host_names_;
 };

@@ -4,8 +4,8 @@
 #include <deque>
 #include <optional>
 
-#include "replica/policy/backoff.h"
 #include "replica/group/messages.h"
+#include "replica/policy/backoff.h"
 
 namespace understudy::replica {
 

@@ -68,7 +68,6 @@ void Keeper::forget_dropped_entries() {
     environment_.report(Severity::kWarning,
                         "the group went on without entries that this replica ran and no client "
                         "saw; starting again from the checkpoint");
-    claims_.retract();
   }
   stop();
   survey_ = checkpoint_ ? LogSurvey(*checkpoint_) : LogSurvey();
@@ -101,6 +100,7 @@ void Keeper::turn(Instant now) {
   lag_.committed(node_.commit().index, now);
   read_log(now);
   if (!execution_) return;
+  execution_->effects().commit_through(node_.commit().index, now);
   lag_.ran(execution_->executed());
   if (lag(now) < kInStep && node_.commit().index > *checkpoint()) copies_while_behind_ = 0;
   claims_.verified(execution_->digests().verified());
@@ -248,7 +248,7 @@ void Keeper::read_log(Instant now) {
     if (const Index index = entry->position.index; index > survey_.end().position.index) {
       if (const auto* kill = survey_.read(node_.base_at(index), content)) take_kill(*kill);
     }
-    if (execution_) deliver(*entry, content, now);
+    if (execution_) deliver(*entry, content);
     bytes += entry->payload.size() + kKiB;
     // A checkpoint is cut just after a Kill.
     delivery_cut_short_ = bytes >= kDeliveryPerTurn || entry->position.index == survey_.last_kill();
@@ -262,9 +262,9 @@ bool Keeper::may_deliver(Instant now) const {
   return is_frugal ? execution_->waiting_bytes() < kDeliveryPerTurn : execution_->has_room();
 }
 
-void Keeper::deliver(const log::Entry& entry, const runtime::Entry& content, Instant now) {
+void Keeper::deliver(const log::Entry& entry, const runtime::Entry& content) {
   const Index index = entry.position.index;
-  execution_->deliver({index, entry.payload, survey_.kills_in(index)}, content, now);
+  execution_->deliver(entry, content, survey_.kills_in(index));
   delivered_ = {index, delivered_.bytes + entry.payload.size()};
   schedule_.count_entry(entry.payload.size());
 }

@@ -6,14 +6,14 @@
 #include <memory>
 
 #include "log/protocol/node.h"
-#include "replica/policy/backoff.h"
-#include "replica/policy/checkpoint_schedule.h"
 #include "replica/commit/claims.h"
-#include "replica/server/deaths.h"
-#include "replica/server/execution.h"
-#include "replica/policy/lag_meter.h"
 #include "replica/group/log_survey.h"
 #include "replica/group/peers.h"
+#include "replica/policy/backoff.h"
+#include "replica/policy/checkpoint_schedule.h"
+#include "replica/policy/lag_meter.h"
+#include "replica/server/deaths.h"
+#include "replica/server/execution.h"
 
 namespace understudy::replica {
 
@@ -94,7 +94,7 @@ class Keeper {
   void note_death(const runtime::Failed& failure, Instant now);
   void read_log(Instant now);
   bool may_deliver(Instant now) const;
-  void deliver(const log::Entry& entry, const runtime::Entry& content, Instant now);
+  void deliver(const log::Entry& entry, const runtime::Entry& content);
   void take_kill(const runtime::Kill& kill);
   void notice_divergence();
   std::optional<Slot> current_backup(Instant now) const;

@@ -73,16 +73,6 @@ void Disk::write_queued() {
   });
 }
 
-void Disk::store_claims(const replica::StoredClaims& claims, World::Task done) {
-  INVARIANT(!unfinished_claims_);
-  unfinished_claims_ = claims;
-  world_.after(next_delay(), [this, done = std::move(done), life = machine_.life()] {
-    if (life != machine_.life()) return;
-    image.claims = *std::exchange(unfinished_claims_, std::nullopt);
-    machine_.post(done);
-  });
-}
-
 log::ReadBack Disk::read(const log::Read& read) const {
   log::ReadBack back{read.serial, {}};
   const Index base = image.base.position.index;
@@ -104,8 +94,6 @@ void Disk::lose_power() {
     }
   }
   queued_.clear();
-  if (unfinished_claims_ && world_.random.one_in(2)) image.claims = *unfinished_claims_;
-  unfinished_claims_.reset();
   stuck_until_ = {};
 }
 
@@ -113,7 +101,6 @@ void Disk::damage() {
   image.entries.resize(world_.random.between(0, image.entries.size()));
   image.promise.epoch = world_.random.between(image.last().epoch, image.promise.epoch);
   image.promise.floor = {};
-  image.claims = {};
   image.note = {};
   image.promise.incomplete = image.promise.group != 0;
 }

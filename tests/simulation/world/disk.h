@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "log/requests.h"
-#include "replica/group/messages.h"
 #include "tests/simulation/world/machine.h"
 
 namespace understudy::simulation {
@@ -19,7 +18,6 @@ struct DiskImage {
   Bytes note;
   log::Base base;
   std::deque<log::Entry> entries;
-  replica::StoredClaims claims;
 };
 
 class Disk {
@@ -30,7 +28,6 @@ class Disk {
       : machine_(machine), world_(machine.world()), on_result_(std::move(on_result)) {}
 
   void submit(log::DiskRequest request);
-  void store_claims(const replica::StoredClaims& claims, World::Task done);
   // Keeps some prefix of the unfinished records.
   void lose_power();
   // What log::Store makes of damage in the middle of the log.
@@ -51,7 +48,6 @@ class Disk {
   World& world_;
   Callback on_result_;
   std::deque<log::Write> queued_;
-  std::optional<replica::StoredClaims> unfinished_claims_;
   Duration stuck_until_{};
 };
 

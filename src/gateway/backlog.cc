@@ -7,9 +7,10 @@
 namespace understudy::gateway {
 namespace {
 
-constexpr size_t kBatchSize = 64 * kKiB;
-constexpr size_t kBatchOverhead = 128;
 constexpr size_t kSmallFlowBytes = 8 * kKiB;
+constexpr size_t kSmallBlock = 64 * kKiB;
+// It is left once the largest packet might not fit, so it is at least three quarters full.
+constexpr size_t kBulkBlock = 256 * kKiB;
 constexpr size_t kMarks = 4096;
 constexpr Duration kLongestOvertaking = 50ms;
 constexpr Duration kOldestTime = 2min;
@@ -17,62 +18,67 @@ constexpr uint64_t kOldestLogBytes = kGiB;
 
 }  // namespace
 
-Backlog::Backlog(size_t byte_limit) : byte_limit_(byte_limit), marks_(kMarks) {}
+Backlog::Backlog(size_t memory_limit)
+    : memory_limit_(memory_limit),
+      small_(kSmallBlock, pinned_),
+      bulk_(kBulkBlock, pinned_),
+      marks_(kMarks) {}
 
-bool Backlog::add(ByteView packet, Flow flow, uint64_t log_bytes, Instant now) {
+size_t Backlog::memory() const {
+  return pinned_ +
+         sizeof(Batch) * (sent_.size() + small_.batches().size() + bulk_.batches().size());
+}
+
+MutableBytes Backlog::room() {
+  return bulk_.room_for(kMaxPacketSize);
+}
+
+bool Backlog::add(ByteView packet, Flow flow, Instant now) {
   Mark mark = marks_[flow % kMarks];
-  if (mark.batch <= (mark.bulk ? bulk_ : small_).departed) mark = {};
+  if (!(mark.bulk ? bulk_ : small_).holds(mark.batch)) mark = {};
   mark.bulk = mark.bulk || mark.small_bytes + packet.size() > kSmallFlowBytes;
-  const size_t limit = mark.bulk ? byte_limit_ - byte_limit_ / 8 : byte_limit_;
-  if (bytes_ + packet.size() > limit) return false;
+  PacketQueue& queue = mark.bulk ? bulk_ : small_;
+  // Either this packet or the next room() may begin a block.
+  const size_t limit = mark.bulk ? memory_limit_ - memory_limit_ / 8 : memory_limit_;
+  if (memory() + queue.block_size() + sizeof(Batch) > limit) return false;
 
-  Queue& queue = mark.bulk ? bulk_ : small_;
-  if (queue.batches.empty() || queue.batches.back().redelivered ||
-      queue.batches.back().packets.size() + packet.size() > kBatchSize) {
-    queue.batches.push_back({.first_arrival = now, .log_bytes = log_bytes});
-    bytes_ += kBatchOverhead;
-  }
-  Batch& batch = queue.batches.back();
-  bytes_ -= batch.packets.size();
-  append_packet(batch.packets, packet);
-  bytes_ += batch.packets.size();
-  batch.last_arrival = now;
-
-  mark.batch = queue.departed + queue.batches.size();
+  queue.push(packet, log_bytes_, now);
+  bytes_ += sizeof(uint32_t) + packet.size();
+  mark.batch = queue.last_number();
   if (!mark.bulk) mark.small_bytes += packet.size();
   marks_[flow % kMarks] = mark;
   return true;
 }
 
 // Bulk goes first only when all of it arrived before any of the small, which keeps flows in order.
-Backlog::Queue& Backlog::next_queue() {
-  if (small_.batches.empty()) return bulk_;
-  if (bulk_.batches.empty()) return small_;
+PacketQueue& Backlog::next_queue() {
+  if (small_.empty()) return bulk_;
+  if (bulk_.empty()) return small_;
   const Duration overtaken =
-      small_.batches.front().first_arrival - bulk_.batches.front().last_arrival;
+      small_.batches().front().first_arrival - bulk_.batches().front().last_arrival;
   return overtaken > kLongestOvertaking ? bulk_ : small_;
 }
 
-const Backlog::Batch* Backlog::take() {
+const Batch* Backlog::take() {
+  INVARIANT(resent_ <= sent_.size() && bytes_ <= pinned_);
   if (resent_ == sent_.size()) {
-    Queue& queue = next_queue();
-    if (queue.batches.empty()) return nullptr;
-    sent_.push_back(std::move(queue.batches.front()));
-    queue.batches.pop_front();
-    ++queue.departed;
+    PacketQueue& queue = next_queue();
+    if (queue.empty()) return nullptr;
+    sent_.push_back(queue.pop());
   }
   Batch& batch = sent_[resent_++];
   batch.serial = ++serial_;
   return &batch;
 }
 
-void Backlog::drop_front(std::deque<Batch>& batches) {
-  bytes_ -= batches.front().packets.size() + kBatchOverhead;
-  batches.pop_front();
+void Backlog::drop_first_sent() {
+  bytes_ -= sent_.front().packets.size();
+  sent_.pop_front();
+  if (resent_ > 0) --resent_;
 }
 
 void Backlog::settle(uint64_t serial) {
-  for (; resent_ > 0 && sent_.front().serial <= serial; --resent_) drop_front(sent_);
+  while (resent_ > 0 && sent_.front().serial <= serial) drop_first_sent();
 }
 
 void Backlog::rewind() {
@@ -82,23 +88,28 @@ void Backlog::rewind() {
   }
 }
 
-void Backlog::expire(uint64_t log_bytes, Instant now) {
+void Backlog::expire(Instant now) {
   const auto is_old = [&](const Batch& batch) {
-    return now - batch.first_arrival > kOldestTime || log_bytes > batch.log_bytes + kOldestLogBytes;
+    return now - batch.first_arrival > kOldestTime ||
+           log_bytes_ > batch.log_bytes + kOldestLogBytes;
   };
-  for (Queue* queue : {&small_, &bulk_}) {
-    for (; !queue->batches.empty() && is_old(queue->batches.front()); ++queue->departed) {
-      drop_front(queue->batches);
+  for (PacketQueue* queue : {&small_, &bulk_}) {
+    while (!queue->empty() && is_old(queue->batches().front())) {
+      bytes_ -= queue->pop().packets.size();
     }
   }
   // These are in the order of sending, so an old one may lie behind younger ones, which go too.
   const auto last_old = std::find_if(sent_.rbegin(), sent_.rend(), is_old);
-  for (auto count = sent_.rend() - last_old; count > 0; --count) {
-    drop_front(sent_);
-    if (resent_ > 0) --resent_;
-  }
+  for (auto count = sent_.rend() - last_old; count > 0; --count) drop_first_sent();
 }
 
+void Backlog::start_over() {
+  expire(kNever);
+  INVARIANT(bytes_ == 0);
+  log_bytes_ = 0;
+}
+
+// Every batch is copied, so that no block is kept for the little that is left in it.
 void Backlog::discard_syns() {
   for (std::deque<Batch>* batches : all()) {
     for (Batch& batch : *batches) {
@@ -107,8 +118,10 @@ void Backlog::discard_syns() {
         const std::optional<tcp::Segment> segment = tcp::peek_segment(packet);
         if (!segment || !segment->opens()) append_packet(kept, packet);
       });
+      kept.shrink_to_fit();
       bytes_ -= batch.packets.size() - kept.size();
-      batch.packets = std::move(kept);
+      batch.charge = std::make_shared<const Charge>(pinned_, kept.size());
+      batch.packets = SharedBytes(std::move(kept));
     }
   }
 }

@@ -1,4 +1,4 @@
-// Clients' packets, from their arrival until a primary has settled them.
+// Re-delivery: holds clients' packets from their arrival until a primary has settled them.
 //
 //   small -+-> sent -> settled
 //   bulk  -+
@@ -7,48 +7,45 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <vector>
 
-#include "base/time.h"
 #include "gateway/flow.h"
+#include "gateway/packet_queue.h"
 
 namespace understudy::gateway {
 
 class Backlog {
  public:
-  struct Batch {
-    Bytes packets;
-    Instant first_arrival;
-    Instant last_arrival;
-    uint64_t log_bytes = 0;  // The length of the group's log when it began.
-    uint64_t serial = 0;     // Of its latest sending.
-    bool redelivered = false;
-  };
+  explicit Backlog(size_t memory_limit);
+  Backlog(const Backlog&) = delete;
+  Backlog& operator=(const Backlog&) = delete;
 
-  explicit Backlog(size_t byte_limit);
-
-  void set_byte_limit(size_t byte_limit) { byte_limit_ = byte_limit; }
+  void set_memory_limit(size_t memory_limit) { memory_limit_ = memory_limit; }
+  // All that it keeps alive, with the unused parts of blocks.
+  size_t memory() const;
+  // Of the packets alone.
   size_t bytes() const { return bytes_; }
 
+  // Room for any packet, until the next call that changes the backlog. Bulk that is read into it
+  // stays there.
+  MutableBytes room();
   // Returns false if there is no room. Bulk flows run out of room first.
-  bool add(ByteView packet, Flow flow, uint64_t log_bytes, Instant now);
+  bool add(ByteView packet, Flow flow, Instant now);
   // The next batch to send, with a new serial, or null. It is kept until it is settled.
   const Batch* take();
   void settle(uint64_t serial);
   // Everything is to be sent again, marked as re-delivered.
   void rewind();
 
-  // Sequence numbers wrap, so a packet that is old enough could pass for a new one.
-  void expire(uint64_t log_bytes, Instant now);
+  // Sequence numbers wrap, so a packet that is old enough, by the clock or by the group's log,
+  // could pass for a new one.
+  void note_log_bytes(uint64_t log_bytes) { log_bytes_ = std::max(log_bytes_, log_bytes); }
+  void expire(Instant now);
   void discard_syns();
+  // For a group that was formed anew.
+  void start_over();
 
  private:
-  struct Queue {
-    std::deque<Batch> batches;
-    uint64_t departed = 0;  // So the last batch is number departed + size.
-  };
-
   // Where a flow's latest packet waits.
   struct Mark {
     uint64_t batch = 0;
@@ -56,14 +53,16 @@ class Backlog {
     bool bulk = false;
   };
 
-  Queue& next_queue();
-  void drop_front(std::deque<Batch>& batches);
-  std::array<std::deque<Batch>*, 3> all() { return {&sent_, &small_.batches, &bulk_.batches}; }
+  PacketQueue& next_queue();
+  void drop_first_sent();
+  std::array<std::deque<Batch>*, 3> all() { return {&sent_, &small_.batches(), &bulk_.batches()}; }
 
-  size_t byte_limit_;
+  size_t memory_limit_;
+  size_t pinned_ = 0;
   size_t bytes_ = 0;
-  Queue small_;
-  Queue bulk_;
+  uint64_t log_bytes_ = 0;
+  PacketQueue small_;
+  PacketQueue bulk_;
   std::vector<Mark> marks_;
   std::deque<Batch> sent_;
   size_t resent_ = 0;  // How many of `sent_` have gone since the last rewind.

@@ -1,5 +1,7 @@
 #include "gateway/egress.h"
 
+#include <array>
+
 #include "base/packet_batch.h"
 #include "gateway/flow.h"
 
@@ -7,89 +9,105 @@ namespace understudy::gateway {
 namespace {
 
 constexpr size_t kMostLanes = 8;
-constexpr size_t kMostQueuedBytes = 512 * kKiB;
-constexpr size_t kChunkSize = 16 * kKiB;
-// Costs count small packets. Waking another thread takes about as long as writing this many.
-constexpr size_t kInlineCostPerTurn = 48;
-constexpr size_t kBytesPerCost = 16 * kKiB;
+constexpr size_t kMostQueuedBytes = kMiB;
+// Beyond this, the last packet leaves sooner if several threads share the batch.
+constexpr size_t kMostForTheCaller = 2 * WriterPool::kWorthAThread;
+// After this much, another group's lane has its turn.
+constexpr size_t kLargestJob = 64;
+
+size_t cost_of(ByteView packet) {
+  return 1 + packet.size() / (32 * kKiB);
+}
 
 }  // namespace
 
-Egress::Egress(Tun tun, link::WriterPool& pool, std::function<void()> drained)
+// A batch that is with the pool. It counts as queued until its last packet has gone.
+class Egress::Queued {
+ public:
+  Queued(std::shared_ptr<Egress> egress, SharedBytes batch)
+      : egress_(std::move(egress)), epoch_(egress_->epoch_), batch_(std::move(batch)) {
+    egress_->queued_bytes_ += batch_.size();
+  }
+  Queued(const Queued&) = delete;
+  Queued& operator=(const Queued&) = delete;
+
+  ~Queued() {
+    const size_t before = egress_->queued_bytes_.fetch_sub(batch_.size());
+    if (before < kMostQueuedBytes || before - batch_.size() >= kMostQueuedBytes) return;
+    const std::shared_lock not_closing(egress_->writing_);
+    if (egress_->epoch_ != 0) egress_->drained_();
+  }
+
+  void write(const std::vector<ByteView>& packets) const {
+    const std::shared_lock writing(egress_->writing_);
+    for (const ByteView packet : packets) egress_->write_fenced(epoch_, packet);
+  }
+
+ private:
+  const std::shared_ptr<Egress> egress_;
+  const Epoch epoch_;
+  const SharedBytes batch_;
+};
+
+Egress::Egress(Tun tun, WriterPool& pool, std::function<void()> drained)
     : tun_(std::move(tun)),
       pool_(pool),
       drained_(std::move(drained)),
-      lanes_(std::min(pool.size(), kMostLanes)) {}
+      lanes_(std::min(pool.size(), kMostLanes)) {
+  for (auto& lane : lanes_) lane = std::make_shared<WriterPool::Lane>();
+}
 
 void Egress::set_fence(Epoch epoch, Instant lease_end) {
   if (epoch_ != epoch) {
-    for (Lane& lane : lanes_) queue_gathered(lane);
     epoch_ = epoch;
     const std::lock_guard wait_for_writers(writing_);
   }
   if (lease_end_.load() != lease_end) lease_end_ = lease_end;
 }
 
-void Egress::write_fenced(Epoch epoch, ByteView packets) {
-  for_each_packet(packets, [&](ByteView packet) {
-    if (epoch == epoch_ && Clock::now() < lease_end_.load()) tun_.write(packet);
-  });
+void Egress::write_fenced(Epoch epoch, ByteView packet) {
+  if (epoch == epoch_ && Clock::now() < lease_end_.load()) tun_.write(packet);
 }
 
-void Egress::pass(ByteView packets) {
-  for_each_packet(packets, [this](ByteView) { ++turn_cost_; });
-  turn_cost_ += packets.size() / kBytesPerCost;
-  if (lanes_.empty() || (turn_cost_ <= kInlineCostPerTurn && queued_bytes_ == 0)) {
-    return write_fenced(epoch_, packets);
+bool Egress::pass(const SharedBytes& packets, bool caller_has_time) {
+  size_t cost = 0;
+  for_each_packet(packets, [&](ByteView packet) { cost += cost_of(packet); });
+  const bool here =
+      lanes_.empty() || (caller_has_time && cost <= kMostForTheCaller && queued_bytes_ == 0);
+  if (here) {
+    for_each_packet(packets, [this](ByteView packet) { write_fenced(epoch_, packet); });
+  } else {
+    hand_to_pool(packets);
   }
-  turn_cost_ += kInlineCostPerTurn;  // The rest of this turn must follow these.
-  for_each_packet(packets, [this](ByteView packet) {
-    const std::optional<tcp::Segment> segment = tcp::peek_segment(packet);
-    Lane& lane = lanes_[segment ? flow_of(*segment) % lanes_.size() : 0];
-    append_packet(lane.gathering, packet);
-    if (lane.gathering.size() >= kChunkSize) queue_gathered(lane);
+  return here;
+}
+
+void Egress::hand_to_pool(const SharedBytes& packets) {
+  struct Share {
+    std::vector<ByteView> packets;
+    size_t cost = 0;
+  };
+  std::array<Share, kMostLanes> shares;
+  std::vector<WriterPool::Job> jobs;
+  const auto queued = std::make_shared<const Queued>(shared_from_this(), packets);
+  const auto make_job = [&](size_t lane) {
+    Share share = std::exchange(shares.at(lane), {});
+    jobs.push_back({lanes_[lane], share.cost,
+                    [queued, packets = std::move(share.packets)] { queued->write(packets); }});
+  };
+  for_each_packet(packets, [&](ByteView packet) {
+    const size_t lane = flow_of(tcp::peek_segment(packet)) % lanes_.size();
+    shares.at(lane).packets.push_back(packet);
+    if ((shares.at(lane).cost += cost_of(packet)) >= kLargestJob) make_job(lane);
   });
-}
-
-void Egress::queue_gathered(Lane& lane) {
-  if (lane.gathering.empty()) return;
-  queued_bytes_ += lane.gathering.size();
-  const std::lock_guard lock(lane.mutex);
-  lane.chunks.push_back({epoch_, std::exchange(lane.gathering, {})});
-  if (std::exchange(lane.scheduled, true)) return;
-  unsubmitted_.emplace_back([self = shared_from_this(), &lane] { return self->serve(lane); });
-}
-
-void Egress::end_turn() {
-  if (std::exchange(turn_cost_, 0) <= kInlineCostPerTurn) return;
-  for (Lane& lane : lanes_) queue_gathered(lane);
-  if (!unsubmitted_.empty()) pool_.submit(std::exchange(unsubmitted_, {}));
+  for (size_t lane = 0; lane < lanes_.size(); ++lane) {
+    if (shares.at(lane).cost > 0) make_job(lane);
+  }
+  pool_.submit(std::move(jobs));
 }
 
 bool Egress::full() const {
   return queued_bytes_ >= kMostQueuedBytes;
-}
-
-void Egress::close() {
-  end_turn();
-  set_fence(0, Instant::min());
-}
-
-bool Egress::serve(Lane& lane) {
-  std::unique_lock lane_lock(lane.mutex);
-  const Chunk chunk = std::move(lane.chunks.front());
-  lane.chunks.pop_front();
-  lane_lock.unlock();
-  {
-    const std::shared_lock writing(writing_);
-    write_fenced(chunk.epoch, chunk.packets);
-    const size_t before = queued_bytes_.fetch_sub(chunk.packets.size());
-    const bool made_room =
-        before >= kMostQueuedBytes && before - chunk.packets.size() < kMostQueuedBytes;
-    if (made_room && epoch_ != 0) drained_();
-  }
-  lane_lock.lock();
-  return lane.scheduled = !lane.chunks.empty();
 }
 
 }  // namespace understudy::gateway

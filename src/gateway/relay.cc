@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include "base/packet_batch.h"
 #include "base/report.h"
 
 namespace understudy::gateway {
@@ -72,7 +73,7 @@ void Relay::read_clients() {
   const Instant now = Clock::now();
   size_t bytes = 0;
   for (int i = 0; i < kPacketsPerTurn && bytes < kBytesPerTurn; ++i) {
-    const ByteView packet = egress_->tun().read(home_.packet_buffer);
+    const ByteView packet = egress_->tun().read(core_.room_for_packet());
     if (packet.empty()) return;
     bytes += packet.size();
     core_.receive_from_client(packet, now);
@@ -80,7 +81,6 @@ void Relay::read_clients() {
 }
 
 void Relay::run(Instant now) {
-  egress_->end_turn();
   if (now - std::exchange(ran_at_, now) > link::kLongStall) core_.note_freeze(now);
   core_.run(now);
   if (paused_ != egress_->full()) {
@@ -129,9 +129,11 @@ void Relay::send_inbound(Slot slot, const link::Inbound& inbound) {
   replicas_.at(slot).data->send(link::ToReplica(inbound));
 }
 
-void Relay::pass_to_clients(ByteView packets) {
+void Relay::pass_to_clients(const SharedBytes& packets) {
   update_fence();
-  egress_->pass(packets);
+  const Instant now = Clock::now();
+  WriteBudget& budget = home_.write_budget;
+  if (egress_->pass(packets, budget.allows(now))) budget.spend(now, Clock::now());
 }
 
 void Relay::refuse_clients(ByteView packets) {

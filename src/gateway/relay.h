@@ -1,10 +1,10 @@
 // Joins one group's Core to its TUN device and its six links.
 #pragma once
 
-#include "base/packet_batch.h"
 #include "config/config.h"
 #include "gateway/core.h"
 #include "gateway/egress.h"
+#include "gateway/write_budget.h"
 #include "link/transport/bundle.h"
 
 namespace understudy::gateway {
@@ -27,8 +27,8 @@ class Relay final : private Core::Ports {
     std::string gateway_name;
     EventLoop& loop;
     link::Hub& hub;
-    link::WriterPool& writers;
-    Bytes packet_buffer = Bytes(kMaxPacketSize);
+    WriterPool& writers;
+    WriteBudget write_budget{};
   };
 
   Relay(Home& home, const config::Group& group, Tun tun);
@@ -52,7 +52,7 @@ class Relay final : private Core::Ports {
   void send_report(Slot slot, const link::Report& report) override;
   bool data_link_has_room(Slot slot) override;
   void send_inbound(Slot slot, const link::Inbound& inbound) override;
-  void pass_to_clients(ByteView packets) override;
+  void pass_to_clients(const SharedBytes& packets) override;
   void refuse_clients(ByteView packets) override;
 
   void dial(Slot slot, const config::Node& node);

@@ -2,8 +2,8 @@
 
 namespace understudy::gateway {
 
-RelayThread::RelayThread(const std::string& gateway_name, link::Keys keys,
-                         link::WriterPool& writers, std::function<void(std::exception_ptr)> failed)
+RelayThread::RelayThread(const std::string& gateway_name, link::Keys keys, WriterPool& writers,
+                         std::function<void(std::exception_ptr)> failed)
     : hub_(loop_, std::move(keys), link::Hub::BulkWriter::kLoop),
       home_{gateway_name, loop_, hub_, writers},
       failed_(std::move(failed)),

@@ -14,7 +14,7 @@ namespace understudy::gateway {
 class RelayThread {
  public:
   // `failed` is called on this thread, which carries nothing afterwards.
-  RelayThread(const std::string& gateway_name, link::Keys keys, link::WriterPool& writers,
+  RelayThread(const std::string& gateway_name, link::Keys keys, WriterPool& writers,
               std::function<void(std::exception_ptr)> failed);
   ~RelayThread();
 

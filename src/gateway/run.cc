@@ -8,6 +8,7 @@
 #include "gateway/observe.h"
 #include "gateway/relay_thread.h"
 #include "gateway/routes.h"
+#include "link/transport/writer_pool.h"
 #include "service/service.h"
 
 namespace understudy::gateway {
@@ -31,7 +32,7 @@ class Gateway {
         threads_(thread_count(config.gateway(name))),
         keys_(link::load_keys(config.key_file)),
         hub_(loop_, keys_),
-        writers_(threads_ > 1 ? threads_ : 0, "tun-writer") {
+        writers_(threads_ > 1 ? threads_ : 0) {
     apply(config);
   }
 
@@ -171,7 +172,7 @@ class Gateway {
   EventLoop loop_;
   service::ServiceSignals signals_{loop_, [this] { stopping_ = true; }, [this] { reload(); }};
   link::Hub hub_;
-  link::WriterPool writers_;
+  WriterPool writers_;
   std::list<RelayThread> relay_threads_;
   std::map<std::string, Place> placed_;
   std::unique_ptr<link::Listener> listener_;

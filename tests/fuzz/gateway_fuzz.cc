@@ -6,7 +6,7 @@
 namespace understudy::gateway {
 namespace {
 
-constexpr size_t kHeldBytes = 64 * kKiB;
+constexpr size_t kHeldBytes = 640 * kKiB;
 
 struct LinkChange {
   bool control = false;
@@ -43,12 +43,12 @@ class Run : Core::Ports {
                           },
                           [&](ClientPacket client) {
                             core_.receive_from_client(
-                                packet(client.port, 0, client.size * 64, client.flags), now_);
+                                packet(client.port, 0, client.size * 256, client.flags), now_);
                           },
                           [&](ByteView raw) { core_.receive_from_client(raw, now_); }},
                step.event);
     core_.run(now_);
-    INVARIANT(core_.deadline() > now_ && core_.held_bytes() <= kHeldBytes + kKiB);
+    INVARIANT(core_.deadline() > now_ && core_.held_memory() <= kHeldBytes);
   }
 
  private:
@@ -58,7 +58,7 @@ class Run : Core::Ports {
     INVARIANT(inbound.epoch % kReplicas == slot);
     for_each_packet(inbound.packets, [](ByteView) {});
   }
-  void pass_to_clients(ByteView) override {
+  void pass_to_clients(const SharedBytes&) override {
     INVARIANT(arriving_ == core_.epoch() && now_ < core_.lease_end());
     INVARIANT(core_.lease_end() <= now_ + link::kLease);
   }

@@ -37,7 +37,7 @@ class GatewayCore : public testing::Test, Core::Ports {
     inbound = sent;
     for (const uint32_t number : numbers_in(sent.packets)) delivered.at(slot).push_back(number);
   }
-  void pass_to_clients(ByteView packets) override { append(passed, packets); }
+  void pass_to_clients(const SharedBytes& packets) override { append(passed, packets); }
   void refuse_clients(ByteView packets) override { append(resets, packets); }
 
   void pass(Duration time) { core.run(now += time); }
@@ -55,6 +55,29 @@ class GatewayCore : public testing::Test, Core::Ports {
   void client_sends(const Bytes& bytes) {
     core.receive_from_client(bytes, now);
     pass(0ms);
+  }
+
+  // Has the primary send one segment to a client.
+  void reply(uint16_t port, uint32_t sequence, size_t size, uint8_t flags = tcp::kAck | tcp::kPsh) {
+    const Bytes payload(size);
+    Bytes batch;
+    tcp::append_segment(batch, {.source = {kVirtual, 564},
+                                .destination = {kClient, port},
+                                .sequence = sequence,
+                                .flags = flags,
+                                .payload = payload});
+    core.receive(0, link::Outbound{.epoch = 3, .packets = batch}, now);
+  }
+
+  // Returns whether the client's acknowledgment went on at once.
+  bool hurries(uint16_t port, uint32_t acknowledgment, uint8_t sacks = 0) {
+    const size_t before = delivered[0].size();
+    client_sends(packet_of({.source = {kClient, port},
+                            .destination = {kVirtual, 564},
+                            .acknowledgment = acknowledgment,
+                            .flags = tcp::kAck,
+                            .sack_count = sacks}));
+    return delivered[0].size() > before;
   }
 
   // Returns whether the packet reached the clients.
@@ -300,10 +323,68 @@ TEST_F(GatewayCore, SmallFlowsOvertakeBulkOnesButNotForEver) {
 TEST_F(GatewayCore, HoldsNoMoreThanItsLimitAndKeepsRoomForSmallFlows) {
   core.set_held_bytes_limit(kMiB);
   for (uint32_t i = 0; i < 100; ++i) client_sends(packet(1, i, 30000));
-  EXPECT_LE(core.held_bytes(), kMiB);
+  EXPECT_LE(core.held_memory(), kMiB);
   EXPECT_GT(core.counters().packets_dropped, 60);
   client_sends(packet(2, 1000));
   EXPECT_EQ(delivered[0].back(), 1000);
+}
+
+TEST_F(GatewayCore, SendsBulkFromWhereItWasRead) {
+  for (uint32_t i = 0; i < 20; ++i) {
+    const Bytes bytes = packet(1, i, 60000);
+    const MutableBytes place = core.room_for_packet().first(bytes.size());
+    std::ranges::copy(bytes, place.begin());
+    core.receive_from_client(place, now);
+    pass(0ms);
+    ASSERT_EQ(inbound.packets.end(), place.data() + place.size());
+    ASSERT_EQ(delivered[0].back(), i);
+  }
+}
+
+TEST_F(GatewayCore, CountsAWholeBlockUntilItsLastBatchIsSettled) {
+  std::vector<uint64_t> serials;
+  for (uint32_t i = 0; i < 5; ++i) {
+    client_sends(packet(1, i, 60000));
+    serials.push_back(inbound.serial);
+  }
+  primary_sends(3, {}, serials[2]);
+  EXPECT_LT(core.held_bytes(), 128 * kKiB);
+  EXPECT_GE(core.held_memory(), 512 * kKiB);
+  primary_sends(3, {}, serials[4]);
+  EXPECT_EQ(core.held_memory(), 256 * kKiB);
+}
+
+TEST_F(GatewayCore, TheAcknowledgmentOfAShortReplyWaitsBrieflyForCompany) {
+  reply(1, 1000, 100);
+  EXPECT_FALSE(hurries(1, 1100));
+  client_sends(packet(2, 7));
+  EXPECT_THAT(numbers_in(inbound.packets), ElementsAre(0, 7));
+  reply(1, 1100, 100);
+  EXPECT_FALSE(hurries(1, 1200));
+  EXPECT_EQ(core.deadline(), now + kIdleAckDelay);
+  pass(kIdleAckDelay);
+  EXPECT_THAT(delivered[0], ElementsAre(0, 7, 0));
+}
+
+TEST_F(GatewayCore, NoAcknowledgmentWaitsThatThePrimaryMayNeed) {
+  EXPECT_TRUE(hurries(1, 1000)) << "a window update, or the answer to a probe";
+  reply(2, 1000, 100);
+  EXPECT_FALSE(hurries(2, 1100));
+  EXPECT_TRUE(hurries(2, 1100)) << "a duplicate";
+  reply(3, 1000, 100);
+  EXPECT_TRUE(hurries(3, 1050)) << "partial";
+  reply(4, 1000, 100);
+  EXPECT_TRUE(hurries(4, 1100, 1)) << "selective";
+  reply(5, 1000, 100, tcp::kAck);
+  EXPECT_TRUE(hurries(5, 1100)) << "more output waits";
+  reply(6, 1000, 60000, tcp::kAck);
+  reply(6, 61000, 100);
+  EXPECT_TRUE(hurries(6, 61100)) << "the end of a long reply";
+  reply(7, 1000, 100);
+  reply(7, 1000, 100);
+  EXPECT_TRUE(hurries(7, 1100)) << "resent";
+  reply(8, 1000, 0, tcp::kSyn | tcp::kAck);
+  EXPECT_TRUE(hurries(8, 1001)) << "the handshake's last";
 }
 
 TEST_F(GatewayCore, StartsOverWhenTwoReplicasNameAnotherGroup) {

@@ -5,9 +5,11 @@
 #include <sys/socket.h>
 
 #include <future>
+#include <latch>
 #include <map>
 #include <random>
 
+#include "gateway/write_budget.h"
 #include "tests/gateway/packets.h"
 
 namespace understudy::gateway {
@@ -19,7 +21,9 @@ class Egresses : public testing::Test {
     std::array<int, 2> ends{};
     must(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()), "socketpair");
     far_end.reset(ends[1]);
-    egress = std::make_shared<Egress>(Tun(Fd(ends[0])), pool, [] {});
+    egress = std::make_shared<Egress>(Tun(Fd(ends[0])), pool, [this] {
+      std::call_once(first_drain, [this] { drained.set_value(); });
+    });
     egress->set_fence(1, kNever);
     written = std::async([this] {
       std::vector<std::pair<uint16_t, uint32_t>> all;
@@ -38,13 +42,32 @@ class Egresses : public testing::Test {
     return written.get();
   }
 
-  void pass(size_t count, const std::function<Bytes()>& make) {
-    Bytes batch;
-    for (size_t i = 0; i < count; ++i) append_packet(batch, make());
-    egress->pass(batch);
+  // Keeps all the pool's threads busy until `release` is counted down.
+  void occupy_pool() {
+    std::vector<WriterPool::Job> jobs;
+    for (size_t i = 0; i < pool.size(); ++i) {
+      jobs.push_back({std::make_shared<WriterPool::Lane>(), WriterPool::kWorthAThread, [this] {
+                        occupied.count_down();
+                        release.wait();
+                      }});
+    }
+    pool.submit(std::move(jobs));
+    occupied.wait();
   }
 
-  link::WriterPool pool{4, "writer"};
+  bool pass(size_t count, const std::function<Bytes()>& make, bool has_time = true) {
+    Bytes batch;
+    for (size_t i = 0; i < count; ++i) append_packet(batch, make());
+    return egress->pass(SharedBytes(batch), has_time);
+  }
+
+  static constexpr int kThreads = 4;
+
+  std::latch occupied{kThreads};
+  std::latch release{1};
+  std::promise<void> drained;
+  std::once_flag first_drain;
+  WriterPool pool{kThreads};
   Fd far_end;
   std::future<std::vector<std::pair<uint16_t, uint32_t>>> written;
   std::shared_ptr<Egress> egress;
@@ -54,13 +77,13 @@ TEST_F(Egresses, KeepEachFlowInOrderAcrossThreads) {
   std::mt19937 random(1);
   std::map<uint16_t, uint32_t> sent;
   for (int i = 0; i < 2000; ++i) {
-    pass(random() % (1 << random() % 9), [&] {
+    const auto next = [&] {
       const uint16_t port = random() % 16;
       return packet(port, sent[port]++);
-    });
-    if (random() % 2 == 0) egress->end_turn();
+    };
+    const size_t count = random() % (1 << random() % 9);
+    pass(count, next, random() % 2 == 0);
   }
-  egress->end_turn();
   std::map<uint16_t, uint32_t> seen;
   for (const auto& [port, number] : finish()) ASSERT_EQ(number, seen[port]++);
   EXPECT_EQ(seen, sent);
@@ -70,7 +93,6 @@ TEST_F(Egresses, WriteNothingOfAnOldEpochOnceTheFenceIsSet) {
   uint16_t port = 0;
   for (Epoch epoch = 1; epoch <= 200; ++epoch) {
     pass(300, [&] { return packet(port++, epoch); });
-    egress->end_turn();
     egress->set_fence(epoch + 1, kNever);
     egress->tun().write(packet(0, epoch + 1));
   }
@@ -82,10 +104,43 @@ TEST_F(Egresses, WriteNothingOfAnOldEpochOnceTheFenceIsSet) {
 
 TEST_F(Egresses, CheckTheLeaseWhenWritingAndNotWhenQueueing) {
   pass(1, [] { return packet(1, 1); });
+  occupy_pool();
   pass(100, [] { return packet(1, 2); });
   egress->set_fence(1, Clock::now());
-  egress->end_turn();
+  release.count_down();
   EXPECT_THAT(finish(), testing::ElementsAre(testing::Pair(1, 1)));
+}
+
+TEST_F(Egresses, DropWhatWaitedInALaneWhenTheEpochRose) {
+  occupy_pool();
+  pass(100, [] { return packet(1, 1); });
+  egress->set_fence(2, kNever);
+  EXPECT_FALSE(pass(1, [] { return packet(1, 2); })) << "it would overtake the lanes";
+  release.count_down();
+  EXPECT_THAT(finish(), testing::ElementsAre(testing::Pair(1, 2)));
+}
+
+TEST_F(Egresses, SayWhenTheyAreFullAndWhenNoLonger) {
+  occupy_pool();
+  uint16_t count = 0;
+  while (!egress->full())
+    pass(
+        1, [&] { return packet(count++, 0, 60000); }, false);
+  release.count_down();
+  drained.get_future().wait();
+  EXPECT_FALSE(egress->full());
+  EXPECT_EQ(finish().size(), count);
+}
+
+TEST(WriteBudgets, AllowAQuarterOfTheTime) {
+  WriteBudget budget;
+  int written = 0;
+  for (Instant now = Instant() + 1h; now < Instant() + 1h + 1s; now += 20us) {
+    if (!budget.allows(now)) continue;
+    budget.spend(now, now + 20us);
+    ++written;
+  }
+  EXPECT_NEAR(written, 1s / 20us / 4, 50);
 }
 
 }  // namespace

@@ -72,7 +72,7 @@ void GatewayMachine::send_inbound(Slot slot, const link::Inbound& inbound) {
   links_[slot][kData]->send(*this, encode(link::ToReplica(inbound)));
 }
 
-void GatewayMachine::pass_to_clients(ByteView packets) {
+void GatewayMachine::pass_to_clients(const SharedBytes& packets) {
   if (!packets.empty()) auditor_.output_passes(sender_epoch_, sender_released_);
   for_each_packet(packets, [&](ByteView packet) {
     auditor_.gateway_passes(sender_epoch_, tcp::peek_segment(packet).value());

@@ -26,7 +26,7 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
   void send_report(Slot slot, const link::Report& report) override;
   bool data_link_has_room(Slot slot) override;
   void send_inbound(Slot slot, const link::Inbound& inbound) override;
-  void pass_to_clients(ByteView packets) override;
+  void pass_to_clients(const SharedBytes& packets) override;
   void refuse_clients(ByteView packets) override;
 
   Auditor& auditor_;

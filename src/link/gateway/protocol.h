@@ -53,7 +53,7 @@ struct Inbound {
   Epoch epoch = 0;
   uint64_t serial = 0;       // Rises along one data link.
   bool redelivered = false;  // Held while no primary served, or sent before.
-  ByteView packets;
+  SharedBytes packets;
 };
 
 // Also sent without packets: to settle, and in answer to a Report that is not yet a witness.

@@ -1,0 +1,94 @@
+#include "gateway/fence.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+
+namespace understudy::gateway {
+
+void Fence::hear(Slot slot, const link::Grant& grant, Instant now) {
+  grants_.at(slot) = grant;
+  follow_group_id();
+  if (!is_member(slot)) return;
+  heed_grant(slot);
+  // It may be that a replica has just begun to count.
+  if (grant.serial == 0 && !has_lease(now)) report_soon();
+}
+
+void Fence::follow_group_id() {
+  const auto id = [this](Slot slot) { return grants_.at(slot).group; };
+  const GroupId named = id(0) == id(1) || id(0) == id(2) ? id(0) : id(1) == id(2) ? id(1) : 0;
+  if (named == 0 || named == group_) return;
+  group_ = named;
+  epoch_ = acknowledged_ = 0;
+  forget_what_clients_saw();
+  lease_.revoke();
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (is_member(slot)) heed_grant(slot);
+  }
+}
+
+void Fence::heed_grant(Slot slot) {
+  const link::Grant& grant = grants_.at(slot);
+  raise_epoch(grant.epoch);
+  if (grant.leads && grant.epoch > acknowledged_) {
+    acknowledged_ = grant.epoch;
+    report_soon();
+  }
+  if (grant.counts) lease_.grant(slot, grant.serial);
+}
+
+void Fence::raise_epoch(Epoch epoch) {
+  if (epoch <= epoch_) return;
+  epoch_ = epoch;
+  report_soon();
+}
+
+Fence::Verdict Fence::judge(Slot slot, const link::Outbound& outbound, Instant now) {
+  if (!is_member(slot) || outbound.epoch % kReplicas != slot) return Verdict::kStale;
+  raise_epoch(outbound.epoch);
+  if (outbound.epoch < epoch_) return Verdict::kStale;
+  if (!has_lease(now)) return Verdict::kNoLease;
+  stamp_.committed = std::max(stamp_.committed, outbound.stamp.committed);
+  if (outbound.stamp.released.index > stamp_.released.index) {
+    stamp_.released = outbound.stamp.released;
+  }
+  if (!std::exchange(witness_, true)) report_soon();
+  return Verdict::kPass;
+}
+
+void Fence::forget_what_clients_saw() {
+  stamp_ = {};
+  witness_ = false;
+  report_soon();
+}
+
+link::Report Fence::make_report(Instant now) {
+  INVARIANT(acknowledged_ <= epoch_);
+  INVARIANT(witness_ || stamp_ == Stamp());
+  // A lease that has been granted must not let pass what a grant has since fenced out.
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    INVARIANT(!is_member(slot) || grants_.at(slot).epoch <= epoch_);
+  }
+  next_report_ = now + link::kLeaseRenewal;
+  return {lease_.ask(now), group_, epoch_, stamp_, witness_, acknowledged_};
+}
+
+std::optional<Slot> Fence::primary() const {
+  const Slot slot = epoch_ % kReplicas;
+  const link::Grant& grant = grants_.at(slot);
+  if (grant.serving && grant.epoch == epoch_ && grant.group == group_) return slot;
+  return std::nullopt;
+}
+
+uint64_t Fence::log_bytes() const {
+  uint64_t most = 0;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const link::Grant& grant = grants_.at(slot);
+    if (is_member(slot) && grant.serving) most = std::max(most, grant.log_bytes);
+  }
+  return most;
+}
+
+}  // namespace understudy::gateway

@@ -1,0 +1,55 @@
+// Decides whose packets may reach clients (promise 3), and tells the replicas so in its reports.
+#pragma once
+
+#include "gateway/lease.h"
+#include "link/gateway/protocol.h"
+
+namespace understudy::gateway {
+
+class Fence {
+ public:
+  enum class Verdict {
+    kPass,
+    kNoLease,  // From the present epoch's primary, so all but its packets may be believed.
+    kStale,
+  };
+
+  void hear(Slot slot, const link::Grant& grant, Instant now);
+  // That replica may since have stopped serving, unheard.
+  void lose_touch(Slot slot) { grants_.at(slot).serving = false; }
+  // If it passes, its stamp becomes part of what clients may have seen.
+  Verdict judge(Slot slot, const link::Outbound& outbound, Instant now);
+  void forget_what_clients_saw();
+
+  void report_soon() { next_report_ = Instant::min(); }
+  Instant next_report() const { return next_report_; }
+  // Asks for a new lease.
+  link::Report make_report(Instant now);
+
+  // Zero until two replicas have named one. If it is formed anew, its epochs start over.
+  GroupId group() const { return group_; }
+  Epoch epoch() const { return epoch_; }
+  const Lease& lease() const { return lease_; }
+  bool has_lease(Instant now) const { return now < lease_.end(); }
+  // The replica that says it serves the present epoch.
+  std::optional<Slot> primary() const;
+  // The most that a serving replica's latest grant names.
+  uint64_t log_bytes() const;
+
+ private:
+  bool is_member(Slot slot) const { return group_ != 0 && grants_.at(slot).group == group_; }
+  void follow_group_id();
+  void heed_grant(Slot slot);
+  void raise_epoch(Epoch epoch);
+
+  std::array<link::Grant, kReplicas> grants_;  // The latest of each.
+  Lease lease_;
+  GroupId group_ = 0;
+  Epoch epoch_ = 0;
+  Epoch acknowledged_ = 0;
+  Stamp stamp_;
+  bool witness_ = false;
+  Instant next_report_ = Instant::min();
+};
+
+}  // namespace understudy::gateway

@@ -29,6 +29,12 @@ size_t Backlog::memory() const {
          sizeof(Batch) * (sent_.size() + small_.batches().size() + bulk_.batches().size());
 }
 
+Backlog::Progress Backlog::progress() const {
+  const uint64_t begun = small_.last_number() + bulk_.last_number();
+  const uint64_t sent = begun - small_.batches().size() - bulk_.batches().size();
+  return {begun, sent, sent - sent_.size()};
+}
+
 MutableBytes Backlog::room() {
   return bulk_.room_for(kMaxPacketSize);
 }

@@ -16,6 +16,13 @@ namespace understudy::gateway {
 
 class Backlog {
  public:
+  // Counts of batches. Those that expired count as settled.
+  struct Progress {
+    uint64_t begun = 0;
+    uint64_t sent = 0;
+    uint64_t settled = 0;
+  };
+
   explicit Backlog(size_t memory_limit);
   Backlog(const Backlog&) = delete;
   Backlog& operator=(const Backlog&) = delete;
@@ -25,6 +32,7 @@ class Backlog {
   size_t memory() const;
   // Of the packets alone.
   size_t bytes() const { return bytes_; }
+  Progress progress() const;
 
   // Room for any packet, until the next call that changes the backlog. Bulk that is read into it
   // stays there.

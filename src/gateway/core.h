@@ -83,6 +83,7 @@ class Core {
   size_t held_bytes() const { return backlog_.bytes(); }
   // What the limit applies to.
   size_t held_memory() const { return backlog_.memory(); }
+  Backlog::Progress progress() const { return backlog_.progress(); }
   const Counters& counters() const { return counters_; }
 
  private:

@@ -64,6 +64,8 @@ service::Observation observe(const std::string& gateway, const std::vector<Relay
     metrics.gauge("gateway_held_bytes", "Bytes kept for re-delivery.", labels, relay.held_bytes);
     metrics.gauge("gateway_unreachable_replicas", "Replicas that it lacks a link to.", labels,
                   relay.unreachable.size());
+    metrics.histograms("gateway_stage_seconds", "Time that clients' packets spend in each stage.",
+                       labels, relay.stages);
     for (const CounterMetric& counter : kCounters) {
       metrics.counter(counter.name, counter.help, labels, relay.counters.*counter.value);
     }

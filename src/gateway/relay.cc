@@ -83,6 +83,7 @@ void Relay::read_clients() {
 void Relay::run(Instant now) {
   if (now - std::exchange(ran_at_, now) > link::kLongStall) core_.note_freeze(now);
   core_.run(now);
+  stages_.turn(now);
   if (paused_ != egress_->full()) {
     paused_ = !paused_;
     for (Replica& replica : replicas_) replica.data->pause_reading(paused_);
@@ -146,7 +147,8 @@ RelayStatus Relay::status() const {
                      .has_lease = Clock::now() < core_.lease_end(),
                      .refusing = core_.refusing(),
                      .held_bytes = core_.held_bytes(),
-                     .counters = core_.counters()};
+                     .counters = core_.counters(),
+                     .stages = stages_.histograms()};
   if (core_.primary()) status.primary = replicas_.at(*core_.primary()).node.name;
   for (const Replica& replica : replicas_) {
     if (replica.control.up() && replica.data->up()) continue;

@@ -4,6 +4,7 @@
 #include "config/config.h"
 #include "gateway/core.h"
 #include "gateway/egress.h"
+#include "gateway/stages.h"
 #include "gateway/write_budget.h"
 #include "link/transport/bundle.h"
 
@@ -18,6 +19,7 @@ struct RelayStatus {
   size_t held_bytes = 0;
   std::vector<std::string> unreachable;  // Each replica that is, and why.
   Core::Counters counters;
+  service::StageHistograms stages;
 };
 
 class Relay final : private Core::Ports {
@@ -66,6 +68,7 @@ class Relay final : private Core::Ports {
   const std::string name_;
   const std::shared_ptr<Egress> egress_;
   Core core_;
+  Stages stages_{core_, name_};
   std::array<Replica, kReplicas> replicas_;
   Instant ran_at_ = Clock::now();
   bool paused_ = false;

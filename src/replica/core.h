@@ -8,6 +8,7 @@
 #include "replica/commit/reporter.h"
 #include "replica/coroner.h"
 #include "replica/primary.h"
+#include "replica/progress.h"
 #include "replica/status.h"
 #include "replica/succession.h"
 
@@ -77,6 +78,7 @@ class Core {
   void reconfigure(Settings settings, Instant now);
 
   Status status(Instant now) const;
+  Progress progress(Instant now) const;
   Soundness soundness(Instant now) const {
     Soundness found{.own = keeper_.sound(), .own_is_strained = keeper_.lag(now) > kStrain};
     peers_.for_each(now,

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <string_view>
+#include <vector>
 
 #include "base/time.h"
 
@@ -22,5 +24,7 @@ struct Histogram {
   std::array<uint64_t, kBounds.size() + 1> counts{};  // The last is for all longer ones.
   std::chrono::duration<double> sum{};
 };
+
+using StageHistograms = std::vector<std::pair<std::string_view, Histogram>>;
 
 }  // namespace understudy::service

@@ -33,6 +33,22 @@ std::string sample(std::string_view name, std::string_view suffix, const Metrics
   return fmt::format("understudy_{}{}{{{}}} {}\n", name, suffix, fmt::join(pairs, ","), value);
 }
 
+std::string samples(std::string_view name, Metrics::Labels labels, const Histogram& histogram) {
+  std::string text;
+  uint64_t count = 0;
+  for (size_t i = 0; i < histogram.counts.size(); ++i) {
+    const std::string bound = i < Histogram::kBounds.size()
+                                  ? fmt::to_string(Histogram::kBounds[i].count() / 1e9)
+                                  : "+Inf";
+    count += histogram.counts[i];
+    labels.emplace_back("le", bound);
+    text += sample(name, "_bucket", labels, count);
+    labels.pop_back();
+  }
+  return text + sample(name, "_sum", labels, histogram.sum.count()) +
+         sample(name, "_count", labels, count);
+}
+
 // httplib's own pool queues callers without limit. This one leaves them in the kernel's backlog.
 class BoundedPool : public httplib::TaskQueue {
  public:
@@ -63,21 +79,13 @@ void Metrics::counter(std::string_view name, std::string_view help, const Labels
   family("counter", name, help) += sample(name, "", labels, value);
 }
 
-void Metrics::histogram(std::string_view name, std::string_view help, Labels labels,
-                        const Histogram& histogram) {
-  std::string& text = family("histogram", name, help);
-  uint64_t count = 0;
-  for (size_t i = 0; i < histogram.counts.size(); ++i) {
-    const std::string bound = i < Histogram::kBounds.size()
-                                  ? fmt::to_string(Histogram::kBounds[i].count() / 1e9)
-                                  : "+Inf";
-    count += histogram.counts[i];
-    labels.emplace_back("le", bound);
-    text += sample(name, "_bucket", labels, count);
-    labels.pop_back();
+void Metrics::histograms(std::string_view name, std::string_view help, const Labels& labels,
+                         const StageHistograms& stages) {
+  for (const auto& [stage, histogram] : stages) {
+    Labels own = labels;
+    own.emplace_back("stage", stage);
+    family("histogram", name, help) += samples(name, std::move(own), histogram);
   }
-  text += sample(name, "_sum", labels, histogram.sum.count());
-  text += sample(name, "_count", labels, count);
 }
 
 std::string& Metrics::family(std::string_view type, std::string_view name, std::string_view help) {

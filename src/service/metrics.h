@@ -23,9 +23,9 @@ class Metrics {
   // Names get the prefix "understudy_". A counter's name ends in "_total".
   void gauge(std::string_view name, std::string_view help, const Labels& labels, double value);
   void counter(std::string_view name, std::string_view help, const Labels& labels, double value);
-  // In seconds.
-  void histogram(std::string_view name, std::string_view help, Labels labels,
-                 const Histogram& histogram);
+  // In seconds, with the label "stage".
+  void histograms(std::string_view name, std::string_view help, const Labels& labels,
+                  const StageHistograms& stages);
 
   std::string text() const;
 

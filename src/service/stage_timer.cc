@@ -102,8 +102,8 @@ std::string StageTimer::take_report() {
   return fmt::format("{}. Longest waits in ms: {}", line, fmt::join(waits, ", "));
 }
 
-StageTimer::Histograms StageTimer::histograms() const {
-  Histograms all;
+StageHistograms StageTimer::histograms() const {
+  StageHistograms all;
   for (const Track& track : tracks_) all.emplace_back(track.stage.name, track.histogram);
   return all;
 }

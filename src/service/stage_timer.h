@@ -31,7 +31,6 @@ class StageTimer {
     uint64_t left = 0;
   };
 
-  using Histograms = std::vector<std::pair<std::string_view, Histogram>>;
   // What else is amiss just now. It is asked only while something has waited long.
   using Circumstances = std::function<std::vector<std::string>()>;
 
@@ -44,7 +43,7 @@ class StageTimer {
   std::optional<std::string> turn(std::span<const Span> spans, Instant now, Instant deadline);
 
   // What enters a stage in one turn counts once.
-  Histograms histograms() const;
+  StageHistograms histograms() const;
 
  private:
   struct Arrival {

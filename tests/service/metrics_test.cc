@@ -24,7 +24,7 @@ TEST(Metrics, GiveAHistogramsBucketsCumulativelyInSeconds) {
   Histogram histogram;
   for (const Duration value : std::array<Duration, 4>{0ns, 1ms, 499ms, 3s}) histogram.add(value);
   Metrics metrics;
-  metrics.histogram("wait_seconds", "Waits.", {{"stage", "disk"}}, histogram);
+  metrics.histograms("wait_seconds", "Waits.", {}, {{"disk", histogram}});
   for (const char* line :
        {"# TYPE understudy_wait_seconds histogram\n",
         "wait_seconds_bucket{stage=\"disk\",le=\"0.0005\"} 1\n",

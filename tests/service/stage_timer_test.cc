@@ -39,7 +39,7 @@ class StageTimerTest : public testing::Test {
   }
 
   Histogram histogram(std::string_view stage) const {
-    const StageTimer::Histograms all = timer_.histograms();
+    const StageHistograms all = timer_.histograms();
     return std::ranges::find(all, stage, [](const auto& pair) { return pair.first; })->second;
   }
 

@@ -456,6 +456,10 @@ Duration Node::distance_to(Slot slot) const {
   return state_->peers[slot].distance.get();
 }
 
+Index Node::durable() const {
+  return state_->history.durable();
+}
+
 std::optional<Instant> Node::oldest_unfinished_write() const {
   return state_->history.oldest_unfinished_write();
 }

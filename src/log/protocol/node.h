@@ -130,6 +130,8 @@ class Node {
   PeerView peer(Slot slot) const;
   // The round trip that the path to a peer takes by itself, without the waits of busy machines.
   Duration distance_to(Slot slot) const;
+  // This replica's disk holds the log up to here.
+  Index durable() const;
   // When the oldest write that the disk has not finished was asked for.
   std::optional<Instant> oldest_unfinished_write() const;
 

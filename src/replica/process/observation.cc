@@ -193,6 +193,8 @@ service::Observation observe(Process& process) {
   gauge("half_open_connections", "Handshakes under way.", status.tcp.half_open);
   counter("sent_resets", "Resets sent to clients.", status.tcp.resets_sent);
   service::Metrics& metrics = observation.metrics;
+  metrics.histograms("replica_stage_seconds", "Time that log entries spend in each stage.", labels,
+                     process.stages().histograms());
   if (const runtime::VolumeUse& volume = status.volume; volume.limit != 0) {
     metrics.gauge("volume_used_bytes", "What the server's files take.", labels, volume.used);
     metrics.gauge("volume_limit_bytes", "What they may take.", labels, volume.limit);

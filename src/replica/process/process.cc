@@ -128,6 +128,7 @@ void Process::run() {
     turn();
     const Instant now = Clock::now();
     const Instant deadline = std::min(core_->deadline(now), hub_.deadline());
+    stages_.turn(now, deadline);
     loop_.wait(deadline > now && (!runtime_ || runtime_->may_sleep()) ? deadline : now);
   } while (!may_exit(Clock::now()));
 }

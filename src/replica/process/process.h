@@ -13,6 +13,7 @@
 #include "replica/process/host_watcher.h"
 #include "replica/process/job_links.h"
 #include "replica/process/peer_links.h"
+#include "replica/process/stages.h"
 #include "replica/process/state_folder.h"
 #include "runtime/driver/launcher.h"
 #include "service/metrics.h"
@@ -43,6 +44,7 @@ class Process final : private Environment {
   const StateFolder& state() const { return state_; }
   const CheckpointFetcher& fetcher() const { return fetcher_; }
   const Scrubber& scrubber() const { return scrubber_; }
+  const Stages& stages() const { return stages_; }
   uint64_t volume_room() const;
   HostRoom host_room() const override { return host_.room(); }
   runtime::ServerUse server_use() const override;
@@ -103,6 +105,7 @@ class Process final : private Environment {
   PeerLinks peers_;
   GatewayLinks gateways_;
   JobLinks jobs_{*core_};
+  Stages stages_{*core_, membership_};
   DiskWatcher disk_watcher_;
   Scrubber scrubber_;
   CheckpointSource source_;

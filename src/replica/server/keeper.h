@@ -74,6 +74,7 @@ class Keeper {
   Standing standing() const;
   const LogSurvey& survey() const { return survey_; }
   const Deaths& deaths() const { return deaths_; }
+  bool writes_checkpoint() const { return schedule_.in_progress().has_value(); }
   bool transferring() const { return phase_ == Phase::kTransferring; }
   Claims& claims() { return claims_; }
   const Claims& claims() const { return claims_; }

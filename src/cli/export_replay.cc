@@ -33,8 +33,8 @@ class LogTail {
     if (continues) last_ = found.base.position.index + found.entries.size();
     claims_ = replica::stored_claims(found);
     std::erase_if(claims_, [&](replica::Claim claim) {
-      const Position entry{claim.epoch, claim.digest.index};
-      return std::ranges::count(found.entries, entry, &log::Base::position) == 0;
+      return std::ranges::none_of(found.entries,
+                                  [&](const log::Base& entry) { return claim.is_about(entry); });
     });
   }
 

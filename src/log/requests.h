@@ -44,6 +44,13 @@ struct Write {
   std::vector<Record> records;
 };
 
+// The records that a Node has ready for its next Write.
+struct Unwritten {
+  Index first = 0;
+  uint64_t bytes = 0;
+  bool entries_only = true;
+};
+
 // Asks for entries that were durable when it was made.
 struct Read {
   uint64_t serial = 0;

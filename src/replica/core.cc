@@ -100,7 +100,7 @@ link::Grant Core::grant(uint64_t serial) const {
           .epoch = node_.epoch(),
           .counts = node_.counts(),
           .serving = serves,
-          .log_bytes = serves ? node_.base_at(node_.delivered()).bytes : 0,
+          .log_bytes = serves ? node_.base_at(node_.commit().index).bytes : 0,
           .leads = node_.role() == log::Role::kLeader};
 }
 
@@ -190,7 +190,10 @@ void Core::hear(Route route, GatewayRoster::Gateway& gateway, const link::Report
   gateway.note_report(now);
   if (report.group == node_.group()) {
     gateway.report = report;
-    keeper_.claims().released({report.stamp.committed.epoch, report.stamp.released});
+    const Claim seen{report.stamp.committed.epoch, report.stamp.released};
+    keeper_.claims().released(seen);
+    // A new era may drop later entries that were released, and their claims with them.
+    if (!node_.leader()) keeper_.claims().add(seen);
   }
   node_.gateway_reported(gateway_number(route),
                          {report.group, report.epoch, report.stamp.committed, report.witness}, now);
@@ -242,11 +245,24 @@ void Core::turn(Instant now) {
   if (primary_) run_primary(now);
   if (now >= next_review_ || standing() != announced_standing_) review(now);
   node_.tick(now);
+  assert_order();
   announce(now);
   for (log::Outgoing& outgoing : node_.take_messages()) {
     environment_.send_to_peer(outgoing.to, outgoing.channel, std::move(outgoing.message));
   }
   store_and_report(now);
+}
+
+void Core::assert_order() const {
+  INVARIANT(node_.commit().index <= node_.replicated() && node_.replicated() <= node_.last().index);
+  const Execution* execution = keeper_.execution();
+  if (!execution) return;
+  const Effects& effects = execution->effects();
+  INVARIANT(effects.executed() <= effects.delivered() && effects.delivered() <= node_.replicated());
+  INVARIANT(effects.committed() <= node_.commit().index);
+  const Index done = std::min(effects.executed(), effects.committed());
+  INVARIANT(effects.digests().verified() <= done);
+  INVARIANT(!primary_ || primary_->gate().released().index <= done);
 }
 
 void Core::store_and_report(Instant now) {
@@ -255,9 +271,14 @@ void Core::store_and_report(Instant now) {
     report->lag = keeper_.lag(now);
     environment_.send_to_peer(*node_.leader(), log::Channel::kData, *std::move(report));
   }
-  if (node_.has_records_to_write() || reporter_.wants_write()) reporter_.add_note();
-  for (log::DiskRequest& request : node_.take_disk_requests()) {
-    environment_.ask_disk(std::move(request));
+  for (const log::Read& read : node_.take_reads()) environment_.ask_disk(read);
+  std::optional<WriteTiming::Server> server;
+  if (keeper_.sound() && node_.counts())
+    server = {keeper_.execution()->executed(), keeper_.lag(now)};
+  if (write_timing_.is_due(node_.unwritten(), server, now) || reporter_.wants_write()) {
+    reporter_.add_note();
+    environment_.ask_disk(node_.take_write().value());
+    write_timing_.written();
   }
 }
 
@@ -375,7 +396,8 @@ void Core::announce(Instant now) {
 
 Instant Core::deadline(Instant now) const {
   if (keeper_.has_more_to_deliver()) return now;
-  return std::min({node_.deadline(), next_review_, primary_ ? primary_->deadline(now) : kNever});
+  return std::min({node_.deadline(), write_timing_.deadline(), next_review_,
+                   primary_ ? primary_->deadline(now) : kNever});
 }
 
 }  // namespace understudy::replica

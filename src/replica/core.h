@@ -7,6 +7,7 @@
 
 #include "replica/commit/reporter.h"
 #include "replica/coroner.h"
+#include "replica/policy/write_timing.h"
 #include "replica/primary.h"
 #include "replica/progress.h"
 #include "replica/status.h"
@@ -117,6 +118,7 @@ class Core {
   void hear(Slot peer, const Condition& condition, Instant now);
   void hear(Slot peer, const Digests& report);
   void hear(Route route, GatewayRoster::Gateway& gateway, const link::Report& report, Instant now);
+  void assert_order() const;
   void store_and_report(Instant now);
   void follow_role(Instant now);
   void end_primary();
@@ -138,6 +140,7 @@ class Core {
   log::Node node_;
   Keeper keeper_;
   Reporter reporter_;
+  WriteTiming write_timing_;
   Succession succession_;
   Coroner coroner_;
   std::unique_ptr<Primary> primary_;

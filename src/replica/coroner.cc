@@ -57,7 +57,8 @@ void Coroner::turn(bool serving, Instant now) {
 bool Coroner::may_judge() const {
   const log::Node& node = context_.node;
   return node.can_propose() && node.has_state() && !context_.keeper.transferring() &&
-         node.epoch_is_committed() && context_.keeper.survey().end().position == node.last();
+         node.epoch_is_committed() && node.commit() == node.last() &&
+         context_.keeper.survey().end().position == node.last();
 }
 
 void Coroner::for_each_standing(Instant now, const auto& visit) const {

@@ -117,7 +117,7 @@ Instant Primary::allowed_at(Instant now) const {
     if (peer.standing.sound) backup_lag = std::min(backup_lag, peer.lag);
   });
   const bool full = execution_.stack().pending_event_bytes() >= kFullEntry;
-  const bool gathers = !full && context_.node.last().index > execution_.delivered();
+  const bool gathers = !full && context_.node.last() > context_.node.commit();
   const Duration spacing =
       entry_spacing(context_.keeper.lag(now), backup_lag, full && execution_.server_is_quick());
   return last_proposal_ + std::max(spacing, gathers ? kGathering : 0ns);

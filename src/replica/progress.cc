@@ -8,7 +8,7 @@ Progress Core::progress(Instant now) const {
   const Index last = node_.last().index;
   Progress progress{.wanted = last,
                     .appended = last,
-                    .replicated = node_.commit().index,
+                    .replicated = node_.replicated(),
                     .stored = node_.durable(),
                     .committed = node_.commit().index};
   const Execution* execution = keeper_.execution();

@@ -91,7 +91,8 @@ Instant Replica::turn() {
     peer_links[outgoing.to][static_cast<size_t>(outgoing.channel)]->send(*this,
                                                                          encode(outgoing.message));
   }
-  for (DiskRequest& request : node_->take_disk_requests()) disk.submit(std::move(request));
+  for (const Read& read : node_->take_reads()) disk.submit(read);
+  if (std::optional<Write> write = node_->take_write()) disk.submit(*std::move(write));
   if (world().traced()) trace_state();
   return std::min(node_->deadline(), node_->can_propose() ? next_proposal_ : kNever);
 }
@@ -109,11 +110,13 @@ void Replica::apply() {
     world().count("delivered entries replaced");
     restore();
   }
-  while (const std::optional<Entry> entry = node_->next_committed()) {
+  while (node_->delivered() < node_->commit().index && node_->next_entry()) {
+    const Entry* entry = node_->next_entry();
     const Base base = extend(applied_, *entry);
     if (base != node_->base_at(entry->position.index)) {
       throw Violation("{} was given entry {} out of order", name(), entry->position.index);
     }
+    node_->mark_delivered();
     cluster_.note_applied(*this, base);
     applied_ = base;
     if (!world().random.one_in(cluster_.workload.checkpoint_odds)) continue;

@@ -13,14 +13,20 @@ constexpr uint64_t kDiskBytesPerEntry = 4 * kKiB;
 Delivery::Delivery(const Options& options, History& history, const Peers& peers)
     : options_(options), history_(history), peers_(peers) {}
 
-std::optional<Entry> Delivery::next() {
-  if (void_ || delivered_ >= history_.commit() || !has_state()) return std::nullopt;
-  std::optional<Entry> entry = history_.fetch(options_.slot, delivered_ + 1);
-  if (entry) ++delivered_;
-  return entry;
+const Entry* Delivery::next() {
+  if (void_ || delivered_ >= history_.replicated() || !has_state()) return nullptr;
+  if (!next_) next_ = history_.fetch(options_.slot, delivered_ + 1);
+  return next_ ? &*next_ : nullptr;
+}
+
+void Delivery::advance() {
+  INVARIANT(next_);
+  next_.reset();
+  ++delivered_;
 }
 
 void Delivery::rewind() {
+  next_.reset();
   delivered_ = checkpoint_ ? checkpoint_->position.index : 0;
   void_ = false;
 }
@@ -46,7 +52,9 @@ bool Delivery::install(const Base& checkpoint) {
 
 void Delivery::check_replaced() {
   const std::optional<Index> replaced = history_.take_replaced();
-  if (replaced && *replaced <= delivered_) void_ = true;
+  if (!replaced) return;
+  next_.reset();
+  void_ |= *replaced <= delivered_;
 }
 
 // A peer that is a little behind, or briefly away, is cheaper to serve from the log.

@@ -1,4 +1,4 @@
-// Hands committed entries to the replica, from its checkpoint on, and trims the log behind that.
+// Hands replicated entries to the replica, from its checkpoint on, and trims the log behind that.
 #pragma once
 
 #include "log/protocol/history.h"
@@ -14,7 +14,8 @@ class Delivery {
   Index delivered() const { return delivered_; }
   bool is_void() const { return void_; }
 
-  std::optional<Entry> next();
+  const Entry* next();
+  void advance();
   void rewind();
   void discard_through(Index index);
   void keep_for_no_peer() { unkept_ = history_.last_index(); }
@@ -35,6 +36,7 @@ class Delivery {
   const Peers& peers_;
   std::optional<Base> checkpoint_;
   Index delivered_ = 0;
+  std::optional<Entry> next_;
   Index unkept_ = 0;
   bool void_ = false;
 };

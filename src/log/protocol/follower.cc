@@ -26,6 +26,8 @@ Follower::Follower(History& history, Peers& peers)
 void Follower::receive(const Append& append) {
   if (!is_well_formed(append, history_.epoch())) return;
   round_ = append.round;
+  leaders_durable_ = append.durable;
+  heard_of_commit(append.commit);
   Index index = append.previous.position.index;
   if (!history_.holds(append.previous)) {
     reject(where_to_retry(index));
@@ -86,17 +88,20 @@ void Follower::ask_again() {
 }
 
 void Follower::tick(bool counts) {
-  const Index durable = std::min(matched_, history_.durable());
-  if (joined_ && (!reported_ || reported_->round != round_ || reported_->durable != durable)) {
-    reported_ = {round_, durable};
-    peers_.send(leader_, Channel::kData, *reported_);
+  const Accepted accepted{round_, matched_, std::min(matched_, history_.durable())};
+  if (joined_ && reported_ != accepted) {
+    reported_ = accepted;
+    peers_.send(leader_, Channel::kData, accepted);
   }
-  history_.commit_through(std::min(matched_, leader_progress_.commit));
-  const Index on_both_disks = std::min(durable, leader_progress_.durable);
-  if (counts && on_both_disks > history_.commit() &&
-      history_.at(on_both_disks).position.epoch == history_.epoch()) {
-    history_.commit_through(on_both_disks);
-  }
+  history_.commit_through(std::min(matched_, leaders_commit_));
+  if (!counts) return;
+  // An inherited entry in two logs can still be replaced, until one of this epoch follows it.
+  const auto is_of_this_epoch = [this](Index index) {
+    return index > history_.commit() && history_.at(index).position.epoch == history_.epoch();
+  };
+  if (is_of_this_epoch(matched_)) history_.replicate_through(matched_);
+  const Index on_both_disks = std::min(accepted.durable, leaders_durable_);
+  if (is_of_this_epoch(on_both_disks)) history_.commit_through(on_both_disks);
 }
 
 }  // namespace understudy::log

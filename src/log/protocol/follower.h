@@ -12,7 +12,7 @@ class Follower {
 
   void receive(const Append& append);
   void receive(const Rebase& rebase, bool has_state);
-  void receive(const Advance& advance) { leader_progress_ = advance; }
+  void heard_of_commit(Index index) { leaders_commit_ = std::max(leaders_commit_, index); }
   // The log was replaced by a checkpoint, so the leader must look for its place again.
   void ask_again();
   // Set while the log cannot go on without a checkpoint at this index or later.
@@ -32,7 +32,8 @@ class Follower {
   bool joined_ = false;
   Index matched_ = 0;  // The log is known to be the leader's up to here.
   std::optional<Accepted> reported_;
-  Advance leader_progress_;
+  Index leaders_durable_ = 0;
+  Index leaders_commit_ = 0;
   std::optional<Index> checkpoint_awaited_;
 };
 

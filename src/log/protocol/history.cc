@@ -20,7 +20,7 @@ History::History(const Options& options, const Recovered& recovered)
       base_(recovered.base) {
   for (const Base& entry : recovered.entries) items_.push_back({entry, {}});
   durable_ = evicted_ = last_index();
-  commit_ = first_index();
+  commit_ = replicated_ = first_index();
 }
 
 const Base& History::at(Index index) const {
@@ -52,14 +52,27 @@ Position History::durable_position() const {
 }
 
 void History::commit_through(Index index) {
-  INVARIANT(index <= last_index());
+  replicate_through(index);
   commit_ = std::max(commit_, index);
+}
+
+void History::replicate_through(Index index) {
+  INVARIANT(index <= last_index());
+  replicated_ = std::max(replicated_, index);
+}
+
+void History::record(Record record) {
+  const auto* entry = std::get_if<Entry>(&record);
+  if (unsent_records_.empty()) unwritten_ = {.first = entry ? entry->position.index : 0};
+  unwritten_.entries_only &= entry != nullptr;
+  if (entry) unwritten_.bytes += entry->payload.size();
+  unsent_records_.push_back(std::move(record));
 }
 
 void History::set_promise(const Promise& promise) {
   if (promise == promise_) return;
   promise_ = promise;
-  unsent_records_.emplace_back(promise);
+  record(promise);
 }
 
 void History::append(const Entry& entry) {
@@ -70,7 +83,7 @@ void History::append(const Entry& entry) {
     items_.resize(index - 1 - first_index());
   }
   items_.push_back({base, entry});
-  unsent_records_.emplace_back(entry);
+  record(entry);
 }
 
 void History::reset(const Base& base) {
@@ -80,14 +93,15 @@ void History::reset(const Base& base) {
   for (PendingWrite& write : pending_writes_) write.last = 0;
   items_.clear();
   base_ = base;
-  commit_ = evicted_ = first_index();
-  unsent_records_.emplace_back(Reset{base});
+  commit_ = replicated_ = evicted_ = first_index();
+  record(Reset{base});
 }
 
 void History::note_replaced(Index from) {
   const Index kept = std::max<Index>(from, 1) - 1;
-  if (commit_ > kept) replaced_ = std::min(replaced_.value_or(from), from);
+  if (replicated_ > kept) replaced_ = std::min(replaced_.value_or(from), from);
   commit_ = std::min(commit_, kept);
+  replicated_ = std::min(replicated_, kept);
   durable_ = std::min(durable_, kept);
   evicted_ = std::min(evicted_, kept);
   for (PendingWrite& write : pending_writes_) write.last = std::min(write.last, kept);
@@ -101,11 +115,11 @@ void History::trim(Index through) {
   items_.erase(items_.begin(), items_.begin() + static_cast<ptrdiff_t>(through - first_index()));
   base_ = base;
   evicted_ = std::max(evicted_, through);
-  unsent_records_.emplace_back(Trim{base});
+  record(Trim{base});
 }
 
 uint64_t History::write_note(Bytes note) {
-  unsent_records_.emplace_back(Note{std::move(note)});
+  record(Note{std::move(note)});
   return ++note_;
 }
 
@@ -139,7 +153,7 @@ void History::read_ahead(ReadAhead& reader, Index first) {
   Index last = first;
   while (last < evicted_ && weight(first - 1, last) < options_.batch_bytes) ++last;
   reader.awaited = ++serial_;
-  unsent_reads_.emplace_back(Read{serial_, first, last});
+  unsent_reads_.push_back({serial_, first, last});
 }
 
 void History::evict(Index unwanted) {
@@ -175,13 +189,14 @@ void History::finish(const ReadBack& read) {
   }
 }
 
-std::vector<DiskRequest> History::take_disk_requests(Instant now) {
-  std::vector<DiskRequest> requests = std::exchange(unsent_reads_, {});
-  if (!unsent_records_.empty()) {
-    pending_writes_.push_back({++serial_, last_index(), promise_, note_, now});
-    requests.emplace_back(Write{serial_, std::exchange(unsent_records_, {})});
-  }
-  return requests;
+std::optional<Unwritten> History::unwritten() const {
+  return unsent_records_.empty() ? std::nullopt : std::optional(unwritten_);
+}
+
+std::optional<Write> History::take_write(Instant now) {
+  if (unsent_records_.empty()) return std::nullopt;
+  pending_writes_.push_back({++serial_, last_index(), promise_, note_, now});
+  return Write{serial_, std::exchange(unsent_records_, {})};
 }
 
 std::optional<Instant> History::oldest_unfinished_write() const {

@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "log/protocol/options.h"
 #include "log/requests.h"
@@ -39,6 +40,9 @@ class History {
   // Never goes back, except where entries are replaced.
   Index commit() const { return commit_; }
   void commit_through(Index index);
+  // Two replicas hold it in memory, so no election alone can replace it. At least commit().
+  Index replicated() const { return replicated_; }
+  void replicate_through(Index index);
 
   void set_promise(const Promise& promise);
   // Replaces the entry at its index, if there is one, and all later ones.
@@ -47,7 +51,7 @@ class History {
   void trim(Index through);
   uint64_t write_note(Bytes note);
   uint64_t durable_note() const { return durable_note_; }
-  // The lowest committed index that was replaced since the last call.
+  // The lowest replicated index that was replaced since the last call.
   std::optional<Index> take_replaced();
 
   // Nothing while the entry is being read from disk.
@@ -56,8 +60,9 @@ class History {
   void evict(Index unwanted);
 
   void disk_finished(const DiskResult& result);
-  bool has_records_to_write() const { return !unsent_records_.empty(); }
-  std::vector<DiskRequest> take_disk_requests(Instant now);
+  std::optional<Unwritten> unwritten() const;
+  std::optional<Write> take_write(Instant now);
+  std::vector<Read> take_reads() { return std::exchange(unsent_reads_, {}); }
   std::optional<Instant> oldest_unfinished_write() const;
 
  private:
@@ -80,6 +85,7 @@ class History {
   };
 
   Item& item(Index index) { return items_[index - first_index() - 1]; }
+  void record(Record record);
   void note_replaced(Index from);
   void read_ahead(ReadAhead& reader, Index first);
   void finish(const Written& written);
@@ -92,6 +98,7 @@ class History {
   std::deque<Item> items_;
   Index durable_ = 0;
   Index commit_ = 0;
+  Index replicated_ = 0;
   Index evicted_ = 0;  // Payloads up to here are only on the disk.
   std::optional<Index> replaced_;
 
@@ -99,7 +106,8 @@ class History {
   uint64_t durable_note_ = 0;
   uint64_t serial_ = 0;
   std::vector<Record> unsent_records_;
-  std::vector<DiskRequest> unsent_reads_;
+  Unwritten unwritten_;
+  std::vector<Read> unsent_reads_;
   std::deque<PendingWrite> pending_writes_;
   std::array<ReadAhead, kReplicas> readers_;
 };

@@ -27,8 +27,8 @@ void Leader::start_round(Progress& follower, Index after) {
   follower = {.round = follower.round + 1,
               .round_start = after,
               .sent = after,
-              .durable = follower.durable,
-              .told = follower.told};
+              .received = follower.received,
+              .durable = follower.durable};
 }
 
 void Leader::start_round_at_the_end(Progress& follower) {
@@ -67,7 +67,8 @@ bool Leader::hand_over(Slot successor, Instant now) {
 
 void Leader::receive(Slot from, const Accepted& accepted) {
   Progress& follower = followers_[from];
-  if (accepted.durable > history_.last_index()) return;
+  if (accepted.received > history_.last_index() || accepted.durable > accepted.received) return;
+  follower.received = std::max(follower.received, accepted.received);
   follower.durable = std::max(follower.durable, accepted.durable);
   if (accepted.round == follower.round) follower.joined = true;
 }
@@ -80,16 +81,10 @@ void Leader::receive(Slot from, const Rejected& rejected) {
   follower.conflicts = conflicts;
 }
 
-void Leader::link_came_up(Slot slot, Channel channel) {
-  Progress& follower = followers_[slot];
-  if (channel == Channel::kData) start_round_at_the_end(follower);
-  follower.told = {};
-}
-
 void Leader::peer_restarted(Slot slot) {
   // It may have lost what it acknowledged, and it is about to be told that this is all that counts.
-  followers_[slot].durable = 0;
-  link_came_up(slot, Channel::kData);
+  followers_[slot].received = followers_[slot].durable = 0;
+  data_link_came_up(slot);
 }
 
 void Leader::tick(Instant now) {
@@ -101,9 +96,7 @@ void Leader::tick(Instant now) {
     promptness_[peer.slot].update(matched(peer.slot), history_.last_index(), undisturbed, now);
   }
   for (const Peer& peer : peers_) {
-    if (!peer.connected) continue;
-    if (peer.data_up && replicate(peer, now)) deadline_ = now;
-    send_advance(peer);
+    if (peer.connected && peer.data_up && replicate(peer, now)) deadline_ = now;
   }
   if (hand_over_) continue_hand_over(now);
 }
@@ -111,11 +104,15 @@ void Leader::tick(Instant now) {
 void Leader::advance_commit() {
   std::array<Index, kReplicas> durable{};
   durable[options_.slot] = history_.durable();
+  Index received = 0;
   for (const Peer& peer : peers_) {
-    if (peer.status.counts) durable[peer.slot] = followers_[peer.slot].durable;
+    if (!peer.status.counts) continue;
+    durable[peer.slot] = followers_[peer.slot].durable;
+    received = std::max(received, followers_[peer.slot].received);
   }
   std::sort(durable.begin(), durable.end());
-  // An inherited entry on two disks can still be replaced, until one of this epoch follows it.
+  // An inherited entry in two logs can still be replaced, until one of this epoch follows it.
+  if (received >= epoch_start_) history_.replicate_through(received);
   if (durable[1] >= epoch_start_) history_.commit_through(durable[1]);
 }
 
@@ -168,7 +165,8 @@ bool Leader::replicate(const Peer& peer, Instant now) {
   }
   set_pace(peer, now);
   const Index previous = follower.sent;
-  Append append{follower.round, history_.at(previous), take_batch(peer.slot)};
+  Append append{follower.round, history_.at(previous), take_batch(peer.slot), history_.durable(),
+                history_.commit()};
   if (append.entries.empty() && follower.asked) return false;
   follower.asked = true;
   peers_.send(peer.slot, Channel::kData, std::move(append));
@@ -208,17 +206,6 @@ void Leader::send_rebase(const Peer& peer) {
   follower.asked = true;
   follower.held_back = cause == Rebase::Cause::kBehindAndNeeded && peer.status.has_state;
   peers_.send(peer.slot, Channel::kData, Rebase{follower.round, history_.base(), cause});
-}
-
-void Leader::send_advance(const Peer& peer) {
-  Progress& follower = followers_[peer.slot];
-  const Advance advance{history_.durable(), history_.commit()};
-  const Index on_both_disks = std::min(follower.told.durable, follower.durable);
-  const Index inferred = peer.status.counts && on_both_disks >= epoch_start_ ? on_both_disks : 0;
-  const bool knows_commit = std::max(follower.told.commit, inferred) >= advance.commit;
-  if (knows_commit && follower.told.durable == advance.durable) return;
-  follower.told = advance;
-  peers_.send(peer.slot, Channel::kControl, advance);
 }
 
 void Leader::continue_hand_over(Instant now) {

@@ -30,7 +30,7 @@ class Leader {
 
   void receive(Slot from, const Accepted& accepted);
   void receive(Slot from, const Rejected& rejected);
-  void link_came_up(Slot slot, Channel channel);
+  void data_link_came_up(Slot slot) { start_round_at_the_end(followers_[slot]); }
   void peer_restarted(Slot slot);
 
   void tick(Instant now);
@@ -41,6 +41,7 @@ class Leader {
     uint64_t round = 0;
     Index round_start = 0;
     Index sent = 0;
+    Index received = 0;
     Index durable = 0;
     bool guessed = false;    // The round starts at the end, for want of anything better.
     bool asked = false;      // Whether the round's first message has gone.
@@ -49,7 +50,6 @@ class Leader {
     bool conflicts = false;
     bool held_back = false;    // It was told to fetch a checkpoint first.
     std::optional<Pace> pace;  // While it catches up, and commits do not need it.
-    Advance told;
   };
 
   struct HandOver {
@@ -69,7 +69,6 @@ class Leader {
   bool state_is_safe_without(const Peer& peer) const;
   void send_rebase(const Peer& peer);
   bool window_is_open(const Progress& follower) const;
-  void send_advance(const Peer& peer);
   void continue_hand_over(Instant now);
 
   const Options& options_;

@@ -53,6 +53,9 @@ struct Append {
   uint64_t round = 0;  // Rises each time the leader starts again from another place.
   Base previous;
   std::vector<Entry> entries;
+  // A follower that has an entry on disk, as the leader has, knows it committed.
+  Index durable = 0;
+  Index commit = 0;
 };
 
 // From the leader, whose log starts after `base` and cannot be joined to the follower's.
@@ -68,16 +71,13 @@ struct Rebase {
   Cause cause = Cause::kBehind;
 };
 
-// From the leader. A follower that has an entry on disk, as the leader has, knows it committed.
-struct Advance {
-  Index durable = 0;
-  Index commit = 0;
-};
-
-// How much of the leader's log is on the follower's disk.
+// How much of the leader's log is in the follower's memory, and on its disk.
 struct Accepted {
   uint64_t round = 0;
+  Index received = 0;
   Index durable = 0;
+
+  bool operator==(const Accepted&) const = default;
 };
 
 // The follower's log does not hold an Append's `previous`.
@@ -87,8 +87,8 @@ struct Rejected {
 };
 
 struct Message {
-  using Body = std::variant<Status, VoteRequest, Vote, TakeOver, Append, Rebase, Advance, Accepted,
-                            Rejected>;
+  using Body =
+      std::variant<Status, VoteRequest, Vote, TakeOver, Append, Rebase, Accepted, Rejected>;
 
   GroupId group = 0;
   Epoch epoch = 0;

@@ -100,26 +100,25 @@ struct Node::State {
       leader->receive(from, answer);
       election.heard_follower(peer, now);
     };
-    std::visit(
-        Overloaded{
-            [&](const Status& status) { note_role(peer, status); },
-            [&](const VoteRequest& request) { election.receive(from, request, now); },
-            [&](const Vote& vote) { election.receive(from, vote, now); },
-            [&](const TakeOver&) { as_follower([&] { election.take_over(now); }); },
-            [&](const Append& append) { as_follower([&] { follower->receive(append); }); },
-            [&](const Advance& advance) { as_follower([&] { follower->receive(advance); }); },
-            [&](const Rebase& rebase) {
-              as_follower([&] { follower->receive(rebase, delivery.has_state()); });
-            },
-            [&](const Accepted& accepted) { as_leader(accepted); },
-            [&](const Rejected& rejected) { as_leader(rejected); },
-        },
-        body);
+    std::visit(Overloaded{
+                   [&](const Status& status) { note_role(peer, status); },
+                   [&](const VoteRequest& request) { election.receive(from, request, now); },
+                   [&](const Vote& vote) { election.receive(from, vote, now); },
+                   [&](const TakeOver&) { as_follower([&] { election.take_over(now); }); },
+                   [&](const Append& append) { as_follower([&] { follower->receive(append); }); },
+                   [&](const Rebase& rebase) {
+                     as_follower([&] { follower->receive(rebase, delivery.has_state()); });
+                   },
+                   [&](const Accepted& accepted) { as_leader(accepted); },
+                   [&](const Rejected& rejected) { as_leader(rejected); },
+               },
+               body);
   }
 
   void note_role(const Peer& peer, const Status& status) {
     if (status.role == Role::kLeader && peer.slot == owner_of(history.epoch())) {
       election.heard_leader(now);
+      if (follower) follower->heard_of_commit(status.commit);
     } else if (status.role == Role::kFollower) {
       election.lost(peer.slot, now);
     }
@@ -191,7 +190,7 @@ void Node::receive(Slot from, const Message& message, Instant now) {
 void Node::link_up(Slot peer, Channel channel) {
   state_->has_news = true;
   state_->peers.set_link(peer, channel, true);
-  if (state_->leader) state_->leader->link_came_up(peer, channel);
+  if (state_->leader && channel == Channel::kData) state_->leader->data_link_came_up(peer);
 }
 
 void Node::link_down(Slot peer, Channel channel) {
@@ -252,12 +251,16 @@ std::vector<Outgoing> Node::take_messages() {
   return state_->peers.take_messages();
 }
 
-std::vector<DiskRequest> Node::take_disk_requests() {
-  return state_->history.take_disk_requests(state_->now);
+std::vector<Read> Node::take_reads() {
+  return state_->history.take_reads();
 }
 
-bool Node::has_records_to_write() const {
-  return state_->history.has_records_to_write();
+std::optional<Unwritten> Node::unwritten() const {
+  return state_->history.unwritten();
+}
+
+std::optional<Write> Node::take_write() {
+  return state_->history.take_write(state_->now);
 }
 
 uint64_t Node::write_note(Bytes note) {
@@ -278,8 +281,12 @@ Index Node::propose(SharedBytes payload) {
   return state_->leader->propose(std::move(payload));
 }
 
-std::optional<Entry> Node::next_committed() {
+const Entry* Node::next_entry() {
   return state_->delivery.next();
+}
+
+void Node::mark_delivered() {
+  state_->delivery.advance();
 }
 
 Index Node::delivered() const {
@@ -417,6 +424,10 @@ Position Node::last() const {
 
 Position Node::commit() const {
   return state_->history.at(state_->history.commit()).position;
+}
+
+Index Node::replicated() const {
+  return state_->history.replicated();
 }
 
 bool Node::epoch_is_committed() const {

@@ -1,7 +1,7 @@
 // One replica's part in the replicated log. It does no I/O and reads no clock.
 //
 // Each turn of the owner's loop feeds in what has arrived, proposes, calls tick(), and then drains
-// take_messages() and take_disk_requests(). docs/log.md explains the protocol.
+// take_messages(), take_reads() and take_write(). docs/log.md explains the protocol.
 #pragma once
 
 #include <memory>
@@ -53,8 +53,10 @@ class Node {
   void tick(Instant now);
   Instant deadline() const;
   std::vector<Outgoing> take_messages();
-  std::vector<DiskRequest> take_disk_requests();
-  bool has_records_to_write() const;
+  std::vector<Read> take_reads();
+  // The owner may leave the write for a later turn, and let more join it.
+  std::optional<Unwritten> unwritten() const;
+  std::optional<Write> take_write();
 
   // Stores it after the entries so far, in place of the last. Returns its number, from 1.
   uint64_t write_note(Bytes note);
@@ -64,12 +66,14 @@ class Node {
   bool can_propose() const;
   Index propose(SharedBytes payload);
 
-  // The next committed entry, in order. Nothing if there is none, or it is still being read back.
-  std::optional<Entry> next_committed();
+  // The entry after delivered(), if it is replicated and need not be read back first. It lasts
+  // until the next call that changes anything.
+  const Entry* next_entry();
+  void mark_delivered();
   Index delivered() const;
   // Starts delivery again after the checkpoint.
   void rewind();
-  // Whether delivered entries have been replaced. That takes a lost disk elsewhere, and no client
+  // Whether delivered entries have been replaced. That takes a restart elsewhere, and no client
   // saw them. Delivery stops until the owner drops what it built from them and calls rewind().
   bool delivered_is_void() const;
 
@@ -116,6 +120,8 @@ class Node {
   Role role() const;
   std::optional<Slot> leader() const;
   Position last() const;
+  // Two replicas hold the log up to here in memory, so no election alone can replace it.
+  Index replicated() const;
   Position commit() const;
   // Whether an entry of the present epoch is committed, and so the whole inherited log.
   bool epoch_is_committed() const;

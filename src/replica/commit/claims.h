@@ -31,8 +31,13 @@ class Claims {
 
   void add(Claim claim) {
     const bool known = std::find(others_.begin(), others_.end(), claim) != others_.end();
-    if (claim.digest.index != 0 && !known) others_.push_back(claim);
+    if (claim.digest.index == 0 || known) return;
+    others_.push_back(claim);
+    has_news_ = true;
   }
+
+  // Whether any was added since the last call.
+  bool take_news() { return std::exchange(has_news_, false); }
 
   // A logged digest binds every replica, and covers the claims before it.
   void verified(Index index) {
@@ -52,6 +57,7 @@ class Claims {
   std::vector<Claim> reported_;
   Claim released_;
   std::vector<Claim> others_;
+  bool has_news_ = false;
 };
 
 }  // namespace understudy::replica

@@ -29,7 +29,7 @@ bool may_have_released(const log::Node& node, const GatewayRoster& gateways,
   const Index index = claim.digest.index;
   if (claim.epoch < node.epoch() && gateways.all_testify(node.epoch())) return false;
   return index > survey.checkpoint() && index <= node.last().index &&
-         node.base_at(index).position.epoch == claim.epoch && !survey.is_rewritten(index);
+         claim.is_about(node.base_at(index)) && !survey.is_rewritten(index);
 }
 
 OutputGate::OutputGate(const log::Node& node, const GatewayRoster& gateways, const Peers& peers,

@@ -24,9 +24,10 @@ void Reporter::turn(const Effects* effects) {
                           (node_.epoch_is_committed() ||
                            node_.base_at(effects->executed()).position.epoch == node_.epoch());
   effects_ = is_current ? effects : nullptr;
+  note_is_stale_ |= claims_.take_news();
   if (!is_current) {
     // The next write withdraws the offer, which nothing may then rest on.
-    withdraws_ |= std::exchange(offered_, 0) != 0;
+    note_is_stale_ |= std::exchange(offered_, 0) != 0;
     writing_.clear();
     stored_.clear();
     reported_ = 0;
@@ -59,19 +60,20 @@ Index Reporter::next_offer() const {
 }
 
 bool Reporter::wants_write() const {
-  return withdraws_ || (next_offer() > offered_ && effects_->awaited() > offered_);
+  return note_is_stale_ || (next_offer() > offered_ && effects_->awaited() > offered_);
 }
 
 // An offer becomes one of the claims only once it is reported or released. Until then only the
 // disk has it, so a copy that is outvoted first leaves no claim to hold its successor back.
 void Reporter::add_note() {
   const Index offer = next_offer();
-  if (!std::exchange(withdraws_, false) && offer == offered_) return;
+  if (!std::exchange(note_is_stale_, false) && offer == offered_) return;
   offered_ = offer;
   std::vector<Claim> run;
   for (Index index = effects_ ? std::min(offer, effects_->committed()) : 1; index <= offer;
        ++index) {
-    run.push_back({node_.base_at(index).position.epoch, effects_->digests().at(index)});
+    const log::Base entry = node_.base_at(index);
+    run.push_back({entry.position.epoch, effects_->digests().at(index), entry.chain});
   }
   StoredClaims note{node_.group(), claims_.all()};
   note.claims.insert(note.claims.end(), run.begin(), run.end());

@@ -47,7 +47,7 @@ class Reporter {
   Claims& claims_;
   const Effects* effects_ = nullptr;
   Index offered_ = 0;  // In the latest note.
-  bool withdraws_ = false;
+  bool note_is_stale_ = false;
   std::deque<Offer> writing_;
   std::vector<Claim> stored_;
   Index reported_ = 0;

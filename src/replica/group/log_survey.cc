@@ -16,6 +16,13 @@ runtime::Entry content_of(const log::Entry& entry) {
   return entry.payload.empty() ? runtime::Entry{} : decode<runtime::Entry>(entry.payload);
 }
 
+bool reaches_back(const runtime::Entry& entry) {
+  return std::ranges::any_of(entry.controls, [](const runtime::Control& control) {
+    return std::holds_alternative<runtime::Kill>(control) ||
+           std::holds_alternative<runtime::Abandon>(control);
+  });
+}
+
 std::string describe_kill(const runtime::Kill& kill) {
   const std::string victim = kill.process == runtime::kWholeServer ? "the whole server"
                              : kill.process == runtime::kLargestProcess

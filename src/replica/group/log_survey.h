@@ -58,6 +58,9 @@ class LogSurvey {
 // An entry that opens an epoch has an empty payload.
 runtime::Entry content_of(const log::Entry& entry);
 
+// Whether it changes what earlier entries did. It must then be committed before anyone acts on it.
+bool reaches_back(const runtime::Entry& entry);
+
 std::string describe_kill(const runtime::Kill& kill);
 
 }  // namespace understudy::replica

@@ -16,9 +16,16 @@ namespace understudy::replica {
 
 // A digest on which output may have left.
 struct Claim {
-  Epoch epoch = 0;  // Of its entry. A log with another there has lost that entry.
+  Epoch epoch = 0;  // Of its entry.
   DigestAt digest;
+  // Unless the entry is known to be committed. A lost disk can let an epoch be led twice.
+  std::optional<uint64_t> chain;
 
+  // Otherwise the log has lost the entry, and no client saw it.
+  bool is_about(const log::Base& entry) const {
+    return entry.position == Position{epoch, digest.index} &&
+           chain.value_or(entry.chain) == entry.chain;
+  }
   bool operator==(const Claim&) const = default;
 };
 

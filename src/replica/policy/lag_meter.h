@@ -1,4 +1,4 @@
-// How long the oldest committed entry that this replica has not run has been waiting.
+// How long the oldest entry that this replica could run has been waiting.
 #pragma once
 
 #include <deque>
@@ -20,9 +20,9 @@ inline constexpr Duration kStrain = 15ms;
 
 class LagMeter {
  public:
-  void committed(Index index, Instant now) {
-    if (index <= committed_) return;
-    committed_ = index;
+  void logged(Index index, Instant now) {
+    if (index <= logged_) return;
+    logged_ = index;
     if (!waiting_.empty() && now - waiting_.back().since < resolution(now)) {
       waiting_.back().through = index;
     } else {
@@ -36,13 +36,13 @@ class LagMeter {
 
   // After a restart, or news of a backlog, the true age is unknown: count it as long.
   void assume_behind(Index through, Instant now) {
-    committed_ = std::max(committed_, through);
-    waiting_.assign(1, {committed_, now - kUnknown});
+    logged_ = std::max(logged_, through);
+    waiting_.assign(1, {logged_, now - kUnknown});
   }
 
-  void limit(Index committed) {
-    committed_ = std::min(committed_, committed);
-    for (Mark& mark : waiting_) mark.through = std::min(mark.through, committed);
+  void limit(Index logged) {
+    logged_ = std::min(logged_, logged);
+    for (Mark& mark : waiting_) mark.through = std::min(mark.through, logged);
   }
 
   Duration lag(Instant now) const { return waiting_.empty() ? 0ns : now - waiting_.front().since; }
@@ -58,7 +58,7 @@ class LagMeter {
   // Coarser as the lag grows, which bounds the marks.
   Duration resolution(Instant now) const { return 1ms + lag(now) / 256; }
 
-  Index committed_ = 0;
+  Index logged_ = 0;
   std::deque<Mark> waiting_;
 };
 

@@ -97,7 +97,7 @@ void Keeper::turn(Instant now) {
       start(now);
     }
   }
-  lag_.committed(node_.commit().index, now);
+  lag_.logged(node_.replicated(), now);
   read_log(now);
   if (!execution_) return;
   execution_->effects().commit_through(node_.commit().index, now);
@@ -232,7 +232,7 @@ void Keeper::checkpoint_is_damaged(const std::string& message, Instant now) {
 }
 
 void Keeper::heard_of_commit(Index index, bool after_gap, Instant now) {
-  after_gap ? lag_.assume_behind(index, now) : lag_.committed(index, now);
+  after_gap ? lag_.assume_behind(index, now) : lag_.logged(index, now);
 }
 
 // After a failure it goes on without a runtime, since what gets the next one past may lie far
@@ -242,16 +242,20 @@ void Keeper::read_log(Instant now) {
   for (uint64_t bytes = 0; !delivery_cut_short_;) {
     const bool reads_ahead = read_ahead_to_ && survey_.end().position.index < node_.commit().index;
     if (!(execution_ ? may_deliver(now) : reads_ahead)) return;
-    const std::optional<log::Entry> entry = node_.next_committed();
-    if (!entry) return;
-    const runtime::Entry content = content_of(*entry);
-    if (const Index index = entry->position.index; index > survey_.end().position.index) {
+    const log::Entry* next = node_.next_entry();
+    if (!next) return;
+    const log::Entry entry = *next;
+    const Index index = entry.position.index;
+    const runtime::Entry content = content_of(entry);
+    if (index > node_.commit().index && reaches_back(content)) return;
+    node_.mark_delivered();
+    if (index > survey_.end().position.index) {
       if (const auto* kill = survey_.read(node_.base_at(index), content)) take_kill(*kill);
     }
-    if (execution_) deliver(*entry, content);
-    bytes += entry->payload.size() + kKiB;
+    if (execution_) deliver(entry, content);
+    bytes += entry.payload.size() + kKiB;
     // A checkpoint is cut just after a Kill.
-    delivery_cut_short_ = bytes >= kDeliveryPerTurn || entry->position.index == survey_.last_kill();
+    delivery_cut_short_ = bytes >= kDeliveryPerTurn || index == survey_.last_kill();
   }
 }
 
@@ -434,6 +438,7 @@ void Keeper::tend_checkpoints(Instant now) {
     being_copied |= wish->at_least <= committed;
   });
   if (schedule_.commit_is_due(execution_->digests().verified(), being_copied)) {
+    INVARIANT(*schedule_.in_progress() <= node_.commit().index);
     schedule_.commit();
     environment_.command(runtime::CommitCheckpoint{environment_.checkpoint_being_copied()});
   }

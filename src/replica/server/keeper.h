@@ -47,7 +47,7 @@ class Keeper {
   // the news, there is no telling how long ago that was committed.
   void heard_of_commit(Index index, bool after_gap, Instant now);
   // A new epoch may drop entries that the last primary called committed and no client saw.
-  void forget_hearsay() { lag_.limit(node_.commit().index); }
+  void forget_hearsay() { lag_.limit(node_.replicated()); }
   void outvoted(Index index) { outvoted_at_ = index; }
   void overrule();
   // Stops the runtime. Before the next one runs, the log is read to its end.

@@ -5,7 +5,7 @@ from __future__ import annotations
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -14,6 +14,7 @@ from .lab import Lab
 from .load import Load, Result
 from .scenario import temporary_lab
 from .servers import Server
+from .stages import stages_shown, turn_on_metrics
 from .usage import ThreadUse, cpu_seconds, thread_use
 
 
@@ -38,12 +39,15 @@ class Bench:
     warm_up: float = 3
     with_bare: bool = True
     show_threads: bool = False
+    show_stages: bool = False
     in_memory: bool = False
 
     @contextmanager
     def lab(self, make_server: Callable[[Path], Server],
             bare: bool = False) -> Iterator[tuple[Lab, Server]]:
         with temporary_lab(make_server, self.program, self.in_memory, bare=bare) as started:
+            if self.show_stages and not bare:
+                turn_on_metrics(started[0])
             yield started
 
     def load(self, lab: Lab, server: Server, **options: Any) -> Load:
@@ -56,7 +60,11 @@ class Bench:
         load.wait_until_connected()
         once_connected()
         with load:
-            with threads_shown(lab, load) if self.show_threads else nullcontext():
+            with ExitStack() as shown:
+                if self.show_stages and not lab.bare:
+                    shown.enter_context(stages_shown(lab))
+                if self.show_threads:
+                    shown.enter_context(threads_shown(lab, load))
                 cores = cores_used(lab, self.seconds)
             result = load.finish().check(max_pause_ms=float("inf"))
         result["cores"] = cores

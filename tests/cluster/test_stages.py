@@ -9,7 +9,7 @@ import pytest
 from harness.lab import BUILD, wait_for
 from harness.load import Load
 from harness.servers import redis
-from operating import editing, fetch, hang_up
+from harness.stages import read_histograms, turn_on_metrics
 
 
 @pytest.fixture
@@ -72,18 +72,11 @@ def test_a_gateway_names_the_lack_of_a_primary(lab, data):
 
 
 def test_the_metrics_time_every_stage_that_a_request_passes(lab, data):
-    with editing(lab) as config:
-        for node in config["gateway"] + config["group"][0]["replicas"]:
-            node["metrics"] = 9740
-    hang_up(lab, "g1")
-    lab.start(*lab.stop("a", "b", "c"))
-    lab.wait_ready()
+    turn_on_metrics(lab)
     Load(lab, redis(data), connections=200, seconds=1).wait().check()
 
     def timed(machine):
-        pattern = r'_stage_seconds_sum\{.*stage="(\w+)"\} (\S+)'
-        page = fetch(lab, machine, "/metrics")[1]
-        return {stage for stage, total in re.findall(pattern, page) if float(total) > 0}
+        return {stage for stage, values in read_histograms(lab, machine).items() if values["sum"]}
 
     assert timed("g1") >= {"total", "settle"}
     assert timed(lab.primary()) >= {"total", "replicate", "disk", "commit", "server_run", "digest"}

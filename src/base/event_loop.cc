@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <array>
+#include <utility>
 
 #include "base/error.h"
 
@@ -12,7 +13,8 @@ namespace understudy {
 EventLoop::EventLoop()
     : epoll_(must(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll instance")),
       wake_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot create an eventfd")) {
-  watch(wake_.get(), EPOLLIN, [this](uint32_t) { run_posted(); });
+  // Each write is an edge, so the counter need never be read.
+  control(EPOLL_CTL_ADD, wake_.get(), EPOLLIN | EPOLLET);
 }
 
 void EventLoop::control(int operation, int fd, uint32_t epoll_events) {
@@ -20,8 +22,13 @@ void EventLoop::control(int operation, int fd, uint32_t epoll_events) {
   must(epoll_ctl(epoll_.get(), operation, fd, &event), "cannot watch a descriptor");
 }
 
+std::shared_ptr<EventLoop::Handler> EventLoop::handler_of(int fd) const {
+  return static_cast<size_t>(fd) < handlers_.size() ? handlers_[fd] : nullptr;
+}
+
 void EventLoop::watch(int fd, uint32_t epoll_events, Handler handler) {
   control(EPOLL_CTL_ADD, fd, epoll_events);
+  if (std::cmp_greater_equal(fd, handlers_.size())) handlers_.resize(fd + 1);
   handlers_[fd] = std::make_shared<Handler>(std::move(handler));
 }
 
@@ -30,42 +37,60 @@ void EventLoop::change(int fd, uint32_t epoll_events) {
 }
 
 void EventLoop::forget(int fd) {
-  if (handlers_.erase(fd) != 0) control(EPOLL_CTL_DEL, fd, 0);
+  if (handler_of(fd) == nullptr) return;
+  control(EPOLL_CTL_DEL, fd, 0);
+  std::exchange(handlers_[fd], nullptr).reset();
 }
 
 void EventLoop::post(std::function<void()> task) {
   const std::lock_guard lock(mutex_);
-  if (posted_.empty()) eventfd_write(wake_.get(), 1);
   posted_.push_back(std::move(task));
+  wake_locked();
 }
 
-void EventLoop::run_posted() {
-  std::vector<std::function<void()>> tasks;
-  {
-    const std::lock_guard lock(mutex_);
-    eventfd_t ignored = 0;
-    eventfd_read(wake_.get(), &ignored);
-    tasks.swap(posted_);
-  }
-  for (const auto& task : tasks) task();
+void EventLoop::wake() {
+  const std::lock_guard lock(mutex_);
+  wake_locked();
+}
+
+// Under the lock, so that the loop cannot see the news and be destroyed before the write.
+void EventLoop::wake_locked() {
+  if (!std::exchange(woken_, true) && sleeping_) eventfd_write(wake_.get(), 1);
+}
+
+// Returns whether it may sleep.
+bool EventLoop::begin_wait(bool wants_sleep) {
+  const std::lock_guard lock(mutex_);
+  return sleeping_ = wants_sleep && !woken_;
+}
+
+// Returns whether it was woken.
+bool EventLoop::end_wait(std::vector<std::function<void()>>& tasks) {
+  const std::lock_guard lock(mutex_);
+  sleeping_ = false;
+  tasks.swap(posted_);
+  return std::exchange(woken_, false);
 }
 
 int EventLoop::wait(Instant deadline) {
   const Instant now = Clock::now();
-  const Duration left = deadline > now ? deadline - now : 0ns;
+  const Duration left = begin_wait(deadline > now) ? deadline - now : 0ns;
   const timespec timeout{left / 1s, (left % 1s).count()};
   std::array<epoll_event, 128> events;
   const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(),
-                                 deadline == kNever ? nullptr : &timeout, nullptr);
-  if (count < 0 && errno == EINTR) return 0;
-  must(count, "cannot wait for events");
+                                 left > 0ns && deadline == kNever ? nullptr : &timeout, nullptr);
+  if (count < 0 && errno != EINTR) must(count, "cannot wait for events");
+
+  std::vector<std::function<void()>> tasks;
+  int ran = end_wait(tasks) ? 1 : 0;
+  for (const auto& task : tasks) task();
   for (int i = 0; i < count; ++i) {
-    const auto found = handlers_.find(events[i].data.fd);
-    if (found == handlers_.end()) continue;
-    const std::shared_ptr<Handler> kept_alive = found->second;
-    (*kept_alive)(events[i].events);
+    if (const std::shared_ptr<Handler> handler = handler_of(events[i].data.fd)) {
+      (*handler)(events[i].events);
+      ++ran;
+    }
   }
-  return count;
+  return ran;
 }
 
 }  // namespace understudy

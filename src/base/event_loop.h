@@ -5,7 +5,6 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <unordered_map>
 #include <vector>
 
 #include "base/fd.h"
@@ -25,8 +24,11 @@ class EventLoop {
   void change(int fd, uint32_t epoll_events);
   void forget(int fd);
 
-  // Runs `task` inside a later wait(). This alone may be called from any thread.
+  // Runs `task` inside a later wait(). This and wake() may be called from any thread, and make a
+  // system call only if the loop sleeps.
   void post(std::function<void()> task);
+  // Ends the present wait(), or else the next.
+  void wake();
 
   // Sleeps until something is ready or the deadline passes, and runs one round of handlers.
   // Returns how many ran.
@@ -34,13 +36,19 @@ class EventLoop {
 
  private:
   void control(int operation, int fd, uint32_t epoll_events);
-  void run_posted();
+  std::shared_ptr<Handler> handler_of(int fd) const;
+  void wake_locked();
+  bool begin_wait(bool wants_sleep);
+  bool end_wait(std::vector<std::function<void()>>& tasks);
 
   Fd epoll_;
   Fd wake_;
-  std::unordered_map<int, std::shared_ptr<Handler>> handlers_;
+  std::vector<std::shared_ptr<Handler>> handlers_;  // By descriptor.
+
   std::mutex mutex_;
   std::vector<std::function<void()>> posted_;
+  bool woken_ = false;
+  bool sleeping_ = false;
 };
 
 }  // namespace understudy

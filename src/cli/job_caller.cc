@@ -64,7 +64,7 @@ JobCaller::JobCaller(const Cluster& cluster, const config::Group& group, runtime
       start_(std::move(start)),
       patience_(patience),
       signals_(take_ending_signals()),
-      hub_(loop_, cluster.keys(), link::Hub::BulkWriter::kLoop) {
+      hub_(loop_, cluster.keys()) {
   loop_.watch(signals_.get(), EPOLLIN, [this](uint32_t) { take_signal(); });
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const config::Node& node = group.replicas.at(slot);

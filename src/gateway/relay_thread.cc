@@ -4,7 +4,7 @@ namespace understudy::gateway {
 
 RelayThread::RelayThread(const std::string& gateway_name, link::Keys keys, WriterPool& writers,
                          std::function<void(std::exception_ptr)> failed)
-    : hub_(loop_, std::move(keys), link::Hub::BulkWriter::kLoop),
+    : hub_(loop_, std::move(keys)),
       home_{gateway_name, loop_, hub_, writers},
       failed_(std::move(failed)),
       thread_([this] { run(); }) {}

@@ -8,7 +8,7 @@
 #include "gateway/observe.h"
 #include "gateway/relay_thread.h"
 #include "gateway/routes.h"
-#include "link/transport/writer_pool.h"
+#include "link/transport/lanes.h"
 #include "service/service.h"
 
 namespace understudy::gateway {

@@ -1,6 +1,5 @@
 // What a caller can send to a node: a handshake without the key, or any frames with it.
-#include "link/transport/hello.h"
-#include "link/transport/tls.h"
+#include "link/transport/greeting.h"
 
 namespace understudy::link {
 namespace {
@@ -10,16 +9,30 @@ const Keys kKeys = {Key{{1}}};
 // A true handshake, with the input laid over it.
 void tamper(ByteView input) {
   Tls stranger(Tls::Role::kDialer, {Key{{2}}});
-  Tls listener(Tls::Role::kListener, kKeys);
+  Greeting listener(kKeys);
   Bytes wire = stranger.output();
   wire.resize(std::max(wire.size(), input.size()));
   for (size_t i = 0; i < input.size(); ++i) wire[i] ^= input[i];
-  Bytes plain;
   try {
-    listener.decrypt(wire, plain);
+    listener.hear(wire);
   } catch (const TlsError&) {
   }
-  INVARIANT(!listener.established() && plain.empty());
+  INVARIANT(!listener.done());
+}
+
+// A caller with the key, which says anything once the first session stands.
+void greet(ByteView input) {
+  Tls caller(Tls::Role::kDialer, kKeys);
+  Greeting listener(kKeys);
+  listener.hear(std::exchange(caller.output(), {}));
+  ByteView answer = listener.output();
+  caller.shake_hands(answer);
+  INVARIANT(input.empty() || caller.encrypt(input));
+  try {
+    listener.hear(caller.output());
+  } catch (const Error&) {
+  }
+  INVARIANT(!listener.done() || listener.sessions().reading == listener.sessions().writing);
 }
 
 std::vector<Bytes> cut_into_messages(ByteView input, size_t piece_size) {
@@ -42,6 +55,7 @@ std::vector<Bytes> cut_into_messages(ByteView input, size_t piece_size) {
 
 void fuzz(uint8_t choice, ByteView input) {
   if (choice == 0) return tamper(input);
+  if (choice == 1) greet(input);
   const std::vector<Bytes> messages = cut_into_messages(input, choice);
   INVARIANT(messages == cut_into_messages(input, input.size()));
   try {

@@ -16,6 +16,7 @@ namespace {
 using testing::HasSubstr;
 
 const Hello kHello{Purpose::kPeerControl, "group", "a", "b"};
+const Hello kBulkHello{Purpose::kGatewayData, "group", "a", "b"};
 
 class Links : public testing::Test {
  protected:
@@ -95,7 +96,7 @@ TEST_F(Links, CarryMessagesOfAnySizeInOrder) {
 }
 
 TEST_F(Links, KeepOrderAsWritingPassesBetweenThreads) {
-  Dialer dialer = dial();
+  Dialer dialer = dial(kBulkHello);
   ASSERT_TRUE(run_until([&] { return dialer.up(); }));
   std::mt19937 random(2);
   std::vector<Bytes> sent;
@@ -106,6 +107,76 @@ TEST_F(Links, KeepOrderAsWritingPassesBetweenThreads) {
     return echoes.size() == 2000;
   }));
   EXPECT_TRUE(echoes == sent);
+}
+
+TEST_F(Links, LargeRunsArriveWholeOnBlockBoundaries) {
+  Dialer dialer = dial(kBulkHello);
+  ASSERT_TRUE(run_until([&] { return dialer.up(); }));
+  std::minstd_rand random(3);
+  Bytes noise(kMiB);
+  std::generate(noise.begin(), noise.end(), std::ref(random));
+  const SharedBytes source(std::move(noise));
+  std::vector<Bytes> sent;
+  for (int i = 0; i < 300; ++i) {
+    std::vector<Pieces> runs(random() % 4);
+    for (size_t left = runs.size() * (random() % 8); left > 0; --left) {
+      const ByteView part =
+          ByteView(source).subspan(random() % 999, random() % (1 << random() % 19));
+      Pieces& run = runs[random() % runs.size()];
+      random() % 4 == 0 ? run.copy(part) : run.refer(source.share(part));
+    }
+    dialer.send(runs);
+    sent.push_back(encode(runs));
+  }
+
+  std::vector<std::vector<SharedBytes>> heard;
+  accepted.front().set_handlers({.message = [&](const Message& message) {
+    heard.push_back(message.as<std::vector<SharedBytes>>());
+  }});
+  ASSERT_TRUE(run_until([&] { return heard.size() == sent.size(); }));
+  for (size_t i = 0; i < sent.size(); ++i) {
+    ASSERT_TRUE(encode(heard[i]) == sent[i]);
+    for (const SharedBytes& run : heard[i]) {
+      if (run.size() < kLeastAttachment) continue;
+      EXPECT_EQ(process_pool().offset_of(run).value_or(1) % Buffer::kBlockSize, 0);
+    }
+  }
+}
+
+TEST_F(Links, APauseAmidBulkStopsItWithinABound) {
+  Dialer dialer = dial(kBulkHello);
+  ASSERT_TRUE(run_until([&] { return dialer.up(); }));
+  constexpr size_t kCount = 1024;
+  const SharedBytes payload(Bytes(64 * kKiB));
+  size_t heard = 0;
+  accepted.front().set_handlers({.message = [&](const Message&) {
+    if (++heard == kCount / 4) accepted.front().pause_reading(true);
+  }});
+  for (size_t i = 0; i < kCount; ++i) dialer.send(payload);
+  ASSERT_TRUE(run_until([&] { return heard >= kCount / 4; }));
+  // What the loop had collected, and what the lane read meanwhile.
+  const size_t most = kCount / 4 + 5 * kMiB / payload.size();
+  EXPECT_FALSE(run_until([&] { return heard > most; }, 200ms));
+  accepted.front().pause_reading(false);
+  EXPECT_TRUE(run_until([&] { return heard == kCount; }));
+}
+
+TEST_F(Links, ManyBusyLinksShareTheLanesAndLetGoWhenClosed) {
+  const auto bytes = std::make_shared<Bytes>(kMiB);
+  std::list<Dialer> dialers;
+  for (int i = 0; i < 40; ++i) dialers.push_back(dial(kBulkHello));
+  ASSERT_TRUE(run_until([&] { return ups == 40; }));
+  int heard = 0;
+  for (Link& link : accepted) link.set_handlers({.message = [&](const Message&) { ++heard; }});
+  for (Dialer& dialer : dialers) {
+    for (int i = 0; i < 16; ++i) dialer.send(SharedBytes(bytes, *bytes));
+  }
+  ASSERT_TRUE(run_until([&] { return heard >= 40; }));
+  const std::filesystem::directory_iterator threads("/proc/self/task");
+  EXPECT_LT(std::distance(begin(threads), end(threads)), 20);
+  accepted.resize(20);
+  dialers.clear();
+  EXPECT_TRUE(run_until([&] { return bytes.use_count() == 1; }));
 }
 
 TEST_F(Links, RedialUntilTheListenerIsBack) {

@@ -9,22 +9,31 @@
 namespace understudy::link {
 namespace {
 
+Bytes take_in(Tls& tls, ByteView wire) {
+  if (!tls.established()) tls.shake_hands(wire);
+  Bytes plain;
+  std::array<uint8_t, 1000> room{};
+  while (const size_t count = tls.established() ? tls.decrypt(wire, room) : 0) {
+    append(plain, {room.data(), count});
+  }
+  EXPECT_TRUE(wire.empty());
+  return plain;
+}
+
 TEST(Tls, ChangesItsTrafficKeyWithoutLosingAByte) {
   const Keys keys = {Key::generate()};
   Tls dialer(Tls::Role::kDialer, keys, 25'000);
   Tls listener(Tls::Role::kListener, keys);
-  Bytes received;
   for (int i = 0; i < 2; ++i) {
-    listener.decrypt(std::exchange(dialer.output(), {}), received);
-    dialer.decrypt(std::exchange(listener.output(), {}), received);
+    take_in(listener, std::exchange(dialer.output(), {}));
+    take_in(dialer, std::exchange(listener.output(), {}));
   }
   std::vector<size_t> sizes;
   for (uint8_t i = 0; i < 6; ++i) {
     const Bytes message(10'000, i);
     ASSERT_TRUE(dialer.encrypt(message));
     sizes.push_back(dialer.output().size());
-    listener.decrypt(std::exchange(dialer.output(), {}), received);
-    EXPECT_EQ(std::exchange(received, {}), message);
+    EXPECT_EQ(take_in(listener, std::exchange(dialer.output(), {})), message);
   }
   const size_t plain = sizes[0];
   const auto with_update = testing::Gt(plain);
@@ -47,8 +56,7 @@ TEST(Tls, BothEndsChangeKeysAtOnceWhileRecordsArriveInPieces) {
     }
     Bytes& wire = ends[from].output();
     const size_t size = std::min<size_t>(wire.size(), random() % 40);
-    Bytes plain;
-    ends[to].decrypt(ByteView(wire).first(size), plain);
+    const Bytes plain = take_in(ends[to], ByteView(wire).first(size));
     wire.erase(wire.begin(), wire.begin() + static_cast<ptrdiff_t>(size));
     for (Reader reader(plain); !reader.empty();) ASSERT_EQ(reader.read<uint32_t>(), received[to]++);
   }

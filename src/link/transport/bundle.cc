@@ -136,7 +136,7 @@ Instant Bundle::deal(Instant now) {
   } else if (!link_is_full()) {
     deal_to_lone_link();
   }
-  hub_.switchboard().queue_shrank(before, held_bytes_);
+  if (held_bytes_ < before) hub_.switchboard().take_another_turn();
   return held_bytes_ == 0 && padding_ == 0 ? kNever : now + kWindowPoll;
 }
 

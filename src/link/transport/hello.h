@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/time.h"
+
 namespace understudy::link {
 
 // Raise it with any change to a message that crosses a link. Administration is JSON and is let
@@ -20,6 +22,22 @@ enum class Purpose : uint8_t {
   kStrand,  // One more connection for the data link between the same two nodes.
   kJob,
 };
+
+inline bool is_control(Purpose purpose) {
+  return purpose == Purpose::kPeerControl || purpose == Purpose::kGatewayControl;
+}
+
+// Only these may use lanes.
+inline bool carries_bulk(Purpose purpose) {
+  return purpose == Purpose::kPeerData || purpose == Purpose::kGatewayData ||
+         purpose == Purpose::kTransfer;
+}
+
+// The far end of these may be a blocking Client, which is silent while it works.
+inline bool is_unhurried(Purpose purpose) {
+  return purpose == Purpose::kAdmin || purpose == Purpose::kTransfer;
+}
+inline constexpr Duration kUnhurriedPatience = 60s;
 
 // This layout is the same in every version.
 struct Hello {

@@ -1,12 +1,12 @@
 #include "link/transport/link.h"
 
 #include "link/transport/connection.h"
+#include "link/transport/socket.h"
 
 namespace understudy::link {
 
-Hub::Hub(EventLoop& loop, Keys keys, BulkWriter bulk_writer)
-    : switchboard_(std::make_unique<Switchboard>(loop, std::move(keys),
-                                                 bulk_writer == BulkWriter::kOtherThreads)) {}
+Hub::Hub(EventLoop& loop, Keys keys)
+    : switchboard_(std::make_unique<Switchboard>(loop, std::move(keys))) {}
 
 Hub::~Hub() = default;
 
@@ -24,21 +24,16 @@ Instant Hub::deadline() const {
 
 Link::Link(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
 
-Link& Link::operator=(Link&& other) noexcept {
-  const Link replaced(std::exchange(connection_, std::move(other.connection_)));
-  return *this;
-}
-
-Link::~Link() {
-  if (connection_) connection_->release();
-}
-
 void Link::set_handlers(Handlers handlers) {
   connection_->set_handlers(std::move(handlers));
 }
 
+Wire* Link::wire() const {
+  return connection_ ? connection_->wire() : nullptr;
+}
+
 bool Link::up() const {
-  return connection_ && connection_->up();
+  return wire() != nullptr;
 }
 
 Endpoint Link::peer() const {
@@ -50,15 +45,19 @@ std::string Link::failure() const {
 }
 
 size_t Link::queued_bytes() const {
-  return connection_ ? connection_->queued_bytes() : 0;
+  return up() ? wire()->queued_bytes() : 0;
 }
 
 bool Link::socket_is_full() const {
-  return up() && connection_->socket_is_full();
+  return up() && wire()->socket_is_full();
 }
 
 size_t Link::window_room() const {
-  return up() ? connection_->window_room() : 0;
+  if (!up() || socket_is_full()) return 0;
+  const size_t room = room_in_window(wire()->fd());
+  // A message's attachment, and what comes before and after it, may each begin a record.
+  const size_t taken = queued_bytes() + Tls::kRecordOverhead * (3 + room / Tls::kRecordSize);
+  return room > taken ? room - taken : 0;
 }
 
 void Link::pause_reading(bool paused) {
@@ -70,11 +69,12 @@ void Link::drop(const std::string& reason) {
 }
 
 FrameWriter& Link::begin_message() {
-  return connection_->begin_message();
+  return wire()->frames();
 }
 
 void Link::end_message() {
-  connection_->end_message();
+  wire()->queued();
+  if (queued_bytes() > 2 * kMaxMessageSize) drop("it does not read what it is sent");
 }
 
 Dialer::Dialer(Hub& hub, Endpoint address, Hello hello, Handlers handlers)

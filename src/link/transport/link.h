@@ -6,8 +6,8 @@
 //   hub.flush(Clock::now());                    // one write for each link that has output
 //
 // Messages arrive in order or the link goes down. An idle link is pinged, and one that falls
-// silent is dropped. Each link reads at most 256 KiB a turn, so none can starve another, and
-// bulk output is encrypted and sent by other threads.
+// silent is dropped. The loop reads and writes a little of each link in a turn, so none can starve
+// another. A direction that carries bulk moves to a lane (lanes.h) until the bulk has passed.
 #pragma once
 
 #include <functional>
@@ -25,23 +25,21 @@ namespace understudy::link {
 
 class Connection;
 class Switchboard;
+class Wire;
 
 // Must outlive its links, dialers and listeners.
 class Hub {
  public:
-  // Other threads help with bulk that goes one way. When it goes both ways over one link, the two
-  // threads wait for each other, and the loop is quicker alone.
-  enum class BulkWriter { kOtherThreads, kLoop };
-
-  Hub(EventLoop& loop, Keys keys, BulkWriter bulk_writer = BulkWriter::kOtherThreads);
+  Hub(EventLoop& loop, Keys keys);
   ~Hub();
 
   // Drops the links that were made with a key that is now gone.
   void set_keys(Keys keys);
   // Writes what was queued, and runs pings, timeouts and redials. It may call `down` handlers.
   void flush(Instant now);
-  // Already past when output waits for flush(), or when the last flush() emptied a long queue, so
-  // that a sender held back by queued_bytes() gets another turn.
+  // Already past when output waits for flush(), or when the last flush() shortened a queue of 64
+  // KiB or more, so that a sender held back by queued_bytes() gets another turn. A lane wakes the
+  // loop for that.
   Instant deadline() const;
 
   Switchboard& switchboard() { return *switchboard_; }
@@ -67,8 +65,7 @@ class Link {
   Link() = default;
   explicit Link(std::shared_ptr<Connection> connection);
   Link(Link&& other) noexcept = default;
-  Link& operator=(Link&& other) noexcept;
-  ~Link();
+  Link& operator=(Link&& other) noexcept = default;
 
   void set_handlers(Handlers handlers);
   bool up() const;
@@ -97,7 +94,7 @@ class Link {
   bool socket_is_full() const;
   // How much more could leave now, without waiting for an acknowledgment. It asks the kernel.
   size_t window_room() const;
-  // Back-pressure on the sender. Messages that were already read are still delivered.
+  // Back-pressure on the sender. What was already read, up to about 2 MiB, is still delivered.
   void pause_reading(bool paused);
   // Takes the link down at the next flush(). A Dialer then dials again.
   void drop(const std::string& reason);
@@ -112,6 +109,7 @@ class Link {
     begin_message().write(rest, attachments, parts...);
     end_message();
   }
+  Wire* wire() const;
   FrameWriter& begin_message();
   void end_message();
 };

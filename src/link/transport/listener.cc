@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <list>
 #include <map>
 #include <set>
 
@@ -15,6 +16,7 @@ namespace understudy::link {
 namespace {
 
 constexpr size_t kMostStrangers = 256;
+constexpr Duration kHandshakePatience = 3s;
 constexpr int kAcceptsPerTurn = 8;
 constexpr size_t kMostAddressesNamed = 16;
 
@@ -62,6 +64,11 @@ class Listener::Door {
   }
 
  private:
+  struct Stranger {
+    Endpoint address;
+    std::optional<Handshake> handshake;
+  };
+
   bool answer() {
     sockaddr_in caller{};
     socklen_t size = sizeof caller;
@@ -71,13 +78,27 @@ class Listener::Door {
       if (errno == EMFILE || errno == ENFILE) turn_away();
       return false;
     }
-    std::erase_if(strangers_, [](const auto& stranger) { return !stranger->in_handshake(); });
     if (strangers_.size() >= kMostStrangers) evict();
-    Reception reception{[this](const Hello& hello, Link link) { admit(hello, std::move(link)); },
-                        [this](Ipv4 address) { note_wrong_key(address); }};
-    strangers_.push_back(
-        Connection::answer(board_, std::move(socket), from_sockaddr(caller), std::move(reception)));
+    const auto stranger = strangers_.emplace(strangers_.end());
+    stranger->address = from_sockaddr(caller);
+    stranger->handshake.emplace(
+        board_, std::move(socket), kHandshakePatience,
+        Handshake::Ends{[this, stranger](const Hello& hello, Wire::Handle wire) {
+                          Connection::answer(board_, dismiss(stranger), hello, std::move(wire),
+                                             std::bind_front(&Door::admit, this));
+                        },
+                        [this, stranger](const Handshake::Failure& failure) {
+                          const Ipv4 address = dismiss(stranger).address;
+                          if (failure.kind == Handshake::Failure::Kind::kWrongKey)
+                            note_wrong_key(address);
+                        }});
     return true;
+  }
+
+  Endpoint dismiss(std::list<Stranger>::iterator stranger) {
+    const Endpoint address = stranger->address;
+    strangers_.erase(stranger);
+    return address;
   }
 
   // Out of descriptors. A caller left in the queue would keep the loop spinning.
@@ -91,10 +112,10 @@ class Listener::Door {
   // The oldest from the busiest address, so that a flood pushes out only its own.
   void evict() {
     std::map<Ipv4, size_t> calls;
-    for (const auto& stranger : strangers_) ++calls[stranger->peer().address];
+    for (const auto& stranger : strangers_) ++calls[stranger.address.address];
     strangers_.erase(std::max_element(
         strangers_.begin(), strangers_.end(), [&](const auto& left, const auto& right) {
-          return calls[left->peer().address] < calls[right->peer().address];
+          return calls[left.address.address] < calls[right.address.address];
         }));
   }
 
@@ -127,7 +148,7 @@ class Listener::Door {
   const Accept accept_;
   const Fd socket_;
   Fd spare_;
-  std::vector<std::shared_ptr<Connection>> strangers_;  // Oldest first.
+  std::list<Stranger> strangers_;  // Oldest first.
   std::set<Ipv4> named_;
 };
 

@@ -29,4 +29,8 @@ struct Message {
   operator ByteView() const { return bytes; }  // NOLINT(google-explicit-constructor)
 };
 
+inline std::string describe_malformed(const DecodeError& error) {
+  return fmt::format("it sent a malformed message: {}", error.what());
+}
+
 }  // namespace understudy::link

@@ -5,6 +5,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <cstring>
 #include <string_view>
 
 namespace understudy::link {
@@ -71,6 +72,10 @@ int error_of(int socket) {
   socklen_t size = sizeof error;
   getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
   return error;
+}
+
+std::string why_reading_failed(ssize_t count) {
+  return count == 0 ? "it hung up" : std::strerror(errno);
 }
 
 Duration round_trip_of(int socket) {

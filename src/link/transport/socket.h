@@ -17,6 +17,9 @@ bool is_connecting(int socket);
 // Why connecting failed, as an errno value, or zero.
 int error_of(int socket);
 
+// In words, from what recv() has just returned and errno.
+std::string why_reading_failed(ssize_t count);
+
 Duration round_trip_of(int socket);
 
 // After a loss, the kernel widens the window by one segment a round trip instead of doubling it.

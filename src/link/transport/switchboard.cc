@@ -6,39 +6,30 @@
 namespace understudy::link {
 namespace {
 
-constexpr size_t kReadPerTurn = 256 * kKiB;
-constexpr size_t kLongQueue = 16 * kKiB;
-// Timers are rounded up to this, so that hundreds of links share a wake-up.
-constexpr Duration kTimerGrain = 20ms;
-// A check this late means that we were stopped, and so the silence may be our own doing.
+// Alarms are rounded up to this, so that hundreds of links share a wake-up.
+constexpr Duration kAlarmGrain = 20ms;
+// An alarm this late means that we were stopped.
 constexpr Duration kOwnStall = 200ms;
-// A primary sends in bulk to two peers and a gateway.
-constexpr unsigned kWriters = 3;
-constexpr unsigned kCoresForWriters = 4;
 
 }  // namespace
 
-Switchboard::Switchboard(EventLoop& loop, Keys keys, bool use_writers)
-    : loop_(loop),
-      keys_(std::move(keys)),
-      use_writers_(use_writers && usable_cores() >= kCoresForWriters),
-      wire_buffer_(kReadPerTurn) {
+Switchboard::Switchboard(EventLoop& loop, Keys keys)
+    : loop_(loop), keys_(std::move(keys)), scratch_(Receiver::kBytesPerRead) {
   INVARIANT(!keys_.empty());
 }
 
-WriterPool* Switchboard::writers() {
-  if (!use_writers_) return nullptr;
-  if (!writers_) writers_.emplace(kWriters, "link-writer");
-  return &*writers_;
+bool Switchboard::has_key(const Key& key) const {
+  return std::ranges::find(keys_, key) != keys_.end();
 }
 
-void Switchboard::flush_later(std::weak_ptr<Connection> connection) {
-  unflushed_.push_back(std::move(connection));
+Lanes* Switchboard::sending_lanes() {
+  if (!sending_lanes_) sending_lanes_ = Lanes::for_sending();
+  return sending_lanes_.get();
 }
 
-void Switchboard::check_by(Instant when) {
-  if (when >= next_check_) return;
-  next_check_ = std::min(next_check_, when + kTimerGrain - when.time_since_epoch() % kTimerGrain);
+Lanes* Switchboard::receiving_lanes() {
+  if (!receiving_lanes_) receiving_lanes_ = Lanes::for_receiving();
+  return receiving_lanes_.get();
 }
 
 void Switchboard::set_keys(Keys keys) {
@@ -47,13 +38,14 @@ void Switchboard::set_keys(Keys keys) {
   for (Connection* connection : connections_) connection->keys_changed();
 }
 
-void Switchboard::check_all(Instant now) {
-  const bool stalled = now - std::exchange(next_check_, kNever) > kOwnStall;
-  for (Connection* connection : connections_) check_by(connection->check(now, stalled));
-}
-
-void Switchboard::queue_shrank(size_t from, size_t to) {
-  if (from >= kLongQueue && to < from) another_turn_ = true;
+void Switchboard::ring_alarms(Instant now) {
+  while (!alarms_.empty() && alarms_.begin()->first <= now) {
+    const auto [when, alarm] = *alarms_.begin();
+    if (when != Instant() && now - when > kOwnStall) stalled_until_ = now;
+    alarm->cancel();
+    const std::function<void(Instant)> ring = alarm->ring_;
+    ring(now);
+  }
 }
 
 void Switchboard::deal_soon(Bundle& bundle) {
@@ -72,17 +64,35 @@ void Switchboard::deal(Instant now) {
 
 void Switchboard::flush(Instant now) {
   another_turn_ = false;
-  if (now >= next_check_) check_all(now);
+  ring_alarms(now);
   deal(now);
-  flushing_.clear();
   flushing_.swap(unflushed_);
-  for (const std::weak_ptr<Connection>& weak : flushing_) {
-    if (const std::shared_ptr<Connection> connection = weak.lock()) connection->flush(now);
+  for (const std::weak_ptr<Wire>& weak : flushing_) {
+    if (const std::shared_ptr<Wire> wire = weak.lock()) wire->flush(now);
   }
+  flushing_.clear();
 }
 
 Instant Switchboard::deadline() const {
-  return another_turn_ || !unflushed_.empty() ? Instant() : std::min(next_check_, next_deal_);
+  if (another_turn_ || !unflushed_.empty()) return Instant();
+  return std::min(alarms_.empty() ? kNever : alarms_.begin()->first, next_deal_);
+}
+
+Alarm::Alarm(Switchboard& board, std::function<void(Instant now)> ring)
+    : alarms_(board.alarms_), ring_(std::move(ring)) {}
+
+void Alarm::set(Instant when) {
+  move_to(when + kAlarmGrain - when.time_since_epoch() % kAlarmGrain);
+}
+
+void Alarm::move_to(Instant when) {
+  cancel();
+  place_ = alarms_.emplace(when, this);
+}
+
+void Alarm::cancel() {
+  if (place_) alarms_.erase(*place_);
+  place_.reset();
 }
 
 }  // namespace understudy::link

@@ -53,6 +53,7 @@ struct Tls::Callbacks {
     BIO_clear_retry_flags(bio);
     *count = std::min(room, input.size());
     if (*count == 0) {
+      of(bio).starved_ = true;
       BIO_set_retry_read(bio);
       return 0;
     }
@@ -114,20 +115,24 @@ Tls::Tls(Role role, Keys keys, uint64_t bytes_per_key)
   // No authority is trusted, so a listener that answers with a certificate is rejected.
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(ssl_.get());
-  shake_hands();
+  ByteView nothing;
+  shake_hands(nothing);
 }
 
 Tls::~Tls() = default;
 
-void Tls::shake_hands() {
+void Tls::shake_hands(ByteView& wire) {
+  ERR_clear_error();
+  input_ = wire;
   const int result = SSL_do_handshake(ssl_.get());
+  wire = input_;
   if (result != 1) return throw_unless_starved(result);
   if (SSL_session_reused(ssl_.get()) != 1) throw TlsError("it did not prove that it has the key");
   established_ = true;
 }
 
 void Tls::throw_unless_starved(int result) {
-  if (SSL_want_read(ssl_.get()) && input_.empty() && ERR_peek_error() == 0) return;
+  if (std::exchange(starved_, false)) return;
   const bool closed = SSL_get_error(ssl_.get(), result) == SSL_ERROR_ZERO_RETURN;
   const unsigned long code = ERR_get_error();
   ERR_clear_error();
@@ -140,18 +145,15 @@ void Tls::throw_unless_starved(int result) {
                  reason != nullptr ? reason : "no reason given");
 }
 
-void Tls::decrypt(ByteView wire, Bytes& into) {
+size_t Tls::decrypt(ByteView& wire, MutableBytes into) {
+  INVARIANT(established_);
+  if (wire.empty() && SSL_pending(ssl_.get()) == 0) return 0;
   input_ = wire;
-  ERR_clear_error();
-  if (!established_) shake_hands();
-  // With room for a whole record, OpenSSL keeps no plaintext back.
-  while (!input_.empty()) {
-    std::array<uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> room;
-    size_t count = 0;
-    const int result = SSL_read_ex(ssl_.get(), room.data(), room.size(), &count);
-    if (result != 1) throw_unless_starved(result);
-    append(into, {room.data(), count});
-  }
+  size_t count = 0;
+  const int result = SSL_read_ex(ssl_.get(), into.data(), into.size(), &count);
+  wire = input_;
+  if (result != 1) throw_unless_starved(result);
+  return count;
 }
 
 bool Tls::encrypt(ByteView plain) {

@@ -5,7 +5,8 @@
 
 #include <memory>
 
-#include "link/transport/frames.h"
+#include "base/bytes.h"
+#include "base/error.h"
 #include "link/transport/keys.h"
 
 struct ssl_session_st;
@@ -27,6 +28,8 @@ class Tls {
  public:
   enum class Role { kDialer, kListener };
 
+  static constexpr size_t kRecordSize = 16 * kKiB;
+  static constexpr size_t kRecordOverhead = 22;
   // RFC 8446, 5.5, allows AES-GCM about 390 GB for each traffic key, and OpenSSL does not count.
   static constexpr uint64_t kBytesPerKey = 64 * kGiB;
 
@@ -36,8 +39,11 @@ class Tls {
   Tls& operator=(const Tls&) = delete;
   ~Tls();
 
-  // Takes all of `wire`. After a TlsError, output() may hold an alert for the peer.
-  void decrypt(ByteView wire, Bytes& into);
+  // These take what they need from the front of `wire`. After a TlsError, output() may hold an
+  // alert for the peer.
+  void shake_hands(ByteView& wire);
+  // Returns how many bytes it wrote, which is zero only if it needs more than `wire` had.
+  size_t decrypt(ByteView& wire, MutableBytes into);
   // Fails only if the session has.
   [[nodiscard]] bool encrypt(ByteView plain);
   // For the peer. The caller erases what it has sent.
@@ -49,7 +55,6 @@ class Tls {
  private:
   struct Callbacks;
 
-  void shake_hands();
   void throw_unless_starved(int result);
 
   const uint64_t bytes_per_key_;
@@ -60,6 +65,7 @@ class Tls {
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   ByteView input_;
   Bytes output_;
+  bool starved_ = false;
   bool established_ = false;
   bool offered_unknown_key_ = false;
 };

@@ -1,123 +1,141 @@
 #include "link/transport/wire.h"
 
+#include <sys/epoll.h>
 #include <sys/socket.h>
 
 namespace understudy::link {
 namespace {
 
-constexpr size_t kBytesPerSend = 128 * kKiB;
-constexpr int kSendsPerTurn = 4;
-constexpr size_t kMostSpares = 2;
-// About as long as the other thread needs for one piece, and less than sleeping would cost.
-constexpr int kLockAttempts = 1000;
+constexpr size_t kBytesSentPerTurn = 512 * kKiB;
+// Even amid bulk, the loop sends less than this in about the time that it takes to wake a lane.
+constexpr size_t kWorthALane = 16 * kKiB;
 
 }  // namespace
 
-Wire::Wire(Fd socket, std::function<void()> progressed)
-    : socket_(std::move(socket)), progressed_(std::move(progressed)) {}
+Wire::Wire(Switchboard& board, Fd socket, const Sessions& sessions)
+    : board_(board),
+      socket_(std::make_shared<const Fd>(std::move(socket))),
+      key_(sessions.reading->key()),
+      may_lend_(sessions.reading != sessions.writing),
+      interest_(EPOLLIN),
+      sender_(std::make_shared<Sender>(socket_, sessions.writing, board.loop())) {}
 
-// OpenSSL does not let one thread read a session while another writes it.
-std::unique_lock<std::mutex> Wire::lock_tls() {
-  std::unique_lock lock(tls_mutex_, std::defer_lock);
-  for (int i = 0; i < kLockAttempts; ++i) {
-    if (lock.try_lock()) return lock;
-    __builtin_ia32_pause();
-  }
-  lock.lock();
-  return lock;
+Wire::Handle Wire::open(Switchboard& board, Fd socket, const Sessions& sessions) {
+  const auto wire = std::make_shared<Wire>(board, std::move(socket), sessions);
+  const auto collect = [weak = std::weak_ptr(wire)] {
+    if (const std::shared_ptr<Wire> alive = weak.lock()) alive->collect();
+  };
+  wire->receiver_ =
+      std::make_shared<Receiver>(wire->socket_, sessions.reading, board.loop(), collect);
+  board.loop().watch(wire->fd(), wire->interest_,
+                     [wire](uint32_t events) { wire->on_ready(events); });
+  wire->while_open_ = wire;
+  return Handle(wire.get());
 }
 
-void Wire::decrypt(ByteView received, Bytes& into) {
-  const std::unique_lock lock = lock_tls();
-  tls_->decrypt(received, into);
+void Wire::close() {
+  const std::shared_ptr<Wire> last = std::move(while_open_);
+  board_.loop().forget(fd());
+  receiver_->close();
+  if (sender_->close() || receiver_is_lent_) shutdown(fd(), SHUT_RDWR);
 }
 
-void Wire::queue(Pieces& frames) {
-  Bytes& plain = flat_;
-  frames.for_each([&](ByteView piece) { append(plain, piece); });
-  frames.clear();
-  if (plain.empty()) return;
-  queued_bytes_ += plain.size();
-  const std::lock_guard lock(queue_mutex_);
-  if (!queue_.empty() && queue_.back().size() + plain.size() <= kBytesPerSend) {
-    append(queue_.back(), plain);
-    return plain.clear();
-  }
-  queue_.push_back(std::exchange(plain, {}));
-  if (spares_.empty()) return;
-  plain = std::move(spares_.back());
-  spares_.pop_back();
+void Wire::queued() {
+  if (queued_bytes() >= kLongQueue) queue_was_long_ = true;
+  if (!waits_for_room_) want_flush();
 }
 
-Wire::Outcome Wire::write(WriterPool* writers) {
-  {
-    const std::lock_guard lock(queue_mutex_);
-    if (with_writer_) return Outcome::kSettled;
-    if (std::exchange(writer_was_blocked_, false)) return Outcome::kBlocked;
-    with_writer_ = writers != nullptr;
-  }
-  if (writers == nullptr) return write_some();
-  writers->submit({[self = shared_from_this()] { return self->take_writers_turn(); }});
-  return Outcome::kSettled;
+void Wire::want_flush() {
+  if (!std::exchange(flush_wanted_, true)) board_.flush_later(while_open_);
 }
 
-bool Wire::take_writers_turn() {
-  const Outcome outcome = write_some();
-  std::unique_lock lock(queue_mutex_);
-  writer_was_blocked_ = outcome == Outcome::kBlocked;
-  const bool again = !writer_was_blocked_ && queued_bytes_ > 0;
-  with_writer_ = again;
-  lock.unlock();
-  progressed_();
-  return again;
+void Wire::flush(Instant now) {
+  flush_wanted_ = false;
+  if (!while_open_) return;
+  if (frames_.size() > 0) spoke_at_ = now;
+  sent_.add(frames_.size(), now);
+  const bool awaited = std::exchange(queue_was_long_, false);
+  if (sender_->queue(frames_.frames(), awaited)) return;
+
+  const size_t before = sender_->queued_bytes();
+  Lanes* const lanes =
+      may_lend_ && before >= kWorthALane && sent_.is_bulk(now) ? board_.sending_lanes() : nullptr;
+  if (lanes != nullptr) {
+    waits_for_room_ = false;
+    sender_->mark_lent();
+    lanes->lend(fd(), sender_);
+  } else {
+    const Sender::Outcome outcome = sender_->send_some(kBytesSentPerTurn);
+    waits_for_room_ = outcome == Sender::Outcome::kFull || outcome == Sender::Outcome::kDead;
+    if (outcome == Sender::Outcome::kMore) want_flush();
+    const bool shrank = sender_->queued_bytes() < before || before == 0;
+    if (shrank && (awaited || before >= kLongQueue)) board_.take_another_turn();
+  }
+  update_interest();
 }
 
-Wire::Outcome Wire::write_some() {
-  for (int i = 0; i < kSendsPerTurn; ++i) {
-    if (encrypted_.empty() && !encrypt_next()) return Outcome::kSettled;
-    if (!send_encrypted()) return Outcome::kBlocked;
-    if (queued_bytes_ == 0) return Outcome::kSettled;
-  }
-  return Outcome::kMore;
+void Wire::say_last_words() {
+  if (!sender_->queue(frames_.frames(), false)) sender_->send_some(kBytesSentPerTurn);
 }
 
-// Returns whether there is something to send, which may be the handshake's.
-bool Wire::encrypt_next() {
-  if (plain_taken_ == plain_.size()) {
-    const std::lock_guard lock(queue_mutex_);
-    plain_.clear();
-    plain_taken_ = 0;
-    if (plain_.capacity() > 4 * kMiB) plain_ = Bytes();
-    if (!queue_.empty()) {
-      if (spares_.size() < kMostSpares) spares_.push_back(std::move(plain_));
-      plain_ = std::move(queue_.front());
-      queue_.pop_front();
-    }
-  }
-  encrypted_worth_ = std::min(plain_.size() - plain_taken_, kBytesPerSend);
-  const std::unique_lock lock = lock_tls();
-  if (encrypted_worth_ > 0 &&
-      !tls_->encrypt(ByteView(plain_).subspan(plain_taken_, encrypted_worth_))) {
-    shutdown(fd(), SHUT_RDWR);
-    queued_bytes_ -= encrypted_worth_;
-    plain_taken_ += std::exchange(encrypted_worth_, 0);
-  }
-  plain_taken_ += encrypted_worth_;
-  encrypted_.swap(tls_->output());
-  return !encrypted_.empty();
+void Wire::pause_reading(bool paused) {
+  paused_ = paused;
+  receiver_->recall(paused);
+  update_interest();
 }
 
-// Returns whether the kernel took all of it.
-bool Wire::send_encrypted() {
-  const ssize_t count = send(fd(), encrypted_.data(), encrypted_.size(), MSG_NOSIGNAL);
-  if (count < 0) {
-    // A dead socket is found by reading it, so that the peer's last words are not lost.
-    if (errno != EAGAIN && errno != EINTR) shutdown(fd(), SHUT_RDWR);
-    return false;
+void Wire::update_interest() {
+  uint32_t wanted = waits_for_room_ ? uint32_t{EPOLLOUT} : 0;
+  if (!receiver_is_lent_) wanted |= paused_ ? EPOLLRDHUP : EPOLLIN;
+  if (std::exchange(interest_, wanted) != wanted) board_.loop().change(fd(), wanted);
+}
+
+void Wire::on_ready(uint32_t events) {
+  if ((events & EPOLLOUT) != 0) want_flush();
+  if ((events & ~EPOLLOUT) == 0 || receiver_is_lent_) return;
+  Lanes* const lanes = may_lend_ && !paused_ && receiver_->is_bulk(Clock::now())
+                           ? board_.receiving_lanes()
+                           : nullptr;
+  if (lanes == nullptr) return read();
+  receiver_is_lent_ = true;
+  update_interest();
+  lanes->lend(fd(), receiver_);
+}
+
+void Wire::read() {
+  receiver_->read(board_.scratch(), [this](const Message& message) { return deliver(message); });
+  if (receiver_->ending()) end(*receiver_->ending());
+}
+
+void Wire::collect() {
+  const Receiver::Inbox inbox = receiver_->take_inbox();
+  for (const KeptMessage& message : inbox.messages) {
+    if (!deliver(message.view())) return;
   }
-  encrypted_.erase(encrypted_.begin(), encrypted_.begin() + count);
-  if (encrypted_.empty()) queued_bytes_ -= std::exchange(encrypted_worth_, 0);
-  return encrypted_.empty();
+  if (!inbox.given_back || !while_open_) return;
+  receiver_is_lent_ = false;
+  if (receiver_->ending()) return end(*receiver_->ending());
+  update_interest();
+}
+
+// Returns whether the wire is still open.
+bool Wire::deliver(const Message& message) {
+  try {
+    if (while_open_) owner_->hear(message);
+  } catch (const DecodeError& error) {
+    end(describe_malformed(error));
+  } catch (...) {
+    // The messages behind this one are lost, so no later one may arrive.
+    end("a message could not be handled");
+    throw;
+  }
+  return while_open_ != nullptr;
+}
+
+void Wire::end(const std::string& reason) {
+  if (!while_open_) return;
+  owner_->wire_ended(reason);
+  INVARIANT(!while_open_);
 }
 
 }  // namespace understudy::link

@@ -32,7 +32,8 @@ class Files {
 
 class VolumeFiles : public Files {
  public:
-  VolumeFiles(const Path& folder, uint64_t count) : volume_(folder), inodes_(count) {}
+  VolumeFiles(const Path& folder, uint64_t count)
+      : volume_(folder, [this](auto job) { helper_.submit(std::move(job)); }), inodes_(count) {}
 
   void recreate(uint64_t file) override {
     const std::string name = std::to_string(file);
@@ -57,6 +58,7 @@ class VolumeFiles : public Files {
  private:
   Volume volume_;
   std::vector<Inode> inodes_;
+  Worker helper_;
 };
 
 class PlainFiles : public Files {

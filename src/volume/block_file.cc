@@ -13,6 +13,9 @@ namespace {
 constexpr PerPart<const char*> kFileNames = {"files", "attachments"};
 
 constexpr size_t kStepsLeftToSync = 4;
+constexpr uint8_t kSettledAge = 50;
+// About every 30 s, Linux writes all of a dirty file at once. The log's writes wait behind that.
+constexpr size_t kMostStepsWaiting = 256;
 
 }  // namespace
 
@@ -47,21 +50,35 @@ void BlockFile::write(Address first, ByteView blocks) {
   const uint64_t last = (offset + blocks.size() - 1) / kStep;
   for (uint64_t seen = last_step_; seen < last && !last_step_.compare_exchange_weak(seen, last);) {
   }
-  for (uint64_t step = offset / kStep; step <= last; ++step) {
-    dirty_steps_[step % kFlags / 64] |= uint64_t{1} << (step % 64);
-  }
+  for (uint64_t step = offset / kStep; step <= last; ++step) ages_[step % kAges] = 1;
 }
 
 size_t BlockFile::write_back() {
   size_t steps = 0;
-  for (size_t word = 0; word < dirty_steps_.size() && word * 64 <= last_step_; ++word) {
-    for (uint64_t bits = dirty_steps_[word].exchange(0); bits != 0; bits &= bits - 1, ++steps) {
-      for (uint64_t step = word * 64 + std::countr_zero(bits); step <= last_step_; step += kFlags) {
-        file_->write_back(step * kStep, kStep);
-      }
+  for (uint64_t step = 0; step < kAges && step <= last_step_; ++step) steps += write_back(step);
+  return steps;
+}
+
+// The steps that may wait are always the first ones. If it were the youngest, a server that cycles
+// through a little more than the bound would have all of it written.
+void BlockFile::write_back_settled() {
+  size_t waiting = 0;
+  for (uint64_t step = 0; step < kAges && step <= last_step_; ++step) {
+    uint8_t age = ages_[step];
+    if (age == 0) continue;
+    if (age >= kSettledAge || ++waiting > kMostStepsWaiting) {
+      write_back(step);
+    } else {
+      ages_[step].compare_exchange_strong(age, age + 1);
     }
   }
-  return steps;
+}
+
+bool BlockFile::write_back(uint64_t step) {
+  if (ages_[step] == 0) return false;
+  ages_[step] = 0;
+  for (; step <= last_step_; step += kAges) file_->write_back(step * kStep, kStep);
+  return true;
 }
 
 void BlockFile::sync() {

@@ -34,6 +34,9 @@ class BlockFile final : public BlockSource {
 
   // Returns how many steps it took.
   size_t write_back();
+  // Leaves out, within a bound, what was written lately: that may yet be overwritten, or freed and
+  // used again. Call it about ten times a second.
+  void write_back_settled();
   void sync();
   uint64_t bytes_written() const { return bytes_written_; }
   DiskFile& disk_file() { return *file_; }
@@ -46,16 +49,18 @@ class BlockFile final : public BlockSource {
  private:
   // The log's synchronous writes wait behind at most one step.
   static constexpr uint64_t kStep = kMiB;
-  // In a larger file, steps this far apart share a flag.
-  static constexpr uint64_t kFlags = 65536;
+  // In a larger file, steps this far apart share an age.
+  static constexpr uint64_t kAges = 65536;
 
+  bool write_back(uint64_t step);
   void write_header();
 
   Folder folder_;
   Part part_;
   std::unique_ptr<DiskFile> file_;
   std::optional<uint64_t> identity_;
-  std::array<std::atomic<uint64_t>, kFlags / 64> dirty_steps_{};
+  // Zero if the step is clean. A write makes it one, and write_back_settled() counts it up.
+  std::array<std::atomic<uint8_t>, kAges> ages_{};
   std::atomic<uint64_t> last_step_ = 0;
   std::atomic<uint64_t> bytes_written_ = 0;
 };

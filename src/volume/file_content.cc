@@ -53,7 +53,9 @@ int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
   if (offset >= kLargestFile) return -EFBIG;
   bytes = bytes.first(room_for(file, offset, std::min(bytes.size(), kLargestFile - offset)));
   if (bytes.empty()) return -ENOSPC;
-  record.attributes.blocks += store_.write(file, offset, bytes);
+  const Written written = store_.write(file, offset, bytes);
+  last_write_hash_ = written.hash;
+  record.attributes.blocks += written.blocks_added;
   record.attributes.size = std::max(record.attributes.size, offset + bytes.size());
   touch(record.attributes, now);
   save_inode(store_, file, record);
@@ -109,7 +111,7 @@ int FileSystem::allocate(Inode file, uint64_t offset, uint64_t length, bool keep
     const uint64_t hole_end = std::min(store_.tree().next_block(file, block).value_or(end), end);
     const uint64_t bytes = std::min((hole_end - block) * kBlockSize, zeros.size());
     record.attributes.blocks +=
-        store_.write(file, block * kBlockSize, ByteView(zeros).first(bytes));
+        store_.write(file, block * kBlockSize, ByteView(zeros).first(bytes)).blocks_added;
     block += bytes / kBlockSize;
   }
   if (!keep_size) record.attributes.size = std::max(record.attributes.size, offset + length);

@@ -112,7 +112,7 @@ Inode FileSystem::add_inode(const NewInode& what, Inode parent, FileTime now) {
     attributes.blocks = 1;
   } else if (S_ISLNK(what.mode)) {
     attributes.size = what.target.size();
-    attributes.blocks = store_.write(inode, 0, bytes_of(what.target));
+    attributes.blocks = store_.write(inode, 0, bytes_of(what.target)).blocks_added;
   }
   save_inode(store_, inode, {.attributes = attributes});
   ++header_.inodes;

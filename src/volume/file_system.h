@@ -81,6 +81,8 @@ class FileSystem {
   // Without `now`, the file's times stay as they are.
   int64_t read(Inode file, uint64_t offset, MutableBytes into);
   int64_t write(Inode file, uint64_t offset, ByteView bytes, std::optional<FileTime> now);
+  // Of the bytes that the last successful write() took. It is the same on every replica.
+  uint64_t last_write_hash() const { return last_write_hash_; }
   int truncate(Inode file, uint64_t size, FileTime now);
   int punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now);  // Keeps the size.
   // As fallocate(2): fills the range's holes, so that writing there cannot meet ENOSPC.
@@ -138,6 +140,7 @@ class FileSystem {
 
   Store& store_;
   Header header_;
+  uint64_t last_write_hash_ = 0;
   std::unordered_map<Inode, uint64_t> holds_;
   std::vector<Found> found_ = std::vector<Found>(1 << 14);
 };

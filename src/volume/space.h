@@ -66,6 +66,7 @@ class Space {
   void release_all();
 
   uint64_t live_blocks() const { return live_blocks_; }
+  bool is_live(Address address) const { return live_.test(address); }
   // No checkpoint uses it, so it may be overwritten in place.
   bool is_fresh(Address address) const {
     return !cut_->used.test(address) && !committed_->used.test(address);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/static_vector.hpp>
 
 #include "base/hash.h"
 
@@ -16,6 +17,9 @@ constexpr size_t kLongestRun = 64;
 constexpr size_t kSpillFactor = 2;
 
 using Block = std::array<uint8_t, kBlockSize>;
+using Pointers = boost::container::static_vector<Pointer, kLongestRun>;
+
+constexpr Block kZeros{};
 
 // Calls `whole` for the blocks that a byte range covers, and `partial` for those that it cuts.
 template <class Span, class Whole, class Partial>
@@ -34,16 +38,19 @@ void split_at_blocks(uint64_t offset, Span bytes, Whole whole, Partial partial) 
   }
 }
 
-// Calls `visit(first, count)` for each run of consecutive addresses, and for each hole.
+// Calls `visit(start, run)` for each run of consecutive addresses.
 template <class Visit>
-void for_each_run(std::span<const Pointer> pointers, Visit visit) {
-  for (size_t first = 0, end = 0; first < pointers.size(); first = end) {
-    const Address start = pointers[first].address;
-    for (end = first + 1; start != 0 && end < pointers.size(); ++end) {
-      if (pointers[end].address != start + (end - first)) break;
-    }
-    visit(first, end - first);
+void for_each_run(const Pointers& pointers, Visit visit) {
+  for (size_t start = 0, end = 0; start < pointers.size(); start = end) {
+    end = start + 1;
+    if (pointers[start].address == 0) continue;
+    while (end < pointers.size() && pointers[end].address == pointers[end - 1].address + 1) ++end;
+    visit(start, std::span(&pointers[start], end - start));
   }
+}
+
+uint64_t chain(uint64_t so_far, uint64_t hash) {
+  return hash_of({reinterpret_cast<const uint8_t*>(&hash), sizeof hash}, so_far);
 }
 
 }  // namespace
@@ -61,74 +68,113 @@ void Store::load(const Manifest& manifest) {
   tree_.emplace(source_, *space_, manifest.checkpoint.seed, manifest.checkpoint.roots[part_]);
 }
 
+void Store::cache_content(size_t bytes, Helper helper) {
+  content_.emplace(*file_, *space_, bytes, std::move(helper));
+}
+
 void Store::read(Object object, uint64_t offset, MutableBytes into) {
   split_at_blocks(
       offset, into,
       [&](uint64_t first, MutableBytes blocks) { read_blocks(object, first, blocks); },
       [&](uint64_t number, size_t within, MutableBytes part) {
-        Block block;
-        read_blocks(object, number, block);
-        std::copy_n(&block[within], part.size(), part.begin());
+        Block spare;
+        std::copy_n(&read_block({object, number}, spare)[within], part.size(), part.begin());
       });
 }
 
 void Store::read_blocks(Object object, uint64_t first, MutableBytes into) {
   limit_cache();
-  const size_t count = into.size() / kBlockSize;
-  std::array<Pointer, kLongestRun> pointers;
-  for (size_t i = 0; i < count; ++i) {
-    if (const Slot* slot = tree_->find({object, first + i})) pointers[i] = slot->pointer;
+  Pointers missing(into.size() / kBlockSize);
+  tree_->find_run(object, first, {missing.data(), missing.size()});
+  for (size_t i = 0; i < missing.size(); ++i) {
+    const ByteView block = find_in_memory(missing[i]);
+    if (block.empty()) continue;
+    std::ranges::copy(block, block_of(into, i).begin());
+    missing[i] = {};
   }
-  for_each_run({pointers.data(), count}, [&](size_t start, size_t length) {
-    const MutableBytes run = into.subspan(start * kBlockSize, length * kBlockSize);
-    if (pointers[start].address == 0) return std::fill(run.begin(), run.end(), 0);
-    source_.read_run({object, first + start}, {&pointers[start], length}, run);
-    for (size_t i = start; i < start + length; ++i) {
-      if (!is_sound(into.subspan(i * kBlockSize, kBlockSize), pointers[i], tree_->seed())) {
-        std::fill(run.begin(), run.end(), 0);
-        source_.fail(pointers[i].address);
-      }
-    }
+  for_each_run(missing, [&](size_t start, std::span<const Pointer> run) {
+    const MutableBytes blocks = blocks_of(into, start, start + run.size());
+    fetch({object, first + start}, run, blocks);
+    if (!content_ || !content_->is_worth_keeping(run)) return;
+    for (size_t i = 0; i < run.size(); ++i) content_->keep(run[i], block_of(blocks, i));
   });
 }
 
-uint64_t Store::write(Object object, uint64_t offset, ByteView bytes) {
-  uint64_t added = 0;
+// For using a part of the block. The rest is often wanted next, so it is always kept.
+ByteView Store::read_block(const Place& place, MutableBytes spare) {
+  limit_cache();
+  Pointer pointer;
+  tree_->find_run(place.object, place.block, {&pointer, 1});
+  if (const ByteView block = find_in_memory(pointer); !block.empty()) return block;
+  fetch(place, {&pointer, 1}, spare);
+  if (content_) content_->keep(pointer, spare);
+  return spare;
+}
+
+ByteView Store::find_in_memory(const Pointer& pointer) const {
+  if (pointer.address == 0) return kZeros;
+  return content_ ? content_->find(pointer) : ByteView();
+}
+
+void Store::fetch(const Place& first, std::span<const Pointer> run, MutableBytes into) {
+  source_.read_run(first, run, into);
+  for (size_t i = 0; i < run.size(); ++i) {
+    if (is_sound(block_of(into, i), run[i], tree_->seed())) continue;
+    std::ranges::fill(into, 0);
+    source_.fail(run[i].address);
+  }
+}
+
+Written Store::write(Object object, uint64_t offset, ByteView bytes) {
+  Written all;
+  const auto add = [&](uint64_t blocks_added, uint64_t hash) {
+    all = {all.blocks_added + blocks_added, chain(all.hash, hash)};
+  };
   split_at_blocks(
       offset, bytes,
-      [&](uint64_t first, ByteView blocks) { added += write_blocks(object, first, blocks); },
+      [&](uint64_t first, ByteView blocks) {
+        const Written written = write_blocks(object, first, blocks);
+        add(written.blocks_added, written.hash);
+      },
       [&](uint64_t number, size_t within, ByteView part) {
         Block block;
-        read_blocks(object, number, block);
-        std::copy(part.begin(), part.end(), &block[within]);
-        added += write_blocks(object, number, block);
+        const ByteView old = read_block({object, number}, block);
+        if (old.data() != block.data()) std::ranges::copy(old, block.begin());
+        std::ranges::copy(part, &block[within]);
+        // The rest of the block may differ between replicas, by a mapping's unwritten stores.
+        add(write_blocks(object, number, block).blocks_added, hash_of(part));
       });
-  return added;
+  return all;
 }
 
-uint64_t Store::write_blocks(Object object, uint64_t first, ByteView blocks) {
+Written Store::write_blocks(Object object, uint64_t first, ByteView blocks) {
   limit_cache();
   const size_t count = blocks.size() / kBlockSize;
-  std::array<Pointer, kLongestRun> pointers;
-  uint64_t added = 0;
-  for (size_t i = 0; i < count; ++i) {
-    Slot& slot = tree_->open(object, first + i);
-    INVARIANT(!slot.node);
-    Pointer& pointer = slot.pointer;
-    if (pointer.address == 0) {
-      ++added;
-      pointer.address = space_->allocate();
-    } else if (!space_->is_fresh(pointer.address)) {
-      space_->release(pointer.address);
-      pointer.address = space_->allocate();
+  Pointers pointers;
+  Written written;
+  while (pointers.size() < count) {
+    for (Slot& slot : tree_->open_run(object, first + pointers.size(), count - pointers.size())) {
+      INVARIANT(!slot.node);
+      Pointer& pointer = slot.pointer;
+      if (pointer.address == 0) {
+        ++written.blocks_added;
+        pointer.address = space_->allocate();
+      } else if (!space_->is_fresh(pointer.address)) {
+        space_->release(pointer.address);
+        pointer.address = space_->allocate();
+      }
+      const ByteView block = block_of(blocks, pointers.size());
+      pointer.hash = hash_of(block, tree_->seed());
+      written.hash = chain(written.hash, pointer.hash);
+      if (content_) content_->write(pointer, block);
+      pointers.push_back(pointer);
     }
-    pointer.hash = hash_of(blocks.subspan(i * kBlockSize, kBlockSize), tree_->seed());
-    pointers[i] = pointer;
   }
-  for_each_run({pointers.data(), count}, [&](size_t start, size_t length) {
-    file_->write(pointers[start].address, blocks.subspan(start * kBlockSize, length * kBlockSize));
+  if (content_) return written;
+  for_each_run(pointers, [&](size_t start, std::span<const Pointer> run) {
+    file_->write(run.front().address, blocks_of(blocks, start, start + run.size()));
   });
-  return added;
+  return written;
 }
 
 uint64_t Store::zero(Object object, uint64_t first, uint64_t end) {
@@ -141,7 +187,6 @@ uint64_t Store::zero(Object object, uint64_t first, uint64_t end) {
 }
 
 void Store::zero_within_block(Object object, uint64_t first, uint64_t end) {
-  static constexpr Block kZeros{};
   if (first < end && has(object, first / kBlockSize)) {
     write(object, first, ByteView(kZeros).first(end - first));
   }
@@ -188,11 +233,18 @@ void Store::limit_cache() {
 }
 
 void Store::spill() {
-  tree_->seal(sealed_);
+  seal();
   write_sealed();
 }
 
+void Store::seal() {
+  if (content_) content_->close();
+  tree_->seal(sealed_);
+}
+
 void Store::write_sealed() {
+  // First, since it may still hold freed blocks whose addresses the metadata has taken.
+  if (content_) content_->write_closed();
   const std::vector<Sealed::Block>& blocks = sealed_.blocks;
   ByteView rest = sealed_.bytes;
   Bytes run;
@@ -214,7 +266,7 @@ Frozen Store::freeze() {
   INVARIANT(!has_unwritten_);
   has_unwritten_ = true;
   unevictable_ = 0;
-  tree_->seal(sealed_);
+  seal();
   return {.root = tree_->root(), .used = space_->cut()};
 }
 

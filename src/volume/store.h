@@ -1,11 +1,12 @@
 // Sparse objects in one block file, every block checked as it is read.
 //
-// An object is used in one of two ways. Bulk content goes straight to and from the host's page
-// cache, with read() and write(). Metadata is cached and changed in memory, with view() and edit().
+// An object is used in one of two ways. Bulk content passes through, with read() and write().
+// Metadata is kept and changed in the tree, with view() and edit().
 #pragma once
 
 #include <atomic>
 
+#include "volume/block_cache.h"
 #include "volume/block_file.h"
 #include "volume/manifest.h"
 #include "volume/tree.h"
@@ -18,6 +19,11 @@ struct Frozen {
   std::shared_ptr<const Bitmap> used;
 };
 
+struct Written {
+  uint64_t blocks_added = 0;
+  uint64_t hash = 0;  // A function of the bytes, their offset within a block, and the seed alone.
+};
+
 class Store {
  public:
   static constexpr size_t kDefaultCacheBytes = 64 * kMiB;
@@ -28,10 +34,12 @@ class Store {
   // The files of a checkpoint that is stored elsewhere. It is only read, and needs no load().
   Store(BlockSource& source, const Checkpoint& checkpoint);
   void set_cache_limit(size_t bytes) { cache_limit_ = bytes; }
+  // From now on content passes through a BlockCache, rather than straight to and from the file.
+  void cache_content(size_t bytes, Helper helper);
 
-  // Holes read as zeros. Writing returns how many blocks it added.
+  // Holes read as zeros.
   void read(Object object, uint64_t offset, MutableBytes into);
-  uint64_t write(Object object, uint64_t offset, ByteView bytes);
+  Written write(Object object, uint64_t offset, ByteView bytes);
   // Makes [first, end) read as zeros, and returns how many blocks that freed.
   uint64_t zero(Object object, uint64_t first, uint64_t end);
   // Points a block of an object to a sound block that the tree has lost track of.
@@ -64,7 +72,11 @@ class Store {
 
  private:
   void read_blocks(Object object, uint64_t first, MutableBytes into);
-  uint64_t write_blocks(Object object, uint64_t first, ByteView blocks);
+  ByteView read_block(const Place& place, MutableBytes spare);
+  ByteView find_in_memory(const Pointer& pointer) const;
+  void fetch(const Place& first, std::span<const Pointer> run, MutableBytes into);
+  Written write_blocks(Object object, uint64_t first, ByteView blocks);
+  void seal();
   void write_sealed();
   void zero_within_block(Object object, uint64_t first, uint64_t end);
   void limit_cache();
@@ -74,6 +86,7 @@ class Store {
   BlockSource& source_;
   std::optional<Space> space_;
   std::optional<Tree> tree_;
+  std::optional<BlockCache> content_;
   size_t cache_limit_ = kDefaultCacheBytes;
   uint64_t edits_ = 0;
   size_t unevictable_ = 0;  // The cache's dirty bytes at the last eviction.

@@ -41,6 +41,25 @@ Slot* Tree::find_root(Object object) {
   return descend(&root_, kTableLevels, 0, {object});
 }
 
+void Tree::find_run(Object object, uint64_t first, std::span<Pointer> into) {
+  Slot* const root = find_root(object);
+  const uint8_t height = root != nullptr ? root->pointer.height : 0;
+  std::span<const Slot> siblings;
+  for (uint64_t block = first; Pointer & pointer : into) {
+    const size_t index = block % kFanout;
+    if (block == first || index == 0) {
+      siblings = {};
+      if (root != nullptr && block < span_of(height)) {
+        Slot* const parent = height > 0 ? descend(root, height, 1, {object, block}) : nullptr;
+        if (parent != nullptr) siblings = load(*parent, {object, block}).children;
+        if (height == 0) siblings = {root, 1};
+      }
+    }
+    pointer = index < siblings.size() ? siblings[index].pointer : Pointer();
+    ++block;
+  }
+}
+
 Slot* Tree::descend(Slot* slot, int levels, int wanted_levels, const Place& target) {
   const uint64_t key = slot == &root_ ? target.object : target.block;
   for (; !slot->is_empty(); --levels) {
@@ -58,6 +77,11 @@ Slot& Tree::open(Object object, uint64_t block) {
   Slot& root = open_path(root_, kTableLevels, kTallestObject, object);
   grow(root, block);
   return open_path(root, root.pointer.height, 0, block);
+}
+
+std::span<Slot> Tree::open_run(Object object, uint64_t first, size_t count) {
+  const size_t siblings = std::min(count, kFanout - first % kFanout);
+  return {&open(object, first + siblings - 1) - (siblings - 1), siblings};
 }
 
 Slot& Tree::open_path(Slot& top, int levels, uint8_t leaf_height, uint64_t key) {

@@ -56,8 +56,12 @@ class Tree {
   Slot* find(const Place& place);
   // An object's top block, whatever its height.
   Slot* find_root(Object object);
+  // The pointers of consecutive content blocks, which are blank for holes.
+  void find_run(Object object, uint64_t first, std::span<Pointer> into);
   // Dirties the way to a content block. The caller must not leave the slot empty.
   Slot& open(Object object, uint64_t block);
+  // Likewise for at least one, and at most `count`, consecutive blocks.
+  std::span<Slot> open_run(Object object, uint64_t first, size_t count);
   // Reads and checks a block, unless it is cached. `within` is any place that it covers.
   Node& load(Slot& slot, const Place& within = {});
   // Makes a slot dirty; an empty one becomes a blank block.

@@ -130,7 +130,10 @@ struct Volume::State : Shared {
   PerPart<Reclaimer> reclaimers;
 };
 
-Volume::Volume(const Folder& folder) : state_(std::make_unique<State>(folder)) {}
+Volume::Volume(const Folder& folder, Helper helper, size_t cache_bytes)
+    : state_(std::make_unique<State>(folder)) {
+  state_->stores[kFiles].cache_content(cache_bytes, std::move(helper));
+}
 
 Volume::~Volume() = default;
 
@@ -185,7 +188,7 @@ std::shared_ptr<Draft> Volume::cut(Index index, Bytes note) {
 void Volume::write_back() {
   for (const Part part : kParts) {
     Store& store = state_->stores[part];
-    store.file().write_back();
+    store.file().write_back_settled();
     state_->reclaimers[part].tick(store.file(), store.space());
   }
 }

@@ -1,9 +1,9 @@
 // A replica's files and checkpoints, as its runtime uses them. Opening gives the last committed
 // checkpoint exactly, whatever happened since.
 //
-// The volume starts no thread, maps no memory, takes no mutex and holds four descriptors. The work
-// that waits for the disk (all of Draft, and write_back) is for its owner to run in the background,
-// on any thread or process that shares the heap and the descriptors.
+// The volume starts no thread, maps no memory and holds four descriptors. The work that waits for
+// the disk (all of Draft, write_back and the helper's jobs) is for its owner to run in the
+// background, on any thread or process that shares the heap and the descriptors.
 #pragma once
 
 #include <atomic>
@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/position.h"
+#include "volume/block_cache.h"
 #include "volume/disk.h"
 #include "volume/file_system.h"
 
@@ -49,8 +50,12 @@ class Draft {
 
 class Volume {
  public:
-  // Throws Damaged if there is no sound checkpoint.
-  explicit Volume(const Folder& folder);
+  static constexpr size_t kDefaultCacheBytes = 32 * kMiB;
+
+  // Throws Damaged if there is no sound checkpoint. The helper takes files' writes off the caller's
+  // thread; its jobs must not outlive the Volume.
+  explicit Volume(const Folder& folder, Helper helper = {},
+                  size_t cache_bytes = kDefaultCacheBytes);
   ~Volume();
 
   FileSystem& files();
@@ -67,7 +72,7 @@ class Volume {
   // committed, it never can be.
   std::shared_ptr<Draft> cut(Index index, Bytes note);
 
-  // Sends recent writes to the disk in small steps, so that they never go as one burst that stalls
+  // Sends settled writes to the disk in small steps, so that they never go as one burst that stalls
   // the log, and gives some spare space back to the file system. Blocks. One thread calls it about
   // every 100 ms; it may run beside anything.
   void write_back();

@@ -41,10 +41,10 @@ TEST(Checkpoint, MatchesTheModelThroughPowerLosses) {
 }
 
 // Returns whether the disk lasted. `outcomes` collects the states that may be found afterwards.
-bool run_two_checkpoints(const Folder& folder, Model model, std::map<Index, Model>& outcomes) try {
+bool run_checkpoints(const Folder& folder, Model model, std::map<Index, Model>& outcomes) try {
   Volume volume(folder);
   model.hold_again(volume.files());
-  for (int round = 0; round < 2; ++round) {
+  for (int round = 0; round < 3; ++round) {
     model.change(volume.files(), 12);
     const auto draft = model.cut(volume);
     const Model at_cut = model;
@@ -69,7 +69,7 @@ TEST(Checkpoint, SurvivesPowerLossAtEveryStep) {
       const auto disk = start.disk->clone();
       std::map<Index, Model> outcomes{{start.model.index(), start.model}};
       disk->fail_after(steps);
-      finished = run_two_checkpoints(disk, start.model, outcomes);
+      finished = run_checkpoints(disk, start.model, outcomes);
       disk->lose_power(random);
       expect_stored(disk, outcomes.at(read_committed(disk)->index));
     }
@@ -89,7 +89,7 @@ TEST(Checkpoint, SurvivesAFullDiskAtEveryStepAndThenPowerLoss) {
     const auto disk = start.disk->clone();
     std::map<Index, Model> outcomes{{start.model.index(), start.model}};
     disk->fail_after(steps, ENOSPC);
-    if (run_two_checkpoints(disk, start.model, outcomes)) break;
+    if (run_checkpoints(disk, start.model, outcomes)) break;
     disk->recover();
     const Model& found = outcomes.at(read_committed(disk)->index);
     {

@@ -104,7 +104,7 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) {
   const int64_t count = store().write(inode_, offset, bytes, host.clocks.real());
   if (count > 0) {
     host.digest.add(inode_ ^ (offset << 16));
-    host.digest.add(bytes.first(count));
+    host.digest.add(store().last_write_hash());
   }
   if (mapping()) mapping()->follow_write(offset, bytes.first(std::max<int64_t>(count, 0)));
   return count;

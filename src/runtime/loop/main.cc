@@ -8,6 +8,7 @@
 
 #include "base/process.h"
 #include "base/report.h"
+#include "base/worker.h"
 #include "runtime/carrier/carrier.h"
 #include "runtime/carrier/layout.h"
 #include "runtime/carrier/shared_heap.h"
@@ -101,7 +102,9 @@ void start(const Path& state) {
   if (std::filesystem::exists(state / "trace-calls")) trace_calls();
   vitals().host_pid = getpid();
   std::thread(watch_carriers).detach();
-  auto* volume = new volume::Volume(state / "volume");
+  auto* volume = new volume::Volume(state / "volume", [writer = new Worker](auto job) {
+    writer->submit([job = std::move(job)] { or_fail(job); });
+  });
   fs::attach(*volume, state / "logs");
   before_failing = [] {
     if (server_alive()) fs::flush_logs();

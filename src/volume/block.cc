@@ -82,6 +82,11 @@ bool ends_before(const Place& place, const Place& other) {
   return place.block + span_of(place.height) <= other.block;
 }
 
+void copy_content(ByteView from, MutableBytes to) {
+  INVARIANT(from.size() == to.size());
+  std::memcpy(to.data(), from.data(), from.size());
+}
+
 uint64_t encode_index(std::span<const Pointer> children, uint64_t seed, Bytes& out) {
   INVARIANT(!children.empty() && children.size() <= kFanout);
   const Layout layout(children.size());

@@ -72,6 +72,10 @@ Span block_of(Span bytes, size_t index) {
   return blocks_of(bytes, index, index + 1);
 }
 
+// Not inline: told that it is a block at most, GCC copies with `rep movsq`, which takes up to
+// twenty times as long if the two are not aligned alike.
+void copy_content(ByteView from, MutableBytes to);
+
 // Appends an index block, without the zeros that pad it, and returns its hash.
 uint64_t encode_index(std::span<const Pointer> children, uint64_t seed, Bytes& out);
 

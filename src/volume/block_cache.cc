@@ -1,13 +1,24 @@
 #include "volume/block_cache.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
-#include <cstring>
 
 namespace understudy::volume {
 namespace {
 
 // How many times in a lap the helper is woken, at most.
 constexpr size_t kBatchesPerLap = 16;
+constexpr Duration kIdleTime = 5s;
+
+// New content is seldom read soon, and would push the server's own memory out of the processor.
+void copy_past_caches(ByteView from, MutableBytes to) {
+#pragma GCC unroll 4
+  for (size_t at = 0; at < kBlockSize; at += sizeof(__m128i)) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(&to[at]),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(&from[at])));
+  }
+}
 
 }  // namespace
 
@@ -17,7 +28,8 @@ BlockCache::BlockCache(BlockFile& file, const Space& space, size_t bytes, Helper
 }
 
 // An address may since have gone to metadata, which does not come through here.
-ByteView BlockCache::find(const Pointer& pointer) const {
+ByteView BlockCache::find(const Pointer& pointer) {
+  was_used_ = true;
   const auto found = positions_.find(pointer.address);
   if (found == positions_.end()) return {};
   const Chunk& chunk = chunk_at(found->second / kChunkBlocks);
@@ -28,6 +40,7 @@ ByteView BlockCache::find(const Pointer& pointer) const {
 
 void BlockCache::put(const Pointer& pointer, ByteView block, bool is_dirty) {
   INVARIANT(block.size() == kBlockSize);
+  was_used_ = true;
   const auto found = positions_.find(pointer.address);
   const bool in_place = found != positions_.end() && found->second / kChunkBlocks >= closed_;
   const uint64_t position = in_place ? found->second : next_position_;
@@ -38,7 +51,8 @@ void BlockCache::put(const Pointer& pointer, ByteView block, bool is_dirty) {
   Chunk& chunk = chunk_at(position / kChunkBlocks);
   const size_t index = position % kChunkBlocks;
   chunk.labels[index] = {pointer.hash, pointer.address, is_dirty};
-  std::memcpy(&chunk.blocks[index * kBlockSize], block.data(), kBlockSize);
+  const auto copy = is_dirty && !in_place ? copy_past_caches : copy_content;
+  copy(block, block_of(MutableBytes(chunk.blocks), index));
   traffic_ += is_dirty ? 1 : 0;
 }
 
@@ -53,8 +67,8 @@ bool BlockCache::is_worth_keeping(std::span<const Pointer> run) {
 void BlockCache::begin_chunk(uint64_t number) {
   const uint64_t half = ring_.size() / 2;
   if (number >= closed_ + half + std::max<size_t>(ring_.size() / kBatchesPerLap, 1) &&
-      close_before(number - half) && helper_) {
-    helper_([this] { write_closed(); });
+      close_before(number - half)) {
+    wake_helper();
   }
   std::unique_ptr<Chunk>& chunk = ring_[number % ring_.size()];
   if (!chunk) {
@@ -69,6 +83,23 @@ void BlockCache::begin_chunk(uint64_t number) {
       positions_.erase(found);
     }
   }
+}
+
+void BlockCache::tend(Duration now) {
+  if (std::exchange(was_used_, false)) used_at_ = now;
+  if (positions_.empty() || now - used_at_ < kIdleTime) return;
+  close();
+  if (const std::lock_guard lock(mutex_); written_ == closed_) {
+    for (std::unique_ptr<Chunk>& chunk : ring_) chunk.reset();
+    positions_ = {};
+    return;
+  }
+  used_at_ = now;
+  wake_helper();
+}
+
+void BlockCache::wake_helper() {
+  if (helper_) helper_([this] { write_closed(); });
 }
 
 void BlockCache::close() {
@@ -87,6 +118,7 @@ bool BlockCache::close_before(uint64_t end) {
       has_dirty |= label.is_dirty;
     }
   }
+  _mm_sfence();  // For copy_past_caches().
   closed_ = end;
   return has_dirty;
 }

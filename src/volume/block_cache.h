@@ -11,6 +11,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/time.h"
 #include "volume/block_file.h"
 #include "volume/space.h"
 
@@ -26,13 +27,16 @@ class BlockCache {
   BlockCache(BlockFile& file, const Space& space, size_t bytes, Helper helper);
 
   // Empty if it is not here. Valid until the next block is added.
-  ByteView find(const Pointer& pointer) const;
+  ByteView find(const Pointer& pointer);
   // The block must be fresh. Waits if the file is a whole lap behind.
   void write(const Pointer& pointer, ByteView block) { put(pointer, block, true); }
   // A sound block of the file that is not here.
   void keep(const Pointer& pointer, ByteView block) { put(pointer, block, false); }
   // Notes a run that is not here, and says whether keeping it last time would have spared this.
   bool is_worth_keeping(std::span<const Pointer> run);
+
+  // Empties the ring, and frees its memory, once it has not been used for a while.
+  void tend(Duration now);
 
   // Fixes all that has been written so far, without I/O.
   void close();
@@ -62,6 +66,7 @@ class BlockCache {
   Chunk& chunk_at(uint64_t number) const { return *ring_[number % ring_.size()]; }
   void put(const Pointer& pointer, ByteView block, bool is_dirty);
   void begin_chunk(uint64_t number);
+  void wake_helper();
   bool close_before(uint64_t end);
   void write_before(uint64_t end);
   void write_chunk(const Chunk& chunk);
@@ -74,6 +79,8 @@ class BlockCache {
   std::vector<std::unique_ptr<Chunk>> ring_;
   boost::unordered_flat_map<Address, uint64_t> positions_;
   uint64_t next_position_ = 0;
+  bool was_used_ = false;
+  Duration used_at_{};
 
   std::array<Miss, 1024> misses_{};
   uint32_t traffic_ = 0;  // Blocks written or missed, wrapping.

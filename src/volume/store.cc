@@ -78,7 +78,7 @@ void Store::read(Object object, uint64_t offset, MutableBytes into) {
       [&](uint64_t first, MutableBytes blocks) { read_blocks(object, first, blocks); },
       [&](uint64_t number, size_t within, MutableBytes part) {
         Block spare;
-        std::copy_n(&read_block({object, number}, spare)[within], part.size(), part.begin());
+        copy_content(read_block({object, number}, spare).subspan(within, part.size()), part);
       });
 }
 
@@ -89,7 +89,7 @@ void Store::read_blocks(Object object, uint64_t first, MutableBytes into) {
   for (size_t i = 0; i < missing.size(); ++i) {
     const ByteView block = find_in_memory(missing[i]);
     if (block.empty()) continue;
-    std::ranges::copy(block, block_of(into, i).begin());
+    copy_content(block, block_of(into, i));
     missing[i] = {};
   }
   for_each_run(missing, [&](size_t start, std::span<const Pointer> run) {
@@ -111,7 +111,7 @@ ByteView Store::read_block(const Place& place, MutableBytes spare) {
   return spare;
 }
 
-ByteView Store::find_in_memory(const Pointer& pointer) const {
+ByteView Store::find_in_memory(const Pointer& pointer) {
   if (pointer.address == 0) return kZeros;
   return content_ ? content_->find(pointer) : ByteView();
 }
@@ -139,8 +139,8 @@ Written Store::write(Object object, uint64_t offset, ByteView bytes) {
       [&](uint64_t number, size_t within, ByteView part) {
         Block block;
         const ByteView old = read_block({object, number}, block);
-        if (old.data() != block.data()) std::ranges::copy(old, block.begin());
-        std::ranges::copy(part, &block[within]);
+        if (old.data() != block.data()) copy_content(old, block);
+        copy_content(part, MutableBytes(block).subspan(within, part.size()));
         // The rest of the block may differ between replicas, by a mapping's unwritten stores.
         add(write_blocks(object, number, block).blocks_added, hash_of(part));
       });

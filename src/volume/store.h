@@ -67,13 +67,14 @@ class Store {
   void committed(const Kept& kept) { space_->commit_cut(kept); }
 
   Tree& tree() { return *tree_; }
+  BlockCache& content_cache() { return content_.value(); }
   BlockFile& file() { return *file_; }
   Space& space() { return *space_; }
 
  private:
   void read_blocks(Object object, uint64_t first, MutableBytes into);
   ByteView read_block(const Place& place, MutableBytes spare);
-  ByteView find_in_memory(const Pointer& pointer) const;
+  ByteView find_in_memory(const Pointer& pointer);
   void fetch(const Place& first, std::span<const Pointer> run, MutableBytes into);
   Written write_blocks(Object object, uint64_t first, ByteView blocks);
   void seal();

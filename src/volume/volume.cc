@@ -185,6 +185,10 @@ std::shared_ptr<Draft> Volume::cut(Index index, Bytes note) {
                                                          .file_system = files().save()});
 }
 
+void Volume::tend(Duration now) {
+  state_->stores[kFiles].content_cache().tend(now);
+}
+
 void Volume::write_back() {
   for (const Part part : kParts) {
     Store& store = state_->stores[part];

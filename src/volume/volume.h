@@ -72,6 +72,9 @@ class Volume {
   // committed, it never can be.
   std::shared_ptr<Draft> cut(Index index, Bytes note);
 
+  // For the thread that uses the files, now and then, with any clock that does not go back.
+  void tend(Duration now);
+
   // Sends settled writes to the disk in small steps, so that they never go as one burst that stalls
   // the log, and gives some spare space back to the file system. Blocks. One thread calls it about
   // every 100 ms; it may run beside anything.

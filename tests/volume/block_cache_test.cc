@@ -150,6 +150,24 @@ TEST(BlockCache, WhatIsOverwrittenOrDeletedInTimeNeverReachesTheFile) {
   EXPECT_EQ(wake_ups, 0);
 }
 
+TEST(BlockCache, EmptiesItselfWhenIdle) {
+  const auto disk = blank_disk();
+  Volume volume(disk, [](auto job) { job(); });
+  Churn churn(volume.files(), 1);
+  for (Duration now = 0s; now < 20s; now += 1s) {
+    churn.run(volume.files(), 10);
+    volume.tend(now);
+  }
+  EXPECT_LT(disk->content("files").size(), 16 * kBlockSize);
+  for (Duration now = 20s; now < 40s; now += 1s) volume.tend(now);
+  const uint64_t before = disk->bytes_read();
+  churn.expect_all(volume.files());
+  EXPECT_GT(disk->bytes_read(), before + 100 * kKiB);
+  churn.run(volume.files(), 100);
+  checkpoint(volume);
+  expect_committed(disk, churn);
+}
+
 TEST(BlockCache, KeepsWhatIsReadAgainAndNotWhatPassesThrough) {
   const auto disk = blank_disk();
   Inode file = 0;

@@ -17,6 +17,8 @@
 namespace understudy::runtime::fs {
 namespace {
 
+volume::Volume* attached = nullptr;
+
 // Turns what ends a call into a result, for callers that must carry on.
 Result result_of(const std::function<Result()>& work) {
   try {
@@ -29,6 +31,7 @@ Result result_of(const std::function<Result()>& work) {
 }  // namespace
 
 void attach(volume::Volume& volume, const Path& local_logs) {
+  attached = &volume;
   attach_store(volume.files());
   start_local_logs(local_logs);
 }
@@ -62,6 +65,7 @@ void take_answer(ByteView question, ByteView answer) {
 void end_entry() {
   host_cache().recheck();
   Mapping::settle_all();
+  attached->tend(host.clocks.monotonic());
 }
 
 void prepare_cut() {

@@ -1,8 +1,5 @@
 #include "tests/simulation/auditor.h"
 
-#include <bit>
-
-#include "base/hash.h"
 #include "tcp/sequence.h"
 
 namespace understudy::simulation {
@@ -13,31 +10,6 @@ void advance(std::optional<uint32_t>& furthest, uint32_t value) {
 }
 
 }  // namespace
-
-void Auditor::entry_is_durable(Slot slot, const log::Entry& entry) {
-  disks_holding_[{entry.position.index, hash_of(entry.payload)}] |= 1 << slot;
-}
-
-void Auditor::entry_is_run(Slot slot, Index index, ByteView payload) const {
-  const auto found = disks_holding_.find({index, hash_of(payload)});
-  if (found == disks_holding_.end() || std::popcount(found->second) < 2) {
-    throw Violation("promise 1: replica {} ran entry {} before two disks held it", slot, index);
-  }
-}
-
-void Auditor::primary_sends(const tcp::Segment& segment, const ModelServer& server) const {
-  const uint16_t port = segment.destination.port;
-  const auto found = connections_.find(port);
-  if (found == connections_.end() || !segment.has(tcp::kAck) || segment.has(tcp::kRst)) return;
-  if (!server.is_alive()) return;
-  const uint64_t committed = server.received_from(port);
-  const tcp::Claimed acknowledged =
-      tcp::from_wire(found->second.client_isn, segment.acknowledgment, committed);
-  if (acknowledged > tcp::claimed(committed)) {
-    throw Violation("promise 1: {} bytes from port {} are acknowledged, and only {} committed",
-                    acknowledged, port, committed);
-  }
-}
 
 // A later epoch may have gone on without the Kill, and with other entries in those places.
 void Auditor::kill_is_run(Epoch logged_in, const runtime::Kill& kill) const {
@@ -87,10 +59,6 @@ void Auditor::check_succession(Connection& connection, Epoch epoch, const tcp::S
     throw Violation("promise 2: port {} saw its window shrink in epoch {}", port, epoch);
   }
   advance(connection.so_far.window_edge, edge);
-}
-
-void Auditor::connection_opens(uint16_t client_port, uint32_t client_isn) {
-  connections_[client_port] = {.client_isn = client_isn};
 }
 
 }  // namespace understudy::simulation

@@ -5,20 +5,13 @@
 #include <map>
 #include <set>
 
-#include "log/entry.h"
-#include "tcp/packet.h"
-#include "tests/simulation/model_server.h"
-#include "tests/simulation/world/world.h"
+#include "tests/simulation/order_auditor.h"
 
 namespace understudy::simulation {
 
 class Auditor {
  public:
-  // Promise 1, at its source: the server runs only what two disks have held, and a primary
-  // acknowledges only what its server has been given.
-  void entry_is_durable(Slot slot, const log::Entry& entry);
-  void entry_is_run(Slot slot, Index index, ByteView payload) const;
-  void primary_sends(const tcp::Segment& segment, const ModelServer& server) const;
+  explicit Auditor(World& world) : order(world) {}
 
   // A Kill must not reach back to an entry on whose digest output has passed a gateway.
   void output_passes(Epoch epoch, Index released) { released_.emplace(released, epoch); }
@@ -28,9 +21,14 @@ class Auditor {
   // earlier timestamp, and no narrower window.
   void gateway_passes(Epoch epoch, const tcp::Segment& segment);
 
-  void connection_opens(uint16_t client_port, uint32_t client_isn);
+  void connection_opens(uint16_t client_port) { connections_[client_port] = {}; }
   // What follows may belong to a stray copy of the SYN.
   void connection_ends(uint16_t client_port) { connections_.erase(client_port); }
+
+  // Of any packet that has passed a gateway.
+  Epoch latest_epoch() const { return latest_epoch_; }
+
+  OrderAuditor order;
 
  private:
   // The furthest that any packet went.
@@ -40,7 +38,6 @@ class Auditor {
   };
 
   struct Connection {
-    uint32_t client_isn = 0;
     std::optional<uint32_t> server_isn;
     int scale = 0;
     Epoch epoch = 0;
@@ -50,7 +47,6 @@ class Auditor {
 
   static void check_succession(Connection& connection, Epoch epoch, const tcp::Segment& segment);
 
-  std::map<std::pair<Index, uint64_t>, uint8_t> disks_holding_;  // By index and content.
   std::map<uint16_t, Connection> connections_;
   Epoch latest_epoch_ = 0;
   std::set<std::pair<Index, Epoch>> released_;

@@ -39,9 +39,9 @@ void Clients::forgive_no_more() {
   live_.clear();
 }
 
-Clients::Connection& Clients::open() {
+Clients::Connection& Clients::open(bool uploads) {
   const auto port = static_cast<uint16_t>(kFirstPort + connections_.size());
-  const bool reads_slowly = random_.one_in(5);
+  const bool reads_slowly = !uploads && random_.one_in(5);
   const tcp::ModelClient::Options options{
       .local = {kClientAddress, port},
       .server = kServerEndpoint,
@@ -50,9 +50,10 @@ Clients::Connection& Clients::open() {
       .sack = !random_.one_in(4),
       .timestamps = !random_.one_in(4),
       .scaling = !random_.one_in(4),
-      .mss = random_.one_of<uint16_t>({536, 1460, 8960}),
-      .buffer = reads_slowly ? 20 * kKiB : 256 * kKiB};
-  if (!forgiving_) auditor_.connection_opens(port, options.isn);
+      .mss = uploads ? uint16_t{8960} : random_.one_of<uint16_t>({536, 1460, 8960}),
+      .buffer = reads_slowly ? 20 * kKiB : 256 * kKiB,
+      .max_flight = uploads ? 1 * kMiB : 64 * kKiB};
+  if (!forgiving_) auditor_.connection_opens(port);
   live_.insert(port);
   return connections_
       .emplace(port, Connection{.tcp = tcp::ModelClient(options),
@@ -66,10 +67,19 @@ uint16_t Clients::open_eager(std::optional<size_t> gateway) {
   Connection& connection = open();
   connection.gateway = gateway.value_or(connection.gateway);
   connection.eager = true;
+  connection.request_size = kEagerRequest;
   connection.reads_slowly = false;
   connection.requests_left = UINT64_MAX;
   post([] {});
   return connection.tcp.options().local.port;
+}
+
+void Clients::open_upload(uint64_t bytes, Duration delay) {
+  Connection& connection = open(true);
+  connection.request_size = bytes;
+  connection.requests_left = 1;
+  connection.next_request = now() + delay;
+  post([] {});
 }
 
 bool Clients::was_refused(uint16_t port) const {
@@ -116,8 +126,9 @@ Instant Clients::act(Connection& connection) {
   if (tcp.received().size() < reply_size(tcp)) return next_read;
   if (now() < connection.next_request) return std::min(next_read, connection.next_request);
   --connection.requests_left;
-  tcp.write(
-      random_.bytes(connection.eager ? kEagerRequest : random_.spread(1, habits.largest_request)));
+  tcp.write(random_.bytes(connection.request_size != 0
+                              ? connection.request_size
+                              : random_.spread(1, habits.largest_request)));
   connection.next_request =
       now() + (connection.eager ? kEagerThought : random_.between(5ms, habits.longest_thought));
   return connection.requests_left == 0 ? now() : next_read;

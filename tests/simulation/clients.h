@@ -38,6 +38,8 @@ class Clients : public Machine {
   // Opens a connection that asks again as soon as it is answered, until the clients stop being
   // busy. Returns its port.
   uint16_t open_eager(std::optional<size_t> gateway = {});
+  // Opens a connection that sends one large request, that long from now.
+  void open_upload(uint64_t bytes, Duration delay);
   // For a run in which the server itself is made to exit. Until forgive_no_more(), a connection may
   // be reset, or be left waiting for a reset that was lost.
   void forgive_resets();
@@ -59,6 +61,7 @@ class Clients : public Machine {
     tcp::ModelClient tcp;
     size_t gateway = 0;
     uint64_t requests_left = 0;
+    uint64_t request_size = 0;  // Zero: as the habits say.
     bool eager = false;
     bool reads_slowly = false;
     bool shut = false;
@@ -75,7 +78,7 @@ class Clients : public Machine {
   void on_crash() override {}
   Instant turn() override;
 
-  Connection& open();
+  Connection& open(bool uploads = false);
   void receive(ByteView packet);
   void check(Connection& connection);
   Instant act(Connection& connection);

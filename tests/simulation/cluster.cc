@@ -10,6 +10,36 @@ constexpr int64_t kLargestDrift = 29'000;
 
 }  // namespace
 
+Strain Strain::draw(Random& random) {
+  Strain strain;
+  if (random.one_in(2)) {
+    strain.link_bytes_per_second = random.spread(1 * kMiB, 100 * kMiB);
+    strain.longest_queue = random.spread(1ms, 100ms);
+  }
+  if (random.one_in(2)) {
+    strain.loss_odds = random.one_of<uint64_t>({1000, 100, 100, 30});
+    if (random.one_in(2)) strain.lossy_replica = random.below(kReplicas);
+  }
+  strain.disk_bytes_per_second = random.spread(4 * kMiB, 1 * kGiB);
+  if (random.one_in(2)) strain.time_per_kib = random.spread(1us, 200us);
+  if (random.one_in(2)) {
+    strain.cut = random.between(40ms, 350ms);
+    strain.image_bytes = random.spread(100 * kKiB, strain.disk_bytes_per_second);
+    if (strain.link_bytes_per_second != 0)
+      strain.image_bytes = std::min(strain.image_bytes, 2 * strain.link_bytes_per_second);
+  }
+  return strain;
+}
+
+std::string Strain::describe() const {
+  return fmt::format(
+      "links {} KiB/s with {} ms of queue, losing 1 in {}{}; disks {} KiB/s; servers {} us/KiB; "
+      "cuts {} ms, of {} KiB",
+      link_bytes_per_second / kKiB, longest_queue / 1ms, loss_odds,
+      lossy_replica ? fmt::format(" at replica {}", *lossy_replica) : "",
+      disk_bytes_per_second / kKiB, time_per_kib / 1us, cut / 1ms, image_bytes / kKiB);
+}
+
 Cluster::Cluster(World& given) : world(given) {
   Random& random = world.random;
   replica::Settings settings{.names = {"a", "b", "c"},
@@ -40,20 +70,37 @@ void Cluster::start() {
   clients.start();
 }
 
+void Cluster::set_path(const Machine& from, const Machine& to, Conditions conditions) {
+  conditions.bytes_per_second = strain.link_bytes_per_second;
+  conditions.longest_queue = strain.longest_queue;
+  conditions.cuts = network.between(from, to).cuts;
+  const Machine* lossy = strain.lossy_replica ? &replicas[*strain.lossy_replica] : &from;
+  if (lossy == &from || lossy == &to) conditions.loss_odds = strain.loss_odds;
+  network.between(from, to) = conditions;
+}
+
+void Cluster::set_speeds(ReplicaMachine& replica, Duration disk_latency,
+                         Duration time_per_entry) const {
+  replica.disk.latency = disk_latency;
+  replica.disk.bytes_per_second = strain.disk_bytes_per_second;
+  replica.runtime.costs = {time_per_entry, strain.time_per_kib, 100us + strain.cut,
+                           strain.image_bytes};
+}
+
 void Cluster::make_rough() {
   Random& random = world.random;
   const auto farthest = random.one_of<Duration>({200us, 2ms, 2ms, 50ms});
   const auto resend_odds = random.one_of<uint64_t>({0, 0, 1000, 200});
   for (Machine* from : machines()) {
     for (Machine* to : machines()) {
-      network.between(*from, *to) = {random.spread(20us, farthest), random.spread(1us, farthest),
-                                     resend_odds};
+      set_path(*from, *to,
+               {random.spread(20us, farthest), random.spread(1us, farthest), resend_odds});
     }
   }
   network.link_timeout = random.between(500ms, 2s);
   for (ReplicaMachine& replica : replicas) {
-    replica.disk.latency = random.spread(50us, 20ms);
-    replica.runtime.time_per_entry = random.spread(10us, 1ms);
+    const Duration disk_latency = random.spread(50us, 20ms);
+    set_speeds(replica, disk_latency, random.spread(10us, 1ms));
   }
   clients.weather = {.delay = random.spread(50us, 50ms),
                      .jitter = random.one_in(2) ? 0ms : random.spread(10us, 50ms),
@@ -64,12 +111,9 @@ void Cluster::make_rough() {
 
 void Cluster::make_calm() {
   for (Machine* from : machines()) {
-    for (Machine* to : machines()) network.between(*from, *to) = {};
+    for (Machine* to : machines()) set_path(*from, *to, {});
   }
-  for (ReplicaMachine& replica : replicas) {
-    replica.disk.latency = 300us;
-    replica.runtime.time_per_entry = 30us;
-  }
+  for (ReplicaMachine& replica : replicas) set_speeds(replica, 300us, 30us);
   clients.weather = {};
 }
 
@@ -108,7 +152,7 @@ bool Cluster::is_healthy() {
 }
 
 std::string Cluster::describe() {
-  std::string text;
+  std::string text = strain.is_none() ? "" : "\n  strain: " + strain.describe();
   for (const ReplicaMachine& replica : replicas) {
     if (!replica.is_up()) continue;
     const replica::Status status = replica.status();

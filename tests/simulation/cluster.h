@@ -5,6 +5,23 @@
 
 namespace understudy::simulation {
 
+// Limits that last through faults and calm alike. A seed has none, or some of them.
+struct Strain {
+  static Strain draw(Random& random);
+
+  std::string describe() const;
+  bool is_none() const { return disk_bytes_per_second == 0; }
+
+  uint64_t link_bytes_per_second = 0;
+  Duration longest_queue{};
+  uint64_t loss_odds = 0;
+  std::optional<Slot> lossy_replica;  // Otherwise every path loses.
+  uint64_t disk_bytes_per_second = 0;
+  Duration time_per_kib{};
+  Duration cut{};
+  uint64_t image_bytes = 0;
+};
+
 class Cluster {
  public:
   explicit Cluster(World& world);
@@ -28,11 +45,16 @@ class Cluster {
   std::string describe();
 
   World& world;
+  Strain strain;  // It takes effect with the next make_rough() or make_calm().
   Network network{world};
-  Auditor auditor;
+  Auditor auditor{world};
   std::deque<ReplicaMachine> replicas;
   std::deque<GatewayMachine> gateways;
   Clients clients{world, auditor, gateways};
+
+ private:
+  void set_path(const Machine& from, const Machine& to, Conditions conditions);
+  void set_speeds(ReplicaMachine& replica, Duration disk_latency, Duration time_per_entry) const;
 };
 
 }  // namespace understudy::simulation

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/codec.h"
@@ -44,9 +45,19 @@ Result collect(const Job& job, int status) {
   return decode<Result>(read_file(fmt::format("/proc/self/fd/{}", job.result.get())));
 }
 
+void print_timing(const std::string& what, std::vector<Duration>& spans) {
+  std::ranges::sort(spans);
+  const auto at = [&](size_t percent) {
+    return to_milliseconds(spans[(spans.size() - 1) * percent / 100]);
+  };
+  fmt::print("{:10} {}: p50 {:.1f}, p90 {:.1f}, p99 {:.1f}, worst {:.1f} ms\n", spans.size(), what,
+             at(50), at(90), at(99), at(100));
+}
+
 int run_range(uint64_t first, uint64_t last, uint64_t width) {
   std::map<pid_t, Job> running;
   Tally tally;
+  Timings timings;
   uint64_t failures = 0;
   for (uint64_t next = first; next <= last || !running.empty();) {
     if (next <= last && running.size() < width) {
@@ -59,11 +70,15 @@ int run_range(uint64_t first, uint64_t last, uint64_t width) {
     const auto done = running.extract(must(::wait(&status), "cannot wait"));
     const Result result = collect(done.mapped(), status);
     for (const auto& [what, count] : result.tally) tally[what] += count;
+    for (const auto& [what, spans] : result.timings) {
+      std::ranges::copy(spans, std::back_inserter(timings[what]));
+    }
     if (result.violation.empty()) continue;
     ++failures;
     fmt::print("seed {}: {}\n", done.mapped().seed, result.violation);
   }
   for (const auto& [what, count] : tally) fmt::print("{:10} {}\n", count, what);
+  for (auto& [what, spans] : timings) print_timing(what, spans);
   fmt::print("{} of {} seeds failed\n", failures, last - first + 1);
   return failures == 0 ? 0 : 1;
 }

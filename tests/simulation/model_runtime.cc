@@ -6,10 +6,11 @@ namespace understudy::simulation {
 
 using Cause = runtime::Failed::Cause;
 
-ModelRuntime::ModelRuntime(Machine& machine, std::optional<Checkpoint>& committed,
+ModelRuntime::ModelRuntime(Machine& machine, Disk& disk, std::optional<Checkpoint>& committed,
                            Callback on_outcome)
     : machine_(machine),
       world_(machine.world()),
+      disk_(disk),
       committed_(committed),
       on_outcome_(std::move(on_outcome)) {}
 
@@ -25,14 +26,15 @@ void ModelRuntime::then(Duration work, World::Task task) {
 }
 
 void ModelRuntime::start(bool with_memory) {
-  INVARIANT(!running_ && committed_);
+  INVARIANT(!running_ && !lingers_ && committed_);
   running_ = true;
-  poisoned_ = false;
+  halted_ = false;
   const uint64_t luck = poisons.empty() ? 0 : world_.random.between(0, poisons.front().jitter);
   for (Poison& poison : poisons) poison.luck = std::min(luck, poison.jitter);
   lacks_memory_ = !with_memory;
-  busy_until_ = {};
-  then(world_.random.spread(1ms, 100ms), [this] {
+  busy_until_ = writing_until_ = {};
+  work_per_rest_ = 0;
+  then(world_.random.spread(1ms, 100ms) + disk_.in_background(costs.image_bytes), [this] {
     if (committed_->damaged) return on_outcome_(runtime::Failed{Cause::kDamaged, "bad checksum"});
     server_ = decode<ModelServer>(committed_->server);
     try {
@@ -46,13 +48,34 @@ void ModelRuntime::start(bool with_memory) {
 }
 
 void ModelRuntime::stop() {
-  running_ = false;
+  const bool commits = committing_ && world_.random.one_in(2);
+  lose_power();
+  lingers_ = true;
+  machine_.post_after(world_.random.spread(10us, 50ms), [this, commits] {
+    lingers_ = false;
+    if (!commits) return;
+    committed_ = written_;
+    world_.count("checkpoint committed by a stopped runtime");
+  });
+}
+
+void ModelRuntime::lose_power() {
+  running_ = committing_ = lingers_ = false;
+  spinning_since_.reset();
   ++life_;
+}
+
+runtime::ServerUse ModelRuntime::use() const {
+  if (!running_) return {};
+  const uint64_t memory = server_.processes() * 16 * kMiB;
+  return {.entry = server_.digest().index,
+          .memory = {memory, memory},
+          .processes = server_.processes()};
 }
 
 void ModelRuntime::command(const runtime::Command& command) {
   INVARIANT(running_);
-  if (poisoned_) return;
+  if (halted_) return;
   try {
     std::visit(Overloaded{
                    [this](const runtime::Run& asked) { run(asked); },
@@ -62,11 +85,18 @@ void ModelRuntime::command(const runtime::Command& command) {
                command);
   } catch (const Poisoned& poisoned) {
     die(poisoned);
+  } catch (const Spinning& spinning) {
+    spin(spinning);
   }
 }
 
+void ModelRuntime::spin(const Spinning& spinning) {
+  halted_ = true;
+  then(costs.per_entry, [this, spinning] { spinning_since_ = spinning.moment; });
+}
+
 void ModelRuntime::die(const Poisoned& poisoned) {
-  poisoned_ = true;
+  halted_ = true;
   then(world_.random.spread(100us, 300ms), [this, poisoned] {
     world_.count("runtime poisoned");
     on_outcome_(runtime::Failed{Cause::kCrashed, "poisoned", poisoned.moment, poisoned.process});
@@ -78,8 +108,17 @@ void ModelRuntime::run(const runtime::Run& run) {
   if (run.index == differs_at) server_.diverge(run.index);
   runtime::Ran ran = server_.run(run, poisons);
   INVARIANT(!(std::exchange(lacks_memory_, false) && ran.server_alive));
-  then(time_per_entry, [this, actions = copy_of(ran.actions), ran]() mutable {
+  const auto bytes = static_cast<int64_t>(run.payload.size() + ran.actions.size());
+  Duration work = costs.per_entry + costs.per_kib * bytes / int64_t{kKiB};
+  // Each page that it touches is then copied first.
+  if (world_.now() < writing_until_) work *= 2;
+  if (work_per_rest_ != 0) {
+    work += work / work_per_rest_;
+    world_.count("entry run with a rest");
+  }
+  then(work, [this, actions = copy_of(ran.actions), ran]() mutable {
     ++calls_;
+    furthest = std::max(furthest, ran.digest.index);
     ran.actions = actions;
     on_outcome_(ran);
   });
@@ -88,17 +127,21 @@ void ModelRuntime::run(const runtime::Run& run) {
 void ModelRuntime::cut(const runtime::CutCheckpoint& cut) {
   server_.expose(Poison::Strikes::kCut, poisons);
   written_ = {decode<replica::CheckpointNote>(cut.note), encode(server_)};
-  then(100us, [this] {
-    meanwhile(world_.random.spread(1ms, 200ms), [this] {
+  then(costs.cut, [this] {
+    const Duration writing = disk_.in_background(costs.image_bytes);
+    writing_until_ = world_.now() + writing;
+    meanwhile(world_.random.spread(1ms, 200ms) + writing, [this] {
       on_outcome_(runtime::CheckpointWritten{written_.note.base.position.index,
-                                             written_.server.size(), 100us});
+                                             written_.server.size(), costs.cut});
     });
   });
 }
 
 // The runtime may stop between the commit and its report.
 void ModelRuntime::commit() {
+  committing_ = true;
   then(world_.random.spread(100us, 2ms), [this] {
+    committing_ = false;
     committed_ = written_;
     world_.count("checkpoint committed");
     meanwhile(world_.random.spread(10us, 20ms), [this] {

@@ -3,7 +3,7 @@
 
 #include "replica/group/messages.h"
 #include "tests/simulation/model_server.h"
-#include "tests/simulation/world/machine.h"
+#include "tests/simulation/world/disk.h"
 
 namespace understudy::simulation {
 
@@ -11,23 +11,41 @@ struct Checkpoint {
   replica::CheckpointNote note;
   Bytes server;
   bool damaged = false;
+
+  Index index() const { return note.base.position.index; }
 };
 
 class ModelRuntime {
  public:
   using Callback = std::function<void(const runtime::Outcome&)>;
 
+  struct Costs {
+    Duration per_entry = 30us;
+    Duration per_kib{};  // Of input and output.
+    Duration cut = 100us;
+    uint64_t image_bytes = 0;  // Written for a checkpoint, read for a restore and sent for a copy.
+  };
+
   // `committed` is the checkpoint on the machine's disk.
-  ModelRuntime(Machine& machine, std::optional<Checkpoint>& committed, Callback on_outcome);
+  ModelRuntime(Machine& machine, Disk& disk, std::optional<Checkpoint>& committed,
+               Callback on_outcome);
 
   void start(bool with_memory);
+  // The process may take a while to end, and may yet commit a checkpoint.
   void stop();
+  void lose_power();
+  bool lingers() const { return lingers_; }
+  void set_work_per_rest(uint32_t ratio) { work_per_rest_ = ratio; }
   void command(const runtime::Command& command);
 
   // It has run every entry that it was given, although its outcomes take time to arrive.
   const ModelServer& server() const { return server_; }
   // If so, the server has stopped short of those entries.
-  bool is_poisoned() const { return poisoned_; }
+  bool is_halted() const { return halted_; }
+  // Once the runtime has got as far as a job that spins, the moment at which that began.
+  std::optional<uint64_t> spinning_since() const { return spinning_since_; }
+  Position written() const { return written_.note.base.position; }
+  runtime::ServerUse use() const;
   uint64_t calls() const { return calls_; }
 
   void kill();
@@ -36,7 +54,8 @@ class ModelRuntime {
   void crash_server();
 
   std::vector<Poison> poisons;
-  Duration time_per_entry = 30us;
+  Costs costs;
+  Index furthest = 0;            // The last entry that any life has run.
   uint64_t divergence_odds = 0;  // For each entry.
   Index differs_at = 0;          // Copies that have the same value here differ in the same way.
 
@@ -44,6 +63,7 @@ class ModelRuntime {
   void run(const runtime::Run& run);
   void cut(const runtime::CutCheckpoint& cut);
   void commit();
+  void spin(const Spinning& spinning);
   void die(const Poisoned& poisoned);
   // Runs `task` on the machine after the work in hand and `work` more, unless the runtime stops.
   void then(Duration work, World::Task task);
@@ -51,10 +71,16 @@ class ModelRuntime {
 
   Machine& machine_;
   World& world_;
+  Disk& disk_;
   std::optional<Checkpoint>& committed_;
   Callback on_outcome_;
   bool running_ = false;
-  bool poisoned_ = false;
+  bool halted_ = false;
+  bool committing_ = false;
+  bool lingers_ = false;
+  std::optional<uint64_t> spinning_since_;
+  uint32_t work_per_rest_ = 0;
+  Duration writing_until_{};
   bool lacks_memory_ = false;
   uint64_t life_ = 0;
   ModelServer server_;

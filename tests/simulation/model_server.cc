@@ -26,8 +26,9 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
   runtime::Ran ran;
   kills_ = kills;
   poisons_ = &poisons;
+  writes_.clear();
   carry_out_kills(0);
-  for (const runtime::Control& control : entry.controls) apply(control);
+  for (const runtime::Control& control : entry.controls) apply(control, ran);
   const tcp::Streams::Changes changes = streams_.apply(entry.network);
   for (const auto& change : changes.streams) serve(change.id);
   while (const auto id = alive_ ? streams_.accept(kServerEndpoint.port) : std::nullopt) {
@@ -52,7 +53,7 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
   return ran;
 }
 
-void ModelServer::apply(const runtime::Control& control) {
+void ModelServer::apply(const runtime::Control& control, runtime::Ran& ran) {
   std::visit(Overloaded{
                  [&](const runtime::Start& start) {
                    end();
@@ -70,9 +71,19 @@ void ModelServer::apply(const runtime::Control& control) {
                  },
                  [&](const runtime::Signal&) { doomed_ = true; },
                  [&](const runtime::Stop&) { doomed_ = alive_; },
+                 [&](const runtime::ToJob& message) { run_job(message, ran); },
                  [](const auto&) {},
              },
              control);
+}
+
+void ModelServer::run_job(const runtime::ToJob& message, runtime::Ran& ran) {
+  if (message.job == kSpinningJob &&
+      !std::ranges::count(kills_, kSpinningJob, &runtime::Kill::process)) {
+    throw Spinning{moment_};
+  }
+  stir(message.job);
+  ran.job_replies.push_back({.job = message.job, .input_taken = digest_.index + 1});
 }
 
 void ModelServer::end() {
@@ -116,7 +127,7 @@ void ModelServer::expose(Poison::Strikes when, std::vector<Poison>& poisons) con
 void ModelServer::accept(tcp::StreamId id, runtime::Ran& ran) {
   Session& session = sessions_[id] = {streams_.peer(id).port};
   if (session.client_port % kOneHostRequestIn == 0) {
-    ran.requests.push_back({next_request_, {}});
+    ran.requests.push_back({next_request_, encode(digest_.index + 1)});
     requests_[next_request_++] = id;
   } else {
     reply(id, session, Bytes{kGreetingByte});
@@ -130,8 +141,6 @@ void ModelServer::serve(tcp::StreamId id) {
   if (found == sessions_.end()) return;
   Session& session = found->second;
   tcp::Streams::Status status = streams_.status(id);
-  uint64_t& received = received_[session.client_port];
-  received = std::max(received, session.consumed + status.unread + status.input_ended);
   if (!session.greeted) return;
   Bytes request(std::min(status.unread, status.room / kReplyBytesPerByte));
   for (Poison& poison : *poisons_) {
@@ -144,6 +153,7 @@ void ModelServer::serve(tcp::StreamId id) {
   reply(id, session, request);
   status = streams_.status(id);
   if (!status.output_ended && !(status.input_ended && status.unread == 0)) return;
+  writes_.push_back({session.client_port, session.written});
   streams_.close(id);
   sessions_.erase(found);
 }
@@ -157,7 +167,10 @@ void ModelServer::reply(tcp::StreamId id, Session& session, ByteView request) {
     answer.insert(answer.end(), {byte, noise, session.check});
   }
   session.greeted = true;
-  if (!answer.empty()) streams_.write(id, answer);
+  if (answer.empty()) return;
+  writes_.push_back({session.client_port, session.written});
+  session.written += answer.size();
+  streams_.write(id, answer);
 }
 
 void ModelServer::describe(runtime::Ran& ran) const {
@@ -171,13 +184,9 @@ runtime::Ran ModelServer::restored(Bytes& description) const {
   description = streams_.describe();
   runtime::Ran ran{.actions = description};
   describe(ran);
-  for (const auto& [request, id] : requests_) ran.requests.push_back({request, {}});
+  for (const auto& [request, id] : requests_)
+    ran.requests.push_back({request, encode(digest_.index)});
   return ran;
-}
-
-uint64_t ModelServer::received_from(uint16_t client_port) const {
-  const auto found = received_.find(client_port);
-  return found == received_.end() ? 0 : found->second;
 }
 
 }  // namespace understudy::simulation

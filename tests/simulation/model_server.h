@@ -26,10 +26,24 @@ inline uint8_t next_check(uint8_t check, uint8_t noise) {
   return check * 5 + noise;
 }
 
+// A job answers each message with the index of its entry, in `input_taken`, and a request to the
+// host holds that index too. This job instead makes no more calls, until a Kill names it.
+inline constexpr runtime::JobId kSpinningJob = 7;
+
+struct Spinning {
+  uint64_t moment = 0;
+};
+
 class ModelServer {
  public:
+  // Where in a client's stream one of the last entry's writes, or its FIN, begins.
+  struct Write {
+    uint16_t client_port = 0;
+    uint64_t offset = 0;
+  };
+
   // The result's actions are valid until the next call. Each session counts as a process, which has
-  // its client's port for a number. Both throw Poisoned.
+  // its client's port for a number. Both throw Poisoned, and run() throws Spinning.
   runtime::Ran run(const runtime::Run& run, std::vector<Poison>& poisons);
   void expose(Poison::Strikes when, std::vector<Poison>& poisons) const;
   // What Restored reports. Its actions borrow from `description`.
@@ -40,24 +54,27 @@ class ModelServer {
   void crash_in_next_entry() { doomed_ = true; }
   bool is_doomed() const { return doomed_; }
   bool is_alive() const { return alive_; }
-  // How much of a client's stream, its FIN included, this copy has been given in order.
-  uint64_t received_from(uint16_t client_port) const;
+  DigestAt digest() const { return digest_; }
+  size_t processes() const { return sessions_.size(); }
+  const std::vector<Write>& writes() const { return writes_; }
 
   void fields(auto& archive) {
-    archive(streams_, sessions_, received_, requests_, next_request_, state_, digest_, alive_,
-            next_timer_, busy_, doomed_, moment_);
+    archive(streams_, sessions_, requests_, next_request_, state_, digest_, alive_, next_timer_,
+            busy_, doomed_, moment_);
   }
 
  private:
   struct Session {
     uint16_t client_port = 0;
     uint64_t consumed = 0;
+    uint64_t written = 0;
     uint8_t check = 0;
     bool greeted = false;
   };
 
   uint8_t stir(uint64_t value);
-  void apply(const runtime::Control& control);
+  void apply(const runtime::Control& control, runtime::Ran& ran);
+  void run_job(const runtime::ToJob& message, runtime::Ran& ran);
   void end();
   void carry_out_kills(uint64_t moment);
   void accept(tcp::StreamId id, runtime::Ran& ran);
@@ -67,7 +84,6 @@ class ModelServer {
 
   tcp::Streams streams_;
   std::map<tcp::StreamId, Session> sessions_;
-  std::map<uint16_t, uint64_t> received_;
   std::map<uint64_t, tcp::StreamId> requests_;  // Some greetings wait for the host.
   uint64_t next_request_ = 1;
   uint64_t state_ = 0;
@@ -82,6 +98,7 @@ class ModelServer {
   std::vector<runtime::Kill> kills_;
   std::vector<Poison>* poisons_ = nullptr;
   bool was_killed_ = false;
+  std::vector<Write> writes_;
 };
 
 }  // namespace understudy::simulation

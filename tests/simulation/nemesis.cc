@@ -31,10 +31,14 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
       [&](ReplicaMachine&) { network.sever_any_link(); },
       [&](ReplicaMachine& replica) { replica.disk.stick(any_span()); },
       [&](ReplicaMachine& replica) { replica.runtime.stall(any_span()); },
-      [&](ReplicaMachine& replica) { replica.runtime.kill(); },
+      [&](ReplicaMachine& replica) {
+        // Two copies that die twice in the job's entry would rightly have the server killed.
+        if (!job_spins_) replica.runtime.kill();
+      },
       [&](ReplicaMachine& replica) { lose_disk(replica); },
       [&](ReplicaMachine& replica) { leave_a_laggard_and_a_lost_disk(replica); },
       [&](ReplicaMachine& replica) { forget_unseen_commits(replica); },
+      [&](ReplicaMachine&) { lose_an_entry_that_has_run(); },
       [&](ReplicaMachine& replica) {
         replica.order([](replica::Core& core, Instant now) { core.switch_over({}, now); });
       },
@@ -52,6 +56,8 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
     add_exits(chosen);
   }
   if (random_.one_in(diverged_ ? 8 : 3)) add_poison(chosen);
+  if (!cluster_.strain.is_none() && random_.one_in(6))
+    chosen.emplace_back([this](ReplicaMachine&) { flood(); });
   return chosen;
 }
 
@@ -112,6 +118,12 @@ void Nemesis::add_poison(std::vector<Fault>& faults) {
 
 void Nemesis::run() {
   const std::vector<Fault> faults = choose_faults();
+  // Its Kill would upset the count of those that the other faults of the server call for.
+  job_spins_ = !diverged_ && !ended_ && !poisoner_ && random_.one_in(16);
+  if (job_spins_) {
+    world_.after(random_.spread(1ms, 2s), [this] { tell_job(kSpinningJob); });
+    quiet_at_ = world_.now() + 2s + runtime::kJobGrace;
+  }
   for (uint64_t left = random_.between(1, 30); left > 0; --left) {
     if (lost_ && lost_->is_up() && cluster_.is_healthy() &&
         lost_->disk.image.last() >= cluster_.primary()->core().node().commit() &&
@@ -122,10 +134,29 @@ void Nemesis::run() {
     if (random_.one_in(4)) backups_[any.slot()] = {any.disk.image, any.checkpoint};
     ReplicaMachine* primary = cluster_.primary();
     world_.count("faults");
+    if (random_.one_in(2)) world_.after(random_.spread(1us, 500ms), [this] { tell_job(1); });
     faults[random_.below(faults.size())](primary && random_.one_in(3) ? *primary : any);
     await_a_telling_moment();
   }
   for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.divergence_odds = 0;
+}
+
+void Nemesis::tell_job(runtime::JobId job) {
+  for (ReplicaMachine& replica : cluster_.replicas) {
+    replica.order([job](replica::Core& core, Instant) { core.tell_job({.job = job}); });
+  }
+}
+
+// More than a primary may hold unlogged. It is sent at once, perhaps while every server is behind.
+void Nemesis::flood() {
+  if (std::exchange(flooded_, true)) return;
+  world_.count("flood");
+  const Duration delay = random_.between(500ms, 900ms);
+  for (uint64_t left = random_.between(24, 36); left > 0; --left) {
+    cluster_.clients.open_upload(random_.between(100 * kKiB, 140 * kKiB), delay);
+  }
+  if (random_.one_in(3)) return;
+  for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.stall(delay + 300ms);
 }
 
 void Nemesis::wait_out() {
@@ -231,6 +262,33 @@ void Nemesis::forget_unseen_commits(ReplicaMachine& absent) {
   quiet_at_ = std::max(quiet_at_, world_.now() + away);
   for (Machine* other : cluster_.machines()) cluster_.network.cut(absent, *other, away);
   lose_disk(forgetful);
+}
+
+// The primary and one backup hold entries that no disk takes and the third never sees. One of the
+// two restarts and elects with the third, while the other, which has run them, is away.
+void Nemesis::lose_an_entry_that_has_run() {
+  ReplicaMachine* primary = cluster_.primary();
+  if (!primary) return;
+  const uint64_t step = random_.between(1, 2);
+  ReplicaMachine* forgetful = &cluster_.after(*primary, step);
+  ReplicaMachine* runner = primary;
+  const Duration span = random_.between(5ms, 50ms);
+  const ReplicaMachine& third = cluster_.after(*primary, kReplicas - step);
+  cluster_.network.cut(*primary, third, span + 1s);
+  quiet_at_ = std::max(quiet_at_, world_.now() + span + 1s);
+  if (random_.one_in(2)) std::swap(forgetful, runner);
+  forgetful->disk.stick(span);
+  if (random_.one_in(2)) runner->disk.stick(span);
+  tell_job(1);
+  world_.run_until([&] { return cluster_.auditor.order.runs_ahead(runner->slot()); }, span / 2);
+  world_.run_for(random_.spread(1us, span / 2));
+  if (!forgetful->is_up()) return;
+  forgetful->crash();
+  cluster_.network.sever_links_of(*forgetful);
+  world_.after(random_.spread(1ms, 200ms), [forgetful] { forgetful->start(); });
+  const Duration away = random_.between(1500ms, 3s);
+  quiet_at_ = std::max(quiet_at_, world_.now() + away);
+  for (Machine* other : cluster_.machines()) cluster_.network.cut(*runner, *other, away);
 }
 
 }  // namespace understudy::simulation

@@ -49,6 +49,9 @@ class Nemesis {
   void lose_disk(ReplicaMachine& replica);
   void leave_a_laggard_and_a_lost_disk(ReplicaMachine& absent);
   void forget_unseen_commits(ReplicaMachine& absent);
+  void lose_an_entry_that_has_run();
+  void flood();
+  void tell_job(runtime::JobId job);
 
   Cluster& cluster_;
   World& world_;
@@ -58,6 +61,8 @@ class Nemesis {
   std::optional<Poisoner> poisoner_;
   bool diverged_ = false;
   bool ended_ = false;
+  bool flooded_ = false;
+  bool job_spins_ = false;
   Duration quiet_at_{};
 };
 

@@ -1,7 +1,5 @@
 #include "tests/simulation/replica_machine.h"
 
-#include "base/packet_batch.h"
-
 namespace understudy::simulation {
 namespace {
 
@@ -13,20 +11,41 @@ constexpr size_t kData = 1;
 ReplicaMachine::ReplicaMachine(Network& network, Auditor& auditor, replica::Settings settings)
     : Machine(network.world(), settings.names[settings.slot]),
       disk(*this, [this](const log::DiskResult& result) { core_->disk_finished(result); }),
-      runtime(*this, checkpoint,
-              [this](const runtime::Outcome& outcome) { core_->runtime_said(outcome, now()); }),
+      runtime(*this, disk, checkpoint, [this](const runtime::Outcome& outcome) { hear(outcome); }),
       network_(network),
       auditor_(auditor),
       settings_(std::move(settings)) {
-  disk.on_durable = [this](const log::Entry& entry) { auditor_.entry_is_durable(slot(), entry); };
+  disk.on_durable = [this](const log::Record& record) { audit(record); };
+}
+
+void ReplicaMachine::audit(const log::Record& stored) {
+  if (const auto* entry = std::get_if<log::Entry>(&stored)) {
+    auditor_.order.entry_is_stored(slot(), disk.image.promise.epoch,
+                                   disk.image.at(entry->position.index - 1), *entry);
+  } else if (const auto* note = std::get_if<log::Note>(&stored)) {
+    for (const replica::Claim claim : decode<replica::StoredClaims>(note->bytes).claims) {
+      auditor_.order.digest_is_stored(slot(), claim.digest);
+    }
+  }
+}
+
+void ReplicaMachine::hear(Slot peer, ByteView bytes) {
+  core_->peer_said(peer, decode<replica::PeerMessage>(bytes), now());
+  auditor_.order.look_at(slot(), core_->node());
+}
+
+void ReplicaMachine::hear(const runtime::Outcome& outcome) {
+  if (std::holds_alternative<runtime::Restored>(outcome)) {
+    auditor_.order.runtime_starts(slot(), checkpoint->note.base.position,
+                                  runtime.server().digest());
+  }
+  core_->runtime_said(outcome, now());
 }
 
 Link::End ReplicaMachine::peer_end(Slot peer, log::Channel channel) {
   return {this, [=, this] { core_->peer_link_changed(peer, channel, true, now()); },
           [=, this] { core_->peer_link_changed(peer, channel, false, now()); },
-          [=, this](ByteView bytes) {
-            core_->peer_said(peer, decode<replica::PeerMessage>(bytes), now());
-          }};
+          [=, this](ByteView bytes) { hear(peer, bytes); }};
 }
 
 void ReplicaMachine::connect(ReplicaMachine& a, ReplicaMachine& b) {
@@ -56,7 +75,7 @@ std::array<Link*, 2> ReplicaMachine::connect_gateway(tcp::Route route, Link::End
 
 void ReplicaMachine::form() {
   const GroupId group = random() | 1;
-  checkpoint = {{.group = group, .base = {{0, 1}, group, 0}}, encode(ModelServer{})};
+  checkpoint = {{.group = group, .base = {kFounding, group, 0}}, encode(ModelServer{})};
   order([this](replica::Core& core, Instant now) { core.form(checkpoint->note, now); });
 }
 
@@ -71,18 +90,28 @@ void ReplicaMachine::order(std::function<void(replica::Core&, Instant)> request)
 }
 
 void ReplicaMachine::on_start() {
+  Random& random = world().random;
+  spare_log_room_ = random.one_in(4) ? random.below(2 * settings_.log_size) : 0;
+  host_room_ = {.memory = random.between(4 * kGiB, 64 * kGiB)};
   core_.emplace(settings_, static_cast<Environment&>(*this), disk.image.recover(),
                 stored_checkpoint(), now());
 }
 
 void ReplicaMachine::on_crash() {
   core_.reset();
-  runtime.stop();
+  runtime.lose_power();
+  auditor_.order.replica_crashes();
+  auditor_.order.runtime_stops(slot());
+  for (PeerLinks& peer : peers_) {
+    peer.lent.reset();
+    if (peer.machine) peer.machine->peers_[slot()].lent.reset();
+  }
   disk.lose_power();
 }
 
 Instant ReplicaMachine::turn() {
   core_->turn(now());
+  auditor_.order.look_at(slot(), core_->node());
   if (world().traced()) trace_state();
   return core_->deadline(now());
 }
@@ -101,6 +130,10 @@ void ReplicaMachine::trace_state() {
 
 void ReplicaMachine::send_to_peer(Slot peer, log::Channel channel,
                                   const replica::PeerMessage& message) {
+  const auto* said = std::get_if<log::Message>(&message);
+  if (const auto* append = said ? std::get_if<log::Append>(&said->body) : nullptr) {
+    auditor_.order.leader_sends(slot(), said->epoch, *append);
+  }
   peers_[peer].by_channel[static_cast<size_t>(channel)]->send(*this, encode(message));
 }
 
@@ -109,15 +142,22 @@ void ReplicaMachine::send_grant(tcp::Route gateway, const link::Grant& grant) {
 }
 
 void ReplicaMachine::send_outbound(tcp::Route gateway, const link::Outbound& outbound) {
-  for_each_packet(outbound.packets, [&](ByteView packet) {
-    if (runtime.is_poisoned()) return;
-    auditor_.primary_sends(tcp::peek_segment(packet).value(), runtime.server());
-  });
+  auditor_.order.primary_sends(slot(), outbound);
   gateways_.at(gateway)[kData]->send(*this, encode(link::ToGateway(outbound)));
 }
 
 size_t ReplicaMachine::queued_for(tcp::Route gateway) const {
   return gateways_.at(gateway)[kData]->queued_bytes(*this);
+}
+
+void ReplicaMachine::pause_intake(bool paused) {
+  if (paused) world().count("intake paused");
+  for (const auto& [route, links] : gateways_) links[kData]->pause_reading(*this, paused);
+}
+
+void ReplicaMachine::send_to_caller(const runtime::FromJob& reply) {
+  auditor_.order.job_reply_leaves(slot(), reply.input_taken);
+  world().count("job answered");
 }
 
 void ReplicaMachine::ask_disk(log::DiskRequest request) {
@@ -128,35 +168,103 @@ std::optional<replica::CheckpointNote> ReplicaMachine::stored_checkpoint() {
   return checkpoint ? std::optional(checkpoint->note) : std::nullopt;
 }
 
+void ReplicaMachine::start_runtime(bool with_memory) {
+  ++runtime_starts_;
+  world().count("runtime started");
+  runtime.start(with_memory);
+}
+
+void ReplicaMachine::stop_runtime() {
+  runtime.stop();
+  auditor_.order.runtime_stops(slot());
+  for (PeerLinks& peer : peers_) peer.lent.reset();
+}
+
 void ReplicaMachine::command(const runtime::Command& command) {
-  if (const auto* run = std::get_if<runtime::Run>(&command)) {
-    auditor_.entry_is_run(slot(), run->index, run->payload);
-    for (const runtime::Kill& kill : run->kills) {
-      auditor_.kill_is_run(core_->node().base_at(kill.until).position.epoch, kill);
+  if (const auto* asked = std::get_if<runtime::Run>(&command)) return run(*asked);
+  const auto* commit = std::get_if<runtime::CommitCheckpoint>(&command);
+  if (commit && !runtime.is_halted()) {
+    auditor_.order.checkpoint_is_committed(slot(), runtime.written());
+    for (PeerLinks& peer : peers_) {
+      if (peer.lent && peer.lent->index() != commit->keep) peer.lent.reset();
     }
   }
   runtime.command(command);
 }
 
+void ReplicaMachine::run(const runtime::Run& run) {
+  const log::Node& node = core_->node();
+  auditor_.order.look_at(slot(), node);
+  auditor_.order.entry_is_given(slot(), node.base_at(run.index).position, run.payload);
+  for (const runtime::Kill& kill : run.kills) {
+    auditor_.kill_is_run(node.base_at(kill.until).position.epoch, kill);
+  }
+  runtime.command(run);
+  if (runtime.is_halted()) return;
+  auditor_.order.entry_has_run(slot(), runtime.server().digest(), runtime.server().writes());
+}
+
+std::optional<std::pair<uint64_t, int32_t>> ReplicaMachine::running_job() const {
+  const std::optional<uint64_t> moment = runtime.spinning_since();
+  if (!moment) return std::nullopt;
+  return std::pair<uint64_t, int32_t>(*moment, kSpinningJob);
+}
+
 void ReplicaMachine::ask_host(const runtime::HostRequest& request) {
-  post_after(world().random.spread(100us, 50ms), [this, id = request.id] {
-    core_->host_answered({id, world().random.bytes(8)});
+  auditor_.order.host_is_asked(slot(), decode<Index>(request.request));
+  const Duration delay = world().random.spread(100us, waits_for_network(request) ? 50ms : 5ms);
+  post_after(delay, [this, id = request.id, starts = runtime_starts_] {
+    if (starts == runtime_starts_) core_->host_answered({id, world().random.bytes(8)});
   });
 }
 
-// A crash can come after the new checkpoint is in place and before the core hears of it.
+bool ReplicaMachine::reaches(const ReplicaMachine& source) const {
+  return source.is_running() && network_.between(source, *this).cuts == 0;
+}
+
 void ReplicaMachine::fetch_checkpoint(Slot peer, Index at_least) {
-  post_after(world().random.spread(1ms, 500ms), [this, peer, at_least] {
-    const ReplicaMachine& source = *peers_[peer].machine;
-    const bool arrives = source.is_running() && source.checkpoint && !source.checkpoint->damaged &&
-                         source.checkpoint->note.base.position.index >= at_least &&
-                         network_.between(source, *this).cuts == 0;
-    if (arrives) checkpoint = source.checkpoint;
+  INVARIANT(!runtime.lingers());
+  ReplicaMachine& source = *peers_[peer].machine;
+  std::optional<Checkpoint>& lent = source.peers_[slot()].lent;
+  if (reaches(source)) lent = source.checkpoint;
+  const uint64_t bytes = runtime.costs.image_bytes;
+  const Duration copying = std::max(
+      disk.in_background(bytes), time_for(bytes, network_.between(source, *this).bytes_per_second));
+  post_after(world().random.spread(1ms, 500ms) + copying, [this, &source, &lent, at_least] {
+    const std::optional<Checkpoint> copy =
+        lent ? std::exchange(lent, std::nullopt) : source.checkpoint;
+    const bool arrives = reaches(source) && copy && !copy->damaged && copy->index() >= at_least;
+    if (arrives) checkpoint = copy;
     world().count(arrives ? "checkpoint copied" : "transfer failed");
-    post_after(world().random.spread(10us, 20ms), [this, arrives] {
-      core_->transfer_ended(arrives ? stored_checkpoint() : std::nullopt, now());
-    });
+    end_transfer(arrives);
   });
+}
+
+// A peer may or may not hold the blocks that it needs.
+bool ReplicaMachine::mend_checkpoint() {
+  INVARIANT(!runtime.lingers());
+  if (!checkpoint || !checkpoint->damaged) return false;
+  post_after(world().random.spread(1ms, 500ms), [this] {
+    const ReplicaMachine* source = peers_[world().random.below(kReplicas)].machine;
+    checkpoint->damaged = !(source && reaches(*source) && source->checkpoint);
+    world().count(checkpoint->damaged ? "mending failed" : "checkpoint mended");
+    end_transfer(!checkpoint->damaged);
+  });
+  return true;
+}
+
+// A crash can come after the new checkpoint is in place and before the core hears of it.
+void ReplicaMachine::end_transfer(bool succeeded) {
+  post_after(world().random.spread(10us, 20ms), [this, succeeded] {
+    core_->transfer_ended(succeeded ? stored_checkpoint() : std::nullopt, now());
+  });
+}
+
+std::optional<Index> ReplicaMachine::checkpoint_being_copied() const {
+  for (const PeerLinks& peer : peers_) {
+    if (peer.lent) return peer.lent->index();
+  }
+  return std::nullopt;
 }
 
 void ReplicaMachine::report(replica::Severity, const std::string& message) {

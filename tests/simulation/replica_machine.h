@@ -21,6 +21,7 @@ class ReplicaMachine : public Machine, private replica::Environment {
   const replica::Core& core() const { return *core_; }
   replica::Status status() const { return core_->status(now()); }
   bool is_serving() const { return is_up() && core_->serving(); }
+  uint64_t runtime_starts() const { return runtime_starts_; }
   // As `understudy init` does.
   void form();
   // Makes an operator's request, and ignores a refusal.
@@ -34,9 +35,16 @@ class ReplicaMachine : public Machine, private replica::Environment {
   struct PeerLinks {
     ReplicaMachine* machine = nullptr;
     std::array<Link*, 2> by_channel{};
+    std::optional<Checkpoint> lent;  // What that peer is copying, while it stays readable.
   };
 
   Link::End peer_end(Slot peer, log::Channel channel);
+  void hear(Slot peer, ByteView bytes);
+  void hear(const runtime::Outcome& outcome);
+  void audit(const log::Record& stored);
+  void run(const runtime::Run& run);
+  bool reaches(const ReplicaMachine& source) const;
+  void end_transfer(bool succeeded);
   void trace_state();
 
   void on_start() override;
@@ -47,19 +55,30 @@ class ReplicaMachine : public Machine, private replica::Environment {
   void send_grant(tcp::Route gateway, const link::Grant& grant) override;
   void send_outbound(tcp::Route gateway, const link::Outbound& outbound) override;
   size_t queued_for(tcp::Route gateway) const override;
-  // The simulated clients send too little for it to matter.
-  void pause_intake(bool) override {}
+  void pause_intake(bool paused) override;
+  void send_to_caller(const runtime::FromJob& reply) override;
   void ask_disk(log::DiskRequest request) override;
+  uint64_t spare_log_room() const override { return spare_log_room_; }
   std::optional<replica::CheckpointNote> stored_checkpoint() override;
-  void start_runtime(bool with_memory) override { runtime.start(with_memory); }
-  void stop_runtime() override { runtime.stop(); }
+  void start_runtime(bool with_memory) override;
+  void stop_runtime() override;
+  bool runtime_lingers() const override { return runtime.lingers(); }
   void command(const runtime::Command& command) override;
   // A stalled server looks like one that spins. This one makes its calls as entries arrive, so it
   // has none to take back.
   void abandon(uint64_t) override {}
+  void set_work_per_rest(uint32_t ratio) override { runtime.set_work_per_rest(ratio); }
   uint64_t server_calls() const override { return runtime.calls(); }
+  std::optional<std::pair<uint64_t, int32_t>> running_job() const override;
+  runtime::ServerUse server_use() const override { return runtime.use(); }
+  replica::HostRoom host_room() const override { return host_room_; }
   void ask_host(const runtime::HostRequest& request) override;
+  bool waits_for_network(const runtime::HostRequest& request) const override {
+    return request.id % 2 == 0;
+  }
   void fetch_checkpoint(Slot peer, Index at_least) override;
+  bool mend_checkpoint() override;
+  std::optional<Index> checkpoint_being_copied() const override;
   ServerSpec describe_server() override { return {.command = {"/model"}}; }
   uint64_t random() override { return world().random.next(); }
   Duration real_time() const override { return now().time_since_epoch(); }
@@ -71,6 +90,9 @@ class ReplicaMachine : public Machine, private replica::Environment {
   std::array<PeerLinks, kReplicas> peers_;
   std::map<tcp::Route, std::array<Link*, 2>> gateways_;
   std::optional<replica::Core> core_;
+  uint64_t spare_log_room_ = 0;
+  replica::HostRoom host_room_;
+  uint64_t runtime_starts_ = 0;
   std::string traced_;
 };
 

@@ -18,6 +18,7 @@ class Scenario {
 
   void run() {
     const bool starves = random_.one_in(16);
+    if (!starves && random_.one_in(3)) cluster_.strain = Strain::draw(random_);
     starves ? cluster_.make_calm() : cluster_.make_rough();
     cluster_.start();
     cluster_.replicas[0].form();
@@ -42,7 +43,8 @@ class Scenario {
     world_.run_for(random_.between(300ms, 800ms));
     const auto finale =
         random_.one_of({&Scenario::crash_one, &Scenario::crash_beside_a_distant_backup,
-                        &Scenario::lose_majority, &Scenario::lose_power, &Scenario::run_on_two});
+                        &Scenario::depose_the_primary, &Scenario::lose_majority,
+                        &Scenario::lose_power, &Scenario::run_on_two});
     (this->*finale)(port);
     finish_clients();
     if (random_.one_in(8)) return replay_differently();
@@ -58,15 +60,19 @@ class Scenario {
   }
 
   void expect(std::string_view what, const std::function<bool()>& condition,
-              Duration limit = kTimeToRecover) {
-    if (comes_true(condition, limit)) return;
+              Duration limit = kTimeToRecover, std::optional<Duration> since = {}) {
+    if (comes_true(condition, since.value_or(world_.now()) + limit - world_.now())) return;
     throw Violation("{}: not within {} ms{}{}", what, to_milliseconds(limit), cluster_.describe(),
                     clients_.describe_unfinished());
   }
 
   // More than one reply, since the first may already be on its way.
+  size_t progress_target(uint16_t port) const {
+    return clients_.received(port) + 3 * kEagerRequest * kReplyBytesPerByte;
+  }
+
   void expect_progress(std::string_view what, uint16_t port, Duration limit) {
-    const size_t target = clients_.received(port) + 3 * kEagerRequest * kReplyBytesPerByte;
+    const size_t target = progress_target(port);
     expect(
         what, [&] { return clients_.received(port) >= target; }, limit);
   }
@@ -136,6 +142,7 @@ class Scenario {
   bool recovers() {
     const auto healthy = [&] { return cluster_.is_healthy(); };
     if (comes_true(healthy, 10s)) return true;
+    for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.furthest = 0;
     // A lost disk may take an entry with it that only the gateways could have declared unseen.
     if (nemesis_.has_lost_a_disk() && !cluster_.every_gateway_is_witness() &&
         status_says("understudy trust")) {
@@ -144,12 +151,23 @@ class Scenario {
     }
     if (!comes_true(healthy, kTimeToRecover) && stalls_over_divergence()) return false;
     if (!healthy() && nemesis_.replays_need_luck() && status_says("No replica gets further")) {
+      expect_no_replay_to_reach_the_last_output();
       world_.count("stalled with no replay reaching the last output");
       force_a_restart();
       return false;
     }
     expect("the group recovers once faults stop", healthy, 0s);
     return true;
+  }
+
+  void expect_no_replay_to_reach_the_last_output() {
+    const Index released = cluster_.auditor.order.last_released();
+    for (const ReplicaMachine& replica : cluster_.replicas) {
+      if (replica.runtime.furthest < released) continue;
+      throw Violation(
+          "the group stalls, though {} has run entry {} and none after {} was released{}",
+          replica.name(), replica.runtime.furthest, released, cluster_.describe());
+    }
   }
 
   void outlast_the_exits() {
@@ -195,12 +213,47 @@ class Scenario {
     cluster_.make_rough();
   }
 
-  void crash_one(uint16_t port) {
-    ReplicaMachine* primary = cluster_.primary();
-    (primary && !random_.one_in(4) ? *primary : any_replica()).crash();
-    expect_progress("promise 4: connections resume after a crash", port, kPromisedPause);
-    world_.count("promise 4 tested");
+  // The fault strikes `victim` while an entry is on its way, or at any time.
+  void expect_resumption(const std::string& fault, const ReplicaMachine& victim, uint16_t port,
+                         const World::Task& strike) {
+    if (random_.one_in(2)) {
+      const log::Node& node = victim.core().node();
+      world_.run_until([&] { return node.last() > node.commit(); }, 100ms);
+      world_.run_for(random_.spread(1us, 1ms));
+    }
+    const bool is_promised = promise_4_applies(victim);
+    const bool leads = victim.is_serving();
+    const Duration struck = world_.now();
+    const Epoch epoch = cluster_.auditor.latest_epoch();
+    const size_t target = progress_target(port);
+    const Duration limit = is_promised ? kPromisedPause : kTimeToRecover;
+    const std::string when = cluster_.strain.is_none() ? fault : fault + ", under strain";
+    strike();
+    const auto resumed = [&] { return clients_.received(port) >= target; };
+    const auto took_over = [&] { return cluster_.auditor.latest_epoch() > epoch; };
+    world_.run_until([&] { return resumed() || took_over(); }, limit);
+    if (leads && took_over()) world_.measure("failover: " + when, world_.now() - struck);
+    expect(fmt::format("promise 4: connections resume after a {}", fault), resumed, limit, struck);
+    world_.count(is_promised ? "promise 4 tested" : "promise 4's conditions not met");
   }
+
+  // As docs/promises.md has it. Without strain, the calm network must see to that.
+  bool promise_4_applies(const ReplicaMachine& victim) {
+    const Strain& strain = cluster_.strain;
+    if (strain.is_none()) return true;
+    if (strain.loss_odds != 0 && strain.loss_odds <= 100) return false;
+    return std::ranges::all_of(cluster_.replicas, [&](const ReplicaMachine& replica) {
+      return &replica == &victim || replica.status().why_not_ready.empty();
+    });
+  }
+
+  void crash_any(uint16_t port, const std::string& fault) {
+    ReplicaMachine* primary = cluster_.primary();
+    ReplicaMachine& victim = primary && !random_.one_in(4) ? *primary : any_replica();
+    expect_resumption(fault, victim, port, [&] { victim.crash(); });
+  }
+
+  void crash_one(uint16_t port) { crash_any(port, "crash"); }
 
   void crash_beside_a_distant_backup(uint16_t port) {
     ReplicaMachine* primary = cluster_.primary();
@@ -210,10 +263,35 @@ class Scenario {
     for (Machine* from : cluster_.machines())
       cluster_.network.between(*from, distant).delay = delay;
     world_.run_for(random_.spread(1ms, 2s));
-    crash_one(port);
+    crash_any(port, "crash beside a distant backup");
+  }
+
+  // No replica restarts, so the auditor lets none lose an entry that it has run.
+  void depose_the_primary(uint16_t port) {
+    ReplicaMachine* primary = cluster_.primary();
+    if (!primary) return;
+    const uint64_t starts = primary->runtime_starts();
+    const Duration span = random_.between(300ms, 1200ms);
+    expect_resumption("cut-off or frozen primary", *primary, port, [&] {
+      if (random_.one_in(2)) return primary->pause(span);
+      for (const ReplicaMachine& peer : cluster_.replicas) {
+        cluster_.network.cut(*primary, peer, span);
+        cluster_.network.cut(peer, *primary, span);
+      }
+    });
+    world_.run_for(span);
+    expect("a deposed primary rejoins", [&] { return cluster_.is_healthy(); });
+    world_.count(primary->runtime_starts() == starts ? "deposed primary kept its server"
+                                                     : "deposed primary started its server again");
   }
 
   void lose_majority(uint16_t port) {
+    // What is on its way would blur the times at which service ends and refusal begins.
+    if (!cluster_.strain.is_none()) {
+      cluster_.strain = {};
+      cluster_.make_calm();
+      world_.run_for(3s);
+    }
     ReplicaMachine& survivor = any_replica();
     cluster_.after(survivor, 1).crash();
     cluster_.after(survivor, 2).crash();
@@ -299,7 +377,7 @@ class Scenario {
 
   void expect_progress_or_a_reason(uint16_t port, const char* test) {
     nemesis_.wait_out();
-    const size_t target = clients_.received(port) + 3 * kEagerRequest * kReplyBytesPerByte;
+    const size_t target = progress_target(port);
     expect("a group whose server replays differently goes on, or says why it cannot",
            [&] { return clients_.received(port) >= target || status_says("restart --force"); });
     world_.count(test);
@@ -323,7 +401,7 @@ Result run_scenario(uint64_t seed, bool traced) {
   } catch (const std::exception& error) {
     violation = fmt::format("at {:.3f} ms, {}", to_milliseconds(world.now()), error.what());
   }
-  return {violation, world.fingerprint(), world.tally()};
+  return {violation, world.fingerprint(), world.tally(), world.timings()};
 }
 
 }  // namespace understudy::simulation

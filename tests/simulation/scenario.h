@@ -12,6 +12,7 @@ struct Result {
   std::string violation;  // Empty if there was none.
   uint64_t fingerprint = 0;
   Tally tally;
+  Timings timings;
 };
 
 // `traced` prints what happens.

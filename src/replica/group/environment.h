@@ -43,11 +43,11 @@ class Environment {
   // While paused, few further Inbound batches arrive.
   virtual void pause_intake(bool paused) = 0;
   // To whoever runs that job through this replica.
-  virtual void send_to_caller(const runtime::FromJob&) {}
+  virtual void send_to_caller(const runtime::FromJob& reply) = 0;
 
   virtual void ask_disk(log::DiskRequest request) = 0;
   // By how many bytes the log may outgrow `log_size` at present.
-  virtual uint64_t spare_log_room() const { return 0; }
+  virtual uint64_t spare_log_room() const = 0;
 
   // The note of the checkpoint on disk. Nothing if there is none, or it is known to be damaged.
   virtual std::optional<CheckpointNote> stored_checkpoint() = 0;
@@ -56,28 +56,28 @@ class Environment {
   virtual void start_runtime(bool with_memory) = 0;
   virtual void stop_runtime() = 0;
   // Whether the stopped runtime may still write. Nothing else may use the checkpoint until then.
-  virtual bool runtime_lingers() const { return false; }
+  virtual bool runtime_lingers() const = 0;
   virtual void command(const runtime::Command& command) = 0;
   virtual void abandon(uint64_t after_calls) = 0;
   // Has the server rest between entries, for one moment after that many of work. Zero ends it.
-  virtual void set_work_per_rest(uint32_t) {}
+  virtual void set_work_per_rest(uint32_t ratio) = 0;
   virtual uint64_t server_calls() const = 0;
   // If a job's process is running its own code: since which moment of the entry, and which process.
-  virtual std::optional<std::pair<uint64_t, int32_t>> running_job() const { return std::nullopt; }
-  virtual runtime::ServerUse server_use() const { return {}; }
-  virtual HostRoom host_room() const { return {}; }
+  virtual std::optional<std::pair<uint64_t, int32_t>> running_job() const = 0;
+  virtual runtime::ServerUse server_use() const = 0;
+  virtual HostRoom host_room() const = 0;
 
   // The answer goes to Core::host_answered().
   virtual void ask_host(const runtime::HostRequest& request) = 0;
-  virtual bool waits_for_network(const runtime::HostRequest&) const { return false; }
+  virtual bool waits_for_network(const runtime::HostRequest& request) const = 0;
   // Replaces the committed checkpoint with that peer's, unless the peer has meanwhile come back on
   // an old disk, with one before `at_least`. Exactly one Core::transfer_ended() follows.
   virtual void fetch_checkpoint(Slot peer, Index at_least) = 0;
   // Tries to make the damaged checkpoint on disk whole, with single blocks from the peers. False if
   // there is no such checkpoint; otherwise exactly one Core::transfer_ended() follows.
-  virtual bool mend_checkpoint() { return false; }
+  virtual bool mend_checkpoint() = 0;
   // One of this replica's, which a commit should leave readable.
-  virtual std::optional<Index> checkpoint_being_copied() const { return std::nullopt; }
+  virtual std::optional<Index> checkpoint_being_copied() const = 0;
 
   // Throws an Error if the server cannot be run as configured.
   virtual ServerSpec describe_server() = 0;

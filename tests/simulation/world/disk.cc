@@ -40,21 +40,29 @@ log::Recovered DiskImage::recover() const {
   return recovered;
 }
 
-Duration Disk::next_delay() {
-  return std::max(stuck_until_ - world_.now(), Duration::zero()) +
-         world_.random.between(latency / 2, latency * 2);
+Duration Disk::next_delay(uint64_t bytes) {
+  const Duration work =
+      world_.random.between(latency / 2, latency * 2) + time_for(bytes, bytes_per_second);
+  return std::max(stuck_until_ - world_.now(), 0ns) + (world_.now() < shared_until_ ? 2 : 1) * work;
+}
+
+Duration Disk::in_background(uint64_t bytes) {
+  const Duration span = time_for(bytes, bytes_per_second / 2);
+  shared_until_ = std::max(shared_until_, world_.now() + span);
+  return span;
 }
 
 void Disk::store(const log::Record& record) {
   image.apply(record);
-  const auto* entry = std::get_if<log::Entry>(&record);
-  if (entry && on_durable) on_durable(*entry);
+  if (on_durable) on_durable(record);
 }
 
 void Disk::submit(log::DiskRequest request) {
   if (const auto* asked = std::get_if<log::Read>(&request)) {
     world_.count("log read back from disk");
-    machine_.post_after(next_delay(), [this, asked = *asked] { on_result_(read(asked)); });
+    uint64_t bytes = 0;
+    for (const log::Entry& entry : read(*asked).entries) bytes += entry.payload.size();
+    machine_.post_after(next_delay(bytes), [this, asked = *asked] { on_result_(read(asked)); });
     return;
   }
   queued_.push_back(std::get<log::Write>(std::move(request)));
@@ -62,7 +70,13 @@ void Disk::submit(log::DiskRequest request) {
 }
 
 void Disk::write_queued() {
-  world_.after(next_delay(), [this, count = queued_.size(), life = machine_.life()] {
+  uint64_t bytes = 0;
+  for (const log::Write& write : queued_) {
+    for (const log::Record& record : write.records) {
+      if (const auto* entry = std::get_if<log::Entry>(&record)) bytes += entry->payload.size();
+    }
+  }
+  world_.after(next_delay(bytes), [this, count = queued_.size(), life = machine_.life()] {
     if (life != machine_.life()) return;
     const uint64_t serial = queued_[count - 1].serial;
     for (size_t done = 0; done < count; ++done, queued_.pop_front()) {
@@ -94,7 +108,7 @@ void Disk::lose_power() {
     }
   }
   queued_.clear();
-  stuck_until_ = {};
+  stuck_until_ = shared_until_ = {};
 }
 
 void Disk::damage() {

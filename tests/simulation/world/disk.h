@@ -12,6 +12,10 @@ namespace understudy::simulation {
 struct DiskImage {
   void apply(const log::Record& record);
   log::Recovered recover() const;
+  Position at(Index index) const {
+    return index == base.position.index ? base.position
+                                        : entries.at(index - base.position.index - 1).position;
+  }
   Position last() const { return entries.empty() ? base.position : entries.back().position; }
 
   log::Promise promise;
@@ -33,13 +37,16 @@ class Disk {
   // What log::Store makes of damage in the middle of the log.
   void damage();
   void stick(Duration span) { stuck_until_ = world_.now() + span; }
+  // Returns how long that takes. Meanwhile the log has half of the disk.
+  Duration in_background(uint64_t bytes);
 
   DiskImage image;
   Duration latency = 200us;
-  std::function<void(const log::Entry&)> on_durable;
+  uint64_t bytes_per_second = 0;  // Zero for no limit.
+  std::function<void(const log::Record&)> on_durable;
 
  private:
-  Duration next_delay();
+  Duration next_delay(uint64_t bytes = 0);
   void store(const log::Record& record);
   void write_queued();
   log::ReadBack read(const log::Read& read) const;
@@ -49,6 +56,7 @@ class Disk {
   Callback on_result_;
   std::deque<log::Write> queued_;
   Duration stuck_until_{};
+  Duration shared_until_{};
 };
 
 }  // namespace understudy::simulation

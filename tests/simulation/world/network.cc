@@ -1,11 +1,21 @@
 #include "tests/simulation/world/network.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace understudy::simulation {
 namespace {
 
 constexpr Duration kResendTimeout = 200ms;
+constexpr size_t kSegment = 1448;
+// The other losses are followed by a segment that reveals them.
+constexpr uint64_t kOneTimeoutIn = 4;
+
+// Mathis's bound on what a loss-based sender gets through.
+uint64_t rate_under_loss(uint64_t loss_odds, Duration round_trip) {
+  const double window = 1.22 * kSegment * std::sqrt(static_cast<double>(loss_odds));
+  return static_cast<uint64_t>(window / std::chrono::duration<double>(round_trip).count());
+}
 
 }  // namespace
 
@@ -52,6 +62,7 @@ void Link::connect() {
     side.told_down = false;
     side.sent.clear();
     side.queued = 0;
+    side.sent_by = {};
     side.end.machine->post([&side, connection = connection_] {
       side.connection = connection;
       side.end.on_up();
@@ -80,12 +91,45 @@ void Link::send(const Machine& sender, Bytes message) {
   Side& side = sides_[from];
   world_.witness(message);
   if (!side.is_up() || side.connection != connection_) return;
-  const Conditions& conditions = conditions_from(from);
-  Duration delay = conditions.delay + world_.random.between(0us, conditions.jitter);
-  if (world_.random.one_in(conditions.resend_odds)) delay += kResendTimeout;
+  const Duration delay = transit(from, message.size());
   side.queued += message.size();
   side.sent.push_back({world_.now() + delay, std::move(message)});
   if (!std::exchange(side.pumping, true)) world_.after(delay, [this, from] { pump(from); });
+}
+
+Duration Link::transit(size_t from, size_t bytes) {
+  Conditions& path = conditions_from(from);
+  const Duration now = world_.now();
+  Duration delay = path.delay + world_.random.between(0us, path.jitter);
+  if (world_.random.one_in(path.resend_odds)) delay += kResendTimeout;
+
+  const Duration queue = std::clamp(path.busy_until - now, 0ns, path.longest_queue);
+  Duration sending = time_for(bytes, path.bytes_per_second);
+  path.busy_until = std::max(path.busy_until, now) + sending;
+  if (path.loss_odds != 0) {
+    const Duration round_trip = path.delay + queue + conditions_from(1 - from).delay;
+    sending = std::max(sending, time_for(bytes, rate_under_loss(path.loss_odds, round_trip)));
+    delay += loss_delay(path, round_trip, bytes);
+  }
+  Duration& sent_by = sides_[from].sent_by;
+  sent_by = std::max(sent_by, now + queue) + sending;
+  return sent_by - now + delay;
+}
+
+// A loss inside a message costs a round trip. One at its end, or of a resend, may cost a timeout.
+Duration Link::loss_delay(const Conditions& conditions, Duration round_trip, size_t bytes) {
+  Random& random = world_.random;
+  if (random.below(conditions.loss_odds) > bytes / kSegment) return 0ns;
+  const bool is_last = random.one_in(1 + bytes / kSegment);
+  Duration delay = round_trip + (is_last && random.one_in(kOneTimeoutIn) ? kResendTimeout : 0ns);
+  for (Duration timeout = kResendTimeout; random.one_in(conditions.loss_odds); timeout *= 2) {
+    delay += timeout;
+  }
+  return delay;
+}
+
+void Link::pause_reading(const Machine& reader, bool paused) {
+  sides_[side_of(reader)].paused_in = paused ? reader.life() : 0;
 }
 
 void Link::pump(size_t from) {
@@ -94,7 +138,8 @@ void Link::pump(size_t from) {
   // What a machine sent before it crashed can still arrive.
   const bool passable =
       open_ && conditions_from(from).cuts == 0 && other.life == other.end.machine->life();
-  while (passable && !side.sent.empty() && side.sent.front().arrival <= world_.now()) {
+  const bool is_read = other.paused_in != other.life;
+  while (passable && is_read && !side.sent.empty() && side.sent.front().arrival <= world_.now()) {
     Bytes& message = side.sent.front().message;
     side.queued -= message.size();
     other.end.machine->post(
@@ -105,7 +150,7 @@ void Link::pump(size_t from) {
   if (!side.pumping) return;
   const Duration wait = passable ? side.sent.front().arrival - world_.now()
                                  : world_.random.between(1ms, kResendTimeout);
-  world_.after(wait, [this, from] { pump(from); });
+  world_.after(is_read ? wait : std::max<Duration>(wait, 1ms), [this, from] { pump(from); });
 }
 
 Link& Network::connect(Link::End first, Link::End second) {

@@ -1,5 +1,6 @@
-// Links between simulated machines, which behave as src/link's do: ordered while they last, late
-// where TCP would resend, stalled by a cut, dropped after a silence, and redialled.
+// Links between simulated machines, which behave as src/link's do: ordered while they last, no
+// faster than their path, late and slower where TCP would resend, stalled by a cut, dropped after a
+// silence, and redialled.
 #pragma once
 
 #include <array>
@@ -17,6 +18,11 @@ struct Conditions {
   Duration jitter = 50us;
   uint64_t resend_odds = 0;  // One message in this many is lost once, and holds up its link.
   int cuts = 0;
+
+  uint64_t bytes_per_second = 0;  // Shared by its links. Zero for no limit.
+  Duration longest_queue{};       // That one link's bytes can make another's wait.
+  uint64_t loss_odds = 0;         // For each segment.
+  Duration busy_until{};
 };
 
 class Network;
@@ -36,6 +42,8 @@ class Link {
   uint64_t queued_bytes(const Machine& sender) const { return sides_[side_of(sender)].queued; }
   // Dropped unless the link is up at the sender's end.
   void send(const Machine& sender, Bytes message);
+  // What is sent to that end then stays queued at the other. It lasts until a crash.
+  void pause_reading(const Machine& reader, bool paused);
   // Both ends are told, as by a reset, if they can be reached.
   void sever();
   bool touches(const Machine& machine) const;
@@ -52,6 +60,8 @@ class Link {
     uint64_t connection = 0;  // The one that its loop believes to be up, or zero.
     std::deque<InFlight> sent;
     uint64_t queued = 0;
+    Duration sent_by{};      // When the last of them will have left.
+    uint64_t paused_in = 0;  // The machine's life in which it does not read, if any.
     bool pumping = false;
     bool told_down = true;
 
@@ -64,6 +74,8 @@ class Link {
   void supervise();
   void connect();
   void tell_down(Side& side);
+  Duration transit(size_t from, size_t bytes);
+  Duration loss_delay(const Conditions& conditions, Duration round_trip, size_t bytes);
   void pump(size_t from);
 
   Network& network_;

@@ -22,8 +22,16 @@ class Violation : public std::runtime_error {
       : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)) {}
 };
 
+// A rate of zero stands for no limit.
+inline Duration time_for(uint64_t bytes, uint64_t bytes_per_second) {
+  return bytes_per_second == 0 ? 0ns : Duration(bytes * (1s / 1ns) / bytes_per_second);
+}
+
 // How often each rare thing happened, which shows that a passing run proved something.
 using Tally = std::map<std::string, uint64_t, std::less<>>;
+
+// How long each of some things took.
+using Timings = std::map<std::string, std::vector<Duration>>;
 
 class World {
  public:
@@ -42,6 +50,8 @@ class World {
   uint64_t fingerprint() const { return fingerprint_; }
   void count(std::string_view what);
   const Tally& tally() const { return tally_; }
+  void measure(const std::string& what, Duration span) { timings_[what].push_back(span); }
+  const Timings& timings() const { return timings_; }
 
   bool traced() const { return traced_; }
   template <class... Args>
@@ -68,6 +78,7 @@ class World {
   std::vector<Event> events_;  // A heap.
   uint64_t fingerprint_ = 0;
   Tally tally_;
+  Timings timings_;
 };
 
 }  // namespace understudy::simulation

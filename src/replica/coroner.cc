@@ -98,7 +98,7 @@ std::vector<DigestAt> Coroner::find_unlogged_output() const {
   std::erase_if(claims, [&](Claim claim) {
     return !may_have_released(node, context_.gateways, context_.keeper.survey(), claim);
   });
-  std::vector<DigestAt> digests{context_.keeper.claims().last_released().digest};
+  std::vector<DigestAt> digests;
   for (const Claim claim : claims) digests.push_back(claim.digest);
   for (const auto& [route, gateway] : context_.gateways.all()) {
     if (gateway.report.group == node.group()) digests.push_back(gateway.report.stamp.released);

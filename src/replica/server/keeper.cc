@@ -438,7 +438,7 @@ void Keeper::tend_checkpoints(Instant now) {
     being_copied |= wish->at_least <= committed;
   });
   if (schedule_.commit_is_due(execution_->digests().verified(), being_copied)) {
-    INVARIANT(*schedule_.in_progress() <= node_.commit().index);
+    INVARIANT(execution_->digests().verified() <= node_.commit().index);
     schedule_.commit();
     environment_.command(runtime::CommitCheckpoint{environment_.checkpoint_being_copied()});
   }

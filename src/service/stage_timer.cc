@@ -46,11 +46,11 @@ std::optional<std::string> StageTimer::turn(std::span<const Span> spans, Instant
   const Duration wait = find_peaks(now);
   if (wait < kPause / 2) {
     circumstances_.clear();
+    in_pause_ = false;
   } else {
     for (std::string& text : ask_circumstances_()) circumstances_.insert(std::move(text));
   }
   if (wait > kPause) note_pause(wait);
-  in_pause_ = wait > kPause;
   if (pauses_ == 0 || now < next_report_ || (in_pause_ && longest_ < kEndless)) return std::nullopt;
   next_report_ = now + kBetweenReports;
   return take_report();
@@ -77,7 +77,7 @@ std::string_view StageTimer::blame() const {
 }
 
 void StageTimer::note_pause(Duration length) {
-  if (!in_pause_ || pauses_ == 0) ++pauses_;
+  if (!std::exchange(in_pause_, true) || pauses_ == 0) ++pauses_;
   longest_ = std::max(longest_, length);
   causes_.insert(blame());
   unreported_circumstances_.insert(circumstances_.begin(), circumstances_.end());

@@ -73,7 +73,7 @@ class StageTimer {
   Circumstances ask_circumstances_;
   Instant due_ = kNever;
   std::set<std::string> circumstances_;
-  bool in_pause_ = false;
+  bool in_pause_ = false;  // Until all waits are well below kPause.
 
   // The pauses since the last report.
   int pauses_ = 0;

@@ -134,6 +134,18 @@ TEST_F(StageTimerTest, GathersPausesIntoFewLinesAndLosesNoCause) {
   EXPECT_THAT(log_[1], StartsWith("2 pauses of up to 400 ms: slow disk; slow server. "));
 }
 
+TEST_F(StageTimerTest, CountsABacklogThatDrainsUnevenlyAsOnePause) {
+  entered_ = 1;
+  pass(60ms);
+  entered_ = 2;
+  pass(90ms);
+  stored_ = ran_ = 1;
+  pass(20ms);
+  stored_ = ran_ = 2;
+  pass(2 * StageTimer::kBetweenReports);
+  EXPECT_THAT(log_, ElementsAre(StartsWith("a pause of 150 ms: ")));
+}
+
 TEST_F(StageTimerTest, KeepsTellingOfAPauseThatDoesNotEnd) {
   while (entered_ < 7000) {
     ++entered_;

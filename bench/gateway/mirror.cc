@@ -75,7 +75,7 @@ void Mirror::echo(link::Bundle& link, const link::Inbound& inbound) {
     ++count;
   });
   packets_echoed_ += count;
-  link.send(link::ToGateway(link::Outbound{kEpoch, {}, inbound.serial, 0, replies_}));
+  link.send(link::ToGateway(link::Outbound{kEpoch, {}, inbound.serial, 0, Pieces(replies_)}));
 }
 
 }  // namespace understudy::bench

@@ -107,11 +107,11 @@ class Bench {
 
   void turn() {
     now_ += 200us;
-    Bytes events;
-    ByteView actions;
+    SharedBytes events;
+    Actions actions;
     timed(spent_.stack, [&] {
       stack_.receive_batch(inbound_, 0, false, now_);
-      events = stack_.take_events();
+      events = stack_.take_events().encoded;
       stack_.apply_events(events, now_);
     });
     timed(spent_.streams, [&] {
@@ -130,7 +130,8 @@ class Bench {
       stack_.run_timers(now_);
       stack_.transmit([this](Route) { return &outbound_; }, now_);
     });
-    for_each_packet(outbound_, [this](ByteView packet) { hear(peek_segment(packet).value()); });
+    for_each_packet(outbound_.joined(),
+                    [this](ByteView packet) { hear(peek_segment(packet).value()); });
   }
 
   void hear(const Segment& segment) {
@@ -146,7 +147,7 @@ class Bench {
   std::vector<size_t> answered_;
   std::minstd_rand random_;
   Bytes inbound_;
-  Bytes outbound_;
+  Pieces outbound_;
   Bytes buffer_ = Bytes(64 * kKiB);
   Times spent_{0ns, 0ns};
   size_t echoed_ = 0;

@@ -1,5 +1,6 @@
 #include "base/buffer_pool.h"
 
+#include <fcntl.h>
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
@@ -23,18 +24,29 @@ constexpr size_t size_on(size_t shelf) {
   return ((shelf - 4 * shift + 1) << shift) * BufferPool::kBlockSize;
 }
 
-uint8_t* map_pool(int fd) {
-  void* memory = mmap(nullptr, BufferPool::kSize, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
-  if (memory == MAP_FAILED) throw SystemError(errno, "cannot map buffers (set LimitAS=infinity)");
-  madvise(memory, BufferPool::kSize, MADV_DONTDUMP);
-  return static_cast<uint8_t*>(memory);
-}
+// Never closed.
+int placed_file = -1;
 
 }  // namespace
 
-BufferPool::BufferPool()
-    : file_(must(memfd_create("understudy-buffers", MFD_CLOEXEC), "memfd_create")),
-      start_(map_pool(file_.get())),
+// Were it to shrink, those who map it would die of SIGBUS.
+Fd BufferPool::create_file() {
+  Fd file(
+      must(memfd_create("understudy-buffers", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
+  must(fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK), "cannot seal a memory file");
+  return file;
+}
+
+uint8_t* BufferPool::map(int fd, int protection) {
+  void* memory = mmap(nullptr, kSize, protection, MAP_SHARED, fd, 0);
+  if (memory == MAP_FAILED) throw SystemError(errno, "cannot map buffers (set LimitAS=infinity)");
+  madvise(memory, kSize, MADV_DONTDUMP);
+  return static_cast<uint8_t*>(memory);
+}
+
+BufferPool::BufferPool(Fd file)
+    : file_(std::move(file)),
+      start_(map(file_.get(), PROT_READ | PROT_WRITE)),
       shelves_(shelf_for(kSize) + 1) {}
 
 BufferPool::~BufferPool() {
@@ -93,8 +105,13 @@ std::optional<uint64_t> BufferPool::offset_of(ByteView bytes) const {
 }
 
 BufferPool& process_pool() {
-  static auto* const pool = new BufferPool;
+  static auto* const pool = placed_file < 0 ? new BufferPool : new BufferPool(Fd(placed_file));
   return *pool;
+}
+
+void place_process_pool(Fd file) {
+  placed_file = file.release();
+  INVARIANT(process_pool().fd() == placed_file);
 }
 
 }  // namespace understudy

@@ -17,7 +17,11 @@ class BufferPool {
   // Of addresses only. A run keeps its size for good, so this must cover every size's peak.
   static constexpr size_t kSize = 256 * kGiB;
 
-  BufferPool();
+  // An empty file for a pool, and a mapping of kSize bytes of one.
+  static Fd create_file();
+  static uint8_t* map(int fd, int protection);
+
+  explicit BufferPool(Fd file = create_file());
   ~BufferPool();
 
   MutableBytes take(size_t size);
@@ -49,5 +53,7 @@ class BufferPool {
 
 // Where Buffers come from. It is never destroyed, and a forked child must not use its parent's.
 BufferPool& process_pool();
+// Before its first use, puts it in a file that another process has made.
+void place_process_pool(Fd file);
 
 }  // namespace understudy

@@ -266,6 +266,14 @@ Bytes encode(const T& value) {
   return out;
 }
 
+// `encoded` ends with an empty run of bytes. This makes it say `size` instead, so that the bytes
+// can follow from elsewhere.
+inline void announce_last_field(Bytes& encoded, size_t size) {
+  INVARIANT(encoded.back() == 0);
+  encoded.pop_back();
+  Writer{encoded}(size);
+}
+
 template <class T>
 T decode(ByteView in, std::span<const SharedBytes> attachments = {}) {
   Reader reader(in, attachments);

@@ -86,7 +86,7 @@ class Recorder {
   }
 
   void send_entry(Instant now) {
-    const Bytes events = wire_.take_events(now);
+    const SharedBytes events = wire_.take_events(now).encoded;
     const Duration real_time = std::chrono::system_clock::now().time_since_epoch();
     Bytes entry =
         encode(runtime::Entry{real_time, now - boot_, std::exchange(controls_, {}), events});

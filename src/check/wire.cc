@@ -47,9 +47,9 @@ void Wire::exchange(Instant now) {
     }
     stack_.receive_batch(batch, 0, false, now);
     batch.clear();
-    stack_.transmit([&](tcp::Route) { return &batch; }, now);
-    for_each_packet(batch, [&](ByteView packet) { deliver(packet); });
-    batch.clear();
+    Pieces answers;
+    stack_.transmit([&](tcp::Route) { return &answers; }, now);
+    for_each_packet(answers.joined(), [&](ByteView packet) { deliver(packet); });
   } while (!due_.empty());
 }
 
@@ -62,16 +62,16 @@ void Wire::deliver(ByteView packet) {
   changed_.push_back(number);
 }
 
-Bytes Wire::take_events(Instant now) {
-  Bytes events = stack_.take_events();
-  stack_.apply_events(events, now);
+tcp::Events Wire::take_events(Instant now) {
+  tcp::Events events = stack_.take_events();
+  stack_.apply_events(events.encoded, now);
   return events;
 }
 
-void Wire::apply_actions(ByteView actions, Instant now) {
+void Wire::apply_actions(const tcp::Actions& actions, Instant now) {
   stack_.apply_actions(actions, now);
   tcp::for_each_message<tcp::Action>(
-      actions, [](tcp::StreamId) {},
+      actions.encoded, [](tcp::StreamId) {},
       [&](const tcp::Action& action) {
         const auto* const listening = std::get_if<tcp::action::Listening>(&action.what);
         if (listening == nullptr) return;

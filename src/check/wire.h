@@ -30,8 +30,8 @@ class Wire {
 
   // The events count as committed at once.
   bool has_urgent_events(Instant now) const { return stack_.events_are_urgent(now); }
-  Bytes take_events(Instant now);
-  void apply_actions(ByteView actions, Instant now);
+  tcp::Events take_events(Instant now);
+  void apply_actions(const tcp::Actions& actions, Instant now);
 
  private:
   void deliver(ByteView packet);

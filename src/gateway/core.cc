@@ -90,7 +90,7 @@ void Core::receive(Slot slot, const link::Outbound& outbound, Instant now) {
   INVARIANT(outbound.epoch == epoch() && now < lease_end());
   if (primary_ == slot) note_service(now);
   if (outbound.packets.empty()) return;
-  const SharedBytes packets(copy_of(outbound.packets));
+  const SharedBytes packets = outbound.packets.joined();
   for_each_packet(packets, [this](ByteView packet) {
     if (const auto segment = tcp::peek_segment(packet)) idle_acks_.note_reply(*segment);
   });

@@ -40,7 +40,7 @@ void GatewayTraffic::note_stalls(Instant now) {
 }
 
 // If a connection's gateway is gone, its client may well be reachable through another.
-Bytes* GatewayTraffic::outlet(Route route, Instant now) {
+Pieces* GatewayTraffic::outlet(Route route, Instant now) {
   if (!context_.gateways.is_reached(route, now)) {
     const auto& all = context_.gateways.all();
     const auto other = std::find_if(all.begin(), all.end(), [&](const auto& entry) {
@@ -51,7 +51,7 @@ Bytes* GatewayTraffic::outlet(Route route, Instant now) {
   }
   // It might drop the stall probes for lack of a lease, or take their answers for held packets.
   if (context_.gateways.all().at(route).report.stalled) return nullptr;
-  Bytes& packets = lanes_[route].packets;
+  Pieces& packets = lanes_[route].packets;
   if (context_.environment.queued_for(route) + packets.size() < kMostQueuedOutput) return &packets;
   filled_a_batch_ |= !packets.empty();
   lacked_room_ = true;

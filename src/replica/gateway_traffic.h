@@ -40,11 +40,11 @@ class GatewayTraffic {
     uint64_t settled = 0;
     std::deque<Logged> unsettled;
     Instant due = kNever;
-    Bytes packets;
+    Pieces packets;
   };
 
   void note_stalls(Instant now);
-  Bytes* outlet(Route route, Instant now);
+  Pieces* outlet(Route route, Instant now);
   void settle(Lane& lane, Index committed, Instant now);
 
   Context context_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
 #include "replica/policy/intake.h"
 
 namespace understudy::replica {
@@ -50,7 +49,7 @@ void Primary::turn(Index stored, Instant now) {
   supervisor_.turn(serving() && !gate_.exit_is_unconfirmed(), now);
   if (traffic_) stack.run_timers(now);
   if (may_propose() && now >= wanted_at(now) && now >= allowed_at(now)) {
-    propose(traffic_ ? stack.take_events() : Bytes{}, now);
+    propose(traffic_ ? stack.take_events() : tcp::Events{}, now);
   }
   if (traffic_) traffic_->turn(gate_.released(), execution_.effects().committed(), now);
   context_.node.set_strained(traffic_ && (traffic_->backed_up_since() < now - kStrain ||
@@ -123,9 +122,9 @@ Instant Primary::allowed_at(Instant now) const {
   return last_proposal_ + std::max(spacing, gathers ? kGathering : 0ns);
 }
 
-Index Primary::propose(const Bytes& events, Instant now) {
+Index Primary::propose(const tcp::Events& events, Instant now) {
   const Index index = context_.node.last().index + 1;
-  runtime::Entry entry{.controls = supervisor_.take_controls(index, now), .network = events};
+  runtime::Entry entry{.controls = supervisor_.take_controls(index, now)};
   bool starts = false;
   for (const runtime::Control& control : entry.controls) {
     if (std::holds_alternative<runtime::Abandon>(control)) gate_.hold_until_run(index);
@@ -138,11 +137,8 @@ Index Primary::propose(const Bytes& events, Instant now) {
   if (const auto digest = gate_.take_digest_to_log(now)) {
     entry.controls.emplace_back(runtime::LoggedDigest{*digest});
   }
-  Bytes payload;
-  payload.reserve(events.size() + 64);
-  Writer{payload}(entry);
   last_proposal_ = now;
-  return context_.node.propose(SharedBytes(std::move(payload)));
+  return context_.node.propose(runtime::encode_entry(std::move(entry), events));
 }
 
 bool Primary::can_overrule() const {
@@ -153,7 +149,7 @@ bool Primary::can_overrule() const {
 void Primary::overrule(Instant now) {
   clock_.advance(execution_.note().times, now);
   traffic_.reset();
-  const Bytes events = execution_.stack().abandon_all();
+  const tcp::Events events = execution_.stack().abandon_all();
   supervisor_.add_control(runtime::DropJobs{});
   context_.keeper.overrule();
   gate_.overrule(context_.node.last().index + 1);

@@ -45,7 +45,7 @@ class Primary {
   bool someone_lags(Instant now) const;
   Instant wanted_at(Instant now) const;
   Instant allowed_at(Instant now) const;
-  Index propose(const Bytes& events, Instant now);
+  Index propose(const tcp::Events& events, Instant now);
 
   Context context_;
   Execution& execution_;

@@ -49,33 +49,8 @@ void ByteQueue::drop_before(Offset offset) {
   origin_ += passed * kPageSize;
 }
 
-void ByteQueue::copy(Offset from, MutableBytes into) const {
-  uint8_t* to = into.data();
-  visit(from, from + into.size(),
-        [&to](ByteView piece) { to = std::copy(piece.begin(), piece.end(), to); });
-}
-
-void ByteQueue::save(Writer& archive, Offset begin, Offset end) const {
-  std::array<uint8_t, kSavedPiece> chunk;
-  for (; begin < end; begin += kSavedPiece) {
-    const MutableBytes used = MutableBytes(chunk).first(std::min(end - begin, kSavedPiece));
-    copy(begin, used);
-    archive(ByteView(used));
-  }
-}
-
-void ByteQueue::load(Reader& archive, Offset begin, Offset end) {
-  for (; begin < end; begin += kSavedPiece) put(begin, archive.read<ByteView>());
-}
-
-void ByteQueue::fields(Writer& archive) const {
-  archive(front_, back_);
-  save(archive, front_, back_);
-}
-
-void ByteQueue::fields(Reader& archive) {
-  *this = ByteQueue(archive.read<Offset>());
-  load(archive, front_, archive.read<Offset>());
+void ByteQueue::renumber(uint64_t distance) {
+  for (Offset* offset : {&origin_, &front_, &back_}) *offset += distance;
 }
 
 }  // namespace understudy::tcp

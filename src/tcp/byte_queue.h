@@ -23,12 +23,13 @@ class ByteQueue {
 
   Offset front() const { return front_; }
   Offset back() const { return back_; }
-  size_t span() const { return back_ - front_; }
 
   void put(Offset at, ByteView bytes);
   void push(ByteView bytes) { put(back_, bytes); }
   // Stops at the back.
   void drop_before(Offset offset);
+  // Adds this to every offset.
+  void renumber(uint64_t distance);
 
   // Shows the bytes of [begin, end), which must have no hole, in pieces.
   template <class Visitor>
@@ -42,21 +43,10 @@ class ByteQueue {
     }
   }
 
-  void copy(Offset from, MutableBytes into) const;
-
-  // One stretch without holes, encoded alike however it lies in pages.
-  void save(Writer& archive, Offset begin, Offset end) const;
-  void load(Reader& archive, Offset begin, Offset end);
-
-  // For a queue without holes.
-  void fields(Writer& archive) const;
-  void fields(Reader& archive);
-
  private:
   // Large, so that bulk data needs few allocations. With malloc's header it fills a size class.
   static constexpr size_t kPageSize = 14 * kKiB - 16;
-  static constexpr uint16_t kShortPageSize = 118;
-  static constexpr size_t kSavedPiece = 4 * kKiB;
+  static constexpr uint16_t kShortPageSize = 110;
   using Page = std::unique_ptr<uint8_t[]>;
   using Pages = boost::container::vector<
       Page, void, boost::container::vector_options_t<boost::container::stored_size<uint32_t>>>;

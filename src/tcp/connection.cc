@@ -309,13 +309,13 @@ Segment Connection::reset() const {
   return {usual.source, usual.destination, usual.sequence, usual.acknowledgment, kRst | kAck};
 }
 
-void Connection::send(Bytes& batch, Instant now) {
-  if (!established_) return append_segment(batch, syn_ack(now));
+void Connection::send(Pieces& batch, Instant now) {
+  if (!established_) return append_segment(batch.tail(), syn_ack(now));
   Segment segment = header();
   if (receiver_.withholds()) {
     // From before all that the client has, so that it answers and ignores the rest.
     segment.sequence = to_wire(record_.handshake.local_isn, sender_.acknowledged()) - 1;
-    append_segment(batch, segment);
+    append_segment(batch.tail(), segment);
     return receiver_.stall_probe().on_probe_sent(now);
   }
   const size_t piece = sender_.segment_size() - segment.options_size();
@@ -324,26 +324,28 @@ void Connection::send(Bytes& batch, Instant now) {
     segment.piece_size = piece;
     send_data(batch, segment, *range, now);
   } else if (record_.aborted) {
-    append_segment(batch, reset());
+    append_segment(batch.tail(), reset());
     ++context_.counters.resets_sent;
     ending_ = Ending::kReset;
   } else if (prompt_due_) {
     --segment.sequence;
-    append_segment(batch, segment);
+    append_segment(batch.tail(), segment);
     prompted(now);
   } else {
-    append_segment(batch, segment);
+    append_segment(batch.tail(), segment);
     receiver_.sent(false, now);
   }
 }
 
-void Connection::send_data(Bytes& batch, Segment& segment, Range range, Instant now) {
+void Connection::send_data(Pieces& batch, Segment& segment, Range range, Instant now) {
   const Offset end = std::min(range.end, record_.output.back());
   segment.sequence = to_wire(record_.handshake.local_isn, range.begin);
   if (range.end > end) segment.flags |= kFin;
   if (end == record_.output.back()) segment.flags |= kPsh;
-  append_headers(batch, segment, end - range.begin);
-  record_.output.visit(range.begin, end, [&batch](ByteView piece) { append(batch, piece); });
+  append_headers(batch.tail(), segment, end - range.begin);
+  record_.output.visit(range.begin, end, [&batch](ByteView piece, const SharedBytes* whole) {
+    whole != nullptr ? batch.refer(whole->share(piece)) : batch.copy(piece);
+  });
   context_.counters.bytes_out += end - range.begin;
   if (sender_.sent(range, now)) ++context_.counters.retransmissions;
   receiver_.sent(true, now);

@@ -77,7 +77,7 @@ class Connection : public TimerWheel::Timer,
   bool wants_to_send() const;
   bool is_bulk() const;
   // Adds one packet.
-  void send(Bytes& batch, Instant now);
+  void send(Pieces& batch, Instant now);
   Segment reset() const;
 
   // The client's acknowledgments, and what we learn of the path, are logged only with its data
@@ -99,7 +99,7 @@ class Connection : public TimerWheel::Timer,
   void check_finished(Instant now);
   Instant give_up_at() const;
   Instant prompt_at() const;
-  void send_data(Bytes& batch, Segment& segment, Range range, Instant now);
+  void send_data(Pieces& batch, Segment& segment, Range range, Instant now);
   Segment syn_ack(Instant now);
   void prompted(Instant now);
 

@@ -1,6 +1,8 @@
-// A leader's events on their way to the log, and when they must leave.
+// A leader's events on their way to the log, and when they must leave. They are gathered where
+// their entry will lie: on the heap while they are few, and otherwise in a Buffer.
 #pragma once
 
+#include "base/buffer.h"
 #include "tcp/messages.h"
 
 namespace understudy::tcp {
@@ -11,24 +13,27 @@ class EventQueue {
   static constexpr Duration kPatience = 10ms;
 
   void add(const Event& event, Instant due) {
-    Writer{bytes_}(event);
+    Writer{latest_}(event);
     hasten(due);
   }
+  void add_data(StreamId id, event::Data data, Instant due);
   void hasten(Instant due) { due_ = std::min(due_, due); }
 
-  size_t size() const { return bytes_.size(); }
+  size_t size() const { return in_slab_ + latest_.size() - kHeadRoom; }
   Instant due() const { return due_; }
 
-  Bytes take() {
-    constexpr size_t kUsualSize = 256;
-    due_ = kNever;
-    Bytes taken = std::exchange(bytes_, {});
-    bytes_.reserve(std::max(taken.size() + taken.size() / 4, kUsualSize));
-    return taken;
-  }
+  Events take();
 
  private:
-  Bytes bytes_;
+  // For an entry's clocks and its usual controls.
+  static constexpr size_t kHeadRoom = 64;
+
+  void move_to_slab(ByteView more);
+
+  // The head room and the events are the slab's last `in_slab_` bytes, and then `latest_`.
+  Buffer slab_;  // Holds one entry after another, each from a block boundary.
+  size_t in_slab_ = 0;
+  Bytes latest_ = Bytes(kHeadRoom);
   Instant due_ = kNever;
 };
 

@@ -397,7 +397,7 @@ size_t Leader::pending_event_bytes() const {
   return context_.events.size() + to_log_size_ * kUsualProgressSize;
 }
 
-Bytes Leader::take_events() {
+Events Leader::take_events() {
   to_log_.clear_and_dispose([](Connection* connection) { connection->log_progress(); });
   to_log_size_ = 0;
   barrier_is_pending_ = false;
@@ -405,7 +405,7 @@ Bytes Leader::take_events() {
 }
 
 void Leader::transmit(const Stack::Outlet& outlet, Instant now) {
-  const size_t loose = scheduler_.run(outlet, [&](Connection& connection, Bytes& batch) {
+  const size_t loose = scheduler_.run(outlet, [&](Connection& connection, Pieces& batch) {
     context_.clock.advance(context_.events, now);
     connection.send(batch, now);
     ++context_.counters.packets_out;

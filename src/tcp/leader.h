@@ -26,7 +26,7 @@ class Leader {
   void run_timers(Instant now);
   size_t pending_event_bytes() const;
   bool events_are_urgent(Instant now) const { return context_.events.due() <= now; }
-  Bytes take_events();
+  Events take_events();
   void transmit(const Stack::Outlet& outlet, Instant now);
   Instant deadline() const;
 

@@ -115,6 +115,13 @@ struct Output {
   ByteView bytes;
 };
 
+// Only its place is encoded. The bytes are the next of Actions::outputs.
+struct LargeOutput {
+  SharedBytes bytes;
+
+  void fields(auto&) {}
+};
+
 // Reported in steps, not for each read.
 struct Consumed {
   Offset next = 0;
@@ -151,11 +158,13 @@ struct Refused {};
 struct Action {
   StreamId id = 0;  // As in Event.
   std::variant<action::Output, action::Consumed, action::Shutdown, action::Released, Patience,
-               action::Listening, action::Pressure, action::Passed, action::Refused>
+               action::Listening, action::Pressure, action::Passed, action::Refused,
+               action::LargeOutput>
       what;
 };
 
-// Decodes messages for `visit`. `fetch` is told of each connection a little earlier.
+// Decodes messages for `visit`, which may change them. `fetch` is told of each connection a little
+// earlier.
 template <class Message>
 void for_each_message(ByteView encoded, auto&& fetch, auto&& visit) {
   const auto decode_all = [encoded](const auto& emit) {

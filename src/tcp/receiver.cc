@@ -110,7 +110,7 @@ void Receiver::take(const Segment& segment, Claimed at, bool redelivered, EventQ
   }
   while (const std::optional<Range> gap = logged_.first_gap_in(range)) {
     const ByteView bytes = segment.payload.subspan(claimed(gap->begin) - at, gap->size());
-    events.add({record_.id, event::Data{gap->begin, bytes}}, now);
+    events.add_data(record_.id, {gap->begin, bytes}, now);
     logged_.add(*gap);
   }
   if (segment.has(kFin) && !logged_.fin() && end <= claimed(limit) &&

@@ -38,6 +38,10 @@ void Record::apply(const Action& action) {
                    output.push(more.bytes);
                    output.drop_before(acknowledged);
                  },
+                 [&](const action::LargeOutput& more) {
+                   output.refer(more.bytes);
+                   output.drop_before(acknowledged);
+                 },
                  [&](const action::Consumed& read) { consumed = read.next; },
                  [&](const action::Shutdown& shutdown) { closer = shutdown.closer; },
                  [&](const action::Released& release) {

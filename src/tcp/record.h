@@ -6,6 +6,7 @@
 
 #include "tcp/arrivals.h"
 #include "tcp/messages.h"
+#include "tcp/stream_buffer.h"
 
 namespace understudy::tcp {
 
@@ -30,7 +31,7 @@ struct Record {
   Offset consumed = 0;
   Offset edge = kSmallestBuffer;
 
-  ByteQueue output;
+  StreamBuffer output;
   Offset acknowledged = 0;  // In a Stack, this may lie beyond the output that it has seen.
   uint32_t peer_window = 0;
   Closer closer = Closer::kNotYet;

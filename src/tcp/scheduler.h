@@ -47,13 +47,13 @@ class Scheduler {
     for (auto& [route, lane] : lanes_) {
       lane.full = false;
       while (!lane.small.empty() || !lane.loose.empty() || !lane.bulk.empty()) {
-        Bytes* batch = outlet(route);
+        Pieces* batch = outlet(route);
         lane.full = batch == nullptr;
         if (lane.full) break;
         if (Connection* connection = take_turn(lane)) {
           send(*connection, *batch);
         } else {
-          append(*batch, lane.loose.front());
+          batch->copy(lane.loose.front());
           lane.loose_bytes -= lane.loose.front().size();
           lane.loose.pop_front();
           ++loose_sent;

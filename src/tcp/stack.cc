@@ -41,8 +41,13 @@ void Stack::apply_events(ByteView events, Instant now) {
   });
 }
 
-void Stack::apply_actions(ByteView actions, Instant now) {
-  state_->for_each<Action>(actions, [&](const Action& action) {
+void Stack::apply_actions(const Actions& actions, Instant now) {
+  auto output = actions.outputs.begin();
+  state_->for_each<Action>(actions.encoded, [&](Action& action) {
+    if (auto* large = std::get_if<action::LargeOutput>(&action.what)) {
+      if (output == actions.outputs.end()) throw DecodeError("some output is missing");
+      large->bytes = *output++;
+    }
     Table::Row* row = state_->table.apply(action, now);
     if (state_->leader) state_->leader->on_action(action, row, now);
   });
@@ -65,13 +70,13 @@ void Stack::note_stall(std::span<const Route> routes, Instant now) {
   state_->leading().note_stall(routes, now);
 }
 
-Bytes Stack::abandon_all() const {
+Events Stack::abandon_all() const {
   INVARIANT(!state_->leader);
   Bytes events;
   for (const auto& [id, row] : state_->table.rows()) {
     Writer{events}(Event{id, event::Ended{Ending::kAbandoned}});
   }
-  return events;
+  return {SharedBytes(std::move(events))};
 }
 
 void Stack::run_timers(Instant now) {
@@ -86,8 +91,8 @@ bool Stack::events_are_urgent(Instant now) const {
   return state_->leader && state_->leader->events_are_urgent(now);
 }
 
-Bytes Stack::take_events() {
-  return state_->leader ? state_->leader->take_events() : Bytes();
+Events Stack::take_events() {
+  return state_->leader ? state_->leader->take_events() : Events();
 }
 
 void Stack::transmit(const Outlet& outlet, Instant now) {

@@ -13,7 +13,9 @@
 
 #include "base/bytes.h"
 #include "base/endpoint.h"
+#include "base/pieces.h"
 #include "base/time.h"
+#include "tcp/batches.h"
 
 namespace understudy::tcp {
 
@@ -43,7 +45,7 @@ class Stack {
   };
 
   // Returns the batch to append a route's next packet to, or null if that route is full for now.
-  using Outlet = std::function<Bytes*(Route)>;
+  using Outlet = std::function<Pieces*(Route)>;
 
   // Starts as a follower, from Streams::describe(). An empty description has no connections.
   Stack(const Options& options, ByteView description);
@@ -52,7 +54,7 @@ class Stack {
   // Every committed entry's events, in order. They may run far ahead of the actions.
   void apply_events(ByteView events, Instant now);
   // Every entry's actions, in order, and after that entry's events. A leader may send them at once.
-  void apply_actions(ByteView actions, Instant now);
+  void apply_actions(const Actions& actions, Instant now);
 
   // Call only once the whole inherited log has been applied.
   void lead(Instant now);
@@ -60,7 +62,7 @@ class Stack {
   void follow();
   // For a follower: events that end every connection. Whoever leads once they are committed resets
   // the clients, and sends none of their output again.
-  Bytes abandon_all() const;
+  Events abandon_all() const;
 
   // The rest is for a leader. `packets` is a batch, as in base/packet_batch.h.
   void receive_batch(ByteView packets, Route route, bool redelivered, Instant now);
@@ -73,7 +75,7 @@ class Stack {
   size_t pending_event_bytes() const;
   bool events_are_urgent(Instant now) const;
   // They come back through apply_events() in this order, unless follow() comes first.
-  Bytes take_events();
+  Events take_events();
   // Sends what may be sent, small flows ahead of bulk ones, until the routes are full.
   void transmit(const Outlet& outlet, Instant now);
   // When to call run_timers() and transmit() next. A full route sets no deadline.

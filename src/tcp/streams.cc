@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/buffer.h"
 #include "base/overloaded.h"
 #include "tcp/record.h"
 
@@ -15,6 +16,14 @@ namespace {
 constexpr size_t kInputBudget = 256 * kMiB;
 constexpr size_t kOutputBudget = 256 * kMiB;
 constexpr size_t kPressedOutputBuffer = 32 * kKiB;
+
+// Shorter input is copied out of its entry, and shorter output into the actions.
+constexpr size_t kLeastInputReference = kKiB;
+constexpr size_t kLeastLargeOutput = kLeastAttachment;
+// A stream holds on to the whole of a large output until its last byte is acknowledged.
+constexpr size_t kMostLargeOutput = 64 * kKiB;
+// Input that is still unread after this much of the log is copied, so that its entries can go.
+constexpr size_t kMostPinnedEvents = 8 * kMiB;
 
 // New SYNs are dropped while a port has this many to accept, whatever backlog the server chose.
 constexpr size_t kFullAcceptQueue = 16384;
@@ -28,7 +37,7 @@ enum class Urgency : uint8_t { kNone, kMarked, kTaken };
 
 struct Stream {
   Record record;
-  ByteQueue input;
+  StreamBuffer input;
   bool accepted = false;
   bool ended = false;
   bool input_shut = false;
@@ -63,7 +72,7 @@ struct Stream {
 
   void fields(Reader& archive) {
     archive(record, accepted, ended, input_shut, error, urgent_inline, urgency, overtaken, mark);
-    input = ByteQueue(archive.read<Offset>());
+    input = StreamBuffer(archive.read<Offset>());
     for (const Range& range : held_input()) input.load(archive, range.begin, range.end);
   }
 
@@ -92,7 +101,11 @@ struct Streams::State {
 
   Changes changes;
   Bytes actions;
-  Bytes taken_actions;
+  std::vector<SharedBytes> outputs;
+
+  // Neither is saved, and the server cannot tell how its input is held.
+  std::vector<StreamId> referring;  // Those whose input may refer to events.
+  size_t pinned_events = 0;
 
   Stream* find(StreamId id) const {
     const auto found = streams.find(id);
@@ -188,13 +201,42 @@ struct Streams::State {
     }
   }
 
-  void on_data(Stream& stream, const event::Data& data) {
+  void hold_input(Stream& stream, const event::Data& data, const SharedBytes& events) {
+    StreamBuffer& input = stream.input;
+    const bool in_order = data.at == input.back() && stream.record.input.islands().empty();
+    if (in_order && (input.has_references() || data.bytes.size() >= kLeastInputReference)) {
+      if (!input.has_references()) referring.push_back(stream.record.id);
+      return input.refer(events.share(data.bytes));
+    }
+    input.copy_references();
+    input.put(data.at, data.bytes);
+  }
+
+  void unpin_events() {
+    for (const StreamId id : referring) {
+      if (Stream* stream = find(id)) stream->input.copy_references();
+    }
+    referring.clear();
+  }
+
+  void add_output(Stream& stream, ByteView bytes) {
+    while (bytes.size() >= kLeastLargeOutput) {
+      const size_t size = std::min(bytes.size(), kMostLargeOutput);
+      Buffer copy(size);
+      copy.append(bytes.first(size));
+      bytes = bytes.subspan(size);
+      act(stream, action::LargeOutput{outputs.emplace_back(copy.share())});
+    }
+    if (!bytes.empty()) act(stream, action::Output{bytes});
+  }
+
+  void on_data(Stream& stream, const event::Data& data, const SharedBytes& events) {
     if (stream.record.released) {
       if (!stream.record.aborted) release(stream, true);
       return;
     }
     input_held -= stream.input.span();
-    stream.input.put(data.at, data.bytes);
+    hold_input(stream, data, events);
     input_held += stream.input.span();
     // An urgent byte can be taken even while earlier ones are missing.
     if (data.at < stream.record.input.next() || stream.has_mark()) notify(stream, true, false);
@@ -234,7 +276,7 @@ struct Streams::State {
     if (record.released || !record.established) release(stream, false);
   }
 
-  void apply(const Event& event) {
+  void apply(const Event& event, const SharedBytes& events) {
     commons.apply(event);
     if (const auto* barrier = std::get_if<event::Barrier>(&event.what)) {
       announce({0, action::Passed{barrier->serial}});
@@ -249,7 +291,7 @@ struct Streams::State {
     std::visit(
         Overloaded{
             [&](const event::Established&) { on_established(stream); },
-            [&](const event::Data& data) { on_data(stream, data); },
+            [&](const event::Data& data) { on_data(stream, data, events); },
             [&](const event::Urgent& urgent) { on_urgent(stream, urgent.at); },
             [&](const event::Fin&) { notify(stream, stream.record.input.complete(), false); },
             [&](const event::Acknowledged&) { on_acknowledged(stream, held_before); },
@@ -265,23 +307,29 @@ Streams::Streams(Streams&&) noexcept = default;
 Streams& Streams::operator=(Streams&&) noexcept = default;
 Streams::~Streams() = default;
 
-const Streams::Changes& Streams::apply(ByteView events) {
+const Streams::Changes& Streams::apply(const SharedBytes& events) {
+  if (state_->pinned_events >= kMostPinnedEvents) state_->unpin_events();
+  if (state_->referring.empty()) state_->pinned_events = 0;
+  // An entry may take up a block, however little is in it.
+  state_->pinned_events += events.size() + Buffer::kBlockSize;
   state_->changes.streams.clear();
   state_->changes.ports.clear();
   for_each_message<Event>(
       events, [this](StreamId id) { prefetch(state_->find(id)); },
-      [this](const Event& event) { state_->apply(event); });
+      [&](const Event& event) { state_->apply(event, events); });
   return state_->changes;
 }
 
-ByteView Streams::take_actions() {
+Actions Streams::take_actions() {
   const bool pressure = state_->commons.pressure;
   if ((state_->input_held > (pressure ? kInputBudget / 4 * 3 : kInputBudget)) != pressure) {
     state_->announce({0, action::Pressure{!pressure}});
   }
-  state_->taken_actions.swap(state_->actions);
-  state_->actions.clear();
-  return state_->taken_actions;
+  if (state_->actions.empty()) return {};
+  Actions taken{SharedBytes(std::exchange(state_->actions, {})),
+                std::exchange(state_->outputs, {})};
+  state_->actions.reserve(taken.encoded.size() + taken.encoded.size() / 4);
+  return taken;
 }
 
 void Streams::listen(uint16_t port) {
@@ -382,7 +430,7 @@ size_t Streams::write(StreamId id, ByteView bytes) {
   const size_t count = std::min(bytes.size(), state_->room(stream));
   // A copy of the server that has diverged may write what is acknowledged already.
   state_->output_held -= stream.record.output.span();
-  if (count > 0) state_->act(stream, action::Output{bytes.first(count)});
+  state_->add_output(stream, bytes.first(count));
   state_->output_held += stream.record.output.span();
   return count;
 }
@@ -442,13 +490,14 @@ Bytes Streams::describe() const {
 }
 
 void Streams::fields(Writer& archive) const {
-  archive(state_->commons, state_->accept_queues, state_->actions, state_->streams.size());
+  archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs,
+          state_->streams.size());
   for (const Stream* stream : state_->in_order()) stream->fields(archive);
 }
 
 void Streams::fields(Reader& archive) {
   state_ = std::make_unique<State>();
-  archive(state_->commons, state_->accept_queues, state_->actions);
+  archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs);
   for (auto left = archive.read<size_t>(); left > 0; --left) {
     auto stream = std::make_unique<Stream>();
     archive(*stream);

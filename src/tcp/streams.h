@@ -13,6 +13,7 @@
 #include "base/codec.h"
 #include "base/endpoint.h"
 #include "base/time.h"
+#include "tcp/batches.h"
 
 namespace understudy::tcp {
 
@@ -69,9 +70,9 @@ class Streams {
   ~Streams();
 
   // One entry's events. The result is valid until the next call.
-  const Changes& apply(ByteView events);
-  // What the Stack must learn of everything since the last call. Valid until the next call.
-  ByteView take_actions();
+  const Changes& apply(const SharedBytes& events);
+  // What the Stack must learn of everything since the last call.
+  Actions take_actions();
 
   // Publishes a port. Both calls may be repeated; unlisten() resets whatever was not accepted.
   void listen(uint16_t port);

@@ -39,10 +39,10 @@ TEST(Codec, KeepsItsStoredForm) {
 }
 
 TEST(Codec, BorrowsViewsFromTheInput) {
-  const Bytes encoded = encode(runtime::Outcome{runtime::Ran{.actions = bytes_of("abc")}});
-  const auto ran = std::get<runtime::Ran>(decode<runtime::Outcome>(encoded));
-  EXPECT_EQ(text_of(ran.actions), "abc");
-  EXPECT_EQ(&ran.actions.back(), &encoded.back());
+  const Bytes encoded = encode(runtime::Entry{.network = bytes_of("abc")});
+  const auto entry = decode<runtime::Entry>(encoded);
+  EXPECT_EQ(text_of(entry.network), "abc");
+  EXPECT_EQ(&entry.network.back(), &encoded.back());
 }
 
 TEST(Codec, RefusesEveryTruncation) {

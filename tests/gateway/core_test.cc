@@ -66,7 +66,7 @@ class GatewayCore : public testing::Test, Core::Ports {
                                 .sequence = sequence,
                                 .flags = flags,
                                 .payload = payload});
-    core.receive(0, link::Outbound{.epoch = 3, .packets = batch}, now);
+    core.receive(0, link::Outbound{.epoch = 3, .packets = Pieces(batch)}, now);
   }
 
   // Returns whether the client's acknowledgment went on at once.
@@ -84,7 +84,7 @@ class GatewayCore : public testing::Test, Core::Ports {
   bool primary_sends(Epoch epoch, Stamp stamp = {}, uint64_t settled = 0) {
     Bytes batch;
     append_packet(batch, packet(1, 1));
-    core.receive(epoch % kReplicas, link::Outbound{epoch, stamp, settled, 0, batch}, now);
+    core.receive(epoch % kReplicas, link::Outbound{epoch, stamp, settled, 0, Pieces(batch)}, now);
     pass(0ms);
     return !std::exchange(passed, {}).empty();
   }

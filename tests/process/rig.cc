@@ -45,7 +45,7 @@ void Rig::send(std::vector<Control> controls) {
 }
 
 void Rig::resend() {
-  launcher_->send(Run{check::kFirstIndex + next_ + 1, log_.at(next_)});
+  launcher_->send(Run{check::kFirstIndex + next_ + 1, SharedBytes(log_.at(next_))});
   launcher_->flush();
   ++next_;
 }

@@ -2,12 +2,14 @@
 
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 
 #include <random>
 #include <thread>
 
 #include "base/codec.h"
+#include "runtime/channel/entry.h"
 #include "runtime/driver/launcher.h"
 
 namespace understudy::runtime {
@@ -15,10 +17,10 @@ namespace {
 
 using testing::HasSubstr;
 
-// Mostly small, and now and then larger than a ring.
+// Mostly small, and now and then of several megabytes.
 Bytes payload_of(Index index) {
   std::mt19937_64 random(index);
-  Bytes bytes(random() % (index % 200 == 0 ? 3 * Ring::kCapacity : 20'000));
+  Bytes bytes(random() % (index % 200 == 0 ? 6 * kMiB : 20'000));
   for (size_t i = 0; i < bytes.size(); i += 61) bytes[i] = static_cast<uint8_t>(random());
   return bytes;
 }
@@ -26,7 +28,8 @@ Bytes payload_of(Index index) {
 bool bell_rings(const ReplicaEnd& replica, int milliseconds) {
   pollfd bell{replica.bell_fd(), POLLIN, 0};
   const bool rings = poll(&bell, 1, milliseconds) == 1;
-  replica.silence_bell();
+  eventfd_t count = 0;
+  eventfd_read(replica.bell_fd(), &count);
   return rings;
 }
 
@@ -37,14 +40,19 @@ Outcome await(ReplicaEnd& replica) {
   }
 }
 
-TEST(Channel, CarriesMessagesOfAnySizeInOrderAndLosesNoWakeUp) {
+// Both ends are in this process, and so have the same pool.
+class Channel : public testing::Test {
+ protected:
+  ReplicaEnd replica{Fd(dup(process_pool().fd()))};
+  RuntimeEnd runtime{replica.memory_fd(), replica.bell_fd(), Fd(dup(process_pool().fd()))};
+};
+
+TEST_F(Channel, CarriesMessagesOfAnySizeInOrderAndLosesNoWakeUp) {
   constexpr Index kCount = 3000;
-  ReplicaEnd replica;
-  RuntimeEnd runtime(replica.memory_fd(), replica.bell_fd());
   const std::jthread echo([&] {
     for (Index i = 1; i <= kCount; ++i) {
       const auto run = std::get<runtime::Run>(runtime.receive());
-      runtime.send(Ran{.digest = {run.index}, .actions = run.payload});
+      runtime.send(Ran{.digest = {run.index}, .actions = {run.payload}});
     }
   });
 
@@ -53,20 +61,66 @@ TEST(Channel, CarriesMessagesOfAnySizeInOrderAndLosesNoWakeUp) {
     const Index burst = random() % 50 == 0 ? 400 : 1;
     for (const Index end = std::min(sent + burst, kCount); sent < end;) {
       ++sent;
-      replica.send(runtime::Run{sent, payload_of(sent)});
+      replica.send(runtime::Run{sent, SharedBytes(payload_of(sent))});
     }
     while (received < sent) {
       const Ran ran = std::get<Ran>(await(replica));
       ASSERT_EQ(ran.digest.index, ++received);
-      ASSERT_TRUE(copy_of(ran.actions) == payload_of(received));
+      ASSERT_TRUE(copy_of(ran.actions.encoded) == payload_of(received));
     }
   }
-  EXPECT_EQ(replica.queued_bytes(), 0);
 }
 
-TEST(Channel, RingsOnlyForAReplicaThatSleeps) {
-  ReplicaEnd replica;
-  RuntimeEnd runtime(replica.memory_fd(), replica.bell_fd());
+TEST_F(Channel, LendsLargeBytesUntilTheLastReferenceIsGone) {
+  Buffer buffer(kMiB);
+  buffer.fill(kMiB);
+  auto owner = std::make_shared<SharedBytes>(buffer.share());
+  runtime.send(Ran{.actions = {.outputs = {SharedBytes(owner, *owner)}}});
+  SharedBytes borrowed = std::get<Ran>(await(replica)).actions.outputs.at(0);
+  for (const uint8_t mark : {1, 2}) {
+    buffer.data()[5] = mark;
+    EXPECT_EQ(borrowed.data()[5], mark);
+  }
+  runtime.send(Ran{});
+  EXPECT_EQ(owner.use_count(), 2);
+  std::jthread([&] { borrowed = {}; }).join();
+  runtime.send(Ran{});
+  EXPECT_EQ(owner.use_count(), 1);
+}
+
+TEST(BorrowedBytes, OutliveTheChannel) {
+  SharedBytes borrowed;
+  Buffer buffer(kMiB);
+  buffer.append(Bytes(kMiB, 7));
+  {
+    ReplicaEnd replica{Fd(dup(process_pool().fd()))};
+    RuntimeEnd runtime{replica.memory_fd(), replica.bell_fd(), Fd(dup(process_pool().fd()))};
+    runtime.send(Ran{.actions = {buffer.share()}});
+    borrowed = std::get<Ran>(await(replica)).actions.encoded;
+  }
+  EXPECT_EQ(std::ranges::count(borrowed, 7), kMiB);
+}
+
+TEST(Entry, IsBuiltAroundItsEventsUnlessItsControlsAreLong) {
+  for (const size_t size : {0, 100, 100'000}) {
+    for (size_t answer = 0; answer < 100; ++answer) {
+      Buffer buffer(64 + size);
+      buffer.append(Bytes(64 + size, 7));
+      const MutableBytes whole(buffer.data(), buffer.size());
+      const SharedBytes payload = encode_entry({1h, 2h, {HostAnswer{1, Bytes(answer)}}},
+                                               {buffer.share(whole.subspan(64)), whole.first(64)});
+      const auto entry = decode<Entry>(payload);
+      EXPECT_EQ(entry.monotonic_time, 2h);
+      EXPECT_EQ(std::get<HostAnswer>(entry.controls.at(0)).answer.size(), answer);
+      EXPECT_EQ(copy_of(entry.network), Bytes(size, 7));
+      if (answer > 30) continue;
+      EXPECT_EQ(payload.end(), buffer.data() + buffer.size());
+      EXPECT_EQ(payload.data() == buffer.data(), size == 100'000);
+    }
+  }
+}
+
+TEST_F(Channel, RingsOnlyForAReplicaThatSleeps) {
   runtime.send(CheckpointCommitted{1});
   EXPECT_FALSE(bell_rings(replica, 0));
   EXPECT_FALSE(replica.may_sleep());
@@ -76,9 +130,7 @@ TEST(Channel, RingsOnlyForAReplicaThatSleeps) {
   EXPECT_TRUE(bell_rings(replica, 0));
 }
 
-TEST(Channel, KeepsTheFirstFailure) {
-  ReplicaEnd replica;
-  RuntimeEnd runtime(replica.memory_fd(), replica.bell_fd());
+TEST_F(Channel, KeepsTheFirstFailure) {
   EXPECT_FALSE(replica.last_words());
   runtime.leave_last_words({Failed::Cause::kDisk, std::string(10'000, 'x')});
   runtime.leave_last_words({Failed::Cause::kKilled, "later"});
@@ -86,14 +138,13 @@ TEST(Channel, KeepsTheFirstFailure) {
   EXPECT_THAT(replica.last_words()->message, testing::StartsWith("xxx"));
 }
 
-TEST(Ring, RefusesToReadWhatWasOverwritten) {
-  const auto ring = std::make_unique<Ring>();
-  RingReader reader(*ring);
-  ring->written = Ring::kCapacity + 1;
-  EXPECT_THROW(reader.read(), DecodeError);
-  ring->bytes.fill(0xff);
-  ring->written = 100;
-  EXPECT_THROW(reader.read(), DecodeError);
+TEST(Queue, RefusesToReadOutsideThePool) {
+  const Buffer makes_the_pool_grow(1);
+  PeerPool pool(Fd(dup(process_pool().fd())));
+  for (const uint64_t offset : {BufferPool::kSize / 2, UINT64_MAX - 3}) {
+    Queue queue{.records_written = 1, .first_segment = offset};
+    EXPECT_THROW(QueueReader(queue, pool).read(), DecodeError);
+  }
 }
 
 TEST(Vitals, OfferEachAbandonInTurn) {

@@ -42,8 +42,7 @@ void ModelRuntime::start(bool with_memory) {
     } catch (const Poisoned& poisoned) {
       return die(poisoned);
     }
-    Bytes description;
-    on_outcome_(runtime::Restored{server_.restored(description)});
+    on_outcome_(runtime::Restored{server_.restored()});
   });
 }
 
@@ -108,7 +107,8 @@ void ModelRuntime::run(const runtime::Run& run) {
   if (run.index == differs_at) server_.diverge(run.index);
   runtime::Ran ran = server_.run(run, poisons);
   INVARIANT(!(std::exchange(lacks_memory_, false) && ran.server_alive));
-  const auto bytes = static_cast<int64_t>(run.payload.size() + ran.actions.size());
+  auto bytes = static_cast<int64_t>(run.payload.size() + ran.actions.encoded.size());
+  for (const SharedBytes& output : ran.actions.outputs) bytes += std::ssize(output);
   Duration work = costs.per_entry + costs.per_kib * bytes / int64_t{kKiB};
   // Each page that it touches is then copied first.
   if (world_.now() < writing_until_) work *= 2;
@@ -116,10 +116,9 @@ void ModelRuntime::run(const runtime::Run& run) {
     work += work / work_per_rest_;
     world_.count("entry run with a rest");
   }
-  then(work, [this, actions = copy_of(ran.actions), ran]() mutable {
+  then(work, [this, ran] {
     ++calls_;
     furthest = std::max(furthest, ran.digest.index);
-    ran.actions = actions;
     on_outcome_(ran);
   });
 }

@@ -29,7 +29,7 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
   writes_.clear();
   carry_out_kills(0);
   for (const runtime::Control& control : entry.controls) apply(control, ran);
-  const tcp::Streams::Changes changes = streams_.apply(entry.network);
+  const tcp::Streams::Changes changes = streams_.apply(payload.share(entry.network));
   for (const auto& change : changes.streams) serve(change.id);
   while (const auto id = alive_ ? streams_.accept(kServerEndpoint.port) : std::nullopt) {
     accept(*id, ran);
@@ -48,7 +48,9 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
     busy_ = stir(entry.real_time.count()) % 3;
   }
   ran.actions = streams_.take_actions();
-  digest_ = {index, hash_of(ran.actions, digest_.digest ^ state_)};
+  digest_ = {index, hash_of(ran.actions.encoded, digest_.digest ^ state_)};
+  for (const ByteView output : ran.actions.outputs)
+    digest_.digest = hash_of(output, digest_.digest);
   describe(ran);
   return ran;
 }
@@ -180,9 +182,8 @@ void ModelServer::describe(runtime::Ran& ran) const {
   if (alive_) ran.next_timer = next_timer_;
 }
 
-runtime::Ran ModelServer::restored(Bytes& description) const {
-  description = streams_.describe();
-  runtime::Ran ran{.actions = description};
+runtime::Ran ModelServer::restored() const {
+  runtime::Ran ran{.actions = {SharedBytes(streams_.describe())}};
   describe(ran);
   for (const auto& [request, id] : requests_)
     ran.requests.push_back({request, encode(digest_.index)});

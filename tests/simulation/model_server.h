@@ -42,12 +42,12 @@ class ModelServer {
     uint64_t offset = 0;
   };
 
-  // The result's actions are valid until the next call. Each session counts as a process, which has
+  // Each session counts as a process, which has
   // its client's port for a number. Both throw Poisoned, and run() throws Spinning.
   runtime::Ran run(const runtime::Run& run, std::vector<Poison>& poisons);
   void expose(Poison::Strikes when, std::vector<Poison>& poisons) const;
-  // What Restored reports. Its actions borrow from `description`.
-  runtime::Ran restored(Bytes& description) const;
+  // What Restored reports.
+  runtime::Ran restored() const;
   // As a stray rdrand would.
   void diverge(uint64_t by) { state_ ^= by | 1; }
   // As memory that went bad on one machine would make it.

@@ -126,7 +126,7 @@ void OrderAuditor::require_commit(Slot slot, Index entry, std::string_view what)
 void OrderAuditor::primary_sends(Slot slot, const link::Outbound& outbound) {
   const auto& [committed, released] = outbound.stamp;
   const Life& life = lives_[slot];
-  for_each_packet(outbound.packets, [&](ByteView packet) {
+  for_each_packet(outbound.packets.joined(), [&](ByteView packet) {
     const tcp::Segment segment = tcp::peek_segment(packet).value();
     check_acknowledgment(segment);
     check_output(life, segment, released.index);

@@ -46,7 +46,7 @@ class Group {
     leader_->receive_batch(batch, route, redelivered, now);
   }
 
-  void propose() { proposed_.push_back(leader_->take_events()); }
+  void propose() { proposed_.push_back(leader_->take_events().encoded); }
 
   void commit(size_t entries = SIZE_MAX) {
     for (; entries > 0 && !proposed_.empty(); --entries, proposed_.pop_front()) {
@@ -81,11 +81,11 @@ class Group {
   }
 
   Bytes transmit(Route route = 0, size_t room = SIZE_MAX) {
-    Bytes batch;
+    Pieces batch;
     leader_->run_timers(now);
     leader_->transmit(
         [&](Route asked) { return asked == route && batch.size() < room ? &batch : nullptr; }, now);
-    return batch;
+    return copy_of(batch.joined());
   }
 
   // What becomes of the old leader, which is the next backup.
@@ -105,7 +105,7 @@ class Group {
   // As a forced restart does: the entry is logged while nobody leads.
   void abandon_all() {
     leader_->follow();
-    proposed_ = {leader_->abandon_all()};
+    proposed_ = {leader_->abandon_all().encoded};
     commit();
     leader_->lead(now);
   }
@@ -116,7 +116,7 @@ class Group {
 
  private:
   void take_actions() {
-    for_backup_.push_back(copy_of(streams.take_actions()));
+    for_backup_.push_back(streams.take_actions());
     for_leader_.push_back(for_backup_.back());
   }
 
@@ -126,14 +126,14 @@ class Group {
     streams = decode<Streams>(encode(streams));
     backup_ = make_stack(streams.describe());
     for_backup_.clear();
-    for (const Bytes& events : committed_) backup_->apply_events(events, now);
+    for (const SharedBytes& events : committed_) backup_->apply_events(events, now);
   }
 
   std::unique_ptr<Stack> make_stack(ByteView description) {
     return std::make_unique<Stack>(Stack::Options{kServer.address, seed_++}, description);
   }
 
-  void hand_over(std::deque<Bytes>& actions, Stack& stack, size_t entries) const {
+  void hand_over(std::deque<Actions>& actions, Stack& stack, size_t entries) const {
     for (; entries > 0 && !actions.empty(); --entries, actions.pop_front()) {
       stack.apply_actions(actions.front(), now);
     }
@@ -142,10 +142,10 @@ class Group {
   uint64_t seed_;
   std::unique_ptr<Stack> leader_;
   std::unique_ptr<Stack> backup_;
-  std::deque<Bytes> proposed_;
-  std::deque<Bytes> committed_;
-  std::deque<Bytes> for_leader_;
-  std::deque<Bytes> for_backup_;
+  std::deque<SharedBytes> proposed_;
+  std::deque<SharedBytes> committed_;
+  std::deque<Actions> for_leader_;
+  std::deque<Actions> for_backup_;
   size_t logged_bytes_ = 0;
   uint64_t past_timeouts_ = 0;
 };

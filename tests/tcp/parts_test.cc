@@ -5,7 +5,9 @@
 #include <random>
 
 #include "tcp/arrivals.h"
+#include "tcp/event_queue.h"
 #include "tcp/keyed_hash.h"
+#include "tcp/stream_buffer.h"
 #include "tcp/timer_wheel.h"
 #include "tests/tcp/group.h"
 
@@ -65,7 +67,7 @@ TEST(Arrivals, AgreeWithABitmapAndTheQueueReassembles) {
   for (uint8_t& byte : stream) byte = random();
   std::vector<bool> seen(stream.size() + 1);
   Arrivals arrivals;
-  ByteQueue queue;
+  StreamBuffer queue;
   while (arrivals.next() < stream.size()) {
     const Offset begin = random() % 8 == 0 ? arrivals.next() : random() % stream.size();
     const Range range{begin, std::min(begin + random() % 600, stream.size())};
@@ -80,6 +82,72 @@ TEST(Arrivals, AgreeWithABitmapAndTheQueueReassembles) {
     queue.copy(queue.front(), ready);
     ASSERT_TRUE(std::equal(ready.begin(), ready.end(), stream.begin() + queue.front()));
     queue.drop_before(queue.front() + ready.size() / 2);
+  }
+}
+
+TEST(StreamBuffer, ShowsAndSavesTheSameBytesHoweverTheyAreHeld) {
+  std::mt19937 random(1);
+  Bytes bytes(3 * kMiB);
+  for (uint8_t& byte : bytes) byte = random();
+  const SharedBytes stream(bytes);
+  for (const bool is_input : {false, true}) {
+    StreamBuffer mixed;
+    StreamBuffer copied;
+    while (mixed.back() < 2 * kMiB) {
+      const ByteView next = ByteView(stream).subspan(mixed.back(), 1 + random() % 3000);
+      const bool refers = random() % 2 == 0;
+      if (is_input && !refers) mixed.copy_references();
+      refers ? mixed.refer(stream.share(next)) : mixed.push(next);
+      copied.push(next);
+      if (random() % 8 == 0) {
+        const Offset before = mixed.front() + random() % (mixed.span() + 2000);
+        for (StreamBuffer* buffer : {&mixed, &copied}) buffer->drop_before(before);
+      }
+      ASSERT_EQ(encode(mixed), encode(copied));
+      const Offset from = mixed.front() + random() % (mixed.span() + 1);
+      Bytes part(random() % (mixed.back() - from + 1));
+      mixed.copy(from, part);
+      ASSERT_TRUE(std::equal(part.begin(), part.end(), stream.begin() + from));
+    }
+  }
+}
+
+TEST(StreamBuffer, LetsGoOfAReferenceWithItsLastByte) {
+  const auto owner = std::make_shared<Bytes>(100);
+  StreamBuffer buffer;
+  for (int i = 0; i < 5; ++i) buffer.refer({owner, *owner});
+  buffer.drop_before(199);
+  EXPECT_EQ(owner.use_count(), 1 + 4);
+  buffer.drop_before(200);
+  EXPECT_EQ(owner.use_count(), 1 + 3);
+  buffer.copy_references();
+  EXPECT_EQ(owner.use_count(), 1);
+  EXPECT_EQ(buffer.span(), 300);
+}
+
+TEST(EventQueue, KeepsEveryEntryIntactAndAlignsTheLargeOnes) {
+  std::mt19937 random(1);
+  Bytes data(60'000);
+  for (uint8_t& byte : data) byte = random();
+  EventQueue queue;
+  std::vector<std::pair<Events, Bytes>> entries;
+  for (int entry = 0; entry < 60; ++entry) {
+    Bytes expected;
+    for (size_t left = entry == 30 ? 300 : random() % 12; left > 0; --left) {
+      const event::Data some{random(), ByteView(data).last(random() % (entry % 3 ? 300 : 60'000))};
+      queue.add_data(left, some, kNever);
+      queue.add({left, event::Fin{7}}, kNever);
+      Writer{expected}(Event{left, some}, Event{left, event::Fin{7}});
+    }
+    ASSERT_EQ(queue.size(), expected.size());
+    entries.emplace_back(queue.take(), expected);
+    std::ranges::fill(entries.back().first.head_room, 0xff);
+  }
+  for (const auto& [events, expected] : entries) {
+    EXPECT_TRUE(std::ranges::equal(events.encoded, expected));
+    EXPECT_EQ(events.head_room.data() + events.head_room.size(), events.encoded.data());
+    if (expected.size() < 2 * kLeastAttachment) continue;
+    EXPECT_EQ(process_pool().offset_of(events.head_room).value() % Buffer::kBlockSize, 0);
   }
 }
 

@@ -220,7 +220,7 @@ TEST_F(Takeover, ACopyThatDivergedKeepsRunningThoughMoreIsAcknowledgedThanItWrot
   auto diverged = decode<Streams>(encode(streams));
   say("a long reply");
   send({.ack = 12});
-  diverged.apply(stack().take_events());
+  diverged.apply(stack().take_events().encoded);
   EXPECT_EQ(diverged.write(id, bytes_of("short")), 5);
   EXPECT_EQ(diverged.status(id).unacknowledged, 0);
 }

@@ -4,7 +4,7 @@
 
 #include <variant>
 
-#include "base/bytes.h"
+#include "base/pieces.h"
 #include "base/position.h"
 #include "base/time.h"
 
@@ -62,7 +62,7 @@ struct Outbound {
   Stamp stamp;
   uint64_t settled = 0;    // What this link's batches up to this serial changed is committed.
   uint64_t log_bytes = 0;  // Bytes committed in the group's life, which ages held batches.
-  ByteView packets;
+  Pieces packets;
 };
 
 using ToReplica = std::variant<Report, Inbound>;

@@ -5,7 +5,7 @@
 namespace understudy::replica {
 
 Effects::Effects(const tcp::Stack::Options& options, Index checkpoint, const runtime::Ran& restored)
-    : stack_(options, restored.actions),
+    : stack_(options, restored.actions.encoded),
       digests_({checkpoint, restored.digest.digest}),
       committed_(checkpoint) {
   for (const runtime::HostRequest& request : restored.requests)
@@ -37,7 +37,7 @@ void Effects::ran(const runtime::Ran& ran, bool exits, Instant now) {
   if (!holding_ && index <= committed_) {
     stack_.apply_actions(ran.actions, now);
   } else if (shows) {
-    held_.push_back({index, copy_of(ran.actions), now});
+    held_.push_back({index, ran.actions, now});
   }
   catch_up(now);
 }

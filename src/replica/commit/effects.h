@@ -24,7 +24,7 @@ class Effects {
   // What one entry made the server do.
   struct Output {
     Index index = 0;
-    Bytes actions;
+    tcp::Actions actions;
     Instant produced;
   };
 

@@ -1,5 +1,5 @@
-// The link between a replica and its runtime: two rings in shared memory, and a way to wake each
-// side. While both sides are awake it makes no system call.
+// The link between a replica and its runtime: messages in each side's Buffers, which the other
+// maps, and a way to wake each side. While both sides are awake it makes no system call.
 #pragma once
 
 #include <memory>
@@ -7,8 +7,8 @@
 #include <optional>
 
 #include "base/fd.h"
+#include "runtime/channel/lending.h"
 #include "runtime/channel/protocol.h"
-#include "runtime/channel/ring.h"
 #include "runtime/channel/vitals.h"
 
 namespace understudy::runtime {
@@ -16,28 +16,25 @@ namespace understudy::runtime {
 // Where the runtime's program finds the channel.
 inline constexpr int kChannelMemoryFd = 3;
 inline constexpr int kChannelBellFd = 4;
+inline constexpr int kReplicaPoolFd = 5;
+inline constexpr int kRuntimePoolFd = 6;
 
 struct ChannelMemory;
 
-struct UnmapChannel {
-  void operator()(ChannelMemory* memory) const;
-};
-
-// Never blocks.
+// Never blocks. It must outlive the runtime's processes, which read what it has lent them.
 class ReplicaEnd {
  public:
-  ReplicaEnd();
+  explicit ReplicaEnd(Fd runtime_pool = BufferPool::create_file());
 
   int memory_fd() const { return memory_fd_.get(); }
-  // An eventfd that the runtime writes to after may_sleep().
+  // An eventfd that the runtime writes to after may_sleep(). Watch its edges, and never read it.
   int bell_fd() const { return bell_.get(); }
-  void silence_bell() const;
+  int runtime_pool_fd() const { return runtime_pool_->fd(); }
 
-  void send(const Command& command);
+  void send(const Command& command) { commands_.write(command); }
   void flush();
-  size_t queued_bytes() const { return writer_.backlog(); }
 
-  // Views last until the next call. Throws DecodeError if the server has overwritten the channel.
+  // Throws DecodeError if the server has overwritten the channel.
   std::optional<Outcome> receive();
   bool may_sleep();
 
@@ -46,22 +43,21 @@ class ReplicaEnd {
   std::optional<Failed> last_words() const;
 
  private:
-  void release_message();
-
   Fd memory_fd_;
   Fd bell_;
-  std::unique_ptr<ChannelMemory, UnmapChannel> memory_;
-  RingWriter writer_;
-  RingReader reader_;
+  std::shared_ptr<ChannelMemory> memory_;
+  std::shared_ptr<PeerPool> runtime_pool_;
+  Lender commands_;
+  Borrower outcomes_;
 };
 
-// Blocks until there is a command, or room for an outcome.
+// Blocks until there is a command, and while the replica is far behind with the outcomes.
 class RuntimeEnd {
  public:
-  // Neither descriptor is closed.
-  RuntimeEnd(int memory_fd, int bell_fd);
+  // The first two descriptors are not closed.
+  RuntimeEnd(int memory_fd, int bell_fd, Fd replica_pool);
 
-  // Views last until the next call. For one thread.
+  // For one thread.
   Command receive();
   // For any thread.
   void send(const Outcome& outcome);
@@ -71,13 +67,12 @@ class RuntimeEnd {
   Vitals& vitals() const;
 
  private:
-  void wake_replica() const;
-
   int bell_;
-  std::unique_ptr<ChannelMemory, UnmapChannel> memory_;
+  std::shared_ptr<ChannelMemory> memory_;
+  std::shared_ptr<PeerPool> replica_pool_;
   std::mutex sending_;
-  RingWriter writer_;
-  RingReader reader_;
+  Lender outcomes_;
+  Borrower commands_;
 };
 
 }  // namespace understudy::runtime

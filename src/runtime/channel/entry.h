@@ -13,6 +13,7 @@
 #include "runtime/channel/host_limits.h"
 #include "runtime/channel/job_protocol.h"
 #include "runtime/channel/kill.h"
+#include "tcp/batches.h"
 
 namespace understudy::runtime {
 
@@ -79,9 +80,14 @@ struct OutOfMemory {
   int32_t process = 0;
 };
 
+// Means nothing. It lets an entry that was built around its events start on a block boundary.
+struct Filler {
+  Bytes zeros;
+};
+
 using Control =
     std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed, VolumeRoom,
-                 MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs, OutOfMemory>;
+                 MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs, OutOfMemory, Filler>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.
@@ -91,5 +97,8 @@ struct Entry {
   std::vector<Control> controls;  // Applied before `network`.
   ByteView network;               // tcp::Stack's events, for tcp::Streams.
 };
+
+// `entry`, with these events for its network. They are copied only if their head room is too small.
+SharedBytes encode_entry(Entry entry, const tcp::Events& events);
 
 }  // namespace understudy::runtime

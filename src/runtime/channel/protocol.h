@@ -12,13 +12,14 @@
 #include "runtime/channel/job_protocol.h"
 #include "runtime/channel/kill.h"
 #include "runtime/channel/volume_use.h"
+#include "tcp/batches.h"
 
 namespace understudy::runtime {
 
 // The next committed entry: an encoded Entry, or nothing.
 struct Run {
   Index index = 0;
-  ByteView payload;
+  SharedBytes payload;
   std::vector<Kill> kills;  // In force during it, from this entry or later ones.
 };
 
@@ -64,12 +65,12 @@ struct Ran {
   // These two alone are neither identical nor covered. The folders are there if they have changed.
   bool files_changed = false;
   std::optional<std::vector<std::string>> data_folders;
-  ByteView actions;  // tcp::Streams' actions, for tcp::Stack.
+  tcp::Actions actions;
 };
 
 // The first message: the state restored from the last checkpoint.
 struct Restored {
-  Ran state;  // `requests` lists the open ones; `actions` is tcp::Streams' description.
+  Ran state;  // `requests` lists the open ones; `actions.encoded` is tcp::Streams' description.
 };
 
 struct CheckpointWritten {

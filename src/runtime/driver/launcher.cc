@@ -19,14 +19,15 @@ constexpr int kCannotRun = 127;
 
 struct Birth {
   pid_t parent = 0;
-  std::array<int, 3> passed{};
+  std::array<int, 5> passed{};
   char* const* arguments = nullptr;
 };
 
 // Runs in the parent's memory until exec, so it neither allocates nor throws.
 int become_runtime(void* birth) {
   auto [parent, passed, arguments] = *static_cast<const Birth*>(birth);
-  static_assert(kChannelBellFd == kChannelMemoryFd + 1);
+  static_assert(kChannelBellFd == kChannelMemoryFd + 1 && kReplicaPoolFd == kChannelBellFd + 1 &&
+                kRuntimePoolFd == kReplicaPoolFd + 1);
   const int end = kChannelMemoryFd + static_cast<int>(passed.size());
 
   sigset_t none;
@@ -65,7 +66,7 @@ Launcher::Launcher(EventLoop& loop, const Path& state, const Path& program, bool
        program.string());
   channel_.vitals().restores_memory = with_memory;
   spawn(program, state);
-  loop_.watch(channel_.bell_fd(), EPOLLIN, [this](uint32_t) { channel_.silence_bell(); });
+  loop_.watch(channel_.bell_fd(), EPOLLIN | EPOLLET, [](uint32_t) {});
   loop_.watch(first_exited_.get(), EPOLLIN | EPOLLONESHOT, [this](uint32_t) {
     dead_ = is_ready(first_exited_);
     if (dead_) kill_all();
@@ -82,7 +83,10 @@ void Launcher::spawn(const Path& program, const Path& state) {
   std::string program_text = program;
   std::string state_text = std::filesystem::absolute(state);
   const std::array<char*, 3> arguments{program_text.data(), state_text.data(), nullptr};
-  Birth birth{getpid(), {channel_.memory_fd(), channel_.bell_fd(), pipe[1]}, arguments.data()};
+  Birth birth{getpid(),
+              {channel_.memory_fd(), channel_.bell_fd(), process_pool().fd(),
+               channel_.runtime_pool_fd(), pipe[1]},
+              arguments.data()};
   // Not fork(), which may corrupt the direct I/O that the log's threads have under way (open(2)).
   alignas(16) std::array<uint8_t, 64 * kKiB> stack;
   pid_ = must(clone(become_runtime, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, &birth),

@@ -41,13 +41,12 @@ class Launcher {
   void kill_all() const;
   bool has_ended() const;
 
-  // Copies the command. What the channel has no room for waits here, and is the caller's to bound.
+  // What waits in the channel is the caller's to bound.
   void send(const Command& command) { channel_.send(command); }
-  size_t queued_bytes() const { return channel_.queued_bytes(); }
   // Call once a turn. It makes a system call only if the runtime sleeps.
   void flush() { channel_.flush(); }
 
-  // Views in an outcome last until the next call. If the runtime dies, its last outcome is Failed.
+  // If the runtime dies, its last outcome is Failed.
   std::optional<Outcome> receive();
   // Call just before sleeping, and sleep only if it returns true. It asks the runtime for a
   // wake-up, which the next receive() withdraws.

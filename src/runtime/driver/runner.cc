@@ -19,7 +19,7 @@ Runner::Runner(EventLoop& loop, const Path& state, Duration patience, bool with_
 }
 
 void Runner::run(Index index, ByteView entry, std::vector<Kill> kills) {
-  launcher_.send(Run{index, entry, std::move(kills)});
+  launcher_.send(Run{index, SharedBytes(copy_of(entry)), std::move(kills)});
   launcher_.flush();
   if (running_++ == 0) last_progress_ = Clock::now();
 }

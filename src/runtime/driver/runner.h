@@ -26,7 +26,7 @@ class Runner {
 
   void abandon(uint64_t after_calls) { launcher_.abandon(after_calls); }
   void run(Index index, ByteView entry, std::vector<Kill> kills = {});
-  // These throw if the runtime fails or the server spins. The views last until the next call.
+  // These throw if the runtime fails or the server spins.
   std::optional<Ran> poll();
   Ran await();
   // Sleeps until the runtime has news, or anything else in the loop has.

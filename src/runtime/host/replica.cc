@@ -15,7 +15,8 @@ Duty duty;
 }  // namespace
 
 Path connect_to_replica(int argc, char** argv) {
-  channel = new RuntimeEnd(kChannelMemoryFd, kChannelBellFd);
+  channel = new RuntimeEnd(kChannelMemoryFd, kChannelBellFd, Fd(kReplicaPoolFd));
+  place_process_pool(Fd(kRuntimePoolFd));
   channel_vitals = &channel->vitals();
   INVARIANT(argc == 2);
   return argv[1];

@@ -15,7 +15,7 @@ inline Vitals& vitals() {
   return *channel_vitals;
 }
 
-// Waits for one. Its views last until the next call.
+// Waits for one.
 Command receive_command();
 
 // Any thread may send.

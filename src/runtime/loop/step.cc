@@ -57,7 +57,8 @@ void report_ran() {
   ran.notices = host.notices.take_new();
   host.digest.add(encode(ran));
   ran.actions = network.streams.take_actions();
-  host.digest.add(ran.actions);
+  host.digest.add(ran.actions.encoded);
+  for (const SharedBytes& output : ran.actions.outputs) host.digest.add(output);
   ran.digest.digest = host.digest.value();
   ran.files_changed = fs::take_change();
   ran.data_folders = fs::take_data_folders();
@@ -111,6 +112,7 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const Reseed& reseed) { host.random.mix(reseed.seed); },
                  [](const LoggedDigest&) {},
                  [](const Kill&) {},
+                 [](const Filler&) {},
              },
              control);
 }
@@ -122,7 +124,7 @@ void open_entry(const Run& run) {
   host.clocks.advance_to(entry.real_time, entry.monotonic_time);
   begin_kills(run.kills);
   for (const Control& control : entry.controls) apply_control(control, entry.real_time);
-  network.apply(entry.network);
+  network.apply(run.payload.share(entry.network));
   expire_deadlines();
   expire_timer_files();
   kill_server_if_due();
@@ -132,10 +134,9 @@ void open_entry(const Run& run) {
 
 void report_restored() {
   tell_use_meter();
-  const Bytes description = network.streams.describe();
   Ran state = describe_server();
   state.requests = host.requests.all_open();
-  state.actions = description;
+  state.actions.encoded = SharedBytes(network.streams.describe());
   state.data_folders = fs::take_data_folders();
   send_outcome(Restored{std::move(state)});
 }

@@ -8,6 +8,7 @@
 
 #include "base/host_resources.h"
 #include "runtime/carrier/shared_heap.h"
+#include "runtime/channel/channel.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
 #include "runtime/host/replica.h"
@@ -91,11 +92,17 @@ uint64_t measure_memory_files() {
   uint64_t total = 0;
   for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd")) {
     struct stat status {};
-    if (fstat(std::stoi(descriptor.path().filename()), &status) == 0 && status.st_dev == kDevice) {
+    const int fd = std::stoi(descriptor.path().filename());
+    if (fd != kReplicaPoolFd && fstat(fd, &status) == 0 && status.st_dev == kDevice) {
       total += status.st_blocks * S_BLKSIZE;
     }
   }
   return total;
+}
+
+void sweep() {
+  sweep_heap();
+  process_pool().sweep();
 }
 
 // The primary's verdict cannot reach a process that fills the machine within one entry. It is
@@ -113,13 +120,12 @@ ServerUse measure(Brief known) {
   if (used > limit / 4 && std::ranges::any_of(known.subjects, &Subject::has_relatives)) {
     used = measure_processes(known.subjects, true);
   }
-  used += measure_memory_files();
-  uint64_t heap = resident_heap_bytes();
-  if (used + heap > limit && heap > limit / 4) {
-    for (int sweeps = 2; sweeps > 0; --sweeps) sweep_heap();
-    heap = resident_heap_bytes();
+  uint64_t shared = measure_memory_files() + resident_heap_bytes();
+  if (used + shared > limit && shared > limit / 4) {
+    for (int sweeps = 2; sweeps > 0; --sweeps) sweep();
+    shared = measure_memory_files() + resident_heap_bytes();
   }
-  used += heap;
+  used += shared;
 
   ServerUse use{.entry = known.entry,
                 .memory = {used, mapped},
@@ -182,7 +188,7 @@ void run_use_meter() {
     std::this_thread::sleep_for(std::max(kShortestInterval, (Clock::now() - start) * kRestPerWork));
     if (start < swept + kSweepInterval) continue;
     swept = start;
-    or_fail(sweep_heap);
+    or_fail(sweep);
   }
 }
 

@@ -7,7 +7,7 @@
 
 namespace understudy::runtime {
 
-void Network::apply(ByteView events) {
+void Network::apply(const SharedBytes& events) {
   const tcp::Streams::Changes& changes = streams.apply(events);
   using Change = tcp::Streams::Changes::Stream;
   const auto socket = [](const Change& change) { return static_cast<ClientSocket*>(change.owner); };

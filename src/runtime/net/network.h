@@ -23,7 +23,7 @@ struct Network {
   };
 
   // Applies an entry's events, and wakes whoever waits for them.
-  void apply(ByteView events);
+  void apply(const SharedBytes& events);
   // False if the request was not a socket's.
   bool take_dns_answer(uint64_t request, ByteView answer);
 

@@ -1,0 +1,38 @@
+#include "runtime/channel/entry.h"
+
+#include "base/codec.h"
+
+namespace understudy::runtime {
+namespace {
+
+// All that comes before the events.
+Bytes head_of(const Entry& entry, size_t events_size) {
+  Bytes head;
+  head.reserve(64);
+  Writer{head}(entry);
+  announce_last_field(head, events_size);
+  return head;
+}
+
+}  // namespace
+
+SharedBytes encode_entry(Entry entry, const tcp::Events& events) {
+  INVARIANT(entry.network.empty());
+  const size_t size = events.encoded.size();
+  const size_t room = events.head_room.size();
+  Bytes head = head_of(entry, size);
+  constexpr size_t kEmptyFiller = 2;
+  if (size >= kLeastAttachment && head.size() + kEmptyFiller <= room) {
+    entry.controls.emplace_back(Filler{Bytes(room - head.size() - kEmptyFiller)});
+    head = head_of(entry, size);
+  }
+  if (head.size() > room) {
+    append(head, events.encoded);
+    return SharedBytes(std::move(head));
+  }
+  const MutableBytes place = events.head_room.last(head.size());
+  std::ranges::copy(head, place.begin());
+  return events.encoded.share({place.data(), place.size() + size});
+}
+
+}  // namespace understudy::runtime

@@ -1,18 +1,32 @@
-/* Elections, commits and the restart rule (src/log/protocol/standing.cc).
+/* Elections, commits, the restart rule, and running an entry before it commits (src/log/protocol).
  *
- * Claim: whoever leads holds everything that a gateway has shown to clients, and gateways never
- * show two histories. Replicas restart and forget their votes; one may come back with an older log.
+ * Claims: whoever leads holds everything that a gateway has shown to clients, and gateways never
+ * show two histories. An entry that has run is replaced only if a replica restarted after it was
+ * logged.
+ *
+ * Replicas restart, alone or all at once, and forget their votes, their floors and the entries that
+ * were only in memory. One may come back with an older log.
  *
  * Each step is one replica acting on one message, which is read from its sender's state. What can
  * be stale in the real protocol (votes, acknowledgments, witnesses' reports) is kept in variables of
- * its own. An old log is a prefix of the present one, and entries are durable at once.
+ * its own. An entry runs as soon as it may. A disk holds a prefix of the log in memory.
  *
  * Broken variants:
- *   NO_WITNESSES    a restarted replica votes at once
- *   NO_FLOOR        it learns the epoch from its witnesses, but not the position
- *   NO_FENCE        on the path with one peer, the gateway's report is taken as it is
- *   NEXT_EPOCH      on that path the gateway fences first, but with the next epoch, not a new era
- *   NO_VOUCHING     a peer that is asked to open an era counts in it at once
+ *   NO_WITNESSES     a restarted replica votes at once
+ *   NO_FLOOR         it learns the epoch from its witnesses, but not the position
+ *   NO_FENCE         on the path with one peer, the gateway's report is taken as it is
+ *   NEXT_EPOCH       on that path the gateway fences first, but with the next epoch, not a new era
+ *   NO_VOUCHING      a peer that is asked to open an era counts in it at once
+ *   RUN_ALONE        a leader runs what only its own memory holds
+ *   RUN_ON_ANYONE    or what a follower that does not count holds too
+ *   RUN_INHERITED    or an inherited entry that none of its own epoch follows
+ *   ACK_FROM_MEMORY  a follower acknowledges what is not on its disk
+ *
+ * A digest that outlives its entry must not be taken for the digest of another, or it blocks a new
+ * primary. The chained checksum tells entries apart. These variants use epochs instead:
+ *   BY_CLAIM_EPOCH   it is the same entry unless its epoch is later than the claim's
+ *   BY_ENTRY_EPOCH   it is the same entry if it has the same epoch
+ * With CLAIMS_WAIT, they make no claim until the epoch's first entry is committed.
  */
 #ifndef LENGTH
 #define LENGTH 1
@@ -26,6 +40,12 @@
 #ifndef ERAS
 #define ERAS 2
 #endif
+#ifndef POWER_LOSS
+#define POWER_LOSS 0
+#endif
+#ifndef LOST_DISKS
+#define LOST_DISKS 1
+#endif
 #ifndef GATEWAY_RESTARTS
 #define GATEWAY_RESTARTS 0
 #endif
@@ -33,8 +53,18 @@
 #define ERA 15 /* A multiple of three, with room for every election. */
 #define era_of(e) ((e) - (e) % ERA)
 #define max(a, b) ((a) > (b) -> (a) : (b))
-#define entry(r, i) entries[(r) * LENGTH + (i)]
-#define last(r) (length[r] == 0 -> 0 : entry(r, length[r] - 1) * 4 + length[r])
+#define min(a, b) ((a) < (b) -> (a) : (b))
+/* A log has a byte for each entry: its epoch, and how many restarts came before it. */
+#define prefix(log, n) ((log) & ((1 << 8 * (n)) - 1))
+#define size(log) ((log) >> 16 -> 3 : ((log) >> 8 -> 2 : ((log) -> 1 : 0)))
+#define entry(log, n) (((log) << 8 >> 8 * (n)) & 255)
+#define epoch_at(log, n) (entry(log, n) / 4)
+#define extends(long, short) (prefix(long, size(short)) == (short))
+#define shared(a, b) (prefix(a ^ b, 1) -> 0 : (prefix(a ^ b, 2) -> 1 : (a ^ b -> 2 : 3)))
+#define matched(r, p) min(shared(log[r], log[p]), size(log[r]))
+#define position(r, n) (epoch_at(log[r], n) * 4 + (n))
+#define last(r) position(r, size(log[r]))
+#define held(r) max(position(r, durable[r]), floor[r])
 #define threshold(r) max(last(r), floor[r])
 #define acked(leader, r) acks[(leader) * 3 + (r)]
 #ifdef NO_VOUCHING
@@ -43,23 +73,39 @@
 #define counts(r) (recovered[r] && era_of(epoch[r]) <= vouched[r])
 #endif
 
+#define median(a, b, c) max(min(a, b), min(max(a, b), c))
+#define on_two_disks(r) median(durable[r], acked(r, (r + 1) % 3), acked(r, (r + 2) % 3))
+#define has_committed(r) (role[r] == LEADER && epoch_at(log[r], on_two_disks(r)) == epoch[r])
+#define follows(r, p) (role[p] == LEADER && epoch[p] == epoch[r])
+#ifdef ACK_FROM_MEMORY
+#define acknowledgeable(r, p) matched(r, p)
+#else
+#define acknowledgeable(r, p) min(matched(r, p), durable[r])
+#endif
+#if defined(BY_CLAIM_EPOCH)
+#define binds(r) (epoch_at(log[r], size(claim)) <= claim_epoch)
+#elif defined(BY_ENTRY_EPOCH)
+#define binds(r) (epoch_at(log[r], size(claim)) == epoch_at(claim, size(claim)))
+#endif
+
+/* Only a leader can break a claim, so the search ends when there can be none. */
+#define may_be_led (elections < ELECTIONS || role[0] || role[1] || role[2])
+
 #define FOLLOWER 0
 #define CANDIDATE 1
 #define VOTED_FOR 2 /* A vote is on its way to it. */
 #define LEADER 3
 
-byte epoch[3], role[3], length[3], floor[3], vouched[3], wanted[3], acks[9];
-byte entries[3 * LENGTH]; /* An entry is its epoch, and a mark for the life that wrote it. */
-byte marks[3 * LENGTH];
-byte life[3];
+int log[3];
+byte epoch[3], role[3], durable[3], floor[3], vouched[3], wanted[3], acks[9];
 byte heard[3]; /* Which peers have testified, as bits. */
 bool recovered[3] = true;
 byte gateway_epoch, gateway_stamp, gateway_grants = 7;
 bool gateway_witness = true;
-byte shown, shown_epoch, shown_entries[LENGTH], shown_marks[LENGTH];
-byte elections, restarts, gateway_restarts;
-bool disk_lost;
-hidden byte i, value;
+int shown, ran, claim; /* `ran` is the most that any replica ran since the last restart. */
+byte shown_epoch, ran_epoch, claim_epoch;
+byte elections, restarts, gateway_restarts, lost_disks;
+hidden byte value;
 
 inline resign(r) {
   role[r] = FOLLOWER;
@@ -74,25 +120,54 @@ inline adopt(r, e) {
 }
 
 inline cut(r, kept) {
-  length[r] = kept;
-  for (i : kept .. LENGTH - 1) { entry(r, i) = 0; marks[r * LENGTH + i] = 0 }
+  log[r] = prefix(log[r], kept);
+  durable[r] = min(durable[r], kept)
 }
 
-inline holds_what_was_shown(r) {
-  assert(length[r] >= shown);
-  for (i : 1 .. shown) {
-    assert(entry(r, i - 1) == shown_entries[i - 1] && marks[r * LENGTH + i - 1] == shown_marks[i - 1])
-  }
+/* The first `n` entries of the leader `p` are run, by it or by a follower. */
+inline run_through(p, n) {
+  if
+  :: entry(log[p], n) % 4 != restarts
+  :: else ->
+     if
+     :: extends(ran, prefix(log[p], n))
+     :: else ->
+        assert(extends(log[p], ran));
+        ran = prefix(log[p], n);
+        ran_epoch = epoch[p]
+     fi
+  fi
 }
 
-inline recover(r, position) {
+/* Both run what they hold in memory, and the follower acknowledges what is on its disk. */
+inline answer(r, p) {
+  value = matched(r, p);
+  if
+  ::
+#ifndef RUN_ON_ANYONE
+     counts(r) &&
+#endif
+#ifndef RUN_INHERITED
+     epoch_at(log[p], value) == epoch[p] &&
+#endif
+     value > 0 -> run_through(p, value)
+  :: else
+  fi;
+  value = acknowledgeable(r, p);
+  if
+  :: counts(r) && epoch_at(log[p], value) == epoch[p] -> acked(p, r) = value
+  :: else
+  fi
+}
+
+inline recover(r, reported) {
   recovered[r] = true;
   heard[r] = 0;
   wanted[r] = 0;
 #ifdef NO_FLOOR
   floor[r] = 0
 #else
-  floor[r] = (position > last(r) -> position : 0)
+  floor[r] = (reported > position(r, durable[r]) -> reported : 0)
 #endif
 }
 
@@ -104,12 +179,12 @@ inline testify(r, p) {
 }
 
 inline restart(r) {
-  restarts++;
-  life[r]++;
+  ran = 0; ran_epoch = 0;
+  cut(r, durable[r]);
   resign(r);
   /* Only an era is sure to have reached the disk, and the epochs of entries. */
   epoch[r] = max(era_of(epoch[r]), last(r) / 4);
-  heard[r] = 0; wanted[r] = 0; vouched[r] = 0;
+  heard[r] = 0; wanted[r] = 0; vouched[r] = 0; floor[r] = 0;
 #ifdef NO_WITNESSES
   vouched[r] = 255
 #else
@@ -117,8 +192,31 @@ inline restart(r) {
 #endif
 }
 
+inline crash(r) {
+  restarts++;
+  lost_disks = (restarts < RESTARTS -> lost_disks : 0);
+#if POWER_LOSS
+  if
+  :: restarts == RESTARTS -> restart(0); restart(1); restart(2)
+  :: else -> restart(r)
+  fi
+#else
+  restart(r)
+#endif
+}
+
+inline age_disk(r) {
+  lost_disks++;
+  epoch[r] = 0;
+  if
+  :: durable[r] = 0
+  :: durable[r] > 1 -> durable[r] = 1
+  :: durable[r] > 2 -> durable[r] = 2
+  fi
+}
+
 /* What `r` does alone, or with the gateway. */
-active [3] proctype replica() {
+active [3] proctype replica() provided (may_be_led) {
   byte r = _pid;
 end:
   do
@@ -133,28 +231,37 @@ end:
       role[r] == VOTED_FOR && counts(r) ->
       role[r] = LEADER;
       if
-      :: epoch[r] >= shown_epoch -> holds_what_was_shown(r)
+      :: epoch[r] >= shown_epoch -> assert(extends(log[r], shown))
       :: else
       fi
     }
   :: d_step { /* Logs an entry. */
-      role[r] == LEADER && length[r] < LENGTH ->
-      entry(r, length[r]) = epoch[r];
-      marks[r * LENGTH + length[r]] = life[r];
-      length[r]++
+      role[r] == LEADER && size(log[r]) < LENGTH ->
+      log[r] = log[r] | (epoch[r] * 4 + restarts) << 8 * size(log[r]);
+#ifdef RUN_ALONE
+      run_through(r, size(log[r]))
+#endif
     }
-  :: d_step { /* Commits, and sends output through the gateway. */
-      role[r] == LEADER && length[r] > 0 && entry(r, length[r] - 1) == epoch[r] &&
-      (acked(r, (r + 1) % 3) == length[r] || acked(r, (r + 2) % 3) == length[r]) &&
-      epoch[r] >= gateway_epoch && gateway_grants == 7 ->
-      holds_what_was_shown(r);
-      shown = length[r];
+  :: d_step { /* A write finishes. */
+      durable[r] < size(log[r]) ->
+      durable[r]++;
+      floor[r] = (floor[r] > position(r, durable[r]) -> floor[r] : 0);
+      if
+      :: epoch[r] % 3 != r && follows(r, epoch[r] % 3) -> answer(r, epoch[r] % 3)
+      :: else
+      fi
+    }
+  :: d_step { /* Commits, and sends acknowledgments and output through the gateway. */
+      has_committed(r) && epoch[r] >= gateway_epoch && gateway_grants == 7 ->
+      assert(extends(log[r], shown));
+#ifdef binds
+      assert(size(claim) > size(log[r]) || !binds(r) || extends(log[r], claim));
+#endif
+      value = max(on_two_disks(r), size(shown));
+      shown = prefix(log[r], value);
       shown_epoch = epoch[r];
-      for (i : 0 .. LENGTH - 1) {
-        shown_entries[i] = entry(r, i); shown_marks[i] = marks[r * LENGTH + i]
-      }
       gateway_epoch = epoch[r];
-      gateway_stamp = last(r);
+      gateway_stamp = position(r, value);
       gateway_witness = true
     }
   :: d_step { /* The gateway hears a grant. Two from replicas that count make a lease. */
@@ -166,24 +273,8 @@ end:
       :: else
       fi
     }
-  :: d_step { restarts < RESTARTS -> restart(r) }
-  :: d_step { /* Restarts with an old disk. */
-      restarts < RESTARTS && !disk_lost ->
-      disk_lost = true;
-      value = (length[r] > 0 -> length[r] - 1 : 0);
-      cut(r, value);
-      epoch[r] = 0; floor[r] = 0;
-      restart(r)
-    }
-#if LENGTH > 1
-  :: d_step { /* And with an older one. */
-      restarts < RESTARTS && !disk_lost && length[r] > 1 ->
-      disk_lost = true;
-      cut(r, 0);
-      epoch[r] = 0; floor[r] = 0;
-      restart(r)
-    }
-#endif
+  :: d_step { restarts < RESTARTS -> crash(r) }
+  :: atomic { restarts < RESTARTS && lost_disks < LOST_DISKS -> age_disk(r); d_step { crash(r) } }
   :: d_step { /* Both peers have testified. */
       !recovered[r] && (heard[r] | (1 << r)) == 7 ->
       value = floor[r];
@@ -223,7 +314,7 @@ end:
 }
 
 /* What `r` does on hearing from `p`. */
-active [6] proctype link() {
+active [6] proctype link() provided (may_be_led) {
   byte r = (_pid - 3) / 2;
   byte p = ((_pid - 3) / 2 + 1 + (_pid - 3) % 2) % 3;
 end:
@@ -235,30 +326,30 @@ end:
       adopt(r, epoch[p]);
       role[p] = VOTED_FOR
     }
-  :: d_step { /* Takes the leader's next entry. It is counted only if this replica counts. */
-      role[p] == LEADER && epoch[p] == epoch[r] && counts(r) && acked(p, r) < length[p] ->
-      value = 0;
-      do
-      :: value < length[r] && value < length[p] && entry(r, value) == entry(p, value) &&
-         marks[r * LENGTH + value] == marks[p * LENGTH + value] -> value++
-      :: else -> break
-      od;
-      if
-      :: value < length[p] ->
-         cut(r, value);
-         entry(r, value) = entry(p, value);
-         marks[r * LENGTH + value] = marks[p * LENGTH + value];
-         value++;
-         length[r] = value
-      :: else
-      fi;
-      acked(p, r) = value;
-      floor[r] = (floor[r] > last(r) -> floor[r] : 0)
+  :: d_step { /* Takes the leader's next entry, whether it counts or not. */
+      follows(r, p) && matched(r, p) < size(log[p]) ->
+      value = matched(r, p);
+      assert(epoch[p] < ran_epoch || size(ran) <= value || shared(log[r], ran) <= value);
+      cut(r, value);
+      log[r] = prefix(log[p], value + 1);
+      answer(r, p)
     }
+  :: d_step { follows(r, p) -> answer(r, p) }
+#ifdef binds
+  :: d_step { /* Stores a digest. One claim stands for all, and is never forgotten. */
+      claim == 0 && follows(r, p) && counts(r) &&
+#ifdef CLAIMS_WAIT
+      has_committed(p) &&
+#endif
+      epoch_at(log[p], acknowledgeable(r, p)) == epoch[p] ->
+      claim = prefix(log[r], acknowledgeable(r, p));
+      claim_epoch = epoch[r]
+    }
+#endif
   :: d_step {
       !recovered[r] && (heard[r] & (1 << p)) == 0 ->
       testify(r, p);
-      floor[r] = max(floor[r], threshold(p))
+      floor[r] = max(floor[r], held(p))
     }
   :: d_step { /* A peer that counts vouches for its era. */
       counts(p) && era_of(epoch[p]) > vouched[r] ->
@@ -274,7 +365,7 @@ end:
   od
 }
 
-active proctype gateway() {
+active proctype gateway() provided (may_be_led) {
 end:
   do
   :: d_step {

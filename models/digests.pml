@@ -1,11 +1,11 @@
-/* Digests across failover, when entries run before they commit (output commit, in src/replica).
+/* Digests across failover, when entries run before they commit (src/replica/commit).
  *
  * Claims: however the copies of the server differ, clients are never shown two histories, and the
- * log never holds two digests that disagree. Unless a disk is lost, no checkpoint's entry is replaced.
+ * log never holds two digests that disagree. Only a lost disk can undo a checkpoint's entry.
  *
  * The fence is taken as sound, so there is one primary at a time. The log is as restart.pml leaves
- * it: after a restart it may lose entries that have run, and with a lost disk even committed ones
- * that no client saw. A claim names its entry exactly, so it is void once that entry is lost.
+ * it, or worse: after a restart it may lose entries that have run, and with a lost disk even
+ * committed ones that no client saw. A claim names its entry exactly, and is void without it.
  *
  * There are two entries. Running one has two possible outcomes, so a digest is a node of a binary
  * tree: 1 before the first entry, and 2d or 2d + 1 after d. Copies may differ, and may agree by
@@ -64,7 +64,7 @@
 #define leads_to(early, late) (back_to(late, depth(early)) == (early))
 #define agree(a, b) (leads_to(a, b) || leads_to(b, a))
 #define further(a, b) (depth(b) > depth(a) -> (b) : (a))
-/* Sets of digests are bits. These are the ones on the way to d, and those of the first n entries. */
+/* Sets of digests are bits. These are the ones on the way to d, and of the first n entries. */
 #define path_to(d) ((1 << (d)) | (1 << ((d) >> 1)) | 3)
 #define first(n) ((n) == 2 -> 255 : ((n) == 1 -> 15 : 3))
 #define unlogged(set) ((set) & ~first(depth(logged)))
@@ -133,7 +133,8 @@ inline tidy() {
     :: else
     fi;
     if
-    :: elections == ELECTIONS && i != primary -> earlier[i] = 0; reported[i] = 0; released[i] = NOTHING
+    :: elections == ELECTIONS && i != primary ->
+       earlier[i] = 0; reported[i] = 0; released[i] = NOTHING
     :: else
     fi;
     released[i] = (i == primary || depth(released[i]) > depth(logged) -> released[i] : NOTHING)

@@ -4,12 +4,13 @@
  * show two histories. An entry that has run is replaced only if a replica restarted after it was
  * logged.
  *
- * Replicas restart, alone or all at once, and forget their votes, their floors and the entries that
- * were only in memory. One may come back with an older log.
+ * Replicas restart, and forget their votes, their floors and the entries that were only in memory.
+ * One may come back with an older log. With POWER_LOSS, the last restart is of all three.
  *
  * Each step is one replica acting on one message, which is read from its sender's state. What can
- * be stale in the real protocol (votes, acknowledgments, witnesses' reports) is kept in variables of
- * its own. An entry runs as soon as it may. A disk holds a prefix of the log in memory.
+ * be stale in the real protocol (votes, acknowledgments, witnesses' reports) is kept in variables
+ * of its own. An entry runs as soon as it may. A disk holds a prefix of the log in memory, or with
+ * WRITE_AT_ONCE all of it, which leaves room for other bounds.
  *
  * Broken variants:
  *   NO_WITNESSES     a restarted replica votes at once
@@ -39,9 +40,6 @@
 #endif
 #ifndef ERAS
 #define ERAS 2
-#endif
-#ifndef POWER_LOSS
-#define POWER_LOSS 0
 #endif
 #ifndef LOST_DISKS
 #define LOST_DISKS 1
@@ -124,6 +122,19 @@ inline cut(r, kept) {
   durable[r] = min(durable[r], kept)
 }
 
+inline write(r, n) {
+  durable[r] = n;
+  floor[r] = (floor[r] > position(r, durable[r]) -> floor[r] : 0)
+}
+
+inline appended(r) {
+#ifdef WRITE_AT_ONCE
+  write(r, size(log[r]))
+#else
+  skip
+#endif
+}
+
 /* The first `n` entries of the leader `p` are run, by it or by a follower. */
 inline run_through(p, n) {
   if
@@ -195,7 +206,7 @@ inline restart(r) {
 inline crash(r) {
   restarts++;
   lost_disks = (restarts < RESTARTS -> lost_disks : 0);
-#if POWER_LOSS
+#ifdef POWER_LOSS
   if
   :: restarts == RESTARTS -> restart(0); restart(1); restart(2)
   :: else -> restart(r)
@@ -238,14 +249,14 @@ end:
   :: d_step { /* Logs an entry. */
       role[r] == LEADER && size(log[r]) < LENGTH ->
       log[r] = log[r] | (epoch[r] * 4 + restarts) << 8 * size(log[r]);
+      appended(r);
 #ifdef RUN_ALONE
       run_through(r, size(log[r]))
 #endif
     }
   :: d_step { /* A write finishes. */
       durable[r] < size(log[r]) ->
-      durable[r]++;
-      floor[r] = (floor[r] > position(r, durable[r]) -> floor[r] : 0);
+      write(r, durable[r] + 1);
       if
       :: epoch[r] % 3 != r && follows(r, epoch[r] % 3) -> answer(r, epoch[r] % 3)
       :: else
@@ -255,7 +266,8 @@ end:
       has_committed(r) && epoch[r] >= gateway_epoch && gateway_grants == 7 ->
       assert(extends(log[r], shown));
 #ifdef binds
-      assert(size(claim) > size(log[r]) || !binds(r) || extends(log[r], claim));
+      assert(epoch[r] < claim_epoch || size(claim) > size(log[r]) || !binds(r) ||
+             extends(log[r], claim));
 #endif
       value = max(on_two_disks(r), size(shown));
       shown = prefix(log[r], value);
@@ -332,17 +344,18 @@ end:
       assert(epoch[p] < ran_epoch || size(ran) <= value || shared(log[r], ran) <= value);
       cut(r, value);
       log[r] = prefix(log[p], value + 1);
+      appended(r);
       answer(r, p)
     }
   :: d_step { follows(r, p) -> answer(r, p) }
 #ifdef binds
   :: d_step { /* Stores a digest. One claim stands for all, and is never forgotten. */
-      claim == 0 && follows(r, p) && counts(r) &&
+      claim == 0 && epoch[r] % 3 == p && counts(r) &&
 #ifdef CLAIMS_WAIT
-      has_committed(p) &&
+      follows(r, p) && has_committed(p) &&
 #endif
-      epoch_at(log[p], acknowledgeable(r, p)) == epoch[p] ->
-      claim = prefix(log[r], acknowledgeable(r, p));
+      durable[r] > 0 && epoch_at(log[r], durable[r]) == epoch[r] ->
+      claim = prefix(log[r], durable[r]);
       claim_epoch = epoch[r]
     }
 #endif

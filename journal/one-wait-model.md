@@ -37,7 +37,7 @@ trace may be shorter than any real one.
 
 | A claim binds if the entry at its index has | Result |
 |---|---|
-| An epoch no later than the claim's (`BY_CLAIM_EPOCH`) | Fails: after a restart, an older epoch's entry can win that place. |
+| An epoch no later than the claim's (`BY_CLAIM_EPOCH`) | Fails like the next. On paper also after one restart, when an older epoch's entry wins that place; spin did not reach that in 17 million states. |
 | The same epoch (`BY_ENTRY_EPOCH`) | Fails after a power loss with one old disk: the same replica wins the same epoch again. It held with no old disk, or if claims wait for the epoch's first commit. |
 | The same checksum | Exact, by construction |
 

@@ -11,8 +11,6 @@ namespace {
 // These bound how long one group keeps the others on its thread waiting.
 constexpr int kPacketsPerTurn = 256;
 constexpr size_t kBytesPerTurn = 256 * kKiB;
-// Beyond this, packets wait in the backlog, where small flows can overtake.
-constexpr size_t kMostQueuedOnLink = 128 * kKiB;
 
 }  // namespace
 
@@ -20,7 +18,7 @@ Relay::Relay(Home& home, const config::Group& group, Tun tun)
     : home_(home),
       name_(group.name),
       egress_(std::make_shared<Egress>(std::move(tun), home.writers,
-                                       [&loop = home.loop] { loop.post([] {}); })),
+                                       [&loop = home.loop] { loop.wake(); })),
       core_(group.virtual_address, *this, Clock::now()) {
   for (Replica& replica : replicas_) replica.data.emplace(home_.hub, link::Handlers{});
   home_.loop.watch(egress_->tun().fd(), EPOLLIN, [this](uint32_t) { read_clients(); });
@@ -82,6 +80,7 @@ void Relay::read_clients() {
 
 void Relay::run(Instant now) {
   if (now - std::exchange(ran_at_, now) > link::kLongStall) core_.note_freeze(now);
+  allowance_.turn(now);
   core_.run(now);
   stages_.turn(now);
   if (paused_ != egress_->full()) {
@@ -123,10 +122,11 @@ void Relay::send_report(Slot slot, const link::Report& report) {
 
 bool Relay::data_link_has_room(Slot slot) {
   const link::Bundle& data = *replicas_.at(slot).data;
-  return data.up() && data.queued_bytes() < kMostQueuedOnLink;
+  return data.up() && data.queued_bytes() < allowance_.bytes();
 }
 
 void Relay::send_inbound(Slot slot, const link::Inbound& inbound) {
+  allowance_.note_sent(inbound.packets.size());
   replicas_.at(slot).data->send(link::ToReplica(inbound));
 }
 

@@ -4,6 +4,7 @@
 #include "config/config.h"
 #include "gateway/core.h"
 #include "gateway/egress.h"
+#include "gateway/link_allowance.h"
 #include "gateway/stages.h"
 #include "gateway/write_budget.h"
 #include "link/transport/bundle.h"
@@ -70,6 +71,7 @@ class Relay final : private Core::Ports {
   Core core_;
   Stages stages_{core_, name_};
   std::array<Replica, kReplicas> replicas_;
+  LinkAllowance allowance_;
   Instant ran_at_ = Clock::now();
   bool paused_ = false;
   Epoch warmed_epoch_ = 0;

@@ -19,8 +19,8 @@ class WriteBudget {
   }
 
  private:
-  static constexpr int kShare = 4;  // A quarter.
-  static constexpr Duration kBurst = 500us;
+  static constexpr int kShare = 3;  // A third.
+  static constexpr Duration kBurst = 1ms;
 
   Instant earned_at_;  // When all that was spent will have been earned.
 };

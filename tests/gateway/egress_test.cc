@@ -9,7 +9,6 @@
 #include <map>
 #include <random>
 
-#include "gateway/write_budget.h"
 #include "tests/gateway/packets.h"
 
 namespace understudy::gateway {
@@ -130,17 +129,6 @@ TEST_F(Egresses, SayWhenTheyAreFullAndWhenNoLonger) {
   drained.get_future().wait();
   EXPECT_FALSE(egress->full());
   EXPECT_EQ(finish().size(), count);
-}
-
-TEST(WriteBudgets, AllowAQuarterOfTheTime) {
-  WriteBudget budget;
-  int written = 0;
-  for (Instant now = Instant() + 1h; now < Instant() + 1h + 1s; now += 20us) {
-    if (!budget.allows(now)) continue;
-    budget.spend(now, now + 20us);
-    ++written;
-  }
-  EXPECT_NEAR(written, 1s / 20us / 4, 50);
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ class Buffer {
   void append(ByteView bytes) {
     uint8_t* const to = room().data();
     fill(bytes.size());
-    std::ranges::copy(bytes, to);
+    std::copy_n(bytes.data(), bytes.size(), to);  // GCC 12's ranges::copy goes byte by byte.
   }
 
   // Bytes that have been shared must not be written again.

@@ -4,7 +4,7 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/survey.h"
-#include "replica/succession.h"
+#include "replica/policy/succession.h"
 
 namespace understudy::cli {
 namespace {

@@ -36,8 +36,8 @@ Core::Core(Settings settings, Environment& environment, const log::Recovered& re
               if_of_group(std::move(checkpoint), recovered.promise.group),
               [this] { end_primary(); }),
       reporter_(node_, keeper_.claims()),
-      succession_(context()),
-      coroner_(context()),
+      succession_(view(), keeper_.lag_meter(), environment.random()),
+      coroner_(view(), keeper_, environment),
       next_hand_over_(now),
       next_review_(now),
       next_condition_(now),
@@ -45,10 +45,6 @@ Core::Core(Settings settings, Environment& environment, const log::Recovered& re
   gateways_.configure(settings_.gateways, now);
   for (const Claim claim : stored_claims(recovered)) keeper_.claims().add(claim);
   if (!recovered.damage.empty()) environment_.report(Severity::kError, recovered.damage);
-}
-
-Context Core::context() {
-  return {settings_, environment_, node_, keeper_, gateways_, peers_};
 }
 
 log::Options Core::log_options() {
@@ -240,7 +236,7 @@ void Core::turn(Instant now) {
     next_hand_over_ = now;
   }
   keeper_.turn(now);
-  coroner_.turn(serving(), now);
+  if (const auto verdict = coroner_.judge(serving(), now)) carry_out(*verdict);
   follow_role(now);
   if (primary_) run_primary(now);
   if (now >= next_review_ || standing() != announced_standing_) review(now);
@@ -282,6 +278,12 @@ void Core::store_and_report(Instant now) {
   }
 }
 
+// A copy that has not heard of the Kill yet must release nothing.
+void Core::carry_out(const Coroner::Verdict& verdict) {
+  if (verdict.rewrites) keeper_.start_over();
+  node_.propose(SharedBytes(encode(verdict.entry)));
+}
+
 void Core::follow_role(Instant now) {
   const std::optional<Slot> leader = node_.leader();
   if (leader && leader != settings_.slot) {
@@ -289,9 +291,8 @@ void Core::follow_role(Instant now) {
     predecessor_->last_heard = node_.peer(*leader).last_heard.value_or(now);
   }
   if (!node_.handing_over()) handing_over_.clear();
-  Execution* execution = keeper_.execution();
-  if (primary_ || node_.role() != log::Role::kLeader || !execution) return;
-  primary_ = std::make_unique<Primary>(context(), *execution, vote_note(now), now);
+  if (primary_ || node_.role() != log::Role::kLeader || !keeper_.execution()) return;
+  primary_ = std::make_unique<Primary>(view(), node_, keeper_, environment_, vote_note(now), now);
   last_traffic_ = now;
   in_touch_ = true;
 }
@@ -363,7 +364,9 @@ void Core::review(Instant now) {
                       own.disk_wait > kReluctantLag || own.gateways_reached == 0);
   if (node_.handing_over() && succession_.should_resign(now)) return node_.resign(now);
   if (!leads || node_.handing_over() || now < next_hand_over_) return;
-  if (auto choice = succession_.consider(own, tenure(), now)) hand_over(std::move(*choice), now);
+  const Succession::Leader leader{own, tenure(), keeper_.survey().vouched(),
+                                  keeper_.transferring()};
+  if (auto choice = succession_.consider(leader, now)) hand_over(std::move(*choice), now);
 }
 
 Succession::Tenure Core::tenure() const {
@@ -380,6 +383,8 @@ void Core::announce(Instant now) {
   if (std::tie(news.group, news.epoch, news.counts, news.serving, news.leads) !=
       std::tie(old.group, old.epoch, old.counts, old.serving, old.leads)) {
     announced_grant_ = news;
+    // A peer needs the claims that this replica gathered before it hears that this one counts.
+    next_condition_ = now;
     for (const auto& [route, gateway] : gateways_.all()) environment_.send_grant(route, news);
   }
   const bool reaches_gateway = gateways_.reached(now) > 0;

@@ -6,12 +6,12 @@
 #include <memory>
 
 #include "replica/commit/reporter.h"
-#include "replica/coroner.h"
+#include "replica/policy/succession.h"
 #include "replica/policy/write_timing.h"
 #include "replica/primary.h"
 #include "replica/progress.h"
+#include "replica/server/coroner.h"
 #include "replica/status.h"
-#include "replica/succession.h"
 
 namespace understudy::replica {
 
@@ -103,7 +103,7 @@ class Core {
     std::string handed_over;  // Why, if it did.
   };
 
-  Context context();
+  GroupView view() const { return {settings_, node_, gateways_, peers_}; }
   log::Options log_options();
   VoteNote vote_note(Instant now) const;
   Standing standing() const;
@@ -120,6 +120,7 @@ class Core {
   void hear(Route route, GatewayRoster::Gateway& gateway, const link::Report& report, Instant now);
   void assert_order() const;
   void store_and_report(Instant now);
+  void carry_out(const Coroner::Verdict& verdict);
   void follow_role(Instant now);
   void end_primary();
   void run_primary(Instant now);

@@ -11,15 +11,16 @@ constexpr Duration kSettleDelay = 10ms;
 
 }  // namespace
 
-GatewayTraffic::GatewayTraffic(const Context& context, tcp::Stack& stack, Instant now)
-    : context_(context), stack_(stack) {
+GatewayTraffic::GatewayTraffic(const GroupView& group, Environment& environment, tcp::Stack& stack,
+                               Instant now)
+    : group_(group), environment_(environment), stack_(stack) {
   stack_.lead(now);
-  for (const auto& [route, gateway] : context_.gateways.all()) owe_stamp(route);
+  for (const auto& [route, gateway] : group_.gateways.all()) owe_stamp(route);
 }
 
 GatewayTraffic::~GatewayTraffic() {
   stack_.follow();
-  context_.environment.pause_intake(false);
+  environment_.pause_intake(false);
 }
 
 void GatewayTraffic::receive(Route route, const link::Inbound& inbound, Instant now) {
@@ -29,7 +30,7 @@ void GatewayTraffic::receive(Route route, const link::Inbound& inbound, Instant 
 
 void GatewayTraffic::note_stalls(Instant now) {
   std::vector<Route> newly;
-  for (const auto& [route, gateway] : context_.gateways.all()) {
+  for (const auto& [route, gateway] : group_.gateways.all()) {
     if (!gateway.has_stalled(now)) {
       stalled_.erase(route);
     } else if (stalled_.insert(route).second) {
@@ -41,18 +42,18 @@ void GatewayTraffic::note_stalls(Instant now) {
 
 // If a connection's gateway is gone, its client may well be reachable through another.
 Pieces* GatewayTraffic::outlet(Route route, Instant now) {
-  if (!context_.gateways.is_reached(route, now)) {
-    const auto& all = context_.gateways.all();
+  if (!group_.gateways.is_reached(route, now)) {
+    const auto& all = group_.gateways.all();
     const auto other = std::find_if(all.begin(), all.end(), [&](const auto& entry) {
-      return context_.gateways.is_reached(entry.first, now) && !entry.second.report.stalled;
+      return group_.gateways.is_reached(entry.first, now) && !entry.second.report.stalled;
     });
     if (other == all.end()) return nullptr;
     route = other->first;
   }
   // It might drop the stall probes for lack of a lease, or take their answers for held packets.
-  if (context_.gateways.all().at(route).report.stalled) return nullptr;
+  if (group_.gateways.all().at(route).report.stalled) return nullptr;
   Pieces& packets = lanes_[route].packets;
-  if (context_.environment.queued_for(route) + packets.size() < kMostQueuedOutput) return &packets;
+  if (environment_.queued_for(route) + packets.size() < kMostQueuedOutput) return &packets;
   filled_a_batch_ |= !packets.empty();
   lacked_room_ = true;
   return nullptr;
@@ -60,7 +61,7 @@ Pieces* GatewayTraffic::outlet(Route route, Instant now) {
 
 void GatewayTraffic::settle(Lane& lane, Index committed, Instant now) {
   if (lane.received != lane.proposed && stack_.pending_event_bytes() == 0) {
-    lane.unsettled.push_back({lane.received, context_.node.last().index});
+    lane.unsettled.push_back({lane.received, group_.node.last().index});
     lane.proposed = lane.received;
   }
   while (!lane.unsettled.empty() && lane.unsettled.front().index <= committed) {
@@ -72,21 +73,21 @@ void GatewayTraffic::settle(Lane& lane, Index committed, Instant now) {
 
 void GatewayTraffic::turn(DigestAt released, Index committed, Instant now) {
   const bool full = stack_.pending_event_bytes() >= kMostPendingEvents;
-  if (std::exchange(intake_paused_, full) != full) context_.environment.pause_intake(full);
+  if (std::exchange(intake_paused_, full) != full) environment_.pause_intake(full);
 
   note_stalls(now);
   filled_a_batch_ = lacked_room_ = false;
   stack_.transmit([&](Route route) { return outlet(route, now); }, now);
   backed_up_since_ = lacked_room_ ? std::min(backed_up_since_, now) : kNever;
-  const log::Node& node = context_.node;
+  const log::Node& node = group_.node;
   for (auto& [route, lane] : lanes_) {
     settle(lane, committed, now);
     if (lane.packets.empty() && now < lane.due) continue;
-    context_.environment.send_outbound(route, {.epoch = node.epoch(),
-                                               .stamp = {node.commit(), released},
-                                               .settled = lane.settled,
-                                               .log_bytes = node.base_at(committed).bytes,
-                                               .packets = lane.packets});
+    environment_.send_outbound(route, {.epoch = node.epoch(),
+                                       .stamp = {node.commit(), released},
+                                       .settled = lane.settled,
+                                       .log_bytes = node.base_at(committed).bytes,
+                                       .packets = lane.packets});
     lane.packets.clear();
     lane.due = kNever;
   }

@@ -6,13 +6,13 @@
 #include <map>
 #include <set>
 
-#include "replica/context.h"
+#include "replica/group/view.h"
 
 namespace understudy::replica {
 
 class GatewayTraffic {
  public:
-  GatewayTraffic(const Context& context, tcp::Stack& stack, Instant now);
+  GatewayTraffic(const GroupView& group, Environment& environment, tcp::Stack& stack, Instant now);
   ~GatewayTraffic();
   GatewayTraffic(const GatewayTraffic&) = delete;
   GatewayTraffic& operator=(const GatewayTraffic&) = delete;
@@ -47,7 +47,8 @@ class GatewayTraffic {
   Pieces* outlet(Route route, Instant now);
   void settle(Lane& lane, Index committed, Instant now);
 
-  Context context_;
+  GroupView group_;
+  Environment& environment_;
   tcp::Stack& stack_;
   std::map<Route, Lane> lanes_;
   std::set<Route> stalled_;

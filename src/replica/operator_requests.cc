@@ -40,9 +40,11 @@ bool Core::is_stranded() const {
 void Core::restart_stranded_server(bool force, Instant now) {
   if (coroner_.obstacle(now).empty()) return;
   if (!force) throw Error("{}", why_not_ready(now));
-  if (const std::optional<Slot> other = coroner_.force(now)) {
-    hand_over({*other, "its copy of the server gets further"}, now);
+  const std::variant<Coroner::Verdict, Slot> outcome = coroner_.force(now);
+  if (const Slot* other = std::get_if<Slot>(&outcome)) {
+    return hand_over({*other, "its copy of the server gets further"}, now);
   }
+  carry_out(std::get<Coroner::Verdict>(outcome));
 }
 
 std::optional<Duration> Core::restart_server(const Restart& restart, Instant now) {

@@ -17,34 +17,37 @@ constexpr Index kEntriesAhead = 3;
 
 }  // namespace
 
-Primary::Primary(const Context& context, Execution& execution, const VoteNote& own, Instant now)
-    : context_(context),
-      execution_(execution),
-      epoch_(context.node.epoch()),
-      inherited_(context.node.last().index),
-      gate_(context.node, context.gateways, context.peers, context.keeper.survey(),
-            execution.effects(), own, now),
-      supervisor_(context, execution, now),
+Primary::Primary(const GroupView& group, log::Node& node, Keeper& keeper, Environment& environment,
+                 const VoteNote& own, Instant now)
+    : group_(group),
+      node_(node),
+      keeper_(keeper),
+      environment_(environment),
+      execution_(*keeper.execution()),
+      epoch_(node.epoch()),
+      inherited_(node.last().index),
+      gate_(group, keeper.survey(), execution_.effects(), own, now),
+      supervisor_(group, keeper, environment, now),
       clock_(now),
       last_proposal_(now - kGathering) {}
 
 Primary::~Primary() {
-  context_.environment.set_work_per_rest(0);
+  environment_.set_work_per_rest(0);
 }
 
 void Primary::turn(Index stored, Instant now) {
   clock_.advance(execution_.note().times, now);
 
-  if (ran_all_at_ <= last_proposal_ && execution_.executed() == context_.node.last().index) {
+  if (ran_all_at_ <= last_proposal_ && execution_.executed() == node_.last().index) {
     ran_all_at_ = now;
   }
   make_headroom(now);
   release_output(stored, now);
   tcp::Stack& stack = execution_.stack();
-  if (!context_.keeper.sound()) {
+  if (!keeper_.sound()) {
     traffic_.reset();
   } else if (!traffic_ && gate_.open()) {
-    traffic_.emplace(context_, stack, now);
+    traffic_.emplace(group_, environment_, stack, now);
   }
   supervisor_.turn(serving() && !gate_.exit_is_unconfirmed(), now);
   if (traffic_) stack.run_timers(now);
@@ -52,38 +55,36 @@ void Primary::turn(Index stored, Instant now) {
     propose(traffic_ ? stack.take_events() : tcp::Events{}, now);
   }
   if (traffic_) traffic_->turn(gate_.released(), execution_.effects().committed(), now);
-  context_.node.set_strained(traffic_ && (traffic_->backed_up_since() < now - kStrain ||
-                                          context_.keeper.lag(now) > kStrain));
+  node_.set_strained(traffic_ &&
+                     (traffic_->backed_up_since() < now - kStrain || keeper_.lag(now) > kStrain));
 }
 
 void Primary::release_output(Index stored, Instant now) {
-  Keeper& keeper = context_.keeper;
-  OutputGate::Copy copy{.sound = keeper.sound(), .lag = keeper.lag(now), .stored = stored};
+  OutputGate::Copy copy{.sound = keeper_.sound(), .lag = keeper_.lag(now), .stored = stored};
   if (execution_.has_exited()) {
     copy.exited = execution_.exited_at();
-    copy.exit_is_explained = keeper.exit_is_explained();
+    copy.exit_is_explained = keeper_.exit_is_explained();
   }
-  if (const std::optional<Index> differs = gate_.turn(copy, now)) keeper.outvoted(*differs);
-  while (const auto reply = gate_.take_job_reply()) context_.environment.send_to_caller(*reply);
+  if (const std::optional<Index> differs = gate_.turn(copy, now)) keeper_.outvoted(*differs);
+  while (const auto reply = gate_.take_job_reply()) environment_.send_to_caller(*reply);
 }
 
 void Primary::make_headroom(Instant now) {
   Duration slowest{};
-  context_.peers.for_each(now, [&](Slot, const Condition& peer) {
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     if (peer.standing.sound) slowest = std::max(slowest, peer.lag);
   });
-  work_per_rest_ =
-      headroom_.work_per_rest(context_.keeper.lag(now), serving() ? slowest : 0ns, now);
-  context_.environment.set_work_per_rest(work_per_rest_);
+  work_per_rest_ = headroom_.work_per_rest(keeper_.lag(now), serving() ? slowest : 0ns, now);
+  environment_.set_work_per_rest(work_per_rest_);
 }
 
 bool Primary::may_propose() const {
-  return context_.node.can_propose() && execution_.delivered() >= inherited_;
+  return node_.can_propose() && execution_.delivered() >= inherited_;
 }
 
 bool Primary::someone_lags(Instant now) const {
   bool lags = false;
-  context_.peers.for_each(now, [&](Slot, const Condition& peer) {
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     lags |= peer.standing.sound && peer.lag > kAllowedLag;
   });
   return lags;
@@ -93,7 +94,7 @@ Instant Primary::wanted_at(Instant now) const {
   if (supervisor_.has_controls()) return now;
   Instant wanted = gate_.vouch_at(now);
   if (!traffic_) return wanted;
-  const Index ahead = context_.node.last().index - execution_.executed();
+  const Index ahead = node_.last().index - execution_.executed();
   if (execution_.stack().events_are_urgent(now) || gate_.callers_wait()) return now;
   if (execution_.runnable() && ahead < kEntriesAhead && !someone_lags(now)) return now;
   if (ahead > 0) return wanted;
@@ -112,37 +113,36 @@ Instant Primary::allowed_at(Instant now) const {
   if (supervisor_.has_controls()) return now;
   if (execution_.is_backed_up()) return kNever;
   Duration backup_lag = Duration::max();
-  context_.peers.for_each(now, [&](Slot, const Condition& peer) {
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     if (peer.standing.sound) backup_lag = std::min(backup_lag, peer.lag);
   });
   const bool full = execution_.stack().pending_event_bytes() >= kFullEntry;
-  const bool gathers = !full && context_.node.last() > context_.node.commit();
+  const bool gathers = !full && node_.last() > node_.commit();
   const Duration spacing =
-      entry_spacing(context_.keeper.lag(now), backup_lag, full && execution_.server_is_quick());
+      entry_spacing(keeper_.lag(now), backup_lag, full && execution_.server_is_quick());
   return last_proposal_ + std::max(spacing, gathers ? kGathering : 0ns);
 }
 
 Index Primary::propose(const tcp::Events& events, Instant now) {
-  const Index index = context_.node.last().index + 1;
+  const Index index = node_.last().index + 1;
   runtime::Entry entry{.controls = supervisor_.take_controls(index, now)};
   bool starts = false;
   for (const runtime::Control& control : entry.controls) {
     if (std::holds_alternative<runtime::Abandon>(control)) gate_.hold_until_run(index);
     starts |= std::holds_alternative<runtime::Start>(control);
   }
-  const Times times =
-      clock_.read(context_.environment.real_time(), context_.peers.real_times(now), starts);
+  const Times times = clock_.read(environment_.real_time(), group_.peers.real_times(now), starts);
   entry.real_time = times.real;
   entry.monotonic_time = times.monotonic;
   if (const auto digest = gate_.take_digest_to_log(now)) {
     entry.controls.emplace_back(runtime::LoggedDigest{*digest});
   }
   last_proposal_ = now;
-  return context_.node.propose(runtime::encode_entry(std::move(entry), events));
+  return node_.propose(runtime::encode_entry(std::move(entry), events));
 }
 
 bool Primary::can_overrule() const {
-  const Index last = context_.node.last().index;
+  const Index last = node_.last().index;
   return may_propose() && execution_.executed() == last && execution_.effects().committed() == last;
 }
 
@@ -151,8 +151,8 @@ void Primary::overrule(Instant now) {
   traffic_.reset();
   const tcp::Events events = execution_.stack().abandon_all();
   supervisor_.add_control(runtime::DropJobs{});
-  context_.keeper.overrule();
-  gate_.overrule(context_.node.last().index + 1);
+  keeper_.overrule();
+  gate_.overrule(node_.last().index + 1);
   inherited_ = propose(events, now);
 }
 

@@ -7,14 +7,15 @@
 #include "replica/commit/output_gate.h"
 #include "replica/gateway_traffic.h"
 #include "replica/policy/headroom.h"
-#include "replica/supervisor.h"
+#include "replica/server/supervisor.h"
 
 namespace understudy::replica {
 
 class Primary {
  public:
   // `own` is what this replica would say in a vote.
-  Primary(const Context& context, Execution& execution, const VoteNote& own, Instant now);
+  Primary(const GroupView& group, log::Node& node, Keeper& keeper, Environment& environment,
+          const VoteNote& own, Instant now);
   ~Primary();
   Primary(const Primary&) = delete;
   Primary& operator=(const Primary&) = delete;
@@ -47,7 +48,10 @@ class Primary {
   Instant allowed_at(Instant now) const;
   Index propose(const tcp::Events& events, Instant now);
 
-  Context context_;
+  GroupView group_;
+  log::Node& node_;
+  Keeper& keeper_;
+  Environment& environment_;
   Execution& execution_;
   Epoch epoch_;
   Index inherited_;  // The log's end when these duties began.

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "replica/coroner.h"
+#include "replica/server/coroner.h"
 
 namespace understudy::replica {
 namespace {

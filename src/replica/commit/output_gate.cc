@@ -24,24 +24,22 @@ constexpr Duration kLongestUnlogged = 1500ms;
 // Only the gateways know, and their last reports are complete only for the epochs that they had
 // fenced off. Some claims are about entries that no client saw, and that the group has dropped,
 // replaced or made to run differently.
-bool may_have_released(const log::Node& node, const GatewayRoster& gateways,
-                       const LogSurvey& survey, Claim claim) {
+bool may_have_released(const GroupView& group, const LogSurvey& survey, Claim claim) {
+  const log::Node& node = group.node;
   const Index index = claim.digest.index;
-  if (claim.epoch < node.epoch() && gateways.all_testify(node.epoch())) return false;
+  if (claim.epoch < node.epoch() && group.gateways.all_testify(node.epoch())) return false;
   return index > survey.checkpoint() && index <= node.last().index &&
          claim.is_about(node.base_at(index)) && !survey.is_rewritten(index);
 }
 
-OutputGate::OutputGate(const log::Node& node, const GatewayRoster& gateways, const Peers& peers,
-                       const LogSurvey& survey, Effects& effects, const VoteNote& own, Instant now)
-    : node_(node),
-      gateways_(gateways),
-      peers_(peers),
+OutputGate::OutputGate(const GroupView& group, const LogSurvey& survey, Effects& effects,
+                       const VoteNote& own, Instant now)
+    : group_(group),
       survey_(survey),
       effects_(effects),
-      must_confirm_(node.last().index),
+      must_confirm_(group.node.last().index),
       logged_at_(now) {
-  for (const VoteNote& note : {own, decode<VoteNote>(node.vote_note())}) {
+  for (const VoteNote& note : {own, decode<VoteNote>(group.node.vote_note())}) {
     fence_.add(note.leases, now);
     claims_.insert(claims_.end(), note.claims.begin(), note.claims.end());
   }
@@ -93,7 +91,7 @@ bool OutputGate::callers_wait() const {
 
 // The inherited log must be committed, since only then do the digests in it bind this copy.
 std::optional<Index> OutputGate::try_to_clear(Instant now) {
-  if (now < fence_.closes_at(gateways_, node_.epoch()) ||
+  if (now < fence_.closes_at(group_.gateways, group_.node.epoch()) ||
       std::min(effects_.executed(), effects_.committed()) < must_confirm_) {
     return std::nullopt;
   }
@@ -101,13 +99,13 @@ std::optional<Index> OutputGate::try_to_clear(Instant now) {
   const auto differs = [&](DigestAt digest) {
     return !overruled_ && book.compare(digest) == Verdict::kDifferent;
   };
-  for (const auto& [route, gateway] : gateways_.all()) {
+  for (const auto& [route, gateway] : group_.gateways.all()) {
     const DigestAt seen = gateway.report.stamp.released;
-    if (gateway.report.group == node_.group() && differs(seen)) return seen.index;
+    if (gateway.report.group == group_.node.group() && differs(seen)) return seen.index;
   }
   for (const Claim claim : claims_) {
     if (claim.digest.index <= book.verified() || !differs(claim.digest) ||
-        !may_have_released(node_, gateways_, survey_, claim)) {
+        !may_have_released(group_, survey_, claim)) {
       continue;
     }
     obstacle_ = fmt::format(
@@ -147,7 +145,7 @@ OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
   bool alone = true;
   bool one_is_stuck = false;
   bool restores_are_deadly = false;
-  peers_.for_each(now, [&](Slot, const Condition& peer) {
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     const std::optional<Death>& stuck = peer.standing.stuck;
     all_need_this_copy &= peer.standing.wish.has_value();
     alone = false;
@@ -166,7 +164,7 @@ bool OutputGate::needs_replay(Instant now) const {
 Duration OutputGate::patience(Instant now) const {
   bool disputed = false;
   bool expected = false;
-  peers_.for_each(now, [&](Slot slot, const Condition& peer) {
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     if (agreement_.dissent(slot)) {
       disputed |= peer.standing.sound;
     } else {
@@ -208,7 +206,7 @@ std::optional<DigestAt> OutputGate::take_digest_to_log(Instant now) {
 }
 
 Instant OutputGate::deadline(Instant now) const {
-  const Instant fenced = fence_.closes_at(gateways_, node_.epoch());
+  const Instant fenced = fence_.closes_at(group_.gateways, group_.node.epoch());
   return !cleared_ && fenced > now ? fenced : kNever;
 }
 

@@ -8,17 +8,15 @@
 #include <string>
 #include <vector>
 
-#include "log/protocol/node.h"
 #include "replica/commit/agreement.h"
 #include "replica/commit/effects.h"
 #include "replica/group/log_survey.h"
-#include "replica/group/peers.h"
+#include "replica/group/view.h"
 
 namespace understudy::replica {
 
 // Whether a replica's claim binds this leader. It may be a digest that never let any output leave.
-bool may_have_released(const log::Node& node, const GatewayRoster& gateways,
-                       const LogSurvey& survey, Claim claim);
+bool may_have_released(const GroupView& group, const LogSurvey& survey, Claim claim);
 
 class OutputGate {
  public:
@@ -32,8 +30,8 @@ class OutputGate {
   };
 
   // `own` is what this replica would say in a vote.
-  OutputGate(const log::Node& node, const GatewayRoster& gateways, const Peers& peers,
-             const LogSurvey& survey, Effects& effects, const VoteNote& own, Instant now);
+  OutputGate(const GroupView& group, const LogSurvey& survey, Effects& effects, const VoteNote& own,
+             Instant now);
 
   Agreement& agreement() { return agreement_; }
   // Returns where this copy differs from the group's, if it does. It then releases nothing.
@@ -77,9 +75,7 @@ class OutputGate {
   Witness awaited_witness(Instant now) const;
   Duration patience(Instant now) const;
 
-  const log::Node& node_;
-  const GatewayRoster& gateways_;
-  const Peers& peers_;
+  GroupView group_;
   const LogSurvey& survey_;
   Effects& effects_;
   Copy copy_;

@@ -65,6 +65,7 @@ class Keeper {
   Execution* execution() const { return execution_.get(); }
   std::optional<Index> diverged_at() const;
   bool sound() const { return execution_ && !diverged_at(); }
+  const LagMeter& lag_meter() const { return lag_; }
   Duration lag(Instant now) const { return lag_.lag(now); }
   // How long the server has had an entry to run and made no system call.
   Duration server_silence(Instant now) const { return execution_ ? now - server_moved_ : 0ns; }

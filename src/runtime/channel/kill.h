@@ -1,4 +1,4 @@
-// The logged death of a process that takes the runtime down with it. See replica/coroner.h.
+// The logged death of a process that takes the runtime down with it. See replica/server/coroner.h.
 #pragma once
 
 #include <compare>

@@ -1,4 +1,4 @@
-#include "replica/coroner.h"
+#include "replica/server/coroner.h"
 
 #include <algorithm>
 
@@ -41,36 +41,36 @@ std::optional<Kill> next_kill(const Death& death, Index last_output,
   return std::nullopt;
 }
 
-void Coroner::turn(bool serving, Instant now) {
-  if (std::optional<Kill> kill = judge_spinning_job(now)) return propose(std::move(*kill));
+std::optional<Coroner::Verdict> Coroner::judge(bool serving, Instant now) const {
+  if (std::optional<Kill> kill = judge_spinning_job(now)) return verdict_of(std::move(*kill));
   size_t troubled = 0;
   for_each_standing(now, [&](Slot, const Standing& standing, Index) {
     troubled += standing.stuck || standing.cannot_cut ? 1 : 0;
   });
-  if (troubled < kWitnesses || !may_judge()) return;
+  if (troubled < kWitnesses || !may_judge()) return std::nullopt;
   std::optional<Kill> kill = judge_replays(now);
   if (!kill && serving) kill = judge_checkpoints(now);
-  if (kill) propose(std::move(*kill));
+  return kill ? std::optional(verdict_of(std::move(*kill))) : std::nullopt;
 }
 
 // The whole log must be known, for its digests and for the Kills that have been tried.
 bool Coroner::may_judge() const {
-  const log::Node& node = context_.node;
-  return node.can_propose() && node.has_state() && !context_.keeper.transferring() &&
+  const log::Node& node = group_.node;
+  return node.can_propose() && node.has_state() && !keeper_.transferring() &&
          node.epoch_is_committed() && node.commit() == node.last() &&
-         context_.keeper.survey().end().position == node.last();
+         keeper_.survey().end().position == node.last();
 }
 
 void Coroner::for_each_standing(Instant now, const auto& visit) const {
-  const Execution* execution = context_.keeper.execution();
-  visit(context_.settings.slot, context_.keeper.standing(), execution ? execution->executed() : 0);
-  context_.peers.for_each(
+  const Execution* execution = keeper_.execution();
+  visit(group_.settings.slot, keeper_.standing(), execution ? execution->executed() : 0);
+  group_.peers.for_each(
       now, [&](Slot slot, const Condition& peer) { visit(slot, peer.standing, peer.executed); });
 }
 
 Coroner::Inquest Coroner::hold_inquest(Instant now) const {
   const auto is_fresh = [this](const std::optional<Death>& death) {
-    return death && death->surveyed >= context_.keeper.survey().last_kill();
+    return death && death->surveyed >= keeper_.survey().last_kill();
   };
   Inquest inquest;
   for_each_standing(now, [&](Slot slot, const Standing& standing, Index executed) {
@@ -80,7 +80,7 @@ Coroner::Inquest Coroner::hold_inquest(Instant now) const {
     } else {
       if (is_fresh(standing.last_death)) inquest.other = standing.last_death;
       if (standing.sound) inquest.passed = std::max(inquest.passed, executed);
-      const bool has_state = slot == context_.settings.slot || context_.node.peer(slot).has_state;
+      const bool has_state = slot == group_.settings.slot || group_.node.peer(slot).has_state;
       inquest.hope |= has_state && !standing.wish;
     }
   });
@@ -92,25 +92,24 @@ Coroner::Inquest Coroner::hold_inquest(Instant now) const {
 // gateways' word overrules the replicas' claims. Older epochs can release nothing that this replica
 // or its voter has not claimed, and in this epoch only this replica releases.
 std::vector<DigestAt> Coroner::find_unlogged_output() const {
-  const log::Node& node = context_.node;
+  const log::Node& node = group_.node;
   std::vector<Claim> claims = decode<VoteNote>(node.vote_note()).claims;
-  std::ranges::copy(context_.keeper.claims().all(), std::back_inserter(claims));
-  std::erase_if(claims, [&](Claim claim) {
-    return !may_have_released(node, context_.gateways, context_.keeper.survey(), claim);
-  });
+  std::ranges::copy(keeper_.claims().all(), std::back_inserter(claims));
+  std::erase_if(claims,
+                [&](Claim claim) { return !may_have_released(group_, keeper_.survey(), claim); });
   std::vector<DigestAt> digests;
   for (const Claim claim : claims) digests.push_back(claim.digest);
-  for (const auto& [route, gateway] : context_.gateways.all()) {
+  for (const auto& [route, gateway] : group_.gateways.all()) {
     if (gateway.report.group == node.group()) digests.push_back(gateway.report.stamp.released);
   }
   std::erase_if(digests, [&](DigestAt digest) {
-    return digest.index <= context_.keeper.survey().vouched() || digest.index > node.last().index;
+    return digest.index <= keeper_.survey().vouched() || digest.index > node.last().index;
   });
   return digests;
 }
 
 Index Coroner::last_output() const {
-  Index last = context_.keeper.survey().vouched();
+  Index last = keeper_.survey().vouched();
   for (const DigestAt digest : find_unlogged_output()) last = std::max(last, digest.index);
   return last;
 }
@@ -141,7 +140,7 @@ std::optional<Kill> Coroner::judge_replays(Instant now) const {
   const Index settled = last_output();
   const std::vector<Death> deaths = deaths_after(settled, inquest);
   if (deaths.empty()) return std::nullopt;
-  const std::vector<Kill> tried = kills_after(context_.keeper.survey(), settled);
+  const std::vector<Kill> tried = kills_after(keeper_.survey(), settled);
   const auto in_time =
       std::ranges::find_if(deaths, [&](auto& one) { return one.at.entry > settled; });
   Death death = in_time == deaths.end() ? deaths.front() : *in_time;
@@ -160,17 +159,17 @@ std::optional<Kill> Coroner::judge_replays(Instant now) const {
     death.at = earliest;
     death.process = death.furthest_process;
   }
-  if (inquest.passed >= death.at.entry || death.at.entry > context_.node.last().index + 1) {
+  if (inquest.passed >= death.at.entry || death.at.entry > group_.node.last().index + 1) {
     return std::nullopt;
   }
   // Accidents blame no process either, so one that a witness does blame is tried first.
   const auto blames = std::find_if(in_time, deaths.end(), [&](const Death& one) {
     return one.process != kWholeServer && one.at.entry > settled &&
-           one.at.entry <= context_.node.last().index + 1;
+           one.at.entry <= group_.node.last().index + 1;
   });
   if (blames != deaths.end()) death = *blames;
   // Some parent replaces each victim with another, and output leaves in between.
-  if (context_.keeper.survey().kills_in_a_row() >= kMostKillsOfProcesses) {
+  if (keeper_.survey().kills_in_a_row() >= kMostKillsOfProcesses) {
     death.process = kWholeServer;
   }
   std::optional<Kill> kill = next_kill(death, settled, tried);
@@ -181,7 +180,7 @@ std::optional<Kill> Coroner::judge_replays(Instant now) const {
 // The server runs, but two replicas cannot write its state or take it up, so it is unprotected or
 // its log grows without end. Nothing need be undone for that.
 std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
-  const LogSurvey& survey = context_.keeper.survey();
+  const LogSurvey& survey = keeper_.survey();
   std::vector<Witness> witnesses;
   Index since = UINT64_MAX;
   for_each_standing(now, [&](Slot slot, const Standing& standing, Index) {
@@ -195,7 +194,7 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
   const std::vector<Kill> tried = kills_after(survey, since);
   if (witnesses.size() < kWitnesses || tried.size() > 1) return std::nullopt;
   const Death& death = witnesses.front().death;
-  return Kill{.from = {context_.node.last().index + 1, 0},
+  return Kill{.from = {group_.node.last().index + 1, 0},
               .process = tried.empty() ? runtime::kLargestProcess : kWholeServer,
               .why = testimony(witnesses, death, death.restoring ? "a restore" : "a checkpoint")};
 }
@@ -203,9 +202,9 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
 // It holds up every client, and no signal can reach it. Unlike the server, it is not worth the
 // wait.
 std::optional<Kill> Coroner::judge_spinning_job(Instant now) const {
-  if (context_.keeper.server_silence(now) < runtime::kJobGrace || !may_judge()) return std::nullopt;
-  const auto job = context_.environment.running_job();
-  const Index entry = context_.keeper.execution()->executed() + 1;
+  if (keeper_.server_silence(now) < runtime::kJobGrace || !may_judge()) return std::nullopt;
+  const auto job = environment_.running_job();
+  const Index entry = keeper_.execution()->executed() + 1;
   if (!job || std::max(hold_inquest(now).passed, last_output()) >= entry) return std::nullopt;
   return Kill{.from = {entry, job->first},
               .process = job->second,
@@ -217,31 +216,27 @@ std::string Coroner::testimony(const std::vector<Witness>& witnesses, const Deat
                                std::string_view culprit) const {
   std::vector<std::string> names;
   names.reserve(witnesses.size());
-  for (const Witness& witness : witnesses)
-    names.push_back(context_.settings.names.at(witness.slot));
+  for (const Witness& witness : witnesses) names.push_back(group_.settings.names.at(witness.slot));
   std::ranges::sort(names);
   return fmt::format("{} kept taking down {}: {}", culprit,
                      fmt::join(names, names.size() > 2 ? ", " : " and "), death.message);
 }
 
 // The claims that the Kill makes void also stood for earlier output, so that is logged with it.
-void Coroner::propose(Kill kill) {
-  runtime::Entry entry;
-  kill.until = context_.node.last().index + 1;
-  if (kill.from.entry < kill.until) {
-    // A copy that has not heard of the Kill yet must release nothing.
-    context_.keeper.start_over();
-    for (const DigestAt digest : find_unlogged_output()) {
-      if (digest.index < kill.from.entry)
-        entry.controls.emplace_back(runtime::LoggedDigest{digest});
+Coroner::Verdict Coroner::verdict_of(Kill kill) const {
+  kill.until = group_.node.last().index + 1;
+  Verdict verdict{.rewrites = kill.from.entry < kill.until};
+  for (const DigestAt digest : find_unlogged_output()) {
+    if (verdict.rewrites && digest.index < kill.from.entry) {
+      verdict.entry.controls.emplace_back(runtime::LoggedDigest{digest});
     }
   }
-  entry.controls.emplace_back(std::move(kill));
-  context_.node.propose(SharedBytes(encode(entry)));
+  verdict.entry.controls.emplace_back(std::move(kill));
+  return verdict;
 }
 
 std::string Coroner::obstacle(Instant now) const {
-  const std::optional<Death> own = context_.keeper.deaths().stuck();
+  const std::optional<Death> own = keeper_.deaths().stuck();
   if (!own || !may_judge()) return "";
   const Inquest inquest = hold_inquest(now);
   const bool peer_is_heard = inquest.heard > 1;
@@ -253,17 +248,17 @@ std::string Coroner::obstacle(Instant now) const {
          "--force` resets all connections and loses the files' changes from that entry on";
 }
 
-std::optional<Slot> Coroner::force(Instant now) {
+std::variant<Coroner::Verdict, Slot> Coroner::force(Instant now) const {
   const Inquest inquest = hold_inquest(now);
-  const Death own = context_.keeper.deaths().stuck().value();
+  const Death own = keeper_.deaths().stuck().value();
   if (!inquest.stuck.empty() && inquest.stuck.back().death.at.entry > own.at.entry) {
     return inquest.stuck.back().slot;
   }
-  const Index entry = std::min(own.at.entry, context_.node.last().index + 1);
-  propose({.from = {entry, 0},
-           .forced = entry <= last_output(),
-           .why = fmt::format("the operator forced a restart after this: {}", own.message)});
-  return std::nullopt;
+  const Index entry = std::min(own.at.entry, group_.node.last().index + 1);
+  return verdict_of(
+      {.from = {entry, 0},
+       .forced = entry <= last_output(),
+       .why = fmt::format("the operator forced a restart after this: {}", own.message)});
 }
 
 }  // namespace understudy::replica

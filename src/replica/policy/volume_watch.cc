@@ -1,4 +1,4 @@
-#include "replica/volume_watch.h"
+#include "replica/policy/volume_watch.h"
 
 #include <algorithm>
 
@@ -16,11 +16,11 @@ bool is_news(uint64_t room, uint64_t logged) {
 
 runtime::VolumeRoom VolumeWatch::measure(Instant now) const {
   std::array<uint64_t, kReplicas> rooms{};
-  rooms.at(context_.settings.slot) = context_.settings.volume_room;
-  context_.peers.for_each(
+  rooms.at(group_.settings.slot) = group_.settings.volume_room;
+  group_.peers.for_each(
       now, [&](Slot slot, const Condition& peer) { rooms.at(slot) = peer.volume_room; });
   std::ranges::sort(rooms);
-  return {.configured = context_.settings.volume_limit,
+  return {.configured = group_.settings.volume_limit,
           .on_every_disk = rooms.front(),
           .on_two_disks = rooms[kReplicas / 2]};
 }
@@ -29,9 +29,9 @@ runtime::VolumeRoom VolumeWatch::measure(Instant now) const {
 runtime::VolumeRoom VolumeWatch::at_start(Instant now) {
   logged_ = measure(now);
   logged_->on_every_disk =
-      context_.peers.least(&Condition::volume_room, context_.settings.volume_room, now);
+      group_.peers.least(&Condition::volume_room, group_.settings.volume_room, now);
   if (logged_->on_every_disk < logged_->configured) {
-    context_.environment.report(
+    environment_.report(
         Severity::kInfo,
         fmt::format("the server may store {} MiB, which is what the smallest disk has room for",
                     logged_->on_every_disk / kMiB));
@@ -52,10 +52,10 @@ std::optional<runtime::VolumeRoom> VolumeWatch::follow(Instant now) {
 void VolumeWatch::report(const runtime::VolumeUse& use) {
   if (reported_full_ ? use.is_nearly_full() : !use.is_full()) return;
   reported_full_ = !reported_full_;
-  context_.environment.report(
-      reported_full_ ? Severity::kWarning : Severity::kInfo,
-      reported_full_ ? describe_full(use, context_.settings.volume_limit)
-                     : fmt::format("the volume has room again: {} MiB", use.free / kMiB));
+  environment_.report(reported_full_ ? Severity::kWarning : Severity::kInfo,
+                      reported_full_
+                          ? describe_full(use, group_.settings.volume_limit)
+                          : fmt::format("the volume has room again: {} MiB", use.free / kMiB));
 }
 
 }  // namespace understudy::replica

@@ -1,4 +1,4 @@
-#include "replica/slowness.h"
+#include "replica/policy/slowness.h"
 
 namespace understudy::replica {
 namespace {
@@ -29,11 +29,11 @@ constexpr Duration kMemory = 5min;
 // What both paths to the peers have in common is this machine's. Their own length does not count:
 // a primary may be far from its peers because it is near the clients.
 Duration Slowness::queueing(Instant now) const {
-  const log::Node& node = context_.node;
+  const log::Node& node = group_.node;
   Duration least = Duration::max();
   for (Slot slot = 0; slot < kReplicas; ++slot) {
-    if (slot == context_.settings.slot) continue;
-    if (context_.peers.find(slot, now) == nullptr) return 0ns;
+    if (slot == group_.settings.slot) continue;
+    if (group_.peers.find(slot, now) == nullptr) return 0ns;
     least = std::min(least, node.peer(slot).round_trip - node.distance_to(slot));
   }
   return least;
@@ -48,7 +48,7 @@ void Slowness::excuse_lag(Instant now) {
 // lately.
 Duration Slowness::sample(Duration late, bool leads, Instant now) {
   const Duration delay = std::max(late, queueing(now));
-  const Duration lag = now < excused_until_ ? 0ns : context_.keeper.lag(now);
+  const Duration lag = now < excused_until_ ? 0ns : lag_.lag(now);
   hold_ups_.add(delay, now);
   const Duration plausible = kLagPerDelay * std::max(delay, hold_ups_.mean());
   return delay + (leads && lag >= kOverloaded ? lag : std::min(lag, plausible));
@@ -57,7 +57,7 @@ Duration Slowness::sample(Duration late, bool leads, Instant now) {
 // A backup has less to do, so it must not look better just for having left. If it is slow even so,
 // the fault is its machine's, and its recovery will show too.
 void Slowness::remember(bool leads, Instant now) {
-  if (!context_.node.handing_over() && std::exchange(leaving_, false) && !leads) {
+  if (!group_.node.handing_over() && std::exchange(leaving_, false) && !leads) {
     remembered_ = std::max(delays_.mean(), kSluggish);
     left_at_ = now;
   }
@@ -67,7 +67,7 @@ void Slowness::remember(bool leads, Instant now) {
 }
 
 void Slowness::measure(Duration late, bool idle, Instant now) {
-  const bool leads = context_.node.role() == log::Role::kLeader;
+  const bool leads = group_.node.role() == log::Role::kLeader;
   if (late >= kFreeze) thawed_at_ = now;
   latest_ = idle || now - thawed_at_ < kThaw ? 0ns : sample(late, leads, now);
   delays_.add(latest_, now);
@@ -77,7 +77,7 @@ void Slowness::measure(Duration late, bool idle, Instant now) {
     sluggish_since_ = kNever;
   } else if (sluggish_since_ == kNever && delays_.mean() >= kSluggish) {
     sluggish_since_ = now;
-    hesitation_ = kHesitation + Duration(context_.environment.random() % kHesitation.count());
+    hesitation_ = kHesitation + Duration(random_() % kHesitation.count());
   }
 }
 
@@ -85,7 +85,7 @@ Slowness::Verdict Slowness::compared_with(const Condition& peer, Instant now) co
   const Duration own = delays_.mean();
   if (sluggish_since_ == kNever || own < kSluggish || kQuickerBy * peer.slowness >= own)
     return Verdict::kStay;
-  const bool elsewhere = peer.machine != context_.settings.machine;
+  const bool elsewhere = peer.machine != group_.settings.machine;
   if (own >= (elsewhere ? kStarved : kStarvedOnOneMachine) && latest_ >= kStarved) {
     return Verdict::kStarved;
   }

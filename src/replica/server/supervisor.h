@@ -5,15 +5,17 @@
 #include <set>
 #include <vector>
 
-#include "replica/context.h"
+#include "replica/group/view.h"
 #include "replica/policy/rationing.h"
-#include "replica/volume_watch.h"
+#include "replica/policy/volume_watch.h"
+#include "replica/server/keeper.h"
 
 namespace understudy::replica {
 
 class Supervisor {
  public:
-  Supervisor(const Context& context, const Execution& execution, Instant now);
+  // The keeper's runtime must be up for as long as this lasts.
+  Supervisor(const GroupView& group, const Keeper& keeper, Environment& environment, Instant now);
 
   // Both throw if the server cannot be run as configured, and then leave it running. The first
   // sends it its stop signal, once for each `request`, and returns how long it should be given.
@@ -47,7 +49,9 @@ class Supervisor {
   void kill_and_start(Instant now);
   void fetch_from_host();
 
-  Context context_;
+  GroupView group_;
+  const Keeper& keeper_;
+  Environment& environment_;
   const Execution& execution_;
   Instant since_;
   std::vector<runtime::Control> controls_;
@@ -60,7 +64,7 @@ class Supervisor {
   std::optional<runtime::Stop> stop_;  // Since the last start.
   std::set<uint64_t> fetched_;
   Instant reseeded_;
-  VolumeWatch volume_{context_};
+  VolumeWatch volume_{group_, environment_};
   Rationing rationing_;
   std::string obstacle_;
 };

@@ -1,4 +1,4 @@
-#include "replica/succession.h"
+#include "replica/policy/succession.h"
 
 #include <fmt/format.h>
 
@@ -22,10 +22,10 @@ constexpr Duration kFresh = 200ms;
 }  // namespace
 
 std::string Succession::refusal(Slot slot, Instant now) const {
-  const Condition* peer = context_.peers.find(slot, now, kFresh);
-  if (peer == nullptr || !context_.node.peer(slot).connected) return "it is not reachable";
+  const Condition* peer = group_.peers.find(slot, now, kFresh);
+  if (peer == nullptr || !group_.node.peer(slot).connected) return "it is not reachable";
   if (peer->standing.draining) return "it is draining";
-  if (peer->gateways_reached == 0 && context_.gateways.reached(now) > 0) {
+  if (peer->gateways_reached == 0 && group_.gateways.reached(now) > 0) {
     return "it reaches no gateway";
   }
   return "";
@@ -33,9 +33,9 @@ std::string Succession::refusal(Slot slot, Instant now) const {
 
 bool Succession::is_fit(Slot slot, Instant now) const {
   if (!refusal(slot, now).empty()) return false;
-  const Condition& peer = *context_.peers.find(slot, now);
-  return context_.node.peer(slot).counts && peer.standing.sound && peer.disk_wait <= kWorking &&
-         peer.lag <= kReadyLag + std::min(context_.keeper.lag(now), kLongestLag);
+  const Condition& peer = *group_.peers.find(slot, now);
+  return group_.node.peer(slot).counts && peer.standing.sound && peer.disk_wait <= kWorking &&
+         peer.lag <= kReadyLag + std::min(lag_.lag(now), kLongestLag);
 }
 
 // A busy primary leaves a backup no time to gain on it unless that is far behind.
@@ -48,9 +48,9 @@ bool Succession::is_requested(Slot slot, Duration behind, Instant now) const {
 std::optional<Slot> Succession::best(Instant now) const {
   std::optional<Slot> best;
   std::tuple<bool, bool, Duration> best_rank;
-  context_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const std::tuple rank(peer.slowness >= Slowness::kSlow,
-                          context_.gateways.busy_beside(slot, now), peer.lag);
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const std::tuple rank(peer.slowness >= Slowness::kSlow, group_.gateways.busy_beside(slot, now),
+                          peer.lag);
     if (!is_fit(slot, now) || (best && best_rank <= rank)) return;
     best = slot;
     best_rank = rank;
@@ -58,8 +58,7 @@ std::optional<Slot> Succession::best(Instant now) const {
   return best;
 }
 
-std::optional<Succession::Choice> Succession::consider(const Condition& own, Tenure tenure,
-                                                       Instant now) {
+std::optional<Succession::Choice> Succession::consider(const Leader& own, Instant now) {
   const std::optional<Slot> first = best(now);
   for (Slot step = 0; step < kReplicas; ++step) {
     const Slot slot = (first.value_or(0) + step) % kReplicas;
@@ -67,20 +66,20 @@ std::optional<Succession::Choice> Succession::consider(const Condition& own, Ten
       better_connected_since_.at(slot).reset();
       continue;
     }
-    std::string reason = reason_for(slot, own, tenure, now);
+    std::string reason = reason_for(slot, own.condition, own.tenure, now);
     if (reason.empty()) continue;
     slowness_.leave();
     chose_at_ = now;
     return Choice{slot, std::move(reason)};
   }
-  return first ? std::nullopt : last_resort(now);
+  return first ? std::nullopt : last_resort(own, now);
 }
 
 bool Succession::should_resign(Instant now) const {
   if (now - chose_at_ < kMargin) return false;
   int fit = 0;
   bool starved = false;
-  context_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     fit += is_fit(slot, now) ? 1 : 0;
     starved |= slowness_.compared_with(peer, now) == Slowness::Verdict::kStarved;
   });
@@ -90,25 +89,25 @@ bool Succession::should_resign(Instant now) const {
 // A diverged copy cannot rebuild this one. But the operator can settle for it, if it leads. And a
 // copy that is unfit to lead is better than one that cannot get as far. Even that one is better
 // than no copy: it cuts no checkpoint to rebuild from, and only a leader with state can log a Kill.
-std::optional<Succession::Choice> Succession::last_resort(Instant now) const {
-  if (const std::optional<Death> death = context_.keeper.deaths().stuck()) {
+std::optional<Succession::Choice> Succession::last_resort(const Leader& own, Instant now) const {
+  if (const std::optional<Death>& death = own.condition.standing.stuck) {
     std::optional<Choice> choice;
-    context_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-      const bool is_past = !peer.standing.stuck && peer.executed >= death->at.entry &&
-                           peer.executed >= context_.keeper.survey().vouched();
-      if (is_past && context_.node.peer(slot).counts && (!choice || peer.standing.sound)) {
+    group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+      const bool is_past =
+          !peer.standing.stuck && peer.executed >= death->at.entry && peer.executed >= own.vouched;
+      if (is_past && group_.node.peer(slot).counts && (!choice || peer.standing.sound)) {
         choice = Choice{slot, "its runtime keeps dying"};
       }
     });
     return choice;
   }
-  if (!context_.node.needs_checkpoint() || context_.keeper.transferring()) return std::nullopt;
+  if (!group_.node.needs_checkpoint() || own.transferring) return std::nullopt;
   std::optional<Choice> choice;
   bool hope = false;
-  context_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const log::PeerView view = context_.node.peer(slot);
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const log::PeerView view = group_.node.peer(slot);
     // A copy from before this leader's log begins cannot be brought up to date from here.
-    if (view.matched < context_.node.epoch_start()) return;
+    if (view.matched < group_.node.epoch_start()) return;
     hope |= peer.standing.sound;
     const bool would_do = peer.executed > 0 || (!choice && peer.standing.stuck && view.has_state);
     if (would_do && view.counts) choice = Choice{slot, "it has no copy of the server"};
@@ -117,7 +116,7 @@ std::optional<Succession::Choice> Succession::last_resort(Instant now) const {
 }
 
 std::string Succession::reason_for(Slot slot, const Condition& own, Tenure tenure, Instant now) {
-  const Condition& peer = *context_.peers.find(slot, now);
+  const Condition& peer = *group_.peers.find(slot, now);
   if (!own.standing.sound) return "its copy of the server is not running, or has diverged";
   // Clients would wait for a successor that lags.
   const Duration gap = peer.lag - own.lag;
@@ -141,8 +140,8 @@ std::string Succession::reason_for(Slot slot, const Condition& own, Tenure tenur
   }
   if (peer.gateways_reached < own.gateways_reached) return "";
 
-  const bool gateway_here = context_.gateways.busy_beside(context_.settings.slot, now);
-  const bool gateway_there = context_.gateways.busy_beside(slot, now);
+  const bool gateway_here = group_.gateways.busy_beside(group_.settings.slot, now);
+  const bool gateway_there = group_.gateways.busy_beside(slot, now);
   const Slowness::Verdict verdict = slowness_.compared_with(peer, now);
   if (verdict == Slowness::Verdict::kStarved ||
       (verdict == Slowness::Verdict::kSluggish && !gateway_there)) {
@@ -151,7 +150,7 @@ std::string Succession::reason_for(Slot slot, const Condition& own, Tenure tenur
   if (gateway_here && !gateway_there && peer.slowness < std::max(Slowness::kSlow, own.slowness)) {
     return "its machine runs the active gateway";
   }
-  if (tenure == Tenure::kFounder && slot == context_.settings.first_primary)
+  if (tenure == Tenure::kFounder && slot == group_.settings.first_primary)
     return "the group is new";
   return "";
 }

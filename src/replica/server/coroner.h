@@ -7,9 +7,11 @@
 
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
-#include "replica/context.h"
+#include "replica/group/view.h"
+#include "replica/server/keeper.h"
 
 namespace understudy::replica {
 
@@ -19,16 +21,23 @@ std::optional<runtime::Kill> next_kill(const Death& death, Index last_output,
 
 class Coroner {
  public:
-  explicit Coroner(const Context& context) : context_(context) {}
+  // What to log next, at once. If it `rewrites` earlier entries, this copy must start over first.
+  struct Verdict {
+    runtime::Entry entry;
+    bool rewrites = false;
+  };
+
+  Coroner(const GroupView& group, const Keeper& keeper, const Environment& environment)
+      : group_(group), keeper_(keeper), environment_(environment) {}
 
   // `serving`: this replica's copy of the server is the group's.
-  void turn(bool serving, Instant now);
+  std::optional<Verdict> judge(bool serving, Instant now) const;
 
   // On a leader whose runtime is stuck: why no Kill can help, if only the operator can.
   std::string obstacle(Instant now) const;
-  // Logs a Kill although acknowledged writes come after it. If another replica gets further, it
+  // A Kill although acknowledged writes come after it. If another replica gets further, it
   // returns that one instead, which should lead.
-  std::optional<Slot> force(Instant now);
+  std::variant<Verdict, Slot> force(Instant now) const;
 
  private:
   struct Witness {
@@ -56,9 +65,11 @@ class Coroner {
   std::optional<runtime::Kill> judge_spinning_job(Instant now) const;
   std::string testimony(const std::vector<Witness>& witnesses, const Death& death,
                         std::string_view culprit) const;
-  void propose(runtime::Kill kill);
+  Verdict verdict_of(runtime::Kill kill) const;
 
-  Context context_;
+  GroupView group_;
+  const Keeper& keeper_;
+  const Environment& environment_;
 };
 
 }  // namespace understudy::replica

@@ -2,13 +2,14 @@
 // and the disks, and says when the volume is full.
 #pragma once
 
-#include "replica/context.h"
+#include "replica/group/view.h"
 
 namespace understudy::replica {
 
 class VolumeWatch {
  public:
-  explicit VolumeWatch(const Context& context) : context_(context) {}
+  VolumeWatch(const GroupView& group, Environment& environment)
+      : group_(group), environment_(environment) {}
 
   // To be logged right after a Start.
   runtime::VolumeRoom at_start(Instant now);
@@ -19,7 +20,8 @@ class VolumeWatch {
  private:
   runtime::VolumeRoom measure(Instant now) const;
 
-  Context context_;
+  GroupView group_;
+  Environment& environment_;
   std::optional<runtime::VolumeRoom> logged_;
   bool reported_full_ = false;
 };

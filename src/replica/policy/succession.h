@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "replica/context.h"
-#include "replica/slowness.h"
+#include "replica/group/view.h"
+#include "replica/policy/slowness.h"
 
 namespace understudy::replica {
 
@@ -23,15 +23,23 @@ class Succession {
     kFounder,  // It started the group's server for the first time, and has no clients.
   };
 
+  struct Leader {
+    Condition condition;
+    Tenure tenure = Tenure::kSettled;
+    Index vouched = 0;  // As in LogSurvey.
+    bool transferring = false;
+  };
+
   // How long an operator's wish waits for its successor to catch up.
   static constexpr Duration kRequestLife = 15s;
 
-  explicit Succession(const Context& context) : context_(context), slowness_(context) {}
+  Succession(const GroupView& group, const LagMeter& lag, uint64_t seed)
+      : group_(group), lag_(lag), slowness_(group, lag, seed) {}
 
   Slowness& slowness() { return slowness_; }
   const Slowness& slowness() const { return slowness_; }
 
-  std::optional<Choice> consider(const Condition& own, Tenure tenure, Instant now);
+  std::optional<Choice> consider(const Leader& own, Instant now);
 
   // During a hand-over: whether this leader is too starved to finish it, and is not needed to.
   bool should_resign(Instant now) const;
@@ -49,10 +57,11 @@ class Succession {
   // Whether that peer could take over at once.
   bool is_fit(Slot slot, Instant now) const;
   bool is_requested(Slot slot, Duration behind, Instant now) const;
-  std::optional<Choice> last_resort(Instant now) const;
+  std::optional<Choice> last_resort(const Leader& own, Instant now) const;
   std::string reason_for(Slot slot, const Condition& own, Tenure tenure, Instant now);
 
-  Context context_;
+  GroupView group_;
+  const LagMeter& lag_;
   Slowness slowness_;
   std::optional<std::pair<Slot, Instant>> requested_;
   std::array<std::optional<Instant>, kReplicas> better_connected_since_;

@@ -2,8 +2,11 @@
 // any role, so that a primary can tell a slow machine from a load that would be slow anywhere.
 #pragma once
 
-#include "replica/context.h"
+#include <random>
+
+#include "replica/group/view.h"
 #include "replica/policy/delay_meter.h"
+#include "replica/policy/lag_meter.h"
 
 namespace understudy::replica {
 
@@ -14,7 +17,8 @@ class Slowness {
   // A peer that reports this much is a poor choice of primary.
   static constexpr Duration kSlow = DelayMeter::kLongest / 4;
 
-  explicit Slowness(const Context& context) : context_(context) {}
+  Slowness(const GroupView& group, const LagMeter& lag, uint64_t seed)
+      : group_(group), lag_(lag), random_(seed) {}
 
   // Call it on a timer, which was `late`. `idle`: this replica leads, and has no traffic.
   void measure(Duration late, bool idle, Instant now);
@@ -32,7 +36,9 @@ class Slowness {
   Duration sample(Duration late, bool leads, Instant now);
   void remember(bool leads, Instant now);
 
-  Context context_;
+  GroupView group_;
+  const LagMeter& lag_;
+  std::mt19937_64 random_;
   DelayMeter delays_;
   DelayMeter hold_ups_;  // The same without the server's lag.
   Duration latest_{};

@@ -1,19 +1,16 @@
-// The parts of a replica's core, as the primary's duties see them.
+// What a replica knows of its group. Its parts read this, and only Core changes what it shows.
 #pragma once
 
 #include "log/protocol/node.h"
 #include "replica/group/environment.h"
 #include "replica/group/gateway_roster.h"
 #include "replica/group/peers.h"
-#include "replica/server/keeper.h"
 
 namespace understudy::replica {
 
-struct Context {
+struct GroupView {
   const Settings& settings;
-  Environment& environment;
-  log::Node& node;
-  Keeper& keeper;
+  const log::Node& node;
   const GatewayRoster& gateways;
   const Peers& peers;
 };

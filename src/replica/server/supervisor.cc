@@ -1,8 +1,8 @@
-#include "replica/supervisor.h"
+#include "replica/server/supervisor.h"
 
 #include <algorithm>
 
-#include "replica/status.h"
+#include "base/process.h"
 #include "runtime/channel/cpu_profile.h"
 
 namespace understudy::replica {
@@ -16,25 +16,28 @@ constexpr size_t kMostOpenFetches = 64;
 
 }  // namespace
 
-Supervisor::Supervisor(const Context& context, const Execution& execution, Instant now)
-    : context_(context),
-      execution_(execution),
+Supervisor::Supervisor(const GroupView& group, const Keeper& keeper, Environment& environment,
+                       Instant now)
+    : group_(group),
+      keeper_(keeper),
+      environment_(environment),
+      execution_(*keeper.execution()),
       since_(now),
-      last_start_(context.node.last().index),
+      last_start_(group.node.last().index),
       reseeded_(now) {}
 
 Duration Supervisor::request_stop(uint64_t request) {
   if (!stop_ || stop_->request != request) {
-    const ServerSpec server = context_.environment.describe_server();
+    const ServerSpec server = environment_.describe_server();
     stop_ = {request, server.stop_signal, server.stop_timeout};
     controls_.emplace_back(*stop_);
-    context_.environment.report(Severity::kInfo, "stopping the server on request");
+    environment_.report(Severity::kInfo, "stopping the server on request");
   }
   return stop_->timeout;
 }
 
 void Supervisor::request_kill() {
-  restart_ = context_.environment.describe_server();
+  restart_ = environment_.describe_server();
 }
 
 bool Supervisor::rests_at(uint64_t starts) const {
@@ -62,7 +65,7 @@ void Supervisor::turn(bool confirmed, Instant now) {
 
 std::vector<runtime::Control> Supervisor::take_controls(Index index, Instant now) {
   if (last_start_ == kUnproposed) last_start_ = index;
-  rationing_.add_controls(host_rooms(), context_.environment.server_use(), index, controls_);
+  rationing_.add_controls(host_rooms(), environment_.server_use(), index, controls_);
   if (now - reseeded_ >= kReseedInterval) {
     controls_.emplace_back(runtime::Reseed{draw_seed()});
     reseeded_ = now;
@@ -72,15 +75,15 @@ std::vector<runtime::Control> Supervisor::take_controls(Index index, Instant now
 
 std::array<uint64_t, 4> Supervisor::draw_seed() {
   std::array<uint64_t, 4> seed{};
-  for (uint64_t& word : seed) word = context_.environment.random();
+  for (uint64_t& word : seed) word = environment_.random();
   return seed;
 }
 
 // An absent member had the features of the last start.
 std::optional<runtime::CpuProfile> Supervisor::choose_cpu(Instant now) const {
-  runtime::CpuProfile cpu = context_.settings.cpu;
+  runtime::CpuProfile cpu = group_.settings.cpu;
   int members = 1;
-  context_.peers.for_each(now, [&](Slot, const Condition& peer) {
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     cpu = runtime::common_cpu_profile(cpu, peer.cpu);
     ++members;
   });
@@ -91,18 +94,18 @@ std::optional<runtime::CpuProfile> Supervisor::choose_cpu(Instant now) const {
 }
 
 HostRooms Supervisor::host_rooms() const {
-  HostRooms rooms = context_.peers.last_rooms();
-  rooms.at(context_.settings.slot) = context_.environment.host_room();
+  HostRooms rooms = group_.peers.last_rooms();
+  rooms.at(group_.settings.slot) = environment_.host_room();
   return rooms;
 }
 
 void Supervisor::kill_if_out_of_memory() {
-  const runtime::ServerUse use = context_.environment.server_use();
+  const runtime::ServerUse use = environment_.server_use();
   if (use.memory.used <= use.limits.memory || use.entry < last_start_) return;
   const std::optional<runtime::OutOfMemory> victim = rationing_.choose_victim(host_rooms(), use);
   if (!victim) return;
   controls_.emplace_back(*victim);
-  context_.environment.report(
+  environment_.report(
       Severity::kError,
       fmt::format("out of memory: the server uses {} MiB, nearly all that two machines have for "
                   "it; killing its largest process, {}",
@@ -122,35 +125,35 @@ void Supervisor::start(ServerSpec server, runtime::CpuProfile cpu, Instant now) 
 
 void Supervisor::start_if_down(Instant now) {
   if (execution_.server_alive() || execution_.executed() < last_start_) return;
-  const std::optional<int32_t>& exit = context_.keeper.record().last_exit;
+  const std::optional<int32_t>& exit = keeper_.record().last_exit;
   if (exit && !stop_ && !std::exchange(exit_noted_, true)) {
     starts_.failed(now);
-    context_.environment.report(
-        Severity::kWarning, fmt::format("the server {}; starting it again", describe_exit(*exit)));
+    environment_.report(Severity::kWarning,
+                        fmt::format("the server {}; starting it again", describe_exit(*exit)));
   }
   if (now < starts_.next_attempt() && !stop_) return;
   std::optional<runtime::CpuProfile> cpu = choose_cpu(now);
   if (!cpu) return;
   try {
-    start(context_.environment.describe_server(), std::move(*cpu), now);
+    start(environment_.describe_server(), std::move(*cpu), now);
   } catch (const Error& error) {
     stop_.reset();
     starts_.failed(now);
     if (std::exchange(obstacle_, error.what()) != obstacle_) {
-      context_.environment.report(Severity::kError, obstacle_);
+      environment_.report(Severity::kError, obstacle_);
     }
   }
 }
 
 void Supervisor::kill_and_start(Instant now) {
-  const Duration silence = context_.keeper.server_silence(now);
+  const Duration silence = keeper_.server_silence(now);
   const bool spinning = silence >= kSpinning;
   if (!spinning && silence > kResponsive) return;
   std::optional<runtime::CpuProfile> cpu = choose_cpu(now);
   if (!cpu) return;
-  if (spinning) controls_.emplace_back(runtime::Abandon{context_.environment.server_calls()});
-  context_.environment.report(Severity::kWarning, spinning ? "killing the server, which is spinning"
-                                                           : "killing the server on request");
+  if (spinning) controls_.emplace_back(runtime::Abandon{environment_.server_calls()});
+  environment_.report(Severity::kWarning, spinning ? "killing the server, which is spinning"
+                                                   : "killing the server on request");
   start(*std::exchange(restart_, std::nullopt), std::move(*cpu), now);
 }
 
@@ -160,8 +163,8 @@ void Supervisor::fetch_from_host() {
   // Counted apart, so that a dead name server does not hold up files.
   std::array<size_t, 2> counts{};
   for (const auto& [id, request] : open) {
-    if (++counts.at(context_.environment.waits_for_network(request)) > kMostOpenFetches) continue;
-    if (fetched_.insert(id).second) context_.environment.ask_host(request);
+    if (++counts.at(environment_.waits_for_network(request)) > kMostOpenFetches) continue;
+    if (fetched_.insert(id).second) environment_.ask_host(request);
   }
 }
 

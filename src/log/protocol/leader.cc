@@ -106,7 +106,8 @@ void Leader::advance_commit() {
   durable[options_.slot] = history_.durable();
   Index received = 0;
   for (const Peer& peer : peers_) {
-    if (!peer.status.counts) continue;
+    // A peer stops counting when it enters a new era, and its word of that may come late.
+    if (!peer.status.counts || peer.epoch != history_.epoch()) continue;
     durable[peer.slot] = followers_[peer.slot].durable;
     received = std::max(received, followers_[peer.slot].received);
   }

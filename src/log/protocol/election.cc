@@ -10,6 +10,8 @@ constexpr int kRanksForReluctance = 3;
 constexpr Duration kLongestWaitPerRank = 25ms;
 // Resigning is never needed for safety and costs an election, so a leader is slower to doubt.
 constexpr int kLeaderPatienceFactor = 4;
+constexpr Duration kShortReign = 1s;
+constexpr int kShortReignsByChance = 4;
 
 }  // namespace
 
@@ -77,7 +79,20 @@ void Election::heard_leader(Instant now) {
   leader_ = owner_of(history_.epoch());
   trial_open_ = false;
   early_trial_.reset();
-  silence_.heard(now, peers_.patience_with(peers_[*leader_]));
+  note_reign(now);
+  silence_.heard(now, peers_.patience_with(peers_[*leader_]) + leeway_for_churn(now));
+}
+
+void Election::note_reign(Instant now) {
+  if (std::exchange(reign_, history_.epoch()) == history_.epoch()) return;
+  short_reigns_ = now - std::exchange(reign_began_, now) < kShortReign ? short_reigns_ + 1 : 0;
+}
+
+// On a narrow path, each new leader's first burst can hold up its beats and so depose it.
+Duration Election::leeway_for_churn(Instant now) const {
+  if (short_reigns_ <= kShortReignsByChance || now - reign_began_ >= kShortReign) return 0ns;
+  return std::min((short_reigns_ - kShortReignsByChance) * options_.suspicion,
+                  options_.longest_suspicion);
 }
 
 void Election::heard_follower(const Peer& peer, Instant now) {
@@ -129,6 +144,7 @@ void Election::receive(Slot from, const Vote& vote, Instant now) {
     leader_ = options_.slot;
     trial_open_ = false;
     vote_note_ = vote.note;
+    note_reign(now);
     silence_.heard(now, support_patience(peers_[from]) + peers_[from].distance.get());
   }
 }

@@ -34,12 +34,15 @@ void Replica::on_start() {
   options.make_vote_note = [this] { return Bytes{slot_}; };
   node_.emplace(options, disk.image.recover(), checkpoint, now());
   applied_ = checkpoint.value_or(Base{});
+  uncommitted_.clear();
   next_proposal_ = now();
+  write_at_ = kNever;
   fetching_ = false;
   told_.assign(gateway_links.size(), {});
 }
 
 void Replica::on_crash() {
+  cluster_.note_crash();
   disk.lose_power();
   node_.reset();
 }
@@ -83,6 +86,7 @@ Instant Replica::turn() {
   propose();
   node_->tick(now());
   if (leads()) cluster_.note_leading(*this);
+  run();
   apply();
   fetch_checkpoint();
   tell_gateways();
@@ -92,9 +96,9 @@ Instant Replica::turn() {
                                                                          encode(outgoing.message));
   }
   for (const Read& read : node_->take_reads()) disk.submit(read);
-  if (std::optional<Write> write = node_->take_write()) disk.submit(*std::move(write));
+  write();
   if (world().traced()) trace_state();
-  return std::min(node_->deadline(), node_->can_propose() ? next_proposal_ : kNever);
+  return std::min({node_->deadline(), write_at_, node_->can_propose() ? next_proposal_ : kNever});
 }
 
 void Replica::propose() {
@@ -105,28 +109,52 @@ void Replica::propose() {
   next_proposal_ = now() + workload.interval;
 }
 
-void Replica::apply() {
+void Replica::run() {
   if (node_->delivered_is_void()) {
     world().count("delivered entries replaced");
+    const auto holds = [this](const Base& base) {
+      const Index index = base.position.index;
+      return node_->has_state() && index <= node_->last().index && node_->base_at(index) == base;
+    };
+    const auto lost = std::ranges::find_if_not(uncommitted_, holds);
+    // note_applied() sees to entries that were committed.
+    if (lost != uncommitted_.end() && holds(applied_)) cluster_.note_lost(*this, lost->position);
     restore();
   }
-  while (node_->delivered() < node_->commit().index && node_->next_entry()) {
-    const Entry* entry = node_->next_entry();
-    const Base base = extend(applied_, *entry);
+  while (const Entry* entry = node_->next_entry()) {
+    const Base base = extend(uncommitted_.empty() ? applied_ : uncommitted_.back(), *entry);
     if (base != node_->base_at(entry->position.index)) {
       throw Violation("{} was given entry {} out of order", name(), entry->position.index);
     }
     node_->mark_delivered();
-    cluster_.note_applied(*this, base);
-    applied_ = base;
+    uncommitted_.push_back(base);
+  }
+}
+
+void Replica::apply() {
+  while (!uncommitted_.empty() && uncommitted_.front().position.index <= node_->commit().index) {
+    cluster_.note_applied(*this, uncommitted_.front());
+    applied_ = uncommitted_.front();
+    uncommitted_.pop_front();
     if (!world().random.one_in(cluster_.workload.checkpoint_odds)) continue;
     checkpoint = applied_;
     node_->discard_through(applied_.position.index);
   }
 }
 
+void Replica::write() {
+  if (!node_->unwritten()) return;
+  const Duration longest = cluster_.workload.longest_write_delay;
+  if (write_at_ == kNever)
+    write_at_ = now() + (longest == 0ns ? 0ns : world().random.between(0ns, longest));
+  if (now() < write_at_) return;
+  write_at_ = kNever;
+  disk.submit(node_->take_write().value());
+}
+
 void Replica::restore() {
   applied_ = *checkpoint;
+  uncommitted_.clear();
   node_->install(*checkpoint);
 }
 
@@ -290,6 +318,7 @@ bool Cluster::has_changed_era() const {
 void Cluster::note_leading(Replica& replica) {
   Node& node = replica.node();
   highest_led_ = std::max(highest_led_, node.epoch());
+  proposed_at_.try_emplace(node.last(), world.now());
   if (owner_of(node.epoch()) != replica.slot() || node.vote_note().size() != 1 ||
       node.vote_note()[0] == replica.slot()) {
     throw Violation("{} leads epoch {} without being elected", replica.name(), node.epoch());
@@ -307,6 +336,14 @@ void Cluster::note_applied(const Replica& replica, const Base& base) {
   if (first->second != base && !has_changed_era()) {
     throw Violation("two entries were committed at index {}", base.position.index);
   }
+}
+
+void Cluster::note_lost(const Replica& replica, Position run) {
+  if (last_crash_ < proposed_at_.lower_bound(run)->second) {
+    throw Violation("{} ran entry {}, which was replaced although no replica restarted",
+                    replica.name(), run.index);
+  }
+  world.count("entry lost that had run before its commit");
 }
 
 void Cluster::note_seen(const Base& base) {

@@ -19,7 +19,7 @@ using simulation::World;
 
 class Cluster;
 
-// Its state is the chain of the entries that it has applied.
+// Its state is the chain of the entries that it has run. It applies those that are committed.
 class Replica : public Machine {
  public:
   Replica(Cluster& cluster, Slot slot);
@@ -50,7 +50,9 @@ class Replica : public Machine {
   void on_crash() override;
   Instant turn() override;
   void propose();
+  void run();
   void apply();
+  void write();
   void restore();
   void fetch_checkpoint();
   void tell_gateways();
@@ -60,7 +62,9 @@ class Replica : public Machine {
   const Slot slot_;
   std::optional<Node> node_;
   Base applied_;
+  std::deque<Base> uncommitted_;  // What it has run after that.
   Instant next_proposal_;
+  Instant write_at_ = kNever;
   bool fetching_ = false;
   std::vector<Bytes> told_;
   std::string traced_;
@@ -93,7 +97,8 @@ struct Workload {
   Duration interval = 5ms;  // Between proposals.
   uint64_t least_payload = 0;
   uint64_t most_payload = 200;
-  uint64_t checkpoint_odds = 50;  // For each entry applied.
+  uint64_t checkpoint_odds = 50;   // For each entry applied.
+  Duration longest_write_delay{};  // For which a replica holds its records back.
 };
 
 class Cluster {
@@ -115,6 +120,8 @@ class Cluster {
   // The checks. Each throws a Violation.
   void note_leading(Replica& replica);
   void note_applied(const Replica& replica, const Base& base);
+  void note_crash() { last_crash_ = world.now(); }
+  void note_lost(const Replica& replica, Position run);
   void note_seen(const Base& base);
   const Base& seen() const { return seen_; }
   bool has_changed_era() const;
@@ -132,6 +139,8 @@ class Cluster {
   Base seen_;                          // The furthest that clients have been shown.
   std::map<uint64_t, Base> previous_;  // By chain, for every entry ever applied.
   std::map<Index, Base> applied_;
+  std::map<Position, Duration> proposed_at_;  // Of the last entry in each of a leader's turns.
+  Duration last_crash_ = Duration::min();
   Epoch highest_led_ = 0;
 };
 

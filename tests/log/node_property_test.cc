@@ -16,6 +16,7 @@ class Trial {
     options.retain_bytes = random_.spread(1, 4'000'000);
     cluster_.workload.interval = random_.between(2ms, 30ms);
     cluster_.workload.checkpoint_odds = random_.between(3, 100);
+    cluster_.workload.longest_write_delay = random_.one_of<Duration>({0ms, 2ms, 20ms});
     cluster_.network.link_timeout = random_.between(100ms, 2s);
     const Duration farthest = random_.one_of<Duration>({200us, 2ms, 30ms});
     for (Machine* from : cluster_.machines()) {
@@ -153,13 +154,29 @@ class Trial {
     lose_disk(forgetful, reckless);
   }
 
+  // Only the leader and one follower hold it, and one of them restarts before its disk does too.
+  void lose_an_entry_that_has_run() {
+    Replica* leader = cluster_.leader();
+    if (!leader) return;
+    const auto step = static_cast<int>(random_.between(1, 2));
+    Replica* forgetful = &cluster_.after(*leader, step);
+    Replica* runner = leader;
+    if (random_.one_in(2)) std::swap(forgetful, runner);
+    cluster_.network.cut(*leader, cluster_.after(*leader, kReplicas - step), 1s);
+    forgetful->disk.stick(100ms);
+    world().run_for(random_.between(1ms, 100ms));
+    restart(*forgetful);
+    const Duration away = random_.between(1s, 3s);
+    for (Machine* other : cluster_.machines()) cluster_.network.cut(*runner, *other, away);
+  }
+
   void any_fault(bool reckless) {
     if (lost_ && lost_->is_whole()) lost_ = nullptr;
     Replica* leader = cluster_.leader();
     Replica& replica = leader && random_.one_in(3) ? *leader : any_replica();
     Machine& machine = any_machine();
     const Duration span = any_span();
-    switch (random_.below(14)) {
+    switch (random_.below(15)) {
       case 0:
         return restart(replica);
       case 1:
@@ -189,6 +206,8 @@ class Trial {
         return;
       case 11:
         return forget_unseen_commits(replica, reckless);
+      case 12:
+        return lose_an_entry_that_has_run();
       default:
         return lose_disk(replica, reckless);
     }
@@ -217,7 +236,8 @@ TEST(NodeProperty, NothingSeenIsLostAndTheGroupRecovers) {
   }
   if (first == last) return;
   for (const char* what : {"old disk", "write torn", "unsynced writes lost", "checkpoint installed",
-                           "log read back from disk", "delivered entries replaced"}) {
+                           "log read back from disk", "delivered entries replaced",
+                           "entry lost that had run before its commit"}) {
     EXPECT_GT(tally[what], 0) << what;
   }
   for (const auto& [what, count] : tally) fmt::print("{:10} {}\n", count, what);

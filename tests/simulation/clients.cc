@@ -82,6 +82,11 @@ void Clients::open_upload(uint64_t bytes, Duration delay) {
   post([] {});
 }
 
+bool Clients::are_uploading() const {
+  return std::ranges::any_of(
+      live_, [this](uint16_t port) { return connections_.at(port).request_size > kEagerRequest; });
+}
+
 bool Clients::was_refused(uint16_t port) const {
   const tcp::ModelClient& tcp = connections_.at(port).tcp;
   return tcp.was_reset() && !tcp.connected();

@@ -49,6 +49,7 @@ class Clients : public Machine {
   // Whether every connection has been refused, or has closed with every byte answered.
   bool all_done() const { return live_.empty(); }
   bool is_live(uint16_t port) const { return live_.contains(port); }
+  bool are_uploading() const;
   bool was_refused(uint16_t port) const;
   size_t received(uint16_t port) const { return connections_.at(port).tcp.received().size(); }
   std::string describe_unfinished() const;

@@ -137,6 +137,14 @@ ReplicaMachine* Cluster::primary() {
   return found;
 }
 
+Epoch Cluster::highest_epoch() const {
+  Epoch highest = 0;
+  for (const ReplicaMachine& replica : replicas) {
+    if (replica.is_up()) highest = std::max(highest, replica.core().node().epoch());
+  }
+  return highest;
+}
+
 bool Cluster::every_gateway_is_witness() const {
   return std::all_of(gateways.begin(), gateways.end(), std::mem_fn(&GatewayMachine::is_witness));
 }

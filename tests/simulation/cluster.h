@@ -40,6 +40,7 @@ class Cluster {
   ReplicaMachine* primary();
   // Whether one replica serves, every running one is ready, and every gateway carries packets.
   bool is_healthy();
+  Epoch highest_epoch() const;
   bool every_gateway_is_witness() const;
   // What `understudy status` would say.
   std::string describe();

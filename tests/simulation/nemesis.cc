@@ -56,7 +56,7 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
     add_exits(chosen);
   }
   if (random_.one_in(diverged_ ? 8 : 3)) add_poison(chosen);
-  if (!cluster_.strain.is_none() && random_.one_in(6))
+  if (!cluster_.strain.is_none() && random_.one_in(12))
     chosen.emplace_back([this](ReplicaMachine&) { flood(); });
   return chosen;
 }
@@ -152,8 +152,8 @@ void Nemesis::flood() {
   if (std::exchange(flooded_, true)) return;
   world_.count("flood");
   const Duration delay = random_.between(500ms, 900ms);
-  for (uint64_t left = random_.between(24, 36); left > 0; --left) {
-    cluster_.clients.open_upload(random_.between(100 * kKiB, 140 * kKiB), delay);
+  for (uint64_t left = random_.between(48, 60); left > 0; --left) {
+    cluster_.clients.open_upload(random_.between(56 * kKiB, 72 * kKiB), delay);
   }
   if (random_.one_in(3)) return;
   for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.stall(delay + 300ms);
@@ -166,17 +166,9 @@ void Nemesis::wait_out() {
 // Faults that land inside a takeover find the most.
 void Nemesis::await_a_telling_moment() {
   if (!random_.one_in(3)) return world_.run_for(random_.spread(100us, 1500ms));
-  const Epoch before = highest_epoch();
-  world_.run_until([&] { return highest_epoch() > before; }, 500ms);
+  const Epoch before = cluster_.highest_epoch();
+  world_.run_until([&] { return cluster_.highest_epoch() > before; }, 500ms);
   world_.run_for(random_.spread(1us, 20ms));
-}
-
-Epoch Nemesis::highest_epoch() {
-  Epoch highest = 0;
-  for (const ReplicaMachine& replica : cluster_.replicas) {
-    if (replica.is_up()) highest = std::max(highest, replica.core().node().epoch());
-  }
-  return highest;
 }
 
 void Nemesis::restart(Machine& machine) {

@@ -15,6 +15,8 @@ class Nemesis {
   // Returns once every fault has ended.
   void wait_out();
   void restart(Machine& machine);
+  // Only the first call has any effect.
+  void flood();
   // Call it once the machines and the network are calm.
   void relent() {
     if (!poisoner_) return;
@@ -43,14 +45,12 @@ class Nemesis {
   Machine& any_machine();
   Duration any_span();
   void await_a_telling_moment();
-  Epoch highest_epoch();
   void isolate(const Machine& machine, bool gateways_too);
   bool may_lose_disk(ReplicaMachine& replica);
   void lose_disk(ReplicaMachine& replica);
   void leave_a_laggard_and_a_lost_disk(ReplicaMachine& absent);
   void forget_unseen_commits(ReplicaMachine& absent);
   void lose_an_entry_that_has_run();
-  void flood();
   void tell_job(runtime::JobId job);
 
   Cluster& cluster_;

@@ -50,6 +50,18 @@ void Poisoner::wait_out() {
   cluster_.world.run_until([&] { return std::ranges::all_of(dealt_, is_spent); }, 60s);
 }
 
+// That is killed only once while two replicas keep dying, even if the next server is poisoned too.
+bool Poisoner::has_outlasted_the_whole_server() const {
+  const std::optional<runtime::Kill> kill = special_.status().record.last_kill;
+  if (!kill || kill->process != runtime::kWholeServer) return false;
+  bool dying_since_before = false;
+  special_.core().peers().for_each(special_.now(), [&](Slot, const replica::Condition& peer) {
+    dying_since_before |= peer.standing.last_death && peer.standing.last_death->since < kill->until;
+  });
+  if (dying_since_before) cluster_.world.count("poison outlasted a Kill of the whole server");
+  return dying_since_before;
+}
+
 void Poisoner::cure_a_lone_victim() {
   if (kind_ != Kind::kInRestores) return;
   cluster_.world.run_for(20s);
@@ -57,7 +69,8 @@ void Poisoner::cure_a_lone_victim() {
   ReplicaMachine& other = cluster_.after(special_, 2);
   if (!one.status().why_not_ready.empty() && !other.status().why_not_ready.empty()) {
     cluster_.world.run_for(40s);
-    if (!one.status().why_not_ready.empty() && !other.status().why_not_ready.empty()) return;
+    const bool both = !one.status().why_not_ready.empty() && !other.status().why_not_ready.empty();
+    if (both && !has_outlasted_the_whole_server()) return;
   }
   one.runtime.poisons.clear();
   other.runtime.poisons.clear();

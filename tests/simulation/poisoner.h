@@ -42,6 +42,8 @@ class Poisoner {
     kInRestores,
   };
 
+  bool has_outlasted_the_whole_server() const;
+
   Cluster& cluster_;
   Random& random_;
   Kind kind_;

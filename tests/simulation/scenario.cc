@@ -45,6 +45,7 @@ class Scenario {
         random_.one_of({&Scenario::crash_one, &Scenario::crash_beside_a_distant_backup,
                         &Scenario::depose_the_primary, &Scenario::lose_majority,
                         &Scenario::lose_power, &Scenario::run_on_two});
+    if (random_.one_in(24)) flood(port);
     (this->*finale)(port);
     finish_clients();
     if (random_.one_in(8)) return replay_differently();
@@ -126,11 +127,15 @@ class Scenario {
   void force_a_restart() {
     clients_.forgive_resets();
     world_.run_for(1s);
+    const Epoch epoch = cluster_.highest_epoch();
+    const bool was_advised = status_says("restart --force");
     order_a_forced_restart();
-    // As the command does. The first only gets a runtime past its death.
-    for (int left = 300; left > 0 && poisoned() && !cluster_.is_healthy(); --left) {
+    // As the command does, since the first only gets a runtime past its death. And as the operator
+    // would, if it fell into a takeover.
+    for (int left = 300; left > 0 && !cluster_.is_healthy(); --left) {
       world_.run_for(100ms);
-      if (status_says("restart --force")) order_a_forced_restart();
+      const bool may_repeat = poisoned() || !was_advised || cluster_.highest_epoch() != epoch;
+      if (may_repeat && status_says("restart --force")) order_a_forced_restart();
     }
     outlast_the_exits();
     clients_.set_busy(true);
@@ -251,6 +256,17 @@ class Scenario {
     ReplicaMachine* primary = cluster_.primary();
     ReplicaMachine& victim = primary && !random_.one_in(4) ? *primary : any_replica();
     expect_resumption(fault, victim, port, [&] { victim.crash(); });
+  }
+
+  void flood(uint16_t port) {
+    nemesis_.flood();
+    world_.run_for(random_.between(500ms, 1500ms));
+    ReplicaMachine* primary = cluster_.primary();
+    if (primary && random_.one_in(2)) nemesis_.restart(*primary);
+    nemesis_.wait_out();
+    expect("a flood is served", [&] { return !clients_.are_uploading() && cluster_.is_healthy(); });
+    expect_progress("a connection outlives a flood", port, kTimeToRecover);
+    world_.run_for(3s);
   }
 
   void crash_one(uint16_t port) { crash_any(port, "crash"); }

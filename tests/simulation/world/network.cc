@@ -11,10 +11,9 @@ constexpr size_t kSegment = 1448;
 // The other losses are followed by a segment that reveals them.
 constexpr uint64_t kOneTimeoutIn = 4;
 
-// Mathis's bound on what a loss-based sender gets through.
-uint64_t rate_under_loss(uint64_t loss_odds, Duration round_trip) {
-  const double window = 1.22 * kSegment * std::sqrt(static_cast<double>(loss_odds));
-  return static_cast<uint64_t>(window / std::chrono::duration<double>(round_trip).count());
+// Mathis's estimate of what a loss-based sender keeps in flight.
+uint64_t window_under_loss(uint64_t loss_odds) {
+  return static_cast<uint64_t>(1.22 * kSegment * std::sqrt(static_cast<double>(loss_odds)));
 }
 
 }  // namespace
@@ -103,12 +102,14 @@ Duration Link::transit(size_t from, size_t bytes) {
   Duration delay = path.delay + world_.random.between(0us, path.jitter);
   if (world_.random.one_in(path.resend_odds)) delay += kResendTimeout;
 
-  const Duration queue = std::clamp(path.busy_until - now, 0ns, path.longest_queue);
+  Duration queue = std::clamp(path.busy_until - now, 0ns, path.longest_queue);
   Duration sending = time_for(bytes, path.bytes_per_second);
   path.busy_until = std::max(path.busy_until, now) + sending;
   if (path.loss_odds != 0) {
+    const uint64_t window = window_under_loss(path.loss_odds);
+    queue = std::min(queue, time_for(window, path.bytes_per_second));
     const Duration round_trip = path.delay + queue + conditions_from(1 - from).delay;
-    sending = std::max(sending, time_for(bytes, rate_under_loss(path.loss_odds, round_trip)));
+    sending = std::max(sending, time_for(bytes, window * (1s / 1ns) / round_trip.count()));
     delay += loss_delay(path, round_trip, bytes);
   }
   Duration& sent_by = sides_[from].sent_by;

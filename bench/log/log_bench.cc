@@ -36,19 +36,19 @@ void compare_methods(uint64_t size) {
        {"pre-written, fdatasync", true, 0},
        {"pre-written, O_DIRECT and O_DSYNC", true, O_DIRECT | O_DSYNC}}};
   const ScratchStore scratch;
-  BlockBuffer buffer;
+  const Buffer buffer(kFileSize);
   std::vector<Fd> files;
   for (const Method& method : methods) {
     const Path path = scratch.folder() / method.name;
     const Fd filler = open_segment(path, O_WRONLY | O_CREAT | O_DSYNC);
-    if (method.prewritten) write_at(filler.get(), buffer.blocks(kFileSize), 0);
+    if (method.prewritten) write_at(filler.get(), buffer.room().first(kFileSize), 0);
     files.push_back(open_file(path, O_WRONLY | method.flags));
   }
   std::vector<std::vector<Duration>> times(methods.size());
   for (uint64_t offset = 0; offset < std::min(kFileSize, 2000 * size); offset += size) {
     for (size_t i = 0; i < methods.size(); ++i) {
       const Instant start = Clock::now();
-      write_at(files[i].get(), buffer.blocks(size), offset);
+      write_at(files[i].get(), buffer.room().first(size), offset);
       if (methods[i].flags == 0) must(::fdatasync(files[i].get()), "cannot sync");
       times[i].push_back(Clock::now() - start);
     }
@@ -64,7 +64,9 @@ void time_store(const char* what, uint64_t entry_size, uint64_t bytes_per_second
   constexpr Duration kLength = 6s;
   ScratchStore store(Store::Options{});
   store.reopen();
-  const auto payload = SharedBytes(Bytes(entry_size, 7));
+  Buffer buffer(entry_size);
+  buffer.append(Bytes(entry_size, 7));
+  Entry entry{{1, 0}, buffer.share()};
   Base last;
   Base trimmed;
   uint64_t read_through = 0;
@@ -77,7 +79,7 @@ void time_store(const char* what, uint64_t entry_size, uint64_t bytes_per_second
     if (last.bytes - trimmed.bytes > 256 * kMiB) records.emplace_back(Trim{trimmed = last});
     const Base before = last;
     do {
-      const Entry entry{{1, last.position.index + 1}, payload};
+      ++entry.position.index;
       last = extend(last, entry);
       records.emplace_back(entry);
     } while (bytes_per_second != 0 ? due() <= Clock::now() : last.bytes - before.bytes < kMiB);

@@ -22,7 +22,7 @@ constexpr Duration kPatience = 60s;
 class LogTail {
  public:
   LogTail(const Path& folder, const replica::CheckpointNote& checkpoint)
-      : store_(folder, [this] { loop_.post([] {}); }), first_(checkpoint.base.position.index + 1) {
+      : store_(folder, loop_), first_(checkpoint.base.position.index + 1) {
     log::Recovered found = store_.take_recovered();
     if (!found.damage.empty()) throw Error("the log is damaged: {}", found.damage);
     if (found.promise.group != checkpoint.group) throw Error("the group's log is missing");
@@ -55,11 +55,7 @@ class LogTail {
  private:
   std::vector<log::Entry> read(Index first, Index last) {
     store_.submit(log::Read{.serial = first, .first = first, .last = std::min(last, last_)});
-    for (;; loop_.wait(kNever)) {
-      for (log::DiskResult& result : store_.take_results()) {
-        if (auto* back = std::get_if<log::ReadBack>(&result)) return std::move(back->entries);
-      }
-    }
+    return std::get<log::ReadBack>(store_.await_results().front()).entries;
   }
 
   EventLoop loop_;

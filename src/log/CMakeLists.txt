@@ -1,1 +1,2 @@
 add_part(log us_base FOLDERS protocol disk)
+target_link_libraries(us_log PUBLIC aio uring)

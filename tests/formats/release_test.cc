@@ -77,7 +77,8 @@ TEST_F(FirstRelease, TheCheckpointIsSoundAndIsRebuiltToTheSameHashes) {
 }
 
 TEST_F(FirstRelease, TheLogIsRefusedAndLeftAsItIs) {
-  EXPECT_THAT([&] { log::Store(state_ / "log", [] {}); },
+  EventLoop loop;
+  EXPECT_THAT([&] { log::Store(state_ / "log", loop); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("has format version 1")));
   EXPECT_FALSE(exists(state_ / "log/damaged"));
 }

@@ -4,7 +4,6 @@
 
 #include <cstring>
 
-#include "base/hash.h"
 #include "log/disk/frame.h"
 #include "tests/log/scratch_store.h"
 
@@ -53,17 +52,15 @@ std::vector<Base> write_log(ScratchStore& store, Input& input) {
   return bases;
 }
 
-// Gives a frame another body and the right checksum, which lets the input reach the decoder.
-void forge(Bytes& content, size_t offset, const Bytes& body) {
-  FrameHeader header;
-  if (offset + sizeof header + body.size() > content.size()) return;
-  std::memcpy(&header, &content[offset], sizeof header);
-  header.body_size = body.size();
+// Gives a frame other records and the right checksum, which lets the input reach the decoder.
+void forge(Bytes& content, size_t offset, const Bytes& records) {
+  FrameHeader header = header_starting(ByteView(content).subspan(offset));
+  header.records_start = std::max<uint32_t>(header.records_start, sizeof header);
+  header.records_size = records.size();
+  if (offset + header.size() > content.size()) return;
+  header.checksum = checksum_of(header, records);
   std::memcpy(&content[offset], &header, sizeof header);
-  std::copy(body.begin(), body.end(), content.begin() + offset + sizeof header);
-  const ByteView frame = ByteView(content).subspan(offset, sizeof header + body.size());
-  header.checksum = hash_of(frame.subspan(sizeof header.checksum));
-  std::memcpy(&content[offset], &header, sizeof header);
+  std::ranges::copy(records, content.data() + offset + header.records_start);
 }
 
 enum class Harm : uint8_t { kFlip, kCut, kDelete, kCopy, kForge };

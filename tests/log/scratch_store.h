@@ -2,9 +2,7 @@
 #pragma once
 
 #include <algorithm>
-#include <condition_variable>
 #include <cstdlib>
-#include <mutex>
 #include <optional>
 
 #include "base/error.h"
@@ -24,19 +22,13 @@ class ScratchStore {
   void close() { store_.reset(); }
 
   Recovered reopen() {
-    store_.emplace(
-        folder(),
-        [this] {
-          const std::lock_guard lock(mutex_);
-          woken_ = true;
-          wake_.notify_one();
-        },
-        options_);
+    store_.emplace(folder(), loop_, options_);
     return store_->take_recovered();
   }
 
   uint64_t submit(std::vector<Record> records) {
     store_->submit(Write{++serial_, std::move(records)});
+    store_->flush(Clock::now());
     return serial_;
   }
 
@@ -63,11 +55,7 @@ class ScratchStore {
 
  private:
   void collect() {
-    {
-      std::unique_lock lock(mutex_);
-      wake_.wait(lock, [this] { return std::exchange(woken_, false); });
-    }
-    for (DiskResult& result : store_->take_results()) {
+    for (DiskResult& result : store_->await_results()) {
       if (const auto* written = std::get_if<Written>(&result)) written_ = written->serial;
       if (auto* read = std::get_if<ReadBack>(&result)) read_ = std::move(*read);
     }
@@ -75,9 +63,7 @@ class ScratchStore {
 
   const Store::Options options_;
   const TemporaryFolder folder_;
-  std::mutex mutex_;
-  std::condition_variable wake_;
-  bool woken_ = false;
+  EventLoop loop_;
   uint64_t serial_ = 0;
   uint64_t written_ = 0;
   ReadBack read_;

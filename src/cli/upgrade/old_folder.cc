@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <semaphore>
 #include <set>
 
 #include "base/codec.h"
@@ -29,11 +28,11 @@ GroupId ancestry_of(GroupId old_group) {
 // It is the log that all three would have had if `init` had run on each, so they vouch for one
 // another when they start.
 void start_log(const Path& folder, GroupId group) {
-  std::counting_semaphore<> news(0);
-  log::Store store(folder, [&] { news.release(); });
+  EventLoop loop;
+  log::Store store(folder, loop);
   store.submit(log::Write{
       1, {log::Promise{.group = group}, log::Reset{replica::founding_note(group).base}}});
-  while (store.take_results().empty()) news.acquire();
+  store.await_results();
 }
 
 }  // namespace

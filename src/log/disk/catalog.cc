@@ -4,11 +4,11 @@
 
 namespace understudy::log {
 
-void Catalog::apply(const StoredRecord& record, Location end) {
+void Catalog::apply(const StoredRecord& record, Location payload) {
   std::visit(Overloaded{
                  [&](const Promise& promise) { promise_ = promise; },
                  [&](const Note& note) { note_ = note; },
-                 [&](const StoredEntry& entry) { add(entry, end); },
+                 [&](const StoredEntry& entry) { add(entry, payload); },
                  [&](const Trim& trimmed) { trim(trimmed.base); },
                  [&](const Reset& reset) {
                    entries_.clear();
@@ -26,14 +26,13 @@ void Catalog::apply(const StoredRecord& record, Location end) {
              record);
 }
 
-void Catalog::add(const StoredEntry& entry, Location end) {
+void Catalog::add(const StoredEntry& entry, Location payload) {
   const Index index = entry.base.position.index;
   if (index <= base_.position.index || index - 1 > last_) {
     throw DecodeError("entry {} is out of place", index);
   }
   while (!entries_.empty() && entries_.back().base.position.index >= index) entries_.pop_back();
-  const uint64_t size = entry.payload.size();
-  entries_.push_back({entry.base, {end.sequence, end.offset - size}, size});
+  entries_.push_back({entry.base, payload, entry.size});
   last_ = index;
 }
 

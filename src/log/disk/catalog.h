@@ -23,8 +23,8 @@ struct CatalogEntry {
 
 class Catalog {
  public:
-  // `end` is where the record ends.
-  void apply(const StoredRecord& record, Location end);
+  // Only an entry has a payload.
+  void apply(const StoredRecord& record, Location payload = {});
 
   const Promise& promise() const { return promise_; }
   const Note& note() const { return note_; }
@@ -38,7 +38,7 @@ class Catalog {
   bool is_complete() const { return entries_.size() == last_ - base_.position.index; }
 
  private:
-  void add(const StoredEntry& entry, Location end);
+  void add(const StoredEntry& entry, Location payload);
   void trim(const Base& base);
 
   Promise promise_;

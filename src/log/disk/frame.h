@@ -1,11 +1,13 @@
 // The log's stored format. A segment file is a run of frames, each one write of whole blocks, so
-// that no write touches a block that holds an earlier one. docs/formats.md has the layout.
+// that no write touches a block that holds an earlier one. A frame is a header, the payloads of its
+// entries, and its records. docs/formats.md has the layout.
 #pragma once
 
 #include <optional>
 #include <variant>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/codec.h"
 #include "base/files.h"
 #include "log/requests.h"
@@ -13,15 +15,23 @@
 namespace understudy::log {
 
 inline constexpr uint32_t kFormatVersion = 2;
-inline constexpr uint64_t kBlockSize = 4 * kKiB;
+inline constexpr uint64_t kBlockSize = Buffer::kBlockSize;
+// Such a payload starts on a block boundary, so that it is written and read with no copy.
+inline constexpr uint64_t kLargePayload = 64 * kKiB;
 
 inline uint64_t round_up_to_block(uint64_t size) {
   return (size + kBlockSize - 1) / kBlockSize * kBlockSize;
 }
 
+// Where a payload of this size goes, if what comes before it ends at `offset`.
+inline uint64_t payload_start(uint64_t offset, uint64_t size) {
+  return size >= kLargePayload ? round_up_to_block(offset) : offset;
+}
+
 struct StoredEntry {
   Base base;
-  ByteView payload;
+  uint64_t size = 0;
+  uint64_t hash = 0;
 };
 
 // Starts each segment, so that earlier ones are needed only for their entries.
@@ -35,20 +45,29 @@ struct Opening {
 using StoredRecord = std::variant<Promise, StoredEntry, Reset, Trim, Opening, Note>;
 
 struct FrameHeader {
-  uint64_t checksum = 0;  // Of the rest of the header and the body.
+  uint64_t size() const { return uint64_t{records_start} + records_size; }
+
+  uint64_t checksum = 0;  // Of the rest of the header and the records.
   uint64_t salt = 0;      // Random for each log, so that no payload can pass for a frame.
   uint64_t sequence = 0;  // Of the segment. It tells a frame from what a recycled file held before.
   uint64_t offset = 0;    // Of the frame in its file.
   uint64_t previous = 0;  // The checksum of the frame before, in this segment or the last.
-  uint32_t body_size = 0;
-  uint32_t version = kFormatVersion;
+  uint32_t records_start = 0;
+  uint32_t records_size = 0;
 };
 
-struct Frame {
-  FrameHeader header;
-  ByteView body;
+uint64_t checksum_of(const FrameHeader& header, ByteView records);
 
-  uint64_t end() const { return header.offset + round_up_to_block(sizeof header + body.size()); }
+struct Frame {
+  struct Item {
+    StoredRecord record;
+    uint64_t payload = 0;  // For an entry, the offset in the file.
+  };
+
+  uint64_t end() const { return header.offset + round_up_to_block(header.size()); }
+
+  FrameHeader header;
+  std::vector<Item> items;
 };
 
 // The intact frame at `offset` in a file's content, if there is one.
@@ -58,34 +77,9 @@ std::optional<Frame> frame_starting(ByteView rest, uint64_t offset, uint64_t sal
 // Unchecked, and all defaults if `rest` is too short.
 FrameHeader header_starting(ByteView rest);
 
-// Memory aligned as direct I/O needs.
-class BlockBuffer {
- public:
-  // Valid until the next call.
-  MutableBytes blocks(uint64_t size);
-
- private:
-  Bytes memory_;
-};
-
-class FrameBuilder {
- public:
-  // No less than `record` takes in a frame.
-  static uint64_t bound_of(const Record& record);
-  static constexpr uint64_t kOverheadBound = 256;  // The header and an Opening.
-
-  void start(uint64_t size_bound);
-  // Returns where the record ends in the frame. An entry ends with its payload.
-  uint64_t add(const StoredRecord& record);
-  // Fills in the header's size and checksum. The result is aligned and padded to whole blocks.
-  ByteView finish(FrameHeader& header);
-
- private:
-  Bytes memory_;
-  size_t start_ = 0;
-};
-
 // For direct I/O, or for cached I/O on a file system that has no other kind.
 Fd open_segment(const Path& path, int flags);
+// The whole blocks that hold `size` bytes from a block boundary on, or what the file has of them.
+SharedBytes read_blocks(const Fd& file, uint64_t offset, uint64_t size);
 
 }  // namespace understudy::log

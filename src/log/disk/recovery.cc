@@ -77,7 +77,8 @@ class Surveyor {
  private:
   ByteView load(const SegmentFile& file, uint64_t size) try {
     const Fd fd = open_segment(segment_path(folder_, file.number), O_RDONLY);
-    const MutableBytes content = buffer_.blocks(size);
+    if (buffer_.capacity() < size) buffer_ = Buffer(size);
+    const MutableBytes content = buffer_.room().first(round_up_to_block(size));
     // A write that a dying process left in the disk's cache is about to be called durable.
     must(::fdatasync(fd.get()), "cannot sync the log in {}", folder_.string());
     // Where O_DIRECT is refused or ignored, a write that failed stays in memory and looks clean.
@@ -128,10 +129,8 @@ class Surveyor {
   }
 
   void apply(const Frame& frame) {
-    const uint64_t body_end = frame.header.offset + sizeof frame.header + frame.body.size();
-    for (Reader reader(frame.body); !reader.empty();) {
-      const auto record = reader.read<StoredRecord>();
-      survey_.catalog.apply(record, {frame.header.sequence, body_end - reader.rest().size()});
+    for (const Frame::Item& item : frame.items) {
+      survey_.catalog.apply(item.record, {frame.header.sequence, item.payload});
     }
   }
 
@@ -154,13 +153,13 @@ class Surveyor {
     const Promise promise = catalog.promise();
     const Note note = catalog.note();
     catalog = std::move(before_break_);
-    catalog.apply(note, {});
-    catalog.apply(promise, {});
+    catalog.apply(note);
+    catalog.apply(promise);
   }
 
   const Path& folder_;
   Survey& survey_;
-  BlockBuffer buffer_;
+  Buffer buffer_;
   Catalog before_break_;
   std::string unreadable_;
   Location latest_stray_;  // Of the intact frames that no run reaches.

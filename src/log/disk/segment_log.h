@@ -1,5 +1,5 @@
-// The log's segment files, written and read with blocking calls. One thread may write while another
-// reads and a third scrubs.
+// Which segment files make up the log, and where each frame goes. It never waits for the disk once
+// it is constructed.
 #pragma once
 
 #include <atomic>
@@ -10,60 +10,69 @@
 
 namespace understudy::log {
 
+// A frame that has its place in the log, and is yet to be written there.
+struct PlacedFrame {
+  uint64_t file = 0;
+  Location start;
+  uint64_t size = 0;
+  std::vector<SharedBytes> pieces;
+  size_t records = 0;
+  uint64_t oldest_needed = 0;  // The segments before this one are free once it is durable.
+};
+
+// Durable entries that lie close together in one file.
+struct Run {
+  uint64_t file = 0;
+  Base previous;
+  std::vector<CatalogEntry> entries;
+};
+
 class SegmentLog {
  public:
   SegmentLog(const Path& folder, Survey survey, uint64_t smallest_segment,
              uint64_t largest_segment);
 
-  // For the writing thread.
+  // For one thread.
+
+  // As it will be when all placed frames are durable.
   const Catalog& catalog() const { return catalog_; }
-  // Makes as many of the records durable as suit one frame, and returns how many.
-  size_t write_some(std::span<const Record> records);
-
-  // Stops short where entries are no longer live. Throws if one is damaged.
-  std::vector<Entry> read(Index first, Index last);
-
+  // Takes as many of the records as suit one frame.
+  PlacedFrame place(std::span<const Record> records);
+  // In the order that they were placed.
+  void became_durable(const PlacedFrame& frame);
   // As in Store.
-  uint64_t scrub();
-  Flaws flaws();
-
-  uint64_t used_bytes() const { return used_bytes_; }
+  void set_room(uint64_t bytes) { pool_.set_room(bytes, taken_bytes_); }
   uint64_t written_bytes() const { return written_bytes_; }
 
- private:
-  // Entries that lie close together in one file.
-  struct Run {
-    uint64_t file = 0;
-    Base previous;
-    std::vector<CatalogEntry> entries;
-  };
+  // For any thread.
 
+  const Path& folder() const { return folder_; }
+  uint64_t salt() const { return salt_; }
+  // Empty if `first` is not live and durable.
+  Run locate(Index first, Index last) const;
+  // A file may be trimmed, and then reused or deleted, while it is read.
+  bool is_live(uint64_t sequence) const;
+  uint64_t newest() const;
+  // The first that has this sequence or a later one.
+  std::optional<std::pair<uint64_t, Segment>> segment_from(uint64_t sequence) const;
+  // Segments up to this sequence take no more frames, and are not reused.
+  void condemn_through(uint64_t sequence) { condemned_ = sequence; }
+
+ private:
   void start_segment(const SegmentFile& file);
-  StoredRecord stored_form(const Record& record) const;
-  void release_trimmed_segments();
-  Run locate(Index first, Index last);
-  bool read_run(const Run& run, std::vector<Entry>& into);
-  bool is_live(uint64_t sequence);
-  std::optional<Segment> next_to_scrub();
-  uint64_t sound_bytes(const Segment& segment, Location from);
+  uint64_t oldest_needed() const;
+  void release_before(uint64_t sequence);
 
   const Path folder_;
   const uint64_t salt_;
   uint64_t last_checksum_;
-  Fd file_;
-  FrameBuilder builder_;
-  BlockBuffer read_buffer_;
-  std::atomic<uint64_t> used_bytes_ = 0;
-  std::atomic<uint64_t> written_bytes_ = 0;
-  // The scrub's.
-  BlockBuffer scrub_buffer_;
-  Location scrubbed_;
-  uint64_t pass_ends_with_ = 0;  // A sequence, or zero between passes.
-  Flaws flaws_;
-  // Segments up to this sequence take no more writes, and are not reused.
-  std::atomic<uint64_t> last_damaged_ = 0;
-  // The writer changes these two under the mutex, and reads them without.
-  std::mutex mutex_;
+  uint64_t next_offset_ = 0;  // In the newest segment.
+  uint64_t used_bytes_ = 0;   // By durable frames.
+  uint64_t taken_bytes_ = 0;  // By their files.
+  uint64_t written_bytes_ = 0;
+  std::atomic<uint64_t> condemned_ = 0;
+  // The one thread changes these two under the mutex, and reads them without.
+  mutable std::mutex mutex_;
   Catalog catalog_;
   std::map<uint64_t, Segment> segments_;
   SegmentPool pool_;

@@ -14,6 +14,8 @@ namespace {
 constexpr std::string_view kExtension = ".segment";
 // Small enough that a commit never waits long behind one step.
 constexpr uint64_t kZeroingStep = 256 * kKiB;
+// Longer than any log goes between trims.
+constexpr Duration kLongestDisuse = 1h;
 
 }  // namespace
 
@@ -30,18 +32,25 @@ std::optional<uint64_t> segment_number(const Path& path) {
 }
 
 SegmentPool::SegmentPool(Path folder, uint64_t smallest, uint64_t largest,
-                         std::vector<SegmentFile> spares, uint64_t next_number)
+                         const std::vector<SegmentFile>& spares, uint64_t next_number)
     : folder_(std::move(folder)),
       smallest_(smallest),
       largest_(largest),
-      next_number_(next_number),
-      spares_(std::move(spares)) {}
+      next_number_(next_number) {
+  for (const SegmentFile& file : spares) keep(file);
+}
+
+void SegmentPool::keep(const SegmentFile& file) {
+  spares_.push_back({file, Clock::now()});
+  spare_bytes_ += file.size;
+}
 
 std::optional<SegmentFile> SegmentPool::take() {
   const std::lock_guard lock(mutex_);
   if (spares_.empty()) return std::nullopt;
-  const SegmentFile file = spares_.back();
+  const SegmentFile file = spares_.back().file;
   spares_.pop_back();
+  spare_bytes_ -= file.size;
   return file;
 }
 
@@ -51,9 +60,11 @@ SegmentFile SegmentPool::create(uint64_t size, bool in_haste) {
   try {
     const Fd fd = open_segment(path, O_WRONLY | O_CREAT | O_TRUNC);
     if (in_haste && ::fallocate(fd.get(), 0, 0, static_cast<off_t>(size)) == 0) file.size = size;
-    BlockBuffer zeros;
+    const Buffer zeros(kZeroingStep);
+    std::ranges::fill(zeros.room(), 0);
     while (file.size < size && !closing_) {
-      const ByteView step = zeros.blocks(std::min(kZeroingStep, size - file.size));
+      const ByteView step =
+          zeros.room().first(round_up_to_block(std::min(kZeroingStep, size - file.size)));
       write_at(fd.get(), step, file.size);
       file.size += step.size();
     }
@@ -66,20 +77,10 @@ SegmentFile SegmentPool::create(uint64_t size, bool in_haste) {
   return file;
 }
 
-uint64_t SegmentPool::reserve_for(uint64_t log_bytes) const {
-  return std::clamp(log_bytes / 2, smallest_, largest_);
-}
-
-uint64_t SegmentPool::spare_bytes() const {
-  uint64_t bytes = 0;
-  for (const SegmentFile& file : spares_) bytes += file.size;
-  return bytes;
-}
-
 void SegmentPool::provide_for(uint64_t log_bytes) {
-  const uint64_t size = reserve_for(log_bytes);
+  const uint64_t size = std::clamp(log_bytes / 2, smallest_, largest_);
   const std::lock_guard lock(mutex_);
-  if (growing_ || 2 * spare_bytes() >= size) return;
+  if (growing_ || 2 * spare_bytes_ >= size) return;
   growing_ = true;
   worker_.submit([this, size] { grow(size); });
 }
@@ -96,19 +97,30 @@ void SegmentPool::grow(uint64_t size) {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   }
   const std::lock_guard lock(mutex_);
-  if (file) spares_.push_back(*file);
+  if (file) keep(*file);
   growing_ = false;
 }
 
-void SegmentPool::recycle(const std::vector<SegmentFile>& files, uint64_t log_bytes) {
+void SegmentPool::recycle(const std::vector<SegmentFile>& files, uint64_t taken) {
   const std::lock_guard lock(mutex_);
-  std::sort(spares_.begin(), spares_.end(),
-            [](const SegmentFile& a, const SegmentFile& b) { return a.size < b.size; });
-  while (spare_bytes() > 2 * reserve_for(log_bytes)) {
-    discard(spares_.back());
-    spares_.pop_back();
+  for (const SegmentFile& file : files) keep(file);
+  shed(taken);
+}
+
+void SegmentPool::set_room(uint64_t bytes, uint64_t taken) {
+  const std::lock_guard lock(mutex_);
+  room_ = bytes;
+  shed(taken);
+}
+
+// The last spare stays, since it would only be made again.
+void SegmentPool::shed(uint64_t taken) {
+  const Instant stale = Clock::now() - kLongestDisuse;
+  while (spares_.size() > 1 && (taken + spare_bytes_ > room_ || spares_.front().since < stale)) {
+    discard(spares_.front().file);
+    spare_bytes_ -= spares_.front().file.size;
+    spares_.pop_front();
   }
-  spares_.insert(spares_.end(), files.begin(), files.end());
 }
 
 void SegmentPool::discard(const SegmentFile& file) {

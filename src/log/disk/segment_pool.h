@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -24,8 +25,8 @@ std::optional<uint64_t> segment_number(const Path& path);
 
 class SegmentPool {
  public:
-  SegmentPool(Path folder, uint64_t smallest, uint64_t largest, std::vector<SegmentFile> spares,
-              uint64_t next_number);
+  SegmentPool(Path folder, uint64_t smallest, uint64_t largest,
+              const std::vector<SegmentFile>& spares, uint64_t next_number);
   ~SegmentPool() { closing_ = true; }
 
   // Never waits.
@@ -34,14 +35,20 @@ class SegmentPool {
   SegmentFile create(uint64_t size, bool in_haste = false);
   // Grows the pool, in proportion to the size of the log.
   void provide_for(uint64_t log_bytes);
-  // The log is likely to need as much again before its next trim. It did not need what is still
-  // spare, so most of that is deleted.
-  void recycle(const std::vector<SegmentFile>& files, uint64_t log_bytes);
+  // Trimmed files are kept for the log's next peak. Those are deleted that have lain unused for an
+  // hour, or that do not fit in the room beside the `taken` bytes of the log's other files.
+  void recycle(const std::vector<SegmentFile>& files, uint64_t taken);
+  void set_room(uint64_t bytes, uint64_t taken);
   void discard(const SegmentFile& file);
 
  private:
-  uint64_t reserve_for(uint64_t log_bytes) const;
-  uint64_t spare_bytes() const;
+  struct Spare {
+    SegmentFile file;
+    Instant since;
+  };
+
+  void keep(const SegmentFile& file);
+  void shed(uint64_t taken);
   void grow(uint64_t size);
 
   const Path folder_;
@@ -50,7 +57,9 @@ class SegmentPool {
   std::atomic<uint64_t> next_number_;
   std::atomic<bool> closing_ = false;
   std::mutex mutex_;
-  std::vector<SegmentFile> spares_;
+  std::deque<Spare> spares_;  // The last is used first, so that a surplus grows old.
+  uint64_t spare_bytes_ = 0;
+  uint64_t room_ = UINT64_MAX;
   bool growing_ = false;
   Instant grown_at_;  // The worker's.
   Worker worker_;

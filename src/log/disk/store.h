@@ -1,11 +1,11 @@
-// The log on disk. One thread writes, another reads, and a third prepares segment files, so that
-// neither reads nor growth delay a commit.
+// The log on disk, for one event loop, which it never keeps waiting once it is open. Reads and the
+// making of segment files each have a thread, so that neither delays a commit.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "base/files.h"
 #include "log/requests.h"
 
@@ -19,9 +19,9 @@ class Store {
   };
 
   // Creates the folder if need be, and reads the whole log. Throws if it cannot, or if the log has
-  // another format version. `wake` is called, on any thread, when take_results() has something new.
-  Store(const Path& folder, std::function<void()> wake);
-  Store(const Path& folder, std::function<void()> wake, const Options& options);
+  // another format version. `loop` is woken when take_results() has something new.
+  Store(const Path& folder, EventLoop& loop);
+  Store(const Path& folder, EventLoop& loop, const Options& options);
   // Unfinished writes may be dropped.
   ~Store();
 
@@ -29,9 +29,16 @@ class Store {
   Recovered take_recovered();
 
   void submit(DiskRequest request);
+  // Starts to write what has been submitted, if it may. Call it before each wait of the loop.
+  void flush(Instant now);
   // Throws once the disk has failed or a stored entry is found damaged. The Store is then of no
   // more use; a new one recovers what it can.
   std::vector<DiskResult> take_results();
+  // Runs the loop until there are some.
+  std::vector<DiskResult> await_results();
+
+  // Files that the log has no use for at present are deleted while it takes more than this.
+  void set_room(uint64_t bytes);
 
   // These two are for one thread, which they block. Each scrub() checks the next piece of what a
   // restart would read, and returns its size, or zero at the end of a pass. Later writes avoid a
@@ -39,9 +46,6 @@ class Store {
   uint64_t scrub();
   Flaws flaws();
 
-  // The space that entries not yet trimmed take up. Each write takes at least 4 KiB, so this can be
-  // far more than their payloads.
-  uint64_t used_bytes() const;
   // The space taken by all that was found at start-up or written since. It never falls.
   uint64_t written_bytes() const;
 

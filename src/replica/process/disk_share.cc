@@ -122,8 +122,8 @@ uint64_t DiskShare::volume_room(uint64_t log_size, uint64_t memory_limit) const 
   constexpr uint64_t kLeast = 64 * kMiB;
   constexpr uint64_t kServerLogs = 256 * kMiB;
   const uint64_t share = bytes();
-  const uint64_t reserved =
-      log_size * 3 / 2 + std::min(kServerLogs, share / 16) + std::min(2 * memory_limit, share / 4);
+  const uint64_t reserved = reserved_for_log(log_size) + std::min(kServerLogs, share / 16) +
+                            std::min(2 * memory_limit, share / 4);
   const uint64_t files = share - std::min(share, reserved);
   // Checkpoints keep blocks that were since overwritten or deleted. On a small disk a server can
   // replace all its files between two of them.

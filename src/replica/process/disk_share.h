@@ -13,6 +13,7 @@ struct DiskShare {
   // same file system counts it, wherever it is.
   static Fd announce(const Path& state);
   static DiskShare measure(const Path& state);
+  static uint64_t reserved_for_log(uint64_t log_size) { return log_size * 3 / 2; }
 
   uint64_t bytes() const { return taken + free / sharers; }
   // The default size of the log, or less if that would crowd the files out.

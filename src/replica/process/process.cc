@@ -34,7 +34,7 @@ Process::Process(Membership membership, const StateFolder& state)
             }
           }),
       hub_(loop_, membership_.keys),
-      store_(state.log(), [this] { loop_.post([] {}); }),
+      store_(state.log(), loop_),
       host_([this](HostResources host) {
         loop_.post([=, this] { host_.update(host, server_use()); });
       }),
@@ -76,6 +76,10 @@ uint64_t Process::log_size() const {
   return group.log_may_grow ? disk_.fit_log(group.log_size) : group.log_size;
 }
 
+uint64_t Process::log_room() const {
+  return DiskShare::reserved_for_log(log_size()) + spare_log_room();
+}
+
 uint64_t Process::volume_room() const {
   return disk_.volume_room(log_size(), membership_.group().server.memory_limit);
 }
@@ -83,10 +87,12 @@ uint64_t Process::volume_room() const {
 void Process::disk_measured(const DiskShare& share) {
   disk_ = share;
   core_->disk_share_changed(log_size(), volume_room());
+  store_.set_room(log_room());
 }
 
 void Process::apply_membership() {
   hub_.set_keys(membership_.keys);
+  store_.set_room(log_room());
   scrubber_.configure(membership_);
   peers_.configure(membership_);
   gateways_.configure(membership_.settings().gateways);
@@ -165,6 +171,7 @@ void Process::turn() {
   jobs_.turn();
   if (runtime_) runtime_->flush();
   hub_.flush(now);
+  store_.flush(now);
 }
 
 void Process::send_to_peer(Slot peer, log::Channel channel, const PeerMessage& message) {

@@ -53,6 +53,7 @@ class Process final : private Environment {
  private:
   Settings settings() const;
   uint64_t log_size() const;
+  uint64_t log_room() const;
   void disk_measured(const DiskShare& share);
   void turn();
   bool may_exit(Instant now) const;

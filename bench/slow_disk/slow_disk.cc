@@ -1,44 +1,42 @@
 // Preloaded into a replica, this makes each durable write take $SLOW_DISK_MS longer.
+#include <dlfcn.h>
 #include <fcntl.h>
+#include <liburing.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cstdlib>
 
 namespace {
 
-void wait_for_disk() {
+int delay_ms() {
   static const char* const kDelay = getenv("SLOW_DISK_MS");
-  if (kDelay != nullptr) usleep(atoi(kDelay) * 1000);
-}
-
-void wait_if_durable(int fd) {
-  const int flags = fcntl(fd, F_GETFL);
-  if (flags >= 0 && (flags & O_DSYNC) != 0) wait_for_disk();
+  return kDelay != nullptr ? atoi(kDelay) : 0;
 }
 
 }  // namespace
 
 extern "C" {
 
-ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
-  wait_if_durable(fd);
-  return syscall(SYS_pwrite64, fd, bytes, size, offset);
-}
-
-ssize_t pwritev(int fd, const iovec* pieces, int count, off_t offset) {
-  wait_if_durable(fd);
-  return syscall(SYS_pwritev, fd, pieces, count, offset, 0);
+// The log submits one write at a time. It is put behind a timer, so that the caller does not wait.
+int io_uring_submit(io_uring* ring) {
+  static const auto kSubmit =
+      reinterpret_cast<int (*)(io_uring*)>(dlsym(RTLD_NEXT, "io_uring_submit"));
+  __kernel_timespec delay{delay_ms() / 1000, delay_ms() % 1000 * 1'000'000LL};
+  io_uring_sqe* first = &ring->sq.sqes[(ring->sq.sqe_tail - 1) & *ring->sq.kring_mask];
+  *io_uring_get_sqe(ring) = *first;
+  io_uring_prep_timeout(first, &delay, 0, IORING_TIMEOUT_ETIME_SUCCESS);
+  io_uring_sqe_set_flags(first, IOSQE_IO_LINK | IOSQE_CQE_SKIP_SUCCESS);
+  return kSubmit(ring);
 }
 
 int fdatasync(int fd) {
-  wait_for_disk();
+  usleep(delay_ms() * 1000);
   return syscall(SYS_fdatasync, fd);
 }
 
 int fsync(int fd) {
-  wait_for_disk();
+  usleep(delay_ms() * 1000);
   return syscall(SYS_fsync, fd);
 }
 }

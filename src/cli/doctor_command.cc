@@ -17,6 +17,7 @@
 #include "cli/table.h"
 #include "gateway/routes.h"
 #include "gateway/tun.h"
+#include "log/disk/frame_writer.h"
 #include "runtime/channel/cpu_profile.h"
 
 namespace understudy::cli {
@@ -192,6 +193,11 @@ void check_replica_host(Findings& findings, const Groups& groups, const Path& st
   const std::vector<std::string> missing = runtime::missing_host_features();
   for (const std::string& feature : missing) findings.bad("kernel", feature);
   if (missing.empty()) findings.good("kernel", "it and the processor have what the runtime needs");
+  findings.check("io_uring", [] {
+    EventLoop loop;
+    const log::FrameWriter writer(loop);
+    return "the log can use it";
+  });
   check_kernel_limits(findings);
   uint64_t log_bytes = 0;
   for (const config::Group* group : groups) {

@@ -1,2 +1,2 @@
 add_part(log us_base FOLDERS protocol disk)
-target_link_libraries(us_log PUBLIC aio uring)
+target_link_libraries(us_log PUBLIC uring)

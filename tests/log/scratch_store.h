@@ -28,7 +28,7 @@ class ScratchStore {
 
   uint64_t submit(std::vector<Record> records) {
     store_->submit(Write{++serial_, std::move(records)});
-    store_->flush(Clock::now());
+    store_->flush();
     return serial_;
   }
 

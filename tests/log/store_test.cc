@@ -1,14 +1,16 @@
 // The Store against the simulator's DiskImage, which is what the Node is tested on.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "base/hash.h"
-#include "log/disk/frame.h"
+#include "log/disk/frame_builder.h"
 #include "tests/log/scratch_store.h"
 #include "tests/log/unreadable_sector.h"
 #include "tests/simulation/world/disk.h"
@@ -18,6 +20,12 @@ namespace {
 
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
+
+SharedBytes aligned(ByteView bytes) {
+  Buffer buffer(bytes.size());
+  buffer.append(bytes);
+  return buffer.share();
+}
 
 class StoreTest : public ::testing::TestWithParam<uint64_t> {
  protected:
@@ -32,7 +40,8 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
   }
 
   Entry entry_at(Index index, size_t size) {
-    return {{model.promise.epoch, index}, SharedBytes(random.bytes(size))};
+    const Bytes bytes = random.bytes(size);
+    return {{model.promise.epoch, index}, random.one_in(2) ? SharedBytes(bytes) : aligned(bytes)};
   }
 
   void append(size_t size) { write({entry_at(model.last().index + 1, size)}); }
@@ -40,7 +49,8 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
   Record any_record() {
     const Index base = model.base.position.index;
     const Index last = model.last().index;
-    const size_t size = random.one_in(50) ? 3 * kMiB : random.spread(0, 30'000);
+    const size_t size =
+        random.one_in(50) ? 3 * kMiB : random.spread(0, random.one_in(4) ? 200'000 : 30'000);
     if (random.one_in(15)) return Promise{9, model.promise.epoch + 1, {1, random.below(9)}};
     if (random.one_in(15)) return Note{random.bytes(random.spread(0, 6000))};
     if (random.one_in(60)) return Reset{{{model.promise.epoch, random.below(2 * last + 1)}, 1, 2}};
@@ -323,12 +333,83 @@ TEST_P(StoreTest, ReusesItsFiles) {
   expect_intact(store.reopen());
 }
 
+TEST_P(StoreTest, TakesNoNewFilesForAPeakThatItHasHadBefore) {
+  const auto cycle = [&](uint64_t entries) {
+    for (; entries > 0; --entries) append(6000);
+    write({Trim{model.recover().entries.back()}});
+  };
+  cycle(200);
+  expect_intact(store.reopen());
+  const std::vector<Path> files = store.segments();
+  const uint64_t size = size_on_disk();
+  for (int i = 0; i < 8; ++i) cycle(i % 3 == 2 ? 150 : random.between(1, 20));
+  store.close();
+  EXPECT_EQ(store.segments(), files);
+  EXPECT_EQ(size_on_disk(), size);
+}
+
+TEST_P(StoreTest, DeletesOnlySpareFilesToFitItsRoom) {
+  for (int i = 0; i < 200; ++i) append(6000);
+  write({Trim{model.recover().entries[179]}});
+  ASSERT_GT(size_on_disk(), 3 * kMiB / 2);
+  store->set_room(0);
+  while (size_on_disk() > kMiB) std::this_thread::yield();
+  append(6000);
+  expect_intact(store.reopen());
+}
+
+TEST_P(StoreTest, ALargePayloadIsReadBackAligned) {
+  write({entry_at(1, 100), entry_at(2, kLargePayload + 1), entry_at(3, kLargePayload + 1)});
+  for (const Entry& entry : store.read(2, 3)) {
+    EXPECT_TRUE(process_pool().offset_of(entry.payload).value_or(1) % kBlockSize == 0);
+  }
+}
+
+// The kernel keeps the file open, and so locked, for as long as the write is under way.
+TEST_P(StoreTest, RecoveryWaitsForTheWriteOfAKilledProcess) {
+  append(1000);
+  const auto [path, offset] = find_payload(1);
+  Fd unfinished = open_file(path, O_WRONLY);
+  EXPECT_NE(::flock(unfinished.get(), LOCK_EX | LOCK_NB), 0);
+  store.close();
+  ASSERT_EQ(::flock(unfinished.get(), LOCK_SH), 0);
+  damage_entry(1);
+  auto recovery = std::async(std::launch::async, [&] {
+    EventLoop loop;
+    return Store(store.folder(), loop).take_recovered();
+  });
+  EXPECT_EQ(recovery.wait_for(50ms), std::future_status::timeout);
+  write_at(unfinished.get(), model.entries[0].payload, offset);
+  unfinished.reset();
+  EXPECT_EQ(recovery.get().entries, model.recover().entries);
+}
+
 TEST_P(StoreTest, WritesThatQueueShareBlocks) {
   uint64_t serial = store.submit({entry_at(1, 8 * kMiB)});
   for (Index index = 2; index <= 2000; ++index) serial = store.submit({entry_at(index, 10)});
   store.await(serial);
   EXPECT_LT(store->written_bytes(), 8 * kMiB + 1000 * kBlockSize);
   EXPECT_EQ(store.reopen().entries.size(), 2000);
+}
+
+TEST(FrameBuilder, RefersToWholeBlocksOfALargePayloadAndWritesNothingThatLiesBesideIt) {
+  constexpr uint8_t kStale = 0xee;
+  std::ranges::fill(Buffer(64 * kKiB).room(), kStale);
+  Buffer buffer(2 * kLargePayload);
+  std::ranges::fill(buffer.room(), kStale);
+  buffer.append(Bytes(kLargePayload + 100, 1));
+
+  FrameBuilder builder;
+  builder.add_payload(SharedBytes(Bytes(10, 2)));
+  EXPECT_EQ(builder.add_payload(buffer.share()), kBlockSize);
+  FrameHeader header;
+  const std::vector<SharedBytes> pieces = std::move(builder).finish(header);
+  ASSERT_EQ(pieces.size(), 3);
+  EXPECT_EQ(pieces[1].data(), buffer.data());
+  EXPECT_EQ(pieces[1].size(), kLargePayload);
+  EXPECT_EQ(std::ranges::count(ByteView(pieces[0]).subspan(sizeof header + 10), 0),
+            kBlockSize - sizeof header - 10);
+  EXPECT_EQ(std::ranges::count(pieces[2], 0), kBlockSize - 100);
 }
 
 // After a failed write, Linux's cache may hold what the disk does not.

@@ -1,45 +1,38 @@
-// Makes frames durable, with no wait on the caller's thread.
+// Makes one frame at a time durable, through io_uring. The caller's thread never enters the file
+// system, so it goes on however slow, full or frozen the disk is.
 #pragma once
 
-#include <libaio.h>
 #include <liburing.h>
 
-#include <deque>
-
 #include "base/event_loop.h"
-#include "base/worker.h"
 #include "log/disk/segment_log.h"
 
 namespace understudy::log {
 
 class FrameWriter {
  public:
-  // The end of each write wakes `loop`.
-  FrameWriter(Path folder, EventLoop& loop);
+  // The end of a write wakes `loop`, until take_durable() is called.
+  explicit FrameWriter(EventLoop& loop);
+  FrameWriter(const FrameWriter&) = delete;
+  FrameWriter& operator=(const FrameWriter&) = delete;
+  // Waits until the kernel has done with the frame's memory.
   ~FrameWriter();
 
-  size_t unfinished() const { return writes_.size(); }
+  bool is_idle() const { return !frame_; }
   void start(PlacedFrame frame);
-  // The oldest, if it is durable. Throws if its write has failed.
+  // Throws if the write has failed, and then for ever after.
   std::optional<PlacedFrame> take_durable();
 
  private:
-  struct Unfinished {
-    PlacedFrame frame;
-    std::vector<iovec> pieces;
-    std::atomic<int64_t> result = 0;
-  };
+  void submit_rest();
 
-  const std::string how_ = getenv("LOG_SUBMIT") ? getenv("LOG_SUBMIT") : "thread";
-  const Path folder_;
   EventLoop& loop_;
-  std::map<uint64_t, Fd> files_;
-  std::deque<Unfinished> writes_;
   io_uring ring_{};
-  io_context_t context_{};
-  Fd event_;
-  std::array<std::atomic<bool>, 4> busy_{};
-  std::array<Worker, 4> workers_;
+  std::optional<PlacedFrame> frame_;
+  uint64_t written_ = 0;
+  std::vector<iovec> rest_;
+  bool in_kernel_ = false;
+  int error_ = 0;
 };
 
 }  // namespace understudy::log

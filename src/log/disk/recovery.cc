@@ -1,6 +1,7 @@
 #include "log/disk/recovery.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <random>
@@ -79,6 +80,8 @@ class Surveyor {
     const Fd fd = open_segment(segment_path(folder_, file.number), O_RDONLY);
     if (buffer_.capacity() < size) buffer_ = Buffer(size);
     const MutableBytes content = buffer_.room().first(round_up_to_block(size));
+    // Waits for a write that a killed process left on its way to the disk.
+    must(::flock(fd.get(), LOCK_EX), "cannot lock the log in {}", folder_.string());
     // A write that a dying process left in the disk's cache is about to be called durable.
     must(::fdatasync(fd.get()), "cannot sync the log in {}", folder_.string());
     // Where O_DIRECT is refused or ignored, a write that failed stays in memory and looks clean.

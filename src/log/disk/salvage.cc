@@ -11,7 +11,7 @@ constexpr Index kEntriesPerCopy = 256;
 // The new log admits that it may be missing something.
 void copy_intact(const Path& folder, Survey survey, SegmentLog& into) {
   EventLoop loop;
-  FrameWriter writer(into.folder(), loop);
+  FrameWriter writer(loop);
   const auto write = [&](const std::vector<Record>& records) {
     for (std::span rest(records); !rest.empty();) {
       writer.start(into.place(rest));

@@ -38,12 +38,12 @@ SegmentLog::SegmentLog(const Path& folder, Survey survey, uint64_t smallest_segm
     start_segment(spare ? *spare : pool_.create(smallest_segment));
     return;
   }
-  next_offset_ = segments_.rbegin()->second.end;
   for (const auto& [sequence, segment] : segments_) {
+    pool_.open(segment.file);
     used_bytes_ += segment.end;
     taken_bytes_ += segment.file.size;
   }
-  release_before(oldest_needed());
+  release_trimmed_segments();
   written_bytes_ = used_bytes_;
 }
 
@@ -51,7 +51,6 @@ void SegmentLog::start_segment(const SegmentFile& file) {
   const std::lock_guard lock(mutex_);
   segments_[segments_.empty() ? 1 : segments_.rbegin()->first + 1] = {file, 0};
   taken_bytes_ += file.size;
-  next_offset_ = 0;
 }
 
 PlacedFrame SegmentLog::place(std::span<const Record> records) {
@@ -62,11 +61,11 @@ PlacedFrame SegmentLog::place(std::span<const Record> records) {
   }
   // With no spare at hand the segment is extended, which is slower than a spare but beats waiting.
   if (const auto& [newest, last] = *segments_.rbegin();
-      next_offset_ != 0 && (next_offset_ + bound > last.file.size || newest <= condemned_)) {
+      last.end != 0 && (last.end + bound > last.file.size || newest <= condemned_)) {
     if (const std::optional<SegmentFile> spare = pool_.take()) start_segment(*spare);
   }
   const auto& [sequence, segment] = *segments_.rbegin();
-  const uint64_t offset = next_offset_;
+  const uint64_t offset = segment.end;
   FrameBuilder builder;
   if (offset == 0) builder.add(catalog_.opening());
   for (const Record& record : records.first(count)) {
@@ -83,8 +82,7 @@ PlacedFrame SegmentLog::place(std::span<const Record> records) {
   INVARIANT(header.size() <= bound);
   const uint64_t size = round_up_to_block(header.size());
   last_checksum_ = header.checksum;
-  next_offset_ += size;
-  return {segment.file.number, {sequence, offset}, size, std::move(pieces), count, oldest_needed()};
+  return {pool_.descriptor_of(segment.file), {sequence, offset}, size, std::move(pieces), count};
 }
 
 void SegmentLog::became_durable(const PlacedFrame& frame) {
@@ -98,18 +96,15 @@ void SegmentLog::became_durable(const PlacedFrame& frame) {
   }
   used_bytes_ += frame.size;
   written_bytes_ += frame.size;
-  release_before(frame.oldest_needed);
+  release_trimmed_segments();
   pool_.provide_for(used_bytes_);
 }
 
-uint64_t SegmentLog::oldest_needed() const {
-  return catalog_.entries().empty() ? segments_.rbegin()->first
-                                    : catalog_.entries().front().payload.sequence;
-}
-
-void SegmentLog::release_before(uint64_t sequence) {
+void SegmentLog::release_trimmed_segments() {
+  const uint64_t needed = catalog_.entries().empty() ? segments_.rbegin()->first
+                                                     : catalog_.entries().front().payload.sequence;
   std::vector<SegmentFile> released;
-  while (segments_.begin()->first < sequence) {
+  while (segments_.begin()->first < needed) {
     const std::lock_guard lock(mutex_);
     const auto& [oldest, segment] = *segments_.begin();
     oldest <= condemned_ ? pool_.discard(segment.file) : released.push_back(segment.file);

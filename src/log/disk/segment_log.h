@@ -12,12 +12,11 @@ namespace understudy::log {
 
 // A frame that has its place in the log, and is yet to be written there.
 struct PlacedFrame {
-  uint64_t file = 0;
+  int descriptor = -1;
   Location start;
   uint64_t size = 0;
   std::vector<SharedBytes> pieces;
   size_t records = 0;
-  uint64_t oldest_needed = 0;  // The segments before this one are free once it is durable.
 };
 
 // Durable entries that lie close together in one file.
@@ -34,11 +33,10 @@ class SegmentLog {
 
   // For one thread.
 
-  // As it will be when all placed frames are durable.
+  // As it will be when the placed frame is durable.
   const Catalog& catalog() const { return catalog_; }
-  // Takes as many of the records as suit one frame.
+  // Takes as many of the records as suit one frame. The frame before it must be durable.
   PlacedFrame place(std::span<const Record> records);
-  // In the order that they were placed.
   void became_durable(const PlacedFrame& frame);
   // As in Store.
   void set_room(uint64_t bytes) { pool_.set_room(bytes, taken_bytes_); }
@@ -60,13 +58,11 @@ class SegmentLog {
 
  private:
   void start_segment(const SegmentFile& file);
-  uint64_t oldest_needed() const;
-  void release_before(uint64_t sequence);
+  void release_trimmed_segments();
 
   const Path folder_;
   const uint64_t salt_;
   uint64_t last_checksum_;
-  uint64_t next_offset_ = 0;  // In the newest segment.
   uint64_t used_bytes_ = 0;   // By durable frames.
   uint64_t taken_bytes_ = 0;  // By their files.
   uint64_t written_bytes_ = 0;

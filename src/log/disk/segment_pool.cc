@@ -1,6 +1,7 @@
 #include "log/disk/segment_pool.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <charconv>
@@ -37,7 +38,24 @@ SegmentPool::SegmentPool(Path folder, uint64_t smallest, uint64_t largest,
       smallest_(smallest),
       largest_(largest),
       next_number_(next_number) {
-  for (const SegmentFile& file : spares) keep(file);
+  for (const SegmentFile& file : spares) {
+    open(file);
+    keep(file);
+  }
+}
+
+void SegmentPool::open(const SegmentFile& file) {
+  const Path path = segment_path(folder_, file.number);
+  Fd descriptor = open_segment(path, O_WRONLY | O_DSYNC);
+  // A write can outlive a process that is killed. So does this lock, which recovery waits for.
+  must(::flock(descriptor.get(), LOCK_SH), "cannot lock {}", path.string());
+  const std::lock_guard lock(mutex_);
+  descriptors_[file.number] = std::move(descriptor);
+}
+
+int SegmentPool::descriptor_of(const SegmentFile& file) {
+  const std::lock_guard lock(mutex_);
+  return descriptors_.at(file.number).get();
 }
 
 void SegmentPool::keep(const SegmentFile& file) {
@@ -70,6 +88,7 @@ SegmentFile SegmentPool::create(uint64_t size, bool in_haste) {
     }
     must(::fsync(fd.get()), "cannot sync {}", path.string());
     sync_directory(folder_);
+    open(file);
   } catch (const Error&) {
     ::unlink(path.c_str());
     throw;
@@ -124,7 +143,12 @@ void SegmentPool::shed(uint64_t taken) {
 }
 
 void SegmentPool::discard(const SegmentFile& file) {
-  worker_.submit([path = segment_path(folder_, file.number)] { ::unlink(path.c_str()); });
+  worker_.submit([this, number = file.number] {
+    ::unlink(segment_path(folder_, number).c_str());
+    Fd last_reference;  // Closing it frees the blocks, which is too slow to do under the mutex.
+    const std::lock_guard lock(mutex_);
+    last_reference = std::move(descriptors_.extract(number).mapped());
+  });
 }
 
 }  // namespace understudy::log

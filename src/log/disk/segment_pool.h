@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -28,6 +29,11 @@ class SegmentPool {
   SegmentPool(Path folder, uint64_t smallest, uint64_t largest,
               const std::vector<SegmentFile>& spares, uint64_t next_number);
   ~SegmentPool() { closing_ = true; }
+
+  // Every file is kept open for durable writes, since opening one may wait for the disk. This is
+  // for those that the log held at start-up.
+  void open(const SegmentFile& file);
+  int descriptor_of(const SegmentFile& file);
 
   // Never waits.
   std::optional<SegmentFile> take();
@@ -57,7 +63,8 @@ class SegmentPool {
   std::atomic<uint64_t> next_number_;
   std::atomic<bool> closing_ = false;
   std::mutex mutex_;
-  std::deque<Spare> spares_;  // The last is used first, so that a surplus grows old.
+  std::map<uint64_t, Fd> descriptors_;  // By number.
+  std::deque<Spare> spares_;            // The last is used first, so that a surplus grows old.
   uint64_t spare_bytes_ = 0;
   uint64_t room_ = UINT64_MAX;
   bool growing_ = false;

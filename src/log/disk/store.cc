@@ -10,6 +10,7 @@
 #include "log/disk/read_back.h"
 #include "log/disk/salvage.h"
 #include "log/disk/scrub.h"
+#include "log/disk/write_pacer.h"
 
 namespace understudy::log {
 namespace {
@@ -18,8 +19,6 @@ namespace {
 // it took. The laggard that they serve must still get somewhere, so the rest has a limit.
 constexpr Duration kPromptWrite = 2ms;
 constexpr Duration kLongestRest = 20ms;
-
-const size_t kDepth = getenv("LOG_DEPTH") ? std::stoul(getenv("LOG_DEPTH")) : 1;
 
 }  // namespace
 
@@ -51,7 +50,7 @@ struct Store::State {
         const std::lock_guard lock(mutex);
         read_failure = error.what();
       }
-      loop.post([] {});
+      loop.wake();
     });
   }
 
@@ -60,10 +59,12 @@ struct Store::State {
     if (read_failure) throw Error("{}", *read_failure);
     std::vector<DiskResult> results = std::exchange(read_results, {});
     lock.unlock();
-    while (const std::optional<PlacedFrame> frame = writer.take_durable()) {
+    if (const std::optional<PlacedFrame> frame = writer.take_durable()) {
       log->became_durable(*frame);
       durable_records += frame->records;
-      last_write_took = Clock::now() - write_began;
+      const Instant now = Clock::now();
+      last_write_took = now - write_began;
+      pacer.wrote(frame->size, write_began, now);
     }
     std::optional<Written> written;
     for (; !awaited.empty() && awaited.front().records <= durable_records; awaited.pop_front()) {
@@ -84,7 +85,8 @@ struct Store::State {
   uint64_t durable_records = 0;
   Instant write_began;
   Duration last_write_took{};
-  FrameWriter writer{log->folder(), loop};
+  WritePacer pacer;
+  FrameWriter writer{loop};
 
   std::mutex mutex;  // For the next two.
   std::vector<DiskResult> read_results;
@@ -112,16 +114,19 @@ void Store::submit(DiskRequest request) {
 }
 
 // Whatever was submitted during the last write goes into the next one together.
-void Store::flush(Instant now) {
+void Store::flush() {
+  const Instant now = Clock::now();
+  if (now < deadline()) return;
   State& state = *state_;
-  while (!state.queued.empty() && state.writer.unfinished() < kDepth) {
-    PlacedFrame frame = state.log->place(state.queued);
-    state.queued.erase(
-        state.queued.begin(),
-        state.queued.begin() + std::ssize(std::span(state.queued).first(frame.records)));
-    state.writer.start(std::move(frame));
-    state.write_began = now;
-  }
+  PlacedFrame frame = state.log->place(state.queued);
+  state.queued.erase(state.queued.begin(),
+                     state.queued.begin() + static_cast<ptrdiff_t>(frame.records));
+  state.writer.start(std::move(frame));
+  state.write_began = now;
+}
+
+Instant Store::deadline() const {
+  return state_->queued.empty() || !state_->writer.is_idle() ? kNever : state_->pacer.next_start();
 }
 
 std::vector<DiskResult> Store::take_results() try {
@@ -131,9 +136,9 @@ std::vector<DiskResult> Store::take_results() try {
 }
 
 std::vector<DiskResult> Store::await_results() {
-  for (;; state_->loop.wait(kNever)) {
+  for (;; state_->loop.wait(deadline())) {
     if (std::vector<DiskResult> results = take_results(); !results.empty()) return results;
-    flush(Clock::now());
+    flush();
   }
 }
 

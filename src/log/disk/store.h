@@ -29,8 +29,10 @@ class Store {
   Recovered take_recovered();
 
   void submit(DiskRequest request);
-  // Starts to write what has been submitted, if it may. Call it before each wait of the loop.
-  void flush(Instant now);
+  // Starts to write what has been submitted, if it may. Call it before each wait of the loop, and
+  // again by the deadline.
+  void flush();
+  Instant deadline() const;
   // Throws once the disk has failed or a stored entry is found damaged. The Store is then of no
   // more use; a new one recovers what it can.
   std::vector<DiskResult> take_results();

@@ -133,7 +133,7 @@ void Process::run() {
   do {
     turn();
     const Instant now = Clock::now();
-    const Instant deadline = std::min(core_->deadline(now), hub_.deadline());
+    const Instant deadline = std::min({core_->deadline(now), hub_.deadline(), store_.deadline()});
     stages_.turn(now, deadline);
     loop_.wait(deadline > now && (!runtime_ || runtime_->may_sleep()) ? deadline : now);
   } while (!may_exit(Clock::now()));
@@ -171,7 +171,7 @@ void Process::turn() {
   jobs_.turn();
   if (runtime_) runtime_->flush();
   hub_.flush(now);
-  store_.flush(now);
+  store_.flush();
 }
 
 void Process::send_to_peer(Slot peer, log::Channel channel, const PeerMessage& message) {

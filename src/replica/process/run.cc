@@ -33,7 +33,7 @@ bool told_to_stop_while_waiting() {
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
-  return sigtimedwait(&signals, nullptr, &kDiskRetry) > 0;
+  return TEMP_FAILURE_RETRY(sigtimedwait(&signals, nullptr, &kDiskRetry)) > 0;
 }
 
 }  // namespace

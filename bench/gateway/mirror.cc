@@ -66,16 +66,17 @@ void Mirror::admit_data(link::Link link) {
 }
 
 void Mirror::echo(link::Bundle& link, const link::Inbound& inbound) {
-  replies_.clear();
+  link::Outbound outbound{.epoch = kEpoch, .settled = inbound.serial};
   uint64_t count = 0;
   for_each_packet(inbound.packets, [&](ByteView packet) {
     const std::optional<tcp::Segment> segment = tcp::peek_segment(packet);
     if (!segment || segment->length() == 0) return;
-    tcp::append_segment(replies_, reflect(*segment));
+    tcp::append_headers(outbound.packets.tail(), reflect(*segment), segment->payload.size());
+    outbound.packets.refer(inbound.packets.share(segment->payload));
     ++count;
   });
   packets_echoed_ += count;
-  link.send(link::ToGateway(link::Outbound{kEpoch, {}, inbound.serial, 0, Pieces(replies_)}));
+  link.send(link::ToGateway(std::move(outbound)));
 }
 
 }  // namespace understudy::bench

@@ -29,7 +29,6 @@ class Mirror {
   std::list<link::Listener> listeners_;
   std::list<link::Link> control_links_;
   std::list<std::optional<link::Bundle>> data_links_;
-  Bytes replies_;
   std::atomic<uint64_t> packets_echoed_ = 0;
   bool stopping_ = false;
   std::jthread thread_;

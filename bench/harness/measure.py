@@ -15,7 +15,7 @@ from .load import Load, Result
 from .scenario import temporary_lab
 from .servers import Server
 from .stages import stages_shown, turn_on_metrics
-from .usage import ThreadUse, cpu_seconds, thread_use
+from .usage import ThreadUse, card_bytes, cpu_seconds, thread_use
 
 
 @dataclass(frozen=True)
@@ -87,11 +87,13 @@ class Bench:
 
 @contextmanager
 def threads_shown(lab: Lab, load: Load) -> Iterator[None]:
-    """Prints how busy each machine's threads were, and how often a second they were woken."""
+    """Prints how busy each machine's threads were, how often a second they were woken, and what
+    its network card carried."""
     processes = {node.name: node.processes() for node in lab.nodes()}
     processes["client"] = [load.process.pid]
     primary = "" if lab.bare else lab.primary()
     before = {name: thread_use(pids) for name, pids in processes.items()}
+    carried = {name: card_bytes(pids[0]) for name, pids in processes.items() if pids}
     start = time.monotonic()
     yield
     seconds = time.monotonic() - start
@@ -103,6 +105,10 @@ def threads_shown(lab: Lab, load: Load) -> Iterator[None]:
                           (use.time_slices - earlier.time_slices) / seconds, use.name))
         busy = ", ".join(f"{thread} {cores:.0%} ({wakes:,.0f}/s)"
                          for cores, wakes, thread in rates if cores >= 0.01)
+        if pids:
+            received, sent = ((now - then) / seconds / 1e6
+                              for now, then in zip(card_bytes(pids[0]), carried[name]))
+            busy += f"; {received:.0f} MB/s in, {sent:.0f} out"
         print(f"{name}{' (primary)' * (name == primary)}: {sum(rate[0] for rate in rates):.2f} "
               f"cores: {busy}", file=sys.stderr)
 

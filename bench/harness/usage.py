@@ -52,6 +52,15 @@ def thread_use(pids: Iterable[int]) -> dict[int, ThreadUse]:
     return threads
 
 
+def card_bytes(pid: int) -> tuple[int, int]:
+    """What the network card of that process's machine in a lab has received and sent."""
+    for line in _read(Path(f"/proc/{pid}/net/dev")).splitlines():
+        name, _, counts = line.partition(":")
+        if name.strip() == "eth0":
+            return int(counts.split()[0]), int(counts.split()[8])
+    return 0, 0
+
+
 def machine_cpu_seconds() -> float:
     """The time that all the machine's CPUs have been busy."""
     user, nice, system, _, _, irq, softirq = map(int, _read(Path("/proc/stat")).split()[1:8])

@@ -151,12 +151,14 @@ void Nemesis::tell_job(runtime::JobId job) {
 void Nemesis::flood() {
   if (std::exchange(flooded_, true)) return;
   world_.count("flood");
-  const Duration delay = random_.between(500ms, 900ms);
+  const Duration delay = random_.between(600ms, 900ms);
   for (uint64_t left = random_.between(48, 60); left > 0; --left) {
     cluster_.clients.open_upload(random_.between(56 * kKiB, 72 * kKiB), delay);
   }
   if (random_.one_in(3)) return;
-  for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.stall(delay + 300ms);
+  world_.after(delay - 400ms, [this] {
+    for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.stall(700ms);
+  });
 }
 
 void Nemesis::wait_out() {

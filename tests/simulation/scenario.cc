@@ -280,6 +280,8 @@ class Scenario {
       cluster_.network.between(*from, distant).delay = delay;
     world_.run_for(random_.spread(1ms, 2s));
     crash_any(port, "crash beside a distant backup");
+    // A path that is both long and lossy may carry less than the clients send.
+    if (cluster_.strain.loss_odds != 0) cluster_.make_calm();
   }
 
   // No replica restarts, so the auditor lets none lose an entry that it has run.

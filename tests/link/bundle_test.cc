@@ -13,11 +13,17 @@ class Bundles : public testing::Test {
  protected:
   struct End {
     explicit End(Hub& hub)
-        : bundle(hub, {.message = [this](ByteView message) { heard.push_back(copy_of(message)); },
+        : bundle(hub, {.message = [this](const Message& message) { hear(message); },
                        .up = [this] { ++ups; },
                        .down = [this](const std::string&) { ++downs; }}) {}
 
+    void hear(const Message& message) {
+      heard.push_back(copy_of(message));
+      attachments.assign(message.attachments.begin(), message.attachments.end());
+    }
+
     Bundle bundle;
+    std::vector<SharedBytes> attachments;  // Of the last message.
     std::vector<Bytes> heard;
     int ups = 0;
     int downs = 0;
@@ -95,8 +101,9 @@ TEST_F(Bundles, AShortPathTakesOneConnection) {
     return Clock::now() > end;
   });
   caller.bundle.set_round_trip(1ms, Clock::now());
-  exchange_assorted();
   EXPECT_EQ(caller.bundle.strands() + callee.bundle.strands(), 0);
+  exchange_assorted();
+  EXPECT_LE(caller.bundle.strands(), Bundle::kStrandsForRate);
 }
 
 TEST_F(Bundles, KeepOrderWhileStrandsOpenAndAfterwards) {
@@ -105,6 +112,33 @@ TEST_F(Bundles, KeepOrderWhileStrandsOpenAndAfterwards) {
   open_strands();
   exchange_assorted();
   EXPECT_EQ(caller.downs, 0);
+}
+
+TEST_F(Bundles, AFewStrandsCarryWholeMessagesInOrder) {
+  caller.bundle.open_strands(Bundle::kStrandsForRate);
+  run_until([&] { return callee.bundle.strands() == Bundle::kStrandsForRate; });
+  // Queued at once, which is a high rate on any machine.
+  const SharedBytes payload(Bytes(256 * kKiB, 7));
+  std::vector<Bytes> sent;
+  for (uint32_t i = 0; i < 400; ++i) {
+    callee.bundle.send(std::pair(i, i % 2 == 0 ? payload : SharedBytes()));
+    sent.push_back(encode(std::pair(i, i % 2 == 0 ? payload.size() : 0)));
+  }
+  run_until([&] { return caller.heard.size() == sent.size(); });
+  EXPECT_EQ(std::exchange(caller.heard, {}), sent);
+  exchange_assorted();
+  open_strands();
+  exchange_assorted();
+  EXPECT_EQ(caller.downs, 0);
+}
+
+TEST_F(Bundles, AttachmentsSurviveBeingCut) {
+  open_strands();
+  const SharedBytes payload(Bytes(3 * kMiB + 1, 7));
+  caller.bundle.send(std::vector{payload, payload});
+  run_until([&] { return !callee.heard.empty(); });
+  ASSERT_EQ(callee.attachments.size(), 2);
+  EXPECT_TRUE(std::ranges::equal(callee.attachments[1], payload));
 }
 
 TEST_F(Bundles, ALostStrandTakesAllDownAndNothingPassesTheGap) {
@@ -150,6 +184,21 @@ TEST_F(Bundles, StrandsCloseOnceThePathHasStayedShort) {
   caller.bundle.set_round_trip(1ms, Clock::now() + Bundle::kLinger);
   run_until([&] { return caller.ups == 2; });
   EXPECT_EQ(caller.bundle.strands() + callee.bundle.strands(), 0);
+}
+
+TEST(Breadth, FollowsTheRate) {
+  static Instant now;
+  Breadth breadth;
+  const auto after = [&](size_t kib_per_millisecond) {
+    for (int i = 0; i < 200; ++i, now += 1ms) {
+      breadth.add(kib_per_millisecond * kKiB, [] { return now; });
+    }
+    return breadth.connections();
+  };
+  EXPECT_EQ(after(300), 1);
+  EXPECT_EQ(after(900), 3);
+  EXPECT_EQ(after(9000), Breadth::kMost);
+  EXPECT_EQ(after(100), 1);
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <thread>
+
 #include "link/transport/greeting.h"
 #include "link/transport/receiver.h"
 #include "link/transport/sender.h"

@@ -173,7 +173,7 @@ TEST_F(Links, ManyBusyLinksShareTheLanesAndLetGoWhenClosed) {
   }
   ASSERT_TRUE(run_until([&] { return heard >= 40; }));
   const std::filesystem::directory_iterator threads("/proc/self/task");
-  EXPECT_LT(std::distance(begin(threads), end(threads)), 20);
+  EXPECT_LT(std::distance(begin(threads), end(threads)), 28);
   accepted.resize(20);
   dialers.clear();
   EXPECT_TRUE(run_until([&] { return bytes.use_count() == 1; }));

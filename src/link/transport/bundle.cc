@@ -10,7 +10,8 @@ namespace {
 
 // What a link is given cannot be taken back, should the path turn out to have become long.
 constexpr size_t kMostBehindAFullSocket = 256 * kKiB;
-constexpr size_t kMostDealtToALoneLink = 1 * kMiB;
+constexpr size_t kMostDealtWhole = 1 * kMiB;
+constexpr size_t kBytesPerTurn = 192 * kKiB;
 constexpr size_t kPieceOverhead = 20;  // Its frames and its header.
 // The kernel has no event for a window that opens.
 constexpr Duration kWindowPoll = 1ms;
@@ -23,7 +24,10 @@ size_t charge_for(const Draft& draft) {
 
 }  // namespace
 
-Bundle::Bundle(Hub& hub, Handlers handlers) : hub_(hub), handlers_(std::move(handlers)) {}
+Bundle::Bundle(Hub& hub, Handlers handlers)
+    : hub_(hub),
+      handlers_(std::move(handlers)),
+      reassembly_(handlers_.message ? handlers_.message : [](const Message&) {}) {}
 
 Bundle::~Bundle() {
   hub_.switchboard().stop_dealing(*this);
@@ -63,7 +67,8 @@ void Bundle::replace_link(Link link) {
 void Bundle::begin() {
   begun_ = true;
   std::random_device entropy;
-  next_to_send_ = std::uniform_int_distribution<uint64_t>(kPadding + 1, UINT64_MAX >> 16)(entropy);
+  next_to_send_ =
+      std::uniform_int_distribution<uint64_t>(PartHeader::kPadding + 1, UINT64_MAX >> 16)(entropy);
   link_.send(next_to_send_);
   if (handlers_.up) handlers_.up();
 }
@@ -72,11 +77,9 @@ void Bundle::end(const std::string& reason) {
   strands_.clear();
   held_.clear();
   cutting_ = {};
-  dealt_ = held_bytes_ = padding_ = 0;
-  next_to_assemble_.reset();
-  early_.clear();
-  early_bytes_ = 0;
-  assembled_ = {};
+  turn_ = dealt_ = held_bytes_ = padding_ = 0;
+  sending_ = receiving_ = {};
+  reassembly_.reset();
   if (std::exchange(begun_, false) && handlers_.down) handlers_.down(reason);
 }
 
@@ -90,18 +93,34 @@ void Bundle::add_strand(Link strand) {
 void Bundle::set_round_trip(Duration round_trip, Instant now) {
   path_is_long_ = round_trip >= kLongPath;
   if (path_is_long_) long_at_ = now;
-  if (!callee_ || !up() || (strands_.empty() && !path_is_long_)) return probe_.cancel();
-  if (strands_.empty() && probe_.poll(callee_->address, now) >= kLongPath / 2) open_strands();
+  if (!callee_ || !up() || !cuts_messages()) return probe_.cancel();
+  if (!has_many_strands() && probe_.poll(callee_->address, now) >= kLongPath / 2) open_strands();
   // A strand cannot close by itself without losing pieces, and a short path is soon dialled again.
   if (now - long_at_ >= kLinger) link_.drop("the path is short again");
 }
 
-void Bundle::open_strands() {
-  while (strands_.size() < kStrands) add_strand(Dialer(hub_, callee_->address, callee_->hello, {}));
+void Bundle::open_strands(size_t count) {
+  while (strands_.size() < count) add_strand(Dialer(hub_, callee_->address, callee_->hello, {}));
+}
+
+void Bundle::open_strands_for(const Breadth& breadth) {
+  if (callee_ && breadth.connections() > 1) open_strands(kStrandsForRate);
+}
+
+// Strictly in turn, so that a connection that stalls soon stops the others too, and the receiver
+// need not keep much that came early.
+void Bundle::note_sent(size_t bytes) {
+  sending_.add(bytes);
+  sent_in_turn_ += bytes;
+  if (sent_in_turn_ < kBytesPerTurn) return;
+  sent_in_turn_ = 0;
+  open_strands_for(sending_);
+  ++turn_;
+  if (turn_ >= std::min(sending_.connections(), 1 + strands_.size()) || !in_turn().up()) turn_ = 0;
 }
 
 void Bundle::warm_up(size_t bytes, Instant now) {
-  if (!spreads()) return;
+  if (!cuts_messages()) return;
   padding_ = bytes;
   pad_until_ = now + kLongestWarmUp;
   hub_.switchboard().deal_soon(*this);
@@ -113,12 +132,17 @@ void Bundle::pause_reading(bool paused) {
   for (Link& strand : strands_) strand.pause_reading(paused);
 }
 
+// Other strands are only given what leaves at once.
 size_t Bundle::queued_bytes() const {
-  return held_bytes_ + link_.queued_bytes();
+  size_t bytes = held_bytes_ + link_.queued_bytes();
+  for (size_t i = 0; i < std::min(strands_.size(), kStrandsForRate); ++i) {
+    bytes += strands_[i].queued_bytes();
+  }
+  return bytes;
 }
 
-bool Bundle::link_is_full() const {
-  return link_.socket_is_full() && link_.queued_bytes() >= kMostBehindAFullSocket;
+bool Bundle::must_wait() {
+  return in_turn().socket_is_full() && in_turn().queued_bytes() >= kMostBehindAFullSocket;
 }
 
 void Bundle::note_held() {
@@ -131,27 +155,27 @@ Instant Bundle::deal(Instant now) {
   if (!up()) return kNever;
   if (now < full_until_) return full_until_;
   const size_t before = held_bytes_;
-  if (spreads()) {
-    deal_to_strands(now);
-  } else if (!link_is_full()) {
-    deal_to_lone_link();
+  if (cuts_messages()) {
+    deal_pieces(now);
+  } else if (!must_wait()) {
+    deal_whole_messages();
   }
   if (held_bytes_ < before) hub_.switchboard().take_another_turn();
   return held_bytes_ == 0 && padding_ == 0 ? kNever : now + kWindowPoll;
 }
 
-void Bundle::deal_to_lone_link() {
+void Bundle::deal_whole_messages() {
   padding_ = 0;
   if (cutting_.size() > 0) fill(link_, cutting_.size() - dealt_ + kPieceOverhead);
-  while (!held_.empty() && link_.queued_bytes() < kMostDealtToALoneLink) {
-    link_.send_draft(held_.front(), Header{next_to_send_++, true});
+  while (!held_.empty() && in_turn().queued_bytes() < kMostDealtWhole) {
+    note_sent(in_turn().write(held_.front().bytes, held_.front().attachments, whole_header()));
     held_bytes_ -= charge_for(held_.front());
     held_.pop_front();
   }
 }
 
 // Padding leaves the link itself free for the small messages that come before a burst.
-void Bundle::deal_to_strands(Instant now) {
+void Bundle::deal_pieces(Instant now) {
   fill(link_, link_.window_room());
   if (held_bytes_ > 0 || now >= pad_until_) padding_ = 0;
   for (Link& strand : strands_) {
@@ -165,7 +189,7 @@ void Bundle::pad(Link& strand) {
   const size_t room = strand.window_room();
   if (room <= kPieceOverhead) return;
   const Bytes zeros(std::min(padding_, room - kPieceOverhead));
-  strand.send_bytes(zeros, Header{});
+  strand.send_bytes(zeros, PartHeader{});
   padding_ -= zeros.size();
 }
 
@@ -177,7 +201,7 @@ void Bundle::fill(Link& link, size_t room) {
     }
     Pieces piece;
     piece.add(cutting_.frames(), dealt_, room - kPieceOverhead);
-    link.send(Header{next_to_send_++, false}, piece);
+    link.send(PartHeader{next_to_send_++, false}, piece);
     room -= piece.size() + kPieceOverhead;
     held_bytes_ -= piece.size();
     dealt_ += piece.size();
@@ -188,39 +212,13 @@ void Bundle::fill(Link& link, size_t room) {
 }
 
 void Bundle::receive_on_link(const Message& message) {
-  if (next_to_assemble_) return receive(message);
-  next_to_assemble_ = message.as<uint64_t>();
-  assemble_early_pieces();
+  reassembly_.started() ? receive(message) : reassembly_.start(message.as<uint64_t>());
 }
 
-// If the handler throws, the number stays, so that nothing later is delivered.
 void Bundle::receive(const Message& message) {
-  Reader reader(message.bytes, message.attachments);
-  const auto header = reader.read<Header>();
-  if (header.number == kPadding) return;
-  if (header.whole) {
-    if (header.number != next_to_assemble_) throw DecodeError("a message is out of order");
-    if (handlers_.message) handlers_.message({reader.rest(), message.attachments});
-    ++*next_to_assemble_;
-  } else {
-    const SharedBytes& piece = early_[header.number] = reader.read<SharedBytes>();
-    early_bytes_ += piece.size() + kPieceOverhead;
-    if (early_bytes_ > kMaxMessageSize) throw DecodeError("a piece is missing");
-  }
-  if (next_to_assemble_) assemble_early_pieces();
-}
-
-void Bundle::assemble_early_pieces() {
-  while (const auto early = early_.extract(*next_to_assemble_)) {
-    early_bytes_ -= early.mapped().size() + kPieceOverhead;
-    for (ByteView rest = early.mapped(); !rest.empty();) {
-      rest = assembled_.fill_from(rest);
-      while (const std::optional<Message> message = assembled_.next()) {
-        if (handlers_.message) handlers_.message(*message);
-      }
-    }
-    ++*next_to_assemble_;
-  }
+  receiving_.add(message.size());
+  open_strands_for(receiving_);
+  reassembly_.add(message);
 }
 
 }  // namespace understudy::link

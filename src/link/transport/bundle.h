@@ -1,29 +1,35 @@
-// A link for bulk that stays quick over a long path, however long it was idle.
+// A link for bulk that takes more connections, its strands, when one is not enough. What it sends
+// is numbered, and the other end puts it back in order.
 //
-// An idle TCP connection may send only ten segments in its first round trip, and doubles that with
-// each one after. So while the path is long, a bundle keeps more connections beside its link, its
-// strands. It cuts messages into numbered pieces, gives each connection only what that one can send
-// at once, and the other end puts them back in order. Over a short path it is one plain link.
+// When the rate is more than one lane should carry, it opens a few strands, and gives whole
+// messages to each in turn.
+//
+// While the path is long, it opens many. An idle TCP connection may send only ten segments in its
+// first round trip, and doubles that with each one after. So the bundle cuts messages into pieces,
+// and gives each connection only what that one can send at once.
 //
 // As on a Link, messages arrive in order or the whole bundle goes down.
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
 #include <vector>
 
+#include "link/transport/breadth.h"
 #include "link/transport/link.h"
 #include "link/transport/path_probe.h"
+#include "link/transport/reassembly.h"
 
 namespace understudy::link {
 
 class Bundle {
  public:
+  static constexpr size_t kStrandsForRate = Breadth::kMost - 1;
   static constexpr size_t kStrands = 31;
   // Over a shorter path, one connection reaches any speed within a quarter of a second.
   static constexpr Duration kLongPath = 20ms;
   // Strands outlast a long path by this much, so that a wavering one is not redialled all the time.
+  // Those for the rate last as long as the link.
   static constexpr Duration kLinger = 10s;
 
   // `up` also runs for an accepted link. No handler may destroy the bundle.
@@ -41,7 +47,7 @@ class Bundle {
   // Call it every turn with the round trip of a link where nothing queues. The end that dials
   // checks a long one with the kernels, and then opens the strands.
   void set_round_trip(Duration round_trip, Instant now);
-  void open_strands();
+  void open_strands(size_t count = kStrands);
   // Opens the strands' windows, with up to that much padding, for a burst that is expected soon.
   void warm_up(size_t bytes, Instant now);
 
@@ -56,7 +62,7 @@ class Bundle {
   template <class Value>
   void send(const Value& message) {
     if (!up()) return;
-    if (!must_hold()) return link_.send(Header{next_to_send_++, true}, message);
+    if (!must_hold()) return note_sent(in_turn().write({}, {}, whole_header(), message));
     held_.emplace_back().add(message);
     note_held();
   }
@@ -65,14 +71,6 @@ class Bundle {
   Instant deal(Instant now);
 
  private:
-  static constexpr uint64_t kPadding = 0;
-
-  // A whole message follows it, or else a piece of a stream of frames.
-  struct Header {
-    uint64_t number = kPadding;
-    bool whole = false;
-  };
-
   struct Callee {
     Endpoint address;
     Hello hello;
@@ -83,18 +81,22 @@ class Bundle {
   void end(const std::string& reason);
   void add_strand(Link strand);
 
-  bool spreads() const { return path_is_long_ || !strands_.empty(); }
-  bool link_is_full() const;
-  bool must_hold() const { return held_bytes_ > 0 || spreads() || link_is_full(); }
+  bool has_many_strands() const { return strands_.size() > kStrandsForRate; }
+  bool cuts_messages() const { return path_is_long_ || has_many_strands(); }
+  Link& in_turn() { return turn_ == 0 ? link_ : strands_[turn_ - 1]; }
+  PartHeader whole_header() { return {next_to_send_++, true}; }
+  void note_sent(size_t bytes);
+  void open_strands_for(const Breadth& breadth);
+  bool must_wait();
+  bool must_hold() { return held_bytes_ > 0 || cuts_messages() || must_wait(); }
   void note_held();
-  void deal_to_lone_link();
-  void deal_to_strands(Instant now);
+  void deal_whole_messages();
+  void deal_pieces(Instant now);
   void fill(Link& link, size_t room);
   void pad(Link& strand);
 
   void receive_on_link(const Message& message);
   void receive(const Message& message);
-  void assemble_early_pieces();
 
   Hub& hub_;
   const Handlers handlers_;
@@ -108,6 +110,9 @@ class Bundle {
   bool paused_ = false;
 
   uint64_t next_to_send_ = 0;
+  Breadth sending_;
+  size_t turn_ = 0;  // The link, or one more than a strand's index.
+  size_t sent_in_turn_ = 0;
   FrameWriter cutting_;  // The message that is leaving in pieces.
   size_t dealt_ = 0;     // Of its frames.
   std::deque<Draft> held_;
@@ -116,10 +121,8 @@ class Bundle {
   Instant pad_until_;
   Instant full_until_;
 
-  std::optional<uint64_t> next_to_assemble_;
-  std::map<uint64_t, SharedBytes> early_;
-  size_t early_bytes_ = 0;
-  FrameReader assembled_;
+  Breadth receiving_;
+  Reassembly reassembly_;
 };
 
 }  // namespace understudy::link

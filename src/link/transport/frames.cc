@@ -34,8 +34,9 @@ void FrameWriter::put_attachments(std::span<const Pieces> attachments) {
   }
 }
 
-void FrameWriter::finish(ByteView rest, std::span<const Pieces> attachments) {
-  INVARIANT(draft_.size() + rest.size() + size_of(attachments) <= kMaxMessageSize);
+size_t FrameWriter::finish(ByteView rest, std::span<const Pieces> attachments) {
+  const size_t size = draft_.size() + rest.size() + size_of(attachments);
+  INVARIANT(size <= kMaxMessageSize);
   put_attachments(draft_.attachments);
   put_attachments(attachments);
   put_length(draft_.bytes.size() + rest.size());
@@ -44,6 +45,7 @@ void FrameWriter::finish(ByteView rest, std::span<const Pieces> attachments) {
   draft_.attachments.clear();
   draft_.bytes.clear();
   if (draft_.bytes.capacity() > kKeptCapacity) draft_.bytes = Bytes();
+  return size;
 }
 
 MutableBytes FrameReader::room() {
@@ -62,7 +64,7 @@ void FrameReader::filled(size_t count) {
 ByteView FrameReader::fill_from(ByteView bytes) {
   const MutableBytes into = room();
   const size_t count = std::min(into.size(), bytes.size());
-  std::ranges::copy(bytes.first(count), into.begin());
+  std::copy_n(bytes.data(), count, into.data());
   filled(count);
   return bytes.subspan(count);
 }

@@ -33,10 +33,11 @@ struct Draft {
 class FrameWriter {
  public:
   // Parts are encoded one after another, and `rest` and its attachments follow them as they are.
+  // Returns the size of the message.
   template <class... Parts>
-  void write(ByteView rest, std::span<const Pieces> attachments, const Parts&... parts) {
+  size_t write(ByteView rest, std::span<const Pieces> attachments, const Parts&... parts) {
     draft_.add(parts...);
-    finish(rest, attachments);
+    return finish(rest, attachments);
   }
   void ping() { put_length(frame::kPing); }
 
@@ -45,7 +46,7 @@ class FrameWriter {
   size_t size() const { return frames_.size(); }
 
  private:
-  void finish(ByteView rest, std::span<const Pieces> attachments);
+  size_t finish(ByteView rest, std::span<const Pieces> attachments);
   void put_attachments(std::span<const Pieces> attachments);
   void put_length(frame::Length length);
 
@@ -59,6 +60,8 @@ struct KeptMessage {
   std::vector<SharedBytes> attachments;
 
   Message view() const { return {bytes, attachments}; }
+  // Roughly the memory that it takes.
+  size_t cost() const { return view().size() + 128; }
 };
 
 // The caller writes into room() and calls filled(), and then next() until it returns nothing. The

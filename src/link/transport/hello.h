@@ -30,7 +30,7 @@ inline bool is_control(Purpose purpose) {
 // Only these may use lanes.
 inline bool carries_bulk(Purpose purpose) {
   return purpose == Purpose::kPeerData || purpose == Purpose::kGatewayData ||
-         purpose == Purpose::kTransfer;
+         purpose == Purpose::kStrand || purpose == Purpose::kTransfer;
 }
 
 // The far end of these may be a blocking Client, which is silent while it works.

@@ -1,15 +1,13 @@
 // Threads that carry bulk for all the links of a process, so that their loops need not.
 //
-// A lane waits for any socket that has been lent to it, and whichever lane is idle takes the next
-// one that is ready. So the number of threads does not depend on the number of links.
+// A job goes to the lane that has fewest, and stays there for as long as it asks to. A lane's
+// thread starts when it is first needed, and their number does not depend on the number of links.
 #pragma once
 
 #include <atomic>
 #include <memory>
-#include <thread>
+#include <mutex>
 #include <vector>
-
-#include "base/fd.h"
 
 namespace understudy::link {
 
@@ -28,29 +26,32 @@ class Lanes {
    private:
     friend Lanes;
     int socket_ = -1;
+    uint32_t known_to_ = 0;  // A bit for each lane.
     std::shared_ptr<Job> kept_alive_;
     std::atomic<bool> waiting_ = false;
   };
 
-  // Their threads start with the first user and end with the last. Null if the host has too few
+  // Their threads end with the last user. Null if the host has too few
   // cores to gain by them.
   static std::shared_ptr<Lanes> for_sending();
   static std::shared_ptr<Lanes> for_receiving();
 
-  Lanes(uint32_t epoll_events, unsigned threads, const char* thread_name);
+  Lanes(uint32_t epoll_events, size_t most_lanes, const char* thread_name);
   ~Lanes();
 
   // The job must keep the socket open. To end its wait, shut the socket down.
-  void lend(int socket, std::shared_ptr<Job> job);
+  void lend(int socket, const std::shared_ptr<Job>& job);
 
  private:
-  void wait_for(int operation, std::shared_ptr<Job> job);
-  bool run_next(int timeout_ms);
+  class Lane;
+
+  size_t choose_lane();
 
   const uint32_t epoll_events_;
-  const Fd epoll_;
-  const Fd stop_;
-  std::vector<std::thread> threads_;
+  const size_t most_lanes_;
+  const char* const thread_name_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Lane>> lanes_;
 };
 
 }  // namespace understudy::link

@@ -83,9 +83,13 @@ class Link {
   void send_bytes(ByteView rest, const Parts&... parts) {
     write(rest, {}, parts...);
   }
+  // For a `rest` that has attachments. Returns how many bytes it queued.
   template <class... Parts>
-  void send_draft(const Draft& rest, const Parts&... parts) {
-    write(rest.bytes, rest.attachments, parts...);
+  size_t write(ByteView rest, std::span<const Pieces> attachments, const Parts&... parts) {
+    if (!up()) return 0;
+    const size_t size = begin_message().write(rest, attachments, parts...);
+    end_message();
+    return size;
   }
 
   // Not yet taken by the kernel, which itself takes little more than it can send at once.
@@ -103,12 +107,6 @@ class Link {
   std::shared_ptr<Connection> connection_;
 
  private:
-  template <class... Parts>
-  void write(ByteView rest, std::span<const Pieces> attachments, const Parts&... parts) {
-    if (!up()) return;
-    begin_message().write(rest, attachments, parts...);
-    end_message();
-  }
   Wire* wire() const;
   FrameWriter& begin_message();
   void end_message();

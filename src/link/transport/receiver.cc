@@ -7,9 +7,7 @@
 namespace understudy::link {
 namespace {
 
-constexpr int kReadsPerLaneTurn = 16;
-// Roughly what it takes to keep a message, apart from its bytes.
-constexpr size_t kMessageOverhead = 128;
+constexpr int kReadsPerLaneTurn = 4;
 
 }  // namespace
 
@@ -70,7 +68,7 @@ bool Receiver::hand_over(bool keep_reading) {
   if (loop_ == nullptr) return false;
   const bool had_news = !inbox_.messages.empty();
   for (KeptMessage& message : kept_) {
-    inbox_.bytes += message.view().size() + kMessageOverhead;
+    inbox_.bytes += message.cost();
     inbox_.messages.push_back(std::move(message));
   }
   kept_.clear();

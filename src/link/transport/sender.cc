@@ -7,7 +7,7 @@ namespace {
 
 // Small enough that the records are still in the core's cache when the kernel copies them.
 constexpr size_t kBytesPerSend = 128 * kKiB;
-constexpr size_t kBytesPerLaneTurn = 4 * kMiB;
+constexpr size_t kBytesPerLaneTurn = 1 * kMiB;
 // A shorter run is cheaper to copy than to give a record of its own.
 constexpr size_t kWorthARecord = 8 * kKiB;
 // A batch that was longer may have grown a buffer that is too large to keep.

@@ -1,4 +1,4 @@
-/* The gateway's lease and a new primary's fence (src/gateway/core.cc,
+/* The gateway's lease and a new primary's fence (src/gateway/fence.cc, src/gateway/lease.cc,
  * src/replica/group/gateway_roster.cc).
  *
  * Claim: once the new primary has begun to transmit, through any gateway, this gateway passes

@@ -29,7 +29,7 @@ struct Answer {
 
 class Cluster {
  public:
-  static constexpr Duration kPatience = 1s;
+  static constexpr Duration kAnswerTimeout = 1s;
 
   explicit Cluster(const std::string& config_file);
 
@@ -44,7 +44,7 @@ class Cluster {
   std::vector<Answer> ask_all(const std::vector<Question>& questions, Duration patience) const;
   // Three answers for each group, in order.
   std::vector<Answer> ask_replicas(const Groups& groups, const Json& request,
-                                   Duration patience = kPatience) const;
+                                   Duration patience = kAnswerTimeout) const;
   // Throws unless it succeeds.
   Json ask(const config::Member& replica, const Json& request, Duration patience = 10s) const;
 

@@ -21,7 +21,7 @@ std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& me
                                 const Path& state, const std::set<Path>& covered) {
   const Json request = {{"op", "files"}};
   std::vector<Answer> answers =
-      cluster.ask_all({{&member.node(), member.group.name, request}}, Cluster::kPatience);
+      cluster.ask_all({{&member.node(), member.group.name, request}}, Cluster::kAnswerTimeout);
   if (!knows_folders(answers.front())) answers = cluster.ask_replicas({&member.group}, request);
   const std::vector<std::string>& configured = member.group.server.data;
   std::vector<std::string> folders;

@@ -16,7 +16,7 @@ namespace understudy::cli {
 namespace {
 
 constexpr Index kEntriesPerRead = 64;
-constexpr Duration kPatience = 60s;
+constexpr Duration kEntryTimeout = 60s;
 
 // The entries that follow a checkpoint.
 class LogTail {
@@ -129,7 +129,7 @@ class Replay {
     survey.read({{0, after_log}}, {.controls = {own_kills_.begin(), own_kills_.end()}});
     executed_ = tail_.first() - 1;
     EventLoop loop;
-    runtime::Runner runner(loop, state_, kPatience, survey.needs_memory());
+    runtime::Runner runner(loop, state_, kEntryTimeout, survey.needs_memory());
     for (const auto& [index, abandon] : survey.abandons()) runner.abandon(abandon.after_calls);
     replica::DigestBook digests({executed_, runner.restored().digest});
     tail_.for_each_batch([&](const std::vector<log::Entry>& entries) {

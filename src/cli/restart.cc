@@ -68,7 +68,7 @@ class Restart {
   }
 
  private:
-  Answer ask(const Json& request, Duration patience = Cluster::kPatience) const {
+  Answer ask(const Json& request, Duration patience = Cluster::kAnswerTimeout) const {
     return cluster_.ask_all({{&leader_.node(), leader_.group.name, request}}, patience)[0];
   }
 

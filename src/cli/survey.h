@@ -11,7 +11,8 @@ namespace understudy::cli {
 // One element of "groups", from its three replicas' answers.
 Json judge_group(const config::Group& group, std::span<const Answer> answers);
 
-Json survey(const Cluster& cluster, const Groups& groups, Duration patience = Cluster::kPatience);
+Json survey(const Cluster& cluster, const Groups& groups,
+            Duration patience = Cluster::kAnswerTimeout);
 // Leaves out the gateways.
 Json survey_group(const Cluster& cluster, const config::Group& group);
 

@@ -78,7 +78,7 @@ void tell_gateways(const Cluster& cluster, const config::Group& group) {
   for (const config::Gateway& gateway : cluster.config().gateways) {
     questions.push_back({&gateway, "", {{"op", "trust"}, {"group", group.name}}});
   }
-  const std::vector<Answer> answers = cluster.ask_all(questions, Cluster::kPatience);
+  const std::vector<Answer> answers = cluster.ask_all(questions, Cluster::kAnswerTimeout);
   for (size_t i = 0; i < answers.size(); ++i) {
     if (answers[i]) continue;
     fmt::print("Gateway \"{}\" was not told ({}): if it is running, restart it.\n",

@@ -25,68 +25,68 @@ std::optional<log::Base> base_of(const std::optional<CheckpointNote>& note) {
 
 }  // namespace
 
-Core::Core(Settings settings, Environment& environment, const log::Recovered& recovered,
+Core::Core(Settings settings, const Environment& environment, const log::Recovered& recovered,
            std::optional<CheckpointNote> checkpoint, Instant now)
     : settings_(std::move(settings)),
       environment_(environment),
       now_(now),
       node_(log_options(), recovered, base_of(if_of_group(checkpoint, recovered.promise.group)),
             now),
-      keeper_(settings_, environment, node_, peers_,
+      server_(settings_, environment, node_, peers_,
               if_of_group(std::move(checkpoint), recovered.promise.group),
               [this] { end_primary(); }),
-      reporter_(node_, keeper_.claims()),
-      succession_(view(), keeper_.lag_meter(), environment.random()),
-      coroner_(view(), keeper_, environment),
+      reporter_(node_, server_.claims()),
+      succession_(view(), server_.lag_meter(), environment.host.random()),
+      coroner_(view(), server_, environment.runtime),
       next_hand_over_(now),
       next_review_(now),
       next_condition_(now),
       last_traffic_(now) {
   gateways_.configure(settings_.gateways, now);
-  for (const Claim claim : stored_claims(recovered)) keeper_.claims().add(claim);
-  if (!recovered.damage.empty()) environment_.report(Severity::kError, recovered.damage);
+  for (const Claim claim : stored_claims(recovered)) server_.claims().add(claim);
+  if (!recovered.damage.empty()) environment_.host.report(Severity::kError, recovered.damage);
 }
 
 log::Options Core::log_options() {
   return {.slot = settings_.slot,
-          .incarnation = environment_.random() | 1,
+          .incarnation = environment_.host.random() | 1,
           .gateways = settings_.gateways.size(),
           .make_vote_note = [this] { return encode(vote_note(now_)); },
           .retain_bytes = settings_.log_size / 2};
 }
 
 VoteNote Core::vote_note(Instant now) const {
-  return {keeper_.claims().all(), gateways_.leases(now)};
+  return {server_.claims().all(), gateways_.leases(now)};
 }
 
-Standing Core::standing() const {
+Health Core::health() const {
   // Until then, the checkpoint may be from a history that the group has dropped.
   const bool current = node_.has_state() && node_.epoch_is_committed();
-  Standing standing = keeper_.standing();
-  standing.draining = draining_;
-  standing.handing_over = handing_over_;
-  if (!current) standing.checkpoint.reset();
-  return standing;
+  Health health = server_.health();
+  health.draining = draining_;
+  health.handing_over = handing_over_;
+  if (!current) health.checkpoint.reset();
+  return health;
 }
 
 Condition Core::condition(Instant now) const {
-  const Execution* execution = keeper_.execution();
+  const Execution* execution = server_.execution();
   return {.epoch = node_.epoch(),
-          .standing = standing(),
+          .health = health(),
           .committed = node_.commit().index,
           .executed = execution ? execution->executed() : 0,
-          .delivered = keeper_.delivered(),
-          .lag = keeper_.lag(now),
+          .delivered = server_.delivered(),
+          .lag = server_.lag(now),
           .disk_wait = now - node_.oldest_unfinished_write().value_or(now),
           .slowness = succession_.slowness().reported(),
           .machine = settings_.machine,
           .gateways_reached = gateways_.reached(now),
-          .released = keeper_.claims().last_released(),
-          .claims = keeper_.claims().all(),
+          .released = server_.claims().last_released(),
+          .claims = server_.claims().all(),
           .cpu = settings_.cpu,
           .volume_room = settings_.volume_room,
-          .host_room = environment_.host_room(),
-          .real_time = environment_.real_time()};
+          .host_room = environment_.host.host_room(),
+          .real_time = environment_.host.real_time()};
 }
 
 link::Grant Core::grant(uint64_t serial) const {
@@ -105,14 +105,14 @@ size_t Core::gateway_number(Route route) const {
 }
 
 void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant now) {
-  if (primary_) primary_->gate().agreement().forget(peer);
+  if (primary_) primary_->peer_link_changed(peer);
   if (peer == node_.leader()) reporter_.report_again();
   if (channel == log::Channel::kControl) {
     if (!node_.leader() || peer == node_.leader()) in_touch_ = false;
     peers_.lost(peer);
     // Ahead of the log's messages, so that a peer that restarted learns of released output before
     // it may vote again.
-    if (up) environment_.send_to_peer(peer, channel, condition(now));
+    if (up) environment_.links.send_to_peer(peer, channel, condition(now));
   }
   up ? node_.link_up(peer, channel) : node_.link_down(peer, channel);
 }
@@ -130,25 +130,22 @@ void Core::peer_said(Slot peer, const PeerMessage& message, Instant now) {
 void Core::hear(Slot peer, const Condition& condition, Instant now) {
   // A leader drops the reports that arrive while its own server is not running.
   const Condition* before = peers_.find(peer, now);
-  if (peer == node_.leader() && (!before || !before->standing.sound)) reporter_.report_again();
+  if (peer == node_.leader() && (!before || !before->health.sound)) reporter_.report_again();
   peers_.heard(peer, condition, now);
-  keeper_.claims().released(condition.released);
+  server_.claims().released(condition.released);
   if (!node_.counts()) {
-    for (const Claim claim : condition.claims) keeper_.claims().add(claim);
+    for (const Claim claim : condition.claims) server_.claims().add(claim);
   }
   if (peer != node_.leader() || condition.epoch != node_.epoch()) return;
   if (condition.released.epoch == condition.epoch) connections_are_void_ = false;
   commit_heard_ = condition.committed;
-  keeper_.heard_of_commit(condition.committed, !std::exchange(in_touch_, true), now);
-  if (predecessor_) predecessor_->handed_over = condition.standing.handing_over;
+  server_.heard_of_commit(condition.committed, !std::exchange(in_touch_, true), now);
+  if (predecessor_) predecessor_->handed_over = condition.health.handing_over;
 }
 
-// A report must not outlive the process that made it, whose disk may be gone.
 void Core::hear(Slot peer, const Digests& report) {
   peers_.heard_lag(peer, report.lag);
-  if (!primary_ || report.epoch != primary_->epoch() || !node_.is_current(peer, report.from))
-    return;
-  primary_->gate().agreement().add(peer, report.first, report.digests);
+  if (primary_) primary_->peer_reported(peer, report);
 }
 
 void Core::disk_finished(const log::DiskResult& result) {
@@ -164,7 +161,7 @@ void Core::gateway_data_changed(Route route, bool up) {
   GatewayRoster::Gateway* gateway = gateways_.find(route);
   if (!gateway) return;
   gateway->data_link = up;
-  if (serving()) primary_->traffic()->link_changed(route);
+  if (serving()) primary_->gateway_link_changed(route);
 }
 
 void Core::gateway_said(Route route, const link::ToReplica& message, Instant now) {
@@ -178,7 +175,7 @@ void Core::gateway_said(Route route, const link::ToReplica& message, Instant now
   if (!serving() || inbound.epoch != primary_->epoch()) return;
   gateway->carried_packets = now;
   if (now - std::exchange(last_traffic_, now) >= kIdleAfter) next_review_ = now;
-  primary_->traffic()->receive(route, inbound, now);
+  primary_->receive(route, inbound, now);
 }
 
 void Core::hear(Route route, GatewayRoster::Gateway& gateway, const link::Report& report,
@@ -187,32 +184,32 @@ void Core::hear(Route route, GatewayRoster::Gateway& gateway, const link::Report
   if (report.group == node_.group()) {
     gateway.report = report;
     const Claim seen{report.stamp.committed.epoch, report.stamp.released};
-    keeper_.claims().released(seen);
+    server_.claims().released(seen);
     // A new era may drop later entries that were released, and their claims with them.
-    if (!node_.leader()) keeper_.claims().add(seen);
+    if (!node_.leader()) server_.claims().add(seen);
   }
   node_.gateway_reported(gateway_number(route),
                          {report.group, report.epoch, report.stamp.committed, report.witness}, now);
-  environment_.send_grant(route, grant(report.serial));
-  if (!report.witness && serving()) primary_->traffic()->owe_stamp(route);
+  environment_.links.send_grant(route, grant(report.serial));
+  if (!report.witness && serving()) primary_->owe_stamp(route);
 }
 
 void Core::runtime_said(const runtime::Outcome& outcome, Instant now) {
   now_ = now;
-  keeper_.runtime_said(outcome, now);
+  server_.runtime_said(outcome, now);
 }
 
 void Core::host_answered(runtime::HostAnswer answer) {
-  if (primary_) primary_->supervisor().host_answered(std::move(answer));
+  if (primary_) primary_->control().host_answered(std::move(answer));
 }
 
 void Core::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now) {
-  keeper_.transfer_ended(checkpoint, now);
+  server_.transfer_ended(checkpoint, now);
 }
 
 void Core::checkpoint_is_damaged(const std::string& message, Instant now) {
   now_ = now;
-  keeper_.checkpoint_is_damaged(message, now);
+  server_.checkpoint_is_damaged(message, now);
 }
 
 void Core::disk_share_changed(uint64_t log_size, uint64_t volume_room) {
@@ -223,7 +220,7 @@ void Core::disk_share_changed(uint64_t log_size, uint64_t volume_room) {
 
 void Core::turn(Instant now) {
   now_ = now;
-  node_.tick(now);
+  node_.tick(now, hints_);
   // A deposed primary must drop its control blocks before the table sees its successor's entries.
   if (primary_ && (node_.role() != log::Role::kLeader || node_.epoch() != primary_->epoch())) {
     end_primary();
@@ -231,27 +228,28 @@ void Core::turn(Instant now) {
   if (std::exchange(epoch_, node_.epoch()) != epoch_) {
     reporter_.report_again();
     commit_heard_ = 0;
-    keeper_.forget_hearsay();
+    server_.forget_hearsay();
     succession_.forget_request();
     next_hand_over_ = now;
   }
-  keeper_.turn(now);
+  server_.turn(now);
   if (const auto verdict = coroner_.judge(serving(), now)) carry_out(*verdict);
   follow_role(now);
   if (primary_) run_primary(now);
-  if (now >= next_review_ || standing() != announced_standing_) review(now);
-  node_.tick(now);
+  if (now >= next_review_ || health() != announced_health_) review(now);
+  hints_.strained = primary_ && primary_->is_strained(now);
+  node_.tick(now, hints_);
   assert_order();
   announce(now);
   for (log::Outgoing& outgoing : node_.take_messages()) {
-    environment_.send_to_peer(outgoing.to, outgoing.channel, std::move(outgoing.message));
+    environment_.links.send_to_peer(outgoing.to, outgoing.channel, std::move(outgoing.message));
   }
   store_and_report(now);
 }
 
 void Core::assert_order() const {
   INVARIANT(node_.commit().index <= node_.replicated() && node_.replicated() <= node_.last().index);
-  const Execution* execution = keeper_.execution();
+  const Execution* execution = server_.execution();
   if (!execution) return;
   const Effects& effects = execution->effects();
   INVARIANT(effects.executed() <= effects.delivered() && effects.delivered() <= node_.replicated());
@@ -262,25 +260,25 @@ void Core::assert_order() const {
 }
 
 void Core::store_and_report(Instant now) {
-  reporter_.turn(keeper_.sound() ? &keeper_.execution()->effects() : nullptr);
+  reporter_.turn(server_.sound() ? &server_.execution()->effects() : nullptr);
   if (std::optional<Digests> report = reporter_.take_report()) {
-    report->lag = keeper_.lag(now);
-    environment_.send_to_peer(*node_.leader(), log::Channel::kData, *std::move(report));
+    report->lag = server_.lag(now);
+    environment_.links.send_to_peer(*node_.leader(), log::Channel::kData, *std::move(report));
   }
-  for (const log::Read& read : node_.take_reads()) environment_.ask_disk(read);
+  for (const log::Read& read : node_.take_reads()) environment_.storage.ask_disk(read);
   std::optional<WriteTiming::Server> server;
-  if (keeper_.sound() && node_.counts())
-    server = {keeper_.execution()->executed(), keeper_.lag(now)};
+  if (server_.sound() && node_.counts())
+    server = {server_.execution()->executed(), server_.lag(now)};
   if (write_timing_.is_due(node_.unwritten(), server, now) || reporter_.wants_write()) {
     reporter_.add_note();
-    environment_.ask_disk(node_.take_write().value());
+    environment_.storage.ask_disk(node_.take_write().value());
     write_timing_.written();
   }
 }
 
 // A copy that has not heard of the Kill yet must release nothing.
 void Core::carry_out(const Coroner::Verdict& verdict) {
-  if (verdict.rewrites) keeper_.start_over();
+  if (verdict.rewrites) server_.start_over();
   node_.propose(SharedBytes(encode(verdict.entry)));
 }
 
@@ -291,8 +289,8 @@ void Core::follow_role(Instant now) {
     predecessor_->last_heard = node_.peer(*leader).last_heard.value_or(now);
   }
   if (!node_.handing_over()) handing_over_.clear();
-  if (primary_ || node_.role() != log::Role::kLeader || !keeper_.execution()) return;
-  primary_ = std::make_unique<Primary>(view(), node_, keeper_, environment_, vote_note(now), now);
+  if (primary_ || node_.role() != log::Role::kLeader || !server_.execution()) return;
+  primary_ = std::make_unique<Primary>(view(), node_, server_, environment_, vote_note(now), now);
   last_traffic_ = now;
   in_touch_ = true;
 }
@@ -300,11 +298,11 @@ void Core::follow_role(Instant now) {
 void Core::end_primary() {
   if (!primary_) return;
   if (serving()) {
-    environment_.report(Severity::kInfo,
-                        fmt::format("no longer the primary, after epoch {}", primary_->epoch()));
+    environment_.host.report(
+        Severity::kInfo, fmt::format("no longer the primary, after epoch {}", primary_->epoch()));
   }
   primary_.reset();
-  keeper_.execution()->effects().stop_holding(now_);
+  server_.execution()->effects().stop_holding(now_);
 }
 
 void Core::run_primary(Instant now) {
@@ -316,18 +314,18 @@ void Core::run_primary(Instant now) {
   const bool was_serving = serving();
   primary_->turn(reporter_.stored(), now);
   if (primary_->gate().open()) {
-    keeper_.claims().released({primary_->epoch(), primary_->gate().released()});
+    server_.claims().released({primary_->epoch(), primary_->gate().released()});
   }
   if (serving() && !was_serving) record_takeover(now);
   const std::optional<Index>& unmatched = primary_->gate().unmatched_at();
   if (unmatched && !std::exchange(unmatched_at_, unmatched)) {
-    environment_.report(Severity::kError, status(now).nondeterminism);
+    environment_.host.report(Severity::kError, status(now).nondeterminism);
   }
-  if (primary_->gate().needs_replay(now)) keeper_.replay_exit();
+  if (primary_->gate().needs_replay(now)) server_.replay_exit();
 }
 
 void Core::record_takeover(Instant now) {
-  Takeover takeover{environment_.real_time(), node_.epoch(), "the group had no primary"};
+  Takeover takeover{environment_.host.real_time(), node_.epoch(), "the group had no primary"};
   if (const std::optional<Predecessor> old = std::exchange(predecessor_, std::nullopt)) {
     const std::string& name = settings_.names.at(old->slot);
     takeover.cause = old->handed_over.empty()
@@ -335,9 +333,10 @@ void Core::record_takeover(Instant now) {
                          : fmt::format("{} handed over: {}", name, old->handed_over);
     takeover.pause = now - old->last_heard;
   }
-  environment_.report(Severity::kInfo,
-                      fmt::format("serving as the primary in epoch {} after {:.1f} ms; {}",
-                                  takeover.epoch, to_milliseconds(takeover.pause), takeover.cause));
+  environment_.host.report(
+      Severity::kInfo,
+      fmt::format("serving as the primary in epoch {} after {:.1f} ms; {}", takeover.epoch,
+                  to_milliseconds(takeover.pause), takeover.cause));
   ++takeover_count_;
   takeovers_.push_back(std::move(takeover));
   if (takeovers_.size() > kMostTakeovers) takeovers_.pop_front();
@@ -346,7 +345,7 @@ void Core::record_takeover(Instant now) {
 void Core::hand_over(Succession::Choice choice, Instant now) {
   next_hand_over_ = now + kHandOverRetry;
   if (!node_.hand_over(choice.successor, now)) return;
-  environment_.report(
+  environment_.host.report(
       Severity::kInfo,
       fmt::format("handing over to {}: {}", settings_.names.at(choice.successor), choice.reason));
   handing_over_ = std::move(choice.reason);
@@ -359,21 +358,21 @@ void Core::review(Instant now) {
   if (now >= next_review_) succession_.slowness().measure(now - next_review_, idle, now);
   next_review_ = now + (idle ? kIdleReviewInterval : kReviewInterval);
   const Condition own = condition(now);
-  node_.set_idle(idle);
-  node_.set_reluctant(!own.standing.sound || draining_ || own.lag > kReluctantLag ||
-                      own.disk_wait > kReluctantLag || own.gateways_reached == 0);
+  hints_.idle = idle;
+  hints_.reluctant = !own.health.sound || draining_ || own.lag > kReluctantLag ||
+                     own.disk_wait > kReluctantLag || own.gateways_reached == 0;
   if (node_.handing_over() && succession_.should_resign(now)) return node_.resign(now);
   if (!leads || node_.handing_over() || now < next_hand_over_) return;
-  const Succession::Leader leader{own, tenure(), keeper_.survey().vouched(),
-                                  keeper_.transferring()};
+  const Succession::Leader leader{own, tenure(), server_.survey().vouched(),
+                                  server_.transferring()};
   if (auto choice = succession_.consider(leader, now)) hand_over(std::move(*choice), now);
 }
 
 Succession::Tenure Core::tenure() const {
   using enum Succession::Tenure;
   if (!serving()) return predecessor_ && !predecessor_->handed_over.empty() ? kSettled : kElected;
-  if (!primary_->supervisor().founded()) return kSettled;
-  const tcp::Stack::Counters tcp = keeper_.execution()->stack().counters();
+  if (!primary_->control().founded()) return kSettled;
+  const tcp::Stack::Counters tcp = server_.execution()->stack().counters();
   return tcp.listeners > 0 && tcp.connections == 0 ? kFounder : kSettled;
 }
 
@@ -385,22 +384,22 @@ void Core::announce(Instant now) {
     announced_grant_ = news;
     // A peer needs the claims that this replica gathered before it hears that this one counts.
     next_condition_ = now;
-    for (const auto& [route, gateway] : gateways_.all()) environment_.send_grant(route, news);
+    for (const auto& [route, gateway] : gateways_.all()) environment_.links.send_grant(route, news);
   }
   const bool reaches_gateway = gateways_.reached(now) > 0;
   const bool changed = std::exchange(announced_reach_, reaches_gateway) != reaches_gateway ||
-                       standing() != announced_standing_;
+                       health() != announced_health_;
   if (now < next_condition_ && !changed) return;
   next_condition_ = now + kReviewsPerCondition * (next_review_ - now);
   const Condition own = condition(now);
-  announced_standing_ = own.standing;
+  announced_health_ = own.health;
   for (Slot slot = 0; slot < kReplicas; ++slot) {
-    if (slot != settings_.slot) environment_.send_to_peer(slot, log::Channel::kControl, own);
+    if (slot != settings_.slot) environment_.links.send_to_peer(slot, log::Channel::kControl, own);
   }
 }
 
 Instant Core::deadline(Instant now) const {
-  if (keeper_.has_more_to_deliver()) return now;
+  if (server_.has_more_to_deliver()) return now;
   return std::min({node_.deadline(), write_timing_.deadline(), next_review_,
                    primary_ ? primary_->deadline(now) : kNever});
 }

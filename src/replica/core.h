@@ -31,7 +31,7 @@ class Core {
   };
 
   // `checkpoint` is the note of the committed checkpoint, if there is a sound one.
-  Core(Settings settings, Environment& environment, const log::Recovered& recovered,
+  Core(Settings settings, const Environment& environment, const log::Recovered& recovered,
        std::optional<CheckpointNote> checkpoint, Instant now);
 
   // Links. Nothing from one may be passed in after anything from the link that replaced it.
@@ -50,7 +50,7 @@ class Core {
   // Has a checkpoint replace all that the log holds now.
   void log_is_damaged() {
     node_.keep_for_no_peer();
-    keeper_.want_checkpoint(node_.last().index);
+    server_.want_checkpoint(node_.last().index);
   }
   void disk_share_changed(uint64_t log_size, uint64_t volume_room);
 
@@ -64,7 +64,7 @@ class Core {
   std::optional<Duration> restart_server(const Restart& restart, Instant now);
   // Whether a restart that was asked for after that many starts has yet to lead to another.
   bool awaits_restart(uint64_t starts) {
-    return is_stranded() || primary_or_throw().supervisor().rests_at(starts);
+    return is_stranded() || primary_or_throw().control().rests_at(starts);
   }
   void reload_server(int32_t signal);
   // Drops it unless this replica serves.
@@ -81,9 +81,9 @@ class Core {
   Status status(Instant now) const;
   Progress progress(Instant now) const;
   Soundness soundness(Instant now) const {
-    Soundness found{.own = keeper_.sound(), .own_is_strained = keeper_.lag(now) > kStrain};
+    Soundness found{.own = server_.sound(), .own_is_strained = server_.lag(now) > kStrain};
     peers_.for_each(now,
-                    [&](Slot, const Condition& peer) { found.of_a_peer |= peer.standing.sound; });
+                    [&](Slot, const Condition& peer) { found.of_a_peer |= peer.health.sound; });
     return found;
   }
   const std::deque<Takeover>& takeovers() const { return takeovers_; }
@@ -106,7 +106,7 @@ class Core {
   GroupView view() const { return {settings_, node_, gateways_, peers_}; }
   log::Options log_options();
   VoteNote vote_note(Instant now) const;
-  Standing standing() const;
+  Health health() const;
   Condition condition(Instant now) const;
   link::Grant grant(uint64_t serial) const;
   Primary& primary_or_throw();
@@ -134,18 +134,19 @@ class Core {
   std::string why_not_ready(Instant now) const;
 
   Settings settings_;
-  Environment& environment_;
+  Environment environment_;
   Instant now_;
   GatewayRoster gateways_;
   Peers peers_;
   log::Node node_;
-  Keeper keeper_;
+  ServerLifecycle server_;
   Reporter reporter_;
   WriteTiming write_timing_;
   Succession succession_;
   Coroner coroner_;
   std::unique_ptr<Primary> primary_;
 
+  log::Hints hints_;
   Epoch epoch_ = 0;  // At the last turn.
   bool connections_are_void_ = false;
   bool draining_ = false;
@@ -153,7 +154,7 @@ class Core {
   Instant next_hand_over_;
   Instant next_review_;
   Instant next_condition_;
-  Standing announced_standing_;
+  Health announced_health_;
   bool announced_reach_ = false;
   link::Grant announced_grant_;
   Instant last_traffic_;

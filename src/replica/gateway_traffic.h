@@ -12,15 +12,15 @@ namespace understudy::replica {
 
 class GatewayTraffic {
  public:
-  GatewayTraffic(const GroupView& group, Environment& environment, tcp::Stack& stack, Instant now);
+  GatewayTraffic(const GroupView& group, Links& links, tcp::Stack& stack, Instant now);
   ~GatewayTraffic();
   GatewayTraffic(const GatewayTraffic&) = delete;
   GatewayTraffic& operator=(const GatewayTraffic&) = delete;
 
   void receive(Route route, const link::Inbound& inbound, Instant now);
-  void link_changed(Route route) { lanes_.erase(route); }
+  void link_changed(Route route) { exchanges_.erase(route); }
   // Sends that gateway a stamp even if there are no packets for it.
-  void owe_stamp(Route route) { lanes_[route].due = Instant::min(); }
+  void owe_stamp(Route route) { exchanges_[route].due = Instant::min(); }
 
   // Call after proposing.
   void turn(DigestAt released, Index committed, Instant now);
@@ -34,7 +34,7 @@ class GatewayTraffic {
     Index index;
   };
 
-  struct Lane {
+  struct Exchange {
     uint64_t received = 0;
     uint64_t proposed = 0;
     uint64_t settled = 0;
@@ -45,12 +45,12 @@ class GatewayTraffic {
 
   void note_stalls(Instant now);
   Pieces* outlet(Route route, Instant now);
-  void settle(Lane& lane, Index committed, Instant now);
+  void settle(Exchange& exchange, Index committed, Instant now);
 
   GroupView group_;
-  Environment& environment_;
+  Links& links_;
   tcp::Stack& stack_;
-  std::map<Route, Lane> lanes_;
+  std::map<Route, Exchange> exchanges_;
   std::set<Route> stalled_;
   bool intake_paused_ = false;
   bool filled_a_batch_ = false;

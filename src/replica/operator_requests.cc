@@ -10,7 +10,7 @@ Primary& Core::primary_or_throw() {
 
 void Core::form(const CheckpointNote& checkpoint, Instant now) {
   if (node_.group() != 0) throw Error("the group has already been formed");
-  keeper_.formed(checkpoint);
+  server_.formed(checkpoint);
   node_.form(checkpoint.group, checkpoint.base, now);
 }
 
@@ -33,7 +33,7 @@ Slot Core::switch_over(std::optional<Slot> successor, Instant now) {
 }
 
 bool Core::is_stranded() const {
-  return node_.role() == log::Role::kLeader && keeper_.deaths().is_retrying() && !serving();
+  return node_.role() == log::Role::kLeader && server_.deaths().is_retrying() && !serving();
 }
 
 // The operator asks again until the server has been started.
@@ -53,29 +53,29 @@ std::optional<Duration> Core::restart_server(const Restart& restart, Instant now
     return std::nullopt;
   }
   Primary& primary = primary_or_throw();
-  Supervisor& supervisor = primary.supervisor();
-  const bool disputed = keeper_.diverged_at() || !primary.gate().obstacle().empty();
-  if (!disputed && !restart.kill) return supervisor.request_stop(restart.request);
+  ServerControl& control = primary.control();
+  const bool disputed = server_.diverged_at() || !primary.gate().obstacle().empty();
+  if (!disputed && !restart.kill) return control.request_stop(restart.request);
   if (!restart.force) throw Error("{}", why_not_ready(now));
   if (disputed && !primary.can_overrule())
     throw Error("this replica has not yet run the whole log; try again in a moment");
-  supervisor.request_kill();
+  control.request_kill();
   if (disputed) primary.overrule(now);
   return std::nullopt;
 }
 
 void Core::reload_server(int32_t signal) {
-  primary_or_throw().supervisor().request_reload(signal);
+  primary_or_throw().control().request_reload(signal);
 }
 
 void Core::tell_job(runtime::ToJob message) {
-  if (serving()) primary_->supervisor().add_control(std::move(message));
+  if (serving()) primary_->control().add_control(std::move(message));
 }
 
 Index Core::request_checkpoint() {
-  if (!keeper_.sound()) throw Error("this replica cannot write a checkpoint until it is ready");
+  if (!server_.sound()) throw Error("this replica cannot write a checkpoint until it is ready");
   const Index index = std::max(commit_heard_, node_.commit().index);
-  keeper_.want_checkpoint(index);
+  server_.want_checkpoint(index);
   return index;
 }
 

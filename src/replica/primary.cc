@@ -17,22 +17,22 @@ constexpr Index kEntriesAhead = 3;
 
 }  // namespace
 
-Primary::Primary(const GroupView& group, log::Node& node, Keeper& keeper, Environment& environment,
-                 const VoteNote& own, Instant now)
+Primary::Primary(const GroupView& group, log::Node& node, ServerLifecycle& server,
+                 const Environment& environment, const VoteNote& own, Instant now)
     : group_(group),
       node_(node),
-      keeper_(keeper),
+      server_(server),
       environment_(environment),
-      execution_(*keeper.execution()),
+      execution_(*server.execution()),
       epoch_(node.epoch()),
       inherited_(node.last().index),
-      gate_(group, keeper.survey(), execution_.effects(), own, now),
-      supervisor_(group, keeper, environment, now),
+      gate_(group, server.survey(), execution_.effects(), own, now),
+      control_(group, server, environment.runtime, environment.host, now),
       clock_(now),
       last_proposal_(now - kGathering) {}
 
 Primary::~Primary() {
-  environment_.set_work_per_rest(0);
+  environment_.runtime.set_work_per_rest(0);
 }
 
 void Primary::turn(Index stored, Instant now) {
@@ -44,38 +44,40 @@ void Primary::turn(Index stored, Instant now) {
   make_headroom(now);
   release_output(stored, now);
   tcp::Stack& stack = execution_.stack();
-  if (!keeper_.sound()) {
+  if (!server_.sound()) {
     traffic_.reset();
   } else if (!traffic_ && gate_.open()) {
-    traffic_.emplace(group_, environment_, stack, now);
+    traffic_.emplace(group_, environment_.links, stack, now);
   }
-  supervisor_.turn(serving() && !gate_.exit_is_unconfirmed(), now);
+  control_.turn(serving() && !gate_.exit_is_unconfirmed(), now);
   if (traffic_) stack.run_timers(now);
   if (may_propose() && now >= wanted_at(now) && now >= allowed_at(now)) {
     propose(traffic_ ? stack.take_events() : tcp::Events{}, now);
   }
   if (traffic_) traffic_->turn(gate_.released(), execution_.effects().committed(), now);
-  node_.set_strained(traffic_ &&
-                     (traffic_->backed_up_since() < now - kStrain || keeper_.lag(now) > kStrain));
+}
+
+bool Primary::is_strained(Instant now) const {
+  return traffic_ && (traffic_->backed_up_since() < now - kStrain || server_.lag(now) > kStrain);
 }
 
 void Primary::release_output(Index stored, Instant now) {
-  OutputGate::Copy copy{.sound = keeper_.sound(), .lag = keeper_.lag(now), .stored = stored};
+  OutputGate::Copy copy{.sound = server_.sound(), .lag = server_.lag(now), .stored = stored};
   if (execution_.has_exited()) {
     copy.exited = execution_.exited_at();
-    copy.exit_is_explained = keeper_.exit_is_explained();
+    copy.exit_is_explained = server_.exit_is_explained();
   }
-  if (const std::optional<Index> differs = gate_.turn(copy, now)) keeper_.outvoted(*differs);
-  while (const auto reply = gate_.take_job_reply()) environment_.send_to_caller(*reply);
+  if (const std::optional<Index> differs = gate_.turn(copy, now)) server_.outvoted(*differs);
+  while (const auto reply = gate_.take_job_reply()) environment_.links.send_to_caller(*reply);
 }
 
 void Primary::make_headroom(Instant now) {
   Duration slowest{};
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    if (peer.standing.sound) slowest = std::max(slowest, peer.lag);
+    if (peer.health.sound) slowest = std::max(slowest, peer.lag);
   });
-  work_per_rest_ = headroom_.work_per_rest(keeper_.lag(now), serving() ? slowest : 0ns, now);
-  environment_.set_work_per_rest(work_per_rest_);
+  work_per_rest_ = headroom_.work_per_rest(server_.lag(now), serving() ? slowest : 0ns, now);
+  environment_.runtime.set_work_per_rest(work_per_rest_);
 }
 
 bool Primary::may_propose() const {
@@ -85,13 +87,13 @@ bool Primary::may_propose() const {
 bool Primary::someone_lags(Instant now) const {
   bool lags = false;
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    lags |= peer.standing.sound && peer.lag > kAllowedLag;
+    lags |= peer.health.sound && peer.lag > kAllowedLag;
   });
   return lags;
 }
 
 Instant Primary::wanted_at(Instant now) const {
-  if (supervisor_.has_controls()) return now;
+  if (control_.has_controls()) return now;
   Instant wanted = gate_.vouch_at(now);
   if (!traffic_) return wanted;
   const Index ahead = node_.last().index - execution_.executed();
@@ -110,28 +112,29 @@ Instant Primary::wanted_at(Instant now) const {
 }
 
 Instant Primary::allowed_at(Instant now) const {
-  if (supervisor_.has_controls()) return now;
+  if (control_.has_controls()) return now;
   if (execution_.is_backed_up()) return kNever;
   Duration backup_lag = Duration::max();
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    if (peer.standing.sound) backup_lag = std::min(backup_lag, peer.lag);
+    if (peer.health.sound) backup_lag = std::min(backup_lag, peer.lag);
   });
   const bool full = execution_.stack().pending_event_bytes() >= kFullEntry;
   const bool gathers = !full && node_.last() > node_.commit();
   const Duration spacing =
-      entry_spacing(keeper_.lag(now), backup_lag, full && execution_.server_is_quick());
+      entry_spacing(server_.lag(now), backup_lag, full && execution_.server_is_quick());
   return last_proposal_ + std::max(spacing, gathers ? kGathering : 0ns);
 }
 
 Index Primary::propose(const tcp::Events& events, Instant now) {
   const Index index = node_.last().index + 1;
-  runtime::Entry entry{.controls = supervisor_.take_controls(index, now)};
+  runtime::Entry entry{.controls = control_.take_controls(index, now)};
   bool starts = false;
   for (const runtime::Control& control : entry.controls) {
     if (std::holds_alternative<runtime::Abandon>(control)) gate_.hold_until_run(index);
     starts |= std::holds_alternative<runtime::Start>(control);
   }
-  const Times times = clock_.read(environment_.real_time(), group_.peers.real_times(now), starts);
+  const Times times =
+      clock_.read(environment_.host.real_time(), group_.peers.real_times(now), starts);
   entry.real_time = times.real;
   entry.monotonic_time = times.monotonic;
   if (const auto digest = gate_.take_digest_to_log(now)) {
@@ -150,8 +153,8 @@ void Primary::overrule(Instant now) {
   clock_.advance(execution_.note().times, now);
   traffic_.reset();
   const tcp::Events events = execution_.stack().abandon_all();
-  supervisor_.add_control(runtime::DropJobs{});
-  keeper_.overrule();
+  control_.add_control(runtime::DropJobs{});
+  server_.overrule();
   gate_.overrule(node_.last().index + 1);
   inherited_ = propose(events, now);
 }

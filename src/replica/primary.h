@@ -7,18 +7,27 @@
 #include "replica/commit/output_gate.h"
 #include "replica/gateway_traffic.h"
 #include "replica/policy/headroom.h"
-#include "replica/server/supervisor.h"
+#include "replica/server/control.h"
 
 namespace understudy::replica {
 
 class Primary {
  public:
   // `own` is what this replica would say in a vote.
-  Primary(const GroupView& group, log::Node& node, Keeper& keeper, Environment& environment,
-          const VoteNote& own, Instant now);
+  Primary(const GroupView& group, log::Node& node, ServerLifecycle& server,
+          const Environment& environment, const VoteNote& own, Instant now);
   ~Primary();
   Primary(const Primary&) = delete;
   Primary& operator=(const Primary&) = delete;
+
+  void peer_link_changed(Slot peer) { gate_.peer_link_changed(peer); }
+  void peer_reported(Slot peer, const Digests& report) { gate_.peer_reported(peer, report); }
+  // These three only while it serves.
+  void gateway_link_changed(Route route) { traffic_->link_changed(route); }
+  void owe_stamp(Route route) { traffic_->owe_stamp(route); }
+  void receive(Route route, const link::Inbound& inbound, Instant now) {
+    traffic_->receive(route, inbound, now);
+  }
 
   // `stored` is the last entry whose digest is on this replica's disk.
   void turn(Index stored, Instant now);
@@ -33,11 +42,13 @@ class Primary {
   bool serving() const { return traffic_.has_value(); }
   // Whether the server is being held back for a backup's sake.
   bool rests() const { return work_per_rest_ != 0; }
-  // Null until it serves.
-  GatewayTraffic* traffic() { return traffic_ ? &*traffic_ : nullptr; }
-  OutputGate& gate() { return gate_; }
+  // Whether its clients are kept waiting, by the server or by a link.
+  bool is_strained(Instant now) const;
+  bool link_is_full() const { return traffic_ && traffic_->backed_up_since() != kNever; }
+  const OutputGate& gate() const { return gate_; }
   const GroupClock& clock() const { return clock_; }
-  Supervisor& supervisor() { return supervisor_; }
+  ServerControl& control() { return control_; }
+  const ServerControl& control() const { return control_; }
 
  private:
   void release_output(Index stored, Instant now);
@@ -50,13 +61,13 @@ class Primary {
 
   GroupView group_;
   log::Node& node_;
-  Keeper& keeper_;
-  Environment& environment_;
+  ServerLifecycle& server_;
+  Environment environment_;
   Execution& execution_;
   Epoch epoch_;
   Index inherited_;  // The log's end when these duties began.
   OutputGate gate_;
-  Supervisor supervisor_;
+  ServerControl control_;
   std::optional<GatewayTraffic> traffic_;
   GroupClock clock_;
   Headroom headroom_;

@@ -11,10 +11,10 @@ Progress Core::progress(Instant now) const {
                     .replicated = node_.replicated(),
                     .stored = node_.durable(),
                     .committed = node_.commit().index};
-  const Execution* execution = keeper_.execution();
+  const Execution* execution = server_.execution();
   if (!execution) return progress;
   progress.runs_server = true;
-  progress.writes_checkpoint = keeper_.writes_checkpoint();
+  progress.writes_checkpoint = server_.writes_checkpoint();
   progress.delivered = execution->delivered();
   progress.executed = execution->executed();
   if (!serving()) return progress;
@@ -24,7 +24,7 @@ Progress Core::progress(Instant now) const {
     progress.first_held = held.front().index;
     progress.last_held = held.back().index;
   }
-  progress.link_is_full = primary_->traffic()->backed_up_since() != kNever;
+  progress.link_is_full = primary_->link_is_full();
   if (progress.link_is_full) progress.packets_sent = execution->stack().counters().packets_out;
   return progress;
 }

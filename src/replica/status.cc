@@ -16,26 +16,26 @@ std::string Core::describe_role() const {
   if (node_.group() == 0) return "empty";
   if (node_.role() == log::Role::kLeader) return "primary";
   if (node_.role() == log::Role::kCandidate) return "candidate";
-  return node_.has_state() && !keeper_.transferring() && !keeper_.diverged_at() ? "backup"
+  return node_.has_state() && !server_.transferring() && !server_.diverged_at() ? "backup"
                                                                                 : "rebuilding";
 }
 
 std::string Core::why_not_ready(Instant now) const {
   if (node_.group() == 0) return "it is empty: run `understudy init` if the group is new";
-  if (keeper_.transferring()) return "it is copying a checkpoint from a peer";
+  if (server_.transferring()) return "it is copying a checkpoint from a peer";
   if (std::string obstacle = node_.obstacle(); !obstacle.empty()) return obstacle;
   if (!node_.has_state() || node_.needs_checkpoint())
     return "it is waiting for a checkpoint from a peer";
-  const Execution* execution = keeper_.execution();
-  const Keeper::Record& record = keeper_.record();
-  if (const std::optional<Death> death = keeper_.deaths().stuck()) {
+  const Execution* execution = server_.execution();
+  const ServerLifecycle::Record& record = server_.record();
+  if (const std::optional<Death> death = server_.deaths().stuck()) {
     const std::string obstacle = coroner_.obstacle(now);
     return fmt::format("its runtime keeps dying {} log entry {}: {}{}{}",
                        death->restoring ? "as it restores the checkpoint before" : "in",
                        death->at.entry, death->message, obstacle.empty() ? "" : ". ", obstacle);
   }
   if (!execution) return record.trouble.empty() ? "it is restoring its checkpoint" : record.trouble;
-  if (const std::optional<Index> index = keeper_.diverged_at()) {
+  if (const std::optional<Index> index = server_.diverged_at()) {
     return fmt::format(
         "its copy of the server diverged by log entry {}. If no replica has a good copy, "
         "`understudy restart --force` resets all connections and keeps the primary's files",
@@ -43,7 +43,7 @@ std::string Core::why_not_ready(Instant now) const {
   }
   if (!node_.leader() || !node_.epoch_is_committed()) return "the group has no primary";
   if (!in_touch_) return "it has not yet heard how far the log goes";
-  if (const Duration lag = keeper_.lag(now); lag >= kReadyLag) {
+  if (const Duration lag = server_.lag(now); lag >= kReadyLag) {
     return fmt::format("its server is {} log entries behind",
                        std::max(commit_heard_, node_.commit().index) - execution->executed());
   }
@@ -55,8 +55,8 @@ std::string Core::why_not_ready(Instant now) const {
     return reached == 0 ? "it reaches no gateway" : "it reaches fewer gateways than the primary";
   }
   if (primary_ && !primary_->gate().obstacle().empty()) return primary_->gate().obstacle();
-  if (primary_ && !primary_->supervisor().obstacle().empty()) {
-    return primary_->supervisor().obstacle();
+  if (primary_ && !primary_->control().obstacle().empty()) {
+    return primary_->control().obstacle();
   }
   if (primary_ && !primary_->serving()) return "it is taking over";
   if (execution->starting()) return "the server is starting";
@@ -77,16 +77,16 @@ Status Core::status(Instant now) const {
                 .counts = node_.counts(),
                 .serving = serving(),
                 .draining = draining_,
-                .lag = keeper_.lag(now),
+                .lag = server_.lag(now),
                 .committed = node_.commit().index,
                 .gateways_reached = gateways_.reached(now),
-                .checkpoint = keeper_.checkpoint(),
-                .checkpoints = keeper_.figures(),
-                .server_starts = keeper_.survey().starts(),
-                .server_silence = keeper_.server_silence(now),
+                .checkpoint = server_.checkpoint(),
+                .checkpoints = server_.figures(),
+                .server_starts = server_.survey().starts(),
+                .server_silence = server_.server_silence(now),
                 .takeovers = takeover_count_,
-                .record = keeper_.record()};
-  if (const Execution* execution = keeper_.execution()) {
+                .record = server_.record()};
+  if (const Execution* execution = server_.execution()) {
     status.executed = execution->executed();
     status.server_alive = execution->server_alive();
     if (const auto& stopping = execution->stopping()) {
@@ -103,7 +103,7 @@ Status Core::status(Instant now) const {
         "up; `understudy restart` resets it",
         primary_->clock().ahead() / 1s));
   }
-  if (const std::optional<Death> death = keeper_.deaths().cannot_cut()) {
+  if (const std::optional<Death> death = server_.deaths().cannot_cut()) {
     status.record.notices.push_back(
         fmt::format("{}'s runtime keeps dying as it writes checkpoints: {}",
                     settings_.names.at(settings_.slot), death->message));

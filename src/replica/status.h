@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/process.h"
-#include "replica/server/keeper.h"
+#include "replica/server/lifecycle.h"
 #include "tcp/stack.h"
 
 namespace understudy::replica {
@@ -38,7 +38,7 @@ struct Status {
   uint64_t server_starts = 0;
   Duration server_silence{};
   uint64_t takeovers = 0;
-  Keeper::Record record;
+  ServerLifecycle::Record record;
   std::string nondeterminism;  // Empty unless copies of the server keep differing.
   tcp::Stack::Counters tcp;
   std::vector<uint16_t> listening_ports;

@@ -6,7 +6,7 @@ namespace {
 
 constexpr Duration kHalfOpenLife = 63s;
 constexpr Duration kTimeWait = 60s;
-constexpr Duration kPatience = 15min;
+constexpr Duration kProgressTimeout = 15min;
 // Once the server has closed. Each is a little longer than on Linux, or the same.
 constexpr Duration kOrphanPatience = 6min;  // For progress with output.
 constexpr Duration kOrphanSilence = 2min;   // For any answer meanwhile.
@@ -246,7 +246,7 @@ Instant Connection::give_up_at() const {
   const std::chrono::milliseconds user_timeout(patience.user_timeout_ms);
   if (sender_.waiting() || record_.aborted) {
     if (user_timeout > 0ms) return progress_at_ + user_timeout;
-    if (!record_.released) return progress_at_ + kPatience;
+    if (!record_.released) return progress_at_ + kProgressTimeout;
     return std::min(progress_at_ + kOrphanPatience,
                     std::max(progress_at_, heard_at_) + kOrphanSilence);
   }
@@ -377,7 +377,7 @@ Instant Connection::progress_due(Instant now) const {
   const size_t bytes = sender_.acknowledged() - logged_acknowledgment_;
   if (bytes >= kUrgentProgress || (bytes > 0 && delivered())) return now;
   if (bytes > 0 || path_changed_) {
-    return now + EventQueue::kPatience;
+    return now + EventQueue::kLongestDelay;
   }
   return kNever;
 }

@@ -10,7 +10,7 @@ namespace understudy::tcp {
 class EventQueue {
  public:
   // How long an event that nobody is waiting for may wait for company.
-  static constexpr Duration kPatience = 10ms;
+  static constexpr Duration kLongestDelay = 10ms;
 
   void add(const Event& event, Instant due) {
     Writer{latest_}(event);

@@ -309,7 +309,8 @@ void Leader::trim_pools(Instant now) {
 void Leader::end(Connection& connection, Ending how, Instant now) {
   const Record& record = connection.record();
   const bool awaited = record.established && !record.released;
-  context_.events.add({record.id, event::Ended{how}}, awaited ? now : now + EventQueue::kPatience);
+  context_.events.add({record.id, event::Ended{how}},
+                      awaited ? now : now + EventQueue::kLongestDelay);
   file(connection, Kind::kNone, now);
   flows_.erase(flow_key(record.handshake));
   table_.find(record.id)->control.reset();

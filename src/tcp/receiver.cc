@@ -133,7 +133,7 @@ void Receiver::grant(EventQueue& events, Instant now) {
   granted_ = edge;
   // While the client has ample room, the news can wait for other events.
   const bool ample = record_.edge - logged_.next() > (edge - logged_.next()) / 4 * 3;
-  events.add({record_.id, event::Granted{edge}}, ample ? now + EventQueue::kPatience : now);
+  events.add({record_.id, event::Granted{edge}}, ample ? now + EventQueue::kLongestDelay : now);
 }
 
 void Receiver::note_recent(Range range) {

@@ -35,7 +35,7 @@ class TimestampClock {
     }
     if (milliseconds() + kHeadroomMs / 2 < requested_) return;
     requested_ = milliseconds() + kHeadroomMs;
-    events.add({0, event::Ceiling{requested_}}, now + EventQueue::kPatience);
+    events.add({0, event::Ceiling{requested_}}, now + EventQueue::kLongestDelay);
   }
 
   // How long ago the clock showed `echo`, unless another leader may have sent that.

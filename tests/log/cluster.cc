@@ -27,6 +27,7 @@ Replica::Replica(Cluster& cluster, Slot slot)
       slot_(slot) {}
 
 void Replica::on_start() {
+  hints_ = {};
   Options options = cluster_.options;
   options.slot = slot_;
   options.incarnation = world().random.next() | 1;
@@ -69,6 +70,10 @@ void Replica::order(std::function<void(Node&, Instant)> task) {
   post([this, task = std::move(task)] { task(*node_, now()); });
 }
 
+void Replica::hint(Hints hints) {
+  post([=, this] { hints_ = hints; });
+}
+
 Link::End Replica::peer_end(Slot peer, Channel channel) {
   return {this, [=, this] { node_->link_up(peer, channel); },
           [=, this] { node_->link_down(peer, channel); },
@@ -84,7 +89,7 @@ Link::End Replica::gateway_end(size_t gateway) {
 
 Instant Replica::turn() {
   propose();
-  node_->tick(now());
+  node_->tick(now(), hints_);
   if (leads()) cluster_.note_leading(*this);
   run();
   apply();

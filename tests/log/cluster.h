@@ -34,6 +34,8 @@ class Replica : public Machine {
   void wipe();
   // Runs `task` on the Node, in the machine's loop.
   void order(std::function<void(Node&, Instant)> task);
+  // For every tick until the next crash.
+  void hint(Hints hints);
 
   Link::End peer_end(Slot peer, Channel channel);
   Link::End gateway_end(size_t gateway);
@@ -61,6 +63,7 @@ class Replica : public Machine {
   Cluster& cluster_;
   const Slot slot_;
   std::optional<Node> node_;
+  Hints hints_;
   Base applied_;
   std::deque<Base> uncommitted_;  // What it has run after that.
   Instant next_proposal_;

@@ -97,7 +97,7 @@ TEST_P(NodeStory, ADistantLaggardDelaysAFailoverOnlyByItsRoundTrips) {
   start();
   for (Machine* from : cluster.machines()) cluster.network.between(*from, b).delay = 100ms;
   for (Replica* backup : {&b, &c}) {
-    backup->order([](Node& node, Instant) { node.set_reluctant(true); });
+    backup->hint({.reluctant = true});
   }
   world.run_for(2s);
   a.crash();
@@ -137,7 +137,7 @@ TEST_P(NodeStory, RoundTripsOfSecondsCostOnlyTime) {
 TEST_P(NodeStory, AReluctantReplicaLetsTheOtherWin) {
   cluster.workload.interval = 300ms;
   start();
-  b.order([](Node& node, Instant) { node.set_reluctant(true); });
+  b.hint({.reluctant = true});
   ASSERT_TRUE(cluster.settles(1s));
   a.crash();
   time_to_new_epoch();
@@ -187,7 +187,7 @@ TEST_P(NodeStory, ALeaderWithoutAMajorityStepsDown) {
 TEST_P(NodeStory, AnIdleGroupSaysLittle) {
   cluster.workload.interval = 1s;
   start();
-  a.order([](Node& node, Instant) { node.set_idle(true); });
+  a.hint({.idle = true});
   world.run_for(1s);
   const auto messages = [&] { return a.messages_sent + b.messages_sent + c.messages_sent; };
   const uint64_t before = messages();
@@ -425,7 +425,7 @@ TEST_P(NodeCatchUp, YieldsWhileCommitsAreLateAndStillEnds) {
 }
 
 TEST_P(NodeCatchUp, YieldsWhileTheLeaderIsStrained) {
-  a.order([](Node& node, Instant) { node.set_strained(true); });
+  a.hint({.strained = true});
   EXPECT_GT(time_to_catch_up(), 2s);
 }
 

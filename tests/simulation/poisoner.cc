@@ -56,7 +56,7 @@ bool Poisoner::has_outlasted_the_whole_server() const {
   if (!kill || kill->process != runtime::kWholeServer) return false;
   bool dying_since_before = false;
   special_.core().peers().for_each(special_.now(), [&](Slot, const replica::Condition& peer) {
-    dying_since_before |= peer.standing.last_death && peer.standing.last_death->since < kill->until;
+    dying_since_before |= peer.health.last_death && peer.health.last_death->since < kill->until;
   });
   if (dying_since_before) cluster_.world.count("poison outlasted a Kill of the whole server");
   return dying_since_before;

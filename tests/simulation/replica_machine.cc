@@ -93,7 +93,7 @@ void ReplicaMachine::on_start() {
   Random& random = world().random;
   spare_log_room_ = random.one_in(4) ? random.below(2 * settings_.log_size) : 0;
   host_room_ = {.memory = random.between(4 * kGiB, 64 * kGiB)};
-  core_.emplace(settings_, static_cast<Environment&>(*this), disk.image.recover(),
+  core_.emplace(settings_, replica::Environment{*this, *this, *this, *this}, disk.image.recover(),
                 stored_checkpoint(), now());
 }
 

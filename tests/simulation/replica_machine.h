@@ -9,7 +9,11 @@
 
 namespace understudy::simulation {
 
-class ReplicaMachine : public Machine, private replica::Environment {
+class ReplicaMachine : public Machine,
+                       private replica::Links,
+                       private replica::Storage,
+                       private replica::Runtime,
+                       private replica::Host {
  public:
   ReplicaMachine(Network& network, Auditor& auditor, replica::Settings settings);
 

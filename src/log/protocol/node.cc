@@ -223,9 +223,12 @@ void Node::disk_finished(const DiskResult& result) {
   state_->history.disk_finished(result);
 }
 
-void Node::tick(Instant now) {
+void Node::tick(Instant now, const Hints& hints) {
   State& state = *state_;
   state.set_time(now);
+  state.idle = hints.idle;
+  state.election.set_reluctant(hints.reluctant);
+  if (state.leader) state.leader->set_strained(hints.strained);
   if (state.hung_up) state.election.lost(*std::exchange(state.hung_up, {}), state.now);
   state.adopt(state.standing.required_epoch(leader().has_value()));
   state.standing.update(leader().has_value(), state.now);
@@ -380,18 +383,6 @@ void Node::resign(Instant now) {
 
 bool Node::handing_over() const {
   return state_->leader && state_->leader->handing_over();
-}
-
-void Node::set_reluctant(bool reluctant) {
-  state_->election.set_reluctant(reluctant);
-}
-
-void Node::set_strained(bool strained) {
-  if (state_->leader) state_->leader->set_strained(strained);
-}
-
-void Node::set_idle(bool idle) {
-  if (std::exchange(state_->idle, idle) != idle) state_->has_news = true;
 }
 
 Incarnation Node::incarnation() const {

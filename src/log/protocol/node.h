@@ -50,7 +50,7 @@ class Node {
   void disk_finished(const DiskResult& result);
 
   // Acts on all input so far. Call it every turn, after reading the links.
-  void tick(Instant now);
+  void tick(Instant now, const Hints& hints);
   Instant deadline() const;
   std::vector<Outgoing> take_messages();
   std::vector<Read> take_reads();
@@ -105,12 +105,6 @@ class Node {
   bool handing_over() const;
   // Stops leading at once, and leaves it to the other two to elect one of themselves.
   void resign(Instant now);
-  // A reluctant replica stands late, so that it wins only if it must.
-  void set_reluctant(bool reluctant);
-  // A leader whose clients are kept waiting sends a laggard its backlog more slowly.
-  void set_strained(bool strained);
-  // An idle leader beats slowly, and takes longer to be missed.
-  void set_idle(bool idle);
 
   Incarnation incarnation() const;
   // Whether that is the process at the other end of the control link to the peer.

@@ -26,4 +26,11 @@ struct Options {
   uint64_t retain_bytes = 256 * kMiB;  // Kept on disk behind a checkpoint for a peer that lags.
 };
 
+// The owner's policy at one tick. It changes when a Node acts, and never what is safe.
+struct Hints {
+  bool reluctant = false;  // It stands for election late, so that it wins only if it must.
+  bool strained = false;   // Its clients are kept waiting, so a laggard's backlog goes more slowly.
+  bool idle = false;       // As a leader it beats slowly, and takes longer to be missed.
+};
+
 }  // namespace understudy::log

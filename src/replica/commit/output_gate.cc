@@ -11,9 +11,9 @@ using Verdict = DigestBook::Verdict;
 
 constexpr Duration kLoggingInterval = 50ms;
 // How long output waits for a backup's digest before the primary logs its own.
-constexpr Duration kPatience = 10ms;
+constexpr Duration kWaitForDigest = 10ms;
 // The same, when one backup has differed and the other could break the tie.
-constexpr Duration kPatienceInDispute = 300ms;
+constexpr Duration kWaitInDispute = 300ms;
 // A backup that lags by this much more than the primary is not worth waiting for.
 constexpr Duration kUsefulLag = 100ms;
 // Checkpoints wait for logged digests, even when there is no output.
@@ -37,6 +37,7 @@ OutputGate::OutputGate(const GroupView& group, const LogSurvey& survey, Effects&
     : group_(group),
       survey_(survey),
       effects_(effects),
+      epoch_(group.node.epoch()),
       must_confirm_(group.node.last().index),
       logged_at_(now) {
   for (const VoteNote& note : {own, decode<VoteNote>(group.node.vote_note())}) {
@@ -44,6 +45,12 @@ OutputGate::OutputGate(const GroupView& group, const LogSurvey& survey, Effects&
     claims_.insert(claims_.end(), note.claims.begin(), note.claims.end());
   }
   effects_.hold_output();
+}
+
+// A report must not outlive the process that made it, whose disk may be gone.
+void OutputGate::peer_reported(Slot peer, const Digests& report) {
+  if (report.epoch != epoch_ || !group_.node.is_current(peer, report.from)) return;
+  agreement_.add(peer, report.first, report.digests);
 }
 
 void OutputGate::overrule(Index index) {
@@ -146,8 +153,8 @@ OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
   bool one_is_stuck = false;
   bool restores_are_deadly = false;
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    const std::optional<Death>& stuck = peer.standing.stuck;
-    all_need_this_copy &= peer.standing.wish.has_value();
+    const std::optional<Death>& stuck = peer.health.stuck;
+    all_need_this_copy &= peer.health.wish.has_value();
     alone = false;
     one_is_stuck |= stuck.has_value();
     restores_are_deadly |= stuck && stuck->restoring;
@@ -166,13 +173,13 @@ Duration OutputGate::patience(Instant now) const {
   bool expected = false;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     if (agreement_.dissent(slot)) {
-      disputed |= peer.standing.sound;
+      disputed |= peer.health.sound;
     } else {
-      expected |= peer.standing.sound && peer.lag < copy_.lag + kUsefulLag;
+      expected |= peer.health.sound && peer.lag < copy_.lag + kUsefulLag;
     }
   });
   if (!expected) return 0ns;
-  return disputed ? kPatienceInDispute : kPatience;
+  return disputed ? kWaitInDispute : kWaitForDigest;
 }
 
 Instant OutputGate::vouch_at(Instant now) const {

@@ -33,7 +33,9 @@ class OutputGate {
   OutputGate(const GroupView& group, const LogSurvey& survey, Effects& effects, const VoteNote& own,
              Instant now);
 
-  Agreement& agreement() { return agreement_; }
+  void peer_reported(Slot peer, const Digests& report);
+  void peer_link_changed(Slot peer) { agreement_.forget(peer); }
+
   // Returns where this copy differs from the group's, if it does. It then releases nothing.
   [[nodiscard]] std::optional<Index> turn(const Copy& copy, Instant now);
   Instant deadline(Instant now) const;
@@ -78,6 +80,7 @@ class OutputGate {
   GroupView group_;
   const LogSurvey& survey_;
   Effects& effects_;
+  Epoch epoch_;
   Copy copy_;
   Agreement agreement_;
   Fence fence_;

@@ -1,5 +1,5 @@
-// All that a replica's core needs of the world. The replica process and the simulator each
-// provide one. No call blocks, and none calls back into the core.
+// All that a replica's core needs of the world, as four interfaces. The replica process and the
+// simulator each provide them. No call blocks, and none calls back into the core.
 #pragma once
 
 #include <array>
@@ -31,9 +31,9 @@ struct Settings {
 
 enum class Severity : uint8_t { kInfo, kWarning, kError };
 
-class Environment {
+class Links {
  public:
-  virtual ~Environment() = default;
+  virtual ~Links() = default;
 
   // Messages on a link that is down are lost.
   virtual void send_to_peer(Slot peer, log::Channel channel, const PeerMessage& message) = 0;
@@ -44,6 +44,12 @@ class Environment {
   virtual void pause_intake(bool paused) = 0;
   // To whoever runs that job through this replica.
   virtual void send_to_caller(const runtime::FromJob& reply) = 0;
+};
+
+// The log's disk and the committed checkpoint.
+class Storage {
+ public:
+  virtual ~Storage() = default;
 
   virtual void ask_disk(log::DiskRequest request) = 0;
   // By how many bytes the log may outgrow `log_size` at present.
@@ -51,6 +57,21 @@ class Environment {
 
   // The note of the checkpoint on disk. Nothing if there is none, or it is known to be damaged.
   virtual std::optional<CheckpointNote> stored_checkpoint() = 0;
+  // Replaces the committed checkpoint with that peer's, unless the peer has meanwhile come back on
+  // an old disk, with one before `at_least`. Exactly one Core::transfer_ended() follows.
+  virtual void fetch_checkpoint(Slot peer, Index at_least) = 0;
+  // Tries to make the damaged checkpoint on disk whole, with single blocks from the peers. False if
+  // there is no such checkpoint; otherwise exactly one Core::transfer_ended() follows.
+  virtual bool mend_checkpoint() = 0;
+  // One of this replica's, which a commit should leave readable.
+  virtual std::optional<Index> checkpoint_being_copied() const = 0;
+};
+
+// The process that runs the server.
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
   // Starts from the committed checkpoint. Outcomes go to Core::runtime_said(), and none follows
   // stop_runtime(). The server's memory is not needed if the first entry kills it.
   virtual void start_runtime(bool with_memory) = 0;
@@ -65,25 +86,29 @@ class Environment {
   // If a job's process is running its own code: since which moment of the entry, and which process.
   virtual std::optional<std::pair<uint64_t, int32_t>> running_job() const = 0;
   virtual runtime::ServerUse server_use() const = 0;
-  virtual HostRoom host_room() const = 0;
+};
 
+// The machine, and its operator.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual HostRoom host_room() const = 0;
   // The answer goes to Core::host_answered().
   virtual void ask_host(const runtime::HostRequest& request) = 0;
   virtual bool waits_for_network(const runtime::HostRequest& request) const = 0;
-  // Replaces the committed checkpoint with that peer's, unless the peer has meanwhile come back on
-  // an old disk, with one before `at_least`. Exactly one Core::transfer_ended() follows.
-  virtual void fetch_checkpoint(Slot peer, Index at_least) = 0;
-  // Tries to make the damaged checkpoint on disk whole, with single blocks from the peers. False if
-  // there is no such checkpoint; otherwise exactly one Core::transfer_ended() follows.
-  virtual bool mend_checkpoint() = 0;
-  // One of this replica's, which a commit should leave readable.
-  virtual std::optional<Index> checkpoint_being_copied() const = 0;
-
   // Throws an Error if the server cannot be run as configured.
   virtual ServerSpec describe_server() = 0;
   virtual uint64_t random() = 0;
   virtual Duration real_time() const = 0;
   virtual void report(Severity severity, const std::string& message) = 0;
+};
+
+struct Environment {
+  Links& links;
+  Storage& storage;
+  Runtime& runtime;
+  Host& host;
 };
 
 }  // namespace understudy::replica

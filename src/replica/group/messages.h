@@ -56,7 +56,7 @@ struct Death {
 };
 
 // The part of a Condition that peers hear of as soon as it changes.
-struct Standing {
+struct Health {
   bool sound = false;  // Its server runs and has not diverged.
   bool draining = false;
   std::optional<Index> checkpoint;
@@ -66,13 +66,13 @@ struct Standing {
   std::optional<Death> last_death;
   std::optional<Death> cannot_cut;
 
-  bool operator==(const Standing&) const = default;
+  bool operator==(const Health&) const = default;
 };
 
 // Sent to both peers regularly, and first of all on a new control link.
 struct Condition {
   Epoch epoch = 0;
-  Standing standing;
+  Health health;
   Index committed = 0;
   Index executed = 0;
   LogPlace delivered;

@@ -13,7 +13,7 @@ constexpr Duration kServerStuck = 700ms;
 // A peer must be ahead by this much for a hand-over to be worth its pause.
 constexpr Duration kMargin = 50ms;
 // For this long, an operator's choice is waited for until it is level with the primary.
-constexpr Duration kPatience = 2s;
+constexpr Duration kWaitUntilLevel = 2s;
 constexpr Duration kWorking = 100ms;
 // Intake stops during a hand-over, so it must not go by the last words of a dead backup. One that
 // lives speaks four times in this long.
@@ -24,7 +24,7 @@ constexpr Duration kFresh = 200ms;
 std::string Succession::refusal(Slot slot, Instant now) const {
   const Condition* peer = group_.peers.find(slot, now, kFresh);
   if (peer == nullptr || !group_.node.peer(slot).connected) return "it is not reachable";
-  if (peer->standing.draining) return "it is draining";
+  if (peer->health.draining) return "it is draining";
   if (peer->gateways_reached == 0 && group_.gateways.reached(now) > 0) {
     return "it reaches no gateway";
   }
@@ -34,7 +34,7 @@ std::string Succession::refusal(Slot slot, Instant now) const {
 bool Succession::is_fit(Slot slot, Instant now) const {
   if (!refusal(slot, now).empty()) return false;
   const Condition& peer = *group_.peers.find(slot, now);
-  return group_.node.peer(slot).counts && peer.standing.sound && peer.disk_wait <= kWorking &&
+  return group_.node.peer(slot).counts && peer.health.sound && peer.disk_wait <= kWorking &&
          peer.lag <= kReadyLag + std::min(lag_.lag(now), kLongestLag);
 }
 
@@ -42,7 +42,7 @@ bool Succession::is_fit(Slot slot, Instant now) const {
 bool Succession::is_requested(Slot slot, Duration behind, Instant now) const {
   if (!requested_ || requested_->first != slot) return false;
   const Duration age = now - requested_->second;
-  return age < kRequestLife && behind < (age < kPatience ? kMargin / 2 : kFarBehind);
+  return age < kRequestLife && behind < (age < kWaitUntilLevel ? kMargin / 2 : kFarBehind);
 }
 
 std::optional<Slot> Succession::best(Instant now) const {
@@ -90,12 +90,12 @@ bool Succession::should_resign(Instant now) const {
 // copy that is unfit to lead is better than one that cannot get as far. Even that one is better
 // than no copy: it cuts no checkpoint to rebuild from, and only a leader with state can log a Kill.
 std::optional<Succession::Choice> Succession::last_resort(const Leader& own, Instant now) const {
-  if (const std::optional<Death>& death = own.condition.standing.stuck) {
+  if (const std::optional<Death>& death = own.condition.health.stuck) {
     std::optional<Choice> choice;
     group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
       const bool is_past =
-          !peer.standing.stuck && peer.executed >= death->at.entry && peer.executed >= own.vouched;
-      if (is_past && group_.node.peer(slot).counts && (!choice || peer.standing.sound)) {
+          !peer.health.stuck && peer.executed >= death->at.entry && peer.executed >= own.vouched;
+      if (is_past && group_.node.peer(slot).counts && (!choice || peer.health.sound)) {
         choice = Choice{slot, "its runtime keeps dying"};
       }
     });
@@ -108,8 +108,8 @@ std::optional<Succession::Choice> Succession::last_resort(const Leader& own, Ins
     const log::PeerView view = group_.node.peer(slot);
     // A copy from before this leader's log begins cannot be brought up to date from here.
     if (view.matched < group_.node.epoch_start()) return;
-    hope |= peer.standing.sound;
-    const bool would_do = peer.executed > 0 || (!choice && peer.standing.stuck && view.has_state);
+    hope |= peer.health.sound;
+    const bool would_do = peer.executed > 0 || (!choice && peer.health.stuck && view.has_state);
     if (would_do && view.counts) choice = Choice{slot, "it has no copy of the server"};
   });
   return hope ? std::nullopt : choice;
@@ -117,10 +117,10 @@ std::optional<Succession::Choice> Succession::last_resort(const Leader& own, Ins
 
 std::string Succession::reason_for(Slot slot, const Condition& own, Tenure tenure, Instant now) {
   const Condition& peer = *group_.peers.find(slot, now);
-  if (!own.standing.sound) return "its copy of the server is not running, or has diverged";
+  if (!own.health.sound) return "its copy of the server is not running, or has diverged";
   // Clients would wait for a successor that lags.
   const Duration gap = peer.lag - own.lag;
-  if (own.standing.draining && gap < kMargin / 2) return "it is draining or stopping";
+  if (own.health.draining && gap < kMargin / 2) return "it is draining or stopping";
   if (is_requested(slot, gap, now)) return "the operator asked";
   if (own.disk_wait > kStuck) return "its disk is stuck";
   // Under overload all three lag, and a hand-over would only add its pause.

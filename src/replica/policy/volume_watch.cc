@@ -31,7 +31,7 @@ runtime::VolumeRoom VolumeWatch::at_start(Instant now) {
   logged_->on_every_disk =
       group_.peers.least(&Condition::volume_room, group_.settings.volume_room, now);
   if (logged_->on_every_disk < logged_->configured) {
-    environment_.report(
+    host_.report(
         Severity::kInfo,
         fmt::format("the server may store {} MiB, which is what the smallest disk has room for",
                     logged_->on_every_disk / kMiB));
@@ -52,10 +52,9 @@ std::optional<runtime::VolumeRoom> VolumeWatch::follow(Instant now) {
 void VolumeWatch::report(const runtime::VolumeUse& use) {
   if (reported_full_ ? use.is_nearly_full() : !use.is_full()) return;
   reported_full_ = !reported_full_;
-  environment_.report(reported_full_ ? Severity::kWarning : Severity::kInfo,
-                      reported_full_
-                          ? describe_full(use, group_.settings.volume_limit)
-                          : fmt::format("the volume has room again: {} MiB", use.free / kMiB));
+  host_.report(reported_full_ ? Severity::kWarning : Severity::kInfo,
+               reported_full_ ? describe_full(use, group_.settings.volume_limit)
+                              : fmt::format("the volume has room again: {} MiB", use.free / kMiB));
 }
 
 }  // namespace understudy::replica

@@ -8,8 +8,7 @@ namespace understudy::replica {
 
 class VolumeWatch {
  public:
-  VolumeWatch(const GroupView& group, Environment& environment)
-      : group_(group), environment_(environment) {}
+  VolumeWatch(const GroupView& group, Host& host) : group_(group), host_(host) {}
 
   // To be logged right after a Start.
   runtime::VolumeRoom at_start(Instant now);
@@ -21,7 +20,7 @@ class VolumeWatch {
   runtime::VolumeRoom measure(Instant now) const;
 
   GroupView group_;
-  Environment& environment_;
+  Host& host_;
   std::optional<runtime::VolumeRoom> logged_;
   bool reported_full_ = false;
 };

@@ -38,7 +38,7 @@ Process::Process(Membership membership, const StateFolder& state)
       host_([this](HostResources host) {
         loop_.post([=, this] { host_.update(host, server_use()); });
       }),
-      core_(std::make_unique<Core>(settings(), static_cast<Environment&>(*this),
+      core_(std::make_unique<Core>(settings(), Environment{*this, *this, *this, *this},
                                    store_.take_recovered(), state.checkpoint(), Clock::now())),
       peers_(hub_, *core_),
       gateways_(hub_, *core_),

@@ -27,7 +27,7 @@ class LogFailure : public Error {
   using Error::Error;
 };
 
-class Process final : private Environment {
+class Process final : private Links, private Storage, private Runtime, private Host {
  public:
   Process(Membership membership, const StateFolder& state);
   ~Process() override;

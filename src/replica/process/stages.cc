@@ -78,7 +78,7 @@ std::vector<std::string> Stages::circumstances(Instant now) const {
       continue;
     }
     if (peer->disk_wait > kLate) note("'s disk was slow");
-    if (!peer->standing.sound || peer->lag > kLate) note("'s server was behind");
+    if (!peer->health.sound || peer->lag > kLate) note("'s server was behind");
   }
   return found;
 }

@@ -44,8 +44,8 @@ std::optional<Kill> next_kill(const Death& death, Index last_output,
 std::optional<Coroner::Verdict> Coroner::judge(bool serving, Instant now) const {
   if (std::optional<Kill> kill = judge_spinning_job(now)) return verdict_of(std::move(*kill));
   size_t troubled = 0;
-  for_each_standing(now, [&](Slot, const Standing& standing, Index) {
-    troubled += standing.stuck || standing.cannot_cut ? 1 : 0;
+  for_each_health(now, [&](Slot, const Health& health, Index) {
+    troubled += health.stuck || health.cannot_cut ? 1 : 0;
   });
   if (troubled < kWitnesses || !may_judge()) return std::nullopt;
   std::optional<Kill> kill = judge_replays(now);
@@ -56,32 +56,32 @@ std::optional<Coroner::Verdict> Coroner::judge(bool serving, Instant now) const 
 // The whole log must be known, for its digests and for the Kills that have been tried.
 bool Coroner::may_judge() const {
   const log::Node& node = group_.node;
-  return node.can_propose() && node.has_state() && !keeper_.transferring() &&
+  return node.can_propose() && node.has_state() && !server_.transferring() &&
          node.epoch_is_committed() && node.commit() == node.last() &&
-         keeper_.survey().end().position == node.last();
+         server_.survey().end().position == node.last();
 }
 
-void Coroner::for_each_standing(Instant now, const auto& visit) const {
-  const Execution* execution = keeper_.execution();
-  visit(group_.settings.slot, keeper_.standing(), execution ? execution->executed() : 0);
+void Coroner::for_each_health(Instant now, const auto& visit) const {
+  const Execution* execution = server_.execution();
+  visit(group_.settings.slot, server_.health(), execution ? execution->executed() : 0);
   group_.peers.for_each(
-      now, [&](Slot slot, const Condition& peer) { visit(slot, peer.standing, peer.executed); });
+      now, [&](Slot slot, const Condition& peer) { visit(slot, peer.health, peer.executed); });
 }
 
 Coroner::Inquest Coroner::hold_inquest(Instant now) const {
   const auto is_fresh = [this](const std::optional<Death>& death) {
-    return death && death->surveyed >= keeper_.survey().last_kill();
+    return death && death->surveyed >= server_.survey().last_kill();
   };
   Inquest inquest;
-  for_each_standing(now, [&](Slot slot, const Standing& standing, Index executed) {
+  for_each_health(now, [&](Slot slot, const Health& health, Index executed) {
     ++inquest.heard;
-    if (is_fresh(standing.stuck)) {
-      inquest.stuck.push_back({slot, *standing.stuck});
+    if (is_fresh(health.stuck)) {
+      inquest.stuck.push_back({slot, *health.stuck});
     } else {
-      if (is_fresh(standing.last_death)) inquest.other = standing.last_death;
-      if (standing.sound) inquest.passed = std::max(inquest.passed, executed);
+      if (is_fresh(health.last_death)) inquest.other = health.last_death;
+      if (health.sound) inquest.passed = std::max(inquest.passed, executed);
       const bool has_state = slot == group_.settings.slot || group_.node.peer(slot).has_state;
-      inquest.hope |= has_state && !standing.wish;
+      inquest.hope |= has_state && !health.wish;
     }
   });
   std::ranges::stable_sort(inquest.stuck, {}, [](const Witness& one) { return one.death.at; });
@@ -94,22 +94,22 @@ Coroner::Inquest Coroner::hold_inquest(Instant now) const {
 std::vector<DigestAt> Coroner::find_unlogged_output() const {
   const log::Node& node = group_.node;
   std::vector<Claim> claims = decode<VoteNote>(node.vote_note()).claims;
-  std::ranges::copy(keeper_.claims().all(), std::back_inserter(claims));
+  std::ranges::copy(server_.claims().all(), std::back_inserter(claims));
   std::erase_if(claims,
-                [&](Claim claim) { return !may_have_released(group_, keeper_.survey(), claim); });
+                [&](Claim claim) { return !may_have_released(group_, server_.survey(), claim); });
   std::vector<DigestAt> digests;
   for (const Claim claim : claims) digests.push_back(claim.digest);
   for (const auto& [route, gateway] : group_.gateways.all()) {
     if (gateway.report.group == node.group()) digests.push_back(gateway.report.stamp.released);
   }
   std::erase_if(digests, [&](DigestAt digest) {
-    return digest.index <= keeper_.survey().vouched() || digest.index > node.last().index;
+    return digest.index <= server_.survey().vouched() || digest.index > node.last().index;
   });
   return digests;
 }
 
 Index Coroner::last_output() const {
-  Index last = keeper_.survey().vouched();
+  Index last = server_.survey().vouched();
   for (const DigestAt digest : find_unlogged_output()) last = std::max(last, digest.index);
   return last;
 }
@@ -140,7 +140,7 @@ std::optional<Kill> Coroner::judge_replays(Instant now) const {
   const Index settled = last_output();
   const std::vector<Death> deaths = deaths_after(settled, inquest);
   if (deaths.empty()) return std::nullopt;
-  const std::vector<Kill> tried = kills_after(keeper_.survey(), settled);
+  const std::vector<Kill> tried = kills_after(server_.survey(), settled);
   const auto in_time =
       std::ranges::find_if(deaths, [&](auto& one) { return one.at.entry > settled; });
   Death death = in_time == deaths.end() ? deaths.front() : *in_time;
@@ -169,7 +169,7 @@ std::optional<Kill> Coroner::judge_replays(Instant now) const {
   });
   if (blames != deaths.end()) death = *blames;
   // Some parent replaces each victim with another, and output leaves in between.
-  if (keeper_.survey().kills_in_a_row() >= kMostKillsOfProcesses) {
+  if (server_.survey().kills_in_a_row() >= kMostKillsOfProcesses) {
     death.process = kWholeServer;
   }
   std::optional<Kill> kill = next_kill(death, settled, tried);
@@ -180,13 +180,13 @@ std::optional<Kill> Coroner::judge_replays(Instant now) const {
 // The server runs, but two replicas cannot write its state or take it up, so it is unprotected or
 // its log grows without end. Nothing need be undone for that.
 std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
-  const LogSurvey& survey = keeper_.survey();
+  const LogSurvey& survey = server_.survey();
   std::vector<Witness> witnesses;
   Index since = UINT64_MAX;
-  for_each_standing(now, [&](Slot slot, const Standing& standing, Index) {
-    const std::optional<Death>& stuck = standing.stuck;
+  for_each_health(now, [&](Slot slot, const Health& health, Index) {
+    const std::optional<Death>& stuck = health.stuck;
     const bool cannot_restore = stuck && stuck->restoring && stuck->at.entry > stuck->since;
-    const std::optional<Death>& death = cannot_restore ? stuck : standing.cannot_cut;
+    const std::optional<Death>& death = cannot_restore ? stuck : health.cannot_cut;
     if (!death || death->at.entry < survey.last_kill()) return;
     witnesses.push_back({slot, *death});
     since = std::min(since, death->since);
@@ -202,9 +202,9 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
 // It holds up every client, and no signal can reach it. Unlike the server, it is not worth the
 // wait.
 std::optional<Kill> Coroner::judge_spinning_job(Instant now) const {
-  if (keeper_.server_silence(now) < runtime::kJobGrace || !may_judge()) return std::nullopt;
-  const auto job = environment_.running_job();
-  const Index entry = keeper_.execution()->executed() + 1;
+  if (server_.server_silence(now) < runtime::kJobGrace || !may_judge()) return std::nullopt;
+  const auto job = runtime_.running_job();
+  const Index entry = server_.execution()->executed() + 1;
   if (!job || std::max(hold_inquest(now).passed, last_output()) >= entry) return std::nullopt;
   return Kill{.from = {entry, job->first},
               .process = job->second,
@@ -236,7 +236,7 @@ Coroner::Verdict Coroner::verdict_of(Kill kill) const {
 }
 
 std::string Coroner::obstacle(Instant now) const {
-  const std::optional<Death> own = keeper_.deaths().stuck();
+  const std::optional<Death> own = server_.deaths().stuck();
   if (!own || !may_judge()) return "";
   const Inquest inquest = hold_inquest(now);
   const bool peer_is_heard = inquest.heard > 1;
@@ -250,7 +250,7 @@ std::string Coroner::obstacle(Instant now) const {
 
 std::variant<Coroner::Verdict, Slot> Coroner::force(Instant now) const {
   const Inquest inquest = hold_inquest(now);
-  const Death own = keeper_.deaths().stuck().value();
+  const Death own = server_.deaths().stuck().value();
   if (!inquest.stuck.empty() && inquest.stuck.back().death.at.entry > own.at.entry) {
     return inquest.stuck.back().slot;
   }

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "replica/group/view.h"
-#include "replica/server/keeper.h"
+#include "replica/server/lifecycle.h"
 
 namespace understudy::replica {
 
@@ -27,8 +27,8 @@ class Coroner {
     bool rewrites = false;
   };
 
-  Coroner(const GroupView& group, const Keeper& keeper, const Environment& environment)
-      : group_(group), keeper_(keeper), environment_(environment) {}
+  Coroner(const GroupView& group, const ServerLifecycle& server, const Runtime& runtime)
+      : group_(group), server_(server), runtime_(runtime) {}
 
   // `serving`: this replica's copy of the server is the group's.
   std::optional<Verdict> judge(bool serving, Instant now) const;
@@ -55,7 +55,7 @@ class Coroner {
   };
 
   bool may_judge() const;
-  void for_each_standing(Instant now, const auto& visit) const;
+  void for_each_health(Instant now, const auto& visit) const;
   Inquest hold_inquest(Instant now) const;
   std::vector<DigestAt> find_unlogged_output() const;
   Index last_output() const;
@@ -68,8 +68,8 @@ class Coroner {
   Verdict verdict_of(runtime::Kill kill) const;
 
   GroupView group_;
-  const Keeper& keeper_;
-  const Environment& environment_;
+  const ServerLifecycle& server_;
+  const Runtime& runtime_;
 };
 
 }  // namespace understudy::replica

@@ -2,12 +2,11 @@
 
 namespace understudy::replica {
 
-Execution::Execution(Environment& environment, Ipv4 address, const CheckpointNote& checkpoint,
-                     const runtime::Ran& restored)
-    : environment_(environment),
+Execution::Execution(Runtime& runtime, const tcp::Stack::Options& options,
+                     const CheckpointNote& checkpoint, const runtime::Ran& restored)
+    : runtime_(runtime),
       note_(checkpoint),
-      effects_({.address = address, .seed = environment.random()}, checkpoint.base.position.index,
-               restored) {
+      effects_(options, checkpoint.base.position.index, restored) {
   // A group's first checkpoint holds only files, and no runtime has counted entries yet.
   INVARIANT(restored.digest.index == 0 || restored.digest.index == executed());
   absorb(restored);
@@ -24,11 +23,11 @@ void Execution::deliver(const log::Entry& entry, const runtime::Entry& content,
       ++note_.starts;
       started_at_ = index;
     } else if (const auto* abandon = std::get_if<runtime::Abandon>(&control)) {
-      environment_.abandon(abandon->after_calls);
+      runtime_.abandon(abandon->after_calls);
     }
   }
   if (content.real_time != 0ns) note_.times = {content.real_time, content.monotonic_time};
-  environment_.command(runtime::Run{index, entry.payload, std::move(kills)});
+  runtime_.command(runtime::Run{index, entry.payload, std::move(kills)});
   effects_.delivered(entry.payload, content);
 }
 

@@ -13,7 +13,7 @@ namespace understudy::replica {
 
 class Execution {
  public:
-  Execution(Environment& environment, Ipv4 address, const CheckpointNote& checkpoint,
+  Execution(Runtime& runtime, const tcp::Stack::Options& options, const CheckpointNote& checkpoint,
             const runtime::Ran& restored);
 
   // Whether the runtime may be given more. The table runs ahead of the server by this much.
@@ -60,7 +60,7 @@ class Execution {
 
   void absorb(const runtime::Ran& ran);
 
-  Environment& environment_;
+  Runtime& runtime_;
   CheckpointNote note_;
   Effects effects_;
   std::deque<uint64_t> waiting_;  // The size of each entry that has yet to run.

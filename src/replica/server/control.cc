@@ -1,4 +1,4 @@
-#include "replica/server/supervisor.h"
+#include "replica/server/control.h"
 
 #include <algorithm>
 
@@ -16,44 +16,45 @@ constexpr size_t kMostOpenFetches = 64;
 
 }  // namespace
 
-Supervisor::Supervisor(const GroupView& group, const Keeper& keeper, Environment& environment,
-                       Instant now)
+ServerControl::ServerControl(const GroupView& group, const ServerLifecycle& server,
+                             const Runtime& runtime, Host& host, Instant now)
     : group_(group),
-      keeper_(keeper),
-      environment_(environment),
-      execution_(*keeper.execution()),
+      server_(server),
+      runtime_(runtime),
+      host_(host),
+      execution_(*server.execution()),
       since_(now),
       last_start_(group.node.last().index),
       reseeded_(now) {}
 
-Duration Supervisor::request_stop(uint64_t request) {
+Duration ServerControl::request_stop(uint64_t request) {
   if (!stop_ || stop_->request != request) {
-    const ServerSpec server = environment_.describe_server();
+    const ServerSpec server = host_.describe_server();
     stop_ = {request, server.stop_signal, server.stop_timeout};
     controls_.emplace_back(*stop_);
-    environment_.report(Severity::kInfo, "stopping the server on request");
+    host_.report(Severity::kInfo, "stopping the server on request");
   }
   return stop_->timeout;
 }
 
-void Supervisor::request_kill() {
-  restart_ = environment_.describe_server();
+void ServerControl::request_kill() {
+  restart_ = host_.describe_server();
 }
 
-bool Supervisor::rests_at(uint64_t starts) const {
+bool ServerControl::rests_at(uint64_t starts) const {
   return !restart_ && execution_.delivered() >= last_start_ && execution_.note().starts == starts;
 }
 
-void Supervisor::request_reload(int32_t signal) {
+void ServerControl::request_reload(int32_t signal) {
   controls_.emplace_back(runtime::Reload{});
   if (signal != 0) controls_.emplace_back(runtime::Signal{signal});
 }
 
-void Supervisor::host_answered(runtime::HostAnswer answer) {
+void ServerControl::host_answered(runtime::HostAnswer answer) {
   if (fetched_.contains(answer.request)) controls_.emplace_back(std::move(answer));
 }
 
-void Supervisor::turn(bool confirmed, Instant now) {
+void ServerControl::turn(bool confirmed, Instant now) {
   if (restart_) kill_and_start(now);
   kill_if_out_of_memory();
   if (!confirmed) return;
@@ -63,9 +64,9 @@ void Supervisor::turn(bool confirmed, Instant now) {
   fetch_from_host();
 }
 
-std::vector<runtime::Control> Supervisor::take_controls(Index index, Instant now) {
+std::vector<runtime::Control> ServerControl::take_controls(Index index, Instant now) {
   if (last_start_ == kUnproposed) last_start_ = index;
-  rationing_.add_controls(host_rooms(), environment_.server_use(), index, controls_);
+  rationing_.add_controls(host_rooms(), runtime_.server_use(), index, controls_);
   if (now - reseeded_ >= kReseedInterval) {
     controls_.emplace_back(runtime::Reseed{draw_seed()});
     reseeded_ = now;
@@ -73,14 +74,14 @@ std::vector<runtime::Control> Supervisor::take_controls(Index index, Instant now
   return std::exchange(controls_, {});
 }
 
-std::array<uint64_t, 4> Supervisor::draw_seed() {
+std::array<uint64_t, 4> ServerControl::draw_seed() {
   std::array<uint64_t, 4> seed{};
-  for (uint64_t& word : seed) word = environment_.random();
+  for (uint64_t& word : seed) word = host_.random();
   return seed;
 }
 
 // An absent member had the features of the last start.
-std::optional<runtime::CpuProfile> Supervisor::choose_cpu(Instant now) const {
+std::optional<runtime::CpuProfile> ServerControl::choose_cpu(Instant now) const {
   runtime::CpuProfile cpu = group_.settings.cpu;
   int members = 1;
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
@@ -93,26 +94,26 @@ std::optional<runtime::CpuProfile> Supervisor::choose_cpu(Instant now) const {
   return cpu;
 }
 
-HostRooms Supervisor::host_rooms() const {
+HostRooms ServerControl::host_rooms() const {
   HostRooms rooms = group_.peers.last_rooms();
-  rooms.at(group_.settings.slot) = environment_.host_room();
+  rooms.at(group_.settings.slot) = host_.host_room();
   return rooms;
 }
 
-void Supervisor::kill_if_out_of_memory() {
-  const runtime::ServerUse use = environment_.server_use();
+void ServerControl::kill_if_out_of_memory() {
+  const runtime::ServerUse use = runtime_.server_use();
   if (use.memory.used <= use.limits.memory || use.entry < last_start_) return;
   const std::optional<runtime::OutOfMemory> victim = rationing_.choose_victim(host_rooms(), use);
   if (!victim) return;
   controls_.emplace_back(*victim);
-  environment_.report(
+  host_.report(
       Severity::kError,
       fmt::format("out of memory: the server uses {} MiB, nearly all that two machines have for "
                   "it; killing its largest process, {}",
                   use.memory.used / kMiB, victim->process));
 }
 
-void Supervisor::start(ServerSpec server, runtime::CpuProfile cpu, Instant now) {
+void ServerControl::start(ServerSpec server, runtime::CpuProfile cpu, Instant now) {
   founded_ |= execution_.note().starts == 0;
   controls_.emplace_back(
       runtime::Start{.server = std::move(server), .cpu = std::move(cpu), .seed = draw_seed()});
@@ -123,48 +124,48 @@ void Supervisor::start(ServerSpec server, runtime::CpuProfile cpu, Instant now) 
   obstacle_.clear();
 }
 
-void Supervisor::start_if_down(Instant now) {
+void ServerControl::start_if_down(Instant now) {
   if (execution_.server_alive() || execution_.executed() < last_start_) return;
-  const std::optional<int32_t>& exit = keeper_.record().last_exit;
+  const std::optional<int32_t>& exit = server_.record().last_exit;
   if (exit && !stop_ && !std::exchange(exit_noted_, true)) {
     starts_.failed(now);
-    environment_.report(Severity::kWarning,
-                        fmt::format("the server {}; starting it again", describe_exit(*exit)));
+    host_.report(Severity::kWarning,
+                 fmt::format("the server {}; starting it again", describe_exit(*exit)));
   }
   if (now < starts_.next_attempt() && !stop_) return;
   std::optional<runtime::CpuProfile> cpu = choose_cpu(now);
   if (!cpu) return;
   try {
-    start(environment_.describe_server(), std::move(*cpu), now);
+    start(host_.describe_server(), std::move(*cpu), now);
   } catch (const Error& error) {
     stop_.reset();
     starts_.failed(now);
     if (std::exchange(obstacle_, error.what()) != obstacle_) {
-      environment_.report(Severity::kError, obstacle_);
+      host_.report(Severity::kError, obstacle_);
     }
   }
 }
 
-void Supervisor::kill_and_start(Instant now) {
-  const Duration silence = keeper_.server_silence(now);
+void ServerControl::kill_and_start(Instant now) {
+  const Duration silence = server_.server_silence(now);
   const bool spinning = silence >= kSpinning;
   if (!spinning && silence > kResponsive) return;
   std::optional<runtime::CpuProfile> cpu = choose_cpu(now);
   if (!cpu) return;
-  if (spinning) controls_.emplace_back(runtime::Abandon{environment_.server_calls()});
-  environment_.report(Severity::kWarning, spinning ? "killing the server, which is spinning"
-                                                   : "killing the server on request");
+  if (spinning) controls_.emplace_back(runtime::Abandon{runtime_.server_calls()});
+  host_.report(Severity::kWarning, spinning ? "killing the server, which is spinning"
+                                            : "killing the server on request");
   start(*std::exchange(restart_, std::nullopt), std::move(*cpu), now);
 }
 
-void Supervisor::fetch_from_host() {
+void ServerControl::fetch_from_host() {
   const auto& open = execution_.effects().open_requests();
   std::erase_if(fetched_, [&](uint64_t request) { return !open.contains(request); });
   // Counted apart, so that a dead name server does not hold up files.
   std::array<size_t, 2> counts{};
   for (const auto& [id, request] : open) {
-    if (++counts.at(environment_.waits_for_network(request)) > kMostOpenFetches) continue;
-    if (fetched_.insert(id).second) environment_.ask_host(request);
+    if (++counts.at(host_.waits_for_network(request)) > kMostOpenFetches) continue;
+    if (fetched_.insert(id).second) host_.ask_host(request);
   }
 }
 

@@ -8,14 +8,15 @@
 #include "replica/group/view.h"
 #include "replica/policy/rationing.h"
 #include "replica/policy/volume_watch.h"
-#include "replica/server/keeper.h"
+#include "replica/server/lifecycle.h"
 
 namespace understudy::replica {
 
-class Supervisor {
+class ServerControl {
  public:
-  // The keeper's runtime must be up for as long as this lasts.
-  Supervisor(const GroupView& group, const Keeper& keeper, Environment& environment, Instant now);
+  // The runtime must be up for as long as this lasts.
+  ServerControl(const GroupView& group, const ServerLifecycle& server, const Runtime& runtime,
+                Host& host, Instant now);
 
   // Both throw if the server cannot be run as configured, and then leave it running. The first
   // sends it its stop signal, once for each `request`, and returns how long it should be given.
@@ -50,8 +51,9 @@ class Supervisor {
   void fetch_from_host();
 
   GroupView group_;
-  const Keeper& keeper_;
-  Environment& environment_;
+  const ServerLifecycle& server_;
+  const Runtime& runtime_;
+  Host& host_;
   const Execution& execution_;
   Instant since_;
   std::vector<runtime::Control> controls_;
@@ -64,7 +66,7 @@ class Supervisor {
   std::optional<runtime::Stop> stop_;  // Since the last start.
   std::set<uint64_t> fetched_;
   Instant reseeded_;
-  VolumeWatch volume_{group_, environment_};
+  VolumeWatch volume_{group_, host_};
   Rationing rationing_;
   std::string obstacle_;
 };

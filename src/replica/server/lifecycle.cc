@@ -1,4 +1,4 @@
-#include "replica/server/keeper.h"
+#include "replica/server/lifecycle.h"
 
 #include <algorithm>
 
@@ -18,9 +18,10 @@ constexpr Duration kInStep = 25ms;
 
 }  // namespace
 
-Keeper::Keeper(const Settings& settings, Environment& environment, log::Node& node,
-               const Peers& peers, std::optional<CheckpointNote> checkpoint,
-               std::function<void()> stopping)
+ServerLifecycle::ServerLifecycle(const Settings& settings, const Environment& environment,
+                                 log::Node& node, const Peers& peers,
+                                 std::optional<CheckpointNote> checkpoint,
+                                 std::function<void()> stopping)
     : settings_(settings),
       environment_(environment),
       node_(node),
@@ -29,12 +30,12 @@ Keeper::Keeper(const Settings& settings, Environment& environment, log::Node& no
   if (checkpoint) set_checkpoint(*checkpoint);
 }
 
-void Keeper::set_checkpoint(const CheckpointNote& checkpoint) {
+void ServerLifecycle::set_checkpoint(const CheckpointNote& checkpoint) {
   checkpoint_ = checkpoint;
   survey_.start_from(checkpoint);
 }
 
-Standing Keeper::standing() const {
+Health ServerLifecycle::health() const {
   return {.sound = sound(),
           .checkpoint = checkpoint(),
           .wish = wish_,
@@ -43,31 +44,32 @@ Standing Keeper::standing() const {
           .cannot_cut = deaths_.cannot_cut()};
 }
 
-std::optional<Index> Keeper::checkpoint() const {
+std::optional<Index> ServerLifecycle::checkpoint() const {
   if (!checkpoint_ || transferring()) return std::nullopt;
   return checkpoint_->base.position.index;
 }
 
-std::optional<Index> Keeper::diverged_at() const {
+std::optional<Index> ServerLifecycle::diverged_at() const {
   if (!execution_) return std::nullopt;
   return outvoted_at_ ? outvoted_at_ : execution_->digests().diverged_at();
 }
 
-void Keeper::overrule() {
+void ServerLifecycle::overrule() {
   outvoted_at_.reset();
   divergence_noticed_ = false;
   execution_->digests().overrule();
 }
 
-void Keeper::forget_dropped_entries() {
+void ServerLifecycle::forget_dropped_entries() {
   const log::Base& read = survey_.end();
   const bool stands = !node_.has_state() || (read.position.index <= node_.last().index &&
                                              node_.base_at(read.position.index) == read);
   if (stands && !node_.delivered_is_void()) return;
   if (node_.delivered_is_void()) {
-    environment_.report(Severity::kWarning,
-                        "the group went on without entries that this replica ran and no client "
-                        "saw; starting again from the checkpoint");
+    environment_.host.report(
+        Severity::kWarning,
+        "the group went on without entries that this replica ran and no client "
+        "saw; starting again from the checkpoint");
   }
   stop();
   survey_ = checkpoint_ ? LogSurvey(*checkpoint_) : LogSurvey();
@@ -77,7 +79,7 @@ void Keeper::forget_dropped_entries() {
   node_.rewind();
 }
 
-void Keeper::turn(Instant now) {
+void ServerLifecycle::turn(Instant now) {
   forget_dropped_entries();
   if (!node_.has_state()) stop();
   notice_divergence();
@@ -86,9 +88,9 @@ void Keeper::turn(Instant now) {
     mend_if_stranded(now);
     if (!transferring()) fetch_if_offered(now);
   }
-  if (!environment_.runtime_lingers()) {
+  if (!environment_.runtime.runtime_lingers()) {
     if (const auto wish = std::exchange(granted_, std::nullopt)) {
-      environment_.fetch_checkpoint(wish->from, wish->at_least);
+      environment_.storage.fetch_checkpoint(wish->from, wish->at_least);
     }
     const bool has_read =
         survey_.end().position.index >= std::min(read_ahead_to_.value_or(0), node_.commit().index);
@@ -104,7 +106,7 @@ void Keeper::turn(Instant now) {
   lag_.ran(execution_->executed());
   if (lag(now) < kInStep && node_.commit().index > *checkpoint()) copies_while_behind_ = 0;
   claims_.verified(execution_->digests().verified());
-  const uint64_t calls = environment_.server_calls();
+  const uint64_t calls = environment_.runtime.server_calls();
   if (std::exchange(server_calls_, calls) != calls ||
       execution_->executed() == execution_->delivered()) {
     server_moved_ = now;
@@ -112,49 +114,50 @@ void Keeper::turn(Instant now) {
   tend_checkpoints(now);
 }
 
-void Keeper::start(Instant now) {
+void ServerLifecycle::start(Instant now) {
   // A runtime or a transfer may have died between committing a checkpoint and saying so.
-  const std::optional<CheckpointNote> stored = environment_.stored_checkpoint();
+  const std::optional<CheckpointNote> stored = environment_.storage.stored_checkpoint();
   if (!stored) return checkpoint_is_damaged("the stored checkpoint is damaged or missing", now);
   if (stored->base != checkpoint_->base) return adopt(*stored, now);
   phase_ = Phase::kRestoring;
   delivered_ = {stored->base.position.index, stored->base.bytes};
   lag_.assume_behind(node_.commit().index, now);
-  environment_.start_runtime(survey_.needs_memory());
+  environment_.runtime.start_runtime(survey_.needs_memory());
 }
 
-void Keeper::start_over() {
+void ServerLifecycle::start_over() {
   stop();
   read_ahead_to_ = node_.commit().index;
 }
 
-void Keeper::replay_exit() {
+void ServerLifecycle::replay_exit() {
   replayed_exit_ = execution_->exited_at();
-  environment_.report(Severity::kWarning,
-                      fmt::format("the server ended in log entry {}, which no other replica can "
-                                  "reach; starting again from the checkpoint to confirm it",
-                                  replayed_exit_));
+  environment_.host.report(
+      Severity::kWarning,
+      fmt::format("the server ended in log entry {}, which no other replica can "
+                  "reach; starting again from the checkpoint to confirm it",
+                  replayed_exit_));
   start_over();
 }
 
-bool Keeper::exit_is_explained() const {
+bool ServerLifecycle::exit_is_explained() const {
   const Index exit = execution_->exited_at();
   return exit <= replayed_exit_ || std::ranges::count(survey_.kills_in(exit), runtime::kWholeServer,
                                                       &runtime::Kill::process) != 0;
 }
 
-void Keeper::stop() {
+void ServerLifecycle::stop() {
   if (phase_ != Phase::kRestoring && phase_ != Phase::kRunning) return;
   stopping_();
   claims_.end_life();
   execution_.reset();
-  environment_.stop_runtime();
+  environment_.runtime.stop_runtime();
   outvoted_at_.reset();
   divergence_noticed_ = false;
   phase_ = Phase::kStopped;
 }
 
-void Keeper::runtime_said(const runtime::Outcome& outcome, Instant now) {
+void ServerLifecycle::runtime_said(const runtime::Outcome& outcome, Instant now) {
   std::visit(Overloaded{
                  [&](const runtime::Restored& said) { restored(said.state, now); },
                  [&](const runtime::Ran& said) { ran(said, now); },
@@ -169,43 +172,46 @@ void Keeper::runtime_said(const runtime::Outcome& outcome, Instant now) {
              outcome);
 }
 
-void Keeper::restored(const runtime::Ran& state, Instant now) {
+void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
   phase_ = Phase::kRunning;
   record_.trouble.clear();
   read_ahead_to_.reset();
   node_.rewind();
-  for (const auto& [index, abandon] : survey_.abandons()) environment_.abandon(abandon.after_calls);
-  execution_ =
-      std::make_unique<Execution>(environment_, settings_.virtual_address, *checkpoint_, state);
+  for (const auto& [index, abandon] : survey_.abandons())
+    environment_.runtime.abandon(abandon.after_calls);
+  const tcp::Stack::Options stack{.address = settings_.virtual_address,
+                                  .seed = environment_.host.random()};
+  execution_ = std::make_unique<Execution>(environment_.runtime, stack, *checkpoint_, state);
   deaths_.ran(execution_->executed());
-  schedule_.restart(settings_.log_size, environment_.random(), now);
+  schedule_.restart(settings_.log_size, environment_.host.random(), now);
 }
 
-void Keeper::ran(const runtime::Ran& ran, Instant now) {
+void ServerLifecycle::ran(const runtime::Ran& ran, Instant now) {
   execution_->ran(ran, now);
   deaths_.ran(ran.digest.index);
   server_moved_ = now;
   if (ran.exit_status) record_.last_exit = ran.exit_status;
   for (const std::string& notice : ran.notices) {
     if (std::count(record_.notices.begin(), record_.notices.end(), notice) != 0) continue;
-    environment_.report(Severity::kWarning, notice);
+    environment_.host.report(Severity::kWarning, notice);
     record_.notices.push_back(notice);
     if (record_.notices.size() > kMostNotices) record_.notices.pop_front();
   }
 }
 
-void Keeper::failed(const runtime::Failed& failure, Instant now) {
+void ServerLifecycle::failed(const runtime::Failed& failure, Instant now) {
   using Cause = runtime::Failed::Cause;
   if (failure.cause == Cause::kDamaged) return checkpoint_is_damaged(failure.message, now);
   if (failure.cause == Cause::kOverrun) claims_.retract();
   if (failure.is_death()) note_death(failure, now);
   record_.trouble = failure.message;
-  environment_.report(Severity::kError, failure.message + "; starting again from the checkpoint");
+  environment_.host.report(Severity::kError,
+                           failure.message + "; starting again from the checkpoint");
   start_over();
   restarts_.failed(now);
 }
 
-void Keeper::note_death(const runtime::Failed& failure, Instant now) {
+void ServerLifecycle::note_death(const runtime::Failed& failure, Instant now) {
   ++record_.deaths;
   const Index executed = execution_ ? execution_->executed() : *checkpoint();
   Death death{.at = {executed + 1, failure.moment},
@@ -221,23 +227,23 @@ void Keeper::note_death(const runtime::Failed& failure, Instant now) {
   deaths_.died_while_cutting(std::move(death), now);
 }
 
-void Keeper::checkpoint_is_damaged(const std::string& message, Instant now) {
+void ServerLifecycle::checkpoint_is_damaged(const std::string& message, Instant now) {
   if (!checkpoint()) return;
   record_.trouble = message;
-  environment_.report(Severity::kError, message + "; rebuilding from a peer");
+  environment_.host.report(Severity::kError, message + "; rebuilding from a peer");
   stop();
   restarts_.failed(now);
   checkpoint_.reset();
   node_.forget_checkpoint();
 }
 
-void Keeper::heard_of_commit(Index index, bool after_gap, Instant now) {
+void ServerLifecycle::heard_of_commit(Index index, bool after_gap, Instant now) {
   after_gap ? lag_.assume_behind(index, now) : lag_.logged(index, now);
 }
 
 // After a failure it goes on without a runtime, since what gets the next one past may lie far
 // ahead.
-void Keeper::read_log(Instant now) {
+void ServerLifecycle::read_log(Instant now) {
   delivery_cut_short_ = false;
   for (uint64_t bytes = 0; !delivery_cut_short_;) {
     const bool reads_ahead = read_ahead_to_ && survey_.end().position.index < node_.commit().index;
@@ -261,12 +267,12 @@ void Keeper::read_log(Instant now) {
 
 // Entries that wait take memory, and a replay must not have less than the run that died. But a
 // server that spins needs the Abandon that lies ahead.
-bool Keeper::may_deliver(Instant now) const {
+bool ServerLifecycle::may_deliver(Instant now) const {
   const bool is_frugal = deaths_.is_retrying() && server_silence(now) < kSpinning;
   return is_frugal ? execution_->waiting_bytes() < kDeliveryPerTurn : execution_->has_room();
 }
 
-void Keeper::deliver(const log::Entry& entry, const runtime::Entry& content) {
+void ServerLifecycle::deliver(const log::Entry& entry, const runtime::Entry& content) {
   const Index index = entry.position.index;
   execution_->deliver(entry, content, survey_.kills_in(index));
   delivered_ = {index, delivered_.bytes + entry.payload.size()};
@@ -274,11 +280,11 @@ void Keeper::deliver(const log::Entry& entry, const runtime::Entry& content) {
 }
 
 // A checkpoint after it spares every later start the deadly entry.
-void Keeper::take_kill(const runtime::Kill& kill) {
+void ServerLifecycle::take_kill(const runtime::Kill& kill) {
   if (!record_.last_kill || record_.last_kill->until < kill.until) {
     ++record_.kills;
     record_.last_kill = kill;
-    environment_.report(Severity::kError, describe_kill(kill));
+    environment_.host.report(Severity::kError, describe_kill(kill));
   }
   if (execution_ && kill.rewrites(execution_->delivered())) start_over();
   deaths_.kill_logged(kill.until);
@@ -287,23 +293,24 @@ void Keeper::take_kill(const runtime::Kill& kill) {
   schedule_.wanted_at(kill.until);
 }
 
-void Keeper::notice_divergence() {
+void ServerLifecycle::notice_divergence() {
   const std::optional<Index> index = diverged_at();
   if (!index || std::exchange(divergence_noticed_, true)) return;
   outvoted_at_ ? claims_.end_life() : claims_.retract();
   ++record_.divergences;
   record_.last_divergence = index;
-  environment_.report(Severity::kError,
-                      fmt::format("this copy of the server diverged from the group's by log entry "
-                                  "{}; it sends nothing, and will be rebuilt from a peer",
-                                  *index));
+  environment_.host.report(
+      Severity::kError,
+      fmt::format("this copy of the server diverged from the group's by log entry "
+                  "{}; it sends nothing, and will be rebuilt from a peer",
+                  *index));
 }
 
 // Copying from the other backup spares the primary's clients.
-std::optional<Slot> Keeper::current_backup(Instant now) const {
+std::optional<Slot> ServerLifecycle::current_backup(Instant now) const {
   std::optional<Slot> found;
   peers_.for_each(now, [&](Slot slot, const Condition& peer) {
-    const bool current = peer.standing.sound && peer.lag < kReadyLag;
+    const bool current = peer.health.sound && peer.lag < kReadyLag;
     if (node_.leader() && slot != node_.leader() && current) found = slot;
   });
   return found;
@@ -311,7 +318,7 @@ std::optional<Slot> Keeper::current_backup(Instant now) const {
 
 // A diverged copy keeps running until a better one is on offer: if none ever is, the operator may
 // have to settle for it.
-std::optional<CheckpointWish> Keeper::make_wish(Instant now) const {
+std::optional<CheckpointWish> ServerLifecycle::make_wish(Instant now) const {
   if (const auto need = node_.needs_checkpoint()) {
     CheckpointWish wish{current_backup(now).value_or(need->from), need->at_least};
     if (const auto newer = wish_to_skip_ahead(now); newer && newer->at_least > wish.at_least) {
@@ -327,14 +334,14 @@ std::optional<CheckpointWish> Keeper::make_wish(Instant now) const {
   const Index at_least = std::max(*diverged, checkpoint().value_or(0) + 1);
   std::optional<CheckpointWish> wish;
   peers_.for_each(now, [&](Slot slot, const Condition& peer) {
-    if (peer.standing.sound && (!wish || slot == node_.leader())) wish = {slot, at_least};
+    if (peer.health.sound && (!wish || slot == node_.leader())) wish = {slot, at_least};
   });
   return wish;
 }
 
 // A busy server gains little on the log, so a new checkpoint from a peer is the quicker way to
 // close a wide gap. Each copy leaves a gap of its own, so the next one needs twice as wide a one.
-std::optional<CheckpointWish> Keeper::wish_to_skip_ahead(Instant now) const {
+std::optional<CheckpointWish> ServerLifecycle::wish_to_skip_ahead(Instant now) const {
   const std::optional<Slot> leader = node_.leader();
   const Condition* primary = leader ? peers_.find(*leader, now) : nullptr;
   // Until the primary has released output, the group may yet need this copy of the server.
@@ -342,7 +349,7 @@ std::optional<CheckpointWish> Keeper::wish_to_skip_ahead(Instant now) const {
   const Slot from = current_backup(now).value_or(*leader);
   const Condition& source = *peers_.find(from, now);
   const LogPlace ahead = source.delivered;
-  if (!source.standing.sound || source.epoch != node_.epoch() || lag(now) < kReadyLag ||
+  if (!source.health.sound || source.epoch != node_.epoch() || lag(now) < kReadyLag ||
       ahead.index <= delivered_.index || ahead.bytes < delivered_.bytes) {
     return std::nullopt;
   }
@@ -354,42 +361,43 @@ std::optional<CheckpointWish> Keeper::wish_to_skip_ahead(Instant now) const {
 }
 
 // What this machine cannot run or restore, another may have got past.
-std::optional<CheckpointWish> Keeper::wish_to_get_past(const Death& death, Instant now) const {
+std::optional<CheckpointWish> ServerLifecycle::wish_to_get_past(const Death& death,
+                                                                Instant now) const {
   if (now < rebuilds_.next_attempt()) return std::nullopt;
   const Index at_least = std::max({death.at.entry, death.since, survey_.last_kill()});
   std::optional<CheckpointWish> wish;
   peers_.for_each(now, [&](Slot slot, const Condition& peer) {
-    const bool is_past = peer.standing.sound && !peer.standing.stuck && peer.executed >= at_least;
+    const bool is_past = peer.health.sound && !peer.health.stuck && peer.executed >= at_least;
     if (is_past && (!wish || slot != node_.leader())) wish = {slot, at_least};
   });
   return wish;
 }
 
-void Keeper::fetch_if_offered(Instant now) {
+void ServerLifecycle::fetch_if_offered(Instant now) {
   if (!wish_ || now < transfers_.next_attempt()) return;
   const Condition* source = peers_.find(wish_->from, now);
   if (source == nullptr || source->epoch != node_.epoch()) return;
-  if (source->standing.checkpoint < std::optional(wish_->at_least)) return;
+  if (source->health.checkpoint < std::optional(wish_->at_least)) return;
   if (diverged_at() || deaths_.stuck()) rebuilds_.failed(now);
-  environment_.report(Severity::kInfo,
-                      fmt::format("copying a checkpoint from {}", settings_.names.at(wish_->from)));
+  environment_.host.report(Severity::kInfo, fmt::format("copying a checkpoint from {}",
+                                                        settings_.names.at(wish_->from)));
   stop();
   phase_ = Phase::kTransferring;
   granted_ = wish_;
 }
 
 // The peers' checkpoints may be damaged too, in other places.
-void Keeper::mend_if_stranded(Instant now) {
+void ServerLifecycle::mend_if_stranded(Instant now) {
   if (checkpoint_ || node_.group() == 0) return stranded_since_.reset();
   if (!stranded_since_) stranded_since_ = now;
   if (now < *stranded_since_ + kStranded || now < mendings_.next_attempt()) return;
-  if (environment_.runtime_lingers()) return;
+  if (environment_.runtime.runtime_lingers()) return;
   stranded_since_ = now;
-  mending_ = environment_.mend_checkpoint();
+  mending_ = environment_.storage.mend_checkpoint();
   if (mending_) phase_ = Phase::kTransferring;
 }
 
-void Keeper::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now) {
+void ServerLifecycle::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now) {
   if (std::exchange(mending_, false)) {
     mendings_.failed(now);
     stranded_since_.reset();
@@ -403,7 +411,7 @@ void Keeper::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Ins
   adopt(*checkpoint, now);
 }
 
-void Keeper::adopt(const CheckpointNote& checkpoint, Instant now) {
+void ServerLifecycle::adopt(const CheckpointNote& checkpoint, Instant now) {
   set_checkpoint(checkpoint);
   read_ahead_to_.reset();
   delivered_ = {checkpoint.base.position.index, checkpoint.base.bytes};
@@ -416,23 +424,23 @@ void Keeper::adopt(const CheckpointNote& checkpoint, Instant now) {
 // A cut stops this copy of the server, and slows it until the checkpoint is written. Only a backup
 // that is in step, beside another that is too, can afford that unnoticed. So they take turns:
 // the one with the older checkpoint goes first.
-bool Keeper::is_awaited(Instant now) const {
+bool ServerLifecycle::is_awaited(Instant now) const {
   const std::optional<Slot> other = current_backup(now);
   if (node_.role() == log::Role::kLeader || !other || lag(now) >= kInStep) return true;
   const Condition& peer = *peers_.find(*other, now);
   const bool has_turn =
-      std::pair(checkpoint(), settings_.slot) < std::pair(peer.standing.checkpoint, *other);
+      std::pair(checkpoint(), settings_.slot) < std::pair(peer.health.checkpoint, *other);
   return !has_turn || peer.lag >= kInStep;
 }
 
-void Keeper::tend_checkpoints(Instant now) {
+void ServerLifecycle::tend_checkpoints(Instant now) {
   if (!sound()) return;
   schedule_.set_log_size(settings_.log_size);
-  schedule_.set_spare_room(environment_.spare_log_room());
+  schedule_.set_spare_room(environment_.storage.spare_log_room());
   const Index committed = checkpoint_->base.position.index;
   bool being_copied = false;
   peers_.for_each(now, [&](Slot, const Condition& peer) {
-    const std::optional<CheckpointWish>& wish = peer.standing.wish;
+    const std::optional<CheckpointWish>& wish = peer.health.wish;
     if (!wish || wish->from != settings_.slot) return;
     schedule_.wanted_at(wish->at_least);
     being_copied |= wish->at_least <= committed;
@@ -440,14 +448,15 @@ void Keeper::tend_checkpoints(Instant now) {
   if (schedule_.commit_is_due(execution_->digests().verified(), being_copied)) {
     INVARIANT(execution_->digests().verified() <= node_.commit().index);
     schedule_.commit();
-    environment_.command(runtime::CommitCheckpoint{environment_.checkpoint_being_copied()});
+    environment_.runtime.command(
+        runtime::CommitCheckpoint{environment_.storage.checkpoint_being_copied()});
   }
   if (deaths_.may_cut(execution_->delivered(), lag(now) < kReadyLag, now) &&
       schedule_.cut_is_due(committed, execution_->delivered(), is_awaited(now), now)) {
     CheckpointNote note = execution_->note();
     note.base = node_.base_at(execution_->delivered());
-    environment_.command(runtime::CutCheckpoint{encode(note)});
-    schedule_.cut(std::move(note), environment_.random(), now);
+    environment_.runtime.command(runtime::CutCheckpoint{encode(note)});
+    schedule_.cut(std::move(note), environment_.host.random(), now);
   }
 }
 

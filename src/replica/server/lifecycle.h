@@ -20,7 +20,7 @@ namespace understudy::replica {
 // A server that has had work for this long and made no system call is taken to spin.
 inline constexpr Duration kSpinning = 1s;
 
-class Keeper {
+class ServerLifecycle {
  public:
   // What the operator may want to know of the server.
   struct Record {
@@ -35,8 +35,9 @@ class Keeper {
   };
 
   // `stopping` is called just before an Execution is destroyed.
-  Keeper(const Settings& settings, Environment& environment, log::Node& node, const Peers& peers,
-         std::optional<CheckpointNote> checkpoint, std::function<void()> stopping);
+  ServerLifecycle(const Settings& settings, const Environment& environment, log::Node& node,
+                  const Peers& peers, std::optional<CheckpointNote> checkpoint,
+                  std::function<void()> stopping);
 
   void runtime_said(const runtime::Outcome& outcome, Instant now);
   // With nothing, the transfer failed and left the old checkpoint as it was.
@@ -72,7 +73,7 @@ class Keeper {
   LogPlace delivered() const { return delivered_; }
   std::optional<Index> checkpoint() const;
   // The parts of it that concern the copy of the server.
-  Standing standing() const;
+  Health health() const;
   const LogSurvey& survey() const { return survey_; }
   const Deaths& deaths() const { return deaths_; }
   bool writes_checkpoint() const { return schedule_.in_progress().has_value(); }
@@ -109,7 +110,7 @@ class Keeper {
   void tend_checkpoints(Instant now);
 
   const Settings& settings_;
-  Environment& environment_;
+  Environment environment_;
   log::Node& node_;
   const Peers& peers_;
   std::function<void()> stopping_;

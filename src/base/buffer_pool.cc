@@ -12,6 +12,16 @@
 namespace understudy {
 namespace {
 
+constexpr size_t kExtentSize = 2 * kMiB;
+// A pool that grows by less between two sweeps is left in small pages, which cost less memory.
+constexpr size_t kBriskGrowth = 8 * kMiB;
+constexpr size_t kExtentsAhead = 4;
+constexpr int kMadviseCollapse = 25;  // Linux 6.1.
+
+constexpr size_t extents_for(size_t size) {
+  return (size + kExtentSize - 1) / kExtentSize;
+}
+
 // In blocks, the sizes are 1 to 8, and then four for each doubling: 10, 12, 14, 16, 20...
 constexpr size_t shelf_for(size_t size) {
   const size_t last_block = (size - 1) / BufferPool::kBlockSize;
@@ -37,11 +47,19 @@ Fd BufferPool::create_file() {
   return file;
 }
 
+// Huge pages need an aligned address, which the kernel would not choose.
 uint8_t* BufferPool::map(int fd, int protection) {
-  void* memory = mmap(nullptr, kSize, protection, MAP_SHARED, fd, 0);
-  if (memory == MAP_FAILED) throw SystemError(errno, "cannot map buffers (set LimitAS=infinity)");
-  madvise(memory, kSize, MADV_DONTDUMP);
-  return static_cast<uint8_t*>(memory);
+  void* room = mmap(nullptr, kSize + kExtentSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (room == MAP_FAILED) throw SystemError(errno, "cannot map buffers (set LimitAS=infinity)");
+  const size_t before = -reinterpret_cast<uintptr_t>(room) % kExtentSize;
+  uint8_t* const start = static_cast<uint8_t*>(room) + before;
+  if (mmap(start, kSize, protection, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED) {
+    throw SystemError(errno, "cannot map buffers");
+  }
+  munmap(room, before);
+  munmap(start + kSize, kExtentSize - before);
+  madvise(start, kSize, MADV_DONTDUMP);
+  return start;
 }
 
 BufferPool::BufferPool(Fd file)
@@ -50,7 +68,7 @@ BufferPool::BufferPool(Fd file)
       shelves_(shelf_for(kSize) + 1) {}
 
 BufferPool::~BufferPool() {
-  ASAN_UNPOISON_MEMORY_REGION(start_, used_);
+  ASAN_UNPOISON_MEMORY_REGION(start_, extents_.size() * kExtentSize);
   munmap(start_, kSize);
 }
 
@@ -59,19 +77,12 @@ MutableBytes BufferPool::take(size_t size) {
   const size_t index = shelf_for(size);
   const std::lock_guard lock(mutex_);
   Shelf& shelf = shelves_[index];
-  if (shelf.runs.empty()) return grow(size_on(index));
+  if (shelf.runs.empty()) shelf.runs.push_back(cut(size_on(index)).data());
   const MutableBytes run(shelf.runs.back(), size_on(index));
   shelf.runs.pop_back();
-  shelf.cold = std::min(shelf.cold, shelf.runs.size());
   shelf.idle = std::min(shelf.idle, shelf.runs.size());
   ASAN_UNPOISON_MEMORY_REGION(run.data(), run.size());
   return run;
-}
-
-MutableBytes BufferPool::grow(size_t size) {
-  if (size > kSize - used_) throw std::bad_alloc();
-  must(ftruncate(file_.get(), static_cast<off_t>(used_ + size)), "cannot make room for buffers");
-  return {start_ + std::exchange(used_, used_ + size), size};
 }
 
 void BufferPool::give_back(MutableBytes run) {
@@ -80,21 +91,133 @@ void BufferPool::give_back(MutableBytes run) {
   shelves_[shelf_for(run.size())].runs.push_back(run.data());
 }
 
-// The lock is not held while the kernel works.
-void BufferPool::sweep() {
+// Calls `visit(index, bytes)` for each extent that has some of the run.
+void BufferPool::for_each_extent(MutableBytes run, const auto& visit) {
+  const size_t end = run.data() - start_ + run.size();
+  for (size_t at = run.data() - start_, next = 0; at < end; at = next) {
+    next = std::min(end, (at / kExtentSize + 1) * kExtentSize);
+    visit(at / kExtentSize, next - at);
+  }
+}
+
+// Straight after the last cut if possible, and otherwise in the first extents that are free.
+size_t BufferPool::place_for(size_t size) const {
+  const auto are_free = [this](size_t from, size_t to) {
+    for (; from < std::min(to, extents_.size()); ++from) {
+      if (extents_[from].in_runs != 0) return false;
+    }
+    return true;
+  };
+  if (last_cut_end_ % kExtentSize != 0 &&
+      are_free(extents_for(last_cut_end_), extents_for(last_cut_end_ + size))) {
+    return last_cut_end_;
+  }
+  size_t first = 0;
+  while (!are_free(first, first + extents_for(size))) ++first;
+  return first * kExtentSize;
+}
+
+MutableBytes BufferPool::cut(size_t size) {
+  const size_t place = place_for(size);
+  reach(extents_for(place + size));
+  const MutableBytes run(start_ + place, size);
+  last_cut_end_ = place + size;
+  cut_since_sweep_ += size;
+  for_each_extent(run, [this](size_t index, size_t bytes) {
+    Extent& extent = extents_[index];
+    if (extent.in_runs == 0 && cut_since_sweep_ >= kBriskGrowth) grew_.notify_one();
+    if (extent.pages == Extent::Pages::kNone) extent.pages = Extent::Pages::kSmall;
+    extent.in_runs += bytes;
+  });
+  return run;
+}
+
+void BufferPool::reach(size_t extents) {
+  if (extents <= extents_.size()) return;
+  if (extents > kSize / kExtentSize) throw std::bad_alloc();
+  must(ftruncate(file_.get(), static_cast<off_t>(extents * kExtentSize)),
+       "cannot make room for buffers");
+  extents_.resize(extents);
+}
+
+// A huge page is broken up only if that frees most of it.
+std::vector<MutableBytes> BufferPool::take_idle_runs() {
+  std::vector<size_t> idle_in(extents_.size());
+  for (size_t index = 0; index < shelves_.size(); ++index) {
+    for (uint8_t* run : std::span(shelves_[index].runs).first(shelves_[index].idle)) {
+      for_each_extent({run, size_on(index)},
+                      [&](size_t at, size_t bytes) { idle_in[at] += bytes; });
+    }
+  }
+  std::vector<MutableBytes> taken;
   for (size_t index = 0; index < shelves_.size(); ++index) {
     Shelf& shelf = shelves_[index];
-    std::unique_lock lock(mutex_);
-    const auto at = [&](size_t place) { return shelf.runs.begin() + static_cast<long>(place); };
-    const std::vector<uint8_t*> idle(at(shelf.cold), at(shelf.idle));
-    shelf.runs.erase(at(shelf.cold), at(shelf.idle));
-    shelf.idle = shelf.cold;
+    std::vector<uint8_t*> kept;
+    for (size_t place = 0; place < shelf.runs.size(); ++place) {
+      const MutableBytes run(shelf.runs[place], size_on(index));
+      bool stays = place >= shelf.idle;
+      for_each_extent(run, [&](size_t at, size_t) {
+        stays |= extents_[at].pages == Extent::Pages::kHuge &&
+                 idle_in[at] < extents_[at].in_runs / 4 * 3;
+      });
+      stays ? kept.push_back(run.data()) : taken.push_back(run);
+    }
+    shelf.idle = kept.size();
+    shelf.runs = std::move(kept);
+  }
+  return taken;
+}
+
+// The lock is not held while the kernel works.
+void BufferPool::sweep() {
+  std::unique_lock lock(mutex_);
+  cut_since_sweep_ = last_cut_end_ = 0;
+  for (const MutableBytes run : take_idle_runs()) {
     lock.unlock();
-    for (uint8_t* run : idle) madvise(run, size_on(index), MADV_REMOVE);
+    madvise(run.data(), run.size(), MADV_REMOVE);
     lock.lock();
-    shelf.runs.insert(at(shelf.cold), idle.begin(), idle.end());
-    shelf.cold += idle.size();
-    shelf.idle = shelf.runs.size();
+    for_each_extent(run, [this](size_t index, size_t bytes) {
+      extents_[index].in_runs -= bytes;
+      extents_[index].pages = Extent::Pages::kWithHoles;
+    });
+  }
+  for (size_t index = 0; index < extents_.size(); ++index) {
+    if (extents_[index].in_runs != 0 || extents_[index].pages == Extent::Pages::kNone) continue;
+    extents_[index].in_runs = kExtentSize;
+    lock.unlock();
+    madvise(start_ + index * kExtentSize, kExtentSize, MADV_REMOVE);
+    lock.lock();
+    extents_[index] = {};
+  }
+}
+
+// Those that will be cut next come first, because nobody waits while an empty one is changed.
+std::optional<size_t> BufferPool::next_to_make_huge() {
+  if (cut_since_sweep_ < kBriskGrowth) return std::nullopt;
+  for (size_t index = 0, ahead = 0; ahead < kExtentsAhead; ++index) {
+    reach(index + 1);
+    if (extents_[index].in_runs != 0) continue;
+    if (extents_[index].pages != Extent::Pages::kHuge) return index;
+    ++ahead;
+  }
+  const auto small = std::ranges::find(extents_, Extent::Pages::kSmall, &Extent::pages);
+  return small == extents_.end() ? std::nullopt : std::optional(small - extents_.begin());
+}
+
+// A host that has no huge page to spare leaves the extent as it is.
+void BufferPool::make_huge_pages_until(Instant end) {
+  for (std::unique_lock lock(mutex_); Clock::now() < end;) {
+    const std::optional<size_t> index = next_to_make_huge();
+    if (!index) {
+      grew_.wait_until(lock, end);
+      continue;
+    }
+    extents_[*index].pages = Extent::Pages::kHuge;
+    lock.unlock();
+    uint8_t* const extent = start_ + *index * kExtentSize;
+    madvise(extent, kBlockSize, MADV_POPULATE_READ);
+    madvise(extent, kExtentSize, kMadviseCollapse);
+    lock.lock();
   }
 }
 

@@ -2,20 +2,21 @@
 // that was freed last is used first, so a steady load causes no page faults.
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 #include <optional>
 
 #include "base/bytes.h"
 #include "base/fd.h"
+#include "base/time.h"
 
 namespace understudy {
 
-// For any thread.
+// Any thread may take and give back. One thread does the rest, which can be slow.
 class BufferPool {
  public:
   static constexpr size_t kBlockSize = 4 * kKiB;
-  // Of addresses only. A run keeps its size for good, so this must cover every size's peak.
-  static constexpr size_t kSize = 256 * kGiB;
+  static constexpr size_t kSize = 256 * kGiB;  // Of addresses only.
 
   // An empty file for a pool, and a mapping of kSize bytes of one.
   static Fd create_file();
@@ -26,29 +27,47 @@ class BufferPool {
 
   MutableBytes take(size_t size);
   void give_back(MutableBytes run);
+
   // Returns to the kernel the runs that have been free since before the last call.
   void sweep();
+  // While the pool grows, puts it in huge pages: a disk takes direct writes from those twice as
+  // fast.
+  void make_huge_pages_until(Instant end);
 
   int fd() const { return file_.get(); }
   // Where these bytes lie in the file, if they do.
   std::optional<uint64_t> offset_of(ByteView bytes) const;
 
  private:
-  // The free runs of one size. The first `cold` have no memory, and the first `idle` have not been
-  // taken since the last sweep.
+  // The free runs of one size. The first `idle` have not been taken since the last sweep.
   struct Shelf {
     std::vector<uint8_t*> runs;
-    size_t cold = 0;
     size_t idle = 0;
   };
 
-  MutableBytes grow(size_t size);
+  // The room for one huge page. New runs are cut from extents in which there are none.
+  struct Extent {
+    enum class Pages : uint8_t { kNone, kSmall, kHuge, kWithHoles };
+
+    size_t in_runs = 0;
+    Pages pages = Pages::kNone;
+  };
+
+  void for_each_extent(MutableBytes run, const auto& visit);
+  size_t place_for(size_t size) const;
+  MutableBytes cut(size_t size);
+  void reach(size_t extents);
+  std::vector<MutableBytes> take_idle_runs();
+  std::optional<size_t> next_to_make_huge();
 
   Fd file_;
   uint8_t* start_;
   std::mutex mutex_;
-  size_t used_ = 0;
+  std::condition_variable grew_;
   std::vector<Shelf> shelves_;
+  std::vector<Extent> extents_;
+  size_t last_cut_end_ = 0;
+  size_t cut_since_sweep_ = 0;
 };
 
 // Where Buffers come from. It is never destroyed, and a forked child must not use its parent's.

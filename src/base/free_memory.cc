@@ -18,7 +18,7 @@ void start_returning_free_memory() {
   pthread_sigmask(SIG_SETMASK, &all, &before);
   std::thread([] {
     for (;;) {
-      std::this_thread::sleep_for(30s);
+      process_pool().make_huge_pages_until(Clock::now() + 30s);
       malloc_trim(0);
       process_pool().sweep();
     }

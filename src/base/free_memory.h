@@ -4,7 +4,8 @@
 
 namespace understudy {
 
-// Starts a thread that does so now and then, for the rest of the process's life.
+// Starts a thread that does so now and then, for the rest of the process's life. In between it
+// looks after the pool of Buffers.
 void start_returning_free_memory();
 
 }  // namespace understudy

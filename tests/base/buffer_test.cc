@@ -47,11 +47,13 @@ TEST(Buffer, ThreadsNeverGetTheSameMemory) {
     for (int step = 0; step < 2000; ++step) {
       const size_t slot = random() % held.size();
       ASSERT_EQ(text_of(held[slot]), text_of(expected[slot]));
-      expected[slot] = Bytes(1 + random() % 20000, mark);
+      expected[slot] = Bytes(1 + random() % (step % 40 == 0 ? 3 * kMiB : 20000), mark);
       Buffer buffer(expected[slot].size());
       buffer.append(expected[slot]);
       held[slot] = buffer.share();
-      if (mark == 1 && step % 50 == 0) process_pool().sweep();
+      if (mark != 1 || step % 50 != 0) continue;
+      process_pool().make_huge_pages_until(Clock::now() + 100us);
+      process_pool().sweep();
     }
   };
   const std::array threads{std::jthread(work, 1), std::jthread(work, 2), std::jthread(work, 3)};
@@ -68,6 +70,22 @@ TEST(BufferPool, KeepsWhatIsInSteadyUseAndReturnsABurst) {
     const MutableBytes run = pool.take(2 * kMiB);
     EXPECT_EQ(run.data(), burst.back().data());
     pool.give_back(run);
+  }
+}
+
+TEST(BufferPool, ReusesTheAddressesOfABurstForOtherSizesAndEndsEmpty) {
+  BufferPool pool;
+  for (size_t size = 4 * kKiB; size < 8 * kMiB; size *= 3) {
+    std::vector<MutableBytes> burst(16 * kMiB / size);
+    for (MutableBytes& run : burst) {
+      (run = pool.take(size)).back() = 1;
+      ASSERT_LT(pool.offset_of(run).value(), 24 * kMiB);
+    }
+    pool.make_huge_pages_until(Clock::now() + 2ms);
+    for (const MutableBytes run : burst) pool.give_back(run);
+    pool.sweep();
+    pool.sweep();
+    EXPECT_EQ(resident_bytes(pool), 0);
   }
 }
 

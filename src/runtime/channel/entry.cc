@@ -31,7 +31,7 @@ SharedBytes encode_entry(Entry entry, const tcp::Events& events) {
     return SharedBytes(std::move(head));
   }
   const MutableBytes place = events.head_room.last(head.size());
-  std::ranges::copy(head, place.begin());
+  std::copy(head.begin(), head.end(), place.begin());
   return events.encoded.share({place.data(), place.size() + size});
 }
 

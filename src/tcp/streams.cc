@@ -12,10 +12,8 @@
 namespace understudy::tcp {
 namespace {
 
-// Beyond these, over all connections, every buffer falls back to a small size.
+// Beyond this, over all connections, every buffer falls back to a small size.
 constexpr size_t kInputBudget = 256 * kMiB;
-constexpr size_t kOutputBudget = 256 * kMiB;
-constexpr size_t kPressedOutputBuffer = 32 * kKiB;
 
 // Shorter input is copied out of its entry, and shorter output into the actions.
 constexpr size_t kLeastInputReference = kKiB;
@@ -32,6 +30,14 @@ constexpr size_t kFullAcceptQueue = 16384;
 bool worth_writing(size_t held, size_t buffer) {
   return held <= buffer - buffer / 3;
 }
+
+int error_for(Ending how, const Record& record) {
+  if (how == Ending::kClosed) return 0;
+  if (how == Ending::kTimedOut) return ETIMEDOUT;
+  return record.input.complete() && record.closer == Closer::kNotYet ? EPIPE : ECONNRESET;
+}
+
+}  // namespace
 
 enum class Urgency : uint8_t { kNone, kMarked, kTaken };
 
@@ -50,6 +56,7 @@ struct Stream {
   size_t change = 0;  // Where Changes lists it, if it does.
   void* owner = nullptr;
 
+  bool input_ended() const { return ended || input_shut || record.input.complete(); }
   bool has_mark() const { return urgency != Urgency::kNone; }
   bool has_urgent_byte() const {
     return has_mark() && !record.input.first_gap_in({mark, mark + 1});
@@ -84,13 +91,9 @@ struct Stream {
   }
 };
 
-int error_for(Ending how, const Record& record) {
-  if (how == Ending::kClosed) return 0;
-  if (how == Ending::kTimedOut) return ETIMEDOUT;
-  return record.input.complete() && record.closer == Closer::kNotYet ? EPIPE : ECONNRESET;
+ByteView StreamHandle::memory() const {
+  return {reinterpret_cast<const uint8_t*>(address), sizeof(Stream)};
 }
-
-}  // namespace
 
 struct Streams::State {
   Commons commons;
@@ -112,8 +115,8 @@ struct Streams::State {
     return found == streams.end() ? nullptr : found->second.get();
   }
 
-  Stream& at(StreamId id) const {
-    Stream* stream = find(id);
+  Stream& at(StreamHandle handle) const {
+    Stream* stream = handle.address != nullptr ? handle.address : find(handle.id);
     INVARIANT(stream != nullptr);
     return *stream;
   }
@@ -128,8 +131,7 @@ struct Streams::State {
   }
 
   size_t output_buffer(const Stream& stream) const {
-    return output_held > kOutputBudget ? kPressedOutputBuffer
-                                       : buffer_size_after(stream.record.acknowledged);
+    return stream.record.output_buffer(output_held);
   }
 
   size_t room(const Stream& stream) const {
@@ -165,6 +167,7 @@ struct Streams::State {
     listed[stream.change].input |= input;
     listed[stream.change].output |= output;
     listed[stream.change].marked |= marked;
+    listed[stream.change].input_ended = stream.input_ended();
   }
 
   void drop_input(Stream& stream, Offset before) {
@@ -362,27 +365,25 @@ std::optional<StreamId> Streams::accept(uint16_t port, bool urgent_inline) {
   return id;
 }
 
-void Streams::set_owner(StreamId id, void* owner) {
-  state_->at(id).owner = owner;
+StreamHandle Streams::set_owner(StreamId id, void* owner) {
+  Stream& stream = state_->at(id);
+  stream.owner = owner;
+  return {id, &stream};
 }
 
-ByteView Streams::memory_of(StreamId id) const {
-  return {reinterpret_cast<const uint8_t*>(&state_->at(id)), sizeof(Stream)};
-}
-
-Endpoint Streams::local(StreamId id) const {
+Endpoint Streams::local(StreamHandle id) const {
   return state_->at(id).record.handshake.local;
 }
 
-Endpoint Streams::peer(StreamId id) const {
+Endpoint Streams::peer(StreamHandle id) const {
   return state_->at(id).record.handshake.peer;
 }
 
-uint16_t Streams::segment_size(StreamId id) const {
+uint16_t Streams::segment_size(StreamHandle id) const {
   return state_->at(id).record.path.mss;
 }
 
-Streams::Status Streams::status(StreamId id) const {
+Streams::Status Streams::status(StreamHandle id) const {
   const Stream& stream = state_->at(id);
   const Record& record = stream.record;
   const size_t room = state_->room(stream);
@@ -391,7 +392,7 @@ Streams::Status Streams::status(StreamId id) const {
       .unacknowledged = record.output.span(),
       .room = room,
       .writable = room > 0 && worth_writing(record.output.span(), state_->output_buffer(stream)),
-      .input_ended = stream.ended || stream.input_shut || record.input.complete(),
+      .input_ended = stream.input_ended(),
       .peer_finished = stream.ended || record.input.complete(),
       .output_ended = stream.ended || record.closer != Closer::kNotYet,
       .delivered = stream.ended || record.delivered(),
@@ -400,15 +401,15 @@ Streams::Status Streams::status(StreamId id) const {
   };
 }
 
-int Streams::take_error(StreamId id) {
+int Streams::take_error(StreamHandle id) {
   return std::exchange(state_->at(id).error, 0);
 }
 
-size_t Streams::read(StreamId id, MutableBytes into) {
+size_t Streams::read(StreamHandle id, MutableBytes into) {
   return discard(id, peek(id, into));
 }
 
-size_t Streams::peek(StreamId id, MutableBytes into, size_t skip) const {
+size_t Streams::peek(StreamHandle id, MutableBytes into, size_t skip) const {
   const Stream& stream = state_->at(id);
   const Range readable = stream.readable();
   if (skip >= readable.size()) return 0;
@@ -417,7 +418,7 @@ size_t Streams::peek(StreamId id, MutableBytes into, size_t skip) const {
   return count;
 }
 
-size_t Streams::discard(StreamId id, size_t count) {
+size_t Streams::discard(StreamHandle id, size_t count) {
   Stream& stream = state_->at(id);
   const Range readable = stream.readable();
   count = std::min(count, readable.size());
@@ -425,7 +426,7 @@ size_t Streams::discard(StreamId id, size_t count) {
   return count;
 }
 
-size_t Streams::write(StreamId id, ByteView bytes) {
+size_t Streams::write(StreamHandle id, ByteView bytes) {
   Stream& stream = state_->at(id);
   const size_t count = std::min(bytes.size(), state_->room(stream));
   // A copy of the server that has diverged may write what is acknowledged already.
@@ -435,7 +436,7 @@ size_t Streams::write(StreamId id, ByteView bytes) {
   return count;
 }
 
-std::optional<Streams::Mark> Streams::mark(StreamId id) const {
+std::optional<Streams::Mark> Streams::mark(StreamHandle id) const {
   const Stream& stream = state_->at(id);
   if (!stream.has_mark()) return {};
   Mark mark{.distance = stream.mark - stream.input.front(),
@@ -444,38 +445,38 @@ std::optional<Streams::Mark> Streams::mark(StreamId id) const {
   return mark;
 }
 
-void Streams::take_urgent(StreamId id) {
+void Streams::take_urgent(StreamHandle id) {
   Stream& stream = state_->at(id);
   if (stream.has_urgent_byte()) stream.urgency = Urgency::kTaken;
 }
 
-void Streams::keep_urgent_inline(StreamId id, bool keep) {
+void Streams::keep_urgent_inline(StreamHandle id, bool keep) {
   state_->at(id).urgent_inline = keep;
 }
 
-void Streams::set_patience(StreamId id, const Patience& patience) {
+void Streams::set_patience(StreamHandle id, const Patience& patience) {
   state_->act(state_->at(id), patience);
 }
 
-void Streams::shutdown_input(StreamId id) {
+void Streams::shutdown_input(StreamHandle id) {
   state_->at(id).input_shut = true;
 }
 
-void Streams::shutdown_output(StreamId id) {
+void Streams::shutdown_output(StreamHandle id) {
   Stream& stream = state_->at(id);
   if (stream.record.closer != Closer::kNotYet) return;
   state_->act(stream,
               action::Shutdown{stream.record.input.complete() ? Closer::kSecond : Closer::kFirst});
 }
 
-void Streams::close(StreamId id) {
+void Streams::close(StreamHandle id) {
   Stream& stream = state_->at(id);
   const bool input_lost = stream.input.span() > 0;
   if (!input_lost) shutdown_output(id);
   state_->release(stream, input_lost);
 }
 
-void Streams::abort(StreamId id) {
+void Streams::abort(StreamHandle id) {
   state_->release(state_->at(id), true);
 }
 

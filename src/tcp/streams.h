@@ -20,6 +20,19 @@ namespace understudy::tcp {
 // Never zero and never reused. The server may use one from accept() until close() or abort().
 using StreamId = uint64_t;
 
+struct Stream;
+
+// Names a stream. With its address, it also saves looking the stream up.
+struct StreamHandle {
+  StreamHandle(StreamId name = 0, Stream* place = nullptr) : id(name), address(place) {}
+
+  StreamId id;
+  Stream* address;
+
+  // For prefetching.
+  ByteView memory() const;
+};
+
 // When to give up on a silent client: SO_KEEPALIVE with its options, and TCP_USER_TIMEOUT.
 struct Patience {
   bool keepalive = false;
@@ -39,6 +52,7 @@ class Streams {
       bool input = false;   // Bytes, the end of input or an error arrived.
       bool output = false;  // A full buffer became writable, our FIN was acknowledged, or an error.
       bool marked = false;  // The client announced a new urgent byte.
+      bool input_ended = false;  // As in Status.
     };
     std::vector<Stream> streams;  // Accepted and not yet closed.
     std::vector<uint16_t> ports;  // Those with something new to accept.
@@ -79,38 +93,36 @@ class Streams {
   void unlisten(uint16_t port);
   size_t acceptable(uint16_t port) const;
   std::optional<StreamId> accept(uint16_t port, bool urgent_inline = false);
-  // Changes carry this, which saves looking it up. It is not saved.
-  void set_owner(StreamId id, void* owner);
-  // Where its state lies for as long as it lives, for prefetching.
-  ByteView memory_of(StreamId id) const;
+  // Changes carry the owner, which saves looking it up. Neither it nor the result is saved.
+  StreamHandle set_owner(StreamId id, void* owner);
 
-  Endpoint local(StreamId id) const;
-  Endpoint peer(StreamId id) const;
-  uint16_t segment_size(StreamId id) const;
-  Status status(StreamId id) const;
-  int take_error(StreamId id);
+  Endpoint local(StreamHandle id) const;
+  Endpoint peer(StreamHandle id) const;
+  uint16_t segment_size(StreamHandle id) const;
+  Status status(StreamHandle id) const;
+  int take_error(StreamHandle id);
 
   // These return how many bytes they handled, which may be none: status() says why. As on Linux,
   // input that arrived before a reset can still be read. They stop short of a mark. At one, they
   // skip the urgent byte unless it is kept in line, and discard() does so even for a count of zero.
-  size_t read(StreamId id, MutableBytes into);
-  size_t peek(StreamId id, MutableBytes into, size_t skip = 0) const;
-  size_t discard(StreamId id, size_t count);
-  size_t write(StreamId id, ByteView bytes);
+  size_t read(StreamHandle id, MutableBytes into);
+  size_t peek(StreamHandle id, MutableBytes into, size_t skip = 0) const;
+  size_t discard(StreamHandle id, size_t count);
+  size_t write(StreamHandle id, ByteView bytes);
 
-  std::optional<Mark> mark(StreamId id) const;
-  void take_urgent(StreamId id);
+  std::optional<Mark> mark(StreamHandle id) const;
+  void take_urgent(StreamHandle id);
   // As SO_OOBINLINE.
-  void keep_urgent_inline(StreamId id, bool keep);
+  void keep_urgent_inline(StreamHandle id, bool keep);
 
-  void set_patience(StreamId id, const Patience& patience);
+  void set_patience(StreamHandle id, const Patience& patience);
   // As on Linux, input that arrives after both of these resets the connection.
-  void shutdown_input(StreamId id);
-  void shutdown_output(StreamId id);
+  void shutdown_input(StreamHandle id);
+  void shutdown_output(StreamHandle id);
   // Output is still delivered. As on Linux, unread or later input resets the connection instead.
-  void close(StreamId id);
+  void close(StreamHandle id);
   // Closes with a reset, as SO_LINGER with no time does.
-  void abort(StreamId id);
+  void abort(StreamHandle id);
 
   // What starts a Stack. The actions must have been taken.
   Bytes describe() const;

@@ -58,8 +58,7 @@ void ClientSocket::restored() {
 }
 
 void ClientSocket::own_stream() {
-  network.streams.set_owner(stream_, this);
-  stream_memory_ = network.streams.memory_of(stream_);
+  stream_ = network.streams.set_owner(stream_.id, this);
 }
 
 Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
@@ -122,7 +121,7 @@ size_t ClientSocket::room() const {
 }
 
 void ClientSocket::plan_prefetching() const {
-  prefetcher.add(stream_memory_.data(), stream_memory_.size());
+  prefetcher.add(stream_.memory().data(), stream_.memory().size());
   prefetcher.add(last_read_into_);
   prefetcher.add(last_written_from_);
 }

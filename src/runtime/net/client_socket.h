@@ -26,7 +26,7 @@ class ClientSocket : public Saved<ClientSocket, Socket> {
   size_t room() const override;
   void plan_prefetching() const override;
 
-  void fields(auto& archive) { archive(stream_); }
+  void fields(auto& archive) { archive(stream_.id); }
   void restored() override;
 
  private:
@@ -36,8 +36,7 @@ class ClientSocket : public Saved<ClientSocket, Socket> {
   void own_stream();
   void update_patience();
 
-  tcp::StreamId stream_ = 0;
-  ByteView stream_memory_;
+  tcp::StreamHandle stream_;
   // Servers tend to give each connection buffers of its own. These are only ever prefetched.
   Stretch last_read_into_{};
   Stretch last_written_from_{};

@@ -19,8 +19,7 @@ void Network::apply(const SharedBytes& events) {
       [&](const Change& change) { socket(change)->prefetch_interest(); },
       [&](const Change& change) {
         uint32_t events = change.output ? kWritable : 0;
-        if (change.input)
-          events |= streams.status(change.id).input_ended ? POLLHUP : kReadable | POLLPRI;
+        if (change.input) events |= change.input_ended ? POLLHUP : kReadable | POLLPRI;
         socket(change)->notify(events);
         if (!change.marked) return;
         if (Process* owner = find_process(socket(change)->owner()))

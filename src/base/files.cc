@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <array>
+
 #include "base/error.h"
 
 namespace understudy {
@@ -49,13 +51,11 @@ void write_at(int fd, ByteView bytes, uint64_t offset) {
 Bytes read_file(const Path& path) {
   const Fd file = open_file(path, O_RDONLY);
   Bytes content;
-  for (size_t done = 0;;) {
-    content.resize(done + 64 * kKiB);
-    const ssize_t count = must(TEMP_FAILURE_RETRY(::read(file.get(), &content[done], 64 * kKiB)),
-                               "cannot read {}", path.string());
-    done += count;
-    content.resize(done);
+  for (std::array<uint8_t, 16 * kKiB> piece;;) {
+    const ssize_t count = must(TEMP_FAILURE_RETRY(::read(file.get(), piece.data(), piece.size())),
+                               "cannot read {}", path.native());
     if (count == 0) return content;
+    append(content, ByteView(piece).first(count));
   }
 }
 

@@ -61,7 +61,7 @@ size_t BlockFile::write_back() {
 
 // The steps that may wait are always the first ones. If it were the youngest, a server that cycles
 // through a little more than the bound would have all of it written.
-void BlockFile::write_back_settled() {
+bool BlockFile::write_back_settled() {
   size_t waiting = 0;
   for (uint64_t step = 0; step < kAges && step <= last_step_; ++step) {
     uint8_t age = ages_[step];
@@ -72,6 +72,7 @@ void BlockFile::write_back_settled() {
       ages_[step].compare_exchange_strong(age, age + 1);
     }
   }
+  return waiting > 0;
 }
 
 bool BlockFile::write_back(uint64_t step) {

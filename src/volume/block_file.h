@@ -35,8 +35,8 @@ class BlockFile final : public BlockSource {
   // Returns how many steps it took.
   size_t write_back();
   // Leaves out, within a bound, what was written lately: that may yet be overwritten, or freed and
-  // used again. Call it about ten times a second.
-  void write_back_settled();
+  // used again. Call it about ten times a second. Returns whether any is left.
+  bool write_back_settled();
   void sync();
   uint64_t bytes_written() const { return bytes_written_; }
   DiskFile& disk_file() { return *file_; }

@@ -90,8 +90,7 @@ InodeRecord load_inode(Store& store, Inode inode) {
 }
 
 void save_inode(Store& store, Inode inode, const InodeRecord& record) {
-  Bytes bytes;
-  bytes.reserve(kRecordSize);
+  Bytes& bytes = store.scratch();
   const Attributes& file = record.attributes;
   const StoredTimes times{split(file.accessed), split(file.modified), split(file.changed),
                           split(file.born)};

@@ -17,13 +17,16 @@ constexpr size_t kStretchesPerTick = 256;
 
 }  // namespace
 
-void Reclaimer::tick(BlockFile& file, Space& space) {
+bool Reclaimer::tick(BlockFile& file, Space& space) {
   if (auto latest = space.last_committed(); latest != cut_) {
     cut_ = std::move(latest);
     used_bytes_ = cut_->reserved().count() * kBlockSize;
     is_finished_ = false;
   }
-  if (spare_bytes(file) < kLeastSpare) return;
+  if (spare_bytes(file) < kLeastSpare) {
+    return std::ranges::any_of(written_,
+                               [&](uint64_t then) { return then != file.bytes_written(); });
+  }
   DiskFile& disk = file.disk_file();
   if (stretch_ == 0) stretch_ = (disk.size() + kStretchBytes - 1) / kStretchBytes;
   size_t punches_left = kPunchesPerTick;
@@ -37,6 +40,7 @@ void Reclaimer::tick(BlockFile& file, Space& space) {
     }
     is_finished_ = stretch_ == 0;
   }
+  return true;
 }
 
 uint64_t Reclaimer::spare_bytes(BlockFile& file) {

@@ -12,7 +12,8 @@ namespace understudy::volume {
 class Reclaimer {
  public:
   // Does a few small steps. Call it about ten times a second, beside any other use of the store.
-  void tick(BlockFile& file, Space& space);
+  // Returns whether it has work in sight.
+  bool tick(BlockFile& file, Space& space);
 
  private:
   static constexpr size_t kTicksRemembered = 50;

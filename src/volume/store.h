@@ -66,6 +66,12 @@ class Store {
   void make_durable();
   void committed(const Kept& kept) { space_->commit_cut(kept); }
 
+  // Empty, for encoding without allocating.
+  Bytes& scratch() {
+    scratch_.clear();
+    return scratch_;
+  }
+
   Tree& tree() { return *tree_; }
   BlockCache& content_cache() { return content_.value(); }
   BlockFile& file() { return *file_; }
@@ -89,6 +95,7 @@ class Store {
   std::optional<Tree> tree_;
   std::optional<BlockCache> content_;
   size_t cache_limit_ = kDefaultCacheBytes;
+  Bytes scratch_;
   uint64_t edits_ = 0;
   size_t unevictable_ = 0;  // The cache's dirty bytes at the last eviction.
   // Its memory is kept between cuts, because touching new pages would lengthen the pause.

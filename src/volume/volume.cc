@@ -189,12 +189,14 @@ void Volume::tend(Duration now) {
   state_->stores[kFiles].content_cache().tend(now);
 }
 
-void Volume::write_back() {
+bool Volume::write_back() {
+  bool is_busy = false;
   for (const Part part : kParts) {
     Store& store = state_->stores[part];
-    store.file().write_back_settled();
-    state_->reclaimers[part].tick(store.file(), store.space());
+    is_busy |= store.file().write_back_settled();
+    is_busy |= state_->reclaimers[part].tick(store.file(), store.space());
   }
+  return is_busy;
 }
 
 }  // namespace understudy::volume

@@ -77,8 +77,8 @@ class Volume {
 
   // Sends settled writes to the disk in small steps, so that they never go as one burst that stalls
   // the log, and gives some spare space back to the file system. Blocks. One thread calls it about
-  // every 100 ms; it may run beside anything.
-  void write_back();
+  // every 100 ms, or less often while it returns false. It may run beside anything.
+  bool write_back();
 
  private:
   struct State;

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <mutex>
@@ -90,8 +91,9 @@ Address Arena::cut_from_gap(uint32_t size_class) {
 Address Arena::cut_from_end(size_t size) {
   if (size > kSize - used_) return 0;
   if (used_ == 0) {
-    void* start = mmap(pointer_to(start_), kSize, PROT_READ | PROT_WRITE,
-                       MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (file_ < 0) file_ = memfd_create("heap", MFD_CLOEXEC);
+    if (ftruncate(file_, kSize) != 0) return 0;
+    void* start = mmap(pointer_to(start_), kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file_, 0);
     if (start == MAP_FAILED) return 0;
     madvise(start, kSize, MADV_DONTDUMP);
     start_ = reinterpret_cast<Address>(start);
@@ -114,20 +116,6 @@ std::vector<AddressRange> Arena::take_unused() {
     }
   }
   return ranges;
-}
-
-size_t Arena::resident_bytes() {
-  std::unique_lock guard(lock_);
-  const AddressRange used{start_, page_ceiling(start_ + used_)};
-  guard.unlock();
-  std::array<uint8_t, 16 * kKiB> resident;
-  size_t pages = 0;
-  for (Address at = used.start; at < used.end; at += resident.size() * kPageSize) {
-    const size_t count = std::min(resident.size(), (used.end - at) / kPageSize);
-    if (mincore(pointer_to(at), count * kPageSize, resident.data()) != 0) continue;
-    pages += std::count(resident.begin(), resident.begin() + count, 1);
-  }
-  return pages * kPageSize;
 }
 
 void Arena::sweep() {

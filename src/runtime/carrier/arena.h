@@ -39,8 +39,6 @@ class Arena {
   void* take(uint32_t size_class);
   void give_back(void* block, uint32_t size_class);
   void sweep();
-  // How much of the host's memory it holds.
-  size_t resident_bytes();
 
  private:
   // The first bytes of a free block or a gap.
@@ -70,6 +68,7 @@ class Arena {
   SpinLock lock_;
   Address start_;
   Pages pages_;
+  int file_ = -1;  // A memfd, which is how the use meter finds its size.
   size_t used_ = 0;
   Lists recent_{};  // Freed since the last sweep.
   Lists stale_{};   // Freed before it.

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "runtime/carrier/saved_state.h"
-
 namespace understudy::runtime {
 
 void set_runtime_stack(MutableBytes stack) {
@@ -15,9 +13,24 @@ void set_runtime_stack(MutableBytes stack) {
 
 void release_x87() {
   if (!std::exchange(processor.holds_x87, false)) return;
-  SavedState state;
-  asm volatile("fxsave64 %0" : "+m"(state));
-  state.copy_x87_to(*processor.registers);
+  asm volatile("fxsave64 %0" : "+m"(processor.released));
+  processor.released.copy_x87_to(*processor.registers);
+  processor.released.x87[SavedState::kMxcsrWord] = 0;
+  processor.is_as_released = true;
+}
+
+// Few threads ever use these registers, so one mostly leaves them as the next wants them.
+void take_x87(const Registers& registers) {
+  processor.holds_x87 = true;
+  if (std::exchange(processor.is_as_released, false) && processor.released.x87 == registers.x87) {
+    return;
+  }
+  const SavedState state = SavedState::from(registers);
+  asm volatile("fxrstor64 %0"
+               :
+               : "m"(state)
+               : "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9",
+                 "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15");
 }
 
 void release_wide() {

@@ -4,6 +4,7 @@
 #include "base/bytes.h"
 #include "runtime/carrier/layout.h"
 #include "runtime/carrier/registers.h"
+#include "runtime/carrier/saved_state.h"
 #include "runtime/carrier/wide_registers.h"
 
 namespace understudy::runtime {
@@ -21,6 +22,9 @@ struct Processor {
   // all zero. On Intel such instructions would lower the core's frequency.
   bool looks_at_wide = false;
   WideArea wide;  // Has parts only on the way in from a call, or on the way out.
+  // What release_x87() found, while the processor still has it.
+  SavedState released;
+  bool is_as_released = false;
 };
 
 // The main thread's storage is private to each carrier, and at one address in all.
@@ -32,6 +36,8 @@ void set_runtime_stack(MutableBytes stack);
 // The x87 registers stay in the processor while one thread makes call after call. This moves them
 // into its Registers, as anything must that reads those whole, frees them or runs another thread.
 void release_x87();
+// The reverse, for the thread that is about to run.
+void take_x87(const Registers& registers);
 
 // After a call that was made with AVX-512's registers in use. They go into the thread's Registers,
 // and the processor's own are cleared for whoever runs next.

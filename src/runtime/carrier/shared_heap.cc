@@ -61,10 +61,6 @@ void map_heap() {
   }
 }
 
-size_t resident_heap_bytes() {
-  return dense.resident_bytes() + sparse.resident_bytes();
-}
-
 void sweep_heap() {
   dense.sweep();
   sparse.sweep();

@@ -2,8 +2,6 @@
 // server's processes. The usual allocators keep caches per thread, which fork would duplicate.
 #pragma once
 
-#include <cstddef>
-
 namespace understudy::runtime {
 
 // Once, before the first fork: a mapping that was made later would be one process's alone.
@@ -11,6 +9,5 @@ void map_heap();
 
 // Gives back the memory that has been free since before the last call. For a background thread.
 void sweep_heap();
-size_t resident_heap_bytes();
 
 }  // namespace understudy::runtime

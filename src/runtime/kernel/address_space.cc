@@ -151,8 +151,12 @@ bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
     if (region->kind == Region::kStack && (parked_ || has_folded_stacks())) {
       unfold(*region);
     } else if (!region->content) {
-      windows_[next_window_++ % windows_.size()] = {region->range.start, region->range.size(),
-                                                    effective(region->protection)};
+      const Window window{region->range.start, region->range.size(), effective(region->protection)};
+      if (windows_.size() < windows_.capacity()) {
+        windows_.push_back(window);
+      } else {
+        windows_[next_window_++ % windows_.size()] = window;
+      }
     }
     start = usable;
   }
@@ -192,7 +196,7 @@ void AddressSpace::record(Region region) {
 }
 
 void AddressSpace::regions_changed() {
-  windows_ = {};
+  windows_.clear();
   const uint64_t grown = std::max(regions_.charged_bytes(), inherited_bytes_) - inherited_bytes_;
   all_grown_bytes += grown - std::exchange(grown_bytes_, grown);
 }
@@ -200,7 +204,7 @@ void AddressSpace::regions_changed() {
 void AddressSpace::make_room_on_host(uint64_t mappings) {
   if (!host_mappings_.has_room(mappings)) {
     unpark(kAllOfGuest);
-    windows_ = {};
+    windows_.clear();
     host_mappings_.make_room(regions_,
                              [this](const Region& part) { map_afresh(part, kReadWrite); });
   }
@@ -309,7 +313,7 @@ std::shared_ptr<ParkedStacks> AddressSpace::park_stacks() {
   if (!worthwhile && !parked_) return nullptr;
   carrier_->call([&] {
     unpark(kAllOfGuest);
-    windows_ = {};
+    windows_.clear();
     parked_ = nullptr;
     if (!worthwhile) return;
     make_room_on_host(kEnds * (ParkedStacks::kMostScatteredRuns + 2 * spans));

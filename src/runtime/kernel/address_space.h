@@ -1,7 +1,7 @@
 // A process's memory: its list of mappings, and the carrier that holds them.
 #pragma once
 
-#include <array>
+#include <boost/container/static_vector.hpp>
 #include <memory>
 #include <vector>
 
@@ -111,7 +111,8 @@ class AddressSpace {
   HostMappings host_mappings_;
   std::shared_ptr<ParkedStacks> parked_;
   LoadMeter load_;
-  std::array<Window, 4> windows_{};
+  // Enough for a pool of threads, each with its own stack and heap.
+  boost::container::static_vector<Window, 32> windows_;
   size_t next_window_ = 0;
 };
 

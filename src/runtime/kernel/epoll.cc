@@ -4,6 +4,7 @@
 
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/process.h"
+#include "tcp/stages.h"
 
 namespace understudy::runtime {
 namespace {
@@ -118,10 +119,17 @@ void Epoll::note_reader(const Thread& reader, Interest& interest) {
 // The next batch is loaded while the server works on this one. So is this one, if it was not then.
 void Epoll::plan_prefetching(const Thread& thread, size_t batch) {
   if (watched_.size() < kTooManyForCache) return;
+  // Each link of the queue is a wait. The files are loaded meanwhile, rather than in turn.
+  boost::container::static_vector<const Interest*, 2 * kMostEventsAtOnce> unplanned;
+  auto next = queued_.begin();
+  for (size_t i = 0; i < 2 * batch && next != queued_.end(); ++i, ++next) {
+    tcp::prefetch(&*next);
+    if (std::exchange(next->is_planned, true)) continue;
+    tcp::prefetch_bytes(next->file, sizeof(File) + tcp::kCacheLine);
+    unplanned.push_back(&*next);
+  }
   prefetcher.begin_plan();
-  auto interest = queued_.begin();
-  for (size_t i = 0; i < 2 * batch && interest != queued_.end(); ++i, ++interest) {
-    if (std::exchange(interest->is_planned, true)) continue;
+  for (const Interest* interest : unplanned) {
     for (const Stretch stretch : interest->footprint.stretches) prefetcher.add(stretch);
     thread.process->descriptors.plan_prefetching(interest->descriptor);
     interest->file->plan_prefetching();

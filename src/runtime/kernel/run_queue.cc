@@ -1,8 +1,10 @@
 #include "runtime/kernel/run_queue.h"
 
+#include "runtime/carrier/layout.h"
 #include "runtime/host/host.h"
 #include "runtime/host/replica.h"
 #include "runtime/kernel/kernel.h"
+#include "tcp/stages.h"
 
 namespace understudy::runtime {
 namespace {
@@ -12,7 +14,23 @@ void watch_deadline(Thread& thread) {
   if (thread.call.deadline && !thread.process->stopped) run_queue.deadlines.insert(thread);
 }
 
+// Of thousands of threads, one that wakes has nothing left in the processor's caches.
+void prefetch_record(const Thread& thread) {
+  tcp::prefetch_bytes(&thread, reinterpret_cast<const char*>(&thread.registers.upper) -
+                                   reinterpret_cast<const char*>(&thread));
+  tcp::prefetch(&thread.registers.wide);
+}
+
 }  // namespace
+
+void prefetch_own_memory(const Thread& thread) {
+  constexpr size_t kTopOfStack = 6 * tcp::kCacheLine;
+  constexpr size_t kNearThreadPointer = 2 * tcp::kCacheLine;
+  const Registers& registers = thread.registers;
+  tcp::prefetch_bytes(pointer_to(registers.general.rsp - tcp::kCacheLine), kTopOfStack);
+  tcp::prefetch_bytes(pointer_to(registers.fs_base - kNearThreadPointer), 2 * kNearThreadPointer);
+  __builtin_prefetch(pointer_to(registers.general.rsi));  // Most calls' buffer.
+}
 
 void add_to_scheduler(Thread& thread) {
   kernel.threads.emplace(thread.tid, &thread);
@@ -37,6 +55,7 @@ void block(Thread& thread) {
 
 void wake(Thread& thread) {
   if (!std::exchange(thread.blocked, false)) return;
+  prefetch_record(thread);
   thread.ticket = ++run_queue.last_ticket;
   thread.deadline_hook.unlink();
   // In a strictly fixed order, the same thread can lose the same race for a lock every time. So one

@@ -75,6 +75,8 @@ void block(Thread& thread);
 void wake(Thread& thread);
 
 void move_to_back(Thread& thread);
+// Starts to load what the server's code will first touch when the thread resumes.
+void prefetch_own_memory(const Thread& thread);
 
 // Between entries, after the threads themselves.
 void save_scheduler(Writer& writer);

@@ -52,6 +52,7 @@ struct SignalStack {
   uint64_t size = 0;
 };
 
+// What every turn of a thread touches comes first, and ends within `registers`.
 struct Thread {
   using Unlinks = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
 
@@ -62,24 +63,23 @@ struct Thread {
   uint64_t ticket = 0;  // Names this wait, and is never reused.
   uint64_t entry = 0;   // The entry in which it last ran, and its work in that entry.
   uint64_t work = 0;
-  CallState call;
+  boost::intrusive::list_member_hook<Unlinks> run_hook;
+  boost::intrusive::set_member_hook<Unlinks> deadline_hook;
+  boost::intrusive::set_member_hook<Unlinks> futex_hook;
   FutexWait futex;  // While `futex_hook` is linked.
+  CallState call;
 
   bool signalled = false;  // It was chosen to look at the pending signals.
   SignalSet signal_mask = 0;
   std::optional<SignalSet> mask_after_call;
-  PendingSignals signals;
-  SignalStack signal_stack;
 
   Registers registers;
+  PendingSignals signals;
+  SignalStack signal_stack;
   Credentials credentials;
   std::string name;
   Address clear_tid = 0;
   Address robust_list = 0;
-
-  boost::intrusive::list_member_hook<Unlinks> run_hook;
-  boost::intrusive::set_member_hook<Unlinks> deadline_hook;
-  boost::intrusive::set_member_hook<Unlinks> futex_hook;
 
   void fields(auto& archive) {
     archive(tid, in_call, blocked, ticket, call, futex, signalled, signal_mask, mask_after_call,

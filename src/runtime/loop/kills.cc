@@ -1,8 +1,6 @@
 #include "runtime/loop/kills.h"
 
-#include "runtime/carrier/blame.h"
 #include "runtime/host/host.h"
-#include "runtime/host/replica.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
@@ -11,8 +9,6 @@
 
 namespace understudy::runtime {
 namespace {
-
-std::vector<Kill> in_force;
 
 Pid largest_process() {
   std::pair<uint64_t, Pid> largest{0, kWholeServer};
@@ -47,20 +43,11 @@ bool kill_process(const Kill& kill) {
   return true;
 }
 
-bool kill_what_is_due(uint64_t moment) {
-  bool killed = false;
-  for (const Kill& kill : in_force) {
-    if (Point{host.entry, moment} < kill.from) continue;
-    killed |= kill.process == kWholeServer ? kill_server() : kill_process(kill);
-  }
-  return killed;
-}
-
 }  // namespace
 
 void begin_kills(const std::vector<Kill>& kills) {
-  in_force = kills;
-  for (Kill& kill : in_force) {
+  kills_in_force = kills;
+  for (Kill& kill : kills_in_force) {
     if (kill.process == kLargestProcess) kill.process = largest_process();
     // The log may hold answers to what the server asked when it lived on.
     host.requests.skip_numbers_of(kill.until);
@@ -68,14 +55,13 @@ void begin_kills(const std::vector<Kill>& kills) {
   kill_what_is_due(0);
 }
 
-bool may_go_on(const Thread& thread, Doing doing) {
-  Vitals& shared = vitals();
-  const uint64_t moment = 2 * shared.calls.load(std::memory_order_relaxed) + uint64_t(doing);
-  shared.moment.store(moment, std::memory_order_relaxed);
-  shared.in_job.store(doing == Doing::kResuming && thread.process->job != kServer,
-                      std::memory_order_relaxed);
-  blame.note_running(thread.process->pid);
-  return in_force.empty() || !kill_what_is_due(moment);
+bool kill_what_is_due(uint64_t moment) {
+  bool killed = false;
+  for (const Kill& kill : kills_in_force) {
+    if (Point{host.entry, moment} < kill.from) continue;
+    killed |= kill.process == kWholeServer ? kill_server() : kill_process(kill);
+  }
+  return killed;
 }
 
 }  // namespace understudy::runtime

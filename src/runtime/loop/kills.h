@@ -4,16 +4,28 @@
 #include <vector>
 
 #include "runtime/channel/kill.h"
-#include "runtime/kernel/thread.h"
+#include "runtime/host/replica.h"
+#include "runtime/kernel/process.h"
 
 namespace understudy::runtime {
 
+inline std::vector<Kill> kills_in_force;
+
 // As each entry opens, with those that are in force.
 void begin_kills(const std::vector<Kill>& kills);
+// Returns whether anything was.
+bool kill_what_is_due(uint64_t moment);
 
 // Call before serving the thread's call, and before resuming it. Returns false if something was
 // killed instead, and the scheduler must choose again.
 enum class Doing : uint8_t { kResuming = 2, kServing = 1 };
-bool may_go_on(const Thread& thread, Doing doing);
+inline bool may_go_on(const Thread& thread, Doing doing) {
+  Vitals& shared = vitals();
+  const uint64_t moment = 2 * shared.calls.load(std::memory_order_relaxed) + uint64_t(doing);
+  shared.moment.store(moment, std::memory_order_relaxed);
+  shared.in_job.store(doing == Doing::kResuming && thread.process->job != kServer,
+                      std::memory_order_relaxed);
+  return kills_in_force.empty() || !kill_what_is_due(moment);
+}
 
 }  // namespace understudy::runtime

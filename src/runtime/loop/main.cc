@@ -88,11 +88,11 @@ void prepare_process() {
 }
 
 [[noreturn]] void keep_house(volume::Volume& volume) {
-  for (;;) {
-    std::this_thread::sleep_for(100ms);
+  for (bool is_busy = true;;) {
+    std::this_thread::sleep_for(is_busy ? 100ms : 500ms);
     // The replica's probe is lost if it lands just before the server resumes.
     if (vitals().calls >= vitals().abandon_after) kill(vitals().host_pid, kProbeSignal);
-    or_fail([&] { volume.write_back(); });
+    is_busy = or_fail([&] { return volume.write_back(); });
   }
 }
 

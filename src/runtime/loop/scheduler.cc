@@ -1,5 +1,6 @@
 #include "runtime/loop/scheduler.h"
 
+#include "runtime/carrier/blame.h"
 #include "runtime/carrier/processor.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
@@ -101,17 +102,24 @@ void take_next_entry() {
   if (AddressSpace* space = Carrier::self().space) space->between_entries();
 }
 
-void switch_to(Thread* thread) {
-  release_x87();
-  run_queue.exited.clear();
-  run_queue.running = thread;
-  if (thread && std::exchange(thread->entry, run_queue.entry) != run_queue.entry) thread->work = 0;
-}
-
 // A thread that has no memory yet can run anywhere, and so can the step.
 Carrier& carrier_for(const Thread* thread) {
   if (thread && thread->process->memory) return thread->process->memory->carrier();
   return Carrier::self().is_retired() ? Carrier::supervisor() : Carrier::self();
+}
+
+void switch_to(Thread* thread) {
+  if (thread) prefetch_own_memory(*thread);
+  release_x87();
+  run_queue.exited.clear();
+  run_queue.running = thread;
+  if (!thread) return;
+  if (std::exchange(thread->entry, run_queue.entry) != run_queue.entry) thread->work = 0;
+  if (&carrier_for(thread) == &Carrier::self()) blame.note_running(thread->process->pid);
+}
+
+bool has_spent_its_share(const Thread& thread) {
+  return thread.work >= kThreadShare || run_queue.entry_work >= kEntryShare;
 }
 
 // Returns false if the server was abandoned, or something was killed, instead.
@@ -145,7 +153,7 @@ Thread& next_thread() {
       take_next_entry();
     } else if (!may_go_on(*thread, Doing::kServing) || !prepare(*thread)) {
       switch_to(nullptr);
-    } else if (thread->work >= kThreadShare || run_queue.entry_work >= kEntryShare) {
+    } else if (has_spent_its_share(*thread)) {
       thread->run_hook.unlink();
       run_queue.spent.push_back(*thread);
     } else if (thread == &run_queue.runnable.front() && &carrier_for(thread) == &Carrier::self() &&

@@ -55,7 +55,10 @@ void report_ran() {
   if (ran.exit_status) fs::flush_logs();
   ran.requests = host.requests.take_new();
   ran.notices = host.notices.take_new();
-  host.digest.add(encode(ran));
+  static Bytes encoded;
+  encoded.clear();
+  Writer{encoded}(ran);
+  host.digest.add(encoded);
   ran.actions = network.streams.take_actions();
   host.digest.add(ran.actions.encoded);
   for (const SharedBytes& output : ran.actions.outputs) host.digest.add(output);

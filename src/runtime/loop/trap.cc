@@ -45,15 +45,7 @@ constexpr uint64_t kResumeFlag = 1 << 16;
 Registers* schedule() {
   Registers& registers = or_fail([] { return &next_thread(); })->registers;
   current_space().pager().expect_stores();
-  if (!processor.holds_x87) {
-    SavedState state = SavedState::from(registers);
-    asm volatile("fxrstor64 %0"
-                 :
-                 : "m"(state)
-                 : "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9",
-                   "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15");
-    processor.holds_x87 = true;
-  }
+  if (!processor.holds_x87) take_x87(registers);
   if (!registers.wide.empty()) {
     put_wide_registers(std::exchange(registers.wide, {}), processor.wide, kHostWideLayout);
   }

@@ -87,6 +87,7 @@ dev_t device_of_memory_files() {
   return status.st_dev;
 }
 
+// Shared memory, mapped files' pages, and the runtime's heap.
 uint64_t measure_memory_files() {
   static const dev_t kDevice = device_of_memory_files();
   uint64_t total = 0;
@@ -120,10 +121,10 @@ ServerUse measure(Brief known) {
   if (used > limit / 4 && std::ranges::any_of(known.subjects, &Subject::has_relatives)) {
     used = measure_processes(known.subjects, true);
   }
-  uint64_t shared = measure_memory_files() + resident_heap_bytes();
+  uint64_t shared = measure_memory_files();
   if (used + shared > limit && shared > limit / 4) {
     for (int sweeps = 2; sweeps > 0; --sweeps) sweep();
-    shared = measure_memory_files() + resident_heap_bytes();
+    shared = measure_memory_files();
   }
   used += shared;
 
@@ -146,9 +147,12 @@ Duration interval_after(const ServerUse& use) {
   return std::min<uint64_t>(room / kFastestGrowthPerMillisecond, kLongestInterval / 1ms) * 1ms;
 }
 
-Brief await_brief(Duration patience) {
+Brief await_brief(Instant earliest, Instant latest) {
   std::unique_lock lock(mutex);
-  changed.wait_for(lock, patience, [] { return is_news; });
+  changed.wait_until(lock, latest, [] { return is_news; });
+  lock.unlock();
+  std::this_thread::sleep_until(earliest);
+  lock.lock();
   is_news = false;
   brief.entry = last_entry;
   return brief;
@@ -179,13 +183,14 @@ void tell_use_meter() {
 
 void run_use_meter() {
   Instant swept = Clock::now();
-  for (Duration patience = kLongestInterval;;) {
-    Brief known = await_brief(patience);
+  for (Instant earliest = swept, latest = swept + kLongestInterval;;) {
+    Brief known = await_brief(earliest, latest);
     const Instant start = Clock::now();
     const ServerUse use = or_fail([&] { return measure(std::move(known)); });
     vitals().use.write(use);
-    patience = interval_after(use);
-    std::this_thread::sleep_for(std::max(kShortestInterval, (Clock::now() - start) * kRestPerWork));
+    const Instant end = Clock::now();
+    earliest = end + std::max(kShortestInterval, (end - start) * kRestPerWork);
+    latest = earliest + interval_after(use);
     if (start < swept + kSweepInterval) continue;
     swept = start;
     or_fail(sweep);

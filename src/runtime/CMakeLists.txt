@@ -17,7 +17,7 @@ optimise_across_files(understudy-runtime)
 target_link_options(understudy-runtime PRIVATE -static-pie)
 foreach(function pthread_mutex_lock pthread_mutex_trylock pthread_mutex_unlock pthread_cond_wait
         pthread_cond_timedwait pthread_cond_clockwait pthread_cond_signal pthread_cond_broadcast
-        pthread_cond_destroy clock_gettime)
+        pthread_cond_destroy pthread_create clock_gettime)
   target_link_options(understudy-runtime PRIVATE LINKER:--wrap=${function}) # library_overrides.cc
 endforeach()
 

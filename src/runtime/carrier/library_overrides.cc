@@ -3,6 +3,7 @@
 // glibc's mutexes and condition variables wake only threads of the same process, and its clock
 // uses rdtsc, which traps in a process that carries the server.
 #include <pthread.h>
+#include <sys/mman.h>
 
 #include "base/error.h"
 #include "runtime/carrier/shared_futex.h"
@@ -61,6 +62,24 @@ int notify(pthread_cond_t* variable, int count) {
 
 // NOLINTBEGIN(bugprone-reserved-identifier)
 extern "C" {
+
+int __real_pthread_create(pthread_t*, const pthread_attr_t*, void* (*)(void*), void*);
+
+// Only the supervisor has threads. Their stacks would lengthen every fork of every carrier.
+int __wrap_pthread_create(pthread_t* thread, const pthread_attr_t* settings, void* (*run)(void*),
+                          void* argument) {
+  const int error = __real_pthread_create(thread, settings, run, argument);
+  pthread_attr_t found;
+  if (error != 0 || pthread_getattr_np(*thread, &found) != 0) return error;
+  void* stack = nullptr;
+  size_t size = 0;
+  size_t guard = 0;
+  pthread_attr_getstack(&found, &stack, &size);
+  pthread_attr_getguardsize(&found, &guard);
+  pthread_attr_destroy(&found);
+  madvise(static_cast<char*>(stack) - guard, guard + size, MADV_DONTFORK);
+  return 0;
+}
 
 int __wrap_pthread_mutex_lock(pthread_mutex_t* mutex) {
   lock(mutex);

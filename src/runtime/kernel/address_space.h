@@ -3,6 +3,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "runtime/carrier/carrier.h"
@@ -67,11 +68,12 @@ class AddressSpace {
   void restore(const std::function<void()>& fill);
 
   void fields(auto& archive) {
-    archive(regions_, inherited_bytes_, heap, trampoline_areas, locks_new_mappings);
+    archive(regions_, inherited_bytes_, heap, trampoline_areas, trapped_sites, locks_new_mappings);
   }
 
   AddressRange heap;  // What brk has given.
   std::vector<Address> trampoline_areas;
+  std::set<Address> trapped_sites;  // Of calls, since the fork.
   bool locks_new_mappings = false;
 
  private:

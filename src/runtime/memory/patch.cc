@@ -162,6 +162,8 @@ bool is_fixed_code(AddressSpace& space, Address site) {
 void patch_call_site(AddressSpace& space, GeneralRegisters& registers) {
   const Address site = registers.rip - kCallSize;
   if (!is_fixed_code(space, site) || trampoline_from(space, site - kJumpSize)) return;
+  // A patch costs twenty traps, and each new process makes many calls only once.
+  if (space.trapped_sites.insert(site).second) return;
   if (!patch_move(space, site, registers.rax)) patch_compare(space, site, registers);
 }
 

@@ -1,4 +1,4 @@
-// Rewrites the server's system call instructions into jumps, at their first use.
+// Rewrites the server's system call instructions into jumps, at their second use.
 //
 // Patches and their trampolines are ordinary server memory, made at the same point on every
 // replica and saved in checkpoints. There are two shapes, and both stay correct if other code

@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <thread>
 
+#include "base/host_resources.h"
 #include "base/process.h"
 #include "base/report.h"
 #include "base/worker.h"
@@ -96,15 +97,23 @@ void prepare_process() {
   }
 }
 
+// Its cache counts as the server's memory, so a small machine gets a small one.
+volume::Volume* open_volume(const Path& folder) {
+  const uint64_t cache = std::clamp<uint64_t>(HostResources::measure().memory / 64, kMiB,
+                                              volume::Volume::kDefaultCacheBytes);
+  const auto helper = [writer = new Worker](std::function<void()> job) {
+    writer->submit([job = std::move(job)] { or_fail(job); });
+  };
+  return new volume::Volume(folder, helper, cache);
+}
+
 void start(const Path& state) {
   check_host();
   prepare_process();
   if (std::filesystem::exists(state / "trace-calls")) trace_calls();
   vitals().host_pid = getpid();
   std::thread(watch_carriers).detach();
-  auto* volume = new volume::Volume(state / "volume", [writer = new Worker](auto job) {
-    writer->submit([job = std::move(job)] { or_fail(job); });
-  });
+  volume::Volume* const volume = open_volume(state / "volume");
   fs::attach(*volume, state / "logs");
   before_failing = [] {
     if (server_alive()) fs::flush_logs();

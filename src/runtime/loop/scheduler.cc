@@ -46,7 +46,7 @@ void abandon_here() {
   kill_jobs("it or the server was spinning", true);
 }
 
-void end_call(Thread& thread, Result result) {
+[[gnu::always_inline]] inline void end_call(Thread& thread, Result result) {
   thread.registers.general.rax = result;
   thread.in_call = false;
   thread.futex_hook.unlink();

@@ -56,6 +56,14 @@
   mov \offset(%r11), %\register
 .endm
 
+// Two at a time, since each step waits for the last.
+.macro or_into_zmm0 first, second, rest:vararg
+  vpternlogq $0xfe, %zmm\first, %zmm\second, %zmm0
+  .ifnb \rest
+  or_into_zmm0 \rest
+  .endif
+.endm
+
 .macro function name
   .globl \name
   .type \name, @function
@@ -88,13 +96,9 @@ function understudy_call_entry
   cmpb $0, PROCESSOR_LOOKS_AT_WIDE
   je 5f
   vmovdqu64 %zmm0, PROCESSOR_WIDE
-  .irp n, 1,2,3,4,5,6,7,8,9,10,11,12,13,14,15
-  vporq %zmm\n, %zmm0, %zmm0
-  .endr
+  or_into_zmm0 1,1, 2,3, 4,5, 6,7, 8,9, 10,11, 12,13, 14,15
   vextracti64x4 $1, %zmm0, %ymm0
-  .irp n, 16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31
-  vporq %zmm\n, %zmm0, %zmm0
-  .endr
+  or_into_zmm0 16,17, 18,19, 20,21, 22,23, 24,25, 26,27, 28,29, 30,31
   vextracti64x4 $1, %zmm0, PROCESSOR_SCRATCH
   vpor PROCESSOR_SCRATCH, %ymm0, %ymm0
   vptest %ymm0, %ymm0
@@ -121,14 +125,18 @@ function understudy_call_entry
   .endr
   // Reloading upper halves that are all zero would slow the server's SSE code down on Intel.
   vextracti128 $1, %ymm0, UPPER(%r11)
-  .irp n, 1,2,3,4,5,6,7,8,9,10,11,12,13,14,15
+  vextracti128 $1, %ymm1, UPPER+16(%r11)
+  .irp n, 2,3,4,5,6,7,8
+  vpor %ymm\n, %ymm1, %ymm1
+  .endr
+  .irp n, 9,10,11,12,13,14,15,1
   vpor %ymm\n, %ymm0, %ymm0
   .endr
   vextracti128 $1, %ymm0, %xmm0
   vptest %xmm0, %xmm0
   setnz UPPER_IN_USE(%r11)
   jz 1f
-  .irp n, 1,2,3,4,5,6,7,8,9,10,11,12,13,14,15
+  .irp n, 2,3,4,5,6,7,8,9,10,11,12,13,14,15
   vextracti128 $1, %ymm\n, UPPER+16*\n(%r11)
   .endr
 1:

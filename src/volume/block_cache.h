@@ -55,7 +55,7 @@ class BlockCache {
 
   struct Chunk {
     std::array<Label, kChunkBlocks> labels;
-    alignas(kBlockSize) std::array<uint8_t, kChunkBlocks * kBlockSize> blocks;
+    alignas(64) std::array<uint8_t, kChunkBlocks * kBlockSize> blocks;
   };
 
   struct Miss {

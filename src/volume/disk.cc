@@ -16,17 +16,11 @@ namespace {
 // A killed runtime keeps its lock until the last of its processes has gone.
 constexpr auto kLockPatience = 10s;
 
-// Spares the helper a copy. Off, because then every byte reaches the disk, and is read from there.
-// It could pay on a disk of its own, for files that are never read: journal/thin-server-thread.md.
-constexpr bool kWritesDirectly = false;
-
 class LocalFile : public DiskFile {
  public:
   LocalFile(Path path, int flags) : path_(std::move(path)), fd_(open_file(path_, flags)) {}
 
-  void prepare_to_write() {
-    write_back_fd_ = open_file(path_, O_WRONLY | (kWritesDirectly ? O_DIRECT : 0));
-  }
+  void prepare_to_write() { write_back_fd_ = open_file(path_, O_WRONLY); }
 
   void lock() {
     const Instant deadline = Clock::now() + kLockPatience;
@@ -49,8 +43,7 @@ class LocalFile : public DiskFile {
 
   void write(ByteView bytes, uint64_t offset) override {
     try {
-      const bool is_aligned = reinterpret_cast<uintptr_t>(bytes.data()) % kBlockSize == 0;
-      write_at((kWritesDirectly && is_aligned ? write_back_fd_ : fd_).get(), bytes, offset);
+      write_at(fd_.get(), bytes, offset);
     } catch (const SystemError& error) {
       fail("write", error.code());
     }

@@ -75,6 +75,17 @@ TEST_F(WritePacerTest, FollowsABudgetThatChanges) {
   EXPECT_EQ(run(std::identity(), 1s).paced, 0);
 }
 
+TEST_F(WritePacerTest, IsNotLeftTightByABurstOfOtherWrites) {
+  for (Duration before = 1s; before < 12s; before += 100ms) {
+    pacer = {};
+    const Disk disk = throttled(1500, 100ms);
+    run(disk, before);
+    run(throttled(200, 100ms), 500ms);
+    run(disk, 3s);
+    EXPECT_LT(pacer.gap(), 1400us);
+  }
+}
+
 TEST_F(WritePacerTest, NeverDelaysADiskThatIsEvenlySlowOrBusyWithBulk) {
   EXPECT_EQ(run([](Instant at) { return at + 50ms; }, 10s).paced, 0);
   EXPECT_EQ(run(throttled(100, 20ms), 10s, 2 * kMiB).paced, 0);

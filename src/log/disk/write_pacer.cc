@@ -11,6 +11,7 @@ constexpr int kRecurrence = 10;          // Stalls count if they take a tenth of
 constexpr Duration kLongestGap = 10ms;
 constexpr int kBurst = 4;
 constexpr Duration kShortestHold = 1s;
+constexpr int kHoldGrowth = 8;
 constexpr Duration kLongestHold = 256s;
 constexpr Duration kSoon = 2s;
 
@@ -33,14 +34,16 @@ void WritePacer::wrote(uint64_t bytes, Instant started, Instant ended) {
 void WritePacer::stalled_again(Duration stall, Instant now) {
   const Duration needed = (now - last_stall_) / writes_since_stall_ * 4 / 3;
   if (needed > std::min(stall / 4, kLongestGap)) return;  // Pacing would cost what it saves.
+  // A budget gives much the same figure each time. Any other cause must not leave the pace tight.
+  const bool is_usual = needed <= usual_gap_ * 3 / 2;
   if (gap_ == 0ns) {
-    const bool helped = hold_ > 0ns && last_stall_ < paced_until_ + kSoon;
-    hold_ = helped ? std::min(4 * hold_, kLongestHold) : kShortestHold;
+    const bool helped = is_usual && last_stall_ < paced_until_ + kSoon;
+    hold_ = helped ? std::min(kHoldGrowth * hold_, kLongestHold) : kShortestHold;
+    if (!helped) usual_gap_ = needed;
     paced_from_ = now;
   }
   gap_ = needed;
-  // Stalls that begin in spite of pacing have some other cause, which should not leave it tight.
-  paced_until_ = now + (now < paced_from_ + kShortestHold ? hold_ : kShortestHold);
+  paced_until_ = now + (is_usual && now < paced_from_ + kShortestHold ? hold_ : kShortestHold);
 }
 
 }  // namespace understudy::log

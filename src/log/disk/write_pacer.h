@@ -23,6 +23,7 @@ class WritePacer {
   void stalled_again(Duration stall, Instant now);
 
   Duration gap_{};
+  Duration usual_gap_{};
   Instant next_start_;
   Instant paced_from_;
   Instant paced_until_;

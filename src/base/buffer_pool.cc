@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <bit>
@@ -34,6 +35,16 @@ constexpr size_t size_on(size_t shelf) {
   return ((shelf - 4 * shift + 1) << shift) * BufferPool::kBlockSize;
 }
 
+size_t allowed_size() {
+  rlimit addresses{};
+  rlimit files{};
+  getrlimit(RLIMIT_AS, &addresses);
+  getrlimit(RLIMIT_FSIZE, &files);
+  return std::clamp(std::min(addresses.rlim_cur / 4, files.rlim_cur), BufferPool::kBlockSize,
+                    BufferPool::kSize) &
+         -BufferPool::kBlockSize;
+}
+
 // Never closed.
 int placed_file = -1;
 
@@ -48,28 +59,29 @@ Fd BufferPool::create_file() {
 }
 
 // Huge pages need an aligned address, which the kernel would not choose.
-uint8_t* BufferPool::map(int fd, int protection) {
-  void* room = mmap(nullptr, kSize + kExtentSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (room == MAP_FAILED) throw SystemError(errno, "cannot map buffers (set LimitAS=infinity)");
+uint8_t* BufferPool::map(int fd, int protection, size_t size) {
+  void* room = mmap(nullptr, size + kExtentSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (room == MAP_FAILED) throw SystemError(errno, "cannot find addresses for buffers");
   const size_t before = -reinterpret_cast<uintptr_t>(room) % kExtentSize;
   uint8_t* const start = static_cast<uint8_t*>(room) + before;
-  if (mmap(start, kSize, protection, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED) {
+  if (mmap(start, size, protection, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED) {
     throw SystemError(errno, "cannot map buffers");
   }
   munmap(room, before);
-  munmap(start + kSize, kExtentSize - before);
-  madvise(start, kSize, MADV_DONTDUMP);
+  munmap(start + size, kExtentSize - before);
+  madvise(start, size, MADV_DONTDUMP);
   return start;
 }
 
 BufferPool::BufferPool(Fd file)
     : file_(std::move(file)),
-      start_(map(file_.get(), PROT_READ | PROT_WRITE)),
+      size_(allowed_size()),
+      start_(map(file_.get(), PROT_READ | PROT_WRITE, size_)),
       shelves_(shelf_for(kSize) + 1) {}
 
 BufferPool::~BufferPool() {
   ASAN_UNPOISON_MEMORY_REGION(start_, extents_.size() * kExtentSize);
-  munmap(start_, kSize);
+  munmap(start_, size_);
 }
 
 MutableBytes BufferPool::take(size_t size) {
@@ -134,7 +146,9 @@ MutableBytes BufferPool::cut(size_t size) {
 
 void BufferPool::reach(size_t extents) {
   if (extents <= extents_.size()) return;
-  if (extents > kSize / kExtentSize) throw std::bad_alloc();
+  if (extents > size_ / kExtentSize) {
+    throw Error("buffers need more than {} MiB: raise LimitAS or LimitFSIZE", size_ / kMiB);
+  }
   must(ftruncate(file_.get(), static_cast<off_t>(extents * kExtentSize)),
        "cannot make room for buffers");
   extents_.resize(extents);
@@ -194,7 +208,7 @@ void BufferPool::sweep() {
 // Those that will be cut next come first, because nobody waits while an empty one is changed.
 std::optional<size_t> BufferPool::next_to_make_huge() {
   if (cut_since_sweep_ < kBriskGrowth) return std::nullopt;
-  for (size_t index = 0, ahead = 0; ahead < kExtentsAhead; ++index) {
+  for (size_t index = 0, ahead = 0; ahead < kExtentsAhead && index < size_ / kExtentSize; ++index) {
     reach(index + 1);
     if (extents_[index].in_runs != 0) continue;
     if (extents_[index].pages != Extent::Pages::kHuge) return index;
@@ -224,7 +238,7 @@ void BufferPool::make_huge_pages_until(Instant end) {
 std::optional<uint64_t> BufferPool::offset_of(ByteView bytes) const {
   const uint64_t offset =
       reinterpret_cast<uintptr_t>(bytes.data()) - reinterpret_cast<uintptr_t>(start_);
-  return offset < kSize ? std::optional(offset) : std::nullopt;
+  return offset < size_ ? std::optional(offset) : std::nullopt;
 }
 
 BufferPool& process_pool() {

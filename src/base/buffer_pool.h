@@ -18,9 +18,9 @@ class BufferPool {
   static constexpr size_t kBlockSize = 4 * kKiB;
   static constexpr size_t kSize = 256 * kGiB;  // Of addresses only.
 
-  // An empty file for a pool, and a mapping of kSize bytes of one.
+  // An empty file for a pool, and a mapping of one.
   static Fd create_file();
-  static uint8_t* map(int fd, int protection);
+  static uint8_t* map(int fd, int protection, size_t size = kSize);
 
   explicit BufferPool(Fd file = create_file());
   ~BufferPool();
@@ -61,6 +61,7 @@ class BufferPool {
   std::optional<size_t> next_to_make_huge();
 
   Fd file_;
+  size_t size_;  // Less than kSize under a limit on addresses or on the size of files.
   uint8_t* start_;
   std::mutex mutex_;
   std::condition_variable grew_;

@@ -1,5 +1,7 @@
 // understudy replica
+#include "base/error.h"
 #include "base/free_memory.h"
+#include "base/host_resources.h"
 #include "base/process.h"
 #include "cli/commands.h"
 #include "replica/run.h"
@@ -23,6 +25,7 @@ void add_replica_command(CLI::App& app) {
       ->required();
   command.callback([options] {
     raise_open_file_limit();
+    for (const std::string& obstacle : lift_fatal_limits()) throw Error("{}", obstacle);
     start_returning_free_memory();
     replica::run(options->config, options->name, options->state);
   });

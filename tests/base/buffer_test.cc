@@ -1,6 +1,7 @@
 #include "base/buffer.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <random>
@@ -87,6 +88,17 @@ TEST(BufferPool, ReusesTheAddressesOfABurstForOtherSizesAndEndsEmpty) {
     pool.sweep();
     EXPECT_EQ(resident_bytes(pool), 0);
   }
+}
+
+TEST(BufferPool, StaysWithinALimitOnTheSizeOfFiles) {
+  rlimit before{};
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit low{5 * kMiB, before.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &low), 0);
+  BufferPool pool;
+  setrlimit(RLIMIT_FSIZE, &before);
+  pool.take(4 * kMiB).back() = 1;
+  EXPECT_THROW(pool.take(1), Error);
 }
 
 }  // namespace

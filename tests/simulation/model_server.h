@@ -42,8 +42,8 @@ class ModelServer {
     uint64_t offset = 0;
   };
 
-  // Each session counts as a process, which has
-  // its client's port for a number. Both throw Poisoned, and run() throws Spinning.
+  // Each session counts as a process, which has its client's port for a number. Both
+  // throw Poisoned, and run() throws Spinning.
   runtime::Ran run(const runtime::Run& run, std::vector<Poison>& poisons);
   void expose(Poison::Strikes when, std::vector<Poison>& poisons) const;
   // What Restored reports.

@@ -2,7 +2,6 @@
 
 #include <condition_variable>
 
-#include "base/error.h"
 #include "base/time.h"
 
 namespace understudy::replica {
@@ -27,7 +26,6 @@ void watch(const std::function<void(HostResources)>& measured, const std::stop_t
 
 HostWatcher::HostWatcher(std::function<void(HostResources)> measured)
     : room_(HostRoom::of(HostResources::measure(), {})) {
-  for (const std::string& obstacle : lift_fatal_limits()) throw Error("{}", obstacle);
   thread_ = std::jthread(
       [measured = std::move(measured)](const std::stop_token& stop) { watch(measured, stop); });
 }

@@ -10,8 +10,7 @@ namespace understudy::replica {
 
 class HostWatcher {
  public:
-  // Throws if the machine has a limit that would kill the runtime. `measured` is called regularly,
-  // on a thread of its own.
+  // `measured` is called regularly, on a thread of its own.
   explicit HostWatcher(std::function<void(HostResources)> measured);
 
   void update(const HostResources& host, const runtime::ServerUse& use);

@@ -32,18 +32,24 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
       now_(now),
       node_(log_options(), recovered, base_of(if_of_group(checkpoint, recovered.promise.group)),
             now),
-      server_(settings_, environment, node_, peers_,
-              if_of_group(std::move(checkpoint), recovered.promise.group),
-              [this] { end_primary(); }),
-      reporter_(node_, server_.claims()),
-      succession_(view(), server_.lag_meter(), environment.host.random()),
-      coroner_(view(), server_, environment.runtime),
+      server_(view(), node_, lag_, environment.storage, environment.runtime, environment.host,
+              {.stopping =
+                   [this] {
+                     end_primary();
+                     claims_.end_life();
+                   },
+               .diverged = [this](Divergence divergence) { claims_.diverged(divergence); }}),
+      reporter_(node_, claims_),
+      succession_(view(), lag_, environment.host.random()),
+      coroner_(view(), server_, claims_, environment.runtime),
       next_hand_over_(now),
       next_review_(now),
       next_condition_(now),
       last_traffic_(now) {
+  if (const auto note = if_of_group(std::move(checkpoint), recovered.promise.group))
+    server_.set_checkpoint(*note);
   gateways_.configure(settings_.gateways, now);
-  for (const Claim claim : stored_claims(recovered)) server_.claims().add(claim);
+  for (const Claim claim : stored_claims(recovered)) claims_.add(claim);
   if (!recovered.damage.empty()) environment_.host.report(Severity::kError, recovered.damage);
 }
 
@@ -51,12 +57,8 @@ log::Options Core::log_options() {
   return {.slot = settings_.slot,
           .incarnation = environment_.host.random() | 1,
           .gateways = settings_.gateways.size(),
-          .make_vote_note = [this] { return encode(vote_note(now_)); },
+          .make_vote_note = [this] { return encode(vote_note(claims_, gateways_, now_)); },
           .retain_bytes = settings_.log_size / 2};
-}
-
-VoteNote Core::vote_note(Instant now) const {
-  return {server_.claims().all(), gateways_.leases(now)};
 }
 
 Health Core::health() const {
@@ -81,8 +83,8 @@ Condition Core::condition(Instant now) const {
           .slowness = succession_.slowness().reported(),
           .machine = settings_.machine,
           .gateways_reached = gateways_.reached(now),
-          .released = server_.claims().last_released(),
-          .claims = server_.claims().all(),
+          .released = claims_.last_released(),
+          .claims = claims_.all(),
           .cpu = settings_.cpu,
           .volume_room = settings_.volume_room,
           .host_room = environment_.host.host_room(),
@@ -132,14 +134,12 @@ void Core::hear(Slot peer, const Condition& condition, Instant now) {
   const Condition* before = peers_.find(peer, now);
   if (peer == node_.leader() && (!before || !before->health.sound)) reporter_.report_again();
   peers_.heard(peer, condition, now);
-  server_.claims().released(condition.released);
-  if (!node_.counts()) {
-    for (const Claim claim : condition.claims) server_.claims().add(claim);
-  }
+  claims_.peer_said(condition, node_.counts());
   if (peer != node_.leader() || condition.epoch != node_.epoch()) return;
   if (condition.released.epoch == condition.epoch) connections_are_void_ = false;
   commit_heard_ = condition.committed;
-  server_.heard_of_commit(condition.committed, !std::exchange(in_touch_, true), now);
+  std::exchange(in_touch_, true) ? lag_.logged(commit_heard_, now)
+                                 : lag_.assume_behind(commit_heard_, now);
   if (predecessor_) predecessor_->handed_over = condition.health.handing_over;
 }
 
@@ -183,10 +183,7 @@ void Core::hear(Route route, GatewayRoster::Gateway& gateway, const link::Report
   gateway.note_report(now);
   if (report.group == node_.group()) {
     gateway.report = report;
-    const Claim seen{report.stamp.committed.epoch, report.stamp.released};
-    server_.claims().released(seen);
-    // A new era may drop later entries that were released, and their claims with them.
-    if (!node_.leader()) server_.claims().add(seen);
+    claims_.gateway_said(report.stamp, node_.leader().has_value());
   }
   node_.gateway_reported(gateway_number(route),
                          {report.group, report.epoch, report.stamp.committed, report.witness}, now);
@@ -196,6 +193,8 @@ void Core::hear(Route route, GatewayRoster::Gateway& gateway, const link::Report
 
 void Core::runtime_said(const runtime::Outcome& outcome, Instant now) {
   now_ = now;
+  if (const auto* failure = std::get_if<runtime::Failed>(&outcome))
+    claims_.runtime_failed(*failure);
   server_.runtime_said(outcome, now);
 }
 
@@ -228,11 +227,13 @@ void Core::turn(Instant now) {
   if (std::exchange(epoch_, node_.epoch()) != epoch_) {
     reporter_.report_again();
     commit_heard_ = 0;
-    server_.forget_hearsay();
+    lag_.limit(node_.replicated());
     succession_.forget_request();
     next_hand_over_ = now;
   }
   server_.turn(now);
+  if (const Execution* execution = server_.execution())
+    claims_.verified(execution->digests().verified());
   if (const auto verdict = coroner_.judge(serving(), now)) carry_out(*verdict);
   follow_role(now);
   if (primary_) run_primary(now);
@@ -290,7 +291,8 @@ void Core::follow_role(Instant now) {
   }
   if (!node_.handing_over()) handing_over_.clear();
   if (primary_ || node_.role() != log::Role::kLeader || !server_.execution()) return;
-  primary_ = std::make_unique<Primary>(view(), node_, server_, environment_, vote_note(now), now);
+  primary_ = std::make_unique<Primary>(view(), node_, server_, environment_,
+                                       vote_note(claims_, gateways_, now), now);
   last_traffic_ = now;
   in_touch_ = true;
 }
@@ -314,7 +316,7 @@ void Core::run_primary(Instant now) {
   const bool was_serving = serving();
   primary_->turn(reporter_.stored(), now);
   if (primary_->gate().open()) {
-    server_.claims().released({primary_->epoch(), primary_->gate().released()});
+    claims_.released({primary_->epoch(), primary_->gate().released()});
   }
   if (serving() && !was_serving) record_takeover(now);
   const std::optional<Index>& unmatched = primary_->gate().unmatched_at();

@@ -105,7 +105,6 @@ class Core {
 
   GroupView view() const { return {settings_, node_, gateways_, peers_}; }
   log::Options log_options();
-  VoteNote vote_note(Instant now) const;
   Health health() const;
   Condition condition(Instant now) const;
   link::Grant grant(uint64_t serial) const;
@@ -139,6 +138,8 @@ class Core {
   GatewayRoster gateways_;
   Peers peers_;
   log::Node node_;
+  Claims claims_;
+  LagMeter lag_;
   ServerLifecycle server_;
   Reporter reporter_;
   WriteTiming write_timing_;

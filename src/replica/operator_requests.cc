@@ -10,7 +10,7 @@ Primary& Core::primary_or_throw() {
 
 void Core::form(const CheckpointNote& checkpoint, Instant now) {
   if (node_.group() != 0) throw Error("the group has already been formed");
-  server_.formed(checkpoint);
+  server_.set_checkpoint(checkpoint);
   node_.form(checkpoint.group, checkpoint.base, now);
 }
 

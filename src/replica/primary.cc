@@ -67,7 +67,7 @@ void Primary::release_output(Index stored, Instant now) {
     copy.exited = execution_.exited_at();
     copy.exit_is_explained = server_.exit_is_explained();
   }
-  if (const std::optional<Index> differs = gate_.turn(copy, now)) server_.outvoted(*differs);
+  gate_.turn(copy, now);
   while (const auto reply = gate_.take_job_reply()) environment_.links.send_to_caller(*reply);
 }
 
@@ -154,7 +154,6 @@ void Primary::overrule(Instant now) {
   traffic_.reset();
   const tcp::Events events = execution_.stack().abandon_all();
   control_.add_control(runtime::DropJobs{});
-  server_.overrule();
   gate_.overrule(node_.last().index + 1);
   inherited_ = propose(events, now);
 }

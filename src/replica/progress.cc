@@ -14,7 +14,7 @@ Progress Core::progress(Instant now) const {
   const Execution* execution = server_.execution();
   if (!execution) return progress;
   progress.runs_server = true;
-  progress.writes_checkpoint = server_.writes_checkpoint();
+  progress.writes_checkpoint = server_.checkpointer().in_progress().has_value();
   progress.delivered = execution->delivered();
   progress.executed = execution->executed();
   if (!serving()) return progress;

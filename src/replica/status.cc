@@ -27,7 +27,7 @@ std::string Core::why_not_ready(Instant now) const {
   if (!node_.has_state() || node_.needs_checkpoint())
     return "it is waiting for a checkpoint from a peer";
   const Execution* execution = server_.execution();
-  const ServerLifecycle::Record& record = server_.record();
+  const Incidents::Record& record = server_.record();
   if (const std::optional<Death> death = server_.deaths().stuck()) {
     const std::string obstacle = coroner_.obstacle(now);
     return fmt::format("its runtime keeps dying {} log entry {}: {}{}{}",
@@ -81,7 +81,7 @@ Status Core::status(Instant now) const {
                 .committed = node_.commit().index,
                 .gateways_reached = gateways_.reached(now),
                 .checkpoint = server_.checkpoint(),
-                .checkpoints = server_.figures(),
+                .checkpoints = server_.checkpointer().figures(),
                 .server_starts = server_.survey().starts(),
                 .server_silence = server_.server_silence(now),
                 .takeovers = takeover_count_,

@@ -38,7 +38,7 @@ struct Status {
   uint64_t server_starts = 0;
   Duration server_silence{};
   uint64_t takeovers = 0;
-  ServerLifecycle::Record record;
+  Incidents::Record record;
   std::string nondeterminism;  // Empty unless copies of the server keep differing.
   tcp::Stack::Counters tcp;
   std::vector<uint16_t> listening_ports;

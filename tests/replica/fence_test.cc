@@ -1,6 +1,6 @@
-#include <gtest/gtest.h>
+#include "replica/commit/fence.h"
 
-#include "replica/group/gateway_roster.h"
+#include <gtest/gtest.h>
 
 namespace understudy::replica {
 namespace {

@@ -2,11 +2,12 @@
 // and the replica that it elects must reproduce them.
 #pragma once
 
-#include <algorithm>
 #include <utility>
 #include <vector>
 
-#include "replica/group/messages.h"
+#include "replica/commit/digest_book.h"
+#include "replica/group/log_survey.h"
+#include "replica/group/view.h"
 
 namespace understudy::replica {
 
@@ -15,49 +16,45 @@ class Claims {
   // A report covers earlier ones from the same life of the runtime, because digests run on. But an
   // entry that is not committed may be lost, so each of those has a claim of its own.
   void reported(std::vector<Claim> run) { reported_ = std::move(run); }
+  void released(Claim claim);
+  void add(Claim claim);
+  // A logged digest binds every replica, and covers the claims before it.
+  void verified(Index index);
+
+  // `counts`: this replica may vote, and so has forgotten none of its own.
+  void peer_said(const Condition& peer, bool counts);
+  // Only for a gateway of this group.
+  void gateway_said(const Stamp& stamp, bool has_leader);
+
   // The next life may compute something else, so its reports must not replace this one's.
-  void end_life() {
-    for (const Claim claim : std::exchange(reported_, {})) add(claim);
-  }
-  // The present life's reports are known to have released nothing that the log does not cover.
-  void retract() { reported_.clear(); }
-
-  void released(Claim claim) {
-    if (std::pair(claim.epoch, claim.digest.index) >
-        std::pair(released_.epoch, released_.digest.index)) {
-      released_ = claim;
-    }
-  }
-
-  void add(Claim claim) {
-    const bool known = std::find(others_.begin(), others_.end(), claim) != others_.end();
-    if (claim.digest.index == 0 || known) return;
-    others_.push_back(claim);
-    has_news_ = true;
-  }
+  void end_life();
+  // Call these before the life ends.
+  void diverged(Divergence divergence) { divergence.outvoted ? end_life() : retract(); }
+  void runtime_failed(const runtime::Failed& failure);
 
   // Whether any was added since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
-
-  // A logged digest binds every replica, and covers the claims before it.
-  void verified(Index index) {
-    std::erase_if(others_, [&](Claim claim) { return claim.digest.index <= index; });
-  }
-
   Claim last_released() const { return released_; }
-
-  std::vector<Claim> all() const {
-    std::vector<Claim> claims = others_;
-    claims.insert(claims.end(), reported_.begin(), reported_.end());
-    claims.push_back(released_);
-    return claims;
-  }
+  std::vector<Claim> all() const;
 
  private:
+  // The present life's reports are known to have released nothing that the log does not cover.
+  void retract() { reported_.clear(); }
+
   std::vector<Claim> reported_;
   Claim released_;
   std::vector<Claim> others_;
   bool has_news_ = false;
 };
+
+// What this replica would tell the one that it elects.
+VoteNote vote_note(const Claims& claims, const GatewayRoster& gateways, Instant now);
+
+// Whether a replica's claim binds this leader. It may be a digest that never let any output leave.
+bool may_have_released(const GroupView& group, const LogSurvey& survey, Claim claim);
+
+// On a leader: the digests on which output may have left, beyond those in the log.
+std::vector<DigestAt> unlogged_output(const GroupView& group, const LogSurvey& survey,
+                                      const Claims& own);
 
 }  // namespace understudy::replica

@@ -1,5 +1,7 @@
 #include "replica/commit/digest_book.h"
 
+#include <utility>
+
 #include "base/error.h"
 
 namespace understudy::replica {
@@ -20,7 +22,14 @@ void DigestBook::add_logged(DigestAt digest) {
 
 void DigestBook::overrule() {
   logged_.clear();
-  diverged_at_.reset();
+  unmatched_at_.reset();
+  outvoted_at_.reset();
+  divergence_taken_ = false;
+}
+
+std::optional<Divergence> DigestBook::take_divergence() {
+  if (!diverged_at() || std::exchange(divergence_taken_, true)) return std::nullopt;
+  return Divergence{*diverged_at(), outvoted_at_.has_value()};
 }
 
 DigestBook::Verdict DigestBook::compare(DigestAt claim) const {
@@ -38,9 +47,9 @@ void DigestBook::verify() {
     const DigestAt logged = logged_.front();
     const Verdict verdict = compare(logged);
     if (verdict == Verdict::kNotYetRun) return;
-    if (verdict == Verdict::kDifferent && !diverged_at_) diverged_at_ = logged.index;
+    if (verdict == Verdict::kDifferent && !unmatched_at_) unmatched_at_ = logged.index;
     // The last verified digest is kept, since output is released from there after an overrule.
-    if (diverged_at_) continue;
+    if (unmatched_at_) continue;
     verified_ = std::max(verified_, logged.index);
     for (; first_ < logged.index; ++first_) own_.pop_front();
   }

@@ -8,6 +8,12 @@
 
 namespace understudy::replica {
 
+// Where this copy of the server was found to differ from the group's.
+struct Divergence {
+  Index index = 0;
+  bool outvoted = false;  // By peers or gateways, and not by a digest in the log.
+};
+
 class DigestBook {
  public:
   enum class Verdict : uint8_t { kSame, kDifferent, kNotYetRun };
@@ -17,7 +23,8 @@ class DigestBook {
 
   void add_own(DigestAt digest);
   void add_logged(DigestAt digest);
-  // Digests logged so far no longer bind this replica.
+  void outvote(Index index) { outvoted_at_ = index; }
+  // Neither votes nor the digests logged so far bind this replica any longer.
   void overrule();
 
   // Digests run on from one entry to the next, so one that was verified covers all before it.
@@ -27,8 +34,10 @@ class DigestBook {
 
   // The highest logged digest that this replica has matched.
   Index verified() const { return verified_; }
-  // The first logged digest that it has not.
-  std::optional<Index> diverged_at() const { return diverged_at_; }
+  // Where it was outvoted, or else the first logged digest that it has not matched.
+  std::optional<Index> diverged_at() const { return outvoted_at_ ? outvoted_at_ : unmatched_at_; }
+  // The same, once.
+  std::optional<Divergence> take_divergence();
 
  private:
   void verify();
@@ -37,7 +46,9 @@ class DigestBook {
   std::deque<uint64_t> own_;
   std::deque<DigestAt> logged_;
   Index verified_;
-  std::optional<Index> diverged_at_;
+  std::optional<Index> unmatched_at_;
+  std::optional<Index> outvoted_at_;
+  bool divergence_taken_ = false;
 };
 
 }  // namespace understudy::replica

@@ -5,6 +5,7 @@
 //   questions for the host       the entry is committed
 //   output                       ... and on a primary, OutputGate has released it
 //   a job's replies              ... and a committed digest covers it
+//   a checkpoint's commit        a committed digest covers it
 //
 // So the table of connections is a function of the committed log, however far the server is ahead.
 #pragma once

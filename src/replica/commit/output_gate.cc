@@ -21,17 +21,6 @@ constexpr Duration kLongestUnlogged = 1500ms;
 
 }  // namespace
 
-// Only the gateways know, and their last reports are complete only for the epochs that they had
-// fenced off. Some claims are about entries that no client saw, and that the group has dropped,
-// replaced or made to run differently.
-bool may_have_released(const GroupView& group, const LogSurvey& survey, Claim claim) {
-  const log::Node& node = group.node;
-  const Index index = claim.digest.index;
-  if (claim.epoch < node.epoch() && group.gateways.all_testify(node.epoch())) return false;
-  return index > survey.checkpoint() && index <= node.last().index &&
-         claim.is_about(node.base_at(index)) && !survey.is_rewritten(index);
-}
-
 OutputGate::OutputGate(const GroupView& group, const LogSurvey& survey, Effects& effects,
                        const VoteNote& own, Instant now)
     : group_(group),
@@ -58,26 +47,27 @@ void OutputGate::overrule(Index index) {
   cleared_ = false;
   must_confirm_ = index;
   agreement_ = {};
+  effects_.digests().overrule();
   effects_.job_replies().clear();
 }
 
-std::optional<Index> OutputGate::turn(const Copy& copy, Instant now) {
+void OutputGate::turn(const Copy& copy, Instant now) {
   copy_ = copy;
-  if (!copy_.sound || effects_.executed() < hold_until_) return std::nullopt;
+  if (!copy_.sound || effects_.executed() < hold_until_) return;
   std::optional<Index> outvoted = cleared_ ? std::nullopt : try_to_clear(now);
   if (cleared_) {
     agreement_.compare(effects_.digests());
     outvoted = weigh_dissent();
   }
   copy_.sound = !outvoted;
-  if (!may_release()) return outvoted;
+  if (outvoted) effects_.digests().outvote(*outvoted);
+  if (!may_release()) return;
   const Index stored = std::min(agreement_.on_two_disks(copy_.stored), effects_.committed());
   const Index confirmed = std::max(stored, effects_.digests().verified());
   if (confirmed > released_.index) {
     released_ = effects_.digests().at(confirmed);
     effects_.release_through(confirmed, now);
   }
-  return std::nullopt;
 }
 
 std::optional<runtime::FromJob> OutputGate::take_job_reply() {

@@ -9,14 +9,11 @@
 #include <vector>
 
 #include "replica/commit/agreement.h"
+#include "replica/commit/claims.h"
 #include "replica/commit/effects.h"
-#include "replica/group/log_survey.h"
-#include "replica/group/view.h"
+#include "replica/commit/fence.h"
 
 namespace understudy::replica {
-
-// Whether a replica's claim binds this leader. It may be a digest that never let any output leave.
-bool may_have_released(const GroupView& group, const LogSurvey& survey, Claim claim);
 
 class OutputGate {
  public:
@@ -36,8 +33,8 @@ class OutputGate {
   void peer_reported(Slot peer, const Digests& report);
   void peer_link_changed(Slot peer) { agreement_.forget(peer); }
 
-  // Returns where this copy differs from the group's, if it does. It then releases nothing.
-  [[nodiscard]] std::optional<Index> turn(const Copy& copy, Instant now);
+  // If this copy differs from the group's, it marks it as outvoted and releases nothing.
+  void turn(const Copy& copy, Instant now);
   Instant deadline(Instant now) const;
   // For those who run jobs, in order.
   std::optional<runtime::FromJob> take_job_reply();
@@ -65,7 +62,8 @@ class OutputGate {
 
   // Releases nothing more until that entry has run: an Abandon in it may undo what runs meanwhile.
   void hold_until_run(Index index) { hold_until_ = index; }
-  // Drops all claims of earlier primaries, and stays shut until that entry is confirmed.
+  // Drops all claims and digests of earlier primaries, and stays shut until that entry is
+  // confirmed.
   void overrule(Index index);
 
  private:

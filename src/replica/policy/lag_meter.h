@@ -10,6 +10,8 @@ namespace understudy::replica {
 
 // A replica that lags by less is ready.
 inline constexpr Duration kReadyLag = 500ms;
+// The primary does not slow down for a backup that lags by less.
+inline constexpr Duration kInStep = 25ms;
 // How far the log may run ahead of a server that has more input than it can handle. A successor
 // runs all of that before it answers anyone, so a failover doubles this wait.
 inline constexpr Duration kLongestLag = 400ms;

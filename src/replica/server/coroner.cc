@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
-#include "replica/commit/output_gate.h"
-
 namespace understudy::replica {
 namespace {
 
@@ -88,29 +85,10 @@ Coroner::Inquest Coroner::hold_inquest(Instant now) const {
   return inquest;
 }
 
-// The digests on which output may have left, beyond those in the log. As in OutputGate, the
-// gateways' word overrules the replicas' claims. Older epochs can release nothing that this replica
-// or its voter has not claimed, and in this epoch only this replica releases.
-std::vector<DigestAt> Coroner::find_unlogged_output() const {
-  const log::Node& node = group_.node;
-  std::vector<Claim> claims = decode<VoteNote>(node.vote_note()).claims;
-  std::ranges::copy(server_.claims().all(), std::back_inserter(claims));
-  std::erase_if(claims,
-                [&](Claim claim) { return !may_have_released(group_, server_.survey(), claim); });
-  std::vector<DigestAt> digests;
-  for (const Claim claim : claims) digests.push_back(claim.digest);
-  for (const auto& [route, gateway] : group_.gateways.all()) {
-    if (gateway.report.group == node.group()) digests.push_back(gateway.report.stamp.released);
-  }
-  std::erase_if(digests, [&](DigestAt digest) {
-    return digest.index <= server_.survey().vouched() || digest.index > node.last().index;
-  });
-  return digests;
-}
-
 Index Coroner::last_output() const {
   Index last = server_.survey().vouched();
-  for (const DigestAt digest : find_unlogged_output()) last = std::max(last, digest.index);
+  for (const DigestAt digest : unlogged_output(group_, server_.survey(), claims_))
+    last = std::max(last, digest.index);
   return last;
 }
 
@@ -226,7 +204,7 @@ std::string Coroner::testimony(const std::vector<Witness>& witnesses, const Deat
 Coroner::Verdict Coroner::verdict_of(Kill kill) const {
   kill.until = group_.node.last().index + 1;
   Verdict verdict{.rewrites = kill.from.entry < kill.until};
-  for (const DigestAt digest : find_unlogged_output()) {
+  for (const DigestAt digest : unlogged_output(group_, server_.survey(), claims_)) {
     if (verdict.rewrites && digest.index < kill.from.entry) {
       verdict.entry.controls.emplace_back(runtime::LoggedDigest{digest});
     }

@@ -10,7 +10,7 @@
 #include <variant>
 #include <vector>
 
-#include "replica/group/view.h"
+#include "replica/commit/claims.h"
 #include "replica/server/lifecycle.h"
 
 namespace understudy::replica {
@@ -27,8 +27,9 @@ class Coroner {
     bool rewrites = false;
   };
 
-  Coroner(const GroupView& group, const ServerLifecycle& server, const Runtime& runtime)
-      : group_(group), server_(server), runtime_(runtime) {}
+  Coroner(const GroupView& group, const ServerLifecycle& server, const Claims& claims,
+          const Runtime& runtime)
+      : group_(group), server_(server), claims_(claims), runtime_(runtime) {}
 
   // `serving`: this replica's copy of the server is the group's.
   std::optional<Verdict> judge(bool serving, Instant now) const;
@@ -57,7 +58,6 @@ class Coroner {
   bool may_judge() const;
   void for_each_health(Instant now, const auto& visit) const;
   Inquest hold_inquest(Instant now) const;
-  std::vector<DigestAt> find_unlogged_output() const;
   Index last_output() const;
   static std::vector<Death> deaths_after(Index last_output, const Inquest& inquest);
   std::optional<runtime::Kill> judge_replays(Instant now) const;
@@ -69,6 +69,7 @@ class Coroner {
 
   GroupView group_;
   const ServerLifecycle& server_;
+  const Claims& claims_;
   const Runtime& runtime_;
 };
 

@@ -1,0 +1,112 @@
+#include "replica/policy/transfer_policy.h"
+
+#include <algorithm>
+
+#include "replica/policy/backup_choice.h"
+#include "replica/policy/checkpoint_schedule.h"
+
+namespace understudy::replica {
+namespace {
+
+// A peer with a sound checkpoint offers it well within this.
+constexpr Duration kStranded = 1s;
+
+}  // namespace
+
+void TransferPolicy::review(const Copy& copy, Instant now) {
+  wish_ = make_wish(copy, now);
+  if (copy.checkpoint || group_.node.group() == 0) {
+    stranded_since_.reset();
+  } else if (!stranded_since_) {
+    stranded_since_ = now;
+  }
+}
+
+// Copying from the other backup spares the primary's clients.
+std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instant now) const {
+  if (const auto need = group_.node.needs_checkpoint()) {
+    const CheckpointWish wish{ready_backup(group_, now).value_or(need->from), need->at_least};
+    const std::optional<CheckpointWish> newer = wish_to_skip_ahead(copy, now);
+    return newer && newer->at_least > wish.at_least ? *newer : wish;
+  }
+  if (!copy.stuck && !copy.diverged_at) return wish_to_skip_ahead(copy, now);
+  if (now < rebuilds_.next_attempt()) return std::nullopt;
+  return copy.stuck ? wish_to_get_past(copy, now) : wish_to_rebuild(copy, now);
+}
+
+// A busy server gains little on the log, so a new checkpoint from a peer is the quicker way to
+// close a wide gap. Each copy leaves a gap of its own, so the next one needs twice as wide a one.
+std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& copy,
+                                                                 Instant now) const {
+  const log::Node& node = group_.node;
+  const std::optional<Slot> leader = node.leader();
+  const Condition* primary = leader ? group_.peers.find(*leader, now) : nullptr;
+  // Until the primary has released output, the group may yet need this copy of the server.
+  if (!primary || primary->released.epoch != node.epoch()) return std::nullopt;
+  const Slot from = ready_backup(group_, now).value_or(*leader);
+  const Condition& source = *group_.peers.find(from, now);
+  const LogPlace ahead = source.delivered;
+  const LogPlace own = copy.delivered;
+  if (!source.health.sound || source.epoch != node.epoch() || copy.lag < kReadyLag ||
+      ahead.index <= own.index || ahead.bytes < own.bytes) {
+    return std::nullopt;
+  }
+  const uint64_t gap = log_weight(ahead.index - own.index, ahead.bytes - own.bytes);
+  if (gap >> std::min(copies_while_behind_, 32) < group_.settings.log_size / 2) return std::nullopt;
+  // A wish that moved on with the log would never be met.
+  const bool stands = wish_ && wish_->from == from && wish_->at_least > own.index;
+  return stands ? *wish_ : CheckpointWish{from, source.executed};
+}
+
+// What this machine cannot run or restore, another may have got past.
+std::optional<CheckpointWish> TransferPolicy::wish_to_get_past(const Copy& copy,
+                                                               Instant now) const {
+  const Index at_least = std::max({copy.stuck->at.entry, copy.stuck->since, copy.last_kill});
+  std::optional<CheckpointWish> wish;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const bool is_past = peer.health.sound && !peer.health.stuck && peer.executed >= at_least;
+    if (is_past && (!wish || slot != group_.node.leader())) wish = {slot, at_least};
+  });
+  return wish;
+}
+
+// A diverged copy keeps running until a better one is on offer: if none ever is, the operator may
+// have to settle for it.
+std::optional<CheckpointWish> TransferPolicy::wish_to_rebuild(const Copy& copy, Instant now) const {
+  // After an overrule, the primary's checkpoint of that very entry differs from the log too.
+  const Index at_least = std::max(*copy.diverged_at, copy.checkpoint.value_or(0) + 1);
+  std::optional<CheckpointWish> wish;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    if (peer.health.sound && (!wish || slot == group_.node.leader())) wish = {slot, at_least};
+  });
+  return wish;
+}
+
+// The peers' checkpoints may be damaged too, in other places.
+bool TransferPolicy::should_mend(bool may_mend, Instant now) {
+  if (!stranded_since_ || now < *stranded_since_ + kStranded) return false;
+  if (now < mendings_.next_attempt() || !may_mend) return false;
+  stranded_since_ = now;
+  return true;
+}
+
+std::optional<CheckpointWish> TransferPolicy::should_fetch(const Copy& copy, Instant now) {
+  if (!wish_ || now < transfers_.next_attempt()) return std::nullopt;
+  const Condition* source = group_.peers.find(wish_->from, now);
+  if (source == nullptr || source->epoch != group_.node.epoch()) return std::nullopt;
+  if (source->health.checkpoint < std::optional(wish_->at_least)) return std::nullopt;
+  if (copy.diverged_at || copy.stuck) rebuilds_.failed(now);
+  return wish_;
+}
+
+void TransferPolicy::ended(bool succeeded, Instant now) {
+  if (std::exchange(mending_, false)) {
+    mendings_.failed(now);
+    stranded_since_.reset();
+  }
+  wish_.reset();
+  if (!succeeded) return transfers_.failed(now);
+  ++copies_while_behind_;
+}
+
+}  // namespace understudy::replica

@@ -1,0 +1,59 @@
+// When a replica should replace its checkpoint with a peer's, and whose, or mend it from their
+// blocks.
+#pragma once
+
+#include <optional>
+
+#include "replica/group/view.h"
+#include "replica/policy/backoff.h"
+
+namespace understudy::replica {
+
+class TransferPolicy {
+ public:
+  // This replica's copy of the server.
+  struct Copy {
+    std::optional<Index> checkpoint;
+    LogPlace delivered;
+    Duration lag{};
+    std::optional<Index> diverged_at;
+    std::optional<Death> stuck;
+    Index last_kill = 0;
+  };
+
+  explicit TransferPolicy(const GroupView& group) : group_(group) {}
+
+  // Call these three in this order, on every turn on which no transfer is under way.
+  void review(const Copy& copy, Instant now);
+  // `may_mend`: nothing else uses the checkpoint.
+  bool should_mend(bool may_mend, Instant now);
+  // The wish, once its peer has such a checkpoint.
+  std::optional<CheckpointWish> should_fetch(const Copy& copy, Instant now);
+
+  void mending_began() { mending_ = true; }
+  // Either kind.
+  void ended(bool succeeded, Instant now);
+  void caught_up() { copies_while_behind_ = 0; }
+  // Whatever made rebuilds fail may be gone.
+  void kill_logged() { rebuilds_.forgive(); }
+
+  // What peers are told, so that one cuts a checkpoint.
+  const std::optional<CheckpointWish>& wish() const { return wish_; }
+
+ private:
+  std::optional<CheckpointWish> make_wish(const Copy& copy, Instant now) const;
+  std::optional<CheckpointWish> wish_to_skip_ahead(const Copy& copy, Instant now) const;
+  std::optional<CheckpointWish> wish_to_get_past(const Copy& copy, Instant now) const;
+  std::optional<CheckpointWish> wish_to_rebuild(const Copy& copy, Instant now) const;
+
+  GroupView group_;
+  std::optional<CheckpointWish> wish_;
+  int copies_while_behind_ = 0;
+  std::optional<Instant> stranded_since_;  // Without a checkpoint.
+  bool mending_ = false;
+  Backoff transfers_{100ms, 2s};
+  Backoff rebuilds_{500ms, 30s};
+  Backoff mendings_{1s, 30s};
+};
+
+}  // namespace understudy::replica

@@ -1,0 +1,34 @@
+#include "replica/server/checkpointer.h"
+
+#include "base/codec.h"
+#include "replica/policy/backup_choice.h"
+
+namespace understudy::replica {
+
+void Checkpointer::turn(const Execution& execution, Index committed, const Deaths& deaths,
+                        Duration lag, Instant now) {
+  schedule_.set_log_size(group_.settings.log_size);
+  schedule_.set_spare_room(storage_.spare_log_room());
+  bool being_copied = false;
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    const std::optional<CheckpointWish>& wish = peer.health.wish;
+    if (!wish || wish->from != group_.settings.slot) return;
+    schedule_.wanted_at(wish->at_least);
+    being_copied |= wish->at_least <= committed;
+  });
+  if (schedule_.commit_is_due(execution.digests().verified(), being_copied)) {
+    INVARIANT(execution.digests().verified() <= group_.node.commit().index);
+    schedule_.commit();
+    runtime_.command(runtime::CommitCheckpoint{storage_.checkpoint_being_copied()});
+  }
+  const Index delivered = execution.delivered();
+  if (deaths.may_cut(delivered, lag < kReadyLag, now) &&
+      schedule_.cut_is_due(committed, delivered, !may_pause(group_, committed, lag, now), now)) {
+    CheckpointNote note = execution.note();
+    note.base = group_.node.base_at(delivered);
+    runtime_.command(runtime::CutCheckpoint{encode(note)});
+    schedule_.cut(std::move(note), host_.random(), now);
+  }
+}
+
+}  // namespace understudy::replica

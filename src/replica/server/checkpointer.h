@@ -1,0 +1,42 @@
+// Has the runtime cut, write and commit checkpoints, when the schedule or a peer asks for one.
+#pragma once
+
+#include "replica/group/view.h"
+#include "replica/policy/checkpoint_schedule.h"
+#include "replica/server/deaths.h"
+#include "replica/server/execution.h"
+
+namespace understudy::replica {
+
+class Checkpointer {
+ public:
+  Checkpointer(const GroupView& group, const Storage& storage, Runtime& runtime, Host& host)
+      : group_(group), storage_(storage), runtime_(runtime), host_(host) {}
+
+  void runtime_restored(Instant now) {
+    schedule_.restart(group_.settings.log_size, host_.random(), now);
+  }
+  void delivered(const log::Entry& entry) { schedule_.count_entry(entry.payload.size()); }
+  void written(const runtime::CheckpointWritten& said, Instant now) {
+    schedule_.written(said, now);
+  }
+  CheckpointNote committed(Instant now) { return schedule_.committed(now); }
+  // Asks for one at or after that entry.
+  void want(Index index) { schedule_.wanted_at(index); }
+
+  // Only while the copy is sound. `committed` is the present checkpoint's index.
+  void turn(const Execution& execution, Index committed, const Deaths& deaths, Duration lag,
+            Instant now);
+
+  std::optional<Index> in_progress() const { return schedule_.in_progress(); }
+  const CheckpointSchedule::Figures& figures() const { return schedule_.figures(); }
+
+ private:
+  GroupView group_;
+  const Storage& storage_;
+  Runtime& runtime_;
+  Host& host_;
+  CheckpointSchedule schedule_;
+};
+
+}  // namespace understudy::replica

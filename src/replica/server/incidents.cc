@@ -1,0 +1,51 @@
+#include "replica/server/incidents.h"
+
+#include <algorithm>
+
+#include "replica/group/log_survey.h"
+
+namespace understudy::replica {
+namespace {
+
+constexpr size_t kMostNotices = 32;
+
+}  // namespace
+
+void Incidents::ran(const runtime::Ran& ran) {
+  if (ran.exit_status) record_.last_exit = ran.exit_status;
+  for (const std::string& notice : ran.notices) {
+    if (std::ranges::count(record_.notices, notice) != 0) continue;
+    host_.report(Severity::kWarning, notice);
+    record_.notices.push_back(notice);
+    if (record_.notices.size() > kMostNotices) record_.notices.pop_front();
+  }
+}
+
+void Incidents::failed(const runtime::Failed& failure) {
+  if (failure.is_death()) ++record_.deaths;
+  record_.trouble = failure.message;
+  host_.report(Severity::kError, failure.message + "; starting again from the checkpoint");
+}
+
+void Incidents::checkpoint_is_damaged(const std::string& message) {
+  record_.trouble = message;
+  host_.report(Severity::kError, message + "; rebuilding from a peer");
+}
+
+void Incidents::killed(const runtime::Kill& kill) {
+  if (record_.last_kill && record_.last_kill->until >= kill.until) return;
+  ++record_.kills;
+  record_.last_kill = kill;
+  host_.report(Severity::kError, describe_kill(kill));
+}
+
+void Incidents::diverged(Index index) {
+  ++record_.divergences;
+  record_.last_divergence = index;
+  host_.report(Severity::kError,
+               fmt::format("this copy of the server diverged from the group's by log entry "
+                           "{}; it sends nothing, and will be rebuilt from a peer",
+                           index));
+}
+
+}  // namespace understudy::replica

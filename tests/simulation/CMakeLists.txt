@@ -12,6 +12,7 @@ add_test(NAME simulation COMMAND simulate 1 200 4)
 foreach(seed 20359 22687 24082 26525 27961 34851 52743 75094 76033)
   add_test(NAME simulation_${seed} COMMAND simulate ${seed})
 endforeach()
+add_test(NAME simulation_patches COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant-bugs --dry-run)
 add_custom_target(simulation_test DEPENDS simulate)
 
 find_program(SPIN spin)

@@ -7,7 +7,7 @@ constexpr Duration kStarved = DelayMeter::kLongest / 2;
 // On one machine, a difference can come with the role, and a hand-over is less likely to help.
 constexpr Duration kStarvedOnOneMachine = DelayMeter::kLongest * 5 / 8;
 constexpr Duration kSluggish = 5ms;
-// Lower, so that one dip of a wavering delay does not start the hesitation again.
+// The hesitation runs while the delay is above this, so that one which wavers does not escape.
 constexpr Duration kRecovered = 3ms;
 // Longer than one stall stays in the mean. Primaries that slow each other wait up to twice as long,
 // at random, so that the last one can stay.
@@ -37,6 +37,10 @@ Duration Slowness::queueing(Instant now) const {
     least = std::min(least, node.peer(slot).round_trip - node.distance_to(slot));
   }
   return least;
+}
+
+void Slowness::leave() {
+  leaving_ = delays_.mean() >= kSluggish;
 }
 
 void Slowness::excuse_lag(Instant now) {
@@ -75,7 +79,7 @@ void Slowness::measure(Duration late, bool idle, Instant now) {
 
   if (!leads || delays_.mean() < kRecovered) {
     sluggish_since_ = kNever;
-  } else if (sluggish_since_ == kNever && delays_.mean() >= kSluggish) {
+  } else if (sluggish_since_ == kNever) {
     sluggish_since_ = now;
     hesitation_ = kHesitation + Duration(random_() % kHesitation.count());
   }

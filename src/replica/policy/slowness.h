@@ -29,7 +29,7 @@ class Slowness {
   // Whether a primary should leave for that peer, and how urgently.
   Verdict compared_with(const Condition& peer, Instant now) const;
   // This primary is about to hand over, for whatever reason.
-  void leave() { leaving_ = sluggish_since_ != kNever; }
+  void leave();
 
  private:
   Duration queueing(Instant now) const;

@@ -23,6 +23,7 @@ void OrderAuditor::entry_is_stored(Slot slot, Epoch promised, Position previous,
 
 void OrderAuditor::entry_is_committed(ByteView payload) {
   if (payload.empty()) return;
+  ++commits_;
   const auto entry = decode<runtime::Entry>(payload);
   for (const runtime::Control& control : entry.controls) {
     const auto* logged = std::get_if<runtime::LoggedDigest>(&control);

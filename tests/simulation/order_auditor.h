@@ -43,6 +43,7 @@ class OrderAuditor {
   bool runs_ahead(Slot slot) const;
   // The last entry that a replay must get past: a primary has released it or logged its digest.
   Index last_released() const { return last_released_; }
+  uint64_t commits() const { return commits_; }
 
  private:
   // What committed entries hold of one client's connection.
@@ -86,6 +87,7 @@ class OrderAuditor {
   std::map<uint16_t, uint32_t> server_isns_;
   Duration last_crash_ = Duration::min();
   Index last_released_ = 0;
+  uint64_t commits_ = 0;
 };
 
 }  // namespace understudy::simulation

@@ -147,7 +147,6 @@ class Scenario {
   bool recovers() {
     const auto healthy = [&] { return cluster_.is_healthy(); };
     if (comes_true(healthy, 10s)) return true;
-    for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.furthest = 0;
     // A lost disk may take an entry with it that only the gateways could have declared unseen.
     if (nemesis_.has_lost_a_disk() && !cluster_.every_gateway_is_witness() &&
         status_says("understudy trust")) {
@@ -155,8 +154,7 @@ class Scenario {
       for (ReplicaMachine& replica : cluster_.replicas) replica.order(&replica::Core::trust);
     }
     if (!comes_true(healthy, kTimeToRecover) && stalls_over_divergence()) return false;
-    if (!healthy() && nemesis_.replays_need_luck() && status_says("No replica gets further")) {
-      expect_no_replay_to_reach_the_last_output();
+    if (nemesis_.replays_need_luck() && no_replay_reaches_the_last_output()) {
       world_.count("stalled with no replay reaching the last output");
       force_a_restart();
       return false;
@@ -165,14 +163,25 @@ class Scenario {
     return true;
   }
 
-  void expect_no_replay_to_reach_the_last_output() {
-    const Index released = cluster_.auditor.order.last_released();
-    for (const ReplicaMachine& replica : cluster_.replicas) {
-      if (replica.runtime.furthest < released) continue;
+  // The group must say so, and it must be so: a replay that gets there must lead to a new entry.
+  bool no_replay_reaches_the_last_output() {
+    const OrderAuditor& order = cluster_.auditor.order;
+    const auto is_said = [this] { return status_says("No replica gets further"); };
+    for (int left = 10; left > 0 && !cluster_.is_healthy(); --left) {
+      const uint64_t commits = order.commits();
+      Index furthest = 0;
+      for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.furthest = 0;
+      world_.run_for(15s);
+      for (const ReplicaMachine& replica : cluster_.replicas)
+        furthest = std::max(furthest, replica.runtime.furthest);
+      world_.run_for(2s);
+      if (order.commits() != commits) continue;
+      if (furthest < order.last_released()) return comes_true(is_said, 1s);
       throw Violation(
-          "the group stalls, though {} has run entry {} and none after {} was released{}",
-          replica.name(), replica.runtime.furthest, released, cluster_.describe());
+          "the group stalls, though a replay ran entry {} and none after {} was released{}",
+          furthest, order.last_released(), cluster_.describe());
     }
+    return false;
   }
 
   void outlast_the_exits() {
@@ -209,7 +218,9 @@ class Scenario {
     const uint16_t port = clients_.open_eager();
     expect_progress("a new connection is served", port, kTimeToRecover);
     const Duration stop = random_.spread(60ms, 200ms);
+    const Duration began = world_.now();
     if (starve_primaries(stop, 1, 8s) == 0) throw Violation("a slow primary keeps its place");
+    world_.measure("slow primary replaced", world_.now() - began);
     if (starve_primaries(stop, 3, 20s) == 3) throw Violation("slow primaries take turns for ever");
     expect("the group outlives its slow primaries", [&] { return cluster_.is_healthy(); });
     expect_progress("a connection outlives slow primaries", port, kTimeToRecover);

@@ -13,9 +13,10 @@ namespace {
 constexpr PerPart<const char*> kFileNames = {"files", "attachments"};
 
 constexpr size_t kStepsLeftToSync = 4;
-constexpr uint8_t kSettledAge = 50;
-// About every 30 s, Linux writes all of a dirty file at once. The log's writes wait behind that.
-constexpr size_t kMostStepsWaiting = 256;
+// About every 30 s Linux writes all of a dirty file at once, and the log's writes wait behind that.
+// So only about a second's writes are left waiting, which the log has shown that the disk can take.
+constexpr uint8_t kSettledAge = 10;
+constexpr size_t kMostStepsWaiting = 1024;
 
 }  // namespace
 

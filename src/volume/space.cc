@@ -15,6 +15,9 @@ constexpr uint64_t kLeastGrowth = 256;
 // The file grows until this share of it is free. With less, free runs are short and every write is
 // scattered.
 constexpr uint64_t kFreeShare = 8;
+// Likewise, shorter runs are left to the search.
+constexpr Address kShortestFreedRun = 8;
+constexpr size_t kMostFreedRuns = 65536;
 
 }  // namespace
 
@@ -75,6 +78,7 @@ Space::Space(Bitmap committed)
 
 Address Space::allocate() {
   notice_commit();
+  if (const std::optional<Address> address = take_freed()) return *address;
   for (;;) {
     if (cursor_ == end_) wrap_or_grow();
     const uint64_t free = free_in(cursor_ / 64) >> (cursor_ % 64);
@@ -87,6 +91,25 @@ Address Space::allocate() {
     claim(address);
     return address;
   }
+}
+
+void Space::remember_freed(Address address) {
+  if (!freed_.empty()) {
+    Run& last = freed_.back();
+    if (last.end == address) return void(++last.end);
+    if (last.end - last.first < kShortestFreedRun) freed_.pop_back();
+  }
+  if (freed_.size() < kMostFreedRuns) freed_.push_back({address, address + 1});
+}
+
+// Its stretch has been entered since the cut, so nobody can be borrowing it.
+std::optional<Address> Space::take_freed() {
+  if (freed_.empty()) return std::nullopt;
+  const Address address = freed_.back().first++;
+  if (freed_.back().first == freed_.back().end) freed_.pop_back();
+  INVARIANT((free_in(address / 64) >> (address % 64) & 1) != 0);
+  claim(address);
+  return address;
 }
 
 // Each side says what it wants before it looks at the other, so at least one of them gives way.
@@ -119,10 +142,12 @@ void Space::release(Address address) {
   INVARIANT(live_.test(address));
   live_.clear(address);
   --live_blocks_;
+  if (is_fresh(address)) remember_freed(address);
 }
 
 void Space::release_all() {
   live_ = {};
+  freed_.clear();
   live_blocks_ = 0;
 }
 
@@ -140,6 +165,7 @@ std::vector<Address> Space::retired() const {
 std::shared_ptr<const Bitmap> Space::cut() {
   notice_commit();
   cut_ = std::make_shared<Cut>(live_);
+  freed_.clear();
   cursor_ = 0;
   entered_stretch_ = kNoStretch;
   return {cut_, &cut_->used};

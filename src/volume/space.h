@@ -60,6 +60,7 @@ class Space {
 
   // Consecutive calls give consecutive blocks where they can. Each checkpoint sends the search back
   // to the start, so that the end of the file falls out of use when there is room to spare.
+  // Fresh blocks that were freed go first, so that what they held need never reach the disk.
   Address allocate();
   void claim(Address address);
   void release(Address address);
@@ -90,6 +91,13 @@ class Space {
  private:
   static constexpr uint32_t kNoStretch = UINT32_MAX;
 
+  struct Run {
+    Address first = 0;
+    Address end = 0;
+  };
+
+  void remember_freed(Address address);
+  std::optional<Address> take_freed();
   bool enter_stretch();
   uint64_t free_in(size_t word) const;
   void notice_commit();
@@ -106,6 +114,7 @@ class Space {
   uint64_t live_blocks_;
   uint64_t end_;  // Of the blocks in play: a multiple of 64.
   uint64_t cursor_ = 0;
+  std::vector<Run> freed_;  // Taken and freed since the last cut.
 };
 
 }  // namespace understudy::volume

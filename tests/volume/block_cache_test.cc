@@ -150,6 +150,20 @@ TEST(BlockCache, WhatIsOverwrittenOrDeletedInTimeNeverReachesTheFile) {
   EXPECT_EQ(wake_ups, 0);
 }
 
+TEST(Space, ShortLivedFilesShareTheirBlocks) {
+  const auto disk = blank_disk();
+  Volume volume(disk, {}, kSmallCache);
+  FileSystem& files = volume.files();
+  files.write(create_file(files, "room"), 0, Bytes(20 * kMiB, 1), {});
+  files.unlink(kRootInode, "room", {});
+  checkpoint(volume);
+  for (int round = 0; round < 20; ++round) {
+    files.write(create_file(files), 0, Bytes(2 * kMiB, 2), {});
+    files.unlink(kRootInode, "file", {});
+  }
+  EXPECT_LE(std::ranges::count(disk->content("files"), 2), 2 * kMiB + kBlockSize);
+}
+
 TEST(BlockCache, EmptiesItselfWhenIdle) {
   const auto disk = blank_disk();
   Volume volume(disk, [](auto job) { job(); });

@@ -27,15 +27,27 @@ BlockCache::BlockCache(BlockFile& file, const Space& space, size_t bytes, Helper
   INVARIANT(ring_.size() >= 2);
 }
 
-// An address may since have gone to metadata, which does not come through here.
 ByteView BlockCache::find(const Pointer& pointer) {
   was_used_ = true;
+  // Neighbours in a file mostly came in together.
+  if (const ByteView next = block_at(last_found_ + 1, pointer); !next.empty()) {
+    ++last_found_;
+    return next;
+  }
   const auto found = positions_.find(pointer.address);
   if (found == positions_.end()) return {};
-  const Chunk& chunk = chunk_at(found->second / kChunkBlocks);
-  const size_t index = found->second % kChunkBlocks;
-  if (chunk.labels[index].hash != pointer.hash) return {};
-  return block_of(ByteView(chunk.blocks), index);
+  last_found_ = found->second;
+  return block_at(last_found_, pointer);
+}
+
+// The address alone proves nothing: it may have been written again since, even as metadata.
+ByteView BlockCache::block_at(uint64_t position, const Pointer& pointer) const {
+  const Chunk* const chunk = ring_[position / kChunkBlocks % ring_.size()].get();
+  if (chunk == nullptr) return {};
+  const size_t index = position % kChunkBlocks;
+  const Label& label = chunk->labels[index];
+  if (label.address != pointer.address || label.hash != pointer.hash) return {};
+  return block_of(ByteView(chunk->blocks), index);
 }
 
 void BlockCache::put(const Pointer& pointer, ByteView block, bool is_dirty) {

@@ -64,6 +64,7 @@ class BlockCache {
   };
 
   Chunk& chunk_at(uint64_t number) const { return *ring_[number % ring_.size()]; }
+  ByteView block_at(uint64_t position, const Pointer& pointer) const;
   void put(const Pointer& pointer, ByteView block, bool is_dirty);
   void begin_chunk(uint64_t number);
   void wake_helper();
@@ -79,6 +80,7 @@ class BlockCache {
   std::vector<std::unique_ptr<Chunk>> ring_;
   boost::unordered_flat_map<Address, uint64_t> positions_;
   uint64_t next_position_ = 0;
+  uint64_t last_found_ = 0;
   bool was_used_ = false;
   Duration used_at_{};
 

@@ -15,8 +15,8 @@ namespace {
 
 constexpr size_t kExtentSize = 2 * kMiB;
 // A pool that grows by less between two sweeps is left in small pages, which cost less memory.
-constexpr size_t kBriskGrowth = 8 * kMiB;
-constexpr size_t kExtentsAhead = 4;
+constexpr size_t kBriskGrowth = kMiB;
+constexpr size_t kMostExtentsAhead = 4;
 constexpr int kMadviseCollapse = 25;  // Linux 6.1.
 
 constexpr size_t extents_for(size_t size) {
@@ -137,8 +137,11 @@ MutableBytes BufferPool::cut(size_t size) {
   cut_since_sweep_ += size;
   for_each_extent(run, [this](size_t index, size_t bytes) {
     Extent& extent = extents_[index];
-    if (extent.in_runs == 0 && cut_since_sweep_ >= kBriskGrowth) grew_.notify_one();
-    if (extent.pages == Extent::Pages::kNone) extent.pages = Extent::Pages::kSmall;
+    if (extent.in_runs == 0 && extent.pages != Extent::Pages::kHuge) {
+      extent.pages = Extent::Pages::kSmall;
+    }
+    const bool is_news = extent.in_runs == 0 || extent.pages == Extent::Pages::kSmall;
+    if (is_news && cut_since_sweep_ >= kBriskGrowth) grew_.notify_one();
     extent.in_runs += bytes;
   });
   return run;
@@ -208,7 +211,8 @@ void BufferPool::sweep() {
 // Those that will be cut next come first, because nobody waits while an empty one is changed.
 std::optional<size_t> BufferPool::next_to_make_huge() {
   if (cut_since_sweep_ < kBriskGrowth) return std::nullopt;
-  for (size_t index = 0, ahead = 0; ahead < kExtentsAhead && index < size_ / kExtentSize; ++index) {
+  const size_t wanted = std::min(cut_since_sweep_ / (2 * kExtentSize), kMostExtentsAhead);
+  for (size_t index = 0, ahead = 0; ahead < wanted && index < size_ / kExtentSize; ++index) {
     reach(index + 1);
     if (extents_[index].in_runs != 0) continue;
     if (extents_[index].pages != Extent::Pages::kHuge) return index;

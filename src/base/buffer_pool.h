@@ -12,7 +12,7 @@
 
 namespace understudy {
 
-// Any thread may take and give back. One thread does the rest, which can be slow.
+// For any thread. Only taking and giving back are quick.
 class BufferPool {
  public:
   static constexpr size_t kBlockSize = 4 * kKiB;

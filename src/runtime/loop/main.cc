@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <thread>
 
+#include "base/buffer_pool.h"
 #include "base/host_resources.h"
 #include "base/process.h"
 #include "base/report.h"
@@ -121,6 +122,8 @@ void start(const Path& state) {
   restore_checkpoint(*volume);
   std::thread(keep_house, std::ref(*volume)).detach();
   std::thread(run_use_meter).detach();
+  // Otherwise each of the server's processes would fault on every page of its output.
+  std::thread([] { or_fail([] { process_pool().make_huge_pages_until(kNever); }); }).detach();
   report_restored();
 }
 

@@ -112,6 +112,34 @@ TEST_F(Lent, AClosedSenderLetsGoOfWhatNobodyReads) {
   EXPECT_EQ(bytes.use_count(), 1);
 }
 
+// No stack of the size that it sets can be mapped.
+class NoMoreThreads {
+ public:
+  NoMoreThreads() {
+    pthread_getattr_default_np(&usual_);
+    pthread_attr_t huge = usual_;
+    pthread_attr_setstacksize(&huge, size_t{1} << 60);
+    pthread_setattr_default_np(&huge);
+  }
+  ~NoMoreThreads() { pthread_setattr_default_np(&usual_); }
+
+ private:
+  pthread_attr_t usual_{};
+};
+
+TEST_F(Lent, JobsShareALaneWhenTheHostRefusesAnother) {
+  const auto other = std::make_shared<Receiver>(near, nullptr, loop, [] {});
+  other->close();
+  other->recall(true);
+  in.lend(near->get(), other);
+
+  const NoMoreThreads limit;
+  EXPECT_FALSE(out->ensure_one());
+  shutdown(far->get(), SHUT_RD);
+  EXPECT_THAT(receive_on_a_lane(), testing::IsEmpty());
+  EXPECT_EQ(receiver->ending(), "it hung up");
+}
+
 TEST(BulkMeter, TellsASustainedRateOrOneLongBurstFromATrickle) {
   const auto after_a_second_of = [](size_t bytes_per_millisecond) {
     BulkMeter meter;
@@ -126,8 +154,9 @@ TEST(BulkMeter, TellsASustainedRateOrOneLongBurstFromATrickle) {
   const Instant start = Instant() + 1h;
   meter.add(100 * kMiB, start);
   EXPECT_TRUE(meter.is_bulk(start));
-  meter.add(100, start + 10ms);
-  EXPECT_FALSE(meter.is_bulk(start + 10ms));
+  const Instant later = start + BulkMeter::kLongestMemory;
+  meter.add(100, later);
+  EXPECT_FALSE(meter.is_bulk(later));
 }
 
 }  // namespace

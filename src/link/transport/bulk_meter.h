@@ -14,12 +14,14 @@ namespace understudy::link {
 // A leaky bucket, whose level is kept as the time at which it will be empty.
 class BulkMeter {
  public:
-  static constexpr size_t kBytesPerMillisecond = 128 * kKiB;
+  static constexpr size_t kBytesPerMillisecond = 64 * kKiB;
   static constexpr size_t kBurst = 256 * kKiB;
+  // Bulk comes in waves, and each trip back to the loop costs it a burst.
+  static constexpr Duration kLongestMemory = 30ms;
 
   void add(size_t bytes, Instant now) {
     if (now >= empty_at_) bulk_ = false;
-    empty_at_ = std::min(std::max(empty_at_, now) + time_for(bytes), now + time_for(2 * kBurst));
+    empty_at_ = std::min(std::max(empty_at_, now) + time_for(bytes), now + kLongestMemory);
     if (empty_at_ - now >= time_for(kBurst)) bulk_ = true;
   }
 

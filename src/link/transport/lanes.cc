@@ -26,7 +26,7 @@ std::shared_ptr<Lanes> share(std::weak_ptr<Lanes>& running, uint32_t events, con
   if (!lanes) {
     running = lanes = std::make_shared<Lanes>(events, std::min(cores / 2, kMostLanes), name);
   }
-  return lanes;
+  return lanes->ensure_one() ? lanes : nullptr;
 }
 
 }  // namespace
@@ -126,14 +126,29 @@ void Lanes::lend(int socket, const std::shared_ptr<Job>& job) {
   lane.wait_for(known ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, job);
 }
 
+bool Lanes::ensure_one() {
+  const std::lock_guard lock(mutex_);
+  return !lanes_.empty() || add_lane();
+}
+
 size_t Lanes::choose_lane() {
   const auto best =
       std::ranges::min_element(lanes_, {}, [](const auto& lane) { return lane->jobs.load(); });
-  if (best != lanes_.end() && ((*best)->jobs == 0 || lanes_.size() == most_lanes_)) {
-    return best - lanes_.begin();
+  const size_t index = best - lanes_.begin();
+  if ((best == lanes_.end() || (*best)->jobs > 0) && add_lane()) return lanes_.size() - 1;
+  INVARIANT(index < lanes_.size());
+  return index;
+}
+
+// The host may be out of threads or descriptors, which must only cost speed.
+bool Lanes::add_lane() {
+  if (lanes_.size() == most_lanes_) return false;
+  try {
+    lanes_.push_back(std::make_unique<Lane>(epoll_events_, thread_name_));
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
   }
-  lanes_.push_back(std::make_unique<Lane>(epoll_events_, thread_name_));
-  return lanes_.size() - 1;
 }
 
 }  // namespace understudy::link

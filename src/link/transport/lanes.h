@@ -32,13 +32,15 @@ class Lanes {
   };
 
   // Their threads end with the last user. Null if the host has too few
-  // cores to gain by them.
+  // cores to gain by them, or refuses a thread.
   static std::shared_ptr<Lanes> for_sending();
   static std::shared_ptr<Lanes> for_receiving();
 
   Lanes(uint32_t epoll_events, size_t most_lanes, const char* thread_name);
   ~Lanes();
 
+  // Returns whether there is a lane to lend to.
+  bool ensure_one();
   // The job must keep the socket open. To end its wait, shut the socket down.
   void lend(int socket, const std::shared_ptr<Job>& job);
 
@@ -46,6 +48,7 @@ class Lanes {
   class Lane;
 
   size_t choose_lane();
+  bool add_lane();
 
   const uint32_t epoll_events_;
   const size_t most_lanes_;

@@ -1,53 +1,44 @@
-// The part of Core that answers the operator.
-#include "replica/core.h"
+#include "replica/operator_requests.h"
+
+#include "replica/status.h"
 
 namespace understudy::replica {
 
-Primary& Core::primary_or_throw() {
-  if (!primary_) throw Error("{} is not the primary", settings_.names.at(settings_.slot));
-  return *primary_;
+Primary& OperatorRequests::primary_or_throw() {
+  Primary* primary = leadership_.primary();
+  if (!primary)
+    throw Error("{} is not the primary", replica_.settings.names.at(replica_.settings.slot));
+  return *primary;
 }
 
-void Core::form(const CheckpointNote& checkpoint, Instant now) {
+void OperatorRequests::form(const CheckpointNote& checkpoint, Instant now) {
   if (node_.group() != 0) throw Error("the group has already been formed");
   server_.set_checkpoint(checkpoint);
   node_.form(checkpoint.group, checkpoint.base, now);
 }
 
-Slot Core::switch_over(std::optional<Slot> successor, Instant now) {
+Slot OperatorRequests::switch_over(std::optional<Slot> successor, Instant now) {
   primary_or_throw();
-  if (successor == settings_.slot) return settings_.slot;
-  if (!successor) successor = succession_.best(now);
-  if (!successor) throw Error("no backup is ready to take over; `understudy status` says why");
-  const std::string& name = settings_.names.at(*successor);
-  if (const std::string refusal = succession_.refusal(*successor, now); !refusal.empty()) {
-    throw Error("{} cannot take over: {}", name, refusal);
-  }
-  if (gateways_.busy_beside(*successor, now) && !gateways_.busy_beside(settings_.slot, now)) {
-    throw Error("{} cannot take over: its machine runs the active gateway, so it would hand back",
-                name);
-  }
-  succession_.request(*successor, now);
-  next_review_ = now;
-  return *successor;
+  return review_.switch_over(successor, now);
 }
 
-bool Core::is_stranded() const {
-  return node_.role() == log::Role::kLeader && server_.deaths().is_retrying() && !serving();
+bool OperatorRequests::is_stranded() const {
+  return node_.role() == log::Role::kLeader && server_.deaths().is_retrying() &&
+         !leadership_.serving();
 }
 
 // The operator asks again until the server has been started.
-void Core::restart_stranded_server(bool force, Instant now) {
-  if (coroner_.obstacle(now).empty()) return;
-  if (!force) throw Error("{}", why_not_ready(now));
-  const std::variant<Coroner::Verdict, Slot> outcome = coroner_.force(now);
+void OperatorRequests::restart_stranded_server(bool force, Instant now) {
+  if (replica_.coroner.obstacle(now).empty()) return;
+  if (!force) throw Error("{}", why_not_ready(replica_, now));
+  const std::variant<Coroner::Verdict, Slot> outcome = replica_.coroner.force(now);
   if (const Slot* other = std::get_if<Slot>(&outcome)) {
-    return hand_over({*other, "its copy of the server gets further"}, now);
+    return review_.hand_over({*other, "its copy of the server gets further"}, now);
   }
-  carry_out(std::get<Coroner::Verdict>(outcome));
+  carry_out(std::get<Coroner::Verdict>(outcome), server_, node_);
 }
 
-std::optional<Duration> Core::restart_server(const Restart& restart, Instant now) {
+std::optional<Duration> OperatorRequests::restart_server(const Restart& restart, Instant now) {
   if (is_stranded()) {
     restart_stranded_server(restart.force, now);
     return std::nullopt;
@@ -56,7 +47,7 @@ std::optional<Duration> Core::restart_server(const Restart& restart, Instant now
   ServerControl& control = primary.control();
   const bool disputed = server_.diverged_at() || !primary.gate().obstacle().empty();
   if (!disputed && !restart.kill) return control.request_stop(restart.request);
-  if (!restart.force) throw Error("{}", why_not_ready(now));
+  if (!restart.force) throw Error("{}", why_not_ready(replica_, now));
   if (disputed && !primary.can_overrule())
     throw Error("this replica has not yet run the whole log; try again in a moment");
   control.request_kill();
@@ -64,25 +55,28 @@ std::optional<Duration> Core::restart_server(const Restart& restart, Instant now
   return std::nullopt;
 }
 
-void Core::reload_server(int32_t signal) {
+bool OperatorRequests::awaits_restart(uint64_t starts) {
+  return is_stranded() || primary_or_throw().control().rests_at(starts);
+}
+
+void OperatorRequests::reload_server(int32_t signal) {
   primary_or_throw().control().request_reload(signal);
 }
 
-void Core::tell_job(runtime::ToJob message) {
-  if (serving()) primary_->control().add_control(std::move(message));
+void OperatorRequests::tell_job(runtime::ToJob message) {
+  if (leadership_.serving()) leadership_.primary()->control().add_control(std::move(message));
 }
 
-Index Core::request_checkpoint() {
+Index OperatorRequests::request_checkpoint() {
   if (!server_.sound()) throw Error("this replica cannot write a checkpoint until it is ready");
-  const Index index = std::max(commit_heard_, node_.commit().index);
+  const Index index = replica_.known_commit();
   server_.want_checkpoint(index);
   return index;
 }
 
-void Core::reconfigure(Settings settings, Instant now) {
-  settings_ = std::move(settings);
-  gateways_.configure(settings_.gateways, now);
-  node_.set_gateways(settings_.gateways.size());
+void OperatorRequests::trust(bool keep_connections, Instant now) {
+  if (!keep_connections) leadership_.end_connections_at_takeover();
+  node_.trust(now);
 }
 
 }  // namespace understudy::replica

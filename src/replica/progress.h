@@ -1,7 +1,7 @@
 // How far a replica has got with its log, for timing the stages of a request.
 #pragma once
 
-#include "base/position.h"
+#include "replica/view.h"
 
 namespace understudy::replica {
 
@@ -24,5 +24,7 @@ struct Progress {
   bool link_is_full = false;  // Released output waits for room on a gateway's link.
   uint64_t packets_sent = 0;
 };
+
+Progress progress_of(const ReplicaView& replica, Instant now);
 
 }  // namespace understudy::replica

@@ -1,7 +1,5 @@
 #include "replica/status.h"
 
-#include "replica/core.h"
-
 namespace understudy::replica {
 namespace {
 
@@ -10,55 +8,58 @@ std::string describe_stopping(const runtime::Stopping& stopping) {
                      stopping.remaining);
 }
 
-}  // namespace
-
-std::string Core::describe_role() const {
-  if (node_.group() == 0) return "empty";
-  if (node_.role() == log::Role::kLeader) return "primary";
-  if (node_.role() == log::Role::kCandidate) return "candidate";
-  return node_.has_state() && !server_.transferring() && !server_.diverged_at() ? "backup"
-                                                                                : "rebuilding";
+std::string describe_role(const log::Node& node, const ServerLifecycle& server) {
+  if (node.group() == 0) return "empty";
+  if (node.role() == log::Role::kLeader) return "primary";
+  if (node.role() == log::Role::kCandidate) return "candidate";
+  return node.has_state() && !server.transferring() && !server.diverged_at() ? "backup"
+                                                                             : "rebuilding";
 }
 
-std::string Core::why_not_ready(Instant now) const {
-  if (node_.group() == 0) return "it is empty: run `understudy init` if the group is new";
-  if (server_.transferring()) return "it is copying a checkpoint from a peer";
-  if (std::string obstacle = node_.obstacle(); !obstacle.empty()) return obstacle;
-  if (!node_.has_state() || node_.needs_checkpoint())
+}  // namespace
+
+std::string why_not_ready(const ReplicaView& replica, Instant now) {
+  const log::Node& node = replica.node;
+  const ServerLifecycle& server = replica.server;
+  if (node.group() == 0) return "it is empty: run `understudy init` if the group is new";
+  if (server.transferring()) return "it is copying a checkpoint from a peer";
+  if (std::string obstacle = node.obstacle(); !obstacle.empty()) return obstacle;
+  if (!node.has_state() || node.needs_checkpoint())
     return "it is waiting for a checkpoint from a peer";
-  const Execution* execution = server_.execution();
-  const Incidents::Record& record = server_.record();
-  if (const std::optional<Death> death = server_.deaths().stuck()) {
-    const std::string obstacle = coroner_.obstacle(now);
+  const Execution* execution = server.execution();
+  const Incidents::Record& record = server.record();
+  if (const std::optional<Death> death = server.deaths().stuck()) {
+    const std::string obstacle = replica.coroner.obstacle(now);
     return fmt::format("its runtime keeps dying {} log entry {}: {}{}{}",
                        death->restoring ? "as it restores the checkpoint before" : "in",
                        death->at.entry, death->message, obstacle.empty() ? "" : ". ", obstacle);
   }
   if (!execution) return record.trouble.empty() ? "it is restoring its checkpoint" : record.trouble;
-  if (const std::optional<Index> index = server_.diverged_at()) {
+  if (const std::optional<Index> index = server.diverged_at()) {
     return fmt::format(
         "its copy of the server diverged by log entry {}. If no replica has a good copy, "
         "`understudy restart --force` resets all connections and keeps the primary's files",
         *index);
   }
-  if (!node_.leader() || !node_.epoch_is_committed()) return "the group has no primary";
-  if (!in_touch_) return "it has not yet heard how far the log goes";
-  if (const Duration lag = server_.lag(now); lag >= kReadyLag) {
+  if (!node.leader() || !node.epoch_is_committed()) return "the group has no primary";
+  if (!replica.hearsay.in_touch()) return "it has not yet heard how far the log goes";
+  if (const Duration lag = server.lag(now); lag >= kReadyLag) {
     return fmt::format("its server is {} log entries behind",
-                       std::max(commit_heard_, node_.commit().index) - execution->executed());
+                       replica.known_commit() - execution->executed());
   }
-  if (condition(now).disk_wait >= kReadyLag) return "its disk is stuck";
-  const Condition* leader = peers_.find(*node_.leader(), now);
+  if (replica.disk_wait(now) >= kReadyLag) return "its disk is stuck";
+  const Condition* leader = replica.peers.find(*node.leader(), now);
   // After the primary's crash, a gateway needs both backups for its lease.
-  if (const uint32_t reached = gateways_.reached(now);
+  if (const uint32_t reached = replica.gateways.reached(now);
       leader && reached < leader->gateways_reached) {
     return reached == 0 ? "it reaches no gateway" : "it reaches fewer gateways than the primary";
   }
-  if (primary_ && !primary_->gate().obstacle().empty()) return primary_->gate().obstacle();
-  if (primary_ && !primary_->control().obstacle().empty()) {
-    return primary_->control().obstacle();
+  const Primary* primary = replica.leadership.primary();
+  if (primary && !primary->gate().obstacle().empty()) return primary->gate().obstacle();
+  if (primary && !primary->control().obstacle().empty()) {
+    return primary->control().obstacle();
   }
-  if (primary_ && !primary_->serving()) return "it is taking over";
+  if (primary && !primary->serving()) return "it is taking over";
   if (execution->starting()) return "the server is starting";
   if (execution->stack().counters().listeners == 0) {
     if (execution->stopping()) return describe_stopping(*execution->stopping());
@@ -68,25 +69,28 @@ std::string Core::why_not_ready(Instant now) const {
   return "";
 }
 
-Status Core::status(Instant now) const {
-  Status status{.group = node_.group(),
-                .role = describe_role(),
-                .epoch = node_.epoch(),
-                .primary = node_.leader(),
-                .why_not_ready = why_not_ready(now),
-                .counts = node_.counts(),
-                .serving = serving(),
-                .draining = draining_,
-                .lag = server_.lag(now),
-                .committed = node_.commit().index,
-                .gateways_reached = gateways_.reached(now),
-                .checkpoint = server_.checkpoint(),
-                .checkpoints = server_.checkpointer().figures(),
-                .server_starts = server_.survey().starts(),
-                .server_silence = server_.server_silence(now),
-                .takeovers = takeover_count_,
-                .record = server_.record()};
-  if (const Execution* execution = server_.execution()) {
+Status status_of(const ReplicaView& replica, Instant now) {
+  const log::Node& node = replica.node;
+  const ServerLifecycle& server = replica.server;
+  const Primary* primary = replica.leadership.primary();
+  Status status{.group = node.group(),
+                .role = describe_role(node, server),
+                .epoch = node.epoch(),
+                .primary = node.leader(),
+                .why_not_ready = why_not_ready(replica, now),
+                .counts = node.counts(),
+                .serving = replica.leadership.serving(),
+                .draining = replica.review.draining(),
+                .lag = server.lag(now),
+                .committed = node.commit().index,
+                .gateways_reached = replica.gateways.reached(now),
+                .checkpoint = server.checkpoint(),
+                .checkpoints = server.checkpointer().figures(),
+                .server_starts = server.survey().starts(),
+                .server_silence = server.server_silence(now),
+                .takeovers = replica.leadership.takeovers().count(),
+                .record = server.record()};
+  if (const Execution* execution = server.execution()) {
     status.executed = execution->executed();
     status.server_alive = execution->server_alive();
     if (const auto& stopping = execution->stopping()) {
@@ -97,26 +101,29 @@ Status Core::status(Instant now) const {
     status.volume = execution->volume();
     status.listening_ports = execution->stack().listening_ports();
   }
-  if (primary_ && primary_->clock().ahead() > 2s) {
+  if (primary && primary->clock().ahead() > 2s) {
     status.record.notices.push_back(fmt::format(
         "the server's clock is {} s ahead of the machines', and runs a tenth slow until they catch "
         "up; `understudy restart` resets it",
-        primary_->clock().ahead() / 1s));
+        primary->clock().ahead() / 1s));
   }
-  if (const std::optional<Death> death = server_.deaths().cannot_cut()) {
+  if (const std::optional<Death> death = server.deaths().cannot_cut()) {
     status.record.notices.push_back(
         fmt::format("{}'s runtime keeps dying as it writes checkpoints: {}",
-                    settings_.names.at(settings_.slot), death->message));
+                    replica.settings.names.at(replica.settings.slot), death->message));
   }
-  std::optional<Index> differed = unmatched_at_;
+  std::optional<Index> differed = replica.leadership.unmatched_at();
   if (!differed && status.record.divergences > 1) differed = status.record.last_divergence;
-  if (differed) {
-    status.nondeterminism = fmt::format(
-        "the server is not deterministic: no two copies agreed at log entry {}. Try it with "
-        "`understudy check`",
-        *differed);
-  }
+  if (differed) status.nondeterminism = describe_nondeterminism(*differed);
   return status;
+}
+
+Soundness soundness_of(const ReplicaView& replica, Instant now) {
+  Soundness found{.own = replica.server.sound(),
+                  .own_is_strained = replica.server.lag(now) > kStrain};
+  replica.peers.for_each(
+      now, [&](Slot, const Condition& peer) { found.of_a_peer |= peer.health.sound; });
+  return found;
 }
 
 }  // namespace understudy::replica

@@ -1,22 +1,14 @@
 // A replica's account of itself, for the operator.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <string>
 
 #include "base/process.h"
-#include "replica/server/lifecycle.h"
+#include "replica/view.h"
 #include "tcp/stack.h"
 
 namespace understudy::replica {
-
-struct Takeover {
-  Duration real_time{};
-  Epoch epoch = 0;
-  std::string cause;
-  Duration pause{};  // From the last word of the old primary until this one served.
-};
 
 struct Status {
   GroupId group = 0;
@@ -44,5 +36,16 @@ struct Status {
   std::vector<uint16_t> listening_ports;
   runtime::VolumeUse volume;
 };
+
+// Where a copy of the server runs and has not diverged.
+struct alignas(4) Soundness {
+  bool own = false;
+  bool of_a_peer = false;
+  bool own_is_strained = false;
+};
+
+Status status_of(const ReplicaView& replica, Instant now);
+std::string why_not_ready(const ReplicaView& replica, Instant now);
+Soundness soundness_of(const ReplicaView& replica, Instant now);
 
 }  // namespace understudy::replica

@@ -40,7 +40,8 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
       [&](ReplicaMachine& replica) { forget_unseen_commits(replica); },
       [&](ReplicaMachine&) { lose_an_entry_that_has_run(); },
       [&](ReplicaMachine& replica) {
-        replica.order([](replica::Core& core, Instant now) { core.switch_over({}, now); });
+        replica.order(
+            [](replica::Core& core, Instant now) { core.requests().switch_over({}, now); });
       },
       [&](ReplicaMachine&) {
         if (!random_.one_in(3)) return;
@@ -102,8 +103,8 @@ void Nemesis::add_exits(std::vector<Fault>& faults) {
   cluster_.clients.forgive_resets();
   faults.emplace_back([this](ReplicaMachine& replica) {
     replica.order([by_signal = random_.one_in(2)](replica::Core& core, Instant now) {
-      if (by_signal) return core.reload_server(SIGSEGV);
-      core.restart_server({}, now);
+      if (by_signal) return core.requests().reload_server(SIGSEGV);
+      core.requests().restart_server({}, now);
     });
   });
 }
@@ -143,7 +144,7 @@ void Nemesis::run() {
 
 void Nemesis::tell_job(runtime::JobId job) {
   for (ReplicaMachine& replica : cluster_.replicas) {
-    replica.order([job](replica::Core& core, Instant) { core.tell_job({.job = job}); });
+    replica.order([job](replica::Core& core, Instant) { core.requests().tell_job({.job = job}); });
   }
 }
 

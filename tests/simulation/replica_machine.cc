@@ -76,7 +76,7 @@ std::array<Link*, 2> ReplicaMachine::connect_gateway(tcp::Route route, Link::End
 void ReplicaMachine::form() {
   const GroupId group = random() | 1;
   checkpoint = {{.group = group, .base = {kFounding, group, 0}}, encode(ModelServer{})};
-  order([this](replica::Core& core, Instant now) { core.form(checkpoint->note, now); });
+  order([this](replica::Core& core, Instant now) { core.requests().form(checkpoint->note, now); });
 }
 
 void ReplicaMachine::order(std::function<void(replica::Core&, Instant)> request) {

@@ -110,7 +110,7 @@ class Scenario {
       for (ReplicaMachine& replica : cluster_.replicas) {
         if (replica.status().checkpoint >= now) continue;
         written = false;
-        replica.order([](replica::Core& core, Instant) { core.request_checkpoint(); });
+        replica.order([](replica::Core& core, Instant) { core.requests().request_checkpoint(); });
       }
       return written;
     });
@@ -118,8 +118,9 @@ class Scenario {
 
   void order_a_forced_restart() {
     for (ReplicaMachine& replica : cluster_.replicas) {
-      replica.order(
-          [](replica::Core& core, Instant now) { core.restart_server({.force = true}, now); });
+      replica.order([](replica::Core& core, Instant now) {
+        core.requests().restart_server({.force = true}, now);
+      });
     }
   }
 
@@ -151,7 +152,9 @@ class Scenario {
     if (nemesis_.has_lost_a_disk() && !cluster_.every_gateway_is_witness() &&
         status_says("understudy trust")) {
       world_.count("operator's trust needed");
-      for (ReplicaMachine& replica : cluster_.replicas) replica.order(&replica::Core::trust);
+      for (ReplicaMachine& replica : cluster_.replicas) {
+        replica.order([](replica::Core& core, Instant now) { core.requests().trust(true, now); });
+      }
     }
     if (!comes_true(healthy, kTimeToRecover) && stalls_over_divergence()) return false;
     if (nemesis_.replays_need_luck() && no_replay_reaches_the_last_output()) {

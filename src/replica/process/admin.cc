@@ -22,14 +22,14 @@ json account_of(const std::string& user) {
           {"environment", spec.environment}};
 }
 
-json restart(Core& core, const json& request) {
-  if (request.contains("after_starts") && !core.awaits_restart(request.at("after_starts"))) {
+json restart(OperatorRequests& requests, const json& request) {
+  if (request.contains("after_starts") && !requests.awaits_restart(request.at("after_starts"))) {
     return json::object();
   }
   const std::optional<Duration> timeout =
-      core.restart_server({request.value("request", uint64_t{0}), request.value("force", false),
-                           request.value("kill", false)},
-                          Clock::now());
+      requests.restart_server({request.value("request", uint64_t{0}), request.value("force", false),
+                               request.value("kill", false)},
+                              Clock::now());
   return timeout ? json{{"stop_timeout", *timeout / 1s}} : json{{"killed", true}};
 }
 
@@ -63,29 +63,28 @@ void Admin::handle(uint64_t caller, ByteView message) {
 }
 
 json Admin::answer(const std::string& operation, const json& request) {
-  Core& core = process_.core();
+  OperatorRequests& requests = process_.core().requests();
   if (operation == "status") return status_json(process_);
   if (operation == "files") return files_.describe(process_);
   if (operation == "history") return history_json(process_);
   if (operation == "folders") return first_files_.describe(process_.membership());
   if (operation == "trusted") return first_files_.take_trusted(request);
   if (operation == "switchover") return switch_over(request);
-  if (operation == "restart") return restart(core, request);
+  if (operation == "restart") return restart(requests, request);
   if (operation == "account") return account_of(request.at("user"));
-  if (operation == "checkpoint") return {{"index", core.request_checkpoint()}};
+  if (operation == "checkpoint") return {{"index", requests.request_checkpoint()}};
   if (operation == "reread") {
     process_.reread_configuration();
   } else if (operation == "reload") {
     const int32_t signal = request.value("signal", SIGHUP);
     if (signal < 0 || signal > SIGRTMAX) throw Error("there is no signal {}", signal);
-    core.reload_server(signal);
+    requests.reload_server(signal);
   } else if (operation == "drain") {
     process_.state().set_draining(request.at("on"));
-    core.drain(request.at("on"));
+    requests.drain(request.at("on"));
   } else if (operation == "trust") {
     report_warning("the operator trusts this disk to hold all that clients were told");
-    if (!request.value("keep_connections", false)) core.end_connections_at_takeover();
-    core.trust(Clock::now());
+    requests.trust(request.value("keep_connections", false), Clock::now());
   } else {
     throw Error("version {} has no operation \"{}\"", UNDERSTUDY_VERSION, operation);
   }
@@ -100,7 +99,8 @@ json Admin::switch_over(const json& request) {
     successor = membership.slot_of(name);
     if (!successor) throw Error("group {} has no replica {}", membership.group().name, name);
   }
-  return {{"to", membership.node(process_.core().switch_over(successor, Clock::now())).name}};
+  return {{"to",
+           membership.node(process_.core().requests().switch_over(successor, Clock::now())).name}};
 }
 
 void Admin::list_folders(uint64_t caller) {
@@ -135,7 +135,7 @@ void Admin::form(uint64_t caller, const json& request) {
     }
     process_.loop().post([=, this] {
       forming_ = false;
-      if (!outcome.contains("error")) process_.core().form(note, Clock::now());
+      if (!outcome.contains("error")) process_.core().requests().form(note, Clock::now());
       reply(caller, outcome);
     });
   });

@@ -12,7 +12,7 @@ void JobLinks::accept(link::Link link) {
           [number, this](ByteView bytes) {
             auto message = decode<runtime::ToJob>(bytes);
             callers_.at(number).job = message.job;
-            core_.tell_job(std::move(message));
+            core_.requests().tell_job(std::move(message));
           },
       .down = [number, this](const std::string&) { callers_.erase(number); },
   });
@@ -20,7 +20,7 @@ void JobLinks::accept(link::Link link) {
 }
 
 void JobLinks::turn() {
-  const std::optional<uint64_t> tenure = core_.serving_since();
+  const auto tenure = core_.serving() ? std::optional(core_.takeovers().count()) : std::nullopt;
   if (std::exchange(tenure_, tenure) == tenure) return;
   for (auto& [number, caller] : callers_) greet(caller);
 }

@@ -27,7 +27,7 @@ class JobLinks {
   void greet(Caller& caller) const;
 
   Core& core_;
-  std::optional<uint64_t> tenure_;
+  std::optional<uint64_t> tenure_;  // The takeover since which it has served without a break.
   uint64_t next_caller_ = 0;
   std::map<uint64_t, Caller> callers_;
 };

@@ -141,7 +141,7 @@ json status_json(Process& process) {
 
 json history_json(Process& process) {
   json events = json::array();
-  for (const Takeover& takeover : process.core().takeovers()) {
+  for (const Takeover& takeover : process.core().takeovers().latest()) {
     events.push_back({{"time", to_seconds(takeover.real_time)},
                       {"epoch", takeover.epoch},
                       {"primary", process.membership().name},

@@ -23,7 +23,7 @@ Process::Process(Membership membership, const StateFolder& state)
           loop_,
           [this] {
             stop_by_ = Clock::now() + kStopGrace;
-            core_->drain(true);
+            core_->requests().drain(true);
           },
           [this] {
             try {
@@ -52,7 +52,7 @@ Process::Process(Membership membership, const StateFolder& state)
                 membership_.name, [this](const link::Hello& hello, link::Link link) {
                   accept(hello, std::move(link));
                 }) {
-  core_->drain(state.draining());
+  core_->requests().drain(state.draining());
   apply_membership();
   if (const std::optional<Endpoint>& address = membership_.node(membership_.slot).metrics) {
     metrics_.emplace(loop_, *address, [this] { return observe(*this); });

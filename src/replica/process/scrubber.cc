@@ -141,7 +141,7 @@ void Scrubber::mend(const std::stop_token& stop) {
 }
 
 void Scrubber::rebuild(const std::string& reason) {
-  const Core::Soundness soundness = soundness_;
+  const Soundness soundness = soundness_;
   if (!soundness.own || !soundness.of_a_peer) return;
   volume::mark_damage(volume_, reason);
   loop_.post([this, reason] { core_.checkpoint_is_damaged(reason, Clock::now()); });

@@ -30,7 +30,7 @@ class Scrubber {
   void configure(Membership membership);
   // It works only while the server runs here, and takes the replica out of service for a rebuild
   // only while the server runs elsewhere too.
-  void follow(const Core::Soundness& soundness) { soundness_ = soundness; }
+  void follow(const Soundness& soundness) { soundness_ = soundness; }
   // Some block is bad: checks everything now, and fast.
   void hurry();
   Figures figures() const;
@@ -49,7 +49,7 @@ class Scrubber {
   Core& core_;
   log::Store& log_;
   const Path volume_;
-  std::atomic<Core::Soundness> soundness_;
+  std::atomic<Soundness> soundness_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any wake_;

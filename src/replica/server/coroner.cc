@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
+
 namespace understudy::replica {
 namespace {
 
@@ -237,6 +239,12 @@ std::variant<Coroner::Verdict, Slot> Coroner::force(Instant now) const {
       {.from = {entry, 0},
        .forced = entry <= last_output(),
        .why = fmt::format("the operator forced a restart after this: {}", own.message)});
+}
+
+// A copy that has not heard of the Kill yet must release nothing.
+void carry_out(const Coroner::Verdict& verdict, ServerLifecycle& server, log::Node& node) {
+  if (verdict.rewrites) server.start_over();
+  node.propose(SharedBytes(encode(verdict.entry)));
 }
 
 }  // namespace understudy::replica

@@ -73,4 +73,6 @@ class Coroner {
   const Runtime& runtime_;
 };
 
+void carry_out(const Coroner::Verdict& verdict, ServerLifecycle& server, log::Node& node);
+
 }  // namespace understudy::replica

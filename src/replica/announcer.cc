@@ -1,0 +1,83 @@
+#include "replica/announcer.h"
+
+namespace understudy::replica {
+namespace {
+
+constexpr int kReviewsPerCondition = 2;
+
+}  // namespace
+
+Health Announcer::health() const {
+  // Until then, the checkpoint may be from a history that the group has dropped.
+  const bool current = replica_.node.has_state() && replica_.node.epoch_is_committed();
+  Health health = replica_.server.health();
+  health.draining = replica_.review.draining();
+  health.handing_over = replica_.review.handing_over();
+  if (!current) health.checkpoint.reset();
+  return health;
+}
+
+Condition Announcer::condition(Instant now) const {
+  const Execution* execution = replica_.server.execution();
+  return {.epoch = replica_.node.epoch(),
+          .health = health(),
+          .committed = replica_.node.commit().index,
+          .executed = execution ? execution->executed() : 0,
+          .delivered = replica_.server.delivered(),
+          .lag = replica_.server.lag(now),
+          .disk_wait = replica_.disk_wait(now),
+          .slowness = replica_.review.slowness(),
+          .machine = replica_.settings.machine,
+          .gateways_reached = replica_.gateways.reached(now),
+          .released = replica_.claims.last_released(),
+          .claims = replica_.claims.all(),
+          .cpu = replica_.settings.cpu,
+          .volume_room = replica_.settings.volume_room,
+          .host_room = host_.host_room(),
+          .real_time = host_.real_time()};
+}
+
+link::Grant Announcer::grant(uint64_t serial) const {
+  const log::Node& node = replica_.node;
+  const Primary* primary = replica_.leadership.primary();
+  const bool serves = primary && primary->serving() && primary->epoch() == node.epoch();
+  return {.serial = serial,
+          .group = node.group(),
+          .epoch = node.epoch(),
+          .counts = node.counts(),
+          .serving = serves,
+          .log_bytes = serves ? node.base_at(node.commit().index).bytes : 0,
+          .leads = node.role() == log::Role::kLeader};
+}
+
+void Announcer::greet(Slot peer, Instant now) {
+  links_.send_to_peer(peer, log::Channel::kControl, condition(now));
+}
+
+void Announcer::answer(Route gateway, const link::Report& report) {
+  links_.send_grant(gateway, grant(report.serial));
+}
+
+void Announcer::turn(Instant now) {
+  const link::Grant news = grant(0);
+  const link::Grant& old = announced_grant_;
+  if (std::tie(news.group, news.epoch, news.counts, news.serving, news.leads) !=
+      std::tie(old.group, old.epoch, old.counts, old.serving, old.leads)) {
+    announced_grant_ = news;
+    // A peer needs the claims that this replica gathered before it hears that this one counts.
+    next_condition_ = now;
+    for (const auto& [route, gateway] : replica_.gateways.all()) links_.send_grant(route, news);
+  }
+  const bool reaches_gateway = replica_.gateways.reached(now) > 0;
+  const bool changed =
+      std::exchange(announced_reach_, reaches_gateway) != reaches_gateway || health_has_changed();
+  if (now < next_condition_ && !changed) return;
+  next_condition_ = now + kReviewsPerCondition * (replica_.review.deadline() - now);
+  const Condition own = condition(now);
+  announced_health_ = own.health;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (slot != replica_.settings.slot) links_.send_to_peer(slot, log::Channel::kControl, own);
+  }
+}
+
+}  // namespace understudy::replica

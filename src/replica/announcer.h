@@ -1,0 +1,37 @@
+// Tells the peers this replica's condition, and the gateways what it grants them: regularly or on
+// request, and at once when something changes that they act on.
+#pragma once
+
+#include "replica/view.h"
+
+namespace understudy::replica {
+
+class Announcer {
+ public:
+  Announcer(const ReplicaView& replica, Links& links, const Host& host, Instant now)
+      : replica_(replica), links_(links), host_(host), next_condition_(now) {}
+
+  // Call it ahead of the log's messages, so that a peer that restarted learns of released output
+  // before it may vote again.
+  void greet(Slot peer, Instant now);
+  void answer(Route gateway, const link::Report& report);
+  // The same holds for this.
+  void turn(Instant now);
+
+  Condition condition(Instant now) const;
+  bool health_has_changed() const { return health() != announced_health_; }
+
+ private:
+  Health health() const;
+  link::Grant grant(uint64_t serial) const;
+
+  ReplicaView replica_;
+  Links& links_;
+  const Host& host_;
+  Instant next_condition_;
+  Health announced_health_;
+  bool announced_reach_ = false;
+  link::Grant announced_grant_;
+};
+
+}  // namespace understudy::replica

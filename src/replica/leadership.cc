@@ -1,0 +1,81 @@
+#include "replica/leadership.h"
+
+namespace understudy::replica {
+
+std::string describe_nondeterminism(Index differed_at) {
+  return fmt::format(
+      "the server is not deterministic: no two copies agreed at log entry {}. Try it with "
+      "`understudy check`",
+      differed_at);
+}
+
+Leadership::Leadership(const GroupView& group, log::Node& node, ServerLifecycle& server,
+                       Claims& claims, const Environment& environment)
+    : group_(group),
+      node_(node),
+      server_(server),
+      claims_(claims),
+      environment_(environment),
+      takeovers_(group) {}
+
+void Leadership::leader_said(const Condition& leader) {
+  if (leader.released.epoch == leader.epoch) connections_are_void_ = false;
+  takeovers_.leader_said(leader.health);
+}
+
+void Leadership::end_if_deposed(Instant now) {
+  if (!primary_) return;
+  if (node_.role() != log::Role::kLeader || node_.epoch() != primary_->epoch()) end(now);
+}
+
+void Leadership::end(Instant now) {
+  if (!primary_) return;
+  if (serving()) {
+    environment_.host.report(
+        Severity::kInfo, fmt::format("no longer the primary, after epoch {}", primary_->epoch()));
+  }
+  primary_.reset();
+  server_.execution()->effects().stop_holding(now);
+}
+
+bool Leadership::begin_if_elected(Instant now) {
+  if (primary_ || node_.role() != log::Role::kLeader || !server_.execution()) return false;
+  primary_ = std::make_unique<Primary>(group_, node_, server_, environment_,
+                                       vote_note(claims_, group_.gateways, now), now);
+  return true;
+}
+
+void Leadership::turn(Index stored, Instant now) {
+  takeovers_.watch_leader(now);
+  if (!primary_) return;
+  if (connections_are_void_) {
+    if (!primary_->can_overrule()) return;
+    primary_->overrule(now);
+    connections_are_void_ = false;
+  }
+  const bool was_serving = serving();
+  primary_->turn(stored, now);
+  const OutputGate& gate = primary_->gate();
+  if (gate.open()) claims_.released({primary_->epoch(), gate.released()});
+  Host& host = environment_.host;
+  if (serving() && !was_serving) {
+    const Takeover& takeover = takeovers_.add(host.real_time(), now);
+    host.report(Severity::kInfo,
+                fmt::format("serving as the primary in epoch {} after {:.1f} ms; {}",
+                            takeover.epoch, to_milliseconds(takeover.pause), takeover.cause));
+  }
+  if (gate.unmatched_at() && !std::exchange(unmatched_at_, gate.unmatched_at())) {
+    host.report(Severity::kError, describe_nondeterminism(*unmatched_at_));
+  }
+  if (gate.needs_replay(now)) server_.replay_exit();
+}
+
+Succession::Tenure Leadership::tenure() const {
+  using enum Succession::Tenure;
+  if (!serving()) return takeovers_.was_handed_over() ? kSettled : kElected;
+  if (!primary_->control().founded()) return kSettled;
+  const tcp::Stack::Counters tcp = server_.execution()->stack().counters();
+  return tcp.listeners > 0 && tcp.connections == 0 ? kFounder : kSettled;
+}
+
+}  // namespace understudy::replica

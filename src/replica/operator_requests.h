@@ -1,0 +1,48 @@
+// What the operator may ask of a replica. Each request throws an Error if it cannot be met.
+#pragma once
+
+#include "replica/view.h"
+
+namespace understudy::replica {
+
+class OperatorRequests {
+ public:
+  struct Restart {
+    uint64_t request = 0;  // The same if it is repeated.
+    bool force = false;    // Settles for a copy of the server that is in dispute, and kills it.
+    bool kill = false;     // Any copy. It takes `force`.
+  };
+
+  OperatorRequests(const ReplicaView& replica, log::Node& node, ServerLifecycle& server,
+                   Leadership& leadership, RoleReview& review)
+      : replica_(replica), node_(node), server_(server), leadership_(leadership), review_(review) {}
+
+  void form(const CheckpointNote& checkpoint, Instant now);
+  Slot switch_over(std::optional<Slot> successor, Instant now);
+  // Returns how long the server should be given to stop, or nothing if it is being killed.
+  std::optional<Duration> restart_server(const Restart& restart, Instant now);
+  // Whether a restart that was asked for after that many starts has yet to lead to another.
+  bool awaits_restart(uint64_t starts);
+  void reload_server(int32_t signal);
+  // Drops it unless this replica serves.
+  void tell_job(runtime::ToJob message);
+  // Returns the index that the checkpoint will reach.
+  Index request_checkpoint();
+  void drain(bool draining) { review_.drain(draining); }
+  // See log::Node::trust(). Without `keep_connections`, the next primary resets them all.
+  void trust(bool keep_connections, Instant now);
+
+ private:
+  Primary& primary_or_throw();
+  // Whether it leads, and its runtime has died in an entry that it has yet to get past.
+  bool is_stranded() const;
+  void restart_stranded_server(bool force, Instant now);
+
+  ReplicaView replica_;
+  log::Node& node_;
+  ServerLifecycle& server_;
+  Leadership& leadership_;
+  RoleReview& review_;
+};
+
+}  // namespace understudy::replica

@@ -65,7 +65,11 @@ void Admin::handle(uint64_t caller, ByteView message) {
 json Admin::answer(const std::string& operation, const json& request) {
   OperatorRequests& requests = process_.core().requests();
   if (operation == "status") return status_json(process_);
-  if (operation == "files") return files_.describe(process_);
+  if (operation == "files") {
+    LocalRuntime& runtime = process_.runtime();
+    return runtime.files().describe(process_.core(), process_.membership(),
+                                    runtime.launcher() != nullptr);
+  }
   if (operation == "history") return history_json(process_);
   if (operation == "folders") return first_files_.describe(process_.membership());
   if (operation == "trusted") return first_files_.take_trusted(request);
@@ -104,7 +108,8 @@ json Admin::switch_over(const json& request) {
 }
 
 void Admin::list_folders(uint64_t caller) {
-  importer_.submit([=, this, data = files_.data_folders(process_)] {
+  const FileReport& files = process_.runtime().files();
+  importer_.submit([=, this, data = files.data_folders(process_.membership())] {
     json outcome;
     try {
       outcome = describe_folders(data);

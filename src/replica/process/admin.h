@@ -7,7 +7,6 @@
 
 #include "base/worker.h"
 #include "link/transport/link.h"
-#include "replica/process/file_report.h"
 #include "replica/process/first_files.h"
 
 namespace understudy::replica {
@@ -19,7 +18,6 @@ class Admin {
   explicit Admin(Process& process) : process_(process) {}
 
   void accept(link::Link link);
-  FileReport& files() { return files_; }
 
  private:
   void handle(uint64_t caller, ByteView message);
@@ -34,7 +32,6 @@ class Admin {
   std::map<uint64_t, link::Link> callers_;
   FirstFiles first_files_;
   bool forming_ = false;
-  FileReport files_;
   Worker importer_;
 };
 

@@ -5,7 +5,6 @@
 
 #include "base/originals.h"
 #include "base/paths.h"
-#include "replica/process/process.h"
 
 namespace understudy::replica {
 namespace {
@@ -45,10 +44,10 @@ void FileReport::runtime_said(const runtime::Outcome& outcome) {
   }
 }
 
-json FileReport::describe(Process& process) const {
+json FileReport::describe(const Core& core, const Membership& membership, bool has_runtime) const {
   const Instant now = Clock::now();
-  const Status status = process.core().status(now);
-  const bool is_sound = process.core().soundness(now).own;
+  const Status status = core.status(now);
+  const bool is_sound = core.soundness(now).own;
   return {{"formed", status.group != 0},
           {"role", status.role},
           {"epoch", status.epoch},
@@ -60,12 +59,12 @@ json FileReport::describe(Process& process) const {
           {"executed", status.executed},
           {"changed_at", changed_at_},
           {"checkpoint", status.checkpoint.value_or(0)},
-          {"committing", is_committing_ && process.runtime() != nullptr},
-          {"data", data_folders(process)}};
+          {"committing", is_committing_ && has_runtime},
+          {"data", data_folders(membership)}};
 }
 
-std::vector<std::string> FileReport::data_folders(const Process& process) const {
-  return data_.value_or(process.membership().group().server.data);
+std::vector<std::string> FileReport::data_folders(const Membership& membership) const {
+  return data_.value_or(membership.group().server.data);
 }
 
 json describe_folders(const std::vector<std::string>& data) {

@@ -4,20 +4,19 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/channel/protocol.h"
+#include "replica/core.h"
+#include "replica/process/membership.h"
 
 namespace understudy::replica {
-
-class Process;
 
 class FileReport {
  public:
   void runtime_said(const runtime::Outcome& outcome);
   void commit_began() { is_committing_ = true; }
 
-  nlohmann::json describe(Process& process) const;
+  nlohmann::json describe(const Core& core, const Membership& membership, bool has_runtime) const;
   // Those of the running server, or before its first start the configured ones.
-  std::vector<std::string> data_folders(const Process& process) const;
+  std::vector<std::string> data_folders(const Membership& membership) const;
 
  private:
   Index changed_at_ = 0;

@@ -30,7 +30,8 @@ HostWatcher::HostWatcher(std::function<void(HostResources)> measured)
       [measured = std::move(measured)](const std::stop_token& stop) { watch(measured, stop); });
 }
 
-void HostWatcher::update(const HostResources& host, const runtime::ServerUse& use) {
+void HostWatcher::update(const HostResources& host, const runtime::ServerUse& use,
+                         bool is_checkpointing) {
   const HostRoom earlier = std::exchange(room_, HostRoom::of(host, use));
   if (is_checkpointing || use.entry == 0) room_.keep_at_least(earlier);
 }

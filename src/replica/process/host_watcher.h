@@ -13,10 +13,8 @@ class HostWatcher {
   // `measured` is called regularly, on a thread of its own.
   explicit HostWatcher(std::function<void(HostResources)> measured);
 
-  void update(const HostResources& host, const runtime::ServerUse& use);
+  void update(const HostResources& host, const runtime::ServerUse& use, bool is_checkpointing);
   const HostRoom& room() const { return room_; }
-
-  bool is_checkpointing = false;
 
  private:
   HostRoom room_;

@@ -59,9 +59,9 @@ json limits_json(const runtime::HostLimits& limits) {
 // The server is held to what the least machine allows, as soon as the primary knows of that one.
 std::vector<std::string> find_shortfalls(Process& process) {
   HostRooms others = process.core().peers().last_rooms();
-  const runtime::ServerUse use = process.server_use();
+  const runtime::ServerUse use = process.runtime().server_use();
   if (use.entry != 0) others.at(process.membership().slot) = HostRoom{use.limits};
-  return process.host_room().shortfalls(others);
+  return process.host().host_room().shortfalls(others);
 }
 
 json scrub_json(const Scrubber::Figures& scrub) {
@@ -77,8 +77,8 @@ json scrub_json(const Scrubber::Figures& scrub) {
 json status_json(Process& process) {
   const Membership& membership = process.membership();
   const Status status = process.core().status(Clock::now());
-  runtime::Launcher* runtime = process.runtime();
-  const runtime::ServerUse use = process.server_use();
+  runtime::Launcher* runtime = process.runtime().launcher();
+  const runtime::ServerUse use = process.runtime().server_use();
   json keys = json::array();
   for (const link::Key& key : membership.keys) keys.push_back(key.fingerprint());
   return {
@@ -111,15 +111,15 @@ json status_json(Process& process) {
         {"count", status.checkpoints.count},
         {"bytes", status.checkpoints.bytes},
         {"pause_ms", to_milliseconds(status.checkpoints.pause)}}},
-      {"transfer", or_null(process.fetcher().progress(),
+      {"transfer", or_null(process.storage().transfer(),
                            [](const CheckpointFetcher::Progress& progress) {
                              return json{{"from", progress.from},
                                          {"fetched", progress.transfer.fetched},
                                          {"whole", progress.transfer.whole}};
                            })},
-      {"scrub", scrub_json(process.scrubber().figures())},
+      {"scrub", scrub_json(process.storage().scrub_figures())},
       {"volume", volume_json(status.volume, membership.group())},
-      {"volume_room", process.volume_room()},
+      {"volume_room", process.storage().volume_room()},
       {"server",
        {{"alive", status.server_alive},
         {"stopping", or_null(status.server_stopping)},
@@ -131,7 +131,7 @@ json status_json(Process& process) {
       {"runtime_deaths", status.record.deaths},
       {"memory_used", use.memory.used},
       {"limits", use.entry == 0 ? json() : limits_json(use.limits)},
-      {"host_limits", limits_json(process.host_room().most)},
+      {"host_limits", limits_json(process.host().host_room().most)},
       {"shortfalls", find_shortfalls(process)},
       {"divergences", status.record.divergences},
       {"nondeterministic", or_null(status.nondeterminism)},
@@ -171,8 +171,9 @@ service::Observation observe(Process& process) {
   gauge("gateways_reached", "Gateways that it has working links to.", status.gateways_reached);
   gauge("checkpoint_pause_seconds", "The longest that a checkpoint has held the server up.",
         to_seconds(status.checkpoints.pause));
-  gauge("volume_room_bytes", "Files that its share of the disk can take.", process.volume_room());
-  const Scrubber::Figures scrub = process.scrubber().figures();
+  gauge("volume_room_bytes", "Files that its share of the disk can take.",
+        process.storage().volume_room());
+  const Scrubber::Figures scrub = process.storage().scrub_figures();
   gauge("last_scrub_timestamp_seconds", "When it last finished checking its stored blocks.",
         to_seconds(scrub.last_pass.value_or(0s)));
   gauge("damaged_blocks", "Bad blocks that the scrub has yet to mend.", scrub.blocks_damaged);
@@ -201,7 +202,8 @@ service::Observation observe(Process& process) {
     metrics.gauge("volume_free_bytes", "What is left, without the reserves.", labels, volume.free);
   }
   metrics.gauge("server_alive", "1 while the server runs.", labels, status.server_alive);
-  if (const runtime::ServerUse use = process.server_use(); use.limits.memory != UINT64_MAX) {
+  if (const runtime::ServerUse use = process.runtime().server_use();
+      use.limits.memory != UINT64_MAX) {
     const auto& server = process.membership().group().server;
     metrics.gauge("server_memory_bytes", "Memory that the server uses on this machine.", labels,
                   use.memory.used);

@@ -1,0 +1,45 @@
+// The machine that a replica runs on: its room, its files and names, its clock and its journal.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/worker.h"
+#include "replica/process/host_watcher.h"
+#include "replica/process/local_runtime.h"
+
+namespace understudy::replica {
+
+class LocalHost final : public Host {
+ public:
+  // It does not touch `core` before the loop runs.
+  LocalHost(EventLoop& loop, Core& core, const LocalRuntime& runtime, const Membership& membership,
+            Path state);
+
+  HostRoom host_room() const override { return watcher_.room(); }
+  void ask_host(const runtime::HostRequest& request) override;
+  bool waits_for_network(const runtime::HostRequest& request) const override;
+  ServerSpec describe_server() override;
+  uint64_t random() override;
+  Duration real_time() const override;
+  void report(Severity severity, const std::string& message) override;
+
+ private:
+  struct Fetcher {
+    std::optional<Worker> worker;
+    size_t open_requests = 0;
+  };
+
+  Fetcher& least_busy_resolver();
+
+  EventLoop& loop_;
+  Core& core_;
+  const LocalRuntime& runtime_;
+  const Membership& membership_;
+  Path state_;
+  HostWatcher watcher_;
+  Fetcher files_;
+  std::array<Fetcher, 16> resolvers_;  // Each is started once those before it are all busy.
+};
+
+}  // namespace understudy::replica

@@ -1,0 +1,51 @@
+// The runtime process that a replica runs at present, if any, and the one that it last killed.
+#pragma once
+
+#include <memory>
+
+#include "replica/process/file_report.h"
+#include "replica/process/local_storage.h"
+#include "runtime/driver/launcher.h"
+
+namespace understudy::replica {
+
+class LocalRuntime final : public Runtime {
+ public:
+  LocalRuntime(EventLoop& loop, Core& core, LocalStorage& storage, Path state)
+      : loop_(loop), core_(core), storage_(storage), state_(std::move(state)) {}
+
+  // Before the core's turn. Returns the time after it.
+  Instant hand_in_outcomes();
+  void flush();
+  bool may_sleep() { return !launcher_ || launcher_->may_sleep(); }
+
+  // Null unless one runs.
+  runtime::Launcher* launcher() { return launcher_.get(); }
+  // Changes with each start.
+  uint64_t life() const { return life_; }
+  bool is_checkpointing() const { return is_checkpointing_; }
+  const FileReport& files() const { return files_; }
+
+  void start_runtime(bool with_memory) override;
+  void stop_runtime() override;
+  bool runtime_lingers() const override { return killed_ != nullptr; }
+  void command(const runtime::Command& command) override;
+  void abandon(uint64_t after_calls) override { launcher_->abandon(after_calls); }
+  void set_work_per_rest(uint32_t ratio) override;
+  uint64_t server_calls() const override { return launcher_->calls(); }
+  std::optional<std::pair<uint64_t, int32_t>> running_job() const override;
+  runtime::ServerUse server_use() const override;
+
+ private:
+  EventLoop& loop_;
+  Core& core_;
+  LocalStorage& storage_;
+  Path state_;
+  std::unique_ptr<runtime::Launcher> launcher_;
+  std::unique_ptr<runtime::Launcher> killed_;
+  uint64_t life_ = 0;
+  bool is_checkpointing_ = false;
+  FileReport files_;
+};
+
+}  // namespace understudy::replica

@@ -1,0 +1,85 @@
+#include "replica/process/local_storage.h"
+
+namespace understudy::replica {
+
+LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& membership,
+                           const StateFolder& state)
+    : core_(core),
+      membership_(membership),
+      state_(state),
+      disk_(DiskShare::measure(state.path())),
+      store_(state.log(), loop),
+      disk_watcher_(
+          state.path(),
+          [&loop, this](DiskShare share) { loop.post([=, this] { disk_measured(share); }); }),
+      scrubber_(loop, core, store_, state.volume(), membership),
+      source_(loop, scrubber_, state.volume()),
+      fetcher_(loop, core, state.volume()) {}
+
+void LocalStorage::configure() {
+  store_.set_room(log_room());
+  scrubber_.configure(membership_);
+}
+
+void LocalStorage::hand_in_results() {
+  std::vector<log::DiskResult> results;
+  try {
+    results = store_.take_results();
+  } catch (const std::exception& error) {
+    throw LogFailure("{}", error.what());
+  }
+  for (const log::DiskResult& result : results) core_.disk_finished(result);
+}
+
+void LocalStorage::turn(Instant now) {
+  scrubber_.follow(core_.soundness(now));
+  fetcher_.watch_source();
+}
+
+uint64_t LocalStorage::log_size() const {
+  const config::Group& group = membership_.group();
+  return group.log_may_grow ? disk_.fit_log(group.log_size) : group.log_size;
+}
+
+uint64_t LocalStorage::spare_log_room() const {
+  return membership_.group().log_may_grow ? disk_.spare_log_room() : 0;
+}
+
+uint64_t LocalStorage::log_room() const {
+  return DiskShare::reserved_for_log(log_size()) + spare_log_room();
+}
+
+uint64_t LocalStorage::volume_room() const {
+  return disk_.volume_room(log_size(), membership_.group().server.memory_limit);
+}
+
+void LocalStorage::disk_measured(const DiskShare& share) {
+  disk_ = share;
+  core_.disk_share_changed(log_size(), volume_room());
+  store_.set_room(log_room());
+}
+
+std::optional<CheckpointNote> LocalStorage::stored_checkpoint() {
+  fetcher_.release();
+  return state_.checkpoint();
+}
+
+void LocalStorage::fetch_checkpoint(Slot peer, Index at_least) {
+  fetcher_.fetch(membership_, peer, at_least);
+}
+
+bool LocalStorage::mend_checkpoint() {
+  if (!state_.is_marked_damaged()) return false;
+  fetcher_.mend(membership_);
+  return true;
+}
+
+std::optional<Index> LocalStorage::checkpoint_being_copied() const {
+  return disk_.has_slack() ? source_.being_copied() : std::nullopt;
+}
+
+std::vector<Index> LocalStorage::checkpoints_being_read() const {
+  return disk_.has_slack() ? source_.being_read() : std::vector<Index>();
+}
+
+}  // namespace understudy::replica

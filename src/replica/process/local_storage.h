@@ -1,0 +1,67 @@
+// A replica's log and checkpoint in its state folder, within its share of the disk.
+#pragma once
+
+#include "log/disk/store.h"
+#include "replica/process/checkpoint_fetcher.h"
+#include "replica/process/checkpoint_source.h"
+#include "replica/process/disk_share.h"
+#include "replica/process/state_folder.h"
+
+namespace understudy::replica {
+
+// The log's disk has failed, or holds a damaged entry. A new Process recovers what it can.
+class LogFailure : public Error {
+ public:
+  using Error::Error;
+};
+
+class LocalStorage final : public Storage {
+ public:
+  // It does not touch `core` before the loop runs.
+  LocalStorage(EventLoop& loop, Core& core, const Membership& membership, const StateFolder& state);
+
+  log::Recovered take_recovered() { return store_.take_recovered(); }
+  // Call it whenever the membership has changed.
+  void configure();
+  // From one who copies or reads the checkpoint.
+  void accept(link::Link link) { source_.accept(std::move(link)); }
+
+  // Before the core's turn. Throws a LogFailure.
+  void hand_in_results();
+  // After it.
+  void turn(Instant now);
+  void flush() { store_.flush(); }
+  Instant deadline() const { return store_.deadline(); }
+
+  // The checkpoints that a commit should keep for those who read the files from outside.
+  std::vector<Index> checkpoints_being_read() const;
+  void hang_up_on_readers() { source_.hang_up_on_readers(); }
+
+  uint64_t log_size() const;
+  uint64_t volume_room() const;
+  std::optional<CheckpointFetcher::Progress> transfer() const { return fetcher_.progress(); }
+  Scrubber::Figures scrub_figures() const { return scrubber_.figures(); }
+
+  void ask_disk(log::DiskRequest request) override { store_.submit(std::move(request)); }
+  uint64_t spare_log_room() const override;
+  std::optional<CheckpointNote> stored_checkpoint() override;
+  void fetch_checkpoint(Slot peer, Index at_least) override;
+  bool mend_checkpoint() override;
+  std::optional<Index> checkpoint_being_copied() const override;
+
+ private:
+  uint64_t log_room() const;
+  void disk_measured(const DiskShare& share);
+
+  Core& core_;
+  const Membership& membership_;
+  const StateFolder& state_;
+  DiskShare disk_;
+  log::Store store_;
+  DiskWatcher disk_watcher_;
+  Scrubber scrubber_;
+  CheckpointSource source_;
+  CheckpointFetcher fetcher_;
+};
+
+}  // namespace understudy::replica

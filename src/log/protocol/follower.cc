@@ -26,6 +26,7 @@ Follower::Follower(History& history, Peers& peers)
 void Follower::receive(const Append& append) {
   if (!is_well_formed(append, history_.epoch())) return;
   round_ = append.round;
+  receipt_wanted_ = append.wants_receipt;
   leaders_durable_ = append.durable;
   heard_of_commit(append.commit);
   Index index = append.previous.position.index;
@@ -89,7 +90,10 @@ void Follower::ask_again() {
 
 void Follower::tick(bool counts) {
   const Accepted accepted{round_, matched_, std::min(matched_, history_.durable())};
-  if (joined_ && reported_ != accepted) {
+  const bool is_news = !reported_ || reported_->round != round_ ||
+                       reported_->durable != accepted.durable ||
+                       (receipt_wanted_ && reported_->received != accepted.received);
+  if (joined_ && is_news) {
     reported_ = accepted;
     peers_.send(leader_, Channel::kData, accepted);
   }

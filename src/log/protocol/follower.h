@@ -29,6 +29,7 @@ class Follower {
   Peers& peers_;
   Slot leader_;
   uint64_t round_ = 0;
+  bool receipt_wanted_ = true;
   bool joined_ = false;
   Index matched_ = 0;  // The log is known to be the leader's up to here.
   std::optional<Accepted> reported_;

@@ -104,16 +104,17 @@ void Leader::tick(Instant now) {
 void Leader::advance_commit() {
   std::array<Index, kReplicas> durable{};
   durable[options_.slot] = history_.durable();
-  Index received = 0;
+  // An inherited entry in two logs can still be replaced, until one of this epoch follows it.
   for (const Peer& peer : peers_) {
     // A peer stops counting when it enters a new era, and its word of that may come late.
     if (!peer.status.counts || peer.epoch != history_.epoch()) continue;
     durable[peer.slot] = followers_[peer.slot].durable;
-    received = std::max(received, followers_[peer.slot].received);
+    const Index received = followers_[peer.slot].received;
+    if (received < epoch_start_ || received <= history_.replicated()) continue;
+    history_.replicate_through(received);
+    quickest_ = peer.slot;
   }
   std::sort(durable.begin(), durable.end());
-  // An inherited entry in two logs can still be replaced, until one of this epoch follows it.
-  if (received >= epoch_start_) history_.replicate_through(received);
   if (durable[1] >= epoch_start_) history_.commit_through(durable[1]);
 }
 
@@ -166,8 +167,9 @@ bool Leader::replicate(const Peer& peer, Instant now) {
   }
   set_pace(peer, now);
   const Index previous = follower.sent;
-  Append append{follower.round, history_.at(previous), take_batch(peer.slot), history_.durable(),
-                history_.commit()};
+  Append append{follower.round,        history_.at(previous),
+                take_batch(peer.slot), history_.durable(),
+                history_.commit(),     quickest_.value_or(peer.slot) == peer.slot};
   if (append.entries.empty() && follower.asked) return false;
   follower.asked = true;
   peers_.send(peer.slot, Channel::kData, std::move(append));

@@ -79,6 +79,7 @@ class Leader {
   std::array<Progress, kReplicas> followers_;
   std::array<Promptness, kReplicas> promptness_;
   std::optional<HandOver> hand_over_;
+  std::optional<Slot> quickest_;  // One follower's receipt is enough to run an entry.
   bool strained_ = false;
   Instant deadline_ = kNever;
 };

@@ -56,6 +56,7 @@ struct Append {
   // A follower that has an entry on disk, as the leader has, knows it committed.
   Index durable = 0;
   Index commit = 0;
+  bool wants_receipt = true;  // Otherwise the answer may wait for the disk.
 };
 
 // From the leader, whose log starts after `base` and cannot be joined to the follower's.
@@ -76,8 +77,6 @@ struct Accepted {
   uint64_t round = 0;
   Index received = 0;
   Index durable = 0;
-
-  bool operator==(const Accepted&) const = default;
 };
 
 // The follower's log does not hold an Append's `previous`.

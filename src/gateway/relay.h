@@ -4,9 +4,9 @@
 #include "config/config.h"
 #include "gateway/core.h"
 #include "gateway/egress.h"
-#include "gateway/link_allowance.h"
 #include "gateway/stages.h"
 #include "gateway/write_budget.h"
+#include "link/gateway/allowance.h"
 #include "link/transport/bundle.h"
 
 namespace understudy::gateway {
@@ -71,7 +71,7 @@ class Relay final : private Core::Ports {
   Core core_;
   Stages stages_{core_, name_};
   std::array<Replica, kReplicas> replicas_;
-  LinkAllowance allowance_;
+  link::Allowance allowance_;
   Instant ran_at_ = Clock::now();
   bool paused_ = false;
   Epoch warmed_epoch_ = 0;

@@ -3,8 +3,6 @@
 namespace understudy::replica {
 namespace {
 
-// Short queues keep replies from waiting behind downloads: the stack chooses what goes next.
-constexpr size_t kMostQueuedOutput = 256 * kKiB;
 constexpr size_t kMostPendingEvents = 2 * kMiB;
 // How long news of a settled batch waits for packets to ride with.
 constexpr Duration kSettleDelay = 10ms;
@@ -51,8 +49,9 @@ Pieces* GatewayTraffic::outlet(Route route, Instant now) {
   }
   // It might drop the stall probes for lack of a lease, or take their answers for held packets.
   if (group_.gateways.all().at(route).report.stalled) return nullptr;
-  Pieces& packets = exchanges_[route].packets;
-  if (links_.queued_for(route) + packets.size() < kMostQueuedOutput) return &packets;
+  Exchange& exchange = exchanges_[route];
+  Pieces& packets = exchange.packets;
+  if (links_.queued_for(route) + packets.size() < exchange.allowance.bytes()) return &packets;
   filled_a_batch_ |= !packets.empty();
   lacked_room_ = true;
   return nullptr;
@@ -80,6 +79,7 @@ void GatewayTraffic::turn(DigestAt released, Index committed, Instant now) {
   backed_up_since_ = lacked_room_ ? std::min(backed_up_since_, now) : kNever;
   const log::Node& node = group_.node;
   for (auto& [route, exchange] : exchanges_) {
+    exchange.allowance.turn(now);
     settle(exchange, committed, now);
     if (exchange.packets.empty() && now < exchange.due) continue;
     links_.send_outbound(route, {.epoch = node.epoch(),
@@ -87,6 +87,7 @@ void GatewayTraffic::turn(DigestAt released, Index committed, Instant now) {
                                  .settled = exchange.settled,
                                  .log_bytes = node.base_at(committed).bytes,
                                  .packets = exchange.packets});
+    exchange.allowance.note_sent(exchange.packets.size());
     exchange.packets.clear();
     exchange.due = kNever;
   }

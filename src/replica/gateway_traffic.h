@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "link/gateway/allowance.h"
 #include "replica/group/view.h"
 
 namespace understudy::replica {
@@ -41,6 +42,7 @@ class GatewayTraffic {
     std::deque<Logged> unsettled;
     Instant due = kNever;
     Pieces packets;
+    link::Allowance allowance;
   };
 
   void note_stalls(Instant now);

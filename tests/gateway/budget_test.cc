@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "gateway/link_allowance.h"
 #include "gateway/write_budget.h"
+#include "link/gateway/allowance.h"
 
 namespace understudy::gateway {
 namespace {
@@ -26,7 +26,7 @@ TEST(WriteBudgets, ForgiveAThreadThatWasNotRunning) {
 }
 
 TEST(LinkAllowances, FollowWhatTheLinkCarries) {
-  LinkAllowance allowance;
+  link::Allowance allowance;
   Instant now = kStart;
   const auto carry = [&](size_t bytes_per_ms) {
     for (int i = 0; i < 30; ++i) {
@@ -35,11 +35,11 @@ TEST(LinkAllowances, FollowWhatTheLinkCarries) {
     }
     return allowance.bytes();
   };
-  EXPECT_EQ(carry(10 * kKiB), LinkAllowance::kLeast);
+  EXPECT_EQ(carry(10 * kKiB), link::Allowance::kLeast);
   EXPECT_EQ(carry(200 * kKiB), 400 * kKiB);
-  EXPECT_EQ(carry(kMiB), LinkAllowance::kMost);
+  EXPECT_EQ(carry(kMiB), link::Allowance::kMost);
   allowance.turn(now + 1s);
-  EXPECT_EQ(allowance.bytes(), LinkAllowance::kLeast);
+  EXPECT_EQ(allowance.bytes(), link::Allowance::kLeast);
 }
 
 }  // namespace

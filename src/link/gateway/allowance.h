@@ -1,4 +1,4 @@
-// How much may queue on the link to the primary. The rest waits in the backlog, where small flows
+// How much may queue on a link between a gateway and the primary. The rest waits where small flows
 // can overtake. A fast link needs a long queue to stay busy, and a slow one must not have it.
 #pragma once
 
@@ -7,9 +7,9 @@
 #include "base/bytes.h"
 #include "base/time.h"
 
-namespace understudy::gateway {
+namespace understudy::link {
 
-class LinkAllowance {
+class Allowance {
  public:
   static constexpr size_t kLeast = 128 * kKiB;
   static constexpr size_t kMost = kMiB;
@@ -33,4 +33,4 @@ class LinkAllowance {
   Instant period_end_;
 };
 
-}  // namespace understudy::gateway
+}  // namespace understudy::link

@@ -1,5 +1,7 @@
 #include "replica/commit/agreement.h"
 
+#include <algorithm>
+
 namespace understudy::replica {
 
 void Agreement::add(Slot backup, Index first, const std::vector<uint64_t>& digests) {
@@ -15,15 +17,15 @@ void Agreement::forget(Slot backup) {
 }
 
 void Agreement::compare(const DigestBook& book) {
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    Backup& backup = backups_.at(slot);
+  for (Backup& backup : backups_) {
     for (; !backup.waiting.empty(); backup.waiting.pop_front()) {
       const DigestAt report = backup.waiting.front();
       if (report.index <= book.verified()) continue;
       const DigestBook::Verdict verdict = book.compare(report);
       if (verdict == DigestBook::Verdict::kNotYetRun) break;
       if (verdict == DigestBook::Verdict::kSame) {
-        matched_.at(slot) = std::max(matched_.at(slot), report.index);
+        backup.matched = report.index;
+        matched_ = std::max(matched_, report.index);
         backup.dissent.reset();
       } else if (!backup.dissent) {
         backup.dissent = report;
@@ -33,8 +35,9 @@ void Agreement::compare(const DigestBook& book) {
 }
 
 Index Agreement::on_two_disks(Index stored_here) const {
-  std::array<Index, kReplicas> sorted = matched_;
-  std::sort(sorted.begin(), sorted.end());
+  std::array<Index, kReplicas> sorted{};
+  std::ranges::transform(backups_, sorted.begin(), &Backup::matched);
+  std::ranges::sort(sorted);
   return std::clamp(stored_here, sorted[1], sorted[2]);
 }
 

@@ -1,7 +1,6 @@
 // A primary's tally of the digests that its backups report.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <deque>
 #include <optional>
@@ -14,13 +13,13 @@ namespace understudy::replica {
 class Agreement {
  public:
   void add(Slot backup, Index first, const std::vector<uint64_t>& digests);
-  // Reports that have not been compared yet must not outlive the process that made them.
+  // Reports must not outlive the process that made them, whose disk may be gone.
   void forget(Slot backup);
   // Compares whatever this replica has now run too.
   void compare(const DigestBook& book);
 
   // The highest entry after which some backup had the same digest.
-  Index matched() const { return *std::max_element(matched_.begin(), matched_.end()); }
+  Index matched() const { return matched_; }
   // The highest whose digest two replicas have stored. Backups report only what they have.
   Index on_two_disks(Index stored_here) const;
   // Where a backup first differed, if its latest report still does.
@@ -33,10 +32,11 @@ class Agreement {
     std::deque<DigestAt> waiting;
     std::optional<DigestAt> dissent;
     Index last = 0;
+    Index matched = 0;
   };
 
   std::array<Backup, kReplicas> backups_;
-  std::array<Index, kReplicas> matched_{};
+  Index matched_ = 0;
 };
 
 }  // namespace understudy::replica

@@ -36,7 +36,6 @@ OutputGate::OutputGate(const GroupView& group, const LogSurvey& survey, Effects&
   effects_.hold_output();
 }
 
-// A report must not outlive the process that made it, whose disk may be gone.
 void OutputGate::peer_reported(Slot peer, const Digests& report) {
   if (report.epoch != epoch_ || !group_.node.is_current(peer, report.from)) return;
   agreement_.add(peer, report.first, report.digests);

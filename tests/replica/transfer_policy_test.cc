@@ -1,0 +1,92 @@
+#include "replica/policy/transfer_policy.h"
+
+#include <gtest/gtest.h>
+
+#include "replica/policy/backup_choice.h"
+#include "tests/replica/trio.h"
+
+namespace understudy::replica {
+namespace {
+
+// Seen from a backup.
+class TransferPolicyTest : public testing::Test, public Trio {
+ protected:
+  Condition current() const {
+    return {.epoch = own.node.epoch(),
+            .health = {.sound = true, .checkpoint = 10},
+            .executed = 100,
+            .delivered = {100, 0},
+            .released = {own.node.epoch()}};
+  }
+
+  void hear_peers() {
+    own.peers.heard(primary, of_primary, now);
+    own.peers.heard(other, of_other, now);
+  }
+
+  std::optional<CheckpointWish> wish() {
+    hear_peers();
+    policy.review(copy, now);
+    return policy.wish();
+  }
+
+  Member& own = backup(1);
+  const Slot primary = leader().slot();
+  const Slot other = backup(2).slot();
+  Condition of_primary = current();
+  Condition of_other = current();
+  TransferPolicy::Copy copy{.checkpoint = 10, .delivered = {20, 0}};
+  TransferPolicy policy{own.view()};
+};
+
+using BackupChoice = TransferPolicyTest;
+
+TEST_F(TransferPolicyTest, ADivergedCopyRunsOnUntilThePrimaryHasANewerCheckpoint) {
+  EXPECT_FALSE(wish());
+  copy.diverged_at = 15;
+  EXPECT_EQ(wish(), (CheckpointWish{primary, 15}));
+  EXPECT_FALSE(policy.should_fetch(copy, now));
+  of_primary.health.checkpoint = 15;
+  wish();
+  EXPECT_TRUE(policy.should_fetch(copy, now));
+}
+
+TEST_F(TransferPolicyTest, AStuckCopyAsksAPeerThatGotPastAndPrefersTheBackup) {
+  copy.stuck = Death{.at = {50}};
+  EXPECT_EQ(wish(), (CheckpointWish{other, 50}));
+  of_other.executed = 49;
+  EXPECT_EQ(wish(), (CheckpointWish{primary, 50}));
+}
+
+TEST_F(TransferPolicyTest, EachSkipAheadNeedsTwiceTheGapUntilTheCopyHasCaughtUp) {
+  copy.lag = 1s;
+  EXPECT_FALSE(wish());
+  of_other.delivered.bytes = own.settings.log_size / 2;
+  EXPECT_EQ(wish(), (CheckpointWish{other, 100}));
+  policy.ended(true, now);
+  EXPECT_FALSE(wish());
+  policy.caught_up();
+  EXPECT_TRUE(wish());
+}
+
+TEST_F(TransferPolicyTest, MendsOnlyAfterWaitingForAnOffer) {
+  copy.checkpoint.reset();
+  wish();
+  EXPECT_FALSE(policy.should_mend(true, now));
+  run_for(2s);
+  EXPECT_FALSE(policy.should_mend(false, now));
+  EXPECT_TRUE(policy.should_mend(true, now));
+}
+
+TEST_F(BackupChoice, OnlyTheBackupWithTheOlderCheckpointPausesAndOnlyIfBothAreInStep) {
+  hear_peers();
+  EXPECT_TRUE(may_pause(own.view(), 9, 0ms, now));
+  EXPECT_FALSE(may_pause(own.view(), 11, 0ms, now));
+  EXPECT_FALSE(may_pause(own.view(), 9, kInStep, now));
+  of_other.lag = kInStep;
+  hear_peers();
+  EXPECT_FALSE(may_pause(own.view(), 9, 0ms, now));
+}
+
+}  // namespace
+}  // namespace understudy::replica

@@ -38,6 +38,35 @@ CMake's libraries could not enforce the order, since all share one include path 
 program. So the lint stage compares each `#include` with a list, in five lines of awk. The price of the
 order is a large `kernel`, which has epoll because every open file holds its interests.
 
+## The replica
+
+Three classes had several jobs each, and no unit test named the output gate. Seven classes shared one
+mutable context, and the world was one interface of 27 calls.
+
+| Was | Is |
+|---|---|
+| `Keeper` | `ServerLifecycle`, with `LogFeed`, `Checkpointer`, `Incidents`, `TransferPolicy` and `SpinWatch`. The claims went to `commit/`. |
+| `Core`, in four files | `Core`, with `Leadership`, `RoleReview`, `Announcer`, `Takeovers`, `Hearsay` and `OperatorRequests`. Status and progress are functions of a read-only view. |
+| `Process`, which was the `Environment` | `Process` joins `ReplicaLinks`, `LocalStorage`, `LocalRuntime` and `LocalHost`, one for each interface |
+| Three setters of policy on `log::Node` | `Hints`, given with each tick |
+
+That is more classes, not fewer. What went is shared state: each part now names what it may change.
+
+The simulator checked that nothing else changed. Its report for 300 seeds, with every count and
+percentile, was the same before and after the new interfaces and the splits of `Keeper` and `Core`. It
+does not run `process/`, for which the cluster tests stood in.
+
+| Not chosen, and not built | Why |
+|---|---|
+| One facade for output commit | The gate lasts one epoch, `Effects` one life of the runtime, and the claims longer than both. It would only forward calls. |
+| `ServerLifecycle` returns its events from a turn | The claims must hear of a divergence before the same turn stops the runtime. So it has two handlers. |
+| Start every `Worker`'s thread at its first job | Each caller would have to cope with a machine that has no thread left. Only the 16 for name look-ups start late, and a look-up shares a running one if that fails. |
+
+**One fault was found by reading** output commit beside its model. The model forgets a backup's report
+when that backup restarts. The code forgot only those that it had not compared yet, in 0.2.0 too. So
+with the primary's disk stalled and a backup back on an empty one, output could leave with its digest
+on one disk. A unit test showed the release before the fix; the 300 seeds had passed with the fault.
+
 ## Written twice
 
 A search for runs of six shared lines found 57 pairs, and all merely had the same shape. The real
@@ -71,8 +100,6 @@ classes on a packet's path were called `Carrier`; only the runtime's still is.
 - **The event loop, the encoding, the metrics' text and the edit distance**, written by hand. The loop
   is 70 lines and hands the cores whole batches. The encoding is a stored format that borrows from its
   input. Debian's Prometheus library brings a second HTTP server, and the last is fifteen lines.
-- **`Environment`'s default answers** for lending, mending and spare disk. They keep the simulator's
-  model small, and mean that only the volume's tests and the lab exercise those paths.
 
 ## Mistakes at the command line
 

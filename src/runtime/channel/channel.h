@@ -16,8 +16,9 @@ namespace understudy::runtime {
 // Where the runtime's program finds the channel.
 inline constexpr int kChannelMemoryFd = 3;
 inline constexpr int kChannelBellFd = 4;
-inline constexpr int kReplicaPoolFd = 5;
-inline constexpr int kRuntimePoolFd = 6;
+inline constexpr int kLifelineFd = 5;  // A pipe that is only held open.
+inline constexpr int kReplicaPoolFd = 6;
+inline constexpr int kRuntimePoolFd = 7;
 
 struct ChannelMemory;
 

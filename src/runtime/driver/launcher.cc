@@ -26,8 +26,6 @@ struct Birth {
 // Runs in the parent's memory until exec, so it neither allocates nor throws.
 int become_runtime(void* birth) {
   auto [parent, passed, arguments] = *static_cast<const Birth*>(birth);
-  static_assert(kChannelBellFd == kChannelMemoryFd + 1 && kReplicaPoolFd == kChannelBellFd + 1 &&
-                kRuntimePoolFd == kReplicaPoolFd + 1);
   const int end = kChannelMemoryFd + static_cast<int>(passed.size());
 
   sigset_t none;
@@ -83,10 +81,13 @@ void Launcher::spawn(const Path& program, const Path& state) {
   std::string program_text = program;
   std::string state_text = std::filesystem::absolute(state);
   const std::array<char*, 3> arguments{program_text.data(), state_text.data(), nullptr};
-  Birth birth{getpid(),
-              {channel_.memory_fd(), channel_.bell_fd(), process_pool().fd(),
-               channel_.runtime_pool_fd(), pipe[1]},
-              arguments.data()};
+  Birth birth{.parent = getpid(), .arguments = arguments.data()};
+  const auto pass = [&](int fd, int as) { birth.passed.at(as - kChannelMemoryFd) = fd; };
+  pass(channel_.memory_fd(), kChannelMemoryFd);
+  pass(channel_.bell_fd(), kChannelBellFd);
+  pass(held_open.get(), kLifelineFd);
+  pass(process_pool().fd(), kReplicaPoolFd);
+  pass(channel_.runtime_pool_fd(), kRuntimePoolFd);
   // Not fork(), which may corrupt the direct I/O that the log's threads have under way (open(2)).
   alignas(16) std::array<uint8_t, 64 * kKiB> stack;
   pid_ = must(clone(become_runtime, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, &birth),

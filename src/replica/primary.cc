@@ -10,7 +10,7 @@ namespace {
 // Even an idle group logs this often, which shows a stuck disk or server before a client does.
 constexpr Duration kHeartbeat = 1s;
 // While one entry is on its way, the next gathers input for this long.
-constexpr Duration kGathering = 400us;
+const Duration kGathering = 1us * atoi(getenv("X_GATHER") ?: "400");
 constexpr size_t kFullEntry = 256 * kKiB;
 // Entries logged ahead of a server that has work of its own.
 constexpr Index kEntriesAhead = 3;
@@ -29,10 +29,12 @@ Primary::Primary(const GroupView& group, log::Node& node, Keeper& keeper, Enviro
       gate_(group, keeper.survey(), execution_.effects(), own, now),
       supervisor_(group, keeper, environment, now),
       clock_(now),
+      thrift_(group.settings.slot),
       last_proposal_(now - kGathering) {}
 
 Primary::~Primary() {
   environment_.set_work_per_rest(0);
+  node_.set_batched(std::nullopt);
 }
 
 void Primary::turn(Index stored, Instant now) {
@@ -57,6 +59,8 @@ void Primary::turn(Index stored, Instant now) {
   if (traffic_) traffic_->turn(gate_.released(), execution_.effects().committed(), now);
   node_.set_strained(traffic_ &&
                      (traffic_->backed_up_since() < now - kStrain || keeper_.lag(now) > kStrain));
+  node_.set_batched(
+      thrift_.turn(execution_.effects().shown(), gate_.agreement().matched_by_slot(), now));
 }
 
 void Primary::release_output(Index stored, Instant now) {
@@ -117,7 +121,9 @@ Instant Primary::allowed_at(Instant now) const {
     if (peer.standing.sound) backup_lag = std::min(backup_lag, peer.lag);
   });
   const bool full = execution_.stack().pending_event_bytes() >= kFullEntry;
-  const bool gathers = !full && node_.last() > node_.commit();
+  static const int until = atoi(getenv("X_UNTIL") ?: "0");
+  const bool gathers = !full && (until == 0 ? node_.last() > node_.commit()
+                                            : node_.last().index > execution_.executed());
   const Duration spacing =
       entry_spacing(keeper_.lag(now), backup_lag, full && execution_.server_is_quick());
   return last_proposal_ + std::max(spacing, gathers ? kGathering : 0ns);
@@ -138,6 +144,7 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
     entry.controls.emplace_back(runtime::LoggedDigest{*digest});
   }
   last_proposal_ = now;
+  thrift_.proposed(index, now);
   return node_.propose(runtime::encode_entry(std::move(entry), events));
 }
 
@@ -159,7 +166,7 @@ void Primary::overrule(Instant now) {
 Instant Primary::deadline(Instant now) const {
   const Instant wanted = wanted_at(now);
   const Instant proposal = may_propose() ? std::max(wanted, allowed_at(now)) : kNever;
-  Instant earliest = std::min(proposal, gate_.deadline(now));
+  Instant earliest = std::min({proposal, gate_.deadline(now), thrift_.deadline()});
   if (!traffic_) return earliest;
   // Events that are overdue but cannot be proposed yet keep the stack's deadline in the past.
   const Instant floor = wanted <= now ? now + 1ms : now;

@@ -7,6 +7,7 @@
 #include "replica/commit/output_gate.h"
 #include "replica/gateway_traffic.h"
 #include "replica/policy/headroom.h"
+#include "replica/policy/thrift.h"
 #include "replica/server/supervisor.h"
 
 namespace understudy::replica {
@@ -59,6 +60,7 @@ class Primary {
   Supervisor supervisor_;
   std::optional<GatewayTraffic> traffic_;
   GroupClock clock_;
+  Thrift thrift_;
   Headroom headroom_;
   uint32_t work_per_rest_ = 0;
   Instant last_proposal_;

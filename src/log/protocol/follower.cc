@@ -89,7 +89,10 @@ void Follower::ask_again() {
 
 void Follower::tick(bool counts) {
   const Accepted accepted{round_, matched_, std::min(matched_, history_.durable())};
-  if (joined_ && reported_ != accepted) {
+  static const bool recv = !getenv("X_NORECV");
+  if (joined_ &&
+      (recv ? reported_ != accepted
+            : !reported_ || reported_->round != round_ || reported_->durable != accepted.durable)) {
     reported_ = accepted;
     peers_.send(leader_, Channel::kData, accepted);
   }

@@ -10,6 +10,7 @@ namespace {
 
 // A shorter backlog does little harm at any speed.
 constexpr uint64_t kBatchesWorthPacing = 4;
+constexpr uint64_t kFullBatch = 256 * kKiB;
 
 }  // namespace
 
@@ -164,8 +165,12 @@ bool Leader::replicate(const Peer& peer, Instant now) {
     send_rebase(peer);
     return false;
   }
-  set_pace(peer, now);
   const Index previous = follower.sent;
+  if (batched_ == peer.slot && follower.joined && !hand_over_ && previous >= epoch_start_ &&
+      history_.weight(previous, history_.last_index()) < kFullBatch) {
+    return false;
+  }
+  set_pace(peer, now);
   Append append{follower.round, history_.at(previous), take_batch(peer.slot), history_.durable(),
                 history_.commit()};
   if (append.entries.empty() && follower.asked) return false;

@@ -27,6 +27,7 @@ class Leader {
   bool hand_over(Slot successor, Instant now);
   bool handing_over() const { return hand_over_.has_value(); }
   void set_strained(bool strained) { strained_ = strained; }
+  void set_batched(std::optional<Slot> slot) { batched_ = slot; }
 
   void receive(Slot from, const Accepted& accepted);
   void receive(Slot from, const Rejected& rejected);
@@ -79,6 +80,7 @@ class Leader {
   std::array<Progress, kReplicas> followers_;
   std::array<Promptness, kReplicas> promptness_;
   std::optional<HandOver> hand_over_;
+  std::optional<Slot> batched_;
   bool strained_ = false;
   Instant deadline_ = kNever;
 };

@@ -390,6 +390,10 @@ void Node::set_strained(bool strained) {
   if (state_->leader) state_->leader->set_strained(strained);
 }
 
+void Node::set_batched(std::optional<Slot> peer) {
+  if (state_->leader) state_->leader->set_batched(peer);
+}
+
 void Node::set_idle(bool idle) {
   if (std::exchange(state_->idle, idle) != idle) state_->has_news = true;
 }

@@ -109,6 +109,8 @@ class Node {
   void set_reluctant(bool reluctant);
   // A leader whose clients are kept waiting sends a laggard its backlog more slowly.
   void set_strained(bool strained);
+  // A leader keeps a few small entries back from that peer, until told otherwise.
+  void set_batched(std::optional<Slot> peer);
   // An idle leader beats slowly, and takes longer to be missed.
   void set_idle(bool idle);
 

@@ -21,6 +21,7 @@ class Agreement {
 
   // The highest entry after which some backup had the same digest.
   Index matched() const { return *std::max_element(matched_.begin(), matched_.end()); }
+  const std::array<Index, kReplicas>& matched_by_slot() const { return matched_; }
   // The highest whose digest two replicas have stored. Backups report only what they have.
   Index on_two_disks(Index stored_here) const;
   // Where a backup first differed, if its latest report still does.

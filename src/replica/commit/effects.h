@@ -47,6 +47,10 @@ class Effects {
   Index committed() const { return committed_; }
   // The last entry run whose digest a primary waits for.
   Index awaited() const { return awaited_; }
+  // Nothing is being kept back of the entries up to here.
+  Index shown() const {
+    return std::min({committed_, executed(), held_.empty() ? committed_ : held_.front().index - 1});
+  }
   const std::deque<Output>& held() const { return held_; }
   // What jobs have said while output was held, by entry. The primary takes from the front.
   std::deque<std::pair<Index, runtime::FromJob>>& job_replies() { return job_replies_; }

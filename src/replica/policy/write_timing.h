@@ -21,7 +21,7 @@ class WriteTiming {
   bool is_due(const std::optional<log::Unwritten>& unwritten, const std::optional<Server>& server,
               Instant now) {
     if (!unwritten) return false;
-    deadline_ = std::min(deadline_, now + kLongestWait);
+    deadline_ = std::min(deadline_, now + kHold);
     return now >= deadline_ || !unwritten->entries_only || unwritten->bytes >= kBulk || !server ||
            server->executed >= unwritten->first || server->lag >= kLongestWait;
   }
@@ -34,6 +34,7 @@ class WriteTiming {
   // The disk and the server each take longer over this much than a digest's own write does.
   static constexpr uint64_t kBulk = 256 * kKiB;
 
+  const Duration kHold = 1us * atoi(getenv("X_HOLD") ?: "2000");
   Instant deadline_ = kNever;
 };
 

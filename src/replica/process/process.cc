@@ -129,6 +129,12 @@ void Process::accept(const link::Hello& hello, link::Link link) {
 }
 
 void Process::run() {
+  if (const char* pin = getenv("X_PIN"); pin && membership_.slot >= atoi(pin)) {
+    cpu_set_t set;
+    CPU_ZERO(&set);
+    CPU_SET(20 + 3 * membership_.slot, &set);
+    sched_setaffinity(0, sizeof set, &set);
+  }
   service::notify_started();
   do {
     turn();

@@ -10,7 +10,7 @@ namespace {
 // Even an idle group logs this often, which shows a stuck disk or server before a client does.
 constexpr Duration kHeartbeat = 1s;
 // While one entry is on its way, the next gathers input for this long.
-constexpr Duration kGathering = 400us;
+const Duration kGathering = 1us * atoi(getenv("X_GATHER") ?: "400");
 constexpr size_t kFullEntry = 256 * kKiB;
 // Entries logged ahead of a server that has work of its own.
 constexpr Index kEntriesAhead = 3;

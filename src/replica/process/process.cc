@@ -85,7 +85,7 @@ void Process::run() {
     const Instant now = Clock::now();
     const Instant deadline = std::min({core_.deadline(now), hub_.deadline(), storage_.deadline()});
     stages_.turn(now, deadline);
-    loop_.wait(deadline > now && runtime_.may_sleep() ? deadline : now);
+    loop_.wait(now);
   } while (!may_exit(Clock::now()));
 }
 

@@ -105,9 +105,7 @@ RuntimeEnd::RuntimeEnd(int memory_fd, int bell_fd, Fd replica_pool)
 
 Command RuntimeEnd::receive() {
   while (commands_.empty()) {
-    memory_->runtime_sleeps = 1;
-    if (commands_.empty()) syscall(SYS_futex, &memory_->runtime_sleeps, FUTEX_WAIT, 1, nullptr);
-    memory_->runtime_sleeps = 0;
+    __builtin_ia32_pause();
   }
   return commands_.read<Command>();
 }

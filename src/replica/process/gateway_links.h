@@ -5,12 +5,14 @@
 
 #include "link/transport/bundle.h"
 #include "replica/core.h"
+#include "replica/process/bulk_copies.h"
 
 namespace understudy::replica {
 
 class GatewayLinks {
  public:
-  GatewayLinks(link::Hub& hub, Core& core) : hub_(hub), core_(core) {}
+  GatewayLinks(link::Hub& hub, Core& core, BulkCopies& copies)
+      : hub_(hub), core_(core), copies_(copies) {}
 
   void configure(const std::vector<GatewaySetting>& gateways);
   bool knows(Route route) const { return gateways_.contains(route); }
@@ -33,6 +35,7 @@ class GatewayLinks {
 
   link::Hub& hub_;
   Core& core_;
+  BulkCopies& copies_;
   std::map<Route, Links> gateways_;
   bool paused_ = false;
 };

@@ -127,19 +127,7 @@ bool Relay::data_link_has_room(Slot slot) {
 
 void Relay::send_inbound(Slot slot, const link::Inbound& inbound) {
   allowance_.note_sent(inbound.packets.size());
-  // A backup whose link is behind gets those bytes from the primary.
-  constexpr size_t kMostQueuedCopies = 4 * kMiB;
-  link::Inbound original = inbound;
-  link::Inbound copy = inbound;
-  copy.is_copy = true;
-  for (Slot backup = 0; backup < kReplicas; ++backup) {
-    link::Bundle& data = *replicas_.at(backup).data;
-    if (backup == slot || inbound.packets.size() < link::kLeastCopiedBatch) continue;
-    if (!data.up() || data.queued_bytes() > kMostQueuedCopies) continue;
-    data.send(link::ToReplica(copy));
-    original.copied_to |= 1 << backup;
-  }
-  replicas_.at(slot).data->send(link::ToReplica(original));
+  replicas_.at(slot).data->send(link::ToReplica(inbound));
 }
 
 void Relay::pass_to_clients(const SharedBytes& packets) {

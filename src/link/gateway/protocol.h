@@ -54,11 +54,7 @@ struct Inbound {
   uint64_t serial = 0;       // Rises along one data link.
   bool redelivered = false;  // Held while no primary served, or sent before.
   SharedBytes packets;
-  uint8_t copied_to = 0;  // A bit for each backup that was sent this batch too.
-  bool is_copy = false;
 };
-
-inline constexpr size_t kLeastCopiedBatch = 16 * kKiB;
 
 // Also sent without packets: to settle, and in answer to a Report that is not yet a witness.
 struct Outbound {

@@ -15,12 +15,7 @@ link::Handlers GatewayLinks::handlers(Route route, std::function<void()> down) {
   return {
       .message =
           [route, this](const link::Message& message) {
-            const auto said = message.as<link::ToReplica>();
-            if (const auto* inbound = std::get_if<link::Inbound>(&said)) {
-              copies_.take(route, *inbound);
-              if (inbound->is_copy) return;
-            }
-            core_.gateway_said(route, said, Clock::now());
+            core_.gateway_said(route, message.as<link::ToReplica>(), Clock::now());
           },
       .down = [down = std::move(down)](const std::string&) { down(); },
   };

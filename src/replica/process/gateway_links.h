@@ -5,14 +5,12 @@
 
 #include "link/transport/bundle.h"
 #include "replica/core.h"
-#include "replica/process/bulk_copies.h"
 
 namespace understudy::replica {
 
 class GatewayLinks {
  public:
-  GatewayLinks(link::Hub& hub, Core& core, BulkCopies& copies)
-      : hub_(hub), core_(core), copies_(copies) {}
+  GatewayLinks(link::Hub& hub, Core& core) : hub_(hub), core_(core) {}
 
   void configure(const std::vector<GatewaySetting>& gateways);
   bool knows(Route route) const { return gateways_.contains(route); }
@@ -35,7 +33,6 @@ class GatewayLinks {
 
   link::Hub& hub_;
   Core& core_;
-  BulkCopies& copies_;
   std::map<Route, Links> gateways_;
   bool paused_ = false;
 };

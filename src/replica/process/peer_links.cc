@@ -9,18 +9,10 @@ using link::Purpose;
 using log::Channel;
 
 constexpr Duration kIntakePeriod = 500ms;
-constexpr Duration kLongestWaitForCopies = 50ms;
-
-log::Append* append_in(PeerMessage& message) {
-  auto* said = std::get_if<log::Message>(&message);
-  return said != nullptr ? std::get_if<log::Append>(&said->body) : nullptr;
-}
 
 }  // namespace
 
-PeerLinks::PeerLinks(link::Hub& hub, Core& core, BulkCopies& copies)
-    : hub_(hub), core_(core), copies_(copies) {
-  copies_.on_arrival([this] { deliver_waiting(Clock::now()); });
+PeerLinks::PeerLinks(link::Hub& hub, Core& core) : hub_(hub), core_(core) {
   for (Slot peer = 0; peer < kReplicas; ++peer) {
     peers_.at(peer).data.emplace(hub_, handlers(peer, Channel::kData));
   }
@@ -30,12 +22,8 @@ link::Handlers PeerLinks::handlers(Slot peer, Channel channel) {
   return {
       .message =
           [=, this](const link::Message& message) {
-            const Instant now = Clock::now();
-            if (channel != Channel::kData)
-              return core_.peer_said(peer, message.as<PeerMessage>(), now);
-            intake_ += message.size();
-            peers_.at(peer).waiting.emplace_back(now, message.as<Sketch>());
-            deliver_waiting(now);
+            if (channel == Channel::kData) intake_ += message.size();
+            core_.peer_said(peer, message.as<PeerMessage>(), Clock::now());
           },
       .up = [=, this] { core_.peer_link_changed(peer, channel, true, Clock::now()); },
       .down =
@@ -43,7 +31,6 @@ link::Handlers PeerLinks::handlers(Slot peer, Channel channel) {
             if (channel == Channel::kControl) {
               report_warning("lost the link to {}: {}", peers_.at(peer).node.name, reason);
             }
-            if (channel == Channel::kData) peers_.at(peer).waiting.clear();
             core_.peer_link_changed(peer, channel, false, Clock::now());
           },
   };
@@ -86,7 +73,6 @@ bool PeerLinks::accept(Slot peer, Purpose purpose, link::Link link) {
 // Whoever wins an election must at once pass on what clients sent meanwhile, over a link that was
 // idle. Padding in proportion to the recent load asks no more of the path than that load did.
 void PeerLinks::turn(Instant now) {
-  deliver_waiting(now);
   if (now >= period_end_) {
     last_intake_ = std::exchange(intake_, 0);
     period_end_ = now + kIntakePeriod;
@@ -104,51 +90,7 @@ void PeerLinks::turn(Instant now) {
 
 void PeerLinks::send(Slot peer, Channel channel, const PeerMessage& message) {
   Peer& links = peers_.at(peer);
-  channel == Channel::kControl ? links.control.send(message)
-                               : links.data->send(sketch(peer, message));
-}
-
-PeerLinks::Sketch PeerLinks::sketch(Slot peer, const PeerMessage& message) {
-  Sketch sketch{message, {}};
-  log::Append* append = append_in(sketch.message);
-  if (append == nullptr) return sketch;
-  Position& sketched = peers_.at(peer).sketched;
-  for (log::Entry& entry : append->entries) {
-    sketch.recipes.push_back(entry.position > sketched ? copies_.describe(entry, peer) : Recipe());
-    sketched = std::max(sketched, entry.position);
-    if (!sketch.recipes.back().steps.empty()) entry.payload = {};
-  }
-  return sketch;
-}
-
-// If a piece is missing, the Append becomes one that the log rejects, and the leader sends again.
-void PeerLinks::complete(Sketch& sketch) {
-  log::Append* append = append_in(sketch.message);
-  if (append == nullptr) return;
-  if (sketch.recipes.size() != append->entries.size()) throw DecodeError("a recipe is missing");
-  for (size_t i = 0; i < sketch.recipes.size(); ++i) {
-    if (sketch.recipes[i].steps.empty()) continue;
-    const Position position = append->entries[i].position;
-    std::optional<log::Entry> entry = copies_.assemble(position, sketch.recipes[i]);
-    if (!entry) {
-      report_warning("lacks a gateway's copy for entry {}", position.index);
-      append->previous = {.position = position};
-      return append->entries.clear();
-    }
-    append->entries[i] = std::move(*entry);
-  }
-}
-
-void PeerLinks::deliver_waiting(Instant now) {
-  const auto awaits = [this](const Recipe& recipe) { return copies_.awaits(recipe); };
-  for (Slot peer = 0; peer < kReplicas; ++peer) {
-    for (auto& waiting = peers_.at(peer).waiting; !waiting.empty(); waiting.pop_front()) {
-      auto& [since, sketch] = waiting.front();
-      if (now < since + kLongestWaitForCopies && std::ranges::any_of(sketch.recipes, awaits)) break;
-      complete(sketch);
-      core_.peer_said(peer, sketch.message, now);
-    }
-  }
+  channel == Channel::kControl ? links.control.send(message) : links.data->send(message);
 }
 
 }  // namespace understudy::replica

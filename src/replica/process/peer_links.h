@@ -5,14 +5,13 @@
 
 #include "link/transport/bundle.h"
 #include "replica/core.h"
-#include "replica/process/bulk_copies.h"
 #include "replica/process/membership.h"
 
 namespace understudy::replica {
 
 class PeerLinks {
  public:
-  PeerLinks(link::Hub& hub, Core& core, BulkCopies& copies);
+  PeerLinks(link::Hub& hub, Core& core);
 
   // Drops the links to a peer whose name or address has changed.
   void configure(const Membership& membership);
@@ -23,29 +22,17 @@ class PeerLinks {
   void turn(Instant now);
 
  private:
-  // What a data link carries. An Append has a recipe for each entry, or none at all.
-  struct Sketch {
-    PeerMessage message;
-    std::vector<Recipe> recipes;
-  };
-
   struct Peer {
     config::Node node;
     link::Link control;
     std::optional<link::Bundle> data;
-    Position sketched;  // An entry that is sent again goes in full.
-    std::deque<std::pair<Instant, Sketch>> waiting;
   };
 
   link::Handlers handlers(Slot peer, log::Channel channel);
   void replace_control(Slot peer, link::Link link);
-  Sketch sketch(Slot peer, const PeerMessage& message);
-  void complete(Sketch& sketch);
-  void deliver_waiting(Instant now);
 
   link::Hub& hub_;
   Core& core_;
-  BulkCopies& copies_;
   std::array<Peer, kReplicas> peers_;
   Slot slot_ = 0;
   std::optional<Slot> leader_;

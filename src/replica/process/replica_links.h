@@ -11,10 +11,7 @@ class ReplicaLinks final : public Links {
  public:
   // It does not touch `core` before configure().
   ReplicaLinks(link::Hub& hub, Core& core, const Membership& membership)
-      : membership_(membership),
-        peers_(hub, core, copies_),
-        gateways_(hub, core, copies_),
-        jobs_(core) {}
+      : membership_(membership), peers_(hub, core), gateways_(hub, core), jobs_(core) {}
 
   // Call it whenever the membership has changed.
   void configure();
@@ -38,7 +35,6 @@ class ReplicaLinks final : public Links {
 
  private:
   const Membership& membership_;
-  BulkCopies copies_;
   PeerLinks peers_;
   GatewayLinks gateways_;
   JobLinks jobs_;

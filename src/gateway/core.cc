@@ -19,9 +19,9 @@ bool is_useful_icmp(ByteView packet, Ipv4 virtual_address) {
 }  // namespace
 
 Core::Core(Ipv4 virtual_address, Ports& ports, Instant now)
-    : virtual_address_(virtual_address), ports_(ports), refusal_(now), ran_at_(now) {}
+    : virtual_address_(virtual_address), ports_(ports), refusal_(now) {}
 
-void Core::set_control_link(Slot slot, bool up, Instant) {
+void Core::set_control_link(Slot slot, bool up) {
   replicas_.at(slot).control_up = up;
   fence_.lose_touch(slot);
   if (up) fence_.report_soon();
@@ -65,7 +65,6 @@ void Core::choose_primary() {
   } else if (!primary_) {
     primary_ = slot;
     backlog_.rewind();
-    send_at_ = Instant::min();
     check_ages_ = true;
   }
 }
@@ -90,12 +89,8 @@ void Core::receive(Slot slot, const link::Outbound& outbound, Instant now) {
   INVARIANT(outbound.epoch == epoch() && now < lease_end());
   if (primary_ == slot) note_service(now);
   if (outbound.packets.empty()) return;
-  const SharedBytes packets = outbound.packets.joined();
-  for_each_packet(packets, [this](ByteView packet) {
-    if (const auto segment = tcp::peek_segment(packet)) idle_acks_.note_reply(*segment);
-  });
-  counters_.bytes_out += packets.size();
-  ports_.pass_to_clients(packets);
+  counters_.bytes_out += outbound.packets.size();
+  ports_.pass_to_clients(outbound.packets.joined());
 }
 
 void Core::receive_from_client(ByteView packet, Instant now) {
@@ -111,9 +106,7 @@ void Core::receive_from_client(ByteView packet, Instant now) {
   counters_.bytes_in += packet.size();
   refusal_.hear_client(now);
   if (segment && segment->opens()) return take_syn(packet, *segment, now);
-  const Flow flow = flow_of(segment);
-  const bool idle = segment && idle_acks_.is_idle(*segment, flow);
-  hold(packet, flow, idle ? now + kIdleAckDelay : now, now);
+  hold(packet, flow_of(segment), now);
 }
 
 void Core::take_fragment(const tcp::Fragment& fragment, Instant now) {
@@ -129,7 +122,7 @@ void Core::take_syn(ByteView packet, const tcp::Segment& syn, Instant now) {
   }
   switch (refusal_.judge(packet, now)) {
     case Refusal::Verdict::kAdmit:
-      return hold(packet, flow_of(syn), now, now);
+      return hold(packet, flow_of(syn), now);
     case Refusal::Verdict::kRefuse:
       return refuse(packet, counters_.connections_refused);
     case Refusal::Verdict::kNoRoom:
@@ -140,9 +133,8 @@ void Core::take_syn(ByteView packet, const tcp::Segment& syn, Instant now) {
   }
 }
 
-void Core::hold(ByteView packet, Flow flow, Instant due, Instant now) {
+void Core::hold(ByteView packet, Flow flow, Instant now) {
   if (!backlog_.add(packet, flow, now)) ++counters_.packets_dropped;
-  send_at_ = std::min(send_at_, due);
 }
 
 void Core::refuse(ByteView packet, uint64_t& count) {
@@ -153,12 +145,11 @@ void Core::refuse(ByteView packet, uint64_t& count) {
 }
 
 void Core::run(Instant now) {
-  ran_at_ = now;
   if (now >= fence_.next_report()) send_reports(now);
   if (std::exchange(check_ages_, false)) backlog_.expire(now);
   run_refusal(now);
   // Without a lease the replies would be dropped, and clients would have to wait for a timeout.
-  if (primary_ && fence_.has_lease(now)) send_batches(now);
+  if (primary_ && fence_.has_lease(now)) send_batches();
 }
 
 void Core::run_refusal(Instant now) {
@@ -167,7 +158,7 @@ void Core::run_refusal(Instant now) {
     if (resolved->refused) {
       refuse(resolved->syn, counters_.connections_refused);
     } else {
-      hold(resolved->syn, flow_of(tcp::peek_segment(resolved->syn)), now, now);
+      hold(resolved->syn, flow_of(tcp::peek_segment(resolved->syn)), now);
     }
   }
   if (!resets_.empty()) ports_.refuse_clients(std::exchange(resets_, {}));
@@ -183,23 +174,18 @@ void Core::send_reports(Instant now) {
   }
 }
 
-void Core::send_batches(Instant now) {
+void Core::send_batches() {
   INVARIANT(primary_ == fence_.primary());
-  while (now >= send_at_ && ports_.data_link_has_room(*primary_)) {
+  while (ports_.data_link_has_room(*primary_)) {
     const Batch* batch = backlog_.take();
-    if (batch == nullptr) {
-      send_at_ = kNever;
-      return;
-    }
+    if (batch == nullptr) return;
     if (batch->redelivered) counters_.bytes_redelivered += batch->packets.size();
     ports_.send_inbound(*primary_, {epoch(), batch->serial, batch->redelivered, batch->packets});
   }
 }
 
-// Packets that are overdue wait for a primary, a lease or room on its link, not for a time.
 Instant Core::deadline() const {
-  return std::min(
-      {fence_.next_report(), refusal_.deadline(), send_at_ > ran_at_ ? send_at_ : kNever});
+  return std::min(fence_.next_report(), refusal_.deadline());
 }
 
 }  // namespace understudy::gateway

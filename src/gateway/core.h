@@ -11,14 +11,10 @@
 #include "base/port_set.h"
 #include "gateway/backlog.h"
 #include "gateway/fence.h"
-#include "gateway/idle_acks.h"
 #include "gateway/reassembler.h"
 #include "gateway/refusal.h"
 
 namespace understudy::gateway {
-
-// How long an acknowledgment that nobody is waiting for may wait for another packet.
-inline constexpr Duration kIdleAckDelay = 2ms;
 
 class Core {
  public:
@@ -55,7 +51,7 @@ class Core {
   void set_held_bytes_limit(size_t bytes) { backlog_.set_memory_limit(bytes); }
   // New connections to other ports are refused. Open ones carry on.
   void publish(PortSet ports) { published_ = std::move(ports); }
-  void set_control_link(Slot slot, bool up, Instant now);
+  void set_control_link(Slot slot, bool up);
   void set_data_link(Slot slot, bool up);
   void receive(Slot slot, const link::Grant& grant, Instant now);
   void receive(Slot slot, const link::Outbound& outbound, Instant now);
@@ -98,25 +94,22 @@ class Core {
   void note_service(Instant now);
   void take_fragment(const tcp::Fragment& fragment, Instant now);
   void take_syn(ByteView packet, const tcp::Segment& syn, Instant now);
-  void hold(ByteView packet, Flow flow, Instant due, Instant now);
+  void hold(ByteView packet, Flow flow, Instant now);
   void refuse(ByteView packet, uint64_t& count);
   void run_refusal(Instant now);
   void send_reports(Instant now);
-  void send_batches(Instant now);
+  void send_batches();
 
   const Ipv4 virtual_address_;
   Ports& ports_;
   PortSet published_ = PortSet::all();
   std::array<Replica, kReplicas> replicas_;
   Reassembler reassembler_;
-  IdleAcks idle_acks_;
   Fence fence_;
   Backlog backlog_{kDefaultHeldBytes};
   Refusal refusal_;
 
   std::optional<Slot> primary_;
-  Instant send_at_ = kNever;  // When the most urgent of the backlog is due.
-  Instant ran_at_;
   bool check_ages_ = false;
   bool stalled_ = true;  // Clients may have waited since before this process started.
   Bytes resets_;

@@ -40,9 +40,7 @@ void Relay::configure(const config::Group& group, size_t held_bytes_limit) {
 }
 
 void Relay::dial(Slot slot, const config::Node& node) {
-  const auto control_changed = [this, slot](bool up) {
-    core_.set_control_link(slot, up, Clock::now());
-  };
+  const auto control_changed = [this, slot](bool up) { core_.set_control_link(slot, up); };
   const auto data_changed = [this, slot](bool up) { core_.set_data_link(slot, up); };
   control_changed(false);
   data_changed(false);

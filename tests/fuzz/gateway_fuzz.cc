@@ -38,7 +38,7 @@ class Run : Core::Ports {
                             core_.receive(slot, outbound, now_);
                           },
                           [&](LinkChange change) {
-                            change.control ? core_.set_control_link(slot, change.up, now_)
+                            change.control ? core_.set_control_link(slot, change.up)
                                            : core_.set_data_link(slot, change.up);
                           },
                           [&](ClientPacket client) {

@@ -21,7 +21,7 @@ class GatewayCore : public testing::Test, Core::Ports {
  protected:
   GatewayCore() {
     for (Slot slot = 0; slot < kReplicas; ++slot) {
-      core.set_control_link(slot, true, now);
+      core.set_control_link(slot, true);
       core.set_data_link(slot, true);
     }
     pass(0ms);
@@ -55,29 +55,6 @@ class GatewayCore : public testing::Test, Core::Ports {
   void client_sends(const Bytes& bytes) {
     core.receive_from_client(bytes, now);
     pass(0ms);
-  }
-
-  // Has the primary send one segment to a client.
-  void reply(uint16_t port, uint32_t sequence, size_t size, uint8_t flags = tcp::kAck | tcp::kPsh) {
-    const Bytes payload(size);
-    Bytes batch;
-    tcp::append_segment(batch, {.source = {kVirtual, 564},
-                                .destination = {kClient, port},
-                                .sequence = sequence,
-                                .flags = flags,
-                                .payload = payload});
-    core.receive(0, link::Outbound{.epoch = 3, .packets = Pieces(batch)}, now);
-  }
-
-  // Returns whether the client's acknowledgment went on at once.
-  bool hurries(uint16_t port, uint32_t acknowledgment, uint8_t sacks = 0) {
-    const size_t before = delivered[0].size();
-    client_sends(packet_of({.source = {kClient, port},
-                            .destination = {kVirtual, 564},
-                            .acknowledgment = acknowledgment,
-                            .flags = tcp::kAck,
-                            .sack_count = sacks}));
-    return delivered[0].size() > before;
   }
 
   // Returns whether the packet reached the clients.
@@ -352,39 +329,6 @@ TEST_F(GatewayCore, CountsAWholeBlockUntilItsLastBatchIsSettled) {
   EXPECT_GE(core.held_memory(), 512 * kKiB);
   primary_sends(3, {}, serials[4]);
   EXPECT_EQ(core.held_memory(), 256 * kKiB);
-}
-
-TEST_F(GatewayCore, TheAcknowledgmentOfAShortReplyWaitsBrieflyForCompany) {
-  reply(1, 1000, 100);
-  EXPECT_FALSE(hurries(1, 1100));
-  client_sends(packet(2, 7));
-  EXPECT_THAT(numbers_in(inbound.packets), ElementsAre(0, 7));
-  reply(1, 1100, 100);
-  EXPECT_FALSE(hurries(1, 1200));
-  EXPECT_EQ(core.deadline(), now + kIdleAckDelay);
-  pass(kIdleAckDelay);
-  EXPECT_THAT(delivered[0], ElementsAre(0, 7, 0));
-}
-
-TEST_F(GatewayCore, NoAcknowledgmentWaitsThatThePrimaryMayNeed) {
-  EXPECT_TRUE(hurries(1, 1000)) << "a window update, or the answer to a probe";
-  reply(2, 1000, 100);
-  EXPECT_FALSE(hurries(2, 1100));
-  EXPECT_TRUE(hurries(2, 1100)) << "a duplicate";
-  reply(3, 1000, 100);
-  EXPECT_TRUE(hurries(3, 1050)) << "partial";
-  reply(4, 1000, 100);
-  EXPECT_TRUE(hurries(4, 1100, 1)) << "selective";
-  reply(5, 1000, 100, tcp::kAck);
-  EXPECT_TRUE(hurries(5, 1100)) << "more output waits";
-  reply(6, 1000, 60000, tcp::kAck);
-  reply(6, 61000, 100);
-  EXPECT_TRUE(hurries(6, 61100)) << "the end of a long reply";
-  reply(7, 1000, 100);
-  reply(7, 1000, 100);
-  EXPECT_TRUE(hurries(7, 1100)) << "resent";
-  reply(8, 1000, 0, tcp::kSyn | tcp::kAck);
-  EXPECT_TRUE(hurries(8, 1001)) << "the handshake's last";
 }
 
 TEST_F(GatewayCore, StartsOverWhenTwoReplicasNameAnotherGroup) {

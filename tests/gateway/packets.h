@@ -10,19 +10,15 @@ namespace understudy::gateway {
 inline constexpr Ipv4 kVirtual = 0xc612'0001;
 inline constexpr Ipv4 kClient = 0x0a00'0002;
 
-inline Bytes packet_of(const tcp::Segment& segment) {
-  Bytes batch;
-  tcp::append_segment(batch, segment);
-  return {batch.begin() + sizeof(uint32_t), batch.end()};
-}
-
 inline Bytes packet(uint16_t port, uint32_t number, size_t size = 10, uint8_t flags = tcp::kAck) {
   const Bytes payload(size);
-  return packet_of({.source = {kClient, port},
-                    .destination = {kVirtual, 564},
-                    .sequence = number,
-                    .flags = flags,
-                    .payload = payload});
+  Bytes batch;
+  tcp::append_segment(batch, {.source = {kClient, port},
+                              .destination = {kVirtual, 564},
+                              .sequence = number,
+                              .flags = flags,
+                              .payload = payload});
+  return {batch.begin() + sizeof(uint32_t), batch.end()};
 }
 
 inline std::vector<uint32_t> numbers_in(ByteView batch) {

@@ -21,12 +21,12 @@ GatewayMachine::GatewayMachine(World& world, Auditor& auditor, tcp::Route route,
 void GatewayMachine::connect(ReplicaMachine& replica) {
   const Slot slot = replica.slot();
   const auto on_message = [=, this](ByteView bytes) { receive(slot, bytes); };
-  links_[slot] = replica.connect_gateway(
-      route_,
-      {this, [=, this] { core_->set_control_link(slot, true, now()); },
-       [=, this] { core_->set_control_link(slot, false, now()); }, on_message},
-      {this, [=, this] { core_->set_data_link(slot, true); },
-       [=, this] { core_->set_data_link(slot, false); }, on_message});
+  links_[slot] =
+      replica.connect_gateway(route_,
+                              {this, [=, this] { core_->set_control_link(slot, true); },
+                               [=, this] { core_->set_control_link(slot, false); }, on_message},
+                              {this, [=, this] { core_->set_data_link(slot, true); },
+                               [=, this] { core_->set_data_link(slot, false); }, on_message});
 }
 
 void GatewayMachine::on_start() {

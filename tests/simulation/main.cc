@@ -45,19 +45,22 @@ Result collect(const Job& job, int status) {
   return decode<Result>(read_file(fmt::format("/proc/self/fd/{}", job.result.get())));
 }
 
-void print_timing(const std::string& what, std::vector<Duration>& spans) {
+// Each with its seed.
+using Spans = std::vector<std::pair<Duration, uint64_t>>;
+
+void print_timing(const std::string& what, Spans& spans) {
   std::ranges::sort(spans);
   const auto at = [&](size_t percent) {
-    return to_milliseconds(spans[(spans.size() - 1) * percent / 100]);
+    return to_milliseconds(spans[(spans.size() - 1) * percent / 100].first);
   };
-  fmt::print("{:10} {}: p50 {:.1f}, p90 {:.1f}, p99 {:.1f}, worst {:.1f} ms\n", spans.size(), what,
-             at(50), at(90), at(99), at(100));
+  fmt::print("{:10} {}: p50 {:.1f}, p90 {:.1f}, p99 {:.1f}, worst {:.1f} ms (seed {})\n",
+             spans.size(), what, at(50), at(90), at(99), at(100), spans.back().second);
 }
 
 int run_range(uint64_t first, uint64_t last, uint64_t width) {
   std::map<pid_t, Job> running;
   Tally tally;
-  Timings timings;
+  std::map<std::string, Spans> timings;
   uint64_t failures = 0;
   for (uint64_t next = first; next <= last || !running.empty();) {
     if (next <= last && running.size() < width) {
@@ -71,7 +74,7 @@ int run_range(uint64_t first, uint64_t last, uint64_t width) {
     const Result result = collect(done.mapped(), status);
     for (const auto& [what, count] : result.tally) tally[what] += count;
     for (const auto& [what, spans] : result.timings) {
-      std::ranges::copy(spans, std::back_inserter(timings[what]));
+      for (const Duration span : spans) timings[what].emplace_back(span, done.mapped().seed);
     }
     if (result.violation.empty()) continue;
     ++failures;

@@ -10,8 +10,8 @@ constexpr int kRanksForReluctance = 3;
 constexpr Duration kLongestWaitPerRank = 25ms;
 // Resigning is never needed for safety and costs an election, so a leader is slower to doubt.
 constexpr int kLeaderPatienceFactor = 4;
-constexpr Duration kShortReign = 1s;
-constexpr int kShortReignsByChance = 4;
+constexpr Duration kShortReign = 2s;
+constexpr int kSuspectsByChance = 3;
 
 }  // namespace
 
@@ -79,20 +79,18 @@ void Election::heard_leader(Instant now) {
   leader_ = owner_of(history_.epoch());
   trial_open_ = false;
   early_trial_.reset();
-  note_reign(now);
   silence_.heard(now, peers_.patience_with(peers_[*leader_]) + leeway_for_churn(now));
 }
 
-void Election::note_reign(Instant now) {
-  if (std::exchange(reign_, history_.epoch()) == history_.epoch()) return;
-  short_reigns_ = now - std::exchange(reign_began_, now) < kShortReign ? short_reigns_ + 1 : 0;
+void Election::note_suspicion(Instant now) {
+  if (std::exchange(suspected_epoch_, history_.epoch()) == history_.epoch()) return;
+  suspects_ = now - std::exchange(suspected_at_, now) < kShortReign ? suspects_ + 1 : 1;
 }
 
 // On a narrow path, each new leader's first burst can hold up its beats and so depose it.
 Duration Election::leeway_for_churn(Instant now) const {
-  if (short_reigns_ <= kShortReignsByChance || now - reign_began_ >= kShortReign) return 0ns;
-  return std::min((short_reigns_ - kShortReignsByChance) * options_.suspicion,
-                  options_.longest_suspicion);
+  if (suspects_ <= kSuspectsByChance || now - suspected_at_ >= kShortReign) return 0ns;
+  return std::min((suspects_ - kSuspectsByChance) * options_.suspicion, options_.longest_suspicion);
 }
 
 void Election::heard_follower(const Peer& peer, Instant now) {
@@ -144,7 +142,6 @@ void Election::receive(Slot from, const Vote& vote, Instant now) {
     leader_ = options_.slot;
     trial_open_ = false;
     vote_note_ = vote.note;
-    note_reign(now);
     silence_.heard(now, support_patience(peers_[from]) + peers_[from].distance.get());
   }
 }
@@ -177,7 +174,9 @@ void Election::stand(Instant now) {
 
 void Election::tick(Instant now) {
   const bool unfit = role_ != Role::kFollower && !standing_.may_stand();
-  if (unfit || (leader_ && silence_.is_too_long(now))) go_without_leader(now);
+  const bool silent = leader_ && silence_.is_too_long(now);
+  if (silent) note_suspicion(now);
+  if (unfit || silent) go_without_leader(now);
   if (leader_) return;
   // That peer missed the leader first, so it is likely the nearer, and it is a round trip ahead.
   if (early_trial_ && answer(early_trial_->first, early_trial_->second, now)) {

@@ -43,7 +43,7 @@ class Election {
   Duration stagger() const;
   Duration support_patience(const Peer& peer) const;
   Duration leeway_for_distance() const;
-  void note_reign(Instant now);
+  void note_suspicion(Instant now);
   Duration leeway_for_churn(Instant now) const;
   Instant time_to_stand() const;
   void stand_after(Instant time, int round_trips);
@@ -63,9 +63,9 @@ class Election {
   Instant stand_at_;
   int round_trips_awaited_ = 0;  // Beyond `stand_at_`.
   Instant resigned_until_ = Instant::min();
-  Epoch reign_ = 0;  // The last epoch known to have had a leader.
-  Instant reign_began_;
-  int short_reigns_ = 0;  // In a row, before that one.
+  Epoch suspected_epoch_ = 0;
+  Instant suspected_at_;
+  int suspects_ = 0;  // Leaders that fell silent one soon after another, up to that one.
   bool trial_open_ = false;
   bool reluctant_ = false;
   // A peer may miss the leader a moment before this replica does.

@@ -388,10 +388,16 @@ class Scenario {
   void poison_the_past() {
     const uint16_t port = open_on_a_whole_group();
     for (Machine* machine : cluster_.machines()) nemesis_.restart(*machine);
+    int deadly_restores = 0;
     for (ReplicaMachine& replica : cluster_.replicas) {
       const auto strikes = random_.one_of({Poison::Strikes::kRequest, Poison::Strikes::kRestore});
       replica.runtime.poisons.push_back({strikes, port, random_.below(kEagerRequest)});
+      deadly_restores += strikes == Poison::Strikes::kRestore;
     }
+    // The third's checkpoint may lie past its poison. It serves then, and the largest process is
+    // rightly killed for the other two.
+    const auto serves = [&] { return cluster_.primary() != nullptr; };
+    if (deadly_restores == 2 && world_.run_until(serves, 10s)) return;
     expect_progress_or_a_reason(port, "a deadly replay tested");
   }
 

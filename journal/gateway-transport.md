@@ -46,7 +46,7 @@ Two host defaults, rather than TCP itself.
 ## Writing from other threads
 
 At the hot load, encrypting and sending took about 45% of the primary's one thread. Batches of 48 KiB
-or more now go to writer threads (`link/wire.h`). OpenSSL does not allow one session to be read and
+or more then went to writer threads, which [lanes](lanes.md) have since replaced. OpenSSL does not allow one session to be read and
 written at once, so a lock covers the cipher and `send` runs outside it. A second session for the
 other direction, or our own record layer, would avoid the lock; neither was tried, since both mean
 designing cryptography.

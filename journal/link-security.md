@@ -9,7 +9,8 @@ need an authority. We did not build them. The key file may hold two keys, so tha
 without ending a connection.
 
 Encryption is not free: at the hot load, encrypting and sending took about 45% of the primary's
-thread, until [large batches moved to writer threads](gateway-transport.md).
+thread, until [large batches moved to writer threads](gateway-transport.md), and later
+[to lanes](lanes.md), with a session for each direction.
 
 ## What we got wrong
 

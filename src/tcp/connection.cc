@@ -14,7 +14,7 @@ constexpr Duration kOrphanFinWait = 60s;    // For the client's FIN, once ours i
 
 constexpr int kChallengesPerSecond = 10;
 constexpr size_t kBulkSize = 16 * kKiB;
-// An acknowledgment of this much is logged at once, if the server may soon wait for room.
+// An acknowledgment of this much may free a blocked writer, so it is logged at once.
 constexpr size_t kUrgentProgress = 16 * kKiB;
 
 constexpr Duration kAfterClient = 200ms;
@@ -375,11 +375,7 @@ void Connection::prompted(Instant now) {
 
 Instant Connection::progress_due(Instant now) const {
   const size_t bytes = sender_.acknowledged() - logged_acknowledgment_;
-  // The server is ahead of the table, so this errs towards haste.
-  const bool frees_writer =
-      bytes >= kUrgentProgress &&
-      record_.output.span() >= record_.output_buffer(2 * context_.output_held) / 4;
-  if (frees_writer || (bytes > 0 && delivered())) return now;
+  if (bytes >= kUrgentProgress || (bytes > 0 && delivered())) return now;
   if (bytes > 0 || path_changed_) {
     return now + EventQueue::kLongestDelay;
   }

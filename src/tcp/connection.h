@@ -15,7 +15,6 @@ namespace understudy::tcp {
 // What a leader's connections share.
 struct Context {
   const Commons& commons;
-  const size_t& output_held;  // By the whole table.
   Stack::Counters& counters;
   uint16_t mss;  // The largest segment that we take.
   EventQueue events;

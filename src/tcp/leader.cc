@@ -50,9 +50,8 @@ Handshake negotiate(const Segment& syn, uint32_t isn, uint16_t own_mss) {
 Leader::Leader(const Stack::Options& options, Table& table, Stack::Counters& counters, Instant now)
     : options_(options),
       table_(table),
-      context_{table.commons(), table.output_held(),
-               counters,        static_cast<uint16_t>(options.mtu - kBareHeadersSize),
-               EventQueue(),    TimestampClock(table.commons(), now)},
+      context_{table.commons(), counters, static_cast<uint16_t>(options.mtu - kBareHeadersSize),
+               EventQueue(), TimestampClock(table.commons(), now)},
       timers_(now),
       admission_(options.seed),
       flows_(table.rows().size(), FlowHash{options.seed}),

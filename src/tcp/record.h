@@ -16,10 +16,6 @@ inline constexpr size_t kLargestBuffer = 4 * kMiB;
 // Input is reported as consumed, and the window is moved, in steps of at least this.
 inline constexpr size_t kWindowStep = 32 * kKiB;
 
-// With more unacknowledged output than this over all connections, each buffer falls back to that.
-inline constexpr size_t kOutputBudget = 256 * kMiB;
-inline constexpr size_t kPressedOutputBuffer = 32 * kKiB;
-
 inline size_t buffer_size_after(Offset passed) {
   return std::min(kSmallestBuffer + passed, kLargestBuffer);
 }
@@ -46,9 +42,6 @@ struct Record {
 
   // The end of the output so far, with our FIN.
   Offset output_end() const { return output.back() + (closer == Closer::kNotYet ? 0 : 1); }
-  size_t output_buffer(size_t held_by_all) const {
-    return held_by_all > kOutputBudget ? kPressedOutputBuffer : buffer_size_after(acknowledged);
-  }
   bool delivered() const { return closer != Closer::kNotYet && acknowledged == output_end(); }
 
   void apply(const Event& event);

@@ -12,8 +12,10 @@
 namespace understudy::tcp {
 namespace {
 
-// Beyond this, over all connections, every buffer falls back to a small size.
+// Beyond these, over all connections, every buffer falls back to a small size.
 constexpr size_t kInputBudget = 256 * kMiB;
+constexpr size_t kOutputBudget = 256 * kMiB;
+constexpr size_t kPressedOutputBuffer = 32 * kKiB;
 
 // Shorter input is copied out of its entry, and shorter output into the actions.
 constexpr size_t kLeastInputReference = kKiB;
@@ -131,7 +133,8 @@ struct Streams::State {
   }
 
   size_t output_buffer(const Stream& stream) const {
-    return stream.record.output_buffer(output_held);
+    return output_held > kOutputBudget ? kPressedOutputBuffer
+                                       : buffer_size_after(stream.record.acknowledged);
   }
 
   size_t room(const Stream& stream) const {

@@ -57,7 +57,6 @@ Table::Row* Table::update(Row& row, const Message& message, Instant now) {
 }
 
 void Table::tally(const Record& record, int step) {
-  output_held_ += step * record.output.span();
   if (!record.established) half_open_ += step;
   if (record.delivered() && record.input.complete()) in_time_wait_ += step;
 }

@@ -50,7 +50,6 @@ class Table {
   const Rows& rows() const { return rows_; }
   size_t half_open() const { return half_open_; }
   size_t in_time_wait() const { return in_time_wait_; }
-  const size_t& output_held() const { return output_held_; }
   Instant active_at() const { return active_at_; }
   // Those since the last barrier, which every leader logs first.
   const std::vector<Abandoned>& abandoned() const { return abandoned_; }
@@ -79,7 +78,6 @@ class Table {
   std::vector<Abandoned> abandoned_;
   size_t half_open_ = 0;
   size_t in_time_wait_ = 0;
-  size_t output_held_ = 0;
   Instant active_at_;
 };
 

@@ -40,19 +40,6 @@ TEST_F(Sending, OnlyALoggedAcknowledgmentFreesOutput) {
   EXPECT_EQ(streams.status(id).unacknowledged, 0);
 }
 
-TEST_F(Sending, ALargeAcknowledgmentIsLoggedAtOnceOnlyIfTheWriterMayLackRoom) {
-  connect();
-  say(filler(30'000));
-  send({.ack = 10'000});
-  hear();
-  send({.ack = 30'000});
-  EXPECT_FALSE(stack().events_are_urgent(now));
-  settle();
-  say(filler(streams.status(id).room));
-  send({.ack = 50'000});
-  EXPECT_TRUE(stack().events_are_urgent(now));
-}
-
 TEST_F(Sending, ASackedTailResendsTheHoleAtOnce) {
   connect();
   say(filler(10'000));

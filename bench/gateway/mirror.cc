@@ -27,11 +27,12 @@ Mirror::Mirror(const link::Keys& keys, const std::vector<const config::Group*>& 
   for (const config::Group* group : groups) {
     for (Slot slot = 0; slot < kReplicas; ++slot) {
       const config::Node& node = group->replicas.at(slot);
+      link::Bundle& data = add_data_link();
       listeners_.emplace_back(hub_, node.address, group->name, node.name,
-                              [this, slot](const link::Hello& hello, link::Link link) {
+                              [this, slot, &data](const link::Hello& hello, link::Link link) {
                                 hello.purpose == link::Purpose::kGatewayControl
                                     ? admit_control(slot, std::move(link))
-                                    : admit_data(std::move(link));
+                                    : data.accept(hello.purpose, std::move(link));
                               });
     }
   }
@@ -56,13 +57,11 @@ void Mirror::admit_control(Slot slot, link::Link link) {
   }});
 }
 
-// The path is short, so no lane calls.
-void Mirror::admit_data(link::Link link) {
+link::Bundle& Mirror::add_data_link() {
   std::optional<link::Bundle>& kept = data_links_.emplace_back();
-  kept.emplace(hub_, link::Handlers{.message = [this, &kept](const link::Message& message) {
-                 echo(*kept, std::get<link::Inbound>(message.as<link::ToReplica>()));
-               }});
-  kept->accept(link::Purpose::kGatewayData, std::move(link));
+  return kept.emplace(hub_, link::Handlers{.message = [this, &kept](const link::Message& message) {
+                        echo(*kept, std::get<link::Inbound>(message.as<link::ToReplica>()));
+                      }});
 }
 
 void Mirror::echo(link::Bundle& link, const link::Inbound& inbound) {

@@ -21,7 +21,7 @@ class Mirror {
 
  private:
   void admit_control(Slot slot, link::Link link);
-  void admit_data(link::Link link);
+  link::Bundle& add_data_link();
   void echo(link::Bundle& link, const link::Inbound& inbound);
 
   EventLoop loop_;

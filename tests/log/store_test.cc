@@ -107,6 +107,20 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
     write_at(open_file(path, O_WRONLY).get(), bytes_of("damage"), offset);
   }
 
+  // The second is begun before the first is known to be durable.
+  void append_two_at_once() {
+    for (int i = 0; i < 2; ++i) {
+      const Entry entry = entry_at(model.last().index + 1, 1000);
+      model.apply(entry);
+      const uint64_t serial = store.submit({entry});
+      if (i == 1) store.await(serial);
+    }
+    const auto [path, offset] = find_payload(model.last().index);
+    ASSERT_NE(header_starting(ByteView(read_file(path)).subspan(offset / kBlockSize * kBlockSize))
+                  .overlap,
+              0);
+  }
+
   Flaws scrub() {
     while (store->scrub() > 0) {
     }
@@ -171,6 +185,80 @@ TEST_P(StoreTest, CutsATornTail) {
     expect_intact(found);
   }
   EXPECT_GT(torn, 10);
+}
+
+// Each of two unfinished writes is whole, torn or lost.
+TEST_P(StoreTest, KeepsTheUnfinishedWritesUpToTheFirstThatIsNotWhole) {
+  constexpr size_t kSector = 512;
+  int holes = 0;
+  for (int round = 0; round < 54; ++round) {
+    append(random.between(0, 9000));
+    store.close();
+    std::map<Path, Bytes> before;
+    for (const Path& path : store.segments()) before[path] = read_file(path);
+    store.reopen();
+    std::vector<simulation::DiskImage> models{model};
+    uint64_t serial = 0;
+    for (int i = 0; i < 2; ++i) {
+      Record record = any_record();
+      while (FrameBuilder::bound_of(record) > kMiB) record = any_record();
+      model.apply(record);
+      models.push_back(model);
+      serial = store.submit({record});
+    }
+    store.await(serial);
+    store.close();
+    std::array<bool, 2> whole{true, true};
+    for (const Path& path : store.segments()) {
+      Bytes content = read_file(path);
+      Bytes& old = before[path];
+      old.resize(content.size());
+      const auto header_at = [&](size_t at) {
+        return header_starting(ByteView(content).subspan(at));
+      };
+      size_t at =
+          (std::ranges::mismatch(content, old).in1 - content.begin()) / kBlockSize * kBlockSize;
+      if (content == old) continue;
+      const FrameHeader first = header_at(at);
+      const FrameHeader second = header_at(at + round_up_to_block(first.size()));
+      if (second.previous != first.checksum || second.overlap == 0) continue;
+      for (const int which : {0, 1}) {
+        const int fate = which == 0 ? round % 3 : round / 3 % 3;
+        const size_t end = at + header_at(at).size();
+        const Bytes written(&content[at], content.data() + end);
+        for (size_t sector = at; sector < end; sector += kSector) {
+          if (fate == 2 || (fate == 1 && random.one_in(2)))
+            std::copy_n(&old[sector], kSector, &content[sector]);
+        }
+        whole.at(which) = std::equal(written.begin(), written.end(), &content[at]);
+        at = round_up_to_block(end);
+      }
+      write_at(open_file(path, O_WRONLY).get(), content, 0);
+    }
+    holes += !whole[0] && whole[1] ? 1 : 0;
+    model = models[std::ranges::find(whole, false) - whole.begin()];
+    expect_intact(store.reopen());
+  }
+  EXPECT_GT(holes, 3);
+}
+
+TEST_P(StoreTest, AFrameThatFollowedATornOneNeverComesBack) {
+  append_two_at_once();
+  store.close();
+  const Entry first = model.entries[0];
+  damage_entry(1);
+  model.entries.clear();
+  expect_intact(store.reopen());
+  write({first});
+  expect_intact(store.reopen());
+}
+
+TEST_P(StoreTest, DamageToAnOverlappedFrameShowsOnceALaterOneVouchesForIt) {
+  append_two_at_once();
+  append(1000);
+  store.close();
+  damage_entry(1);
+  expect_salvaged(store.reopen(), 0);
 }
 
 TEST_P(StoreTest, ReportsDamageAndKeepsWhatCameBefore) {

@@ -86,6 +86,12 @@ TEST_F(WritePacerTest, IsNotLeftTightByABurstOfOtherWrites) {
   }
 }
 
+TEST_F(WritePacerTest, OneStallOfTwoWritesIsNotTwoStalls) {
+  pacer.wrote(4096, now, now + 50ms);
+  pacer.wrote(4096, now + 1ms, now + 51ms);
+  EXPECT_EQ(pacer.gap(), 0ns);
+}
+
 TEST_F(WritePacerTest, NeverDelaysADiskThatIsEvenlySlowOrBusyWithBulk) {
   EXPECT_EQ(run([](Instant at) { return at + 50ms; }, 10s).paced, 0);
   EXPECT_EQ(run(throttled(100, 20ms), 10s, 2 * kMiB).paced, 0);

@@ -9,7 +9,7 @@
 
 namespace understudy::log {
 
-static_assert(std::endian::native == std::endian::little && sizeof(FrameHeader) == 48);
+static_assert(std::endian::native == std::endian::little && sizeof(FrameHeader) == 56);
 
 uint64_t checksum_of(const FrameHeader& header, ByteView records) {
   const ByteView bytes(reinterpret_cast<const uint8_t*>(&header), sizeof header);

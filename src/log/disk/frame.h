@@ -52,6 +52,8 @@ struct FrameHeader {
   uint64_t sequence = 0;  // Of the segment. It tells a frame from what a recycled file held before.
   uint64_t offset = 0;    // Of the frame in its file.
   uint64_t previous = 0;  // The checksum of the frame before, in this segment or the last.
+  uint32_t overlap = 0;   // How many bytes before it were still being written when it was begun.
+  uint32_t life = 0;      // Random for each start, so that nothing left by a crash joins a new run.
   uint32_t records_start = 0;
   uint32_t records_size = 0;
 };

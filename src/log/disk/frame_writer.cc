@@ -11,7 +11,7 @@ FrameWriter::FrameWriter(EventLoop& loop) : loop_(loop) {
         "and this user in kernel.io_uring_disabled",
         std::strerror(-result));
   }
-  loop_.watch(ring_.ring_fd, EPOLLIN, [](uint32_t) {});
+  loop_.watch(ring_.ring_fd, EPOLLIN | EPOLLET, [](uint32_t) {});
 }
 
 FrameWriter::~FrameWriter() {
@@ -25,6 +25,7 @@ FrameWriter::~FrameWriter() {
 void FrameWriter::start(PlacedFrame frame) {
   INVARIANT(is_idle());
   frame_ = std::move(frame);
+  started_ = Clock::now();
   written_ = 0;
   submit_rest();
 }

@@ -11,7 +11,7 @@ namespace understudy::log {
 
 class FrameWriter {
  public:
-  // The end of a write wakes `loop`, until take_durable() is called.
+  // The end of a write wakes `loop`.
   explicit FrameWriter(EventLoop& loop);
   FrameWriter(const FrameWriter&) = delete;
   FrameWriter& operator=(const FrameWriter&) = delete;
@@ -19,6 +19,8 @@ class FrameWriter {
   ~FrameWriter();
 
   bool is_idle() const { return !frame_; }
+  // Of the latest write.
+  Instant started() const { return started_; }
   void start(PlacedFrame frame);
   // Throws if the write has failed, and then for ever after.
   std::optional<PlacedFrame> take_durable();
@@ -29,6 +31,7 @@ class FrameWriter {
   EventLoop& loop_;
   io_uring ring_{};
   std::optional<PlacedFrame> frame_;
+  Instant started_;
   uint64_t written_ = 0;
   std::vector<iovec> rest_;
   bool in_kernel_ = false;

@@ -140,15 +140,17 @@ class Surveyor {
   void note_strays(ByteView content, uint64_t offset) {
     while (offset < content.size()) {
       const std::optional<Frame> frame = frame_at(content, offset, survey_.salt);
-      if (frame) latest_stray_ = std::max(latest_stray_, {frame->header.sequence, offset});
+      if (frame)
+        vouched_ = std::max(vouched_, {frame->header.sequence, offset - frame->header.overlap});
       offset = frame ? frame->end() : offset + kBlockSize;
     }
   }
 
   void judge() {
     Catalog& catalog = survey_.catalog;
-    const uint64_t newest = survey_.segments.empty() ? 0 : survey_.segments.rbegin()->first;
-    if (latest_stray_.sequence != 0 && latest_stray_.sequence >= newest) {
+    const auto newest = survey_.segments.rbegin();
+    if (vouched_ >
+        (survey_.segments.empty() ? Location() : Location{newest->first, newest->second.end})) {
       survey_.damage = "a record fails its checksum, and later ones are intact";
     }
     if (catalog.is_complete()) return;
@@ -165,7 +167,7 @@ class Surveyor {
   Buffer buffer_;
   Catalog before_break_;
   std::string unreadable_;
-  Location latest_stray_;  // Of the intact frames that no run reaches.
+  Location vouched_;  // The most that was durable, by the intact frames that no run reaches.
 };
 
 }  // namespace

@@ -1,8 +1,8 @@
 // Reads a log's folder at start-up, and tells a torn tail from damage.
 //
-// Only one frame is ever being written. So a bad frame with nothing intact after it was torn by a
-// crash, and never acknowledged; any other hole in the live log is damage. So is any sector that
-// cannot be read.
+// Each frame says how much of the log was durable when it was begun. A bad frame that no intact one
+// vouches for was torn by a crash, and never acknowledged; any other hole in the live log is
+// damage. So is any sector that cannot be read.
 #pragma once
 
 #include <map>

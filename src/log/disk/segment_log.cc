@@ -1,5 +1,7 @@
 #include "log/disk/segment_log.h"
 
+#include <random>
+
 #include "base/overloaded.h"
 #include "log/disk/frame_builder.h"
 
@@ -10,6 +12,8 @@ namespace {
 constexpr uint64_t kFrameTarget = 2 * kMiB;
 // And a commit would wait too long behind a longer read.
 constexpr uint64_t kReadTarget = 1 * kMiB;
+// Bulk is bound by bandwidth, and gains nothing from a second write.
+constexpr uint64_t kLargestOverlapping = 256 * kKiB;
 
 StoredRecord stored_form(const Record& record, const Catalog& catalog) {
   return std::visit(Overloaded{
@@ -29,6 +33,7 @@ SegmentLog::SegmentLog(const Path& folder, Survey survey, uint64_t smallest_segm
                        uint64_t largest_segment)
     : folder_(folder),
       salt_(survey.salt),
+      life_(std::random_device()()),
       last_checksum_(survey.last_checksum),
       catalog_(std::move(survey.catalog)),
       segments_(std::move(survey.segments)),
@@ -43,7 +48,7 @@ SegmentLog::SegmentLog(const Path& folder, Survey survey, uint64_t smallest_segm
     used_bytes_ += segment.end;
     taken_bytes_ += segment.file.size;
   }
-  release_trimmed_segments();
+  release_before(oldest_needed());
   written_bytes_ = used_bytes_;
 }
 
@@ -53,19 +58,39 @@ void SegmentLog::start_segment(const SegmentFile& file) {
   taken_bytes_ += file.size;
 }
 
+uint64_t SegmentLog::overhead_bound() const {
+  return FrameBuilder::kOverheadBound + catalog_.note().bytes.size();
+}
+
+bool SegmentLog::has_room_for(uint64_t bytes) const {
+  const auto& [sequence, segment] = *segments_.rbegin();
+  return sequence > condemned_ && segment.end + overlap_ + bytes <= segment.file.size;
+}
+
+// A segment's first frame is written alone, so recovery finds all unfinished frames in one run.
+bool SegmentLog::can_place(std::span<const Record> records) const {
+  if (overlap_ == 0) return true;
+  uint64_t bound = overhead_bound();
+  for (const Record& record : records) {
+    bound += FrameBuilder::bound_of(record);
+    if (bound > kLargestOverlapping) return false;
+  }
+  return segments_.rbegin()->second.end != 0 && has_room_for(bound);
+}
+
 PlacedFrame SegmentLog::place(std::span<const Record> records) {
   size_t count = 0;
-  uint64_t bound = FrameBuilder::kOverheadBound + catalog_.note().bytes.size();
+  uint64_t bound = overhead_bound();
   while (count < records.size() && bound < kFrameTarget) {
     bound += FrameBuilder::bound_of(records[count++]);
   }
   // With no spare at hand the segment is extended, which is slower than a spare but beats waiting.
-  if (const auto& [newest, last] = *segments_.rbegin();
-      last.end != 0 && (last.end + bound > last.file.size || newest <= condemned_)) {
+  if (overlap_ == 0 && segments_.rbegin()->second.end != 0 && !has_room_for(bound)) {
     if (const std::optional<SegmentFile> spare = pool_.take()) start_segment(*spare);
   }
   const auto& [sequence, segment] = *segments_.rbegin();
-  const uint64_t offset = segment.end;
+  INVARIANT(overlap_ == 0 || segment.end != 0);
+  const uint64_t offset = segment.end + overlap_;
   FrameBuilder builder;
   if (offset == 0) builder.add(catalog_.opening());
   for (const Record& record : records.first(count)) {
@@ -76,13 +101,23 @@ PlacedFrame SegmentLog::place(std::span<const Record> records) {
     const std::lock_guard lock(mutex_);
     catalog_.apply(stored, payload);
   }
-  FrameHeader header{
-      .salt = salt_, .sequence = sequence, .offset = offset, .previous = last_checksum_};
+  FrameHeader header{.salt = salt_,
+                     .sequence = sequence,
+                     .offset = offset,
+                     .previous = last_checksum_,
+                     .overlap = static_cast<uint32_t>(overlap_),
+                     .life = life_};
   std::vector<SharedBytes> pieces = std::move(builder).finish(header);
   INVARIANT(header.size() <= bound);
   const uint64_t size = round_up_to_block(header.size());
   last_checksum_ = header.checksum;
-  return {pool_.descriptor_of(segment.file), {sequence, offset}, size, std::move(pieces), count};
+  overlap_ += size;
+  return {pool_.descriptor_of(segment.file),
+          {sequence, offset},
+          size,
+          std::move(pieces),
+          count,
+          oldest_needed()};
 }
 
 void SegmentLog::became_durable(const PlacedFrame& frame) {
@@ -94,17 +129,21 @@ void SegmentLog::became_durable(const PlacedFrame& frame) {
     const uint64_t size = std::max(segment.file.size, segment.end);
     taken_bytes_ += size - std::exchange(segment.file.size, size);
   }
+  overlap_ -= frame.size;
   used_bytes_ += frame.size;
   written_bytes_ += frame.size;
-  release_trimmed_segments();
+  release_before(frame.oldest_needed);
   pool_.provide_for(used_bytes_);
 }
 
-void SegmentLog::release_trimmed_segments() {
-  const uint64_t needed = catalog_.entries().empty() ? segments_.rbegin()->first
-                                                     : catalog_.entries().front().payload.sequence;
+uint64_t SegmentLog::oldest_needed() const {
+  return catalog_.entries().empty() ? segments_.rbegin()->first
+                                    : catalog_.entries().front().payload.sequence;
+}
+
+void SegmentLog::release_before(uint64_t sequence) {
   std::vector<SegmentFile> released;
-  while (segments_.begin()->first < needed) {
+  while (segments_.begin()->first < sequence) {
     const std::lock_guard lock(mutex_);
     const auto& [oldest, segment] = *segments_.begin();
     oldest <= condemned_ ? pool_.discard(segment.file) : released.push_back(segment.file);

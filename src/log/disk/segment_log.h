@@ -17,6 +17,7 @@ struct PlacedFrame {
   uint64_t size = 0;
   std::vector<SharedBytes> pieces;
   size_t records = 0;
+  uint64_t oldest_needed = 0;  // The segments before this one are free once it is durable.
 };
 
 // Durable entries that lie close together in one file.
@@ -33,10 +34,13 @@ class SegmentLog {
 
   // For one thread.
 
-  // As it will be when the placed frame is durable.
+  // As it will be when the placed frames are durable.
   const Catalog& catalog() const { return catalog_; }
-  // Takes as many of the records as suit one frame. The frame before it must be durable.
+  // Whether their frame may be begun now, though the one before it may not be durable.
+  bool can_place(std::span<const Record> records) const;
+  // Takes as many of the records as suit one frame.
   PlacedFrame place(std::span<const Record> records);
+  // In the order that they were placed.
   void became_durable(const PlacedFrame& frame);
   // As in Store.
   void set_room(uint64_t bytes) { pool_.set_room(bytes, taken_bytes_); }
@@ -58,11 +62,16 @@ class SegmentLog {
 
  private:
   void start_segment(const SegmentFile& file);
-  void release_trimmed_segments();
+  uint64_t overhead_bound() const;
+  bool has_room_for(uint64_t bytes) const;
+  uint64_t oldest_needed() const;
+  void release_before(uint64_t sequence);
 
   const Path folder_;
   const uint64_t salt_;
+  const uint32_t life_;
   uint64_t last_checksum_;
+  uint64_t overlap_ = 0;      // Bytes that are placed and not durable, all in the newest segment.
   uint64_t used_bytes_ = 0;   // By durable frames.
   uint64_t taken_bytes_ = 0;  // By their files.
   uint64_t written_bytes_ = 0;

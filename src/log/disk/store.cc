@@ -59,12 +59,13 @@ struct Store::State {
     if (read_failure) throw Error("{}", *read_failure);
     std::vector<DiskResult> results = std::exchange(read_results, {});
     lock.unlock();
-    if (const std::optional<PlacedFrame> frame = writer.take_durable()) {
+    while (const std::optional<PlacedFrame> frame = older->take_durable()) {
       log->became_durable(*frame);
       durable_records += frame->records;
       const Instant now = Clock::now();
-      last_write_took = now - write_began;
-      pacer.wrote(frame->size, write_began, now);
+      last_write_took = now - older->started();
+      pacer.wrote(frame->size, older->started(), now);
+      std::swap(older, newer);
     }
     std::optional<Written> written;
     for (; !awaited.empty() && awaited.front().records <= durable_records; awaited.pop_front()) {
@@ -83,10 +84,12 @@ struct Store::State {
   std::deque<Awaited> awaited;
   uint64_t submitted_records = 0;
   uint64_t durable_records = 0;
-  Instant write_began;
   Duration last_write_took{};
   WritePacer pacer;
-  FrameWriter writer{loop};
+  // A second write need not wait out the first. `newer` is idle whenever `older` is.
+  std::array<FrameWriter, 2> writers{FrameWriter(loop), FrameWriter(loop)};
+  FrameWriter* older = &writers.front();
+  FrameWriter* newer = &writers.back();
 
   std::mutex mutex;  // For the next two.
   std::vector<DiskResult> read_results;
@@ -113,20 +116,21 @@ void Store::submit(DiskRequest request) {
   std::visit([this](auto& asked) { state_->submit(std::move(asked)); }, request);
 }
 
-// Whatever was submitted during the last write goes into the next one together.
+// Whatever has had to wait goes into one write together.
 void Store::flush() {
-  const Instant now = Clock::now();
-  if (now < deadline()) return;
+  if (Clock::now() < deadline()) return;
   State& state = *state_;
   PlacedFrame frame = state.log->place(state.queued);
   state.queued.erase(state.queued.begin(),
                      state.queued.begin() + static_cast<ptrdiff_t>(frame.records));
-  state.writer.start(std::move(frame));
-  state.write_began = now;
+  (state.older->is_idle() ? state.older : state.newer)->start(std::move(frame));
 }
 
 Instant Store::deadline() const {
-  return state_->queued.empty() || !state_->writer.is_idle() ? kNever : state_->pacer.next_start();
+  const State& state = *state_;
+  const bool has_writer = (state.pacer.gap() > 0ns ? state.older : state.newer)->is_idle();
+  const bool may_write = has_writer && !state.queued.empty() && state.log->can_place(state.queued);
+  return may_write ? state.pacer.next_start() : kNever;
 }
 
 std::vector<DiskResult> Store::take_results() try {

@@ -20,7 +20,9 @@ constexpr Duration kSoon = 2s;
 void WritePacer::wrote(uint64_t bytes, Instant started, Instant ended) {
   ++writes_since_stall_;
   if (ended >= paced_until_) gap_ = {};
-  const Duration stall = ended - started - kTimePerByte * static_cast<int64_t>(bytes);
+  // Two writes that sit out one stall count it once.
+  const Duration stall =
+      ended - std::max(started, last_stall_) - kTimePerByte * static_cast<int64_t>(bytes);
   if (stall >= kShortestStall) {
     if (ended - last_stall_ <= kRecurrence * stall) stalled_again(stall, ended);
     last_stall_ = ended;

@@ -29,6 +29,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [tcp-takeover](tcp-takeover.md) | What is logged, so that a takeover waits for no timer? |
 | [client-timers](client-timers.md) | How is a stall kept out of clients' timers and windows? |
 | [tcp-cost-per-request](tcp-cost-per-request.md) | How does TCP's cost stay flat as connections grow? |
+| [one-buffer](one-buffer.md) | How do bytes reach the server, and leave it, without being copied? |
 | [syn-floods](syn-floods.md) | How is a flood survived without cookies? |
 | [re-delivery](re-delivery.md) | Who resends what a dead primary took, and when are clients refused? |
 | [ports-and-fragments](ports-and-fragments.md) | What does a gateway let in? |

@@ -16,7 +16,7 @@ TEST(WriteBudgets, AllowAThirdOfTheTime) {
     budget.spend(now, now + 20us);
     ++written;
   }
-  EXPECT_NEAR(written, 1s / 20us / 3, 100);
+  EXPECT_NEAR(written, 1.0s / 20us / 3, 100);
 }
 
 TEST(WriteBudgets, ForgiveAThreadThatWasNotRunning) {

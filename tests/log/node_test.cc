@@ -70,6 +70,23 @@ TEST_P(NodeStory, FailoverTakesDetectionAndOneElection) {
   EXPECT_LE(b.node().epoch(), before + 2);
 }
 
+// As when each one's first burst holds up its beats.
+TEST_P(NodeStory, LeadersThatAllFallSilentForAMomentDoNotTakeTurnsForEver) {
+  start();
+  const auto loses_its_place = [&] {
+    const Epoch before = cluster.leader()->node().epoch();
+    cluster.leader()->pause(100ms);
+    world.run_for(750ms);
+    return cluster.leader()->node().epoch() != before;
+  };
+  int changes = 0;
+  while (changes < 20 && loses_its_place()) ++changes;
+  EXPECT_GE(changes, 4);
+  EXPECT_LT(changes, 20);
+  world.run_for(3s);
+  EXPECT_TRUE(loses_its_place());
+}
+
 TEST_P(NodeStory, ALeaderThatHangsUpIsReplacedAtOnce) {
   start();
   a.crash();

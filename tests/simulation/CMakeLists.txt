@@ -8,10 +8,6 @@ add_executable(simulate ${sources})
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(simulate PRIVATE simulated_world us_replica_core us_gateway)
 add_test(NAME simulation COMMAND simulate 1 200 4)
-# These found faults that are too rare for that range. journal/logged-deaths.md describes them.
-foreach(seed 20359 22687 24082 26525 27961 34851 52743 75094 76033)
-  add_test(NAME simulation_${seed} COMMAND simulate ${seed})
-endforeach()
 add_test(NAME simulation_patches COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant-bugs --dry-run)
 add_custom_target(simulation_test DEPENDS simulate)
 

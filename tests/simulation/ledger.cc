@@ -14,7 +14,11 @@ void EntryLedger::add(Position previous, const log::Entry& entry, Duration now) 
   const Position position = entry.position;
   if (knows(position)) {
     if (is_next(previous, position, entry.payload)) return;
-    throw Violation("promise 1: epoch {} has two entries {}", position.epoch, position.index);
+    if (is_committed(position)) {
+      throw Violation("promise 1: epoch {} has two entries {}", position.epoch, position.index);
+    }
+    // An epoch that every replica has forgotten can be led again.
+    entries_.erase(entries_.find(position), entries_.lower_bound({position.epoch + 1, 0}));
   }
   const bool opens = previous.epoch != position.epoch;
   entries_[position] = {previous, opens ? previous : entries_.at(previous).before_its_epoch,

@@ -57,6 +57,12 @@ void OrderAuditor::note_input(ByteView events) {
   }
 }
 
+void OrderAuditor::replica_crashes(Slot slot) {
+  last_crash_ = world_.now();
+  in_memory_[slot] = {};
+  runtime_stops(slot);
+}
+
 void OrderAuditor::look_at(Slot slot, const log::Node& node) {
   const Position last = node.last();
   if (last != in_memory_[slot] && last.epoch == node.epoch() && last > kFounding &&

@@ -22,7 +22,7 @@ class OrderAuditor {
   void leader_sends(Slot slot, Epoch epoch, const log::Append& append);
   void entry_is_stored(Slot slot, Epoch promised, Position previous, const log::Entry& entry);
   void digest_is_stored(Slot slot, DigestAt digest) { digests_.is_on_disk(slot, digest); }
-  void replica_crashes() { last_crash_ = world_.now(); }
+  void replica_crashes(Slot slot);
   // After every message and turn. What it calls committed must be, and only a crash may lose an
   // entry that it has run.
   void look_at(Slot slot, const log::Node& node);

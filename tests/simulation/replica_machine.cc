@@ -100,8 +100,7 @@ void ReplicaMachine::on_start() {
 void ReplicaMachine::on_crash() {
   core_.reset();
   runtime.lose_power();
-  auditor_.order.replica_crashes();
-  auditor_.order.runtime_stops(slot());
+  auditor_.order.replica_crashes(slot());
   for (PeerLinks& peer : peers_) {
     peer.lent.reset();
     if (peer.machine) peer.machine->peers_[slot()].lent.reset();

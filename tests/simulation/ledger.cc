@@ -5,7 +5,7 @@
 
 namespace understudy::simulation {
 
-EntryLedger::EntryLedger(std::function<void(ByteView)> on_commit)
+EntryLedger::EntryLedger(std::function<void(Position, ByteView)> on_commit)
     : on_commit_(std::move(on_commit)) {
   entries_[kFounding] = {.held_by_two = true, .committed = true};
 }
@@ -43,13 +43,15 @@ void EntryLedger::is_on_disk(Slot slot, Position position) {
 }
 
 void EntryLedger::commit(Position position) {
-  std::vector<Entry*> newly;
-  for (Entry* entry = &entries_.at(position); !entry->committed;
-       entry = &entries_.at(entry->previous)) {
-    entry->committed = entry->held_by_two = true;
-    newly.push_back(entry);
+  std::vector<Position> newly;
+  for (Position at = position; !is_committed(at); at = entries_.at(at).previous)
+    newly.push_back(at);
+  std::ranges::reverse(newly);
+  for (const Position at : newly) {
+    Entry& entry = entries_.at(at);
+    entry.committed = entry.held_by_two = true;
+    on_commit_(at, entry.payload);
   }
-  std::for_each(newly.rbegin(), newly.rend(), [this](Entry* entry) { on_commit_(entry->payload); });
 }
 
 bool EntryLedger::is_next(Position previous, Position position, ByteView payload) const {

@@ -18,7 +18,7 @@ inline constexpr Position kFounding{0, 1};
 class EntryLedger {
  public:
   // `on_commit` is given each payload once, after those before it.
-  explicit EntryLedger(std::function<void(ByteView)> on_commit);
+  explicit EntryLedger(std::function<void(Position, ByteView)> on_commit);
 
   void add(Position previous, const log::Entry& entry, Duration now);
   void is_in_memory(Slot slot, Position last);
@@ -46,7 +46,7 @@ class EntryLedger {
 
   void commit(Position position);
 
-  std::function<void(ByteView)> on_commit_;
+  std::function<void(Position, ByteView)> on_commit_;
   std::map<Position, Entry> entries_;
 };
 

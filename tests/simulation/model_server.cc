@@ -118,6 +118,11 @@ void ModelServer::carry_out_kills(uint64_t moment) {
   }
 }
 
+bool ModelServer::has_session(uint16_t client_port) const {
+  return std::ranges::any_of(
+      sessions_, [&](const auto& one) { return one.second.client_port == client_port; });
+}
+
 void ModelServer::expose(Poison::Strikes when, std::vector<Poison>& poisons) const {
   for (const auto& [id, session] : sessions_) {
     for (Poison& poison : poisons) {

@@ -54,6 +54,7 @@ class ModelServer {
   void crash_in_next_entry() { doomed_ = true; }
   bool is_doomed() const { return doomed_; }
   bool is_alive() const { return alive_; }
+  bool has_session(uint16_t client_port) const;
   DigestAt digest() const { return digest_; }
   size_t processes() const { return sessions_.size(); }
   const std::vector<Write>& writes() const { return writes_; }

@@ -21,7 +21,7 @@ void OrderAuditor::entry_is_stored(Slot slot, Epoch promised, Position previous,
   if (entry.position.epoch >= promised) entries_.is_on_disk(slot, entry.position);
 }
 
-void OrderAuditor::entry_is_committed(ByteView payload) {
+void OrderAuditor::entry_is_committed(Position position, ByteView payload) {
   if (payload.empty()) return;
   ++commits_;
   const auto entry = decode<runtime::Entry>(payload);
@@ -31,19 +31,26 @@ void OrderAuditor::entry_is_committed(ByteView payload) {
     digests_.is_in_a_committed_entry(logged->value);
     last_released_ = std::max(last_released_, logged->value.index);
   }
-  note_input(entry.network);
+  note_input(position, entry.network);
 }
 
-void OrderAuditor::note_input(ByteView events) {
+uint16_t OrderAuditor::port_of(tcp::StreamId id, Position position) const {
+  for (const auto& [opened, port] : ports_.at(id)) {
+    if (entries_.agree(opened, position)) return port;
+  }
+  throw Violation("entry {} has input for a connection that was never opened", position.index);
+}
+
+void OrderAuditor::note_input(Position position, ByteView events) {
   for (Reader reader(events); !reader.empty();) {
     tcp::Event event;
     reader(event);
     const auto arrivals = [&]() -> auto& {
-      return inputs_.at(ports_.at(event.id)).arrivals;
+      return inputs_.at(port_of(event.id, position)).arrivals;
     };
     std::visit(Overloaded{
                    [&](const tcp::event::Opened& opened) {
-                     ports_[event.id] = opened.handshake.peer.port;
+                     ports_[event.id][position] = opened.handshake.peer.port;
                      inputs_[opened.handshake.peer.port].client_isn = opened.handshake.peer_isn;
                    },
                    [&](const tcp::event::Data& data) {

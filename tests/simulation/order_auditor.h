@@ -68,21 +68,24 @@ class OrderAuditor {
     DigestAt digest(Index index) const { return {index, digests.at(index - first())}; }
   };
 
-  void entry_is_committed(ByteView payload);
-  void note_input(ByteView events);
+  void entry_is_committed(Position position, ByteView payload);
+  void note_input(Position position, ByteView events);
+  uint16_t port_of(tcp::StreamId id, Position position) const;
   void check_replacement(Slot slot, Position last);
   void require_commit(Slot slot, Index entry, std::string_view what) const;
   void check_acknowledgment(const tcp::Segment& segment) const;
   void check_output(const Life& life, const tcp::Segment& segment, Index released);
 
   World& world_;
-  EntryLedger entries_{[this](ByteView payload) { entry_is_committed(payload); }};
+  EntryLedger entries_{
+      [this](Position position, ByteView payload) { entry_is_committed(position, payload); }};
   DigestLedger digests_;
   std::array<Life, kReplicas> lives_;
   // The end of each log and its commit, when they were last checked.
   std::array<std::pair<Position, Position>, kReplicas> checked_{};
   std::array<Position, kReplicas> in_memory_{};
-  std::map<tcp::StreamId, uint16_t> ports_;
+  // By the entry that opened it, since two histories may use one number.
+  std::map<tcp::StreamId, std::map<Position, uint16_t>> ports_;
   std::map<uint16_t, Input> inputs_;
   std::map<uint16_t, uint32_t> server_isns_;
   Duration last_crash_ = Duration::min();

@@ -394,10 +394,13 @@ class Scenario {
       replica.runtime.poisons.push_back({strikes, port, random_.below(kEagerRequest)});
       deadly_restores += strikes == Poison::Strikes::kRestore;
     }
-    // The third's checkpoint may lie past its poison. It serves then, and the largest process is
-    // rightly killed for the other two.
-    const auto serves = [&] { return cluster_.primary() != nullptr; };
-    if (deadly_restores == 2 && world_.run_until(serves, 10s)) return;
+    // One checkpoint may lie where its poison does no harm. That replica then serves the client,
+    // and the largest process is rightly killed for the other two.
+    const auto serves = [&] {
+      const ReplicaMachine* primary = cluster_.primary();
+      return primary && primary->runtime.server().has_session(port);
+    };
+    if (deadly_restores >= 2 && world_.run_until(serves, 10s)) return;
     expect_progress_or_a_reason(port, "a deadly replay tested");
   }
 

@@ -48,8 +48,7 @@ resources makes this rare, but no count covers every cause.
 | Seeds 34851, 75094 and 76033: most lives died of one process before the last output, and the lucky ones of another after it. Only the first was killed | The `Kill` that awaits a lucky life names the process of the furthest death. My first fix wanted two replicas to agree on it, but in 75094 only one ever got there |
 | Seed 52743: one witness's runtime was killed twice by accident, which blames no process, and the whole server died although the other witness named one | A process that any witness blames is tried first |
 
-These seeds, and 20359, run with `ctest -R simulation`, though a change to a core may steer one away from
-its fault. With those fixes, none of seeds 1 to 100,000 failed. After the fix for the cluster test below and
+Any change to a core or to the simulator steers such a seed away from its fault. With those fixes, none of seeds 1 to 100,000 failed. After the fix for the cluster test below and
 a change to the SYN-ACK timer, seeds 1 to 40000 were run again, and none failed.
 
 A cluster test found a relative, once. All three runtimes were killed from outside, two then could not map

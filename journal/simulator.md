@@ -49,6 +49,71 @@ asked for. This took seed 1028, after an unrelated change had shifted its timing
 
 The counterexamples to the restart rule are in [restart-rule.md](restart-rule.md).
 
+## Strain, and the audit of order
+
+**Problem.** A message's delay ignored its size, an entry took a fixed time, a cut took 100 µs, and ten
+of the core's calls did nothing. So the simulator could not see overload. And its central check, that
+nothing runs before two disks hold it, was about to become false.
+
+**Strain lasts.** Limits that ended with the faults would have passed more easily, and shown nothing of
+whether a group makes progress on a bad path. So a third of the seeds keep theirs to the end.
+
+**The auditor keeps its own account.** It builds a tree of entries from the `Append`s and the disks, and
+a tree of digests from the servers, and applies Raft's rule to memories and to disks. It decodes committed
+entries itself to judge acknowledgments. Before, it asked the model server what it had been given, which
+is now too much, and never covered a SYN. It accepts a digest that two disks *have held*; that later notes
+go on covering it is left to the clients' checks and to `digests.pml`.
+
+### Found under strain, and by the audit of order
+
+Seeds are those of the commit before each fix.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A replica aborts as it commits a checkpoint, in most seeds | A new assertion read an empty optional. | 2037c72 |
+| **All three copies diverge from a deterministic server** (1 in 1,200; older than this work) | A deposed primary had released output that no gateway passed. The leader heard of it after a `Kill` had rewritten that entry, and logged the stale digest with the next `Kill`. | The last release is filtered like any claim (aad5ae6). |
+| The leader runs an entry on a follower that does not count (3 in 7,500; seed 4217) | The follower had entered a new era, and its answer overtook the status that said so. Commits had the same gap. No seed showed harm. | Only a status of the present epoch counts (da30609). |
+| **An election every 250 ms, and no progress** (1 in 7,500; seed 4550) | A path of 1.3 MB/s with 85 ms of queue. The gateway's re-delivered burst held up each new leader's beats, so it was deposed before the burst was committed. | Suspicion lengthens after four silent leaders in a row (f2e77b7). Counting all short reigns (a88d6d5) let hand-overs slow one failover of 642 to 243 ms. |
+| A slow primary keeps its place for 8 s (2 in 16,000; seeds 15907 and 21662) | Its delay hovered under 5 ms for 3 s before the hesitation of up to 5 s began. The median hand-over had gone from 3.8 to 4.2 s in 482 seeds, before entries ran early; I did not find why. | The hesitation runs from 3 ms (f24d6bf). |
+
+### Left to policy
+
+| Seen | Cause |
+|---|---|
+| Promise 4 missed in 7 of 5,000 seeds (2588, 2975, 3859, 4062, 4111, 4842 and 4987, just before fd85efd) | All had 1 or 3% loss and a backup up to 120 ms away. Each loss can stall the one connection for 200 ms. `docs/promises.md` now names loss. |
+| A failover of 3.2 s (seed 1588 of 4417913) | The long, lossy path carried less than the clients sent. The backup fell 100 entries behind, still called itself `ready`, and had to catch up before anything could commit. |
+| Two backups die in every restore for good (seed 649 of 2037c72) | The whole server is killed only once for that, and the new one was poisoned 45 ms later, before either had restored it. The primary serves, unprotected. The seed now cures them, and counts it. |
+
+Three failures were the test's. Committed replies outlasted a lost majority by more than 100 ms, behind a
+long cut. A forced restart fell into a takeover, and was not repeated. And "no replica can replay" was
+set up so that one could.
+
+### What running before the commit changed
+
+Seeds 1501 to 9000, once each. "Before" is fd85efd's simulator on 6907369, which has digests in the log
+but runs only committed entries. "After" is 4417913. Times run from the fault to the new epoch's first
+packet, as p50 / p90 / p99 in ms.
+
+| | Before | After |
+|---|---|---|
+| Crash (579 and 534 failovers) | 63.2 / 64.6 / 65.8 | 62.3 / 63.7 / 64.8 |
+| Primary frozen or cut off (654, 642) | 62.7 / 64.4 / 67.8 | 61.9 / 63.5 / 69.0 |
+| Crash beside a distant backup (531, 513) | 299 / 487 / 624 | 293 / 482 / 608 |
+| Crash under strain (236, 221) | 64 / 271 / 511 | 63 / 252 / 449 |
+| The same beside a distant backup (269, 236) | 322 / 605 / 991 | 334 / 561 / 791 |
+| Deposed primaries that started their server again | 114 of 941 | 107 of 927 |
+| Checkpoints copied; runtimes started | 27,935; 96,177 | 27,997; 96,711 |
+| Entries lost that had run and were committed, by a lost disk | 664 | 678 |
+| Entries lost that had run before their commit | 0 | 485 |
+
+No deposed primary lost an entry that it had run: the auditor forbids that without a restart. The last
+row has a fault made for it. The primary and one backup hold entries that a stuck disk does not take and
+the third never sees. One of the two restarts and elects with the third, while the other is away.
+
+### The last run
+
+No long run has been made on the present cores.
+
 ## Checking the checkers
 
 **The obvious check misses an early ACK.** If the primary acknowledges a byte and dies before the

@@ -68,7 +68,7 @@ while the round trips settle.
 **A wavering delay hid itself.** In 100,000 simulated seeds, three slow primaries kept their place for 8 s.
 One's mean dipped under 5 ms for a moment, which started its hesitation again; that now takes 3 ms. In the
 others, lag was cut to four times a delay that happened to be zero just then. The cap now also follows
-that delay's mean.
+that delay's mean. The hesitation later came to [start at 3 ms too](simulator.md#found-under-strain-and-by-the-audit-of-order).
 
 ## Result
 

@@ -9,6 +9,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [replication-scheme](replication-scheme.md) | What is copied to the backups, and when may the server run? |
 | [own-log](own-log.md) | Why not a Raft library? |
 | [log-on-disk](log-on-disk.md) | How is a commit written? |
+| [async-writes](async-writes.md) | Who submits the log's writes, how many at once, and how often? |
 | [restart-rule](restart-rule.md) | When may a replica whose disk may be old vote again? |
 | [failure-detector](failure-detector.md) | How soon is the primary suspected? |
 | [fence](fence.md) | How is an old primary silenced? |

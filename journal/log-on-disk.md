@@ -30,7 +30,8 @@ segment that it has, and never waits. That is what lets a log start at 256 KiB.
 Each write takes whole 4 KiB blocks. Packing small entries into the last block would save space, but
 a torn write could then destroy entries that were already acknowledged. It would also blur the one
 distinction that recovery needs. With one write in flight and none overlapping, a bad frame with
-nothing intact after it was torn, and any other is damage. The cost is that 5,000 tiny commits a
+nothing intact after it was torn, and any other is damage ([a second write](async-writes.md) came
+later). The cost is that 5,000 tiny commits a
 second take 20 MB/s, so checkpoints are scheduled by space on disk, not by payload.
 
 Recovery searches the rest of each file for intact frames, and those files hold clients' old
@@ -41,6 +42,23 @@ random salt of its own log, and its own offset.
 
 A recycled segment is not renamed, because that needs a sync of the directory before the first
 write into it counts. The frames say which part of the log a file holds.
+
+## A ring that keeps its size
+
+New blocks are several times slower than rewritten ones on some disks, and the log kept taking them.
+There were two causes. The store deleted all but 64 MiB of its spare files at each trim, though the
+spacing of checkpoints is random, and made them again. It now keeps them until they have lain unused for
+an hour, or the log is over its room. These are the MiB of files ever made, every 6 s at about 60 MB/s,
+in one run each:
+
+| | A backup, `log_size` 256 MiB | The primary, the same | The primary, by default |
+|---|---|---|---|
+| Before | 89, 141, 205, 269 | 223, 255, 255, 255 | 505, 857, 1,209, 1,593 |
+| After | 123, 124, 124, 124 | 249, 250, 250, 250 | 506, 858, 1,242, 1,626 |
+
+The last column is the other cause, which is not the store's: a primary puts off its checkpoint, so its
+log is not trimmed until it has borrowed up to 16 GiB. The price of keeping files is that a restart reads
+them all, since any might hold the newest frame.
 
 ## Reads
 

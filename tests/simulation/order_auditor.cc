@@ -9,6 +9,8 @@ namespace understudy::simulation {
 
 void OrderAuditor::leader_sends(Slot slot, Epoch epoch, const log::Append& append) {
   Position previous = append.previous.position;
+  // Only the leader holds that one, so the follower will refuse these.
+  if (!entries_.knows(previous)) return;
   for (const log::Entry& entry : append.entries) {
     entries_.add(std::exchange(previous, entry.position), entry, world_.now());
   }

@@ -35,6 +35,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [re-delivery](re-delivery.md) | Who resends what a dead primary took, and when are clients refused? |
 | [ports-and-fragments](ports-and-fragments.md) | What does a gateway let in? |
 | [gateway-transport](gateway-transport.md) | TCP or UDP between gateway and primary? |
+| [bulk-designs](bulk-designs.md) | Should gateways send large payloads to all three replicas? |
 | [gateway-threads](gateway-threads.md) | Which thread reads and writes a group's packets? |
 | **The runtime and files** | |
 | [interception](interception.md) | How are the server's system calls caught? |

@@ -48,6 +48,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [memory-after-bursts](memory-after-bursts.md) | How does memory come back after a stall, and what does its limit count? |
 | [volume](volume.md) | How are the server's files stored? |
 | [scrub](scrub.md) | How is rot found and mended? |
+| [thin-server-thread](thin-server-thread.md) | What can leave the server's thread, and when do files reach the disk? |
 | [transfer](transfer.md) | How does a copy finish while the source keeps writing? |
 | [disk-space](disk-space.md) | How is a disk shared, and space given back? |
 | [host-files](host-files.md) | How do replicas on different hosts read the same programs? |

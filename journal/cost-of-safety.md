@@ -71,4 +71,4 @@ runtimes', where the server's memory is now measured once a second, went from 0.
 the ranges overlap. Under `strace -f -c`, a `fork` makes the same host calls as before.
 
 **Choice.** Nothing was removed. I had expected the work for each entry to show in latency and in the
-profiles, and it does in neither beyond the spread. The meter's pass is the thing to look at next.
+profiles, and it does in neither beyond the spread. The meter's pass was [looked at next](thin-server-thread.md#winning-back-what-the-fixes-cost).

@@ -30,7 +30,9 @@ the next arrives. For 1,008 MB with no load, the two builds taking turns:
 | In turn with receiving | 1.52, 1.52, 1.60, 1.61, 1.69, 1.54 |
 | Beside it | 1.11, 1.12, 1.49, 1.26, 1.28, 1.16 |
 
-## Why the volume's work stays on the server's thread
+## Why the volume's work stayed on the server's thread
+
+It has [since left](thin-server-thread.md).
 
 Under the hot load on ext4, in points of one CPU, from one 3 s profile of each of three replicas:
 

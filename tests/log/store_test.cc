@@ -94,12 +94,15 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
   }
 
   std::pair<Path, size_t> find_payload(Index index) {
-    const ByteView payload = model.entries[index - model.base.position.index - 1].payload;
+    return find_bytes(model.entries[index - model.base.position.index - 1].payload);
+  }
+
+  std::pair<Path, size_t> find_bytes(ByteView bytes) {
     for (const Path& path : store.segments()) {
-      const size_t offset = text_of(read_file(path)).find(text_of(payload));
+      const size_t offset = text_of(read_file(path)).find(text_of(bytes));
       if (offset != std::string_view::npos) return {path, offset};
     }
-    throw Error("entry {} is in no file", index);
+    throw Error("those bytes are in no file");
   }
 
   void damage_entry(Index index) {
@@ -287,6 +290,29 @@ TEST_P(StoreTest, AnUnreadableSectorIsDamageEvenInTheLastFrame) {
   }
 }
 
+// Output may have left on the digests in it.
+TEST_P(StoreTest, AnUnreadableFrameThatHoldsOnlyANoteIsDamage) {
+  for (const int entries_after : {3, 0}) {
+    write({Note{random.bytes(40)}});
+    append(1000);
+    const simulation::DiskImage before = model;
+    write({Note{random.bytes(40)}});
+    const auto [path, offset] = find_bytes(model.note);
+    for (int i = 0; i < entries_after; ++i) append(1000);
+    store.close();
+    const Bytes lost = std::exchange(model, before).note;
+    const UnreadableSector sector(path, offset);
+    const Recovered found = store.reopen();
+    EXPECT_THAT(found.damage, HasSubstr(path.string() + " cannot be read"));
+    EXPECT_TRUE(found.promise.incomplete);
+    // A later segment opens with a copy.
+    if (found.note == lost && entries_after > 0) model.note = lost;
+    expect_salvaged(found, before.entries.size());
+    model.promise.incomplete = false;
+    write({model.promise});
+  }
+}
+
 TEST_P(StoreTest, NoUnreadableSectorLetsAShorterLogPassForWhole) {
   while (model.last().index < 12) append(1000);
   store.close();
@@ -468,6 +494,25 @@ TEST_P(StoreTest, RecoveryWaitsForTheWriteOfAKilledProcess) {
   });
   EXPECT_EQ(recovery.wait_for(50ms), std::future_status::timeout);
   write_at(unfinished.get(), model.entries[0].payload, offset);
+  unfinished.reset();
+  EXPECT_EQ(recovery.get().entries, model.recover().entries);
+}
+
+// A frame that one recovery missed would break the chain at the next.
+TEST_P(StoreTest, RecoverySeesAWriteThatLengthensItsFileMeanwhile) {
+  append(1000);
+  store.close();
+  const auto [path, offset] = find_payload(1);
+  const Bytes content = read_file(path);
+  std::filesystem::resize_file(path, offset / kBlockSize * kBlockSize);
+  Fd unfinished = open_file(path, O_WRONLY);
+  ASSERT_EQ(::flock(unfinished.get(), LOCK_SH), 0);
+  auto recovery = std::async(std::launch::async, [&] {
+    EventLoop loop;
+    return Store(store.folder(), loop).take_recovered();
+  });
+  EXPECT_EQ(recovery.wait_for(50ms), std::future_status::timeout);
+  write_at(unfinished.get(), content, 0);
   unfinished.reset();
   EXPECT_EQ(recovery.get().entries, model.recover().entries);
 }

@@ -64,7 +64,12 @@ class Surveyor {
 
   void run(const std::vector<SegmentFile>& files) {
     std::multimap<uint64_t, SegmentFile> by_sequence;
-    for (const SegmentFile& file : files) by_sequence.emplace(claimed_sequence(file), file);
+    for (SegmentFile file : files) {
+      const uint64_t sequence = claimed_sequence(file);
+      // Only now has a killed process's write ended, and it may have made the file longer.
+      file.size = std::filesystem::file_size(segment_path(folder_, file.number));
+      by_sequence.emplace(sequence, file);
+    }
     for (const auto& [sequence, file] : by_sequence) {
       const ByteView content = load(file, file.size);
       const uint64_t end = replay(file, sequence, content);
@@ -177,7 +182,7 @@ Survey survey_log(const Path& folder) {
   std::vector<SegmentFile> files;
   for (const auto& item : std::filesystem::directory_iterator(folder)) {
     if (const std::optional<uint64_t> number = segment_number(item.path())) {
-      files.push_back({*number, item.file_size()});
+      files.push_back({.number = *number});
       survey.next_number = std::max(survey.next_number, *number + 1);
     }
   }

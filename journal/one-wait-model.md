@@ -55,6 +55,10 @@ must keep it as a claim (`STAMP_NOT_SHARED`), and the one that restarted must st
 (`STAMP_IN_MEMORY`). It matters only if copies differ and a gateway is missing later. The earlier
 model took the log as sound, and could not see it.
 
+The code at first only began that write as the replica counted. That orders it before later entries on
+the same disk, but the third replica may drop its own entries sooner. So an era now waits for the
+write. Only the latest stamp is kept: a replica cut off from its peers had kept one for every report.
+
 ## What the models do not show
 
 - **Time.** They show that an election rebuilds nobody, and floors are as they were. By counting, a

@@ -36,6 +36,7 @@ log::Options Core::log_options() {
           .incarnation = environment_.host.random() | 1,
           .gateways = settings_.gateways.size(),
           .make_vote_note = [this] { return encode(vote_note(claims_, gateways_, now_)); },
+          .vote_note_is_stored = [this] { return reporter_.has_stored_news(); },
           .retain_bytes = settings_.log_size / 2};
 }
 

@@ -293,6 +293,18 @@ TEST_P(NodeStory, ARestartBesideADeadReplicaRecoversInANewEra) {
   EXPECT_TRUE(cluster.settles(1s));
 }
 
+TEST_P(NodeStory, NoEraOpensBeforeWhatTheGatewaysSaidIsStored) {
+  bool is_stored = false;
+  cluster.options.vote_note_is_stored = [&] { return is_stored; };
+  start();
+  c.crash();
+  restart(b);
+  world.run_for(2s);
+  EXPECT_FALSE(b.node().counts());
+  is_stored = true;
+  EXPECT_LT(time_to_new_epoch(), 800ms);
+}
+
 TEST_P(NodeStory, AllThreeRecoverFromAPowerLossWithoutAGateway) {
   start();
   for (Machine* machine : cluster.machines()) restart(*machine);

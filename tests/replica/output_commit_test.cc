@@ -272,6 +272,18 @@ TEST_F(ReporterTest, WithdrawsAnOfferThatWasNeverReported) {
   EXPECT_THAT(a.stored_claims(), IsEmpty());
 }
 
+TEST_F(ReporterTest, SaysWhenAGatewaysStampIsOnTheDisk) {
+  b.member.disk_is_stuck = true;
+  b.member.claims.gateway_said({{1, 9}, {9, 109}}, false);
+  EXPECT_FALSE(b.reporter.has_stored_news());
+  settle();
+  EXPECT_FALSE(b.reporter.has_stored_news());
+  b.member.disk_is_stuck = false;
+  settle();
+  EXPECT_TRUE(b.reporter.has_stored_news());
+  EXPECT_THAT(b.stored_claims(), testing::Contains(9));
+}
+
 TEST_F(ClaimsTest, OneAboutALostEntryDoesNotBind) {
   const Index index = propose();
   const log::Base entry = a.member.node.base_at(index);
@@ -313,6 +325,28 @@ TEST(Claims, AReplicaThatMayNotVoteYetTakesOverThoseOfItsPeersAndGateways) {
   claims.gateway_said({{1, 3}, {3, 103}}, false);
   EXPECT_TRUE(claims.take_news());
   EXPECT_THAT(claims.all(), ElementsAre(reported, Claim{1, {3, 103}}, Claim{1, {4, 104}}));
+}
+
+// As on a replica that is cut off from its peers while they serve.
+TEST(Claims, OnlyTheLatestOfTheGatewaysStampsIsKept) {
+  Claims claims;
+  for (Index index = 2; index <= 100; ++index) {
+    claims.gateway_said({{1, index}, {index, 100 + index}}, false);
+    claims.gateway_said({{1, index - 1}, {index - 1, 99 + index}}, false);
+  }
+  claims.released({1, {101, 201}});
+  EXPECT_THAT(claims.all(), ElementsAre(Claim{1, {100, 200}}, Claim{1, {101, 201}}));
+}
+
+TEST(Claims, WhatALoggedDigestCoversIsNoNewsWhileThatLifeLasts) {
+  const Stamp stamp{{1, 4}, {4, 104}};
+  Claims claims;
+  claims.verified(4);
+  claims.gateway_said(stamp, false);
+  EXPECT_FALSE(claims.take_news());
+  claims.end_life();
+  claims.gateway_said(stamp, false);
+  EXPECT_TRUE(claims.take_news());
 }
 
 }  // namespace

@@ -14,6 +14,9 @@ struct Options {
   size_t gateways = 0;  // How many the cluster has. They are numbered from zero.
   // Called as this replica casts a vote. The winner finds the result in Node::vote_note().
   std::function<Bytes()> make_vote_note;
+  // Whether what the gateways have added to that would survive a loss of power. A new era may drop
+  // every other record of it, so this replica opens none before then.
+  std::function<bool()> vote_note_is_stored = [] { return true; };
 
   Duration beat = 10ms;
   Duration idle_beat = 100ms;

@@ -156,6 +156,7 @@ void Standing::hear_gateways(bool has_leader, Instant now) {
   if (now >= asking_at_) asking_at_ = kNever;
   const auto has_fenced = [&](const auto& report) { return report->epoch > wanted_era_; };
   if (!std::all_of(gateways_.begin(), gateways_.end(), has_fenced)) return;
+  if (!options_.vote_note_is_stored()) return;
   vouched_era_ = std::max(vouched_era_, wanted_era_);
   recover(gateways_committed());
   wanted_era_ = 0;

@@ -6,20 +6,26 @@
 
 namespace understudy::replica {
 
+namespace {
+
+bool is_later(Claim one, Claim other) {
+  return std::pair(one.epoch, one.digest.index) > std::pair(other.epoch, other.digest.index);
+}
+
+}  // namespace
+
 void Claims::released(Claim claim) {
-  if (std::pair(claim.epoch, claim.digest.index) >
-      std::pair(released_.epoch, released_.digest.index)) {
-    released_ = claim;
-  }
+  if (is_later(claim, released_)) released_ = claim;
 }
 
 void Claims::add(Claim claim) {
-  if (claim.digest.index == 0 || std::ranges::find(others_, claim) != others_.end()) return;
+  if (claim.digest.index <= verified_ || std::ranges::find(others_, claim) != others_.end()) return;
   others_.push_back(claim);
   has_news_ = true;
 }
 
 void Claims::verified(Index index) {
+  verified_ = index;
   std::erase_if(others_, [&](Claim claim) { return claim.digest.index <= index; });
 }
 
@@ -33,10 +39,13 @@ void Claims::gateway_said(const Stamp& stamp, bool has_leader) {
   const Claim seen{stamp.committed.epoch, stamp.released};
   released(seen);
   // A new era may drop later entries that were released, and their claims with them.
-  if (!has_leader) add(seen);
+  if (has_leader || is_later(stamp_, seen)) return;
+  if (is_later(seen, stamp_)) std::erase(others_, std::exchange(stamp_, seen));
+  add(seen);
 }
 
 void Claims::end_life() {
+  verified_ = 0;
   for (const Claim claim : std::exchange(reported_, {})) add(claim);
 }
 

@@ -32,7 +32,8 @@ class Claims {
   void diverged(Divergence divergence) { divergence.outvoted ? end_life() : retract(); }
   void runtime_failed(const runtime::Failed& failure);
 
-  // Whether any was added since the last call.
+  // Whether any was added since the last take_news().
+  bool has_news() const { return has_news_; }
   bool take_news() { return std::exchange(has_news_, false); }
   Claim last_released() const { return released_; }
   std::vector<Claim> all() const;
@@ -44,6 +45,8 @@ class Claims {
   std::vector<Claim> reported_;
   Claim released_;
   std::vector<Claim> others_;
+  Claim stamp_;         // The latest that was added for a gateway. It covers the earlier ones.
+  Index verified_ = 0;  // In the present life.
   bool has_news_ = false;
 };
 

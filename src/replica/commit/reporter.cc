@@ -67,7 +67,7 @@ bool Reporter::wants_write() const {
 // disk has it, so a copy that is outvoted first leaves no claim to hold its successor back.
 void Reporter::add_note() {
   const Index offer = next_offer();
-  if (!std::exchange(note_is_stale_, false) && offer == offered_) return;
+  if (!note_is_stale_ && offer == offered_) return;
   offered_ = offer;
   std::vector<Claim> run;
   for (Index index = effects_ ? std::min(offer, effects_->committed()) : 1; index <= offer;
@@ -78,6 +78,7 @@ void Reporter::add_note() {
   StoredClaims note{node_.group(), claims_.all()};
   note.claims.insert(note.claims.end(), run.begin(), run.end());
   writing_.push_back({node_.write_note(encode(note)), std::move(run)});
+  if (std::exchange(note_is_stale_, false)) news_in_ = writing_.back().note;
 }
 
 }  // namespace understudy::replica

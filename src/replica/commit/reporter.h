@@ -34,6 +34,8 @@ class Reporter {
 
   // The last entry whose digest, from the present life of the runtime, is on the disk.
   Index stored() const { return stored_.empty() ? 0 : stored_.back().digest.index; }
+  // Whether the disk has all the claims that were taken over from peers and gateways.
+  bool has_stored_news() const { return !claims_.has_news() && node_.durable_note() >= news_in_; }
 
  private:
   struct Offer {
@@ -48,6 +50,7 @@ class Reporter {
   const Effects* effects_ = nullptr;
   Index offered_ = 0;  // In the latest note.
   bool note_is_stale_ = false;
+  uint64_t news_in_ = 0;  // The number of a note.
   std::deque<Offer> writing_;
   std::vector<Claim> stored_;
   Index reported_ = 0;

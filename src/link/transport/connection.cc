@@ -5,10 +5,15 @@
 namespace understudy::link {
 namespace {
 
-constexpr int kPingsPerPatience = 4;
-
+// One silent connection to a gateway may be all that is wrong, and clients must resume within 1.5
+// s. A primary can do without its link to one backup.
 Duration patience_for(Purpose purpose) {
-  return is_unhurried(purpose) ? kUnhurriedPatience : is_control(purpose) ? 1s : 2s;
+  return is_unhurried(purpose) ? kUnhurriedPatience : purpose == Purpose::kPeerData ? 2s : 1s;
+}
+
+// Data links are many, and mostly idle.
+Duration ping_interval_for(Purpose purpose) {
+  return is_unhurried(purpose) || is_control(purpose) ? patience_for(purpose) / 4 : 500ms;
 }
 
 }  // namespace
@@ -66,7 +71,7 @@ void Connection::attach(Wire::Handle wire) {
   wire_->pause_reading(paused_);
   patience_ = patience_for(purpose_) + 2 * round_trip_of(wire_->fd());
   listening_since_ = pinged_at_ = Clock::now();
-  alarm_.set(pinged_at_ + patience_for(purpose_) / kPingsPerPatience);
+  alarm_.set(pinged_at_ + ping_interval_for(purpose_));
 }
 
 void Connection::pause_reading(bool paused) {
@@ -108,7 +113,7 @@ void Connection::check(Instant now) {
       std::max({wire_->heard_at(), listening_since_, board_.stalled_until()}) + patience_;
   if (now >= limit) return wire_ended("it fell silent");
 
-  const Duration interval = patience_for(purpose_) / kPingsPerPatience;
+  const Duration interval = ping_interval_for(purpose_);
   if (now >= std::max(wire_->spoke_at(), pinged_at_) + interval) {
     pinged_at_ = now;
     // The link between two backups must fill at once at a takeover, and is free to replace now.

@@ -64,10 +64,20 @@ void Leadership::turn(Index stored, Instant now) {
                 fmt::format("serving as the primary in epoch {} after {:.1f} ms; {}",
                             takeover.epoch, to_milliseconds(takeover.pause), takeover.cause));
   }
-  if (gate.unmatched_at() && !std::exchange(unmatched_at_, gate.unmatched_at())) {
-    host.report(Severity::kError, describe_nondeterminism(*unmatched_at_));
+  if (!unmatched_at_) {
+    unmatched_at_ = gate.unmatched_at() ? gate.unmatched_at() : where_both_backups_diverged(now);
+    if (unmatched_at_) host.report(Severity::kError, describe_nondeterminism(*unmatched_at_));
   }
   if (gate.needs_replay(now)) server_.replay_exit();
+}
+
+// Backups that are late find out from the logged digest, before they have reported their own.
+std::optional<Index> Leadership::where_both_backups_diverged(Instant now) const {
+  std::vector<Index> found;
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    if (peer.health.last_divergence) found.push_back(*peer.health.last_divergence);
+  });
+  return found.size() == 2 && found[0] == found[1] ? std::optional(found[0]) : std::nullopt;
 }
 
 Succession::Tenure Leadership::tenure() const {

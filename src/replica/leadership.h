@@ -36,6 +36,8 @@ class Leadership {
   std::optional<Index> unmatched_at() const { return unmatched_at_; }
 
  private:
+  std::optional<Index> where_both_backups_diverged(Instant now) const;
+
   GroupView group_;
   log::Node& node_;
   ServerLifecycle& server_;

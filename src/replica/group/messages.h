@@ -65,6 +65,7 @@ struct Health {
   std::optional<Death> stuck;  // See Deaths.
   std::optional<Death> last_death;
   std::optional<Death> cannot_cut;
+  std::optional<Index> last_divergence;
 
   bool operator==(const Health&) const = default;
 };

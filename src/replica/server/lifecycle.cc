@@ -31,7 +31,8 @@ Health ServerLifecycle::health() const {
           .wish = transfers_.wish(),
           .stuck = deaths_.stuck(),
           .last_death = deaths_.last(),
-          .cannot_cut = deaths_.cannot_cut()};
+          .cannot_cut = deaths_.cannot_cut(),
+          .last_divergence = record().last_divergence};
 }
 
 std::optional<Index> ServerLifecycle::checkpoint() const {

@@ -136,7 +136,8 @@ class Scenario {
     for (int left = 300; left > 0 && !cluster_.is_healthy(); --left) {
       world_.run_for(100ms);
       const bool may_repeat = poisoned() || !was_advised || cluster_.highest_epoch() != epoch;
-      if (may_repeat && status_says("restart --force")) order_a_forced_restart();
+      if (may_repeat && !cluster_.primary() && status_says("restart --force"))
+        order_a_forced_restart();
     }
     outlast_the_exits();
     clients_.set_busy(true);

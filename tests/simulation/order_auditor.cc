@@ -140,7 +140,8 @@ void OrderAuditor::require_commit(Slot slot, Index entry, std::string_view what)
 }
 
 void OrderAuditor::primary_sends(Slot slot, const link::Outbound& outbound) {
-  const auto& [committed, released] = outbound.stamp;
+  const Position committed = outbound.stamp.committed;
+  const DigestAt released = outbound.stamp.released;
   const Life& life = lives_[slot];
   for_each_packet(outbound.packets.joined(), [&](ByteView packet) {
     const tcp::Segment segment = tcp::peek_segment(packet).value();

@@ -71,6 +71,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [baseline](baseline.md) | What did the first working build do? |
 | [prefetching](prefetching.md) | How does a busy server wait less for its memory? |
 | [stage-timing](stage-timing.md) | How does a node know where a request waited? |
+| [data-path-steps](data-path-steps.md) | What did each step of the rebuild gain, on the whole product? |
 | [bottlenecks](bottlenecks.md) | Where did the time go, as it moved? |
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
 | [fleet](fleet.md) | What got in the way on separate machines? |

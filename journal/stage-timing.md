@@ -40,6 +40,8 @@ would have brought back "cause unknown" for exactly the bursts that matter.
 
 - A backlog that drained unevenly crossed 100 ms several times, and was logged again 5 s later with
   the first line's figures. A pause now ends only once every wait is under 50 ms.
+- A pause was reported when it ended, or when one wait reached a second. So a disk that steadily took
+  200 ms could go unreported for ever, which the cluster test found. Now a second of long waits is enough.
 - On separate machines, gateways logged pauses of 100-180 ms in `settle` while the primary logged
   none. So the time went between the two, which no stage of either covers. A bare UDP
   echo on that path stalled for 56-81 ms in two of the six runs with a pause of over 100 ms. We

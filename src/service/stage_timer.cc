@@ -11,7 +11,7 @@ namespace {
 
 // Later arrivals join the last one, which overstates their wait.
 constexpr size_t kMostArrivals = 4096;
-// A pause that has lasted this long is reported before it ends.
+// Once waits have been long for this time, that is reported before it ends.
 constexpr Duration kEndless = 1s;
 
 }  // namespace
@@ -50,8 +50,9 @@ std::optional<std::string> StageTimer::turn(std::span<const Span> spans, Instant
   } else {
     for (std::string& text : ask_circumstances_()) circumstances_.insert(std::move(text));
   }
-  if (wait > kPause) note_pause(wait);
-  if (pauses_ == 0 || now < next_report_ || (in_pause_ && longest_ < kEndless)) return std::nullopt;
+  if (wait > kPause) note_pause(wait, now);
+  if (pauses_ == 0 || now < next_report_ || (in_pause_ && now < began_ + kEndless))
+    return std::nullopt;
   next_report_ = now + kBetweenReports;
   return take_report();
 }
@@ -76,7 +77,8 @@ std::string_view StageTimer::blame() const {
   return std::ranges::find_if(tracks_, is_long)->stage.blame;
 }
 
-void StageTimer::note_pause(Duration length) {
+void StageTimer::note_pause(Duration length, Instant now) {
+  if (pauses_ == 0) began_ = now - length;
   if (!std::exchange(in_pause_, true) || pauses_ == 0) ++pauses_;
   longest_ = std::max(longest_, length);
   causes_.insert(blame());

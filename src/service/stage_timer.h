@@ -66,7 +66,7 @@ class StageTimer {
 
   Duration find_peaks(Instant now);
   std::string_view blame() const;
-  void note_pause(Duration length);
+  void note_pause(Duration length, Instant now);
   std::string take_report();
 
   std::vector<Track> tracks_;
@@ -77,6 +77,7 @@ class StageTimer {
 
   // The pauses since the last report.
   int pauses_ = 0;
+  Instant began_;
   Duration longest_{};
   std::set<std::string_view> causes_;
   std::set<std::string> unreported_circumstances_;

@@ -146,6 +146,15 @@ TEST_F(StageTimerTest, CountsABacklogThatDrainsUnevenlyAsOnePause) {
   EXPECT_THAT(log_, ElementsAre(StartsWith("a pause of 150 ms: ")));
 }
 
+TEST_F(StageTimerTest, TellsOfWaitsThatStayLongWithoutGrowing) {
+  while (entered_ < 2000) {
+    ++entered_;
+    if (entered_ > 200) ran_ = ++stored_;
+    pass(1ms);
+  }
+  EXPECT_THAT(log_, ElementsAre(StartsWith("a pause of 200 ms so far: slow disk")));
+}
+
 TEST_F(StageTimerTest, KeepsTellingOfAPauseThatDoesNotEnd) {
   while (entered_ < 7000) {
     ++entered_;

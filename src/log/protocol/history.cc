@@ -17,15 +17,15 @@ History::History(const Options& options, const Recovered& recovered)
     : options_(options),
       promise_(recovered.promise),
       durable_promise_(recovered.promise),
-      base_(recovered.base) {
-  for (const Base& entry : recovered.entries) items_.push_back({entry, {}});
-  durable_ = evicted_ = last_index();
+      base_(recovered.base),
+      items_(recovered.entries.begin(), recovered.entries.end()) {
+  durable_ = last_index();
   commit_ = replicated_ = first_index();
 }
 
 const Base& History::at(Index index) const {
   INVARIANT(index >= first_index() && index <= last_index());
-  return index == first_index() ? base_ : items_[index - first_index() - 1].base;
+  return index == first_index() ? base_ : items_[index - first_index() - 1];
 }
 
 bool History::holds(const Base& base) const {
@@ -35,9 +35,8 @@ bool History::holds(const Base& base) const {
 
 Index History::start_of_epoch(Index index) const {
   const Epoch epoch = at(index).position.epoch;
-  const auto start = std::partition_point(items_.begin(), items_.end(), [&](const Item& item) {
-    return item.base.position.epoch < epoch;
-  });
+  const auto start = std::partition_point(
+      items_.begin(), items_.end(), [&](const Base& item) { return item.position.epoch < epoch; });
   return first_index() + 1 + (start - items_.begin());
 }
 
@@ -80,9 +79,11 @@ void History::append(const Entry& entry) {
   const Base base = extend(at(index - 1), entry);
   if (index <= last_index()) {
     note_replaced(index);
+    while (!cached_.empty() && cached_.back().position.index >= index) cached_.pop_back();
     items_.resize(index - 1 - first_index());
   }
-  items_.push_back({base, entry});
+  items_.push_back(base);
+  cached_.push_back(entry);
   record(entry);
 }
 
@@ -92,8 +93,9 @@ void History::reset(const Base& base) {
   durable_ = 0;
   for (PendingWrite& write : pending_writes_) write.last = 0;
   items_.clear();
+  cached_.clear();
   base_ = base;
-  commit_ = replicated_ = evicted_ = first_index();
+  commit_ = replicated_ = first_index();
   record(Reset{base});
 }
 
@@ -103,7 +105,6 @@ void History::note_replaced(Index from) {
   commit_ = std::min(commit_, kept);
   replicated_ = std::min(replicated_, kept);
   durable_ = std::min(durable_, kept);
-  evicted_ = std::min(evicted_, kept);
   for (PendingWrite& write : pending_writes_) write.last = std::min(write.last, kept);
   readers_ = {};
 }
@@ -114,7 +115,7 @@ void History::trim(Index through) {
   const Base base = at(through);
   items_.erase(items_.begin(), items_.begin() + static_cast<ptrdiff_t>(through - first_index()));
   base_ = base;
-  evicted_ = std::max(evicted_, through);
+  while (cached_.size() > items_.size()) cached_.pop_front();
   record(Trim{base});
 }
 
@@ -130,9 +131,9 @@ std::optional<Index> History::take_replaced() {
 std::optional<Entry> History::fetch(ReaderId id, Index index) {
   INVARIANT(index > first_index() && index <= last_index());
   ReadAhead& reader = readers_[id];
-  if (index > evicted_) {
+  if (index > evicted()) {
     reader.entries.clear();
-    return item(index).entry;
+    return cached_[index - evicted() - 1];
   }
   while (!reader.entries.empty() && reader.entries.front().position.index != index) {
     reader.entries.pop_front();
@@ -149,17 +150,17 @@ std::optional<Entry> History::fetch(ReaderId id, Index index) {
 }
 
 void History::read_ahead(ReadAhead& reader, Index first) {
-  if (reader.awaited != 0 || first > evicted_) return;
+  if (reader.awaited != 0 || first > evicted()) return;
   Index last = first;
-  while (last < evicted_ && weight(first - 1, last) < options_.batch_bytes) ++last;
+  while (last < evicted() && weight(first - 1, last) < options_.batch_bytes) ++last;
   reader.awaited = ++serial_;
   unsent_reads_.push_back({serial_, first, last});
 }
 
 void History::evict(Index unwanted) {
-  while (evicted_ < durable_ &&
-         (evicted_ < unwanted || weight(evicted_, durable_) > options_.cache_bytes)) {
-    item(++evicted_).entry.payload = {};
+  while (evicted() < durable_ &&
+         (evicted() < unwanted || weight(evicted(), durable_) > options_.cache_bytes)) {
+    cached_.pop_front();
   }
 }
 

@@ -23,7 +23,7 @@ class History {
   const Promise& durable_promise() const { return durable_promise_; }
   Epoch epoch() const { return promise_.epoch; }
   const Base& base() const { return base_; }
-  const Base& last() const { return items_.empty() ? base_ : items_.back().base; }
+  const Base& last() const { return items_.empty() ? base_ : items_.back(); }
   Index first_index() const { return base_.position.index; }
   Index last_index() const { return first_index() + items_.size(); }
   // From first_index(), which is the base, to last_index().
@@ -66,11 +66,6 @@ class History {
   std::optional<Instant> oldest_unfinished_write() const;
 
  private:
-  struct Item {
-    Base base;
-    Entry entry;  // Without its payload once that is evicted.
-  };
-
   struct PendingWrite {
     uint64_t serial = 0;
     Index last = 0;
@@ -84,7 +79,8 @@ class History {
     uint64_t awaited = 0;  // A Read's serial.
   };
 
-  Item& item(Index index) { return items_[index - first_index() - 1]; }
+  // Payloads up to here are only on the disk.
+  Index evicted() const { return last_index() - cached_.size(); }
   void record(Record record);
   void note_replaced(Index from);
   void read_ahead(ReadAhead& reader, Index first);
@@ -95,11 +91,11 @@ class History {
   Promise promise_;
   Promise durable_promise_;
   Base base_;
-  std::deque<Item> items_;
+  std::deque<Base> items_;
+  std::deque<Entry> cached_;  // The last few.
   Index durable_ = 0;
   Index commit_ = 0;
   Index replicated_ = 0;
-  Index evicted_ = 0;  // Payloads up to here are only on the disk.
   std::optional<Index> replaced_;
 
   uint64_t note_ = 0;

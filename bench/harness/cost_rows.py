@@ -144,6 +144,8 @@ def idle_memory(bench: Bench) -> Iterator[Line]:
         return Server([sys.executable, "-c", HOARDING_SERVER], 7000, "", data)
 
     def memory(lab: Lab) -> dict[str, int]:
+        # Until freed memory has gone back to the host, connections may reuse it for nothing.
+        time.sleep(65)
         return {node.name: memory_bytes(node.processes()) for node in lab.nodes()}
 
     count = 30_000

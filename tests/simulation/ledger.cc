@@ -10,11 +10,12 @@ EntryLedger::EntryLedger(std::function<void(Position, ByteView)> on_commit)
   entries_[kFounding] = {.held_by_two = true, .committed = true};
 }
 
-void EntryLedger::add(Position previous, const log::Entry& entry, Duration now) {
+void EntryLedger::add(Position previous, const log::Entry& entry, Duration now,
+                      Duration last_crash) {
   const Position position = entry.position;
   if (knows(position)) {
     if (is_next(previous, position, entry.payload)) return;
-    if (is_committed(position)) {
+    if (is_committed(position) || last_crash < made_at(position)) {
       throw Violation("promise 1: epoch {} has two entries {}", position.epoch, position.index);
     }
     // An epoch that every replica has forgotten can be led again.

@@ -20,7 +20,7 @@ class EntryLedger {
   // `on_commit` is given each payload once, after those before it.
   explicit EntryLedger(std::function<void(Position, ByteView)> on_commit);
 
-  void add(Position previous, const log::Entry& entry, Duration now);
+  void add(Position previous, const log::Entry& entry, Duration now, Duration last_crash);
   void is_in_memory(Slot slot, Position last);
   void is_on_disk(Slot slot, Position position);
 

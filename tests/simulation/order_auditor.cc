@@ -12,14 +12,14 @@ void OrderAuditor::leader_sends(Slot slot, Epoch epoch, const log::Append& appen
   // Only the leader holds that one, so the follower will refuse these.
   if (!entries_.knows(previous)) return;
   for (const log::Entry& entry : append.entries) {
-    entries_.add(std::exchange(previous, entry.position), entry, world_.now());
+    entries_.add(std::exchange(previous, entry.position), entry, world_.now(), last_crash_);
   }
   if (!append.entries.empty() && previous.epoch == epoch) entries_.is_in_memory(slot, previous);
 }
 
 void OrderAuditor::entry_is_stored(Slot slot, Epoch promised, Position previous,
                                    const log::Entry& entry) {
-  entries_.add(previous, entry, world_.now());
+  entries_.add(previous, entry, world_.now(), last_crash_);
   if (entry.position.epoch >= promised) entries_.is_on_disk(slot, entry.position);
 }
 

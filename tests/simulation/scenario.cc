@@ -389,20 +389,21 @@ class Scenario {
   void poison_the_past() {
     const uint16_t port = open_on_a_whole_group();
     for (Machine* machine : cluster_.machines()) nemesis_.restart(*machine);
-    int deadly_restores = 0;
     for (ReplicaMachine& replica : cluster_.replicas) {
       const auto strikes = random_.one_of({Poison::Strikes::kRequest, Poison::Strikes::kRestore});
       replica.runtime.poisons.push_back({strikes, port, random_.below(kEagerRequest)});
-      deadly_restores += strikes == Poison::Strikes::kRestore;
     }
+    const auto died_restoring = [](const ReplicaMachine& replica) {
+      const Poison& poison = replica.runtime.poisons.back();
+      return poison.strikes == Poison::Strikes::kRestore && poison.times != Poison().times;
+    };
     // One checkpoint may lie where its poison does no harm. That replica then serves the client,
     // and the largest process is rightly killed for the other two.
-    const auto serves = [&] {
+    expect_progress_or_a_reason(port, "a deadly replay tested", [&] {
       const ReplicaMachine* primary = cluster_.primary();
-      return primary && primary->runtime.server().has_session(port);
-    };
-    if (deadly_restores >= 2 && world_.run_until(serves, 10s)) return;
-    expect_progress_or_a_reason(port, "a deadly replay tested");
+      return primary && primary->runtime.server().has_session(port) &&
+             std::ranges::count_if(cluster_.replicas, died_restoring) >= 2;
+    });
   }
 
   // Every machine loses power, and afterwards all copies of the server agree on something other
@@ -417,11 +418,19 @@ class Scenario {
     expect_progress_or_a_reason(port, "a different replay tested");
   }
 
-  void expect_progress_or_a_reason(uint16_t port, const char* test) {
+  void expect_progress_or_a_reason(uint16_t port, const char* test,
+                                   const std::function<bool()>& is_excused = {}) {
     nemesis_.wait_out();
+    const Duration since = world_.now();
     const size_t target = progress_target(port);
-    expect("a group whose server replays differently goes on, or says why it cannot",
-           [&] { return clients_.received(port) >= target || status_says("restart --force"); });
+    const auto goes_on = [&] { return clients_.received(port) >= target; };
+    if (is_excused) {
+      world_.run_until([&] { return goes_on() || is_excused(); }, 10s);
+      if (is_excused()) return world_.count("a deadly replay spared one replica");
+    }
+    expect(
+        "a group whose server replays differently goes on, or says why it cannot",
+        [&] { return goes_on() || status_says("restart --force"); }, kTimeToRecover, since);
     world_.count(test);
     if (clients_.received(port) < target) force_a_restart();
   }

@@ -43,6 +43,14 @@ uint16_t OrderAuditor::port_of(tcp::StreamId id, Position position) const {
   throw Violation("entry {} has input for a connection that was never opened", position.index);
 }
 
+// A deposed primary may answer the same client from a history that was dropped.
+uint32_t OrderAuditor::server_isn(uint16_t port, Position position) const {
+  for (const auto& [opened, isn] : server_isns_.at(port)) {
+    if (entries_.agree(opened, position)) return isn;
+  }
+  throw Violation("port {} has output, and was never opened", port);
+}
+
 void OrderAuditor::note_input(Position position, ByteView events) {
   for (Reader reader(events); !reader.empty();) {
     tcp::Event event;
@@ -53,6 +61,8 @@ void OrderAuditor::note_input(Position position, ByteView events) {
     std::visit(Overloaded{
                    [&](const tcp::event::Opened& opened) {
                      ports_[event.id][position] = opened.handshake.peer.port;
+                     server_isns_[opened.handshake.peer.port][position] =
+                         opened.handshake.local_isn;
                      inputs_[opened.handshake.peer.port].client_isn = opened.handshake.peer_isn;
                    },
                    [&](const tcp::event::Data& data) {
@@ -178,7 +188,6 @@ void OrderAuditor::check_acknowledgment(const tcp::Segment& segment) const {
 
 void OrderAuditor::check_output(const Life& life, const tcp::Segment& segment, Index released) {
   const uint16_t port = segment.destination.port;
-  if (segment.has(tcp::kSyn)) server_isns_[port] = segment.sequence;
   const auto found = life.writes.find(port);
   if (segment.has(tcp::kSyn) || segment.length() == 0 || found == life.writes.end()) return;
   const std::vector<Write>& writes = found->second;
@@ -186,7 +195,7 @@ void OrderAuditor::check_output(const Life& life, const tcp::Segment& segment, I
       std::ranges::partition_point(writes, [&](Write write) { return write.entry <= released; });
   if (held == writes.end()) return;
   const uint32_t end = segment.sequence + static_cast<uint32_t>(segment.length());
-  if (tcp::precedes(tcp::to_wire(server_isns_.at(port), held->offset), end)) {
+  if (tcp::precedes(tcp::to_wire(server_isn(port, life.given.back()), held->offset), end)) {
     throw Violation("promise 2: output of entry {} leaves under the digest of entry {}",
                     held->entry, released);
   }

@@ -71,6 +71,7 @@ class OrderAuditor {
   void entry_is_committed(Position position, ByteView payload);
   void note_input(Position position, ByteView events);
   uint16_t port_of(tcp::StreamId id, Position position) const;
+  uint32_t server_isn(uint16_t port, Position position) const;
   void check_replacement(Slot slot, Position last);
   void require_commit(Slot slot, Index entry, std::string_view what) const;
   void check_acknowledgment(const tcp::Segment& segment) const;
@@ -87,7 +88,7 @@ class OrderAuditor {
   // By the entry that opened it, since two histories may use one number.
   std::map<tcp::StreamId, std::map<Position, uint16_t>> ports_;
   std::map<uint16_t, Input> inputs_;
-  std::map<uint16_t, uint32_t> server_isns_;
+  std::map<uint16_t, std::map<Position, uint32_t, std::greater<>>> server_isns_;
   Duration last_crash_ = Duration::min();
   Index last_released_ = 0;
   uint64_t commits_ = 0;

@@ -25,50 +25,62 @@ def freeze(pids, seconds):
         os.kill(pid, signal.SIGCONT)
 
 
-def wait_for_pause(machine, cause, meanwhile=""):
-    """Returns the longest wait in each stage, from a line that gives those reasons."""
-    pattern = rf"pauses? of .*: [^.]*{cause}.*{meanwhile}.*Longest waits in ms: (.*)"
-    found = wait_for(lambda: re.search(pattern, machine.log.read_text()), f"`{cause}` in a log")
-    return {stage: int(wait) for stage, wait in map(str.split, found[1].split(", "))}
+class PauseLog:
+    """What a node logs from now on. A busy machine may add pauses of its own."""
+
+    def __init__(self, machine):
+        self.log = machine.log
+        self.start = len(self.log.read_text())
+
+    def wait_for(self, stage, cause="", meanwhile=""):
+        """Waits for a line that gives those reasons, and over 100 ms in that stage."""
+        pattern = rf"pauses? of .*: [^.]*{cause}.*{meanwhile}.*Longest waits.* {stage} (\d+)"
+
+        def waits():
+            return map(int, re.findall(pattern, self.log.read_text()[self.start:]))
+
+        wait_for(lambda: max(waits(), default=0) > 100, f"a pause in `{stage}` in {self.log.name}")
 
 
 def test_a_stalled_server_is_named(lab, data):
     primary = lab.machine(lab.primary())
     with Load(lab, redis(data), connections=200) as load:
+        pauses = PauseLog(primary)
         freeze(primary.processes()[1:], 0.3)
-        assert wait_for_pause(primary, "its server was long over one entry")["server_run"] > 100
+        pauses.wait_for("server_run", "its server was long over one entry")
         load.finish().check()
 
 
 def test_a_stalled_backup_is_named(lab, data):
-    primary = lab.machine(lab.primary())
     gone, stalled = map(lab.machine, lab.backups())
     lab.stop(gone.name)
     with Load(lab, redis(data), connections=200) as load:
+        own, primary, gateway = (PauseLog(lab.machine(name))
+                                 for name in (stalled.name, lab.primary(), "g1"))
         freeze([stalled.pid], 0.2)
-        waits = wait_for_pause(primary, "no backup took the entries", f"{stalled.name} was silent")
-        assert waits["replicate"] > 100
-        assert wait_for_pause(stalled, "its own loop ran late")["loop"] > 100
-        assert wait_for_pause(lab.machine("g1"), "the primary did not settle")["settle"] > 100
+        primary.wait_for("replicate", "no backup took the entries", f"{stalled.name} was silent")
+        own.wait_for("loop", "its own loop ran late")
+        gateway.wait_for("settle", "the primary did not settle")
         load.finish().check()
 
 
 def test_a_stalled_disk_is_named_by_its_replica_and_by_the_primary(lab, data):
-    primary = lab.machine(lab.primary())
-    gone, slow = map(lab.machine, lab.backups())
-    lab.stop(slow.name)
-    lab.start(slow.name, env=[f"LD_PRELOAD={BUILD / 'libslow_disk.so'}", "SLOW_DISK_MS=200"])
+    gone, slow = lab.backups()
+    lab.stop(slow)
+    own, primary = (PauseLog(lab.machine(name)) for name in (slow, lab.primary()))
+    lab.start(slow, env=[f"LD_PRELOAD={BUILD / 'libslow_disk.so'}", "SLOW_DISK_MS=200"])
     lab.wait_ready()
-    lab.stop(gone.name)
-    assert wait_for_pause(slow, "its disk was slow")["disk"] > 100
-    assert wait_for_pause(primary, "", f"{slow.name}'s disk was slow")["commit"] > 100
+    lab.stop(gone)
+    own.wait_for("disk", "its disk was slow")
+    primary.wait_for("commit", meanwhile=f"{slow}'s disk was slow")
 
 
 def test_a_gateway_names_the_lack_of_a_primary(lab, data):
     with Load(lab, redis(data), connections=200):
+        pauses = PauseLog(lab.machine("g1"))
         lab.stop(*lab.backups())
         lab.stop()
-        wait_for_pause(lab.machine("g1"), "", "no primary was in reach")
+        pauses.wait_for("total", meanwhile="no primary was in reach")
 
 
 def test_the_metrics_time_every_stage_that_a_request_passes(lab, data):

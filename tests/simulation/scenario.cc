@@ -36,6 +36,8 @@ class Scenario {
     finish_clients();
     // A copy that diverged with nothing to say since may not have been found out yet.
     if (nemesis_.has_caused_divergence()) return;
+    // A poison may have struck with a connection's last request.
+    if (poisoned() && !recovers()) return;
 
     clients_.set_busy(true);
     const uint16_t port = clients_.open_eager();

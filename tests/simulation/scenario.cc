@@ -131,7 +131,10 @@ class Scenario {
     clients_.forgive_resets();
     world_.run_for(1s);
     const Epoch epoch = cluster_.highest_epoch();
-    const bool was_advised = status_says("restart --force");
+    const bool was_advised = std::ranges::any_of(cluster_.replicas, [](const auto& replica) {
+      return replica.is_up() && replica.status().role == "primary" &&
+             replica.status().why_not_ready.find("restart --force") != std::string::npos;
+    });
     order_a_forced_restart();
     // As the command does, since the first only gets a runtime past its death. And as the operator
     // would, if it fell into a takeover.

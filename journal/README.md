@@ -16,6 +16,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [hand-over](hand-over.md) | When does a living primary give way? |
 | [slow-machines](slow-machines.md) | How does a primary know that its machine is the slow one? |
 | [output-commit](output-commit.md) | When may output leave? |
+| [one-wait](one-wait.md) | How does a request wait for only one write, and where does the rest of its time go? |
 | [one-wait-model](one-wait-model.md) | Is it safe to run an entry before it commits? |
 | [entry-pacing](entry-pacing.md) | How often is an entry logged, and does anything spin? |
 | [overload](overload.md) | Where do requests wait when the server cannot keep up? |

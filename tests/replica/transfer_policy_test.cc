@@ -62,7 +62,7 @@ TEST_F(TransferPolicyTest, EachSkipAheadNeedsTwiceTheGapUntilTheCopyHasCaughtUp)
   copy.lag = 1s;
   EXPECT_FALSE(wish());
   of_other.delivered.bytes = own.settings.log_size / 2;
-  EXPECT_EQ(wish(), (CheckpointWish{other, 100}));
+  EXPECT_EQ(wish(), (CheckpointWish{.from = other, .at_least = 100, .is_shortcut = true}));
   policy.ended(true, now);
   EXPECT_FALSE(wish());
   policy.caught_up();

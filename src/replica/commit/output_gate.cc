@@ -143,7 +143,7 @@ OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
   bool restores_are_deadly = false;
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     const std::optional<Death>& stuck = peer.health.stuck;
-    all_need_this_copy &= peer.health.wish.has_value();
+    all_need_this_copy &= peer.health.wish && !peer.health.wish->is_shortcut;
     alone = false;
     one_is_stuck |= stuck.has_value();
     restores_are_deadly |= stuck && stuck->restoring;

@@ -32,6 +32,7 @@ struct Claim {
 struct CheckpointWish {
   Slot from = 0;
   Index at_least = 0;
+  bool is_shortcut = false;  // The replica goes on through the log meanwhile.
 
   bool operator==(const CheckpointWish&) const = default;
 };

@@ -29,7 +29,11 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
     const std::optional<CheckpointWish> newer = wish_to_skip_ahead(copy, now);
     return newer && newer->at_least > wish.at_least ? *newer : wish;
   }
-  if (!copy.stuck && !copy.diverged_at) return wish_to_skip_ahead(copy, now);
+  if (!copy.stuck && !copy.diverged_at) {
+    std::optional<CheckpointWish> wish = wish_to_skip_ahead(copy, now);
+    if (wish) wish->is_shortcut = true;
+    return wish;
+  }
   if (now < rebuilds_.next_attempt()) return std::nullopt;
   return copy.stuck ? wish_to_get_past(copy, now) : wish_to_rebuild(copy, now);
 }
@@ -55,7 +59,7 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   if (gap >> std::min(copies_while_behind_, 32) < group_.settings.log_size / 2) return std::nullopt;
   // A wish that moved on with the log would never be met.
   const bool stands = wish_ && wish_->from == from && wish_->at_least > own.index;
-  return stands ? *wish_ : CheckpointWish{from, source.executed};
+  return CheckpointWish{from, stands ? wish_->at_least : source.executed};
 }
 
 // What this machine cannot run or restore, another may have got past.

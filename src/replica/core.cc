@@ -59,6 +59,7 @@ void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant n
   if (channel == log::Channel::kControl) {
     if (!node_.leader() || peer == node_.leader()) hearsay_.lose_touch();
     peers_.lost(peer);
+    claims_.peer_lost(peer);
     if (up) announcer_.greet(peer, now);
   }
   up ? node_.link_up(peer, channel) : node_.link_down(peer, channel);
@@ -79,7 +80,7 @@ void Core::hear(Slot peer, const Condition& condition, Instant now) {
   const Condition* before = peers_.find(peer, now);
   if (peer == node_.leader() && (!before || !before->health.sound)) reporter_.report_again();
   peers_.heard(peer, condition, now);
-  claims_.peer_said(condition, node_.counts());
+  claims_.peer_said(peer, condition, node_.counts());
   if (peer != node_.leader() || condition.epoch != node_.epoch()) return;
   leadership_.leader_said(condition);
   if (hearsay_.heard(condition.committed)) {

@@ -189,6 +189,18 @@ TEST_F(OutputGateTest, WithoutABackupsDigestOutputWaitsForTheCommitOfALoggedOne)
   EXPECT_EQ(released(), index);
 }
 
+TEST_F(OutputGateTest, AnExitWaitsForAPeerThatWantsACheckpointOnlyAsAShortcut) {
+  b.is_stopped = c.is_stopped = true;
+  const Index index = propose();
+  leader().peers.lost(c.member.slot());
+  for (const bool is_shortcut : {true, false}) {
+    const CheckpointWish wish{leader().slot(), index, is_shortcut};
+    leader().peers.heard(b.member.slot(), {.health = {.wish = wish}}, now);
+    gate->turn({.sound = true, .exited = index}, now);
+    EXPECT_EQ(gate->vouch_at(now) == kNever, is_shortcut);
+  }
+}
+
 TEST_F(OutputGateTest, APrimaryThatBothBackupsContradictIsOutvotedAndReleasesNothing) {
   a.flavour = 500;
   const Index index = propose();
@@ -316,15 +328,27 @@ TEST(Claims, ALifesReportsOutliveItUnlessTheLogShowedThemWrong) {
 TEST(Claims, AReplicaThatMayNotVoteYetTakesOverThoseOfItsPeersAndGateways) {
   const Claim reported{1, {5, 105}};
   Claims claims;
-  claims.peer_said({.claims = {reported}}, true);
+  claims.peer_said(1, {.claims = {reported}}, true);
   claims.gateway_said({{1, 4}, {4, 104}}, true);
   EXPECT_FALSE(claims.take_news());
   EXPECT_EQ(claims.last_released(), (Claim{1, {4, 104}}));
 
-  claims.peer_said({.claims = {reported}}, false);
+  claims.peer_said(1, {.claims = {reported}}, false);
   claims.gateway_said({{1, 3}, {3, 103}}, false);
   EXPECT_TRUE(claims.take_news());
-  EXPECT_THAT(claims.all(), ElementsAre(reported, Claim{1, {3, 103}}, Claim{1, {4, 104}}));
+  EXPECT_THAT(claims.all(), ElementsAre(Claim{1, {3, 103}}, reported, Claim{1, {4, 104}}));
+}
+
+TEST(Claims, APeersLatestWordReplacesItsEarlierOnesOnlyOnTheSameLink) {
+  Claims claims;
+  for (Index index = 1; index <= 100; ++index) {
+    claims.peer_said(1, {.claims = {{1, {index, 100 + index}}}}, false);
+  }
+  const auto kept = ElementsAre(Claim{1, {100, 200}}, Claim{});
+  EXPECT_THAT(claims.all(), kept);
+  claims.peer_lost(1);
+  claims.peer_said(1, {}, false);
+  EXPECT_THAT(claims.all(), kept);
 }
 
 // As on a replica that is cut off from its peers while they serve.

@@ -29,10 +29,14 @@ void Claims::verified(Index index) {
   std::erase_if(others_, [&](Claim claim) { return claim.digest.index <= index; });
 }
 
-void Claims::peer_said(const Condition& peer, bool counts) {
+void Claims::peer_said(Slot slot, const Condition& peer, bool counts) {
   released(peer.released);
-  if (counts) return;
-  for (const Claim claim : peer.claims) add(claim);
+  if (counts) return keep_borrowed(slot);
+  has_news_ |= std::exchange(borrowed_.at(slot), peer.claims) != peer.claims;
+}
+
+void Claims::keep_borrowed(Slot slot) {
+  for (const Claim claim : std::exchange(borrowed_.at(slot), {})) add(claim);
 }
 
 void Claims::gateway_said(const Stamp& stamp, bool has_leader) {
@@ -55,6 +59,12 @@ void Claims::runtime_failed(const runtime::Failed& failure) {
 
 std::vector<Claim> Claims::all() const {
   std::vector<Claim> claims = others_;
+  for (const std::vector<Claim>& of_peer : borrowed_) {
+    for (const Claim claim : of_peer) {
+      const bool is_new = std::ranges::find(claims, claim) == claims.end();
+      if (is_new && claim.digest.index > verified_) claims.push_back(claim);
+    }
+  }
   claims.insert(claims.end(), reported_.begin(), reported_.end());
   claims.push_back(released_);
   return claims;

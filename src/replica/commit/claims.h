@@ -2,6 +2,7 @@
 // and the replica that it elects must reproduce them.
 #pragma once
 
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -22,7 +23,9 @@ class Claims {
   void verified(Index index);
 
   // `counts`: this replica may vote, and so has forgotten none of its own.
-  void peer_said(const Condition& peer, bool counts);
+  void peer_said(Slot slot, const Condition& peer, bool counts);
+  // Its next words may come from a process that has forgotten its last.
+  void peer_lost(Slot slot) { keep_borrowed(slot); }
   // Only for a gateway of this group.
   void gateway_said(const Stamp& stamp, bool has_leader);
 
@@ -42,9 +45,13 @@ class Claims {
   // The present life's reports are known to have released nothing that the log does not cover.
   void retract() { reported_.clear(); }
 
+  void keep_borrowed(Slot slot);
+
   std::vector<Claim> reported_;
   Claim released_;
   std::vector<Claim> others_;
+  // What each peer last said, which covers what it said before on the same link.
+  std::array<std::vector<Claim>, kReplicas> borrowed_;
   Claim stamp_;         // The latest that was added for a gateway. It covers the earlier ones.
   Index verified_ = 0;  // In the present life.
   bool has_news_ = false;

@@ -1,5 +1,7 @@
 #include "runtime/driver/runner.h"
 
+#include <sys/resource.h>
+
 #include <thread>
 
 #include "base/error.h"
@@ -9,11 +11,21 @@ namespace {
 
 constexpr Duration kLongestSleep = 20ms;
 
+// The runtime's heap is a huge, sparse file in memory.
+Path program_within_limits() {
+  rlimit files{};
+  getrlimit(RLIMIT_FSIZE, &files);
+  if (files.rlim_cur != RLIM_INFINITY) {
+    throw Error("the server cannot be run under RLIMIT_FSIZE: use `ulimit -f unlimited`");
+  }
+  return default_runtime_program();
+}
+
 }  // namespace
 
 Runner::Runner(EventLoop& loop, const Path& state, Duration patience, bool with_memory)
     : loop_(loop),
-      launcher_(loop, state, default_runtime_program(), with_memory),
+      launcher_(loop, state, program_within_limits(), with_memory),
       patience_(patience) {
   restored_ = await_outcome<Restored>().state.digest;
 }

@@ -47,9 +47,16 @@ resources makes this rare, but no count covers every cause.
 | Seed 26525: two replicas copied the checkpoint after a `Kill` of the whole server, and kept their counts of deadly cuts. When cuts turned deadly again, that `Kill` seemed to have been no cure, so none followed and the log grew for ever | Copying a later checkpoint resets that count |
 | Seeds 34851, 75094 and 76033: most lives died of one process before the last output, and the lucky ones of another after it. Only the first was killed | The `Kill` that awaits a lucky life names the process of the furthest death. My first fix wanted two replicas to agree on it, but in 75094 only one ever got there |
 | Seed 52743: one witness's runtime was killed twice by accident, which blames no process, and the whole server died although the other witness named one | A process that any witness blames is tried first |
+| Seed 38437: requests killed runtimes while checkpoints were being written. Each such death also counted as a deadly cut, and an earlier `Kill` for a request passed for that of the largest process, so the whole server died | The count is taken back if the replay, which makes no cut, gets no further. Only a `Kill` of the largest process counts as that step |
+| Seed 23180: to skip ahead, both backups copied the checkpoint of a primary that had just begun a replay. It was older than their logs, so they lost their state. Every cut killed the primary, which had no second witness, and the group served unprotected for good | A replica skips ahead only to a peer that has run further, not one that has merely been given more. And the primary's word is enough if both peers need its next checkpoint |
 
-Any change to a core or to the simulator steers such a seed away from its fault. With those fixes, none of seeds 1 to 100,000 failed. After the fix for the cluster test below and
+Any change to a core or to the simulator steers such a seed away from its fault. With the fixes up to 52743, none of seeds 1 to 100,000 failed. After the fix for the cluster test below and
 a change to the SYN-ACK timer, seeds 1 to 40000 were run again, and none failed.
+
+Seeds 38437 and 23180 were confirmed on 43825e1, where 23180 also passes with its second change alone. One waiting peer is
+not a witness: the third replica may be able to cut, or may come back. Nor is a peer that only wants to
+skip ahead. Not counting any death within an entry as a cut's would have been simpler, but pages are copied
+as entries run, so that is just when a real cut runs out of memory.
 
 A cluster test found a relative, once. All three runtimes were killed from outside, two then could not map
 memory in a replay, and the third's first death counted as agreement since it blamed the same process. Its

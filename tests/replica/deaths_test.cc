@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "replica/server/coroner.h"
+#include "tests/replica/trio.h"
 
 namespace understudy::replica {
 namespace {
@@ -71,6 +72,52 @@ TEST(Deaths, DeadlyCutsAreCountedAnewAfterALaterCheckpointIsCopied) {
   deaths.copied_checkpoint(20);
   cut_three_times(30);
   EXPECT_EQ(deaths.cannot_cut().value().since, 30);
+}
+
+TEST(Deaths, ACutIsBlamedOnlyIfTheReplayGetsFurther) {
+  Deaths deaths;
+  const auto die_in_a_cut = [&](Index entry) {
+    deaths.died(death_of(5, entry), true);
+    deaths.died_while_cutting({.at = {entry - 1}, .since = entry}, {});
+  };
+  for (const Index entry : {10, 20, 30}) {
+    die_in_a_cut(entry);
+    deaths.died(death_of(5, entry), true);
+    deaths.died(death_of(5, entry), true);
+    deaths.ran(entry);
+  }
+  for (const Index entry : {40, 50, 60}) {
+    EXPECT_FALSE(deaths.cannot_cut());
+    die_in_a_cut(entry);
+    deaths.ran(entry);
+  }
+  deaths.died(death_of(5, 70), true);
+  EXPECT_EQ(deaths.cannot_cut().value().since, 40);
+}
+
+TEST(NextVictimOfCheckpoints, IsTheLargestProcessWhateverElseWasKilled) {
+  std::vector<Kill> tried{{.process = 5}, {.process = kWholeServer}};
+  for (const int32_t victim : {runtime::kLargestProcess, kWholeServer}) {
+    EXPECT_EQ(next_victim_of_checkpoints(tried), victim);
+    tried.push_back({.process = victim});
+    tried.push_back({.process = 6});
+  }
+  EXPECT_FALSE(next_victim_of_checkpoints(tried));
+}
+
+TEST(BothPeersAwaitACut, OnlyIfNeitherHasAnotherWay) {
+  Trio trio;
+  auto& own = trio.leader();
+  const auto with_second = [&](std::optional<CheckpointWish> wish) {
+    own.peers.heard(trio.backup(1).slot(), {.health = {.wish = {{own.slot(), 11}}}}, trio.now);
+    own.peers.heard(trio.backup(2).slot(), {.health = {.wish = wish}}, trio.now);
+    return both_peers_await_a_cut(own.view(), 10, trio.now);
+  };
+  EXPECT_TRUE(with_second({{own.slot(), 11}}));
+  EXPECT_FALSE(with_second(std::nullopt));
+  EXPECT_FALSE(with_second({{own.slot(), 10}}));
+  EXPECT_FALSE(with_second({{trio.backup(1).slot(), 11}}));
+  EXPECT_FALSE(with_second({{.from = own.slot(), .at_least = 11, .is_shortcut = true}}));
 }
 
 TEST(NextKill, GoesBackAndThenWidensUntilNothingIsLeft) {

@@ -40,13 +40,31 @@ std::optional<Kill> next_kill(const Death& death, Index last_output,
   return std::nullopt;
 }
 
+// A Kill for some other reason was not aimed at the checkpoint's size.
+std::optional<int32_t> next_victim_of_checkpoints(const std::vector<Kill>& tried) {
+  const auto largest = std::ranges::find(tried, runtime::kLargestProcess, &Kill::process);
+  if (largest == tried.end()) return runtime::kLargestProcess;
+  const auto whole = std::ranges::find(largest, tried.end(), kWholeServer, &Kill::process);
+  return whole == tried.end() ? std::optional(kWholeServer) : std::nullopt;
+}
+
+bool both_peers_await_a_cut(const GroupView& group, Index checkpoint, Instant now) {
+  size_t waiting = 0;
+  group.peers.for_each(now, [&](Slot, const Condition& peer) {
+    const std::optional<CheckpointWish>& wish = peer.health.wish;
+    if (!wish || wish->is_shortcut || wish->from != group.settings.slot) return;
+    if (wish->at_least > checkpoint) ++waiting;
+  });
+  return waiting == 2;
+}
+
 std::optional<Coroner::Verdict> Coroner::judge(bool serving, Instant now) const {
   if (std::optional<Kill> kill = judge_spinning_job(now)) return verdict_of(std::move(*kill));
-  size_t troubled = 0;
+  bool troubled = false;
   for_each_health(now, [&](Slot, const Health& health, Index) {
-    troubled += health.stuck || health.cannot_cut ? 1 : 0;
+    troubled |= health.stuck || health.cannot_cut;
   });
-  if (troubled < kWitnesses || !may_judge()) return std::nullopt;
+  if (!troubled || !may_judge()) return std::nullopt;
   std::optional<Kill> kill = judge_replays(now);
   if (!kill && serving) kill = judge_checkpoints(now);
   return kill ? std::optional(verdict_of(std::move(*kill))) : std::nullopt;
@@ -171,11 +189,15 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
     witnesses.push_back({slot, *death});
     since = std::min(since, death->since);
   });
-  const std::vector<Kill> tried = kills_after(survey, since);
-  if (witnesses.size() < kWitnesses || tried.size() > 1) return std::nullopt;
+  const bool own_word_is_enough = !witnesses.empty() &&
+                                  witnesses.front().slot == group_.settings.slot &&
+                                  both_peers_await_a_cut(group_, server_.checkpoint().value(), now);
+  if (witnesses.size() < kWitnesses && !own_word_is_enough) return std::nullopt;
+  const std::optional<int32_t> victim = next_victim_of_checkpoints(kills_after(survey, since));
+  if (!victim) return std::nullopt;
   const Death& death = witnesses.front().death;
   return Kill{.from = {group_.node.last().index + 1, 0},
-              .process = tried.empty() ? runtime::kLargestProcess : kWholeServer,
+              .process = *victim,
               .why = testimony(witnesses, death, death.restoring ? "a restore" : "a checkpoint")};
 }
 

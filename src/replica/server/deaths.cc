@@ -1,5 +1,7 @@
 #include "replica/server/deaths.h"
 
+#include <utility>
+
 namespace understudy::replica {
 namespace {
 
@@ -14,6 +16,8 @@ bool are_alike(const Death& one, const Death& other) {
 }  // namespace
 
 void Deaths::died(Death death, bool in_entry) {
+  const bool blamed_a_cut = std::exchange(blames_a_cut_, false);
+  if (blamed_a_cut && is_retrying() && in_entry && --deadly_cuts_ == 0) in_cut_.reset();
   if (!is_retrying()) {
     goal_ = 0;
     record_ = {};
@@ -34,6 +38,7 @@ void Deaths::died_while_cutting(Death death, Instant now) {
   if (in_cut_) death.since = in_cut_->since;
   in_cut_ = std::move(death);
   ++deadly_cuts_;
+  blames_a_cut_ = true;
   cuts_.failed(now);
 }
 
@@ -44,6 +49,7 @@ void Deaths::ran(Index index) {
 void Deaths::checkpoint_committed() {
   in_cut_.reset();
   deadly_cuts_ = 0;
+  blames_a_cut_ = false;
 }
 
 // It may follow a Kill that cured the cuts. If not, a peer can cut, so the log does not grow for

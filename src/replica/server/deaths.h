@@ -13,7 +13,8 @@ class Deaths {
  public:
   // `death.since` is the last entry known to be committed. Without `in_entry`, it had none to run.
   void died(Death death, bool in_entry);
-  // The same, once more, if a checkpoint was being cut. `death.at` is the cut.
+  // The same, once more, if a checkpoint was being cut. `death.at` is the cut. It is taken back
+  // if the replay, which makes no cut, gets no further.
   void died_while_cutting(Death death, Instant now);
 
   // Also once it has restored a checkpoint of that entry.
@@ -42,6 +43,7 @@ class Deaths {
   Index copied_ = 0;
   std::optional<Death> in_cut_;
   int deadly_cuts_ = 0;
+  bool blames_a_cut_ = false;  // The last death is among those.
   Backoff cuts_{1s, 60s};
   Index kill_ = 0;  // The last one's entry, unless a cut there was deadly too.
 };

@@ -69,6 +69,15 @@ TEST_F(TransferPolicyTest, EachSkipAheadNeedsTwiceTheGapUntilTheCopyHasCaughtUp)
   EXPECT_TRUE(wish());
 }
 
+TEST_F(TransferPolicyTest, NeverSkipsBackToAPeerThatHasOnlyBegunItsReplay) {
+  copy.lag = 1s;
+  of_other.delivered.bytes = own.settings.log_size;
+  of_other.executed = 10;
+  EXPECT_FALSE(wish());
+  of_other.executed = 21;
+  EXPECT_EQ(wish().value().at_least, 21);
+}
+
 TEST_F(TransferPolicyTest, MendsOnlyAfterWaitingForAnOffer) {
   copy.checkpoint.reset();
   wish();

@@ -52,7 +52,7 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   const LogPlace ahead = source.delivered;
   const LogPlace own = copy.delivered;
   if (!source.health.sound || source.epoch != node.epoch() || copy.lag < kReadyLag ||
-      ahead.index <= own.index || ahead.bytes < own.bytes) {
+      source.executed <= own.index || ahead.bytes < own.bytes) {
     return std::nullopt;
   }
   const uint64_t gap = log_weight(ahead.index - own.index, ahead.bytes - own.bytes);

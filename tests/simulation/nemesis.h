@@ -14,6 +14,8 @@ class Nemesis {
   void run();
   // Returns once every fault has ended.
   void wait_out();
+  // The same, or true as soon as `happens` is.
+  bool wait_out_unless(const std::function<bool()>& happens);
   void restart(Machine& machine);
   // Only the first call has any effect.
   void flood();

@@ -393,6 +393,7 @@ class Scenario {
   // That client must not be reset unless the operator says so.
   void poison_the_past() {
     const uint16_t port = open_on_a_whole_group();
+    const Index past = cluster_.auditor.order.last_released();
     for (Machine* machine : cluster_.machines()) nemesis_.restart(*machine);
     for (ReplicaMachine& replica : cluster_.replicas) {
       const auto strikes = random_.one_of({Poison::Strikes::kRequest, Poison::Strikes::kRestore});
@@ -404,11 +405,23 @@ class Scenario {
     };
     // One checkpoint may lie where its poison does no harm. That replica then serves the client,
     // and the largest process is rightly killed for the other two.
-    expect_progress_or_a_reason(port, "a deadly replay tested", [&] {
+    const auto is_spared = [&] {
       const ReplicaMachine* primary = cluster_.primary();
       return primary && primary->runtime.server().has_session(port) &&
              std::ranges::count_if(cluster_.replicas, died_restoring) >= 2;
-    });
+    };
+    // That may come before the last machine is back.
+    bool was_spared = false;
+    const auto killed_for_the_others = [&] {
+      was_spared = was_spared || is_spared();
+      const ReplicaMachine* primary = was_spared ? cluster_.primary() : nullptr;
+      const auto kill = primary ? primary->status().record.last_kill : std::nullopt;
+      return kill && kill->process == runtime::kLargestProcess && kill->until > past;
+    };
+    if (nemesis_.wait_out_unless(killed_for_the_others)) {
+      return world_.count("a deadly replay led to a Kill while a machine was down");
+    }
+    expect_progress_or_a_reason(port, "a deadly replay tested", is_spared);
   }
 
   // Every machine loses power, and afterwards all copies of the server agree on something other

@@ -66,6 +66,7 @@ void Primary::release_output(Index stored, Instant now) {
   if (execution_.has_exited()) {
     copy.exited = execution_.exited_at();
     copy.exit_is_explained = server_.exit_is_explained();
+    copy.checkpoint = server_.checkpoint().value_or(0);
   }
   gate_.turn(copy, now);
   while (const auto reply = gate_.take_job_reply()) environment_.links.send_to_caller(*reply);

@@ -201,6 +201,21 @@ TEST_F(OutputGateTest, AnExitWaitsForAPeerThatWantsACheckpointOnlyAsAShortcut) {
   }
 }
 
+TEST_F(OutputGateTest, ACopyThatWasSettledForReplaysItsExitOnlyFromACheckpointOfItsOwn) {
+  b.is_stopped = c.is_stopped = true;
+  const Index settled = propose();
+  gate->overrule(settled + 1);
+  const Index exit = propose();
+  const CheckpointWish wish{leader().slot(), exit};
+  leader().peers.lost(c.member.slot());
+  leader().peers.heard(b.member.slot(), {.health = {.wish = wish, .stuck = Death{}}}, now);
+  for (const Index checkpoint : {settled - 1, settled}) {
+    gate->turn({.sound = true, .exited = exit, .checkpoint = checkpoint}, now);
+    EXPECT_EQ(gate->needs_replay(now), checkpoint == settled);
+    EXPECT_EQ(gate->vouch_at(now) == kNever, checkpoint == settled);
+  }
+}
+
 TEST_F(OutputGateTest, APrimaryThatBothBackupsContradictIsOutvotedAndReleasesNothing) {
   a.flavour = 500;
   const Index index = propose();

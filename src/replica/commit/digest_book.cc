@@ -21,6 +21,7 @@ void DigestBook::add_logged(DigestAt digest) {
 }
 
 void DigestBook::overrule() {
+  overruled_at_ = latest().index;
   logged_.clear();
   unmatched_at_.reset();
   outvoted_at_.reset();

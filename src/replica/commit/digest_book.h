@@ -26,6 +26,8 @@ class DigestBook {
   void outvote(Index index) { outvoted_at_ = index; }
   // Neither votes nor the digests logged so far bind this replica any longer.
   void overrule();
+  // The last entry that had run then, or 0. A replay from before it would be bound by them again.
+  Index overruled_at() const { return overruled_at_; }
 
   // Digests run on from one entry to the next, so one that was verified covers all before it.
   Verdict compare(DigestAt claim) const;
@@ -46,6 +48,7 @@ class DigestBook {
   std::deque<uint64_t> own_;
   std::deque<DigestAt> logged_;
   Index verified_;
+  Index overruled_at_ = 0;
   std::optional<Index> unmatched_at_;
   std::optional<Index> outvoted_at_;
   bool divergence_taken_ = false;

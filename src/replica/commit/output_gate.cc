@@ -134,7 +134,8 @@ bool OutputGate::exit_is_unconfirmed() const {
 
 // A crash may be this machine's doing, so an exit waits for a second witness if there can be one.
 // Peers that wait for this copy's checkpoint cannot be, since that follows the exit. If their
-// runtimes die on the way there, a replay stands in, unless a restore could be the end of it too.
+// runtimes die on the way there, a replay stands in, unless that could be the end of this copy too:
+// a restore may be deadly, and a copy that was settled for may be one that the log cannot repeat.
 OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
   if (!exit_is_unconfirmed()) return Witness::kNone;
   bool all_need_this_copy = true;
@@ -150,7 +151,9 @@ OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
   });
   if (alone || !all_need_this_copy) return Witness::kPeer;
   const bool in_doubt = *copy_.exited > logged_ && !copy_.exit_is_explained;
-  return in_doubt && one_is_stuck && !restores_are_deadly ? Witness::kReplay : Witness::kNone;
+  const bool comes_back =
+      !restores_are_deadly && copy_.checkpoint >= effects_.digests().overruled_at();
+  return in_doubt && one_is_stuck && comes_back ? Witness::kReplay : Witness::kNone;
 }
 
 bool OutputGate::needs_replay(Instant now) const {

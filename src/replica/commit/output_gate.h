@@ -24,6 +24,7 @@ class OutputGate {
     Index stored = 0;             // The last entry whose digest is on this replica's disk.
     std::optional<Index> exited;  // The entry in which it did, while it is down.
     bool exit_is_explained = false;
+    Index checkpoint = 0;  // Where a replay would begin.
   };
 
   // `own` is what this replica would say in a vote.

@@ -72,6 +72,14 @@ could not reach. Accepting the exit instead resets every connection for what may
 So the exit is still accepted where a peer dies in restores, since this copy might not come back either.
 So it is where the peers only need rebuilding: they may have diverged, and then a replay would too.
 
+Seed 12451 on d8ee1f6 found a third such case. One backup was stuck, the other had diverged, and
+`restart --force` settled for the primary's diverged copy. A second restart stopped the server before that
+copy had a checkpoint. The replay to confirm the exit met the overruled digest in the log and diverged
+again, which undid the operator's command each time. An overruled copy now replays an exit only from a
+checkpoint at or after the overrule; until then its word stands. That puts at risk only connections opened since
+the overrule, which reset all others. Excusing requested stops alone would have left the same stall after
+a crash. With this change alone, the seed runs as before up to that exit, and then passes.
+
 Two more came from thinking through a server that grows slowly. Each replay dies at a slightly different
 entry. My first rule wanted a repeated death after the last output. But a life that gets that far serves
 clients, moves the last output on and sets a new record, so the rule would never fire. The `Kill` is now

@@ -120,7 +120,7 @@ lost 2,674 times, and intake paused 897 times. Six seeds stalled for want of a r
 | 23180 | Every cut kills the primary's runtime, and both backups wait for its checkpoint. A `Kill` needs two witnesses, so the group serves unprotected for good. | Fixed: see [logged deaths](logged-deaths.md). |
 | 24523 | One copy's crash reset every client, with one peer down and the other restoring. Probably that peer only wished to skip ahead, which the gate takes for being unable to replay. | Open, and the cause is not confirmed. |
 | 38437 | Deaths in requests at changing points were counted as deadly cuts, while checkpoints were being requested, and the whole server was killed. | Fixed: see [logged deaths](logged-deaths.md). |
-| 5645, 39396 | The simulated operator forced a second restart on a copy that had just been settled for. The replay that confirms its exit then diverged again. | The operator now stops once the group serves. That replay still gives up an overruled copy before it has a checkpoint. |
+| 5645, 39396 | The simulated operator forced a second restart on a copy that had just been settled for. The replay that confirms its exit then diverged again. | The operator now stops once the group serves. The replay is fixed too: see seed 12451 in [logged deaths](logged-deaths.md). |
 | 43339 | The forced restart came before the primary itself had diverged, and was not repeated. | It now is. |
 | 38429 | A poison struck with a connection's last request, so promise 4 was tested with no backup `ready`. | The seed now waits for recovery. |
 

@@ -31,7 +31,7 @@ class Scenario {
     cluster_.make_calm();
     nemesis_.relent();
     if (!recovers()) return;
-    if (poisoned() && !nemesis_.has_caused_divergence()) expect_checkpoints();
+    if (poisoned() && !nemesis_.has_caused_divergence() && !writes_checkpoints()) return;
     if (nemesis_.has_ended_the_server()) outlast_the_exits();
     finish_clients();
     // A copy that diverged with nothing to say since may not have been found out yet.
@@ -105,9 +105,10 @@ class Scenario {
         cluster_.replicas, [](const auto& replica) { return !replica.runtime.poisons.empty(); });
   }
 
-  void expect_checkpoints() {
+  // A poison may strike only now. Returns false if the group then rightly waits for its operator.
+  bool writes_checkpoints() {
     const Index now = cluster_.primary()->status().committed;
-    expect("checkpoints are written despite the poison", [&] {
+    const auto are_written = [&] {
       bool written = true;
       for (ReplicaMachine& replica : cluster_.replicas) {
         if (replica.status().checkpoint >= now) continue;
@@ -115,7 +116,12 @@ class Scenario {
         replica.order([](replica::Core& core, Instant) { core.requests().request_checkpoint(); });
       }
       return written;
-    });
+    };
+    const bool in_time = comes_true(are_written, kTimeToRecover);
+    if (!in_time && stalls_for_want_of_luck()) return false;
+    expect(
+        "checkpoints are written despite the poison", [&] { return in_time; }, 0s);
+    return true;
   }
 
   void order_a_forced_restart() {
@@ -163,12 +169,15 @@ class Scenario {
       }
     }
     if (!comes_true(healthy, kTimeToRecover) && stalls_over_divergence()) return false;
-    if (nemesis_.replays_need_luck() && no_replay_reaches_the_last_output()) {
-      world_.count("stalled with no replay reaching the last output");
-      force_a_restart();
-      return false;
-    }
+    if (stalls_for_want_of_luck()) return false;
     expect("the group recovers once faults stop", healthy, 0s);
+    return true;
+  }
+
+  bool stalls_for_want_of_luck() {
+    if (!nemesis_.replays_need_luck() || !no_replay_reaches_the_last_output()) return false;
+    world_.count("stalled with no replay reaching the last output");
+    force_a_restart();
     return true;
   }
 

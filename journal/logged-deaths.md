@@ -110,6 +110,13 @@ close a creeping OOM is to that. About one seed in 30 draws a limit anew for eac
 each of several deadly clients drew its own limit, it was six in 5,000 seeds. Memory held in
 reserve and freed for a replay would widen the margin, at a cost to every group; it was not built.
 
+Seed 78585 on d8ee1f6 was this stall too, and the fault was the test's. A gateway was down when the clients
+were poisoned, so the group looked recovered and the deaths began during the wait for checkpoints, which
+accepted no stall. One lucky life released entry 126, and later lives died in 122 or before. That wait now
+accepts the stall on the same proof as the wait for recovery: no replay runs the last entry released,
+`status` says so, and a forced restart serves again. Its limit is unchanged. With that change alone, the
+seed runs as before for its 97 s, and then passes. The wait for connections to finish has no such exception yet.
+
 A checkpoint that no replica can restore is the same case. The log after it is input, which only the
 server's memory can turn into files. So the group acts earlier where it can: while one copy still runs,
 it kills the largest process, and the next checkpoint is small.

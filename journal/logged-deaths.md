@@ -58,10 +58,11 @@ not a witness: the third replica may be able to cut, or may come back. Nor is a 
 skip ahead. Not counting any death within an entry as a cut's would have been simpler, but pages are copied
 as entries run, so that is just when a real cut runs out of memory.
 
-Seed 13228 on d8ee1f6 was the test's fault. After a power loss one replica served, and two died in every
+Seeds 13228 and 61579 on d8ee1f6 were the test's fault. After a power loss one replica served, and two died in every
 restore. The group killed the largest process, which was no cure, and then the whole server, as it should.
-The seed allows for that, but looked only once every machine was back, and one gateway stayed down for over
-2 s. It now also looks meanwhile, and ends there only if such a `Kill` has been logged.
+The test allows for that, but looked only once every machine was back, and one gateway stayed down for over
+2 s. It now also looks meanwhile, and ends there only if such a `Kill` has been logged. Both seeds
+pass on that commit with this change alone.
 
 A cluster test found a relative, once. All three runtimes were killed from outside, two then could not map
 memory in a replay, and the third's first death counted as agreement since it blamed the same process. Its

@@ -194,7 +194,8 @@ TEST_P(StoreTest, CutsATornTail) {
 TEST_P(StoreTest, KeepsTheUnfinishedWritesUpToTheFirstThatIsNotWhole) {
   constexpr size_t kSector = 512;
   int holes = 0;
-  for (int round = 0; round < 54; ++round) {
+  // Whether two writes overlap depends on when spare segments are ready, so it may take longer.
+  for (int round = 0; round < 54 || (holes <= 3 && round < 540); ++round) {
     append(random.between(0, 9000));
     store.close();
     std::map<Path, Bytes> before;

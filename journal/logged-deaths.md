@@ -61,8 +61,9 @@ as entries run, so that is just when a real cut runs out of memory.
 Seeds 13228 and 61579 on d8ee1f6 were the test's fault. After a power loss one replica served, and two died in every
 restore. The group killed the largest process, which was no cure, and then the whole server, as it should.
 The test allows for that, but looked only once every machine was back, and one gateway stayed down for over
-2 s. It now also looks meanwhile, and ends there only if such a `Kill` has been logged. Both seeds
-pass on that commit with this change alone.
+2 s. It now also looks meanwhile, and accepts resets once such a `Kill` has been logged. Both seeds
+pass on that commit with this change alone. At first the seed ended at that `Kill`, and both passed with a
+planted bug that never kills the whole server. Now the group must recover, and that bug fails both.
 
 A cluster test found a relative, once. All three runtimes were killed from outside, two then could not map
 memory in a replay, and the third's first death counted as agreement since it blamed the same process. Its
@@ -115,7 +116,8 @@ Seed 78585 on d8ee1f6 was this stall too, and the fault was the test's. A gatewa
 were poisoned, so the group looked recovered and the deaths began during the wait for checkpoints, which
 accepted no stall. One lucky life released entry 126, and later lives died in 122 or before. That wait now
 accepts the stall on the same proof as the wait for recovery: no replay runs the last entry released,
-`status` says so, and a forced restart serves again. Its limit is unchanged. With that change alone, the
+`status` says so, and a forced restart serves again. Checkpoints must then be written after all.
+Its limit is unchanged. With that change alone, the
 seed runs as before for its 97 s, and then passes. The wait for connections to finish has no such exception yet.
 
 A checkpoint that no replica can restore is the same case. The log after it is input, which only the

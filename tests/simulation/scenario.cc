@@ -105,8 +105,7 @@ class Scenario {
         cluster_.replicas, [](const auto& replica) { return !replica.runtime.poisons.empty(); });
   }
 
-  // A poison may strike only now. Returns false if the group then rightly waits for its operator.
-  bool writes_checkpoints() {
+  bool checkpoints_come_in_time() {
     const Index now = cluster_.primary()->status().committed;
     const auto are_written = [&] {
       bool written = true;
@@ -117,11 +116,21 @@ class Scenario {
       }
       return written;
     };
-    const bool in_time = comes_true(are_written, kTimeToRecover);
-    if (!in_time && stalls_for_want_of_luck()) return false;
+    return comes_true(are_written, kTimeToRecover);
+  }
+
+  // A poison may strike only now. Returns false if the group then rightly waited for its operator.
+  bool writes_checkpoints() {
+    if (checkpoints_come_in_time()) return true;
+    const bool stalled = stalls_for_want_of_luck();
+    if (stalled) {
+      world_.count("stalled while checkpoints were awaited");
+      expect("the group recovers from a forced restart", [&] { return cluster_.is_healthy(); });
+    }
+    const bool written = stalled && checkpoints_come_in_time();
     expect(
-        "checkpoints are written despite the poison", [&] { return in_time; }, 0s);
-    return true;
+        "checkpoints are written despite the poison", [&] { return written; }, 0s);
+    return false;
   }
 
   void order_a_forced_restart() {
@@ -427,10 +436,23 @@ class Scenario {
       const auto kill = primary ? primary->status().record.last_kill : std::nullopt;
       return kill && kill->process == runtime::kLargestProcess && kill->until > past;
     };
-    if (nemesis_.wait_out_unless(killed_for_the_others)) {
-      return world_.count("a deadly replay led to a Kill while a machine was down");
-    }
+    if (nemesis_.wait_out_unless(killed_for_the_others)) return outlast_deadly_restores(port);
     expect_progress_or_a_reason(port, "a deadly replay tested", is_spared);
+  }
+
+  // The largest process has just been killed. The whole server may follow only if that was no cure.
+  void outlast_deadly_restores(uint16_t port) {
+    world_.count("a deadly replay led to a Kill while a machine was down");
+    const ReplicaMachine& spared = *cluster_.primary();
+    const bool is_cured = !spared.runtime.server().has_session(port);
+    clients_.forgive_resets();
+    nemesis_.wait_out();
+    expect("a Kill ends the deadly restores", [&] { return cluster_.is_healthy(); });
+    if (is_cured && spared.status().record.last_kill.value().process == runtime::kWholeServer) {
+      throw Violation("the whole server was killed, although its largest process was the cause");
+    }
+    outlast_the_exits();
+    expect_progress("a new connection is served", clients_.open_eager(), kTimeToRecover);
   }
 
   // Every machine loses power, and afterwards all copies of the server agree on something other

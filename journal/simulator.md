@@ -110,7 +110,7 @@ No deposed primary lost an entry that it had run: the auditor forbids that witho
 row has a fault made for it. The primary and one backup hold entries that a stuck disk does not take and
 the third never sees. One of the two restarts and elects with the third, while the other is away.
 
-### The last run
+### Long runs on the new data path
 
 `simulate 1 48000` on 43825e1, in pieces: **7 seeds failed**. An entry that had run before its commit was
 lost 2,674 times, and intake paused 897 times. Six seeds stalled for want of a replay, all truly.
@@ -118,13 +118,26 @@ lost 2,674 times, and intake paused 897 times. Six seeds stalled for want of a r
 | Seed | What happened | State |
 |---|---|---|
 | 23180 | Every cut kills the primary's runtime, and both backups wait for its checkpoint. A `Kill` needs two witnesses, so the group serves unprotected for good. | Fixed: see [logged deaths](logged-deaths.md). |
-| 24523 | One copy's crash reset every client, with one peer down and the other restoring. Probably that peer only wished to skip ahead, which the gate takes for being unable to replay. | Open, and the cause is not confirmed. |
+| 24523 | One copy's crash reset every client, with one peer down and the other restoring. That peer only wished to skip ahead, which the gate took for being unable to replay. | Fixed: such a wish is marked as a shortcut. The seed then passed, though the longer message may also have steered it; a unit test has the case. |
 | 38437 | Deaths in requests at changing points were counted as deadly cuts, while checkpoints were being requested, and the whole server was killed. | Fixed: see [logged deaths](logged-deaths.md). |
 | 5645, 39396 | The simulated operator forced a second restart on a copy that had just been settled for. The replay that confirms its exit then diverged again. | The operator now stops once the group serves. The replay is fixed too: see seed 12451 in [logged deaths](logged-deaths.md). |
 | 43339 | The forced restart came before the primary itself had diverged, and was not repeated. | It now is. |
 | 38429 | A poison struck with a connection's last request, so promise 4 was tested with no backup `ready`. | The seed now waits for recovery. |
 
 Of the changes to the test, only the one for 5645 was confirmed on its seed; the cores had moved under the others.
+
+`simulate 1 100000` on d8ee1f6: **4 seeds failed.** One was the product's fault (12451), and three the test's (13228,
+61579 and 78585). [Logged deaths](logged-deaths.md) has them all. On 4d80d5f, with those fixed, **all 100,000 passed.**
+
+Of these eleven failures, none was in the log, in the order of an entry's steps or in output commit's
+rule for digests. They were in the handling of deaths and exits, which slow cuts and restores reach for the first time.
+
+Three of the test's excuses are still wider than they should be:
+
+- The rightful stall is accepted even if no replay was tried.
+- A replica counts as unable to restore after one death.
+- The auditor accepts a digest that two disks have held at some time. So it missed that a backup's report
+  still counted after the backup had lost its disk, which a reading of the code found.
 
 ## Checking the checkers
 

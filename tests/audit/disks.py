@@ -17,14 +17,15 @@ EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587d, 2
 
 # A process of its own, which thaws when its input closes, so that no disk stays frozen.
 FREEZER = """
-import fcntl, sys
-FIFREEZE, FITHAW, disk = 0xc0045877, 0xc0045878, int(sys.argv[1])
-fcntl.ioctl(disk, FIFREEZE)
-try:
+import concurrent.futures, contextlib, fcntl, sys
+FIFREEZE, FITHAW = 0xc0045877, 0xc0045878
+def freeze(disk):
+    fcntl.ioctl(disk, FIFREEZE)
+    frozen.callback(fcntl.ioctl, disk, FITHAW)
+with contextlib.ExitStack() as frozen, concurrent.futures.ThreadPoolExecutor() as pool:
+    list(pool.map(freeze, map(int, sys.argv[1:])))
     print(flush=True)
     sys.stdin.read()
-finally:
-    fcntl.ioctl(disk, FITHAW)
 """
 
 
@@ -43,20 +44,26 @@ class Disks:
                   'mv "$3" "$1/state"; ln -s "$1/state" "$3"; sync -f "$1"',
                   "sh", disk, image, state)
 
-    def lose_unsynced_writes(self, name):
+    def refuse_writes(self, name):
+        """Also those that are stuck or unsynced, until `lose_unsynced_writes`."""
         with self._open(name) as disk:
             fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+
+    def lose_unsynced_writes(self, name):
+        self.refuse_writes(name)
         # The killed processes may take a moment to let go of their files.
         self._run("sh", "-ec", 'for _ in $(seq 100); do umount "$1" && break; sleep 0.05; done; '
                   'mount -o loop "$2" "$1"', "sh", self._folder / name, self._image(name))
 
     @contextlib.contextmanager
-    def stuck(self, name):
-        with self._open(name) as disk, subprocess.Popen(
-                [sys.executable, "-c", FREEZER, str(disk)], pass_fds=[disk], stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE, start_new_session=True) as freezer:
+    def stuck(self, *names):
+        with contextlib.ExitStack() as stack:
+            disks = [stack.enter_context(self._open(name)) for name in names]
+            freezer = stack.enter_context(subprocess.Popen(
+                [sys.executable, "-c", FREEZER, *map(str, disks)], pass_fds=disks,
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True))
             if not freezer.stdout.readline():
-                raise OSError(f"could not freeze the disk of {name}")
+                raise OSError(f"could not freeze the disk of {' or '.join(names)}")
             yield
 
     @contextlib.contextmanager

@@ -14,7 +14,7 @@ from pathlib import Path
 # These fill KINDS, in an order on which the seeds depend.
 from . import disk_faults, faults, operations  # noqa: F401
 from . import aftermath, backlogs, membership, pressure, restarts, services  # noqa: F401
-from . import deaths, mapped_server  # noqa: F401
+from . import data_path, deaths, mapped_server  # noqa: F401
 from .check import RETURN_SECONDS
 from .disks import Disks
 from .postgres_server import postgres
@@ -37,6 +37,7 @@ class Plan:
     kinds: list | None = None
     load: int = 200
     preset: str = "mean"
+    read_back: float | None = None
     log_size: str = "64MiB"
     plain_clients: bool = False
     neighbour: bool = False
@@ -108,7 +109,8 @@ def deal(kinds, count, seed):
 
 
 def possible_kinds(plan):
-    lacking = dict.fromkeys(["stick_disk", "fill_disk"] * plan.host_disks, "disks of its own")
+    lacking = dict.fromkeys(["stick_disk", "fill_disk", *SETS["fifth"]] * plan.host_disks,
+                            "disks of its own")
     if not faults.FAKETIME:
         lacking["jump_clock"] = "libfaketime"
     if not plan.other_build:
@@ -134,7 +136,7 @@ def start_load(lab, plan, server, folder):
         process = lab.spawn(
             GENERATOR, server.protocol, f"{lab.address}:{server.port}",
             *flags(export=server.data, preset=plan.preset, connections=plan.load, seconds=0,
-                   seed=plan.seed, interval=0.1, result=folder / LOAD),
+                   read_back=plan.read_back, seed=plan.seed, interval=0.1, result=folder / LOAD),
             on=LOAD_MACHINE, stdout=output, stderr=output)
     wait_for(lambda: "measuring" in log.read_text(), "the background load to connect", 120)
     return process

@@ -15,7 +15,8 @@ GROUP = "group1"  # The one that suffers. Any other must not notice.
 GATEWAYS = ["g1", "g2"]
 KINDS = {}
 # A seed shuffles a set, so a new member would change what each published seed does.
-SETS = {"first": [], "second": [], "third": [], "fourth": [], "ending": [], "fatal": []}
+SETS = {"first": [], "second": [], "third": [], "fourth": [], "fifth": [], "ending": [],
+        "fatal": []}
 
 
 def member_of(name):
@@ -27,7 +28,8 @@ def member_of(name):
     return add
 
 
-fault, second_fault, third_fault, fourth_fault, ending_fault, fatal_fault = map(member_of, SETS)
+fault, second_fault, third_fault, fourth_fault, fifth_fault, ending_fault, fatal_fault = map(
+    member_of, SETS)
 
 
 def replicas_of(lab):

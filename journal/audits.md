@@ -1,7 +1,7 @@
 # Auditing from outside
 
 **Problem.** The simulator and the load generator were written beside the code, and share its
-assumptions. So six audits were made by models that had not written the product, the first four from
+assumptions. So seven audits were made by models that had not written the product, the first four from
 the documentation alone. Each recorded what clients sent and received while nodes failed, and judged the record.
 
 ## The first two audits
@@ -379,6 +379,79 @@ Only that run tried host files.
 | Another host's file, 7589ed4 | Yes, and it adds a clock that is ahead |
 | The same host's file, 7589ed4 | **No.** `FindsWhatWasReplacedAddedOrRemoved` no longer dates its looks an hour ahead, so change times alone satisfy it. With the rule for the same witness taken out of `recheck`, all 13 tests of `host_fetch_test` pass. With both of a look's times an hour ahead, it fails without the rule and passes with it. The test now does that |
 | Checkpoints after a kill, caaa3ac | Yes. By the code the old one was wrong: a copied checkpoint is not counted, and no cut is due until more is logged. Each replica must now hold one from after the kill with no more requests, and must still cut its own |
+
+## The seventh audit
+
+It came after the data path was rebuilt, and added the set `fifth`. The lab ran every kind at least once: 424 faults
+and 2.7 million replies. Separate machines lost power 69 times. No run showed a wrong byte, a lost acknowledgment, a stale
+packet or a divergence.
+
+| Fault | How it showed | Outcome |
+|---|---|---|
+| One connection from a gateway to the primary fell silent, while the others worked | 2.1 s. 0.2.0 took 2.0 s, in 3 tries of 8 | Fixed in 4b80344. The worst of 30 later tries was 1,313 ms |
+| Under the hot load on a saturated host, every copy of the server fell behind | Up to 2.9 s. The lead changed hands every few seconds, and a returning replica copied two checkpoints in a row | Not changed |
+
+**Do the faults still bite?** The logs show a stuck disk ending in a hand-over, and a failed one in an error from the
+ring. The lab cuts links by address, and so all their connections; under bulk a replica had 14 in place of 8. Replicas logged
+that they had run entries which the group dropped. With the simulator's `ack-of-uncommitted-entry` planted, each of four such
+faults failed the audit. Two other planted changes passed, and proved nothing: `no-going-back` concerns a Kill, and with
+`delivered_is_void` taken out of `LogFeed::is_void` the other condition still sent the replica back.
+
+`BULK` is `--load 32 --log-size 1GiB --preset`. A list of kinds is crashes of the primary or of all three, the kinds that end in
+`before_commit`, `drop_entries_that_ran`, and what the row names. Up to three ran at a time on 32 shared CPUs.
+Rates are the mean, outages included, and the best 0.1 s.
+
+| Build | Server, seed | Options | Load average | Worst, ms | Verdict |
+|---|---|---|--:|--:|---|
+| b0e9ac0 | diod 1001 | `--faults 28 --load 3125` | 29-147 | 1,602 | **4**: at 119, 2 s after an outage, with both backups copying checkpoints |
+| | Redis 1002, old | `--faults 28 --forking` | 19-147 | 724 | Held |
+| | diod 1003 | `--faults 14 --kinds fifth` | 19-147 | 2,115 | **4**: the silent connection |
+| | diod 1004 | 14 of a list, with gateways and stuck disks; `BULK upload --read-back 1`; 200 and 612 MB/s each way | 46-92 | 1,244 | Held |
+| | PostgreSQL 1005 | `--faults 20 --kinds first fifth ending --load 0` | 28-53 | 1,034 | Held |
+| | mapped 1007, old | `--faults 30 --kinds first fourth fifth ending --load 0` | 34-53 | 727 | Held |
+| 30fbcc8 | diod 1008 | 18 of a list, with cuts; `BULK download`; 465 and 1,556 MB/s | 48-116 | 781 | Held |
+| | diod 1009 | 18 of a list, with bad disks; `BULK upload --read-back 0.2`; 276 and 862 MB/s | 40-114 | 780 | Held |
+| | Redis 1010 | `--faults 23 --kinds second third --forking` | 23-116 | 1,114 | Held |
+| | diod 1011 | `--faults 24 --kinds fourth` | 22-53 | 540 | Held |
+| | diod 1014 | `--faults 36 --plain-clients --neighbour` | 60-78 | 1,044 | Held |
+| | diod 1015, old | `--faults 11 --kinds ending fatal --load 0` | 60-64 | 157 | Held |
+| af240a3 | diod 1016 | `--faults 24 --kinds silence_one_connection BULK upload --read-back 0.2` | 66-78 | 1,313 | Held |
+| | diod 1017, hot | 7 of a list, with a gateway, a freeze and a switchover | 51-65 | 1,712 | **4** at three faults: the servers' backlog |
+| | Redis 1019 | `--faults 21 --kinds fifth BULK upload` | 58-66 | 1,256 | Held |
+| 3220040 | diod 1020 | 10 of the kinds not yet drawn, with an upgrade to af240a3 and back; `--load 1000` | 26-35 | 1,035 | Held |
+| | diod 1021, hot | 6 of a list, with a gateway and a freeze | 45-82 | 2,936 | **4** at three faults. Out of time in the load's last check, so its verdict and the logs are lost; it had counted no reset or wrong byte |
+| a64c431 | diod 1022 | `--faults 26 --kinds first fifth --load 1000` | 19-27 | 626 | Held |
+| | mapped 1023 | 12 of deaths, rebuilds and lost disks; `--load 0` | 23-27 | 142 | Held |
+| 69deff7 | diod 1024, hot | 5 of a list, with a gateway and a freeze | 27-48 | 1,329 | Held |
+| | Redis 1025, old | `--faults 22 --kinds first fifth --forking` | 18-48 | 1,051 | Held |
+| | PostgreSQL 1026 | `--faults 9 --kinds fifth crash_primary crash_all_three --load 0` | 35-47 | 293 | Held |
+| | diod 1027 | 18 of the same kinds; `BULK upload --read-back 1` | 36-46 | 1,141 | Held |
+
+**Wrong guess:** that a64c431 could form no group. The compiler's cache had returned an object with another layout
+of a struct. Seeds 1022 and 1023 ran once that was compiled afresh.
+
+### Power losses
+
+Three machines of 4 cores each held a replica of diod and one of Redis, which saved snapshots and a log. `log_size` was
+64 MiB. A fourth held the gateway, and ran `record` and `understudy-load`. The power failed at random, about every 13 s. An
+unsynced write to a test file was lost on all three. Direct writes survive there, so we read the open segments' flags: they have `O_DSYNC`.
+The gateway has no disk, and was killed during the outage. One machine took the lead back whenever it could. Pairs of times are diod; Redis.
+
+| Build, seed | diod's load | That machine, two, all three, and with the gateway | Worst with a majority, ms | All served after an outage, s | Verdict |
+|---|---|---|--:|--:|---|
+| 30fbcc8, 1101 | 2,000 connections | 2, 9, 8, 8 | Redis: 529 | Redis: 1.6 | See below |
+| af240a3, 1102 | `upload`, all read back, 32 MB/s | 8, 4, 2, 9 | 1,242; 572 | 3.2; 2.0 | Held |
+| 3220040, 1103 | 1,000 connections, with disks held to 3,000 operations a second | 3, 7, 1, 8 | 733; 462 | 3.4; 1.2 | Held |
+
+The two were that machine and another in the first two runs, and the other two in the third.
+
+**The first run failed 1, 2 and 5 by its layout.** Both loads verified every connection, and Redis's recorder kept promise 1.
+
+- diod ended each of its recorder's connections at the first request, from before the first fault. The recorder's address was not in `/etc/hosts`; with one that is, this stopped.
+- The clients shared the gateway's network stack, so while it was down its blackhole route failed 88 of Redis's connects with EINVAL. They then got a namespace.
+- A restarted gateway refuses only after 1.5 s of its own, which the checker does not allow for. Later it returned together with the replicas.
+
+The longest wait of diod's load in that run was 22 s, and spanned two outages.
 
 ## The tutorial
 

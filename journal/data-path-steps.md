@@ -16,6 +16,12 @@ to 5.6 ms. So compare only within one block, whose builds took turns on one mach
 | 443b8dd | Digests in the log's frames | 2.56 / 4.9 | 3.66 | 299 | 295 | 449 | 258 |
 | 6907369 | The gateway reads packets once | 2.72 / 5.7 | 3.72 | 337 | 294 | 497 | 245 |
 | 08fdca3 | One wait; stage timing | 2.08 / 4.5 | 3.55 | 375 | 283 | 297 | 278 |
+| **Medians of three, 2 s each** | | | | | | | |
+| d95a4e3 | Before the next four | 1.86 / 4.3 | 3.47 | 314 | | 349 | |
+| 83de123 | Lanes | 1.63 / 3.4 | 3.33 | 559 | | 669 | |
+| fa99323 | File writes behind the server | 1.62 / 3.5 | 3.37 | 535 | | 681 | |
+| 43f35a2 | One buffer | 1.60 / 3.6 | 3.37 | 703 | | 778 | |
+| 688d385 | io_uring | 1.60 / 3.5 | 3.11 | 726 | | 826 | |
 | **One run** | | | | | | | |
 | 2c6890d | 0.2.0 | 3.17 / 6.8 | 4.14 | 380 | 270 | 629 | 278 |
 | c32b71e | Lanes, one buffer, io_uring, file writes behind the server | 1.73 / 3.2 | 3.16 | 926 | 667 | 940 | 314 |
@@ -26,8 +32,17 @@ to 5.6 ms. So compare only within one block, whose builds took turns on one mach
 | | Target | 1.0 / 2.4 | 2.4 | 900 | 600 | 1,200 | 2× bare |
 
 Bulk meets its targets. The mean load and Redis do not: bare Redis with eight I/O threads served
-184,000-206,000 a second, so the ratio went from 1.36 to 1.56. The four steps in c32b71e were not
-measured apart here. Differences under a fifth in the first block are within its noise.
+184,000-206,000 a second, so the ratio went from 1.36 to 1.56. Differences under a fifth in the first
+block are within its noise.
+
+In the second block, the first three builds also have the fixes 2037c72 (a wrong assertion) and
+43f35a2 (a slow `Buffer::append`). Three steps gained more than the spread of their runs:
+
+- Lanes added 78% to upload and 92% to download.
+- One buffer added 31% and 14%. That step also has dac54aa, a longer queue to the primary.
+- io_uring saved 0.21-0.26 cores at the mean load in each round.
+
+File writes behind the server gained nothing on these rows at that point. Upload to disk was not run.
 
 **What is left,** from one profile of each at 5fc8398:
 
@@ -45,20 +60,17 @@ One run of each, with three crashes or hand-overs, at c32b71e or (starred) 30fbc
 | Row | 0.2.0 | After |
 |---|--:|--:|
 | Crash, median ms: mean load; far clients; hot load* | 78; 143; 268 | 73; 137; 137 |
-| Worst pause while rejoining, the same three | 47; **119**; 1,461 | 20; **242**; 1,082 |
+| Worst pause while rejoining: mean load; hot load* | 47; 1,461 | 20; 1,082 |
 | Hand-over, median ms | 12 | 9 |
 | Hot load*, p50 / p99 in ms | 11.4 / 40 | 5.3 / 12 |
 | p99 with one backup frozen; late; on a slow disk | 4.5; 28; 7.7 | 2.9; 26; 3.9 |
 | Both backups late, p50 in ms | 103 | 102 |
 | One lone connection, p50 in ms | 1.33 | 1.04 |
-| KiB for an idle connection: primary; backup | **1.94**; 2.27 | **2.24**; 2.19 |
-| An idle group, share of a core | 7.0% | 7.3% |
 
 `bench/servers`, protected, in thousands of requests a second, from runs of 2 s:
 
 | Server | Runs | 0.2.0 | After |
 |---|--:|--:|--:|
-| memcached* | 3 | 100-112 | **93-110** |
 | PostgreSQL* | 3 | 6.3-6.9 | 5.9-7.0 |
 | asyncio* | 3 | 16.1-19.4 | 16.0-18.5 |
 | NATS* | 3 | 18.5-24.7 | 21.3-23.6 |
@@ -66,7 +78,35 @@ One run of each, with three crashes or hand-overs, at c32b71e or (starred) 30fbc
 | Redis; beanstalkd | 1 | 86; 37 | 91; 77 |
 
 One run at c32b71e had the first four 16-25% lower, and we took that for a regression. Three more
-left only memcached, which was 2-16% lower in each of the four pairs. The cause is not known.
+left only memcached, which was 2-16% lower in each of the four pairs.
+
+## The rows that looked worse, measured again
+
+0.2.0 and a64c431 took turns on one machine. Each cell lists its runs.
+
+| Row | 0.2.0 | a64c431 |
+|---|--:|--:|
+| memcached for 4 s, thousands of requests a second | 110, 106, 94 | 108, 110, 110 |
+| Its µs a request: the relay | 8.0, 8.4, 9.5 | 8.4, 8.2, 8.2 |
+| The primary's main thread | 8.1, 8.4, 9.3 | 8.4, 8.4, 8.5 |
+| The primary's server thread | 3.4, 3.4, 3.6 | 3.5, 3.4, 3.4 |
+| Far clients, four crashes a run: worst pause at a crash, ms | 200, 185 | 218, 227 |
+| Worst pause while rejoining, ms | 138, 115 | 102, 129 |
+| An idle group for 4 s, share of a core | 5.8%, 4.5% | **6.5%, 5.8%** |
+
+- **memcached's loss did not repeat.** In both builds the relay and the primary's main thread are
+  about 90% busy, and the server's under 40%. One profile of the server's thread in each build was
+  alike: 47-48% in the runtime, 36-38% in the server and 15-16% in the kernel.
+- **Nor did a pause of 242 ms while rejoining,** which c32b71e had once with far clients, against
+  0.2.0's 119. Over 30 crashes 0.2.0 has had 452.
+- **An idle group costs a little more** in both pairs, as it did at c32b71e (7.3% against 7.0%). The
+  cause is not known.
+
+**An idle connection** seemed to have grown from 1.94 to 2.24 KiB on the primary. But that measure let
+0.2.0's connections reuse heap that start-up had freed. Since da04dd9 the row waits 65 s for freed
+memory to go back. One run of each then gave 2.26 KiB on 0.2.0's primary (2.21 on a backup), and 2.38
+(2.33) now. The sizes of `tcp::Record` and `tcp::Connection` are unchanged, and 839f81d, before this
+work, already had about 2 MB more in the runtime's heap at 30,000 connections.
 
 ## Disks that allow 3,000 operations a second
 

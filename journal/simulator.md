@@ -127,7 +127,8 @@ lost 2,674 times, and intake paused 897 times. Six seeds stalled for want of a r
 Of the changes to the test, only the one for 5645 was confirmed on its seed; the cores had moved under the others.
 
 `simulate 1 100000` on d8ee1f6: **4 seeds failed.** One was the product's fault (12451), and three the test's (13228,
-61579 and 78585). [Logged deaths](logged-deaths.md) has them all. On 4d80d5f, with those fixed, **all 100,000 passed.**
+61579 and 78585). [Logged deaths](logged-deaths.md) has them all. On 4d80d5f, with those fixed, **all 100,000 passed,**
+and again on 0e13c14, after two of those excuses were tightened. All 22 planted bugs were caught on 2f73964.
 
 Of these eleven failures, none was in the log, in the order of an entry's steps or in output commit's
 rule for digests. They were in the handling of deaths and exits, which slow cuts and restores reach for the first time.

@@ -34,11 +34,7 @@ void Effects::ran(const runtime::Ran& ran, bool exits, Instant now) {
   if (holding_) {
     for (const auto& reply : ran.job_replies) job_replies_.emplace_back(index, reply);
   }
-  if (!holding_ && index <= committed_) {
-    stack_.apply_actions(ran.actions, now);
-  } else if (shows) {
-    held_.push_back({index, ran.actions, now});
-  }
+  if (shows) held_.push_back({index, ran.actions, now});
   catch_up(now);
 }
 

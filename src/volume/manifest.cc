@@ -96,7 +96,7 @@ std::optional<Manifest> load_manifest(const Folder& folder) {
     if (envelope->version < kOldestFormatVersion || envelope->version > kFormatVersion) {
       throw Error(
           "{} has format version {}, and this program reads version {}; run the program that wrote "
-          "it, or empty the state folder to rebuild this replica from its peers",
+          "it",
           folder->name(), envelope->version, kFormatVersion);
     }
     if (auto manifest = decode_manifest(envelope->body)) return manifest;

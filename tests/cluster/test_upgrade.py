@@ -1,34 +1,47 @@
-"""State folders of 0.2.0 open whole, whatever happens to the upgrade on its way."""
+"""State folders of the old releases open whole, whatever happens to the upgrade on its way."""
 
 import itertools
 import os
 import random
+import re
 import shutil
 import subprocess
 import tempfile
 import time
 
 import pytest
+from evaluator import EVALUATOR
 from harness.lab import BUILD, UNDERSTUDY, wait_for
-from upgrading import (REPLICAS, CallClient, Fixture, Interrupter, contents, end_old_group, finish,
-                       old_programs, replace_state, run_old, serve, spawn_upgrade, state, upgrade)
+from upgrading import (RELEASES, REPLICAS, CallClient, Fixture, Interrupter, contents,
+                       end_old_group, finish, old_programs, replace_state, run_old, serve,
+                       spawn_upgrade, state, upgrade)
+
+both_releases = pytest.mark.parametrize("release", RELEASES)
 
 
 @pytest.fixture
-def fixture(request, start_lab, tmp_path):
-    return Fixture(start_lab, tmp_path, getattr(request, "param", "power-loss"))
+def release():
+    return "0.2.0"
+
+
+@pytest.fixture
+def fixture(request, start_lab, tmp_path, release):
+    return Fixture(start_lab, tmp_path, getattr(request, "param", "power-loss"), release)
 
 
 def has_copied(lab, name):
     return "copying a checkpoint" in lab.machine(name).log.read_text().rpartition("listens on")[2]
 
 
+@both_releases
 @pytest.mark.parametrize("fixture", ["power-loss", "clean-stop"], indirect=True)
-def test_every_replica_serves_all_that_was_acknowledged(fixture):
+def test_every_replica_serves_all_that_was_acknowledged(fixture, release):
     lab = fixture.lab
     stores = [state(lab, name) / "volume/files" for name in REPLICAS]
     inodes = [store.stat().st_ino for store in stores]
-    assert all("the server exited with status 0" in said for said in upgrade(lab))
+    for said in upgrade(lab):
+        assert "warning" not in said.lower()
+        assert release != "0.2.0" or "the server exited with status 0" in said
     assert [store.stat().st_ino for store in stores] == inodes
     assert not any((state(lab, name) / "upgrade").exists() for name in REPLICAS)
     assert all("already upgraded" in said for said in upgrade(lab))
@@ -60,14 +73,17 @@ def test_root_leaves_a_folder_to_its_owner(fixture):
         lab.stop(*REPLICAS)
 
 
-def test_mistakes_are_refused_and_change_nothing(fixture, tmp_path):
+@both_releases
+def test_mistakes_are_refused_and_change_nothing(fixture, tmp_path, release):
     lab, folder = fixture.lab, state(fixture.lab, "a")
     before = contents(folder)
     for command in (["replica", "--config", lab.config, "--name", "a"],
                     ["export", "--config", lab.config, tmp_path / "out"]):
         refused = lab.run(UNDERSTUDY, *command, "--state", folder, on="a", check=False)
         assert refused.returncode == 1 and "run `understudy upgrade" in refused.stderr
-    for programs, complaint in ((tmp_path, "are not in"), (BUILD, "of release 0.2")):
+    [other] = set(RELEASES) - {release}
+    for programs, complaint in ((tmp_path, "are not in"), (BUILD, f"of release {release[:3]}"),
+                                (old_programs(other), f"of release {release[:3]}")):
         assert complaint in upgrade(lab, names="a", code=1, programs=programs)[0]
     assert contents(folder) == before
 
@@ -82,15 +98,18 @@ def test_mistakes_are_refused_and_change_nothing(fixture, tmp_path):
     fixture.check()
 
 
-def test_any_machines_may_be_interrupted_again_and_again(fixture):
+@both_releases
+def test_any_machines_may_be_interrupted_again_and_again(fixture, release):
+    """Under 0.2.0, a run that is killed just as it signals leaves the next one to ask."""
     lab, chance = fixture.lab, random.Random(1)
-    running = {name: spawn_upgrade(lab, name) for name in REPLICAS}
+    options = ["--signal-again"] if release == "0.2.0" else []
+    running = {name: spawn_upgrade(lab, name, *options) for name in REPLICAS}
     for step in range(1, 11):
         time.sleep(step * 0.35)
         for name in chance.sample(REPLICAS, chance.randint(1, 3)):
             running[name].kill()
             running[name].wait()
-            running[name] = spawn_upgrade(lab, name)
+            running[name] = spawn_upgrade(lab, name, *options)
         if all(each.poll() is not None for each in running.values()):
             break
     finish(running.values())
@@ -98,6 +117,7 @@ def test_any_machines_may_be_interrupted_again_and_again(fixture):
     fixture.check()
 
 
+@both_releases
 def test_the_switch_may_be_interrupted_at_each_step(fixture, tmp_path):
     """The other two are upgraded, and run as replicas."""
     lab, interrupter = fixture.lab, Interrupter(tmp_path)
@@ -125,20 +145,22 @@ def test_the_switch_may_be_interrupted_at_each_step(fixture, tmp_path):
     fixture.check()
 
 
-def test_a_replica_that_was_left_behind_finishes_when_all_repeat(fixture, tmp_path):
+@both_releases
+def test_a_replica_that_was_left_behind_finishes_when_all_repeat(fixture, tmp_path, release):
     lab = fixture.lab
     slow = Interrupter(tmp_path).at(2, lab, "c", delay=1)
     others = [spawn_upgrade(lab, name) for name in "ab"]
     finish([spawn_upgrade(lab, "c", environment=slow)], -9)
     assert all("c has not said that it is upgraded" in said for said in finish(others))
-    old = lab.run(old_programs() / "understudy", "export", "--state", state(lab, "a"),
+    old = lab.run(old_programs(release) / "understudy", "export", "--state", state(lab, "a"),
                   "--path", "/", tmp_path / "out", check=False)
-    assert "has format version" in old.stderr
+    assert ("has format version" if release == "0.2.0" else "is for runtime version") in old.stderr
     upgrade(lab)
     serve(lab)
     fixture.check()
 
 
+@both_releases
 def test_the_old_release_can_be_gone_back_to_until_the_switch(fixture, tmp_path):
     lab = fixture.lab
     Interrupter(tmp_path).prepare_all(lab)
@@ -154,6 +176,56 @@ def test_the_old_release_can_be_gone_back_to_until_the_switch(fixture, tmp_path)
     upgrade(lab)
     serve(lab)
     fixture.check()
+
+
+@pytest.mark.parametrize("release", ["0.3.0"])
+def test_going_back_after_one_folder_has_changed_over_keeps_the_later_writes(fixture, tmp_path):
+    lab, interrupter = fixture.lab, Interrupter(tmp_path)
+    slow = [spawn_upgrade(lab, name, environment=interrupter.at(2, lab, name, delay=1))
+            for name in "bc"]
+    upgrade(lab, names="a")
+    finish(slow, -9)
+    run_old(lab, "b", "c", "g1")
+    wait_for(lambda: lab.run(old_programs("0.3.0") / "understudy", "trust", "--config", lab.config,
+                             "--accept-data-loss", on="router", check=False).returncode == 0
+             or lab.group()["primary"], "the old release to serve")
+    CallClient(lab).write("last/later", b"written after going back")
+    end_old_group(lab)
+    lab.start("a")
+    for said in upgrade(lab, names="bc", code=1):
+        assert "stop the replica of a, put an empty folder in the place of its state" in said
+    lab.stop("a")
+    state(lab, "a").rename(tmp_path / "aside")
+    state(lab, "a").mkdir()
+    upgrade(lab)
+    serve(lab)
+    assert CallClient(lab).read("last/later") == b"written after going back"
+
+
+@pytest.mark.parametrize("release", ["0.3.0"])
+def test_a_damaged_stamp_does_not_pass_for_this_releases(fixture):
+    lab = fixture.lab
+    for name in REPLICAS:
+        (state(lab, name) / "version").write_bytes(bytes(10))
+    refused = lab.run(UNDERSTUDY, "replica", "--config", lab.config, "--name", "a", "--state",
+                      state(lab, "a"), on="a", check=False)
+    assert "run `understudy upgrade" in refused.stderr
+    upgrade(lab)
+    serve(lab)
+    fixture.check()
+
+
+def test_a_folder_of_a_later_release_is_refused_and_left_alone(start_lab):
+    lab = start_lab(EVALUATOR)
+    lab.stop("a")
+    folder = state(lab, "a")
+    (folder / "formats").write_text(re.sub(r"log \d+", "log 99", (folder / "formats").read_text()))
+    before = contents(folder)
+    refused = lab.run(UNDERSTUDY, "replica", "--config", lab.config, "--name", "a", "--state",
+                      folder, on="a", check=False)
+    for said in (refused.stderr, *upgrade(lab, names="a", code=1)):
+        assert "log 99" in said and "run the one that wrote it" in said and "empty" not in said
+    assert contents(folder) == before
 
 
 def test_a_folder_whose_files_differ_takes_those_of_the_other_two(fixture, tmp_path):
@@ -180,6 +252,7 @@ def test_a_damaged_checkpoint_is_rebuilt(fixture):
     fixture.check()
 
 
+@both_releases
 def test_an_empty_folder_is_filled(fixture):
     """Of the two that are left, one is far behind."""
     lab = fixture.lab
@@ -192,6 +265,7 @@ def test_an_empty_folder_is_filled(fixture):
     fixture.check()
 
 
+@both_releases
 def test_one_folder_alone_takes_trust(fixture):
     lab = fixture.lab
     for name in "ac":
@@ -204,15 +278,17 @@ def test_one_folder_alone_takes_trust(fixture):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="runs dpkg")
-def test_the_package_keeps_the_old_programs(fixture, tmp_path):
+@both_releases
+def test_the_package_keeps_the_old_programs(fixture, tmp_path, release):
     def run(*command):
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     old, root = tmp_path / "old", tmp_path / "root"
-    shutil.copytree(old_programs(), old / "usr/lib/understudy")
+    shutil.copytree(old_programs(release), old / "usr/lib/understudy")
     (old / "DEBIAN").mkdir()
-    (old / "DEBIAN/control").write_text("Package: understudy\nVersion: 0.2.0\nMaintainer: test\n"
-                                        "Architecture: amd64\nDescription: the old programs\n")
+    (old / "DEBIAN/control").write_text(
+        f"Package: understudy\nVersion: {release}\nMaintainer: test\n"
+        "Architecture: amd64\nDescription: the old programs\n")
     run("dpkg-deb", "-Znone", "--build", old, tmp_path / "old.deb")
     run("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", tmp_path / "new")
     [new] = tmp_path.glob("new/*.deb")

@@ -1,4 +1,4 @@
-"""Upgrades of groups that 0.2.0 is running when they lose power."""
+"""Upgrades of groups that an old release is running when they stop or lose power."""
 
 import os
 import random
@@ -7,13 +7,17 @@ import struct
 import threading
 from contextlib import suppress
 
+import pytest
 from evaluator import EVALUATOR, SOURCE, evaluate
 from harness.lab import wait_for
 from harness.load import Load
 from harness.servers import diod, redis
 from misbehaving import misbehaving_server, needs_rdrand
 from operating import editing, under_load
-from upgrading import end_old_group, old_programs, serve, start_old_group, upgrade
+from upgrading import (RELEASES, REPLICAS, end_old_group, old_programs, serve, spawn_upgrade,
+                       start_old_group, state, upgrade)
+
+both_releases = pytest.mark.parametrize("release", RELEASES)
 
 
 class Uploader(threading.Thread):
@@ -51,9 +55,11 @@ def ask(lab, expression):
         return evaluate(client, expression)
 
 
-def test_diod_under_load_with_one_replica_far_behind(start_lab, data):
+@both_releases
+@pytest.mark.parametrize("ending", ["power-loss", "clean-stop"])
+def test_diod_under_load_with_one_replica_far_behind(start_lab, data, release, ending):
     server = diod(data)
-    lab = start_old_group(start_lab, server, set=['log_size="16MiB"'])
+    lab = start_old_group(start_lab, server, release, set=['log_size="16MiB"'])
     behind = lab.backups()[0]
     with Load(lab, server, connections=200) as load:
         load.wait_until_flowing()
@@ -66,7 +72,9 @@ def test_diod_under_load_with_one_replica_far_behind(start_lab, data):
 
         wanted = checkpoints() + 4
         wait_for(lambda: checkpoints() >= wanted, "the log to be trimmed", 60)
-        end_old_group(lab)
+        if ending == "clean-stop":
+            lab.resume(behind)
+        end_old_group(lab, ending)
     uploader.join()
     upgrade(lab)
     serve(lab)
@@ -89,9 +97,44 @@ def test_two_groups_at_once_save_what_redis_holds(start_lab, data):
         assert lab.run("redis-cli", "-h", address, "GET", "own").stdout.strip() == address
 
 
-def test_a_server_is_not_killed_unless_the_operator_says_so(start_lab, data):
+@both_releases
+def test_a_rerun_does_not_signal_a_server_that_is_saving(start_lab, data, release):
+    """It gives up at a second signal. It saves once the upgrade has been killed and run again."""
+    lab = start_old_group(start_lab, EVALUATOR, release, data=[data])
+    ask(lab, "(signal := __import__('signal')).signal(15, lambda *_: [signal.signal(15, lambda *_: "
+        "os._exit(1)), print('is saving', flush=True), __import__('time').sleep(7), "
+        "os.mkdir('saved'), os._exit(0)])")
+    end_old_group(lab)
+    running = [spawn_upgrade(lab, name) for name in REPLICAS]
+    wait_for(lambda: all(any(path.is_file() and b"is saving" in path.read_bytes()
+                             for path in (state(lab, name) / "logs").rglob("*"))
+                         for name in REPLICAS), "the save to begin", 60)
+    for each in running:
+        each.kill()
+        each.communicate()
+    upgrade(lab)
+    serve(lab)
+    assert ask(lab, "os.listdir()") == "['saved']"
+
+
+@both_releases
+def test_a_wrappers_child_is_not_killed_unsaved(start_lab, data, release):
+    server = ["flock", data / "lock", "/usr/bin/python3", "-c", SOURCE]
+    lab = start_old_group(start_lab, server, release, data=[data])
+    ask(lab, f"__import__('signal').signal(15, lambda *_: [os.mkdir('{data}/saved'), os._exit(0)])")
+    end_old_group(lab)
+    if release == "0.2.0":
+        assert all("has several processes" in said for said in upgrade(lab, code=1))
+        return
+    upgrade(lab)
+    serve(lab)
+    assert ask(lab, f"os.path.exists('{data}/saved')") == "True"
+
+
+@both_releases
+def test_a_server_is_not_killed_unless_the_operator_says_so(start_lab, data, release):
     """The old `restart` would kill it after 10 s."""
-    lab = start_old_group(start_lab, EVALUATOR, data=[data], set=['stop_timeout="1s"'])
+    lab = start_old_group(start_lab, EVALUATOR, release, data=[data], set=['stop_timeout="1s"'])
     ask(lab, "[(signal := __import__('signal')).signal(15, signal.SIG_IGN), signal.signal(10, "
         "lambda *_: [__import__('time').sleep(11), os.mkdir('saved'), os._exit(0)])]")
     end_old_group(lab)
@@ -103,8 +146,9 @@ def test_a_server_is_not_killed_unless_the_operator_says_so(start_lab, data):
     assert ask(lab, "os.listdir()") == "['saved']"
 
 
-def test_a_server_that_spins_can_be_killed(start_lab, data):
-    lab = start_old_group(start_lab, EVALUATOR, data=[data], set=['stop_timeout="1s"'])
+@both_releases
+def test_a_server_that_spins_can_be_killed(start_lab, data, release):
+    lab = start_old_group(start_lab, EVALUATOR, release, data=[data], set=['stop_timeout="1s"'])
     with lab.connect(7000) as client:
         evaluate(client, "os.mkdir('kept')")
         client.sendall(b"any(iter(int, 1))\n")
@@ -148,10 +192,12 @@ def test_a_server_that_does_not_start_keeps_its_files_and_sees_the_hosts(start_l
 
 
 @needs_rdrand
-def test_a_server_that_is_not_deterministic_takes_force(start_lab, data, tmp_path):
+@both_releases
+def test_a_server_that_is_not_deterministic_takes_force(start_lab, data, tmp_path, release):
     """Only the primary runs the draw that a client sees, and then the power fails."""
     (data / "kept").write_text("yes")
-    lab = start_old_group(start_lab, misbehaving_server(tmp_path, "send-rdrand"), data=[data])
+    lab = start_old_group(start_lab, misbehaving_server(tmp_path, "send-rdrand"), release,
+                          data=[data])
     with lab.connect(7000) as client:
         for name in lab.backups():
             for runtime in lab.machine(name).processes()[1:]:

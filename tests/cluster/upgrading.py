@@ -1,4 +1,4 @@
-"""Labs whose replicas have state folders of 0.2.0, and `understudy upgrade` on them."""
+"""Labs whose replicas have state folders of an old release, and `understudy upgrade` on them."""
 
 import functools
 import json
@@ -16,12 +16,18 @@ sys.path.insert(0, str(FORMATS))
 from call_client import CallClient, build_call_server  # noqa: E402
 
 REPLICAS = ("a", "b", "c")
-NEW_SETTINGS = ("ports", "stop_signal", "stop_timeout")
+RELEASES = ("0.2.0", "0.3.0")
+NEW_SETTINGS = {"0.2.0": ("ports", "stop_signal", "stop_timeout"), "0.3.0": ()}
 
 
 @functools.cache
-def old_programs():
-    return Path(subprocess.check_output([FORMATS / "build-old-programs"], text=True).strip())
+def old_programs(release="0.2.0"):
+    built = subprocess.check_output([FORMATS / "build-old-programs", release], text=True)
+    return Path(built.strip())
+
+
+def release_of(lab):
+    return getattr(lab, "release", "0.2.0")
 
 
 def state(lab, name):
@@ -40,13 +46,14 @@ def contents(folder):
 class Fixture:
     """A lab with a gateway, and three stopped replicas whose folders come from tests/formats."""
 
-    def __init__(self, start_lab, folder, ending):
+    def __init__(self, start_lab, folder, ending, release="0.2.0"):
         self.saved = folder / "saved"
         self.saved.mkdir()
-        subprocess.run(["tar", "-xf", FORMATS / f"state-0.2.0-{ending}.tar.xz", "-C", self.saved,
-                        "--no-same-owner"], check=True)
+        subprocess.run(["tar", "-xf", FORMATS / f"state-{release}-{ending}.tar.xz", "-C",
+                        self.saved, "--no-same-owner"], check=True)
         self.acknowledged = json.loads((self.saved / "acknowledged.json").read_text())
         self.lab = start_lab([build_call_server(folder / "call-server")], set=['user="root"'])
+        self.lab.release = release
         self.lab.stop(*REPLICAS, "g1")
         with editing(self.lab) as config:
             config["group"][0] |= {"data": ["/mnt/share"], "directory": "/mnt/share"}
@@ -74,25 +81,26 @@ def run_old(lab, *names):
     lab.new_config = lab.config.read_text()
     with editing(lab) as config:
         for group in config["group"]:
-            for setting in NEW_SETTINGS:
+            for setting in NEW_SETTINGS[release_of(lab)]:
                 group.pop(setting, None)
-    lab.start(*names, program=old_programs() / "understudy")
+    lab.start(*names, program=old_programs(release_of(lab)) / "understudy")
 
 
-def start_old_group(start_lab, server, **options):
+def start_old_group(start_lab, server, release="0.2.0", **options):
     """Like start_lab, but the old release runs the nodes."""
     lab = start_lab(server, **options)
     names = [machine.name for machine in lab.nodes()]
+    lab.release = release
     lab.wipe(*names)
     run_old(lab, *names)
-    lab.run(old_programs() / "understudy", "init", "--config", lab.config, on="router")
+    lab.run(old_programs(release) / "understudy", "init", "--config", lab.config, on="router")
     return lab
 
 
-def end_old_group(lab):
-    """A power loss. The machines come back with this release, whose replicas refuse to run."""
+def end_old_group(lab, ending="power-loss"):
+    """The machines come back with this release, whose replicas refuse to run."""
     names = [machine.name for machine in lab.nodes()]
-    lab.crash(*names)
+    (lab.crash if ending == "power-loss" else lab.stop)(*names)
     lab.config.write_text(lab.new_config)
     lab.start(*names)
     lab.stop(*names)
@@ -101,7 +109,7 @@ def end_old_group(lab):
 def spawn_upgrade(lab, name, *options, environment=(), programs=None, installed=None):
     """An `installed` program must find the old ones by itself."""
     if not installed:
-        options += ("--old-programs", programs or old_programs())
+        options += ("--old-programs", programs or old_programs(release_of(lab)))
     return lab.spawn("env", *environment, installed or UNDERSTUDY, "upgrade",
                      "--config", lab.config, "--name", name, "--state", state(lab, name), *options,
                      on=name, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)

@@ -1,6 +1,6 @@
 """Saves a group's three state folders twice: after a power loss, and after a clean stop.
 
-The archives of 0.2.0 were made with a build of commit 2c6890d, and are never made again. As root:
+Each release's archives were made with its own build, and are never made again. As root:
 
     UNDERSTUDY_BUILD=THAT/build unshare --mount /usr/bin/python3 tests/formats/make_states.py
 

@@ -68,9 +68,10 @@ class Upgrade {
         signal_(options.signal.empty() ? member_.group.server.stop_signal
                                        : parse_signal(options.signal)),
         state_(std::move(state)),
-        program_(find_old_program(options.old_programs)),
+        program_(find_old_program(options.old_programs, state_)),
         folder_(state_),
-        old_(program_, cluster.config(), member_, state_, OldFolder::work_folder(state_)) {}
+        old_(program_, cluster.config(), member_, state_, OldFolder::work_folder(state_), signal_) {
+  }
 
   void run() {
     std::optional<Announcer> announcer;
@@ -96,7 +97,8 @@ class Upgrade {
   void prepare() {
     folder_.hand_to_old_replica();
     old_.start_replica();
-    WindDown wind_down(old_, member_, options_.consent, signal_);
+    WindDown wind_down(old_, member_, options_.consent, signal_,
+                       OldFolder::work_folder(state_) / "signalled");
     Json own;
     try {
       wait_until_clear(
@@ -112,7 +114,7 @@ class Upgrade {
       throw Error("{}. This folder is still the old release's", error.what());
     }
     old_.stop_replica();
-    report_end_of_server(own);
+    wind_down.report_end_of_server(own);
     folder_.prepare(group_id_of(own));
   }
 
@@ -127,8 +129,11 @@ class Upgrade {
       if (!progress.at(slot).upgraded) continue;
       throw Error(
           "{0} is upgraded, but this folder is empty, or a copy from before that, or has been run "
-          "since. To go "
-          "on with the files of {0}, empty this folder and start its replica",
+          "since. Two ways go on, and each drops what was written only on the other side. If the "
+          "old release has served since, keep its writes: stop the replica of {0}, put an empty "
+          "folder in the place of its state folder, and run `understudy upgrade` on all three. If "
+          "this release has served since, keep those: put an empty folder in the place of this "
+          "one, and start its replica. Either way, move the folder aside and do not delete it",
           name_of(slot));
     }
     return has_come_to_rest(own) &&
@@ -190,7 +195,7 @@ class Upgrade {
   config::Member member_;
   int signal_;
   Path state_;
-  Path program_;
+  OldProgram program_;
   OldFolder folder_;
   OldGroup old_;
 };
@@ -212,7 +217,7 @@ void upgrade(const Options& options) {
 void add_upgrade_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand(
-      "upgrade", "Convert a stopped replica's state folder from the last release, in place");
+      "upgrade", "Convert a stopped replica's state folder from release 0.2 or 0.3, in place");
   command.footer(
       "Run it for all three replicas of the group at the same time. It stops the server, whose "
       "connections end. If it is interrupted, run it again.");
@@ -228,6 +233,8 @@ void add_upgrade_command(CLI::App& app) {
       ->type_name("DIR");
   command.add_option("--signal", options->signal, "What stops the server; default: `stop_signal`")
       ->type_name("NAME");
+  command.add_flag("--signal-again", options->consent.signal_again,
+                   "Send it even if an earlier run has; a server may then give up its save");
   command.add_flag("--kill", options->consent.kill,
                    "Kill what the signal does not reach, or has not ended after `stop_timeout`");
   command.add_flag("--trust", options->consent.trust,

@@ -11,6 +11,7 @@
 #include "replica/group/messages.h"
 #include "replica/process/state_folder.h"
 #include "replica/process/state_version.h"
+#include "runtime/channel/entry.h"
 #include "volume/files_only.h"
 #include "volume/manifest.h"
 
@@ -18,11 +19,13 @@ namespace understudy::cli {
 namespace {
 
 namespace fs = std::filesystem;
+using replica::WrittenBy;
 
 constexpr GroupId kAncestry = 0xffff'ffff'0000'0000;
 
+// It differs from what another release's upgrade makes of the same group.
 GroupId ancestry_of(GroupId old_group) {
-  return hash_of(encode(old_group)) & kAncestry;
+  return hash_of(encode(old_group), runtime::kRuntimeVersion) & kAncestry;
 }
 
 // It is the log that all three would have had if `init` had run on each, so they vouch for one
@@ -50,18 +53,31 @@ OldFolder::OldFolder(Path state) : state_(std::move(state)) {
   }
   if (!exists(record_file(state_))) return;
   record_ = decode<Record>(read_file(record_file(state_)));
-  if (record_.new_group != 0 && replica::is_stamped(state_)) return;
+  const WrittenBy writer = replica::who_wrote(state_);
+  if (!descends_from(record_.proposal, record_.old_group)) {
+    // The upgrade to 0.3 left it.
+    if (record_.new_group != 0 && writer == WrittenBy::kRelease02) {
+      throw Error("the upgrade of {} to release 0.3 was cut short: finish it with that release",
+                  state_.string());
+    }
+    record_ = {};
+    return;
+  }
+  if (record_.new_group != 0 && writer == WrittenBy::kThisRelease) return;
   const std::optional<volume::Manifest> manifest = volume::load_manifest(state_ / "volume");
   if (manifest && manifest->checkpoint.note == first_note()) {
     finish_switch();
+  } else if (record_.fingerprint != fingerprint()) {
+    record_ = {};
+  } else if (replica::is_release_03_shut_out(state_)) {
+    switch_to(record_.new_group);
   } else {
     record_.new_group = 0;
-    if (record_.fingerprint != fingerprint()) record_ = {};
   }
 }
 
 bool OldFolder::is_finished(const Path& state) {
-  return replica::is_stamped(state) &&
+  return replica::who_wrote(state) == WrittenBy::kThisRelease &&
          (!exists(record_file(state)) || !replica::StateFolder::try_lock(state));
 }
 
@@ -113,10 +129,11 @@ Bytes OldFolder::first_note() const {
   return encode(note);
 }
 
-// The new manifest is the point of no return: the old release refuses it.
+// The point of no return is what the old release refuses: the stamp for 0.3, the manifest for 0.2.
 void OldFolder::switch_to(GroupId group) {
   record_.new_group = group;
   replace_file(record_file(state_), encode(record_));
+  if (replica::who_wrote(state_) == WrittenBy::kRelease03) replica::shut_out_release_03(state_);
   volume::keep_files_only(state_ / "volume", replica::founding_note(group).base.position.index,
                           first_note());
   finish_switch();

@@ -11,41 +11,31 @@
 
 #include "base/error.h"
 #include "lab/process.h"
+#include "replica/process/state_version.h"
 
 namespace understudy::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kOldRelease = "0.2";
 // Links name their group, so this keeps out every node that runs with the real configuration.
 constexpr const char* kGroupName = "being-upgraded";
 // A command that is given this long makes its request, and does not wait for the result.
 constexpr const char* kNoWait = "--timeout=0.001";
 constexpr rlim_t kLargestOutput = 64 * kKiB;
+// Release 0.3 kills what outlives a first process that ends later than its `stop_timeout`.
+constexpr Duration kNoStopTimeout = 365 * 24h;
+constexpr Duration kLongestRequest = 5s;
 
-std::string old_config(const config::Config& config, const config::Group& group,
-                       const Path& server) {
-  toml::array replicas;
-  for (const config::Node& node : group.replicas) {
-    replicas.push_back(
-        toml::table{{"name", node.name}, {"address", format_endpoint(node.address)}});
-  }
-  toml::table table{{"name", kGroupName},
-                    {"virtual_address", format_address(group.virtual_address)},
-                    {"command", toml::array{server.string()}},
-                    {"replicas", replicas}};
-  if (!group.log_may_grow) table.insert("log_size", static_cast<int64_t>(group.log_size));
-  if (!group.server.memory_may_grow) {
-    table.insert("memory_limit", static_cast<int64_t>(group.server.memory_limit));
-  }
-  // There must be one. Nothing listens on port 1, and only gateways dial.
-  const toml::table gateway{{"name", "none"}, {"address", "127.0.0.1:1"}};
-  std::ostringstream text;
-  text << toml::table{{"key_file", config.key_file.string()},
-                      {"gateway", toml::array{gateway}},
-                      {"group", toml::array{table}}};
-  return text.str();
+std::string_view name_of(Release release) {
+  return release == Release::k02 ? "0.2" : "0.3";
+}
+
+std::vector<Release> releases_that_run(const Path& state) {
+  const replica::WrittenBy writer = replica::who_wrote(state);
+  if (writer == replica::WrittenBy::kRelease02) return {Release::k02};
+  if (writer == replica::WrittenBy::kRelease03) return {Release::k03};
+  return {Release::k03, Release::k02};
 }
 
 std::string last_line_of(const Path& file) {
@@ -55,35 +45,75 @@ std::string last_line_of(const Path& file) {
 
 }  // namespace
 
-Path find_old_program(Path folder) {
-  if (folder.empty()) folder = fs::read_symlink("/proc/self/exe").replace_filename(kOldRelease);
+OldProgram find_old_program(Path folder, const Path& state) {
+  const std::vector<Release> releases = releases_that_run(state);
+  if (folder.empty()) {
+    for (const Release release : releases) {
+      folder = fs::read_symlink("/proc/self/exe").replace_filename(name_of(release));
+      if (exists(folder)) break;
+    }
+  }
   const std::string advice = fmt::format(
       "name the folder that has `understudy` and `understudy-runtime` of release {} with "
       "--old-programs; in its package, which `dpkg-deb --extract` unpacks, that is "
       "usr/lib/understudy",
-      kOldRelease);
+      releases.size() == 1 ? name_of(releases[0]) : "0.2 or 0.3, as on the other machines,");
   std::error_code missing;
-  Path program = fs::canonical(folder / "understudy", missing);
+  const Path program = fs::canonical(folder / "understudy", missing);
   if (missing || !exists(program.parent_path() / "understudy-runtime")) {
     throw Error("the old programs are not in {}: {}", folder.string(), advice);
   }
   lab::Job version({program, "--version"});
   version.finish();
-  if (!version.output().starts_with(fmt::format("understudy {}.", kOldRelease))) {
-    throw Error("{} is \"{}\": {}", program.string(), boost::trim_copy(version.output()), advice);
+  for (const Release release : releases) {
+    if (version.output().starts_with(fmt::format("understudy {}.", name_of(release)))) {
+      return {program, release};
+    }
   }
-  return program;
+  throw Error("{} is \"{}\": {}", program.string(), boost::trim_copy(version.output()), advice);
 }
 
-OldGroup::OldGroup(Path program, const config::Config& config, const config::Member& member,
-                   Path state, Path work)
+OldGroup::OldGroup(OldProgram program, const config::Config& config, const config::Member& member,
+                   Path state, Path work, int signal)
     : program_(std::move(program)),
+      config_(config),
       member_(member),
       state_(std::move(state)),
-      work_(std::move(work)) {
-  // The old `restart` prefers it to --config.
+      work_(std::move(work)),
+      signal_(signal) {
+  // The `restart` of 0.2 prefers it to --config.
   unsetenv("UNDERSTUDY_CONFIG");
-  replace_file(config_file(), bytes_of(old_config(config, member.group, stand_in())));
+  configure(kNoStopTimeout);
+}
+
+void OldGroup::configure(Duration stop_timeout) const {
+  const config::Group& group = member_.group;
+  toml::array replicas;
+  for (const config::Node& node : group.replicas) {
+    replicas.push_back(
+        toml::table{{"name", node.name}, {"address", format_endpoint(node.address)}});
+  }
+  toml::table table{{"name", kGroupName},
+                    {"virtual_address", format_address(group.virtual_address)},
+                    {"command", toml::array{stand_in().string()}},
+                    {"volume_limit", static_cast<int64_t>(group.server.volume_limit)},
+                    {"replicas", replicas}};
+  if (!group.log_may_grow) table.insert("log_size", static_cast<int64_t>(group.log_size));
+  if (!group.server.memory_may_grow) {
+    table.insert("memory_limit", static_cast<int64_t>(group.server.memory_limit));
+  }
+  if (release() == Release::k03) {
+    table.insert("ports", "all");
+    table.insert("stop_signal", std::to_string(signal_));
+    table.insert("stop_timeout", fmt::format("{}s", stop_timeout / 1s));
+  }
+  // There must be one. Nothing listens on port 1, and only gateways dial.
+  const toml::table gateway{{"name", "none"}, {"address", "127.0.0.1:1"}};
+  std::ostringstream text;
+  text << toml::table{{"key_file", config_.key_file.string()},
+                      {"gateway", toml::array{gateway}},
+                      {"group", toml::array{table}}};
+  replace_file(config_file(), bytes_of(text.str()));
 }
 
 OldGroup::~OldGroup() {
@@ -118,24 +148,42 @@ Json OldGroup::survey() {
   if (replica_ && lab::await_exit(replica_, Clock::now())) {
     throw Error("the old replica has stopped, and last said: {}", last_line_of(replica_log()));
   }
-  const Json seen = Json::parse(run({"status", "--json"}), nullptr, false);
-  if (!seen.is_object()) throw Error("`{} status` gives no answer", program_.string());
-  Json replicas = seen.at("groups").at(0).at("replicas");
+  Json replicas = ask_status();
   if (field<bool>(replicas.at(member_.slot), "reachable")) fs::remove(stand_in());
   return replicas;
 }
 
-// Unlike `restart`, this does not kill a server that takes its time.
-bool OldGroup::signal_server(int signal) const {
-  return !run({"reload", "--signal", std::to_string(signal)}).empty();
+Json OldGroup::ask_status() const {
+  const Json seen = Json::parse(run({"status", "--json"}), nullptr, false);
+  if (!seen.is_object()) throw Error("`{} status` gives no answer", program_.path.string());
+  return seen.at("groups").at(0).at("replicas");
+}
+
+// The `restart` of 0.2 kills a server that takes its time. That of 0.3 waits for it, and is no
+// longer needed once its request is in the log.
+void OldGroup::signal_server() const {
+  if (release() == Release::k02) {
+    run({"reload", "--signal", std::to_string(signal_)});
+    return;
+  }
+  const auto server = [this] { return field<Json>(ask_status().at(member_.slot), "server"); };
+  const Json before = server();
+  allow_starts();
+  lab::Job restart(command({"restart", kNoWait}));
+  const Instant limit = Clock::now() + kLongestRequest;
+  while (!restart.wait_until(Clock::now() + 10ms) && Clock::now() < limit && server() == before) {
+  }
+  fs::remove(stand_in());
 }
 
 void OldGroup::kill_server(bool force) const {
-  std::vector<std::string> words{"restart", kNoWait};
-  if (force) words.emplace_back("--force");
+  std::vector<std::string> words{"restart", release() == Release::k02 ? kNoWait : "--timeout=2"};
+  if (force || release() == Release::k03) words.emplace_back("--force");
+  configure(1s);
   allow_starts();
   run(words);
   fs::remove(stand_in());
+  configure(kNoStopTimeout);
 }
 
 void OldGroup::trust() const {
@@ -156,7 +204,7 @@ void OldGroup::write_checkpoint() const {
 }
 
 std::vector<std::string> OldGroup::command(const std::vector<std::string>& words) const {
-  std::vector<std::string> command{program_};
+  std::vector<std::string> command{program_.path};
   command.insert(command.end(), words.begin(), words.end());
   command.insert(command.end(), {"--config", config_file()});
   return command;

@@ -8,18 +8,27 @@
 
 namespace understudy::cli {
 
-// Returns the old `understudy`, or throws with where to get it. An empty `folder` stands for the
-// one that the package fills.
-Path find_old_program(Path folder);
+enum class Release { k02, k03 };
+
+struct OldProgram {
+  Path path;  // Of `understudy`.
+  Release release = Release::k03;
+};
+
+// The one that can run this state folder, or throws with where to get it. An empty `folder` stands
+// for those that the package fills.
+OldProgram find_old_program(Path folder, const Path& state);
 
 class OldGroup {
  public:
-  // `work` is a folder for its own files.
-  OldGroup(Path program, const config::Config& config, const config::Member& member, Path state,
-           Path work);
+  // `work` is a folder for its own files, and `signal` is what stops the server.
+  OldGroup(OldProgram program, const config::Config& config, const config::Member& member,
+           Path state, Path work, int signal);
   OldGroup(const OldGroup&) = delete;
   OldGroup& operator=(const OldGroup&) = delete;
   ~OldGroup();
+
+  Release release() const { return program_.release; }
 
   void start_replica();
   // Returns once its runtime has gone too.
@@ -27,12 +36,11 @@ class OldGroup {
   // The three "replicas" of `status --json`. Throws if the one that was started has ended.
   Json survey();
 
-  // To its first process. False if no primary took the request.
-  bool signal_server(int signal) const;
-
   // These only ask. survey() shows what came of it.
 
-  // After ten seconds, unless the copies differ and `force` settles for the primary's.
+  // Release 0.2 signals the first process, from any machine. 0.3 signals all, from the primary's.
+  void signal_server() const;
+  // After up to ten seconds, unless the copies differ and `force` settles for the primary's.
   void kill_server(bool force) const;
   void trust() const;
   void write_checkpoint() const;
@@ -44,11 +52,15 @@ class OldGroup {
   Path replica_log() const { return work_ / "old-replica.log"; }
   Path stand_in() const { return work_ / "no-server"; }
   void allow_starts() const;
+  void configure(Duration stop_timeout) const;
+  Json ask_status() const;
 
-  Path program_;
+  OldProgram program_;
+  const config::Config& config_;
   config::Member member_;
   Path state_;
   Path work_;
+  int signal_;
   Fd replica_;
 };
 

@@ -3,8 +3,10 @@
 #include <fstream>
 #include <iterator>
 
+#include "base/codec.h"
 #include "base/error.h"
 #include "base/report.h"
+#include "cli/upgrade/meeting.h"
 
 namespace understudy::cli {
 namespace {
@@ -14,7 +16,7 @@ constexpr Duration kHopeless = 5s;
 // For the server to work off the input that it was given.
 constexpr Duration kQuiet = 1s;
 constexpr Duration kAskAgain = 3s;
-// The old `restart` kills after 10 s.
+// The `restart` of 0.2 kills after 10 s.
 constexpr Duration kKillAgain = 15s;
 
 Json server_of(const Json& replica) {
@@ -23,6 +25,10 @@ Json server_of(const Json& replica) {
 
 bool is_alive(const Json& replica) {
   return field<bool>(server_of(replica), "alive");
+}
+
+uint64_t starts_of(const Json& replica) {
+  return field<uint64_t>(server_of(replica), "starts");
 }
 
 Index checkpoint_of(const Json& replica) {
@@ -42,17 +48,6 @@ bool is_disputed(const Json& replica) {
   return text(replica, "why").find("restart --force") != std::string::npos;
 }
 
-// A program that this host cannot show may be one too.
-bool may_be_script(const config::Group& group) try {
-  const Path program = config::resolve_server(group).command.at(0);
-  std::string start = "#!";
-  std::ifstream(program).read(start.data(), 2);
-  return start == "#!" || program.filename() == "sh" || program.filename() == "bash" ||
-         program.filename() == "dash";
-} catch (const Error&) {
-  return true;
-}
-
 // The old runtime has a child for each of the server's processes.
 ptrdiff_t count_processes(const Json& replica) {
   std::ifstream children(
@@ -67,15 +62,18 @@ bool has_come_to_rest(const Json& replica) {
          !is_alive(replica);
 }
 
-void report_end_of_server(const Json& replica) {
-  const std::string end = text(server_of(replica), "last_exit");
-  if (end.empty()) return;
-  if (end == "exited with status 0") return report_info("the server {}", end);
-  report_warning("the server's first process {}, and any others were killed with it", end);
-}
+WindDown::WindDown(OldGroup& old, const config::Member& member, Consent consent, int signal,
+                   Path record)
+    : old_(old), member_(member), consent_(consent), signal_(signal), record_(std::move(record)) {}
 
-WindDown::WindDown(OldGroup& old, const config::Member& member, Consent consent, int signal)
-    : old_(old), member_(member), consent_(consent), signal_(signal) {}
+// The end of a later start is that of the program that stands in for the server.
+void WindDown::report_end_of_server(const Json& replica) const {
+  const std::string end = text(server_of(replica), "last_exit");
+  if (end.empty() || (exists(record_) && !earlier_signal(replica))) return;
+  if (end == "exited with status 0") return report_info("the server {}", end);
+  report_warning("the server's first process {}{}", end,
+                 old_.release() == Release::k02 ? ", and any others were killed with it" : "");
+}
 
 bool WindDown::has_lasted(std::string_view what, Duration time) {
   const Instant since = found_now_[what] = found_since_.emplace(what, Clock::now()).first->second;
@@ -99,16 +97,21 @@ std::string WindDown::step(const Json& replicas) {
   // A request lives in the primary's memory until it is logged.
   if (const auto epoch = field<Epoch>(*primary, "epoch"); std::exchange(epoch_, epoch) != epoch) {
     signalled_ = false;
+    replayed_by_.reset();
     ended_by_.reset();
   }
+  if (std::exchange(starts_, starts_of(*primary)) != starts_of(*primary)) ended_by_.reset();
   if (is_disputed(*primary)) return settle_dispute(*primary);
   if (!is_alive(*primary)) return await_checkpoints(replicas, *primary);
   ended_by_.reset();
   if (!field<bool>(*primary, "serving") && text(server_of(*primary), "stuck").empty()) {
     return complaint(*primary);
   }
-  if (!has_lasted("a server", kQuiet)) return "the server is working off its input";
-  if (!signalled_ && !consent_.kill) check_signal_reaches_server(replicas);
+  if (old_.release() == Release::k02 && !consent_.kill && !signalled_ &&
+      !has_had_signal(*primary)) {
+    if (std::string wait = await_first_process(replicas, *primary); !wait.empty()) return wait;
+  }
+  if (!signalled_ && !has_lasted("a server", kQuiet)) return "the server is working off its input";
   return stop_server(*primary);
 }
 
@@ -120,7 +123,7 @@ std::string WindDown::await_primary(const Json& replicas) {
     return text(replica, "why").find("understudy trust") != std::string::npos;
   });
   if (count("formed") == 0 && has_lasted("no group", kHopeless)) {
-    throw Error("none of the three folders holds a group: check --state, or else empty them");
+    throw Error("none of the three folders holds a group: check --state on each machine");
   }
   if (!wants_trust || !has_lasted("doubt", consent_.trust ? kQuiet : kHopeless)) {
     return "the old group has no primary yet";
@@ -139,10 +142,11 @@ std::string WindDown::settle_dispute(const Json& primary) {
   if (!has_lasted("a dispute", kHopeless)) return complaint(primary);
   if (!consent_.force) {
     throw Error(
-        "the server is not deterministic, and no replica can repeat what it did. Add --force on "
-        "all "
-        "three to kill it and keep the files that it has on the primary, which may differ from "
-        "what clients were told");
+        "no replica can repeat what the server did: it is not deterministic, or needs more than "
+        "these machines give it. Add --force on all three to kill it and keep the files that it "
+        "has on the primary, which may differ from what clients were told. The old release says "
+        "of {}",
+        complaint(primary));
   }
   if (is_due("force", kAskAgain)) {
     report_warning("killing the server, and keeping its files on {}", text(primary, "name"));
@@ -151,25 +155,55 @@ std::string WindDown::settle_dispute(const Json& primary) {
   return complaint(primary);
 }
 
-// The old runtime signals only the first process, and kills the rest when that one ends. It does
-// not tell whether the signal will be passed on, but a shell does so only if it is told to.
-void WindDown::check_signal_reaches_server(const Json& replicas) const {
-  if (!may_be_script(member_.group) || count_processes(replicas.at(member_.slot)) < 2) return;
+// Release 0.2 signals only the first process, and kills the rest when that one ends. Nothing tells
+// whether it will stop them first. Each machine counts in its own copy, once all are up to date.
+std::string WindDown::await_first_process(const Json& replicas, const Json& primary) {
+  if (!replayed_by_) replayed_by_ = field<Index>(primary, "executed");
+  for (const Json& replica : replicas) {
+    if (field<Index>(replica, "executed") < *replayed_by_) return complaint(replica);
+  }
+  if (count_processes(replicas.at(member_.slot)) < 2) return "";
+  if (!has_lasted("several processes", kQuiet)) return "the server has several processes";
   throw Error(
-      "the server seems to be started by a script, and the old release can signal only the first "
-      "of its "
-      "processes: any others are killed when that ends. If the script uses `exec` or passes SIG{} "
-      "on, or the server holds nothing unsaved, add --kill on all three. Otherwise first run the "
-      "old release again, and have the server save by a command of its own",
+      "the server has several processes, as when it is started by a script or a wrapper, and the "
+      "old release can signal only the first: any others are killed when that ends. If it stops "
+      "them on SIG{} and waits for them, or they hold nothing unsaved, add --kill on all three. "
+      "Otherwise first run the old release again, and have the server save by a command of its own",
       sigabbrev_np(signal_));
+}
+
+std::optional<int> WindDown::earlier_signal(const Json& replica) const {
+  if (!exists(record_)) return std::nullopt;
+  const auto earlier = decode<Signalled>(read_file(record_));
+  if (earlier.group != group_id_of(replica) || earlier.start != starts_of(replica)) {
+    return std::nullopt;
+  }
+  return earlier.signal;
+}
+
+// Many servers give up their save at a second one. Release 0.3 shows whether its log has a stop.
+bool WindDown::has_had_signal(const Json& primary) const {
+  if (old_.release() == Release::k02) return earlier_signal(primary) == signal_;
+  return !text(server_of(primary), "stopping").empty() &&
+         earlier_signal(primary).value_or(member_.group.server.stop_signal) == signal_;
+}
+
+// Under 0.2 it is always the same machine that signals, so that its record is the whole truth.
+void WindDown::signal_server(const Json& primary) {
+  signalled_ = true;
+  const bool is_needed = consent_.signal_again || !has_had_signal(primary);
+  replace_file(record_, encode(Signalled{group_id_of(primary), starts_of(primary), signal_}));
+  if (!is_needed) {
+    return report_info("waiting for the server, which has had SIG{}", sigabbrev_np(signal_));
+  }
+  report_info("stopping the server with SIG{}", sigabbrev_np(signal_));
+  if (old_.release() == Release::k02 ? member_.slot == 0 : is_own(primary)) old_.signal_server();
 }
 
 std::string WindDown::stop_server(const Json& primary) {
   const char* name = sigabbrev_np(signal_);
-  if (!signalled_) {
-    signalled_ =
-        !is_own(primary) || !field<bool>(primary, "serving") || old_.signal_server(signal_);
-    if (signalled_) report_info("stopping the server with SIG{}", name);
+  if (!signalled_ && field<bool>(primary, "serving") && text(server_of(primary), "stuck").empty()) {
+    signal_server(primary);
   }
   const Duration limit = member_.group.server.stop_timeout;
   if (!has_lasted("a signalled server", limit)) return "the server has yet to end";
@@ -177,7 +211,8 @@ std::string WindDown::stop_server(const Json& primary) {
     throw Error(
         "the server has not ended {} s after SIG{}, and was left running. On all three, raise "
         "`stop_timeout`; or choose a --signal after which it does not wait for its clients, such "
-        "as INT for PostgreSQL; or add --kill, and lose what it has not saved",
+        "as INT for PostgreSQL; or add --signal-again, if an interruption may have kept the signal "
+        "from it; or add --kill, and lose what it has not saved",
         limit / 1s, name);
   }
   if (is_due("kill", kKillAgain)) {
@@ -193,7 +228,7 @@ std::string WindDown::await_checkpoints(const Json& replicas, const Json& primar
   for (const Json& replica : replicas) {
     executed = std::max(executed, field<Index>(replica, "executed"));
     if (field<bool>(primary, "serving") && has_come_to_rest(replica) && !is_disputed(replica) &&
-        server_of(replica)["starts"] == server_of(primary)["starts"]) {
+        starts_of(replica) == starts_of(primary)) {
       continue;
     }
     ended_by_.reset();

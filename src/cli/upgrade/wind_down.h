@@ -1,8 +1,7 @@
 // Brings the old group to rest: its replicas agree on the log, the server ends, and each replica
 // writes a checkpoint after that.
 //
-// All three upgrades watch the same status and come to the same verdicts. The one beside the
-// primary acts on the server.
+// All three upgrades watch the same status and come to the same verdicts. One acts on the server.
 #pragma once
 
 #include <map>
@@ -13,24 +12,38 @@ namespace understudy::cli {
 
 // What the operator allows.
 struct Consent {
-  bool trust = false;  // To go on from disks that nobody vouches for.
-  bool force = false;  // To settle for the primary's files, where the copies differ.
-  bool kill = false;   // To kill processes of the server.
+  bool trust = false;         // To go on from disks that nobody vouches for.
+  bool force = false;         // To settle for the primary's files, where the copies differ.
+  bool kill = false;          // To kill processes of the server.
+  bool signal_again = false;  // To signal a server that may be in the middle of saving.
 };
 
 class WindDown {
  public:
-  WindDown(OldGroup& old, const config::Member& member, Consent consent, int signal);
+  // `record` is a file in which it remembers the signal from one run to the next.
+  WindDown(OldGroup& old, const config::Member& member, Consent consent, int signal, Path record);
 
   // Acts on the three replicas' status. Returns what it waits for, which is nothing once all three
   // checkpoints are the last. Throws if only the operator can help.
   std::string step(const Json& replicas);
+  // Says how, if this replica saw it.
+  void report_end_of_server(const Json& replica) const;
 
  private:
+  // Which start of the server was given which signal.
+  struct Signalled {
+    GroupId group = 0;
+    uint64_t start = 0;
+    int32_t signal = 0;
+  };
+
   std::string await_primary(const Json& replicas);
   std::string settle_dispute(const Json& primary);
   std::string stop_server(const Json& primary);
-  void check_signal_reaches_server(const Json& replicas) const;
+  std::string await_first_process(const Json& replicas, const Json& primary);
+  std::optional<int> earlier_signal(const Json& replica) const;
+  bool has_had_signal(const Json& primary) const;
+  void signal_server(const Json& primary);
   std::string await_checkpoints(const Json& replicas, const Json& primary);
 
   bool is_own(const Json& replica) const { return text(replica, "name") == member_.node().name; }
@@ -43,9 +56,12 @@ class WindDown {
   config::Member member_;
   Consent consent_;
   int signal_;
+  Path record_;
   Epoch epoch_ = 0;
-  bool signalled_ = false;
-  std::optional<Index> ended_by_;  // The server had ended when this entry was run.
+  bool signalled_ = false;            // In this epoch.
+  std::optional<Index> replayed_by_;  // The primary had run the old log when it ran this entry.
+  std::optional<Index> ended_by_;     // The server had ended when this entry was run.
+  uint64_t starts_ = 0;
   std::map<std::string_view, Instant> found_since_;
   std::map<std::string_view, Instant> found_now_;
   std::map<std::string_view, Instant> next_time_;
@@ -53,7 +69,5 @@ class WindDown {
 
 // Whether this replica has heard from both peers since it started, and its server has ended.
 bool has_come_to_rest(const Json& replica);
-// Says how, if this replica saw it.
-void report_end_of_server(const Json& replica);
 
 }  // namespace understudy::cli

@@ -52,7 +52,7 @@ std::optional<uint64_t> read_salt(const Path& folder) {
   if (label.version != kFormatVersion) {
     throw Error(
         "the log in {} has format version {}, and this program reads version {}; run the release "
-        "that wrote it, or empty the state folder to rebuild this replica from its peers",
+        "that wrote it",
         folder.string(), label.version, kFormatVersion);
   }
   return label.salt;

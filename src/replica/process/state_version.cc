@@ -1,39 +1,69 @@
 #include "replica/process/state_version.h"
 
 #include <optional>
-#include <sstream>
+#include <regex>
 
 #include "base/unreadable.h"
+#include "log/disk/frame.h"
 #include "runtime/channel/entry.h"
+#include "volume/manifest.h"
 
 namespace understudy::replica {
 namespace {
 
-constexpr const char* kStampFile = "version";
-constexpr std::string_view kStampWord = "runtime";
+// Release 0.3 has only the first. So even a stamp that cannot be read tells the two apart.
+constexpr const char* kVersionFile = "version";
+constexpr const char* kFormatsFile = "formats";
+constexpr std::string_view kVersionOf03 = "runtime 3\n";
 
-// Nothing if the stamp is missing or damaged.
-std::optional<uint32_t> stamped_version(const Path& state) {
-  if (!exists(state / kStampFile)) return std::nullopt;
-  std::string word;
-  uint32_t version = 0;
-  std::istringstream stamp(std::string(text_of(read_remains(state / kStampFile).content)));
-  if (stamp >> word >> version && word == kStampWord) return version;
-  return std::nullopt;
+std::string own_version() {
+  return fmt::format("runtime {}\n", runtime::kRuntimeVersion);
+}
+
+std::string own_formats() {
+  return fmt::format("state {}\nvolume {}\nlog {}\n", runtime::kStateFormat, volume::kFormatVersion,
+                     log::kFormatVersion);
+}
+
+// Nothing if it is missing or damaged.
+std::optional<std::string> read_stamp(const Path& file) {
+  if (!exists(file)) return std::nullopt;
+  const std::string text(text_of(read_remains(file).content));
+  static const std::regex kForm("runtime \\d+\n|state \\d+\nvolume \\d+\nlog \\d+\n(\\w+ \\d+\n)*");
+  return text.size() < kKiB && std::regex_match(text, kForm) ? std::optional(text) : std::nullopt;
+}
+
+void require_stamp(const Path& state, const std::optional<std::string>& found,
+                   const std::string& own) {
+  if (found.value_or(own) == own) return;
+  const auto listed = [](const std::string& stamp) {
+    return std::regex_replace(stamp.substr(0, stamp.size() - 1), std::regex("\n"), ", ");
+  };
+  throw Error("{} has the versions \"{}\", and this release has \"{}\": run the one that wrote it",
+              state.string(), listed(*found), listed(own));
+}
+
+void write_stamp(const Path& file, const std::string& text) {
+  if (read_stamp(file) != text) replace_file(file, bytes_of(text));
 }
 
 }  // namespace
 
-bool is_stamped(const Path& state) {
-  if (!exists(state / kStampFile)) return false;
-  const uint32_t version = stamped_version(state).value_or(runtime::kRuntimeVersion);
-  if (version == runtime::kRuntimeVersion) return true;
-  throw Error("{} is for runtime version {}, and this is version {}: run the release that wrote it",
-              state.string(), version, runtime::kRuntimeVersion);
+WrittenBy who_wrote(const Path& state) {
+  const std::optional<std::string> version = read_stamp(state / kVersionFile);
+  if (version != kVersionOf03) {
+    require_stamp(state, version, own_version());
+    require_stamp(state, read_stamp(state / kFormatsFile), own_formats());
+    if (exists(state / kFormatsFile)) return WrittenBy::kThisRelease;
+  }
+  if (exists(state / kVersionFile)) return WrittenBy::kRelease03;
+  return exists(state / "log") || exists(state / "volume") ? WrittenBy::kRelease02
+                                                           : WrittenBy::kNobody;
 }
 
 void refuse_old_state(const Path& state) {
-  if (is_stamped(state) || !(exists(state / "log") || exists(state / "volume"))) return;
+  const WrittenBy writer = who_wrote(state);
+  if (writer == WrittenBy::kThisRelease || writer == WrittenBy::kNobody) return;
   throw Error(
       "{0} was written by an earlier release: stop the group's three replicas, and on all three "
       "machines together run `understudy upgrade --name NAME --state {0}`",
@@ -41,9 +71,17 @@ void refuse_old_state(const Path& state) {
 }
 
 void stamp_state(const Path& state) {
-  if (stamped_version(state) == runtime::kRuntimeVersion) return;
-  replace_file(state / kStampFile,
-               bytes_of(fmt::format("{} {}\n", kStampWord, runtime::kRuntimeVersion)));
+  write_stamp(state / kFormatsFile, own_formats());
+  write_stamp(state / kVersionFile, own_version());
+}
+
+void shut_out_release_03(const Path& state) {
+  std::filesystem::remove(state / kFormatsFile);
+  write_stamp(state / kVersionFile, own_version());
+}
+
+bool is_release_03_shut_out(const Path& state) {
+  return read_stamp(state / kVersionFile) == own_version();
 }
 
 }  // namespace understudy::replica

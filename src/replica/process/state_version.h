@@ -5,11 +5,17 @@
 
 namespace understudy::replica {
 
-// Throws if the stamp is a later release's.
-bool is_stamped(const Path& state);
-// Throws, with what to run, if it holds state and no stamp. It changes nothing.
+enum class WrittenBy { kNobody, kRelease02, kRelease03, kThisRelease };
+
+// Throws if it is a release that this one does not know. It changes nothing.
+WrittenBy who_wrote(const Path& state);
+// Throws, with what to run, if it must be upgraded. It changes nothing.
 void refuse_old_state(const Path& state);
 // Durably. A new folder gets it before any state.
 void stamp_state(const Path& state);
+
+// Makes release 0.3 refuse its folder, which this one refuses too until it is stamped.
+void shut_out_release_03(const Path& state);
+bool is_release_03_shut_out(const Path& state);
 
 }  // namespace understudy::replica

@@ -14,8 +14,6 @@
 namespace understudy::runtime {
 namespace {
 
-constexpr uint32_t kStateFormat = 2;
-
 using Spaces = std::map<uint32_t, std::shared_ptr<AddressSpace>>;
 
 void archive_kernel(auto& archive) {

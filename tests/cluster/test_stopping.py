@@ -97,6 +97,44 @@ def test_a_stop_reaches_every_process_once_and_waits_through_a_failover(start_la
         assert evaluate(connection, "open('saved').read().split()") == "['begun', 'done']"
 
 
+def test_restarts_at_once_share_one_signal(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], set=[f'directory="{data}"'])
+    with lab.connect(7000) as connection:
+        start_child(connection, on_signal(
+            "SIGTERM", "print('begun', file=open('saved', 'a')), time.sleep(3), "
+            "print('done', file=open('saved', 'a')), os._exit(0)"))
+    with ThreadPoolExecutor() as pool:
+        for restart in [pool.submit(lab.understudy, "restart") for _ in range(2)]:
+            restart.result()
+    with lab.connect(7000) as connection:
+        assert evaluate(connection, "open('saved').read().split()") == "['begun', 'done']"
+
+
+def test_a_restart_after_the_time_is_up_signals_again(start_lab):
+    lab = start_lab(EVALUATOR, set=['stop_timeout="1s"'])
+    with lab.connect(7000) as connection:
+        start_child(connection, on_signal("SIGTERM", "signal.signal(15, signal.SIG_DFL)"))
+    assert "has not stopped" in lab.understudy("restart", check=False).stderr
+    wait_for(lambda: lab.understudy("restart", check=False).returncode == 0, "a second signal")
+
+
+def test_a_child_that_does_not_listen_is_not_taken_for_the_server(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000) as connection:
+        start_child(connection)
+        evaluate(connection, "os._exit(0)")
+    wait_for(lambda: server_of(lab)["starts"] == 2, "the next start")
+
+
+def test_a_server_may_go_into_the_background_after_its_script_has_listened(start_lab):
+    script = 'python3 -c "import socket; socket.create_server((\'\', 7000))"; "$@" &'
+    lab = start_lab(["/bin/sh", "-c", script, "sh", *EVALUATOR])
+    wait_for(lambda: lab.group()["state"] == "protected", "the server")
+    with lab.connect(7000) as connection:
+        assert evaluate(connection, "os.getppid()") == "1"
+    assert server_of(lab)["starts"] == 1
+
+
 def test_what_outlives_a_crash_may_save_and_is_then_killed_aloud(start_lab, data):
     lab = start_lab(EVALUATOR, data=[data], set=[f'directory="{data}"', 'stop_timeout="2s"'])
     with lab.connect(7000) as connection:

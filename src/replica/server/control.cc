@@ -28,13 +28,13 @@ ServerControl::ServerControl(const GroupView& group, const ServerLifecycle& serv
       reseeded_(now) {}
 
 Duration ServerControl::request_stop(uint64_t request) {
-  if (!stop_ || stop_->request != request) {
+  if (!stops_.contains(request)) {
     const ServerSpec server = host_.describe_server();
-    stop_ = {request, server.stop_signal, server.stop_timeout};
-    controls_.emplace_back(*stop_);
+    stops_[request] = server.stop_timeout;
+    controls_.emplace_back(runtime::Stop{request, server.stop_signal, server.stop_timeout});
     host_.report(Severity::kInfo, "stopping the server on request");
   }
-  return stop_->timeout;
+  return stops_.at(request);
 }
 
 void ServerControl::request_kill() {
@@ -120,25 +120,25 @@ void ServerControl::start(ServerSpec server, runtime::CpuProfile cpu, Instant no
   controls_.emplace_back(volume_.at_start(now));
   last_start_ = kUnproposed;
   exit_noted_ = false;
-  stop_.reset();
+  stops_.clear();
   obstacle_.clear();
 }
 
 void ServerControl::start_if_down(Instant now) {
   if (execution_.server_alive() || execution_.executed() < last_start_) return;
   const std::optional<int32_t>& exit = server_.record().last_exit;
-  if (exit && !stop_ && !std::exchange(exit_noted_, true)) {
+  if (exit && stops_.empty() && !std::exchange(exit_noted_, true)) {
     starts_.failed(now);
     host_.report(Severity::kWarning,
                  fmt::format("the server {}; starting it again", describe_exit(*exit)));
   }
-  if (now < starts_.next_attempt() && !stop_) return;
+  if (now < starts_.next_attempt() && stops_.empty()) return;
   std::optional<runtime::CpuProfile> cpu = choose_cpu(now);
   if (!cpu) return;
   try {
     start(host_.describe_server(), std::move(*cpu), now);
   } catch (const Error& error) {
-    stop_.reset();
+    stops_.clear();
     starts_.failed(now);
     if (std::exchange(obstacle_, error.what()) != obstacle_) {
       host_.report(Severity::kError, obstacle_);

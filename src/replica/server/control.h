@@ -2,6 +2,7 @@
 // fetches what it asks of the host. All of it takes effect through the log.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -19,7 +20,7 @@ class ServerControl {
                 Host& host, Instant now);
 
   // Both throw if the server cannot be run as configured, and then leave it running. The first
-  // sends it its stop signal, once for each `request`, and returns how long it should be given.
+  // logs a Stop, once for each `request`, and returns how long it should be given.
   // Like any other that ends, it is then started again. The second does not wait for that.
   Duration request_stop(uint64_t request);
   void request_kill();
@@ -62,8 +63,8 @@ class ServerControl {
   bool founded_ = false;
   bool exit_noted_ = false;
   Backoff starts_{100ms, 5s};
-  std::optional<ServerSpec> restart_;  // To start in place of the one that is to be killed.
-  std::optional<runtime::Stop> stop_;  // Since the last start.
+  std::optional<ServerSpec> restart_;   // To start in place of the one that is to be killed.
+  std::map<uint64_t, Duration> stops_;  // Each request since the last start, and its timeout.
   std::set<uint64_t> fetched_;
   Instant reseeded_;
   VolumeWatch volume_{group_, host_};

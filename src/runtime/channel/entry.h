@@ -44,7 +44,8 @@ struct Signal {
   int32_t number = 0;  // See signal_server().
 };
 
-// Signals all of the server's processes, and kills none. A request that is under way is ignored.
+// Signals all of the server's processes, and kills none. It only joins a stop that has sent the
+// same signal within `timeout`, and does nothing if it is repeated.
 struct Stop {
   uint64_t request = 0;
   int32_t signal = 0;

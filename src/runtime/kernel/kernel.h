@@ -23,7 +23,9 @@ inline constexpr Pid kInitPid = 1;  // Adopts and reaps orphans. There is no Pro
 
 // From the stop signal until the server's last process has ended.
 struct ServerStop {
-  uint64_t request = 0;
+  std::vector<uint64_t> requests;  // The latest of those that have begun or joined it.
+  int32_t signal = 0;
+  Duration signalled_at{};
   Duration deadline{};
   bool kills = false;             // At the deadline.
   std::optional<int32_t> status;  // Of the first process, once it has ended.

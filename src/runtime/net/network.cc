@@ -1,5 +1,6 @@
 #include "runtime/net/network.h"
 
+#include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/net/client_socket.h"
 #include "runtime/net/tcp_socket.h"
@@ -62,6 +63,7 @@ void Network::withdraw(uint16_t port, const TcpSocket& listener) {
   std::erase(listeners, Weak(listener));
   if (!listeners.empty()) return;
   published.erase(port);
+  withdrawn_at = host.clocks.monotonic();
   streams.unlisten(port);
 }
 

@@ -3,12 +3,14 @@
 #include "runtime/fs/fs.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/net/network.h"
 #include "runtime/process/lifecycle.h"
 
 namespace understudy::runtime {
 namespace {
 
 constexpr size_t kMostNamed = 8;
+constexpr size_t kMostRequests = 256;
 constexpr SignalSet kReloading = signal_bit(SIGHUP) | signal_bit(SIGUSR1) | signal_bit(SIGUSR2);
 
 bool lives_in(const Process& process, JobId job) {
@@ -19,18 +21,32 @@ void send_from_init(Process& process, int number) {
   send_signal(process, {.number = number, .code = SI_USER, .pid = kInitPid});
 }
 
-// A server that puts itself in the background lives on in its oldest orphan.
+// A server that puts itself in the background lives on in its oldest orphan. But one that has seen
+// the last listener closed is only finishing with its clients.
 Process* find_successor() {
   for (const auto& [pid, process] : kernel.processes) {
-    if (lives_in(*process, kServer) && process->parent == kInitPid) return process.get();
+    if (!lives_in(*process, kServer) || process->parent != kInitPid) continue;
+    if (!network.published.empty() || process->started >= network.withdrawn_at)
+      return process.get();
   }
   return nullptr;
 }
 
+// Many servers give up their save at a second signal.
+void signal_stop(int signal, Duration timeout) {
+  ServerStop& stop = kernel.stop ? *kernel.stop : kernel.stop.emplace();
+  const Duration now = host.clocks.monotonic();
+  if (signal != stop.signal || now >= stop.signalled_at + timeout) {
+    stop.signal = signal;
+    stop.signalled_at = now;
+    signal_processes(kServer, signal);
+  }
+  stop.deadline = now + timeout;
+}
+
 void first_process_ended(int32_t status) {
   std::optional<ServerStop>& stop = kernel.stop;
-  const Duration now = host.clocks.monotonic();
-  if (stop && now < stop->deadline) {
+  if (stop && host.clocks.monotonic() < stop->deadline) {
     stop->status = status;
     return;
   }
@@ -41,11 +57,9 @@ void first_process_ended(int32_t status) {
   if (const std::string output = fs::last_output(); status != 0 && !output.empty()) {
     notice("the server's last output was: {}", output);
   }
-  stop = {.request = stop ? stop->request : 0,
-          .deadline = now + host.server.stop_timeout,
-          .kills = true,
-          .status = status};
-  signal_processes(kServer, host.server.stop_signal);
+  signal_stop(host.server.stop_signal, host.server.stop_timeout);
+  stop->kills = true;
+  stop->status = status;
 }
 
 // One that has it blocked will take it with sigwait or signalfd.
@@ -101,11 +115,13 @@ std::string name_processes(JobId job) {
 }
 
 void stop_server(const Stop& stop) {
-  if (!server_alive() || (kernel.stop && kernel.stop->request == stop.request)) return;
-  kernel.stop = {.request = stop.request,
-                 .deadline = host.clocks.monotonic() + stop.timeout,
-                 .status = kernel.stop ? kernel.stop->status : std::nullopt};
-  signal_processes(kServer, stop.signal);
+  if (!server_alive()) return;
+  if (kernel.stop && std::ranges::count(kernel.stop->requests, stop.request) != 0) return;
+  signal_stop(stop.signal, stop.timeout);
+  kernel.stop->kills = false;
+  std::vector<uint64_t>& requests = kernel.stop->requests;
+  if (requests.size() == kMostRequests) requests.erase(requests.begin());
+  requests.push_back(stop.request);
 }
 
 void server_process_ended(Pid pid, int32_t status) {

@@ -31,7 +31,7 @@ Rig::Rig(std::vector<Bytes> log) : log_(std::move(log)) {
 
 void Rig::restart() {
   launcher_.reset();
-  launcher_ = std::make_unique<Launcher>(loop_, state(), RUNTIME_PROGRAM);
+  launcher_ = std::make_unique<Launcher>(loop_, state(), Program(RUNTIME_PROGRAM));
   next_ = checkpointed_;
   const Outcome first = receive().value();
   if (const auto* failed = std::get_if<Failed>(&first)) throw Error("{}", failed->message);

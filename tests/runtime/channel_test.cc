@@ -168,8 +168,10 @@ Failed await_failure(EventLoop& loop, Launcher& launcher) {
 
 TEST(Launcher, ReportsAnExitOnce) {
   EventLoop loop;
-  Launcher launcher(loop, "state", "/bin/false");
-  EXPECT_THAT(await_failure(loop, launcher).message, HasSubstr("exited with status 1"));
+  Launcher launcher(loop, "state", Program("/bin/false"));
+  const Failed failure = await_failure(loop, launcher);
+  EXPECT_THAT(failure.message, HasSubstr("exited with status 1"));
+  EXPECT_FALSE(failure.is_death());
   EXPECT_FALSE(launcher.receive());
   EXPECT_TRUE(launcher.may_sleep());
 }
@@ -184,7 +186,7 @@ TEST(Launcher, SharesNoPageCopyOnWrite) {
   const std::vector<Bytes> pages(kPages, Bytes(4 * kKiB, 1));
   std::vector<Bytes> written = pages;
   EventLoop loop;
-  const Launcher launcher(loop, "state", "/bin/false");
+  const Launcher launcher(loop, "state", Program("/bin/false"));
   const long before = faults();
   for (Bytes& page : written) ++page.front();
   EXPECT_LT(faults() - before, kPages / 10);
@@ -193,7 +195,7 @@ TEST(Launcher, SharesNoPageCopyOnWrite) {
 
 TEST(Launcher, NamesAMissingProgram) {
   EventLoop loop;
-  EXPECT_THAT([&] { Launcher(loop, "state", "/no/such/runtime"); },
+  EXPECT_THAT([&] { Launcher(loop, "state", Program("/no/such/runtime")); },
               testing::ThrowsMessage<Error>(HasSubstr("/no/such/runtime")));
 }
 
@@ -203,7 +205,7 @@ TEST(Launcher, LeavesNoProcessBehind) {
   replace_file(script, bytes_of("/bin/sleep 1000 &\nkill -KILL $$\n"));
   EventLoop loop;
   {
-    Launcher launcher(loop, script, "/bin/sh");
+    Launcher launcher(loop, script, Program("/bin/sh"));
     EXPECT_THAT(await_failure(loop, launcher).message, HasSubstr("signal 9"));
     // The destructor returns only once the sleeper has gone too.
   }

@@ -15,9 +15,7 @@ constexpr timespec kDiskRetry{2, 0};
 
 void check_host(const Membership& membership, const StateFolder& state) {
   for (const std::string& missing : runtime::missing_host_features()) throw Error("{}", missing);
-  if (const Path program = runtime::default_runtime_program(); access(program.c_str(), X_OK) != 0) {
-    throw Error("{} is missing; install it beside this program", program.string());
-  }
+  runtime::default_runtime_program();
   try {
     config::resolve_server(membership.group());
   } catch (const Error& error) {
@@ -58,6 +56,8 @@ void run(const Path& config_file, const std::string& name, const Path& state_pat
       failure = error.what();
     } catch (const SystemError& error) {
       failure = error.what();
+    } catch (const std::system_error& error) {
+      failure = fmt::format("the host refuses a thread or a file: {}", error.what());
     }
     if (std::exchange(reported, failure) != failure) {
       report_error("{}. This replica is out of its group until that is put right, and keeps trying",

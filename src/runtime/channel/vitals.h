@@ -16,8 +16,11 @@ inline constexpr int kProbeSignal = SIGURG;
 
 inline constexpr uint64_t kNoAbandon = UINT64_MAX;
 
+inline constexpr std::array<char, 16> kRelease{UNDERSTUDY_VERSION};
+
 struct Vitals {
   // Written by the runtime.
+  std::array<char, 16> release{};  // Before it says anything. It must stay the first field.
   std::atomic<uint64_t> calls = 0;
   std::atomic<uint64_t> address = 0;
   std::atomic<int32_t> host_pid = 0;  // Of the process whose turn it is.

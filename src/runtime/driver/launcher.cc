@@ -20,12 +20,13 @@ constexpr int kCannotRun = 127;
 struct Birth {
   pid_t parent = 0;
   std::array<int, 5> passed{};
+  int program = -1;
   char* const* arguments = nullptr;
 };
 
 // Runs in the parent's memory until exec, so it neither allocates nor throws.
 int become_runtime(void* birth) {
-  auto [parent, passed, arguments] = *static_cast<const Birth*>(birth);
+  auto [parent, passed, program, arguments] = *static_cast<const Birth*>(birth);
   const int end = kChannelMemoryFd + static_cast<int>(passed.size());
 
   sigset_t none;
@@ -35,15 +36,16 @@ int become_runtime(void* birth) {
     return kCannotRun;
   }
 
+  program = fcntl(program, F_DUPFD, end);
   for (int& fd : passed) fd = fcntl(fd, F_DUPFD, end);
   int target = kChannelMemoryFd;
   for (const int fd : passed) {
     if (dup2(fd, target++) < 0) return kCannotRun;
   }
-  close_range(end, UINT32_MAX, 0);
+  close_range(end, UINT32_MAX, CLOSE_RANGE_CLOEXEC);
 
   std::array<char*, 1> environment{};
-  execve(arguments[0], arguments, environment.data());
+  execveat(program, "", arguments, environment.data(), AT_EMPTY_PATH);
   return kCannotRun;
 }
 
@@ -54,14 +56,20 @@ bool is_ready(const Fd& fd) {
 
 }  // namespace
 
-Path default_runtime_program() {
-  return std::filesystem::read_symlink("/proc/self/exe").replace_filename("understudy-runtime");
+Program::Program(Path path)
+    : path_(std::move(path)), file_(open(path_.c_str(), O_PATH | O_CLOEXEC)) {
+  must(file_ ? access(path_.c_str(), X_OK) : -1,
+       "cannot run {}, which must be installed beside understudy", path_.string());
 }
 
-Launcher::Launcher(EventLoop& loop, const Path& state, const Path& program, bool with_memory)
+const Program& default_runtime_program() {
+  static const Program program(
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("understudy-runtime"));
+  return program;
+}
+
+Launcher::Launcher(EventLoop& loop, const Path& state, const Program& program, bool with_memory)
     : loop_(loop) {
-  must(access(program.c_str(), X_OK), "cannot run {}, which must be installed beside understudy",
-       program.string());
   channel_.vitals().restores_memory = with_memory;
   spawn(program, state);
   loop_.watch(channel_.bell_fd(), EPOLLIN | EPOLLET, [](uint32_t) {});
@@ -72,16 +80,16 @@ Launcher::Launcher(EventLoop& loop, const Path& state, const Path& program, bool
   loop_.watch(all_exited_.get(), EPOLLIN | EPOLLONESHOT, [](uint32_t) {});
 }
 
-void Launcher::spawn(const Path& program, const Path& state) {
+void Launcher::spawn(const Program& program, const Path& state) {
   std::array<int, 2> pipe{};
   must(pipe2(pipe.data(), O_CLOEXEC), "pipe");
   all_exited_ = Fd(pipe[0]);
   const Fd held_open(pipe[1]);
 
-  std::string program_text = program;
+  std::string program_text = program.path();
   std::string state_text = std::filesystem::absolute(state);
   const std::array<char*, 3> arguments{program_text.data(), state_text.data(), nullptr};
-  Birth birth{.parent = getpid(), .arguments = arguments.data()};
+  Birth birth{.parent = getpid(), .program = program.fd(), .arguments = arguments.data()};
   const auto pass = [&](int fd, int as) { birth.passed.at(as - kChannelMemoryFd) = fd; };
   pass(channel_.memory_fd(), kChannelMemoryFd);
   pass(channel_.bell_fd(), kChannelBellFd);
@@ -133,6 +141,13 @@ std::optional<Outcome> Launcher::receive() {
     kill_all();
     outcome = Failed{Failed::Cause::kKilled,
                      fmt::format("the runtime's channel was overwritten: {}", error.what())};
+  }
+  if (outcome && !std::exchange(has_spoken_, true) && channel_.vitals().release != kRelease) {
+    kill_all();
+    const Failed* failure = std::get_if<Failed>(&*outcome);
+    outcome = Failed{Failed::Cause::kUnfit,
+                     fmt::format("understudy-runtime did not start, or is not of release {}{}",
+                                 UNDERSTUDY_VERSION, failure ? ": " + failure->message : "")};
   }
   if (Failed* failure = outcome ? std::get_if<Failed>(&*outcome) : nullptr) {
     const Vitals& vitals = channel_.vitals();

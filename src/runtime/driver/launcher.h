@@ -17,8 +17,21 @@
 
 namespace understudy::runtime {
 
-// The runtime's program, beside the running one.
-Path default_runtime_program();
+// It is held open, so that installing another release changes nothing for a replica that runs.
+class Program {
+ public:
+  explicit Program(Path path);
+
+  const Path& path() const { return path_; }
+  int fd() const { return file_.get(); }
+
+ private:
+  Path path_;
+  Fd file_;
+};
+
+// The one that was beside the running program at the first call.
+const Program& default_runtime_program();
 
 class Launcher {
  public:
@@ -32,7 +45,7 @@ class Launcher {
   // Starts the runtime from the checkpoint in `state`. Its first outcome is Restored or Failed.
   // It dies with the calling thread, and wakes `loop` when it has something to say.
   // Without its memory, the server must be killed as the first entry opens.
-  Launcher(EventLoop& loop, const Path& state, const Path& program = default_runtime_program(),
+  Launcher(EventLoop& loop, const Path& state, const Program& program = default_runtime_program(),
            bool with_memory = true);
   // Kills all the runtime's processes and waits until they have let go of the state folder.
   ~Launcher();
@@ -68,7 +81,7 @@ class Launcher {
   pid_t pid() const { return pid_; }
 
  private:
-  void spawn(const Path& program, const Path& state);
+  void spawn(const Program& program, const Path& state);
   void send_probe() const;
   Failed describe_death() const;
 
@@ -77,6 +90,7 @@ class Launcher {
   pid_t pid_ = 0;
   Fd first_exited_;  // A pidfd.
   Fd all_exited_;    // A pipe that every process of the runtime holds open.
+  bool has_spoken_ = false;
   bool dead_ = false;
   bool failure_reported_ = false;
 };

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kLongestSleep = 20ms;
 
 // The runtime's heap is a huge, sparse file in memory.
-Path program_within_limits() {
+const Program& program_within_limits() {
   rlimit files{};
   getrlimit(RLIMIT_FSIZE, &files);
   if (files.rlim_cur != RLIM_INFINITY) {

@@ -1,6 +1,7 @@
 // understudy-runtime: hosts a replica's copy of the server. The replica starts it; see launcher.h.
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <cstdio>
@@ -47,7 +48,7 @@ void start_again_with_own_settings(char** arguments) {
   stack.rlim_cur = std::min(stack.rlim_max, kStackLimit);
   setrlimit(RLIMIT_STACK, &stack);
   const std::array<const char*, 2> environment{kTunables, nullptr};
-  must(execve(arguments[0], arguments, const_cast<char**>(environment.data())), "cannot run {}",
+  must(execve("/proc/self/exe", arguments, const_cast<char**>(environment.data())), "cannot run {}",
        arguments[0]);
 }
 
@@ -134,6 +135,7 @@ int run(int count, char** arguments) {
     throw Error("understudy-runtime is started by `understudy replica`, not by hand");
   }
   start_again_with_own_settings(arguments);
+  prctl(PR_SET_NAME, "understudy-runtime");
   map_heap();
   share_globals();
   const Path state = connect_to_replica(count, arguments);

@@ -58,11 +58,20 @@ concept Map = Container<T> && requires {
 
 }  // namespace codec_detail
 
+// Hears of each run of bytes before it is coded, so that a long encoding need not stay in memory.
+class CodingProgress {
+ public:
+  virtual ~CodingProgress() = default;
+  // The coder will not look before `position` again. A writer's buffer may be shortened.
+  virtual void reached(const uint8_t* position) = 0;
+};
+
 // Appends to a buffer.
 class Writer {
  public:
   explicit Writer(Bytes& out, std::vector<Pieces>* attachments = nullptr)
       : out_(out), attachments_(attachments) {}
+  Writer(Bytes& out, CodingProgress& progress) : out_(out), progress_(&progress) {}
 
   template <class... Values>
   void operator()(const Values&... values) {
@@ -99,6 +108,7 @@ class Writer {
     } else if constexpr (std::is_same_v<T, std::string>) {
       put(bytes_of(value));
     } else if constexpr (std::is_same_v<T, Bytes> || std::is_same_v<T, ByteView>) {
+      if (progress_) progress_->reached(out_.data() + out_.size());
       put_number(value.size());
       append(out_, value);
     } else if constexpr (std::is_same_v<T, SharedBytes>) {
@@ -124,7 +134,8 @@ class Writer {
   }
 
   Bytes& out_;
-  std::vector<Pieces>* attachments_;
+  std::vector<Pieces>* attachments_ = nullptr;
+  CodingProgress* progress_ = nullptr;
 };
 
 // Throws DecodeError on malformed input, and allocates no more elements than the input has bytes.
@@ -132,6 +143,7 @@ class Reader {
  public:
   explicit Reader(ByteView in, std::span<const SharedBytes> attachments = {})
       : in_(in), attachments_(attachments) {}
+  Reader(ByteView in, CodingProgress& progress) : in_(in), progress_(&progress) {}
 
   template <class... Values>
   void operator()(Values&... values) {
@@ -230,6 +242,7 @@ class Reader {
     } else if constexpr (kIsA<T, std::chrono::duration>) {
       value = T(read<typename T::rep>());
     } else if constexpr (std::is_same_v<T, ByteView>) {
+      if (progress_) progress_->reached(in_.data());
       const size_t count = get_count();
       value = in_.first(count);
       in_ = in_.subspan(count);
@@ -257,6 +270,7 @@ class Reader {
 
   ByteView in_;
   std::span<const SharedBytes> attachments_;
+  CodingProgress* progress_ = nullptr;
 };
 
 template <class T>

@@ -6,7 +6,7 @@ endif()
 add_part_test(process us_check)
 set(runtime ${PROJECT_SOURCE_DIR}/src/runtime)
 target_sources(process_test PRIVATE ${runtime}/kernel/regions.cc ${runtime}/kernel/object.cc
-               ${runtime}/kernel/footprint.cc)
+               ${runtime}/kernel/footprint.cc ${runtime}/checkpoint/fork_tree.cc)
 add_executable(crowd programs/crowd.cc)
 target_compile_definitions(process_test PRIVATE RUNTIME_PROGRAM="$<TARGET_FILE:understudy-runtime>"
                                                 CROWD_PROGRAM="$<TARGET_FILE:crowd>")

@@ -75,9 +75,9 @@ Carrier::Handle Carrier::fork() {
   return Handle(child.release());
 }
 
-Carrier::Handle Carrier::spawn() {
+Carrier::Handle Carrier::fork_there() {
   Handle child;
-  supervisor_->call([&] { child = fork(); });
+  call([&] { child = fork(); });
   return child;
 }
 

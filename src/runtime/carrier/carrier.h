@@ -43,8 +43,10 @@ class Carrier {
 
   // A new process, with a copy of the calling one's server memory.
   static Handle fork();
+  // The same with a copy of this one's, on the terms of call().
+  Handle fork_there();
   // A new process with no server memory.
-  static Handle spawn();
+  static Handle spawn() { return supervisor_->fork_there(); }
 
   // Runs `job` in this carrier, which must not have the turn unless it is the caller. Passes on an
   // exception. Only carriers' stacks are shared: a background thread may lend nothing from its own.

@@ -17,6 +17,10 @@ void protect_on_host(AddressRange range, int protection) {
                  "protect");
 }
 
+void discard_on_host(AddressRange range) {
+  expect_of_host(madvise(pointer_to(range.start), range.size(), MADV_DONTNEED) == 0, "discard");
+}
+
 // The host may hold one region as several mappings, which older kernels cannot move at once.
 void move_on_host(Address from, uint64_t size, Address to) {
   const void* moved =

@@ -18,6 +18,7 @@ inline int effective(int protection) {
 }
 
 void protect_on_host(AddressRange range, int protection);
+void discard_on_host(AddressRange range);
 void move_on_host(Address from, uint64_t size, Address to);
 
 }  // namespace understudy::runtime

@@ -58,4 +58,8 @@ inline bool is_all_zeros(AddressRange range) {
   return bytes[0] == 0 && std::memcmp(bytes, bytes + 1, range.size() - 1) == 0;
 }
 
+inline bool is_zero_page(Address page) {
+  return is_all_zeros({page, page + kPageSize});
+}
+
 }  // namespace understudy::runtime

@@ -1,6 +1,7 @@
 #include "runtime/carrier/shared_heap.h"
 
 #include <malloc.h>
+#include <sys/mman.h>
 
 #include <cerrno>
 #include <cstdlib>
@@ -59,6 +60,12 @@ void map_heap() {
     if (!block) throw SystemError(errno, "cannot map the runtime's heap");
     arena_for(size_class).give_back(block, size_class);
   }
+}
+
+void give_back_pages(ByteView unwanted) {
+  const auto start = reinterpret_cast<Address>(unwanted.data());
+  const AddressRange pages{page_ceiling(start), page_floor(start + unwanted.size())};
+  if (pages.start < pages.end) madvise(pointer_to(pages.start), pages.size(), MADV_REMOVE);
 }
 
 void sweep_heap() {

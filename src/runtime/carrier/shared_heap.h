@@ -2,6 +2,8 @@
 // server's processes. The usual allocators keep caches per thread, which fork would duplicate.
 #pragma once
 
+#include "base/bytes.h"
+
 namespace understudy::runtime {
 
 // Once, before the first fork: a mapping that was made later would be one process's alone.
@@ -9,5 +11,7 @@ void map_heap();
 
 // Gives back the memory that has been free since before the last call. For a background thread.
 void sweep_heap();
+// At once, for a part of a block that stays allocated. Its bytes are lost.
+void give_back_pages(ByteView unwanted);
 
 }  // namespace understudy::runtime

@@ -1,65 +1,22 @@
 #include "runtime/checkpoint/checkpoint.h"
 
+#include <condition_variable>
 #include <list>
+#include <mutex>
 
 #include "base/worker.h"
-#include "runtime/carrier/blame.h"
 #include "runtime/checkpoint/memory_image.h"
+#include "runtime/checkpoint/memory_restore.h"
+#include "runtime/checkpoint/shared_image.h"
 #include "runtime/checkpoint/state.h"
+#include "runtime/checkpoint/state_image.h"
 #include "runtime/fs/fs.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/replica.h"
-#include "runtime/kernel/kernel.h"
-#include "runtime/memory/new_code.h"
 #include "runtime/process/lifecycle.h"
 
 namespace understudy::runtime {
 namespace {
-
-// The others are address spaces, by their ids.
-constexpr volume::AttachmentId kStateAttachment = 0;
-
-// Encodes one part of the state, on a thread of its own.
-class Encoder {
- public:
-  Encoder() { make_room(); }
-
-  void begin(size_t part) {
-    busy_ = 1;
-    worker_.submit([this, part] {
-      or_fail([&] { save_state_part(part, bytes_); });
-      busy_ = 0;
-      wake_waiters(busy_);
-    });
-  }
-
-  void finish() {
-    while (busy_ != 0) wait_while_equal(busy_, 1);
-  }
-
-  ByteView bytes() const { return bytes_; }
-
-  // Touching new pages during the cut would triple the time to encode.
-  void make_room() {
-    const size_t room = std::max(kLeastRoom, bytes_.size() * 3 / 2);
-    if (room > touched_ || room < touched_ / 2) {
-      bytes_ = Bytes();
-      bytes_.reserve(std::max(4 * room, kLeastAddresses));
-      bytes_.resize(touched_ = room);
-    }
-    bytes_.clear();
-  }
-
- private:
-  static constexpr size_t kLeastRoom = kMiB;
-  // They cost nothing until they are touched, and spare a part that has grown from being moved.
-  static constexpr size_t kLeastAddresses = 128 * kMiB;
-
-  Bytes bytes_;
-  size_t touched_ = 0;
-  FutexWord busy_ = 0;
-  Worker worker_;
-};
 
 class Checkpoints {
  public:
@@ -73,11 +30,24 @@ class Checkpoints {
     fs::prepare_cut();
     const std::vector<AddressSpace*> spaces = all_address_spaces();
     for (AddressSpace* space : spaces) space->regions().snapshot();
-    for (size_t part = 0; part < kStateParts; ++part) encoders_[part].begin(part);
-    Carrier::supervisor().begin_call([&] { draft_ = volume_.cut(index, std::move(note)); });
+    draft_.reset();
+    for (size_t part = 0; part < kStateParts; ++part) {
+      encoders_[part].begin(part, [this, part](uint64_t offset, ByteView bytes) {
+        std::unique_lock lock(draft_mutex_);
+        draft_made_.wait(lock, [this] { return draft_ != nullptr; });
+        draft_->attach(part, offset, bytes);
+      });
+    }
+    Carrier::supervisor().begin_call([&] {
+      const std::lock_guard lock(draft_mutex_);
+      draft_ = volume_.cut(index, std::move(note));
+      draft_made_.notify_all();
+      for (const auto& [number, memory] : SharedMemory::all())
+        attach_shared_memory(*memory, *draft_);
+    });
     for (AddressSpace* space : spaces) images_.emplace_back(*space);
     Carrier::supervisor().finish_call();
-    for (Encoder& encoder : encoders_) encoder.finish();
+    for (StateEncoder& encoder : encoders_) encoder.finish();
     in_background([this, pause = Clock::now() - start] { write(pause); });
   }
 
@@ -90,31 +60,11 @@ class Checkpoints {
 
  private:
   void write(Duration pause) {
-    attach_state();
+    for (StateEncoder& encoder : encoders_) encoder.attach_rest();
     for (MemoryImage& image : images_) image.attach_to(*draft_);
     const uint64_t bytes = draft_->write();
     finishing_ = std::exchange(images_, {});
     send_outcome(CheckpointWritten{index_, bytes, pause});
-  }
-
-  // Only the last piece of an attachment may end within a block, so the parts are joined on the
-  // way.
-  void attach_state() {
-    constexpr size_t kPiece = 64 * volume::kBlockSize;
-    Bytes piece;
-    uint64_t offset = 0;
-    for (Encoder& encoder : encoders_) {
-      for (ByteView rest = encoder.bytes(); !rest.empty();) {
-        const size_t count = std::min(rest.size(), kPiece - piece.size());
-        append(piece, rest.first(count));
-        rest = rest.subspan(count);
-        if (piece.size() < kPiece) continue;
-        draft_->attach(kStateAttachment, std::exchange(offset, offset + kPiece), piece);
-        piece.clear();
-      }
-      encoder.make_room();
-    }
-    draft_->attach(kStateAttachment, offset, piece);
   }
 
   void in_background(std::function<void()> job) {
@@ -123,10 +73,12 @@ class Checkpoints {
 
   volume::Volume& volume_;
   Index index_ = 0;
-  std::array<Encoder, kStateParts> encoders_;
+  std::array<StateEncoder, kStateParts> encoders_;
   std::list<MemoryImage> images_;
   std::list<MemoryImage> finishing_;  // The last checkpoint's, whose repairs may still run.
   std::shared_ptr<volume::Draft> draft_;
+  std::mutex draft_mutex_;  // During the cut, several threads attach.
+  std::condition_variable draft_made_;
   Worker worker_;
 };
 
@@ -137,16 +89,14 @@ Checkpoints* checkpoints = nullptr;
 void restore_checkpoint(volume::Volume& volume) {
   checkpoints = new Checkpoints(volume);
   if (volume.attachments().empty()) return;
-  load_state(volume.read_attachment(kStateAttachment));
+  restore_state(volume);
   check_processor();
-  if (!vitals().restores_memory) return;
-  for (const auto& [pid, process] : kernel.processes) {
-    if (process->memory) blame.note_owner(process->memory->carrier().pid(), pid);
+  for (const auto& [number, memory] : SharedMemory::all()) {
+    if (vitals().restores_memory || memory->outlives_processes()) {
+      restore_shared_memory(*memory, volume);
+    }
   }
-  for (AddressSpace* space : all_address_spaces()) {
-    restore_memory(*space, volume);
-    space->carrier().call([space] { prepare_restored_code(*space); });
-  }
+  if (vitals().restores_memory) restore_private_memory(volume);
 }
 
 void cut_checkpoint(Index index, Bytes note) {

@@ -1,6 +1,7 @@
 #include "runtime/checkpoint/huge_page_repair.h"
 
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 
 #include <csignal>
@@ -45,7 +46,9 @@ int HugePageRepair::run_helper(void* repair) {
     raw_call(SYS_futex, reinterpret_cast<Address>(&self.state_), FUTEX_WAIT, kWaiting);
   }
   for (const Address page : self.huge_pages_) {
-    raw_call(SYS_madvise, page, kHugePageSize, kMadviseCollapse);
+    for (const int advice : {MADV_HUGEPAGE, kMadviseCollapse, MADV_NOHUGEPAGE}) {
+      raw_call(SYS_madvise, page, kHugePageSize, advice);
+    }
   }
   Carrier::exit_after_storing(self.state_, kDone);
 }

@@ -1,8 +1,9 @@
-// Gives a server its huge pages back after a checkpoint.
+// Puts a server's dense memory on huge pages after a checkpoint.
 //
-// The first write to a frozen huge page splits it for good, so without this the next cut would have
-// 512 times as many pages to freeze. Only a process that shares the server's memory may join them
-// up again unprivileged, and the server's own has no time to.
+// They make the next cut's fork many times quicker. But memory starts on small pages, since nobody
+// knows how little of it will be touched, and the first write to a frozen huge page splits it for
+// good. Only a process that shares the server's memory may join pages up unprivileged, and the
+// server's own has no time to.
 #pragma once
 
 #include <array>
@@ -12,6 +13,9 @@
 #include "runtime/carrier/shared_futex.h"
 
 namespace understudy::runtime {
+
+// Of its 512. So huge pages add a fifteenth to the server's memory at most.
+inline constexpr size_t kLeastPagesForHuge = 480;
 
 class HugePageRepair {
  public:

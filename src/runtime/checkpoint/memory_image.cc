@@ -1,35 +1,18 @@
 #include "runtime/checkpoint/memory_image.h"
 
-#include <sys/prctl.h>
-
 #include "runtime/carrier/page_map.h"
-#include "runtime/host/host.h"
+#include "runtime/checkpoint/attachments.h"
 
 namespace understudy::runtime {
 namespace {
 
 constexpr uint64_t kLeastToRepair = 64 * kMiB;
 
-bool is_zero(Address page) {
-  return is_all_zeros({page, page + kPageSize});
-}
-
-void restore_pages(const Region& part, volume::Volume& volume, volume::AttachmentId id) {
-  const auto [start, end] = part.range;
-  if (!part.paged()) return volume.read_attachment(id, start, {pointer_to(start), end - start});
-  Bytes piece;
-  for (Address at = start; at < end; at += piece.size()) {
-    piece.resize(std::min(end - at, kMiB));
-    volume.read_attachment(id, at, piece);
-    std::memcpy(pointer_to(at), piece.data(), piece.size());
-  }
-}
-
 }  // namespace
 
 MemoryImage::MemoryImage(AddressSpace& space)
     : carrier_(space.carrier()),
-      id_(space.id()),
+      id_(attachment_of(space)),
       regions_(space.regions().snapshot()),
       stacks_(space.park_stacks()),
       has_folded_stacks_(space.has_folded_stacks()) {
@@ -73,37 +56,17 @@ void MemoryImage::attach_frozen(volume::Draft& draft) {
 void MemoryImage::attach_own(volume::Draft& draft, AddressRange piece, PageMap::Pages pages,
                              bool over_file) {
   if (pages.none()) return;
-  if (!over_file && pages.count() >= pages.size() / 2) {
-    full_huge_pages_.push_back(piece.start & -kHugePageSize);
-  }
+  const size_t resident = pages.count();
   for (size_t page = 0; page < pages.size() && !over_file; ++page) {
-    if (pages[page] && is_zero(piece.start + page * kPageSize)) pages.reset(page);
+    if (pages[page] && is_zero_page(piece.start + page * kPageSize)) pages.reset(page);
+  }
+  // A page that was only read looks resident, but takes no memory.
+  if (!over_file && piece.size() == kHugePageSize && resident >= kLeastPagesForHuge &&
+      pages.count() > pages.size() / 2) {
+    full_huge_pages_.push_back(piece.start);
   }
   for_each_run(pages, piece.start, [&](AddressRange run) {
     draft.attach(id_, run.start, {pointer_to(run.start), run.size()});
-  });
-}
-
-void restore_memory(AddressSpace& space, volume::Volume& volume) {
-  const auto extents = volume.attachment_extents(space.id());
-  uint64_t stored = 0;
-  for (const auto& [start, size] : extents) stored += size;
-  // A huge page around each touched one would fill in all the rest, which is slow and may not fit.
-  const bool sparse = space.regions().charged_bytes() > std::min(memory_size(), 2 * stored + kGiB);
-  space.carrier().call([&] {
-    const bool suspend_huge_pages = sparse && prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 0;
-    if (suspend_huge_pages) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
-    space.restore([&] {
-      for (const auto& [start, size] : extents) {
-        if (!is_guest_range(start, size) || !space.regions().covers({start, start + size})) {
-          throw volume::Damaged("the checkpoint has memory at {:#x}, which is not mapped", start);
-        }
-        for (const Region& part : space.regions().within({start, start + size})) {
-          restore_pages(part, volume, space.id());
-        }
-      }
-    });
-    if (suspend_huge_pages) prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0);
   });
 }
 

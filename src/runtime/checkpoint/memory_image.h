@@ -33,6 +33,4 @@ class MemoryImage {
   std::optional<HugePageRepair> repair_;
 };
 
-void restore_memory(AddressSpace& space, volume::Volume& volume);
-
 }  // namespace understudy::runtime

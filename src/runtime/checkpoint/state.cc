@@ -85,7 +85,7 @@ std::vector<AddressSpace*> all_address_spaces() {
   return spaces;
 }
 
-void save_state_part(size_t part, Bytes& into) {
+void save_state_part(size_t part, Writer& writer) {
   constexpr std::array<void (*)(Writer&), kStateParts> kParts{
       [](Writer& writer) {
         writer(kStateFormat, kRuntimeVersion);
@@ -104,24 +104,31 @@ void save_state_part(size_t part, Bytes& into) {
         archive_host(writer);
       },
   };
-  Writer writer(into);
   kParts.at(part)(writer);
 }
 
-void load_state(ByteView state) {
-  Reader reader(state);
-  check_versions(reader);
-  load_objects(reader);
-  archive_kernel(reader);
-  load_processes(reader);
-  load_scheduler(reader);
-  load_futexes(reader);
-  load_timers(reader);
-  load_jobs(reader);
-  fs::load(reader);
-  archive_host(reader);
+void load_state_part(size_t part, Reader& reader) {
+  constexpr std::array<void (*)(Reader&), kStateParts> kParts{
+      [](Reader& reader) {
+        check_versions(reader);
+        load_objects(reader);
+      },
+      [](Reader& reader) {
+        archive_kernel(reader);
+        load_processes(reader);
+        load_scheduler(reader);
+        load_futexes(reader);
+        load_timers(reader);
+        load_jobs(reader);
+      },
+      [](Reader& reader) {
+        fs::load(reader);
+        archive_host(reader);
+        finish_loading_objects();
+      },
+  };
+  kParts.at(part)(reader);
   if (!reader.empty()) throw DecodeError("bytes are left over");
-  finish_loading_objects();
 }
 
 }  // namespace understudy::runtime

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/codec.h"
 
 namespace understudy::runtime {
 
@@ -12,11 +12,10 @@ class AddressSpace;
 // Each once, in the order of their ids.
 std::vector<AddressSpace*> all_address_spaces();
 
-// The parts can be saved side by side, once the mappings' snapshots are made. Joined in order, they
-// are the state.
+// The parts can be saved side by side, once the mappings' snapshots are made.
 inline constexpr size_t kStateParts = 3;
-void save_state_part(size_t part, Bytes& into);
-// Leaves each address space with its list of mappings and an empty carrier.
-void load_state(ByteView state);
+void save_state_part(size_t part, Writer& writer);
+// In order. The last leaves each address space with its list of mappings and an empty carrier.
+void load_state_part(size_t part, Reader& reader);
 
 }  // namespace understudy::runtime

@@ -28,11 +28,21 @@ void map_on_host(const Region& region, int protection) {
                       file ? region.content->descriptor() : -1,
                       file ? static_cast<off_t>(region.offset) : 0) == start,
                  "map");
-  // Huge pages make the fork that cuts a checkpoint many times quicker. Stacks are too sparse.
-  if (!file) {
-    madvise(start, region.range.size(),
-            region.kind == Region::kPlain ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
-  }
+  // Only memory that has proved dense gets huge pages: see checkpoint/huge_page_repair.h.
+  if (!file) madvise(start, region.range.size(), MADV_NOHUGEPAGE);
+}
+
+// A mould's untouched regions are not mapped on the host.
+bool are_backed_alike(const Region& of_mould, const Region& other) {
+  return !of_mould.untouched && of_mould.content == other.content &&
+         (!other.content || of_mould.offset_of(0) == other.offset_of(0));
+}
+
+AddressRange run_of_stacks(const Regions& regions, AddressRange run) {
+  const Region* next = nullptr;
+  while ((next = regions.find(run.start - 1)) && next->may_fold()) run.start = next->range.start;
+  while ((next = regions.find(run.end)) && next->may_fold()) run.end = next->range.end;
+  return run;
 }
 
 // Under each thread's stack lies an inaccessible page. Where the host can mark it in the page table
@@ -51,12 +61,8 @@ bool mark_if_guard(const Region* region) {
   return false;
 }
 
-void discard_on_host(AddressRange range) {
-  expect_of_host(madvise(pointer_to(range.start), range.size(), MADV_DONTNEED) == 0, "discard");
-}
-
 // Giving back part of a huge page would split it, and allocators do that all the time. So the part
-// is only cleared, and the page goes back once all of it is zeros.
+// is only cleared, until half of the page is zeros.
 void discard_within_huge_page(AddressRange part, AddressRange region) {
   const Address start = part.start & -kHugePageSize;
   const AddressRange whole{start, start + kHugePageSize};
@@ -67,7 +73,11 @@ void discard_within_huge_page(AddressRange part, AddressRange region) {
     return discard_on_host(part);
   }
   std::memset(pointer_to(part.start), 0, part.size());
-  if (is_all_zeros(whole)) discard_on_host(whole);
+  PageMap::Pages zeros;
+  for (size_t page = 0; page < zeros.size(); ++page) {
+    zeros[page] = is_zero_page(start + page * kPageSize);
+  }
+  if (zeros.count() >= zeros.size() / 2) for_each_run(zeros, start, discard_on_host);
 }
 
 void discard_keeping_huge_pages(AddressRange range, AddressRange region) {
@@ -104,25 +114,22 @@ uint64_t AddressSpace::grown_bytes_of_all() {
 AddressSpace::~AddressSpace() {
   or_fail([this] { pager_.detach(kAllOfGuest); });
   all_grown_bytes -= grown_bytes_;
+  if (family_) family_->leave(id_);
   if (parked_) or_fail([this] { parked_->copy_all(); });
 }
 
 std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id) {
   unpark(kAllOfGuest);
   std::shared_ptr<AddressSpace> child(new AddressSpace(id, Carrier::fork()));
-  child->lineage_ = lineage_;
+  if (!family_) family_ = make<Family>(id_);
+  family_->fork(id_, id);
+  child->family_ = family_;
   child->regions_ = regions_;
   child->inherited_bytes_ = regions_.charged_bytes();
   child->host_mappings_ = host_mappings_;
   child->heap = heap;
   child->trampoline_areas = trampoline_areas;
-  if (pager_.is_used()) {
-    child->carrier_->call([&] {
-      for (const auto& [start, region] : regions_.all()) {
-        if (region.paged()) child->pager_.attach(region);
-      }
-    });
-  }
+  if (pager_.is_used()) child->attach_paged_regions();
   for (const auto& entry : regions_.all()) {
     const Region& region = entry.second;
     if (region.locked) {
@@ -134,6 +141,14 @@ std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id) {
     if (region.on_fork == Region::kDrop) child->carrier_->call([&] { child->unmap(region.range); });
   }
   return child;
+}
+
+void AddressSpace::attach_paged_regions() {
+  carrier_->call([this] {
+    for (const auto& [start, region] : regions_.all()) {
+      if (region.paged()) pager_.attach(region);
+    }
+  });
 }
 
 bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
@@ -329,14 +344,71 @@ void AddressSpace::between_entries() {
   if (parked_ && parked_->bring_back_some()) parked_.reset();
 }
 
+std::shared_ptr<AddressSpace> AddressSpace::create_mould() {
+  std::shared_ptr<AddressSpace> mould = create(0);
+  mould->regions_.put({.range = {kGuestStart, kGuestEnd}, .untouched = true});
+  return mould;
+}
+
+std::shared_ptr<AddressSpace> AddressSpace::copy_mould() {
+  std::shared_ptr<AddressSpace> copy(new AddressSpace(0, carrier_->fork_there()));
+  copy->regions_ = regions_;
+  copy->attach_paged_regions();
+  return copy;
+}
+
+void AddressSpace::mould_like(const Regions& model, AddressRange part) {
+  Region wanted = *model.find(part.start);
+  const auto is_alike = [&](const Region& held) { return are_backed_alike(held, wanted); };
+  if (std::ranges::all_of(regions_.within(part), is_alike)) return;
+  if (wanted.may_fold()) wanted.range = run_of_stacks(model, wanted.range);
+  for (const Region& held : regions_.within(wanted.range)) {
+    if (is_alike(held)) continue;
+    const Region like = wanted.part(held.range);
+    map_afresh(like, kReadWrite);
+    regions_.put({.range = like.range, .content = like.content, .offset = like.offset});
+  }
+}
+
+void AddressSpace::cast_from(AddressSpace& mould) {
+  carrier_ = mould.carrier_->fork_there();
+  carrier_->space = this;
+}
+
+void AddressSpace::map_over(const AddressSpace& mould, const Region& region) {
+  for (const Region& held : mould.regions_.within(region.range)) {
+    const Region part = region.part(held.range);
+    if (!are_backed_alike(held, part)) {
+      map_afresh(part, kReadWrite);
+    } else if (part.paged()) {
+      pager_.attach(part);
+    }
+  }
+}
+
 // Stacks and their guards are filled as one mapping, so that they can merge again.
-void AddressSpace::restore(const std::function<void()>& fill) {
+void AddressSpace::restore(const AddressSpace* mould, const std::function<void()>& fill) {
   const auto while_filling = [](const Region& region) -> int {
     if (region.may_fold()) return kReadWrite;
     return region.shared || region.untouched ? region.protection : kReadWrite;
   };
   regions_changed();
-  for (const auto& [start, region] : regions_.all()) map_afresh(region, while_filling(region));
+  Address mapped = kGuestStart;
+  const auto unmap_mould_until = [&](Address next) {
+    if (!mould || mapped == next) return;
+    expect_of_host(munmap(pointer_to(mapped), next - mapped) == 0, "unmap");
+  };
+  for (const auto& [start, region] : regions_.all()) {
+    unmap_mould_until(start);
+    mapped = region.range.end;
+    if (mould && !region.shared && while_filling(region) == kReadWrite) {
+      map_over(*mould, region);
+    } else {
+      map_afresh(region, while_filling(region));
+    }
+  }
+  unmap_mould_until(kGuestEnd);
+  if (mould) host_mappings_.expect_more(mould->regions_.all().size());
   fill();
   for (const auto& [start, region] : regions_.all()) {
     if (!region.may_fold() && region.protection != while_filling(region)) {

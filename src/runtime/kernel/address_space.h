@@ -8,6 +8,7 @@
 
 #include "runtime/carrier/carrier.h"
 #include "runtime/carrier/load_meter.h"
+#include "runtime/kernel/family.h"
 #include "runtime/kernel/host_mappings.h"
 #include "runtime/kernel/pager.h"
 #include "runtime/kernel/parked_stacks.h"
@@ -20,6 +21,8 @@ namespace understudy::runtime {
 // check the logged limits (memory/allowance.h).
 class AddressSpace {
  public:
+  static constexpr uint32_t kLastId = 1 << 30;
+
   // Empty, in a new carrier.
   static std::shared_ptr<AddressSpace> create(uint32_t id);
   std::shared_ptr<AddressSpace> fork(uint32_t id);
@@ -32,7 +35,8 @@ class AddressSpace {
   Pager& pager() { return pager_; }
 
   // Whether the host may share its private pages with another living space.
-  bool has_relatives() const { return lineage_.use_count() > 1; }
+  bool has_relatives() const { return family_ && family_->members().size() > 1; }
+  const Family* family() const { return family_.get(); }
 
   // The sum over all spaces of what each is charged beyond what it inherited from a fork.
   static uint64_t grown_bytes_of_all();
@@ -64,11 +68,22 @@ class AddressSpace {
   bool has_folded_stacks() const { return host_mappings_.has_folded(); }
   void between_entries();
 
-  // After loading: maps everything, has `fill` write the saved pages, and then protects them.
-  void restore(const std::function<void()>& fill);
+  // A mould holds pages that restored spaces are to share. It is no part of the server, and
+  // whatever it maps is writable.
+  static std::shared_ptr<AddressSpace> create_mould();
+  std::shared_ptr<AddressSpace> copy_mould();
+  // In a mould's carrier, for a part of one of the model's regions. Afterwards it is backed alike.
+  void mould_like(const Regions& model, AddressRange part);
+
+  // After loading. The space gets a new carrier, with the mould's pages wherever both are backed
+  // alike.
+  void cast_from(AddressSpace& mould);
+  // Then, in the carrier: maps the rest, has `fill` write the saved pages, and protects them.
+  void restore(const AddressSpace* mould, const std::function<void()>& fill);
 
   void fields(auto& archive) {
-    archive(regions_, inherited_bytes_, heap, trampoline_areas, trapped_sites, locks_new_mappings);
+    archive(regions_, family_, inherited_bytes_, heap, trampoline_areas, trapped_sites,
+            locks_new_mappings);
   }
 
   AddressRange heap;  // What brk has given.
@@ -96,6 +111,8 @@ class AddressSpace {
   bool look_up(Address start, uint64_t size, int protection);
   bool prepare_pages(const Region& part, int protection);
   void map_afresh(const Region& region, int protection);
+  void attach_paged_regions();
+  void map_over(const AddressSpace& mould, const Region& region);
   void record(Region region);
   void regions_changed();
   bool unpark(AddressRange range) { return parked_ && parked_->bring_back(range); }
@@ -105,9 +122,9 @@ class AddressSpace {
 
   uint32_t id_;
   Carrier::Handle carrier_;
-  std::shared_ptr<const void> lineage_ = std::make_shared<char>();
+  Ref<Family> family_;  // Null until it has a part in a fork.
   Regions regions_;
-  Pager pager_{*carrier_};
+  Pager pager_{carrier_};
   uint64_t inherited_bytes_ = 0;
   uint64_t grown_bytes_ = 0;
   HostMappings host_mappings_;

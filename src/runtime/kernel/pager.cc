@@ -93,7 +93,7 @@ void Pager::enlist() {
 
 bool Pager::note(Address address, const OpenPage& page) const {
   return page.file->note(page.offset,
-                         &carrier_ == &Carrier::self() ? page_at(address) : ByteView());
+                         carrier_.get() == &Carrier::self() ? page_at(address) : ByteView());
 }
 
 void Pager::look_at_open_pages(bool closes_all) {

@@ -27,7 +27,7 @@ struct PageFault {
 class Pager : public boost::intrusive::list_base_hook<
                   boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  explicit Pager(const Carrier& carrier) : carrier_(carrier) {}
+  explicit Pager(const Carrier::Handle& carrier) : carrier_(carrier) {}
 
   bool is_used() const { return faults_.has_value(); }
 
@@ -63,7 +63,7 @@ class Pager : public boost::intrusive::list_base_hook<
   // Notes the stores in all open pages, and protects those that are not hot, or all.
   void look_at_open_pages(bool closes_all);
 
-  const Carrier& carrier_;
+  const Carrier::Handle& carrier_;
   std::optional<PageFaults> faults_;
   std::map<Address, OpenPage> open_;
   // The pages that were closed lately, and in the period before.

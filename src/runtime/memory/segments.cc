@@ -27,11 +27,12 @@ struct Segment : Saved<Segment, SharedMemory> {
   static constexpr std::string_view kKind = "System V segment";
 
   using Saved::Saved;
-  ~Segment() override { segments.erase(number); }
+  ~Segment() override { segments.erase(number()); }
 
   std::string path() const override { return fmt::format("/SYSV{:08x} (deleted)", key); }
-  void fields(auto& archive) { archive(number, key, mode, uid, gid, creator, length, keeper); }
-  void restored() override { segments[number] = this; }
+  void fields(auto& archive) { archive(key, mode, uid, gid, creator, length, keeper); }
+  void restored() override { segments[number()] = this; }
+  bool outlives_processes() const override { return true; }
 
   bool is_owned_by(const Credentials& who) const {
     return who.uid.effective == uid || who.can(CAP_SYS_ADMIN);
@@ -42,7 +43,6 @@ struct Segment : Saved<Segment, SharedMemory> {
     return (access & ~(mode >> shift)) == 0 || who.can(CAP_IPC_OWNER);
   }
 
-  int32_t number = 0;
   int32_t key = IPC_PRIVATE;
   uint32_t mode = 0;
   uint32_t uid = 0;
@@ -68,9 +68,6 @@ Result create_segment(const Thread& thread, int32_t key, uint64_t length, int fl
   checked(allow_shared_memory());
 
   const Ref<Segment> segment = make<Segment>(page_ceiling(length));
-  auto number = static_cast<int32_t>(segment->id() & INT32_MAX);
-  while (segments.contains(number)) number = (number + 1L) & INT32_MAX;
-  segment->number = number;
   segment->key = key;
   segment->mode = flags & 0777;
   segment->uid = thread.credentials.uid.effective;
@@ -78,8 +75,8 @@ Result create_segment(const Thread& thread, int32_t key, uint64_t length, int fl
   segment->creator = thread.process->pid;
   segment->length = length;
   segment->keeper = segment;
-  segments[number] = segment.get();
-  return number;
+  segments[segment->number()] = segment.get();
+  return segment->number();
 }
 
 uint64_t count_attachments(const Segment& segment) {

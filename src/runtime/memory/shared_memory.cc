@@ -6,11 +6,31 @@
 #include "base/files.h"
 
 namespace understudy::runtime {
+namespace {
 
-void SharedMemory::create(uint64_t size) {
-  size_ = size;
-  memory_ = Fd(must(memfd_create("shared", MFD_CLOEXEC), "cannot create shared memory"));
-  must(ftruncate(memory_.get(), static_cast<off_t>(size)), "cannot size shared memory");
+// Never destroyed, because globals may hold objects until the very end.
+auto& by_number = *new std::map<int32_t, SharedMemory*>;
+
+}  // namespace
+
+SharedMemory::SharedMemory(uint64_t size)
+    : number_(static_cast<int32_t>(id() & INT32_MAX)), size_(size) {
+  while (by_number.contains(number_)) number_ = (number_ + 1L) & INT32_MAX;
+  create();
+}
+
+SharedMemory::~SharedMemory() {
+  by_number.erase(number_);
+}
+
+const std::map<int32_t, SharedMemory*>& SharedMemory::all() {
+  return by_number;
+}
+
+void SharedMemory::create() {
+  memory_ = Fd(must(memfd_create(kHostName, MFD_CLOEXEC), "cannot create shared memory"));
+  must(ftruncate(memory_.get(), static_cast<off_t>(size_)), "cannot size shared memory");
+  by_number[number_] = this;
 }
 
 size_t SharedMemory::read(uint64_t offset, MutableBytes into) const {
@@ -22,27 +42,9 @@ void SharedMemory::punch_hole(uint64_t offset, uint64_t length) {
        "cannot free shared memory");
 }
 
-// The size, then pieces and their offsets, then an empty piece.
-void SharedMemory::fields(Writer& writer) const {
-  writer(size_);
-  Bytes piece;
-  for (off_t start = 0; (start = lseek(memory_.get(), start, SEEK_DATA)) >= 0;) {
-    const off_t end = must(lseek(memory_.get(), start, SEEK_HOLE), "cannot scan shared memory");
-    while (start < end) {
-      piece.resize(std::min<uint64_t>(end - start, 256 * kKiB));
-      read(start, piece);
-      writer(piece, start);
-      start += static_cast<off_t>(piece.size());
-    }
-  }
-  writer(ByteView{});
-}
-
 void SharedMemory::fields(Reader& reader) {
-  create(reader.read<uint64_t>());
-  for (ByteView piece; !(piece = reader.read<ByteView>()).empty();) {
-    write_at(memory_.get(), piece, reader.read<off_t>());
-  }
+  reader(number_, size_);
+  create();
 }
 
 }  // namespace understudy::runtime

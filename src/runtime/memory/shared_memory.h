@@ -1,18 +1,27 @@
 // Anonymous memory that processes share.
 #pragma once
 
+#include <map>
+
 #include "base/fd.h"
 #include "runtime/kernel/content.h"
 
 namespace understudy::runtime {
 
-// fork does not freeze it, so a checkpoint copies its touched pages while the server waits.
+// Its pages are not among its fields: see checkpoint/shared_image.h.
 class SharedMemory : public Saved<SharedMemory, Content> {
  public:
   static constexpr std::string_view kKind = "shared memory";
+  static constexpr const char* kHostName = "shared";  // Of its memfd.
 
   SharedMemory() = default;
-  explicit SharedMemory(uint64_t size) { create(size); }
+  explicit SharedMemory(uint64_t size);
+  ~SharedMemory() override;
+
+  static const std::map<int32_t, SharedMemory*>& all();
+  // Not negative, and that of no other.
+  int32_t number() const { return number_; }
+  virtual bool outlives_processes() const { return false; }
 
   uint64_t size() const override { return size_; }
   size_t read(uint64_t offset, MutableBytes into) const override;
@@ -22,12 +31,13 @@ class SharedMemory : public Saved<SharedMemory, Content> {
   std::string path() const override { return "/dev/zero (deleted)"; }
   uint64_t inode_number() const override { return id(); }
 
-  void fields(Writer& writer) const;
+  void fields(Writer& writer) const { writer(number_, size_); }
   void fields(Reader& reader);
 
  private:
-  void create(uint64_t size);
+  void create();
 
+  int32_t number_ = -1;
   uint64_t size_ = 0;
   Fd memory_;
 };

@@ -14,6 +14,7 @@
 #include "runtime/host/replica.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/memory/shared_memory.h"
 
 namespace understudy::runtime {
 namespace {
@@ -42,6 +43,7 @@ struct Brief {
   HostLimits limits;
   uint64_t mapped = 0;
   std::vector<Subject> subjects;
+  bool has_shared_memory = false;
 };
 
 std::mutex mutex;
@@ -87,18 +89,55 @@ dev_t device_of_memory_files() {
   return status.st_dev;
 }
 
+using SizesByInode = std::map<ino_t, uint64_t>;
+
 // Shared memory, mapped files' pages, and the runtime's heap.
-uint64_t measure_memory_files() {
+SizesByInode measure_memory_files() {
   static const dev_t kDevice = device_of_memory_files();
-  uint64_t total = 0;
+  SizesByInode sizes;
   for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd")) {
     struct stat status {};
     const int fd = std::stoi(descriptor.path().filename());
     if (fd != kReplicaPoolFd && fstat(fd, &status) == 0 && status.st_dev == kDevice) {
-      total += status.st_blocks * S_BLKSIZE;
+      sizes[status.st_ino] = status.st_blocks * S_BLKSIZE;
     }
   }
+  return sizes;
+}
+
+uint64_t sum(const SizesByInode& sizes) {
+  uint64_t total = 0;
+  for (const auto& [inode, size] : sizes) total += size;
   return total;
+}
+
+// Each shared memory that the process maps, and how much of it the process has touched.
+SizesByInode measure_shared_memory(const Subject& subject) {
+  const std::string name = fmt::format("/memfd:{} ", SharedMemory::kHostName);
+  const std::string text = describe(subject, "smaps");
+  SizesByInode touched;
+  for (size_t at = 0; (at = text.find(name, at)) != std::string::npos; at += name.size()) {
+    const size_t inode = text.rfind(' ', text.find_last_not_of(' ', at - 1));
+    touched[std::strtoull(&text[inode], nullptr, 10)] +=
+        labelled_number(std::string_view(text).substr(at), "Rss:") * kKiB;
+  }
+  return touched;
+}
+
+// As on Linux, a process answers for the shared memory that it has touched. A restore forgets that,
+// so it answers at least for an equal part of what it maps.
+void charge_shared_memory(std::vector<Subject>& subjects, SizesByInode sizes) {
+  std::vector<SizesByInode> touched;
+  std::map<ino_t, uint64_t> users;
+  for (const Subject& subject : subjects) {
+    touched.push_back(measure_shared_memory(subject));
+    for (const auto& [inode, bytes] : touched.back()) ++users[inode];
+  }
+  for (size_t i = 0; i < subjects.size(); ++i) {
+    for (const auto& [inode, bytes] : touched[i]) {
+      subjects[i].bytes += std::clamp(bytes, sizes[inode] / users[inode], sizes[inode]);
+    }
+  }
 }
 
 void sweep() {
@@ -121,12 +160,15 @@ ServerUse measure(Brief known) {
   if (used > limit / 4 && std::ranges::any_of(known.subjects, &Subject::has_relatives)) {
     used = measure_processes(known.subjects, true);
   }
-  uint64_t shared = measure_memory_files();
-  if (used + shared > limit && shared > limit / 4) {
+  SizesByInode files = measure_memory_files();
+  if (used + sum(files) > limit && sum(files) > limit / 4) {
     for (int sweeps = 2; sweeps > 0; --sweeps) sweep();
-    shared = measure_memory_files();
+    files = measure_memory_files();
   }
-  used += shared;
+  used += sum(files);
+  if (used > limit && known.has_shared_memory && known.subjects.size() > 1) {
+    charge_shared_memory(known.subjects, std::move(files));
+  }
 
   ServerUse use{.entry = known.entry,
                 .memory = {used, mapped},
@@ -161,8 +203,9 @@ Brief await_brief(Instant earliest, Instant latest) {
 }  // namespace
 
 void tell_use_meter() {
-  static std::tuple<uint32_t, Pid, size_t> listed;
-  const std::tuple population{kernel.last_space, kernel.last_pid, kernel.threads.size()};
+  static std::tuple<uint32_t, Pid, size_t, bool> listed;
+  const std::tuple population{kernel.last_space, kernel.last_pid, kernel.threads.size(),
+                              !SharedMemory::all().empty()};
   const uint64_t mapped = AddressSpace::grown_bytes_of_all();
   const bool urgent = last_entry == 0 || host.limits != brief.limits ||
                       std::max(mapped, brief.mapped) - std::min(mapped, brief.mapped) >
@@ -171,6 +214,7 @@ void tell_use_meter() {
     const std::lock_guard lock(mutex);
     listed = population;
     brief.subjects = list_subjects();
+    brief.has_shared_memory = !SharedMemory::all().empty();
     last_entry = host.entry;
     if (!urgent) return;
     brief.limits = host.limits;

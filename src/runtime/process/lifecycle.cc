@@ -160,9 +160,8 @@ uint32_t new_space_id() {
     return entry.second->memory && entry.second->memory->id() == kernel.last_space;
   };
   do {
-    ++kernel.last_space;
-  } while (kernel.last_space == 0 ||
-           std::any_of(kernel.processes.begin(), kernel.processes.end(), has_it));
+    kernel.last_space = kernel.last_space % AddressSpace::kLastId + 1;
+  } while (std::any_of(kernel.processes.begin(), kernel.processes.end(), has_it));
   return kernel.last_space;
 }
 

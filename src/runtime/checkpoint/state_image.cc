@@ -1,0 +1,89 @@
+#include "runtime/checkpoint/state_image.h"
+
+#include "runtime/carrier/layout.h"
+#include "runtime/carrier/shared_heap.h"
+#include "runtime/checkpoint/state.h"
+#include "runtime/host/failure.h"
+
+namespace understudy::runtime {
+namespace {
+
+constexpr size_t kLeastRoom = kMiB;
+constexpr size_t kMostRoom = 8 * kMiB;
+// They cost nothing until they are touched, and spare a part that has grown from being moved.
+constexpr size_t kAddresses = kGiB;
+
+// Gives an encoding's memory back as it is decoded.
+class Consumer : public CodingProgress {
+ public:
+  explicit Consumer(ByteView encoded) : rest_(encoded) {}
+  ~Consumer() override { give_back_pages(rest_); }
+
+  void reached(const uint8_t* position) override {
+    const size_t done = position - rest_.data();
+    if (done < kLeastRoom) return;
+    give_back_pages(rest_.first(done));
+    rest_ = rest_.subspan(done - kPageSize);
+  }
+
+ private:
+  ByteView rest_;
+};
+
+}  // namespace
+
+StateEncoder::StateEncoder() {
+  bytes_.reserve(kAddresses);
+  make_room(0);
+}
+
+void StateEncoder::begin(size_t part, Attach attach) {
+  attach_ = std::move(attach);
+  attached_ = 0;
+  busy_ = 1;
+  worker_.submit([this, part] {
+    or_fail([&] {
+      Writer writer(bytes_, *this);
+      save_state_part(part, writer);
+    });
+    busy_ = 0;
+    wake_waiters(busy_);
+  });
+}
+
+void StateEncoder::finish() {
+  while (busy_ != 0) wait_while_equal(busy_, 1);
+}
+
+void StateEncoder::reached(const uint8_t*) {
+  if (bytes_.size() < kMostRoom) return;
+  touched_ = std::max(touched_, bytes_.size());
+  const size_t whole = bytes_.size() - bytes_.size() % volume::kBlockSize;
+  attach_(std::exchange(attached_, attached_ + whole), ByteView(bytes_).first(whole));
+  bytes_.erase(bytes_.begin(), bytes_.begin() + static_cast<ptrdiff_t>(whole));
+}
+
+void StateEncoder::attach_rest() {
+  attach_(attached_, bytes_);
+  make_room((attached_ + bytes_.size()) * 3 / 2);
+}
+
+// Touching new pages during the cut would triple the time to encode.
+void StateEncoder::make_room(size_t wanted) {
+  const size_t room = std::clamp(wanted, kLeastRoom, kMostRoom);
+  const size_t touched = std::max({touched_, bytes_.size(), room});
+  bytes_.resize(touched_ = room);
+  give_back_pages({bytes_.data() + room, touched - room});
+  bytes_.clear();
+}
+
+void restore_state(volume::Volume& volume) {
+  for (size_t part = 0; part < kStateParts; ++part) {
+    const Bytes encoded = volume.read_attachment(part);
+    Consumer consumer(encoded);
+    Reader reader(encoded, consumer);
+    load_state_part(part, reader);
+  }
+}
+
+}  // namespace understudy::runtime

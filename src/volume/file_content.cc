@@ -99,12 +99,31 @@ int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, FileTim
 
 int FileSystem::allocate(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                          std::optional<FileTime> now) {
-  InodeRecord record = load_inode(store_, file);
-  if (const int error = check_regular(record.attributes)) return error;
+  if (const int error = check_allocation(file, offset, length)) return error;
+  fill_holes(file, offset, length, keep_size, now);
+  return 0;
+}
+
+int FileSystem::zero_range(Inode file, uint64_t offset, uint64_t length, bool keep_size,
+                           FileTime now) {
+  if (const int error = check_allocation(file, offset, length)) return error;
+  punch_hole(file, offset, length, now);
+  fill_holes(file, offset, length, keep_size, now);
+  return 0;
+}
+
+int FileSystem::check_allocation(Inode file, uint64_t offset, uint64_t length) {
+  const Attributes found = attributes(file);
+  if (const int error = check_regular(found)) return error;
   if (length == 0) return -EINVAL;
   if (is_too_large(offset, length)) return -EFBIG;
-  if (length / kBlockSize > free_blocks() + record.attributes.blocks) return -ENOSPC;
-  if (room_for(file, offset, length) < length) return -ENOSPC;
+  if (length / kBlockSize > free_blocks() + found.blocks) return -ENOSPC;
+  return room_for(file, offset, length) < length ? -ENOSPC : 0;
+}
+
+void FileSystem::fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
+                            std::optional<FileTime> now) {
+  InodeRecord record = load_inode(store_, file);
   const Bytes zeros(std::min(blocks_for(length) + 1, kFanout) * kBlockSize);
   const uint64_t end = blocks_for(offset + length);
   for (uint64_t block = offset / kBlockSize; (block = store_.next_hole(file, block, end)) < end;) {
@@ -117,7 +136,6 @@ int FileSystem::allocate(Inode file, uint64_t offset, uint64_t length, bool keep
   if (!keep_size) record.attributes.size = std::max(record.attributes.size, offset + length);
   touch(record.attributes, now);
   save_inode(store_, file, record);
-  return 0;
 }
 
 int64_t FileSystem::seek_data(Inode file, uint64_t offset) {

@@ -88,6 +88,8 @@ class FileSystem {
   // As fallocate(2): fills the range's holes, so that writing there cannot meet ENOSPC.
   int allocate(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                std::optional<FileTime> now);
+  // Also clears what the range held. If there is no room for its holes, nothing changes.
+  int zero_range(Inode file, uint64_t offset, uint64_t length, bool keep_size, FileTime now);
   int64_t seek_data(Inode file, uint64_t offset);  // As SEEK_DATA and SEEK_HOLE.
   int64_t seek_hole(Inode file, uint64_t offset);
 
@@ -127,6 +129,9 @@ class FileSystem {
   bool contains(Inode ancestor, Inode directory);
   void free_if_unused(Inode inode);
   int store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now);
+  int check_allocation(Inode file, uint64_t offset, uint64_t length);
+  void fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
+                  std::optional<FileTime> now);
   uint64_t free_blocks() const;
   uint64_t room_for(Inode file, uint64_t offset, uint64_t length);
 

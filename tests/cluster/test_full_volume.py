@@ -78,3 +78,21 @@ def test_a_full_volume_shows_and_can_grow_under_an_open_connection(start_lab, da
         wait_for(lambda: metric("limit") == 256 * MIB, "the larger limit")
         assert evaluate(connection, "open('more', 'wb', 0).write(bytes(10**8))") == str(10**8)
         assert "full" not in status().lower()
+
+
+def test_files_on_a_full_volume_can_be_saved_over_and_zeroed(start_lab, data):
+    (data / "document").write_bytes(b"d" * MIB)
+    lab = start_lab(EVALUATOR, data=data, set=['volume_limit = "32MiB"'])
+
+    def run(script):
+        return lab.understudy("exec", "--", "sh", "-c", script, check=False)
+
+    assert "No space" in run("cat /dev/zero > big").stderr
+    assert run("head -c 300K /dev/zero > /tmp/state").returncode == 0
+    assert run("(head -c 300K /dev/zero > /run/state; head -c 1M /dev/urandom) > document"
+               ).returncode == 0
+    before = run("truncate -s 9M document; md5sum document; du document").stdout
+    assert "No space" in run("fallocate --zero-range -l 9M document").stderr
+    assert run("md5sum document; du document").stdout == before
+    assert run("fallocate --zero-range -l 1M document && cmp -n 1M document /dev/zero"
+               ).returncode == 0

@@ -79,8 +79,9 @@ Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, i
 
   drop_privileges_for_write(thread.credentials, *node);
   node->digest_change({static_cast<uint64_t>(mode), static_cast<uint64_t>(offset), end});
-  if (action != 0) checked(node->punch_hole(offset, length));
-  return punches ? 0 : node->allocate(offset, length, keep_size);
+  if (punches) return node->punch_hole(offset, length);
+  return action == 0 ? node->allocate(offset, length, keep_size)
+                     : node->zero_range(offset, length, keep_size);
 }
 
 Result sys_copy_file_range(Thread& thread, int from, Address from_offset, int to, Address to_offset,

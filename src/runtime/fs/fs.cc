@@ -1,5 +1,6 @@
 #include "runtime/fs/fs.h"
 
+#include "runtime/fs/growth.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/local_logs.h"
 #include "runtime/fs/lock_calls.h"
@@ -65,6 +66,7 @@ void take_answer(ByteView question, ByteView answer) {
 void end_entry() {
   host_cache().recheck();
   Mapping::settle_all();
+  expire_cuts();
   attached->tend(host.clocks.monotonic());
 }
 

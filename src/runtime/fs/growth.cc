@@ -1,6 +1,7 @@
 #include "runtime/fs/growth.h"
 
 #include "runtime/fs/mounts.h"
+#include "runtime/host/host.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -32,7 +33,7 @@ Growth::Growth(const VolumeNode& place, uint64_t bytes, std::optional<uint32_t> 
     : blocks_before_(server_blocks()) {
   if (is_drawing) return;
   const uint64_t most = bytes / volume::kBlockSize * 2 + kOverheadBlocks;
-  if (!reserves().has_debts() && reserves().common_room(blocks_before_) > most) return;
+  if (!reserves().has_claims() && reserves().common_room(blocks_before_) > most) return;
   account_ = account_of(place, owner.value_or(place.attributes().uid));
   is_drawing = true;
   allow_blocks(reserves().room_of(*account_, blocks_before_));
@@ -41,7 +42,39 @@ Growth::Growth(const VolumeNode& place, uint64_t bytes, std::optional<uint32_t> 
 Growth::~Growth() {
   if (!account_) return;
   is_drawing = false;
-  reserves().grew(*account_, blocks_before_, server_blocks());
+  reserves().grew(*account_, blocks_before_, server_blocks(), host.clocks.monotonic());
+  allow_common_room();
+}
+
+Cut::Cut(const VolumeNode& file) : file_(file.inode()), blocks_before_(server_blocks()) {
+  if (!reserves().has_claims() && reserves().common_room(blocks_before_) > 0) return;
+  account_ = account_of(file, file.attributes().uid);
+}
+
+Cut::~Cut() {
+  if (!account_) return;
+  reserves().cut(*account_, file_, blocks_before_ - std::min(blocks_before_, server_blocks()),
+                 host.clocks.monotonic());
+  allow_common_room();
+}
+
+// A file may have been made under another account, and then renamed or given away. So its removal
+// counts for its present account only if that has drawn.
+void release_file(const VolumeNode& file) {
+  if (!reserves().has_claims() || !file.is_regular()) return store().release(file.inode());
+  const uint64_t before = server_blocks();
+  reserves().closed(file.inode(), before);
+  const Attributes facts = file.attributes();
+  const auto account = facts.links == 0 ? std::optional(account_of(file, facts.uid)) : std::nullopt;
+  store().release(file.inode());
+  if (account && reserves().has_drawn(*account))
+    reserves().shrank(*account, before, server_blocks());
+  allow_common_room();
+}
+
+void expire_cuts() {
+  if (!reserves().has_claims()) return;
+  reserves().expire(host.clocks.monotonic(), server_blocks());
   allow_common_room();
 }
 

@@ -22,6 +22,24 @@ class Growth {
   uint64_t blocks_before_ = 0;
 };
 
+// While it lives, what is cut from the file is kept for its account.
+class Cut {
+ public:
+  explicit Cut(const VolumeNode& file);
+  ~Cut();
+  Cut(const Cut&) = delete;
+  Cut& operator=(const Cut&) = delete;
+
+ private:
+  Inode file_;
+  uint64_t blocks_before_;
+  std::optional<Reserves::Account> account_;
+};
+
+// Releases the inode of a node that is ending, and settles what that frees.
+void release_file(const VolumeNode& file);
+void expire_cuts();
+
 // How many bytes that user could add there.
 uint64_t room_at(const VolumeNode& place, uint32_t owner);
 

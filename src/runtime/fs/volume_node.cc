@@ -29,7 +29,7 @@ void VolumeNode::enter() {
 }
 
 VolumeNode::~VolumeNode() {
-  if (live_nodes.erase(inode_) > 0) or_fail([this] { store().release(inode_); });
+  if (live_nodes.erase(inode_) > 0) or_fail([this] { release_file(*this); });
 }
 
 Ref<VolumeNode> VolumeNode::of(Inode inode, bool is_log) {
@@ -112,6 +112,7 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) {
 
 Result VolumeNode::truncate(uint64_t size) {
   if (is_log_) return 0;
+  const Cut cut(*this);
   const Result result = store().truncate(inode_, size, host.clocks.real());
   host.digest.add(size);
   if (mapping()) mapping()->follow_size();
@@ -126,8 +127,20 @@ Result VolumeNode::allocate(uint64_t offset, uint64_t length, bool keep_size) {
   return result;
 }
 
+Result VolumeNode::zero_range(uint64_t offset, uint64_t length, bool keep_size) {
+  if (is_log_) return 0;
+  const Growth growth(*this, length);
+  const Result result = store().zero_range(inode_, offset, length, keep_size, host.clocks.real());
+  if (result == 0 && mapping()) {
+    mapping()->follow_hole(offset, length);
+    mapping()->follow_size();
+  }
+  return result;
+}
+
 Result VolumeNode::punch_hole(uint64_t offset, uint64_t length) {
   if (is_log_) return 0;
+  const Cut cut(*this);
   const Result result = store().punch_hole(inode_, offset, length, host.clocks.real());
   if (result == 0 && mapping()) mapping()->follow_hole(offset, length);
   return result;

@@ -53,6 +53,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   Result write(uint64_t offset, ByteView bytes);
   Result truncate(uint64_t size);
   Result allocate(uint64_t offset, uint64_t length, bool keep_size);
+  Result zero_range(uint64_t offset, uint64_t length, bool keep_size);
   Result punch_hole(uint64_t offset, uint64_t length);
 
   void fields(auto& archive) { archive(inode_, is_log_, awaits_name_, directory_, name_); }

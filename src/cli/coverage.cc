@@ -15,6 +15,12 @@ bool has_files(const Path& state) {
   return exists(state / "volume/manifest");
 }
 
+Path place_of(const Path& folder) try {
+  return beneath_covers(folder).name;
+} catch (const SystemError&) {
+  return folder;  // A loop of links leads nowhere else.
+}
+
 }  // namespace
 
 std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& member,
@@ -53,7 +59,9 @@ std::string describe_rivalry(const config::Config& config, const config::Member&
     return node.address.address == member.node().address.address;
   };
   const auto overlaps = [&](const Path& other) {
-    return is_within(other, folder) || is_within(folder, other);
+    const Path one_place = place_of(folder);
+    const Path other_place = place_of(other);
+    return is_within(other_place, one_place) || is_within(one_place, other_place);
   };
   for (const config::Group& group : config.groups) {
     if (group.name == member.group.name || std::ranges::none_of(group.replicas, is_beside) ||

@@ -14,6 +14,7 @@ namespace {
 constexpr Ipv4 kLoopback = 0x7f00'0001;
 constexpr unsigned kMostThreads = 64;
 constexpr uint64_t kLargestFile = 16 * kMiB;
+constexpr size_t kMostFolderBytes = 63 * kKiB;  // The volume records their names.
 
 // What a group may inherit from [defaults].
 const std::vector<std::string_view> kSharedKeys = {
@@ -157,6 +158,7 @@ class Parser {
 
   std::vector<std::string> read_folders(const Setting& setting) const {
     std::vector<std::string> folders;
+    size_t bytes = 0;
     for (const Setting& item : setting.list()) {
       const std::string folder = item.path();
       if (is_within(config_.key_file, folder)) {
@@ -169,6 +171,9 @@ class Parser {
         }
       }
       folders.push_back(folder);
+      if ((bytes += folder.size() + 2) > kMostFolderBytes) {
+        item.fail("there are too many folders: list one that holds several of them");
+      }
     }
     return folders;
   }

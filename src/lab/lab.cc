@@ -218,7 +218,8 @@ void Lab::form_groups(Instant deadline) {
   check_none_stopped(nodes);
   try {
     init.finish();
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (std::string_view(error.what()).find("cannot form group") != std::string_view::npos) throw;
     // Its advice is to read the logs, which go with the lab.
     const std::string reason = reason_not_ready();
     if (reason.empty()) throw;

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "volume/builder.h"
+#include "volume/data_folders.h"
 #include "volume/tree_copy.h"
 
 namespace understudy::volume {
@@ -14,9 +15,11 @@ class Cloner : public TreeCopy {
  public:
   using TreeCopy::TreeCopy;
 
-  Copied write_to(const Folder& folder, Index index, Bytes note) {
+  Copied write_to(const Folder& folder, const std::optional<DataFolders>& data, Index index,
+                  Bytes note) {
     builder_.emplace(folder);
     Copied copied = run();
+    if (data) expect(record_data_folders(to(), *data));
     builder_->commit(index, std::move(note));
     return copied;
   }
@@ -92,11 +95,30 @@ class Cloner : public TreeCopy {
   std::unordered_map<Inode, Inode> linked_;
 };
 
+// What a copy of `paths` will have of the data folders.
+std::optional<DataFolders> data_folders_in(FileSystem& files, const std::vector<std::string>& paths,
+                                           OnDamage on_damage) try {
+  const std::optional<DataFolders> whole = recorded_data_folders(files);
+  if (!whole) return std::nullopt;
+  DataFolders copied;
+  for (const std::string& folder : *whole) {
+    if (lies_in(paths, folder)) copied.push_back(folder);
+  }
+  for (const std::string& path : paths) {
+    if (lies_in(*whole, path) && !lies_in(copied, path)) copied.push_back(path);
+  }
+  return copied;
+} catch (const Damaged&) {
+  if (on_damage == OnDamage::kThrow) throw;
+  return std::nullopt;
+}
+
 }  // namespace
 
 Copied clone(FileSystem& files, const std::vector<std::string>& paths, const Folder& to,
              Index index, Bytes note, OnDamage on_damage, const Expect& expect) {
-  return Cloner(files, paths, on_damage, expect).write_to(to, index, std::move(note));
+  return Cloner(files, paths, on_damage, expect)
+      .write_to(to, data_folders_in(files, paths, on_damage), index, std::move(note));
 }
 
 }  // namespace understudy::volume

@@ -6,6 +6,7 @@
 
 #include "base/paths.h"
 #include "volume/builder.h"
+#include "volume/data_folders.h"
 #include "volume/stored.h"
 
 namespace understudy::volume {
@@ -173,7 +174,12 @@ Copied create(const Folder& folder, const std::vector<Import>& imports, Index in
   const std::vector<Import> sources = checked(imports, folder);
   Builder builder(folder);
   Importer importer(builder, trusted);
-  for (const Import& import : sources) importer.import(import);
+  DataFolders folders;
+  for (const Import& import : sources) {
+    importer.import(import);
+    folders.push_back(import.to);
+  }
+  if (!folders.empty()) expect(record_data_folders(builder.files(), folders), "so many folders");
   builder.commit(index, std::move(note));
   return importer.copied();
 } catch (const std::filesystem::filesystem_error& error) {

@@ -29,7 +29,9 @@ struct HostFacts {
   uint64_t size = 0;
   FileTime modified;
   uint64_t identity = 0;  // Differs once the file is changed or replaced, and between hosts.
-  std::string target;     // Of a symbolic link.
+  uint64_t machine = 0;
+  uint64_t file = 0;   // Differs once it is replaced, and between machines.
+  std::string target;  // Of a symbolic link.
   Bytes access_acl;
 };
 

@@ -13,6 +13,7 @@
 #include <climits>
 #include <cstring>
 #include <deque>
+#include <map>
 #include <thread>
 
 #include "base/codec.h"
@@ -20,6 +21,7 @@
 #include "base/originals.h"
 #include "base/overloaded.h"
 #include "base/paths.h"
+#include "base/process.h"
 #include "runtime/channel/host_questions.h"
 #include "runtime/driver/host_recheck.h"
 
@@ -46,6 +48,21 @@ bool is_kernel_view(const Fd& fd) {
   must(fstatfs(fd.get(), &system), "fstatfs");
   return system.f_type == PROC_SUPER_MAGIC || system.f_type == SYSFS_MAGIC ||
          system.f_type == DEBUGFS_MAGIC || system.f_type == TRACEFS_MAGIC;
+}
+
+uint64_t this_machine() {
+  static const uint64_t machine = identify_machine();
+  return machine;
+}
+
+// File systems reuse an inode's number at once, so its time of birth is part of this.
+uint64_t file_number_of(const Fd& fd) {
+  struct statx status {};
+  must(statx(fd.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status), "statx");
+  const std::array<uint64_t, 5> parts{status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                                      static_cast<uint64_t>(status.stx_btime.tv_sec),
+                                      status.stx_btime.tv_nsec};
+  return hash_of(encode(parts), this_machine());
 }
 
 // In a folder like /tmp anyone could leave a marker, and so take the folder from the server.
@@ -189,7 +206,9 @@ class Walker {
                     .gid = status.st_gid,
                     .size = static_cast<uint64_t>(status.st_size),
                     .modified = status.st_mtim,
-                    .identity = identity_of(status)};
+                    .identity = identity_of(status),
+                    .machine = this_machine(),
+                    .file = file_number_of(fd)};
     if (S_ISLNK(status.st_mode)) {
       facts.target.resize(PATH_MAX);
       facts.target.resize(must(readlinkat(fd.get(), "", facts.target.data(), PATH_MAX), "link"));
@@ -348,8 +367,18 @@ std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPoli
   static_assert(volume::Import::kOverlap >= kLongestKeySpelling);
   std::vector<volume::Import> imports;
   imports.reserve(server.data.size());
+  std::map<Path, std::string> places;
   for (const std::string& folder : server.data) {
-    imports.push_back({beneath_covers(folder).location, folder, inspect});
+    const Uncovered place = beneath_covers(folder);
+    for (const auto& [other_place, other] : places) {
+      if (!is_within(place.name, other_place) && !is_within(other_place, place.name)) continue;
+      throw Error(
+          "the data folders {} and {} overlap, once symbolic links are followed: list only the "
+          "outer one",
+          other, folder);
+    }
+    places.emplace(place.name, folder);
+    imports.push_back({place.location, folder, inspect});
   }
   return imports;
 }

@@ -170,6 +170,9 @@ void HostCache::take_walk(const WalkQuestion& question, WalkAnswer answer,
 
   HostNode* reached = answer.content ? node_without_content(last.path) : nullptr;
   if (reached && reached->type() == (last.facts.mode & S_IFMT)) {
+    if (reached->is_regular() && reached->facts().file != last.facts.file) {
+      reached = (known_.at(last.path).node = make<HostNode>(last.path, last.facts)).get();
+    }
     reached->begin_content(std::move(last.facts), *answer.content);
     if (reached->content_error() == 0) {
       (reached->is_regular() ? content_bytes_ : name_bytes_) += answer.content->total_size;

@@ -12,16 +12,68 @@ namespace {
 
 constexpr size_t kPiecesInFlight = 8;
 
+// Those that are not directories, by path and then by age.
+auto& live_files = *new std::map<std::string, std::map<uint64_t, const HostNode*>>;
+
+// A file keeps its number, and with it its locks, for as long as any node of it lives. One that has
+// replaced it gets another. Two machines have no common identity for a file, so there it is the
+// same if it looks so, and copying up goes by the content.
+uint64_t choose_inode(const std::string& path, const HostFacts& facts) {
+  const auto live = live_files.find(path);
+  if (S_ISDIR(facts.mode) || live == live_files.end()) return inode_for_path(path);
+  std::set<uint64_t> taken;
+  std::set<uint64_t> taken_here;
+  for (const auto& [id, node] : live->second) {
+    if (node->facts().file == facts.file && node->type() == (facts.mode & S_IFMT)) {
+      return node->key().inode;
+    }
+    taken.insert(node->key().inode);
+    if (node->facts().machine == facts.machine) taken_here.insert(node->key().inode);
+  }
+  for (const auto& [id, node] : live->second) {
+    if (!taken_here.contains(node->key().inode) && node->type() == (facts.mode & S_IFMT) &&
+        node->facts().size == facts.size) {
+      return node->key().inode;
+    }
+  }
+  uint64_t inode = inode_for_path(path);
+  while (taken.contains(inode)) ++inode;
+  return inode;
+}
+
 }  // namespace
 
 HostNode::HostNode(std::string path, HostFacts facts)
     : Saved(facts.mode),
       path_(std::move(path)),
-      inode_(inode_for_path(path_)),
-      facts_(std::move(facts)) {}
+      inode_(choose_inode(path_, facts)),
+      facts_(std::move(facts)) {
+  enter();
+}
+
+void HostNode::enter() {
+  if (!is_directory()) live_files[path_][id()] = this;
+}
 
 HostNode::~HostNode() {
+  if (const auto live = live_files.find(path_); live != live_files.end()) {
+    live->second.erase(id());
+    if (live->second.empty()) live_files.erase(live);
+  }
   or_fail([this] { drop_content(); });
+}
+
+bool HostNode::is_same_file(const HostNode& other) const {
+  if (inode_ != other.inode_) return false;
+  if (facts_.file == other.facts_.file || !complete_ || !other.complete_) return true;
+  Bytes own(kHostPieceSize);
+  Bytes others(kHostPieceSize);
+  for (uint64_t offset = 0; !own.empty(); offset += kHostPieceSize) {
+    own.resize(read(offset, own));
+    others.resize(other.read(offset, others));
+    if (own != others) return false;
+  }
+  return true;
 }
 
 Attributes HostNode::attributes() const {
@@ -147,6 +199,7 @@ void HostNode::drop_content(int error) {
 }
 
 void HostNode::restored() {
+  enter();
   if (stored_ != 0) store().hold(stored_);
 }
 

@@ -34,6 +34,8 @@ class HostNode : public Saved<HostNode, Node> {
   size_t read(uint64_t offset, MutableBytes into) const override;
 
   const HostFacts& facts() const { return facts_; }
+  // Perhaps as it was at another time, or on another host.
+  bool is_same_file(const HostNode& other) const;
   // It stands in for a folder that a mount needs and the host lacks.
   bool is_made_up() const { return facts_.identity == 0; }
   // Sorted by name. Null until it has been fetched.
@@ -57,6 +59,7 @@ class HostNode : public Saved<HostNode, Node> {
   void restored() override;
 
  private:
+  void enter();
   void finish_content();
 
   std::string path_;

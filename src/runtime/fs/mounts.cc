@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "base/files.h"
+#include "runtime/fs/data_admission.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/made_up_node.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/path.h"
 #include "runtime/host/host.h"
+#include "volume/data_folders.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -42,25 +44,6 @@ Ref<VolumeNode> open_volume_folder(const Mounts::Mount& mount) {
   return VolumeNode::of(inode, mount.kind == Kind::kLogs);
 }
 
-bool host_has_files_in(Thread& thread, const std::string& path) {
-  const Ref<HostNode> folder = host_cache().find_readable(thread, path);
-  if (!folder || !folder->is_directory() || folder->is_made_up()) return false;
-  const auto* listing = host_cache().fetch(thread, path)->listing();
-  return !listing || !listing->empty();
-}
-
-// An empty folder in place of the host's would let the server start as if it had no data.
-void admit_new_data_folder(Thread& thread, const Mounts::Mount& mount) {
-  if (!host_has_files_in(thread, mount.covered->path())) {
-    return notice("{} is new in `data`, and nothing was imported into it", mount.path);
-  }
-  notice(
-      "{} is in `data`, but has files that `init` did not import; take it out of `data` or empty "
-      "it, and restart, or else export the group and form it again",
-      mount.path);
-  fail(ENOTEMPTY);
-}
-
 Ref<Node> make_way_in_volume(Thread& thread, VolumeNode& directory, std::string_view name) {
   try {
     if (Ref<Node> found = directory.child(thread, name, {})) return found;
@@ -80,6 +63,21 @@ Ref<Node> make_step(Thread& thread, Node& directory, std::string_view name) {
   return host_cache().pin(thread, join_path(directory.path(), name));
 }
 
+bool is_configured(const Mounts::Mount& mount) {
+  return mount.kind == Kind::kLogs || mount.kind == Kind::kData;
+}
+
+// The server can do without any but a data folder.
+void attempt(const Mounts::Mount& mount, const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const CallEnded& ended) {
+    if (is_blocked(ended.result)) throw;
+    notice("cannot provide the folder {}: {}", mount.path, std::strerror(-ended.result));
+    if (mount.kind == Kind::kData) throw;
+  }
+}
+
 }  // namespace
 
 Mounts& mounts() {
@@ -91,6 +89,7 @@ void Mounts::clear() {
   root_ = {};
   planned_.clear();
   mounted_.clear();
+  is_ordered_ = false;
 }
 
 void Mounts::plan() {
@@ -105,7 +104,6 @@ void Mounts::plan() {
   for (const std::string& path : host.server.data) {
     planned_.push_back({Kind::kData, normalized(path), normalized(path)});
   }
-  // A folder comes before those inside it.
   std::stable_sort(planned_.begin() + fixed, planned_.end(),
                    [](const Mount& a, const Mount& b) { return a.path.size() < b.path.size(); });
   for (const Mount& mount : planned_) host_cache().prefetch(mount.path, false);
@@ -113,26 +111,43 @@ void Mounts::plan() {
 
 const Ref<Node>& Mounts::root(Thread& thread) {
   if (!root_) root_ = host_cache().pin(thread, "/");
+  if (planned_.empty()) return root_;
   for (; !planned_.empty(); planned_.erase(planned_.begin())) {
-    try {
-      mount(thread, planned_.front());
-    } catch (const CallEnded& ended) {
-      if (is_blocked(ended.result)) throw;
-      notice("cannot provide the folder {}: {}", planned_.front().path,
-             std::strerror(-ended.result));
-      if (planned_.front().kind == Kind::kData) throw;
-    }
+    if (is_configured(planned_.front()) && !is_ordered_) order(thread);
+    attempt(planned_.front(), [&] { mount(thread, planned_.front()); });
   }
+  without_limit([] { volume::record_data_folders(store(), host.server.data); });
   return root_;
+}
+
+// A folder comes before those inside it, wherever links lead them. In the same place, data comes
+// last and so lies on top.
+void Mounts::order(Thread& thread) {
+  for (auto mount = planned_.begin(); mount != planned_.end(); ++mount) {
+    if (!mount->leads_to.empty()) continue;
+    std::string place = mount->path;
+    const auto outer = std::find_if(planned_.begin(), mount, [&](const Mount& other) {
+      return other.kind == Kind::kData && path_below(other.path, mount->path);
+    });
+    if (outer != mount) {
+      // The host's copy of the outer folder says nothing of what is in it.
+      place = outer->leads_to + std::string(*path_below(outer->path, mount->path));
+    } else {
+      attempt(*mount, [&] { place = make_way(thread, mount->path)->path(); });
+    }
+    mount->leads_to = std::move(place);
+  }
+  std::ranges::stable_sort(planned_, {}, [](const Mount& mount) {
+    return std::pair(mount.leads_to.size(), mount.kind);
+  });
+  require_separate_data_folders(planned_);
+  is_ordered_ = true;
 }
 
 void Mounts::mount(Thread& thread, Mount mount) {
   mount.covered = make_way(thread, mount.path);
   if (mount.covered == root_) fail(EBUSY);
-  if (mount.kind == Kind::kData) {
-    if (!holds_data(mount.volume_path)) admit_new_data_folder(thread, mount);
-    served_data_.insert(mount.volume_path);
-  }
+  if (mount.kind == Kind::kData) admit_data_folder(thread, mount);
   if (mount.kind == Kind::kMadeUp) {
     mount.root = MadeUpNode::at(mount.path);
   } else {
@@ -146,16 +161,6 @@ void Mounts::mount(Thread& thread, Mount mount) {
   }
   // A folder inside another of its kind is in its place already.
   if (mount.root != mount.covered) mounted_.push_back(std::move(mount));
-}
-
-// The volume also has the folders on the way to its data, but nothing else of what they held.
-bool Mounts::holds_data(const std::string& volume_path) const {
-  bool is_on_the_way = false;
-  for (const std::string& served : served_data_) {
-    if (path_below(served, volume_path)) return true;
-    is_on_the_way = is_on_the_way || path_below(volume_path, served);
-  }
-  return !is_on_the_way && find_directory(volume_path) != 0;
 }
 
 Ref<Node> Mounts::make_way(Thread& thread, std::string path) const {

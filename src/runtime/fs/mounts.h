@@ -1,7 +1,6 @@
 // The server's view: the host's tree, with folders of the volume and made-up ones mounted on it.
 #pragma once
 
-#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +16,7 @@ class Mounts {
     Kind kind{};
     std::string path;         // As configured until it is mounted, and then free of links.
     std::string volume_path;  // Empty for kMadeUp.
+    std::string leads_to;     // Free of links, once the configured folders are being ordered.
     Ref<Node> covered;
     Ref<Node> root;
   };
@@ -34,21 +34,22 @@ class Mounts {
   bool is_mount(const Node& directory) const;
   bool is_at_or_above_mount(const Node& directory) const;
 
-  bool holds_data(const std::string& volume_path) const;
+  size_t still_planned() const { return planned_.size(); }
   // Where the server sees a directory of the volume.
   std::string path_of(std::string_view volume_path) const;
   const std::vector<Mount>& all() const { return mounted_; }
 
-  void fields(auto& archive) { archive(root_, planned_, mounted_, served_data_); }
+  void fields(auto& archive) { archive(root_, planned_, mounted_, is_ordered_); }
 
  private:
+  void order(Thread& thread);
   void mount(Thread& thread, Mount mount);
   Ref<Node> make_way(Thread& thread, std::string path) const;
 
   Ref<Node> root_;
   std::vector<Mount> planned_;
   std::vector<Mount> mounted_;
-  std::set<std::string> served_data_;  // Volume paths, from every start so far.
+  bool is_ordered_ = false;
 };
 
 Mounts& mounts();

@@ -111,6 +111,20 @@ void check_rename(Thread& thread, const Place& from, const Place& to, uint32_t f
   if (replaces && to.node->is_directory()) require_removable_directory(thread, *to.node);
 }
 
+bool is_in_scratch(const VolumeNode& directory) {
+  return is_within(directory.inode(), find_directory(volume::kScratchRoot));
+}
+
+// The directory that a rename would take from scratch to `data`, if there is one.
+VolumeNode* leaving_scratch(const Place& from, const Place& to, uint32_t flags) {
+  const auto leaves = [](const Place& one, const Place& other) {
+    return one.node->is_directory() && is_in_scratch(writable_directory(one)) &&
+           !is_in_scratch(writable_directory(other));
+  };
+  if (leaves(from, to)) return VolumeNode::from(*from.node);
+  return (flags & RENAME_EXCHANGE) && leaves(to, from) ? VolumeNode::from(*to.node) : nullptr;
+}
+
 Result rename(Thread& thread, const Place& from, const Place& to, uint32_t flags) {
   if (!from.has_own_name()) return -EBUSY;
   if (!to.has_own_name()) return flags & RENAME_NOREPLACE ? -EEXIST : -EBUSY;
@@ -120,6 +134,8 @@ Result rename(Thread& thread, const Place& from, const Place& to, uint32_t flags
   check_rename(thread, from, to, flags);
   if (from.node == to.node) return 0;
 
+  const VolumeNode* leaving = leaving_scratch(from, to, flags);
+  if (leaving) overlay().require_only_own_files(thread, *leaving);
   const Ref<VolumeNode> moved = writable_node(thread, from);
   const Ref<VolumeNode> swapped = flags & RENAME_EXCHANGE ? writable_node(thread, to) : nullptr;
   overlay().hide_host_name(thread, source, from.name);
@@ -127,6 +143,7 @@ Result rename(Thread& thread, const Place& from, const Place& to, uint32_t flags
   destination.digest_change({}, to.name);
   checked(store().rename(source.inode(), from.name, destination.inode(), to.name, flags,
                          host.clocks.real()));
+  if (leaving) overlay().take_off_host(*leaving);
   moved->set_name(Ref<VolumeNode>(&destination), to.name);
   if (swapped) {
     swapped->set_name(Ref<VolumeNode>(&source), from.name);

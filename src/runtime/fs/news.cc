@@ -4,12 +4,13 @@
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/host.h"
+#include "volume/data_folders.h"
 
 namespace understudy::runtime::fs {
 namespace {
 
 uint64_t told_changes = 0;
-size_t told_mounts = SIZE_MAX;
+std::pair<size_t, size_t> told_mounts{SIZE_MAX, 0};
 
 }  // namespace
 
@@ -18,14 +19,15 @@ bool take_change() {
   return std::exchange(told_changes, changes) != changes;
 }
 
-// Each start takes all the mounts away, and each data folder is then admitted as it is mounted.
+// Each start takes all the mounts away, and the data folders are recorded once all are back.
 std::optional<std::vector<std::string>> take_data_folders() {
-  const size_t count = mounts().all().size();
+  const std::pair count(mounts().all().size(), mounts().still_planned());
   if (host.server.command.empty() || std::exchange(told_mounts, count) == count)
     return std::nullopt;
+  const volume::DataFolders held = volume::data_folders(store());
   std::vector<std::string> folders;
   for (const std::string& folder : host.server.data) {
-    if (mounts().holds_data(tidy(folder))) folders.push_back(folder);
+    if (volume::lies_in(held, tidy(folder))) folders.push_back(folder);
   }
   return folders;
 }

@@ -1,6 +1,8 @@
 #include "runtime/fs/open_file.h"
 
 #include <algorithm>
+
+#include "runtime/fs/host_node.h"
 #include "runtime/fs/lock_calls.h"
 #include "runtime/fs/volume_node.h"
 #include "runtime/host/host.h"
@@ -45,12 +47,24 @@ class DescriptorNode : public Saved<DescriptorNode, Node> {
 struct OutsideFile {
   std::set<Weak<OpenFile>> openings;
   Locks locks;
+  Ref<Node> copy;  // In the volume. It has the locks instead.
 };
 
 auto& outside_files = *new std::map<uint64_t, OutsideFile>;  // By inode.
 
 bool is_outside(const Node& node) {
   return node.key().device != Device::kVolume;
+}
+
+std::vector<OpenFile*> openings_of(const HostNode& original) {
+  std::vector<OpenFile*> openings;
+  const auto file = outside_files.find(original.key().inode);
+  if (file == outside_files.end()) return openings;
+  for (const Weak<OpenFile>& opening : file->second.openings) {
+    const auto* node = dynamic_cast<const HostNode*>(&opening.get()->node());
+    if (node && node->is_same_file(original)) openings.push_back(opening.get());
+  }
+  return openings;
 }
 
 }  // namespace
@@ -70,23 +84,31 @@ OpenFile::~OpenFile() {
 }
 
 Locks& OpenFile::locks() const {
-  return is_outside(*node_) ? outside_files.at(node_->key().inode).locks : node_->locks();
+  if (!is_outside(*node_)) return node_->locks();
+  OutsideFile& file = outside_files.at(node_->key().inode);
+  return file.copy ? file.copy->locks() : file.locks;
 }
 
-void OpenFile::move_to_copy(const Node& original, const Ref<Node>& copy) {
-  auto file = outside_files.extract(original.key().inode);
-  if (!file) return;
-  copy->locks() = std::move(file.mapped().locks);
-  for (const Weak<OpenFile>& opening : file.mapped().openings) opening.get()->node_ = copy;
+void OpenFile::share_locks(const HostNode& original, const Ref<Node>& copy) {
+  const auto file = outside_files.find(original.key().inode);
+  if (file == outside_files.end() || file->second.copy) return;
+  copy->locks() = std::exchange(file->second.locks, {});
+  file->second.copy = copy;
 }
 
-std::set<Mapping*> OpenFile::mappings_of(const Node& original) {
-  std::set<Mapping*> mappings{original.mapping()};
-  if (const auto file = outside_files.find(original.key().inode); file != outside_files.end()) {
-    for (const Weak<OpenFile>& opening : file->second.openings) {
-      mappings.insert(opening.get()->node_->mapping());
-    }
+void OpenFile::move_to_copy(const HostNode& original, const Ref<Node>& copy) {
+  const auto file = outside_files.find(original.key().inode);
+  if (file == outside_files.end() || file->second.copy != copy) return;
+  for (OpenFile* opening : openings_of(original)) {
+    opening->node_ = copy;
+    file->second.openings.erase(Weak(*opening));
   }
+  if (file->second.openings.empty()) outside_files.erase(file);
+}
+
+std::set<Mapping*> OpenFile::mappings_of(const HostNode& original) {
+  std::set<Mapping*> mappings{original.mapping()};
+  for (const OpenFile* opening : openings_of(original)) mappings.insert(opening->node_->mapping());
   mappings.erase(nullptr);
   return mappings;
 }

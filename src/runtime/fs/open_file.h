@@ -7,6 +7,8 @@
 
 namespace understudy::runtime::fs {
 
+class HostNode;
+
 class OpenFile : public File {
  public:
   OpenFile() = default;
@@ -30,10 +32,12 @@ class OpenFile : public File {
   void save(Writer& writer) const override;
   void load(Reader& reader) override;
 
-  // Whatever has the host's file open goes on with its copy in the volume, locks and all.
-  static void move_to_copy(const Node& original, const Ref<Node>& copy);
+  // The host's file and its new copy in the volume have the same locks from now on.
+  static void share_locks(const HostNode& original, const Ref<Node>& copy);
+  // After that, whatever has the host's file open goes on with the copy.
+  static void move_to_copy(const HostNode& original, const Ref<Node>& copy);
   // One for each time that the file was fetched from the host and then mapped.
-  static std::set<Mapping*> mappings_of(const Node& original);
+  static std::set<Mapping*> mappings_of(const HostNode& original);
   static void save_outside_files(Writer& writer);
   static void load_outside_files(Reader& reader);
 

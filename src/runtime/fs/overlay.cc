@@ -137,7 +137,8 @@ void Overlay::follow_host(Thread& thread, VolumeNode& directory) {
 Ref<VolumeNode> Overlay::copy_up(Thread& thread, VolumeNode& directory, std::string_view name,
                                  Node& file) {
   const bool has_content = file.is_regular() && !directory.is_log();
-  const Ref<Node> original = has_content ? file.with_content(thread) : Ref<Node>(&file);
+  const Ref<HostNode> original(
+      static_cast<HostNode*>(has_content ? file.with_content(thread).get() : &file));
   const std::set<Mapping*> mappings = OpenFile::mappings_of(*original);
   if (mappings.size() > 1) {
     notice(
@@ -146,7 +147,7 @@ Ref<VolumeNode> Overlay::copy_up(Thread& thread, VolumeNode& directory, std::str
         file.path());
     fail(ETXTBSY);
   }
-  const HostFacts& facts = static_cast<HostNode&>(*original).facts();
+  const HostFacts& facts = original->facts();
   const Duration now = host.clocks.real();
   const volume::NewInode what{
       .mode = facts.mode, .uid = facts.uid, .gid = facts.gid, .target = facts.target};
@@ -159,10 +160,29 @@ Ref<VolumeNode> Overlay::copy_up(Thread& thread, VolumeNode& directory, std::str
   set_access_acl(inode, facts.access_acl, now);
   store().change(inode, {.modified = facts.modified}, now);
   Ref<VolumeNode> copy = directory.named(inode, name);
-  if (copy->is_log()) return copy;
-  OpenFile::move_to_copy(file, copy);
+  OpenFile::share_locks(*original, copy);
+  if (copy->is_log()) return copy;  // Whoever reads the host's log keeps its content.
+  OpenFile::move_to_copy(*original, copy);
   for (Mapping* mapping : mappings) mapping->follow_copy(copy);
   return copy;
+}
+
+void Overlay::require_only_own_files(Thread& thread, const VolumeNode& top) {
+  for_each_directory(top.inode(), [&](Inode inode) {
+    const Ref<VolumeNode> directory = VolumeNode::of(inode, false);
+    const Beneath* lower = beneath(*directory);
+    const Ref<HostNode> listed = lower ? find_listed(thread, *lower) : nullptr;
+    if (listed && (!listed->listing() || !entries_from_host(thread, *directory).empty()))
+      fail(EXDEV);
+    return true;
+  });
+}
+
+void Overlay::take_off_host(const VolumeNode& top) {
+  for_each_directory(top.inode(), [&](Inode inode) {
+    beneath_.erase(inode);
+    return true;
+  });
 }
 
 void Overlay::hide_host_name(Thread& thread, VolumeNode& directory, std::string_view name) {

@@ -31,6 +31,10 @@ class Overlay {
   Ref<VolumeNode> copy_up(Thread& thread, VolumeNode& directory, std::string_view name, Node& file);
   // Precedes the removal of a name, which would otherwise uncover the host's file.
   void hide_host_name(Thread& thread, VolumeNode& directory, std::string_view name);
+  // Precedes a move into `data`, where all must be in the volume. It fails with EXDEV if the host's
+  // files show anywhere in the tree, so that the caller copies them.
+  void require_only_own_files(Thread& thread, const VolumeNode& top);
+  void take_off_host(const VolumeNode& top);
   void directory_removed(const VolumeNode& directory) { beneath_.erase(directory.inode()); }
 
   void fields(auto& archive) { archive(beneath_); }

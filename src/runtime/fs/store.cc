@@ -1,5 +1,6 @@
 #include "runtime/fs/store.h"
 
+#include <dirent.h>
 #include <sys/stat.h>
 
 #include "runtime/fs/node.h"
@@ -111,6 +112,21 @@ Inode find_directory(std::string_view path) {
     if (inode < 0 || !S_ISDIR(store().attributes(inode).mode)) return 0;
   }
   return inode;
+}
+
+void for_each_directory(Inode top, const std::function<bool(Inode)>& visit) {
+  for (std::vector<Inode> waiting{top}; !waiting.empty();) {
+    const Inode directory = waiting.back();
+    waiting.pop_back();
+    if (!visit(directory)) return;
+    if (store().attributes(directory).links <= 2) continue;
+    store().list(directory, 0, [&](const volume::Listed& entry) {
+      if (entry.type == DT_DIR && entry.name != "." && entry.name != "..") {
+        waiting.push_back(entry.inode);
+      }
+      return true;
+    });
+  }
 }
 
 Inode make_directories(std::string_view path) {

@@ -40,6 +40,8 @@ VolumeUse server_use();
 bool is_within(Inode directory, Inode ancestor);
 // The directory at an absolute path of the volume, or zero.
 Inode find_directory(std::string_view path);
+// Visits `top` and the directories below it, each before its children, while `visit` returns true.
+void for_each_directory(Inode top, const std::function<bool(Inode)>& visit);
 // Makes what is missing, owned by root.
 Inode make_directories(std::string_view path);
 

@@ -1,0 +1,25 @@
+// Which of a volume's directories are the server's `data` folders. Others only lead to those, or
+// were data folders once. The record is in the volume, so it outlasts upgrades and is in images.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "volume/file_system.h"
+
+namespace understudy::volume {
+
+using DataFolders = std::vector<std::string>;  // Absolute paths in the volume, free of dots.
+
+// Releases before 0.4.0 recorded nothing.
+std::optional<DataFolders> recorded_data_folders(FileSystem& files);
+// Without a record, all that lies beyond the directories that look as if they only lead the way.
+DataFolders data_folders(FileSystem& files);
+// Returns zero, or a negative errno.
+int record_data_folders(FileSystem& files, DataFolders folders);
+
+// Whether `path` is one of the folders, or lies in one.
+bool lies_in(const DataFolders& folders, const std::string& path);
+
+}  // namespace understudy::volume

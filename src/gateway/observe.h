@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/relay.h"
-#include "service/metrics.h"
+#include "service/metrics_server.h"
 
 namespace understudy::gateway {
 

@@ -1,6 +1,5 @@
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET GLOBAL libsystemd)
 
 add_part(service us_base)
-target_link_libraries(us_service PRIVATE PkgConfig::httplib PkgConfig::systemd)
+target_link_libraries(us_service PRIVATE PkgConfig::systemd)

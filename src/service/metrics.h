@@ -1,17 +1,10 @@
-// A node's HTTP endpoints for monitoring:
-//   /metrics   Prometheus text
-//   /health    200 while the node's loop is turning
-//   /ready     200 while the node can do its job, and otherwise 503 with the reason
+// Figures in the text format of Prometheus.
 #pragma once
 
-#include <functional>
 #include <map>
-#include <memory>
 #include <string>
 #include <vector>
 
-#include "base/endpoint.h"
-#include "base/event_loop.h"
 #include "service/histogram.h"
 
 namespace understudy::service {
@@ -33,22 +26,6 @@ class Metrics {
   std::string& family(std::string_view type, std::string_view name, std::string_view help);
 
   std::map<std::string, std::string> families_;
-};
-
-struct Observation {
-  Metrics metrics;
-  std::string not_ready;  // The reason, or empty.
-};
-
-// Serves from its own threads, but calls `observe` inside the loop's wait().
-class MetricsServer {
- public:
-  MetricsServer(EventLoop& loop, Endpoint address, std::function<Observation()> observe);
-  ~MetricsServer();
-
- private:
-  struct State;
-  std::unique_ptr<State> state_;
 };
 
 }  // namespace understudy::service

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "service/metrics.h"
+#include "service/metrics_server.h"
 
 namespace understudy::replica {
 

@@ -6,7 +6,7 @@
 #include "replica/process/local_host.h"
 #include "replica/process/replica_links.h"
 #include "replica/process/stages.h"
-#include "service/metrics.h"
+#include "service/metrics_server.h"
 #include "service/service.h"
 
 namespace understudy::replica {

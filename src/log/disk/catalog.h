@@ -21,6 +21,14 @@ struct CatalogEntry {
   uint64_t size = 0;
 };
 
+// Enough of a log to weigh it against another.
+struct Extent {
+  Promise promise;
+  Position last;
+
+  bool operator==(const Extent&) const = default;
+};
+
 class Catalog {
  public:
   // Only an entry has a payload.
@@ -34,6 +42,9 @@ class Catalog {
   const CatalogEntry* find(Index index) const;
   const Base& base_before(Index index) const;
   Opening opening() const { return {promise_, base_, last_, note_}; }
+  Extent extent() const {
+    return {promise_, (entries_.empty() ? base_ : entries_.back().base).position};
+  }
   // False if some live entries lie in segments that were not applied.
   bool is_complete() const { return entries_.size() == last_ - base_.position.index; }
 

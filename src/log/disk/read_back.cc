@@ -3,9 +3,9 @@
 #include <fcntl.h>
 
 namespace understudy::log {
-namespace {
 
-void read_run(const Path& path, const Run& run, std::vector<Entry>& into) {
+void read_run(const Path& folder, const Run& run, std::vector<Entry>& into) {
+  const Path path = segment_path(folder, run.file);
   const uint64_t start = run.entries.front().payload.offset / kBlockSize * kBlockSize;
   const uint64_t size = run.entries.back().payload.offset + run.entries.back().size - start;
   SharedBytes blocks;
@@ -30,15 +30,13 @@ void read_run(const Path& path, const Run& run, std::vector<Entry>& into) {
   }
 }
 
-}  // namespace
-
 std::vector<Entry> read_back(const SegmentLog& log, Index first, Index last) {
   std::vector<Entry> entries;
   while (first + entries.size() <= last) {
     const Run run = log.locate(first + entries.size(), last);
     if (run.entries.empty()) break;
     try {
-      read_run(segment_path(log.folder(), run.file), run, entries);
+      read_run(log.folder(), run, entries);
     } catch (const Error&) {
       if (log.is_live(run.entries.front().payload.sequence)) throw;
       break;

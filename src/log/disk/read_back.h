@@ -7,5 +7,7 @@ namespace understudy::log {
 
 // Stops short where entries are no longer live. Throws if one is damaged.
 std::vector<Entry> read_back(const SegmentLog& log, Index first, Index last);
+// Appends the entries of a run that is not empty. Throws if they cannot be read, or are damaged.
+void read_run(const Path& folder, const Run& run, std::vector<Entry>& into);
 
 }  // namespace understudy::log

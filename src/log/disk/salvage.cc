@@ -6,10 +6,89 @@
 namespace understudy::log {
 namespace {
 
-constexpr Index kEntriesPerCopy = 256;
+namespace fs = std::filesystem;
 
-// The new log admits that it may be missing something.
-void copy_intact(const Path& folder, Survey survey, SegmentLog& into) {
+constexpr std::string_view kSetAside = "damaged";
+
+// One of the logs that a replica has kept.
+struct Version {
+  Extent extent;
+  bool is_whole = true;
+};
+
+// What all the versions amount to.
+struct Merged {
+  Extent extent;
+  size_t entries_from = 0;
+  size_t note_from = 0;
+};
+
+// Oldest first. A replica neither votes nor counts while its promise is incomplete, so such a
+// version takes nothing away from a whole one before it.
+Merged merge(const std::vector<Version>& versions) {
+  Merged merged;
+  for (size_t i = 0; i < versions.size(); ++i) {
+    const auto& [promise, last] = versions[i].extent;
+    Promise& sum = merged.extent.promise;
+    if (promise.group != 0 && promise.group != sum.group) {
+      merged = {versions[i].extent, i, i};
+    } else if (promise.group != 0) {
+      if (last >= merged.extent.last) {
+        merged.extent.last = last;
+        merged.entries_from = i;
+      }
+      const Promise before = sum;
+      if (promise.epoch >= before.epoch) sum = promise;
+      if (versions[i].is_whole && !promise.incomplete) {
+        merged.note_from = i;
+      } else {
+        sum.floor = std::max(before.floor, promise.floor);
+        sum.incomplete = before.incomplete;
+        if (before.incomplete) merged.note_from = merged.entries_from;
+      }
+    }
+    if (!versions[i].is_whole) sum.incomplete = sum.group != 0;
+  }
+  return merged;
+}
+
+bool gains(const Merged& merged, const Extent& open) {
+  const auto& [promise, last] = merged.extent;
+  return promise.group != open.promise.group || last > open.last ||
+         (open.promise.incomplete && !promise.incomplete);
+}
+
+struct Surveyed {
+  void add(const Path& folder) {
+    folders.push_back(folder);
+    const Survey& survey = surveys.emplace_back(survey_log(folder));
+    versions.push_back({survey.catalog.extent(), survey.damage.empty()});
+  }
+
+  std::vector<Path> folders;
+  std::vector<Survey> surveys;
+  std::vector<Version> versions;
+};
+
+Surveyed survey_set_aside(const Path& folder) {
+  Surveyed found;
+  for (const Path& kept : logs_set_aside(folder)) found.add(kept);
+  return found;
+}
+
+// The folders are damaged, damaged.2, damaged.3 and so on.
+uint64_t number_of(const Path& kept) {
+  return kept.has_extension() ? std::strtoull(kept.extension().c_str() + 1, nullptr, 10) : 1;
+}
+
+Path next_set_aside(const Path& folder) {
+  const std::vector<Path> kept = logs_set_aside(folder);
+  if (kept.empty()) return folder / kSetAside;
+  return folder / fmt::format("{}.{}", kSetAside, number_of(kept.back()) + 1);
+}
+
+// The new log admits that it may be missing something, unless every entry could be copied.
+void copy_intact(const Surveyed& found, const Merged& merged, SegmentLog& into) {
   EventLoop loop;
   FrameWriter writer(loop);
   const auto write = [&](const std::vector<Record>& records) {
@@ -21,44 +100,85 @@ void copy_intact(const Path& folder, Survey survey, SegmentLog& into) {
       rest = rest.subspan(frame->records);
     }
   };
-  Opening found = survey.catalog.opening();
-  found.promise.incomplete = found.promise.group != 0;
-  write({found.promise, Reset{found.base}, found.note});
-  if (found.last == found.base.position.index) return;
-  const SegmentLog damaged(folder, std::move(survey), kBlockSize, kBlockSize);
-  for (Index first = found.base.position.index + 1; first <= found.last; first += kEntriesPerCopy) {
+  const Survey& source = found.surveys[merged.entries_from];
+  const Index last = merged.extent.last.index;
+  Promise partial = merged.extent.promise;
+  partial.incomplete = partial.group != 0;
+  write({partial, Reset{source.catalog.base()}, found.surveys[merged.note_from].catalog.note()});
+  for (Index first = source.catalog.base().position.index + 1; first <= last;) {
+    const Run run = locate(source.catalog, source.segments, first, last);
+    if (run.entries.empty()) return;
     std::vector<Entry> entries;
     try {
-      entries = read_back(damaged, first, std::min(found.last, first + kEntriesPerCopy - 1));
+      read_run(found.folders[merged.entries_from], run, entries);
     } catch (const Error&) {
       return;  // The disk has lost more since the survey.
     }
     write({entries.begin(), entries.end()});
+    first += entries.size();
   }
+  write({merged.extent.promise});
+}
+
+// Makes the log in a folder of its own, and reads it back before it takes the present one's place.
+Survey replace_current(const Path& folder, const Surveyed& found, const Merged& merged,
+                       uint64_t smallest_segment, uint64_t largest_segment) {
+  const Path next = folder / "next";
+  fs::remove_all(next);
+  create_durable_folder(next);
+  {
+    SegmentLog log(next, survey_log(next), smallest_segment, largest_segment);
+    copy_intact(found, merged, log);
+  }
+  Survey survey = survey_log(next);
+  if (!survey.damage.empty()) {
+    throw SystemError(EIO, fmt::format("the disk of {} cannot read what was just written to it",
+                                       folder.string()));
+  }
+  fs::rename(found.folders.back(), next_set_aside(folder));
+  sync_directory(folder);
+  fs::rename(next, found.folders.back());
+  sync_directory(folder);
+  return survey;
 }
 
 }  // namespace
 
+std::vector<Path> logs_set_aside(const Path& folder) {
+  std::vector<Path> kept;
+  for (const auto& item : fs::directory_iterator(folder)) {
+    if (item.path().stem() == kSetAside) kept.push_back(item.path());
+  }
+  std::ranges::sort(kept, {}, number_of);
+  return kept;
+}
+
+bool would_gain_by_reopening(const Path& folder, const Extent& open) {
+  std::vector<Version> versions = survey_set_aside(folder).versions;
+  versions.push_back({open});
+  return gains(merge(versions), open);
+}
+
 OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment) {
-  const Path current = std::filesystem::absolute(folder) / "current";
-  OpenLog open;
+  const Path top = fs::absolute(folder);
+  const Path current = top / "current";
   create_durable_folder(current);
-  Survey survey = survey_log(current);
-  std::optional<Survey> damaged;
-  const Path kept = current.parent_path() / "damaged";
+  Surveyed found = survey_set_aside(top);
+  found.add(current);
+  const Merged merged = merge(found.versions);
+
+  OpenLog open;
+  Survey& survey = found.surveys.back();
   if (!survey.damage.empty()) {
     open.recovered.damage = fmt::format(
-        "the log is damaged: {}. Its files are kept in {}, which may be deleted once this replica "
-        "has caught up",
-        survey.damage, kept.string());
-    std::filesystem::remove_all(kept);
-    std::filesystem::rename(current, kept);
-    create_durable_folder(current);
-    damaged = std::exchange(survey, survey_log(current));
+        "the log is damaged: {}. Its files are kept in {} until this replica has caught up",
+        survey.damage, next_set_aside(top).string());
+  }
+  if (!survey.damage.empty() || gains(merged, found.versions.back().extent)) {
+    survey = replace_current(top, found, merged, smallest_segment, largest_segment);
   }
   open.log =
       std::make_unique<SegmentLog>(current, std::move(survey), smallest_segment, largest_segment);
-  if (damaged) copy_intact(kept, std::move(*damaged), *open.log);
 
   const Catalog& catalog = open.log->catalog();
   open.recovered.promise = catalog.promise();

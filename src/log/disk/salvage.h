@@ -1,4 +1,7 @@
 // Opens a log whatever state it is in.
+//
+// A damaged log is set aside, and what is intact of it is copied into a new one. The fault may
+// pass, so what was set aside is read again at each start, and the better of all the logs is used.
 #pragma once
 
 #include <memory>
@@ -12,7 +15,12 @@ struct OpenLog {
   Recovered recovered;
 };
 
-// A damaged log is set aside, and what is intact of it is copied into a new one.
+// Throws, and sets nothing aside, if the disk cannot even read what has just been written to it.
 OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment);
+
+// The folders of the logs that were set aside, oldest first.
+std::vector<Path> logs_set_aside(const Path& folder);
+// Whether they now have more to give than the open log holds. It reads all of them.
+bool would_gain_by_reopening(const Path& folder, const Extent& open);
 
 }  // namespace understudy::log

@@ -29,6 +29,24 @@ StoredRecord stored_form(const Record& record, const Catalog& catalog) {
 
 }  // namespace
 
+Run locate(const Catalog& catalog, const std::map<uint64_t, Segment>& segments, Index first,
+           Index last) {
+  const CatalogEntry* start = catalog.find(first);
+  if (!start) return {};
+  const Segment& segment = segments.at(start->payload.sequence);
+  Run run{segment.file.number, catalog.base_before(first), {}};
+  for (Index index = first; index <= last; ++index) {
+    const CatalogEntry* entry = catalog.find(index);
+    if (!entry || entry->payload.sequence != start->payload.sequence ||
+        entry->payload.offset + entry->size > segment.end ||
+        entry->payload.offset - start->payload.offset > kReadTarget) {
+      break;
+    }
+    run.entries.push_back(*entry);
+  }
+  return run;
+}
+
 SegmentLog::SegmentLog(const Path& folder, Survey survey, uint64_t smallest_segment,
                        uint64_t largest_segment)
     : folder_(folder),
@@ -156,20 +174,12 @@ void SegmentLog::release_before(uint64_t sequence) {
 
 Run SegmentLog::locate(Index first, Index last) const {
   const std::lock_guard lock(mutex_);
-  const CatalogEntry* start = catalog_.find(first);
-  if (!start) return {};
-  const Segment& segment = segments_.at(start->payload.sequence);
-  Run run{segment.file.number, catalog_.base_before(first), {}};
-  for (Index index = first; index <= last; ++index) {
-    const CatalogEntry* entry = catalog_.find(index);
-    if (!entry || entry->payload.sequence != start->payload.sequence ||
-        entry->payload.offset + entry->size > segment.end ||
-        entry->payload.offset - start->payload.offset > kReadTarget) {
-      break;
-    }
-    run.entries.push_back(*entry);
-  }
-  return run;
+  return log::locate(catalog_, segments_, first, last);
+}
+
+Extent SegmentLog::extent() const {
+  const std::lock_guard lock(mutex_);
+  return catalog_.extent();
 }
 
 bool SegmentLog::is_live(uint64_t sequence) const {

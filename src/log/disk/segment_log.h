@@ -27,6 +27,10 @@ struct Run {
   std::vector<CatalogEntry> entries;
 };
 
+// Empty if `first` is not live and durable.
+Run locate(const Catalog& catalog, const std::map<uint64_t, Segment>& segments, Index first,
+           Index last);
+
 class SegmentLog {
  public:
   SegmentLog(const Path& folder, Survey survey, uint64_t smallest_segment,
@@ -50,8 +54,8 @@ class SegmentLog {
 
   const Path& folder() const { return folder_; }
   uint64_t salt() const { return salt_; }
-  // Empty if `first` is not live and durable.
   Run locate(Index first, Index last) const;
+  Extent extent() const;
   // A file may be trimmed, and then reused or deleted, while it is read.
   bool is_live(uint64_t sequence) const;
   uint64_t newest() const;

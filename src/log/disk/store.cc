@@ -10,6 +10,7 @@
 #include "log/disk/read_back.h"
 #include "log/disk/salvage.h"
 #include "log/disk/scrub.h"
+#include "log/disk/set_aside.h"
 #include "log/disk/write_pacer.h"
 
 namespace understudy::log {
@@ -27,14 +28,32 @@ struct Store::State {
   struct Awaited {
     uint64_t serial = 0;
     uint64_t records = 0;
+    bool catches_up = false;
   };
 
-  State(OpenLog open, EventLoop& owner)
-      : loop(owner), recovered(std::move(open.recovered)), log(std::move(open.log)) {}
+  State(const Path& folder, OpenLog open, EventLoop& owner)
+      : loop(owner), recovered(std::move(open.recovered)), log(std::move(open.log)) {
+    if (logs_set_aside(folder).empty()) return;
+    set_aside.emplace(folder, *log, [this] {
+      worth_reopening = true;
+      loop.wake();
+    });
+  }
+
+  // A replica that lacks nothing, and takes a new entry, has no more use for its damaged logs.
+  bool catches_up(const Write& write) {
+    bool result = false;
+    for (const Record& record : write.records) {
+      if (const auto* made = std::get_if<Promise>(&record)) promise = *made;
+      result |= std::holds_alternative<Entry>(record) && promise.group != 0 &&
+                !promise.incomplete && promise.floor == Position{};
+    }
+    return result;
+  }
 
   void submit(Write write) {
     submitted_records += write.records.size();
-    awaited.push_back({write.serial, submitted_records});
+    awaited.push_back({write.serial, submitted_records, set_aside && catches_up(write)});
     std::ranges::move(write.records, std::back_inserter(queued));
   }
 
@@ -70,6 +89,7 @@ struct Store::State {
     std::optional<Written> written;
     for (; !awaited.empty() && awaited.front().records <= durable_records; awaited.pop_front()) {
       written = {awaited.front().serial};
+      if (awaited.front().catches_up) set_aside->caught_up();
     }
     if (written) results.emplace_back(*written);
     return results;
@@ -95,13 +115,17 @@ struct Store::State {
   std::vector<DiskResult> read_results;
   std::optional<std::string> read_failure;
   Worker reader;
+
+  Promise promise = log->catalog().promise();  // The last submitted, while logs are set aside.
+  std::atomic<bool> worth_reopening = false;
+  std::optional<SetAsideKeeper> set_aside;
 };
 
 Store::Store(const Path& folder, EventLoop& loop) : Store(folder, loop, Options{}) {}
 
 Store::Store(const Path& folder, EventLoop& loop, const Options& options) try
     : state_(std::make_unique<State>(
-          open_log(folder, options.smallest_segment, options.largest_segment), loop)) {
+          folder, open_log(folder, options.smallest_segment, options.largest_segment), loop)) {
 } catch (const std::filesystem::filesystem_error& error) {
   throw SystemError(error.code().value(), fmt::format("cannot use {}", error.path1().string()));
 }
@@ -133,10 +157,15 @@ Instant Store::deadline() const {
   return may_write ? state.pacer.next_start() : kNever;
 }
 
-std::vector<DiskResult> Store::take_results() try {
-  return state_->take_results();
-} catch (const Error& error) {
-  throw Error("the log's disk has failed: {}", error.what());
+std::vector<DiskResult> Store::take_results() {
+  if (state_->worth_reopening) {
+    throw Error("more of the log that was set aside can be read now, so the log must be reopened");
+  }
+  try {
+    return state_->take_results();
+  } catch (const Error& error) {
+    throw Error("the log's disk has failed: {}", error.what());
+  }
 }
 
 std::vector<DiskResult> Store::await_results() {

@@ -127,9 +127,8 @@ void export_stopped(const Options& options, const std::vector<std::string>& path
 void export_files(const Options& options) try {
   (options.state.empty() ? export_running : export_stopped)(options, paths_to_export(options));
 } catch (const volume::Damaged& damage) {
-  throw Error(
-      "{}; export from another replica, or rescue the rest with --checkpoint-only --skip-damaged",
-      damage.what());
+  throw Error("{}; export from another replica, or rescue the rest with --state and --skip-damaged",
+              damage.what());
 }
 
 }  // namespace
@@ -159,13 +158,12 @@ void add_export_command(CLI::App& app) {
                   "Export this file or folder of the server's; default: `data`")
       ->type_name("PATH")
       ->allow_extra_args(false);
-  CLI::Option* checkpoint_only =
-      command.add_flag("--checkpoint-only", options->checkpoint_only,
-                       "Settle for the last checkpoint, which lacks the writes made since");
+  command.add_flag("--checkpoint-only", options->checkpoint_only,
+                   "Settle for the last checkpoint, which lacks the writes made since");
   command
       .add_flag("--skip-damaged", options->form.skip_damaged,
                 "Leave out damaged files, and name them")
-      ->needs(state, checkpoint_only);
+      ->needs(state);
   command.add_flag("--accept-lost-attributes", options->form.accept_lost_attributes,
                    "Succeed even if owners, access lists or devices cannot be kept");
   add_timeout_option(command, options->timeout_s, "How long to wait for a fresh checkpoint");

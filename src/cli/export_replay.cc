@@ -10,7 +10,7 @@
 #include "replica/server/coroner.h"
 #include "runtime/channel/entry.h"
 #include "runtime/driver/runner.h"
-#include "volume/transfer.h"
+#include "volume/stored.h"
 
 namespace understudy::cli {
 namespace {
@@ -26,6 +26,7 @@ class LogTail {
     log::Recovered found = store_.take_recovered();
     if (!found.damage.empty()) throw Error("the log is damaged: {}", found.damage);
     if (found.promise.group != checkpoint.group) throw Error("the group's log is missing");
+    if (found.promise.incomplete) throw Error("the replica had lost entries, and not caught up");
     if (found.base.position.index >= first_) throw Error("the log does not reach back to it");
     // A checkpoint just copied from a peer may supersede the whole log.
     const bool continues = found.base == checkpoint.base ||
@@ -180,7 +181,7 @@ class Replay {
 
 Index replay_log(const Path& state, const Path& scratch) {
   replica::refuse_old_state(state);
-  volume::transfer(state / "volume", scratch / "volume");
+  volume::copy_as_stored(state / "volume", scratch / "volume");
   const auto note =
       decode<replica::CheckpointNote>(volume::read_committed(scratch / "volume")->note);
   std::filesystem::copy(state / "log", scratch / "log", std::filesystem::copy_options::recursive);

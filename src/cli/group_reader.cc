@@ -54,14 +54,20 @@ Index find_least_entry(const Cluster& cluster, const config::Group& group,
   return std::clamp<Index>(field<Index>(reply, "changed_at"), 1, committed);
 }
 
+// One that is cut off, or whose disk is stuck, shows no lag, but its checkpoint never gets newer.
+bool can_write_checkpoint(const Json& reply) {
+  return field<bool>(reply, "sound") && field<bool>(reply, "stores_the_log") &&
+         field<double>(reply, "lag_ms") < kHopelessLagMilliseconds;
+}
+
 // A backup, so that the primary's clients are spared. Of two, the one that need not write a
 // checkpoint, or else the one whose turn it is anyway.
 Slot choose_source(const config::Group& group, const std::vector<Answer>& answers, Index wanted) {
   const auto rank = [&](const Answer& answer) {
     const auto lag = field<double>(answer.reply, "lag_ms");
     const auto checkpoint = field<Index>(answer.reply, "checkpoint");
-    const bool can = field<bool>(answer.reply, "sound") && lag < kHopelessLagMilliseconds;
-    return std::tuple(checkpoint == 0, !can, text(answer.reply, "role") != "backup",
+    return std::tuple(checkpoint == 0, !can_write_checkpoint(answer.reply),
+                      !field<bool>(answer.reply, "sound"), text(answer.reply, "role") != "backup",
                       lag >= kInStepMilliseconds, checkpoint < wanted,
                       checkpoint < wanted ? checkpoint : ~checkpoint);
   };
@@ -149,7 +155,12 @@ view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& 
   const auto ask = [&](const Json& request) { return known->ask(source, request, kDialTimeout); };
   Index requested = 0;
   for (;; wait(source.node().name + " is writing a checkpoint")) {
-    if (field<Index>(ask(kFilesRequest), "checkpoint") < wanted) {
+    if (const Json before = ask(kFilesRequest); field<Index>(before, "checkpoint") < wanted) {
+      if (wish.replica.empty() && !can_write_checkpoint(before) &&
+          choose_source(group, known->ask_replicas({&group}, kFilesRequest), wanted) !=
+              source.slot) {
+        throw Error("{} cannot write a checkpoint", source.node().name);
+      }
       if (requested < wanted) requested = field<Index>(ask({{"op", "checkpoint"}}), "index");
       continue;
     }

@@ -163,6 +163,11 @@ void Core::log_is_damaged() {
   server_.want_checkpoint(node_.last().index);
 }
 
+void Core::replace_checkpoint(bool rewrite_memory) {
+  if (rewrite_memory) server_.want_memory_rewritten();
+  server_.want_checkpoint(node_.last().index);
+}
+
 void Core::disk_share_changed(uint64_t log_size, uint64_t volume_room) {
   settings_.log_size = log_size;
   settings_.volume_room = volume_room;

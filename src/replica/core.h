@@ -33,6 +33,8 @@ class Core {
   void checkpoint_is_damaged(const std::string& message, Instant now);
   // Has a checkpoint replace all that the log holds now.
   void log_is_damaged();
+  // The checkpoint has a bad block that a newer one may be rid of.
+  void replace_checkpoint(bool rewrite_memory);
 
   void disk_share_changed(uint64_t log_size, uint64_t volume_room);
   // All but the slot, the virtual address and the processor may change.

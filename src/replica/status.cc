@@ -82,6 +82,7 @@ Status status_of(const ReplicaView& replica, Instant now) {
                 .serving = replica.leadership.serving(),
                 .draining = replica.review.draining(),
                 .lag = server.lag(now),
+                .disk_wait = replica.disk_wait(now),
                 .committed = node.commit().index,
                 .gateways_reached = replica.gateways.reached(now),
                 .checkpoint = server.checkpoint(),

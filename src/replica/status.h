@@ -20,6 +20,7 @@ struct Status {
   bool serving = false;
   bool draining = false;
   Duration lag{};
+  Duration disk_wait{};
   Index committed = 0;
   Index executed = 0;
   uint32_t gateways_reached = 0;

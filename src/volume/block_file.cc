@@ -26,7 +26,10 @@ std::string describe_bad_block(const Folder& folder, Part part, Address address)
 }
 
 BlockFile::BlockFile(Folder folder, Part part, Access access)
-    : folder_(std::move(folder)), part_(part), file_(folder_->open(kFileNames[part], access)) {}
+    : folder_(std::move(folder)),
+      part_(part),
+      access_(access),
+      file_(folder_->open(kFileNames[part], access)) {}
 
 void BlockFile::read(Address first, MutableBytes into) {
   size_t count = 0;
@@ -108,7 +111,9 @@ void BlockFile::fail(Address address) const {
   if (identity_ && *identity_ != require_manifest(folder_).checkpoint.identity()) {
     throw Overtaken("{} changed while it was being read; stop its replica first", folder_->name());
   }
-  report_damage(folder_, describe_bad_block(folder_, part_, address));
+  const std::string what = describe_bad_block(folder_, part_, address);
+  if (access_ == Access::kWrite) report_damage(folder_, what);
+  throw Damaged("{}", what);
 }
 
 }  // namespace understudy::volume

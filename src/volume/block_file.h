@@ -43,7 +43,8 @@ class BlockFile final : public BlockSource {
 
   // For a reader: the checkpoint that its pointers come from.
   void read_as_of(uint64_t identity) { identity_ = identity; }
-  // Throws Damaged, or Overtaken if that checkpoint has been replaced.
+  // Throws Damaged, or Overtaken if that checkpoint has been replaced. Only the writer marks the
+  // folder.
   [[noreturn]] void fail(Address address) const override;
 
  private:
@@ -57,6 +58,7 @@ class BlockFile final : public BlockSource {
 
   Folder folder_;
   Part part_;
+  Access access_;
   std::unique_ptr<DiskFile> file_;
   std::optional<uint64_t> identity_;
   // Zero if the step is clean. A write makes it one, and write_back_settled() counts it up.

@@ -60,6 +60,8 @@ class LocalFile : public DiskFile {
     if (::fdatasync(fd_.get()) != 0) fail("sync", errno);
   }
 
+  void drop_cache() override { ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
   uint64_t size() override { return status().st_size; }
   uint64_t allocated() override { return status().st_blocks * S_BLKSIZE; }
 

@@ -30,6 +30,8 @@ class DiskFile {
   // Sends a range to the device and waits. It promises nothing, but leaves sync() less to do.
   virtual void write_back(uint64_t offset, uint64_t length) = 0;
   virtual void sync() = 0;
+  // Makes later reads come from the device, whose content the page cache may hide.
+  virtual void drop_cache() = 0;
 
   virtual uint64_t size() = 0;
   // The space that it takes, holes left out.

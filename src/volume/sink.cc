@@ -53,6 +53,7 @@ struct Sink::State {
     for (const Part part : kParts) {
       Store& store = stores[part];
       store.spill();
+      store.file().disk_file().drop_cache();
       salvage[part].clear();
       if (!store.tree().prune()) continue;
       Bytes block(kBlockSize);

@@ -30,13 +30,37 @@ bool is_image(const Path& folder) {
   return manifest && manifest->checkpoint.note.empty();
 }
 
+void copy_as_stored(const Folder& from, const Folder& to) {
+  constexpr Address kBlocksPerStep = 256;
+  const Manifest manifest = require_manifest(from);
+  Bytes buffer(kBlocksPerStep * kBlockSize);
+  for (const Part part : kParts) {
+    BlockFile source(from, part, Access::kRead);
+    BlockFile target(to, part, Access::kWrite);
+    Address end = 0;
+    bool is_used = true;
+    for (const uint32_t length : manifest.used[part]) {
+      Address first = std::exchange(end, end + length);
+      for (is_used = !is_used; is_used && first < end; first += kBlocksPerStep) {
+        const MutableBytes blocks =
+            MutableBytes(buffer).first(std::min(kBlocksPerStep, end - first) * kBlockSize);
+        source.read(first, blocks);
+        target.write(first, blocks);
+      }
+    }
+    target.sync();
+  }
+  save_manifest(to, manifest);
+}
+
 void verify(const Folder& folder) {
   const Manifest manifest = require_manifest(folder);
   for (const Part part : kParts) {
     Store store(folder, part, Access::kRead);
     store.load(manifest);
-    store.file().read_as_of(manifest.checkpoint.identity());
-    if (const std::optional<Address> unsound = store.tree().prune()) store.file().fail(*unsound);
+    if (const std::optional<Address> unsound = store.tree().prune()) {
+      report_damage(folder, describe_bad_block(folder, part, *unsound));
+    }
   }
 }
 

@@ -21,8 +21,13 @@ struct Committed {
 // Throws Damaged if damage has been found in it and not yet repaired.
 std::optional<Committed> read_committed(const Folder& folder);
 
-// Reads the whole committed checkpoint, and throws Damaged at the first bad block.
+// Reads the whole committed checkpoint. At the first bad block it marks the folder, and throws
+// Damaged. No runtime may be using the folder.
 void verify(const Folder& folder);
+
+// Copies the committed checkpoint to an empty folder, unchecked and without the mark of damage. A
+// bad block then costs only what needs it.
+void copy_as_stored(const Folder& from, const Folder& to);
 
 struct Import {
   static constexpr uint64_t kOverlap = 64;

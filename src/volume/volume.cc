@@ -29,6 +29,8 @@ class OpenDraft : public Draft {
         cut_(++shared.cuts),
         frozen_{shared.stores[kFiles].freeze()} {}
 
+  void share_no_attachment() override { attachments_.tree().clear(checkpoint_.seed); }
+
   void attach(AttachmentId id, uint64_t offset, ByteView bytes) override {
     uint64_t& size = checkpoint_.attachment_sizes[id];
     INVARIANT(!written_ && offset % kBlockSize == 0 && offset >= size);

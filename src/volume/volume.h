@@ -36,6 +36,8 @@ class Draft {
  public:
   virtual ~Draft() = default;
 
+  // Has every block of the attachments written anew, since some stored one is bad.
+  virtual void share_no_attachment() = 0;
   // Offsets are multiples of kBlockSize, below 2^63, and ascend within an attachment.
   virtual void attach(AttachmentId id, uint64_t offset, ByteView bytes) = 0;
   // Makes everything durable, in small steps. Returns the bytes written since the previous cut.

@@ -21,15 +21,21 @@ class Schedule : public testing::Test {
 
 TEST_F(Schedule, CommitsOnlyWhatALoggedDigestConfirms) {
   write_checkpoint(50, 1ms);
-  EXPECT_FALSE(schedule_.commit_is_due(49, false));
-  EXPECT_TRUE(schedule_.commit_is_due(50, false));
+  EXPECT_FALSE(schedule_.commit_is_due(10, 49, false));
+  EXPECT_TRUE(schedule_.commit_is_due(10, 50, false));
 }
 
 TEST_F(Schedule, APeerThatIsCopyingDelaysACommitOnlyWhileTheLogHasRoom) {
   write_checkpoint(50, 1ms);
-  EXPECT_FALSE(schedule_.commit_is_due(50, true));
+  EXPECT_FALSE(schedule_.commit_is_due(10, 50, true));
   schedule_.count_entry(kGiB / 2);
-  EXPECT_TRUE(schedule_.commit_is_due(50, true));
+  EXPECT_TRUE(schedule_.commit_is_due(10, 50, true));
+}
+
+TEST_F(Schedule, APeerThatIsCopyingDoesNotDelayACommitThatSomeoneWants) {
+  write_checkpoint(50, 1ms);
+  schedule_.wanted_at(40);
+  EXPECT_TRUE(schedule_.commit_is_due(10, 50, true));
 }
 
 TEST_F(Schedule, RestsAfterASlowCheckpointUnlessTheLogIsFull) {

@@ -41,6 +41,16 @@ class TransferPolicyTest : public testing::Test, public Trio {
 
 using BackupChoice = TransferPolicyTest;
 
+TEST_F(BackupChoice, ABackupWhoseDiskIsStuckIsNoSource) {
+  hear_peers();
+  EXPECT_EQ(ready_backup(own.view(), now), other);
+  of_other.disk_wait = 1s;
+  hear_peers();
+  EXPECT_FALSE(ready_backup(own.view(), now));
+  copy.stuck = Death{};
+  EXPECT_EQ(wish().value().from, primary);
+}
+
 TEST_F(TransferPolicyTest, ADivergedCopyRunsOnUntilThePrimaryHasANewerCheckpoint) {
   EXPECT_FALSE(wish());
   copy.diverged_at = 15;

@@ -53,6 +53,10 @@ class SimulatedDisk : public Disk {
   void spoil_sector(const std::string& file, uint64_t offset) {
     names_.at(file)->unreadable.insert(offset / kSector);
   }
+  // The byte reads as it should until the file's cache is dropped.
+  void rot_behind_cache(const std::string& file, uint64_t offset) {
+    names_.at(file)->hidden_rot.insert(offset);
+  }
   uint64_t syncs() const { return syncs_; }
   uint64_t bytes_read() const { return bytes_read_; }
 
@@ -108,6 +112,7 @@ class SimulatedDisk : public Disk {
     std::set<uint64_t> unsynced;
     std::set<uint64_t> unreadable;
     std::set<uint64_t> holes;
+    std::set<uint64_t> hidden_rot;
   };
 
   class File : public DiskFile {
@@ -126,6 +131,12 @@ class SimulatedDisk : public Disk {
       std::copy_n(&bytes[offset], count, into.begin());
       disk_.bytes_read_ += count;
       return count;
+    }
+
+    void drop_cache() override {
+      for (const uint64_t offset : std::exchange(content_->hidden_rot, {})) {
+        content_->current[offset] ^= 1;
+      }
     }
 
     void write(ByteView bytes, uint64_t offset) override {

@@ -230,6 +230,17 @@ TEST(Damage, OneBadBlockOfALargeFileCostsItsPathAlone) {
   }
 }
 
+TEST(Damage, ARepairGoesByTheDeviceAndNotByTheCache) {
+  const Replica source(8, 300);
+  const auto disk = source.disk->clone();
+  const Address root = require_manifest(disk).checkpoint.roots[kFiles].address;
+  disk->rot_behind_cache("files", root * kBlockSize);
+  mark_damage(disk, "the scrub found it");
+  transfer(source.disk, disk);
+  disk->open("files", Access::kRead)->drop_cache();
+  EXPECT_NO_THROW(verify(disk));
+}
+
 TEST(Damage, ASinkThatMeetsUnknownDamageRepairsIt) {
   Replica source(8, 300);
   const auto disk = source.disk->clone();

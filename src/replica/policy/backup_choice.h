@@ -8,11 +8,17 @@
 
 namespace understudy::replica {
 
+// Whether it could write a checkpoint and hand it out. A replica runs entries from memory, so its
+// server's lag says nothing of its disk.
+inline bool can_be_source(const Condition& peer) {
+  return peer.health.sound && peer.disk_wait < kReadyLag;
+}
+
 // A peer that is a backup, and ready.
 inline std::optional<Slot> ready_backup(const GroupView& group, Instant now) {
   std::optional<Slot> found;
   group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const bool ready = peer.health.sound && peer.lag < kReadyLag;
+    const bool ready = can_be_source(peer) && peer.lag < kReadyLag;
     if (group.node.leader() && slot != group.node.leader() && ready) found = slot;
   });
   return found;

@@ -54,9 +54,9 @@ void CheckpointSchedule::written(const runtime::CheckpointWritten& written, Inst
   figures_.pause = std::max(figures_.pause, written.pause);
 }
 
-bool CheckpointSchedule::commit_is_due(Index verified, bool being_copied) const {
+bool CheckpointSchedule::commit_is_due(Index committed, Index verified, bool being_copied) const {
   if (phase_ != Phase::kWritten || verified < note_.base.position.index) return false;
-  return !being_copied || logged_since_cut_ >= log_size_ / 2 + spare_room_;
+  return !being_copied || wanted_ > committed || logged_since_cut_ >= log_size_ / 2 + spare_room_;
 }
 
 CheckpointNote CheckpointSchedule::committed(Instant now) {

@@ -37,8 +37,8 @@ class CheckpointSchedule {
   void cut(CheckpointNote note, uint64_t random, Instant now);
   void written(const runtime::CheckpointWritten& written, Instant now);
   // A commit would make a peer that is copying the present checkpoint start another round, so it
-  // waits for that peer while the log has room.
-  bool commit_is_due(Index verified, bool being_copied) const;
+  // waits for that peer while the log has room and nobody wants a later one.
+  bool commit_is_due(Index committed, Index verified, bool being_copied) const;
   void commit() { phase_ = Phase::kCommitting; }
   CheckpointNote committed(Instant now);
 

@@ -51,7 +51,7 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   const Condition& source = *group_.peers.find(from, now);
   const LogPlace ahead = source.delivered;
   const LogPlace own = copy.delivered;
-  if (!source.health.sound || source.epoch != node.epoch() || copy.lag < kReadyLag ||
+  if (!can_be_source(source) || source.epoch != node.epoch() || copy.lag < kReadyLag ||
       source.executed <= own.index || ahead.bytes < own.bytes) {
     return std::nullopt;
   }
@@ -68,7 +68,7 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_get_past(const Copy& copy,
   const Index at_least = std::max({copy.stuck->at.entry, copy.stuck->since, copy.last_kill});
   std::optional<CheckpointWish> wish;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const bool is_past = peer.health.sound && !peer.health.stuck && peer.executed >= at_least;
+    const bool is_past = can_be_source(peer) && !peer.health.stuck && peer.executed >= at_least;
     if (is_past && (!wish || slot != group_.node.leader())) wish = {slot, at_least};
   });
   return wish;
@@ -81,7 +81,7 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_rebuild(const Copy& copy, 
   const Index at_least = std::max(*copy.diverged_at, copy.checkpoint.value_or(0) + 1);
   std::optional<CheckpointWish> wish;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    if (peer.health.sound && (!wish || slot == group_.node.leader())) wish = {slot, at_least};
+    if (can_be_source(peer) && (!wish || slot == group_.node.leader())) wish = {slot, at_least};
   });
   return wish;
 }

@@ -19,6 +19,7 @@ void CheckpointFetcher::fetch(const Membership& membership, Slot peer, Index at_
         [=, this](const std::stop_token& stop) {
           sink_->insist_on(at_least);
           copy(membership, peer, stop);
+          return sink_->committed();
         });
 }
 
@@ -27,12 +28,22 @@ void CheckpointFetcher::watch_source() {
 }
 
 void CheckpointFetcher::mend(const Membership& membership) {
-  start("mend the checkpoint from the peers' blocks", [=, this](const std::stop_token& stop) {
-    sink_->insist_on(0);
-    volume::restore(volume_, *sink_, peers_as_lenders(membership, stop));
-    report_info("mended the checkpoint at entry {} from the peers' blocks",
-                sink_->committed().index);
-  });
+  start("mend the checkpoint from the peers' blocks",
+        std::bind_front(&CheckpointFetcher::borrow_bad_blocks, this, membership));
+}
+
+volume::Committed CheckpointFetcher::borrow_bad_blocks(const Membership& membership,
+                                                       const std::stop_token& stop) try {
+  sink_->insist_on(0);
+  volume::restore(volume_, *sink_, peers_as_lenders(membership, stop));
+  report_info("mended the checkpoint at entry {} from the peers' blocks", sink_->committed().index);
+  return sink_->committed();
+} catch (const volume::Damaged& damage) {
+  const uint64_t identity = volume::require_manifest(volume_).checkpoint.identity();
+  if (std::exchange(tried_unmended_, identity) == identity) throw;
+  report_warning("{}, and no peer has it; trying the checkpoint as it is", damage.what());
+  volume::forget_damage(volume_);
+  return volume::read_committed(volume_).value();
 }
 
 void CheckpointFetcher::start(std::string purpose, Job job) {
@@ -45,8 +56,7 @@ void CheckpointFetcher::start(std::string purpose, Job job) {
           } else {
             sink_ = std::make_unique<volume::Sink>(volume_);
           }
-          job(stop);
-          note = decode<CheckpointNote>(sink_->committed().note);
+          note = decode<CheckpointNote>(job(stop).note);
         } catch (const std::exception& error) {
           report_error("cannot {}: {}", purpose, error.what());
           if (dynamic_cast<const SystemError*>(&error) != nullptr) sink_.reset();

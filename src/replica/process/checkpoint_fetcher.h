@@ -23,6 +23,8 @@ class CheckpointFetcher {
 
   // Goes on from what earlier attempts fetched.
   void fetch(const Membership& membership, Slot peer, Index at_least);
+  // If some block is nowhere to be had, the checkpoint gets one try as it is: the server may never
+  // need that block.
   void mend(const Membership& membership);
   // Gives up a copy whose source the log's own links have lost, which they notice far sooner.
   void watch_source();
@@ -31,10 +33,11 @@ class CheckpointFetcher {
   std::optional<Progress> progress() const;
 
  private:
-  using Job = std::function<void(const std::stop_token&)>;
+  using Job = std::function<volume::Committed(const std::stop_token&)>;
 
   void start(std::string purpose, Job job);
   void copy(const Membership& membership, Slot peer, const std::stop_token& stop);
+  volume::Committed borrow_bad_blocks(const Membership& membership, const std::stop_token& stop);
   void set_progress(std::optional<Progress> progress);
 
   EventLoop& loop_;
@@ -42,6 +45,7 @@ class CheckpointFetcher {
   Path volume_;
   std::optional<Slot> source_;
   std::unique_ptr<volume::Sink> sink_;
+  std::optional<uint64_t> tried_unmended_;  // That checkpoint's identity.
   mutable std::mutex mutex_;
   std::optional<Progress> progress_;
   std::jthread thread_;

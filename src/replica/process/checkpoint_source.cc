@@ -56,7 +56,7 @@ void CheckpointSource::answer(uint64_t caller, volume::Source& source, ByteView 
       callers_.at(caller).link.send_bytes(answer);
     });
   } catch (const std::exception& error) {
-    if (dynamic_cast<const volume::Damaged*>(&error) != nullptr) scrubber_.hurry();
+    if (dynamic_cast<const volume::Damaged*>(&error) != nullptr) scrubber_.copy_met_damage();
     loop_.post([caller, this, message = std::string(error.what())] {
       if (callers_.erase(caller) != 0) report_warning("cannot serve a checkpoint: {}", message);
     });

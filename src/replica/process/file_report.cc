@@ -55,6 +55,7 @@ json FileReport::describe(const Core& core, const Membership& membership, bool h
           {"sound", is_sound},
           {"lag_ms", to_milliseconds(status.lag)},
           {"in_step", is_sound && status.primary && status.lag < kReadyLag},
+          {"stores_the_log", status.primary && status.disk_wait < kReadyLag},
           {"committed", status.committed},
           {"executed", status.executed},
           {"changed_at", changed_at_},

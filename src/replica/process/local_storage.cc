@@ -68,8 +68,12 @@ void LocalStorage::fetch_checkpoint(Slot peer, Index at_least) {
   fetcher_.fetch(membership_, peer, at_least);
 }
 
+// A checkpoint that could not be read at the start may have nothing wrong with it.
 bool LocalStorage::mend_checkpoint() {
-  if (!state_.is_marked_damaged()) return false;
+  if (!state_.is_marked_damaged()) {
+    const std::optional<CheckpointNote> stored = state_.checkpoint();
+    if (!stored || stored->group != core_.node().group()) return false;
+  }
   fetcher_.mend(membership_);
   return true;
 }

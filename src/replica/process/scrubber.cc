@@ -46,7 +46,8 @@ void Scrubber::configure(Membership membership) {
   membership_ = std::move(membership);
 }
 
-void Scrubber::hurry() {
+void Scrubber::copy_met_damage() {
+  loop_.post([this] { core_.replace_checkpoint(false); });
   const std::lock_guard lock(mutex_);
   hurry_wanted_ = true;
   wake_.notify_all();
@@ -136,6 +137,10 @@ void Scrubber::mend(const std::stop_token& stop) {
                    volume_.string());
   }
   if (mending.needs_rebuild) rebuild(*mending.needs_rebuild);
+  // The running server has what the block should hold.
+  if (scrub_.has_flaw_in(volume::kAttachments)) {
+    loop_.post([this] { core_.replace_checkpoint(true); });
+  }
   lock.lock();
   figures_.blocks_mended += mending.mended;
 }

@@ -31,8 +31,9 @@ class Scrubber {
   // It works only while the server runs here, and takes the replica out of service for a rebuild
   // only while the server runs elsewhere too.
   void follow(const Soundness& soundness) { soundness_ = soundness; }
-  // Some block is bad: checks everything now, and fast.
-  void hurry();
+  // Checks everything now, and fast, and has a new checkpoint made: the bad block may belong to a
+  // file that has been deleted since.
+  void copy_met_damage();
   Figures figures() const;
 
  private:

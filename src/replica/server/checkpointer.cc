@@ -16,7 +16,9 @@ void Checkpointer::turn(const Execution& execution, Index committed, const Death
     schedule_.wanted_at(wish->at_least);
     being_copied |= wish->at_least <= committed;
   });
-  if (schedule_.commit_is_due(execution.digests().verified(), being_copied)) {
+  // A copy that is under way loses nothing by a commit that keeps its checkpoint readable.
+  if (storage_.checkpoint_being_copied()) being_copied = false;
+  if (schedule_.commit_is_due(committed, execution.digests().verified(), being_copied)) {
     INVARIANT(execution.digests().verified() <= group_.node.commit().index);
     schedule_.commit();
     runtime_.command(runtime::CommitCheckpoint{storage_.checkpoint_being_copied()});
@@ -26,7 +28,8 @@ void Checkpointer::turn(const Execution& execution, Index committed, const Death
       schedule_.cut_is_due(committed, delivered, !may_pause(group_, committed, lag, now), now)) {
     CheckpointNote note = execution.note();
     note.base = group_.node.base_at(delivered);
-    runtime_.command(runtime::CutCheckpoint{encode(note)});
+    runtime_.command(runtime::CutCheckpoint{encode(note), rewrite_is_wanted_});
+    is_rewriting_ = rewrite_is_wanted_;
     schedule_.cut(std::move(note), host_.random(), now);
   }
 }

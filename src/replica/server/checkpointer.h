@@ -20,9 +20,14 @@ class Checkpointer {
   void written(const runtime::CheckpointWritten& said, Instant now) {
     schedule_.written(said, now);
   }
-  CheckpointNote committed(Instant now) { return schedule_.committed(now); }
+  CheckpointNote committed(Instant now) {
+    if (is_rewriting_) rewrite_is_wanted_ = false;
+    return schedule_.committed(now);
+  }
   // Asks for one at or after that entry.
   void want(Index index) { schedule_.wanted_at(index); }
+  // Has the next one write all of the server's memory, and not only what has changed.
+  void want_memory_rewritten() { rewrite_is_wanted_ = true; }
 
   // Only while the copy is sound. `committed` is the present checkpoint's index.
   void turn(const Execution& execution, Index committed, const Deaths& deaths, Duration lag,
@@ -37,6 +42,8 @@ class Checkpointer {
   Runtime& runtime_;
   Host& host_;
   CheckpointSchedule schedule_;
+  bool rewrite_is_wanted_ = false;
+  bool is_rewriting_ = false;  // Of the last cut.
 };
 
 }  // namespace understudy::replica

@@ -37,6 +37,7 @@ class ServerLifecycle {
   // Whether the log ordered the server's last exit, or it came again in a replay, and no later.
   bool exit_is_explained() const;
   void want_checkpoint(Index index) { checkpointer_.want(index); }
+  void want_memory_rewritten() { checkpointer_.want_memory_rewritten(); }
 
   void turn(Instant now);
   bool has_more_to_deliver() const { return feed_.was_cut_short(); }

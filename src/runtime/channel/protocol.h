@@ -26,7 +26,8 @@ struct Run {
 // Cuts a checkpoint after the preceding Run, and writes it in the background. The server cannot
 // tell. One checkpoint is in progress at a time, until CheckpointCommitted.
 struct CutCheckpoint {
-  Bytes note;  // The replica's own state at that entry, kept in the manifest.
+  Bytes note;                   // The replica's own state at that entry, kept in the manifest.
+  bool rewrite_memory = false;  // Even the blocks that the last checkpoint has already.
 };
 
 // Makes the written checkpoint the one to restart from.

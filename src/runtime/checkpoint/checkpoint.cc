@@ -23,7 +23,7 @@ class Checkpoints {
   explicit Checkpoints(volume::Volume& volume) : volume_(volume) {}
 
   // The supervisor's threads encode the state while this carrier forks.
-  void cut(Index index, Bytes note) {
+  void cut(Index index, Bytes note, bool rewrite_memory) {
     const Instant start = Clock::now();
     INVARIANT(images_.empty());
     index_ = index;
@@ -41,6 +41,7 @@ class Checkpoints {
     Carrier::supervisor().begin_call([&] {
       const std::lock_guard lock(draft_mutex_);
       draft_ = volume_.cut(index, std::move(note));
+      if (rewrite_memory) draft_->share_no_attachment();
       draft_made_.notify_all();
       for (const auto& [number, memory] : SharedMemory::all())
         attach_shared_memory(*memory, *draft_);
@@ -99,8 +100,8 @@ void restore_checkpoint(volume::Volume& volume) {
   if (vitals().restores_memory) restore_private_memory(volume);
 }
 
-void cut_checkpoint(Index index, Bytes note) {
-  checkpoints->cut(index, std::move(note));
+void cut_checkpoint(Index index, Bytes note, bool rewrite_memory) {
+  checkpoints->cut(index, std::move(note), rewrite_memory);
 }
 
 void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read) {

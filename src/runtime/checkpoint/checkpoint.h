@@ -19,7 +19,7 @@ namespace understudy::runtime {
 void restore_checkpoint(volume::Volume& volume);
 
 // Between entries. They send CheckpointWritten and CheckpointCommitted when they are done.
-void cut_checkpoint(Index index, Bytes note);
+void cut_checkpoint(Index index, Bytes note, bool rewrite_memory);
 void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read);
 
 }  // namespace understudy::runtime

@@ -150,7 +150,9 @@ void step() {
     std::visit(
         Overloaded{
             [](const Run& run) { open_entry(run); },
-            [](const CutCheckpoint& cut) { cut_checkpoint(host.entry, cut.note); },
+            [](const CutCheckpoint& cut) {
+              cut_checkpoint(host.entry, cut.note, cut.rewrite_memory);
+            },
             [](const CommitCheckpoint& commit) { commit_checkpoint(commit.keep, commit.read); },
         },
         receive_command());

@@ -1,44 +1,129 @@
 #include "base/originals.h"
 
 #include <fcntl.h>
-#include <mntent.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <deque>
-#include <memory>
-#include <utility>
+#include <map>
+#include <mutex>
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/mount_table.h"
+#include "base/paths.h"
 
 namespace understudy {
 namespace {
 
 constexpr int kMostLinks = 40;
 
+// Its source is "REPLICA:FOLDER". Any user may mount a file system of that type, but not as root's.
+// An original may hold copies of the covers below it, which cover nothing.
+bool is_of_a_cover(const Mount& mount) {
+  return (mount.type == kGuardType || mount.type == kViewType) &&
+         mount.source.find(':') != std::string::npos &&
+         mount.options.find(",user_id=0,") != std::string::npos &&
+         !is_within(mount.point, kOriginalsFolder);
+}
+
+const Mount* mounted_on(const Mount& below, const std::vector<Mount>& mounts) {
+  const auto found = std::ranges::find_if(mounts, [&](const Mount& each) {
+    return each.parent == below.id && each.point == below.point;
+  });
+  return found != mounts.end() ? &*found : nullptr;
+}
+
+Cover cover_at(const Mount& guard, const std::vector<Mount>& mounts) {
+  const size_t colon = guard.source.find(':');
+  Cover cover{guard.source.substr(0, colon), guard.source.substr(colon + 1), guard.point, guard.id};
+  const Mount* above = mounted_on(guard, mounts);
+  if (above != nullptr && above->type == kViewType && above->source == guard.source) {
+    cover.view = above->id;
+    cover.has_view = true;
+    above = mounted_on(*above, mounts);
+  }
+  cover.is_on_top = above == nullptr;
+  cover.has_original =
+      std::ranges::count(mounts, place_for_original(guard.point), &Mount::point) > 0;
+  return cover;
+}
+
+std::vector<Cover> covers_among(const std::vector<Mount>& mounts) {
+  const auto rank = [](const Cover& cover) {
+    return std::pair(cover.has_original, cover.is_on_top);
+  };
+  std::vector<Cover> covers;
+  std::map<std::string, size_t> by_device;
+  for (const Mount& mount : mounts) {
+    if (mount.type != kGuardType || !is_of_a_cover(mount)) continue;
+    const Cover copy = cover_at(mount, mounts);
+    const auto [known, is_new] = by_device.try_emplace(mount.device, covers.size());
+    if (is_new) covers.push_back(copy);
+    if (rank(copy) > rank(covers[known->second])) covers[known->second] = copy;
+  }
+  return covers;
+}
+
+// What lies under each name of each cover. Every step of a path asks, so it is worked out again
+// only when the kernel says that the mounts have changed.
+class Names {
+ public:
+  std::optional<Path> original_of(const Path& name) {
+    const std::lock_guard lock(mutex_);
+    pollfd change{.fd = table_.get(), .events = POLLPRI};
+    if (poll(&change, 1, 0) != 0) originals_.reset();
+    if (!originals_) originals_ = work_out(list_mounts());
+    const auto found = originals_->find(name);
+    return found != originals_->end() ? std::optional(found->second) : std::nullopt;
+  }
+
+ private:
+  static std::map<Path, Path> work_out(const std::vector<Mount>& mounts) {
+    std::map<Path, Path> originals;
+    for (const Cover& cover : covers_among(mounts)) {
+      if (!cover.has_original) continue;
+      const std::string& source = std::ranges::find(mounts, cover.guard, &Mount::id)->source;
+      for (const Mount& mount : mounts) {
+        if (mount.source != source || !is_of_a_cover(mount)) continue;
+        originals[mount.point] = tidy(place_for_original(cover.point) / mount.root.relative_path());
+      }
+    }
+    return originals;
+  }
+
+  std::mutex mutex_;
+  Fd table_ = open_file(kMountTable, O_RDONLY);
+  std::optional<std::map<Path, Path>> originals_;
+};
+
+// Asks nothing of a view.
+bool is_same_folder(const Path& one, const Path& other) {
+  const auto identify = [](const Path& path) {
+    struct statx status {};
+    statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_INO, &status);
+    return std::tuple(status.stx_dev_major, status.stx_dev_minor, status.stx_ino);
+  };
+  const auto identity = identify(one);
+  return std::get<2>(identity) != 0 && identity == identify(other);
+}
+
 }  // namespace
 
 std::vector<Cover> list_covers() {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
-                                                    endmntent);
-  if (!table) throw SystemError(errno, "cannot read /proc/self/mounts");
-  std::vector<Cover> covers;
-  std::vector<char> strings(64 * kKiB);
-  for (mntent entry{}; getmntent_r(table.get(), &entry, strings.data(), strings.size());) {
-    const std::string_view type = entry.mnt_type;
-    const std::string source = entry.mnt_fsname;
-    // Any user may mount a file system of that name, but not as root's.
-    const bool is_roots = hasmntopt(&entry, "user_id=0") != nullptr;
-    const auto known = std::ranges::find(covers, Path(entry.mnt_dir), &Cover::point);
-    const size_t colon = source.find(':');
-    if (known != covers.end()) {
-      known->is_on_top &= type == kViewType && !std::exchange(known->has_view, true);
-    } else if (type == kGuardType && is_roots && colon != std::string::npos) {
-      covers.push_back({source.substr(0, colon), source.substr(colon + 1), entry.mnt_dir});
-    }
+  return covers_among(list_mounts());
+}
+
+std::vector<Path> list_stray_originals() {
+  const std::vector<Mount> mounts = list_mounts();
+  std::vector<Path> places;
+  for (const Mount& mount : mounts) {
+    if (mount.point.parent_path() == kOriginalsFolder) places.push_back(mount.point);
   }
-  return covers;
+  for (const Cover& cover : covers_among(mounts))
+    std::erase(places, place_for_original(cover.point));
+  return places;
 }
 
 Path place_for_original(const Path& folder) {
@@ -46,11 +131,12 @@ Path place_for_original(const Path& folder) {
 }
 
 std::optional<Path> original_of(const Path& folder) {
-  Path place = place_for_original(folder);
-  struct statx status {};
-  const bool exists = statx(AT_FDCWD, place.c_str(), 0, 0, &status) == 0;
-  if (!exists || (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return std::nullopt;
-  return place;
+  if (faccessat(AT_FDCWD, kOriginalsFolder, X_OK, AT_EACCESS) != 0) return std::nullopt;
+  // The guard may be about to arrive. An original that the folder no longer is, and that no guard
+  // hides, is left over from a cover that failed.
+  if (Path place = place_for_original(folder); is_same_folder(place, folder)) return place;
+  static Names names;
+  return names.original_of(folder);
 }
 
 Uncovered beneath_covers(const Path& path, const std::function<void(const Path&)>& on_link) {

@@ -14,18 +14,26 @@ inline constexpr const char* kOriginalsFolder = "/run/understudy/originals";
 inline constexpr const char* kViewType = "fuse.understudy";
 inline constexpr const char* kGuardType = "fuse.understudy-guard";
 
+// A guard, however many copies of it the kernel has made.
 struct Cover {
   std::string replica;
-  Path folder;  // As in `data`.
-  Path point;   // Where it is mounted.
+  Path folder;         // As in `data`.
+  Path point;          // Where it is mounted.
+  uint64_t guard = 0;  // The ids of its mounts there.
+  uint64_t view = 0;
   bool has_view = false;
   bool is_on_top = true;  // Or else another file system has since been mounted there.
+  // Or else it is not where it was put: a copy that has outlived the cover, for example.
+  bool has_original = true;
 };
 
 // Those of this mount namespace.
 std::vector<Cover> list_covers();
+// Originals that are mounted, and whose folders have no guard.
+std::vector<Path> list_stray_originals();
 
-// These take a path that is free of symbolic links.
+// These take a path that is free of symbolic links. Through bind mounts, a cover may have other
+// names than its own.
 Path place_for_original(const Path& folder);
 std::optional<Path> original_of(const Path& folder);
 

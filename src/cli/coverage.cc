@@ -1,6 +1,7 @@
 #include "cli/coverage.h"
 
 #include "base/paths.h"
+#include "gateway/routes.h"
 #include "view/covers.h"
 
 namespace understudy::cli {
@@ -56,7 +57,9 @@ bool is_settled(const config::Member& member, const Path& state, const std::set<
 std::string describe_rivalry(const config::Config& config, const config::Member& member,
                              const Path& folder) {
   const auto is_beside = [&](const config::Node& node) {
-    return node.address.address == member.node().address.address;
+    const Ipv4 own = member.node().address.address;
+    return node.address.address == own ||
+           (gateway::is_local(own) && gateway::is_local(node.address.address));
   };
   const auto overlaps = [&](const Path& other) {
     const Path one_place = place_of(folder);
@@ -64,8 +67,8 @@ std::string describe_rivalry(const config::Config& config, const config::Member&
     return is_within(other_place, one_place) || is_within(one_place, other_place);
   };
   for (const config::Group& group : config.groups) {
-    if (group.name == member.group.name || std::ranges::none_of(group.replicas, is_beside) ||
-        std::ranges::none_of(group.server.data, overlaps)) {
+    if (group.name == member.group.name || std::ranges::none_of(group.server.data, overlaps) ||
+        std::ranges::none_of(group.replicas, is_beside)) {
       continue;
     }
     return fmt::format(
@@ -83,8 +86,15 @@ std::string why_not_shown(const config::Config& config, const config::Member& me
   }
   const std::string service = "understudy-cover@" + member.node().name;
   for (const Cover& cover : list_covers()) {
-    if (cover.folder != folder || !cover.is_on_top) continue;
-    if (cover.has_view && view::is_served(cover)) return "";
+    if (cover.folder != folder || !cover.is_on_top || !cover.has_original) continue;
+    const auto is_its_owner = [&](const config::Node& node) { return node.name == cover.replica; };
+    if (std::ranges::none_of(member.group.replicas, is_its_owner)) {
+      return fmt::format(
+          "{} is covered for replica \"{}\", of another group: back this one up through "
+          "`understudy mount --group`",
+          folder.string(), cover.replica);
+    }
+    if (view::is_served(cover)) return "";
     return fmt::format("{} is covered, but shows nothing: start {}", folder.string(), service);
   }
   return fmt::format(

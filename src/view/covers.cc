@@ -25,9 +25,28 @@ std::string path_to(const Fd& fd) {
   return fmt::format("/proc/self/fd/{}", fd.get());
 }
 
-void detach(const Path& point) {
-  must(umount2(path_to(open_point(point)).c_str(), MNT_DETACH), "cannot unmount {}",
-       point.string());
+// Asks nothing of a view.
+uint64_t mount_of(const Fd& folder) {
+  struct statx status {};
+  must(statx(folder.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status),
+       "cannot inspect a mount");
+  return status.stx_mnt_id;
+}
+
+// A path names whichever mount is on top, and that may be the operator's disk.
+void detach(const Path& point, uint64_t mount) {
+  const Fd top = open_point(point);
+  if (mount_of(top) != mount) {
+    throw Error("another file system hides the cover on {}; unmount that", point.string());
+  }
+  must(umount2(path_to(top).c_str(), MNT_DETACH), "cannot unmount {}", point.string());
+}
+
+void remove_stray_originals() {
+  for (const Path& place : list_stray_originals()) {
+    must(umount2(place.c_str(), MNT_DETACH), "cannot unmount {}", place.string());
+    rmdir(place.c_str());
+  }
 }
 
 void refuse_link_of_user(const Path& link) {
@@ -46,7 +65,6 @@ void create_closed_folders(const Path& folder) {
 // The copy is private, or the guard would be passed on to it.
 void put_original_aside(const Path& point, const Fd& folder) {
   const Path place = place_for_original(point);
-  if (original_of(point)) detach(place);
   std::filesystem::create_directory(place);
   const Fd copy(must(open_tree(folder.get(), "",
                                OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH | AT_RECURSIVE),
@@ -87,37 +105,41 @@ void require_on_top(const Cover& cover) {
       cover.point.string());
 }
 
-void remove_cover(const Cover& cover) {
-  require_on_top(cover);
-  if (cover.has_view) detach(cover.point);
-  detach(cover.point);
-  if (const std::optional<Path> original = original_of(cover.point)) {
-    detach(*original);
-    std::filesystem::remove(*original);
+// The kernel takes away most copies of a mount along with it, so the list is made afresh each time.
+// A later cover may hide an earlier one.
+void remove_each(const std::function<bool(const Cover&)>& is_unwanted) {
+  for (;;) {
+    remove_stray_originals();
+    const std::vector<Cover> covers = list_covers();
+    const auto cover = std::find_if(covers.rbegin(), covers.rend(), is_unwanted);
+    if (cover == covers.rend()) return;
+    require_on_top(*cover);
+    if (cover->has_view) detach(cover->point, cover->view);
+    detach(cover->point, cover->guard);
+    report_info("{} is no longer covered", cover->point.string());
   }
-  report_info("{} is no longer covered", cover.folder.string());
 }
 
 }  // namespace
 
-bool is_served(const Cover& cover) {
+bool is_served(const Cover& cover) try {
+  const Fd top = open_point(cover.point);
   struct statfs status {};
-  return statfs(cover.point.c_str(), &status) == 0;
+  return cover.has_view && mount_of(top) == cover.view && fstatfs(top.get(), &status) == 0;
+} catch (const SystemError&) {
+  return false;
 }
 
-// A later one may hide an earlier one.
 void remove_covers(const std::string& replica) {
-  if (list_covers().empty()) return;
+  if (list_covers().empty() && list_stray_originals().empty()) return;
   const Fd lock = lock_covers();
-  const std::vector<Cover> covers = list_covers();
-  for (auto cover = covers.rbegin(); cover != covers.rend(); ++cover) {
-    if (replica.empty() || cover->replica == replica) remove_cover(*cover);
-  }
+  remove_each([&](const Cover& cover) { return replica.empty() || cover.replica == replica; });
 }
 
 Covers::~Covers() try {
   for (const Cover& cover : list_covers()) {
-    if (cover.replica == replica_ && cover.has_view && cover.is_on_top) detach(cover.point);
+    if (cover.replica == replica_ && cover.has_view && cover.is_on_top)
+      detach(cover.point, cover.view);
   }
 } catch (const Error& error) {
   report_warning("{}", error.what());
@@ -143,33 +165,47 @@ std::vector<std::string> Covers::arrange(const std::set<Path>& folders,
       problems.push_back(fmt::format("{}: {}", folder.string(), error.what()));
     }
   };
-  std::map<Path, Cover> own;
-  for (const Cover& cover : list_covers()) {
-    if (cover.replica != replica_) continue;
-    own[cover.folder] = cover;
-    if (!folders.contains(cover.folder)) attempt(cover.folder, [&] { remove_cover(cover); });
+  for (const Path& folder : covered()) {
+    attempt(folder, [&] {
+      remove_each([&](const Cover& cover) {
+        return cover.replica == replica_ && cover.folder == folder &&
+               (!folders.contains(folder) || !cover.has_original);
+      });
+    });
   }
   std::erase_if(shown_, [&](const auto& each) {
-    return !folders.contains(each.first) || guard_only.contains(each.first);
+    return !folders.contains(each.first) || guard_only.contains(each.first) ||
+           each.second.session->has_ended();
   });
   for (const Path& folder : folders) {
     attempt(folder, [&] {
-      const Cover cover = own.contains(folder) ? own.at(folder) : guard(folder);
+      if (!find(folder)) guard(folder);
+      const Cover cover = find(folder).value();
       require_on_top(cover);
       if (cover.has_view && shown_.contains(folder)) return;
-      if (cover.has_view) detach(cover.point);
+      if (cover.has_view) detach(cover.point, cover.view);
       if (!guard_only.contains(folder)) show(cover);
     });
   }
+  attempt(kOriginalsFolder, remove_stray_originals);
   return problems;
 }
 
-Cover Covers::guard(const Path& folder) {
-  Cover cover{replica_, folder, beneath_covers(folder, refuse_link_of_user).name};
+std::optional<Cover> Covers::find(const Path& folder) const {
+  for (const Cover& cover : list_covers()) {
+    if (cover.replica == replica_ && cover.folder == folder && cover.has_original) return cover;
+  }
+  return std::nullopt;
+}
+
+void Covers::guard(const Path& folder) {
+  remove_stray_originals();
+  const Uncovered place = beneath_covers(folder, refuse_link_of_user);
   for (const Cover& other : list_covers()) {
-    if (!is_within(cover.point, other.point)) continue;
+    if (!is_within(place.location, place_for_original(other.point))) continue;
     throw Error("it is covered already, for replica \"{}\"", other.replica);
   }
+  const Cover cover{replica_, folder, place.name};
   create_closed_folders(cover.point);
   const Fd point = open_point(cover.point);
   put_original_aside(cover.point, point);
@@ -179,7 +215,6 @@ Cover Covers::guard(const Path& folder) {
   must(statx(open_point(cover.point).get(), "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME,
              &status),
        "cannot inspect the guard on {}", cover.point.string());
-  return cover;
 }
 
 void Covers::show(const Cover& cover) {

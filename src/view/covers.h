@@ -36,7 +36,8 @@ class Covers {
     std::unique_ptr<Session> session;
   };
 
-  Cover guard(const Path& folder);
+  std::optional<Cover> find(const Path& folder) const;
+  void guard(const Path& folder);
   void show(const Cover& cover);
 
   std::string replica_;

@@ -60,6 +60,7 @@ void Session::serve(const std::stop_token& stop) {
     if (size > 0) {
       fuse_session_process_buf(session_.get(), &buffer);
     } else if (size != -EINTR && size != -EAGAIN) {
+      has_ended_ = true;
       ended_();
       break;
     }

@@ -1,6 +1,7 @@
 // A FUSE file system that shows a view, and the thread that serves it.
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "base/fd.h"
@@ -22,12 +23,16 @@ class Session {
   Session(Present* present, Fd device);
   ~Session();
 
+  // Someone else has unmounted it, or aborted its connection.
+  bool has_ended() const { return has_ended_; }
+
  private:
   void start(const std::string& options, const Path& where);
   void serve(const std::stop_token& stop);
 
   Present* present_;
   std::function<void()> ended_ = [] {};
+  std::atomic<bool> has_ended_ = false;
   bool unmounts_ = false;
   std::unique_ptr<Calls> calls_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;

@@ -2,67 +2,18 @@
 replica has a mount namespace of its own, which follows the host's."""
 
 import os
-import re
 import shutil
 import signal
 import time
 
 import pytest
+from covering import GUARD, UNITS, VIEW, Host
 from evaluator import EVALUATOR
-from harness.lab import ROOT, UNDERSTUDY, wait_for
+from harness.lab import UNDERSTUDY, wait_for
 from operating import editing, wait_protected
 from viewing import error_of, inside, mount_types, needs_fuse, serve, wait_for_text
 
 pytestmark = needs_fuse
-
-UNITS = ROOT / "packaging/systemd"
-GUARD = ["fuse.understudy-guard"]
-VIEW = [*GUARD, "fuse.understudy"]
-
-
-class Host:
-    """Replica a's machine. The lab's machines share one file system, so the others see it too."""
-
-    def __init__(self, lab, folder):
-        self.lab = lab
-        self.folder = folder
-        self.replicas = {}
-        lab.stop(*(each.name for each in lab.machines() if each.kind == "replica"))
-        lab.run("sh", "-ec", "mount -t tmpfs run /run; mount --make-rshared /")
-
-    def run_unit(self, unit, name, *wrapper, options=()):
-        text = (UNITS / f"understudy-{unit}@.service.in").read_text()
-        [command] = re.findall(r"^ExecStart=(.*)", text, re.MULTILINE)
-        for packaged, own in {"@program@": UNDERSTUDY, "/var/lib/understudy": self.folder,
-                              "/etc/understudy/understudy.toml": self.lab.config}.items():
-            command = command.replace(packaged, str(own))
-        [allowed] = re.findall(r"^CapabilityBoundingSet=(.*)", text, re.MULTILINE)
-        bounds = ",".join(["-all", *allowed.lower().replace("cap_", "+").split()])
-        with open(self.lab.folder / f"{unit}-{name}.log", "a") as log:
-            return self.lab.spawn(*wrapper, "setpriv", f"--bounding-set={bounds}",
-                                  *command.replace("%i", name).split(), *options, on=name,
-                                  stderr=log)
-
-    def start_replicas(self, names="abc"):
-        for name in names:
-            (self.folder / name).mkdir(parents=True, exist_ok=True)
-            self.replicas[name] = self.run_unit("replica", name, "unshare", "--mount",
-                                                "--propagation=slave")
-
-    def stop_replicas(self):
-        for replica in self.replicas.values():
-            replica.kill()
-            replica.wait()
-
-    def start_cover(self, name="a"):
-        return self.run_unit("cover", name, options=["--max-age", 2])
-
-    def wait_for_mounts(self, folder, types):
-        wait_for(lambda: mount_types(self.lab, folder) == types, f"{types} on {folder}")
-
-    def doctor(self, name="a"):
-        return self.lab.understudy("doctor", "--name", name, "--state", self.folder,
-                                   check=False).stdout
 
 
 @pytest.fixture

@@ -61,9 +61,13 @@ def run_ordeal(lab, load, check):
     lab.start(rebuilt)
     lab.wait_ready(timeout=180)
 
-    # The other backup falls behind, so that only the rebuilt one can be elected.
-    primary = lab.primary()
-    [other] = set(lab.backups()) - {rebuilt}
+    # The other backup falls behind, so that only the rebuilt one can be elected. It is drained
+    # too: a ready copy may lag by half a second, and would then hand over without having served.
+    other = next(name for name in lab.backups() if name != rebuilt)
+    wait_for(lambda: lab.understudy("drain", other, check=False).returncode == 0, "the drain", 180)
+    [primary] = set("abc") - {rebuilt, other}
+    wait_for(lambda: lab.understudy("switchover", "--to", primary, check=False).returncode == 0,
+             f"{primary} to lead", 180)
     lab.cut(other)
     load.progress()
     lab.crash(primary)
@@ -71,3 +75,4 @@ def run_ordeal(lab, load, check):
     load.progress()
     assert lab.primary() == rebuilt
     check()
+    assert lab.primary() == rebuilt

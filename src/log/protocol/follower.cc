@@ -29,6 +29,7 @@ void Follower::receive(const Append& append) {
   receipt_wanted_ = append.wants_receipt;
   leaders_durable_ = append.durable;
   heard_of_commit(append.commit);
+  if (passes_over_for_the_disk()) return;
   Index index = append.previous.position.index;
   if (!history_.holds(append.previous)) {
     reject(where_to_retry(index));
@@ -43,6 +44,13 @@ void Follower::receive(const Append& append) {
   accept(index);
 }
 
+// The leader's window opens again whenever it trims its log or starts a round, so only this bounds
+// what waits in memory. What is passed over is asked for again, once the disk has caught up.
+bool Follower::passes_over_for_the_disk() {
+  has_passed_over_ |= history_.is_backed_up();
+  return has_passed_over_;
+}
+
 std::optional<Index> Follower::where_to_retry(Index previous) const {
   const Index first = history_.first_index();
   if (previous > history_.last_index()) return history_.last_index();
@@ -54,6 +62,7 @@ std::optional<Index> Follower::where_to_retry(Index previous) const {
 
 void Follower::receive(const Rebase& rebase, bool has_state) {
   round_ = rebase.round;
+  if (passes_over_for_the_disk()) return;
   const Index index = rebase.base.position.index;
   if (!history_.holds(rebase.base)) {
     if (rebase.cause != Rebase::Cause::kConflict && index < history_.first_index()) {
@@ -89,6 +98,10 @@ void Follower::ask_again() {
 }
 
 void Follower::tick(bool counts) {
+  if (has_passed_over_ && !history_.is_backed_up()) {
+    has_passed_over_ = false;
+    reject(history_.last_index());
+  }
   const Accepted accepted{round_, matched_, std::min(matched_, history_.durable())};
   const bool is_news = !reported_ || reported_->round != round_ ||
                        reported_->durable != accepted.durable ||

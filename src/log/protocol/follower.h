@@ -21,6 +21,7 @@ class Follower {
   void tick(bool counts);
 
  private:
+  bool passes_over_for_the_disk();
   std::optional<Index> where_to_retry(Index previous) const;
   void accept(Index through);
   void reject(std::optional<Index> retry_from);
@@ -31,6 +32,7 @@ class Follower {
   uint64_t round_ = 0;
   bool receipt_wanted_ = true;
   bool joined_ = false;
+  bool has_passed_over_ = false;
   Index matched_ = 0;  // The log is known to be the leader's up to here.
   std::optional<Accepted> reported_;
   Index leaders_durable_ = 0;

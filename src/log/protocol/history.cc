@@ -64,7 +64,10 @@ void History::record(Record record) {
   const auto* entry = std::get_if<Entry>(&record);
   if (unsent_records_.empty()) unwritten_ = {.first = entry ? entry->position.index : 0};
   unwritten_.entries_only &= entry != nullptr;
-  if (entry) unwritten_.bytes += entry->payload.size();
+  if (entry) {
+    unwritten_.bytes += entry->payload.size();
+    recorded_ += entry->payload.size() + kWeightPerEntry;
+  }
   unsent_records_.push_back(std::move(record));
 }
 
@@ -173,6 +176,7 @@ void History::finish(const Written& written) {
     durable_ = std::max(durable_, pending_writes_.front().last);
     durable_promise_ = pending_writes_.front().promise;
     durable_note_ = pending_writes_.front().note;
+    written_ = pending_writes_.front().recorded;
     pending_writes_.pop_front();
   }
 }
@@ -196,7 +200,7 @@ std::optional<Unwritten> History::unwritten() const {
 
 std::optional<Write> History::take_write(Instant now) {
   if (unsent_records_.empty()) return std::nullopt;
-  pending_writes_.push_back({++serial_, last_index(), promise_, note_, now});
+  pending_writes_.push_back({++serial_, last_index(), promise_, note_, now, recorded_});
   return Write{serial_, std::exchange(unsent_records_, {})};
 }
 

@@ -64,6 +64,8 @@ class History {
   std::optional<Write> take_write(Instant now);
   std::vector<Read> take_reads() { return std::exchange(unsent_reads_, {}); }
   std::optional<Instant> oldest_unfinished_write() const;
+  // Whether so much waits for the disk that no more should. Entries that were dropped since count.
+  bool is_backed_up() const { return recorded_ - written_ >= 2 * options_.window_bytes; }
 
  private:
   struct PendingWrite {
@@ -72,6 +74,7 @@ class History {
     Promise promise;
     uint64_t note = 0;
     Instant asked;
+    uint64_t recorded = 0;
   };
 
   struct ReadAhead {
@@ -101,6 +104,8 @@ class History {
   uint64_t note_ = 0;
   uint64_t durable_note_ = 0;
   uint64_t serial_ = 0;
+  uint64_t recorded_ = 0;  // The weight of all entries given to the disk, and of those it has.
+  uint64_t written_ = 0;
   std::vector<Record> unsent_records_;
   Unwritten unwritten_;
   std::vector<Read> unsent_reads_;

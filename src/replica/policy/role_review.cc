@@ -70,8 +70,18 @@ void RoleReview::measure(bool rests, Instant now) {
 
 void RoleReview::decide(const Succession::Leader& own, Instant now) {
   const Condition& condition = own.condition;
-  hints_.reluctant = !condition.health.sound || draining_ || condition.lag > kReluctantLag ||
-                     condition.disk_wait > kReluctantLag || condition.gateways_reached == 0;
+  replication_.look(node_, succession_.both_backups_are_fit(now), now);
+  // A hand-over would wait for the successor to hold the whole log.
+  if (replication_.is_stalled()) {
+    host_.report(Severity::kWarning,
+                 "resigning: its log entries reach neither backup, though both answer. Check the "
+                 "network, and its MTU");
+    replication_.gave_up(now);
+    node_.resign(now);
+  }
+  hints_.reluctant = replication_.should_stand_back(now) || !condition.health.sound || draining_ ||
+                     condition.lag > kReluctantLag || condition.disk_wait > kReluctantLag ||
+                     condition.gateways_reached == 0;
   if (node_.handing_over()) {
     if (succession_.should_resign(now)) node_.resign(now);
   } else if (node_.role() == log::Role::kLeader && now >= next_hand_over_) {

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "replica/policy/replication_watch.h"
 #include "replica/policy/succession.h"
 
 namespace understudy::replica {
@@ -38,6 +39,7 @@ class RoleReview {
   log::Node& node_;
   Host& host_;
   Succession succession_;
+  ReplicationWatch replication_;
   log::Hints hints_;
   bool draining_ = false;
   std::string handing_over_;

@@ -77,13 +77,18 @@ std::optional<Succession::Choice> Succession::consider(const Leader& own, Instan
 
 bool Succession::should_resign(Instant now) const {
   if (now - chose_at_ < kMargin) return false;
-  int fit = 0;
   bool starved = false;
-  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    fit += is_fit(slot, now) ? 1 : 0;
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     starved |= slowness_.compared_with(peer, now) == Slowness::Verdict::kStarved;
   });
-  return starved && fit == kReplicas - 1;
+  return starved && both_backups_are_fit(now);
+}
+
+bool Succession::both_backups_are_fit(Instant now) const {
+  int fit = 0;
+  group_.peers.for_each(now,
+                        [&](Slot slot, const Condition&) { fit += is_fit(slot, now) ? 1 : 0; });
+  return fit == kReplicas - 1;
 }
 
 // A diverged copy cannot rebuild this one. But the operator can settle for it, if it leads. And a

@@ -44,6 +44,8 @@ class Succession {
   // During a hand-over: whether this leader is too starved to finish it, and is not needed to.
   bool should_resign(Instant now) const;
 
+  bool both_backups_are_fit(Instant now) const;
+
   // The operator's wish, which is met once that peer has caught up, if it does so soon.
   void request(Slot successor, Instant now) { requested_ = {successor, now}; }
   void forget_request() { requested_.reset(); }

@@ -17,6 +17,10 @@ It asks that 480 of the 512 be resident, where half used to do.
 The same mistake was in `MADV_DONTNEED`: a discarded part of a huge page was only cleared, until all of it was zeros. A server
 that kept one page in each kept all. The zeros now go back once they are half.
 
+**What the fix broke.** The meter walks the page tables of forked processes, and then rests ten times as long. Small pages made the walk, and so the rest, much
+longer. A growing server overshot its limit by 70 MiB, and `test_the_default_memory_limit_bounds_what_all_processes_touch` failed in two runs of eight on a busy machine.
+Only the walk now rests that long. Between walks the meter reads the resident sizes, and takes off what was last found to be shared.
+
 **Tests.** `Memory.ATouchedPageTakesOnePage` and `Memory.DiscardingMostOfEachHugePageFreesIt` in `tests/process/memory_test.cc`.
 
 **Cost.** Memory that is new since the last checkpoint is on small pages. So the first cut of a large heap is as slow as all were

@@ -34,7 +34,8 @@ struct Subject {
   Pid pid = 0;
   pid_t carrier = 0;
   bool has_relatives = false;
-  uint64_t bytes = 0;
+  uint64_t pages = 0;  // In bytes, of its anonymous memory.
+  uint64_t bytes = 0;  // All that it answers for.
 };
 
 // What the meter's thread knows of the server.
@@ -67,20 +68,56 @@ std::string describe(const Subject& subject, std::string_view file) {
   return read_kernel_file(fmt::format("/proc/{}/{}", subject.carrier, file));
 }
 
-// Pages that forked processes share count for each, unless `exactly`, which walks the page tables.
-uint64_t measure_processes(std::vector<Subject>& subjects, bool exactly) {
-  uint64_t total = 0;
+// Pages that forked processes share count for each.
+void measure_processes(std::vector<Subject>& subjects) {
   for (Subject& subject : subjects) {
     const std::string status = describe(subject, "status");
-    uint64_t pages = labelled_number(status, "RssAnon:") + labelled_number(status, "VmSwap:");
-    if (exactly && subject.has_relatives) {
-      const std::string shares = describe(subject, "smaps_rollup");
-      pages = labelled_number(shares, "Pss_Anon:") + labelled_number(shares, "SwapPss:");
-    }
-    total += subject.bytes = (pages + labelled_number(status, "VmPTE:")) * kKiB;
+    subject.pages =
+        (labelled_number(status, "RssAnon:") + labelled_number(status, "VmSwap:")) * kKiB;
+    subject.bytes = subject.pages + labelled_number(status, "VmPTE:") * kKiB;
   }
+}
+
+uint64_t sum(const std::vector<Subject>& subjects) {
+  uint64_t total = 0;
+  for (const Subject& subject : subjects) total += subject.bytes;
   return total;
 }
+
+// Takes off what each process has in common with its relatives. Finding that out walks their page
+// tables, so it is done seldom, and growth must show in between.
+class Sharing {
+ public:
+  void discount(std::vector<Subject>& subjects) {
+    const Instant start = Clock::now();
+    const bool walks = start >= next_walk_;
+    const std::map<pid_t, uint64_t> before = std::exchange(discounts_, {});
+    for (Subject& subject : subjects) {
+      if (!subject.has_relatives) continue;
+      uint64_t discount = subject.pages;  // A new child has nothing of its own.
+      if (walks) {
+        const std::string shares = describe(subject, "smaps_rollup");
+        discount = (labelled_number(shares, "Anonymous:") - labelled_number(shares, "Pss_Anon:") +
+                    labelled_number(shares, "Swap:") - labelled_number(shares, "SwapPss:")) *
+                   kKiB;
+      } else if (const auto known = before.find(subject.carrier); known != before.end()) {
+        discount = known->second;
+      }
+      subject.bytes -= discounts_[subject.carrier] = std::min(discount, subject.pages);
+    }
+    if (!walks) return;
+    const Duration took = Clock::now() - start;
+    time_walking_ += took;
+    next_walk_ = start + took + took * kRestPerWork;
+  }
+
+  Duration take_time_walking() { return std::exchange(time_walking_, {}); }
+
+ private:
+  std::map<pid_t, uint64_t> discounts_;  // By carrier.
+  Instant next_walk_;
+  Duration time_walking_{};
+};
 
 dev_t device_of_memory_files() {
   const Fd sample(must(memfd_create("sample", MFD_CLOEXEC), "cannot create shared memory"));
@@ -153,13 +190,12 @@ void spare_the_host(const Subject& largest, uint64_t used) {
   if (getpgid(largest.carrier) == getpid()) kill(largest.carrier, SIGKILL);
 }
 
-ServerUse measure(Brief known) {
+ServerUse measure(Brief known, Sharing& sharing) {
   const uint64_t limit = known.limits.memory;
   const uint64_t mapped = AddressSpace::grown_bytes_of_all();
-  uint64_t used = measure_processes(known.subjects, false);
-  if (used > limit / 4 && std::ranges::any_of(known.subjects, &Subject::has_relatives)) {
-    used = measure_processes(known.subjects, true);
-  }
+  measure_processes(known.subjects);
+  if (sum(known.subjects) > limit / 4) sharing.discount(known.subjects);
+  uint64_t used = sum(known.subjects);
   SizesByInode files = measure_memory_files();
   if (used + sum(files) > limit && sum(files) > limit / 4) {
     for (int sweeps = 2; sweeps > 0; --sweeps) sweep();
@@ -227,13 +263,15 @@ void tell_use_meter() {
 
 void run_use_meter() {
   Instant swept = Clock::now();
+  Sharing sharing;
   for (Instant earliest = swept, latest = swept + kLongestInterval;;) {
     Brief known = await_brief(earliest, latest);
     const Instant start = Clock::now();
-    const ServerUse use = or_fail([&] { return measure(std::move(known)); });
+    const ServerUse use = or_fail([&] { return measure(std::move(known), sharing); });
     vitals().use.write(use);
     const Instant end = Clock::now();
-    earliest = end + std::max(kShortestInterval, (end - start) * kRestPerWork);
+    earliest = end + std::max(kShortestInterval,
+                              (end - start - sharing.take_time_walking()) * kRestPerWork);
     latest = earliest + interval_after(use);
     if (start < swept + kSweepInterval) continue;
     swept = start;

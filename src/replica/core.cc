@@ -80,6 +80,7 @@ void Core::hear(Slot peer, const Condition& condition, Instant now) {
   const Condition* before = peers_.find(peer, now);
   if (peer == node_.leader() && (!before || !before->health.sound)) reporter_.report_again();
   peers_.heard(peer, condition, now);
+  peers_.compare_clocks(environment_.host.real_time(), now);
   claims_.peer_said(peer, condition, node_.counts());
   if (peer != node_.leader() || condition.epoch != node_.epoch()) return;
   leadership_.leader_said(condition);

@@ -134,8 +134,8 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
     if (std::holds_alternative<runtime::Abandon>(control)) gate_.hold_until_run(index);
     starts |= std::holds_alternative<runtime::Start>(control);
   }
-  const Times times =
-      clock_.read(environment_.host.real_time(), group_.peers.real_times(now), starts);
+  const Times times = clock_.read(environment_.host.real_time(), group_.peers.real_times(now),
+                                  starts, group_.peers.agreed_time(now));
   entry.real_time = times.real;
   entry.monotonic_time = times.monotonic;
   if (const auto digest = gate_.take_digest_to_log(now)) {

@@ -22,6 +22,37 @@ TEST(GroupClock, IgnoresOneMachineThatJumps) {
   EXPECT_EQ(clock_after(kTrue).read(kTrue + 1ms, {kTrue - kMonth}, false).real, kTrue + 1ms);
 }
 
+TEST(GroupClock, OneSlowClockOfTwoDoesNotHoldTheTimeBackAfterAnOutage) {
+  EXPECT_EQ(clock_after(kTrue).read(kTrue + 4s, {kTrue - 1h}, false).real, kTrue + 4s);
+  EXPECT_EQ(clock_after(kTrue).read(kTrue - 1h, {kTrue + 4s}, false).real, kTrue + 4s);
+
+  // The slow one is now nearer to the logged time, but was the odd one of three.
+  AgreedTime agreed;
+  agreed.compare(kTrue, {kTrue, kTrue - 50s}, kStart);
+  agreed.compare(kTrue + 1min, {kTrue + 10s}, kStart + 1min);
+  EXPECT_EQ(
+      clock_after(kTrue).read(kTrue + 1min, {kTrue + 10s}, false, agreed.at(kStart + 1min)).real,
+      kTrue + 1min);
+}
+
+TEST(GroupClock, OneClockOfTwoThatDriftsMovesTheTimeByASecondAtMost) {
+  for (const bool own_drifts : {true, false}) {
+    for (const Duration drift : {-30ms, -1ms, 1ms, 300ms}) {
+      GroupClock clock = clock_after(kTrue);
+      AgreedTime agreed;
+      for (int step = 0; step < 5000; ++step) {
+        const Instant now = kStart + step * 50ms;
+        const Duration right = kTrue + step * 50ms;
+        const Duration own = own_drifts ? right + step * drift : right;
+        const Duration peer = own_drifts ? right : right + step * drift;
+        agreed.compare(own, {peer}, now);
+        clock.advance({kTrue, 5s}, now);
+        ASSERT_LE(abs(clock.read(own, {peer}, false, agreed.at(now)).real - right), 1s);
+      }
+    }
+  }
+}
+
 TEST(GroupClock, RealTimeCatchesUpAfterAnOutageAndMonotonicTimeDoesNot) {
   GroupClock clock = clock_after(kTrue);
   clock.advance({kTrue, 5s}, kStart + kMonth);

@@ -12,6 +12,20 @@ constexpr Duration kAgreement = 1s;
 
 }  // namespace
 
+void AgreedTime::compare(Duration own, std::vector<Duration> peers, Instant now) {
+  std::vector<Duration> readings = std::move(peers);
+  readings.push_back(own);
+  std::ranges::sort(readings);
+  if (readings.size() == 2 && readings[1] - readings[0] < kAgreement) {
+    offset_ = std::clamp(at(now).value_or(own), readings[0], readings[1]) - now.time_since_epoch();
+  }
+  if (readings.size() == 3) offset_ = readings[1] - now.time_since_epoch();
+}
+
+std::optional<Duration> AgreedTime::at(Instant now) const {
+  return offset_ ? std::optional(*offset_ + now.time_since_epoch()) : std::nullopt;
+}
+
 void GroupClock::advance(Times logged, Instant now) {
   const Duration step = std::min(now - last_turn_, kLongestStep);
   last_turn_ = now;
@@ -25,14 +39,18 @@ Instant GroupClock::instant_of(Duration monotonic) const {
   return last_turn_ + std::min<Duration>(monotonic - times_.monotonic, 1h);
 }
 
-Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_starts) {
+Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_starts,
+                       std::optional<Duration> agreed) {
   std::vector<Duration> readings = std::move(peers);
   readings.push_back(own);
-  // Of two clocks, believe the one nearer to the group's time.
-  if (readings.size() == 2) readings.push_back(times_.real);
-  std::sort(readings.begin(), readings.end());
-  const Duration median = readings[readings.size() / 2];
-  const Duration best = std::chrono::abs(own - median) < kAgreement ? own : median;
+  std::ranges::sort(readings);
+  // Of two clocks, believe the one nearer to what was last agreed, or else logged.
+  const auto error_of = [expected = agreed.value_or(times_.real)](Duration reading) {
+    return std::chrono::abs(reading - expected);
+  };
+  const Duration believed = readings.size() == 2 ? std::ranges::min(readings, {}, error_of)
+                                                 : readings[readings.size() / 2];
+  const Duration best = std::chrono::abs(own - believed) < kAgreement ? own : believed;
   if (server_starts) {
     times_.real = best;
   } else if (readings.size() > 1) {

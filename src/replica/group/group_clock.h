@@ -2,6 +2,7 @@
 // could never be taken back: no single machine's wall clock is believed.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -11,6 +12,17 @@ namespace understudy::replica {
 struct Times {
   Duration real{};  // Since 1970.
   Duration monotonic{};
+};
+
+// The time of day on which the machines last agreed, carried on by this one's steady clock. It
+// tells which of two wall clocks has gone wrong, however gradually. Backups keep it too.
+class AgreedTime {
+ public:
+  void compare(Duration own, std::vector<Duration> peers, Instant now);
+  std::optional<Duration> at(Instant now) const;
+
+ private:
+  std::optional<Duration> offset_;
 };
 
 class GroupClock {
@@ -25,7 +37,8 @@ class GroupClock {
 
   // For an entry, given this machine's wall clock and its peers'. A new server has seen no time
   // yet, so at a start the real time may go back.
-  Times read(Duration own, std::vector<Duration> peers, bool server_starts);
+  Times read(Duration own, std::vector<Duration> peers, bool server_starts,
+             std::optional<Duration> agreed = {});
   // How far the real time last read was ahead of the machines' clocks.
   Duration ahead() const { return ahead_; }
 

@@ -5,6 +5,7 @@
 #include <array>
 #include <optional>
 
+#include "replica/group/group_clock.h"
 #include "replica/group/messages.h"
 
 namespace understudy::replica {
@@ -52,6 +53,9 @@ class Peers {
     return times;
   }
 
+  void compare_clocks(Duration own, Instant now) { agreed_.compare(own, real_times(now), now); }
+  std::optional<Duration> agreed_time(Instant now) const { return agreed_.at(now); }
+
  private:
   static constexpr Duration kSilence = 600ms;
 
@@ -62,6 +66,7 @@ class Peers {
 
   std::array<std::optional<Peer>, kReplicas> peers_;
   HostRooms rooms_;
+  AgreedTime agreed_;
 };
 
 }  // namespace understudy::replica

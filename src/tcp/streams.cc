@@ -12,9 +12,7 @@
 namespace understudy::tcp {
 namespace {
 
-// Beyond these, over all connections, every buffer falls back to a small size.
-constexpr size_t kInputBudget = 256 * kMiB;
-constexpr size_t kOutputBudget = 256 * kMiB;
+constexpr size_t kLargestBudget = 256 * kMiB;
 constexpr size_t kPressedOutputBuffer = 32 * kKiB;
 
 // Shorter input is copied out of its entry, and shorter output into the actions.
@@ -103,6 +101,7 @@ struct Streams::State {
   std::map<uint16_t, std::deque<StreamId>> accept_queues;
   size_t input_held = 0;
   size_t output_held = 0;
+  size_t budget = kLargestBudget;
 
   Changes changes;
   Bytes actions;
@@ -133,8 +132,8 @@ struct Streams::State {
   }
 
   size_t output_buffer(const Stream& stream) const {
-    return output_held > kOutputBudget ? kPressedOutputBuffer
-                                       : buffer_size_after(stream.record.acknowledged);
+    return output_held > budget ? kPressedOutputBuffer
+                                : buffer_size_after(stream.record.acknowledged);
   }
 
   size_t room(const Stream& stream) const {
@@ -328,7 +327,7 @@ const Streams::Changes& Streams::apply(const SharedBytes& events) {
 
 Actions Streams::take_actions() {
   const bool pressure = state_->commons.pressure;
-  if ((state_->input_held > (pressure ? kInputBudget / 4 * 3 : kInputBudget)) != pressure) {
+  if ((state_->input_held > (pressure ? state_->budget / 4 * 3 : state_->budget)) != pressure) {
     state_->announce({0, action::Pressure{!pressure}});
   }
   if (state_->actions.empty()) return {};
@@ -336,6 +335,10 @@ Actions Streams::take_actions() {
                 std::exchange(state_->outputs, {})};
   state_->actions.reserve(taken.encoded.size() + taken.encoded.size() / 4);
   return taken;
+}
+
+void Streams::set_budget(size_t bytes) {
+  state_->budget = std::min(bytes, kLargestBudget);
 }
 
 void Streams::listen(uint16_t port) {

@@ -88,6 +88,10 @@ class Streams {
   // What the Stack must learn of everything since the last call.
   Actions take_actions();
 
+  // Once all connections together hold more than this, or than 256 MiB, in one direction, every
+  // buffer for that falls back to a small size. It is not saved.
+  void set_budget(size_t bytes);
+
   // Publishes a port. Both calls may be repeated; unlisten() resets whatever was not accepted.
   void listen(uint16_t port);
   void unlisten(uint16_t port);

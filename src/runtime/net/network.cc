@@ -9,6 +9,8 @@
 namespace understudy::runtime {
 
 void Network::apply(const SharedBytes& events) {
+  // The buffers count as the server's memory, but only clients can empty them.
+  streams.set_budget(host.limits.memory / 4);
   const tcp::Streams::Changes& changes = streams.apply(events);
   using Change = tcp::Streams::Changes::Stream;
   const auto socket = [](const Change& change) { return static_cast<ClientSocket*>(change.owner); };

@@ -8,9 +8,12 @@ set(runtime ${PROJECT_SOURCE_DIR}/src/runtime)
 target_sources(process_test PRIVATE ${runtime}/kernel/regions.cc ${runtime}/kernel/object.cc
                ${runtime}/kernel/footprint.cc ${runtime}/checkpoint/fork_tree.cc)
 add_executable(crowd programs/crowd.cc)
+add_executable(large-array programs/large_array.cc)
+target_link_options(large-array PRIVATE -static -nostdlib)
 target_compile_definitions(process_test PRIVATE RUNTIME_PROGRAM="$<TARGET_FILE:understudy-runtime>"
-                                                CROWD_PROGRAM="$<TARGET_FILE:crowd>")
-add_dependencies(process_test understudy-runtime crowd)
+                                                CROWD_PROGRAM="$<TARGET_FILE:crowd>"
+                                                LARGE_ARRAY_PROGRAM="$<TARGET_FILE:large-array>")
+add_dependencies(process_test understudy-runtime crowd large-array)
 
 add_test(NAME system-calls-page
          COMMAND sh -c "$<TARGET_FILE:understudy-runtime> --system-calls | diff - docs/system-calls.md"

@@ -18,6 +18,18 @@ TEST(Limits, AMemoryLimitThatIsSetBoundsEachProcessTouchedOrNot) {
   EXPECT_THAT(rig.notices, Contains(HasSubstr("memory_limit")));
 }
 
+TEST(Limits, AProgramsStaticArraysCountToo) {
+  const auto runs = [](uint64_t memory_limit, const std::string& prefix) {
+    Rig rig;
+    Start start = start_of_script(prefix + LARGE_ARRAY_PROGRAM);
+    start.server.memory_limit = memory_limit;
+    return rig.settle({start}).exit_status.value() == 0;
+  };
+  EXPECT_TRUE(runs(kGiB, ""));
+  EXPECT_FALSE(runs(128 * kMiB, ""));
+  EXPECT_FALSE(runs(kGiB, "ulimit -v 65536; "));
+}
+
 TEST(Limits, TheDefaultGoesByWhatWasLastMeasuredUntilTheNextStart) {
   Rig rig;
   const Start start = stepper(std::vector<std::string>(5, "reserve(5000)"));

@@ -29,9 +29,9 @@ Rig::Rig(std::vector<Bytes> log) : log_(std::move(log)) {
   restart();
 }
 
-void Rig::restart() {
+void Rig::restart(bool with_memory) {
   launcher_.reset();
-  launcher_ = std::make_unique<Launcher>(loop_, state(), Program(RUNTIME_PROGRAM));
+  launcher_ = std::make_unique<Launcher>(loop_, state(), Program(RUNTIME_PROGRAM), with_memory);
   next_ = checkpointed_;
   const Outcome first = receive().value();
   if (const auto* failed = std::get_if<Failed>(&first)) throw Error("{}", failed->message);
@@ -45,7 +45,8 @@ void Rig::send(std::vector<Control> controls) {
 }
 
 void Rig::resend() {
-  launcher_->send(Run{check::kFirstIndex + next_ + 1, SharedBytes(log_.at(next_))});
+  launcher_->send(
+      Run{check::kFirstIndex + next_ + 1, SharedBytes(log_.at(next_)), std::exchange(kills, {})});
   launcher_->flush();
   ++next_;
 }

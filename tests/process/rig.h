@@ -20,7 +20,7 @@ class Rig {
 
   Launcher& launcher() { return *launcher_; }
   // Kills the runtime, and starts another from the last checkpoint.
-  void restart();
+  void restart(bool with_memory = true);
   void stop() { launcher_.reset(); }
 
   // Logs and sends an entry, with the host's answers and at the time that the server waits for.
@@ -51,6 +51,7 @@ class Rig {
   std::vector<pid_t> carriers() const;
 
   std::vector<std::string> notices;
+  std::vector<Kill> kills;  // In force in the next entry.
 
  private:
   const TemporaryFolder state_;

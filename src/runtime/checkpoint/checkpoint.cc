@@ -92,12 +92,7 @@ void restore_checkpoint(volume::Volume& volume) {
   if (volume.attachments().empty()) return;
   restore_state(volume);
   check_processor();
-  for (const auto& [number, memory] : SharedMemory::all()) {
-    if (vitals().restores_memory || memory->outlives_processes()) {
-      restore_shared_memory(*memory, volume);
-    }
-  }
-  if (vitals().restores_memory) restore_private_memory(volume);
+  vitals().restores_memory ? restore_memory(volume) : restore_memory_for_kill(volume);
 }
 
 void cut_checkpoint(Index index, Bytes note, bool rewrite_memory) {

@@ -6,8 +6,10 @@
 #include "runtime/checkpoint/attachments.h"
 #include "runtime/checkpoint/fork_tree.h"
 #include "runtime/checkpoint/huge_page_repair.h"
+#include "runtime/checkpoint/shared_image.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/memory/new_code.h"
+#include "runtime/process/futex.h"
 
 namespace understudy::runtime {
 namespace {
@@ -42,6 +44,11 @@ class StoredPages {
   AddressSpace& space() const { return space_; }
   // By the starts of the huge pages that have any.
   const std::map<Address, Pages>& slices() const { return slices_; }
+
+  bool has(Address page) const {
+    const auto slice = slices_.find(page & -kHugePageSize);
+    return slice != slices_.end() && slice->second[number_of(page)];
+  }
 
   // It is valid until the next call.
   ByteView read(AddressRange run) const {
@@ -214,7 +221,36 @@ class FamilyRestore {
 
 }  // namespace
 
-void restore_private_memory(volume::Volume& volume) {
+void restore_memory_for_kill(volume::Volume& volume) {
+  for (const auto& [number, memory] : SharedMemory::all()) {
+    if (memory->outlives_processes()) restore_shared_memory(*memory, volume);
+  }
+  for (const auto& [pid, process] : kernel.processes) {
+    if (!process->memory) continue;
+    AddressSpace& space = *process->memory;
+    const StoredPages stored(space, volume);
+    std::set<Address> restored;
+    const auto reach = [&](Address start, size_t size) {
+      if (!is_guest_range(start, size)) return;
+      for (Address page = page_floor(start); page < start + size; page += kPageSize) {
+        const Region* region = space.regions().find(page);
+        if (!region || !restored.insert(page).second) continue;
+        const Region part = region->part({page, page + kPageSize});
+        space.restore_part(part);
+        if (stored.has(page)) stored.write(part.range);
+        auto* shared = dynamic_cast<SharedMemory*>(part.content.get());
+        if (shared && part.offset < shared->size())
+          restore_shared_memory(*shared, volume, {part.offset, kPageSize});
+      }
+    };
+    space.carrier().call([&, &threads = process->threads] {
+      for (const auto& [tid, thread] : threads) reach_futexes(*thread, reach);
+    });
+  }
+}
+
+void restore_memory(volume::Volume& volume) {
+  for (const auto& [number, memory] : SharedMemory::all()) restore_shared_memory(*memory, volume);
   std::map<uint32_t, AddressSpace*> spaces;
   for (AddressSpace* space : all_address_spaces()) spaces[space->id()] = space;
   for (const auto& [id, space] : spaces) {

@@ -1,4 +1,4 @@
-// Gives the address spaces their private pages back, in no more memory than they had.
+// Gives the server's processes their pages back, in no more memory than they had.
 #pragma once
 
 #include "volume/volume.h"
@@ -6,6 +6,9 @@
 namespace understudy::runtime {
 
 // Once the state is loaded. A family's forks are made again, so that its members share pages again.
-void restore_private_memory(volume::Volume& volume);
+void restore_memory(volume::Volume& volume);
+// Instead, if all processes are about to be killed: only what outlives them, and the few pages that
+// lead to the locks that they hold.
+void restore_memory_for_kill(volume::Volume& volume);
 
 }  // namespace understudy::runtime

@@ -42,11 +42,15 @@ void attach_shared_memory(SharedMemory& memory, volume::Draft& draft) {
 
 void restore_shared_memory(SharedMemory& memory, volume::Volume& volume) {
   for (const volume::Extent extent : volume.attachment_extents(attachment_of(memory))) {
-    in_pieces(extent, [&](uint64_t offset, MutableBytes piece) {
-      volume.read_attachment(attachment_of(memory), offset, piece);
-      write_at(memory.descriptor(), piece, offset);
-    });
+    restore_shared_memory(memory, volume, extent);
   }
+}
+
+void restore_shared_memory(SharedMemory& memory, volume::Volume& volume, volume::Extent part) {
+  in_pieces(part, [&](uint64_t offset, MutableBytes piece) {
+    volume.read_attachment(attachment_of(memory), offset, piece);
+    write_at(memory.descriptor(), piece, offset);
+  });
 }
 
 }  // namespace understudy::runtime

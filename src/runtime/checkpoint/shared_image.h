@@ -9,5 +9,6 @@ namespace understudy::runtime {
 // A fork does not freeze them, and a copy might not fit. So the server must wait meanwhile.
 void attach_shared_memory(SharedMemory& memory, volume::Draft& draft);
 void restore_shared_memory(SharedMemory& memory, volume::Volume& volume);
+void restore_shared_memory(SharedMemory& memory, volume::Volume& volume, volume::Extent part);
 
 }  // namespace understudy::runtime

@@ -92,11 +92,12 @@ class Finder {
     scan(
         file_,
         [](__m128i first, __m128i second) {
-          return any_of(first, kEscape) & any_of(second, 0xa2, 0x01, 0xc7, 0x03);
+          return (any_of(first, kEscape) & any_of(second, 0xa2, 0x01, 0xc7, 0x03)) |
+                 (any_of(first, kPause[0]) & any_of(second, kPause[1]));
         },
         [&](uint64_t address, const uint8_t* bytes) {
-          if (is_unsteady_opcode(bytes[1], bytes[2]) && suspects_.size() < kMostSuspects &&
-              file_.in_text(address)) {
+          if ((bytes[0] != kEscape || is_unsteady_opcode(bytes[1], bytes[2])) &&
+              suspects_.size() < kMostSuspects && file_.in_text(address)) {
             suspects_.insert(address);
           }
         });
@@ -115,9 +116,10 @@ class Finder {
   void add(Walk& walk, uint64_t address, const Instruction& instruction, Span bounds) {
     const uint64_t end = address + instruction.size;
     for (auto at = suspects_.lower_bound(address); at != suspects_.end() && *at < end; ++at) {
+      const ByteView bytes = file_.bytes_at(address, kLongestInstruction, kCodeWindow);
       walk.verdicts.emplace_back(
-          *at, *at == address + instruction.prefixes &&
-                   decode_unsteady(file_.bytes_at(address, kLongestInstruction, kCodeWindow)));
+          *at, text_of(bytes).starts_with(kPause) ||
+                   (*at == address + instruction.prefixes && decode_unsteady(bytes)));
     }
     walk.jumps_indirectly |= instruction.flow == Instruction::kIndirectJump;
     walk.refers_to_itself |= instruction.operand && end + *instruction.operand != bounds.start &&
@@ -269,7 +271,7 @@ class Finder {
   }
 
   CodeFile& file_;
-  std::set<uint64_t> suspects_;  // Addresses of escape bytes that have yet to be judged.
+  std::set<uint64_t> suspects_;  // Addresses of bytes to mark, which have yet to be judged.
   Findings found_;
   size_t decoded_ = 0;
 };

@@ -18,6 +18,11 @@ constexpr bool is_unsteady_opcode(uint8_t first, uint8_t second) {
          (first == 0x03 && second >= 0xc0);
 }
 
+// `pause` asks nothing. But it is how a thread waits for another, which cannot run until it yields.
+// Its mark takes the place of its prefix.
+inline constexpr std::string_view kPause = "\xf3\x90";
+inline constexpr std::string_view kMarkedPause = "\xfa\x90";
+
 struct Unsteady {
   enum Kind : uint8_t { kCpuid, kXgetbv, kRandom, kRdpid, kLsl };
 

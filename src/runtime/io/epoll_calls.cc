@@ -22,7 +22,9 @@ Epoll& find_epoll(Thread& thread, int fd) {
 Result wait(Thread& thread, int fd, Address events, int most, std::optional<Duration> timeout) {
   if (most <= 0 || most > INT32_MAX / static_cast<int>(sizeof(epoll_event))) return -EINVAL;
   Epoll& epoll = find_epoll(thread, fd);
-  const int count = epoll.collect(thread, guest::writable(events, most * sizeof(epoll_event)));
+  const MutableBytes room = guest::reachable(events, most * sizeof(epoll_event), PROT_WRITE);
+  if (room.size() < sizeof(epoll_event) && epoll.ready(thread) != 0) return -EFAULT;
+  const int count = epoll.collect(thread, room);
   if (count > 0 || timed_out(thread, timeout)) return count;
   return block_on(thread, epoll.readers(), kBlockedNoRestart);
 }

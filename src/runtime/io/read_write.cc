@@ -28,6 +28,7 @@ Result move_bytes(Thread& thread, File& file, Direction direction, Buffers buffe
     return transfer(thread, file, kIn, size, {},
                     [&] { return file.read(thread, buffers, offset); });
   }
+  if (buffers.is_cut_short() && !file.is_seekable()) return -EFAULT;
   buffers.advance(thread.call.progress);
   const bool wants_all = (file.flags() & O_NONBLOCK) == 0 && file.is_pollable();
   return transfer(thread, file, kOut, size, {.wants_all = wants_all},

@@ -10,9 +10,13 @@ namespace {
 void add_piece(Buffers& buffers, Direction direction, Address address, size_t size) {
   if (size > INT64_MAX) fail(EINVAL);
   size = std::min(size, kLongestTransfer - buffers.size());
-  if (direction == Direction::kIn) return buffers.add(guest::writable(address, size));
-  const ByteView bytes = guest::readable(address, size);
-  buffers.add({const_cast<uint8_t*>(bytes.data()), bytes.size()});
+  if (buffers.is_cut_short()) return;
+  const MutableBytes piece =
+      guest::reachable(address, size, direction == Direction::kIn ? PROT_WRITE : PROT_READ);
+  buffers.add(piece);
+  if (piece.size() == size) return;
+  if (buffers.empty()) fail(EFAULT);
+  buffers.cut_short();
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ inline constexpr size_t kLongestTransfer = 0x7ffff000;
 
 enum class Direction : uint32_t { kIn = kReadable, kOut = kWritable };
 
+// They end at the first byte that cannot be reached, and fail with EFAULT if that leaves none.
 Buffers buffer_at(Direction direction, Address address, size_t size);
 Buffers buffers_at(Direction direction, Address iovecs, size_t count);
 

@@ -386,6 +386,10 @@ void AddressSpace::map_over(const AddressSpace& mould, const Region& region) {
   }
 }
 
+void AddressSpace::restore_part(const Region& part) {
+  map_afresh(part, part.shared ? part.protection : kReadWrite);
+}
+
 // Stacks and their guards are filled as one mapping, so that they can merge again.
 void AddressSpace::restore(const AddressSpace* mould, const std::function<void()>& fill) {
   const auto while_filling = [](const Region& region) -> int {

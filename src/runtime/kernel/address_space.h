@@ -80,6 +80,9 @@ class AddressSpace {
   void cast_from(AddressSpace& mould);
   // Then, in the carrier: maps the rest, has `fill` write the saved pages, and protects them.
   void restore(const AddressSpace* mould, const std::function<void()>& fill);
+  // Instead of those two, for a space that will never run: maps a part of one region, writable if
+  // it is private.
+  void restore_part(const Region& part);
 
   void fields(auto& archive) {
     archive(regions_, family_, inherited_bytes_, heap, trampoline_areas, trapped_sites,

@@ -19,6 +19,10 @@ class Buffers {
     size_ += piece.size();
   }
 
+  // The server named more than these pieces, but it cannot be reached.
+  void cut_short() { is_cut_short_ = true; }
+  bool is_cut_short() const { return is_cut_short_; }
+
   // What is left, and its first contiguous piece, which is empty only at the end.
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
@@ -64,6 +68,7 @@ class Buffers {
   boost::container::small_vector<MutableBytes, 4> pieces_;
   size_t first_ = 0;
   size_t size_ = 0;
+  bool is_cut_short_ = false;
 };
 
 }  // namespace understudy::runtime

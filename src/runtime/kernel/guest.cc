@@ -1,5 +1,7 @@
 #include "runtime/kernel/guest.h"
 
+#include <numeric>
+
 #include "runtime/kernel/address_space.h"
 
 namespace understudy::runtime::guest {
@@ -12,6 +14,19 @@ ByteView readable(Address address, size_t size) {
 MutableBytes writable(Address address, size_t size) {
   if (size != 0 && !current_space().allows(address, size, PROT_WRITE)) fail(EFAULT);
   return {pointer_to(address), size};
+}
+
+MutableBytes reachable(Address address, size_t size, int protection) {
+  constexpr Address kEndOfUserSpace = (Address{1} << 47) - kPageSize;
+  AddressSpace& space = current_space();
+  if (size == 0 || space.allows(address, size, protection)) return {pointer_to(address), size};
+  if (address > kEndOfUserSpace || size > kEndOfUserSpace - address) fail(EFAULT);
+  size_t good = 0;
+  for (size_t bad = size; bad - good > 1;) {
+    const size_t middle = std::midpoint(good, bad);
+    (space.allows(address, middle, protection) ? good : bad) = middle;
+  }
+  return {pointer_to(address), good};
 }
 
 bool is_paged(ByteView view) {

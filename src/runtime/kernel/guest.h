@@ -2,6 +2,8 @@
 // can be reached. A bad address ends the call with EFAULT. Views last until the call returns.
 #pragma once
 
+#include <sys/mman.h>
+
 #include <cstring>
 #include <string>
 #include <type_traits>
@@ -14,6 +16,9 @@ namespace understudy::runtime::guest {
 // An empty range is always good.
 ByteView readable(Address address, size_t size);
 MutableBytes writable(Address address, size_t size);
+// As much of the start of the range as allows that access. For calls that fail only if the bytes
+// that they come to move cannot be reached.
+MutableBytes reachable(Address address, size_t size, int protection);
 
 // Whether any of a view lies in a file that is paged. Touching it may then use the volume, so
 // neither the volume nor a host call may be given it. The exception is a string or an attribute's

@@ -69,6 +69,7 @@ struct Process {
   std::array<SignalAction, kLastSignal + 1> actions{};
   PendingSignals signals;
   WaitQueue signal_arrived;
+  int32_t next_timer = 0;
 
   std::set<Pid> children;
   WaitQueue child_changed;
@@ -84,9 +85,9 @@ struct Process {
 
   void fields(auto& archive) {
     archive(pid, parent, group, session, job, started, image, limits, niceness, dumpable,
-            no_new_privileges, descriptors, fs, busy, actions, signals, signal_arrived, children,
-            child_changed, exit_signal, parent_death_signal, holds_parent, has_executed, stopped,
-            fatal_signal, last_user, unreported_change, exit_status);
+            no_new_privileges, descriptors, fs, busy, actions, signals, signal_arrived, next_timer,
+            children, child_changed, exit_signal, parent_death_signal, holds_parent, has_executed,
+            stopped, fatal_signal, last_user, unreported_change, exit_status);
   }
 };
 

@@ -6,6 +6,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/run_queue.h"
 
 namespace understudy::runtime {
 namespace {
@@ -98,6 +99,11 @@ bool emulate_instruction(GeneralRegisters& registers) {
     emulate_rdtsc(registers);
     registers.rcx = 0;
     registers.rip += 3;
+    return true;
+  }
+  if (text_of(bytes).starts_with(code::kMarkedPause)) {
+    move_to_back(*run_queue.running);
+    registers.rip += code::kMarkedPause.size();
     return true;
   }
   const std::optional<Unsteady> instruction = code::decode_unsteady(bytes);

@@ -27,7 +27,8 @@
 #define UPPER 576
 
 #define WIDE_PARTS 0xe0
-#define ALIGNMENT_CHECK 0x40000
+#define TRAP_FLAG 0x100
+#define FOREIGN_FLAGS 0x44000  // Alignment check and nested task, which the runtime cannot bear.
 #define MXCSR_CONTROL 0xffc0
 #define MXCSR_DEFAULT 0x1f80
 
@@ -89,6 +90,12 @@ function understudy_call_entry
   save rax, FLAGS
   save rax, R11
   cld
+  test $FOREIGN_FLAGS, %eax
+  jz 6f
+  and $~FOREIGN_FLAGS, %rax
+  push %rax
+  popfq
+6:
 
   // Any AVX instruction clears the top of a zmm register, so these come first.
   cmpb $0, PROCESSOR_HAS_WIDE
@@ -179,6 +186,8 @@ resume:
   xrstor64 PROCESSOR_WIDE
   movl $0, PROCESSOR_WIDE_PARTS
 4:
+  testl $TRAP_FLAG, FLAGS(%r11)
+  jnz 7f
   pushq FLAGS(%r11)
   popfq
   each_plain_register load
@@ -186,6 +195,20 @@ resume:
   load rsp, RSP
   load r11, R11
   jmp *PROCESSOR_RESUME
+
+// Only this way does the first trap come after an instruction of the server's.
+7:
+  mov %ss, %eax
+  push %rax
+  pushq RSP(%r11)
+  pushq FLAGS(%r11)
+  mov %cs, %eax
+  push %rax
+  pushq RIP(%r11)
+  each_plain_register load
+  load rcx, RCX
+  load r11, R11
+  iretq
   .cfi_endproc
 
 // Leaves the current stack for good, calls the function in %rdi, and resumes what that returns.
@@ -200,9 +223,9 @@ function understudy_switch_stack
 // The host's signal handler. It passes the interrupted %fs base as a fourth argument.
 function understudy_signal_entry
   .cfi_startproc
-  pushfq  // Linux leaves this flag as the server had it.
+  pushfq  // Linux leaves these flags as the server had them.
   .cfi_adjust_cfa_offset 8
-  andl $~ALIGNMENT_CHECK, (%rsp)
+  andl $~FOREIGN_FLAGS, (%rsp)
   popfq
   rdfsbase %rcx
   push %rcx

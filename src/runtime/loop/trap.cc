@@ -74,6 +74,13 @@ void take_signal(Thread& thread) {
   GeneralRegisters& registers = thread.registers.general;
   const int number = last_signal.si_signo;
   if (number == kProbeSignal) return;
+  // The server has stepped itself through a patched call site.
+  if (registers.rip == reinterpret_cast<Address>(understudy_call_entry)) {
+    registers.rip = registers.rcx;
+    registers.r11 = registers.flags;
+    thread.in_call = true;
+    return charge_work(kTrapWork);
+  }
   if (number == SIGSYS) return take_system_call(thread);
   if (number == SIGTRAP && leave_patch(*thread.process->memory, registers)) return;
   if (number == SIGSEGV && last_signal.si_code == SI_KERNEL && emulate_instruction(registers)) {

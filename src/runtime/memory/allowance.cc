@@ -39,7 +39,7 @@ uint64_t size_as_on_linux(const Regions& regions) {
 // What does not grow is allowed even beyond its limit.
 Result allow_change(const Thread& thread, const Amounts& from, const Amounts& to) {
   const Process& process = *thread.process;
-  const Regions& regions = process.memory->regions();
+  const Regions& regions = current_space().regions();
   const auto exceeds = [](uint64_t now, uint64_t from, uint64_t to, uint64_t limit) {
     return to > from && now + (to - from) > limit;
   };
@@ -79,7 +79,7 @@ bool has_descriptors_for(uint64_t mapped_objects) {
 }  // namespace
 
 Result allow_mapping(const Thread& thread, const Region& region) {
-  const AddressSpace& space = *thread.process->memory;
+  const AddressSpace& space = current_space();
   Amounts from;
   for (const Region& part : space.regions().within(region.range)) from.add(part, part.range.size());
   Amounts to;

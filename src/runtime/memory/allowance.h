@@ -7,6 +7,7 @@
 
 namespace understudy::runtime {
 
+// These two concern the current space, which during an exec is not yet the thread's.
 // For a region that is to replace whatever is in its range.
 Result allow_mapping(const Thread& thread, const Region& region);
 // For that many more bytes like the region's. The count of mappings is left to the caller.

@@ -233,6 +233,7 @@ size_t LocalSocket::take_datagram(Buffers& into, int flags, Envelope& envelope) 
     inbox_.pop_front();
     queued_ -= size + kParcelOverhead;
   }
+  if (envelope.truncated && into.is_cut_short()) fail(EFAULT);
   return (flags & MSG_TRUNC) != 0 ? size : copied;
 }
 

@@ -21,6 +21,7 @@ Result send(Thread& thread, Socket& socket, Buffers from, int flags, Envelope& e
   if ((flags & (MSG_OOB | MSG_FASTOPEN)) != 0) {
     return unsupported(EOPNOTSUPP, "sending with MSG_OOB or MSG_FASTOPEN");
   }
+  if (from.is_cut_short()) return -EFAULT;
   const size_t size = from.size();
   from.advance(thread.call.progress);
   return transfer(thread, socket, kOut, size, {(flags & MSG_DONTWAIT) == 0, true},

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "runtime/kernel/call.h"
+#include "runtime/memory/allowance.h"
 #include "runtime/memory/new_code.h"
 
 namespace understudy::runtime {
@@ -79,7 +80,11 @@ bool ElfFile::wants_executable_stack() const {
   return header && (header->p_flags & PF_X);
 }
 
-void ElfFile::load_segment(AddressSpace& space, const Elf64_Phdr& segment, Address bias) const {
+void ElfFile::load_segment(const Thread& thread, const Elf64_Phdr& segment, Address bias) const {
+  const auto map = [&](const Region& region) {
+    checked(allow_mapping(thread, region));
+    current_space().map(region);
+  };
   const Address start = segment.p_vaddr + bias;
   const Address file_end = start + segment.p_filesz;
   const uint8_t protection = protection_of(segment);
@@ -89,17 +94,18 @@ void ElfFile::load_segment(AddressSpace& space, const Elf64_Phdr& segment, Addre
                         .protection = protection,
                         .content = content_,
                         .offset = page_floor(segment.p_offset)};
-    space.map(region);
-    prepare_code(space, region);
+    map(region);
+    prepare_code(current_space(), region);
     zeros.start = page_ceiling(file_end);
     if (segment.p_memsz > segment.p_filesz && (protection & PROT_WRITE)) {
       std::memset(pointer_to(file_end), 0, zeros.start - file_end);
     }
   }
-  if (zeros.size() != 0) space.map({.range = zeros, .protection = protection});
+  if (zeros.size() != 0) map({.range = zeros, .protection = protection});
 }
 
-ElfFile::Loaded ElfFile::load(AddressSpace& space, std::optional<Address> place) const {
+ElfFile::Loaded ElfFile::load(const Thread& thread, std::optional<Address> place) const {
+  const AddressSpace& space = current_space();
   Address bias = 0;
   if (header_.e_type == ET_DYN) {
     if (!place) place = space.regions().find_gap(span_.size() + alignment_);
@@ -113,7 +119,7 @@ ElfFile::Loaded ElfFile::load(AddressSpace& space, std::optional<Address> place)
   }
   for (const Elf64_Phdr& segment : headers_) {
     if (segment.p_type != PT_LOAD) continue;
-    load_segment(space, segment, bias);
+    load_segment(thread, segment, bias);
     const uint64_t within = header_.e_phoff - segment.p_offset;
     if (within < segment.p_filesz) loaded.headers = segment.p_vaddr + bias + within;
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/kernel/address_space.h"
+#include "runtime/kernel/thread.h"
 
 namespace understudy::runtime {
 
@@ -28,12 +29,13 @@ class ElfFile {
   bool wants_executable_stack() const;
   size_t header_count() const { return headers_.size(); }
 
-  // In the space's carrier. A position-independent file goes to `place`, or anywhere.
-  Loaded load(AddressSpace& space, std::optional<Address> place) const;
+  // Into the current space, within the thread's limits. A position-independent file goes to
+  // `place`, or anywhere.
+  Loaded load(const Thread& thread, std::optional<Address> place) const;
 
  private:
   const Elf64_Phdr* find(uint32_t type) const;
-  void load_segment(AddressSpace& space, const Elf64_Phdr& segment, Address bias) const;
+  void load_segment(const Thread& thread, const Elf64_Phdr& segment, Address bias) const;
 
   Ref<Content> content_;
   Elf64_Ehdr header_{};

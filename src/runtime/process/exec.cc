@@ -159,8 +159,8 @@ Address load(const Thread& thread, const Invocation& call, const ElfFile& progra
   space.map({.range = {kStackTop - stack_size, kStackTop},
              .protection = static_cast<uint8_t>(PROT_READ | PROT_WRITE | execute),
              .kind = Region::kStack});
-  const ElfFile::Loaded main = program.load(space, kProgramBase);
-  const ElfFile::Loaded loader = interpreter ? interpreter->load(space, {}) : main;
+  const ElfFile::Loaded main = program.load(thread, kProgramBase);
+  const ElfFile::Loaded loader = interpreter ? interpreter->load(thread, {}) : main;
   space.heap = {main.end, main.end};
 
   StackBuilder stack;

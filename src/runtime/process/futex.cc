@@ -115,21 +115,24 @@ void abandon_robust_lock(const Thread& thread, Address address, bool pending) {
   if (owned || (pending && word == 0)) wake_waiters_of(key_at(address, true), 1);
 }
 
-void abandon_robust_locks(const Thread& thread) {
+// `reach` comes before each access.
+void walk_robust_list(const Thread& thread, const Reach& reach, const auto& visit) {
   struct Head {
     Address first;
     uint64_t offset;
     Address pending;
   };
   constexpr Address kPointerBits = ~Address{1};
+  reach(thread.robust_list, sizeof(Head));
   const auto head = guest::read<Head>(thread.robust_list);
   const Address pending = head.pending & kPointerBits;
   Address link = head.first & kPointerBits;
   for (int count = 0; link != thread.robust_list && count < ROBUST_LIST_LIMIT; ++count) {
-    if (link != pending) abandon_robust_lock(thread, link + head.offset, false);
+    if (link != pending) visit(link + head.offset, false);
+    reach(link, sizeof(Address));
     link = guest::read<Address>(link) & kPointerBits;
   }
-  if (pending != 0) abandon_robust_lock(thread, pending + head.offset, true);
+  if (pending != 0) visit(pending + head.offset, true);
 }
 
 template <class Work>
@@ -195,7 +198,13 @@ Result sys_set_tid_address(Thread& thread, Address address) {
 }
 
 void release_futexes(Thread& thread) {
-  if (thread.robust_list != 0) ignoring_bad_addresses([&] { abandon_robust_locks(thread); });
+  if (thread.robust_list != 0) {
+    ignoring_bad_addresses([&] {
+      walk_robust_list(
+          thread, [](Address, size_t) {},
+          [&](Address lock, bool pending) { abandon_robust_lock(thread, lock, pending); });
+    });
+  }
   if (thread.clear_tid != 0) {
     ignoring_bad_addresses([&] {
       guest::write<uint32_t>(thread.clear_tid, 0);
@@ -203,6 +212,13 @@ void release_futexes(Thread& thread) {
     });
   }
   thread.robust_list = thread.clear_tid = 0;
+}
+
+void reach_futexes(const Thread& thread, const Reach& reach) {
+  reach(thread.clear_tid, sizeof(uint32_t));
+  ignoring_bad_addresses([&] {
+    walk_robust_list(thread, reach, [&](Address lock, bool) { reach(lock, sizeof(uint32_t)); });
+  });
 }
 
 void save_futexes(Writer& writer) {

@@ -213,7 +213,13 @@ void start_process(Pid pid, JobId job, const ServerSpec& spec,
 
 void remove_processes(JobId job) {
   for (const auto& [pid, process] : kernel.processes) {
-    if (process->job == job) release_resources(*process);
+    if (process->job != job) continue;
+    if (process->memory) {
+      process->memory->carrier().call([&threads = process->threads] {
+        for (const auto& [tid, thread] : threads) release_futexes(*thread);
+      });
+    }
+    release_resources(*process);
   }
   std::erase_if(kernel.processes, [job](const auto& entry) { return entry.second->job == job; });
 }

@@ -51,10 +51,11 @@ Result sys_sysinfo(Thread& thread, Address address) {
 
 Result sys_getrandom(Thread&, Address buffer, size_t size, uint32_t flags) {
   if (flags & ~(GRND_NONBLOCK | GRND_RANDOM | GRND_INSECURE)) return -EINVAL;
-  size = std::min(size, kMostRandomBytes);
-  host.random.fill(guest::writable(buffer, size));
-  charge_bytes(size);
-  return static_cast<Result>(size);
+  const MutableBytes room = guest::reachable(buffer, std::min(size, kMostRandomBytes), PROT_WRITE);
+  if (room.empty() && size != 0) return -EFAULT;
+  host.random.fill(room);
+  charge_bytes(room.size());
+  return std::ssize(room);
 }
 
 Result sys_getcpu(Thread&, Address processor, Address node) {

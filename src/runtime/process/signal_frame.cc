@@ -15,7 +15,8 @@ constexpr uint64_t kRedZone = 128;
 constexpr uint64_t kHasRestorer = 0x04000000;
 constexpr uint64_t kContextFlags = 0b111;  // Extended state, and a stack segment that is restored.
 constexpr uint64_t kUserSegments = 0x002b'0000'0000'0033;
-constexpr uint64_t kArithmeticFlags = 0xcd5;
+constexpr uint64_t kRestoredFlags = 0x40dd5;  // Arithmetic, trap, direction and alignment check.
+constexpr uint64_t kTrapFlag = 0x100;
 constexpr uint64_t kDirectionFlag = 0x400;
 constexpr uint64_t kFixedFlags = 0x202;
 constexpr uint32_t kEndMagic = FP_XSTATE_MAGIC2;
@@ -114,7 +115,7 @@ bool enter_signal_handler(Thread& thread, const SignalInfo& info, const SignalAc
   registers.rdi = info.number;
   registers.rsi = start + offsetof(Frame, info);
   registers.rdx = start + offsetof(Frame, context);
-  registers.flags &= ~kDirectionFlag;
+  registers.flags &= ~(kDirectionFlag | kTrapFlag);
   reset_floating_point(thread.registers);
   return true;
 }
@@ -132,7 +133,7 @@ Result sys_rt_sigreturn(Thread& thread) {
     reset_floating_point(registers);
     if (context.saved_state) read_saved_state(context.saved_state, registers);
     registers.general = context.general;
-    registers.general.flags = (context.general.flags & kArithmeticFlags) | kFixedFlags;
+    registers.general.flags = (context.general.flags & kRestoredFlags) | kFixedFlags;
     set_signal_mask(thread, context.mask);
   } catch (const CallEnded&) {
     force_signal(thread, SIGSEGV, SI_KERNEL, 0);

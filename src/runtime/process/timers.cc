@@ -134,11 +134,11 @@ std::optional<Duration> next_timer_expiry() {
 }
 
 void delete_timers_for_exec(Pid pid) {
-  delete_range({pid, 0}, {pid, kMostTimers});
+  delete_range({pid, 0}, {pid, INT32_MAX});
 }
 
 void delete_timers(Pid pid) {
-  delete_range({pid, kAlarm}, {pid, kMostTimers});
+  delete_range({pid, kAlarm}, {pid, INT32_MAX});
 }
 
 void save_timers(Writer& writer) {
@@ -179,9 +179,15 @@ Result sys_timer_create(Thread& thread, int clock, Address event, Address id_add
     return unsupported(EINVAL, "timers on clock {}", clock < 0 ? CLOCK_THREAD_CPUTIME_ID : clock);
   }
   const Pid pid = thread.process->pid;
+  const auto held =
+      std::distance(timers.lower_bound({pid, 0}), timers.lower_bound({pid + 1, kAlarm}));
+  if (held >= kMostTimers || !may_make_objects()) return -EAGAIN;
+  // Ids count up, since a deleted timer's signal may still be pending under its own.
+  int32_t& next = thread.process->next_timer;
   int32_t id = 0;
-  while (timers.contains({pid, id})) ++id;
-  if (id >= kMostTimers || !may_make_objects()) return -EAGAIN;
+  do {
+    id = std::exchange(next, (next + 1L) & INT32_MAX);
+  } while (timers.contains({pid, id}));
   const Notification notification =
       event == 0 ? Notification{static_cast<uint64_t>(id)} : guest::read<Notification>(event);
   Timer timer{.clock = clock, .signal = 0, .value = notification.value};
@@ -203,12 +209,15 @@ Result sys_timer_settime(Thread& thread, int id, int flags, Address wanted, Addr
   const auto value = guest::read<itimerspec>(wanted);
   Setting setting{to_duration(value.it_value), to_duration(value.it_interval)};
   if ((flags & TIMER_ABSTIME) && setting.delay != 0ns) {
-    setting.delay = std::max(setting.delay - read_clock(timers[name].clock), 1ns);
+    // A time in the past stays so, since the later expiries count from it.
+    setting.delay -= read_clock(timers[name].clock);
+    if (setting.delay == 0ns) setting.delay = -1ns;
   }
   const Setting previous = replace_setting(name, setting);
   if (Timer& timer = timers[name]; (flags & TIMER_ABSTIME) && timer.clock == CLOCK_REALTIME) {
     timer.not_before = to_duration(value.it_value);
   }
+  if (setting.delay < 0ns) expire_timers(host.clocks.monotonic());
   if (old != 0) write_setting(old, previous);
   return 0;
 }

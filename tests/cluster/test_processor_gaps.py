@@ -1,0 +1,17 @@
+"""What a server can still do with the processor that the runtime cannot follow."""
+
+import pytest
+from misbehaving import misbehaving_server
+from test_check import check
+
+
+class Gap(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Gap, reason="journal/bugs/busy-loop-freezes-the-server.md")
+def test_a_thread_may_wait_for_another_in_a_bare_loop(tmp_path):
+    code, output = check("--", *misbehaving_server(tmp_path, "spin"))
+    if "without a system call" in output:
+        raise Gap(output)
+    assert code == 0, output

@@ -88,7 +88,8 @@ uint64_t sum(const std::vector<Subject>& subjects) {
 // tables, so it is done seldom, and growth must show in between.
 class Sharing {
  public:
-  void discount(std::vector<Subject>& subjects) {
+  // Returns the entry after which the result is known to be right.
+  Index discount(std::vector<Subject>& subjects, Index entry) {
     const Instant start = Clock::now();
     const bool walks = start >= next_walk_;
     const std::map<pid_t, uint64_t> before = std::exchange(discounts_, {});
@@ -105,16 +106,18 @@ class Sharing {
       }
       subject.bytes -= discounts_[subject.carrier] = std::min(discount, subject.pages);
     }
-    if (!walks) return;
+    if (!walks) return walked_after_;
     const Duration took = Clock::now() - start;
     time_walking_ += took;
     next_walk_ = start + took + took * kRestPerWork;
+    return walked_after_ = entry;
   }
 
   Duration take_time_walking() { return std::exchange(time_walking_, {}); }
 
  private:
   std::map<pid_t, uint64_t> discounts_;  // By carrier.
+  Index walked_after_ = 0;
   Instant next_walk_;
   Duration time_walking_{};
 };
@@ -194,7 +197,7 @@ ServerUse measure(Brief known, Sharing& sharing) {
   const uint64_t limit = known.limits.memory;
   const uint64_t mapped = AddressSpace::grown_bytes_of_all();
   measure_processes(known.subjects);
-  if (sum(known.subjects) > limit / 4) sharing.discount(known.subjects);
+  if (sum(known.subjects) > limit / 4) known.entry = sharing.discount(known.subjects, known.entry);
   uint64_t used = sum(known.subjects);
   SizesByInode files = measure_memory_files();
   if (used + sum(files) > limit && sum(files) > limit / 4) {

@@ -16,7 +16,21 @@ constexpr Duration kGathering = 10ms;
 // What a file, and each folder on the way to it, is taken to cost. This bounds their number.
 constexpr uint64_t kCostOfName = 16 * kKiB;
 
+// With this much in the queue, it stops gathering.
+constexpr size_t kUrgent = kMiB;
+
+// A file that floods the queue does not cost the others their lines.
+constexpr size_t kQuietFile = 256 * kKiB;
+constexpr size_t kKeptForQuietFiles = 4 * kMiB;
+
+constexpr size_t kMostRefusedFiles = 1024;
+
 LocalLogs* instance = nullptr;
+
+Bytes mark_of_loss(uint64_t count, std::string_view what) {
+  return copy_of(bytes_of(fmt::format(
+      "\n[understudy: the disk was too slow or full; {} {} were dropped]\n", count, what)));
+}
 
 struct StoredFile {
   std::filesystem::file_time_type written;
@@ -65,16 +79,26 @@ LocalLogs::~LocalLogs() {
 
 void LocalLogs::write(const std::string& path, ByteView bytes) {
   // Reading a mapped file may find the volume damaged, and the logs are then flushed.
-  const Bytes kept = copy_of(bytes.first(std::min(bytes.size(), kMostQueued)));
+  Bytes kept = copy_of(bytes.first(std::min(bytes.size(), kMostQueued)));
   const std::lock_guard lock(mutex_);
-  if (queue_.empty() && !writing_) changed_.notify_all();
-  if (queued_bytes_ < kMostQueued) {
-    Queued& queued = queue_[path];
-    append(queued.bytes, kept);
-    queued.dropped += bytes.size() - kept.size();
-    queued_bytes_ += kept.size() + path.size();
-  } else if (const auto queued = queue_.find(path); queued != queue_.end()) {
-    queued->second.dropped += bytes.size();
+  const auto found = queue_.find(path);
+  const bool is_new = found == queue_.end();
+  if (is_new && queued_bytes_ >= kMostQueued + kKeptForQuietFiles) {
+    unqueued_ += bytes.size();
+    return;
+  }
+  Queued& queued = is_new ? queue_[path] : found->second;
+  const bool is_quiet = queued.bytes.size() + kept.size() <= kQuietFile;
+  const size_t most = kMostQueued + (is_quiet ? kKeptForQuietFiles : 0);
+  // The mark goes where the gap is, so nothing follows a drop.
+  const size_t room = queued.dropped > 0 ? 0 : most - std::min(most, queued_bytes_);
+  kept.resize(std::min(kept.size(), room));
+  queued.dropped += bytes.size() - kept.size();
+  const size_t before = queued_bytes_;
+  queued_bytes_ += kept.size() + (is_new ? path.size() + sizeof queued : 0);
+  append(queued.bytes, kept);
+  if ((before == 0 && !writing_) || (before < kUrgent && queued_bytes_ >= kUrgent)) {
+    changed_.notify_all();
   }
 }
 
@@ -90,23 +114,25 @@ void LocalLogs::run() {
     if (queue_.empty()) return;
     std::map<std::string, Queued> batch = std::exchange(queue_, {});
     queued_bytes_ = 0;
+    if (const uint64_t lost = std::exchange(unqueued_, 0)) {
+      append(batch[kConsoleLog].bytes, mark_of_loss(lost, "bytes of other logs"));
+    }
     writing_ = true;
     lock.unlock();
     for (auto& [path, queued] : batch) append_to_file(path, queued);
     batch.clear();
-    std::this_thread::sleep_for(kGathering);
     lock.lock();
+    changed_.wait_for(lock, kGathering, [this] { return queued_bytes_ >= kUrgent; });
     writing_ = false;
     changed_.notify_all();
   }
 }
 
 void LocalLogs::append_to_file(const std::string& path, Queued& queued) {
-  if (queued.dropped > 0) {
-    append(queued.bytes,
-           bytes_of(fmt::format("\n[understudy: the disk was too slow; {} bytes were dropped]\n",
-                                queued.dropped)));
-  }
+  if (queued.dropped > 0) append(queued.bytes, mark_of_loss(queued.dropped, "bytes"));
+  const auto refused = refused_.extract(path);
+  const Bytes mark = refused ? mark_of_loss(refused.mapped(), "bytes") : Bytes();
+  queued.bytes.insert(queued.bytes.begin(), mark.begin(), mark.end());
   if (stored_ + queued.bytes.size() >= kMostStored) remove_oldest();
   const Path file = folder_.string() + path;
   std::error_code ignored;
@@ -120,8 +146,13 @@ void LocalLogs::append_to_file(const std::string& path, Queued& queued) {
   const uint64_t names = is_new ? std::count(path.begin(), path.end(), '/') : 0;
   stored_ += queued.bytes.size() + kCostOfName * names;
   const Fd log(open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0640));
-  if (log) std::ignore = ::write(log.get(), queued.bytes.data(), queued.bytes.size());
+  const size_t written =
+      log ? std::max<ssize_t>(::write(log.get(), queued.bytes.data(), queued.bytes.size()), 0) : 0;
   if (!log) remove_with_empty_folders(file.parent_path(), folder_);
+  if (written == queued.bytes.size() || refused_.size() >= kMostRefusedFiles) return;
+  const bool is_marked = written >= mark.size();
+  refused_[path] =
+      queued.bytes.size() - std::max(written, mark.size()) + (is_marked ? 0 : refused.mapped());
 }
 
 // Frees a quarter, so that the folder is seldom read.

@@ -1,5 +1,5 @@
 // Writes the server's logs to this machine's disk, from a thread of its own. The server never waits
-// for it and never learns how it went: what the disk cannot take is dropped.
+// for it and never learns how it went: what the disk cannot take is dropped, and marked.
 #pragma once
 
 #include <condition_variable>
@@ -18,7 +18,8 @@ class LocalLogs {
   static constexpr uint64_t kLargestFile = 16 * kMiB;
   // Beyond this the files that were written longest ago are removed.
   static constexpr uint64_t kMostStored = 256 * kMiB;
-  static constexpr size_t kMostQueued = 8 * kMiB;
+  static constexpr size_t kMostQueued = 2 * kLargestFile;
+  static constexpr const char* kConsoleLog = "/output.log";
 
   explicit LocalLogs(Path folder);
   ~LocalLogs();
@@ -43,7 +44,9 @@ class LocalLogs {
   std::condition_variable changed_;
   std::map<std::string, Queued> queue_;
   size_t queued_bytes_ = 0;
-  uint64_t stored_ = kMostStored;  // An upper bound, which only the thread uses.
+  uint64_t unqueued_ = 0;                    // Dropped from files that found no place in the queue.
+  std::map<std::string, uint64_t> refused_;  // By the disk, and not yet marked. The thread's own.
+  uint64_t stored_ = kMostStored;            // An upper bound, which only the thread uses.
   bool writing_ = false;
   bool stopping_ = false;
   std::thread thread_;

@@ -12,7 +12,6 @@ namespace {
 
 constexpr size_t kConsoleTail = 1024;
 constexpr int32_t kEntropyBits = 256;
-const std::string kConsoleLog = "/output.log";
 
 void write_log(const std::string& path, ByteView bytes) {
   host.digest.add(bytes);
@@ -20,7 +19,7 @@ void write_log(const std::string& path, ByteView bytes) {
 }
 
 void write_console(ByteView bytes) {
-  write_log(kConsoleLog, bytes);
+  write_log(LocalLogs::kConsoleLog, bytes);
   std::string& tail = console_tail();
   tail += text_of(bytes.last(std::min(bytes.size(), kConsoleTail)));
   tail.erase(0, tail.size() - std::min(tail.size(), kConsoleTail));

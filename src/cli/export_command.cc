@@ -43,19 +43,14 @@ Fd lock_stopped(const Path& state) {
   return lock;
 }
 
-std::vector<std::string> paths_to_export(const Options& options) {
-  if (!options.paths.empty()) return options.paths;
-  const Cluster cluster(options.config);
-  const config::Group& group = cluster.one_group(options.group, options.replica);
-  if (group.server.data.empty()) throw Error("group \"{}\" has no `data` folders", group.name);
-  return group.server.data;
+std::vector<std::string> paths_to_export(const Options& options, volume::FileSystem& files) {
+  return options.paths.empty() ? servers_paths(files, options.form) : options.paths;
 }
 
-void report_export(const Options& options, volume::FileSystem& files, const volume::Copied& copied,
+void report_export(const Options& options, const volume::Copied& copied,
                    const std::string& moment) {
   fmt::print("Exported {} files and folders ({} bytes) to {}, as of {}\n", copied.files,
              copied.bytes, options.target, moment);
-  if (options.paths.empty()) warn_of_scratch_files(files);
   const bool is_from_image = !options.state.empty() && volume::is_image(options.state);
   if (options.checkpoint_only && !is_from_image) {
     report_warning("the export lacks whatever was written after that checkpoint");
@@ -81,7 +76,7 @@ void tell_progress(const GroupReader& reader, const std::stop_token& stop) {
 
 // If its source is lost, other replicas have whatever has not changed since. For anything else it
 // must begin again, since the export is of one moment.
-void export_running(const Options& options, const std::vector<std::string>& paths) {
+void export_running(const Options& options) {
   GroupReader reader(options.config,
                      Cluster(options.config).one_group(options.group, options.replica).name);
   const Workplace workplace(options.target);
@@ -95,9 +90,9 @@ void export_running(const Options& options, const std::vector<std::string>& path
             .snapshot;
     try {
       const volume::Copied copied = workplace.write(
-          snapshot->files(), paths, options.form,
+          snapshot->files(), paths_to_export(options, snapshot->files()), options.form,
           [&](std::span<const volume::Inode> next) { snapshot->expect_contents(next); });
-      return report_export(options, snapshot->files(), copied,
+      return report_export(options, copied,
                            fmt::format("log entry {}", snapshot->origin().checkpoint.index));
     } catch (const volume::Overtaken& error) {
       if (attempt == kAttempts) {
@@ -108,7 +103,7 @@ void export_running(const Options& options, const std::vector<std::string>& path
   }
 }
 
-void export_stopped(const Options& options, const std::vector<std::string>& paths) {
+void export_stopped(const Options& options) {
   const Fd lock = lock_stopped(options.state);
   const Workplace workplace(options.target);
   Path volume = Path(options.state) / "volume";
@@ -120,12 +115,12 @@ void export_stopped(const Options& options, const std::vector<std::string>& path
     moment = fmt::format("log entry {}", replay_log(options.state, workplace.scratch()));
   }
   volume::CommittedFiles committed(volume);
-  report_export(options, committed.files(), workplace.write(committed.files(), paths, options.form),
-                moment);
+  const std::vector<std::string> paths = paths_to_export(options, committed.files());
+  report_export(options, workplace.write(committed.files(), paths, options.form), moment);
 }
 
 void export_files(const Options& options) try {
-  (options.state.empty() ? export_running : export_stopped)(options, paths_to_export(options));
+  (options.state.empty() ? export_running : export_stopped)(options);
 } catch (const volume::Damaged& damage) {
   throw Error("{}; export from another replica, or rescue the rest with --state and --skip-damaged",
               damage.what());
@@ -155,7 +150,7 @@ void add_export_command(CLI::App& app) {
           ->excludes(replica);
   command
       .add_option("--path", options->paths,
-                  "Export this file or folder of the server's; default: `data`")
+                  "Export this file or folder of the server's; default: `data` and scratch")
       ->type_name("PATH")
       ->allow_extra_args(false);
   command.add_flag("--checkpoint-only", options->checkpoint_only,

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/report.h"
+#include "volume/data_folders.h"
 #include "volume/tree_copy.h"
 
 namespace understudy::cli {
@@ -12,26 +13,22 @@ namespace fs = std::filesystem;
 
 using volume::kScratchRoot;
 
+// Without the folders, most of which are the host's and root's, and without sockets and pipes.
 class ScratchCensus : public volume::TreeCopy {
  public:
   explicit ScratchCensus(volume::FileSystem& files)
       : TreeCopy(files, {std::string(kScratchRoot)}, volume::OnDamage::kThrow, {}) {}
 
-  const std::string& first() const { return first_; }
-  uint64_t count() const { return count_; }
+  std::vector<std::string> paths;
 
  private:
-  bool enter(const Item&) override { return true; }
+  bool enter(const Item&) override { return trail_.shown() != volume::kLogsRoot; }
   void leave(const Item&) override {}
-  // The server's logs are empty here.
   bool copy_file(const Item& item) override {
-    if (!S_ISREG(item.attributes.mode) || item.attributes.size == 0) return false;
-    if (count_++ == 0) first_ = trail_.shown().substr(kScratchRoot.size());
+    if (!S_ISREG(item.attributes.mode) && !S_ISLNK(item.attributes.mode)) return false;
+    paths.push_back(trail_.whole());
     return true;
   }
-
-  std::string first_;
-  uint64_t count_ = 0;
 };
 
 }  // namespace
@@ -112,18 +109,18 @@ void report_losses(const volume::Copied& copied, const ExportForm& form) {
       summary, lacks_content ? "" : "; or else export as root, or add --accept-lost-attributes");
 }
 
-void warn_of_scratch_files(volume::FileSystem& files) try {
-  if (files.lookup(volume::kRootInode, kScratchRoot.substr(1)) < 0) return;
-  ScratchCensus census(files);
-  census.run();
-  if (census.count() == 0) return;
-  report_warning(
-      "{} files in the server's scratch folders, such as {}, are not in the export. To save them, "
-      "export with --path {}",
-      census.count(), census.first(), kScratchRoot);
-} catch (const Error& error) {
-  report_warning("the server's scratch folders are not in the export, and cannot be listed: {}",
-                 error.what());
+std::vector<std::string> servers_paths(volume::FileSystem& files, const ExportForm& form) try {
+  std::vector<std::string> paths = volume::data_folders(files);
+  if (files.lookup(volume::kRootInode, kScratchRoot.substr(1)) > 0) {
+    ScratchCensus census(files);
+    census.run();
+    paths.insert(paths.end(), census.paths.begin(), census.paths.end());
+  }
+  if (paths.empty()) throw Error("the group has no `data` folders, and no scratch files");
+  return paths;
+} catch (const volume::Damaged&) {
+  if (!form.skip_damaged) throw;
+  return {"/"};
 }
 
 }  // namespace understudy::cli

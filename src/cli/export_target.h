@@ -30,6 +30,7 @@ class Workplace {
 
 // Throws if anything was lost that `form` does not accept.
 void report_losses(const volume::Copied& copied, const ExportForm& form);
-void warn_of_scratch_files(volume::FileSystem& files);
+// The data folders, as the group knows them, and the scratch files.
+std::vector<std::string> servers_paths(volume::FileSystem& files, const ExportForm& form);
 
 }  // namespace understudy::cli

@@ -14,6 +14,7 @@ inline constexpr Inode kRootInode = 1;
 // The server's scratch folders lie below it, where they cannot be confused with a data folder that
 // lies inside one.
 inline constexpr std::string_view kScratchRoot = "/.scratch";
+inline constexpr std::string_view kLogsRoot = "/.scratch/logs";  // Its files are empty.
 inline constexpr uint64_t kBlockSize = 4096;
 inline constexpr uint64_t kLargestFile = uint64_t{1} << 52;
 inline constexpr size_t kLongestName = 255;

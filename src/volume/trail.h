@@ -12,6 +12,7 @@ class Trail {
   void push(std::string_view name) { (path_ += '/') += name; }
   void pop() { path_.resize(path_.rfind('/')); }
 
+  const std::string& whole() const { return path_; }
   // The middle of a very long path is left out.
   std::string shown() const {
     if (path_.size() <= kLongest) return path_.empty() ? "/" : path_;

@@ -191,8 +191,9 @@ def test_an_export_says_what_it_leaves_out(start_lab, data, tmp_path):
     assert lab.understudy("export", tmp_path / "out").stderr == ""
     ask(lab, "open('/var/tmp/upload', 'w').write('half')")
     shutil.rmtree(tmp_path / "out")
-    assert "1 files in the server's scratch folders, such as /var/tmp/upload" in lab.understudy(
-        "export", tmp_path / "out").stderr
+    assert lab.understudy("export", tmp_path / "out").stderr == ""
+    assert (tmp_path / "out/.scratch/var/tmp/upload").read_text() == "half"
+    assert os.listdir(tmp_path / "out/.scratch") == ["var"]
     lab.understudy("export", tmp_path / "scratch", "--path", "/.scratch")
     assert (tmp_path / "scratch/.scratch/var/tmp/upload").read_text() == "half"
     assert "written after that checkpoint" in lab.understudy(

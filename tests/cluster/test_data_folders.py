@@ -119,3 +119,22 @@ def test_an_upgrade_keeps_the_served_copy_of_a_linked_folder(start_lab, data, tm
     set_data(lab, data)
     lab.understudy("restart")
     assert test_files.Server(lab).read(link / "file") == "served"
+
+
+def test_a_backup_has_the_groups_folders_and_its_scratch_files(start, data, tmp_path):
+    second = tmp_path / "second"
+    second.mkdir()
+    server = start(data=[data, second])
+    lab, paths = server.lab, [data / "file", second / "file", "/var/tmp/upload"]
+    for path in paths:
+        server.write(path, "saved")
+    set_data(lab, data)
+    assert exported(lab, tmp_path / "tree", second / "file") == "saved"
+    lab.understudy("export", tmp_path / "image", "--image")
+
+    set_data(lab, data, second)
+    lab.wipe("a", "b", "c")
+    lab.start()
+    lab.understudy("init", "--image", tmp_path / "image")
+    server.reconnect()
+    assert [server.read(path) for path in paths] == ["saved"] * 3

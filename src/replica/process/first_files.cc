@@ -59,8 +59,12 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
     }
     return [=, data = membership.group().server.data](const CheckpointNote& note) {
       volume::CommittedFiles original(volume::volume_of_image(image));
+      std::vector<std::string> paths = data;
+      if (original.files().lookup(volume::kRootInode, volume::kScratchRoot.substr(1)) > 0) {
+        paths.emplace_back(volume::kScratchRoot);
+      }
       return outcome_of(
-          volume::clone(original.files(), data, folder, note.base.position.index, encode(note)));
+          volume::clone(original.files(), paths, folder, note.base.position.index, encode(note)));
     };
   }
   if (request.value("trusted", size_t{0}) != trusted_.size()) {

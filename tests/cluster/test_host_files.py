@@ -3,8 +3,16 @@
 import fcntl
 import mmap
 import os
+import shutil
+import subprocess
+import tempfile
+import threading
+from pathlib import Path
 
+import pytest
 import test_files
+import test_recovery_disks
+from harness.lab import wait_for
 
 start, scratch = test_files.start, test_files.scratch
 
@@ -43,3 +51,152 @@ def test_a_host_file_in_logs_has_one_lock(start, scratch):
     assert server(f"os.read({reader}, 99).decode()") == "the host's"
     server(f"os.close({reader})")
     assert try_lock(server, writer) is None
+
+
+@pytest.fixture
+def faults(tmp_path):
+    (tmp_path / "faults").mkdir()
+    return tmp_path / "faults"
+
+
+@pytest.fixture
+def on_faulty_hosts(start, faults):
+    library = faults / "library.so"
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library,
+                    Path(__file__).with_name("faulty_host.c")], check=True)
+    server = start()
+    server.lab.crash("a", "b", "c")
+    server.lab.start(env=[f"LD_PRELOAD={library}", f"FAULTS={faults}"])
+    server.lab.wait_ready()
+    return server
+
+
+def test_a_hosts_error_fails_one_call_and_is_forgotten(on_faulty_hosts, faults, scratch):
+    server = on_faulty_hosts
+    for call in ("opendir", "readdir", "getxattr"):
+        folder = scratch / call
+        folder.mkdir()
+        (folder / "file").write_text("text")
+        (faults / f"{call}.{call}").touch()
+    server.lab.understudy("reload")
+    for call in ("opendir", "readdir", "getxattr"):
+        assert server.names(scratch / call) == "EIO", call
+        assert server(f"os.rmdir('{scratch}/{call}')") == "EIO", call
+        (faults / f"{call}.{call}").unlink()
+        assert server.names(scratch / call) == ["file"], call
+        assert server.read(scratch / call / "file") == "text", call
+
+
+def test_stuck_host_files_hold_up_no_others(on_faulty_hosts, faults, scratch):
+    server = on_faulty_hosts
+    for number in range(70):
+        (scratch / f"folder/{number}").mkdir()
+        (scratch / f"folder/{number}/stuck").touch()
+    server.lab.understudy("reload")
+    assert server(f"all(os.listdir(f'{scratch}/folder/{{n}}') for n in range(70))")
+    (faults / "stuck.hang").touch()
+    server("(pool := __import__('concurrent.futures').futures.ThreadPoolExecutor(70))")
+    server(f"(looks := pool.map(os.path.exists, [f'{scratch}/folder/{{n}}/stuck' "
+           "for n in range(70)]))")
+    try:
+        assert server.read(scratch / "file") == "the host's"
+    finally:
+        (faults / "stuck.hang").unlink()
+    assert server("all(looks)")
+
+
+def test_a_large_file_is_rechecked_after_a_refused_open(start, scratch):
+    os.truncate(scratch / "file", 1 << 20)
+    server = start()
+    assert server(f"os.open('{scratch}/file', os.O_DIRECTORY)") == "ENOTDIR"
+    os.truncate(scratch / "file", 2 << 20)
+    wait_for(lambda: server(f"os.path.getsize('{scratch}/file')") == 2 << 20, "the change")
+
+
+def test_a_folder_that_the_host_removes_goes_unless_the_server_has_used_it(start, scratch):
+    for name in ("gone/deep", "used", "renamed", "listed"):
+        (scratch / name).mkdir(parents=True)
+    (scratch / "used/file").touch()
+    server = start()
+    server(f"os.stat('{scratch}/gone/deep'), os.stat('{scratch}/listed')")
+    server(f"os.rename('{scratch}/renamed', '{scratch}/mine')")
+    server.write(scratch / "used/own", "the server's")
+    for name in ("gone", "used", "renamed", "listed"):
+        shutil.rmtree(scratch / name)
+    wait_for(lambda: server(f"os.stat('{scratch}/gone')") == "ENOENT", "the removal")
+    wait_for(lambda: server.names(scratch) == ["file", "folder", "mine", "used"], "the listing")
+    assert server.read(scratch / "used/own") == "the server's"
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="needs a folder outside /tmp")
+def test_the_way_to_a_mount_follows_the_hosts_permissions(start):
+    with tempfile.TemporaryDirectory(dir="/opt") as top:
+        folders = [Path(top) / "site", Path(top) / "logs"]
+        (folders[0] / "share").mkdir(parents=True)
+        folders[1].mkdir()
+        server = start(data=[folders[0] / "share"], set=[f'logs = ["{folders[1]}"]'])
+        for folder in folders:
+            assert server(f"os.stat('{folder}').st_mode") & 0o777 != 0o710
+            folder.chmod(0o710)
+        for folder in folders:
+            wait_for(lambda: server(f"os.stat('{folder}').st_mode") & 0o777 == 0o710, folder.name)
+
+
+def test_a_deep_host_file_is_found(start, scratch):
+    path = scratch.joinpath(*["d" * 40] * 60, "file")
+    path.parent.mkdir(parents=True)
+    path.write_bytes(bytes(1 << 20))
+    assert start()(f"len(Path('{path}').read_bytes())") == 1 << 20
+
+
+def test_an_open_host_file_can_be_changed_through_its_descriptor(start, scratch):
+    server = start()
+    file = server(f"os.open('{scratch}/file', os.O_RDONLY)")
+    assert server(f"os.fchmod({file}, 0o604), os.utime({file}, (1, 2))") == [None, None]
+    for status in (f"os.stat('{scratch}/file')", f"os.fstat({file})"):
+        assert server(f"{status}.st_mode & 0o777, {status}.st_mtime") == [0o604, 2]
+
+
+def test_a_growing_host_file_can_be_read(start, scratch):
+    (scratch / "file").write_bytes(b"x" * (8 << 20))
+    server = start()
+    done = threading.Event()
+
+    def append():
+        with open(scratch / "file", "ab", 0) as file:
+            while not done.wait(0.0005):
+                file.write(b"x")
+
+    appender = threading.Thread(target=append)
+    appender.start()
+    try:
+        assert server(f"(got := Path('{scratch}/file').read_bytes()).strip(b'x').decode()") == ""
+        assert server("len(got)") >= 8 << 20
+    finally:
+        done.set()
+        appender.join()
+
+
+def test_a_key_far_into_a_host_file_is_refused_as_any_other(start, scratch):
+    server = start()
+    [key] = server.lab.folder.glob("*.key")
+    (scratch / "file").write_bytes(bytes(1 << 20) + key.read_bytes())
+    assert server.read(scratch / "file") == "EACCES"
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="mounts disks")
+def test_host_files_do_not_fill_the_disks(start, scratch, request):
+    os.truncate(scratch / "file", 16 << 20)
+    for number in range(12):
+        os.link(scratch / "file", scratch / f"folder/{number}")
+    server = start()
+    states = [node.state_folder for node in server.lab.nodes()]
+    request.addfinalizer(
+        lambda: server.lab.run("umount", "--lazy", *states, on="router", check=False))
+    for name in "abc":
+        test_recovery_disks.give_disk_in_memory(server.lab, name, "400M")
+    wait_for(lambda: server("os.statvfs('.').f_blocks") * 4096 < 200 << 20, "the room to shrink")
+    paths = f"[f'{scratch}/folder/{{number}}' for number in range(12)]"
+    assert server(f"[len(Path(path).read_bytes()) for path in {paths}]") == [16 << 20] * 12
+    assert server(f"len([open(path) for path in {paths}])") == "ENOSPC"
+    wait_for(lambda: "no room for the host's file" in server.lab.logs(), "a notice")

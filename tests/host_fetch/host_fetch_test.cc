@@ -78,15 +78,28 @@ TEST_F(Recheck, FindsWhatWasReplacedAddedOrRemoved) {
   EXPECT_TRUE(news("file", file).at(0).changed);
 }
 
-TEST_F(Recheck, AnotherHostsFileStandsUnlessThisOneChangedSince) {
+TEST_F(Recheck, AnotherHostsFileIsFetchedAgainWhateverTheTimes) {
   const Duration now = look("file").time;
-  for (const char* name : {"file", "missing"}) {
-    const RecheckAnswer::News older = news(name, {1, 1, now + 1h, 1h}).at(0);
-    EXPECT_FALSE(older.changed);
-    EXPECT_EQ(older.identity, look(name).identity);
-    EXPECT_TRUE(news(name, {1, 1, now - 1h, 1h}).at(0).changed) << "before an outage";
-    EXPECT_TRUE(news(name, {1, 1, now + 1h, 0s}).at(0).changed) << "by a clock that is ahead";
+  for (const Sighting& seen : {Sighting{1, 1, now + 1h, 1h}, Sighting{1, 1, now - 1h, 1h},
+                               Sighting{1, 1, now + 1h, 0s}, Sighting{1, 0, now + 1h, 1h}}) {
+    EXPECT_TRUE(news("file", seen).at(0).changed);
   }
+}
+
+TEST_F(Recheck, AFileThatThisHostLacksStandsUnlessItsFolderChangedSince) {
+  const Duration now = look("file").time;
+  const RecheckAnswer::News older = news("missing", {1, 1, now + 1h, 1h}).at(0);
+  EXPECT_FALSE(older.changed);
+  EXPECT_EQ(older.identity, 0);
+  EXPECT_TRUE(news("missing", {1, 1, now - 1h, 1h}).at(0).changed) << "before an outage";
+  EXPECT_TRUE(news("missing", {1, 1, now + 1h, 0s}).at(0).changed) << "by a clock that is ahead";
+}
+
+TEST_F(HostFetch, OnlyARealStateFolderStopsAnImport) {
+  const volume::Import import = imports_for({.data = {folder_}}, policy_).at(0);
+  EXPECT_NO_THROW(import.inspect(folder_ / kStateMarker, {}));
+  filesystem::create_directories(folder_ / "log/current");
+  EXPECT_THROW(import.inspect(folder_ / kStateMarker, {}), Error);
 }
 
 TEST_F(HostFetch, AMissEndsTheWalk) {

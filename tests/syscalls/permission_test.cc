@@ -2,6 +2,8 @@
 #include <linux/capability.h>
 #include <linux/posix_acl.h>
 #include <sys/fsuid.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <sys/xattr.h>
 
 #include "tests/syscalls/file_support.h"
@@ -180,6 +182,32 @@ TEST_F(Permission, DefaultListsAreInherited) {
   }
   as_user(kAlice, {}, [] { OBSERVE(reach("folder/file")); });
   as_user(kBob, {}, [] { OBSERVE(reach("folder/file")); });
+}
+
+TEST_F(Permission, ASocketHeedsTheUmaskUnderADefaultList) {
+  OBSERVE(set_acl(".", "default", {{ACL_USER_OBJ, 7}, {ACL_GROUP_OBJ, 7}, {ACL_OTHER, 5}}));
+  const Fd listener(socket(AF_UNIX, SOCK_STREAM, 0));
+  const sockaddr_un address{AF_UNIX, "socket"};
+  const mode_t before = umask(077);
+  OBSERVE(bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address));
+  umask(before);
+  OBSERVE(facts_of("socket"));
+}
+
+TEST_F(Permission, AStrangersLinkInASharedFolderMayBePassedThrough) {
+  OBSERVE(mkdir("shared", 0) | chmod("shared", 01777) | mkdir("folder", 0755));
+  put_file("folder/file", "text", 0644);
+  OBSERVE(symlink("../folder", "shared/link") | lchown("shared/link", kAlice, kStaff));
+  as_user(kBob, {}, [] { OBSERVE(reach("shared/link/file")); });
+}
+
+TEST_F(Permission, AFileThatIsOpenForWritingCannotBeRun) {
+  put_file("program", "no code", 0755);
+  std::array<char*, 2> words{program_invocation_name, nullptr};
+  Fd writer(open("program", O_WRONLY));
+  OBSERVE(execv("program", words.data()));
+  writer = {};
+  OBSERVE(execv("program", words.data()));
 }
 
 TEST_F(Permission, AChangedProgramLosesItsCapabilities) {

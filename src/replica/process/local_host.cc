@@ -19,23 +19,23 @@ LocalHost::LocalHost(EventLoop& loop, Core& core, const LocalRuntime& runtime,
           watcher_.update(host, runtime_.server_use(), runtime_.is_checkpointing());
         });
       }) {
-  files_.worker.emplace();
+  readers_.front().worker.emplace();
 }
 
-LocalHost::Fetcher& LocalHost::least_busy_resolver() {
-  Fetcher& least = *std::ranges::min_element(resolvers_, {}, &Fetcher::open_requests);
+LocalHost::Fetcher& LocalHost::least_busy(std::span<Fetcher> fetchers) {
+  Fetcher& least = *std::ranges::min_element(fetchers, {}, &Fetcher::open_requests);
   try {
     if (!least.worker) least.worker.emplace();
     return least;
   } catch (const std::system_error&) {
     // The server may have taken the machine's last thread, and must not end the replica by that.
-    return resolvers_.front().worker ? resolvers_.front() : files_;
+    return fetchers.front().worker ? fetchers.front() : readers_.front();
   }
 }
 
 void LocalHost::ask_host(const runtime::HostRequest& request) {
   const runtime::HostPolicy policy = host_policy(membership_, state_);
-  Fetcher* fetcher = waits_for_network(request) ? &least_busy_resolver() : &files_;
+  Fetcher* fetcher = waits_for_network(request) ? &least_busy(resolvers_) : &least_busy(readers_);
   ++fetcher->open_requests;
   fetcher->worker->submit([=, this, life = runtime_.life()] {
     runtime::HostAnswer answer{request.id, runtime::answer_host_request(request.request, policy)};

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 
 #include "base/worker.h"
 #include "replica/process/host_watcher.h"
@@ -30,7 +31,7 @@ class LocalHost final : public Host {
     size_t open_requests = 0;
   };
 
-  Fetcher& least_busy_resolver();
+  Fetcher& least_busy(std::span<Fetcher> fetchers);
 
   EventLoop& loop_;
   Core& core_;
@@ -38,8 +39,9 @@ class LocalHost final : public Host {
   const Membership& membership_;
   Path state_;
   HostWatcher watcher_;
-  Fetcher files_;
-  std::array<Fetcher, 16> resolvers_;  // Each is started once those before it are all busy.
+  // Each is started once those before it are all busy, so no file waits behind one that is slow.
+  std::array<Fetcher, 256> readers_;
+  std::array<Fetcher, 16> resolvers_;
 };
 
 }  // namespace understudy::replica

@@ -13,6 +13,7 @@ constexpr Duration kWaitForPeers = 5s;
 constexpr Duration kReseedInterval = 60s;
 constexpr Duration kResponsive = 20ms;
 constexpr size_t kMostOpenFetches = 64;
+constexpr Duration kStuckFetch = 1s;
 
 }  // namespace
 
@@ -61,7 +62,7 @@ void ServerControl::turn(bool confirmed, Instant now) {
   if (const auto room = volume_.follow(now)) controls_.emplace_back(*room);
   volume_.report(execution_.volume());
   if (!restart_) start_if_down(now);
-  fetch_from_host();
+  fetch_from_host(now);
 }
 
 std::vector<runtime::Control> ServerControl::take_controls(Index index, Instant now) {
@@ -158,14 +159,17 @@ void ServerControl::kill_and_start(Instant now) {
   start(*std::exchange(restart_, std::nullopt), std::move(*cpu), now);
 }
 
-void ServerControl::fetch_from_host() {
+void ServerControl::fetch_from_host(Instant now) {
   const auto& open = execution_.effects().open_requests();
-  std::erase_if(fetched_, [&](uint64_t request) { return !open.contains(request); });
-  // Counted apart, so that a dead name server does not hold up files.
+  std::erase_if(fetched_, [&](const auto& fetch) { return !open.contains(fetch.first); });
+  // Counted apart, so that a dead name server does not hold up files. Nor does a stuck file.
   std::array<size_t, 2> counts{};
   for (const auto& [id, request] : open) {
-    if (++counts.at(host_.waits_for_network(request)) > kMostOpenFetches) continue;
-    if (fetched_.insert(id).second) host_.ask_host(request);
+    const bool is_network = host_.waits_for_network(request);
+    const auto asked = fetched_.find(id);
+    if (!is_network && asked != fetched_.end() && now - asked->second >= kStuckFetch) continue;
+    if (++counts.at(is_network) > kMostOpenFetches) continue;
+    if (fetched_.emplace(id, now).second) host_.ask_host(request);
   }
 }
 

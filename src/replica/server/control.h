@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "replica/group/view.h"
@@ -49,7 +48,7 @@ class ServerControl {
   void start(ServerSpec server, runtime::CpuProfile cpu, Instant now);
   void start_if_down(Instant now);
   void kill_and_start(Instant now);
-  void fetch_from_host();
+  void fetch_from_host(Instant now);
 
   GroupView group_;
   const ServerLifecycle& server_;
@@ -63,9 +62,9 @@ class ServerControl {
   bool founded_ = false;
   bool exit_noted_ = false;
   Backoff starts_{100ms, 5s};
-  std::optional<ServerSpec> restart_;   // To start in place of the one that is to be killed.
-  std::map<uint64_t, Duration> stops_;  // Each request since the last start, and its timeout.
-  std::set<uint64_t> fetched_;
+  std::optional<ServerSpec> restart_;    // To start in place of the one that is to be killed.
+  std::map<uint64_t, Duration> stops_;   // Each request since the last start, and its timeout.
+  std::map<uint64_t, Instant> fetched_;  // When each was asked.
   Instant reseeded_;
   VolumeWatch volume_{group_, host_};
   Rationing rationing_;

@@ -20,6 +20,7 @@ inline constexpr uint64_t kHostPieceSize = 256 * kKiB;
 struct WalkQuestion {
   std::string path;
   bool with_content = false;  // Also wants the first piece of whatever the path ends at.
+  uint64_t reached = 0;  // So many of its bytes are free of links, and name what is needed first.
 };
 
 struct HostFacts {
@@ -48,6 +49,7 @@ struct WalkStep {
 struct Piece {
   int32_t error = 0;
   uint64_t identity = 0;
+  uint64_t file = 0;  // As in HostFacts.
   uint64_t total_size = 0;
   Bytes bytes;
 };
@@ -58,9 +60,9 @@ struct HostName {
 };
 
 struct WalkAnswer {
-  uint64_t witness = 0;  // Names the process that answered.
-  Duration time{};       // By its clock, since 1970.
-  std::vector<WalkStep> steps;
+  uint64_t witness = 0;          // Names the process that answered.
+  Duration time{};               // By its clock, since 1970.
+  std::vector<WalkStep> steps;   // Without the folders above what was needed first.
   std::optional<Piece> content;  // Of the last step.
 };
 
@@ -77,7 +79,7 @@ struct DnsQuestion {
   Bytes message;  // Without TCP's length prefix, as is the reply.
 };
 
-// How a name was when it was last looked at.
+// How a name was when it was last looked at, and when what is remembered of it was fetched.
 struct Sighting {
   uint64_t witness = 0;
   uint64_t identity = 0;  // Zero if nothing was there.

@@ -72,6 +72,12 @@ bool is_state_folder(const Fd& fd, const struct stat& status) {
   return S_ISREG(marker.st_mode) && (!(status.st_mode & S_ISVTX) || marker.st_uid == status.st_uid);
 }
 
+// A client may give its file any name, and that must not keep a backup from being restored.
+bool holds_state(const Path& folder) {
+  std::error_code ignored;
+  return exists(folder / "volume/manifest", ignored) || exists(folder / "log/current", ignored);
+}
+
 bool spells_key(ByteView content, const HostPolicy& policy) {
   const auto holds = [&](ByteView spelling) {
     return memmem(content.data(), content.size(), spelling.data(), spelling.size()) != nullptr;
@@ -111,7 +117,9 @@ void await_uncovering(const Path& point, const HostPolicy& policy) {
 // on the way is checked against the policy through the descriptor that is then used.
 class Walker {
  public:
-  explicit Walker(const HostPolicy& policy) : policy_(policy) {
+  // The folders above what the first `needed` bytes of the path name are left out of steps(), so
+  // that it is reached at any depth.
+  Walker(const HostPolicy& policy, size_t needed) : policy_(policy), needed_(needed) {
     for (const Path& path : policy.hidden) {
       struct stat status {};
       if (stat(path.c_str(), &status) == 0) hidden_.emplace_back(status.st_dev, status.st_ino);
@@ -127,7 +135,7 @@ class Walker {
       names_.pop_front();
       if (name == "..") {
         if (trail_.size() > 1) trail_.pop_back();
-      } else if (step_bytes_ > kMostStepBytes || !enter(name)) {
+      } else if (is_full() || !enter(name)) {
         return false;
       } else if (S_ISLNK(steps_.back().facts.mode)) {
         if (++links > kMostLinks) return false;
@@ -165,6 +173,10 @@ class Walker {
   }
 
   bool enter(const std::string& name) {
+    if (!steps_.empty() && is_above_needed(steps_.back())) {
+      steps_.clear();
+      step_bytes_ = 0;
+    }
     const int folder = trail_.empty() ? AT_FDCWD : trail_.back().fd.get();
     WalkStep& step = steps_.emplace_back();
     step.path = trail_.empty() ? name : (Path(trail_.back().path) / name).string();
@@ -182,6 +194,12 @@ class Walker {
     step_bytes_ += encode(step).size();
     return step.error == 0;
   }
+
+  bool is_above_needed(const WalkStep& step) const {
+    return steps_.size() == 1 && S_ISDIR(step.facts.mode) && step.path.size() < needed_;
+  }
+
+  bool is_full() const { return step_bytes_ > kMostStepBytes && !is_above_needed(steps_.back()); }
 
   bool is_unrelated(const Path& path) const {
     return relation_to_data(path, policy_) == Relation::kUnrelated;
@@ -224,11 +242,13 @@ class Walker {
         getxattr(path_to(fd).c_str(), "system.posix_acl_access", acl.data(), acl.size());
     // Without its list, the file's mode alone could let the wrong user in.
     if (size < 0 && errno == ERANGE) throw SystemError(EACCES, "access control list");
+    if (size < 0 && errno != ENODATA && errno != EOPNOTSUPP) throw SystemError(errno, "getxattr");
     acl.resize(std::max<ssize_t>(size, 0));
     return acl;
   }
 
   const HostPolicy& policy_;
+  const size_t needed_;
   std::vector<std::pair<dev_t, ino_t>> hidden_;
   std::deque<std::string> names_;
   std::vector<Level> trail_;
@@ -240,7 +260,11 @@ Bytes list_folder(const Fd& folder) {
   const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(path_to(folder).c_str()), closedir);
   if (!stream) throw SystemError(errno, "opendir");
   std::vector<HostName> names;
-  while (const dirent* entry = readdir(stream.get())) {
+  for (;;) {
+    errno = 0;
+    const dirent* entry = readdir(stream.get());
+    if (entry == nullptr && errno != 0) throw SystemError(errno, "readdir");
+    if (entry == nullptr) break;
     const std::string name = entry->d_name;
     if (name != "." && name != "..") names.push_back({name, entry->d_type});
   }
@@ -269,6 +293,7 @@ Piece piece_of_file(const Fd& handle, uint64_t offset, const HostPolicy& policy)
   struct stat status {};
   must(fstat(file.get(), &status), "fstat");
   piece.identity = identity_of(status);
+  piece.file = file_number_of(file);
   piece.total_size = status.st_size;
   return piece;
 }
@@ -286,7 +311,7 @@ Piece read_piece(Walker& walker, uint64_t offset, const HostPolicy& policy) {
 }
 
 Bytes answer_walk(const WalkQuestion& question, const HostPolicy& policy) {
-  Walker walker(policy);
+  Walker walker(policy, question.reached);
   WalkAnswer answer{this_witness(), witness_time()};
   if (walker.walk(question.path) && question.with_content) {
     answer.content = read_piece(walker, 0, policy);
@@ -296,7 +321,7 @@ Bytes answer_walk(const WalkQuestion& question, const HostPolicy& policy) {
 }
 
 Bytes answer_piece(const PieceQuestion& question, const HostPolicy& policy) {
-  Walker walker(policy);
+  Walker walker(policy, question.path.size());
   if (walker.walk(question.path)) return encode(read_piece(walker, question.offset, policy));
   const int error = walker.steps().back().error;
   return encode(Piece{.error = error != 0 ? error : ENOENT});
@@ -353,7 +378,7 @@ Bytes answer_host_request(ByteView request, const HostPolicy& policy) {
 
 std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPolicy& policy) {
   const auto inspect = [policy](const Path& path, ByteView content) {
-    if (path.filename() == kStateMarker) {
+    if (path.filename() == kStateMarker && holds_state(path.parent_path())) {
       throw Error("{} is a replica's state, and lies in a data folder; move it out",
                   path.parent_path().string());
     }

@@ -47,17 +47,13 @@ class Inspector {
   std::map<Path, std::optional<Path>> names_;
 };
 
-// A folder's change time moves when it gains or loses a name, and when it is renamed. A name that
-// is missing goes by its nearest folder alone, so that one which this host never had stays
-// remembered.
-bool may_have_changed(Inspector& host, Path path, bool exists, FileTime since) {
+// A name that this host never had stays remembered. One that it has lost has moved the change time
+// of its nearest folder.
+bool may_have_lost(Inspector& host, Path path, FileTime since) {
   if (host.is_covered(path)) return true;
   for (;; path = path.parent_path()) {
     struct stat status {};
-    if (host.inspect(path, status)) {
-      if (FileTime(status.st_ctim) >= since) return true;
-      if (!exists) return false;
-    }
+    if (host.inspect(path, status)) return FileTime(status.st_ctim) >= since;
     if (!path.has_relative_path()) return false;
   }
 }
@@ -92,9 +88,10 @@ RecheckAnswer recheck(const RecheckQuestion& question) {
     if (identity == seen.identity && (identity == 0 || seen.witness == answer.witness)) continue;
     // The other host's clock may be ahead, and the server's monotonic one leaves out outages.
     const Duration since = std::min(seen.time, answer.time - (question.monotonic - seen.monotonic));
+    // No time says whether this host's file is like the other's, so it is fetched again.
     const bool changed =
-        identity != seen.identity && (seen.witness == answer.witness ||
-                                      may_have_changed(host, path, identity != 0, since - kSlack));
+        identity != seen.identity && (seen.witness == answer.witness || identity != 0 ||
+                                      may_have_lost(host, path, since - kSlack));
     answer.news.push_back({place, identity, changed});
   }
   return answer;

@@ -1,7 +1,5 @@
 #include "runtime/fs/data_admission.h"
 
-#include <dirent.h>
-
 #include <algorithm>
 #include <cstdio>
 
@@ -74,22 +72,19 @@ void join_imported_copies(const std::vector<Overlap>& overlaps) {
 
 bool host_has_files_in(Thread& thread, const std::string& path) {
   const Ref<HostNode> folder = host_cache().find_readable(thread, path);
-  if (!folder || !folder->is_directory() || folder->is_made_up()) return false;
+  if (!folder || !folder->is_directory()) return false;
   const auto* listing = host_cache().fetch(thread, path)->listing();
-  return !listing || !listing->empty();
+  return listing ? !listing->empty() : !folder->is_made_up();
 }
 
 // At any depth. Directories do not count, since the runtime makes them too.
 bool volume_has_files_in(Inode top) {
-  bool has_files = false;
+  bool found = false;
   for_each_directory(top, [&](Inode directory) {
-    store().list(directory, 0, [&](const volume::Listed& entry) {
-      has_files = has_files || entry.type != DT_DIR;
-      return !has_files;
-    });
-    return !has_files;
+    found = has_files(directory);
+    return !found;
   });
-  return has_files;
+  return found;
 }
 
 }  // namespace

@@ -117,6 +117,8 @@ int64_t open_program(Thread& thread, int directory, const std::string& path, int
     require_access(thread.credentials, *place.node, X_OK);
     const Ref<Node> program = place.node->with_content(thread);
     require_access(thread.credentials, *program, X_OK);
+    const VolumeNode* own = VolumeNode::from(*program);
+    if (own && own->has_writers()) return -ETXTBSY;
     content = Mapping::of(*program);
     return 0;
   });
@@ -139,9 +141,9 @@ int64_t create_socket_file(Thread& thread, const std::string& path, uint32_t per
     const Place place = resolve(thread, AT_FDCWD, path, {.last = LastLink::kName});
     if (place.node) return -EADDRINUSE;
     if (place.ends_in_slash) return -ENOENT;
-    return create_node(thread, writable_directory(place), place.name,
-                       {.mode = S_IFSOCK | permissions})
-        ->inode();
+    // Unlike for other files, the umask counts under a default access list too.
+    const uint32_t mode = S_IFSOCK | (permissions & ~thread.process->fs.umask);
+    return create_node(thread, writable_directory(place), place.name, {.mode = mode})->inode();
   });
 }
 

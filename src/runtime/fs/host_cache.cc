@@ -10,10 +10,15 @@
 namespace understudy::runtime::fs {
 namespace {
 
-// Each is well above what one call can need, so that forgetting cannot keep a call from finishing.
+// Well above what one call can need, so that forgetting cannot keep a call from finishing.
 constexpr uint64_t kMostNameBytes = 3 * HostNode::kLargestListing;
-constexpr uint64_t kMostContentBytes = 2 * HostNode::kLargestFile;
 constexpr uint64_t kBytesPerName = 512;
+
+// The files that were fetched last are spared, since one call may need a script, a program and its
+// loader together. Where there is no room otherwise, only the small ones are.
+constexpr uint64_t kMostContentBytes = 2 * HostNode::kLargestFile;
+constexpr uint64_t kSparedFiles = 8;
+constexpr uint64_t kSmallFile = kMiB;
 
 constexpr uint32_t kMostRestarts = 3;
 
@@ -23,15 +28,10 @@ constexpr Duration kShortestRest = 2s;
 constexpr Duration kRestPerName = 500us;
 constexpr Duration kLongestAwaitedPass = 2s;
 
-// Others, such as EIO or EMFILE on the primary, may pass.
-bool is_lasting(int error) {
-  return error == ENOENT || error == ENOTDIR || error == EACCES || error == ENAMETOOLONG;
-}
-
-bool lists(const std::vector<HostName>& listing, std::string_view name) {
-  const auto found = std::partition_point(listing.begin(), listing.end(),
-                                          [&](const HostName& other) { return other.name < name; });
-  return found != listing.end() && found->name == name;
+// Such as EIO or EMFILE on the primary. It fails one call, and the next asks again.
+bool may_pass(int error) {
+  constexpr std::array kLasting{0, ENOENT, ENOTDIR, EACCES, ENAMETOOLONG, EFBIG, kCovered};
+  return std::ranges::count(kLasting, error) == 0;
 }
 
 }  // namespace
@@ -60,8 +60,13 @@ Ref<HostNode> HostCache::find(Thread& thread, const std::string& path, const Ahe
   if (known.node || known.error == ENOENT) return known.node;
   const int error = known.error;
   report_host_error(path, error);
-  if (!is_lasting(error)) known_.erase(path);
+  if (may_pass(error) || error == kCovered) forget_changed(path);
   fail(error);
+}
+
+Ref<HostNode> HostCache::find_readable(Thread& thread, const std::string& path) {
+  const Known& known = look_up_or_ask(thread, path, {});
+  return may_pass(known.error) ? find(thread, path, {}) : known.node;
 }
 
 void HostCache::fail_if_covered(Thread& thread, const std::string& path) {
@@ -73,28 +78,33 @@ const HostCache::Known* HostCache::look_up(const std::string& path) const {
   if (const auto found = known_.find(path); found != known_.end()) return &found->second;
   const auto parent = known_.find(directory_of(path));
   if (parent == known_.end() || !parent->second.node) return nullptr;
-  const auto* listing = parent->second.node->listing();
-  return listing && !lists(*listing, last_name_of(path)) ? &missing : nullptr;
+  const HostNode& folder = *parent->second.node;
+  return folder.listing() && !folder.lists(last_name_of(path)) ? &missing : nullptr;
 }
 
 const HostCache::Known& HostCache::look_up_or_ask(Thread& thread, const std::string& path,
                                                   const Ahead& ahead) {
   if (const Known* known = look_up(path)) return *known;
   make_room();
-  wait(thread, ask(WalkQuestion{path + std::string(ahead.rest_of_path), ahead.content}, path));
+  const std::string whole = path + std::string(ahead.rest_of_path);
+  wait(thread, ask(WalkQuestion{whole, ahead.content, path.size()}, path));
 }
 
 Ref<HostNode> HostCache::fetch(Thread& thread, const std::string& path) {
   Ref<HostNode> node = find(thread, path, {.content = true});
   if (!node) fail(ENOENT);
   if (!node->is_regular() && !node->is_directory()) fail(ESTALE);
+  if (const int error = node->content_error(); may_pass(error)) {
+    node->drop_content();
+    fail(error);
+  }
   if (node->is_complete() || node->content_error() != 0) return node;
   if (node->is_fetching()) {
     ask_for_pieces(*node);
     wait(thread, path);
   }
   make_room();
-  wait(thread, ask(WalkQuestion{path, true}, path));
+  wait(thread, ask(WalkQuestion{path, true, path.size()}, path));
 }
 
 void HostCache::prefetch(const std::string& path, bool with_content) {
@@ -102,7 +112,7 @@ void HostCache::prefetch(const std::string& path, bool with_content) {
 }
 
 Ref<HostNode> HostCache::pin(Thread& thread, const std::string& path) {
-  Ref<HostNode> node = find_readable(thread, path);
+  Ref<HostNode> node = find_despite_errors(thread, path).node;
   if (!node || !(node->is_directory() || node->is_link())) {
     node = make<HostNode>(path, HostFacts{.mode = S_IFDIR | 0755, .size = volume::kBlockSize});
     known_[path] = {node};
@@ -157,52 +167,91 @@ void HostCache::remember(const std::string& path, const Known& known) {
 void HostCache::take_walk(const WalkQuestion& question, WalkAnswer answer,
                           const std::string& needed) {
   for (const WalkStep& step : answer.steps) {
-    if (known_.contains(step.path)) continue;
-    remember(step.path,
-             {step.error ? nullptr : make<HostNode>(step.path, step.facts),
-              step.error,
-              {answer.witness, step.facts.identity, answer.time, host.clocks.monotonic()}});
+    const Sighting seen{answer.witness, step.facts.identity, answer.time, host.clocks.monotonic()};
+    if (step.error == 0) machine_ = step.facts.machine;
+    if (!known_.contains(step.path)) {
+      remember(step.path,
+               {step.error ? nullptr : make<HostNode>(step.path, step.facts), step.error, seen});
+    } else if (step.path == question.path && pinned_.contains(step.path)) {
+      update_pinned(step, seen);
+    }
   }
   // This host's folders may differ from those that were cached, so the walk may have gone astray.
   WalkStep& last = answer.steps.back();
   remember(needed, {.error = last.error != 0 ? last.error : ENOENT,
                     .seen = {answer.witness, 0, answer.time, host.clocks.monotonic()}});
+  const bool is_pinned = pinned_.contains(question.path);
+  // The next recheck then finds it changed.
+  if (is_pinned && may_pass(last.error)) known_.at(question.path).seen.identity = 0;
 
-  HostNode* reached = answer.content ? node_without_content(last.path) : nullptr;
-  if (reached && reached->type() == (last.facts.mode & S_IFMT)) {
-    if (reached->is_regular() && reached->facts().file != last.facts.file) {
-      reached = (known_.at(last.path).node = make<HostNode>(last.path, last.facts)).get();
-    }
-    reached->begin_content(std::move(last.facts), *answer.content);
-    if (reached->content_error() == 0) {
-      (reached->is_regular() ? content_bytes_ : name_bytes_) += answer.content->total_size;
-      known_.at(last.path).content_bytes += answer.content->total_size;
-    }
+  if (answer.content) take_first_piece(last, *answer.content);
+  const bool wanted_own_content = question.with_content && question.path == needed;
+  HostNode* missed = wanted_own_content ? node_without_content(needed) : nullptr;
+  if (missed) missed->drop_content(last.error != 0 ? last.error : is_pinned ? ENOTDIR : ESTALE);
+}
+
+// Without waiting, so that no host can hold up the way to the server's own files.
+void HostCache::refresh(const std::string& pinned) {
+  ask(WalkQuestion{pinned, false, pinned.size()}, pinned);
+}
+
+// A host that lacks the folder leaves it as it was.
+void HostCache::update_pinned(const WalkStep& step, const Sighting& seen) {
+  Known& known = known_.at(step.path);
+  if (std::exchange(known.seen, seen).identity != seen.identity) forget_changed(step.path);
+  if (step.error == 0 && known.node->take_facts(step.facts)) ++generation_;
+}
+
+void HostCache::take_first_piece(const WalkStep& step, const Piece& piece) {
+  Ref<HostNode> node(node_without_content(step.path));
+  if (!node || node->type() != (step.facts.mode & S_IFMT)) return;
+  if (node->is_regular() && node->facts().file != step.facts.file) {
+    node = known_.at(step.path).node = make<HostNode>(step.path, step.facts);
   }
-  HostNode* missed = question.with_content ? node_without_content(question.path) : nullptr;
-  if (missed) missed->drop_content(last.error != 0 ? last.error : ESTALE);
+  const bool is_stored = node->is_regular() && piece.total_size <= HostNode::kLargestFile;
+  if (is_stored && !make_room_for_content(piece.total_size)) {
+    notice(
+        "the replicas' disks have no room for the host's file {} beside those that the server has "
+        "open; give them more space",
+        step.path);
+    return node->drop_content(ENOSPC);
+  }
+  node->begin_content(step.facts, piece);
+  if (node->content_error() != 0) return;
+  Known& known = known_.at(step.path);
+  uint64_t& sum = node->is_regular() ? content_bytes_ : name_bytes_;
+  sum -= std::min(sum, std::exchange(known.content_bytes, piece.total_size));
+  sum += piece.total_size;
+  if (node->is_regular()) known.fetch = ++fetches_;
 }
 
 void HostCache::take_piece(const PieceQuestion& question, const Piece& piece) {
   const auto found = known_.find(question.path);
   if (found == known_.end() || !found->second.node) return;
   HostNode& node = *found->second.node;
-  if (node.add_piece(question.offset, piece)) return;
-  // It changed, or another host is answering. Its waiters will start again.
-  const bool gives_up = ++restarts_[question.path] % (kMostRestarts + 1) == 0;
-  if (gives_up) notice("the host's file {} keeps changing while it is read", question.path);
-  node.drop_content(gives_up ? ESTALE : 0);
+  const auto restarts = restarts_.find(question.path);
+  const bool is_last_try = restarts != restarts_.end() && restarts->second == kMostRestarts;
+  if (node.add_piece(question.offset, piece, is_last_try)) {
+    if (node.is_complete()) restarts_.erase(question.path);
+    return;
+  }
+  if (piece.error == 0 && !is_last_try) {
+    // It changed, or another host is answering. Its waiters will start again.
+    ++restarts_[question.path];
+    return node.drop_content();
+  }
+  if (piece.error == 0) notice("the host's file {} keeps changing while it is read", question.path);
+  restarts_.erase(question.path);
+  node.drop_content(piece.error != 0 ? piece.error : ESTALE);
 }
 
-// The way to a mount stays as it is, so only its listings can go stale.
 void HostCache::recheck() {
   if (host.clocks.monotonic() < recheck_at_) return;
   RecheckQuestion question{.monotonic = host.clocks.monotonic()};
   auto next = known_.lower_bound(recheck_from_);
   for (; next != known_.end() && question.names.size() < kNamesPerRecheck; ++next) {
     const auto& [path, known] = *next;
-    if (known.node && known.node->is_fetching()) continue;
-    if (pinned_.contains(path) && !known.node->is_complete()) continue;
+    if (known.node && known.node->awaits_pieces()) continue;
     question.names.emplace_back(path, known.seen);
   }
   recheck_from_ = next == known_.end() ? "" : next->first;
@@ -237,8 +286,14 @@ void HostCache::take_recheck(const RecheckQuestion& question, const RecheckAnswe
     const auto now = is_news ? *news++ : RecheckAnswer::News{place, asked.identity};
     const auto found = known_.find(path);
     if (found == known_.end() || found->second.seen != asked) continue;
-    found->second.seen = {answer.witness, now.identity, answer.time, question.monotonic};
-    if (now.changed) forget_changed(path);
+    Known& known = found->second;
+    known.seen.witness = answer.witness;
+    known.seen.identity = now.identity;
+    // An error that nobody has waited for must not fail a much later call.
+    const bool has_old_error = known.node && may_pass(known.node->content_error());
+    if (!now.changed && !has_old_error) continue;
+    if (now.identity != 0 && pinned_.contains(path)) refresh(path);
+    forget_changed(path);
   }
   recheck_at_ = {};
   if (recheck_from_.empty()) end_pass();
@@ -263,7 +318,26 @@ HostNode* HostCache::node_without_content(const std::string& path) const {
 
 // Fetches carry on, or a stream of new names could keep a large file from ever arriving.
 void HostCache::make_room() {
-  if (name_bytes_ > kMostNameBytes || content_bytes_ > kMostContentBytes) drop_known(true);
+  if (name_bytes_ > kMostNameBytes) drop_known(true);
+}
+
+// Forgets files that nobody has open, the oldest first.
+bool HostCache::make_room_for_content(uint64_t size) {
+  const uint64_t room = room_for_host_files();
+  const uint64_t most = std::min(kMostContentBytes, room / 2);
+  const auto fits = [&] { return HostNode::stored_bytes() + size <= room; };
+  if (content_bytes_ + size <= most && fits()) return true;
+  std::map<uint64_t, std::string> idle;
+  for (const auto& [path, known] : known_) {
+    if (known.content_bytes == 0 || !known.node->is_regular()) continue;
+    if (known.node->references() == 1 && !known.node->awaits_pieces()) idle[known.fetch] = path;
+  }
+  for (const auto& [fetch, path] : idle) {
+    const bool is_recent = fetches_ - fetch < kSparedFiles;
+    if (fits() && (is_recent || content_bytes_ + size <= most / 2)) break;
+    if (!is_recent || known_.at(path).content_bytes > kSmallFile) forget_changed(path);
+  }
+  return fits();
 }
 
 void HostCache::forget() {
@@ -272,17 +346,19 @@ void HostCache::forget() {
   passes_ = std::max(passes_, wanted_passes_);
   recheck_at_ = host.clocks.monotonic() + kShortestRest;
   drop_known(false);
+  for (const std::string& path : pinned_) refresh(path);
   for (auto& [path, waiters] : std::exchange(waiters_, {})) waiters.wake_all();
 }
 
 void HostCache::drop_known(bool spare_fetches) {
   const auto is_spared = [&](const Known& known) {
-    return spare_fetches && known.node && known.node->is_fetching();
+    return spare_fetches && known.node && known.node->awaits_pieces();
   };
   std::erase_if(known_, [&](const auto& entry) {
     return !pinned_.contains(entry.first) && !is_spared(entry.second);
   });
-  for (const auto& [path, known] : known_) {
+  for (auto& [path, known] : known_) {
+    known.content_bytes = 0;
     if (!is_spared(known)) known.node->drop_content();
   }
   restarts_.clear();

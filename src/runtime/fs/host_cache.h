@@ -15,12 +15,18 @@ class HostCache {
  public:
   // Null if the host has nothing there.
   Ref<HostNode> find(Thread& thread, const std::string& path, const Ahead& ahead);
-  // Also null if the host gave an error.
-  Ref<HostNode> find_readable(Thread& thread, const std::string& path) {
-    return look_up_or_ask(thread, path, {}).node;
+  // Also null if the host refuses it. An error that may pass still ends the call.
+  Ref<HostNode> find_readable(Thread& thread, const std::string& path);
+  struct Found {
+    Ref<HostNode> node;
+    int error = 0;
+  };
+  Found find_despite_errors(Thread& thread, const std::string& path) {
+    const Known& known = look_up_or_ask(thread, path, {});
+    return {known.node, known.error};
   }
   void fail_if_covered(Thread& thread, const std::string& path);
-  // The file or directory, either complete or with a content_error().
+  // The file or directory, either complete or with a content_error() that will last.
   Ref<HostNode> fetch(Thread& thread, const std::string& path);
   // Asks now for what will be needed soon. This path may hold links.
   void prefetch(const std::string& path, bool with_content);
@@ -40,12 +46,14 @@ class HostCache {
   // Keeps only what is pinned. Open files keep their content.
   void forget();
   void forget_pins() { pinned_.clear(); }
-  // Changes whenever something is forgotten.
+  // The one that answered last.
+  uint64_t machine() const { return machine_; }
+  // Changes whenever something is forgotten, or a pinned folder's permissions change.
   uint64_t generation() const { return generation_; }
 
   void fields(auto& archive) {
     archive(known_, pinned_, open_, restarts_, waiters_, name_bytes_, content_bytes_, generation_,
-            recheck_from_, recheck_at_, passes_, wanted_passes_);
+            recheck_from_, recheck_at_, passes_, wanted_passes_, fetches_, machine_);
   }
 
  private:
@@ -54,6 +62,7 @@ class HostCache {
     int32_t error = 0;
     Sighting seen;
     uint64_t content_bytes = 0;  // What it has added to one of the two sums.
+    uint64_t fetch = 0;          // Numbers the regular files, in the order that their content came.
   };
 
   struct OpenQuestion {
@@ -69,9 +78,13 @@ class HostCache {
   [[noreturn]] void wait(Thread& thread, const std::string& path);
 
   void make_room();
+  bool make_room_for_content(uint64_t size);
   void drop_known(bool spare_fetches);
   void remember(const std::string& path, const Known& known);
   void take_walk(const WalkQuestion& question, WalkAnswer answer, const std::string& needed);
+  void refresh(const std::string& pinned);
+  void update_pinned(const WalkStep& step, const Sighting& seen);
+  void take_first_piece(const WalkStep& step, const Piece& piece);
   void take_piece(const PieceQuestion& question, const Piece& piece);
   void take_recheck(const RecheckQuestion& question, const RecheckAnswer& answer);
   void end_pass();
@@ -90,6 +103,8 @@ class HostCache {
   Duration recheck_at_{};  // The greatest while a question is open.
   uint64_t passes_ = 0;
   uint64_t wanted_passes_ = 0;
+  uint64_t fetches_ = 0;
+  uint64_t machine_ = 0;
 };
 
 HostCache& host_cache();

@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 
+#include <algorithm>
+
 #include "runtime/fs/acl.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/host/failure.h"
@@ -11,6 +13,8 @@ namespace understudy::runtime::fs {
 namespace {
 
 constexpr size_t kPiecesInFlight = 8;
+
+uint64_t all_stored = 0;
 
 // Those that are not directories, by path and then by age.
 auto& live_files = *new std::map<std::string, std::map<uint64_t, const HostNode*>>;
@@ -49,6 +53,20 @@ HostNode::HostNode(std::string path, HostFacts facts)
       inode_(choose_inode(path_, facts)),
       facts_(std::move(facts)) {
   enter();
+}
+
+uint64_t HostNode::stored_bytes() {
+  return all_stored;
+}
+
+bool HostNode::take_facts(const HostFacts& facts) {
+  if (!is_directory() || !S_ISDIR(facts.mode)) return false;
+  const auto access = [](const HostFacts& of) {
+    return std::tie(of.mode, of.uid, of.gid, of.access_acl);
+  };
+  const bool differs = is_made_up() || access(facts_) != access(facts);
+  facts_ = facts;
+  return differs;
 }
 
 void HostNode::enter() {
@@ -119,6 +137,11 @@ std::vector<DirectoryEntry> HostNode::entries(Thread& thread) {
   return entries;
 }
 
+bool HostNode::lists(std::string_view name) const {
+  return std::ranges::binary_search(
+      listing_, name, {}, [](const HostName& listed) { return std::string_view(listed.name); });
+}
+
 Ref<Node> HostNode::with_content(Thread& thread) {
   if (!is_regular() || complete_) return Ref<Node>(this);
   const Ref<HostNode> current = host_cache().fetch(thread, path_);
@@ -141,29 +164,33 @@ void HostNode::begin_content(HostFacts facts, const Piece& first) {
   const uint64_t largest = is_regular() ? kLargestFile : kLargestListing;
   if (first.error != 0) return drop_content(first.error);
   if (first.total_size > largest) return drop_content(EFBIG);
+  // A file that grows, or misstates its size, is taken as far as it was read.
+  total_size_ = first.bytes.size() < kHostPieceSize ? first.bytes.size() : first.total_size;
   if (is_regular()) {
     facts_ = std::move(facts);
+    all_stored += total_size_;
     on_own_account([&] {
       stored_ = store().create_unnamed({.mode = S_IFREG}, {});
       store().hold(stored_);
     });
   }
   identity_ = first.identity;
-  // A file that grows, or misstates its size, is taken as far as it was read.
-  total_size_ = first.bytes.size() < kHostPieceSize ? first.bytes.size() : first.total_size;
   asked_ = kHostPieceSize;
   awaited_ = {0};
-  add_piece(0, first);
+  add_piece(0, first, false);
 }
 
-bool HostNode::add_piece(uint64_t offset, const Piece& piece) {
+bool HostNode::add_piece(uint64_t offset, const Piece& piece, bool may_have_grown) {
   if (!awaited_.contains(offset)) return true;
   const uint64_t expected = std::min(kHostPieceSize, total_size_ - offset);
-  if (piece.error != 0 || piece.identity != identity_) return false;
-  if (offset > 0 && piece.bytes.size() != expected) return false;
+  const bool has_grown =
+      may_have_grown && is_regular() && piece.file == facts_.file && piece.total_size > total_size_;
+  if (piece.error != 0 || (piece.identity != identity_ && !has_grown)) return false;
+  if (offset > 0 && piece.bytes.size() < expected) return false;
   awaited_.erase(offset);
   if (is_regular()) {
-    on_own_account([&] { store().write(stored_, offset, piece.bytes, {}); });
+    const ByteView bytes = ByteView(piece.bytes).first(offset > 0 ? expected : piece.bytes.size());
+    on_own_account([&] { store().write(stored_, offset, bytes, {}); });
   } else {
     encoded_listing_.resize(std::max(encoded_listing_.size(), offset + piece.bytes.size()));
     std::copy(piece.bytes.begin(), piece.bytes.end(), encoded_listing_.begin() + offset);
@@ -188,7 +215,10 @@ std::optional<uint64_t> HostNode::next_piece() {
 }
 
 void HostNode::drop_content(int error) {
-  if (stored_ != 0) on_own_account([&] { store().release(std::exchange(stored_, 0)); });
+  if (stored_ != 0) {
+    all_stored -= total_size_;
+    on_own_account([&] { store().release(std::exchange(stored_, 0)); });
+  }
   identity_.reset();
   total_size_ = 0;
   awaited_.clear();
@@ -200,7 +230,9 @@ void HostNode::drop_content(int error) {
 
 void HostNode::restored() {
   enter();
-  if (stored_ != 0) store().hold(stored_);
+  if (stored_ == 0) return;
+  store().hold(stored_);
+  all_stored += total_size_;
 }
 
 }  // namespace understudy::runtime::fs

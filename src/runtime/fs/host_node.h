@@ -40,14 +40,22 @@ class HostNode : public Saved<HostNode, Node> {
   bool is_made_up() const { return facts_.identity == 0; }
   // Sorted by name. Null until it has been fetched.
   const std::vector<HostName>* listing() const { return complete_ ? &listing_ : nullptr; }
+  bool lists(std::string_view name) const;
+
+  // Of all regular files that are open, remembered or being fetched.
+  static uint64_t stored_bytes();
+  // For a folder that must stay the same node. Returns whether its owner or permissions changed.
+  bool take_facts(const HostFacts& facts);
 
   // Fetching, which the cache drives.
   bool is_complete() const { return complete_; }
   bool is_fetching() const { return identity_.has_value() && !complete_; }
+  bool awaits_pieces() const { return !awaited_.empty(); }
   int content_error() const { return content_error_; }
   void begin_content(HostFacts facts, const Piece& first);
-  // False if the file has changed since the first piece.
-  bool add_piece(uint64_t offset, const Piece& piece);
+  // False if the file has changed since the first piece. With `may_have_grown`, a file that has
+  // become longer is taken to be as it was up to its earlier end.
+  bool add_piece(uint64_t offset, const Piece& piece, bool may_have_grown);
   // The offset of a piece to ask for now, if there is one.
   std::optional<uint64_t> next_piece();
   void drop_content(int error = 0);

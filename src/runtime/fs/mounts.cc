@@ -16,8 +16,8 @@ namespace {
 
 using Kind = Mounts::Kind;
 
+using volume::kLogsRoot;
 using volume::kScratchRoot;
-constexpr std::string_view kLogsRoot = "/.scratch/logs";
 
 std::string normalized(std::string_view path) {
   std::string result = Path(path).lexically_normal();
@@ -213,6 +213,17 @@ bool Mounts::is_at_or_above_mount(const Node& directory) const {
     return covered && is_within(covered->inode(), directory.key().inode);
   };
   return is_mount(directory) || std::any_of(mounted_.begin(), mounted_.end(), lies_below);
+}
+
+Ref<VolumeNode> Mounts::visible_directory(Inode inode) const {
+  const auto holds = [&](const Ref<Node>& top) {
+    return VolumeNode::from(*top) && is_within(inode, top->key().inode);
+  };
+  for (auto mount = mounted_.rbegin(); mount != mounted_.rend(); ++mount) {
+    if (holds(mount->root)) return VolumeNode::of(inode, mount->kind == Kind::kLogs);
+    if (holds(mount->covered)) break;
+  }
+  return nullptr;
 }
 
 std::string Mounts::path_of(std::string_view volume_path) const {

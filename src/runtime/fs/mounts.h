@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/fs/node.h"
+#include "runtime/fs/volume_node.h"
 
 namespace understudy::runtime::fs {
 
@@ -35,6 +35,8 @@ class Mounts {
   bool is_at_or_above_mount(const Node& directory) const;
 
   size_t still_planned() const { return planned_.size(); }
+  // Null if no mount leads to it, or another hides it.
+  Ref<VolumeNode> visible_directory(Inode inode) const;
   // Where the server sees a directory of the volume.
   std::string path_of(std::string_view volume_path) const;
   const std::vector<Mount>& all() const { return mounted_; }

@@ -8,6 +8,7 @@
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/fs/regular_file.h"
 #include "runtime/host/host.h"
 #include "runtime/io/pipe.h"
 #include "runtime/kernel/guest.h"
@@ -110,6 +111,8 @@ Result open_at(Thread& thread, int directory, Address path, int flags, uint32_t 
                    : flags & O_PATH   ? make<PathFile>(place.node, flags & ~O_CLOEXEC)
                    : flags & kUnnamed ? open_unnamed(thread, place, flags, mode & ALLPERMS)
                                       : open_existing(thread, place, flags);
+  auto* regular = file->may_write() ? dynamic_cast<RegularFile*>(file.get()) : nullptr;
+  if (regular) regular->count_as_writer();
   return install_file(thread, std::move(file), (flags & O_CLOEXEC) != 0);
 }
 

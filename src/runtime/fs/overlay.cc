@@ -8,6 +8,7 @@
 #include "runtime/fs/growth.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/mapping.h"
+#include "runtime/fs/mounts.h"
 #include "runtime/fs/open_file.h"
 #include "runtime/host/host.h"
 
@@ -98,6 +99,7 @@ std::vector<DirectoryEntry> Overlay::entries_from_host(Thread& thread, VolumeNod
   const Beneath* lower = beneath(directory);
   const Ref<HostNode> listed = lower ? find_listed(thread, *lower) : nullptr;
   if (!listed || !listed->listing()) return {};
+  remove_gone_children(thread, directory, *listed);
   std::vector<DirectoryEntry> entries = listed->entries(thread);
   std::erase_if(entries, [&](const DirectoryEntry& entry) {
     return lower->hidden.contains(entry.name) || store().lookup(directory.inode(), entry.name) > 0;
@@ -115,23 +117,88 @@ Ref<VolumeNode> Overlay::copy_directory(Thread& thread, VolumeNode& parent, std:
   Ref<VolumeNode> copy = parent.named(checked(inode), name);
   store().change(parent.inode(), {.modified = before.modified}, before.changed);
   lay_over(*copy, original.path());
+  beneath(*copy)->machine = original.facts().machine;
   follow_host(thread, *copy);
   return copy;
 }
 
+// A host that cannot say does not keep the server from its own files.
 void Overlay::follow_host(Thread& thread, VolumeNode& directory) {
   Beneath* lower = beneath(directory);
   if (!lower || lower->generation == host_cache().generation()) return;
-  const Ref<HostNode> original = host_cache().find_readable(thread, lower->path);
+  const auto [original, error] = host_cache().find_despite_errors(thread, lower->path);
   lower->generation = host_cache().generation();
-  if (!original || !original->is_directory() || original->is_made_up()) return;
+  const bool is_gone = original ? !original->is_directory() : error == ENOENT || error == ENOTDIR;
+  lower->is_gone = is_gone && lower->machine == host_cache().machine();
+  if (!original || is_gone || original->is_made_up()) return;
 
+  if (lower->machine != 0) lower->machine = original->facts().machine;
   const HostFacts& facts = original->facts();
   const Ownership ownership{facts.mode & ALLPERMS, facts.uid, facts.gid, facts.access_acl};
   if (std::exchange(lower->ownership, ownership) == ownership) return;
   const Duration now = host.clocks.real();
   store().change(directory.inode(), {ownership.mode, ownership.uid, ownership.gid}, now);
   set_access_acl(directory.inode(), ownership.access_acl, now);
+}
+
+// It is where it was found, and has the host's permissions.
+bool Overlay::is_plain_copy(Inode directory) const {
+  const Attributes facts = store().attributes(directory);
+  const auto lower = beneath_.find(directory);
+  const auto upper = beneath_.find(facts.parent);
+  if (lower == beneath_.end() || upper == beneath_.end() || lower->second.machine == 0)
+    return false;
+  const std::string& path = lower->second.path;
+  const Ownership& hosts = lower->second.ownership;
+  return directory_of(path) == upper->second.path &&
+         store().lookup(facts.parent, last_name_of(path)) == static_cast<int64_t>(directory) &&
+         std::tuple(facts.mode & ALLPERMS, facts.uid, facts.gid) ==
+             std::tie(hosts.mode, hosts.uid, hosts.gid);
+}
+
+bool Overlay::remove_if_gone(const VolumeNode& directory) {
+  const Beneath* lower = beneath(directory);
+  if (!lower || !lower->is_gone || mounts().is_at_or_above_mount(directory)) return false;
+  std::vector<Inode> copies;
+  bool is_untouched = true;
+  for_each_directory(directory.inode(), [&](Inode inode) {
+    copies.push_back(inode);
+    return is_untouched = is_plain_copy(inode) && !has_files(inode);
+  });
+  if (!is_untouched) return false;
+  for (auto copy = copies.rbegin(); copy != copies.rend(); ++copy) {
+    const std::string path = std::move(beneath_.extract(*copy).mapped().path);
+    store().remove_directory(store().attributes(*copy).parent, last_name_of(path),
+                             host.clocks.real());
+  }
+  return true;
+}
+
+void Overlay::remove_gone_children(Thread& thread, VolumeNode& directory, const HostNode& listed) {
+  std::vector<std::string> names;
+  store().list(directory.inode(), 0, [&](const volume::Listed& item) {
+    const auto lower = beneath_.find(item.inode);
+    if (item.name != "." && item.name != ".." && lower != beneath_.end() &&
+        lower->second.machine != 0 && !listed.lists(item.name)) {
+      names.emplace_back(item.name);
+    }
+    return true;
+  });
+  for (const std::string& name : names) directory.child(thread, name, {});
+}
+
+// Several folders may lie over one of the host's. The last one that was mounted hides the others.
+Place Overlay::place_of(Thread& thread, const Ref<Node>& file) {
+  const std::string path = file->path();
+  const std::string name(last_name_of(path));
+  for (auto lower = beneath_.rbegin(); lower != beneath_.rend(); ++lower) {
+    if (lower->second.path != directory_of(path)) continue;
+    const Ref<VolumeNode> directory = mounts().visible_directory(lower->first);
+    const Ref<Node> found = directory ? directory->child(thread, name, {}) : nullptr;
+    if (found && found->key() == file->key()) return {found, directory, name};
+    if (directory) break;
+  }
+  return {file};
 }
 
 Ref<VolumeNode> Overlay::copy_up(Thread& thread, VolumeNode& directory, std::string_view name,

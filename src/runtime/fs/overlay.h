@@ -7,7 +7,7 @@
 #include <set>
 
 #include "runtime/fs/host_node.h"
-#include "runtime/fs/volume_node.h"
+#include "runtime/fs/path.h"
 
 namespace understudy::runtime::fs {
 
@@ -25,8 +25,14 @@ class Overlay {
                             const Ahead& ahead);
   std::vector<DirectoryEntry> entries_from_host(Thread& thread, VolumeNode& directory);
 
-  // Passes on changes to the host directory's owner and mode, once after each reload.
+  // Passes on changes to the host directory's owner and mode.
   void follow_host(Thread& thread, VolumeNode& directory);
+  // After that: removes the copy of a directory that the host has removed, unless the server has
+  // made it its own. A host that never had the directory removes nothing.
+  bool remove_if_gone(const VolumeNode& directory);
+
+  // The name under which a host file that is open shows through, if it still does.
+  Place place_of(Thread& thread, const Ref<Node>& file);
 
   Ref<VolumeNode> copy_up(Thread& thread, VolumeNode& directory, std::string_view name, Node& file);
   // Precedes the removal of a name, which would otherwise uncover the host's file.
@@ -54,12 +60,16 @@ class Overlay {
     Ownership ownership;      // The host's, when it was last seen.
     uint64_t generation = 0;  // The cache's, then.
     std::set<std::string, std::less<>> hidden;
+    uint64_t machine = 0;  // That last had the original. Zero unless the directory is a copy.
+    bool is_gone = false;
   };
 
   Beneath* beneath(const VolumeNode& directory);
   static Ref<HostNode> find_listed(Thread& thread, const Beneath& beneath);
   static Ref<HostNode> find_child(Thread& thread, const Beneath& beneath, std::string_view name,
                                   const Ahead& ahead);
+  bool is_plain_copy(Inode directory) const;
+  void remove_gone_children(Thread& thread, VolumeNode& directory, const HostNode& listed);
   Ref<VolumeNode> copy_directory(Thread& thread, VolumeNode& parent, std::string_view name,
                                  const HostNode& original);
 

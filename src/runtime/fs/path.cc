@@ -37,7 +37,8 @@ class Walk {
         place.ends_in_slash = !rest_.empty();
         if (lookup_.creates_file && place.ends_in_slash && place.has_own_name()) fail(EISDIR);
       }
-      if (place.node && place.node->is_link() && (!is_last || follows_last())) follow(place);
+      if (place.node && place.node->is_link() && (!is_last || follows_last()))
+        follow(place, is_last);
     }
     const bool needs_directory = place.ends_in_slash && lookup_.last != LastLink::kName;
     if (needs_directory && place.node && !place.node->is_directory()) fail(ENOTDIR);
@@ -58,12 +59,16 @@ class Walk {
     }
     if (name.size() > volume::kLongestName) fail(ENAMETOOLONG);
     Ref<Node> child = directory->child(thread_, name, {rest_, lookup_.wants_content});
-    return child && child->is_directory() ? mounts().enter(std::move(child)) : child;
+    if (!child || !child->is_directory()) return child;
+    Ref<Node> entered = mounts().enter(child);
+    VolumeNode* mounted = entered != child ? VolumeNode::from(*entered) : nullptr;
+    if (mounted) overlay().follow_host(thread_, *mounted);
+    return entered;
   }
 
-  void follow(Place& place) {
+  void follow(Place& place, bool is_last) {
     if (++links_ > kMostLinks || lookup_.refuses_links) fail(ELOOP);
-    require_may_follow(credentials_, *place.directory, *place.node);
+    if (is_last) require_may_follow(credentials_, *place.directory, *place.node);
     const Ref<Node> link = std::move(place.node);
     const Ref<Node> directory = std::move(place.directory);
     place.node = link->direct_target(thread_);
@@ -135,7 +140,9 @@ Place resolve_existing(Thread& thread, int directory, Address path, const Lookup
 Place place_of_descriptor(Thread& thread, int descriptor) {
   File* file = find_file(thread, descriptor);
   if (!file) fail(EBADF);
-  return {.node = node_of(*file)};
+  const Ref<Node> node = node_of(*file);
+  const bool may_show_through = node->key().device == Device::kHost && !node->is_directory();
+  return may_show_through ? overlay().place_of(thread, node) : Place{node};
 }
 
 Ref<Node> root_directory(Thread& thread, const Process& process) {

@@ -18,6 +18,15 @@ MutableBytes stand_in(size_t size) {
 
 }  // namespace
 
+RegularFile::~RegularFile() {
+  if (is_writer_) VolumeNode::from(node())->add_writers(-1);
+}
+
+void RegularFile::count_as_writer() {
+  is_writer_ = true;
+  VolumeNode::from(node())->add_writers(1);
+}
+
 Result RegularFile::read(Thread&, Buffers& into, Offset offset) {
   const uint64_t start = offset.value_or(position());
   uint64_t total = 0;

@@ -10,13 +10,20 @@ class RegularFile : public Saved<RegularFile, OpenFile> {
  public:
   static constexpr std::string_view kKind = "regular file";
   using Saved::Saved;
+  ~RegularFile() override;
+
+  // The file cannot be run until this is closed.
+  void count_as_writer();
 
   Result read(Thread& thread, Buffers& into, Offset offset) override;
   Result write(Thread& thread, Buffers& from, Offset offset) override;
   Result seek(Thread& thread, int64_t offset, int whence) override;
   Result ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
 
-  void fields(auto&) {}
+  void fields(auto& archive) { archive(is_writer_); }
+
+ private:
+  bool is_writer_ = false;
 };
 
 // The largest size that the thread may give a file. Ends the call with EFBIG, and raises SIGXFSZ

@@ -16,11 +16,18 @@ int64_t own_bytes = 0;
 uint64_t on_every_disk = 0;  // The most that the smallest disk has offered this server.
 uint64_t on_two_disks = kNoLimit;
 
+uint64_t if_known(uint64_t bytes) {
+  return bytes == 0 ? kNoLimit : bytes;
+}
+
 // One disk that fills up takes out its replica, and clients must not notice. So only two that do
 // can lower the limit.
+uint64_t room_on_disks() {
+  return std::min(if_known(on_every_disk), on_two_disks);
+}
+
 uint64_t server_limit() {
-  const auto if_known = [](uint64_t bytes) { return bytes == 0 ? kNoLimit : bytes; };
-  return std::min({if_known(host.server.volume_limit), if_known(on_every_disk), on_two_disks});
+  return std::min(if_known(host.server.volume_limit), room_on_disks());
 }
 
 uint64_t allowance() {
@@ -85,6 +92,12 @@ void on_own_account(const std::function<void()>& work) {
   });
 }
 
+// It comes out of the margin that the room leaves, which is a smaller part of a larger disk.
+uint64_t room_for_host_files() {
+  const uint64_t room = room_on_disks();
+  return std::max(64 * kMiB, std::min(room / 2, 4 * kGiB + room / 16));
+}
+
 uint64_t server_blocks() {
   const uint64_t bytes = store().usage().bytes;
   return (bytes - std::min(bytes, allowance())) / volume::kBlockSize;
@@ -112,6 +125,15 @@ Inode find_directory(std::string_view path) {
     if (inode < 0 || !S_ISDIR(store().attributes(inode).mode)) return 0;
   }
   return inode;
+}
+
+bool has_files(Inode directory) {
+  bool found = false;
+  store().list(directory, 0, [&](const volume::Listed& entry) {
+    found = entry.type != DT_DIR;
+    return !found;
+  });
+  return found;
 }
 
 void for_each_directory(Inode top, const std::function<bool(Inode)>& visit) {

@@ -32,6 +32,9 @@ void without_limit(const std::function<void()>& work);
 // volume must still be able to load a library.
 void on_own_account(const std::function<void()>& work);
 
+// How much of the host's files may be kept on that account.
+uint64_t room_for_host_files();
+
 // As the server should see them.
 uint64_t server_blocks();
 VolumeUse server_use();
@@ -40,6 +43,8 @@ VolumeUse server_use();
 bool is_within(Inode directory, Inode ancestor);
 // The directory at an absolute path of the volume, or zero.
 Inode find_directory(std::string_view path);
+// Whether it holds anything but directories.
+bool has_files(Inode directory);
 // Visits `top` and the directories below it, each before its children, while `visit` returns true.
 void for_each_directory(Inode top, const std::function<bool(Inode)>& visit);
 // Makes what is missing, owned by root.

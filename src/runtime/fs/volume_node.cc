@@ -64,7 +64,9 @@ Ref<Node> VolumeNode::child(Thread& thread, std::string_view name, const Ahead& 
   const int64_t found = store().lookup(inode_, name);
   if (found == -ENOENT) return overlay().child_from_host(thread, *this, name, ahead);
   const Ref<VolumeNode> node = named(checked(found), name);
-  if (node->is_directory()) overlay().follow_host(thread, *node);
+  if (!node->is_directory()) return node;
+  overlay().follow_host(thread, *node);
+  if (overlay().remove_if_gone(*node)) return overlay().child_from_host(thread, *this, name, ahead);
   return node;
 }
 

@@ -50,13 +50,19 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   bool awaits_name() const { return awaits_name_; }
   void set_awaits_name(bool awaits) { awaits_name_ = awaits; }
 
+  // Counts the descriptions that are open for writing.
+  void add_writers(int count) { writers_ += count; }
+  bool has_writers() const { return writers_ > 0; }
+
   Result write(uint64_t offset, ByteView bytes);
   Result truncate(uint64_t size);
   Result allocate(uint64_t offset, uint64_t length, bool keep_size);
   Result zero_range(uint64_t offset, uint64_t length, bool keep_size);
   Result punch_hole(uint64_t offset, uint64_t length);
 
-  void fields(auto& archive) { archive(inode_, is_log_, awaits_name_, directory_, name_); }
+  void fields(auto& archive) {
+    archive(inode_, is_log_, awaits_name_, writers_, directory_, name_);
+  }
   void restored() override { enter(); }
 
  private:
@@ -65,6 +71,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   Inode inode_ = 0;
   bool is_log_ = false;
   bool awaits_name_ = false;
+  int32_t writers_ = 0;
   Ref<VolumeNode> directory_;
   std::string name_;
 };

@@ -1,0 +1,42 @@
+// Preloaded into a replica, it makes calls on its host's files go wrong. While the folder FAULTS
+// has a file NAME.CALL, that call fails with EIO on any file called NAME. NAME.hang holds up a look.
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <limits.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static int has_fault(const char* proc_path, const char* call) {
+  const int saved = errno;
+  char path[PATH_MAX] = "";
+  char fault[2 * PATH_MAX];
+  int found = 0;
+  if (readlink(proc_path, path, sizeof path - 1) > 0 && path[0] == '/') {
+    snprintf(fault, sizeof fault, "%s%s.%s", getenv("FAULTS"), strrchr(path, '/'), call);
+    found = access(fault, F_OK) == 0;
+  }
+  errno = found ? EIO : saved;
+  return found;
+}
+
+DIR* opendir(const char* path) {
+  DIR* (*real)(const char*) = dlsym(RTLD_NEXT, "opendir");
+  return has_fault(path, "opendir") ? NULL : real(path);
+}
+
+struct dirent* readdir(DIR* stream) {
+  struct dirent* (*real)(DIR*) = dlsym(RTLD_NEXT, "readdir");
+  char path[64];
+  snprintf(path, sizeof path, "/proc/self/fd/%d", dirfd(stream));
+  return has_fault(path, "readdir") ? NULL : real(stream);
+}
+
+ssize_t getxattr(const char* path, const char* name, void* value, size_t size) {
+  ssize_t (*real)(const char*, const char*, void*, size_t) = dlsym(RTLD_NEXT, "getxattr");
+  while (has_fault(path, "hang")) usleep(10000);
+  return has_fault(path, "getxattr") ? -1 : real(path, name, value, size);
+}

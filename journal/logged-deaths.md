@@ -121,5 +121,5 @@ Its limit is unchanged. With that change alone, the
 seed runs as before for its 97 s, and then passes. The wait for connections to finish has no such exception yet.
 
 A checkpoint that no replica can restore is the same case. The log after it is input, which only the
-server's memory can turn into files. So the group acts earlier where it can: while one copy still runs,
-it kills the largest process, and the next checkpoint is small.
+server's memory can turn into files. The group used to act earlier: while one copy still ran, it killed
+the largest process. [That killed healthy servers](bugs/crowded-backups-got-the-server-killed.md), and is gone.

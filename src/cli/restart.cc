@@ -42,12 +42,15 @@ void reread_everywhere(const Cluster& cluster, const config::Group& group) {
 // ends with it, so the request is repeated. That has no effect once the log holds it.
 class Restart {
  public:
-  Restart(const Cluster& cluster, const config::Member& leader, bool force, Duration limit)
+  Restart(const Cluster& cluster, const config::Member& leader, bool force, Duration limit,
+          std::optional<Index> may_lose_from)
       : cluster_(cluster),
         leader_(leader),
         force_(force),
         limit_(limit),
-        request_{{"op", "restart"}, {"force", force}, {"request", std::random_device()()}} {}
+        request_{{"op", "restart"}, {"force", force}, {"request", std::random_device()()}} {
+    if (may_lose_from) request_["may_lose_from"] = *may_lose_from;
+  }
 
   void run() {
     insist([] { return Json{{"op", "reread"}}; });
@@ -119,9 +122,14 @@ class Restart {
       if (deaf || now - *signalled_at_ >= *stop_timeout_) give_up_on_server();
     }
     const Answer answer = ask(request_);
+    if (answer.failure.find(kAcceptLossOption) != std::string::npos) {
+      throw Error("replica \"{}\": {}", leader_.node().name, answer.failure);
+    }
     if (!answer) return answer.failure;
     take(answer.reply);
-    return holdup_.empty() ? "the old server has yet to end" : "the server is stopping: " + holdup_;
+    if (!holdup_.empty()) return "the server is stopping: " + holdup_;
+    const std::string why = field<bool>(seen, "serving") ? "" : text(seen, "why");
+    return why.empty() ? "the old server has yet to end" : why;
   }
 
   void give_up_on_server() {
@@ -148,11 +156,11 @@ class Restart {
 
 }  // namespace
 
-void restart_server(const Cluster& cluster, const config::Group& group, bool force,
-                    Duration limit) {
+void restart_server(const Cluster& cluster, const config::Group& group, bool force, Duration limit,
+                    std::optional<Index> may_lose_from) {
   const std::optional<Slot> slot = find_leader(cluster, group);
   const config::Member leader = slot ? config::Member{group, *slot} : find_primary(cluster, group);
-  Restart(cluster, leader, force, limit).run();
+  Restart(cluster, leader, force, limit, may_lose_from).run();
   fmt::print("{}: the server was restarted, and listens again\n", group.name);
 }
 

@@ -5,8 +5,12 @@
 
 namespace understudy::cli {
 
+inline constexpr const char* kAcceptLossOption = "--accept-data-loss-from";
+
 // Returns once the new server listens. `force` kills one that does not stop in time, and
 // accepts a copy that no other replica agrees with. `limit` does not count the time to stop.
-void restart_server(const Cluster& cluster, const config::Group& group, bool force, Duration limit);
+// Acknowledged writes are dropped only from the log entry `may_lose_from` on.
+void restart_server(const Cluster& cluster, const config::Group& group, bool force, Duration limit,
+                    std::optional<Index> may_lose_from = {});
 
 }  // namespace understudy::cli

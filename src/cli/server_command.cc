@@ -16,6 +16,7 @@ struct Options {
   std::string config;
   std::string group;
   bool force = false;
+  std::optional<Index> may_lose_from;
   double timeout_s = 60;
   std::string signal = "HUP";
 };
@@ -23,7 +24,7 @@ struct Options {
 void restart(const Options& options) {
   const Cluster cluster(options.config);
   restart_server(cluster, cluster.one_group(options.group), options.force,
-                 seconds(options.timeout_s));
+                 seconds(options.timeout_s), options.may_lose_from);
 }
 
 void reload(const Options& options) {
@@ -46,9 +47,15 @@ void add_server_command(CLI::App& app) {
       "the command names them and fails, and nothing is killed.");
   add_config_option(restarting, options->config);
   add_group_option(restarting, options->group, "The group, if there are several");
-  restarting.add_flag("--force", options->force,
-                      "Kill a server that does not stop in time; and keep the primary's files, "
-                      "even if no other replica agrees with them");
+  CLI::Option* force =
+      restarting.add_flag("--force", options->force,
+                          "Kill a server that does not stop in time; and keep the primary's files, "
+                          "even if no other replica agrees with them");
+  restarting
+      .add_option(kAcceptLossOption, options->may_lose_from,
+                  "If no replica can replay its log, drop acknowledged writes from this entry on")
+      ->type_name("ENTRY")
+      ->needs(force);
   add_timeout_option(restarting, options->timeout_s,
                      "How long to wait, once it has stopped, for it to listen again");
   restarting.callback([options] { restart(*options); });

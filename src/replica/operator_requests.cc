@@ -28,10 +28,11 @@ bool OperatorRequests::is_stranded() const {
 }
 
 // The operator asks again until the server has been started.
-void OperatorRequests::restart_stranded_server(bool force, Instant now) {
+void OperatorRequests::restart_stranded_server(const Restart& restart, Instant now) {
   if (replica_.coroner.obstacle(now).empty()) return;
-  if (!force) throw Error("{}", why_not_ready(replica_, now));
-  const std::variant<Coroner::Verdict, Slot> outcome = replica_.coroner.force(now);
+  if (!restart.force) throw Error("{}", why_not_ready(replica_, now));
+  const std::variant<Coroner::Verdict, Slot> outcome =
+      replica_.coroner.force(restart.may_lose_from, now);
   if (const Slot* other = std::get_if<Slot>(&outcome)) {
     return review_.hand_over({*other, "its copy of the server gets further"}, now);
   }
@@ -40,7 +41,7 @@ void OperatorRequests::restart_stranded_server(bool force, Instant now) {
 
 std::optional<Duration> OperatorRequests::restart_server(const Restart& restart, Instant now) {
   if (is_stranded()) {
-    restart_stranded_server(restart.force, now);
+    restart_stranded_server(restart, now);
     return std::nullopt;
   }
   Primary& primary = primary_or_throw();
@@ -48,8 +49,9 @@ std::optional<Duration> OperatorRequests::restart_server(const Restart& restart,
   const bool disputed = server_.diverged_at() || !primary.gate().obstacle().empty();
   if (!disputed && !restart.kill) return control.request_stop(restart.request);
   if (!restart.force) throw Error("{}", why_not_ready(replica_, now));
-  if (disputed && !primary.can_overrule())
+  if (disputed ? !primary.can_overrule() : !primary.serving() && replica_.coroner.is_replaying()) {
     throw Error("this replica has not yet run the whole log; try again in a moment");
+  }
   control.request_kill();
   if (disputed) primary.overrule(now);
   return std::nullopt;

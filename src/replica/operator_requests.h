@@ -11,6 +11,7 @@ class OperatorRequests {
     uint64_t request = 0;  // The same if it is repeated.
     bool force = false;    // Settles for a copy of the server that is in dispute, and kills it.
     bool kill = false;     // Any copy. It takes `force`.
+    std::optional<Index> may_lose_from;  // Acknowledged changes from this entry on may be dropped.
   };
 
   OperatorRequests(const ReplicaView& replica, log::Node& node, ServerLifecycle& server,
@@ -36,7 +37,7 @@ class OperatorRequests {
   Primary& primary_or_throw();
   // Whether it leads, and its runtime has died in an entry that it has yet to get past.
   bool is_stranded() const;
-  void restart_stranded_server(bool force, Instant now);
+  void restart_stranded_server(const Restart& restart, Instant now);
 
   ReplicaView replica_;
   log::Node& node_;

@@ -16,6 +16,10 @@ std::string describe_role(const log::Node& node, const ServerLifecycle& server) 
                                                                              : "rebuilding";
 }
 
+bool is_recomputing(const ReplicaView& replica, Instant now) {
+  return replica.server.server_silence(now) >= kSpinning && replica.coroner.is_replaying();
+}
+
 }  // namespace
 
 std::string why_not_ready(const ReplicaView& replica, Instant now) {
@@ -43,6 +47,9 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   }
   if (!node.leader() || !node.epoch_is_committed()) return "the group has no primary";
   if (!replica.hearsay.in_touch()) return "it has not yet heard how far the log goes";
+  if (is_recomputing(replica, now)) {
+    return "its server is repeating a long computation that it finished before: wait for it";
+  }
   if (const Duration lag = server.lag(now); lag >= kReadyLag) {
     return fmt::format("its server is {} log entries behind",
                        replica.known_commit() - execution->executed());
@@ -88,7 +95,7 @@ Status status_of(const ReplicaView& replica, Instant now) {
                 .checkpoint = server.checkpoint(),
                 .checkpoints = server.checkpointer().figures(),
                 .server_starts = server.survey().starts(),
-                .server_silence = server.server_silence(now),
+                .server_silence = is_recomputing(replica, now) ? 0ns : server.server_silence(now),
                 .takeovers = replica.leadership.takeovers().count(),
                 .record = server.record()};
   if (const Execution* execution = server.execution()) {

@@ -196,15 +196,23 @@ def test_export_gets_past_a_deadly_entry(lab, data, tmp_path, decided):
     assert ("The server is killed" in warnings) == bool(killer.victims[export.pid]) != decided
 
 
-def test_a_process_that_two_replicas_cannot_restore_is_killed(lab):
-    with connect(lab) as bystander, connect(lab) as large:
-        pid = evaluate(large, "os.getpid()")
+def test_a_process_that_two_replicas_cannot_restore_lives_on(lab):
+    with connect(lab) as large:
         evaluate(large, "len(kept := reserve())")
         backups = lab.backups()
         limit_data(lab, DATA_LIMIT, backups)
         signal_runtimes(lab, backups, signal.SIGKILL)
-        assert has_ended(large)
-        assert_only_it_was_killed(lab, pid, bystander)
+        for name in backups:
+            wait_for(lambda: "keeps dying as it restores" in replica(lab, name)["why"], name, 60)
+        deaths = sum(each["runtime_deaths"] for each in lab.group()["replicas"])
+        wait_for(lambda: sum(each["runtime_deaths"] for each in lab.group()["replicas"])
+                 >= deaths + 2, "more deaths", 60)
+        assert evaluate(large, "len(kept)") == str(2 << 30)
+        limit_data(lab, resource.RLIM_INFINITY, backups)
+        wait_protected(lab)
+        lab.crash()
+        assert evaluate(large, "len(kept)") == str(2 << 30)
+    assert servers(lab, "kills") == [0, 0]
 
 
 def test_a_process_whose_checkpoints_are_deadly_is_killed(start_lab, data):
@@ -253,7 +261,13 @@ def test_what_clients_saw_is_undone_only_by_the_operator(lab, tmp_path, deadly, 
             limit_data(lab, resource.RLIM_INFINITY, "c")
             assert evaluate(connection, "open('late').read()") == "late"
             return
-        lab.understudy("restart", "--force")
+        refused = lab.understudy("restart", "--force", check=False)
+        assert refused.returncode == 1 and "loses for good" in refused.stderr
+        entry = int(re.search(r"--accept-data-loss-from (\d+)", refused.stderr)[1])
+        with pytest.raises(LabError, match="nothing was changed"):
+            lab.understudy("restart", "--force", "--accept-data-loss-from", entry + 1000)
+        assert servers(lab, "kills") == [0, 0, 0]
+        lab.understudy("restart", "--force", "--accept-data-loss-from", entry)
     wait_protected(lab)
     lab.crash()
     with connect(lab) as connection:

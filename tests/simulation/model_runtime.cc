@@ -98,7 +98,8 @@ void ModelRuntime::die(const Poisoned& poisoned) {
   halted_ = true;
   then(world_.random.spread(100us, 300ms), [this, poisoned] {
     world_.count("runtime poisoned");
-    on_outcome_(runtime::Failed{Cause::kCrashed, "poisoned", poisoned.moment, poisoned.process});
+    on_outcome_(runtime::Failed{poisoned.crowded ? Cause::kCrowded : Cause::kCrashed, "poisoned",
+                                poisoned.moment, poisoned.process});
   });
 }
 

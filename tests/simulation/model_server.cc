@@ -153,7 +153,8 @@ void ModelServer::serve(tcp::StreamId id) {
   for (Poison& poison : *poisons_) {
     if (poison.spend(Poison::Strikes::kRequest, session.client_port, session.consumed,
                      session.consumed + request.size())) {
-      throw Poisoned{moment_, poison.hides ? session.client_port - 1 : session.client_port};
+      throw Poisoned{moment_, poison.hides ? session.client_port - 1 : session.client_port,
+                     poison.crowds};
     }
   }
   session.consumed += streams_.read(id, request);

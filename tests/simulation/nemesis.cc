@@ -163,11 +163,7 @@ void Nemesis::flood() {
 }
 
 void Nemesis::wait_out() {
-  wait_out_unless([] { return false; });
-}
-
-bool Nemesis::wait_out_unless(const std::function<bool()>& happens) {
-  return world_.run_until(happens, std::max(quiet_at_ - world_.now(), Duration::zero()));
+  world_.run_for(std::max(quiet_at_ - world_.now(), Duration::zero()));
 }
 
 // Faults that land inside a takeover find the most.

@@ -14,8 +14,6 @@ class Nemesis {
   void run();
   // Returns once every fault has ended.
   void wait_out();
-  // The same, or true as soon as `happens` is.
-  bool wait_out_unless(const std::function<bool()>& happens);
   void restart(Machine& machine);
   // Only the first call has any effect.
   void flood();
@@ -23,8 +21,9 @@ class Nemesis {
   void relent() {
     if (!poisoner_) return;
     poisoner_->wait_out();
-    poisoner_->cure_a_lone_victim();
+    poisoner_->cure_machines();
   }
+  bool cure_cuts() { return poisoner_ && poisoner_->cure_cuts(); }
 
   bool has_lost_a_disk() const { return lost_ != nullptr; }
   bool has_caused_divergence() const { return diverged_; }

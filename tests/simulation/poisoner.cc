@@ -12,7 +12,7 @@ constexpr size_t kMostMildPoisons = 3;
 Poisoner::Poisoner(Cluster& cluster)
     : cluster_(cluster),
       random_(cluster.world.random),
-      kind_(static_cast<Kind>(random_.between(0, static_cast<uint64_t>(Kind::kInRestores)))),
+      kind_(static_cast<Kind>(random_.between(0, static_cast<uint64_t>(Kind::kOnCrowdedMachines)))),
       special_(cluster.replicas[random_.below(kReplicas)]) {}
 
 void Poisoner::strike() {
@@ -22,22 +22,24 @@ void Poisoner::strike() {
   cluster_.world.count("poisoned connection");
   Poison poison{.port = cluster_.clients.open_eager(),
                 .offset = random_.below(10 * kEagerRequest),
-                .hides = kind_ == kBlameIsWrong};
+                .hides = kind_ == kBlameIsWrong,
+                .crowds = kind_ == kOnCrowdedMachines};
   cluster_.world.trace("port {} is poisoned, in way {}", poison.port, static_cast<int>(kind_));
   if (kind_ == kTwoByCoincidence) poison.times = 1;
   if (kind_ == kAtChangingPoints) poison.jitter = 3 * kEagerRequest;
-  if (kind_ == kInCuts) poison.strikes = Poison::Strikes::kCut;
+  if (kind_ == kInCuts || kind_ == kInTwoReplicasCuts) poison.strikes = Poison::Strikes::kCut;
   if (kind_ == kInRestores) poison.strikes = Poison::Strikes::kRestore;
-  if (kind_ >= kEverywhere) cluster_.clients.forgive_reset(poison.port);
+  if (kind_ >= kEverywhere && kind_ < kInRestores) cluster_.clients.forgive_reset(poison.port);
 
-  const bool spares_one =
-      kind_ == kTwoByCoincidence || kind_ == kTwoReplicas || kind_ == kInRestores;
+  const bool spares_one = kind_ == kTwoByCoincidence || kind_ == kTwoReplicas ||
+                          kind_ == kInRestores || kind_ == kInTwoReplicasCuts;
   for (ReplicaMachine& replica : cluster_.replicas) {
     if (&replica == &special_ ? spares_one : kind_ == kOneReplica) continue;
     if (kind_ == kAtDifferentPoints) poison.offset = random_.below(10 * kEagerRequest);
     if (!replica.runtime.poisons.empty()) poison.luck = replica.runtime.poisons.front().luck;
     replica.runtime.poisons.push_back(poison);
   }
+  if (dealt_.empty() && kind_ == kInTwoReplicasCuts) watch_the_spared(cluster_.world.now());
   dealt_.push_back(poison);
 }
 
@@ -50,30 +52,31 @@ void Poisoner::wait_out() {
   cluster_.world.run_until([&] { return std::ranges::all_of(dealt_, is_spent); }, 60s);
 }
 
-// That is killed only once while two replicas keep dying, even if the next server is poisoned too.
-bool Poisoner::has_outlasted_the_whole_server() const {
-  const std::optional<runtime::Kill> kill = special_.status().record.last_kill;
-  if (!kill || kill->process != runtime::kWholeServer) return false;
-  bool dying_since_before = false;
-  special_.core().peers().for_each(special_.now(), [&](Slot, const replica::Condition& peer) {
-    dying_since_before |= peer.health.last_death && peer.health.last_death->since < kill->until;
-  });
-  if (dying_since_before) cluster_.world.count("poison outlasted a Kill of the whole server");
-  return dying_since_before;
+// While the only replica that can cut stays away, nothing but a Kill bounds the log.
+void Poisoner::watch_the_spared(Duration sound_at) {
+  const Duration now = cluster_.world.now();
+  if (cluster_.after(special_, 1).runtime.poisons.empty()) return;
+  if (special_.is_up() && special_.status().role != "rebuilding") sound_at = now;
+  if (now - sound_at > 3s) {
+    cluster_.world.count("the only replica that can cut stayed away");
+    return cluster_.clients.forgive_resets();
+  }
+  cluster_.world.after(50ms, [this, sound_at] { watch_the_spared(sound_at); });
 }
 
-void Poisoner::cure_a_lone_victim() {
-  if (kind_ != Kind::kInRestores) return;
-  cluster_.world.run_for(20s);
-  ReplicaMachine& one = cluster_.after(special_, 1);
-  ReplicaMachine& other = cluster_.after(special_, 2);
-  if (!one.status().why_not_ready.empty() && !other.status().why_not_ready.empty()) {
-    cluster_.world.run_for(40s);
-    const bool both = !one.status().why_not_ready.empty() && !other.status().why_not_ready.empty();
-    if (both && !has_outlasted_the_whole_server()) return;
-  }
-  one.runtime.poisons.clear();
-  other.runtime.poisons.clear();
+void Poisoner::cure() {
+  for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.poisons.clear();
+}
+
+void Poisoner::cure_machines() {
+  if (kind_ != Kind::kInRestores && kind_ != Kind::kOnCrowdedMachines) return;
+  cluster_.world.run_for(60s);
+  cure();
+}
+
+bool Poisoner::cure_cuts() {
+  if (kind_ == Kind::kInTwoReplicasCuts) cure();
+  return kind_ == Kind::kInTwoReplicasCuts;
 }
 
 }  // namespace understudy::simulation

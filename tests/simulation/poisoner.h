@@ -1,4 +1,4 @@
-// The fault of a client that kills runtimes. Each run has one kind of it, and it never ends: the
+// The fault of a client that kills runtimes. Each run has one kind of it, and the
 // group must get past it alone, and may reset no more connections than that kind calls for.
 #pragma once
 
@@ -13,7 +13,7 @@ class Poisoner {
   // Opens a connection, which turns deadly after a while.
   void strike();
   // Whether the whole server may have to be killed.
-  bool ends_the_server() const { return kind_ >= Kind::kBlameIsWrong; }
+  bool ends_the_server() const { return kind_ == Kind::kBlameIsWrong || kind_ == Kind::kInCuts; }
   // Whether one replica may be alone in being able to run the log.
   bool singles_one_out() const {
     return kind_ == Kind::kTwoReplicas || kind_ == Kind::kAtDifferentPoints ||
@@ -21,8 +21,10 @@ class Poisoner {
   }
   // Whether it takes luck for a replay to get as far as an earlier life did.
   bool needs_luck() const { return kind_ == Kind::kAtChangingPoints; }
-  // The server is not killed for a single replica that cannot restore it, so that one is cured.
-  void cure_a_lone_victim();
+  // The server is not killed for replicas that lack what another has, so in the end they are cured.
+  void cure_machines();
+  // Those that can only copy checkpoints are cured later. Returns whether there were any.
+  bool cure_cuts();
   // Until every poisoned connection has done its harm.
   void wait_out();
 
@@ -39,10 +41,14 @@ class Poisoner {
     // Anything may be.
     kBlameIsWrong,
     kInCuts,
+    // Again nothing.
     kInRestores,
+    kInTwoReplicasCuts,
+    kOnCrowdedMachines,
   };
 
-  bool has_outlasted_the_whole_server() const;
+  void cure();
+  void watch_the_spared(Duration sound_at);
 
   Cluster& cluster_;
   Random& random_;

@@ -32,6 +32,7 @@ class Scenario {
     nemesis_.relent();
     if (!recovers()) return;
     if (poisoned() && !nemesis_.has_caused_divergence() && !writes_checkpoints()) return;
+    if (nemesis_.cure_cuts() && !recovers()) return;
     if (nemesis_.has_ended_the_server()) outlast_the_exits();
     finish_clients();
     // A copy that diverged with nothing to say since may not have been found out yet.
@@ -133,10 +134,17 @@ class Scenario {
     return false;
   }
 
+  // The operator accepts only the loss that `status` names.
   void order_a_forced_restart() {
+    constexpr std::string_view kOption = "--accept-data-loss-from ";
+    const std::string said = cluster_.describe();
+    replica::OperatorRequests::Restart restart{.force = true};
+    if (const size_t at = said.find(kOption); at != std::string::npos) {
+      restart.may_lose_from = std::stoull(said.substr(at + kOption.size()));
+    }
     for (ReplicaMachine& replica : cluster_.replicas) {
-      replica.order([](replica::Core& core, Instant now) {
-        core.requests().restart_server({.force = true}, now);
+      replica.order([restart](replica::Core& core, Instant now) {
+        core.requests().restart_server(restart, now);
       });
     }
   }
@@ -411,48 +419,12 @@ class Scenario {
   // That client must not be reset unless the operator says so.
   void poison_the_past() {
     const uint16_t port = open_on_a_whole_group();
-    const Index past = cluster_.auditor.order.last_released();
     for (Machine* machine : cluster_.machines()) nemesis_.restart(*machine);
     for (ReplicaMachine& replica : cluster_.replicas) {
       const auto strikes = random_.one_of({Poison::Strikes::kRequest, Poison::Strikes::kRestore});
       replica.runtime.poisons.push_back({strikes, port, random_.below(kEagerRequest)});
     }
-    const auto died_restoring = [](const ReplicaMachine& replica) {
-      const Poison& poison = replica.runtime.poisons.back();
-      return poison.strikes == Poison::Strikes::kRestore && poison.times != Poison().times;
-    };
-    // One checkpoint may lie where its poison does no harm. That replica then serves the client,
-    // and the largest process is rightly killed for the other two.
-    const auto is_spared = [&] {
-      const ReplicaMachine* primary = cluster_.primary();
-      return primary && primary->runtime.server().has_session(port) &&
-             std::ranges::count_if(cluster_.replicas, died_restoring) >= 2;
-    };
-    // That may come before the last machine is back.
-    bool was_spared = false;
-    const auto killed_for_the_others = [&] {
-      was_spared = was_spared || is_spared();
-      const ReplicaMachine* primary = was_spared ? cluster_.primary() : nullptr;
-      const auto kill = primary ? primary->status().record.last_kill : std::nullopt;
-      return kill && kill->process == runtime::kLargestProcess && kill->until > past;
-    };
-    if (nemesis_.wait_out_unless(killed_for_the_others)) return outlast_deadly_restores(port);
-    expect_progress_or_a_reason(port, "a deadly replay tested", is_spared);
-  }
-
-  // The largest process has just been killed. The whole server may follow only if that was no cure.
-  void outlast_deadly_restores(uint16_t port) {
-    world_.count("a deadly replay led to a Kill while a machine was down");
-    const ReplicaMachine& spared = *cluster_.primary();
-    const bool is_cured = !spared.runtime.server().has_session(port);
-    clients_.forgive_resets();
-    nemesis_.wait_out();
-    expect("a Kill ends the deadly restores", [&] { return cluster_.is_healthy(); });
-    if (is_cured && spared.status().record.last_kill.value().process == runtime::kWholeServer) {
-      throw Violation("the whole server was killed, although its largest process was the cause");
-    }
-    outlast_the_exits();
-    expect_progress("a new connection is served", clients_.open_eager(), kTimeToRecover);
+    expect_progress_or_a_reason(port, "a deadly replay tested");
   }
 
   // Every machine loses power, and afterwards all copies of the server agree on something other
@@ -467,16 +439,11 @@ class Scenario {
     expect_progress_or_a_reason(port, "a different replay tested");
   }
 
-  void expect_progress_or_a_reason(uint16_t port, const char* test,
-                                   const std::function<bool()>& is_excused = {}) {
+  void expect_progress_or_a_reason(uint16_t port, const char* test) {
     nemesis_.wait_out();
     const Duration since = world_.now();
     const size_t target = progress_target(port);
     const auto goes_on = [&] { return clients_.received(port) >= target; };
-    if (is_excused) {
-      world_.run_until([&] { return goes_on() || is_excused(); }, 10s);
-      if (is_excused()) return world_.count("a deadly replay spared one replica");
-    }
     expect(
         "a group whose server replays differently goes on, or says why it cannot",
         [&] { return goes_on() || status_says("restart --force"); }, kTimeToRecover, since);

@@ -134,7 +134,7 @@ bool OutputGate::exit_is_unconfirmed() const {
 
 // A crash may be this machine's doing, so an exit waits for a second witness if there can be one.
 // Peers that wait for this copy's checkpoint cannot be, since that follows the exit. If their
-// runtimes die on the way there, a replay stands in, unless that could be the end of this copy too:
+// runtimes fail on the way, a replay stands in, unless that could be the end of this copy too:
 // a restore may be deadly, and a copy that was settled for may be one that the log cannot repeat.
 OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
   if (!exit_is_unconfirmed()) return Witness::kNone;
@@ -144,9 +144,10 @@ OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
   bool restores_are_deadly = false;
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     const std::optional<Death>& stuck = peer.health.stuck;
-    all_need_this_copy &= peer.health.wish && !peer.health.wish->is_shortcut;
+    const bool keeps_failing = stuck || peer.health.unfit;
+    all_need_this_copy &= keeps_failing || (peer.health.wish && !peer.health.wish->is_shortcut);
     alone = false;
-    one_is_stuck |= stuck.has_value();
+    one_is_stuck |= keeps_failing;
     restores_are_deadly |= stuck && stuck->restoring;
   });
   if (alone || !all_need_this_copy) return Witness::kPeer;

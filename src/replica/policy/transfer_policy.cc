@@ -31,11 +31,13 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
   }
   if (!copy.stuck && !copy.diverged_at) {
     std::optional<CheckpointWish> wish = wish_to_skip_ahead(copy, now);
+    if (!wish && copy.cannot_cut) wish = wish_to_get_past(*copy.cannot_cut, copy.last_kill, now);
     if (wish) wish->is_shortcut = true;
     return wish;
   }
   if (now < rebuilds_.next_attempt()) return std::nullopt;
-  return copy.stuck ? wish_to_get_past(copy, now) : wish_to_rebuild(copy, now);
+  return copy.stuck ? wish_to_get_past(*copy.stuck, copy.last_kill, now)
+                    : wish_to_rebuild(copy, now);
 }
 
 // A busy server gains little on the log, so a new checkpoint from a peer is the quicker way to
@@ -62,14 +64,21 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   return CheckpointWish{from, stands ? wish_->at_least : source.executed};
 }
 
-// What this machine cannot run or restore, another may have got past.
-std::optional<CheckpointWish> TransferPolicy::wish_to_get_past(const Copy& copy,
+// What this machine cannot run, restore or write, another may have got past.
+std::optional<CheckpointWish> TransferPolicy::wish_to_get_past(const Death& death, Index last_kill,
                                                                Instant now) const {
-  const Index at_least = std::max({copy.stuck->at.entry, copy.stuck->since, copy.last_kill});
+  const bool in_cut = death.cuts > 0;
+  // Only a later checkpoint ends a run of deadly cuts.
+  const Index at_least = std::max({death.at.entry, death.since + (in_cut ? 1 : 0), last_kill});
   std::optional<CheckpointWish> wish;
+  std::pair<bool, bool> best;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const bool is_past = can_be_source(peer) && !peer.health.stuck && peer.executed >= at_least;
-    if (is_past && (!wish || slot != group_.node.leader())) wish = {slot, at_least};
+    // The other backup's cuts may be deadly too, and tried only once a minute.
+    const std::pair merit(!peer.health.cannot_cut, (slot == group_.node.leader()) == in_cut);
+    if (!is_past || (wish && merit < best)) return;
+    wish = {slot, at_least};
+    best = merit;
   });
   return wish;
 }

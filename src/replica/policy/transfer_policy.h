@@ -18,6 +18,7 @@ class TransferPolicy {
     Duration lag{};
     std::optional<Index> diverged_at;
     std::optional<Death> stuck;
+    std::optional<Death> cannot_cut;
     Index last_kill = 0;
   };
 
@@ -43,7 +44,8 @@ class TransferPolicy {
  private:
   std::optional<CheckpointWish> make_wish(const Copy& copy, Instant now) const;
   std::optional<CheckpointWish> wish_to_skip_ahead(const Copy& copy, Instant now) const;
-  std::optional<CheckpointWish> wish_to_get_past(const Copy& copy, Instant now) const;
+  std::optional<CheckpointWish> wish_to_get_past(const Death& death, Index last_kill,
+                                                 Instant now) const;
   std::optional<CheckpointWish> wish_to_rebuild(const Copy& copy, Instant now) const;
 
   GroupView group_;

@@ -26,10 +26,10 @@ json restart(OperatorRequests& requests, const json& request) {
   if (request.contains("after_starts") && !requests.awaits_restart(request.at("after_starts"))) {
     return json::object();
   }
-  const std::optional<Duration> timeout =
-      requests.restart_server({request.value("request", uint64_t{0}), request.value("force", false),
-                               request.value("kill", false)},
-                              Clock::now());
+  OperatorRequests::Restart wish{request.value("request", uint64_t{0}),
+                                 request.value("force", false), request.value("kill", false)};
+  if (request.contains("may_lose_from")) wish.may_lose_from = request.at("may_lose_from");
+  const std::optional<Duration> timeout = requests.restart_server(wish, Clock::now());
   return timeout ? json{{"stop_timeout", *timeout / 1s}} : json{{"killed", true}};
 }
 

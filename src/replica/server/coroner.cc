@@ -1,8 +1,11 @@
 #include "replica/server/coroner.h"
 
+#include <fmt/chrono.h>
+
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/error.h"
 
 namespace understudy::replica {
 namespace {
@@ -13,6 +16,8 @@ using runtime::kWholeServer;
 constexpr size_t kWitnesses = 2;
 // Each costs a replay, during which every client waits.
 constexpr size_t kMostKillsOfProcesses = 8;
+// With their back-off, these give a third replica time to come back and cut one.
+constexpr int32_t kCutsWithoutThird = 5;
 
 std::vector<Kill> kills_after(const LogSurvey& survey, Index index) {
   std::vector<Kill> found;
@@ -116,15 +121,15 @@ Index Coroner::last_output() const {
 // replica may yet succeed, it takes two, or the same death there.
 std::vector<Death> Coroner::deaths_after(Index last_output, const Inquest& inquest) {
   const auto is_beyond = [&](const Death& death) {
-    return std::max(death.at.entry, death.furthest) > last_output;
+    return !death.blameless && std::max(death.at.entry, death.furthest) > last_output;
   };
   std::vector<Death> deaths;
   bool third_agrees = false;
   for (const auto& [slot, death] : inquest.stuck) {
     if (is_beyond(death)) deaths.push_back(death);
-    third_agrees |= inquest.other && inquest.other->process == death.process &&
-                    inquest.other->message == death.message &&
-                    inquest.other->furthest > last_output;
+    third_agrees |=
+        inquest.other && !inquest.other->blameless && inquest.other->process == death.process &&
+        inquest.other->message == death.message && inquest.other->furthest > last_output;
   }
   if (third_agrees) deaths.push_back(*inquest.other);
   if (inquest.hope && !third_agrees && deaths.size() < kWitnesses) deaths.clear();
@@ -171,24 +176,30 @@ std::optional<Kill> Coroner::judge_replays(Instant now) const {
     death.process = kWholeServer;
   }
   std::optional<Kill> kill = next_kill(death, settled, tried);
-  if (kill) kill->why = testimony(inquest.stuck, death, death.restoring ? "a restore" : "it");
+  if (kill) kill->why = testimony(inquest.stuck, death, "it");
   return kill;
 }
 
-// The server runs, but two replicas cannot write its state or take it up, so it is unprotected or
-// its log grows without end. Nothing need be undone for that.
+// The server runs, but no replica can write its state, so the log grows without end. Nothing need
+// be undone for that. While one can, the others copy its checkpoints.
 std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
   const LogSurvey& survey = server_.survey();
   std::vector<Witness> witnesses;
   Index since = UINT64_MAX;
+  bool hope = false;
   for_each_health(now, [&](Slot slot, const Health& health, Index) {
-    const std::optional<Death>& stuck = health.stuck;
-    const bool cannot_restore = stuck && stuck->restoring && stuck->at.entry > stuck->since;
-    const std::optional<Death>& death = cannot_restore ? stuck : health.cannot_cut;
-    if (!death || death->at.entry < survey.last_kill()) return;
+    const std::optional<Death>& death = health.cannot_cut;
+    if (!death || death->blameless || death->at.entry < survey.last_kill()) {
+      hope |= !health.stuck && (health.sound || health.last_death);
+      return;
+    }
     witnesses.push_back({slot, *death});
     since = std::min(since, death->since);
   });
+  const auto has_waited = [](const Witness& one) { return one.death.cuts >= kCutsWithoutThird; };
+  if (hope || (witnesses.size() < kReplicas && std::ranges::none_of(witnesses, has_waited))) {
+    return std::nullopt;
+  }
   const bool own_word_is_enough = !witnesses.empty() &&
                                   witnesses.front().slot == group_.settings.slot &&
                                   both_peers_await_a_cut(group_, server_.checkpoint().value(), now);
@@ -198,7 +209,7 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
   const Death& death = witnesses.front().death;
   return Kill{.from = {group_.node.last().index + 1, 0},
               .process = *victim,
-              .why = testimony(witnesses, death, death.restoring ? "a restore" : "a checkpoint")};
+              .why = testimony(witnesses, death, "a checkpoint")};
 }
 
 // It holds up every client, and no signal can reach it. Unlike the server, it is not worth the
@@ -237,6 +248,17 @@ Coroner::Verdict Coroner::verdict_of(Kill kill) const {
   return verdict;
 }
 
+bool Coroner::is_replaying() const {
+  const Execution* execution = server_.execution();
+  if (!execution) return false;
+  const Index executed = execution->executed();
+  if (group_.node.role() == log::Role::kLeader) {
+    return !group_.node.epoch_is_committed() || executed < last_output();
+  }
+  return executed < server_.survey().vouched() ||
+         std::ranges::any_of(claims_.all(), [&](Claim one) { return executed < one.digest.index; });
+}
+
 std::string Coroner::obstacle(Instant now) const {
   const std::optional<Death> own = server_.deaths().stuck();
   if (!own || !may_judge()) return "";
@@ -245,22 +267,52 @@ std::string Coroner::obstacle(Instant now) const {
   if (!peer_is_heard || inquest.hope || inquest.passed >= own->at.entry || judge_replays(now)) {
     return "";
   }
+  const std::string loss = describe_loss(furthest_witness(now).death);
   return "No replica gets further, and killing the server there is no cure or would undo what "
-         "clients have seen. Give one replica what it lacks; otherwise `understudy restart "
-         "--force` resets all connections and loses the files' changes from that entry on";
+         "clients have seen. Give one replica what it lacks, and nothing is lost. Otherwise " +
+         (loss.empty() ? "`understudy restart --force` kills the server" : loss);
 }
 
-std::variant<Coroner::Verdict, Slot> Coroner::force(Instant now) const {
+// This one, unless another is stuck in a later entry.
+Coroner::Witness Coroner::furthest_witness(Instant now) const {
   const Inquest inquest = hold_inquest(now);
   const Death own = server_.deaths().stuck().value();
   if (!inquest.stuck.empty() && inquest.stuck.back().death.at.entry > own.at.entry) {
-    return inquest.stuck.back().slot;
+    return inquest.stuck.back();
   }
-  const Index entry = std::min(own.at.entry, group_.node.last().index + 1);
+  return {group_.settings.slot, own};
+}
+
+// What a Kill at that death's entry would undo. Empty if no client has seen any of it.
+std::string Coroner::describe_loss(const Death& death) const {
+  const Index last = last_output();
+  if (death.at.entry > last) return "";
+  const std::string when =
+      death.checkpoint_time == 0s
+          ? "the group was formed"
+          : fmt::format("{:%F %T} UTC", fmt::gmtime(death.checkpoint_time / 1s));
+  return fmt::format(
+      "`understudy restart --force --accept-data-loss-from {0}` resets all connections, and loses "
+      "for good the changes to files in log entries {0} to {1}, though clients were told that they "
+      "are safe. These may be all changes since {2}",
+      death.at.entry, last, when);
+}
+
+std::variant<Coroner::Verdict, Slot> Coroner::force(std::optional<Index> may_lose_from,
+                                                    Instant now) const {
+  const auto [slot, death] = furthest_witness(now);
+  const std::string loss = describe_loss(death);
+  if (!loss.empty() && death.at.entry < may_lose_from.value_or(UINT64_MAX)) {
+    throw Error(
+        "nothing was changed, because no replica can repeat what clients have seen: {}. "
+        "Give one replica what it lacks, and nothing is lost. Otherwise {}",
+        death.message, loss);
+  }
+  if (slot != group_.settings.slot) return slot;
   return verdict_of(
-      {.from = {entry, 0},
-       .forced = entry <= last_output(),
-       .why = fmt::format("the operator forced a restart after this: {}", own.message)});
+      {.from = {std::min(death.at.entry, group_.node.last().index + 1), 0},
+       .forced = !loss.empty(),
+       .why = fmt::format("the operator forced a restart after this: {}", death.message)});
 }
 
 // A copy that has not heard of the Kill yet must release nothing.

@@ -39,11 +39,15 @@ class Coroner {
   // `serving`: this replica's copy of the server is the group's.
   std::optional<Verdict> judge(bool serving, Instant now) const;
 
+  // Whether this copy has yet to run all that clients may have seen. However long it takes over an
+  // entry, it does not spin: another life got through it.
+  bool is_replaying() const;
+
   // On a leader whose runtime is stuck: why no Kill can help, if only the operator can.
   std::string obstacle(Instant now) const;
-  // A Kill although acknowledged writes come after it. If another replica gets further, it
-  // returns that one instead, which should lead.
-  std::variant<Verdict, Slot> force(Instant now) const;
+  // A Kill of the whole server. If another replica gets further, it returns that one instead, which
+  // should lead. Throws if acknowledged writes come after it, unless `may_lose_from` covers them.
+  std::variant<Verdict, Slot> force(std::optional<Index> may_lose_from, Instant now) const;
 
  private:
   struct Witness {
@@ -70,6 +74,8 @@ class Coroner {
   std::optional<runtime::Kill> judge_spinning_job(Instant now) const;
   std::string testimony(const std::vector<Witness>& witnesses, const Death& death,
                         std::string_view culprit) const;
+  Witness furthest_witness(Instant now) const;
+  std::string describe_loss(const Death& death) const;
   Verdict verdict_of(runtime::Kill kill) const;
 
   GroupView group_;

@@ -10,7 +10,8 @@ constexpr size_t kDeathsRemembered = 3;
 constexpr int kDeadlyCuts = 3;
 
 bool are_alike(const Death& one, const Death& other) {
-  return one.process == other.process && one.restoring == other.restoring;
+  return one.process == other.process && one.restoring == other.restoring &&
+         one.blameless == other.blameless;
 }
 
 }  // namespace
@@ -23,7 +24,7 @@ void Deaths::died(Death death, bool in_entry) {
     record_ = {};
   }
   goal_ = std::max(goal_, death.at.entry - (in_entry ? 0 : 1));
-  if (in_entry && death.at > record_.at) record_ = death;
+  if (in_entry && !death.blameless && death.at > record_.at) record_ = death;
   if (!death.restoring && death.message == record_.message) {
     death.furthest = record_.at.entry;
     death.furthest_process = record_.process;
@@ -36,13 +37,19 @@ void Deaths::died(Death death, bool in_entry) {
 void Deaths::died_while_cutting(Death death, Instant now) {
   if (death.at.entry == kill_) kill_ = 0;
   if (in_cut_) death.since = in_cut_->since;
+  death.cuts = ++deadly_cuts_;
   in_cut_ = std::move(death);
-  ++deadly_cuts_;
   blames_a_cut_ = true;
   cuts_.failed(now);
 }
 
+void Deaths::failed(Index entry) {
+  failed_in_ = std::max(failed_in_, entry);
+  failures_ = std::min(failures_ + 1, 2);
+}
+
 void Deaths::ran(Index index) {
+  if (index >= failed_in_) failures_ = 0;
   if (is_retrying() && index >= goal_) in_runs_.clear();
 }
 
@@ -53,10 +60,13 @@ void Deaths::checkpoint_committed() {
 }
 
 // It may follow a Kill that cured the cuts. If not, a peer can cut, so the log does not grow for
-// ever.
+// ever, and one more deadly cut is reason enough for the next copy.
 void Deaths::copied_checkpoint(Index index) {
   copied_ = index;
-  if (in_cut_ && index > in_cut_->since) checkpoint_committed();
+  if (!in_cut_ || index <= in_cut_->since) return;
+  const bool may_be_cured = kill_ > in_cut_->since || deadly_cuts_ < kDeadlyCuts;
+  checkpoint_committed();
+  if (!may_be_cured) deadly_cuts_ = kDeadlyCuts - 1;
 }
 
 // One more death shows that it was no cure. A checkpoint from before it is no better than it was.
@@ -73,7 +83,10 @@ std::optional<Death> Deaths::stuck() const {
     const auto is_like_it = [&](const Death& earlier) { return are_alike(earlier, *death); };
     if (std::any_of(death + 1, in_runs_.rend(), is_like_it)) return *death;
   }
-  return in_runs_.size() == kDeathsRemembered ? std::optional(in_runs_.back()) : std::nullopt;
+  if (in_runs_.size() < kDeathsRemembered) return std::nullopt;
+  Death death = in_runs_.back();
+  death.blameless = std::ranges::any_of(in_runs_, &Death::blameless);
+  return death;
 }
 
 std::optional<Death> Deaths::last() const {
@@ -86,7 +99,7 @@ std::optional<Death> Deaths::cannot_cut() const {
 
 bool Deaths::may_cut(Index index, bool caught_up, Instant now) const {
   if (index == kill_) return true;
-  return !is_retrying() && (!in_cut_ || (caught_up && now >= cuts_.next_attempt()));
+  return !is_retrying() && (deadly_cuts_ == 0 || (caught_up && now >= cuts_.next_attempt()));
 }
 
 }  // namespace understudy::replica

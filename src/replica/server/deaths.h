@@ -16,6 +16,8 @@ class Deaths {
   // The same, once more, if a checkpoint was being cut. `death.at` is the cut. It is taken back
   // if the replay, which makes no cut, gets no further.
   void died_while_cutting(Death death, Instant now);
+  // Its machine, disk or program could not run that entry.
+  void failed(Index entry);
 
   // Also once it has restored a checkpoint of that entry.
   void ran(Index index);
@@ -30,6 +32,8 @@ class Deaths {
   std::optional<Death> last() const;
   // Set once successive cuts have been deadly.
   std::optional<Death> cannot_cut() const;
+  // Whether two lives have failed without getting further.
+  bool is_unfit() const { return failures_ >= 2; }
   // Whether the runtime has yet to pass the entry in which it died.
   bool is_retrying() const { return !in_runs_.empty(); }
   // A death in a replay must be the replay's doing, and one in a cut must not keep the server away.
@@ -41,6 +45,8 @@ class Deaths {
   Index goal_ = 0;             // A life that has run this entry has got further.
   Death record_;               // The furthest within an entry.
   Index copied_ = 0;
+  Index failed_in_ = 0;
+  int failures_ = 0;
   std::optional<Death> in_cut_;
   int deadly_cuts_ = 0;
   bool blames_a_cut_ = false;  // The last death is among those.

@@ -32,6 +32,7 @@ Health ServerLifecycle::health() const {
           .stuck = deaths_.stuck(),
           .last_death = deaths_.last(),
           .cannot_cut = deaths_.cannot_cut(),
+          .unfit = deaths_.is_unfit(),
           .last_divergence = record().last_divergence};
 }
 
@@ -99,6 +100,7 @@ void ServerLifecycle::consider_transfer(Instant now) {
                                   .lag = lag(now),
                                   .diverged_at = diverged_at(),
                                   .stuck = deaths_.stuck(),
+                                  .cannot_cut = deaths_.cannot_cut(),
                                   .last_kill = survey().last_kill()};
   transfers_.review(copy, now);
   if (transfers_.should_mend(!runtime_.runtime_lingers(), now) && storage_.mend_checkpoint()) {
@@ -219,20 +221,27 @@ void ServerLifecycle::failed(const runtime::Failed& failure, Instant now) {
   if (failure.cause == runtime::Failed::Cause::kDamaged) {
     return checkpoint_is_damaged(failure.message, now);
   }
-  if (failure.is_death()) note_death(failure, now);
+  if (failure.is_death() || failure.cause == runtime::Failed::Cause::kCrowded) {
+    note_death(failure, now);
+  } else if (failure.cause != runtime::Failed::Cause::kOverrun) {
+    deaths_.failed((execution_ ? execution_->executed() : *checkpoint()) + 1);
+  }
   incidents_.failed(failure);
   start_over();
   restarts_.failed(now);
 }
 
+// A checkpoint is of a server that ran, so a machine that cannot restore it has less to give.
 void ServerLifecycle::note_death(const runtime::Failed& failure, Instant now) {
   const Index executed = execution_ ? execution_->executed() : *checkpoint();
   Death death{.at = {executed + 1, failure.moment},
               .process = failure.process,
               .restoring = !execution_,
+              .blameless = !execution_ || !failure.is_death(),
               .message = failure.message,
               .since = node_.commit().index,
-              .surveyed = survey().end().position.index};
+              .surveyed = survey().end().position.index,
+              .checkpoint_time = checkpoint_->times.real};
   deaths_.died(death, execution_ && execution_->delivered() > executed);
   const std::optional<Index> cut = checkpointer_.in_progress();
   if (!execution_ || !cut || *cut > executed) return;

@@ -67,7 +67,7 @@ Carrier::Handle Carrier::fork() {
   const int flags = CLONE_FILES | SIGCHLD | (self_ == supervisor_ ? 0 : CLONE_PARENT);
   child->pid_ = clone(run_child, child->stack_.end(), flags, child.get());
   if (child->pid_ < 0) {
-    throw LocalFailure(Failed::Cause::kCrashed,
+    throw LocalFailure(errno == EAGAIN ? Failed::Cause::kCrowded : Failed::Cause::kCrashed,
                        fmt::format("cannot fork: {}; this machine needs more memory or a higher "
                                    "limit on processes",
                                    std::strerror(errno)));

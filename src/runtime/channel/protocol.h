@@ -93,7 +93,8 @@ struct Failed {
     kDisk,     // The disk is full or failing.
     kUnfit,    // This machine or version cannot run what the log asks for.
     kOverrun,  // The server ran past an Abandon before hearing of it. Starting again will do.
-    kCrashed,  // The host refused memory or a process, or the runtime has a fault.
+    kCrashed,  // The host refused memory, or the runtime has a fault.
+    kCrowded,  // The host has no task or file left. The server is held to its share of those.
   };
   Cause cause = Cause::kKilled;
   std::string message;

@@ -9,6 +9,14 @@
 namespace understudy::runtime {
 namespace {
 
+Failed::Cause cause_of(int error) {
+  using enum Failed::Cause;
+  if (error == EAGAIN || error == ENFILE) return kCrowded;
+  // No disk answers with these.
+  constexpr std::array kNotOfDisks{ENOMEM, EMFILE, EBADF, EFAULT, EINVAL};
+  return std::ranges::count(kNotOfDisks, error) != 0 ? kCrashed : kDisk;
+}
+
 Failed describe_current_exception() {
   using enum Failed::Cause;
   try {
@@ -20,9 +28,9 @@ Failed describe_current_exception() {
   } catch (const DecodeError& error) {
     return {kCrashed, fmt::format("cannot decode the log or the checkpoint: {}", error.what())};
   } catch (const SystemError& error) {
-    // No disk answers with these.
-    constexpr std::array kNotOfDisks{ENOMEM, EMFILE, ENFILE, EAGAIN, EBADF, EFAULT, EINVAL};
-    return {std::ranges::count(kNotOfDisks, error.code()) != 0 ? kCrashed : kDisk, error.what()};
+    return {cause_of(error.code()), error.what()};
+  } catch (const std::system_error& error) {
+    return {cause_of(error.code().value()), error.what()};
   } catch (const std::exception& error) {
     return {kCrashed, error.what()};
   } catch (...) {

@@ -11,7 +11,9 @@ constexpr uint64_t kLimit = 6400;
 constexpr uint64_t kAccounts = 4;
 constexpr uint64_t kFile = 7;
 constexpr uint64_t kLeftByAFiller = 534;  // Two thirds of an eighth.
-enum : Reserves::Account { kShare, kOtherShare, kState };
+constexpr Reserves::Account kShare{0};
+constexpr Reserves::Account kOtherShare{1};
+constexpr Reserves::Account kState{2};
 
 class VolumeReserves : public testing::Test {
  protected:
@@ -61,6 +63,21 @@ TEST_F(VolumeReserves, WhatAUserDeletesCanBeWrittenAgain) {
   EXPECT_EQ(write(kOtherShare), kLimit - kLeftByAFiller);
 }
 
+TEST_F(VolumeReserves, AnyNumberOfFillersLeaveRoomForOtherKinds) {
+  for (uint64_t share = 10; share < 100; ++share) write({.folder = share, .is_data = true});
+  for (uint64_t share = 10; share < 100; ++share) {
+    write({.folder = share, .is_data = true, .is_roots = true});
+  }
+  EXPECT_EQ(write(kState, 20), 20);
+}
+
+TEST_F(VolumeReserves, APartOfAFolderLeavesRoomForItsOtherParts) {
+  write({.folder = 9, .part = 1});
+  EXPECT_EQ(write({.folder = 9, .part = 2}, 25), 25);
+  for (uint64_t part = 3; part < 100; ++part) write({.folder = 9, .part = part});
+  EXPECT_EQ(used, kLimit - kLeftByAFiller);
+}
+
 TEST_F(VolumeReserves, AFileThatIsEmptiedCanBeWrittenAgain) {
   for (const uint64_t limit : {kLimit, kLimit / 2}) {
     write(kShare);
@@ -94,7 +111,7 @@ TEST_F(VolumeReserves, OthersGetWhatWasCutOnceTheFileIsClosedOrLeftAlone) {
 TEST_F(VolumeReserves, TheLimitHoldsWhateverHappens) {
   std::mt19937 random(1);
   for (int step = 0; step < 100'000; ++step) {
-    write(random() % kAccounts, random() % 200);
+    write({random() % kAccounts}, random() % 200);
     ASSERT_LE(used, kLimit);
     if (random() % 3 == 0) used -= std::min<uint64_t>(used, random() % 400);
   }
@@ -103,14 +120,14 @@ TEST_F(VolumeReserves, TheLimitHoldsWhateverHappens) {
 TEST_F(VolumeReserves, TheLimitHoldsWhileFilesAreCut) {
   std::mt19937 random(2);
   for (int step = 0; step < 100'000; ++step) {
-    write(random() % kAccounts, random() % 200);
+    write({random() % kAccounts}, random() % 200);
     ASSERT_LE(used, kLimit);
     const uint64_t freed = std::min<uint64_t>(used, random() % 150);
     used -= freed;
     if (random() % 2 == 0) {
-      reserves.cut(random() % kAccounts, random() % 3, freed, {});
+      reserves.cut({random() % kAccounts}, random() % 3, freed, {});
     } else {
-      reserves.shrank(random() % kAccounts, used + freed, used);
+      reserves.shrank({random() % kAccounts}, used + freed, used);
     }
     if (random() % 8 == 0) reserves.closed(random() % 3, used);
   }

@@ -11,20 +11,20 @@ constexpr uint64_t kOverheadBlocks = 128;
 
 bool is_drawing = false;
 
-// The innermost mount that holds the file. One without a name belongs to the volume's root.
-Inode folder_of(const VolumeNode& place) {
-  Inode directory = place.directory();
-  for (; directory != volume::kRootInode; directory = store().attributes(directory).parent) {
-    if (store().attributes(directory).links == 0) return volume::kRootInode;
-    for (const Mounts::Mount& mount : mounts().all()) {
-      if (mount.root->key() == NodeKey{Device::kVolume, directory}) return directory;
-    }
-  }
-  return directory;
-}
-
+// By the innermost mount that holds the file. One without a name belongs to the volume's root.
 Reserves::Account account_of(const VolumeNode& place, uint32_t owner) {
-  return folder_of(place) * 2 + (owner == 0 ? 0 : 1);
+  Inode directory = place.directory();
+  for (Inode below = directory; directory != volume::kRootInode;) {
+    const Attributes facts = store().attributes(directory);
+    if (facts.links == 0) break;
+    for (const Mounts::Mount& mount : mounts().all()) {
+      if (mount.root->key() != NodeKey{Device::kVolume, directory}) continue;
+      const bool is_data = mount.kind == Mounts::Kind::kData;
+      return {directory, is_data ? below : 0, is_data, owner == 0};
+    }
+    below = std::exchange(directory, facts.parent);
+  }
+  return {.folder = volume::kRootInode, .is_roots = owner == 0};
 }
 
 }  // namespace

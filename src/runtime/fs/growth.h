@@ -1,5 +1,6 @@
 // Lets a call that adds to the volume use its account's reserve: see reserves.h. Each data, scratch
-// or logs folder has two accounts, for root's files and for everyone else's.
+// or logs folder has two accounts, for root's files and for everyone else's. In a data folder, each
+// directory at the top is a part.
 #pragma once
 
 #include "runtime/fs/volume_node.h"

@@ -1,6 +1,7 @@
 #include "runtime/fs/reserves.h"
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 namespace understudy::runtime::fs {
@@ -8,6 +9,9 @@ namespace {
 
 constexpr uint64_t kPartHeldBack = 8;
 constexpr uint64_t kMostHeldBack = 1 << 18;  // 1 GiB.
+constexpr size_t kKinds = 4;
+constexpr uint64_t kPartForAFloor = 20;
+constexpr uint64_t kPartForOtherParts = 8;
 
 uint64_t excess(uint64_t value, uint64_t over) {
   return value - std::min(value, over);
@@ -20,8 +24,23 @@ void Reserves::set_limit(uint64_t limit) {
   common_ = limit - held_back_;
 }
 
-uint64_t Reserves::unspent(uint64_t debt) const {
-  return excess(excess(held_back_, owed_ - debt) / 3, debt);
+uint64_t Reserves::unspent(Account account) const {
+  std::array<uint64_t, kKinds> of_kinds{};
+  uint64_t of_folder = 0;
+  uint64_t own = 0;
+  for (const auto& [other, debt] : debts_) {
+    of_kinds.at(other.kind()) += debt;
+    if (other.whole() == account.whole()) of_folder += debt;
+    if (other == account) own = debt;
+  }
+  uint64_t floors = 0;
+  for (size_t kind = 0; kind < kKinds; ++kind) {
+    if (kind != account.kind()) floors += excess(held_back_ / kPartForAFloor, of_kinds.at(kind));
+  }
+  const uint64_t left = excess(held_back_, owed_ - of_folder);
+  const uint64_t for_folder = std::min(left / 3, excess(left, floors) / 2);
+  const uint64_t for_part = excess(for_folder, of_folder - own);
+  return excess(account.part == 0 ? for_part : for_part - for_part / kPartForOtherParts, own);
 }
 
 uint64_t Reserves::common_limit() const {
@@ -34,16 +53,14 @@ uint64_t Reserves::common_room(uint64_t used) const {
 
 uint64_t Reserves::room_of(Account account, uint64_t used) {
   repay(used + all_kept_);
-  const auto debt = debts_.find(account);
-  const auto kept = kept_.find(account);
-  return (kept == kept_.end() ? 0 : kept->second.blocks) + common_room(used) +
-         unspent(debt == debts_.end() ? 0 : debt->second);
+  const auto kept = kept_.find(account.whole());
+  return (kept == kept_.end() ? 0 : kept->second.blocks) + common_room(used) + unspent(account);
 }
 
 void Reserves::grew(Account account, uint64_t before, uint64_t after, Duration now) {
   uint64_t drawn = excess(after, before);
   const uint64_t room = common_room(before);
-  if (const auto kept = kept_.find(account); kept != kept_.end() && drawn > 0) {
+  if (const auto kept = kept_.find(account.whole()); kept != kept_.end() && drawn > 0) {
     const uint64_t reused = std::min(drawn, kept->second.blocks);
     drawn -= reused;
     all_kept_ -= reused;
@@ -60,7 +77,7 @@ void Reserves::grew(Account account, uint64_t before, uint64_t after, Duration n
 void Reserves::shrank(Account account, uint64_t before, uint64_t after) {
   repay(before + all_kept_);
   const auto debt = debts_.find(account);
-  if (debt != debts_.end() && unspent(debt->second) > 0) {
+  if (debt != debts_.end() && unspent(account) > 0) {
     const uint64_t paid = std::min(debt->second, excess(before, after));
     owed_ -= paid;
     if ((debt->second -= paid) == 0) debts_.erase(debt);
@@ -70,7 +87,8 @@ void Reserves::shrank(Account account, uint64_t before, uint64_t after) {
 
 void Reserves::cut(Account account, uint64_t file, uint64_t blocks, Duration now) {
   if (blocks == 0) return;
-  Kept& kept = kept_[account];
+  Kept& kept = kept_[account.whole()];
+  kept.last_cut = account;
   kept.blocks += blocks;
   kept.files.insert(file);
   kept.last_used = now;
@@ -90,7 +108,7 @@ void Reserves::let_go(uint64_t used, const std::function<bool(Kept&)>& is_due) {
     const auto kept = next++;
     if (!is_due(kept->second)) continue;
     all_kept_ -= kept->second.blocks;
-    shrank(kept->first, used + kept->second.blocks, used);
+    shrank(kept->second.last_cut, used + kept->second.blocks, used);
     kept_.erase(kept);
   }
 }
@@ -104,7 +122,7 @@ void Reserves::repay(uint64_t used) {
   }
   std::vector<std::pair<uint64_t, Account>> by_size;
   for (const auto& [account, debt] : debts_) {
-    if (unspent(debt) > 0) by_size.emplace_back(debt, account);
+    if (unspent(account) > 0) by_size.emplace_back(debt, account);
   }
   std::sort(by_size.begin(), by_size.end());
   for (const auto& [debt, account] : by_size) {

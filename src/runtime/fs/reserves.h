@@ -1,12 +1,15 @@
 // Shares out the volume's last blocks, so that whatever fills it leaves room for everything else.
 //
-// Part of the limit is held back, and the rest is common. Once that is full, an account may draw a
-// third of what the others have left of the part held back: its reserve. Nothing records which
-// account a block belongs to: unless it is told who freed them, blocks pay off the smallest debts
-// first, which are not the filler's.
+// Part of the limit is held back, and the rest is common. Once that is full, a folder may draw a
+// third of what the others have left of the part held back, once for root's files and once for the
+// rest. However many do so, they leave a floor for each other kind of account. One part of a folder
+// also leaves some for its other parts.
+//
+// Nothing records which account a block belongs to: unless it is told who freed them, blocks pay
+// off the smallest debts first, which are not the filler's.
 //
 // Programs save a file by emptying it and writing it again. So on a full volume, what is cut from a
-// file is kept for its account, and counts as used, until the file is closed or left alone.
+// file is kept for its folder, and counts as used, until the file is closed or left alone.
 #pragma once
 
 #include <cstdint>
@@ -20,7 +23,16 @@ namespace understudy::runtime::fs {
 
 class Reserves {
  public:
-  using Account = uint64_t;
+  struct Account {
+    uint64_t folder = 0;
+    uint64_t part = 0;  // Zero if the folder is not divided.
+    bool is_data = false;
+    bool is_roots = false;
+
+    size_t kind() const { return (is_data ? 2 : 0) + (is_roots ? 1 : 0); }
+    Account whole() const { return {folder, 0, is_data, is_roots}; }
+    auto operator<=>(const Account&) const = default;
+  };
 
   static constexpr Duration kLongestKept = 60s;
 
@@ -49,21 +61,22 @@ class Reserves {
 
  private:
   struct Kept {
+    Account last_cut;
     uint64_t blocks = 0;
     std::set<uint64_t> files;
     Duration last_used{};
   };
 
-  uint64_t unspent(uint64_t debt) const;
+  uint64_t unspent(Account account) const;
   void repay(uint64_t used);
   void let_go(uint64_t used, const std::function<bool(Kept&)>& is_due);
 
   uint64_t common_ = 0;
   uint64_t held_back_ = 0;
   std::map<Account, uint64_t> debts_;
-  uint64_t owed_ = 0;         // Their sum.
-  uint64_t common_used_ = 0;  // When last seen. Above `common_` if the limit was lowered.
-  std::map<Account, Kept> kept_;
+  uint64_t owed_ = 0;             // Their sum.
+  uint64_t common_used_ = 0;      // When last seen. Above `common_` if the limit was lowered.
+  std::map<Account, Kept> kept_;  // By whole().
   uint64_t all_kept_ = 0;
 };
 

@@ -2,6 +2,9 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <unistd.h>
+
+#include <climits>
 
 #include "base/report.h"
 
@@ -10,6 +13,7 @@ namespace {
 
 constexpr int kAttempts = 3;
 constexpr double kForEver = 1e9;  // Seconds.
+constexpr Duration kLongestJobPause = 1min;
 constexpr uint64_t kSectorsPerBlock = volume::kBlockSize / 512;
 
 struct stat status_of(Inode inode, const volume::Attributes& attributes) {
@@ -42,6 +46,26 @@ void reply_bytes(fuse_req_t request, ByteView bytes) {
 void reply_xattr(fuse_req_t request, ByteView bytes, size_t size) {
   if (size != 0 && size < bytes.size()) throw Refusal{ERANGE};
   size == 0 ? void(fuse_reply_xattr(request, bytes.size())) : reply_bytes(request, bytes);
+}
+
+bool is_member(fuse_req_t request, gid_t group) {
+  if (fuse_req_ctx(request)->gid == group) return true;
+  std::vector<gid_t> groups(NGROUPS_MAX);
+  const int count = fuse_req_getgroups(request, NGROUPS_MAX, groups.data());
+  if (count < 0) throw Refusal{EACCES};
+  return std::count(groups.begin(), groups.begin() + count, group) > 0;
+}
+
+// Whoever has mounted the view has the key, and so may read everything.
+void pass_gates(fuse_req_t request, const Version& version) {
+  const uid_t user = fuse_req_ctx(request)->uid;
+  if (user == geteuid()) return;
+  for (const Ownership& gate : version.gates()) {
+    const uint32_t needed = user == gate.uid               ? S_IXUSR
+                            : is_member(request, gate.gid) ? S_IXGRP
+                                                           : S_IXOTH;
+    if ((gate.permissions & needed) == 0) throw Refusal{EACCES};
+  }
 }
 
 }  // namespace
@@ -120,12 +144,34 @@ double Calls::lease() const {
   return std::chrono::duration<double>(present_->lease()).count();
 }
 
+bool Calls::is_gated(const Version& version, NodeId id) const {
+  return keeps_gates_ && id == kTopNode && !version.gates().empty();
+}
+
+// An incremental backup saves what has changed since the last one began. A write from before its
+// start that it did not see would be passed over by every later one.
+void Calls::admit_lister(pid_t thread) {
+  const Instant now = Clock::now();
+  const auto is_over = [&](const auto& lister) { return now - lister.second > kLongestJobPause; };
+  if (const auto known = listers_.find(thread); known == listers_.end() || is_over(*known)) {
+    std::erase_if(listers_, is_over);
+    if (!present_->catch_up()) throw Refusal{EIO};
+  }
+  listers_[thread] = now;
+}
+
 void Calls::lookup(fuse_req_t request, NodeId parent, const char* name) {
   const auto [version, directory] = as_it_is_now(parent);
+  if (is_gated(*version, parent)) pass_gates(request, *version);
   const Inode inode = or_refuse(version->lookup(directory, name));
   fuse_entry_param entry{.attr = status_of(inode, version->attributes(inode))};
   entry.ino = nodes_.remember(version, inode);
-  entry.entry_timeout = lease();
+  // The kernel keeps a folder's access lists if it knew the folder by another name.
+  if (S_ISDIR(entry.attr.st_mode) && nodes_.find(entry.ino)->lookups > 1) {
+    fuse_lowlevel_notify_inval_inode(session_, entry.ino, -1, 0);
+  }
+  // What it remembers of a name serves every user.
+  entry.entry_timeout = is_gated(*version, parent) ? 0 : lease();
   entry.attr_timeout = S_ISDIR(entry.attr.st_mode) ? lease() : kForEver;
   if (fuse_reply_entry(request, &entry) != 0) nodes_.forget(entry.ino, 1);
 }
@@ -194,7 +240,9 @@ void Calls::close(NodeId id) {
 }
 
 void Calls::opendir(fuse_req_t request, NodeId id, fuse_file_info* file) {
+  if (present_ != nullptr) admit_lister(fuse_req_ctx(request)->pid);
   Seen seen = as_it_is_now(id);
+  if (is_gated(*seen.version, id)) pass_gates(request, *seen.version);
   open_folders_[file->fh = ++last_handle_] = std::move(seen);
   if (fuse_reply_open(request, file) != 0) open_folders_.erase(last_handle_);
 }

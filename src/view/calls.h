@@ -11,7 +11,11 @@ namespace understudy::view {
 class Calls {
  public:
   // Without a present, it shows a folder that can be inspected and not entered.
-  explicit Calls(Present* present) : present_(present) {}
+  // With `keeps_gates`, a caller must be able to pass the group's folders above the top. A cover
+  // has its host's above it instead.
+  Calls(Present* present, bool keeps_gates) : present_(present), keeps_gates_(keeps_gates) {}
+
+  void attach(fuse_session* session) { session_ = session; }
 
   // For a session whose user data is a Calls.
   static fuse_lowlevel_ops operations();
@@ -31,6 +35,8 @@ class Calls {
   // For what is open, once its version has been overtaken. Fails the call if the node has changed.
   Seen move_to_present(NodeId id);
   double lease() const;
+  bool is_gated(const Version& version, NodeId id) const;
+  void admit_lister(pid_t thread);
 
   void lookup(fuse_req_t request, NodeId parent, const char* name);
   void forget(fuse_req_t request, NodeId id, uint64_t lookups);
@@ -50,7 +56,10 @@ class Calls {
   void close(NodeId id);
 
   Present* present_;
+  bool keeps_gates_;
+  fuse_session* session_ = nullptr;
   Nodes nodes_;
+  std::unordered_map<pid_t, Instant> listers_;  // When each last opened a folder.
   std::unordered_map<uint64_t, Seen> open_folders_;
   uint64_t last_handle_ = 0;
   const volume::Snapshot* last_used_ = nullptr;  // Only to compare: it may be gone.

@@ -29,6 +29,14 @@ std::shared_ptr<Version> Present::get() {
   return version_;
 }
 
+bool Present::catch_up() {
+  const Instant wanted = Clock::now();
+  if (next_.valid()) take_next();
+  ask();
+  if (next_.valid()) take_next();
+  return as_of_ >= wanted;
+}
+
 void Present::require() {
   adopt(supply_());
 }
@@ -62,6 +70,7 @@ void Present::ask() {
 
 void Present::adopt(const Vouched& vouched) {
   auto version = std::make_shared<Version>(vouched, top_);
+  if (!version_ || !version->is_like(*version_)) std::this_thread::sleep_until(lease_end_);
   if (!is_young(vouched.as_of)) throw Error("the group took too long to write a checkpoint");
   version_ = std::move(version);
   as_of_ = vouched.as_of;

@@ -20,6 +20,8 @@ class Present {
 
   // Waits if there is none that is young enough and still kept, and is null if none is to be had.
   std::shared_ptr<Version> get();
+  // Has get() show every write that was acknowledged by now. Returns false if it cannot.
+  bool catch_up();
   // As a first get(), but throws an Error that says why.
   void require();
   // Makes the supply give up, for good. Any thread may call it.

@@ -29,7 +29,7 @@ Session::Session(Present* present, Fd device)
 }
 
 void Session::start(const std::string& options, const Path& where) {
-  calls_ = std::make_unique<Calls>(present_);
+  calls_ = std::make_unique<Calls>(present_, unmounts_);
   fuse_args arguments{};
   for (const char* word : {"understudy", "-o", options.c_str()}) fuse_opt_add_arg(&arguments, word);
   const fuse_lowlevel_ops operations = Calls::operations();
@@ -39,6 +39,7 @@ void Session::start(const std::string& options, const Path& where) {
     throw Error("cannot mount on {}; it takes root, or the package fuse3 and a folder of your own",
                 where.string());
   }
+  calls_->attach(session_.get());
   // A call may be withdrawn between the poll and the read.
   must(fcntl(fuse_session_fd(session_.get()), F_SETFL, O_NONBLOCK), "cannot set up /dev/fuse");
   thread_ = std::jthread([this](const std::stop_token& stop) { serve(stop); });

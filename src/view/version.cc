@@ -7,6 +7,11 @@
 #include "base/paths.h"
 
 namespace understudy::view {
+namespace {
+
+constexpr uint32_t kSearch = S_IXUSR | S_IXGRP | S_IXOTH;
+
+}  // namespace
 
 Version::Version(const Vouched& vouched, const Path& top)
     : snapshot_(vouched.snapshot), files_(snapshot_->files()), ways_{{volume::kRootInode, {}}} {
@@ -17,6 +22,9 @@ Version::Version(const Vouched& vouched, const Path& top)
       throw Error("the group's files have no folder {}; name one in `data`, by its whole path",
                   top.string());
     }
+    const volume::Attributes above = attributes(top_);
+    const uint32_t open = xattrs(top_).contains("system.posix_acl_access") ? S_IXUSR : kSearch;
+    if ((above.mode & open) != kSearch) gates_.push_back({above.mode & open, above.uid, above.gid});
     top_ = next;
   }
 }

@@ -15,6 +15,8 @@ struct Ownership {
   uint32_t permissions = 0;
   uint32_t uid = 0;
   uint32_t gid = 0;
+
+  bool operator==(const Ownership&) const = default;
 };
 
 // A group's files, as a replica has vouched for them.
@@ -35,6 +37,12 @@ class Version {
 
   volume::Snapshot& snapshot() const { return *snapshot_; }
   Inode top() const { return top_; }
+  bool is_like(const Version& other) const {
+    return snapshot_ == other.snapshot_ && ways_ == other.ways_;
+  }
+  // The folders above the top, whose permissions the kernel cannot apply. One that has an access
+  // list is open to its owner alone.
+  const std::vector<Ownership>& gates() const { return gates_; }
 
   // As in volume::FileSystem.
   int64_t lookup(Inode directory, std::string_view name) const;
@@ -52,6 +60,8 @@ class Version {
   struct Way {
     Ownership ownership{0755};
     std::map<std::string, Inode, std::less<>> leads_to;
+
+    bool operator==(const Way&) const = default;
   };
 
   void add_data_folder(const Path& folder, const std::map<std::string, Ownership>& above);
@@ -61,6 +71,7 @@ class Version {
   volume::FileSystem& files_;
   std::map<Inode, Way> ways_;
   Inode top_ = volume::kRootInode;
+  std::vector<Ownership> gates_;  // Only those that stop somebody.
 };
 
 }  // namespace understudy::view

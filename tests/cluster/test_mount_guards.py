@@ -1,0 +1,66 @@
+"""A view gives nobody what the server would not, and a job nothing from before its start."""
+
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+from evaluator import EVALUATOR
+from harness.lab import wait_for
+from viewing import NOBODY, inside, mount, needs_fuse, serve
+
+pytestmark = needs_fuse
+
+
+@pytest.fixture
+def share():
+    """A data folder that any user can reach."""
+    with tempfile.TemporaryDirectory() as name:
+        Path(name).chmod(0o755)
+        (Path(name) / "data").mkdir()
+        yield Path(name) / "data"
+
+
+def may(lab, *command, user=NOBODY):
+    return lab.run(*user, *command, check=False).returncode == 0
+
+
+def test_a_renamed_folder_has_its_present_access_list(start_lab, share):
+    subprocess.run("mkdir -m 750 old; echo 1 > old/file; setfacl -m u:65534:rx,u:77:rx old",
+                   shell=True, cwd=share, check=True)
+    lab = start_lab(EVALUATOR, data=[share])
+    view = share.parent / "view"
+    mount(lab, view, "--path", share, "--max-age", 2)
+    assert may(lab, "cat", view / "old/file")
+    lab.understudy("exec", "--", "sh", "-ec", "setfacl -x u:65534 old; mv old new")
+    time.sleep(2)
+    assert not may(lab, "cat", view / "new/file")
+    assert may(lab, "cat", view / "new/file", user=())
+
+
+def test_the_folders_above_a_views_top_still_guard_it(start_lab, share):
+    subprocess.run("mkdir -p home/papers; echo 1 > home/papers/file; chown 77:88 home; "
+                   "chmod 750 home", shell=True, cwd=share, check=True)
+    lab = start_lab(EVALUATOR, data=[share])
+    view = share.parent / "view"
+    mount(lab, view, "--path", share / "home/papers", "--max-age", 2)
+    for user in ((), ("setpriv", "--reuid=77"), (*NOBODY[:-1], "--groups=88")):
+        assert may(lab, "cat", view / "file", user=user)
+        assert not may(lab, "cat", view / "file") and not may(lab, "ls", view)
+    serve(lab, "os.chmod('home', 0o755)")
+    wait_for(lambda: may(lab, "cat", view / "file"), "the new mode")
+
+
+def test_an_incremental_backup_misses_no_change(start_lab, share):
+    (share / "ledger").write_text("old")
+    work, restored = share.parent, share.parent / "restored"
+    restored.mkdir()
+    lab = start_lab(EVALUATOR, data=[share])
+    mount(lab, work / "view", "--path", share)
+    for text in ("old", "new", "newer"):
+        assert inside(lab, work / "view/ledger").exists()
+        serve(lab, f"open('ledger', 'w').write('{text}')")
+        lab.run("tar", "-g", work / "state", "-cf", work / "job.tar", "-C", work / "view", ".")
+        lab.run("tar", "-g", "/dev/null", "-xf", work / "job.tar", "-C", restored)
+        assert (restored / "ledger").read_text() == text

@@ -23,24 +23,38 @@ struct Options {
   double timeout_s = 600;
 };
 
-// Asks again only of the groups that `obstacle` has not yet cleared.
+// Asks again only of the groups that `obstacle` has not yet cleared. A copy that advances takes
+// nothing from `limit`.
 void wait_for_groups(
     const Cluster& cluster, Groups waiting, Duration limit,
     const std::function<std::string(const config::Group&, const Json&)>& obstacle) {
+  std::map<std::string, uint64_t> most_fetched;
+  Instant progress = Clock::now();
+  const auto notice_progress = [&](const Json& seen) {
+    for (const Json& replica : seen["replicas"]) {
+      const auto fetched = field<uint64_t>(field<Json>(replica, "transfer"), "fetched");
+      uint64_t& most = most_fetched[text(replica, "name")];
+      if (fetched > most) progress = Clock::now();
+      most = std::max(most, fetched);
+    }
+  };
   wait_until_clear(
       [&] {
         const std::vector<Answer> answers = cluster.ask_replicas(waiting, {{"op", "status"}});
         std::string first;
         auto next = answers.begin();
         for (const config::Group* group : std::exchange(waiting, {})) {
-          const std::string found = obstacle(*group, judge_group(*group, {next, kReplicas}));
+          const Json seen = judge_group(*group, {next, kReplicas});
+          notice_progress(seen);
+          const std::string found = obstacle(*group, seen);
           next += kReplicas;
           if (!found.empty()) waiting.push_back(group);
           if (first.empty()) first = found;
         }
-        return first;
+        if (first.empty() || Clock::now() - progress <= limit) return first;
+        throw Error("gave up waiting: {}", first);
       },
-      limit);
+      kLongestImport);
 }
 
 std::string complaint(const Json& replica) {
@@ -158,7 +172,8 @@ void add_init_command(CLI::App& app) {
       ->type_name("DIR");
   command.add_flag("--accept-lost-attributes", options->accept_lost_attributes,
                    "Go on even if nobody can read the files' trusted.* attributes");
-  add_timeout_option(command, options->timeout_s, "How long to wait for the replicas");
+  add_timeout_option(command, options->timeout_s,
+                     "How long to wait for replicas that make no progress");
   command.callback([options] { init(*options); });
 }
 

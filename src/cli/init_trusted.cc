@@ -49,9 +49,7 @@ size_t supply_trusted_xattrs(const Cluster& cluster, const config::Group& group,
       "replica \"{}\" cannot see whether the data folders have trusted.* extended attributes, so "
       "group \"{}\" gets none. Only `init` as root on that replica's host can read them",
       first.node().name, group.name);
-  // Linux shows them to no other server than root's.
-  const bool may_matter = field<bool>(theirs, "server_is_root") && !field<bool>(theirs, "is_empty");
-  if (may_matter && !accept_loss && !is_in_user_namespace()) {
+  if (!field<bool>(theirs, "is_empty") && !accept_loss && !is_in_user_namespace()) {
     throw Error("{}. Nothing was changed: run it there, or add --accept-lost-attributes", loss);
   }
   report_warning("{}", loss);

@@ -63,7 +63,7 @@ class Cloner : public TreeCopy {
   // It is closed to all until it is finished.
   Inode make(const Item& item) {
     const Attributes& original = item.attributes;
-    const std::string target = files_.read_link(item.inode);
+    const std::string target = S_ISLNK(original.mode) ? files_.read_link(item.inode) : "";
     const NewInode what{original.mode & S_IFMT, original.uid, original.gid, original.device,
                         target};
     return expect(to().create(directories_.back(), item.name, what, original.born));
@@ -80,8 +80,8 @@ class Cloner : public TreeCopy {
 
   void finish(const Item& item, Inode copy) {
     const Attributes& original = item.attributes;
-    for (const auto& [name, value] : files_.xattrs(item.inode)) {
-      expect(to().set_xattr(copy, name, value, 0, {}));
+    if (const FileSystem::Xattrs xattrs = xattrs_of(item); !xattrs.empty()) {
+      expect(to().store_xattrs(copy, xattrs, {}));
     }
     to().change(copy,
                 {.permissions = original.mode,

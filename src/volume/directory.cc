@@ -52,14 +52,20 @@ void Directory::clear() {
   store_.tree().erase_objects(inode_, inode_ + 1);
 }
 
-void Directory::list(uint64_t position, const Visit& visit) {
+void Directory::list(uint64_t position, const Visit& visit,
+                     const std::function<void(const Damaged&)>& skip) {
   while (position >> kPositionBits == 0) {
     const Bucket bucket = bucket_of(position);
     Bytes copy;
     std::vector<std::pair<uint64_t, DirectoryEntry>> sorted;
-    for (const DirectoryEntry& entry : load(bucket, copy)) {
-      const uint64_t at = position_of(entry.name);
-      if (at >= position) sorted.emplace_back(at, entry);
+    try {
+      for (const DirectoryEntry& entry : load(bucket, copy)) {
+        const uint64_t at = position_of(entry.name);
+        if (at >= position) sorted.emplace_back(at, entry);
+      }
+    } catch (const Damaged& damage) {
+      if (!skip) throw;
+      skip(damage);
     }
     std::ranges::sort(sorted, [](const auto& a, const auto& b) { return a.first < b.first; });
     for (const auto& [at, entry] : sorted) {

@@ -31,7 +31,9 @@ class Directory {
   void erase(std::string_view name);
   void clear();
   // In order of position, from `position` on, while `visit` returns true.
-  void list(uint64_t position, const Visit& visit);
+  // Given `skip`, it tells that of each damaged bucket, and goes on.
+  void list(uint64_t position, const Visit& visit,
+            const std::function<void(const Damaged&)>& skip = {});
 
  private:
   struct Bucket {

@@ -84,7 +84,7 @@ class Exporter : public TreeCopy {
     descent_->leave(trail_);
     --depth_;
     const Shortfall shortfall =
-        set_attributes(entry_of(directory), directory.attributes, files_.xattrs(directory.inode));
+        set_attributes(entry_of(directory), directory.attributes, xattrs_of(directory));
     if (!directory.is_above) report(shortfall);
   }
 

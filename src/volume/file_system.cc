@@ -6,6 +6,7 @@
 
 #include <climits>
 #include <cstdio>
+#include <unordered_set>
 
 #include "base/codec.h"
 #include "base/hash.h"
@@ -224,19 +225,41 @@ bool FileSystem::contains(Inode ancestor, Inode directory) {
 }
 
 int FileSystem::list(Inode directory, uint64_t offset,
-                     const std::function<bool(const Listed&)>& visit) {
+                     const std::function<bool(const Listed&)>& visit,
+                     const std::function<void(const Damaged&)>& skip) {
   const Attributes listed = attributes(directory);
   if (!S_ISDIR(listed.mode)) return -ENOTDIR;
   if (listed.links == 0) return -ENOENT;
   if (offset == 0 && !visit({".", directory, DT_DIR, 1})) return 0;
   if (offset <= 1 && !visit({"..", listed.parent, DT_DIR, kFirstEntryOffset})) return 0;
   Directory(store_, directory)
-      .list(std::max(offset, kFirstEntryOffset) - kFirstEntryOffset,
-            [&](const DirectoryEntry& entry, uint64_t position) {
-              return visit(
-                  {text_of(entry.name), entry.inode, entry.type, kFirstEntryOffset + position + 1});
-            });
+      .list(
+          std::max(offset, kFirstEntryOffset) - kFirstEntryOffset,
+          [&](const DirectoryEntry& entry, uint64_t position) {
+            return visit(
+                {text_of(entry.name), entry.inode, entry.type, kFirstEntryOffset + position + 1});
+          },
+          skip);
   return 0;
+}
+
+std::vector<Inode> FileSystem::find_nameless() {
+  std::vector<Inode> nameless = readable_inodes(store_, header_.next_inode);
+  std::unordered_set<Inode> named{kRootInode};
+  const auto note = [&](const DirectoryEntry& entry, uint64_t) {
+    named.insert(entry.inode);
+    return true;
+  };
+  for (const Inode inode : nameless) {
+    try {
+      if (S_ISDIR(attributes(inode).mode)) Directory(store_, inode).list(0, note, [](auto&) {});
+    } catch (const Damaged&) {
+      continue;  // Its other buckets cannot be found.
+    }
+  }
+  std::erase_if(nameless,
+                [&](Inode inode) { return named.contains(inode) || attributes(inode).links == 0; });
+  return nameless;
 }
 
 std::optional<std::string> FileSystem::path_of(Inode directory) {

@@ -20,6 +20,7 @@
 
 namespace understudy::volume {
 
+class Damaged;
 class Store;
 
 struct NewInode {
@@ -69,7 +70,11 @@ class FileSystem {
              std::string_view to_name, unsigned flags, FileTime now);
   // Starts with "." and ".." at offset zero, and goes on while `visit` returns true. Offsets stay
   // valid whatever is added or removed. `visit` must not change this directory.
-  int list(Inode directory, uint64_t offset, const std::function<bool(const Listed&)>& visit);
+  // Given `skip`, it tells that of each damaged block of names, and goes on.
+  int list(Inode directory, uint64_t offset, const std::function<bool(const Listed&)>& visit,
+           const std::function<void(const Damaged&)>& skip = {});
+  // What is linked and can be read, though damage has taken every name for it.
+  std::vector<Inode> find_nameless();
   // A directory's absolute path, or nothing once it has been removed.
   std::optional<std::string> path_of(Inode directory);
 
@@ -98,6 +103,8 @@ class FileSystem {
   Xattrs xattrs(Inode inode);
   int set_xattr(Inode inode, std::string_view name, ByteView value, int flags, FileTime now);
   int remove_xattr(Inode inode, std::string_view name, FileTime now);
+  // Replaces them all. Each of the calls above costs as much as this one.
+  int store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now);
 
   // An inode outlives its last link until every hold is released. Holds are not in checkpoints:
   // whoever restores an open file holds it again.
@@ -128,7 +135,6 @@ class FileSystem {
   int remove(Inode directory, std::string_view name, bool as_directory, FileTime now);
   bool contains(Inode ancestor, Inode directory);
   void free_if_unused(Inode inode);
-  int store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now);
   int check_allocation(Inode file, uint64_t offset, uint64_t length);
   void fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                   std::optional<FileTime> now);

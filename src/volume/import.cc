@@ -128,11 +128,9 @@ class Importer {
     if (const auto more = trusted_.find(HostIdentity::of(item.status)); more != trusted_.end()) {
       xattrs.insert(more->second.begin(), more->second.end());
     }
-    for (const auto& [name, value] : xattrs) {
-      if (files_.set_xattr(inode, name, value, 0, now_) == 0) continue;
-      throw Error("cannot import {}: its extended attributes are more than the volume can hold",
-                  item.trail.shown());
-    }
+    if (xattrs.empty() || files_.store_xattrs(inode, xattrs, now_) == 0) return;
+    throw Error("cannot import {}: its extended attributes are more than the volume can hold",
+                item.trail.shown());
   }
 
   Builder& builder_;

@@ -75,6 +75,22 @@ bool has_inode(Store& store, Inode inode) {
   return has_record(store.view(kTable, inode / kPerBlock), inode);
 }
 
+std::vector<Inode> readable_inodes(Store& store, Inode end) {
+  std::vector<Inode> inodes;
+  for (uint64_t number = 0; number * kPerBlock < end; ++number) {
+    try {
+      number = store.tree().next_block(kTable, number).value_or(end);
+      const ByteView block = number < end ? store.view(kTable, number) : ByteView();
+      for (Inode inode = number * kPerBlock; inode < (number + 1) * kPerBlock; ++inode) {
+        if (has_record(block, inode)) inodes.push_back(inode);
+      }
+    } catch (const Damaged&) {
+      continue;
+    }
+  }
+  return inodes;
+}
+
 InodeRecord load_inode(Store& store, Inode inode) {
   const ByteView block = store.view(kTable, inode / kPerBlock);
   if (!has_record(block, inode)) throw Error("the volume has no inode {}", inode);

@@ -18,6 +18,8 @@ constexpr Object xattr_object(Inode inode) {
 // Of the block that has its record.
 Place record_place(Inode inode);
 bool has_inode(Store& store, Inode inode);
+// Those below `end` whose records are not damaged.
+std::vector<Inode> readable_inodes(Store& store, Inode end);
 InodeRecord load_inode(Store& store, Inode inode);
 void save_inode(Store& store, Inode inode, const InodeRecord& record);
 // Frees its content too.

@@ -10,6 +10,7 @@ namespace understudy::volume {
 namespace {
 
 constexpr size_t kEntriesAtOnce = 64;
+constexpr Inode kLostAndFound = 0;  // The volume has no such inode.
 
 }  // namespace
 
@@ -19,7 +20,9 @@ TreeCopy::TreeCopy(FileSystem& files, const std::vector<std::string>& paths, OnD
   std::vector<std::vector<Item>> chains;
   std::set<Inode> chosen;
   for (const std::string& path : paths) {
-    chosen.insert(chains.emplace_back(resolve(path)).back().inode);
+    trail_.push(Path(path).relative_path().native());
+    despite_damage([&] { chosen.insert(chains.emplace_back(resolve(path)).back().inode); });
+    trail_ = {};
   }
   if (!chosen.contains(kRootInode)) above_[kRootInode];
   for (const std::vector<Item>& chain : chains) {
@@ -60,13 +63,14 @@ Copied TreeCopy::run() {
       despite_damage([&] { leave(level.directory); });
       levels_.pop_back();
       trail_.pop();
+    } else if (copied_.damaged > 0 && !std::exchange(has_gathered_, true)) {
+      gather_nameless();
     } else {
       return std::move(copied_);
     }
   }
 }
 
-// The entries that came before any damage are kept.
 void TreeCopy::list_more(Level& level) {
   const Inode directory = level.directory.inode;
   const uint64_t offset = *std::exchange(level.offset, std::nullopt);
@@ -77,7 +81,7 @@ void TreeCopy::list_more(Level& level) {
     return;
   }
   std::vector<Inode> inodes;
-  files_.list(directory, offset, [&](const Listed& entry) {
+  const auto take = [&](const Listed& entry) {
     if (entry.name == "." || entry.name == "..") return true;
     if (entry.name.empty() || entry.name.find('/') != std::string_view::npos) {
       throw Error("directory {} of the volume is malformed", directory);
@@ -86,7 +90,10 @@ void TreeCopy::list_more(Level& level) {
     inodes.push_back(entry.inode);
     if (inodes.size() == kEntriesAtOnce) level.offset = entry.next;
     return !level.offset;
-  });
+  };
+  std::function<void(const Damaged&)> skip;
+  if (on_damage_ == OnDamage::kSkip) skip = std::bind_front(&TreeCopy::report_damage, this);
+  files_.list(directory, offset, take, skip);
   if (expect_ && !inodes.empty()) expect_(inodes);
 }
 
@@ -94,7 +101,7 @@ void TreeCopy::visit(Item item) {
   trail_.push(item.name);
   bool is_made = false;
   despite_damage([&] {
-    item.attributes = files_.attributes(item.inode);
+    if (item.inode != kLostAndFound) item.attributes = files_.attributes(item.inode);
     is_made = S_ISDIR(item.attributes.mode) ? enter(item) : copy_file(item);
   });
   if (is_made && !item.is_above) ++copied_.files;
@@ -105,13 +112,36 @@ void TreeCopy::visit(Item item) {
   }
 }
 
+// It is closed, since the folders that guarded those files are unknown.
+void TreeCopy::gather_nameless() {
+  for (const Inode inode : files_.find_nameless()) {
+    above_[kLostAndFound][fmt::format("#{}", inode)] = inode;
+  }
+  if (!above_.contains(kLostAndFound)) return;
+  const Item folder{"lost+found", kLostAndFound, {.mode = S_IFDIR | S_IRWXU}, true};
+  trail_.push(folder.name);
+  uint64_t not_a_loss = 0;
+  report_loss(not_a_loss, fmt::format("has {} sound files or folders whose names were lost",
+                                      above_.at(kLostAndFound).size()));
+  trail_.pop();
+  visit(folder);
+}
+
+FileSystem::Xattrs TreeCopy::xattrs_of(const Item& item) {
+  return item.inode == kLostAndFound ? FileSystem::Xattrs() : files_.xattrs(item.inode);
+}
+
 void TreeCopy::despite_damage(const std::function<void()>& step) {
   try {
     step();
   } catch (const Damaged& damage) {
     if (on_damage_ == OnDamage::kThrow) throw;
-    report_loss(copied_.damaged, fmt::format("is missing or incomplete: {}", damage.what()));
+    report_damage(damage);
   }
+}
+
+void TreeCopy::report_damage(const Damaged& damage) {
+  report_loss(copied_.damaged, fmt::format("is missing or incomplete: {}", damage.what()));
 }
 
 void TreeCopy::read_content(Inode file, const std::function<bool(uint64_t, ByteView)>& take) {

@@ -33,6 +33,7 @@ class TreeCopy {
   virtual bool enter(const Item& directory) = 0;
   virtual void leave(const Item& directory) = 0;
 
+  FileSystem::Xattrs xattrs_of(const Item& item);
   // Gives a regular file's data in order, holes left out, while `take` returns true.
   void read_content(Inode file, const std::function<bool(uint64_t offset, ByteView)>& take);
   // Names the present item in a warning, and counts it.
@@ -52,12 +53,15 @@ class TreeCopy {
   std::vector<Item> resolve(const Path& path);
   void list_more(Level& level);
   void visit(Item item);
+  void gather_nameless();
   void despite_damage(const std::function<void()>& step);
+  void report_damage(const Damaged& damage);
 
   OnDamage on_damage_;
   Expect expect_;
   std::map<Inode, std::map<std::string, Inode>> above_;  // With the children that are wanted.
   std::vector<Level> levels_;
+  bool has_gathered_ = false;
   Bytes buffer_ = Bytes(kMiB);
 };
 

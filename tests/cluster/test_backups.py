@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY
-from operating import spawn_node, wait_protected
+from operating import editing, spawn_node, wait_protected
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs owners and trusted attributes")
 
@@ -138,6 +138,16 @@ def test_init_supplies_the_attributes_that_a_replica_cannot_read(start_lab, data
     wait_protected(lab)
     assert ask(lab, "[os.getxattr(path, 'trusted.name', follow_symlinks=False).decode()"
                     f" for path in {list(map(str, paths))}]") == str([each.name for each in paths])
+
+
+def test_init_refuses_to_drop_attributes_whoever_the_server_is(start_lab, data):
+    (data / "ledger").touch()
+    lab = start_lab(EVALUATOR, data=data)
+    with editing(lab) as config:
+        config["group"][0]["user"] = "nobody"
+    start_empty_and_unprivileged(lab)
+    refusal = lab.run(*UNPRIVILEGED, "init", "--config", lab.config, on="router", check=False)
+    assert refusal.returncode == 1 and "Nothing was changed" in refusal.stderr
 
 
 def test_init_says_what_it_was_allowed_to_lose(start_lab, data):

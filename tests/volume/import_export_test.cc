@@ -6,6 +6,7 @@
 #include <sys/xattr.h>
 
 #include "tests/volume/support.h"
+#include "volume/builder.h"
 
 namespace {
 std::atomic<int> holes_sought = 0;
@@ -84,6 +85,63 @@ TEST_F(ImportExport, SkipsADamagedFileOnlyIfAsked) {
   expected.erase("inner/file");
   expected.erase("again");
   EXPECT_TRUE(describe(folder / "out/a") == expected);
+}
+
+TEST_F(ImportExport, RescuesEveryFileOfAFolderWithADamagedBlockOfNames) {
+  constexpr int kFiles = 1000;
+  fs::create_directory(folder / "mail");
+  for (int i = 0; i < kFiles; ++i) {
+    const Fd file = open_file(folder / "mail" / fmt::format("letter-{}", i), O_WRONLY | O_CREAT);
+    write_at(file.get(), bytes_of(std::to_string(i)), 0);
+  }
+  create(volume, {{folder / "mail", "/a"}}, 1, {});
+  const size_t offset = text_of(read_file(volume / "files")).find("letter-500");
+  write_at(open_file(volume / "files", O_WRONLY).get(), bytes_of("y"), offset);
+  EXPECT_THROW(export_tree(volume, {"/a"}, folder / "strict"), Damaged);
+  EXPECT_THAT(export_tree(volume, {"/a"}, folder / "out", OnDamage::kSkip).losses,
+              HasSubstr("/lost+found has"));
+  std::multiset<std::string> contents;
+  for (const Path& file : fs::directory_iterator(folder / "out/a")) {
+    EXPECT_EQ(file.filename(), "letter-" + *contents.emplace(text_of(read_file(file))));
+  }
+  EXPECT_GT(contents.size(), kFiles / 2);
+  for (const Path& file : fs::directory_iterator(folder / "out/lost+found")) {
+    contents.emplace(text_of(read_file(file)));
+  }
+  for (int i = 0; i < kFiles; ++i) ASSERT_EQ(contents.count(std::to_string(i)), 1) << i;
+  EXPECT_EQ(fs::status(folder / "out/lost+found").permissions(), fs::perms::owner_all);
+}
+
+TEST_F(ImportExport, RescuesAFolderWhoseOwnNameIsDamaged) {
+  create(volume, {{data, "/the-only-name"}}, 1, {});
+  Bytes stored = read_file(volume / "files");
+  for (size_t at = 0; (at = text_of(stored).find("the-only-name", at)) != std::string::npos;) {
+    stored[at] = 'y';
+  }
+  write_at(open_file(volume / "files", O_WRONLY).get(), stored, 0);
+  EXPECT_GT(export_tree(volume, {"/the-only-name"}, folder / "out", OnDamage::kSkip).damaged, 0);
+  EXPECT_TRUE(describe(*fs::directory_iterator(folder / "out/lost+found")) == describe(data));
+}
+
+TEST_F(ImportExport, ACloneStoresAFilesAttributesAtOnce) {
+  Builder builder(folder / "many");
+  FileSystem& files = builder.files();
+  const Inode file = files.create(kRootInode, "file", {.mode = S_IFREG | 0600}, {});
+  FileSystem::Xattrs many;
+  for (int i = 0; i < 4000; ++i) many[fmt::format("user.{}", i)] = {};
+  ASSERT_EQ(files.store_xattrs(file, many, {}), 0);
+  const auto cost_of = [](const auto& work) {
+    const std::clock_t start = std::clock();
+    work();
+    return std::clock() - start;
+  };
+  const auto copying = cost_of([&] { clone(files, {"/file"}, folder / "copy", 1, {}); });
+  const auto rewriting = cost_of([&] {
+    for (int i = 0; i < 400; ++i) files.set_xattr(file, "user.0", {}, 0, {});
+  });
+  EXPECT_LT(copying, rewriting);
+  CommittedFiles copy(folder / "copy");
+  EXPECT_EQ(copy.files().xattrs(copy.files().lookup(kRootInode, "file")), many);
 }
 
 // On tmpfs each search costs as much as the rest of the file.

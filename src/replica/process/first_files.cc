@@ -37,7 +37,6 @@ json FirstFiles::describe(const Membership& membership) {
     return std::filesystem::is_empty(beneath_covers(folder).location);
   };
   return {{"reads_trusted", volume::can_read_trusted_xattrs()},
-          {"server_is_root", server.uid == 0},
           {"is_empty", std::ranges::all_of(server.data, is_empty)},
           {"folders", volume::identify_folders(server.data)}};
 }

@@ -1,7 +1,9 @@
 #include "base/files.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <array>
 
@@ -10,11 +12,24 @@
 namespace understudy {
 namespace {
 
+// Beside a list, the mode's group bits are only its mask. The draft may have inherited another.
+void copy_access_list(const Path& from, const Fd& to) {
+  constexpr const char* kList = "system.posix_acl_access";
+  Bytes list(XATTR_SIZE_MAX);
+  const auto has_none = [] { return errno == ENODATA || errno == ENOTSUP; };
+  const ssize_t size = ::getxattr(from.c_str(), kList, list.data(), list.size());
+  const bool is_copied = size >= 0
+                             ? ::fsetxattr(to.get(), kList, list.data(), size, 0) == 0
+                             : has_none() && (::fremovexattr(to.get(), kList) == 0 || has_none());
+  must(is_copied ? 0 : -1, "cannot keep {}'s access list", from.string());
+}
+
 void replace_by_draft(const Path& path, ByteView content, mode_t mode, const struct stat* like) {
   const Path draft = path.string() + ".new";
   const Fd file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC, mode);
   if (like != nullptr) {
     must(::fchown(file.get(), like->st_uid, like->st_gid), "cannot keep {}'s owner", path.string());
+    copy_access_list(path, file);
     must(::fchmod(file.get(), like->st_mode & ACCESSPERMS), "cannot keep {}'s mode", path.string());
   }
   write_at(file.get(), content, 0);

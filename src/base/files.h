@@ -24,7 +24,7 @@ Bytes read_file(const Path& path);
 
 // Atomic and durable: after a power loss the file has its old or its new content.
 void replace_file(const Path& path, ByteView content, mode_t mode = 0600);
-// Likewise, for a file that exists and must keep its owner and mode.
+// Likewise, for a file that exists and must keep its owner, mode and access list.
 void rewrite_file(const Path& path, ByteView content);
 
 // Also creates the folders above it. Returns false if it was there already.

@@ -48,7 +48,7 @@ runtime::Account find_account(const Cluster& cluster, const config::Group& group
     if (!options.user.empty()) options.start.account = find_account(cluster, group, options.user);
     options.start.merges_output = outputs_are_one_file();
     static auto* const caller =
-        new JobCaller(cluster, group, options.start, seconds(options.timeout_s));
+        new JobCaller(options.config, cluster, group, options.start, seconds(options.timeout_s));
     std::_Exit(caller->run());
   } catch (const std::exception& error) {
     std::fputs(fmt::format("understudy: {}\n", printable(error.what())).c_str(), stderr);

@@ -93,13 +93,15 @@ GroupReader::GroupReader(std::string config_file, std::string group)
   holder_ = std::jthread([this](const std::stop_token& stop) { keep_holding(stop); });
 }
 
-// A mount may outlive keys and members.
-std::shared_ptr<const Cluster> GroupReader::cluster(bool reread) {
+// A reader may outlive keys and members.
+std::shared_ptr<const Cluster> GroupReader::cluster() {
   const std::lock_guard lock(cluster_mutex_);
   try {
-    if (reread) cluster_ = std::make_shared<Cluster>(config_file_);
+    cluster_ = std::make_shared<Cluster>(config_file_);
   } catch (const Error& error) {
-    report_warning("keeping the old configuration: {}", error.what());
+    if (std::exchange(complaint_, error.what()) != complaint_) {
+      report_warning("keeping the old configuration: {}", complaint_);
+    }
   }
   return cluster_;
 }
@@ -107,7 +109,7 @@ std::shared_ptr<const Cluster> GroupReader::cluster(bool reread) {
 void GroupReader::send(Slot replica, ByteView request) {
   std::unique_ptr<link::Client>& link = links_.at(replica);
   if (!link) {
-    const auto known = cluster(false);
+    const auto known = cluster();
     const config::Node& node = known->config().group(group_).replicas.at(replica);
     link = std::make_unique<link::Client>(
         known->keys(), node.address,
@@ -127,7 +129,6 @@ void GroupReader::hang_up(Slot replica) {
 }
 
 view::Vouched GroupReader::latest(const Wish& wish) {
-  cluster(true);
   const Instant deadline = Clock::now() + wish.timeout;
   for (Instant progress = Clock::now();; std::this_thread::sleep_for(kPollInterval)) {
     try {
@@ -139,7 +140,7 @@ view::Vouched GroupReader::latest(const Wish& wish) {
 }
 
 view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& progress) {
-  const auto known = cluster(false);
+  const auto known = cluster();
   const config::Group& group = known->config().group(group_);
   view::Vouched vouched{.as_of = Clock::now()};
   const std::vector<Answer> answers = known->ask_replicas({&group}, kFilesRequest);

@@ -39,7 +39,7 @@ class GroupReader : private volume::Sources {
   Bytes receive(Slot replica) override;
   void hang_up(Slot replica) override;
 
-  std::shared_ptr<const Cluster> cluster(bool reread);
+  std::shared_ptr<const Cluster> cluster();
   view::Vouched attempt(const Wish& wish, Instant deadline, Instant& progress);
   std::shared_ptr<volume::Snapshot> hold_latest(Slot replica);
   bool is_still_held(Slot replica, Index checkpoint, uint64_t hang_ups);
@@ -51,6 +51,7 @@ class GroupReader : private volume::Sources {
   std::atomic<bool> is_cancelled_ = false;
   std::mutex cluster_mutex_;
   std::shared_ptr<const Cluster> cluster_;
+  std::string complaint_;
   std::array<std::unique_ptr<link::Client>, kReplicas> links_;
   std::array<std::atomic<uint64_t>, kReplicas> hang_ups_{};
   volume::Fetcher fetcher_{*this};

@@ -69,13 +69,18 @@ std::vector<config::Member> members_of(const config::Config& config, const std::
   return {config.replica(target)};
 }
 
+// Its own mark is set by now, so of two commands at once at least one sees the other's.
 void check_others_are_ready(const Cluster& cluster, const config::Member& member) {
   const Json seen = survey_group(cluster, member.group);
   for (const Json& replica : seen["replicas"]) {
-    if (replica["name"] == member.node().name || field<bool>(replica, "ready")) continue;
-    throw Error(
-        "\"{}\" is drained, but stopping it now would stall {}, since \"{}\" is not ready: {}",
-        member.node().name, member.group.name, text(replica, "name"), text(replica, "why"));
+    const bool is_drained = field<bool>(replica, "draining");
+    if (replica["name"] == member.node().name || (field<bool>(replica, "ready") && !is_drained)) {
+      continue;
+    }
+    throw Error("\"{}\" is drained, but stopping it now would stall {}, since \"{}\" {}",
+                member.node().name, member.group.name, text(replica, "name"),
+                is_drained ? "is drained too, and may be stopped at any time: undo one of the two"
+                           : "is not ready: " + text(replica, "why"));
   }
 }
 

@@ -58,21 +58,42 @@ int write_all(int descriptor, ByteView bytes) {
 
 }  // namespace
 
-JobCaller::JobCaller(const Cluster& cluster, const config::Group& group, runtime::JobStart start,
-                     Duration patience)
-    : group_(group),
+JobCaller::JobCaller(std::string config_file, const Cluster& cluster, const config::Group& group,
+                     runtime::JobStart start, Duration patience)
+    : config_file_(std::move(config_file)),
+      group_(group),
       start_(std::move(start)),
       patience_(patience),
       signals_(take_ending_signals()),
       hub_(loop_, cluster.keys()) {
   loop_.watch(signals_.get(), EPOLLIN, [this](uint32_t) { take_signal(); });
+  for (Slot slot = 0; slot < kReplicas; ++slot) dial(slot);
+}
+
+void JobCaller::dial(Slot slot) {
+  const config::Node& node = group_.replicas.at(slot);
+  links_.at(slot) =
+      link::Dialer(hub_, node.address, {link::Purpose::kJob, group_.name, "exec", node.name},
+                   {.message = [slot, this](ByteView message) { hear(slot, message); },
+                    .down = [slot, this](const std::string&) { follow(slot, std::nullopt); }});
+}
+
+// A command may outlive keys and members. A file that is being edited is read again later.
+void JobCaller::reread_configuration(Instant now) try {
+  if (!opened_ || now < reread_at_ || std::ranges::all_of(links_, &link::Dialer::up)) return;
+  reread_at_ = now + kKeepAlive;
+  const Cluster cluster(config_file_);
+  const config::Group before = std::exchange(group_, cluster.config().group(group_.name));
+  hub_.set_keys(cluster.keys());
   for (Slot slot = 0; slot < kReplicas; ++slot) {
-    const config::Node& node = group.replicas.at(slot);
-    links_.at(slot) =
-        link::Dialer(hub_, node.address, {link::Purpose::kJob, group.name, "exec", node.name},
-                     {.message = [slot, this](ByteView message) { hear(slot, message); },
-                      .down = [slot, this](const std::string&) { follow(slot, std::nullopt); }});
+    const config::Node& old = before.replicas.at(slot);
+    const config::Node& node = group_.replicas.at(slot);
+    if (node.address == old.address && node.name == old.name) continue;
+    follow(slot, std::nullopt);
+    dial(slot);
   }
+} catch (const Error&) {
+  return;
 }
 
 int JobCaller::run() {
@@ -80,6 +101,7 @@ int JobCaller::run() {
     const Instant now = Clock::now();
     if (signal_ != 0 && !opened_) return kSignalled + signal_;
     if (now >= give_up_at_) break;
+    reread_configuration(now);
     check_patience(now);
     read_input();
     if (now >= send_at_) send(Kind::kCarryOn);

@@ -14,8 +14,8 @@ namespace understudy::cli {
 class JobCaller {
  public:
   // `patience` is how long to go without a primary.
-  JobCaller(const Cluster& cluster, const config::Group& group, runtime::JobStart start,
-            Duration patience);
+  JobCaller(std::string config_file, const Cluster& cluster, const config::Group& group,
+            runtime::JobStart start, Duration patience);
 
   // Returns the exit code that a shell would give the command. Throws if there is none.
   int run();
@@ -28,6 +28,8 @@ class JobCaller {
     Worker writer;
   };
 
+  void dial(Slot slot);
+  void reread_configuration(Instant now);
   void take_signal();
   void hear(Slot slot, ByteView message);
   void follow(Slot slot, std::optional<Epoch> epoch);
@@ -39,7 +41,8 @@ class JobCaller {
   bool is_done() const;
   void check_patience(Instant now);
 
-  const config::Group& group_;
+  std::string config_file_;
+  config::Group group_;
   runtime::JobStart start_;
   Duration patience_;
   EventLoop loop_;
@@ -49,6 +52,7 @@ class JobCaller {
   std::optional<Slot> primary_;
   Epoch epoch_ = 0;
   Instant served_at_ = Clock::now();
+  Instant reread_at_;
 
   runtime::JobId job_ = runtime::kServer;
   bool opened_ = false;

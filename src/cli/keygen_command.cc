@@ -25,7 +25,7 @@ void create(const Path& file) {
              file.string());
 }
 
-// Keeps the owner and the mode, which let the nodes read it.
+// Keeps the owner, mode and access list, which let the nodes read it.
 void rewrite(const Path& file, const link::Keys& keys) {
   rewrite_file(canonical(file), bytes_of(link::format_keys(keys)));
 }

@@ -122,7 +122,8 @@ def test_an_export_must_match_stored_digests_not_yet_logged(start_lab, tmp_path,
 
     # The primary logs requests and no digests, and cannot hand over.
     for name in backups:
-        lab.understudy("drain", name)
+        done = lab.understudy("drain", name, check=False)
+        assert f'"{name}" is drained' in done.stdout + done.stderr
     for pid in lab.machine(primary).processes()[1:]:
         os.kill(pid, signal.SIGSTOP)
     for _ in range(4):

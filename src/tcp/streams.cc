@@ -25,6 +25,8 @@ constexpr size_t kMostPinnedEvents = 8 * kMiB;
 
 // New SYNs are dropped while a port has this many to accept, whatever backlog the server chose.
 constexpr size_t kFullAcceptQueue = 16384;
+// Each of them may hold a buffer of input. A port may have this many even if memory is short.
+constexpr size_t kShortAcceptQueue = 64;
 
 // As on Linux, a writer is woken when a third of its buffer is free.
 bool worth_writing(size_t held, size_t buffer) {
@@ -102,6 +104,7 @@ struct Streams::State {
   size_t input_held = 0;
   size_t output_held = 0;
   size_t budget = kLargestBudget;
+  size_t most_waiting = SIZE_MAX;  // For accept(), at all ports together.
 
   Changes changes;
   Bytes actions;
@@ -159,6 +162,16 @@ struct Streams::State {
     if (commons.port_state(port) != state) announce({0, action::Listening{port, state}});
   }
 
+  void open_or_fill(uint16_t port) {
+    const size_t own = accept_queues.at(port).size();
+    size_t all = 0;
+    if (own >= kShortAcceptQueue) {
+      for (const auto& [other, queue] : accept_queues) all += queue.size();
+    }
+    const bool full = own >= kFullAcceptQueue || (own >= kShortAcceptQueue && all >= most_waiting);
+    set_port_state(port, full ? PortState::kFull : PortState::kOpen);
+  }
+
   void notify(Stream& stream, bool input, bool output, bool marked = false) {
     if (!stream.accepted || stream.record.released) return;
     std::vector<Changes::Stream>& listed = changes.streams;
@@ -200,7 +213,7 @@ struct Streams::State {
     const auto queue = accept_queues.find(port);
     if (queue == accept_queues.end()) return release(stream, true);
     queue->second.push_back(stream.record.id);
-    if (queue->second.size() >= kFullAcceptQueue) set_port_state(port, PortState::kFull);
+    open_or_fill(port);
     if (std::find(changes.ports.begin(), changes.ports.end(), port) == changes.ports.end()) {
       changes.ports.push_back(port);
     }
@@ -339,6 +352,7 @@ Actions Streams::take_actions() {
 
 void Streams::set_budget(size_t bytes) {
   state_->budget = std::min(bytes, kLargestBudget);
+  state_->most_waiting = bytes / kSmallestBuffer * 2;
 }
 
 void Streams::listen(uint16_t port) {
@@ -363,7 +377,7 @@ std::optional<StreamId> Streams::accept(uint16_t port, bool urgent_inline) {
   std::deque<StreamId>& queue = state_->accept_queues[port];
   const StreamId id = queue.front();
   queue.pop_front();
-  if (queue.size() < kFullAcceptQueue) state_->set_port_state(port, PortState::kOpen);
+  state_->open_or_fill(port);
   Stream& stream = state_->at(id);
   stream.accepted = true;
   stream.urgent_inline = urgent_inline;

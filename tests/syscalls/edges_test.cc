@@ -12,6 +12,7 @@
 
 #include "tests/syscalls/descriptor_support.h"
 #include "tests/syscalls/file_support.h"
+#include "tests/syscalls/inet_support.h"
 
 namespace understudy::syscalls {
 namespace {
@@ -66,6 +67,55 @@ TEST(Edges, EpollNeedsRoomOnlyForTheEventsThatThereAre) {
   put(ends.in, "x");
   OBSERVE(epoll_wait(epoll.get(), events + 1, 10, 0));
   EXPECT_EQ(epoll_wait(epoll.get(), events, 10, 0), 1);
+}
+
+TEST(Edges, ASmallWriteToAUnixSocketIsNeverTorn) {
+  const Ends ends = make_socket_pair(SOCK_STREAM | SOCK_NONBLOCK);
+  const std::string record(1000, 'r');
+  for (ssize_t count = 0; (count = put(ends.in, record)) > 0;) ASSERT_EQ(count, record.size());
+  OBSERVE(put(ends.in, record));
+}
+
+TEST(Edges, OnlyOneUserMayShareAPort) {
+  const auto sharing = [] {
+    Fd socket = tcp_socket();
+    set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+    return socket;
+  };
+  const Fd first = sharing(), second = sharing();
+  bind_to(first, {INADDR_LOOPBACK});
+  listen(first.get(), 1);
+  as_user(kAlice, {}, [&] {
+    EXPECT_EQ(bind_to(sharing(), name_by(getsockname, first)), -1);
+    EXPECT_EQ(bind_to(second, name_by(getsockname, first)), 0);
+  });
+}
+
+TEST(Edges, APipeThatIsOpenedAgainHasItsOwnFlags) {
+  Ends ends = make_pipe();
+  const std::string path = fmt::format("/dev/fd/{}", ends.out.get());
+  const Fd again(open(path.c_str(), O_RDONLY | O_NONBLOCK));
+  ASSERT_NE(fcntl(again.get(), F_GETFL) & O_NONBLOCK, 0);
+  OBSERVE(fcntl(ends.out.get(), F_GETFL) & O_NONBLOCK);
+  OBSERVE(take(again));
+  put(ends.in, "abc");
+  OBSERVE(take(again));
+  ends.in = Fd();
+  OBSERVE(events_of(Fd(open(path.c_str(), O_RDONLY))));
+}
+
+TEST(Edges, APollThatDoesNotWaitStillTakesASignal) {
+  count_signal(SIGUSR1);
+  sigset_t none, blocked;
+  sigemptyset(&none);
+  sigfillset(&blocked);
+  sigprocmask(SIG_BLOCK, &blocked, nullptr);
+  const timespec no_time{};
+  raise(SIGUSR1);
+  OBSERVE(ppoll(nullptr, 0, &no_time, &none));
+  raise(SIGUSR1);
+  OBSERVE(pselect(0, nullptr, nullptr, nullptr, &no_time, &none));
+  EXPECT_EQ(signals_counted, 2);
 }
 
 sigset_t block_timer_signal() {

@@ -111,6 +111,19 @@ TEST_F(Limits, AServerThatNeverAcceptsStopsTakingConnections) {
   EXPECT_EQ(settle_and_hear(), "syn ack 0");
 }
 
+TEST_F(Limits, OnASmallMachineFewerConnectionsMayWaitToBeAccepted) {
+  streams.set_budget(16 * kMiB);
+  for (syn.source.port = 1; syn.source.port <= 300; ++syn.source.port) {
+    receive(syn);
+    if (!settle_and_hear().empty()) exchange({});
+  }
+  EXPECT_EQ(streams.acceptable(kServer.port), 32 * kMiB / (128 * kKiB));
+  streams.accept(kServer.port);
+  settle();
+  receive(syn);
+  EXPECT_EQ(settle_and_hear(), "syn ack 0");
+}
+
 TEST_F(Limits, AnIdleConnectionTakesUnderThreeKibibytesInStreamsAndTwoStacks) {
   constexpr size_t kCount = 5000;
   const size_t before = heap_in_use();

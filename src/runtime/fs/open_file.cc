@@ -6,6 +6,7 @@
 #include "runtime/fs/lock_calls.h"
 #include "runtime/fs/volume_node.h"
 #include "runtime/host/host.h"
+#include "runtime/io/pipe.h"
 #include "runtime/kernel/descriptors.h"
 
 namespace understudy::runtime::fs {
@@ -33,7 +34,7 @@ class DescriptorNode : public Saved<DescriptorNode, Node> {
   // A pipe can be opened again through /proc/self/fd, in the direction that it already has.
   Ref<File> open(Thread&, int flags) override {
     if (type() != S_IFIFO || (flags & O_ACCMODE) != (file_->flags() & O_ACCMODE)) fail(ENXIO);
-    return file_;
+    return open_pipe_again(*file_, flags);
   }
 
   void fields(auto& archive) { archive(file_); }

@@ -79,6 +79,7 @@ class PipeEnd : public Saved<PipeEnd, File> {
   // Whether the other side has been open at any time since this one was. Its opening wakes
   // writers().
   bool has_met_other_side() const { return other_side().openings > others_missed_; }
+  void inherit_meetings_of(const PipeEnd& earlier) { others_missed_ = earlier.others_missed_; }
 
   Result read(Thread&, Buffers& into, Offset) override {
     if (into.empty()) return 0;
@@ -190,6 +191,12 @@ Ref<File> open_named_pipe(Thread& thread, const Ref<File>& place, int flags) {
   auto& end = static_cast<PipeEnd&>(*thread.call.file);
   if (may_wait && !end.has_met_other_side()) checked(block_on(thread, end.writers()));
   return Ref<File>(&end);
+}
+
+Ref<File> open_pipe_again(File& end, int flags) {
+  const Ref<PipeEnd> again = make<PipeEnd>(Ref<Pipe>(&pipe_of(end)), flags);
+  again->inherit_meetings_of(static_cast<PipeEnd&>(end));
+  return again;
 }
 
 PipeEnds make_job_pipe() {

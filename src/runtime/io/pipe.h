@@ -10,6 +10,9 @@ namespace understudy::runtime {
 // kBlocked value, to wait for the other end.
 Ref<File> open_named_pipe(Thread& thread, const Ref<File>& place, int flags);
 
+// Another open file for the same pipe, with flags of its own.
+Ref<File> open_pipe_again(File& end, int flags);
+
 struct PipeEnds {
   Ref<File> reader;
   Ref<File> writer;

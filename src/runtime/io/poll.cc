@@ -31,6 +31,11 @@ Result block_on_all(Thread& thread, const Watches& watches) {
   return kBlockedNoRestart;
 }
 
+// A pending signal interrupts even a call that was not to wait.
+bool ends_quietly(Thread& thread, std::optional<Duration> timeout) {
+  return timed_out(thread, timeout) && !signal_pending(thread);
+}
+
 Result poll(Thread& thread, Address array, uint32_t size, std::optional<Duration> timeout) {
   if (size > thread.process->limits[RLIMIT_NOFILE].soft) return -EINVAL;
   const MutableBytes memory = guest::writable(array, size * sizeof(pollfd));
@@ -45,7 +50,7 @@ Result poll(Thread& thread, Address array, uint32_t size, std::optional<Duration
   }
   std::copy(copy.begin(), copy.end(), memory.begin());
   charge_bytes(memory.size());
-  return count > 0 || timed_out(thread, timeout) ? count : block_on_all(thread, watches);
+  return count > 0 || ends_quietly(thread, timeout) ? count : block_on_all(thread, watches);
 }
 
 // One of select's three bitmaps.
@@ -93,7 +98,7 @@ Result select(Thread& thread, int end, std::array<Address, 3> bitmaps,
   for (const DescriptorSet& set : sets) {
     for (const pollfd& watch : watches) count += set.is_ready(watch) ? 1 : 0;
   }
-  if (count == 0 && !timed_out(thread, timeout)) return block_on_all(thread, watches);
+  if (count == 0 && !ends_quietly(thread, timeout)) return block_on_all(thread, watches);
 
   for (const DescriptorSet& set : sets) {
     std::fill(set.bits.begin(), set.bits.end(), 0);

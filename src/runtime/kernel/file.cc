@@ -65,22 +65,25 @@ void File::note_reader(const Thread& reader) const {
   if (!interests_.empty()) interests_.back()->epoll->note_reader(reader, *interests_.back());
 }
 
-void File::notify(uint32_t events) {
+bool File::notify(uint32_t events) {
   const bool is_final = (events & (POLLERR | POLLHUP)) != 0;
   const bool has_input = is_final || (events & (kReadable | POLLRDHUP)) != 0;
   if (was_waited_for_ && has_input) readers_.wake_all();
   if (was_waited_for_ && (is_final || (events & kWritable) != 0)) writers_.wake_all();
 
+  bool woke_any = false;
   bool exclusive_taken = false;
   for (Interest* interest : interests_) {
     if (!interest->wants(events) || (exclusive_taken && interest->is_exclusive())) continue;
     const bool woke = interest->epoll->mark_ready(*interest);
+    woke_any |= woke;
     exclusive_taken |= woke && interest->is_exclusive() && !is_final;
   }
 
   if ((flags_ & O_ASYNC) != 0 && has_input) {
     if (Process* const process = find_process(owner_)) send_signal(*process, {.number = SIGIO});
   }
+  return woke_any;
 }
 
 }  // namespace understudy::runtime

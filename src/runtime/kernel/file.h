@@ -60,8 +60,9 @@ class File : public Object {
   // POLL* bits. epoll refuses a file that is not pollable, as it does a regular one.
   virtual uint32_t ready(const Thread&) const { return kReadable | kWritable; }
   virtual bool is_pollable() const { return false; }
-  // Tells waiting threads and epoll sets that `events` may have come about.
-  void notify(uint32_t events);
+  // Tells waiting threads and epoll sets that `events` may have come about. Returns whether that
+  // woke a thread that waits in an epoll set.
+  bool notify(uint32_t events);
   // Either queue is woken by errors and hang-ups too.
   WaitQueue& readers() { return mark_waited_for(readers_); }
   WaitQueue& writers() { return mark_waited_for(writers_); }

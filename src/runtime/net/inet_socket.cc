@@ -76,7 +76,7 @@ bool InetSocket::conflicts() const {
              other->options_.number(SOL_SOCKET, option) != 0;
     };
     if (other == this || (!covers(other->local_) && !other->covers(local_))) return false;
-    return !both_have(SO_REUSEPORT) &&
+    return (!both_have(SO_REUSEPORT) || other->creator_ != creator_) &&
            (!both_have(SO_REUSEADDR) || other->state_ == State::kListening);
   });
 }
@@ -107,12 +107,12 @@ bool InetSocket::ask_name_server(const InetAddress& server, Bytes message) {
 
 void InetSocket::save(Writer& writer) const {
   LocalSocket::save(writer);
-  writer(local_, remote_, holds_port_);
+  writer(local_, remote_, holds_port_, creator_);
 }
 
 void InetSocket::load(Reader& reader) {
   LocalSocket::load(reader);
-  reader(local_, remote_, holds_port_);
+  reader(local_, remote_, holds_port_, creator_);
 }
 
 }  // namespace understudy::runtime

@@ -14,6 +14,9 @@ class InetSocket : public LocalSocket {
   SocketName local_name() const override { return local_.name(family()); }
   std::optional<SocketName> peer_name() const override;
 
+  // Only one user's sockets may share a port by SO_REUSEPORT.
+  void set_creator(uint32_t uid) { creator_ = uid; }
+
   // Empty if none came.
   virtual void take_dns_reply(const InetAddress& server, ByteView reply) = 0;
 
@@ -42,6 +45,7 @@ class InetSocket : public LocalSocket {
   void take_port();
 
   bool holds_port_ = false;
+  uint32_t creator_ = 0;
 };
 
 }  // namespace understudy::runtime

@@ -10,6 +10,7 @@ namespace understudy::runtime {
 namespace {
 
 constexpr size_t kParcelOverhead = 512;
+constexpr size_t kLongestWholeWrite = 32 * kKiB;  // Linux queues that much in one piece.
 constexpr uint32_t kLongestBacklog = 4096;
 
 }  // namespace
@@ -51,7 +52,7 @@ void LocalSocket::stop_listening() {
 }
 
 bool LocalSocket::has_room_for(LocalSocket& caller) {
-  if (!backlog_is_full()) return true;
+  if (backlog_.size() <= backlog_limit_) return true;
   stalled_.emplace(caller);
   return false;
 }
@@ -138,7 +139,8 @@ Result LocalSocket::send_to_nobody(Buffers& from) {
 
 Result LocalSocket::send_bytes(LocalSocket& target, Buffers& from, Parcel parcel) {
   if (from.empty()) return 0;
-  const size_t count = std::min(from.size(), room());
+  const size_t least = family() == AF_UNIX && room() != 0 ? kLongestWholeWrite : 0;
+  const size_t count = std::min(from.size(), std::max(room(), least));
   if (count < from.size()) target.stalled_.emplace(*this);
   if (count == 0) return -EAGAIN;
   if (!may_buffer(target.queued_ + count)) return -ENOBUFS;

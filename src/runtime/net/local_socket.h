@@ -49,7 +49,7 @@ class LocalSocket : public Socket {
 
   void start_listening(uint32_t backlog);
   void stop_listening();
-  bool backlog_is_full() const { return backlog_.size() > backlog_limit_; }
+  size_t backlog_size() const { return backlog_.size(); }
   // If not, `caller` is notified when it has.
   bool has_room_for(LocalSocket& caller);
   void enqueue(Ref<Socket> connection);

@@ -42,8 +42,11 @@ void Network::offer_clients(uint16_t port) {
     listeners.push_back(listeners.front());
     listeners.pop_front();
   }
-  if (streams.acceptable(port) == 0) return;
-  for (const Weak<TcpSocket>& listener : listeners) listener.get()->notify(kReadable);
+  // Each notice wakes one of the threads that wait in turn.
+  bool woke = true;
+  for (size_t left = streams.acceptable(port); left > 0 && std::exchange(woke, false); --left) {
+    for (const Weak<TcpSocket>& listener : listeners) woke |= listener.get()->notify(kReadable);
+  }
 }
 
 bool Network::take_dns_answer(uint64_t request, ByteView answer) {

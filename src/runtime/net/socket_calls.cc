@@ -54,6 +54,9 @@ Result wait_if_blocking(Thread& thread, Socket& socket, Direction direction, Res
 
 Result sys_socket(Thread& thread, int family, int type, int protocol) {
   const Ref<Socket> socket = make_socket(family, type & ~kDescriptorFlags, protocol);
+  if (auto* const inet = dynamic_cast<InetSocket*>(socket.get())) {
+    inet->set_creator(thread.credentials.uid.file);
+  }
   if (socket) return install_socket(thread, socket, type);
   const bool is_known = family == AF_INET || family == AF_INET6 || family == AF_NETLINK;
   // Programs ask for these just in case, and then do without.

@@ -30,8 +30,10 @@ Result TcpSocket::accept(Ref<Socket>& accepted) {
   return 0;
 }
 
+// The rest stay where they count against the port's limit, and any listener may take them.
 void TcpSocket::claim_client() {
-  if (backlog_is_full()) return;
+  constexpr size_t kMostClaimed = 64;
+  if (backlog_size() >= kMostClaimed) return;
   if (const std::optional<tcp::StreamId> stream =
           network.streams.accept(local_.port, keeps_urgent_inline())) {
     enqueue(make<ClientSocket>(family(), options_, *stream));

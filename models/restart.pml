@@ -12,7 +12,15 @@
  * of its own. An entry runs as soon as it may. A disk holds a prefix of the log in memory, or with
  * WRITE_AT_ONCE all of it, which leaves room for other bounds.
  *
+ * With COMMANDS, replies also leave without passing the gateway, once all three disks hold them.
+ * With GATEWAY_LEAVES, a second gateway passes output until it is removed, and the first is stamped
+ * at any time.
+ *
  * Broken variants:
+ *   REPLY_AT_COMMIT  a command's reply leaves as soon as it is committed
+ *   NO_ROSTER        the first gateway testifies though its stamp is from before the removal
+ *   TWO_OLD          two disks go back at once, and the gateway's position counts as reached by
+ *                    any log that ends later. The replicas compare the entry itself instead
  *   NO_WITNESSES     a restarted replica votes at once
  *   NO_FLOOR         it learns the epoch from its witnesses, but not the position
  *   NO_FENCE         on the path with one peer, the gateway's report is taken as it is
@@ -100,6 +108,21 @@ byte heard[3]; /* Which peers have testified, as bits. */
 bool recovered[3] = true;
 byte gateway_epoch, gateway_stamp, gateway_grants = 7;
 bool gateway_witness = true;
+#ifdef GATEWAY_LEAVES
+bool second_gateway = true, stamp_names_second = true;
+#endif
+#if defined(GATEWAY_LEAVES) && !defined(NO_ROSTER)
+#define gateway_testifies (gateway_witness && !stamp_names_second)
+#elif defined(GATEWAY_LEAVES)
+#define gateway_testifies (gateway_witness && !second_gateway)
+#else
+#define gateway_testifies gateway_witness
+#endif
+#ifdef TWO_OLD
+#define may_serve(r) (last(r) >= gateway_stamp)
+#else
+#define may_serve(r) true
+#endif
 int shown, ran, claim; /* `ran` is the most that any replica ran since the last restart. */
 byte shown_epoch, ran_epoch, claim_epoch;
 byte elections, restarts, gateway_restarts, lost_disks;
@@ -169,6 +192,13 @@ inline answer(r, p) {
   :: counts(r) && epoch_at(log[p], value) == epoch[p] -> acked(p, r) = value
   :: else
   fi
+}
+
+inline confirm(r) {
+  assert(extends(log[r], shown));
+  value = on_two_disks(r);
+  shown = prefix(log[r], value);
+  shown_epoch = epoch[r]
 }
 
 inline recover(r, reported) {
@@ -241,10 +271,12 @@ end:
   :: d_step { /* Wins. */
       role[r] == VOTED_FOR && counts(r) ->
       role[r] = LEADER;
+#ifndef TWO_OLD
       if
       :: epoch[r] >= shown_epoch -> assert(extends(log[r], shown))
       :: else
       fi
+#endif
     }
   :: d_step { /* Logs an entry. */
       role[r] == LEADER && size(log[r]) < LENGTH ->
@@ -263,7 +295,7 @@ end:
       fi
     }
   :: d_step { /* Commits, and sends acknowledgments and output through the gateway. */
-      has_committed(r) && epoch[r] >= gateway_epoch && gateway_grants == 7 ->
+      has_committed(r) && epoch[r] >= gateway_epoch && gateway_grants == 7 && may_serve(r) ->
       assert(extends(log[r], shown));
 #ifdef binds
       assert(epoch[r] < claim_epoch || size(claim) > size(log[r]) || !binds(r) ||
@@ -274,8 +306,28 @@ end:
       shown_epoch = epoch[r];
       gateway_epoch = epoch[r];
       gateway_stamp = position(r, value);
+#ifdef GATEWAY_LEAVES
+      stamp_names_second = second_gateway;
+#endif
       gateway_witness = true
     }
+#ifdef COMMANDS
+  :: d_step { /* Replies to a command. One that waits for the gateway is the step above. */
+      has_committed(r) &&
+#ifndef REPLY_AT_COMMIT
+      min(durable[r], min(acked(r, (r + 1) % 3), acked(r, (r + 2) % 3))) == on_two_disks(r) &&
+#endif
+      on_two_disks(r) > size(shown) ->
+      confirm(r)
+    }
+#endif
+#ifdef GATEWAY_LEAVES
+  :: d_step { /* Sends output through the second gateway, which is fenced like the first. */
+      second_gateway && has_committed(r) && epoch[r] >= gateway_epoch &&
+      on_two_disks(r) > size(shown) ->
+      confirm(r)
+    }
+#endif
   :: d_step { /* The gateway hears a grant. Two from replicas that count make a lease. */
       epoch[r] > gateway_epoch || (counts(r) && (gateway_grants & (1 << r)) == 0) ->
       gateway_epoch = max(gateway_epoch, epoch[r]);
@@ -286,6 +338,9 @@ end:
       fi
     }
   :: d_step { restarts < RESTARTS -> crash(r) }
+#ifdef TWO_OLD
+  :: atomic { restarts < RESTARTS -> age_disk(r); age_disk((r + 1) % 3); d_step { crash(r) } }
+#endif
   :: atomic { restarts < RESTARTS && lost_disks < LOST_DISKS -> age_disk(r); d_step { crash(r) } }
   :: d_step { /* Both peers have testified. */
       !recovered[r] && (heard[r] | (1 << r)) == 7 ->
@@ -306,7 +361,7 @@ end:
     }
 #else
   :: d_step { /* One peer and the gateway have testified: it chooses where to go. */
-      !counts(r) && (recovered[r] || heard[r] != 0) && gateway_witness && wanted[r] == 0 &&
+      !counts(r) && (recovered[r] || heard[r] != 0) && gateway_testifies && wanted[r] == 0 &&
       era_of(max(epoch[r], gateway_epoch)) + ERA < ERAS * ERA ->
       adopt(r, gateway_epoch);
 #ifdef NEXT_EPOCH
@@ -316,7 +371,7 @@ end:
 #endif
     }
   :: d_step { /* The gateway has fenced off everything before that. */
-      wanted[r] != 0 && gateway_witness && gateway_epoch > wanted[r] ->
+      wanted[r] != 0 && gateway_testifies && gateway_epoch > wanted[r] ->
       vouched[r] = max(vouched[r], era_of(wanted[r]));
       adopt(r, gateway_epoch);
       recover(r, gateway_stamp)
@@ -386,5 +441,8 @@ end:
       gateway_restarts++;
       gateway_epoch = 0; gateway_stamp = 0; gateway_grants = 0; gateway_witness = false
     }
+#ifdef GATEWAY_LEAVES
+  :: d_step { second_gateway -> second_gateway = false }
+#endif
   od
 }

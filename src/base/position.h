@@ -29,10 +29,12 @@ struct DigestAt {
   bool operator==(const DigestAt&) const = default;
 };
 
-// What a batch of packets may have revealed to clients.
+// What a primary may have revealed to clients.
 struct Stamp {
   Position committed;
   DigestAt released;
+  uint64_t chain = 0;   // The log's checksum at `committed`.
+  uint64_t roster = 0;  // Names the set of gateways through which it may reveal more.
 
   bool operator==(const Stamp&) const = default;
 };

@@ -50,11 +50,15 @@ Fence::Verdict Fence::judge(Slot slot, const link::Outbound& outbound, Instant n
   raise_epoch(outbound.epoch);
   if (outbound.epoch < epoch_) return Verdict::kStale;
   if (!has_lease(now)) return Verdict::kNoLease;
-  stamp_.committed = std::max(stamp_.committed, outbound.stamp.committed);
+  if (outbound.stamp.committed >= stamp_.committed) {
+    stamp_.committed = outbound.stamp.committed;
+    stamp_.chain = outbound.stamp.chain;
+  }
+  stamp_.roster = outbound.stamp.roster;
   if (outbound.stamp.released.index > stamp_.released.index) {
     stamp_.released = outbound.stamp.released;
   }
-  if (!std::exchange(witness_, true)) report_soon();
+  if (!std::exchange(witness_, true) || outbound.wants_report) report_soon();
   return Verdict::kPass;
 }
 

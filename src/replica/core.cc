@@ -134,9 +134,10 @@ void Core::hear(Route route, GatewayRoster::Gateway& gateway, const link::Report
     claims_.gateway_said(report.stamp, node_.leader().has_value());
   }
   node_.gateway_reported(gateway_number(route),
-                         {report.group, report.epoch, report.stamp.committed, report.witness}, now);
+                         {report.group, report.epoch, report.stamp.committed,
+                          gateways_.is_witness(report), report.stamp.chain},
+                         now);
   announcer_.answer(route, report);
-  if (!report.witness && serving()) leadership_.primary()->owe_stamp(route);
 }
 
 void Core::runtime_said(const runtime::Outcome& outcome, Instant now) {

@@ -12,7 +12,7 @@ constexpr Duration kSettleDelay = 10ms;
 GatewayTraffic::GatewayTraffic(const GroupView& group, Links& links, tcp::Stack& stack, Instant now)
     : group_(group), links_(links), stack_(stack) {
   stack_.lead(now);
-  for (const auto& [route, gateway] : group_.gateways.all()) owe_stamp(route);
+  for (const auto& [route, gateway] : group_.gateways.all()) exchanges_[route].due = Instant::min();
 }
 
 GatewayTraffic::~GatewayTraffic() {
@@ -23,6 +23,27 @@ GatewayTraffic::~GatewayTraffic() {
 void GatewayTraffic::receive(Route route, const link::Inbound& inbound, Instant now) {
   stack_.receive_batch(inbound.packets, route, inbound.redelivered, now);
   exchanges_[route].received = inbound.serial;
+}
+
+void GatewayTraffic::seek_witness(Index index) {
+  if (std::min(index, group_.node.commit().index) <= witness_sought_) return;
+  witness_sought_ = group_.node.commit().index;
+  for (const auto& [route, gateway] : group_.gateways.all()) {
+    exchanges_[route].due = Instant::min();
+    exchanges_[route].wants_report = true;
+  }
+}
+
+// So every gateway learns how far the log has come, whether or not it carries packets.
+void GatewayTraffic::answer_reports(const Stamp& stamp) {
+  for (const auto& [route, gateway] : group_.gateways.all()) {
+    Exchange& exchange = exchanges_[route];
+    if (std::exchange(exchange.answered_report, gateway.reported) == gateway.reported) continue;
+    const link::Report& report = gateway.report;
+    if (!group_.gateways.is_witness(report) || report.stamp.committed < stamp.committed) {
+      exchange.due = Instant::min();
+    }
+  }
 }
 
 void GatewayTraffic::note_stalls(Instant now) {
@@ -78,15 +99,19 @@ void GatewayTraffic::turn(DigestAt released, Index committed, Instant now) {
   stack_.transmit([&](Route route) { return outlet(route, now); }, now);
   backed_up_since_ = lacked_room_ ? std::min(backed_up_since_, now) : kNever;
   const log::Node& node = group_.node;
+  const Stamp stamp{node.commit(), released, node.base_at(node.commit().index).chain,
+                    group_.gateways.identity()};
+  answer_reports(stamp);
   for (auto& [route, exchange] : exchanges_) {
     exchange.allowance.turn(now);
     settle(exchange, committed, now);
     if (exchange.packets.empty() && now < exchange.due) continue;
     links_.send_outbound(route, {.epoch = node.epoch(),
-                                 .stamp = {node.commit(), released},
+                                 .stamp = stamp,
                                  .settled = exchange.settled,
                                  .log_bytes = node.base_at(committed).bytes,
-                                 .packets = exchange.packets});
+                                 .packets = exchange.packets,
+                                 .wants_report = std::exchange(exchange.wants_report, false)});
     exchange.allowance.note_sent(exchange.packets.size());
     exchange.packets.clear();
     exchange.due = kNever;

@@ -20,8 +20,8 @@ class GatewayTraffic {
 
   void receive(Route route, const link::Inbound& inbound, Instant now);
   void link_changed(Route route) { exchanges_.erase(route); }
-  // Sends that gateway a stamp even if there are no packets for it.
-  void owe_stamp(Route route) { exchanges_[route].due = Instant::min(); }
+  // Has every gateway report that it knows of this committed entry.
+  void seek_witness(Index index);
 
   // Call after proposing.
   void turn(DigestAt released, Index committed, Instant now);
@@ -40,12 +40,15 @@ class GatewayTraffic {
     uint64_t proposed = 0;
     uint64_t settled = 0;
     std::deque<Logged> unsettled;
-    Instant due = kNever;
+    Instant due = kNever;  // For a stamp, even if there are no packets.
+    std::optional<Instant> answered_report;
+    bool wants_report = false;
     Pieces packets;
     link::Allowance allowance;
   };
 
   void note_stalls(Instant now);
+  void answer_reports(const Stamp& stamp);
   Pieces* outlet(Route route, Instant now);
   void settle(Exchange& exchange, Index committed, Instant now);
 
@@ -54,6 +57,7 @@ class GatewayTraffic {
   tcp::Stack& stack_;
   std::map<Route, Exchange> exchanges_;
   std::set<Route> stalled_;
+  Index witness_sought_ = 0;
   bool intake_paused_ = false;
   bool filled_a_batch_ = false;
   bool lacked_room_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replica/commit/witnesses.h"
 #include "replica/policy/intake.h"
 
 namespace understudy::replica {
@@ -69,7 +70,17 @@ void Primary::release_output(Index stored, Instant now) {
     copy.checkpoint = server_.checkpoint().value_or(0);
   }
   gate_.turn(copy, now);
-  while (const auto reply = gate_.take_job_reply()) environment_.links.send_to_caller(*reply);
+  answer_callers(stored, now);
+}
+
+void Primary::answer_callers(Index stored, Instant now) {
+  const auto& replies = execution_.effects().job_replies();
+  while (!replies.empty() && replies.front().first <= witnessed(group_, stored, now)) {
+    const std::optional<runtime::FromJob> reply = gate_.take_job_reply();
+    if (!reply) break;
+    environment_.links.send_to_caller(*reply);
+  }
+  if (traffic_ && !replies.empty()) traffic_->seek_witness(replies.back().first);
 }
 
 void Primary::make_headroom(Instant now) {

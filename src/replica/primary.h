@@ -24,7 +24,6 @@ class Primary {
   void peer_reported(Slot peer, const Digests& report) { gate_.peer_reported(peer, report); }
   // These three only while it serves.
   void gateway_link_changed(Route route) { traffic_->link_changed(route); }
-  void owe_stamp(Route route) { traffic_->owe_stamp(route); }
   void receive(Route route, const link::Inbound& inbound, Instant now) {
     traffic_->receive(route, inbound, now);
   }
@@ -52,6 +51,7 @@ class Primary {
 
  private:
   void release_output(Index stored, Instant now);
+  void answer_callers(Index stored, Instant now);
   void make_headroom(Instant now);
   bool may_propose() const;
   bool someone_lags(Instant now) const;

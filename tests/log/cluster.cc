@@ -219,7 +219,9 @@ Link::End Gateway::replica_end(Slot slot) {
             const bool leased = std::count(granted_.begin(), granted_.end(), true) >= 2;
             if (!notice.shown || !leased || notice.epoch < report_.epoch) return;
             report_.witness = true;
-            report_.committed = std::max(report_.committed, notice.shown->position);
+            if (notice.shown->position < report_.committed) return;
+            report_.committed = notice.shown->position;
+            report_.chain = notice.shown->chain;
             cluster_.note_seen(*notice.shown);
           }};
 }

@@ -252,10 +252,11 @@ TEST_F(OutputGateTest, ASuccessorMustMatchItsVotersClaimUnlessEveryGatewayTestif
   EXPECT_THAT(gate->obstacle(), testing::HasSubstr(fmt::format("differ at log entry {}", index)));
 
   Copy& successor = copy_of(leader());
-  leader().gateways.find(kGateway)->report = {.group = kGroup,
-                                              .stamp = {.released = {index, 100 + index}},
-                                              .witness = true,
-                                              .acknowledged = leader().node.epoch()};
+  leader().gateways.find(kGateway)->report = {
+      .group = kGroup,
+      .stamp = {.released = {index, 100 + index}, .roster = leader().gateways.identity()},
+      .witness = true,
+      .acknowledged = leader().node.epoch()};
   settle();
   EXPECT_EQ(gate->obstacle().empty(), &successor == &b);
   EXPECT_EQ(successor.effects.digests().diverged_at().has_value(), &successor == &c);

@@ -56,13 +56,14 @@ struct Inbound {
   SharedBytes packets;
 };
 
-// Also sent without packets: to settle, and in answer to a Report that is not yet a witness.
+// Also sent without packets: to settle, and in answer to a Report whose stamp is behind.
 struct Outbound {
   Epoch epoch = 0;
   Stamp stamp;
   uint64_t settled = 0;    // What this link's batches up to this serial changed is committed.
   uint64_t log_bytes = 0;  // Bytes committed in the group's life, which ages held batches.
   Pieces packets;
+  bool wants_report = false;  // A reply to a command waits until a gateway holds this stamp.
 };
 
 using ToReplica = std::variant<Report, Inbound>;

@@ -102,6 +102,7 @@ struct GatewayReport {
   Epoch epoch = 0;     // It passes nothing from a lower one.
   Position committed;  // The highest that it may have shown to clients.
   bool witness = false;
+  uint64_t chain = 0;  // The log's checksum at `committed`.
 };
 
 struct Outgoing {

@@ -233,6 +233,7 @@ void Node::tick(Instant now, const Hints& hints) {
   state.adopt(state.standing.required_epoch(leader().has_value()));
   state.standing.update(leader().has_value(), state.now);
   const bool had_leader = leader().has_value();
+  if (state.leader && state.standing.is_behind_gateways()) state.election.resign(state.now);
   state.election.tick(state.now);
   state.settle_role();
   if (state.leader) state.leader->tick(state.now);

@@ -14,6 +14,10 @@ Epoch era_of(Epoch epoch) {
   return epoch - epoch % kEpochsPerEra;
 }
 
+Epoch age_of(Epoch epoch) {
+  return epoch - epoch % kEpochsPerAge;
+}
+
 // Leaves half an era or more for elections that no witness has heard of.
 Epoch era_beyond(Epoch epoch) {
   return era_of(epoch + kEpochsPerEra / 2) + kEpochsPerEra;
@@ -31,6 +35,33 @@ Standing::Standing(const Options& options, History& history, const Peers& peers,
 
 void Standing::set_gateway(size_t gateway, const std::optional<GatewayReport>& report) {
   gateways_.at(gateway) = report;
+  note_losses();
+}
+
+bool Standing::is_given_up(Position position) const {
+  return position.epoch < age_of(history_.epoch());
+}
+
+// Every later leader holds a committed entry, and logs its own after it. A log that merely ends
+// too soon is a matter for the floor.
+bool Standing::has_lost(const GatewayReport& report) const {
+  const Position seen = report.committed;
+  if (seen.index == 0 || seen.index < history_.first_index()) return false;
+  const Base& own = history_.at(std::min(seen.index, history_.last_index()));
+  return own.position.epoch > seen.epoch || (own.position == seen && own.chain != report.chain);
+}
+
+void Standing::note_losses() {
+  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
+    const GatewayReport* report = report_of(gateway);
+    if (report && !is_given_up(report->committed) && has_lost(*report)) {
+      lost_ = report->committed;
+    }
+  }
+}
+
+std::optional<Position> Standing::lost_entry() const {
+  return lost_ && !is_given_up(*lost_) ? lost_ : std::nullopt;
 }
 
 void Standing::found() {
@@ -38,7 +69,7 @@ void Standing::found() {
 }
 
 Epoch Standing::trust() {
-  vouched_era_ = trusted_from_ = era_beyond(std::max(history_.epoch(), required_epoch(false)));
+  vouched_era_ = age_of(std::max(history_.epoch(), required_epoch(false))) + kEpochsPerAge;
   wanted_era_ = 0;
   Position best;
   for (const Peer& peer : peers_) {
@@ -74,7 +105,7 @@ Position Standing::gateways_committed() const {
   for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
     if (const auto* report = report_of(gateway)) highest = std::max(highest, report->committed);
   }
-  return highest.epoch < trusted_from_ ? Position{} : highest;
+  return is_given_up(highest) ? Position{} : highest;
 }
 
 Epoch Standing::highest_era_on_two_disks() const {
@@ -103,7 +134,8 @@ Epoch Standing::required_epoch(bool has_leader) const {
 }
 
 void Standing::update(bool has_leader, Instant now) {
-  hear_peers();
+  note_losses();
+  hear_peers(now);
   hear_gateways(has_leader, now);
   const Position floor = std::max(history_.promise().floor, gateways_committed());
   if (floor <= history_.durable_position()) {
@@ -113,12 +145,14 @@ void Standing::update(bool has_leader, Instant now) {
   }
 }
 
-void Standing::hear_peers() {
+void Standing::hear_peers(Instant now) {
   bool both_testify = true;
+  bool both_count = true;
   Position held = history_.promise().floor;
   Epoch on_every_disk = history_.durable_promise().epoch;
   for (const Peer& peer : peers_) {
     both_testify = both_testify && is_witness(peer);
+    both_count = both_count && peer.status.counts;
     held = std::max(held, peer.status.held);
     on_every_disk = std::min(on_every_disk, in_group(peer) ? peer.status.durable_epoch : 0);
     if (!in_group(peer) || !peer.status.counts) continue;
@@ -127,7 +161,18 @@ void Standing::hear_peers() {
     if (!recovered_ && peer.epoch == 0 && peer.status.has_state) recover(peer.status.held);
   }
   vouched_era_ = std::max(vouched_era_, era_of(on_every_disk));
-  if (!recovered_ && both_testify) recover(held);
+  if (recovered_ || !both_testify) {
+    waiting_until_ = kNever;
+  } else if (both_count || has_waited_for_gateways(now)) {
+    recover(held);
+  }
+}
+
+// Waiting for ever would let a dead gateway keep the group down after a power loss.
+bool Standing::has_waited_for_gateways(Instant now) {
+  waiting_until_ = std::min(waiting_until_, now + options_.gateway_patience);
+  return now >= waiting_until_ ||
+         std::ranges::all_of(gateways_, [](const auto& report) { return report.has_value(); });
 }
 
 // A floor taken from a peer may name entries that were never committed and are now gone.
@@ -140,8 +185,8 @@ bool Standing::floor_is_out_of_reach() const {
 }
 
 void Standing::hear_gateways(bool has_leader, Instant now) {
-  const bool would_help =
-      !counts() || (floor_is_out_of_reach() && gateways_committed() < history_.promise().floor);
+  const bool would_help = !is_vouched_for() || (floor_is_out_of_reach() &&
+                                                gateways_committed() < history_.promise().floor);
   const bool has_peer =
       std::any_of(peers_.begin(), peers_.end(), [&](const Peer& peer) { return in_group(peer); });
   if (has_leader || !would_help || !has_peer || !every_gateway_is_witness()) {
@@ -165,6 +210,7 @@ void Standing::hear_gateways(bool has_leader, Instant now) {
 
 void Standing::recover(Position floor) {
   recovered_ = true;
+  waiting_until_ = kNever;
   Promise promise = history_.promise();
   promise.floor = floor > history_.durable_position() ? floor : Position{};
   promise.incomplete = false;
@@ -177,8 +223,12 @@ void Standing::set_floor(Position floor) {
   history_.set_promise(promise);
 }
 
-bool Standing::counts() const {
+bool Standing::is_vouched_for() const {
   return recovered_ && era_of(history_.epoch()) <= vouched_era_;
+}
+
+bool Standing::counts() const {
+  return is_vouched_for() && !lost_entry();
 }
 
 Position Standing::vote_threshold() const {
@@ -213,6 +263,15 @@ std::string Standing::obstacle(bool has_leader) const {
   if (history_.promise().group == 0) {
     return "it is empty and has found no group to join; `understudy init` forms a new one";
   }
+  if (const std::optional<Position> lost = lost_entry()) {
+    return fmt::format(
+        "clients may have seen entry {} of epoch {}, and the log has gone on without it: disks "
+        "were "
+        "emptied or put back. Bring back one that has it, or accept the loss with `understudy "
+        "trust`",
+        lost->index, lost->epoch);
+  }
+  if (waiting_until_ != kNever) return "it is waiting to hear from every gateway";
   const auto peers = std::count_if(peers_.begin(), peers_.end(),
                                    [&](const Peer& peer) { return is_witness(peer); });
   size_t gateways = 0;

@@ -4,6 +4,9 @@
 // until witnesses have told it what it may have promised. Either both peers do, or one peer and
 // every gateway do. In the second case the absent peer may hold epochs and entries that nobody else
 // knows of, so the group moves to a new era: a range of epochs above any that it could have won.
+//
+// Peers that restarted together may all have old disks, so the gateways get time to speak too. And
+// whenever a gateway turns out to know of an entry that the log has lost, nobody counts.
 #pragma once
 
 #include <optional>
@@ -17,6 +20,9 @@
 namespace understudy::log {
 
 inline constexpr Epoch kEpochsPerEra = 1'000'000;
+// `trust` begins an age, which gives up all that only earlier ones know of. A replica that was left
+// out may have opened eras of its own, but not this many.
+inline constexpr Epoch kEpochsPerAge = 1'000'000 * kEpochsPerEra;
 
 class Standing {
  public:
@@ -33,9 +39,14 @@ class Standing {
   Epoch required_epoch(bool has_leader) const;
   // Weighs the witnesses. Call it once required_epoch() has been adopted.
   void update(bool has_leader, Instant now);
-  Instant deadline() const { return asking_at_; }
+  Instant deadline() const { return std::min(asking_at_, waiting_until_); }
 
   bool counts() const;
+  // For a leader: whether a gateway knows of more than it holds. Its disk was put back, then, and
+  // it may have won an epoch for the second time.
+  bool is_behind_gateways() const {
+    return lost_entry() || gateways_committed() > history_.last().position;
+  }
   // The least that a candidate's log must reach to get this replica's vote.
   Position vote_threshold() const;
   bool may_stand() const;
@@ -44,16 +55,22 @@ class Standing {
   std::string obstacle(bool has_leader) const;
 
  private:
+  bool is_vouched_for() const;
   bool in_group(const Peer& peer) const;
   bool is_witness(const Peer& peer) const;
   const GatewayReport* report_of(size_t gateway) const;
   bool every_gateway_is_witness() const;
+  bool is_given_up(Position position) const;
+  bool has_lost(const GatewayReport& report) const;
+  std::optional<Position> lost_entry() const;
   Position gateways_committed() const;
   Epoch highest_era_on_two_disks() const;
   bool floor_is_out_of_reach() const;
   bool state_is_within_reach() const;
 
-  void hear_peers();
+  void note_losses();
+  void hear_peers(Instant now);
+  bool has_waited_for_gateways(Instant now);
   void hear_gateways(bool has_leader, Instant now);
   void recover(Position floor);
   void set_floor(Position floor);
@@ -63,13 +80,15 @@ class Standing {
   const Peers& peers_;
   const Delivery& delivery_;
   std::vector<std::optional<GatewayReport>> gateways_;
+  // What a gateway knew of and the log has lost. The gateway's restart does not undo that.
+  std::optional<Position> lost_;
   bool recovered_ = false;
   // The first epoch of the latest era that every future set of witnesses is sure to know of.
   // Nobody counts in a later one, so nobody is elected in it.
   Epoch vouched_era_ = 0;
   Epoch wanted_era_ = 0;
-  Epoch trusted_from_ = 0;      // The operator has given up what gateways saw in earlier epochs.
-  Instant asking_at_ = kNever;  // For `wanted_era_`. Never, once it has asked.
+  Instant waiting_until_ = kNever;  // For the gateways, once both peers have testified.
+  Instant asking_at_ = kNever;      // For `wanted_era_`. Never, once it has asked.
 };
 
 }  // namespace understudy::log

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
+#include "base/hash.h"
+
 namespace understudy::replica {
 namespace {
 
@@ -29,6 +32,9 @@ void GatewayRoster::configure(const std::vector<GatewaySetting>& settings, Insta
     gateway.beside = setting.beside;
   }
   gateways_ = std::move(next);
+  std::vector<Route> routes;
+  for (const auto& [route, gateway] : gateways_) routes.push_back(route);
+  identity_ = hash_of(encode(routes));
 }
 
 GatewayRoster::Gateway* GatewayRoster::find(Route route) {
@@ -68,7 +74,7 @@ bool GatewayRoster::busy_beside(Slot slot, Instant now) const {
 
 bool GatewayRoster::all_testify(Epoch epoch) const {
   return std::all_of(gateways_.begin(), gateways_.end(), [&](const auto& entry) {
-    return entry.second.report.acknowledged >= epoch && entry.second.report.witness;
+    return entry.second.report.acknowledged >= epoch && is_witness(entry.second.report);
   });
 }
 

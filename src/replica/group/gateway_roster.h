@@ -41,6 +41,14 @@ class GatewayRoster {
   Gateway* find(Route route);
   const std::map<Route, Gateway>& all() const { return gateways_; }
 
+  // Equal on replicas that have the same gateways.
+  uint64_t identity() const { return identity_; }
+  // Whether the gateway remembers all that it passed, and its primary used no gateway but these. A
+  // gateway that was removed may be the only one to know of a write, until the rest are told.
+  bool is_witness(const link::Report& report) const {
+    return report.witness && report.stamp.roster == identity_;
+  }
+
   Leases leases(Instant now) const;
   // How many could carry this replica's packets now.
   uint32_t reached(Instant now) const;
@@ -53,6 +61,7 @@ class GatewayRoster {
 
  private:
   std::map<Route, Gateway> gateways_;
+  uint64_t identity_ = 0;
 };
 
 }  // namespace understudy::replica

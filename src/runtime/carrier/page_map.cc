@@ -16,7 +16,8 @@ constexpr uint64_t kOfFile = uint64_t{1} << 61;
 
 }  // namespace
 
-PageMap::PageMap() : file_(open_file("/proc/self/pagemap", O_RDONLY)) {}
+PageMap::PageMap(AddressSet also_own)
+    : file_(open_file("/proc/self/pagemap", O_RDONLY)), also_own_(std::move(also_own)) {}
 
 PageMap::Pages PageMap::own_pages(AddressRange range) const {
   std::array<uint64_t, Pages().size()> entries;
@@ -29,6 +30,12 @@ PageMap::Pages PageMap::own_pages(AddressRange range) const {
   Pages own;
   for (size_t page = 0; page < count; ++page) {
     if ((entries[page] & (kPresent | kSwapped)) && !(entries[page] & kOfFile)) own.set(page);
+  }
+  if (also_own_.empty()) return own;
+  for (const auto& run : also_own_& interval_of(range)) {
+    for (Address at = run.lower(); at < run.upper(); at += kPageSize) {
+      own.set((at - range.start) / kPageSize);
+    }
   }
   return own;
 }

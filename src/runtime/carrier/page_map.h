@@ -4,7 +4,7 @@
 #include <bitset>
 
 #include "base/fd.h"
-#include "runtime/carrier/layout.h"
+#include "runtime/carrier/address_set.h"
 
 namespace understudy::runtime {
 
@@ -13,7 +13,8 @@ class PageMap {
  public:
   using Pages = std::bitset<kHugePageSize / kPageSize>;
 
-  PageMap();
+  // Those pages count as its own wherever they are.
+  explicit PageMap(AddressSet also_own = {});
 
   // The range lies within one huge page, and the first bit stands for its start. Throws if the
   // process has ended.
@@ -21,6 +22,7 @@ class PageMap {
 
  private:
   Fd file_;
+  AddressSet also_own_;
 };
 
 // Shows each run of set bits as the addresses that it stands for.

@@ -87,12 +87,12 @@ Checkpoints* checkpoints = nullptr;
 
 }  // namespace
 
-void restore_checkpoint(volume::Volume& volume) {
+void restore_checkpoint(volume::Volume& volume, const Path& state) {
   checkpoints = new Checkpoints(volume);
   if (volume.attachments().empty()) return;
   restore_state(volume);
   check_processor();
-  vitals().restores_memory ? restore_memory(volume) : restore_memory_for_kill(volume);
+  vitals().restores_memory ? restore_memory(volume, state) : restore_memory_for_kill(volume);
 }
 
 void cut_checkpoint(Index index, Bytes note, bool rewrite_memory) {

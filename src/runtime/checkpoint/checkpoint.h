@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/files.h"
 #include "base/position.h"
 
 namespace understudy::volume {
@@ -16,7 +17,7 @@ class Volume;
 namespace understudy::runtime {
 
 // Once, in the supervisor. Loads the volume's checkpoint, and starts the background thread.
-void restore_checkpoint(volume::Volume& volume);
+void restore_checkpoint(volume::Volume& volume, const Path& state);
 
 // Between entries. They send CheckpointWritten and CheckpointCommitted when they are done.
 void cut_checkpoint(Index index, Bytes note, bool rewrite_memory);

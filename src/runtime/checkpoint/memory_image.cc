@@ -15,7 +15,8 @@ MemoryImage::MemoryImage(AddressSpace& space)
       id_(attachment_of(space)),
       regions_(space.regions().snapshot()),
       stacks_(space.park_stacks()),
-      has_folded_stacks_(space.has_folded_stacks()) {
+      has_folded_stacks_(space.has_folded_stacks()),
+      on_disk_(space.on_disk()) {
   // Joining up pages that relatives share would give each of them a copy.
   const bool repairs = space.regions().charged_bytes() >= kLeastToRepair && !space.has_relatives();
   carrier_.leave_errand([this, repairs] {
@@ -35,7 +36,7 @@ void MemoryImage::attach_to(volume::Draft& draft) {
 
 void MemoryImage::attach_frozen(volume::Draft& draft) {
   if (has_folded_stacks_) HostMappings::make_all_readable();
-  const PageMap page_map;
+  const PageMap page_map(on_disk_);
   for (const RegionsSnapshot::Stretch& stretch : regions_->private_memory) {
     const auto [start, end] = stretch.range;
     if (!stretch.readable) {

@@ -28,6 +28,7 @@ class MemoryImage {
   std::shared_ptr<const RegionsSnapshot> regions_;
   std::shared_ptr<ParkedStacks> stacks_;  // What the fork leaves out.
   bool has_folded_stacks_;
+  AddressSet on_disk_;
   Carrier::Handle frozen_;
   std::vector<Address> full_huge_pages_;
   std::optional<HugePageRepair> repair_;

@@ -6,6 +6,7 @@
 #include "runtime/checkpoint/attachments.h"
 #include "runtime/checkpoint/fork_tree.h"
 #include "runtime/checkpoint/huge_page_repair.h"
+#include "runtime/checkpoint/overflow.h"
 #include "runtime/checkpoint/shared_image.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/memory/new_code.h"
@@ -77,14 +78,15 @@ class StoredPages {
   std::map<Address, Pages> slices_;
 };
 
-bool deserves_huge_page(const AddressSpace& space, Address slice, const Pages& pages) {
+bool is_plain_memory(const AddressSpace& space, Address slice) {
   const Region* region = space.regions().find(slice);
-  return pages.count() >= kLeastPagesForHuge && region && !region->content &&
-         region->kind == Region::kPlain && region->range.end >= slice + kHugePageSize;
+  return region && !region->content && region->kind == Region::kPlain &&
+         region->range.end >= slice + kHugePageSize;
 }
 
 // What came from a mould stays shared only where it is the very page that was stored.
-void fill(const StoredPages& stored, const std::set<Address>& moulded_slices) {
+void fill(const StoredPages& stored, const std::set<Address>& moulded_slices, Overflow& overflow) {
+  constexpr size_t kLeastPagesForDisk = 32;
   std::map<Address, Pages> inherited;
   if (!moulded_slices.empty()) {
     const PageMap page_map;
@@ -95,8 +97,17 @@ void fill(const StoredPages& stored, const std::set<Address>& moulded_slices) {
       for_each_run(own & ~inherited[slice], slice, discard_on_host);
     }
   }
+  uint64_t missing = 0;
+  for (const auto& [slice, pages] : stored.slices()) missing += (pages & ~inherited[slice]).count();
+  const bool is_short =
+      missing >= kLeastPagesForDisk && Overflow::is_needed_for(missing * kPageSize);
   for (const auto& [slice, pages] : stored.slices()) {
     const Pages held = inherited[slice];
+    const bool is_own = held.none() && is_plain_memory(stored.space(), slice);
+    if (is_short && is_own && pages.count() >= kLeastPagesForDisk) {
+      overflow.take(stored.space(), slice, stored.read({slice, slice + kHugePageSize}));
+      continue;
+    }
     for_each_run(held, slice, [&](AddressRange run) {
       const uint8_t* wanted = stored.read(run).data();
       for (Address at = run.start; at < run.end; at += kPageSize, wanted += kPageSize) {
@@ -104,7 +115,7 @@ void fill(const StoredPages& stored, const std::set<Address>& moulded_slices) {
         std::memcpy(pointer_to(at), wanted, kPageSize);
       }
     });
-    const bool huge = held.none() && deserves_huge_page(stored.space(), slice, pages);
+    const bool huge = is_own && pages.count() >= kLeastPagesForHuge;
     if (huge) madvise(pointer_to(slice), kHugePageSize, MADV_HUGEPAGE);
     for_each_run(pages & ~held, slice, [&](AddressRange run) { stored.write(run); });
     if (huge) madvise(pointer_to(slice), kHugePageSize, MADV_NOHUGEPAGE);
@@ -112,14 +123,14 @@ void fill(const StoredPages& stored, const std::set<Address>& moulded_slices) {
 }
 
 void restore_space(const StoredPages& stored, AddressSpace* mould,
-                   const std::set<Address>& moulded_slices) {
+                   const std::set<Address>& moulded_slices, Overflow& overflow) {
   AddressSpace& space = stored.space();
   if (mould) space.cast_from(*mould);
   for (const auto& [pid, process] : kernel.processes) {
     if (process->memory.get() == &space) blame.note_owner(space.carrier().pid(), pid);
   }
   space.carrier().call([&] {
-    space.restore(mould, [&] { fill(stored, moulded_slices); });
+    space.restore(mould, [&] { fill(stored, moulded_slices, overflow); });
     prepare_restored_code(space);
   });
 }
@@ -135,8 +146,8 @@ std::vector<uint64_t> partings_in(const Family& family) {
 // A mould goes down the tree of forks. Before each, it is given the pages that both sides share.
 class FamilyRestore {
  public:
-  FamilyRestore(const Family& family, std::vector<StoredPages> members)
-      : tree_(partings_in(family)), members_(std::move(members)) {}
+  FamilyRestore(const Family& family, std::vector<StoredPages> members, Overflow& overflow)
+      : tree_(partings_in(family)), members_(std::move(members)), overflow_(overflow) {}
 
   void run() {
     std::map<Address, std::vector<Node>> holders;
@@ -193,13 +204,13 @@ class FamilyRestore {
       auto [small, large] = tree_.fork(node);
       if (tree_.members_under(small) > tree_.members_under(large)) std::swap(small, large);
       if (tree_.is_member(small)) {
-        restore_space(members_[small], &mould, slices);
+        restore_space(members_[small], &mould, slices, overflow_);
       } else {
         descend(small, *mould.copy_mould(), slices);
       }
       node = large;
     }
-    restore_space(members_[node], &mould, slices);
+    restore_space(members_[node], &mould, slices, overflow_);
   }
 
   void write(const std::vector<Run>& runs, AddressSpace& mould, std::set<Address>& slices) {
@@ -216,6 +227,7 @@ class FamilyRestore {
 
   ForkTree tree_;
   std::vector<StoredPages> members_;
+  Overflow& overflow_;
   std::map<Node, std::vector<Run>> before_fork_;
 };
 
@@ -249,19 +261,20 @@ void restore_memory_for_kill(volume::Volume& volume) {
   }
 }
 
-void restore_memory(volume::Volume& volume) {
+void restore_memory(volume::Volume& volume, const Path& state) {
+  Overflow overflow(state);
   for (const auto& [number, memory] : SharedMemory::all()) restore_shared_memory(*memory, volume);
   std::map<uint32_t, AddressSpace*> spaces;
   for (AddressSpace* space : all_address_spaces()) spaces[space->id()] = space;
   for (const auto& [id, space] : spaces) {
     if (!space->has_relatives()) {
-      restore_space({*space, volume}, nullptr, {});
+      restore_space({*space, volume}, nullptr, {}, overflow);
     } else if (const Family& family = *space->family(); family.members().front().space == id) {
       std::vector<StoredPages> members;
       for (const Family::Member& member : family.members()) {
         members.emplace_back(*spaces.at(member.space), volume);
       }
-      FamilyRestore(family, std::move(members)).run();
+      FamilyRestore(family, std::move(members), overflow).run();
     }
   }
 }

@@ -127,6 +127,7 @@ std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id) {
   child->regions_ = regions_;
   child->inherited_bytes_ = regions_.charged_bytes();
   child->host_mappings_ = host_mappings_;
+  child->on_disk_ = on_disk_;
   child->heap = heap;
   child->trampoline_areas = trampoline_areas;
   if (pager_.is_used()) child->attach_paged_regions();
@@ -200,6 +201,7 @@ bool AddressSpace::is_paged(Address start, uint64_t size) const {
 
 void AddressSpace::map_afresh(const Region& region, int protection) {
   pager_.detach(region.range);
+  on_disk_ -= interval_of(region.range);
   map_on_host(region, protection);
   if (region.paged()) pager_.attach(region);
 }
@@ -220,7 +222,7 @@ void AddressSpace::make_room_on_host(uint64_t mappings) {
   if (!host_mappings_.has_room(mappings)) {
     unpark(kAllOfGuest);
     windows_.clear();
-    host_mappings_.make_room(regions_,
+    host_mappings_.make_room(regions_, on_disk_,
                              [this](const Region& part) { map_afresh(part, kReadWrite); });
   }
   host_mappings_.expect_more(mappings);
@@ -256,6 +258,7 @@ void AddressSpace::unmap(AddressRange range) {
   unpark(range);
   host_mappings_.forget(range);
   pager_.detach(range);
+  on_disk_ -= interval_of(range);
   expect_of_host(munmap(pointer_to(range.start), range.size()) == 0, "unmap");
   charge_work(kMappingWork);
   regions_.remove(range);
@@ -289,8 +292,15 @@ void AddressSpace::relabel(Region part) {
 void AddressSpace::discard(const Region& part) {
   if (part.shared || part.kind == Region::kTrampolines) return;
   unpark(part.range);
+  if (intersects(on_disk_, interval_of(part.range))) {
+    make_room_on_host(kEnds);
+    return map_afresh(part, part.protection);
+  }
   if (part.content || !part.is_charged()) return discard_on_host(part.range);
-  discard_keeping_huge_pages(part.range, regions_.find(part.range.start)->range);
+  // Clearing looks at the rest of a huge page too, and could not discard what is on disk.
+  const AddressRange region = regions_.find(part.range.start)->range;
+  if (intersects(on_disk_, interval_of(region))) return discard_on_host(part.range);
+  discard_keeping_huge_pages(part.range, region);
 }
 
 void AddressSpace::move(Region part, Address to) {
@@ -305,6 +315,11 @@ void AddressSpace::move(Region part, Address to) {
   } else {
     move_on_host(part.range.start, part.range.size(), to);
   }
+  const AddressSet moved = on_disk_ & interval_of(part.range);
+  on_disk_ -= moved;
+  on_disk_ -= interval_of({to, to + part.range.size()});
+  const Address shift = to - part.range.start;
+  for (const auto& run : moved) on_disk_ += interval_of({run.lower() + shift, run.upper() + shift});
   regions_.remove(part.range);
   part.range = {to, to + part.range.size()};
   record(std::move(part));
@@ -384,6 +399,15 @@ void AddressSpace::map_over(const AddressSpace& mould, const Region& region) {
       pager_.attach(part);
     }
   }
+}
+
+void AddressSpace::keep_on_disk(AddressRange range, int file, uint64_t offset) {
+  expect_of_host(
+      mmap(pointer_to(range.start), range.size(), kReadWrite,
+           MAP_FIXED | MAP_NORESERVE | MAP_PRIVATE, file, static_cast<off_t>(offset)) != MAP_FAILED,
+      "map");
+  host_mappings_.expect_more(kEnds);
+  on_disk_ += interval_of(range);
 }
 
 void AddressSpace::restore_part(const Region& part) {

@@ -80,8 +80,12 @@ class AddressSpace {
   void cast_from(AddressSpace& mould);
   // Then, in the carrier: maps the rest, has `fill` write the saved pages, and protects them.
   void restore(const AddressSpace* mould, const std::function<void()>& fill);
-  // Instead of those two, for a space that will never run: maps a part of one region, writable if
-  // it is private.
+  // For `fill`, on a host that is short of memory. The file holds this range of anonymous memory,
+  // whose pages the host may then drop until they are written. The server cannot tell.
+  void keep_on_disk(AddressRange range, int file, uint64_t offset);
+  const AddressSet& on_disk() const { return on_disk_; }
+  // Instead of cast_from() and restore(), for a space that will never run: maps a part of one
+  // region, writable if it is private.
   void restore_part(const Region& part);
 
   void fields(auto& archive) {
@@ -131,6 +135,7 @@ class AddressSpace {
   uint64_t inherited_bytes_ = 0;
   uint64_t grown_bytes_ = 0;
   HostMappings host_mappings_;
+  AddressSet on_disk_;
   std::shared_ptr<ParkedStacks> parked_;
   LoadMeter load_;
   // Enough for a pool of threads, each with its own stack and heap.

@@ -19,10 +19,6 @@ constexpr uint64_t kLeastRoom = kReservedMappings / 2;
 
 uint64_t host_limit = 0;
 
-auto interval_of(AddressRange range) {
-  return boost::icl::interval<Address>::right_open(range.start, range.end);
-}
-
 struct HostMapping {
   AddressRange range;
   bool readable = false;
@@ -114,7 +110,8 @@ bool HostMappings::has_room(uint64_t more) const {
 
 // Listing the mappings takes as long as folding thousands of stacks, so it is done once if
 // possible.
-void HostMappings::make_room(const Regions& regions, const Remap& remap) {
+void HostMappings::make_room(const Regions& regions, const AddressSet& on_disk,
+                             const Remap& remap) {
   reread_host_limit();
   const uint64_t wanted = host_limit - std::min(host_limit, kOwnMappings + kLeastRoom);
   const bool crowded = regions.all().size() > wanted;
@@ -123,7 +120,7 @@ void HostMappings::make_room(const Regions& regions, const Remap& remap) {
   for (const uint64_t stacks : {crowded ? kLeastRoom : 0, UINT64_MAX}) {
     fold(regions, stacks);
     if (stacks != 0 && fits()) return;
-    merge_fragments(regions, at_most_ - wanted + kLeastRoom, remap);
+    merge_fragments(regions, on_disk, at_most_ - wanted + kLeastRoom, remap);
     if (fits()) return;
   }
   if (has_room(kOwnMappings)) return;
@@ -155,9 +152,9 @@ void HostMappings::forget(AddressRange range) {
 
 // It goes round the address space, so the stacks that it takes have been open the longest.
 void HostMappings::fold(const Regions& regions, uint64_t stacks) {
-  boost::icl::interval_set<Address> kept;
+  AddressSet kept;
   for (const AddressRange range : kept_open_) kept += interval_of(range);
-  boost::icl::interval_set<Address> chosen;
+  AddressSet chosen;
   const Regions::Map& all = regions.all();
   auto at = all.lower_bound(next_to_fold_);
   for (size_t left = all.size(); left > 0 && stacks > 0; --left, ++at) {
@@ -174,7 +171,8 @@ void HostMappings::fold(const Regions& regions, uint64_t stacks) {
 }
 
 // The server waits, so it removes only that many seams, and first those that cost least to copy.
-void HostMappings::merge_fragments(const Regions& regions, uint64_t seams, const Remap& remap) {
+void HostMappings::merge_fragments(const Regions& regions, const AddressSet& on_disk,
+                                   uint64_t seams, const Remap& remap) {
   const std::vector<HostMapping> mappings = list_host_mappings();
   std::vector<Unit> units;
   for (const auto& run : folded_) units.push_back({{run.lower(), run.upper()}});
@@ -187,7 +185,7 @@ void HostMappings::merge_fragments(const Regions& regions, uint64_t seams, const
   std::erase_if(units, [](const Unit& unit) { return unit.seams == 0; });
   std::ranges::sort(units, {}, [](const Unit& unit) { return unit.range.size() / unit.seams; });
 
-  const PageMap page_map;
+  const PageMap page_map(on_disk);
   for (const Unit& unit : units) {
     const AddressRange range =
         unit.seams <= seams ? unit.range : densest_part(mappings, unit, seams);

@@ -7,9 +7,9 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
-#include <boost/icl/interval_set.hpp>
 #include <functional>
 
+#include "runtime/carrier/address_set.h"
 #include "runtime/kernel/regions.h"
 
 namespace understudy::runtime {
@@ -31,7 +31,7 @@ class HostMappings {
   bool has_room(uint64_t more) const;
   void expect_more(uint64_t more) { at_most_ += more; }
   // The host must hold just what the regions say.
-  void make_room(const Regions& regions, const Remap& remap);
+  void make_room(const Regions& regions, const AddressSet& on_disk, const Remap& remap);
 
   bool has_folded() const { return !folded_.empty(); }
   bool is_folded(AddressRange range) const;
@@ -46,10 +46,11 @@ class HostMappings {
   static constexpr size_t kKeptOpen = 1100;
 
   void fold(const Regions& regions, uint64_t stacks);
-  void merge_fragments(const Regions& regions, uint64_t seams, const Remap& remap);
+  void merge_fragments(const Regions& regions, const AddressSet& on_disk, uint64_t seams,
+                       const Remap& remap);
 
   uint64_t at_most_ = 0;  // Of the server's memory.
-  boost::icl::interval_set<Address> folded_;
+  AddressSet folded_;
   boost::circular_buffer_space_optimized<AddressRange> kept_open_{kKeptOpen};
   Address next_to_fold_ = 0;
 };

@@ -120,7 +120,7 @@ void start(const Path& state) {
   before_failing = [] {
     if (server_alive()) fs::flush_logs();
   };
-  restore_checkpoint(*volume);
+  restore_checkpoint(*volume, state);
   std::thread(keep_house, std::ref(*volume)).detach();
   std::thread(run_use_meter).detach();
   // Otherwise each of the server's processes would fault on every page of its output.

@@ -113,6 +113,9 @@ bool touched_paged_file(const siginfo_t& signal, const ucontext_t& context, bool
   const auto address = reinterpret_cast<Address>(signal.si_addr);
   if (signal.si_code != BUS_ADRERR || address >= kGuestEnd || !Carrier::self().space) return false;
   const Region* const region = current_space().regions().find(address);
+  if (contains(current_space().on_disk(), address)) {
+    or_fail([] { throw SystemError(EIO, "cannot read the server's memory from the disk"); });
+  }
   if (!region || !region->paged()) return false;
   const greg_t error = context.uc_mcontext.gregs[REG_ERR];
   const PageFault fault{address, (error & kIsWrite) != 0, (error & kWasPresent) != 0, by_server};

@@ -1,0 +1,37 @@
+#include "runtime/checkpoint/overflow.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/host_resources.h"
+#include "base/report.h"
+
+namespace understudy::runtime {
+namespace {
+
+constexpr uint64_t kMostKeptFree = 256 * kMiB;
+// Pages that have yet to reach the disk cannot be dropped.
+constexpr uint64_t kSyncEvery = 8 * kMiB;
+
+}  // namespace
+
+bool Overflow::is_needed_for(uint64_t bytes) {
+  const HostResources host = HostResources::measure();
+  return bytes + std::min(host.memory / 8, kMostKeptFree) > host.free_memory + host.free_swap;
+}
+
+void Overflow::take(AddressSpace& space, Address start, ByteView pages) {
+  if (!file_) {
+    report_warning(
+        "this machine has too little memory for the server, so part of it stays on the disk, which "
+        "is slow");
+    file_ = open_file(folder_, O_TMPFILE | O_RDWR);
+  }
+  write_at(file_.get(), pages, size_);
+  space.keep_on_disk({start, start + pages.size()}, file_.get(), size_);
+  size_ += pages.size();
+  if (size_ % kSyncEvery < pages.size())
+    must(fdatasync(file_.get()), "cannot write the server's memory to the disk");
+}
+
+}  // namespace understudy::runtime

@@ -1,0 +1,29 @@
+// A nameless file for the private memory that a restore has no room for.
+//
+// A server that no longer fits its machines can then still replay the log, and so keeps all that it
+// confirmed. Only the pages that it writes again need memory.
+#pragma once
+
+#include "base/fd.h"
+#include "base/files.h"
+#include "runtime/kernel/address_space.h"
+
+namespace understudy::runtime {
+
+class Overflow {
+ public:
+  explicit Overflow(Path folder) : folder_(std::move(folder)) {}
+
+  // Whether that many more bytes would leave this machine too little.
+  static bool is_needed_for(uint64_t bytes);
+
+  // In the space's carrier, while it is being filled.
+  void take(AddressSpace& space, Address start, ByteView pages);
+
+ private:
+  Path folder_;
+  Fd file_;
+  uint64_t size_ = 0;
+};
+
+}  // namespace understudy::runtime

@@ -13,9 +13,11 @@ folder is next used would let a stuck host block the way to `data`. A copy goes 
 has files in it or has renamed or changed it, or the machine that lacks it is not the one that had it.
 
 That was not enough for `logs`, as the tester's case showed. A folder followed the host when its parent found it,
-and the top of a mount is not found by a parent. Entering a mount now does it too.
+and the top of a mount is not found by a parent. Entering a mount now does it too. So does a relative path, since
+a working directory or an open folder kept its old permissions in the same way.
 
-**Tests.** `test_host_files.py::test_the_way_to_a_mount_follows_the_hosts_permissions` and
+**Tests.** `test_host_files.py::test_the_way_to_a_mount_follows_the_hosts_permissions`,
+`test_an_open_host_folder_follows_the_hosts_permissions` and
 `test_a_folder_that_the_host_removes_goes_unless_the_server_has_used_it`.
 
 **Cost.** One more question for each pinned folder that changes on the host, at most every 2 s. Not measured.

@@ -8,19 +8,31 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+static int name_has_fault(const char* path, const char* call) {
+  const int saved = errno;
+  char fault[2 * PATH_MAX];
+  if (path[0] != '/') return 0;
+  snprintf(fault, sizeof fault, "%s%s.%s", getenv("FAULTS"), strrchr(path, '/'), call);
+  const int found = access(fault, F_OK) == 0;
+  errno = found ? EIO : saved;
+  return found;
+}
 
 static int has_fault(const char* proc_path, const char* call) {
   const int saved = errno;
   char path[PATH_MAX] = "";
-  char fault[2 * PATH_MAX];
-  int found = 0;
-  if (readlink(proc_path, path, sizeof path - 1) > 0 && path[0] == '/') {
-    snprintf(fault, sizeof fault, "%s%s.%s", getenv("FAULTS"), strrchr(path, '/'), call);
-    found = access(fault, F_OK) == 0;
-  }
-  errno = found ? EIO : saved;
-  return found;
+  const int is_link = readlink(proc_path, path, sizeof path - 1) > 0;
+  errno = saved;
+  return is_link && name_has_fault(path, call);
+}
+
+int lstat(const char* path, struct stat* status) {
+  int (*real)(const char*, struct stat*) = dlsym(RTLD_NEXT, "lstat");
+  while (name_has_fault(path, "hang")) usleep(10000);
+  return real(path, status);
 }
 
 DIR* opendir(const char* path) {

@@ -60,7 +60,7 @@ def faults(tmp_path):
 
 
 @pytest.fixture
-def on_faulty_hosts(start, faults):
+def on_faulty_hosts(start, faults, scratch):
     library = faults / "library.so"
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", library,
                     Path(__file__).with_name("faulty_host.c")], check=True)
@@ -103,6 +103,33 @@ def test_stuck_host_files_hold_up_no_others(on_faulty_hosts, faults, scratch):
     finally:
         (faults / "stuck.hang").unlink()
     assert server("all(looks)")
+
+
+def test_changes_show_while_a_remembered_name_hangs(on_faulty_hosts, faults, scratch):
+    server = on_faulty_hosts
+    assert server.read(scratch / "folder/inner") == "inner"
+    assert server.read(scratch / "file") == "the host's"
+    (faults / "inner.hang").touch()
+    try:
+        for text in ("edited", "edited again"):
+            (scratch / "file").write_text(text)
+            wait_for(lambda: server.read(scratch / "file") == text, text)
+    finally:
+        (faults / "inner.hang").unlink()
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="changes user")
+@pytest.mark.parametrize("above", ["/opt", "/var/tmp"])
+def test_an_open_host_folder_follows_the_hosts_permissions(start, above):
+    with tempfile.TemporaryDirectory(dir=above) as top:
+        os.chmod(top, 0o755)
+        Path(top, "file").write_text("private")
+        server = start()
+        server(f"os.chdir('{top}'), os.seteuid(65534)")
+        assert server.read("file") == "private"
+        os.chmod(top, 0o700)
+        server.lab.understudy("reload")
+        assert server.read("file") == "EACCES"
 
 
 def test_a_large_file_is_rechecked_after_a_refused_open(start, scratch):

@@ -27,6 +27,7 @@ constexpr size_t kNamesPerRecheck = 256;
 constexpr Duration kShortestRest = 2s;
 constexpr Duration kRestPerName = 500us;
 constexpr Duration kLongestAwaitedPass = 2s;
+constexpr Duration kLongestRecheck = 5s;
 
 // Such as EIO or EMFILE on the primary. It fails one call, and the next asks again.
 bool may_pass(int error) {
@@ -246,18 +247,45 @@ void HostCache::take_piece(const PieceQuestion& question, const Piece& piece) {
 }
 
 void HostCache::recheck() {
+  if (!rechecking_.names.empty() &&
+      host.clocks.monotonic() - rechecking_.monotonic >= kLongestRecheck) {
+    give_up_recheck();
+    end_recheck();
+  }
   if (host.clocks.monotonic() < recheck_at_) return;
   RecheckQuestion question{.monotonic = host.clocks.monotonic()};
   auto next = known_.lower_bound(recheck_from_);
   for (; next != known_.end() && question.names.size() < kNamesPerRecheck; ++next) {
     const auto& [path, known] = *next;
     if (known.node && known.node->awaits_pieces()) continue;
-    question.names.emplace_back(path, known.seen);
+    if (known.is_stuck) {
+      forget_changed(path);
+    } else {
+      question.names.emplace_back(path, known.seen);
+    }
   }
   recheck_from_ = next == known_.end() ? "" : next->first;
   if (question.names.empty()) return end_pass();
   recheck_at_ = Duration::max();
   ask(question, "");
+  rechecking_ = std::move(question);
+}
+
+// One of the names may lie on a file system that hangs. None is asked about again before the answer
+// has come, or each pass would use up one of the host's threads.
+void HostCache::give_up_recheck() {
+  for (const auto& [path, seen] : std::exchange(rechecking_, {}).names) {
+    const auto known = known_.find(path);
+    if (known == known_.end()) continue;
+    known->second.is_stuck = pinned_.contains(path);
+    forget_changed(path);
+  }
+}
+
+void HostCache::end_recheck() {
+  rechecking_ = {};
+  recheck_at_ = {};
+  if (recheck_from_.empty()) end_pass();
 }
 
 void HostCache::end_pass() {
@@ -285,8 +313,10 @@ void HostCache::take_recheck(const RecheckQuestion& question, const RecheckAnswe
     const bool is_news = news != answer.news.end() && news->place == place;
     const auto now = is_news ? *news++ : RecheckAnswer::News{place, asked.identity};
     const auto found = known_.find(path);
-    if (found == known_.end() || found->second.seen != asked) continue;
+    if (found == known_.end()) continue;
     Known& known = found->second;
+    known.is_stuck = false;
+    if (known.seen != asked) continue;
     known.seen.witness = answer.witness;
     known.seen.identity = now.identity;
     // An error that nobody has waited for must not fail a much later call.
@@ -295,8 +325,9 @@ void HostCache::take_recheck(const RecheckQuestion& question, const RecheckAnswe
     if (now.identity != 0 && pinned_.contains(path)) refresh(path);
     forget_changed(path);
   }
-  recheck_at_ = {};
-  if (recheck_from_.empty()) end_pass();
+  if (question.names == rechecking_.names && question.monotonic == rechecking_.monotonic) {
+    end_recheck();
+  }
 }
 
 void HostCache::forget_changed(const std::string& path) {
@@ -341,8 +372,13 @@ bool HostCache::make_room_for_content(uint64_t size) {
 }
 
 void HostCache::forget() {
-  for (const auto& [question, open] : open_) host.requests.cancel(open.id);
-  open_.clear();
+  give_up_recheck();
+  std::erase_if(open_, [&](const auto& open) {
+    // The answer to a recheck tells when the pinned folders may be asked about again.
+    if (open.second.needed.empty() && !pinned_.empty()) return false;
+    host.requests.cancel(open.second.id);
+    return true;
+  });
   passes_ = std::max(passes_, wanted_passes_);
   recheck_at_ = host.clocks.monotonic() + kShortestRest;
   drop_known(false);

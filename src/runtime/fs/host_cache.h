@@ -53,7 +53,7 @@ class HostCache {
 
   void fields(auto& archive) {
     archive(known_, pinned_, open_, restarts_, waiters_, name_bytes_, content_bytes_, generation_,
-            recheck_from_, recheck_at_, passes_, wanted_passes_, fetches_, machine_);
+            recheck_from_, recheck_at_, passes_, wanted_passes_, fetches_, machine_, rechecking_);
   }
 
  private:
@@ -63,6 +63,7 @@ class HostCache {
     Sighting seen;
     uint64_t content_bytes = 0;  // What it has added to one of the two sums.
     uint64_t fetch = 0;          // Numbers the regular files, in the order that their content came.
+    bool is_stuck = false;       // It is pinned, and in a recheck that has been given up.
   };
 
   struct OpenQuestion {
@@ -87,6 +88,8 @@ class HostCache {
   void take_first_piece(const WalkStep& step, const Piece& piece);
   void take_piece(const PieceQuestion& question, const Piece& piece);
   void take_recheck(const RecheckQuestion& question, const RecheckAnswer& answer);
+  void give_up_recheck();
+  void end_recheck();
   void end_pass();
   void forget_changed(const std::string& path);
   HostNode* node_without_content(const std::string& path) const;
@@ -99,6 +102,7 @@ class HostCache {
   uint64_t name_bytes_ = 0;
   uint64_t content_bytes_ = 0;
   uint64_t generation_ = 1;
+  RecheckQuestion rechecking_;  // Without names if none is awaited.
   std::string recheck_from_;
   Duration recheck_at_{};  // The greatest while a question is open.
   uint64_t passes_ = 0;

@@ -1,5 +1,6 @@
 #include "runtime/fs/path.h"
 
+#include "runtime/fs/host_cache.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/open_file.h"
 #include "runtime/fs/overlay.h"
@@ -96,6 +97,18 @@ Ref<Node> starting_node(Thread& thread, int descriptor) {
   return node_of(*file);
 }
 
+// A folder that is held open follows the host's permissions too.
+Ref<Node> as_it_is_now(Thread& thread, Ref<Node> start) {
+  if (!start->is_directory()) return start;
+  if (VolumeNode* folder = VolumeNode::from(*start)) {
+    overlay().follow_host(thread, *folder);
+  } else if (start->key().device == Device::kHost) {
+    Ref<Node> current = host_cache().find_despite_errors(thread, start->path()).node;
+    if (current && current->is_directory()) return current;
+  }
+  return start;
+}
+
 [[noreturn]] void refuse_write(const Place& place) {
   if ((place.node ? place.node : place.directory)->key().device != Device::kHost) fail(EACCES);
   notice(
@@ -122,7 +135,8 @@ Place resolve(Thread& thread, int directory, std::string_view path, const Lookup
     if (!lookup.may_be_empty) fail(ENOENT);
     return {.node = starting_node(thread, directory)};
   }
-  const Ref<Node> start = path.starts_with('/') ? nullptr : starting_node(thread, directory);
+  const Ref<Node> start =
+      path.starts_with('/') ? nullptr : as_it_is_now(thread, starting_node(thread, directory));
   return Walk(thread, lookup).run(start, path);
 }
 

@@ -3,6 +3,8 @@
 // on a view.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <functional>
 #include <optional>
 
@@ -13,6 +15,14 @@ namespace understudy {
 inline constexpr const char* kOriginalsFolder = "/run/understudy/originals";
 inline constexpr const char* kViewType = "fuse.understudy";
 inline constexpr const char* kGuardType = "fuse.understudy-guard";
+
+// A folder that a cover has made on the way to its own is root's alone, since the one that it
+// stands for may have been all that protected the data. The sticky bit marks it as no real one.
+inline constexpr mode_t kPlaceholderMode = S_IFDIR | S_ISVTX | S_IRWXU;
+
+constexpr bool is_placeholder(mode_t mode, uid_t owner) {
+  return mode == kPlaceholderMode && owner == 0;
+}
 
 // A guard, however many copies of it the kernel has made.
 struct Cover {

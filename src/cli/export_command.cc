@@ -79,7 +79,7 @@ void tell_progress(const GroupReader& reader, const std::stop_token& stop) {
 void export_running(const Options& options) {
   GroupReader reader(options.config,
                      Cluster(options.config).one_group(options.group, options.replica).name);
-  const Workplace workplace(options.target);
+  Workplace workplace(options.target);
   const std::jthread teller([&](const std::stop_token& stop) { tell_progress(reader, stop); });
   for (int attempt = 1;; ++attempt) {
     const std::shared_ptr<volume::Snapshot> snapshot =
@@ -105,7 +105,7 @@ void export_running(const Options& options) {
 
 void export_stopped(const Options& options) {
   const Fd lock = lock_stopped(options.state);
-  const Workplace workplace(options.target);
+  Workplace workplace(options.target);
   Path volume = Path(options.state) / "volume";
   std::string moment = "its last checkpoint";
   if (volume::is_image(options.state)) {

@@ -1,5 +1,8 @@
 #include "cli/export_target.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <csignal>
 
 #include "base/report.h"
@@ -12,6 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 
 using volume::kScratchRoot;
+
+constexpr off_t kRoomForLosses = 512 * kKiB;
 
 // Without the folders, most of which are the host's and root's, and without sockets and pipes.
 class ScratchCensus : public volume::TreeCopy {
@@ -38,8 +43,14 @@ Workplace::Workplace(const Path& target) : target_(fs::absolute(target)) {
   std::error_code failure;
   if (fs::create_directories(target_, failure)) fs::permissions(target_, fs::perms::owner_all);
   if (failure) throw SystemError(failure.value(), "cannot create the folder " + target.string());
-  if (!fs::is_empty(target_))
+  lock_ = open_file(target_, O_RDONLY | O_DIRECTORY);
+  if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    throw Error("another command is using {}; export to a new folder", target.string());
+  }
+  for (const Path& each : fs::directory_iterator(target_)) {
+    if (each == scratch() && is_directory(fs::symlink_status(each)) && fs::is_empty(each)) continue;
     throw Error("{} is not empty; export to a new folder", target.string());
+  }
   fs::create_directory(scratch());
   fs::permissions(scratch(), fs::perms::owner_all);
   // So that a file beyond `ulimit -f` is refused like any other that is too large.
@@ -48,35 +59,47 @@ Workplace::Workplace(const Path& target) : target_(fs::absolute(target)) {
 
 Workplace::~Workplace() {
   try {
-    if (fs::exists(scratch())) volume::remove_tree(scratch());
+    for (const Path& each : std::vector<Path>(fs::directory_iterator(scratch()), {})) {
+      if (state_ != State::kWritten || each != tree()) volume::remove_tree(each);
+    }
+    if (state_ != State::kFinished) return;
+    fs::remove(scratch());
+    sync_directory(target_);
   } catch (const std::exception& error) {
     report_warning("{}", error.what());
   }
 }
 
 volume::Copied Workplace::write(volume::FileSystem& files, const std::vector<std::string>& paths,
-                                const ExportForm& form, const volume::Expect& expect) const {
-  const Path result = scratch() / "tree";
-  if (fs::exists(result)) volume::remove_tree(result);
+                                const ExportForm& form, const volume::Expect& expect) {
+  if (fs::exists(tree())) volume::remove_tree(tree());
+  // Should the tree fill the disk, the list of what it lacks gets this room.
+  const Path reserve = scratch() / "reserve";
+  ::posix_fallocate(open_file(reserve, O_WRONLY | O_CREAT).get(), 0, kRoomForLosses);
+  sync_directory(target_);
   const auto on_damage = form.skip_damaged ? volume::OnDamage::kSkip : volume::OnDamage::kThrow;
   volume::Copied copied =
       form.as_image
-          ? volume::clone(files, paths, volume::volume_of_image(result), 0, {}, on_damage, expect)
-          : volume::export_tree(files, paths, result, on_damage, expect);
-  volume::move_children(result, target_);
-  if (!copied.losses.empty()) list_losses(copied.losses);
+          ? volume::clone(files, paths, volume::volume_of_image(tree()), 0, {}, on_damage, expect)
+          : volume::export_tree(files, paths, tree(), on_damage, expect);
+  state_ = State::kWritten;
+  try {
+    fs::remove(reserve);
+    sync_directory(scratch());
+    if (!copied.losses.empty()) list_losses(copied.losses);
+    volume::move_children(tree(), target_);
+  } catch (const std::exception& error) {
+    throw Error("cannot finish the export: {}. What was written is in {}{}", error.what(),
+                tree().string(), copied.losses.empty() ? "" : ", and lacks what is named above");
+  }
+  state_ = State::kFinished;
   return copied;
 }
 
 // For whoever restores it, long after the warnings have gone.
 void Workplace::list_losses(const std::string& losses) const {
-  try {
-    replace_file(scratch() / "losses", bytes_of(losses));
-    fs::rename(scratch() / "losses", target_ / "export-losses.txt");
-    sync_directory(target_);
-  } catch (const std::exception& error) {
-    report_warning("cannot list the losses in the target: {}", error.what());
-  }
+  replace_file(scratch() / "losses", bytes_of(losses));
+  fs::rename(scratch() / "losses", target_ / "export-losses.txt");
 }
 
 // A restore from a tree that lacks attributes would change who may read what.

@@ -12,6 +12,7 @@ struct ExportForm {
 };
 
 // All work happens in a folder whose name says so, and the result moves out of it only at the end.
+// Unless the result is whole, or has its list of losses, that folder stays.
 class Workplace {
  public:
   explicit Workplace(const Path& target);
@@ -20,12 +21,17 @@ class Workplace {
   Path scratch() const { return target_ / "export-incomplete"; }
   // After an exception it may be called again.
   volume::Copied write(volume::FileSystem& files, const std::vector<std::string>& paths,
-                       const ExportForm& form, const volume::Expect& expect = {}) const;
+                       const ExportForm& form, const volume::Expect& expect = {});
 
  private:
+  enum class State : uint8_t { kWorking, kWritten, kFinished };
+
+  Path tree() const { return scratch() / "tree"; }
   void list_losses(const std::string& losses) const;
 
   Path target_;
+  Fd lock_;
+  State state_ = State::kWorking;
 };
 
 // Throws if anything was lost that `form` does not accept.

@@ -55,11 +55,10 @@ void refuse_link_of_user(const Path& link) {
   throw Error("the symbolic link {} is not root's", link.string());
 }
 
-// On the host that had them, the folders above may have been all that protected the data.
-void create_closed_folders(const Path& folder) {
+void create_closed_folders(const Path& folder, mode_t mode = S_IRWXU) {
   if (exists(folder)) return;
-  create_closed_folders(folder.parent_path());
-  must(mkdir(folder.c_str(), 0700), "cannot create {}", folder.string());
+  create_closed_folders(folder.parent_path(), kPlaceholderMode & ALLPERMS);
+  must(mkdir(folder.c_str(), mode), "cannot create {}", folder.string());
 }
 
 // The copy is private, or the guard would be passed on to it.

@@ -5,11 +5,16 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/paths.h"
+#include "volume/ways.h"
 
 namespace understudy::view {
 namespace {
 
 constexpr uint32_t kSearch = S_IXUSR | S_IXGRP | S_IXOTH;
+
+Ownership ownership_of(const volume::Way& way) {
+  return {way.mode & (way.access_acl.empty() ? ALLPERMS : S_IRWXU), way.uid, way.gid};
+}
 
 }  // namespace
 
@@ -36,13 +41,15 @@ void Version::add_data_folder(const Path& folder, const std::map<std::string, Ow
     if (next < 0 || !S_ISDIR(files_.attributes(next).mode)) return;
     trail.push_back(next);
   }
+  const volume::Ways recorded = volume::recorded_ways(files_);
   Path path = "/";
   auto inode = trail.begin();
   for (const Path& name : folder.relative_path()) {
     Way& way = ways_[*inode];
     way.leads_to[name] = *++inode;
     const auto known = above.find(path);
-    way.ownership = known != above.end() ? known->second : Ownership{0700};
+    way.ownership = known != above.end() ? known->second
+                                         : ownership_of(volume::guard_of(recorded, path, folder));
     path /= name;
   }
 }

@@ -26,7 +26,8 @@ struct Vouched {
   // Asks whether that replica still keeps it for us. It may wait for the network.
   std::function<bool()> is_kept;
   std::vector<std::string> data;
-  // The folders above them, as on that replica's host. They may be all that protects the data.
+  // The folders above them, if that replica's host has them. They may be all that protects the
+  // data.
   std::map<std::string, Ownership> above;
 };
 

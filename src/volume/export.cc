@@ -5,8 +5,10 @@
 
 #include <unordered_map>
 
+#include "volume/data_folders.h"
 #include "volume/export_attributes.h"
 #include "volume/tree_copy.h"
+#include "volume/ways.h"
 
 namespace understudy::volume {
 namespace {
@@ -59,6 +61,7 @@ class Exporter : public TreeCopy {
     const Fd top = open_file(target, O_RDONLY | O_DIRECTORY);
     descent_.emplace(open_file(target, O_PATH | O_DIRECTORY));
     links_.emplace(target);
+    despite_damage([&] { find_guards(); });
     Copied copied = run();
     links_->finish();
     must(::syncfs(top.get()), "cannot sync {}", target.string());
@@ -83,9 +86,37 @@ class Exporter : public TreeCopy {
   void leave(const Item& directory) override {
     descent_->leave(trail_);
     --depth_;
-    const Shortfall shortfall =
-        set_attributes(entry_of(directory), directory.attributes, xattrs_of(directory));
+    Attributes attributes = directory.attributes;
+    FileSystem::Xattrs xattrs;
+    if (const auto way = guards_.find(directory.inode); way != guards_.end()) {
+      const auto& [mode, uid, gid, access_acl] = way->second;
+      std::tie(attributes.mode, attributes.uid, attributes.gid) = std::tie(mode, uid, gid);
+      if (!access_acl.empty()) xattrs["system.posix_acl_access"] = access_acl;
+    } else {
+      xattrs = xattrs_of(directory);
+    }
+    if (!knows_guards_ && depth_ == 0) {
+      attributes.mode &= S_IFMT | S_IRWXU;
+    }
+    const Shortfall shortfall = set_attributes(entry_of(directory), attributes, xattrs);
     if (!directory.is_above) report(shortfall);
+  }
+
+  // In the volume, the folders above the data folders are all open.
+  void find_guards() {
+    const Ways ways = recorded_ways(files_);
+    for (const Path data : data_folders(files_)) {
+      Path path = "/";
+      int64_t inode = kRootInode;
+      for (const Path& name : data.parent_path().relative_path()) {
+        path /= name;
+        if ((inode = files_.lookup(inode, name.native())) < 0) break;
+        const Way guard = guard_of(ways, path, data);
+        Way& known = guards_.try_emplace(inode, guard).first->second;
+        if (known != guard) known = kClosedWay;
+      }
+    }
+    knows_guards_ = true;
   }
 
   bool copy_file(const Item& item) override {
@@ -207,6 +238,8 @@ class Exporter : public TreeCopy {
   size_t depth_ = 0;
   std::optional<Links> links_;
   std::set<Inode> cut_short_;
+  std::map<Inode, Way> guards_;
+  bool knows_guards_ = false;
 };
 
 }  // namespace

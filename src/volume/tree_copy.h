@@ -33,6 +33,7 @@ class TreeCopy {
   virtual bool enter(const Item& directory) = 0;
   virtual void leave(const Item& directory) = 0;
 
+  void despite_damage(const std::function<void()>& step);
   FileSystem::Xattrs xattrs_of(const Item& item);
   // Gives a regular file's data in order, holes left out, while `take` returns true.
   void read_content(Inode file, const std::function<bool(uint64_t offset, ByteView)>& take);
@@ -54,7 +55,6 @@ class TreeCopy {
   void list_more(Level& level);
   void visit(Item item);
   void gather_nameless();
-  void despite_damage(const std::function<void()>& step);
   void report_damage(const Damaged& damage);
 
   OnDamage on_damage_;

@@ -120,6 +120,51 @@ def test_a_target_that_fills_up_keeps_the_files_that_fit(start_lab, data, tmp_pa
         f"small{number}": str(number) for number in range(20)}
 
 
+@pytest.mark.parametrize("name_length", [10, 250])
+def test_an_export_that_fills_its_disk_shows_that_it_is_not_whole(start_lab, data, tmp_path,
+                                                                  name_length):
+    for number in range(3000):
+        (data / f"{number:0{name_length}}").write_text("x")
+    lab = start_lab(EVALUATOR, data=data)
+    done, copy = export_to_new_file_system(lab, tmp_path, "-t tmpfs -o size=3M none")
+    assert done.returncode == 1
+    if name_length == 10:
+        missing = (copy / "export-losses.txt").read_text().count("is missing")
+        assert 0 < missing == 3000 - len(os.listdir(copy / data.relative_to("/")))
+    else:
+        assert os.listdir(copy) == ["export-incomplete"]
+        assert os.listdir(copy / "export-incomplete/tree" / data.relative_to("/"))
+
+
+def test_a_failed_export_leaves_its_mark_and_can_be_run_again(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=data)
+    assert lab.understudy("export", tmp_path / "out", "--path", "/nowhere", check=False).returncode
+    assert os.listdir(tmp_path / "out") == ["export-incomplete"]
+    lab.understudy("export", tmp_path / "out")
+    assert not (tmp_path / "out/export-incomplete").exists()
+
+
+def test_an_export_keeps_the_folders_above_data_closed(start_lab, tmp_path):
+    subprocess.run("""mkdir -p private/share linked hidden/share out; chmod 700 hidden
+        chown 77:88 private; chmod 750 private; setfacl -m u:99:x private
+        ln -s ../hidden/share linked/share""", shell=True, cwd=tmp_path, check=True)
+    lab = start_lab(EVALUATOR, data=[tmp_path / "private/share"])
+    with editing(lab) as config:
+        config["group"][0]["data"].append(str(tmp_path / "linked/share"))
+    lab.understudy("restart")
+    lab.understudy("export", "--image", tmp_path / "image")
+    lab.understudy("export", "--state", tmp_path / "image", tmp_path / "out")
+
+    def guard(folder):
+        status = folder.stat()
+        return (status.st_mode, status.st_uid, status.st_gid,
+                os.getxattr(folder, "system.posix_acl_access"))
+
+    copy = tmp_path / "out" / tmp_path.relative_to("/")
+    assert guard(copy / "private") == guard(tmp_path / "private")
+    assert (copy / "linked").stat().st_mode & 0o777 == 0o700
+
+
 def test_init_supplies_the_attributes_that_a_replica_cannot_read(start_lab, data):
     lab = start_lab(EVALUATOR, data=data)
     (data / "folder").mkdir()

@@ -115,3 +115,26 @@ def test_a_folder_is_contested_across_a_hosts_addresses(start_host, data):
     lab.run("ip", "address", "add", f"{lab.machine('a2').address}/32", "dev", "lo", on="a1")
     host.wait_for_mounts(data, GUARD)
     wait_for(lambda: "both have files at" in lab.logs(), "the reason")
+
+
+@pytest.mark.parametrize("top", ["/mnt", "/var/tmp"])
+def test_folders_that_a_cover_made_let_in_whom_the_real_ones_do(start_host, top):
+    host = start_host()
+    lab, share = host.lab, f"{top}/app/share"
+    lab.run("sh", "-ec", f"mount -t tmpfs -o mode=755 host {top}; mkdir -p {share}; "
+                         f"echo 1 > {share}/note; chown 0:65534 {top}/app; chmod 750 {top}/app")
+    with editing(lab) as config:
+        config["group"][0].update(data=[share], directory="/")
+    host.start_replicas()
+    lab.understudy("init")
+    lab.run("rm", "-r", f"{top}/app")
+
+    def readers():
+        lab.understudy("restart")
+        return [user for user in ("nobody", "daemon") if lab.understudy(
+            "exec", "--user", user, "--", "cat", f"{share}/note", check=False).stdout == "1\n"]
+
+    assert readers() == ["nobody"]
+    host.start_cover()
+    host.wait_for_mounts(share, VIEW)
+    assert readers() == ["nobody"]

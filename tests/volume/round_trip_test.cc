@@ -13,6 +13,7 @@
 #include "base/report.h"
 #include "tests/volume/support.h"
 #include "volume/tree_copy.h"
+#include "volume/ways.h"
 
 namespace understudy::volume {
 namespace {
@@ -271,6 +272,7 @@ TEST_P(AwkwardTrees, ATreeLosesOnlyWhatItNamesAndOpensNothing) {
   fs::permissions(target, fs::perms(02777));
   const Bytes handed_down = acl_of(0777, 1, 7);
   ::setxattr(target.c_str(), kDefaultAcl, handed_down.data(), handed_down.size(), 0);
+  ASSERT_EQ(record_ways(files, {{"/srv", {S_IFDIR | 0755}}}), 0);
   const bool as_nobody = geteuid() == 0 && GetParam() % 3 == 0;
   ASSERT_TRUE(!as_nobody || (::setegid(kNobody) == 0 && ::seteuid(kNobody) == 0));
   const std::string losses = "\n" + export_quietly().losses;

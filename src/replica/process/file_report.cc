@@ -11,12 +11,13 @@ namespace {
 
 using nlohmann::json;
 
-// One that this host lacks may be closed on the others. An access list may shut out anyone but the
-// owner.
-struct stat inspect(const Path& folder) {
+// None if this host lacks it. An access list may shut out anyone but the owner.
+std::optional<struct stat> inspect(const Path& folder) {
   const Path location = beneath_covers(folder).location;
   struct stat status {};
-  if (stat(location.c_str(), &status) != 0) status.st_mode = 0700;
+  if (stat(location.c_str(), &status) != 0 || is_placeholder(status.st_mode, status.st_uid)) {
+    return std::nullopt;
+  }
   if (getxattr(location.c_str(), "system.posix_acl_access", nullptr, 0) > 0) status.st_mode &= 0700;
   return status;
 }
@@ -25,7 +26,8 @@ struct stat inspect(const Path& folder) {
 bool leads_behind_closed_folder(const Path& path) {
   const Path target = beneath_covers(path).name;
   for (Path above = target.parent_path(); !is_within(path, above); above = above.parent_path()) {
-    if ((inspect(above).st_mode & S_IXOTH) == 0) return true;
+    const auto status = inspect(above);
+    if (!status || (status->st_mode & S_IXOTH) == 0) return true;
   }
   return false;
 }
@@ -72,11 +74,12 @@ json describe_folders(const std::vector<std::string>& data) {
   json above = json::object();
   for (const Path folder : data) {
     for (Path inner = folder; inner.has_relative_path(); inner = inner.parent_path()) {
-      const struct stat status = inspect(inner.parent_path());
+      const auto status = inspect(inner.parent_path());
+      if (!status) continue;
       json& known = above[inner.parent_path()];
       if (known.is_null()) {
         known = {
-            {"mode", status.st_mode & ALLPERMS}, {"uid", status.st_uid}, {"gid", status.st_gid}};
+            {"mode", status->st_mode & ALLPERMS}, {"uid", status->st_uid}, {"gid", status->st_gid}};
       }
       if (leads_behind_closed_folder(inner)) known = {{"mode", 0700}, {"uid", 0}, {"gid", 0}};
     }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/originals.h"
+#include "runtime/fs/data_ways.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/thread.h"
 
@@ -114,8 +116,9 @@ void HostCache::prefetch(const std::string& path, bool with_content) {
 
 Ref<HostNode> HostCache::pin(Thread& thread, const std::string& path) {
   Ref<HostNode> node = find_despite_errors(thread, path).node;
-  if (!node || !(node->is_directory() || node->is_link())) {
-    node = make<HostNode>(path, HostFacts{.mode = S_IFDIR | 0755, .size = volume::kBlockSize});
+  if (!node || !(node->is_directory() || node->is_link()) ||
+      is_placeholder(node->facts().mode, node->facts().uid)) {
+    node = make<HostNode>(path, stand_in_for(path));
     known_[path] = {node};
   }
   pinned_.insert(path);
@@ -167,7 +170,8 @@ void HostCache::remember(const std::string& path, const Known& known) {
 
 void HostCache::take_walk(const WalkQuestion& question, WalkAnswer answer,
                           const std::string& needed) {
-  for (const WalkStep& step : answer.steps) {
+  for (WalkStep& step : answer.steps) {
+    reconcile_way(step);
     const Sighting seen{answer.witness, step.facts.identity, answer.time, host.clocks.monotonic()};
     if (step.error == 0) machine_ = step.facts.machine;
     if (!known_.contains(step.path)) {
@@ -200,7 +204,8 @@ void HostCache::refresh(const std::string& pinned) {
 void HostCache::update_pinned(const WalkStep& step, const Sighting& seen) {
   Known& known = known_.at(step.path);
   if (std::exchange(known.seen, seen).identity != seen.identity) forget_changed(step.path);
-  if (step.error == 0 && known.node->take_facts(step.facts)) ++generation_;
+  if (step.error != 0 || is_placeholder(step.facts.mode, step.facts.uid)) return;
+  if (known.node->take_facts(step.facts)) ++generation_;
 }
 
 void HostCache::take_first_piece(const WalkStep& step, const Piece& piece) {

@@ -51,7 +51,10 @@ Ref<Node> make_way_in_volume(Thread& thread, VolumeNode& directory, std::string_
     if (ended.result != -EACCES) throw;
   }
   const std::string path = join_path(store().path_of(directory.inode()).value_or(""), name);
-  return directory.named(make_directories(path), name);
+  const bool is_new = find_directory(path) == 0;
+  Ref<VolumeNode> made = directory.named(make_directories(path), name);
+  if (is_new) overlay().stand_in(directory, name, *made);
+  return made;
 }
 
 // The directory or link at `name`, which is made if it is missing.

@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "runtime/fs/acl.h"
+#include "runtime/fs/data_ways.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/mapping.h"
@@ -122,6 +123,14 @@ Ref<VolumeNode> Overlay::copy_directory(Thread& thread, VolumeNode& parent, std:
   return copy;
 }
 
+void Overlay::stand_in(const VolumeNode& parent, std::string_view name, VolumeNode& directory) {
+  const Beneath* upper = beneath(parent);
+  if (!upper) return;
+  const std::string path = join_path(upper->path, name);
+  lay_over(directory, path);
+  take_permissions(directory, stand_in_for(path));
+}
+
 // A host that cannot say does not keep the server from its own files.
 void Overlay::follow_host(Thread& thread, VolumeNode& directory) {
   Beneath* lower = beneath(directory);
@@ -133,9 +142,12 @@ void Overlay::follow_host(Thread& thread, VolumeNode& directory) {
   if (!original || is_gone || original->is_made_up()) return;
 
   if (lower->machine != 0) lower->machine = original->facts().machine;
-  const HostFacts& facts = original->facts();
+  take_permissions(directory, original->facts());
+}
+
+void Overlay::take_permissions(VolumeNode& directory, const HostFacts& facts) {
   const Ownership ownership{facts.mode & ALLPERMS, facts.uid, facts.gid, facts.access_acl};
-  if (std::exchange(lower->ownership, ownership) == ownership) return;
+  if (std::exchange(beneath(directory)->ownership, ownership) == ownership) return;
   const Duration now = host.clocks.real();
   store().change(directory.inode(), {ownership.mode, ownership.uid, ownership.gid}, now);
   set_access_acl(directory.inode(), ownership.access_acl, now);

@@ -16,6 +16,8 @@ class Overlay {
   void lay_over(VolumeNode& directory, std::string host_path);
   // Also the directories in it. They outlast an upgrade, whereas this record of them does not.
   void lay_tree_over(VolumeNode& directory, const std::string& host_path);
+  // For a new directory on the way to a mount, which the host lacks.
+  void stand_in(const VolumeNode& parent, std::string_view name, VolumeNode& directory);
   bool lies_over_host(const VolumeNode& directory) const {
     return beneath_.contains(directory.inode());
   }
@@ -69,6 +71,7 @@ class Overlay {
   static Ref<HostNode> find_child(Thread& thread, const Beneath& beneath, std::string_view name,
                                   const Ahead& ahead);
   bool is_plain_copy(Inode directory) const;
+  void take_permissions(VolumeNode& directory, const HostFacts& facts);
   void remove_gone_children(Thread& thread, VolumeNode& directory, const HostNode& listed);
   Ref<VolumeNode> copy_directory(Thread& thread, VolumeNode& parent, std::string_view name,
                                  const HostNode& original);

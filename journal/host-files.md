@@ -97,3 +97,6 @@ The first version dated each look by the server's clock. An audit set two machin
 which leaves the server's ahead, and an edit just before a failover was then never seen. A look is now dated twice,
 by the looking host's clock and by its age in the server's monotonic time, and the earlier counts. The first is
 wrong if that clock is ahead, and the second if the group was down meanwhile.
+
+That rule missed a rolling update. It now applies only to names that the new host lacks: see
+[the bug](bugs/old-primarys-host-files-outlived-a-failover.md).

@@ -182,6 +182,42 @@ TEST(Processor, GeneratedCodeThatRunsLongIsNotHeldUp) {
   OBSERVE(run(code));
 }
 
+char* generate_and_protect(std::string_view code, size_t offset = 0) {
+  char* const page = map_code(PROT_READ | PROT_WRITE);
+  code.copy(page + offset, code.size());
+  EXPECT_EQ(mprotect(page, kPage, PROT_READ | PROT_EXEC), 0);
+  return page + offset;
+}
+
+TEST(Processor, ShowsItsProfileToProtectedCodeThatAsksLate) {
+  // mov $15000, %ecx; 1: dec %ecx; jnz 1b
+  const std::string loop("\xb9\x98\x3a\0\0\xff\xc9\x75\xfc", 9);
+  char* const code = generate_and_protect(loop + std::string(generated_name, generated_flags));
+  for (int round = 0; round < 2; ++round) {
+    expect_shown(run(code));
+    let_others_block();
+  }
+}
+
+TEST(Processor, RandomNumbersInProtectedCodeComeFromTheLog) {
+  if (!is_hosted()) return;
+  std::string numbers;
+  for (const size_t offset : {0, 1001}) {
+    char* const code = generate_and_protect("\x48\x0f\xc7\xf0\xc3", offset);  // rdrand %rax; ret
+    for (int round = 0; round < 5; ++round) {
+      numbers += fmt::format("{} ", run(code));
+      let_others_block();
+    }
+  }
+  put_file("numbers", numbers);
+}
+
+TEST(Processor, AnOperandLikeRdrandDoesNotHoldProtectedCodeUp) {
+  // mov $100000000, %ecx; 1: mov $0xf0c70f, %eax; dec %ecx; jnz 1b; ret
+  OBSERVE(run(
+      generate_and_protect({"\xb9\x00\xe1\xf5\x05\xb8\x0f\xc7\xf0\0\xff\xc9\x75\xf7\xc3", 15})));
+}
+
 // The host need not have these instructions.
 TEST(Processor, RandomNumbersComeFromTheLog) {
   if (!is_hosted()) return;

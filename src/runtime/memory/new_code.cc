@@ -87,12 +87,14 @@ void prepare_code(AddressSpace& space, const Region& part) {
   const code::Findings found = unsteady_in(part);
   mark(space, part, found.certain);
   watch(part, found.doubtful);
+  guard_code(part);
 }
 
 void prepare_restored_code(AddressSpace& space) {
-  if (host_traps_cpuid()) return;
   for (const auto& [start, region] : space.regions().all()) {
-    if (is_code(region)) watch(region, unsteady_in(region).doubtful);
+    if (!is_code(region)) continue;
+    if (!host_traps_cpuid()) watch(region, unsteady_in(region).doubtful);
+    guard_code(region);
   }
 }
 

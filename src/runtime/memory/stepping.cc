@@ -8,7 +8,10 @@
 #include <chrono>
 
 #include "runtime/carrier/host_memory.h"
+#include "runtime/carrier/page_map.h"
 #include "runtime/code/decoder.h"
+#include "runtime/code/generated.h"
+#include "runtime/code/unsteady.h"
 #include "runtime/kernel/address_space.h"
 
 namespace understudy::runtime {
@@ -36,13 +39,27 @@ constinit thread_local struct {
   // The region or page that is being stepped through, if any.
   AddressRange range;
   int protection = PROT_NONE;
+  bool is_guarded = false;
   bool pushed_flags = false;
 } watch;
 
 // If the host refuses, digests are left to catch what comes of that.
-void withhold_execution(AddressRange range, int protection) {
-  if (watch.steps_left <= 0) return;
+void forbid_execution(AddressRange range, int protection) {
   mprotect(pointer_to(range.start), range.size(), PROT_READ | (protection & ~PROT_EXEC));
+}
+
+void withhold_execution(AddressRange range, int protection) {
+  if (watch.steps_left > 0) forbid_execution(range, protection);
+}
+
+bool is_sealed(const Region& region) {
+  return region.kind == Region::kPlain && !region.content && !(region.protection & PROT_WRITE);
+}
+
+// It follows from the page's bytes alone, so a restored replica guards the same ones.
+bool needs_guard(const Region& region, Address page) {
+  return is_sealed(region) &&
+         code::seems_to_hold_unsteady({pointer_to(page), kPageSize}, !watch.host_traps);
 }
 
 void top_up() {
@@ -70,8 +87,15 @@ bool starts_with(Address address, std::string_view code) {
 
 void stop_stepping(gregset_t& registers) {
   registers[REG_EFL] &= ~kTrapFlag;
-  withhold_execution(watch.range, watch.protection);
+  (watch.is_guarded ? forbid_execution : withhold_execution)(watch.range, watch.protection);
   watch.range = {};
+}
+
+bool is_caught(Address address) {
+  if (starts_with(address, kCpuid)) return true;
+  if (!watch.is_guarded || address < watch.range.start) return false;
+  const auto found = code::decode_unsteady({pointer_to(address), watch.range.end - address});
+  return found && (found->kind == code::Unsteady::kRandom || found->kind == code::Unsteady::kRdpid);
 }
 
 bool take_step(siginfo_t& signal, gregset_t& registers) {
@@ -79,19 +103,35 @@ bool take_step(siginfo_t& signal, gregset_t& registers) {
   // The first instruction may begin just before the range.
   const bool inside =
       next + code::kLongestInstruction > watch.range.start && next < watch.range.end;
-  if (inside && starts_with(next, kCpuid)) {
+  if (inside && is_caught(next)) {
     watch.steps_left = kMostSteps;
     stop_stepping(registers);
     signal = {.si_signo = SIGSEGV, .si_code = SI_KERNEL};
     return false;
   }
-  if (inside && --watch.steps_left > 0) {
+  if (inside && (watch.is_guarded || --watch.steps_left > 0)) {
     watch.pushed_flags = starts_with(next, kPushFlags);
     registers[REG_EFL] |= kTrapFlag;
   } else {
     stop_stepping(registers);
   }
   return true;
+}
+
+bool enter_guarded_page(Address page, int protection, siginfo_t& signal, gregset_t& registers) {
+  AddressRange range{page, page + kPageSize};
+  if (watch.range.size() != 0) {
+    // One instruction may lie in two such pages.
+    const auto next = static_cast<Address>(registers[REG_RIP]);
+    if (watch.is_guarded && next < page && watch.range.end == page) range.start -= kPageSize;
+    stop_stepping(registers);
+  }
+  protect_on_host(range, protection);
+  if (registers[REG_EFL] & kTrapFlag) return true;  // The server is stepping by itself.
+  watch.range = range;
+  watch.protection = protection;
+  watch.is_guarded = true;
+  return take_step(signal, registers);
 }
 
 // Null unless the fault is for want of what was withheld.
@@ -112,6 +152,22 @@ void trap_cpuid() {
 
 bool host_traps_cpuid() {
   return watch.host_traps;
+}
+
+void guard_code(const Region& region) {
+  if (!is_sealed(region)) return;
+  // Reading all of a large reservation would fill its page tables.
+  std::optional<PageMap> page_map;
+  if (region.range.size() > kMostSearched) page_map.emplace();
+  for (AddressRange piece{0, region.range.start}; (piece.start = piece.end) < region.range.end;) {
+    piece.end = std::min(region.range.end, (piece.start & -kHugePageSize) + kHugePageSize);
+    const PageMap::Pages written = page_map ? page_map->own_pages(piece) : ~PageMap::Pages();
+    for (Address page = piece.start; page < piece.end; page += kPageSize) {
+      if (written[(page - piece.start) / kPageSize] && needs_guard(region, page)) {
+        forbid_execution({page, page + kPageSize}, region.protection);
+      }
+    }
+  }
 }
 
 void watch_code(const Region& region) {
@@ -135,18 +191,23 @@ void keep_watching(Address page) {
 }
 
 bool step_watched_code(siginfo_t& signal, ucontext_t& context) {
-  if (watch.host_traps) return false;
   gregset_t& registers = context.uc_mcontext.gregs;
   const bool stepping = watch.range.size() != 0;
   if (const Region* region = withheld_region(signal, registers)) {
     const Address page = page_floor(reinterpret_cast<Address>(signal.si_addr));
+    if (needs_guard(*region, page)) {
+      return enter_guarded_page(page, region->protection, signal, registers);
+    }
     const AddressRange range =
         is_watched(page) ? AddressRange{page, page + kPageSize} : region->range;
     protect_on_host(range, region->protection);
+    guard_code(*region);
+    if (watch.host_traps) return true;  // A guarded page was discarded.
     // One instruction may lie in two ranges, and the server may be stepping by itself.
     if (registers[REG_EFL] & kTrapFlag) return true;
     watch.range = range;
     watch.protection = region->protection;
+    watch.is_guarded = false;
     watch.steps_left -= kStepsPerEntry;
     return take_step(signal, registers);
   }

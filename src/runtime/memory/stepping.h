@@ -5,6 +5,10 @@
 // the right to execute it, and then runs it one instruction at a time. That is a thousand times
 // slower, so it stops after a while without a cpuid: programs ask before they do much else. The
 // server can see none of this, and the hosts need not agree on it. See journal/processor.md.
+//
+// Generated code that is no longer writable can be searched. A page of it that seems to hold a
+// cpuid or an rdrand is *guarded*: it is stepped through however long that takes, and on every
+// host.
 #pragma once
 
 #include <ucontext.h>
@@ -20,6 +24,7 @@ void trap_cpuid();
 bool host_traps_cpuid();
 
 // In the region's carrier. It must be executable.
+void guard_code(const Region& region);
 void watch_code(const Region& region);
 void watch_page(const Region& region, Address page);
 // For a page whose protection on the host has been reset.

@@ -1,5 +1,8 @@
 #include "cli/coverage.h"
 
+#include <sys/stat.h>
+
+#include "base/codec.h"
 #include "base/paths.h"
 #include "gateway/routes.h"
 #include "view/covers.h"
@@ -46,6 +49,22 @@ std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& me
     if (!covered.empty()) return covered;
     folders = configured;
   }
+  return {folders.begin(), folders.end()};
+}
+
+CoverRecord::CoverRecord(const Path& state)
+    : state_(state), file_(tidy(absolute(state)) += ".covered") {}
+
+void CoverRecord::remember(const std::set<Path>& folders) {
+  if (folders == written_ || !has_files(state_)) return;
+  replace_file(file_, encode(std::vector<std::string>(folders.begin(), folders.end())));
+  written_ = folders;
+}
+
+std::set<Path> CoverRecord::recall() const {
+  struct stat status {};
+  if (lstat(file_.c_str(), &status) != 0 || status.st_uid != 0 || !has_files(state_)) return {};
+  const auto folders = decode<std::vector<std::string>>(read_file(file_));
   return {folders.begin(), folders.end()};
 }
 

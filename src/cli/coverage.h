@@ -13,6 +13,21 @@ namespace understudy::cli {
 std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& member,
                                 const Path& state, const std::set<Path>& covered);
 
+// The folders that were last covered, for a boot at which the configuration cannot be read.
+class CoverRecord {
+ public:
+  explicit CoverRecord(const Path& state);
+
+  void remember(const std::set<Path>& folders);
+  // None once the state folder is empty.
+  std::set<Path> recall() const;
+
+ private:
+  Path state_;
+  Path file_;  // Beside the state folder, since the replica may write in that.
+  std::optional<std::set<Path>> written_;
+};
+
 // Whether asking the group is unlikely to change anything.
 bool is_settled(const config::Member& member, const Path& state, const std::set<Path>& covered);
 

@@ -57,7 +57,8 @@ void report_export(const Options& options, const volume::Copied& copied,
   } else if (!options.state.empty() && !is_from_image) {
     report_warning(
         "the export lacks any write that this replica had not received when it stopped. Of any two "
-        "replicas, at least one has every acknowledged write");
+        "replicas, the one in the higher epoch has every acknowledged write; or in the same epoch, "
+        "the one at the later entry");
   }
   report_losses(copied, options.form);
 }
@@ -112,7 +113,8 @@ void export_stopped(const Options& options) {
     moment = "the image";
   } else if (!options.checkpoint_only) {
     volume = workplace.scratch() / "volume";
-    moment = fmt::format("log entry {}", replay_log(options.state, workplace.scratch()));
+    const Position end = replay_log(options.state, workplace.scratch());
+    moment = fmt::format("log entry {} of epoch {}", end.index, end.epoch);
   }
   volume::CommittedFiles committed(volume);
   const std::vector<std::string> paths = paths_to_export(options, committed.files());

@@ -22,7 +22,9 @@ constexpr Duration kEntryTimeout = 60s;
 class LogTail {
  public:
   LogTail(const Path& folder, const replica::CheckpointNote& checkpoint)
-      : store_(folder, loop_), first_(checkpoint.base.position.index + 1) {
+      : store_(folder, loop_),
+        first_(checkpoint.base.position.index + 1),
+        end_(checkpoint.base.position) {
     log::Recovered found = store_.take_recovered();
     if (!found.damage.empty()) throw Error("the log is damaged: {}", found.damage);
     if (found.promise.group != checkpoint.group) throw Error("the group's log is missing");
@@ -32,6 +34,7 @@ class LogTail {
     const bool continues = found.base == checkpoint.base ||
                            std::count(found.entries.begin(), found.entries.end(), checkpoint.base);
     if (continues) last_ = found.base.position.index + found.entries.size();
+    if (last_ >= first_) end_ = found.entries.back().position;
     claims_ = replica::stored_claims(found);
     std::erase_if(claims_, [&](replica::Claim claim) {
       return std::ranges::none_of(found.entries,
@@ -41,6 +44,7 @@ class LogTail {
 
   Index first() const { return first_; }
   Index last() const { return last_; }
+  Position end() const { return end_; }
   // Those that are about entries which the log still has.
   const std::vector<replica::Claim>& claims() const { return claims_; }
 
@@ -64,6 +68,7 @@ class LogTail {
   std::vector<replica::Claim> claims_;
   Index first_;
   Index last_ = first_ - 1;
+  Position end_;
 };
 
 replica::LogSurvey survey_of(LogTail& tail, const replica::CheckpointNote& checkpoint) {
@@ -179,7 +184,7 @@ class Replay {
 
 }  // namespace
 
-Index replay_log(const Path& state, const Path& scratch) {
+Position replay_log(const Path& state, const Path& scratch) {
   replica::refuse_old_state(state);
   volume::copy_as_stored(state / "volume", scratch / "volume");
   const auto note =
@@ -188,7 +193,7 @@ Index replay_log(const Path& state, const Path& scratch) {
   try {
     LogTail tail(scratch / "log", note);
     if (tail.last() > note.base.position.index) Replay(tail, note, scratch).run();
-    return tail.last();
+    return tail.end();
   } catch (const Error& error) {
     throw Error(
         "cannot run the log after the checkpoint: {}; use another replica, or --checkpoint-only to "

@@ -8,7 +8,7 @@
 namespace understudy::cli {
 
 // Copies the state folder into `scratch`, runs the server there over the rest of the log, and
-// commits a checkpoint in scratch/volume. Returns its index. `state` is only read.
-Index replay_log(const Path& state, const Path& scratch);
+// commits a checkpoint in scratch/volume. Returns the last entry's position. `state` is only read.
+Position replay_log(const Path& state, const Path& scratch);
 
 }  // namespace understudy::cli

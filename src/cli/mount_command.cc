@@ -72,7 +72,7 @@ void mount(const Options& options) {
 }
 
 // Brings the covers into line, and returns what stands in the way.
-std::vector<std::string> review(view::Covers& covers, const Options& options,
+std::vector<std::string> review(view::Covers& covers, CoverRecord& record, const Options& options,
                                 Instant& asked_at) try {
   const Cluster cluster(options.config);
   const config::Member member = cluster.config().replica(options.name);
@@ -90,9 +90,26 @@ std::vector<std::string> review(view::Covers& covers, const Options& options,
     problems.push_back(rivalry);
   }
   std::ranges::move(covers.arrange(folders, contested), std::back_inserter(problems));
+  try {
+    record.remember(folders);
+  } catch (const Error& error) {
+    problems.emplace_back(error.what());
+  }
   return problems;
 } catch (const std::exception& error) {
   return {error.what()};
+}
+
+// After a boot, a mistake in the configuration must not bring the stale files back.
+std::string group_or_guard(const Options& options) try {
+  return Cluster(options.config).config().replica(options.name).group.name;
+} catch (const Error&) {
+  if (const std::set<Path> folders = CoverRecord(options.state).recall(); !folders.empty()) {
+    view::Covers guards(options.name, {});
+    for (const std::string& problem : guards.arrange(folders, folders))
+      report_warning("{}", problem);
+  }
+  throw;
 }
 
 void cover(const Options& options) {
@@ -100,17 +117,18 @@ void cover(const Options& options) {
   if (options.name.empty() || options.state.empty()) {
     throw CLI::RequiredError("--name with --state");
   }
-  const std::string group = Cluster(options.config).config().replica(options.name).group.name;
+  const std::string group = group_or_guard(options);
   if (geteuid() != 0) throw Error("only root can cover folders");
   Service service;
   view::Covers covers(options.name, [&](const Path& folder) {
     const auto feed = std::make_shared<Feed>(options, group, folder);
     return std::shared_ptr<view::Present>(feed, &feed->present);
   });
+  CoverRecord record(options.state);
   Instant asked_at;
   std::vector<std::string> reported;
   service.run([&] {
-    std::vector<std::string> problems = review(covers, options, asked_at);
+    std::vector<std::string> problems = review(covers, record, options, asked_at);
     for (const std::string& problem : problems) {
       if (std::ranges::count(reported, problem) == 0) report_warning("{}", problem);
     }

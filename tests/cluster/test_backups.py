@@ -136,6 +136,21 @@ def test_an_export_that_fills_its_disk_shows_that_it_is_not_whole(start_lab, dat
         assert os.listdir(copy / "export-incomplete/tree" / data.relative_to("/"))
 
 
+def test_an_export_of_a_stopped_replica_names_its_epoch(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=data)
+    lab.stop("c")
+    lab.understudy("switchover", "--to", "b" if lab.primary() == "a" else "a")
+    ask(lab, "open('note', 'w').write('later')")
+    lab.stop("a", "b")
+
+    def epoch(name):
+        done = lab.understudy("export", tmp_path / name, "--state", lab.machine(name).state_folder)
+        assert "the one in the higher epoch" in done.stderr
+        return int(done.stdout.partition("of epoch")[2])
+
+    assert epoch("a") > epoch("c") > 0
+
+
 def test_a_failed_export_leaves_its_mark_and_can_be_run_again(start_lab, data, tmp_path):
     lab = start_lab(EVALUATOR, data=data)
     assert lab.understudy("export", tmp_path / "out", "--path", "/nowhere", check=False).returncode

@@ -1,0 +1,21 @@
+# After a boot with a mistake in the configuration, the stale files showed
+
+Status: fixed
+
+**Found by.** An independent model tester, by reading. The test then reproduced it.
+
+**How it showed.** The cover service exited before it had mounted anything, so the `data` folder showed the
+files from before `init`, with no error.
+
+**Cause.** Only the configuration said which folders to cover.
+
+**Fix.** The service keeps the list in a file of root's beside the state folder. If it cannot read the
+configuration or the key, it guards those folders before it exits.
+
+**Left.** A host that cannot mount FUSE has no cover at all. See
+[snapshots](snapshots-save-the-stale-original.md).
+
+**Test.**
+`tests/cluster/test_cover_names.py::test_a_boot_with_a_broken_configuration_leaves_the_folder_guarded`.
+
+**Cost.** One small file for each replica.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/process.h"
+#include "replica/policy/control_budget.h"
 #include "runtime/channel/cpu_profile.h"
 
 namespace understudy::replica {
@@ -72,7 +73,7 @@ std::vector<runtime::Control> ServerControl::take_controls(Index index, Instant 
     controls_.emplace_back(runtime::Reseed{draw_seed()});
     reseeded_ = now;
   }
-  return std::exchange(controls_, {});
+  return take_what_fits(controls_);
 }
 
 std::array<uint64_t, 4> ServerControl::draw_seed() {

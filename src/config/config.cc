@@ -81,11 +81,11 @@ class Parser {
     if (!is_new) setting.fail("{} is already used on line {}: choose another", what, first->second);
   }
 
-  Node read_node(const Setting& table, std::string_view kind) {
+  Node read_node(const Setting& table) {
     const Setting name = table.require("name", "name = \"...\"");
     const Setting address = table.require("address", "address = \"10.1.0.1:7400\"");
     Node node{name.name(), address.endpoint(), std::nullopt};
-    claim(name, fmt::format("the {} name \"{}\"", kind, node.name));
+    claim(name, fmt::format("the name \"{}\"", node.name));
     claim(address, "the address " + format_endpoint(node.address));
     hosts_.emplace(node.address.address, node.name);
     if (const auto metrics = table.find("metrics")) {
@@ -100,7 +100,7 @@ class Parser {
   Gateway read_gateway(const Setting& table) {
     table.allow_only({"name", "address", "metrics", "threads"});
     const std::optional<Setting> threads = table.find("threads");
-    return {read_node(table, "gateway"),
+    return {read_node(table),
             threads ? static_cast<unsigned>(threads->number(1, kMostThreads)) : 0};
   }
 
@@ -124,7 +124,7 @@ class Parser {
     }
     for (Slot slot = 0; slot < kReplicas; ++slot) {
       members[slot].allow_only({"name", "address", "metrics"});
-      group.replicas.at(slot) = read_node(members[slot], "replica");
+      group.replicas.at(slot) = read_node(members[slot]);
     }
     check_logs(table, group.server);
     return group;

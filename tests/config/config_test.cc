@@ -131,6 +131,7 @@ TEST(Config, MistakesNameTheLineAndTheFix) {
       {"[[group]]", "[[groups]]", ":7:", "did you mean \"group\"?"},
       {"[[group]]", "[group]", ":7:", "two brackets"},
       {"\"c\"", "\"a\"", ":16:", "already used on line 14"},
+      {"\"c\"", "\"g1\"", ":", "the name \"g1\" is already used"},
       {"10.1.0.3:7400", "10.1.0.2:9740", ":16:", "already used on line 15"},
       {"10.1.0.3:7400", "10.1.0.3", ":16:", "such as 10.1.0.1:7400"},
       {"10.1.0.3:7400", "0.0.0.0:7400", ":16:", "others reach it by"},

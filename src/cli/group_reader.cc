@@ -22,12 +22,17 @@ using Wait = std::function<void(const std::string& obstacle)>;
 
 const Json kFilesRequest = {{"op", "files"}};
 
+bool is_in_epoch_of(const Json& primary, const Json& reply) {
+  return field<GroupId>(reply, "group") == field<GroupId>(primary, "group") &&
+         field<Epoch>(reply, "epoch") == field<Epoch>(primary, "epoch");
+}
+
 // A second replica in its epoch shows that it has not been replaced.
 Slot find_primary(const config::Group& group, const std::vector<Answer>& answers) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Json& reply = answers[slot].reply;
     const auto in_its_epoch = [&](const Answer& other) {
-      return field<Epoch>(other.reply, "epoch") == field<Epoch>(reply, "epoch");
+      return is_in_epoch_of(reply, other.reply);
     };
     if (field<bool>(reply, "serving") && std::ranges::count_if(answers, in_its_epoch) > 1) {
       return slot;
@@ -52,6 +57,17 @@ Index find_least_entry(const Cluster& cluster, const config::Group& group,
     if (!field<bool>(reply, "serving")) throw Error("the primary has changed");
   }
   return std::clamp<Index>(field<Index>(reply, "changed_at"), 1, committed);
+}
+
+// A disk from before a restore, or one that `trust` left out, has another history under the same
+// entry numbers.
+bool is_vouched_for(const Json& source, const std::vector<Answer>& answers, bool checkpoint_only) {
+  return std::ranges::all_of(answers, [&](const Answer& other) {
+    if (!field<bool>(other.reply, "serving")) return true;
+    if (field<GroupId>(source, "group") != field<GroupId>(other.reply, "group")) return false;
+    return checkpoint_only || (field<bool>(source, "current") &&
+                               field<Epoch>(source, "epoch") >= field<Epoch>(other.reply, "epoch"));
+  });
 }
 
 // One that is cut off, or whose disk is stuck, shows no lag, but its checkpoint never gets newer.
@@ -156,7 +172,11 @@ view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& 
   const auto ask = [&](const Json& request) { return known->ask(source, request, kDialTimeout); };
   Index requested = 0;
   for (;; wait(source.node().name + " is writing a checkpoint")) {
-    if (const Json before = ask(kFilesRequest); field<Index>(before, "checkpoint") < wanted) {
+    const Json before = ask(kFilesRequest);
+    if (!is_vouched_for(before, answers, wish.checkpoint_only)) {
+      throw Error("{} does not follow the group's primary", source.node().name);
+    }
+    if (field<Index>(before, "checkpoint") < wanted) {
       if (wish.replica.empty() && !can_write_checkpoint(before) &&
           choose_source(group, known->ask_replicas({&group}, kFilesRequest), wanted) !=
               source.slot) {

@@ -66,10 +66,14 @@ std::string complaint(const Json& replica) {
 Groups find_empty_groups(const Cluster& cluster, const Groups& groups, Duration limit) {
   Groups empty;
   wait_for_groups(cluster, groups, limit, [&](const config::Group& group, const Json& seen) {
+    const auto is_formed = [](const Json& replica) { return field<bool>(replica, "formed"); };
+    if (std::ranges::any_of(seen["replicas"], is_formed)) return std::string();
     std::string obstacle;
     for (const Json& replica : seen["replicas"]) {
-      if (field<bool>(replica, "formed")) return std::string();
       if (field<bool>(replica, "refused")) throw Error("{}", complaint(replica));
+      if (field<bool>(replica, "files_without_log")) {
+        throw Error("{}. Empty its state folder before `init`", complaint(replica));
+      }
       if (!field<bool>(replica, "reachable")) obstacle = complaint(replica);
     }
     if (obstacle.empty()) empty.push_back(&group);

@@ -1,5 +1,6 @@
 #include "cli/survey.h"
 
+#include <set>
 #include <thread>
 
 #include "base/error.h"
@@ -29,20 +30,59 @@ std::string explain(const Json& replica) {
                      text(replica, "why"));
 }
 
+bool runs_as_configured(const config::Group& group, const Json& replica) {
+  const std::string address = format_address(group.virtual_address);
+  return field<std::string>(replica, "virtual_address", address) == address &&
+         group.replicas.at(field<Slot>(replica, "slot")).name == text(replica, "name");
+}
+
+// A replica words its trouble from what it sees itself, and this sees all three.
+void correct(const config::Group& group, Json& replica, const Json* primary, bool ids_differ) {
+  if (!field<bool>(replica, "reachable")) return;
+  const auto object = [&](std::string why) {
+    replica["ready"] = false;
+    replica["why"] = std::move(why);
+  };
+  const std::string why = text(replica, "why");
+  if (!runs_as_configured(group, replica)) {
+    object(
+        "it runs with another virtual address or order of replicas than this file has. Undo that "
+        "change, or restart all three with it");
+  } else if (field<bool>(replica, "files_without_log")) {
+    object(
+        "it has a group's files, but not their log. A peer that has both rebuilds it; failing "
+        "that, "
+        "`understudy export --state DIR --checkpoint-only` gets the files out");
+  } else if (ids_differ && field<bool>(replica, "formed") &&
+             (primary == nullptr || replica["group_id"] != primary->at("group_id"))) {
+    object(
+        fmt::format("its disk is of group {}, and another replica's is not. Empty the state folder "
+                    "that is from "
+                    "before a restore, or from elsewhere",
+                    text(replica, "group_id")));
+  } else if (primary != nullptr && why.find("understudy trust") != std::string::npos) {
+    object(why.substr(0, why.rfind(". ")));  // The advice is its last sentence.
+  }
+}
+
 // The state, and the reason unless all is well.
-std::pair<std::string, std::string> verdict(const Json& replicas, const Json* primary) {
+std::pair<std::string, std::string> verdict(const config::Group& group, const Json& replicas,
+                                            const Json* primary) {
   std::vector<std::string> problems;
   int empty = 0;
   int formed = 0;
+  bool holds_files = false;
   for (const Json& replica : replicas) {
     if (!field<bool>(replica, "ready")) problems.push_back(explain(replica));
     formed += field<bool>(replica, "formed");
     empty += text(replica, "role") == "empty";
+    holds_files |= field<bool>(replica, "files_without_log");
   }
   const std::string why = fmt::format("{}", fmt::join(problems, "; "));
-  if (empty == kReplicas) return {"unformed", "run `understudy init`"};
+  if (empty == kReplicas && !holds_files) return {"unformed", "run `understudy init`"};
   if (formed == 0 && empty == 0) return {"down", "no replica answers"};
   if (primary == nullptr) return {"down", "it has no primary"};
+  if (!runs_as_configured(group, *primary)) return {"down", explain(*primary)};
   if (field<int>(*primary, "listeners") == 0) return {"down", explain(*primary)};
   if (field<Json>(*primary, "unpublished_ports").size() == field<size_t>(*primary, "listeners")) {
     return {"down", "the server listens on no port that `ports` publishes"};
@@ -53,6 +93,14 @@ std::pair<std::string, std::string> verdict(const Json& replicas, const Json* pr
 }
 
 }  // namespace
+
+bool are_of_different_groups(const Json& replicas) {
+  std::set<std::string> ids;
+  for (const Json& replica : replicas) {
+    if (field<bool>(replica, "formed")) ids.insert(text(replica, "group_id"));
+  }
+  return ids.size() > 1;
+}
 
 Json judge_group(const config::Group& group, std::span<const Answer> answers) {
   Json replicas = Json::array();
@@ -70,7 +118,9 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
     const bool later = primary == nullptr || its_epoch > field<Epoch>(*primary, "epoch");
     if (field<bool>(replica, "serving") && later) primary = &replica;
   }
-  const auto [state, why] = verdict(replicas, primary);
+  const bool ids_differ = are_of_different_groups(replicas);
+  for (Json& replica : replicas) correct(group, replica, primary, ids_differ);
+  const auto [state, why] = verdict(group, replicas, primary);
   return {{"name", group.name},
           {"virtual_address", format_address(group.virtual_address)},
           {"state", state},

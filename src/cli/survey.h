@@ -8,6 +8,8 @@
 
 namespace understudy::cli {
 
+// As when one of them has a disk from before a restore.
+bool are_of_different_groups(const Json& replicas);
 // One element of "groups", from its three replicas' answers.
 Json judge_group(const config::Group& group, std::span<const Answer> answers);
 

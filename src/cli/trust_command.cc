@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <iostream>
+#include <thread>
 
 #include "base/error.h"
 #include "base/report.h"
@@ -12,6 +13,8 @@
 
 namespace understudy::cli {
 namespace {
+
+constexpr Duration kTimeToJoin = 2s;
 
 struct Options {
   std::string config;
@@ -27,6 +30,11 @@ bool has_disk(const Json& replica) {
 
 // Returns the replicas to tell. An empty one takes part, once it has learnt of its group.
 std::vector<std::string> find_participants(const Json& group) {
+  if (are_of_different_groups(group["replicas"])) {
+    throw Error(
+        "the running replicas' disks are of different groups: stop the one that does not belong. "
+        "`understudy status` shows their ids");
+  }
   std::vector<std::string> names;
   int disks = 0;
   for (const Json& replica : group["replicas"]) {
@@ -86,10 +94,19 @@ void tell_gateways(const Cluster& cluster, const config::Group& group) {
   }
 }
 
+// An empty replica takes a moment to join a lone peer.
+Json survey_once_joined(const Cluster& cluster, const config::Group& group) {
+  const auto is_empty = [](const Json& replica) { return text(replica, "role") == "empty"; };
+  for (const Instant limit = Clock::now() + kTimeToJoin;; std::this_thread::sleep_for(100ms)) {
+    Json seen = survey_group(cluster, group);
+    if (Clock::now() > limit || std::ranges::none_of(seen["replicas"], is_empty)) return seen;
+  }
+}
+
 void trust(const Options& options) {
   const Cluster cluster(options.config);
   const config::Group& group = cluster.one_group(options.group);
-  const Json seen = survey_group(cluster, group);
+  const Json seen = survey_once_joined(cluster, group);
   const std::vector<std::string> names = find_participants(seen);
   warn(seen);
   std::fflush(stdout);

@@ -92,11 +92,21 @@ class Gateway {
           [this](const link::Hello& hello, link::Link link) { admit(hello, std::move(link)); });
     }
     if (self.metrics == metrics_address_) return;
+    const std::optional<Endpoint> before = metrics_address_;
+    try {
+      serve_metrics(self.metrics);
+    } catch (const Error&) {
+      serve_metrics(before);
+      throw;
+    }
+  }
+
+  // The old port goes first, since the new address may overlap it.
+  void serve_metrics(std::optional<Endpoint> address) {
     metrics_.reset();
     metrics_address_.reset();
-    if (self.metrics)
-      metrics_.emplace(loop_, *self.metrics, [this] { return observe(name_, status()); });
-    metrics_address_ = self.metrics;
+    if (address) metrics_.emplace(loop_, *address, [this] { return observe(name_, status()); });
+    metrics_address_ = address;
   }
 
   void remove_groups_not_in(const config::Config& config) {

@@ -19,11 +19,16 @@ Health Announcer::health() const {
 
 Condition Announcer::condition(Instant now) const {
   const Execution* execution = replica_.server.execution();
+  uint32_t working_peers = 0;
+  replica_.peers.for_each(now, [&](Slot slot, const Condition&) {
+    const log::PeerView peer = replica_.node.peer(slot);
+    working_peers += peer.takes_entries && peer.counts ? 1 : 0;
+  });
   return {.epoch = replica_.node.epoch(),
           .health = health(),
           .committed = replica_.node.commit().index,
           .executed = execution ? execution->executed() : 0,
-          .delivered = replica_.server.delivered(),
+          .run = replica_.server.run(),
           .lag = replica_.server.lag(now),
           .disk_wait = replica_.disk_wait(now),
           .slowness = replica_.review.slowness(),
@@ -34,7 +39,9 @@ Condition Announcer::condition(Instant now) const {
           .cpu = replica_.settings.cpu,
           .volume_room = replica_.settings.volume_room,
           .host_room = host_.host_room(),
-          .real_time = host_.real_time()};
+          .real_time = host_.real_time(),
+          .group = replica_.node.group(),
+          .working_peers = working_peers};
 }
 
 link::Grant Announcer::grant(uint64_t serial) const {

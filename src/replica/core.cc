@@ -76,6 +76,7 @@ void Core::peer_said(Slot peer, const PeerMessage& message, Instant now) {
 }
 
 void Core::hear(Slot peer, const Condition& condition, Instant now) {
+  if (condition.group != 0 && node_.group() != 0 && condition.group != node_.group()) return;
   // A leader drops the reports that arrive while its own server is not running.
   const Condition* before = peers_.find(peer, now);
   if (peer == node_.leader() && (!before || !before->health.sound)) reporter_.report_again();

@@ -25,7 +25,6 @@ bool is_recomputing(const ReplicaView& replica, Instant now) {
 std::string why_not_ready(const ReplicaView& replica, Instant now) {
   const log::Node& node = replica.node;
   const ServerLifecycle& server = replica.server;
-  if (node.group() == 0) return "it is empty: run `understudy init` if the group is new";
   if (server.transferring()) return "it is copying a checkpoint from a peer";
   if (std::string obstacle = node.obstacle(); !obstacle.empty()) return obstacle;
   if (!node.has_state() || node.needs_checkpoint())
@@ -60,6 +59,11 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   if (const uint32_t reached = replica.gateways.reached(now);
       leader && reached < leader->gateways_reached) {
     return reached == 0 ? "it reaches no gateway" : "it reaches fewer gateways than the primary";
+  }
+  // Nor could the two elect one of them.
+  const Slot other = kReplicas - replica.settings.slot - *node.leader();
+  if (leader && leader->working_peers == kReplicas - 1 && !node.peer(other).takes_entries) {
+    return fmt::format("it cannot reach {}, the other backup", replica.settings.names.at(other));
   }
   const Primary* primary = replica.leadership.primary();
   if (primary && !primary->gate().obstacle().empty()) return primary->gate().obstacle();

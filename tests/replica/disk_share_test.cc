@@ -16,7 +16,7 @@ TEST(DiskShare, CountsRunningReplicasUnderOtherParents) {
   const TemporaryFolder scratch;
   std::list<StateFolder> states;
   while (states.size() < kFolders)
-    states.emplace_back(scratch / std::to_string(states.size()) / "a");
+    states.emplace_back(scratch / std::to_string(states.size()) / "a", "group");
   EXPECT_GE(DiskShare::measure(states.front().path()).sharers, kFolders);
 }
 

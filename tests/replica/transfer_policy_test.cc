@@ -15,7 +15,7 @@ class TransferPolicyTest : public testing::Test, public Trio {
     return {.epoch = own.node.epoch(),
             .health = {.sound = true, .checkpoint = 10},
             .executed = 100,
-            .delivered = {100, 0},
+            .run = {100, 0},
             .released = {own.node.epoch()}};
   }
 
@@ -35,7 +35,7 @@ class TransferPolicyTest : public testing::Test, public Trio {
   const Slot other = backup(2).slot();
   Condition of_primary = current();
   Condition of_other = current();
-  TransferPolicy::Copy copy{.checkpoint = 10, .delivered = {20, 0}};
+  TransferPolicy::Copy copy{.checkpoint = 10, .run = {20, 0}};
   TransferPolicy policy{own.view()};
 };
 
@@ -68,10 +68,10 @@ TEST_F(TransferPolicyTest, AStuckCopyAsksAPeerThatGotPastAndPrefersTheBackup) {
   EXPECT_EQ(wish(), (CheckpointWish{primary, 50}));
 }
 
-TEST_F(TransferPolicyTest, EachSkipAheadNeedsTwiceTheGapUntilTheCopyHasCaughtUp) {
+TEST_F(TransferPolicyTest, TheGapThatACopyLeavesBringsNoOtherUntilTheCopyHasCaughtUp) {
   copy.lag = 1s;
   EXPECT_FALSE(wish());
-  of_other.delivered.bytes = own.settings.log_size / 2;
+  of_other.run.bytes = own.settings.log_size / 2;
   EXPECT_EQ(wish(), (CheckpointWish{.from = other, .at_least = 100, .is_shortcut = true}));
   policy.ended(true, now);
   EXPECT_FALSE(wish());
@@ -79,9 +79,20 @@ TEST_F(TransferPolicyTest, EachSkipAheadNeedsTwiceTheGapUntilTheCopyHasCaughtUp)
   EXPECT_TRUE(wish());
 }
 
+TEST_F(TransferPolicyTest, ACopyThatKeepsFallingBehindNeverHoldsMuchOfTheLog) {
+  copy.lag = 1s;
+  for (int copies = 0; copies < 10; ++copies) {
+    EXPECT_FALSE(wish());
+    of_other.run.bytes += own.settings.log_size * 3 / 4;
+    EXPECT_TRUE(wish());
+    policy.ended(true, now);
+    copy.run.bytes = of_other.run.bytes;
+  }
+}
+
 TEST_F(TransferPolicyTest, NeverSkipsBackToAPeerThatHasOnlyBegunItsReplay) {
   copy.lag = 1s;
-  of_other.delivered.bytes = own.settings.log_size;
+  of_other.run.bytes = own.settings.log_size;
   of_other.executed = 10;
   EXPECT_FALSE(wish());
   of_other.executed = 21;

@@ -9,6 +9,7 @@
 #include "log/protocol/election.h"
 #include "log/protocol/follower.h"
 #include "log/protocol/history.h"
+#include "log/protocol/joining.h"
 #include "log/protocol/leader.h"
 #include "log/protocol/peers.h"
 #include "log/protocol/standing.h"
@@ -58,7 +59,13 @@ struct Node::State {
     }
     peer.group = message.group;
     peer.last_heard = now;
-    if (group() == 0 && message.group != 0) history.set_promise({message.group, 0, {}, true});
+    if (group() == 0) {
+      if (joining.should_join(peer.slot, message, standing.groups_of_gateways(), now)) {
+        history.set_promise({message.group, 0, {}, true});
+      } else if (message.group != 0) {
+        return false;
+      }
+    }
     if (message.group != 0 && message.group != group()) {
       forget(peer.slot);
       peer.connected = false;
@@ -153,6 +160,7 @@ struct Node::State {
   Delivery delivery{options, history, peers};
   Standing standing{options, history, peers, delivery};
   Election election{options, history, peers, standing, now};
+  Joining joining;
   std::optional<Leader> leader;
   std::optional<Follower> follower;
   Epoch role_epoch = 0;
@@ -196,6 +204,7 @@ void Node::link_up(Slot peer, Channel channel) {
 void Node::link_down(Slot peer, Channel channel) {
   state_->has_news = true;
   state_->peers.set_link(peer, channel, false);
+  if (channel == Channel::kControl) state_->joining.lost(peer);
   if (channel == Channel::kControl && leader() == peer) state_->hung_up = peer;
 }
 
@@ -439,12 +448,18 @@ bool Node::counts() const {
 }
 
 std::string Node::obstacle() const {
+  if (group() == 0 && state_->joining.is_in_doubt()) {
+    return "it is empty, and its peers and the gateways do not agree which group it should join. "
+           "Stop a replica whose disk is from another group, or restart gateways that know only an "
+           "abandoned one";
+  }
   return state_->standing.obstacle(leader().has_value());
 }
 
 PeerView Node::peer(Slot slot) const {
   const Peer& peer = state_->peers[slot];
   return {.connected = peer.connected,
+          .takes_entries = peer.connected && peer.data_up,
           .last_heard = peer.last_heard,
           .round_trip = peer.round_trip,
           .incarnation = peer.incarnation,

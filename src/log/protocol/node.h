@@ -16,7 +16,8 @@
 namespace understudy::log {
 
 struct PeerView {
-  bool connected = false;  // Heard from on the present control link.
+  bool connected = false;      // Heard from on the present control link.
+  bool takes_entries = false;  // Its data link is up too.
   std::optional<Instant> last_heard;
   Duration round_trip{};
   Incarnation incarnation = 0;

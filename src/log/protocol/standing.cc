@@ -38,6 +38,14 @@ void Standing::set_gateway(size_t gateway, const std::optional<GatewayReport>& r
   note_losses();
 }
 
+std::vector<GroupId> Standing::groups_of_gateways() const {
+  std::vector<GroupId> groups;
+  for (const std::optional<GatewayReport>& report : gateways_) {
+    if (report) groups.push_back(report->group);
+  }
+  return groups;
+}
+
 bool Standing::is_given_up(Position position) const {
   return position.epoch < age_of(history_.epoch());
 }
@@ -261,7 +269,7 @@ void Standing::testify(Status& status) const {
 
 std::string Standing::obstacle(bool has_leader) const {
   if (history_.promise().group == 0) {
-    return "it is empty and has found no group to join; `understudy init` forms a new one";
+    return "it is empty: run `understudy init` if the group is new";
   }
   if (const std::optional<Position> lost = lost_entry()) {
     return fmt::format(

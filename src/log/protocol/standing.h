@@ -30,6 +30,7 @@ class Standing {
 
   void set_gateways(size_t count) { gateways_.assign(count, std::nullopt); }
   void set_gateway(size_t gateway, const std::optional<GatewayReport>& report);
+  std::vector<GroupId> groups_of_gateways() const;
   // For a group's founder: there is nothing that it could have forgotten.
   void found();
   // Returns the epoch to move to.

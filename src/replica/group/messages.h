@@ -82,7 +82,7 @@ struct Condition {
   Health health;
   Index committed = 0;
   Index executed = 0;
-  LogPlace delivered;
+  LogPlace run;
   Duration lag{};
   Duration disk_wait{};
   Duration slowness{};  // How long its machine would keep clients waiting, were it the primary.
@@ -94,6 +94,8 @@ struct Condition {
   uint64_t volume_room = UINT64_MAX;
   HostRoom host_room;
   Duration real_time{};
+  GroupId group = 0;
+  uint32_t working_peers = 0;  // Those that it has links to, and that count.
 };
 
 // From a backup to the primary of its epoch: its digests after entries `first` and onwards. It

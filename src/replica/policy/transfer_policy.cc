@@ -23,7 +23,7 @@ void TransferPolicy::review(const Copy& copy, Instant now) {
 }
 
 // Copying from the other backup spares the primary's clients.
-std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instant now) const {
+std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instant now) {
   if (const auto need = group_.node.needs_checkpoint()) {
     const CheckpointWish wish{ready_backup(group_, now).value_or(need->from), need->at_least};
     const std::optional<CheckpointWish> newer = wish_to_skip_ahead(copy, now);
@@ -41,9 +41,8 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
 }
 
 // A busy server gains little on the log, so a new checkpoint from a peer is the quicker way to
-// close a wide gap. Each copy leaves a gap of its own, so the next one needs twice as wide a one.
-std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& copy,
-                                                                 Instant now) const {
+// close a wide gap. Each copy leaves a gap of its own, so the next one comes only if that widens.
+std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& copy, Instant now) {
   const log::Node& node = group_.node;
   const std::optional<Slot> leader = node.leader();
   const Condition* primary = leader ? group_.peers.find(*leader, now) : nullptr;
@@ -51,14 +50,16 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   if (!primary || primary->released.epoch != node.epoch()) return std::nullopt;
   const Slot from = ready_backup(group_, now).value_or(*leader);
   const Condition& source = *group_.peers.find(from, now);
-  const LogPlace ahead = source.delivered;
-  const LogPlace own = copy.delivered;
+  const LogPlace ahead = source.run;
+  const LogPlace own = copy.run;
   if (!can_be_source(source) || source.epoch != node.epoch() || copy.lag < kReadyLag ||
       source.executed <= own.index || ahead.bytes < own.bytes) {
     return std::nullopt;
   }
   const uint64_t gap = log_weight(ahead.index - own.index, ahead.bytes - own.bytes);
-  if (gap >> std::min(copies_while_behind_, 32) < group_.settings.log_size / 2) return std::nullopt;
+  if (!least_gap_ && copy.is_restoring) return std::nullopt;
+  least_gap_ = std::min(gap, least_gap_.value_or(gap));
+  if (gap < *least_gap_ + group_.settings.log_size / 2) return std::nullopt;
   // A wish that moved on with the log would never be met.
   const bool stands = wish_ && wish_->from == from && wish_->at_least > own.index;
   return CheckpointWish{from, stands ? wish_->at_least : source.executed};
@@ -119,7 +120,7 @@ void TransferPolicy::ended(bool succeeded, Instant now) {
   }
   wish_.reset();
   if (!succeeded) return transfers_.failed(now);
-  ++copies_while_behind_;
+  least_gap_.reset();
 }
 
 }  // namespace understudy::replica

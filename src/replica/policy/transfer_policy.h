@@ -14,12 +14,13 @@ class TransferPolicy {
   // This replica's copy of the server.
   struct Copy {
     std::optional<Index> checkpoint;
-    LogPlace delivered;
+    LogPlace run;
     Duration lag{};
     std::optional<Index> diverged_at;
     std::optional<Death> stuck;
     std::optional<Death> cannot_cut;
     Index last_kill = 0;
+    bool is_restoring = false;
   };
 
   explicit TransferPolicy(const GroupView& group) : group_(group) {}
@@ -34,7 +35,7 @@ class TransferPolicy {
   void mending_began() { mending_ = true; }
   // Either kind.
   void ended(bool succeeded, Instant now);
-  void caught_up() { copies_while_behind_ = 0; }
+  void caught_up() { least_gap_ = 0; }
   // Whatever made rebuilds fail may be gone.
   void kill_logged() { rebuilds_.forgive(); }
 
@@ -42,15 +43,15 @@ class TransferPolicy {
   const std::optional<CheckpointWish>& wish() const { return wish_; }
 
  private:
-  std::optional<CheckpointWish> make_wish(const Copy& copy, Instant now) const;
-  std::optional<CheckpointWish> wish_to_skip_ahead(const Copy& copy, Instant now) const;
+  std::optional<CheckpointWish> make_wish(const Copy& copy, Instant now);
+  std::optional<CheckpointWish> wish_to_skip_ahead(const Copy& copy, Instant now);
   std::optional<CheckpointWish> wish_to_get_past(const Death& death, Index last_kill,
                                                  Instant now) const;
   std::optional<CheckpointWish> wish_to_rebuild(const Copy& copy, Instant now) const;
 
   GroupView group_;
   std::optional<CheckpointWish> wish_;
-  int copies_while_behind_ = 0;
+  std::optional<uint64_t> least_gap_ = 0;  // To the source, since the last copy began to run.
   std::optional<Instant> stranded_since_;  // Without a checkpoint.
   bool mending_ = false;
   Backoff transfers_{100ms, 2s};

@@ -67,8 +67,13 @@ json Admin::answer(const std::string& operation, const json& request) {
   if (operation == "status") return status_json(process_);
   if (operation == "files") {
     LocalRuntime& runtime = process_.runtime();
-    return runtime.files().describe(process_.core(), process_.membership(),
-                                    runtime.launcher() != nullptr);
+    json report = runtime.files().describe(process_.core(), process_.membership(),
+                                           runtime.launcher() != nullptr);
+    // Whose history those files belong to.
+    const log::Node& node = process_.core().node();
+    report["group"] = node.group();
+    report["current"] = node.has_state() && node.epoch_is_committed();
+    return report;
   }
   if (operation == "history") return history_json(process_);
   if (operation == "folders") return first_files_.describe(process_.membership());
@@ -124,7 +129,7 @@ void Admin::form(uint64_t caller, const json& request) {
   const StateFolder& state = process_.state();
   if (forming_) throw Error("the group is already being formed");
   if (process_.core().node().group() != 0) throw Error("the group has already been formed");
-  if (const auto old = state.checkpoint(); old && old->starts > 0) {
+  if (state.holds_files()) {
     throw Error("{} still holds the files of a group; export or remove them first",
                 state.volume().string());
   }

@@ -89,6 +89,8 @@ json status_json(Process& process) {
       {"pid", getpid()},
       {"runtime_pid", runtime ? json(runtime->pid()) : json()},
       {"formed", status.group != 0},
+      {"files_without_log", status.group == 0 && process.state().holds_files()},
+      {"virtual_address", format_address(membership.group().virtual_address)},
       {"group_id", fmt::format("{:016x}", status.group)},
       {"role", status.role},
       {"epoch", status.epoch},

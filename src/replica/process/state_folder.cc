@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/report.h"
+#include "base/unreadable.h"
 #include "replica/process/disk_share.h"
 #include "replica/process/state_version.h"
 #include "volume/manifest.h"
@@ -26,16 +27,34 @@ Fd StateFolder::try_lock(const Path& path) {
   return lock;
 }
 
-StateFolder::StateFolder(const Path& path) : path_(fs::weakly_canonical(fs::absolute(path))) {
+StateFolder::StateFolder(const Path& path, const std::string& group)
+    : path_(fs::weakly_canonical(fs::absolute(path))) {
   if (create_durable_folder(path_)) fs::permissions(path_, fs::perms::owner_all);
   lock_ = try_lock(path_);
   if (!lock_) {
     throw Error("{} is in use by another replica; give each its own --state", path_.string());
   }
   refuse_old_state(path_);
+  claim_for(group);
   stamp_state(path_);
   // It also keeps the servers of other groups on this machine out.
   marker_ = DiskShare::announce(path_);
+}
+
+// The name is there twice, so that a damaged file does not pass for another group's.
+void StateFolder::claim_for(const std::string& group) const {
+  const Path file = path_ / "group";
+  const std::string found(exists(file) ? text_of(read_remains(file).content) : "");
+  const std::string owner = found.substr(0, found.find('\n'));
+  const auto stamp_of = [](const std::string& name) { return fmt::format("{0}\n{0}\n", name); };
+  if (found == stamp_of(group)) return;
+  if (found == stamp_of(owner) && holds_files()) {
+    throw Error(
+        "{} holds the state of group \"{}\", not of \"{}\": give this replica its own folder. If "
+        "the group was renamed, delete {}",
+        path_.string(), owner, group, file.string());
+  }
+  replace_file(file, bytes_of(stamp_of(group)));
 }
 
 std::optional<CheckpointNote> StateFolder::checkpoint() const {

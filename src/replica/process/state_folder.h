@@ -10,8 +10,8 @@ namespace understudy::replica {
 
 class StateFolder {
  public:
-  // Creates it if need be. Throws if it must be upgraded first.
-  explicit StateFolder(const Path& path);
+  // Creates it if need be. Throws if it must be upgraded first, or is another group's.
+  StateFolder(const Path& path, const std::string& group);
   // The lock that a replica holds. Empty if another process has it.
   static Fd try_lock(const Path& path);
 
@@ -22,11 +22,15 @@ class StateFolder {
   // Nothing if there is none, or it is damaged.
   std::optional<CheckpointNote> checkpoint() const;
   bool is_marked_damaged() const;
+  // Even if they are damaged, or their log is lost.
+  bool holds_files() const { return exists(volume() / "manifest"); }
 
   bool draining() const;
   void set_draining(bool draining) const;
 
  private:
+  void claim_for(const std::string& group) const;
+
   Path path_;
   Fd lock_;
   Fd marker_;

@@ -16,7 +16,7 @@ void Execution::deliver(const log::Entry& entry, const runtime::Entry& content,
                         std::vector<runtime::Kill> kills) {
   const Index index = entry.position.index;
   INVARIANT(index == delivered() + 1);
-  waiting_bytes_ += waiting_.emplace_back(entry.payload.size() + 256);
+  waiting_bytes_ += waiting_.emplace_back(entry.payload.size() + kBytesPerEntry);
   for (const runtime::Control& control : content.controls) {
     if (const auto* start = std::get_if<runtime::Start>(&control)) {
       note_.cpu = start->cpu;
@@ -34,6 +34,7 @@ void Execution::deliver(const log::Entry& entry, const runtime::Entry& content,
 void Execution::ran(const runtime::Ran& ran, Instant now) {
   backlog_limit_.ran(waiting_.front(), now);
   waiting_bytes_ -= waiting_.front();
+  bytes_run_ += waiting_.front() - kBytesPerEntry;
   waiting_.pop_front();
   const bool had_exited = has_exited();
   absorb(ran);

@@ -19,6 +19,8 @@ class Execution {
   // Whether the runtime may be given more. The table runs ahead of the server by this much.
   bool has_room() const { return waiting_bytes_ < kMostWaitingBytes; }
   uint64_t waiting_bytes() const { return waiting_bytes_; }
+  // Of entries' payloads, since the checkpoint that it started from.
+  uint64_t bytes_run() const { return bytes_run_; }
   // A primary stops logging input well before that, so that an Abandon can still get through.
   bool is_backed_up() const { return waiting_bytes_ >= backlog_limit_.bytes(); }
   bool server_is_quick() const { return backlog_limit_.server_is_quick(); }
@@ -56,6 +58,8 @@ class Execution {
   const std::optional<Duration>& next_timer() const { return next_timer_; }
 
  private:
+  static constexpr uint64_t kBytesPerEntry = 256;
+
   static constexpr uint64_t kMostWaitingBytes = 128 * kMiB;
 
   void absorb(const runtime::Ran& ran);
@@ -65,6 +69,7 @@ class Execution {
   Effects effects_;
   std::deque<uint64_t> waiting_;  // The size of each entry that has yet to run.
   uint64_t waiting_bytes_ = 0;
+  uint64_t bytes_run_ = 0;
   BacklogLimit backlog_limit_;
   bool server_alive_ = false;
   std::optional<runtime::Stopping> stopping_;

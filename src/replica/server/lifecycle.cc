@@ -41,6 +41,11 @@ std::optional<Index> ServerLifecycle::checkpoint() const {
   return checkpoint_->base.position.index;
 }
 
+LogPlace ServerLifecycle::run() const {
+  if (!execution_) return started_from_;
+  return {execution_->executed(), started_from_.bytes + execution_->bytes_run()};
+}
+
 std::optional<Index> ServerLifecycle::diverged_at() const {
   return execution_ ? execution_->digests().diverged_at() : std::nullopt;
 }
@@ -96,12 +101,13 @@ void ServerLifecycle::notice_divergence() {
 
 void ServerLifecycle::consider_transfer(Instant now) {
   const TransferPolicy::Copy copy{.checkpoint = checkpoint(),
-                                  .delivered = delivered_,
+                                  .run = run(),
                                   .lag = lag(now),
                                   .diverged_at = diverged_at(),
                                   .stuck = deaths_.stuck(),
                                   .cannot_cut = deaths_.cannot_cut(),
-                                  .last_kill = survey().last_kill()};
+                                  .last_kill = survey().last_kill(),
+                                  .is_restoring = !execution_};
   transfers_.review(copy, now);
   if (transfers_.should_mend(!runtime_.runtime_lingers(), now) && storage_.mend_checkpoint()) {
     transfers_.mending_began();
@@ -127,7 +133,7 @@ void ServerLifecycle::transfer_ended(const std::optional<CheckpointNote>& checkp
 void ServerLifecycle::adopt(const CheckpointNote& checkpoint, Instant now) {
   set_checkpoint(checkpoint);
   feed_.stop_reading_ahead();
-  delivered_ = {checkpoint.base.position.index, checkpoint.base.bytes};
+  started_from_ = {checkpoint.base.position.index, checkpoint.base.bytes};
   if (checkpoint.group != node_.group()) {
     return checkpoint_is_damaged("the checkpoint copied belongs to another group", now);
   }
@@ -149,7 +155,7 @@ void ServerLifecycle::start(Instant now) {
   if (!stored) return checkpoint_is_damaged("the stored checkpoint is damaged or missing", now);
   if (stored->base != checkpoint_->base) return adopt(*stored, now);
   phase_ = Phase::kRestoring;
-  delivered_ = {stored->base.position.index, stored->base.bytes};
+  started_from_ = {stored->base.position.index, stored->base.bytes};
   lag_.assume_behind(node_.commit().index, now);
   runtime_.start_runtime(survey().needs_memory());
 }
@@ -261,7 +267,6 @@ void ServerLifecycle::take(const LogFeed::Item& item) {
   if (!execution_) return;
   const Index index = item.entry.position.index;
   execution_->deliver(item.entry, item.content, survey().kills_in(index));
-  delivered_ = {index, delivered_.bytes + item.entry.payload.size()};
   checkpointer_.delivered(item.entry);
 }
 

@@ -49,7 +49,8 @@ class ServerLifecycle {
   bool transferring() const { return phase_ == Phase::kTransferring; }
   Duration lag(Instant now) const { return lag_.lag(now); }
   Duration server_silence(Instant now) const { return execution_ ? spin_.silence(now) : 0ns; }
-  LogPlace delivered() const { return delivered_; }
+  // How far the server has come.
+  LogPlace run() const;
   std::optional<Index> checkpoint() const;
   // The parts of it that concern the copy of the server.
   Health health() const;
@@ -86,7 +87,7 @@ class ServerLifecycle {
   Phase phase_ = Phase::kStopped;
   std::optional<CheckpointNote> checkpoint_;
   std::unique_ptr<Execution> execution_;
-  LogPlace delivered_;
+  LogPlace started_from_;
   Index replayed_exit_ = 0;
   std::optional<CheckpointWish> granted_;  // A transfer that waits for the runtime to end.
   Backoff restarts_{100ms, 5s};

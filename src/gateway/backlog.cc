@@ -1,6 +1,7 @@
 #include "gateway/backlog.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/packet_batch.h"
 
@@ -48,7 +49,7 @@ bool Backlog::add(ByteView packet, Flow flow, Instant now) {
   const size_t limit = mark.bulk ? memory_limit_ - memory_limit_ / 8 : memory_limit_;
   if (memory() + queue.block_size() + sizeof(Batch) > limit) return false;
 
-  queue.push(packet, log_bytes_, now);
+  queue.push(packet, age_, now);
   bytes_ += sizeof(uint32_t) + packet.size();
   mark.batch = queue.last_number();
   if (!mark.bulk) mark.small_bytes += packet.size();
@@ -94,10 +95,19 @@ void Backlog::rewind() {
   }
 }
 
+// What came before the first news has no horizon either, which makes the primary wary of it.
+void Backlog::note_log_bytes(uint64_t log_bytes) {
+  if (log_bytes <= age_.log_bytes) return;
+  if (std::exchange(age_.log_bytes, log_bytes) != 0) return;
+  for (std::deque<Batch>* batches : all()) {
+    for (Batch& batch : *batches) batch.age.log_bytes = log_bytes;
+  }
+}
+
 void Backlog::expire(Instant now) {
   const auto is_old = [&](const Batch& batch) {
     return now - batch.first_arrival > kOldestTime ||
-           log_bytes_ > batch.log_bytes + kOldestLogBytes;
+           age_.log_bytes > batch.age.log_bytes + kOldestLogBytes;
   };
   for (PacketQueue* queue : {&small_, &bulk_}) {
     while (!queue->empty() && is_old(queue->batches().front())) {
@@ -112,7 +122,7 @@ void Backlog::expire(Instant now) {
 void Backlog::start_over() {
   expire(kNever);
   INVARIANT(bytes_ == 0);
-  log_bytes_ = 0;
+  age_ = {};
 }
 
 // Every batch is copied, so that no block is kept for the little that is left in it.

@@ -47,7 +47,8 @@ class Backlog {
 
   // Sequence numbers wrap, so a packet that is old enough, by the clock or by the group's log,
   // could pass for a new one.
-  void note_log_bytes(uint64_t log_bytes) { log_bytes_ = std::max(log_bytes_, log_bytes); }
+  void note_log_bytes(uint64_t log_bytes);
+  void note_horizon(uint64_t horizon) { age_.horizon = horizon; }
   void expire(Instant now);
   void discard_syns();
   // For a group that was formed anew.
@@ -68,7 +69,7 @@ class Backlog {
   size_t memory_limit_;
   size_t pinned_ = 0;
   size_t bytes_ = 0;
-  uint64_t log_bytes_ = 0;
+  GroupAge age_;
   PacketQueue small_;
   PacketQueue bulk_;
   std::vector<Mark> marks_;

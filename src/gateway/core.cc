@@ -80,6 +80,7 @@ void Core::receive(Slot slot, const link::Outbound& outbound, Instant now) {
   choose_primary();
   if (verdict != Fence::Verdict::kStale) {
     backlog_.note_log_bytes(outbound.log_bytes);
+    backlog_.note_horizon(outbound.horizon);
     if (primary_ == slot) backlog_.settle(outbound.settled);
   }
   if (verdict != Fence::Verdict::kPass) {
@@ -180,7 +181,8 @@ void Core::send_batches() {
     const Batch* batch = backlog_.take();
     if (batch == nullptr) return;
     if (batch->redelivered) counters_.bytes_redelivered += batch->packets.size();
-    ports_.send_inbound(*primary_, {epoch(), batch->serial, batch->redelivered, batch->packets});
+    ports_.send_inbound(*primary_, {epoch(), batch->serial, batch->redelivered, batch->packets,
+                                    batch->age.horizon});
   }
 }
 

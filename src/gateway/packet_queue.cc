@@ -9,6 +9,8 @@ using Length = uint32_t;  // As in base/packet_batch.h.
 
 // Nothing overtakes a batch that has begun to leave.
 constexpr size_t kLargestBatch = 128 * kKiB;
+// A batch expires as a whole.
+constexpr Duration kLongestBatch = 1s;
 
 }  // namespace
 
@@ -21,7 +23,7 @@ MutableBytes PacketQueue::room_for(size_t packet_size) {
   return block_.room().subspan(sizeof(Length), packet_size);
 }
 
-void PacketQueue::push(ByteView packet, uint64_t log_bytes, Instant now) {
+void PacketQueue::push(ByteView packet, GroupAge age, Instant now) {
   const Length length = packet.size();
   uint8_t* const place = room_for(length).data();
   if (place != packet.data()) std::memcpy(place, packet.data(), length);
@@ -30,9 +32,10 @@ void PacketQueue::push(ByteView packet, uint64_t log_bytes, Instant now) {
   block_.fill(frame.size());
 
   const bool joins = !empty() && batches_.back().charge == charge_ &&
-                     !batches_.back().redelivered &&
+                     !batches_.back().redelivered && batches_.back().age.horizon == age.horizon &&
+                     now - batches_.back().first_arrival < kLongestBatch &&
                      batches_.back().packets.size() + frame.size() <= kLargestBatch;
-  if (!joins) batches_.push_back({.charge = charge_, .first_arrival = now, .log_bytes = log_bytes});
+  if (!joins) batches_.push_back({.charge = charge_, .first_arrival = now, .age = age});
   Batch& batch = batches_.back();
   INVARIANT(!joins || batch.packets.end() == frame.data());
   const size_t earlier = batch.packets.size();

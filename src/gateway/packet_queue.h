@@ -22,13 +22,19 @@ class Charge {
   const size_t bytes_;
 };
 
+// How far the group had come, as far as the gateway has heard. Zero if it has not.
+struct GroupAge {
+  uint64_t log_bytes = 0;
+  uint64_t horizon = 0;  // See tcp::Horizon.
+};
+
 struct Batch {
   SharedBytes packets;
   std::shared_ptr<const Charge> charge;  // For all the memory that `packets` keeps alive.
   Instant first_arrival;
   Instant last_arrival;
-  uint64_t log_bytes = 0;  // The length of the group's log when it began.
-  uint64_t serial = 0;     // Of its latest sending.
+  GroupAge age;         // When it began. Its packets share the horizon.
+  uint64_t serial = 0;  // Of its latest sending.
   bool redelivered = false;
 };
 
@@ -40,7 +46,7 @@ class PacketQueue {
   size_t block_size() const { return block_size_; }
   // Where a packet can be put so that push() need not copy it.
   MutableBytes room_for(size_t packet_size);
-  void push(ByteView packet, uint64_t log_bytes, Instant now);
+  void push(ByteView packet, GroupAge age, Instant now);
   Batch pop();
 
   bool empty() const { return batches_.empty(); }

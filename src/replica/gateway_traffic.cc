@@ -1,5 +1,7 @@
 #include "replica/gateway_traffic.h"
 
+#include "replica/group/group_clock.h"
+
 namespace understudy::replica {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr Duration kSettleDelay = 10ms;
 }  // namespace
 
 GatewayTraffic::GatewayTraffic(const GroupView& group, Links& links, tcp::Stack& stack, Instant now)
-    : group_(group), links_(links), stack_(stack) {
+    : group_(group), links_(links), stack_(stack), timers_run_at_(now) {
   stack_.lead(now);
   for (const auto& [route, gateway] : group_.gateways.all()) exchanges_[route].due = Instant::min();
 }
@@ -21,7 +23,7 @@ GatewayTraffic::~GatewayTraffic() {
 }
 
 void GatewayTraffic::receive(Route route, const link::Inbound& inbound, Instant now) {
-  stack_.receive_batch(inbound.packets, route, inbound.redelivered, now);
+  stack_.receive_batch(inbound.packets, route, inbound.redelivered, now, inbound.horizon);
   exchanges_[route].received = inbound.serial;
 }
 
@@ -58,15 +60,37 @@ void GatewayTraffic::note_stalls(Instant now) {
   if (!newly.empty()) stack_.note_stall(newly, now);
 }
 
-// If a connection's gateway is gone, its client may well be reachable through another.
+// A client cannot answer while its gateway is away, or while this replica is frozen or reads
+// nothing.
+void GatewayTraffic::run_timers(Instant now) {
+  const Duration step = now - std::exchange(timers_run_at_, now);
+  for (const auto& [route, gateway] : group_.gateways.all()) {
+    if (intake_paused_ || step > kLongestStep || !carries(route, now)) stack_.excuse(route, step);
+  }
+  stack_.run_timers(now);
+}
+
+bool GatewayTraffic::carries(Route route, Instant now) const {
+  return group_.gateways.is_reached(route, now) && !group_.gateways.all().at(route).report.stalled;
+}
+
+// If a connection's gateway is gone, its client may well be reachable through another. Not every
+// one has a path to it, so they take turns.
+std::optional<Route> GatewayTraffic::stand_in(Instant now) {
+  if (stand_in_) return stand_in_;
+  std::vector<Route> others;
+  for (const auto& [route, gateway] : group_.gateways.all()) {
+    if (carries(route, now)) others.push_back(route);
+  }
+  if (!others.empty()) stand_in_ = others[stand_ins_++ % others.size()];
+  return stand_in_;
+}
+
 Pieces* GatewayTraffic::outlet(Route route, Instant now) {
   if (!group_.gateways.is_reached(route, now)) {
-    const auto& all = group_.gateways.all();
-    const auto other = std::find_if(all.begin(), all.end(), [&](const auto& entry) {
-      return group_.gateways.is_reached(entry.first, now) && !entry.second.report.stalled;
-    });
-    if (other == all.end()) return nullptr;
-    route = other->first;
+    const std::optional<Route> other = stand_in(now);
+    if (!other) return nullptr;
+    route = *other;
   }
   // It might drop the stall probes for lack of a lease, or take their answers for held packets.
   if (group_.gateways.all().at(route).report.stalled) return nullptr;
@@ -96,6 +120,7 @@ void GatewayTraffic::turn(DigestAt released, Index committed, Instant now) {
 
   note_stalls(now);
   filled_a_batch_ = lacked_room_ = false;
+  stand_in_.reset();
   stack_.transmit([&](Route route) { return outlet(route, now); }, now);
   backed_up_since_ = lacked_room_ ? std::min(backed_up_since_, now) : kNever;
   const log::Node& node = group_.node;
@@ -111,7 +136,8 @@ void GatewayTraffic::turn(DigestAt released, Index committed, Instant now) {
                                  .settled = exchange.settled,
                                  .log_bytes = node.base_at(committed).bytes,
                                  .packets = exchange.packets,
-                                 .wants_report = std::exchange(exchange.wants_report, false)});
+                                 .wants_report = std::exchange(exchange.wants_report, false),
+                                 .horizon = stack_.horizon()});
     exchange.allowance.note_sent(exchange.packets.size());
     exchange.packets.clear();
     exchange.due = kNever;

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "link/gateway/allowance.h"
@@ -23,6 +24,7 @@ class GatewayTraffic {
   // Has every gateway report that it knows of this committed entry.
   void seek_witness(Index index);
 
+  void run_timers(Instant now);
   // Call after proposing.
   void turn(DigestAt released, Index committed, Instant now);
   Instant deadline() const;
@@ -49,6 +51,8 @@ class GatewayTraffic {
 
   void note_stalls(Instant now);
   void answer_reports(const Stamp& stamp);
+  bool carries(Route route, Instant now) const;
+  std::optional<Route> stand_in(Instant now);
   Pieces* outlet(Route route, Instant now);
   void settle(Exchange& exchange, Index committed, Instant now);
 
@@ -58,6 +62,9 @@ class GatewayTraffic {
   std::map<Route, Exchange> exchanges_;
   std::set<Route> stalled_;
   Index witness_sought_ = 0;
+  Instant timers_run_at_;
+  std::optional<Route> stand_in_;  // In this turn.
+  size_t stand_ins_ = 0;
   bool intake_paused_ = false;
   bool filled_a_batch_ = false;
   bool lacked_room_ = false;

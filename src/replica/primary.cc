@@ -37,7 +37,7 @@ Primary::~Primary() {
 }
 
 void Primary::turn(Index stored, Instant now) {
-  clock_.advance(execution_.note().times, now);
+  clock_.advance(execution_.note().times, now, serving());
 
   if (ran_all_at_ <= last_proposal_ && execution_.executed() == node_.last().index) {
     ran_all_at_ = now;
@@ -51,7 +51,7 @@ void Primary::turn(Index stored, Instant now) {
     traffic_.emplace(group_, environment_.links, stack, now);
   }
   control_.turn(serving() && !gate_.exit_is_unconfirmed(), now);
-  if (traffic_) stack.run_timers(now);
+  if (traffic_) traffic_->run_timers(now);
   if (may_propose() && now >= wanted_at(now) && now >= allowed_at(now)) {
     propose(traffic_ ? stack.take_events() : tcp::Events{}, now);
   }

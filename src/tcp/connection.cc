@@ -18,6 +18,10 @@ constexpr size_t kBulkSize = 16 * kKiB;
 constexpr size_t kUrgentProgress = 16 * kKiB;
 
 constexpr Duration kAfterClient = 200ms;
+// An outage of this length may have swallowed a keepalive probe, or its answer.
+constexpr Duration kProbeIsLost = 500ms;
+// Until a stream is this long, no number from its past can pass for a present one.
+constexpr Offset kBeforeAnyWrap = 2 * kGiB;
 
 template <class Number>
 bool differs_twofold(Number a, Number b, Number floor) {
@@ -48,6 +52,7 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
       progress_at_(now),
       prompted_at_(now),
       challenged_at_(now),
+      excused_(context.excused_on(route_)),
       logged_acknowledgment_(record.acknowledged),
       logged_path_(record.path),
       receiver_(record, context.commons),
@@ -67,7 +72,32 @@ bool Connection::disowns(const Segment& segment) const {
          segment.acknowledgment != to_wire(record_.handshake.local_isn, 0);
 }
 
+// A client's next connection from the same port may well overlap its last one's numbers. A gateway
+// keeps a flow in order, so what follows on the same route is no older.
+bool Connection::may_predate(const Segment& segment, Delivery delivery) const {
+  if (record_.id <= delivery.horizon || !established_ || segment.has(kSyn)) return false;
+  const bool is_ageless = delivery.redelivered && delivery.horizon == 0;
+  if (delivery.route == route_ && (is_ageless || !delivery.redelivered)) return false;
+  if (is_ageless && record_.input.next() >= kBeforeAnyWrap) return true;
+  const std::optional<uint32_t>& opened = record_.handshake.timestamp;
+  if (!opened || !segment.timestamps) return true;
+  return delivery.redelivered ? !precedes(*opened, segment.timestamps->value)
+                              : precedes(segment.timestamps->value, *opened);
+}
+
+// The waits for the client are moved on, so that they count only time in which it could be heard.
+void Connection::take_excuses(Instant now) {
+  const Duration all = context_.excused_on(route_);
+  const Duration time = all - std::exchange(excused_, all);
+  if (time == 0ns) return;
+  for (Instant* since : {&heard_at_, &progress_at_, &prompted_at_}) {
+    *since = std::min(*since + time, now);
+  }
+  if (established_ && prompts_ > 0 && time >= kProbeIsLost) --prompts_;
+}
+
 void Connection::receive(const Segment& segment, Route route, bool redelivered, Instant now) {
+  take_excuses(now);
   const Claimed at = receiver_.offset_of(segment.sequence);
   if (segment.has(kRst)) return receive_reset(at, now);
   if (!segment.has(kSyn) && !segment.has(kAck)) return;
@@ -77,7 +107,11 @@ void Connection::receive(const Segment& segment, Route route, bool redelivered, 
     return receive_unacceptable(segment, at, redelivered ? route_ : route, now);
   }
   if (!established_) establish(segment, now);
-  if (!receive_acknowledgment(segment, at, redelivered, now)) return challenge(now);
+  // The gateway ages what it holds by the log, in which output does not show.
+  const bool may_have_wrapped = redelivered && sender_.acknowledged() >= kBeforeAnyWrap;
+  if (!may_have_wrapped && !receive_acknowledgment(segment, at, redelivered, now)) {
+    return challenge(now);
+  }
 
   const bool new_route = route != route_;
   note_path(route, now);
@@ -110,7 +144,10 @@ void Connection::receive_unacceptable(const Segment& segment, Claimed at, Route 
 }
 
 void Connection::note_path(Route route, Instant now) {
-  if (std::exchange(route_, route) != route) sender_.on_new_route(now);
+  if (std::exchange(route_, route) != route) {
+    sender_.on_new_route(now);
+    excused_ = context_.excused_on(route_);
+  }
   path_changed_ |= differs_much(logged_path_, sender_.path(route_));
 }
 
@@ -218,6 +255,7 @@ void Connection::on_action(const Action& action, Instant now) {
     if (context_.commons.pressure) receiver_.offer_window();
     return receiver_.grant(context_.events, now);
   }
+  take_excuses(now);
   if (!was_waiting_ || std::holds_alternative<action::Released>(action.what)) progress_at_ = now;
   sender_.on_output(inherited_ && context_.catching_up, now);
   was_waiting_ = sender_.waiting();
@@ -275,6 +313,7 @@ Instant Connection::deadline() const {
 }
 
 void Connection::run_timers(Instant now) {
+  take_excuses(now);
   if (give_up_at() <= now) {
     ending_ = Ending::kTimedOut;
     return;

@@ -20,7 +20,20 @@ struct Context {
   EventQueue events;
   TimestampClock clock;
   bool catching_up = true;  // Actions that earlier leaders saw may still be to come.
-  std::vector<StreamId> acknowledged_early;  // Those to tell when that ends.
+  std::vector<StreamId> acknowledged_early;             // Those to tell when that ends.
+  boost::container::flat_map<Route, Duration> excused;  // All the time in which nothing could pass.
+
+  Duration excused_on(Route route) const {
+    const auto found = excused.find(route);
+    return found == excused.end() ? 0ns : found->second;
+  }
+};
+
+// How a packet came. See Stack::receive_batch().
+struct Delivery {
+  Route route = 0;
+  bool redelivered = false;
+  Horizon horizon = 0;
 };
 
 // A connection waits in one list of each kind at most.
@@ -56,6 +69,8 @@ class Connection : public TimerWheel::Timer,
 
   // Whether a segment with this connection's ports is from another, and should draw a reset.
   bool disowns(const Segment& segment) const;
+  // Whether it may have been held since an earlier connection, or an earlier wrap of this one.
+  bool may_predate(const Segment& segment, Delivery delivery) const;
   void receive(const Segment& segment, Route route, bool redelivered, Instant now);
   bool is_superseded_by(const Segment& syn) const;
   void on_too_big(const TooBig& report, Instant now) { sender_.on_too_big(report, now); }
@@ -90,6 +105,7 @@ class Connection : public TimerWheel::Timer,
   bool closed_both_ways() const;
   Segment header() const;
   void note_path(Route route, Instant now);
+  void take_excuses(Instant now);
   void challenge(Instant now);
   void receive_reset(Claimed at, Instant now);
   void receive_unacceptable(const Segment& segment, Claimed at, Route route, Instant now);
@@ -120,6 +136,7 @@ class Connection : public TimerWheel::Timer,
   Instant progress_at_;  // Since when we have waited for the client's next step.
   Instant prompted_at_;
   Instant challenged_at_;
+  Duration excused_;  // How much of its route's has been taken.
   Offset logged_acknowledgment_;
   Path logged_path_;
   Receiver receiver_;

@@ -157,7 +157,7 @@ void Leader::offer_windows(Instant now) {
   }
 }
 
-void Leader::receive(ByteView packets, Route route, bool redelivered, Instant now) {
+void Leader::receive(ByteView packets, Delivery delivery, Instant now) {
   context_.clock.advance(context_.events, now);
   const auto parse_all = [packets](const auto& emit) {
     for_each_packet(packets, [&emit](ByteView packet) {
@@ -171,11 +171,11 @@ void Leader::receive(ByteView packets, Route route, bool redelivered, Instant no
   };
   in_stages<Packet>(parse_all, fetch, [&](const Packet& packet) {
     ++context_.counters.packets_in;
-    if (!receive_packet(packet, route, redelivered, now)) ++context_.counters.packets_dropped;
+    if (!receive_packet(packet, delivery, now)) ++context_.counters.packets_dropped;
   });
 }
 
-bool Leader::receive_packet(const Packet& packet, Route route, bool redelivered, Instant now) {
+bool Leader::receive_packet(const Packet& packet, Delivery delivery, Instant now) {
   const auto is_ours = [this](Ipv4 local, Ipv4 peer) {
     return local == options_.address && peer != local && is_unicast(peer);
   };
@@ -183,11 +183,11 @@ bool Leader::receive_packet(const Packet& packet, Route route, bool redelivered,
                         [&](const Segment& segment) {
                           return is_ours(segment.destination.address, segment.source.address) &&
                                  context_.events.size() < kMaxPendingEventBytes &&
-                                 receive_segment(segment, route, redelivered, now);
+                                 receive_segment(segment, delivery, now);
                         },
                         [&](const EchoRequest& request) {
                           return is_ours(request.destination, request.source) &&
-                                 receive_echo(request, route);
+                                 receive_echo(request, delivery.route);
                         },
                         [&](const TooBig& report) {
                           return is_ours(report.source.address, report.destination.address) &&
@@ -198,7 +198,9 @@ bool Leader::receive_packet(const Packet& packet, Route route, bool redelivered,
                     packet);
 }
 
-bool Leader::receive_segment(const Segment& segment, Route route, bool redelivered, Instant now) {
+bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant now) {
+  const Route route = delivery.route;
+  const bool redelivered = delivery.redelivered;
   context_.counters.bytes_in += segment.payload.size();
   // A gateway may hold a SYN for longer than its connection lasted.
   if (redelivered && segment.opens() && table_.recalls(segment)) return false;
@@ -214,6 +216,7 @@ bool Leader::receive_segment(const Segment& segment, Route route, bool redeliver
     return open(segment, route, isn, now);
   }
   if (connection.disowns(segment)) return receive_stray(segment, route, redelivered, now);
+  if (connection.may_predate(segment, delivery)) return false;
   const Route route_before = connection.route();
   connection.receive(segment, route, redelivered, now);
   if (connection.route() != route_before) Scheduler::remove(connection);

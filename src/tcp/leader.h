@@ -21,7 +21,8 @@ class Leader {
   void on_action(const Action& action, Table::Row* row, Instant now);
 
   // As in Stack.
-  void receive(ByteView packets, Route route, bool redelivered, Instant now);
+  void receive(ByteView packets, Delivery delivery, Instant now);
+  void excuse(Route route, Duration time) { context_.excused[route] += time; }
   void note_stall(std::span<const Route> routes, Instant now);
   void run_timers(Instant now);
   size_t pending_event_bytes() const;
@@ -58,8 +59,8 @@ class Leader {
   Connection* find(StreamId id) const;
   Pool& pool(Connection::Pool kind) { return pools_[static_cast<size_t>(kind)]; }
 
-  bool receive_packet(const Packet& packet, Route route, bool redelivered, Instant now);
-  bool receive_segment(const Segment& segment, Route route, bool redelivered, Instant now);
+  bool receive_packet(const Packet& packet, Delivery delivery, Instant now);
+  bool receive_segment(const Segment& segment, Delivery delivery, Instant now);
   bool receive_stray(const Segment& segment, Route route, bool redelivered, Instant now);
   bool receive_too_big(const TooBig& report, Instant now);
   bool receive_echo(const EchoRequest& request, Route route);

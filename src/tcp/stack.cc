@@ -62,8 +62,13 @@ void Stack::follow() {
   state_->leader.reset();
 }
 
-void Stack::receive_batch(ByteView packets, Route route, bool redelivered, Instant now) {
-  state_->leading().receive(packets, route, redelivered, now);
+void Stack::receive_batch(ByteView packets, Route route, bool redelivered, Instant now,
+                          Horizon horizon) {
+  state_->leading().receive(packets, {route, redelivered, horizon}, now);
+}
+
+void Stack::excuse(Route route, Duration time) {
+  state_->leading().excuse(route, time);
 }
 
 void Stack::note_stall(std::span<const Route> routes, Instant now) {
@@ -101,6 +106,10 @@ void Stack::transmit(const Outlet& outlet, Instant now) {
 
 Instant Stack::deadline() const {
   return state_->leader ? state_->leader->deadline() : kNever;
+}
+
+Horizon Stack::horizon() const {
+  return state_->table.commons().last_id;
 }
 
 Stack::Counters Stack::counters() const {

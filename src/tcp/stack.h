@@ -22,6 +22,10 @@ namespace understudy::tcp {
 // Names the gateway that a connection's packets last came through. It is replicated.
 using Route = uint32_t;
 
+// Connections are numbered as they open. This is the last that a gateway had heard of when a packet
+// reached it, or zero if it had heard nothing.
+using Horizon = uint64_t;
+
 class Stack {
  public:
   struct Options {
@@ -65,7 +69,11 @@ class Stack {
   Events abandon_all() const;
 
   // The rest is for a leader. `packets` is a batch, as in base/packet_batch.h.
-  void receive_batch(ByteView packets, Route route, bool redelivered, Instant now);
+  void receive_batch(ByteView packets, Route route, bool redelivered, Instant now,
+                     Horizon horizon = UINT64_MAX);
+  // Says that nothing could pass on this route for that long, which must not count against its
+  // clients. Call it before run_timers().
+  void excuse(Route route, Duration time);
   // Says that clients on these routes have had no service for a long time. Call it before
   // transmit() can acknowledge what they sent meanwhile.
   void note_stall(std::span<const Route> routes, Instant now);
@@ -81,6 +89,7 @@ class Stack {
   // When to call run_timers() and transmit() next. A full route sets no deadline.
   Instant deadline() const;
 
+  Horizon horizon() const;
   Counters counters() const;
   std::vector<uint16_t> listening_ports() const;
 

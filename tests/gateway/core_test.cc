@@ -172,13 +172,48 @@ TEST_F(GatewayCore, RedeliversOverARedialledLink) {
 }
 
 TEST_F(GatewayCore, DropsWhatIsTooOldByTheClockOrByTheLog) {
+  grant(0, 3, true, 1);
   client_sends(packet(1, 1));
   pass(121s);
   client_sends(packet(1, 2));
   take_over(4);
   EXPECT_THAT(delivered[1], ElementsAre(2));
-  take_over(5, kGiB + 1);
+  take_over(5, kGiB + 2);
   EXPECT_THAT(delivered[2], IsEmpty());
+}
+
+TEST_F(GatewayCore, KeepsYoungPacketsThatWaitedBehindOldOnes) {
+  pass(10s);
+  pass(10s);
+  client_sends(packet(1, 1));
+  pass(100s);
+  client_sends(packet(2, 2));
+  pass(21s);
+  take_over(4);
+  EXPECT_THAT(delivered[1], ElementsAre(2));
+}
+
+TEST_F(GatewayCore, AgesWhatCameBeforeAnyNewsFromTheFirstNews) {
+  client_sends(packet(1, 1));
+  take_over(4, 5 * kGiB);
+  EXPECT_THAT(delivered[1], ElementsAre(1));
+  EXPECT_EQ(inbound.horizon, 0);
+  take_over(5, 6 * kGiB + 1);
+  EXPECT_THAT(delivered[2], IsEmpty());
+}
+
+TEST_F(GatewayCore, APacketKeepsTheHorizonAtWhichItCame) {
+  room = 0;
+  for (const uint32_t horizon : {7, 8}) {
+    core.receive(0, link::Outbound{.epoch = 3, .horizon = horizon}, now);
+    client_sends(packet(1, horizon));
+  }
+  for (const uint32_t horizon : {7, 8}) {
+    room = 1;
+    pass(0ms);
+    EXPECT_THAT(numbers_in(inbound.packets), ElementsAre(horizon));
+    EXPECT_EQ(inbound.horizon, horizon);
+  }
 }
 
 TEST_F(GatewayCore, RefusesOnlyNewConnectionsAndOnlyAfterAWhile) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "replica/policy/spin_watch.h"
+
 namespace understudy::replica {
 namespace {
 
@@ -13,6 +15,23 @@ GroupClock clock_after(Duration logged_real) {
   GroupClock clock(kStart);
   clock.advance({logged_real, 5s}, kStart);
   return clock;
+}
+
+TEST(GroupClock, MonotonicTimeStandsStillUntilThePrimaryServes) {
+  GroupClock clock = clock_after(kTrue);
+  for (int turn = 1; turn <= 50; ++turn) clock.advance({kTrue, 5s}, kStart + turn * 100ms, false);
+  EXPECT_EQ(clock.monotonic(), 5s);
+  clock.advance({kTrue, 5s}, kStart + 5100ms, true);
+  EXPECT_EQ(clock.monotonic(), 5100ms);
+}
+
+TEST(SpinWatch, AFreezeOfTheReplicaIsNoSilenceOfTheServer) {
+  SpinWatch watch;
+  watch.turn(1, true, kStart);
+  watch.turn(1, true, kStart + 11s);
+  EXPECT_LT(watch.silence(kStart + 11s), kSpinning);
+  for (int turn = 1; turn <= 10; ++turn) watch.turn(1, true, kStart + 11s + turn * 100ms);
+  EXPECT_GE(watch.silence(kStart + 12s), kSpinning);
 }
 
 TEST(GroupClock, IgnoresOneMachineThatJumps) {

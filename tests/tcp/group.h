@@ -36,10 +36,11 @@ class Group {
   size_t uncommitted() const { return proposed_.size(); }
   size_t unrun() const { return committed_.size(); }
 
-  void receive(const Segment& segment, Route route = 0, bool redelivered = false) {
+  void receive(const Segment& segment, Route route = 0, bool redelivered = false,
+               Horizon horizon = UINT64_MAX) {
     Bytes batch;
     append_segment(batch, segment);
-    receive(batch, route, redelivered);
+    leader_->receive_batch(batch, route, redelivered, now, horizon);
   }
 
   void receive(ByteView batch, Route route = 0, bool redelivered = false) {

@@ -20,6 +20,7 @@ struct Line {
   Route route = 0;
   bool redelivered = false;
   uint16_t urgent_pointer = 0;
+  Horizon horizon = UINT64_MAX;
 };
 
 class Story : public testing::Test, public Group {
@@ -48,7 +49,7 @@ class Story : public testing::Test, public Group {
       segment.sacks[segment.sack_count++] = {to_wire(server_isn, begin), to_wire(server_isn, end)};
     }
     segment.payload = bytes_of(line.data);
-    receive(segment, line.route, line.redelivered);
+    receive(segment, line.route, line.redelivered, line.horizon);
   }
 
   // What the Stack sends now, such as "0..5 fin ack 3 sack 7..9; rst".

@@ -54,6 +54,7 @@ struct Inbound {
   uint64_t serial = 0;       // Rises along one data link.
   bool redelivered = false;  // Held while no primary served, or sent before.
   SharedBytes packets;
+  uint64_t horizon = 0;  // From the last Outbound before these arrived, if any.
 };
 
 // Also sent without packets: to settle, and in answer to a Report whose stamp is behind.
@@ -64,6 +65,7 @@ struct Outbound {
   uint64_t log_bytes = 0;  // Bytes committed in the group's life, which ages held batches.
   Pieces packets;
   bool wants_report = false;  // A reply to a command waits until a gateway holds this stamp.
+  uint64_t horizon = 0;       // The last connection opened. See tcp::Horizon.
 };
 
 using ToReplica = std::variant<Report, Inbound>;

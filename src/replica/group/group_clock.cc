@@ -5,8 +5,6 @@
 namespace understudy::replica {
 namespace {
 
-// A longer gap between turns means that the group was down, and monotonic time skips it.
-constexpr Duration kLongestStep = 250ms;
 // Peers' readings arrive late, so within this much the machine's own is the better one.
 constexpr Duration kAgreement = 1s;
 
@@ -26,10 +24,10 @@ std::optional<Duration> AgreedTime::at(Instant now) const {
   return offset_ ? std::optional(*offset_ + now.time_since_epoch()) : std::nullopt;
 }
 
-void GroupClock::advance(Times logged, Instant now) {
+void GroupClock::advance(Times logged, Instant now, bool serving) {
   const Duration step = std::min(now - last_turn_, kLongestStep);
   last_turn_ = now;
-  times_.monotonic = std::max(times_.monotonic + step, logged.monotonic);
+  times_.monotonic = std::max(times_.monotonic + (serving ? step : 0ns), logged.monotonic);
   // A time that is ahead keeps running, so that timeouts still expire, and loses a tenth.
   times_.real += step - step / 10;
   if (!real_is_own_) times_.real = logged.real;

@@ -9,6 +9,9 @@
 
 namespace understudy::replica {
 
+// A longer gap between turns means that the replica was frozen, and counts against nobody.
+inline constexpr Duration kLongestStep = 250ms;
+
 struct Times {
   Duration real{};  // Since 1970.
   Duration monotonic{};
@@ -29,8 +32,9 @@ class GroupClock {
  public:
   explicit GroupClock(Instant now) : last_turn_(now) {}
 
-  // Call every turn, with the times of the last committed entry.
-  void advance(Times logged, Instant now);
+  // Call every turn, with the times of the last committed entry. Monotonic time passes only while
+  // the primary serves.
+  void advance(Times logged, Instant now, bool serving = true);
   Duration monotonic() const { return times_.monotonic; }
   // When the monotonic time will be reached, or a moment well before that if it is far off.
   Instant instant_of(Duration monotonic) const;

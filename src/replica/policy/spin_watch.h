@@ -1,9 +1,10 @@
 // How long the server has had an entry to run and made no system call.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
-#include "base/time.h"
+#include "replica/group/group_clock.h"
 
 namespace understudy::replica {
 
@@ -12,16 +13,24 @@ inline constexpr Duration kSpinning = 1s;
 
 class SpinWatch {
  public:
-  void ran(Instant now) { moved_ = now; }
+  void ran(Instant now) {
+    silence_ = {};
+    last_turn_ = now;
+  }
   void turn(uint64_t calls, bool has_work, Instant now) {
-    if (std::exchange(calls_, calls) != calls || !has_work) moved_ = now;
+    const bool moved = std::exchange(calls_, calls) != calls || !has_work;
+    silence_ = moved ? 0ns : silence(now);
+    last_turn_ = now;
   }
 
-  Duration silence(Instant now) const { return now - moved_; }
+  Duration silence(Instant now) const {
+    return silence_ + std::min(now - last_turn_, kLongestStep);
+  }
 
  private:
   uint64_t calls_ = 0;
-  Instant moved_;
+  Duration silence_{};
+  Instant last_turn_;
 };
 
 }  // namespace understudy::replica

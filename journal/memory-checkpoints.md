@@ -85,5 +85,6 @@ the busy machine of that day; I did not tell them apart.
 
 ## What is left
 
-Shared memory is not frozen by a fork, so it is copied during the cut. Pages that forked processes
-share are stored for each of them.
+Shared memory is not frozen by a fork, so it is [written during the cut](bugs/checkpoint-of-shared-memory-starves-the-server.md).
+Pages that forked processes share are stored for each of them, but [shared again](bugs/forked-workers-cannot-be-restored.md) after a restore.
+New memory [no longer starts on huge pages](bugs/huge-pages-inflate-sparse-memory.md).

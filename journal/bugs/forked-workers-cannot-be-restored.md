@@ -38,5 +38,5 @@ A mould now maps only the regions in which it holds a page.
 **Tests.** `Memory.ForkedWorkers*` and `Memory.Workers*` in `tests/process/memory_test.cc`, which fail on 0.3.0.
 `ForkTree.ARestoreWritesNoMorePagesThanTheFamilyHad` holds the plan against 3,000 random histories.
 
-**Cost.** A family's restore reads its pages twice; the time was not measured. The state format changes. On disk a shared
+**Cost.** A family's restore reads its pages twice, but writes far fewer. With 100 idle workers of Python, a power cut took 2.0 s to recover from, against 3.3 s, in one run each on a busy machine. The state format changes. On disk a shared
 page is still stored once for each process.

@@ -23,5 +23,5 @@ Only the walk now rests that long. Between walks the meter reads the resident si
 
 **Tests.** `Memory.ATouchedPageTakesOnePage` and `Memory.DiscardingMostOfEachHugePageFreesIt` in `tests/process/memory_test.cc`.
 
-**Cost.** Memory that is new since the last checkpoint is on small pages. So the first cut of a large heap is as slow as all were
-before huge pages, which was 14 to 33 ms for 1.3 GB, and the server misses the TLB more until then.
+**Cost.** Memory that is new since the last checkpoint is on small pages. So the first cut of a large heap is ten times slower: 38 to 43 ms for 512 MiB, against 2 to 4, on three replicas of
+one run, with twice as much work as cores. It grows with the heap, and the server misses the TLB more until then.

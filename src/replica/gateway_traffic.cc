@@ -12,7 +12,7 @@ constexpr Duration kSettleDelay = 10ms;
 }  // namespace
 
 GatewayTraffic::GatewayTraffic(const GroupView& group, Links& links, tcp::Stack& stack, Instant now)
-    : group_(group), links_(links), stack_(stack), timers_run_at_(now) {
+    : group_(group), links_(links), stack_(stack), timers_run_at_(now), all_shut_at_(now) {
   stack_.lead(now);
   for (const auto& [route, gateway] : group_.gateways.all()) exchanges_[route].due = Instant::min();
 }
@@ -64,10 +64,16 @@ void GatewayTraffic::note_stalls(Instant now) {
 // nothing.
 void GatewayTraffic::run_timers(Instant now) {
   const Duration step = now - std::exchange(timers_run_at_, now);
+  open_routes_.clear();
   for (const auto& [route, gateway] : group_.gateways.all()) {
-    if (intake_paused_ || step > kLongestStep || !carries(route, now)) stack_.excuse(route, step);
+    if (intake_paused_ || step > kLongestStep || !carries(route, now)) {
+      stack_.excuse(route, step);
+    } else {
+      open_routes_.push_back(route);
+    }
   }
-  stack_.run_timers(now);
+  if (open_routes_.empty()) all_shut_at_ = now;
+  stack_.run_timers(now, open_routes_);
 }
 
 bool GatewayTraffic::carries(Route route, Instant now) const {
@@ -87,13 +93,15 @@ std::optional<Route> GatewayTraffic::stand_in(Instant now) {
 }
 
 Pieces* GatewayTraffic::outlet(Route route, Instant now) {
-  if (!group_.gateways.is_reached(route, now)) {
+  if (!carries(route, now)) {
+    // After an outage each gateway is about to return. Until then it would take the answers to
+    // stall probes for held packets.
+    const bool returns = now - all_shut_at_ < link::kLongStall;
+    if (returns && group_.gateways.is_reached(route, now)) return nullptr;
     const std::optional<Route> other = stand_in(now);
     if (!other) return nullptr;
     route = *other;
   }
-  // It might drop the stall probes for lack of a lease, or take their answers for held packets.
-  if (group_.gateways.all().at(route).report.stalled) return nullptr;
   Exchange& exchange = exchanges_[route];
   Pieces& packets = exchange.packets;
   if (links_.queued_for(route) + packets.size() < exchange.allowance.bytes()) return &packets;

@@ -117,6 +117,7 @@ void Connection::receive(const Segment& segment, Route route, bool redelivered, 
   note_path(route, now);
   heard_at_ = now;
   prompts_ = 0;
+  silences_ = 0;
   receiver_.note_timestamp(segment, at, now);
   if (!redelivered) receiver_.note_answer(segment, new_route, now);
   const size_t logged_before = context_.events.size();
@@ -312,15 +313,18 @@ Instant Connection::deadline() const {
   return std::min({receiver_.deadline(), sender_.deadline(), give_up_at(), prompt_at()});
 }
 
-void Connection::run_timers(Instant now) {
+bool Connection::run_timers(Instant now) {
   take_excuses(now);
   if (give_up_at() <= now) {
     ending_ = Ending::kTimedOut;
-    return;
+    return false;
   }
-  if (prompt_at() <= now) prompt_due_ = true;
+  const bool prompts = prompt_at() <= now;
+  prompt_due_ |= prompts;
   receiver_.run_timers(now);
-  if (sender_.run_timers(now)) ++context_.counters.timeouts;
+  const bool timed_out = sender_.run_timers(now);
+  if (timed_out) ++context_.counters.timeouts;
+  return established_ && (prompts || timed_out) && ++silences_ > 1;
 }
 
 bool Connection::wants_to_send() const {
@@ -348,15 +352,19 @@ Segment Connection::reset() const {
   return {usual.source, usual.destination, usual.sequence, usual.acknowledgment, kRst | kAck};
 }
 
+Segment Connection::probe() const {
+  Segment segment = header();
+  segment.sequence = to_wire(record_.handshake.local_isn, sender_.acknowledged()) - 1;
+  return segment;
+}
+
 void Connection::send(Pieces& batch, Instant now) {
   if (!established_) return append_segment(batch.tail(), syn_ack(now));
-  Segment segment = header();
   if (receiver_.withholds()) {
-    // From before all that the client has, so that it answers and ignores the rest.
-    segment.sequence = to_wire(record_.handshake.local_isn, sender_.acknowledged()) - 1;
-    append_segment(batch.tail(), segment);
+    append_segment(batch.tail(), probe());
     return receiver_.stall_probe().on_probe_sent(now);
   }
+  Segment segment = header();
   const size_t piece = sender_.segment_size() - segment.options_size();
   // As on Linux, what the windows let out goes ahead of a reset.
   if (const std::optional<Range> range = sender_.next_range(piece)) {

@@ -87,13 +87,18 @@ class Connection : public TimerWheel::Timer,
   bool offer_window() { return receiver_.offer_window(); }
 
   Instant deadline() const;
-  void run_timers(Instant now);
+  // Returns whether the client has failed to answer again, so that its route may be at fault.
+  bool run_timers(Instant now);
 
   bool wants_to_send() const;
   bool is_bulk() const;
   // Adds one packet.
   void send(Pieces& batch, Instant now);
   Segment reset() const;
+  // From before all that the client has, so that it answers and ignores the rest.
+  Segment probe() const;
+  // How many timers have run out since the client was last heard. It wraps.
+  uint16_t silences() const { return silences_; }
 
   // The client's acknowledgments, and what we learn of the path, are logged only with its data
   // or as the events are taken, so that many cost as little as one.
@@ -131,6 +136,7 @@ class Connection : public TimerWheel::Timer,
   uint8_t prompts_ = 0;
   uint8_t challenges_ = 0;
   std::optional<Ending> ending_;
+  uint16_t silences_ = 0;
   Filing filing_;
   Instant heard_at_;
   Instant progress_at_;  // Since when we have waited for the client's next step.

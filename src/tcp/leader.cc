@@ -385,11 +385,21 @@ void Leader::note_stall(std::span<const Route> routes, Instant now) {
   }
 }
 
-void Leader::run_timers(Instant now) {
+// A client that only receives never shows that it has moved to another gateway, but its answer to
+// a probe does. Its own route gets every resend meanwhile.
+void Leader::seek_client(const Connection& connection, std::span<const Route> routes) {
+  constexpr size_t kRoutesAtOnce = 4;
+  for (size_t i = 0; i < std::min(kRoutesAtOnce, routes.size()); ++i) {
+    const Route route = routes[(connection.silences() * kRoutesAtOnce + i) % routes.size()];
+    if (route != connection.route()) send_loose(connection.probe(), route);
+  }
+}
+
+void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
   timers_run_at_ = now;
   while (TimerWheel::Timer* timer = timers_.pop(now)) {
     auto& connection = static_cast<Connection&>(*timer);
-    connection.run_timers(now);
+    if (connection.run_timers(now)) seek_client(connection, open_routes);
     settle(connection, now);
   }
   if (announce_at_ <= now) announce_some(now);

@@ -24,7 +24,7 @@ class Leader {
   void receive(ByteView packets, Delivery delivery, Instant now);
   void excuse(Route route, Duration time) { context_.excused[route] += time; }
   void note_stall(std::span<const Route> routes, Instant now);
-  void run_timers(Instant now);
+  void run_timers(Instant now, std::span<const Route> open_routes);
   size_t pending_event_bytes() const;
   bool events_are_urgent(Instant now) const { return context_.events.due() <= now; }
   Events take_events();
@@ -76,6 +76,7 @@ class Leader {
   uint64_t barrier(Instant now);
   void on_passed(uint64_t serial, Instant now);
   void release(const Held& held, Instant now);
+  void seek_client(const Connection& connection, std::span<const Route> routes);
   void send_loose(const Segment& segment, Route route);
 
   Stack::Options options_;

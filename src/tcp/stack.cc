@@ -84,8 +84,8 @@ Events Stack::abandon_all() const {
   return {SharedBytes(std::move(events))};
 }
 
-void Stack::run_timers(Instant now) {
-  if (state_->leader) state_->leader->run_timers(now);
+void Stack::run_timers(Instant now, std::span<const Route> open_routes) {
+  if (state_->leader) state_->leader->run_timers(now, open_routes);
 }
 
 size_t Stack::pending_event_bytes() const {

@@ -1,0 +1,59 @@
+// A client whose gateway runs, but no longer reaches it.
+#include <set>
+
+#include "tests/tcp/story.h"
+
+namespace understudy::tcp {
+namespace {
+
+class Paths : public Story {
+ protected:
+  void wait_with_routes(Duration time, const std::vector<Route>& routes = {0, 1}) {
+    stack().run_timers(now += time, routes);
+  }
+};
+
+TEST_F(Paths, ASilentClientIsSoughtThroughOtherGatewaysAndStillGetsEveryResend) {
+  syn.sack_permitted = false;
+  connect();
+  say("hello");
+  wait_with_routes(220ms);
+  EXPECT_EQ(hear(1), "") << "one loss is no sign of a bad route";
+  EXPECT_EQ(hear(0), "0..5 ack 0");
+  wait_with_routes(440ms);
+  EXPECT_EQ(hear(1), "probe ack 0");
+  EXPECT_EQ(hear(0), "0..5 ack 0");
+  EXPECT_EQ(exchange({.route = 1}), "0..5 ack 0");
+}
+
+TEST_F(Paths, AnUnansweredKeepaliveIsRepeatedThroughOtherGateways) {
+  connect();
+  streams.set_patience(id,
+                       {.keepalive = true, .idle_seconds = 1, .interval_seconds = 1, .probes = 3});
+  settle();
+  wait_with_routes(1100ms);
+  EXPECT_EQ(hear(1), "");
+  EXPECT_EQ(hear(0), "probe ack 0");
+  wait_with_routes(1100ms);
+  EXPECT_EQ(hear(1), "probe ack 0");
+}
+
+TEST_F(Paths, ManyGatewaysAreTriedAFewAtATime) {
+  syn.sack_permitted = false;
+  connect();
+  say("hello");
+  const std::vector<Route> routes{0, 1, 2, 3, 4, 5, 6, 7, 8};
+  std::set<Route> tried;
+  for (int round = 0; round < 4; ++round) {
+    wait_with_routes(5s, routes);
+    const size_t before = tried.size();
+    for (const Route route : routes) {
+      if (hear(route).starts_with("probe")) tried.insert(route);
+    }
+    EXPECT_LE(tried.size() - before, 4);
+  }
+  EXPECT_EQ(tried.size(), routes.size() - 1);
+}
+
+}  // namespace
+}  // namespace understudy::tcp

@@ -19,21 +19,18 @@ class Admission {
   // In a crowded pool, a handshake that has taken this long gives way to a new one.
   static constexpr Duration kGrace = 1s;
 
-  explicit Admission(uint64_t seed) : proven_(seed, 64 * kKiB), turned_away_(seed, kMiB) {}
+  explicit Admission(uint64_t seed) : turned_away_(seed, kMiB) {}
 
-  void vouch_for(Ipv4 address) { proven_.add(address, 0); }
-
-  bool admits(const Segment& syn, size_t half_open, size_t connections) {
+  bool admits(const Segment& syn, const Table& table, size_t half_open, size_t connections) {
     if (half_open >= kMaxHalfOpen || connections >= kMaxConnections) return false;
-    if (half_open < kCrowded || proven_.contains(syn.source.address, 0)) return true;
+    if (half_open < kCrowded || table.knows(syn.source.address)) return true;
     if (turned_away_.contains(flow_key(syn), syn.sequence)) return half_open < kClosedToStrangers;
     turned_away_.add(flow_key(syn), syn.sequence);
     return false;
   }
 
  private:
-  Recollection proven_;
-  Recollection turned_away_;
+  Recollection<> turned_away_;
 };
 
 }  // namespace understudy::tcp

@@ -83,7 +83,6 @@ void Leader::inherit(Instant now) {
   in_stages<Table::Row*>(list_all, prefetch<Table::Row>, [&](Table::Row* row) {
     const StreamId id = row->record.id;
     Connection& connection = adopt(*row, true, now);
-    if (row->record.established) admission_.vouch_for(row->record.handshake.peer.address);
     if (!row->record.established && table_.half_open() >= Admission::kCrowded) {
       unannounced_.push_back(id);
     } else if (row->active_at + kQuiet < table_.active_at()) {
@@ -135,8 +134,6 @@ void Leader::on_committed(const Event& event, Table::Row* row, Instant now) {
   if (std::holds_alternative<event::Opened>(event.what)) {
     --opening_;
     adopt(*row, false, now);
-  } else if (std::holds_alternative<event::Established>(event.what)) {
-    admission_.vouch_for(row->record.handshake.peer.address);
   }
   if (row->control && row->control->on_committed(event, now)) settle(*row->control, now);
 }
@@ -257,7 +254,7 @@ bool Leader::open(const Segment& syn, Route route, std::optional<uint32_t> isn, 
       now - half_open.members.front().filing().since >= Admission::kGrace) {
     give_up(half_open.members.front(), now);
   }
-  if (!admission_.admits(syn, half_open.size + opening_, flows_.size())) return false;
+  if (!admission_.admits(syn, table_, half_open.size + opening_, flows_.size())) return false;
   if (!isn) {
     isn = keyed_hash(options_.seed, 0, flow_key(syn), options_.address) +
           now.time_since_epoch() / 4us;

@@ -1,5 +1,5 @@
 // Remembers, in fixed memory, that a pair of numbers was seen. Newer pairs push out older ones at
-// random, and one pair is mistaken for another about once in four billion times.
+// random, and one pair is mistaken for another about as rarely as two marks are equal.
 #pragma once
 
 #include <vector>
@@ -8,6 +8,7 @@
 
 namespace understudy::tcp {
 
+template <class Mark = uint32_t>
 class Recollection {
  public:
   Recollection(uint64_t seed, size_t slots) : seed_(seed), slots_(slots) {}
@@ -25,11 +26,11 @@ class Recollection {
   }
 
  private:
-  static uint32_t mark_of(uint64_t hash) { return hash >> 32 | 1; }
+  static Mark mark_of(uint64_t hash) { return static_cast<Mark>(hash >> 32 | 1); }
 
   uint64_t seed_;
   size_t slots_;
-  std::vector<uint32_t> marks_;  // Allocated on first use.
+  std::vector<Mark> marks_;  // Allocated on first use.
 };
 
 }  // namespace understudy::tcp

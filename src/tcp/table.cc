@@ -7,18 +7,21 @@ namespace understudy::tcp {
 namespace {
 
 constexpr size_t kEndingsRecalled = 64 * kKiB;
+constexpr size_t kAddressesRecalled = 64 * kKiB;
 // Keeps a SYN apart from the segments of a client that has sent no data, which end where it does.
 constexpr uint64_t kSynMark = uint64_t{1} << 32;
 
 }  // namespace
 
-Table::Table(ByteView description, uint64_t seed) : ended_(seed, kEndingsRecalled) {
+Table::Table(ByteView description, uint64_t seed)
+    : ended_(seed, kEndingsRecalled), known_(seed, kAddressesRecalled) {
   Reader reader(description);
   if (!reader.empty()) reader(commons_);
   while (!reader.empty()) {
     auto row = std::make_unique<Row>();
     reader(row->record);
     tally(row->record, 1);
+    if (row->record.established) known_.add(row->record.handshake.peer.address, 0);
     const StreamId id = row->record.id;
     rows_[id] = std::move(row);
   }
@@ -37,6 +40,9 @@ Table::Row* Table::apply(const Event& event, Instant now) {
     INVARIANT(!row->control);
     erase(row->record, ended->how);
     return nullptr;
+  }
+  if (std::holds_alternative<event::Established>(event.what)) {
+    known_.add(row->record.handshake.peer.address, 0);
   }
   return update(*row, event, now);
 }

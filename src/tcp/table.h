@@ -65,6 +65,8 @@ class Table {
 
   // Whether a segment is the SYN, or one of the last words, of a connection that has ended.
   bool recalls(const Segment& segment) const;
+  // Whether the address has completed a handshake.
+  bool knows(Ipv4 address) const { return known_.contains(address, 0); }
 
  private:
   template <class Message>
@@ -74,7 +76,8 @@ class Table {
 
   Commons commons_;
   Rows rows_;
-  Recollection ended_;
+  Recollection<> ended_;
+  Recollection<uint16_t> known_;  // A mistake costs only a place among the half-open.
   std::vector<Abandoned> abandoned_;
   size_t half_open_ = 0;
   size_t in_time_wait_ = 0;

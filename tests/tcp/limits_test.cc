@@ -75,6 +75,15 @@ TEST_F(Limits, AFloodFillsABoundedPoolAndRealClientsStillConnect) {
   EXPECT_LE(stack().counters().half_open, 32768);
 }
 
+TEST_F(Limits, ANewLeaderKnowsTheAddressesOfConnectionsThatHaveEnded) {
+  connect();
+  exchange({.flags = kRst});
+  fail_over();
+  flood(20'000, 500ms);
+  ++syn.source.port;
+  connect(1ms);
+}
+
 TEST_F(Limits, AFloodThatRepeatsEachSynLeavesRoomForKnownAddresses) {
   connect();
   for (int i = 0; i < 10; ++i) {

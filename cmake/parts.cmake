@@ -22,6 +22,8 @@ endfunction()
 function(optimise_across_files target)
   if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT SANITIZE)
     target_compile_options(${target} PRIVATE -flto=auto)
-    target_link_options(${target} PUBLIC -flto=auto)
+    # GCC 12 makes a broken program of -O2 objects if the link runs without strict aliasing, as it
+    # does at -O1. See journal/bugs/link-at-a-lower-level-broke-tcp.md.
+    target_link_options(${target} PUBLIC -flto=auto -fstrict-aliasing)
   endif()
 endfunction()

@@ -23,12 +23,14 @@ Waiting without limit is the safer rule, but one dead gateway would then keep th
 against promise 6. With one gateway the limit changes nothing that a client can see. With several, the others have been
 stamped within 150 ms of the commit.
 
+At first the 5 s began when both peers had testified. An empty replica testifies only after its own wait, so the two
+waits added up. They now count from the replica's start.
+
 Spin finds the loss in the model's variant `TWO_OLD`. The fixed rule is not modelled: there a checksum is the history itself,
 so the rule would be the claim.
 
 **What no fix can do.** If every gateway that knew has restarted too, no machine remembers the write, and the disks look
-exactly like those of a power loss just before it, which must recover. Gateways store nothing. A stamp from before the start
-of the trimmed log cannot be compared either.
+exactly like those of a power loss just before it, which must recover. Gateways store nothing.
 
 **Test.** `test_a_gateway_that_is_heard_late_stops_a_group_that_went_back[old]` in `tests/cluster/test_witnesses.py`, which
 fails on 0.3.0.

@@ -15,6 +15,7 @@ namespace understudy::gateway {
 namespace {
 
 constexpr unsigned kMostDefaultThreads = 8;
+constexpr Duration kRouteCheckInterval = 1s;
 // Each group has its own fixed share, so that one group's outage takes nothing from another.
 constexpr size_t kHeldBytesForAll = 2 * kGiB;
 constexpr size_t kLeastHeldBytes = 4 * kMiB;
@@ -45,7 +46,8 @@ class Gateway {
     }
     service::notify_started();
     while (!stopping_) {
-      loop_.wait(hub_.deadline());
+      loop_.wait(std::min(hub_.deadline(), next_route_check_));
+      if (Clock::now() >= next_route_check_) restore_routes();
       hub_.flush(Clock::now());
       callers_.remove_if([](const link::Link& caller) { return !caller.up(); });
     }
@@ -57,6 +59,22 @@ class Gateway {
     Ipv4 address = 0;
     RelayThread* thread = nullptr;
   };
+
+  // A network manager may flush them, or take the devices down.
+  void restore_routes() {
+    next_route_check_ = Clock::now() + kRouteCheckInterval;
+    std::string failure;
+    for (const auto& [name, place] : placed_) {
+      try {
+        Tun::restore_route(place.address);
+      } catch (const Error& error) {
+        failure = error.what();
+      }
+    }
+    if (std::exchange(route_failure_, failure) != failure && !failure.empty()) {
+      report_error("{}", failure);
+    }
+  }
 
   void reload() {
     try {
@@ -179,6 +197,8 @@ class Gateway {
   const unsigned threads_;
   link::Keys keys_;
   bool stopping_ = false;
+  Instant next_route_check_;
+  std::string route_failure_;
   EventLoop loop_;
   service::ServiceSignals signals_{loop_, [this] { stopping_ = true; }, [this] { reload(); }};
   link::Hub hub_;

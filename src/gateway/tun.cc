@@ -45,23 +45,36 @@ Fd create_device(const std::string& name) {
   return device;
 }
 
-// Returns the device's index.
-int bring_up(const std::string& name) {
-  const Fd control(must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot create a socket"));
-  ifreq request = request_for(name);
-  const auto ask = [&](unsigned long operation) {
-    must(ioctl(control.get(), operation, &request), "cannot set up the TUN device {}", name);
-  };
-  request.ifr_mtu = kMtu;
-  ask(SIOCSIFMTU);
-  // Only the host's own root may lengthen the queue. The default works, with more loss in bursts.
-  request.ifr_qlen = kQueuedPackets;
-  ioctl(control.get(), SIOCSIFTXQLEN, &request);
-  request.ifr_flags = IFF_UP | IFF_NOARP | IFF_POINTOPOINT;
-  ask(SIOCSIFFLAGS);
-  ask(SIOCGIFINDEX);
-  return request.ifr_ifindex;
-}
+// A host's requests about one device.
+class DeviceControl {
+ public:
+  explicit DeviceControl(std::string name) : name_(std::move(name)) {}
+
+  void set_sizes() {
+    request_.ifr_mtu = kMtu;
+    ask(SIOCSIFMTU);
+    // Only the host's own root may lengthen the queue. The default works, with more loss in bursts.
+    request_.ifr_qlen = kQueuedPackets;
+    ioctl(socket_.get(), SIOCSIFTXQLEN, &request_);
+  }
+
+  // Returns the device's index.
+  int bring_up() {
+    request_.ifr_flags = IFF_UP | IFF_NOARP | IFF_POINTOPOINT;
+    ask(SIOCSIFFLAGS);
+    ask(SIOCGIFINDEX);
+    return request_.ifr_ifindex;
+  }
+
+ private:
+  void ask(unsigned long operation) {
+    must(ioctl(socket_.get(), operation, &request_), "cannot set up the TUN device {}", name_);
+  }
+
+  const std::string name_;
+  const Fd socket_{must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot create a socket")};
+  ifreq request_ = request_for(name_);
+};
 
 }  // namespace
 
@@ -69,7 +82,12 @@ Tun::Tun(Ipv4 virtual_address) {
   check_not_local(virtual_address);
   const std::string name = device_name(virtual_address);
   device_ = create_device(name);
-  add_routes(virtual_address, bring_up(name));
+  DeviceControl(name).set_sizes();
+  restore_route(virtual_address);
+}
+
+void Tun::restore_route(Ipv4 virtual_address) {
+  add_routes(virtual_address, DeviceControl(device_name(virtual_address)).bring_up());
 }
 
 std::string Tun::device_name(Ipv4 virtual_address) {

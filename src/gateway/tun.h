@@ -23,6 +23,8 @@ class Tun {
   // From any thread. A packet that the kernel rejects is lost, as on any network.
   void write(ByteView packet) const;
 
+  // Brings the device up and adds its routes again. It changes nothing if all is well.
+  static void restore_route(Ipv4 virtual_address);
   static std::string device_name(Ipv4 virtual_address);
   // Throws the error that the constructor would, if this process cannot make such devices.
   static void probe();

@@ -35,9 +35,10 @@ class SegmentSize {
   // smaller size is kept only briefly at first.
   void suspect_black_hole(size_t size, Instant now) {
     constexpr uint16_t kBase = 1024;
-    const uint16_t smaller = value_ > kBase ? kBase : kDefault;
-    if (size + kLargestOptions > smaller && lower_to(smaller, now + trial_)) {
+    for (const uint16_t smaller : {kBase, kDefault}) {
+      if (size + kLargestOptions <= smaller || !lower_to(smaller, now + trial_)) continue;
       trial_ = std::min(2 * trial_, kLongestTrial);
+      return;
     }
   }
 

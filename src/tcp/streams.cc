@@ -414,6 +414,7 @@ Streams::Status Streams::status(StreamHandle id) const {
       .writable = room > 0 && worth_writing(record.output.span(), state_->output_buffer(stream)),
       .input_ended = stream.input_ended(),
       .peer_finished = stream.ended || record.input.complete(),
+      .input_is_whole = record.input.complete(),
       .output_ended = stream.ended || record.closer != Closer::kNotYet,
       .delivered = stream.ended || record.delivered(),
       .urgent = stream.urgency == Urgency::kMarked && stream.has_urgent_byte(),

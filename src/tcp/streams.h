@@ -61,14 +61,15 @@ class Streams {
   struct Status {
     size_t unread = 0;  // Without an urgent byte that the next read would skip.
     size_t unacknowledged = 0;
-    size_t room = 0;             // What write() would take now.
-    bool writable = false;       // There is enough room to be worth waking a writer.
-    bool input_ended = false;    // Nothing follows `unread`: a FIN, an error or shutdown_input().
-    bool peer_finished = false;  // The same, but for shutdown_input().
-    bool output_ended = false;   // shutdown_output() or an error. A write should fail with EPIPE.
-    bool delivered = false;      // Our FIN is acknowledged, or never will be. SO_LINGER waits here.
-    bool urgent = false;         // An urgent byte has arrived, and was neither taken nor passed.
-    int error = 0;               // ECONNRESET, EPIPE or ETIMEDOUT, until take_error().
+    size_t room = 0;              // What write() would take now.
+    bool writable = false;        // There is enough room to be worth waking a writer.
+    bool input_ended = false;     // Nothing follows `unread`: a FIN, an error or shutdown_input().
+    bool peer_finished = false;   // The same, but for shutdown_input().
+    bool input_is_whole = false;  // The FIN came, whatever followed it.
+    bool output_ended = false;    // shutdown_output() or an error. A write should fail with EPIPE.
+    bool delivered = false;  // Our FIN is acknowledged, or never will be. SO_LINGER waits here.
+    bool urgent = false;     // An urgent byte has arrived, and was neither taken nor passed.
+    int error = 0;           // ECONNRESET, EPIPE or ETIMEDOUT, until take_error().
   };
 
   // The place of the latest urgent byte, until reading has passed it. Earlier ones are plain data.

@@ -112,3 +112,12 @@ def test_the_benchmark_gets_its_echoes(options):
         [BUILD / "gateway-bench", "--seconds", "1", "--connections", "128", *options.split()],
         check=True, text=True, stdout=subprocess.PIPE, timeout=120).stdout
     assert int(re.match(r"\d+", report)[0]) > 128
+
+
+@pytest.mark.parametrize("mishap", ["ip route del {address} metric 1", "ip link set {device} down"])
+def test_a_gateway_restores_its_route(start_lab, data, mishap):
+    lab = start_lab(redis(data))
+    device = "us-" + socket.inet_aton(lab.address).hex()
+    lab.run(*mishap.format(address=lab.address, device=device).split(), on="g1")
+    with lab.connect(6379, timeout=20) as client:
+        assert answers_ping(client)

@@ -82,6 +82,19 @@ def reset_by_the_client(server):
         server(expression)
 
 
+def reset_after_both_have_shut(server):
+    client = server.new_client()
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    server("c.setsockopt(1, socket.SO_SNDBUF, 200_000)")
+    client.send(b"whole")
+    client.shutdown(socket.SHUT_WR)
+    server("bool(events(c, select.POLLRDHUP)), c.send(bytes(1 << 24), socket.MSG_DONTWAIT) > 0")
+    server("c.shutdown(socket.SHUT_WR)")
+    abort(client)
+    server("bool(events(c, select.POLLERR))")
+    server("c.recv(9), c.recv(9)")
+
+
 def writing_after_the_client_closed(server):
     server.new_client().close()
     server("c.recv(9), c.send(b'x'), events(c, select.POLLHUP)")
@@ -124,9 +137,9 @@ def a_loopback_listener(server):
 
 def test_connections_look_as_on_linux(start_lab):
     bare, protected = Reporter(start_lab(REPORTER, bare=True)), Reporter(start_lab(REPORTER))
-    for story in [reading, reset_by_the_client, writing_after_the_client_closed,
-                  reset_by_the_server, input_after_the_server_shut_both_ways, a_full_buffer,
-                  a_loopback_listener]:
+    for story in [reading, reset_by_the_client, reset_after_both_have_shut,
+                  writing_after_the_client_closed, reset_by_the_server,
+                  input_after_the_server_shut_both_ways, a_full_buffer, a_loopback_listener]:
         story(bare)
         story(protected)
     assert protected.seen == bare.seen

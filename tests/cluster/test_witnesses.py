@@ -36,6 +36,12 @@ def wait_for_stall(lab, reason):
     wait_for(has_stalled, f"a stall, because {reason}")
 
 
+def trust(lab):
+    """It refuses while a replica that has yet to hear the gateway still leads."""
+    wait_for(lambda: lab.understudy("trust", "--accept-data-loss", check=False).returncode == 0,
+             "the operator's way out")
+
+
 def lose_the_backups_disk(lab, away, reason):
     """Afterwards only the primary holds what was written while `away` was down."""
     primary = lab.primary()
@@ -92,29 +98,68 @@ def test_a_gateway_that_is_removed_takes_nothing_with_it(start_lab, data):
     assert read(lab, data) == "confirmed"
 
 
-@pytest.mark.parametrize("other_disk", ["old", "empty"])
-def test_a_gateway_that_is_heard_late_stops_a_group_that_went_back(
-        start_lab, data, tmp_path, other_disk):
-    lab = start_lab(EVALUATOR, data=[data])
+def go_back(lab, data, disks, other_disk="empty"):
+    """Both holders of a write lose it, and go on while g1 is cut off. `disks` gets the true ones."""
     write(lab, data, "first")
     [away] = lab.crash("backup")
     holders = sorted(set("abc") - {away})
     lab.pause(*holders)
     for name in holders:
-        shutil.copytree(lab.machine(name).state_folder, tmp_path / name)
+        shutil.copytree(lab.machine(name).state_folder, disks / "old" / name)
     lab.resume(*holders)
     write(lab, data, "confirmed")
     lab.crash(*holders)
+    for name in holders:
+        shutil.copytree(lab.machine(name).state_folder, disks / "true" / name)
     lab.wipe(*holders)
     for name in holders if other_disk == "old" else holders[:1]:
-        shutil.copytree(tmp_path / name, lab.machine(name).state_folder, dirs_exist_ok=True)
+        shutil.copytree(disks / "old" / name, lab.machine(name).state_folder, dirs_exist_ok=True)
     lab.cut("g1")
     lab.start()
     lab.primary()
+    return holders
+
+
+@pytest.mark.parametrize("other_disk", ["old", "empty"])
+def test_a_gateway_that_is_heard_late_stops_a_group_that_went_back(
+        start_lab, data, tmp_path, other_disk):
+    lab = start_lab(EVALUATOR, data=[data])
+    go_back(lab, data, tmp_path, other_disk)
     lab.heal()
     wait_for_stall(lab, "clients may have seen")
-    lab.understudy("trust", "--accept-data-loss")
+    trust(lab)
     assert read(lab, data) == "first"
+
+
+def test_the_true_disks_end_the_stall_with_the_write(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=[data])
+    holders = go_back(lab, data, tmp_path)
+    lab.heal()
+    wait_for_stall(lab, "clients may have seen")
+    lab.wipe(*holders)
+    for name in holders:
+        shutil.copytree(tmp_path / "true" / name, lab.machine(name).state_folder,
+                        dirs_exist_ok=True)
+    lab.start()
+    assert read(lab, data) == "confirmed"
+    lab.wait_ready()
+
+
+def test_two_bad_logs_wait_for_the_third_that_has_a_command_s_write(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data])
+    write(lab, data, "first")
+    lab.cut("g1")
+    lab.understudy("exec", "--", "sh", "-c", f"printf confirmed > {data}/note", input="")
+    lab.crash("a", "b", "c")
+    lab.wipe("a")
+    for segment in (lab.machine("b").state_folder / "log/current").glob("*.segment"):
+        segment.write_bytes(segment.read_bytes().replace(b"printf confirmed", b"printf CONFIRMED"))
+    lab.heal()
+    lab.start("a", "b")
+    with pytest.raises(Exception, match="waited"):
+        wait_for(lambda: lab.group().get("primary"), "a primary without the write", 3)
+    lab.start("c")
+    assert read(lab, data) == "confirmed"
 
 
 def test_a_replica_that_trust_left_out_never_overwrites_later_writes(start_lab, data, tmp_path):
@@ -128,8 +173,7 @@ def test_a_replica_that_trust_left_out_never_overwrites_later_writes(start_lab, 
     lab.crash("a", "b", "g1")
     lab.wipe("a")
     lab.start("a", "c", "g1")
-    wait_for(lambda: lab.understudy("trust", "--accept-data-loss", check=False).returncode == 0,
-             "the operator's way out")
+    trust(lab)
     write(lab, data, "after")
     lab.wait_ready()
     lab.crash("a")

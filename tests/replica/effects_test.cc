@@ -69,6 +69,15 @@ TEST_F(EffectsTest, ABackupsOutputEntersTheTableAtTheCommit) {
   EXPECT_EQ(listeners(), 1U);
 }
 
+TEST_F(EffectsTest, APrimaryThatReplaysHoldsNoOutputThatALoggedDigestCovers) {
+  effects.hold_output();
+  const Index first = listen();
+  listen();
+  effects.commit_through(deliver({runtime::LoggedDigest{{first, 100 + first}}}), kNow);
+  EXPECT_EQ(listeners(), 1U);
+  EXPECT_EQ(effects.held().size(), 1U);
+}
+
 TEST_F(EffectsTest, APrimarysOutputAlsoWaitsForItsRelease) {
   effects.hold_output();
   const Index first = listen();

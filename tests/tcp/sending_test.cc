@@ -238,6 +238,15 @@ TEST_F(Sending, ASilentNarrowPathIsFoundAndLaterTriedAgain) {
   EXPECT_EQ(say(filler(3000)), "3000..4460 ack 0");
 }
 
+TEST_F(Sending, ASilentNarrowPathIsFoundByAReplyOfMiddlingSize) {
+  syn.mss = 1460;
+  syn.sack_permitted = false;
+  connect();
+  say(filler(700));
+  EXPECT_EQ(after(220ms), "0..700 ack 0");
+  EXPECT_EQ(after(440ms), "0..536 ack 0");
+}
+
 TEST_F(Sending, ASilentNarrowPathIsFoundThoughSmallSegmentsKeepGettingThrough) {
   syn.mss = 1460;
   connect();

@@ -10,6 +10,7 @@ namespace {
 
 // So that limits in bytes also bound a run of empty entries.
 constexpr uint64_t kWeightPerEntry = 128;
+constexpr size_t kMostTrimmedEpochs = 1024;
 
 }  // namespace
 
@@ -38,6 +39,15 @@ Index History::start_of_epoch(Index index) const {
   const auto start = std::partition_point(
       items_.begin(), items_.end(), [&](const Base& item) { return item.position.epoch < epoch; });
   return first_index() + 1 + (start - items_.begin());
+}
+
+bool History::has_gone_on_without(Position position) const {
+  if (position.index >= first_index()) {
+    return at(std::min(position.index, last_index())).position.epoch > position.epoch;
+  }
+  return std::ranges::any_of(trimmed_epochs_, [&](Position first) {
+    return first.epoch > position.epoch && first.index <= position.index;
+  });
 }
 
 uint64_t History::weight(Index after, Index through) const {
@@ -96,6 +106,7 @@ void History::reset(const Base& base) {
   durable_ = 0;
   for (PendingWrite& write : pending_writes_) write.last = 0;
   items_.clear();
+  trimmed_epochs_.clear();
   cached_.clear();
   base_ = base;
   commit_ = replicated_ = first_index();
@@ -116,6 +127,13 @@ void History::trim(Index through) {
   if (through <= first_index()) return;
   INVARIANT(through <= durable_ && through <= commit_);
   const Base base = at(through);
+  const size_t known = trimmed_epochs_.size();
+  for (Index index = through; index > first_index(); index = start_of_epoch(index) - 1) {
+    const Position first = at(start_of_epoch(index)).position;
+    if (known > 0 && first.epoch == trimmed_epochs_[known - 1].epoch) break;
+    trimmed_epochs_.insert(trimmed_epochs_.begin() + static_cast<ptrdiff_t>(known), first);
+  }
+  while (trimmed_epochs_.size() > kMostTrimmedEpochs) trimmed_epochs_.pop_front();
   items_.erase(items_.begin(), items_.begin() + static_cast<ptrdiff_t>(through - first_index()));
   base_ = base;
   while (cached_.size() > items_.size()) cached_.pop_front();

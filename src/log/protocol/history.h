@@ -31,6 +31,8 @@ class History {
   bool holds(const Base& base) const;
   // The first index whose entry has the same epoch as the one at `index`.
   Index start_of_epoch(Index index) const;
+  // Whether an entry of a later epoch is at or before that index. It remembers what it has trimmed.
+  bool has_gone_on_without(Position position) const;
   // The memory that the entries in (after, through] take. Both are clamped to the log.
   uint64_t weight(Index after, Index through) const;
 
@@ -95,7 +97,8 @@ class History {
   Promise durable_promise_;
   Base base_;
   std::deque<Base> items_;
-  std::deque<Entry> cached_;  // The last few.
+  std::deque<Position> trimmed_epochs_;  // The first trimmed entry of each of the last few.
+  std::deque<Entry> cached_;             // The last few.
   Index durable_ = 0;
   Index commit_ = 0;
   Index replicated_ = 0;

@@ -22,7 +22,7 @@ struct Options {
   Duration idle_beat = 100ms;
   Duration suspicion = 60ms;  // Of silence. It grows with the round trip, and in an idle group.
   Duration longest_suspicion = 500ms;
-  // How long replicas that restarted together wait for a gateway that is silent.
+  // For how long from their start replicas that restarted together wait for a silent gateway.
   Duration gateway_patience = 5s;
 
   uint64_t window_bytes = 48 * kMiB;   // Sent to one peer and not yet durable there.

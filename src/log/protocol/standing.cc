@@ -54,22 +54,20 @@ bool Standing::is_given_up(Position position) const {
 // too soon is a matter for the floor.
 bool Standing::has_lost(const GatewayReport& report) const {
   const Position seen = report.committed;
-  if (seen.index == 0 || seen.index < history_.first_index()) return false;
-  const Base& own = history_.at(std::min(seen.index, history_.last_index()));
-  return own.position.epoch > seen.epoch || (own.position == seen && own.chain != report.chain);
+  if (seen.index == 0 || is_given_up(seen)) return false;
+  if (history_.has_gone_on_without(seen)) return true;
+  if (seen.index < history_.first_index() || seen.index > history_.last_index()) return false;
+  const Base& own = history_.at(seen.index);
+  return own.position == seen && own.chain != report.chain;
 }
 
+// The loss is over once the leader of a better log has replaced this one.
 void Standing::note_losses() {
+  if (lost_ && !has_lost(*lost_)) lost_.reset();
   for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
     const GatewayReport* report = report_of(gateway);
-    if (report && !is_given_up(report->committed) && has_lost(*report)) {
-      lost_ = report->committed;
-    }
+    if (report && has_lost(*report)) lost_ = *report;
   }
-}
-
-std::optional<Position> Standing::lost_entry() const {
-  return lost_ && !is_given_up(*lost_) ? lost_ : std::nullopt;
 }
 
 void Standing::found() {
@@ -142,6 +140,7 @@ Epoch Standing::required_epoch(bool has_leader) const {
 }
 
 void Standing::update(bool has_leader, Instant now) {
+  started_ = std::min(started_, now);
   note_losses();
   hear_peers(now);
   hear_gateways(has_leader, now);
@@ -178,7 +177,7 @@ void Standing::hear_peers(Instant now) {
 
 // Waiting for ever would let a dead gateway keep the group down after a power loss.
 bool Standing::has_waited_for_gateways(Instant now) {
-  waiting_until_ = std::min(waiting_until_, now + options_.gateway_patience);
+  waiting_until_ = started_ + options_.gateway_patience;
   return now >= waiting_until_ ||
          std::ranges::all_of(gateways_, [](const auto& report) { return report.has_value(); });
 }
@@ -192,12 +191,21 @@ bool Standing::floor_is_out_of_reach() const {
          });
 }
 
+// A command may have been answered once all three disks held its entry, unknown to any gateway. So
+// two damaged or empty logs wait for the third.
+bool Standing::has_peer_to_go_on_with() const {
+  const auto present =
+      std::ranges::count_if(peers_, [&](const Peer& peer) { return in_group(peer); });
+  const bool one_is_whole =
+      !history_.promise().incomplete ||
+      std::ranges::any_of(peers_, [&](const Peer& peer) { return is_witness(peer); });
+  return present == kReplicas - 1 || (present > 0 && one_is_whole);
+}
+
 void Standing::hear_gateways(bool has_leader, Instant now) {
   const bool would_help = !is_vouched_for() || (floor_is_out_of_reach() &&
                                                 gateways_committed() < history_.promise().floor);
-  const bool has_peer =
-      std::any_of(peers_.begin(), peers_.end(), [&](const Peer& peer) { return in_group(peer); });
-  if (has_leader || !would_help || !has_peer || !every_gateway_is_witness()) {
+  if (has_leader || !would_help || !has_peer_to_go_on_with() || !every_gateway_is_witness()) {
     wanted_era_ = 0;
     asking_at_ = kNever;
     return;
@@ -236,7 +244,7 @@ bool Standing::is_vouched_for() const {
 }
 
 bool Standing::counts() const {
-  return is_vouched_for() && !lost_entry();
+  return is_vouched_for() && !lost_;
 }
 
 Position Standing::vote_threshold() const {
@@ -263,6 +271,8 @@ void Standing::testify(Status& status) const {
   // Entries that are only in memory could vanish, and leave the peer with a floor beyond every log.
   status.held = std::max(history_.durable_position(), history_.promise().floor);
   status.last = history_.last().position;
+  // Its log ends late, but is worth less than any that has the entry.
+  if (lost_) status = {};
   status.durable_epoch = history_.durable_promise().epoch;
   status.wanted_epoch = asking_at_ == kNever ? wanted_era_ : 0;
 }
@@ -271,13 +281,13 @@ std::string Standing::obstacle(bool has_leader) const {
   if (history_.promise().group == 0) {
     return "it is empty: run `understudy init` if the group is new";
   }
-  if (const std::optional<Position> lost = lost_entry()) {
+  if (lost_) {
     return fmt::format(
         "clients may have seen entry {} of epoch {}, and the log has gone on without it: disks "
         "were "
         "emptied or put back. Bring back one that has it, or accept the loss with `understudy "
         "trust`",
-        lost->index, lost->epoch);
+        lost_->committed.index, lost_->committed.epoch);
   }
   if (waiting_until_ != kNever) return "it is waiting to hear from every gateway";
   const auto peers = std::count_if(peers_.begin(), peers_.end(),

@@ -46,7 +46,7 @@ class Standing {
   // For a leader: whether a gateway knows of more than it holds. Its disk was put back, then, and
   // it may have won an epoch for the second time.
   bool is_behind_gateways() const {
-    return lost_entry() || gateways_committed() > history_.last().position;
+    return lost_ || gateways_committed() > history_.last().position;
   }
   // The least that a candidate's log must reach to get this replica's vote.
   Position vote_threshold() const;
@@ -63,9 +63,9 @@ class Standing {
   bool every_gateway_is_witness() const;
   bool is_given_up(Position position) const;
   bool has_lost(const GatewayReport& report) const;
-  std::optional<Position> lost_entry() const;
   Position gateways_committed() const;
   Epoch highest_era_on_two_disks() const;
+  bool has_peer_to_go_on_with() const;
   bool floor_is_out_of_reach() const;
   bool state_is_within_reach() const;
 
@@ -82,12 +82,13 @@ class Standing {
   const Delivery& delivery_;
   std::vector<std::optional<GatewayReport>> gateways_;
   // What a gateway knew of and the log has lost. The gateway's restart does not undo that.
-  std::optional<Position> lost_;
+  std::optional<GatewayReport> lost_;
   bool recovered_ = false;
   // The first epoch of the latest era that every future set of witnesses is sure to know of.
   // Nobody counts in a later one, so nobody is elected in it.
   Epoch vouched_era_ = 0;
   Epoch wanted_era_ = 0;
+  Instant started_ = kNever;
   Instant waiting_until_ = kNever;  // For the gateways, once both peers have testified.
   Instant asking_at_ = kNever;      // For `wanted_era_`. Never, once it has asked.
 };

@@ -55,7 +55,9 @@ void Effects::catch_up(Instant now) {
   for (; !answered_.empty() && answered_.front().first <= done; answered_.pop_front()) {
     open_requests_.erase(answered_.front().second);
   }
-  if (!holding_) release_through(done, now);
+  // Output that a logged digest covers binds every primary. Holding it until a whole log has been
+  // replayed would take as much memory as the server sent meanwhile.
+  release_through(holding_ ? std::min(done, digests_.verified()) : done, now);
 }
 
 void Effects::release_through(Index index, Instant now) {

@@ -11,12 +11,12 @@ namespace understudy::replica {
 
 class ReplicationWatch {
  public:
-  // `backups_are_fit`: only time in which both could have taken an entry counts.
-  void look(const log::Node& node, bool backups_are_fit, Instant now) {
+  // `backups_work`: only time in which both could have taken an entry counts.
+  void look(const log::Node& node, bool backups_work, Instant now) {
     const Index replicated = node.replicated();
     const bool waits = node.role() == log::Role::kLeader && replicated < node.last().index;
     waited_ += std::min(now - std::exchange(looked_at_, now), kLongestStep);
-    if (std::exchange(replicated_, replicated) != replicated || !waits || !backups_are_fit) {
+    if (std::exchange(replicated_, replicated) != replicated || !waits || !backups_work) {
       waited_ = {};
     }
     if (now >= gave_up_at_ + kForgetAfter + patience_) patience_ = kLeastPatience;

@@ -70,7 +70,7 @@ void RoleReview::measure(bool rests, Instant now) {
 
 void RoleReview::decide(const Succession::Leader& own, Instant now) {
   const Condition& condition = own.condition;
-  replication_.look(node_, succession_.both_backups_are_fit(now), now);
+  replication_.look(node_, succession_.both_backups_work(now), now);
   // A hand-over would wait for the successor to hold the whole log.
   if (replication_.is_stalled()) {
     host_.report(Severity::kWarning,

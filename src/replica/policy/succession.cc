@@ -31,11 +31,15 @@ std::string Succession::refusal(Slot slot, Instant now) const {
   return "";
 }
 
-bool Succession::is_fit(Slot slot, Instant now) const {
+bool Succession::works(Slot slot, Instant now) const {
   if (!refusal(slot, now).empty()) return false;
   const Condition& peer = *group_.peers.find(slot, now);
-  return group_.node.peer(slot).counts && peer.health.sound && peer.disk_wait <= kWorking &&
-         peer.lag <= kReadyLag + std::min(lag_.lag(now), kLongestLag);
+  return group_.node.peer(slot).counts && peer.health.sound && peer.disk_wait <= kWorking;
+}
+
+bool Succession::is_fit(Slot slot, Instant now) const {
+  return works(slot, now) &&
+         group_.peers.find(slot, now)->lag <= kReadyLag + std::min(lag_.lag(now), kLongestLag);
 }
 
 // A busy primary leaves a backup no time to gain on it unless that is far behind.
@@ -77,18 +81,18 @@ std::optional<Succession::Choice> Succession::consider(const Leader& own, Instan
 
 bool Succession::should_resign(Instant now) const {
   if (now - chose_at_ < kMargin) return false;
+  int fit = 0;
   bool starved = false;
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    fit += is_fit(slot, now) ? 1 : 0;
     starved |= slowness_.compared_with(peer, now) == Slowness::Verdict::kStarved;
   });
-  return starved && both_backups_are_fit(now);
+  return starved && fit == kReplicas - 1;
 }
 
-bool Succession::both_backups_are_fit(Instant now) const {
-  int fit = 0;
-  group_.peers.for_each(now,
-                        [&](Slot slot, const Condition&) { fit += is_fit(slot, now) ? 1 : 0; });
-  return fit == kReplicas - 1;
+bool Succession::both_backups_work(Instant now) const {
+  const Slot own = group_.settings.slot;
+  return works((own + 1) % kReplicas, now) && works((own + 2) % kReplicas, now);
 }
 
 // A diverged copy cannot rebuild this one. But the operator can settle for it, if it leads. And a

@@ -44,7 +44,8 @@ class Succession {
   // During a hand-over: whether this leader is too starved to finish it, and is not needed to.
   bool should_resign(Instant now) const;
 
-  bool both_backups_are_fit(Instant now) const;
+  // However far their servers lag.
+  bool both_backups_work(Instant now) const;
 
   // The operator's wish, which is met once that peer has caught up, if it does so soon.
   void request(Slot successor, Instant now) { requested_ = {successor, now}; }
@@ -56,6 +57,7 @@ class Succession {
   std::optional<Slot> best(Instant now) const;
 
  private:
+  bool works(Slot slot, Instant now) const;
   // Whether that peer could take over at once.
   bool is_fit(Slot slot, Instant now) const;
   bool is_requested(Slot slot, Duration behind, Instant now) const;

@@ -74,8 +74,8 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
   const tcp::Streams::Status status = streams.status(stream_);
   if (status.unread > 0) return 0;
   if (!status.input_ended) return -EAGAIN;
-  // A reset that follows a FIN is for the next write to report.
-  return status.error == EPIPE ? 0 : -take_error_for(envelope);
+  // An error that follows a FIN is for the next write to report.
+  return status.input_is_whole ? 0 : -take_error_for(envelope);
 }
 
 Result ClientSocket::receive_urgent(Buffers& into, int flags, Envelope& envelope) {

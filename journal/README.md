@@ -83,3 +83,6 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [sources](sources.md) | Where did the code depart from the RFCs and its libraries' manuals? |
 | [manual-pages](manual-pages.md) | Where did the served calls differ from Linux's? |
 | [structure](structure.md) | How are the folders layered, and what was written twice? |
+| **Bugs** | |
+| [bugs](bugs/README.md) | What went wrong after 0.3.0, one file for each? |
+| [leads](leads.md) | What is suspected, or left over from a fix, and untried? |

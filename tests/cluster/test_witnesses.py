@@ -99,7 +99,7 @@ def test_a_gateway_that_is_removed_takes_nothing_with_it(start_lab, data):
 
 
 def go_back(lab, data, disks, other_disk="empty"):
-    """Both holders of a write lose it, and go on while g1 is cut off. `disks` gets the true ones."""
+    """Both holders of a write lose it, and go on without g1. `disks` gets the true ones."""
     write(lab, data, "first")
     [away] = lab.crash("backup")
     holders = sorted(set("abc") - {away})

@@ -19,7 +19,7 @@ Four things differ for 0.3.0:
 - It reads the new manifest, so that is no point of no return. `version` is raised first, which 0.3.0 refuses, and `formats` is
   written last. Between the two neither release runs the folder, and `upgrade` finishes the switch.
 - Its `reload --signal` reaches only the first process, and the rest are killed `stop_timeout` after that one ends. So the server
-  is stopped with the old `restart`, under a `stop_timeout` of a year. That needs the stand-in program to exist for a moment, and a
+  is stopped with the old `restart`, under a very long `stop_timeout`. That needs the stand-in program to exist for a moment, and a
   server that ends within that moment is followed by a start of the stand-in. Its exit status is then unknown, and is not reported.
 - Its primary logs the configured `volume_limit` as it runs. The derived configuration lacked it, which would have held a large
   volume to the default 64 GiB during the server's last save. Found by reading, before it was run.

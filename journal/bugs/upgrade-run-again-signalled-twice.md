@@ -15,7 +15,7 @@ first replica's upgrade that sends it, wherever the primary is. A different `--s
 
 If the command is killed between the record and the commit, the signal is lost and the next run cannot know. It then waits for
 `stop_timeout`, and asks for `--signal-again`. Repeating it unasked after that time was considered, and dropped: a long save is just when an
-operator interrupts. The test that kills upgrades at random times passes that option for 0.2.0.
+operator interrupts.
 
 **Test.** `test_a_rerun_does_not_signal_a_server_that_is_saving` in `tests/cluster/test_upgrade_servers.py`.
 

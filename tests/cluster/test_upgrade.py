@@ -12,6 +12,7 @@ import time
 import pytest
 from evaluator import EVALUATOR
 from harness.lab import BUILD, UNDERSTUDY, wait_for
+from operating import editing
 from upgrading import (RELEASES, REPLICAS, CallClient, Fixture, Interrupter, contents,
                        end_old_group, finish, old_programs, replace_state, run_old, serve,
                        spawn_upgrade, state, upgrade)
@@ -102,17 +103,21 @@ def test_mistakes_are_refused_and_change_nothing(fixture, tmp_path, release):
 def test_any_machines_may_be_interrupted_again_and_again(fixture, release):
     """Under 0.2.0, a run that is killed just as it signals leaves the next one to ask."""
     lab, chance = fixture.lab, random.Random(1)
-    options = ["--signal-again"] if release == "0.2.0" else []
-    running = {name: spawn_upgrade(lab, name, *options) for name in REPLICAS}
+    with editing(lab) as config:
+        config["group"][0]["stop_timeout"] = "20s"
+    running = {name: spawn_upgrade(lab, name) for name in REPLICAS}
     for step in range(1, 11):
         time.sleep(step * 0.35)
         for name in chance.sample(REPLICAS, chance.randint(1, 3)):
             running[name].kill()
             running[name].wait()
-            running[name] = spawn_upgrade(lab, name, *options)
+            running[name] = spawn_upgrade(lab, name)
         if all(each.poll() is not None for each in running.values()):
             break
-    finish(running.values())
+    said = [each.communicate(timeout=120)[0] for each in running.values()]
+    if any(each.returncode for each in running.values()):
+        assert release == "0.2.0" and all("--signal-again" in each for each in said), said
+        upgrade(lab, "--signal-again")
     serve(lab)
     fixture.check()
 

@@ -5,6 +5,7 @@ import random
 import signal
 import struct
 import threading
+import time
 from contextlib import suppress
 
 import pytest
@@ -14,8 +15,8 @@ from harness.load import Load
 from harness.servers import diod, redis
 from misbehaving import misbehaving_server, needs_rdrand
 from operating import editing, under_load
-from upgrading import (RELEASES, REPLICAS, end_old_group, old_programs, serve, spawn_upgrade,
-                       start_old_group, state, upgrade)
+from upgrading import (RELEASES, REPLICAS, end_old_group, old_programs, run_old, serve,
+                       spawn_upgrade, start_old_group, state, upgrade)
 
 both_releases = pytest.mark.parametrize("release", RELEASES)
 
@@ -154,9 +155,65 @@ def test_a_server_that_spins_can_be_killed(start_lab, data, release):
         client.sendall(b"any(iter(int, 1))\n")
         wait_for(lambda: any(each["server"]["stuck"] for each in lab.group()["replicas"]), "a spin")
     end_old_group(lab)
-    assert all("killing the server" in said for said in upgrade(lab, "--kill"))
+    assert all("killing the server" in said for said in upgrade(lab, "--kill", "--force"))
     serve(lab)
     assert ask(lab, "os.listdir()") == "['kept']"
+
+
+def test_a_replayed_computation_is_waited_for(start_lab, data):
+    lab = start_old_group(start_lab, EVALUATOR, "0.3.0", data=[data], set=['stop_timeout="1s"'])
+    with lab.connect(7000, timeout=120) as client:
+        began = time.monotonic()
+        evaluate(client, "sum(range(20_000_000))")
+        evaluate(client, f"sum(range({int(20_000_000 * 8 / (time.monotonic() - began))}))")
+        evaluate(client, "os.mkdir('kept')")
+    end_old_group(lab)
+    upgrade(lab, "--kill", timeout=110)
+    serve(lab)
+    assert ask(lab, "os.listdir()") == "['kept']"
+
+
+REFUSES_ONCE = ("(signal := __import__('signal')).signal(15, lambda *_: signal.signal(15, lambda "
+                "*_: [__import__('time').sleep(2), os.mkdir('saved'), os._exit(0)]))")
+
+
+def test_a_stop_that_the_server_once_refused_is_asked_for_again(start_lab, data):
+    lab = start_old_group(start_lab, EVALUATOR, "0.3.0", data=[data], set=['stop_timeout="1s"'])
+    ask(lab, REFUSES_ONCE)
+    lab.run(old_programs("0.3.0") / "understudy", "restart", "--config", lab.config, on="router",
+            check=False)
+    end_old_group(lab)
+    with editing(lab) as config:
+        config["group"][0]["stop_timeout"] = "6s"
+    upgrade(lab)
+    serve(lab)
+    assert ask(lab, "os.listdir()") == "['saved']"
+
+
+def test_a_signal_is_repeated_only_on_request(start_lab, data):
+    lab = start_old_group(start_lab, EVALUATOR, data=[data], set=['stop_timeout="1s"'])
+    ask(lab, REFUSES_ONCE)
+    end_old_group(lab)
+    upgrade(lab, code=1)
+    assert all("has had SIGTERM" in said and "--signal-again" in said
+               for said in upgrade(lab, code=1))
+    with editing(lab) as config:
+        config["group"][0]["stop_timeout"] = "60s"
+    upgrade(lab, "--signal-again")
+    serve(lab)
+    assert ask(lab, "os.listdir()") == "['saved']"
+
+
+def test_going_back_leaves_no_stop_that_keeps_a_crashed_server_down(start_lab, data):
+    lab = start_old_group(start_lab, EVALUATOR, "0.3.0", data=[data], set=['stop_timeout="1s"'])
+    ask(lab, "(signal := __import__('signal')).signal(15, signal.SIG_IGN), "
+        "__import__('subprocess').Popen(['sleep', '1000']).pid")
+    end_old_group(lab)
+    upgrade(lab, code=1)
+    run_old(lab, *REPLICAS, "g1")
+    wait_for(lambda: lab.group()["state"] == "protected", "the old release")
+    ask(lab, "__import__('time').sleep(1.5), os.abort()")
+    wait_for(lambda: lab.group()["replicas"][0]["server"]["starts"] == 2, "the next start")
 
 
 def test_a_server_behind_a_shell_is_not_killed_silently(start_lab, data, tmp_path):

@@ -70,8 +70,8 @@ class Upgrade {
         state_(std::move(state)),
         program_(find_old_program(options.old_programs, state_)),
         folder_(state_),
-        old_(program_, cluster.config(), member_, state_, OldFolder::work_folder(state_), signal_) {
-  }
+        old_(program_, cluster.config(), member_, state_, OldFolder::work_folder(state_), signal_,
+             seconds(options.timeout_s)) {}
 
   void run() {
     std::optional<Announcer> announcer;
@@ -240,7 +240,8 @@ void add_upgrade_command(CLI::App& app) {
   command.add_flag("--trust", options->consent.trust,
                    "Go on from one folder, if the other two are lost; may lose data");
   command.add_flag("--force", options->consent.force,
-                   "Keep the primary's files, even though no other replica agrees with them");
+                   "Keep the primary's files, even though no other replica agrees with them; with "
+                   "--kill, also end a replay that spins");
   add_timeout_option(command, options->timeout_s, "How long to wait for the other two");
   command.callback([options] { upgrade(*options); });
 }

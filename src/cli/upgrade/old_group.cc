@@ -23,9 +23,9 @@ constexpr const char* kGroupName = "being-upgraded";
 // A command that is given this long makes its request, and does not wait for the result.
 constexpr const char* kNoWait = "--timeout=0.001";
 constexpr rlim_t kLargestOutput = 64 * kKiB;
-// Release 0.3 kills what outlives a first process that ends later than its `stop_timeout`.
-constexpr Duration kNoStopTimeout = 365 * 24h;
 constexpr Duration kLongestRequest = 5s;
+// For one whose arrival does not show.
+constexpr Duration kUnseenRequest = 700ms;
 
 std::string_view name_of(Release release) {
   return release == Release::k02 ? "0.2" : "0.3";
@@ -74,19 +74,20 @@ OldProgram find_old_program(Path folder, const Path& state) {
 }
 
 OldGroup::OldGroup(OldProgram program, const config::Config& config, const config::Member& member,
-                   Path state, Path work, int signal)
+                   Path state, Path work, int signal, Duration longest_run)
     : program_(std::move(program)),
       config_(config),
       member_(member),
       state_(std::move(state)),
       work_(std::move(work)),
-      signal_(signal) {
+      signal_(signal),
+      longest_run_(std::clamp<Duration>(longest_run, member.group.server.stop_timeout, 365 * 24h)) {
   // The `restart` of 0.2 prefers it to --config.
   unsetenv("UNDERSTUDY_CONFIG");
-  configure(kNoStopTimeout);
+  configure(signal_, longest_run_);
 }
 
-void OldGroup::configure(Duration stop_timeout) const {
+void OldGroup::configure(int stop_signal, Duration stop_timeout) const {
   const config::Group& group = member_.group;
   toml::array replicas;
   for (const config::Node& node : group.replicas) {
@@ -104,7 +105,7 @@ void OldGroup::configure(Duration stop_timeout) const {
   }
   if (release() == Release::k03) {
     table.insert("ports", "all");
-    table.insert("stop_signal", std::to_string(signal_));
+    table.insert("stop_signal", std::to_string(stop_signal));
     table.insert("stop_timeout", fmt::format("{}s", stop_timeout / 1s));
   }
   // There must be one. Nothing listens on port 1, and only gateways dial.
@@ -166,11 +167,24 @@ void OldGroup::signal_server() const {
     run({"reload", "--signal", std::to_string(signal_)});
     return;
   }
+  request_stop(signal_, longest_run_, kLongestRequest);
+}
+
+void OldGroup::prolong_stop() const {
+  request_stop(SIGCONT, longest_run_, kUnseenRequest);
+}
+
+void OldGroup::let_stop_lapse() const {
+  request_stop(SIGCONT, member_.group.server.stop_timeout, kUnseenRequest);
+}
+
+void OldGroup::request_stop(int signal, Duration timeout, Duration patience) const {
+  configure(signal, timeout);
   const auto server = [this] { return field<Json>(ask_status().at(member_.slot), "server"); };
   const Json before = server();
   allow_starts();
   lab::Job restart(command({"restart", kNoWait}));
-  const Instant limit = Clock::now() + kLongestRequest;
+  const Instant limit = Clock::now() + patience;
   while (!restart.wait_until(Clock::now() + 10ms) && Clock::now() < limit && server() == before) {
   }
   fs::remove(stand_in());
@@ -179,11 +193,10 @@ void OldGroup::signal_server() const {
 void OldGroup::kill_server(bool force) const {
   std::vector<std::string> words{"restart", release() == Release::k02 ? kNoWait : "--timeout=2"};
   if (force || release() == Release::k03) words.emplace_back("--force");
-  configure(1s);
+  configure(signal_, 1s);
   allow_starts();
   run(words);
   fs::remove(stand_in());
-  configure(kNoStopTimeout);
 }
 
 void OldGroup::trust() const {

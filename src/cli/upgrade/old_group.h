@@ -23,7 +23,7 @@ class OldGroup {
  public:
   // `work` is a folder for its own files, and `signal` is what stops the server.
   OldGroup(OldProgram program, const config::Config& config, const config::Member& member,
-           Path state, Path work, int signal);
+           Path state, Path work, int signal, Duration longest_run);
   OldGroup(const OldGroup&) = delete;
   OldGroup& operator=(const OldGroup&) = delete;
   ~OldGroup();
@@ -40,6 +40,10 @@ class OldGroup {
 
   // Release 0.2 signals the first process, from any machine. 0.3 signals all, from the primary's.
   void signal_server() const;
+  // Under 0.3, a first process that ends after its stop's time has ended by itself, and the others
+  // are then signalled and killed. These move that time, and send nothing but SIGCONT.
+  void prolong_stop() const;
+  void let_stop_lapse() const;
   // After up to ten seconds, unless the copies differ and `force` settles for the primary's.
   void kill_server(bool force) const;
   void trust() const;
@@ -52,7 +56,8 @@ class OldGroup {
   Path replica_log() const { return work_ / "old-replica.log"; }
   Path stand_in() const { return work_ / "no-server"; }
   void allow_starts() const;
-  void configure(Duration stop_timeout) const;
+  void configure(int stop_signal, Duration stop_timeout) const;
+  void request_stop(int signal, Duration timeout, Duration patience) const;
   Json ask_status() const;
 
   OldProgram program_;
@@ -61,6 +66,7 @@ class OldGroup {
   Path state_;
   Path work_;
   int signal_;
+  Duration longest_run_;
   Fd replica_;
 };
 

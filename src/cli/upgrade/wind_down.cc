@@ -104,9 +104,7 @@ std::string WindDown::step(const Json& replicas) {
   if (is_disputed(*primary)) return settle_dispute(*primary);
   if (!is_alive(*primary)) return await_checkpoints(replicas, *primary);
   ended_by_.reset();
-  if (!field<bool>(*primary, "serving") && text(server_of(*primary), "stuck").empty()) {
-    return complaint(*primary);
-  }
+  if (!field<bool>(*primary, "serving")) return await_replay(*primary);
   if (old_.release() == Release::k02 && !consent_.kill && !signalled_ &&
       !has_had_signal(*primary)) {
     if (std::string wait = await_first_process(replicas, *primary); !wait.empty()) return wait;
@@ -189,36 +187,66 @@ bool WindDown::has_had_signal(const Json& primary) const {
 }
 
 // Under 0.2 it is always the same machine that signals, so that its record is the whole truth.
-void WindDown::signal_server(const Json& primary) {
+void WindDown::signal_server(const Json& primary, bool again) {
   signalled_ = true;
-  const bool is_needed = consent_.signal_again || !has_had_signal(primary);
+  const bool is_needed = again || !has_had_signal(primary);
   replace_file(record_, encode(Signalled{group_id_of(primary), starts_of(primary), signal_}));
   if (!is_needed) {
-    return report_info("waiting for the server, which has had SIG{}", sigabbrev_np(signal_));
+    report_info("waiting for the server, which has had SIG{}", sigabbrev_np(signal_));
+    if (old_.release() == Release::k03 && is_own(primary)) old_.prolong_stop();
+    return;
   }
+  was_sent_ = true;
   report_info("stopping the server with SIG{}", sigabbrev_np(signal_));
   if (old_.release() == Release::k02 ? member_.slot == 0 : is_own(primary)) old_.signal_server();
 }
 
+// The old releases cannot tell a spin from a long computation that ended before, and a kill in that
+// one undoes all that followed it.
+std::string WindDown::await_replay(const Json& primary) {
+  if (text(server_of(primary), "stuck").empty()) return complaint(primary);
+  if (!consent_.kill || !consent_.force) {
+    return "the replay is in a long computation of the server's. If that never ended before, add "
+           "--kill and --force on all three; if it did, they lose every write that followed it";
+  }
+  if (has_lasted("a silent replay", member_.group.server.stop_timeout)) {
+    kill_server(primary, "is silent in its replay, and losing any writes that followed");
+  }
+  return "the replay is in a long computation of the server's";
+}
+
+void WindDown::kill_server(const Json& primary, const std::string& why) {
+  if (!is_due("kill", kKillAgain)) return;
+  report_warning("killing the server, which {}", why);
+  if (is_own(primary)) old_.kill_server(false);
+}
+
 std::string WindDown::stop_server(const Json& primary) {
   const char* name = sigabbrev_np(signal_);
-  if (!signalled_ && field<bool>(primary, "serving") && text(server_of(primary), "stuck").empty()) {
-    signal_server(primary);
-  }
   const Duration limit = member_.group.server.stop_timeout;
-  if (!has_lasted("a signalled server", limit)) return "the server has yet to end";
+  if (!signalled_ && text(server_of(primary), "stuck").empty()) {
+    // A stop that no upgrade began may be a save, or one that the server refused long ago.
+    const bool is_others =
+        !consent_.signal_again && has_had_signal(primary) && !earlier_signal(primary);
+    if (is_others && !has_lasted("an earlier stop", limit)) return "the server may be stopping";
+    signal_server(primary, consent_.signal_again || is_others);
+  }
+  const char* wait = !signalled_ ? "a stuck server" : was_sent_ ? "a new signal" : "an old signal";
+  if (!has_lasted(wait, limit)) return "the server has yet to end";
   if (!consent_.kill) {
+    if (signalled_ && old_.release() == Release::k03 && is_own(primary)) old_.let_stop_lapse();
     throw Error(
-        "the server has not ended {} s after SIG{}, and was left running. On all three, raise "
+        "the server has not {} in {} s, and was left running. On all three, raise "
         "`stop_timeout`; or choose a --signal after which it does not wait for its clients, such "
-        "as INT for PostgreSQL; or add --signal-again, if an interruption may have kept the signal "
-        "from it; or add --kill, and lose what it has not saved",
-        limit / 1s, name);
+        "as INT for PostgreSQL; or add --signal-again, if an earlier run's signal may have been "
+        "lost or refused; or add --kill, and lose what it has not saved",
+        signalled_ ? fmt::format("ended on SIG{}", name) : "made a system call", limit / 1s);
   }
-  if (is_due("kill", kKillAgain)) {
-    report_warning("killing the server, which has not ended {} s after SIG{}", limit / 1s, name);
-    if (is_own(primary)) old_.kill_server(false);
+  if (signalled_ && !was_sent_) {
+    signal_server(primary, true);
+    return "the server has yet to end";
   }
+  kill_server(primary, fmt::format("has not ended in {} s", limit / 1s));
   return "the server is being killed";
 }
 

@@ -43,7 +43,9 @@ class WindDown {
   std::string await_first_process(const Json& replicas, const Json& primary);
   std::optional<int> earlier_signal(const Json& replica) const;
   bool has_had_signal(const Json& primary) const;
-  void signal_server(const Json& primary);
+  void signal_server(const Json& primary, bool again);
+  std::string await_replay(const Json& primary);
+  void kill_server(const Json& primary, const std::string& why);
   std::string await_checkpoints(const Json& replicas, const Json& primary);
 
   bool is_own(const Json& replica) const { return text(replica, "name") == member_.node().name; }
@@ -59,6 +61,7 @@ class WindDown {
   Path record_;
   Epoch epoch_ = 0;
   bool signalled_ = false;            // In this epoch.
+  bool was_sent_ = false;             // By this run.
   std::optional<Index> replayed_by_;  // The primary had run the old log when it ran this entry.
   std::optional<Index> ended_by_;     // The server had ended when this entry was run.
   uint64_t starts_ = 0;

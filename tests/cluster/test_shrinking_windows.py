@@ -1,0 +1,53 @@
+"""What happens to a window that was offered before unread input passed its budget."""
+
+import fcntl
+import socket
+import struct
+import termios
+import time
+from contextlib import ExitStack, suppress
+
+import pytest
+
+MIB = 2**20
+CLIENTS = 80
+READS_THEN_RESTS = ["/usr/bin/python3", "-c", f"""
+import socket, time
+listener = socket.create_server(("", 7000))
+clients = []
+for _ in range({CLIENTS}):
+    clients.append(listener.accept()[0])
+    clients[-1].recv(5 << 20, socket.MSG_WAITALL)
+    clients[-1].send(b"!")
+time.sleep(1000)
+"""]
+
+
+class TakenBack(Exception):
+    pass
+
+
+def upload(client, size, patience):
+    """Returns whether all of it was acknowledged."""
+    client.settimeout(patience)
+    deadline = time.monotonic() + patience
+    with suppress(socket.timeout):
+        client.sendall(bytes(size))
+        while time.monotonic() < deadline:
+            if struct.unpack("i", fcntl.ioctl(client, termios.TIOCOUTQ, bytes(4))) == (0,):
+                return True
+            time.sleep(0.01)
+    return False
+
+
+@pytest.mark.xfail(strict=True, raises=TakenBack, reason="windows shrink past the input budget")
+def test_a_window_that_was_offered_is_honoured(start_lab):
+    lab = start_lab(READS_THEN_RESTS)
+    with ExitStack() as stack:
+        clients = []
+        for _ in range(CLIENTS):
+            clients.append(stack.enter_context(lab.connect(7000, timeout=60)))
+            clients[-1].sendall(bytes(5 * MIB))
+            assert clients[-1].recv(1) == b"!"
+        if not all(upload(client, 3 * MIB + MIB // 2, 4) for client in clients):
+            raise TakenBack

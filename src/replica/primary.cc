@@ -68,6 +68,7 @@ void Primary::release_output(Index stored, Instant now) {
     copy.exited = execution_.exited_at();
     copy.exit_is_explained = server_.exit_is_explained();
     copy.checkpoint = server_.checkpoint().value_or(0);
+    copy.has_restored_it = server_.restored_index() == copy.checkpoint;
   }
   gate_.turn(copy, now);
   answer_callers(stored, now);

@@ -42,6 +42,7 @@ void ModelRuntime::start(bool with_memory) {
     } catch (const Poisoned& poisoned) {
       return die(poisoned);
     }
+    restored = committed_->note.base.position.index;
     on_outcome_(runtime::Restored{server_.restored()});
   });
 }

@@ -56,6 +56,7 @@ class ModelRuntime {
   std::vector<Poison> poisons;
   Costs costs;
   Index furthest = 0;            // The last entry that any life has run.
+  Index restored = 0;            // The checkpoint that this life began with.
   uint64_t divergence_odds = 0;  // For each entry.
   Index differs_at = 0;          // Copies that have the same value here differ in the same way.
 

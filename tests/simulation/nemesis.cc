@@ -93,6 +93,9 @@ void Nemesis::watch_lone_crash() {
     const ReplicaMachine& peer = cluster_.after(unsound, step);
     if (!peer.is_up()) continue;
     ended_ |= peer.core().node().needs_checkpoint() || peer.status().role == "rebuilding";
+    // A replay would stake the only copy on a restore that has not been tried.
+    ended_ |= peer.status().why_not_ready.find("dying as it restores") != std::string::npos &&
+              unsound.status().checkpoint != unsound.runtime.restored;
   }
   if (ended_) return cluster_.clients.forgive_resets();
   world_.after(200us, [this] { watch_lone_crash(); });

@@ -28,7 +28,9 @@ class Nemesis {
   bool has_lost_a_disk() const { return lost_ != nullptr; }
   bool has_caused_divergence() const { return diverged_; }
   bool replays_need_luck() const { return poisoner_ && poisoner_->needs_luck(); }
-  bool has_ended_the_server() const { return ended_; }
+  bool has_ended_the_server() const {
+    return ended_ || (poisoner_ && poisoner_->has_excused_resets());
+  }
 
  private:
   struct Backup {

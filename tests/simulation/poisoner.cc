@@ -59,6 +59,7 @@ void Poisoner::watch_the_spared(Duration sound_at) {
   if (special_.is_up() && special_.status().role != "rebuilding") sound_at = now;
   if (now - sound_at > 3s) {
     cluster_.world.count("the only replica that can cut stayed away");
+    excused_ = true;
     return cluster_.clients.forgive_resets();
   }
   cluster_.world.after(50ms, [this, sound_at] { watch_the_spared(sound_at); });
@@ -68,9 +69,22 @@ void Poisoner::cure() {
   for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.poisons.clear();
 }
 
+// The replica that is spared must serve meanwhile, or else `status` must say what the others lack.
 void Poisoner::cure_machines() {
   if (kind_ != Kind::kInRestores && kind_ != Kind::kOnCrowdedMachines) return;
   cluster_.world.run_for(60s);
+  const auto serves_or_says_why = [this, commits = cluster_.auditor.order.commits()] {
+    if (cluster_.primary() && cluster_.auditor.order.commits() > commits) return true;
+    const std::string said = cluster_.describe();
+    const auto says = [&](const char* words) { return said.find(words) != std::string::npos; };
+    if (says("restart --force") || says("understudy trust")) return true;
+    const bool has_no_copy = special_.status().role == "rebuilding";
+    return says("keeps dying") && (kind_ == Kind::kOnCrowdedMachines || has_no_copy);
+  };
+  for (int left = 300; !serves_or_says_why(); cluster_.world.run_for(100ms)) {
+    if (--left == 0)
+      throw Violation("machines that lack something stall the group{}", cluster_.describe());
+  }
   cure();
 }
 

@@ -25,6 +25,7 @@ class Poisoner {
   void cure_machines();
   // Those that can only copy checkpoints are cured later. Returns whether there were any.
   bool cure_cuts();
+  bool has_excused_resets() const { return excused_; }
   // Until every poisoned connection has done its harm.
   void wait_out();
 
@@ -55,6 +56,7 @@ class Poisoner {
   Kind kind_;
   ReplicaMachine& special_;  // The only one that dies, or the only one that is spared.
   std::vector<Poison> dealt_;
+  bool excused_ = false;
 };
 
 }  // namespace understudy::simulation

@@ -152,8 +152,8 @@ OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
   });
   if (alone || !all_need_this_copy) return Witness::kPeer;
   const bool in_doubt = *copy_.exited > logged_ && !copy_.exit_is_explained;
-  const bool comes_back =
-      !restores_are_deadly && copy_.checkpoint >= effects_.digests().overruled_at();
+  const bool comes_back = (!restores_are_deadly || copy_.has_restored_it) &&
+                          copy_.checkpoint >= effects_.digests().overruled_at();
   return in_doubt && one_is_stuck && comes_back ? Witness::kReplay : Witness::kNone;
 }
 

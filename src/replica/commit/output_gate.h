@@ -25,6 +25,7 @@ class OutputGate {
     std::optional<Index> exited;  // The entry in which it did, while it is down.
     bool exit_is_explained = false;
     Index checkpoint = 0;  // Where a replay would begin.
+    bool has_restored_it = false;
   };
 
   // `own` is what this replica would say in a vote.

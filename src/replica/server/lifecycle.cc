@@ -212,7 +212,8 @@ void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
   for (const auto& [index, abandon] : survey().abandons()) runtime_.abandon(abandon.after_calls);
   const tcp::Stack::Options stack{.address = settings_.virtual_address, .seed = host_.random()};
   execution_ = std::make_unique<Execution>(runtime_, stack, *checkpoint_, state);
-  deaths_.ran(execution_->executed());
+  restored_ = execution_->executed();
+  deaths_.ran(restored_);
   checkpointer_.runtime_restored(now);
 }
 

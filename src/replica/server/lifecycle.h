@@ -52,6 +52,8 @@ class ServerLifecycle {
   // How far the server has come.
   LogPlace run() const;
   std::optional<Index> checkpoint() const;
+  // Of the checkpoint that the present life began with.
+  Index restored_index() const { return restored_; }
   // The parts of it that concern the copy of the server.
   Health health() const;
   const LogSurvey& survey() const { return feed_.survey(); }
@@ -88,6 +90,7 @@ class ServerLifecycle {
   std::optional<CheckpointNote> checkpoint_;
   std::unique_ptr<Execution> execution_;
   LogPlace started_from_;
+  Index restored_ = 0;
   Index replayed_exit_ = 0;
   std::optional<CheckpointWish> granted_;  // A transfer that waits for the runtime to end.
   Backoff restarts_{100ms, 5s};

@@ -165,7 +165,7 @@ def test_a_replayed_computation_is_waited_for(start_lab, data):
     with lab.connect(7000, timeout=120) as client:
         began = time.monotonic()
         evaluate(client, "sum(range(20_000_000))")
-        evaluate(client, f"sum(range({int(20_000_000 * 8 / (time.monotonic() - began))}))")
+        evaluate(client, f"sum(range({int(20_000_000 * 15 / (time.monotonic() - began))}))")
         evaluate(client, "os.mkdir('kept')")
     end_old_group(lab)
     upgrade(lab, "--kill", timeout=110)

@@ -75,6 +75,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [data-path-steps](data-path-steps.md) | What did each step of the rebuild gain, on the whole product? |
 | [bottlenecks](bottlenecks.md) | Where did the time go, as it moved? |
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
+| [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | What did the fixes after 0.3.0 cost? |
 | [fleet](fleet.md) | What got in the way on separate machines? |
 | **Checking** | |
 | [simulator](simulator.md) | What did the simulator and the models find? |

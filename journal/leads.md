@@ -9,6 +9,8 @@ Unless it says otherwise, each comes from reading the code.
   and a restarts and tells b to drop its state, then a has the only copy. Distrusting that peer would stall commits
   while b copies.
 - `restart`, `reload`, `export` and views go by the commit, which a gateway learns of up to 150 ms later.
+- A loss that was detected is kept only in memory, so restarting the gateway and the replicas hides it.
+- An empty replica can join a stale peer while the gateways and the other peer are away. The gateways then follow.
 - Replicas that return with a file from before a gateway was added do not ask that gateway.
 - A deposed primary's log can look the newest to whoever picks a folder for `export --state`. It now names the epoch.
 - One wrong reply from diod at `memory_limit` ([memory-after-bursts](memory-after-bursts.md)) has not been reproduced,
@@ -27,6 +29,8 @@ Unless it says otherwise, each comes from reading the code.
 
 ## May stall or grow
 
+- A primary whose entries reach nobody does not resign while a backup is rebuilding or drained.
+- A disk that fails now and then may pile up `log/damaged.N` folders before its replica catches up.
 - The replica's unit has no start timeout, so a long log may be killed at every start.
 - A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. Shared memory is
   hashed inside the cut.

@@ -14,7 +14,9 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`flock` and `lockf` fail on a pipe](pipes-cannot-be-locked.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [A replaced machine that boots again takes over its successor's links](replaced-machine-takes-over-links.md)
+- [A request that takes down whole replicas keeps the group down](request-that-kills-whole-replicas.md)
 - [Two live replicas do not serve if one restarted while a gateway is down](restart-with-a-gateway-down-stalls.md)
+- [Shrinking windows lose closed uploads, or hang them for a minute](shrinking-windows-hang-uploads.md)
 - [A backup that is too slow never catches up, and slows the server](slow-backup-never-catches-up.md)
 - [A small log outgrows its allowance](small-log-outgrows-its-allowance.md)
 - [A snapshot of the host's disk saves the files from before `init`](snapshots-save-the-stale-original.md)
@@ -132,9 +134,12 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Two old disks lost an answered write silently, though a gateway knew of it](two-old-disks-lost-a-write.md)
 - [Two `restart` commands at once ended the server's save](two-restarts-signalled-twice.md)
 - [After a partial upgrade and going back, the only way offered lost the later writes](upgrade-advised-dropping-later-writes.md)
+- [`upgrade --kill` ended a replay in a long computation, and lost confirmed files](upgrade-killed-a-replayed-computation.md)
 - [`upgrade` killed a wrapper's child before it had saved](upgrade-killed-a-wrappers-child.md)
 - [`upgrade` could not take a folder of 0.3.0, and a replica advised emptying it](upgrade-knew-only-one-release.md)
+- [After going back to 0.3.0, a crashed server was not started again](upgrade-left-a-stop-of-a-year.md)
 - [Running `upgrade` again signalled a server in the middle of its save](upgrade-run-again-signalled-twice.md)
+- [`upgrade` withheld the stop signal because of a `restart` long past](upgrade-withheld-its-signal.md)
 - [A view applied a renamed folder's old access list](view-keeps-renamed-folders-access-list.md)
 - [A view of one path opened what a closed folder above it guarded](view-of-one-path-drops-closed-folder.md)
 - [Changing `data` could hide files or bring old ones back, and `export` could omit a folder](volume-did-not-know-its-data-folders.md)

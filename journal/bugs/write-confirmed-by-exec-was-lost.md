@@ -27,5 +27,6 @@ later, or later still if none is reached.
 **Tests.** `test_a_write_that_a_command_confirmed_outlasts_a_lost_disk` and
 `test_a_command_is_answered_only_once_a_gateway_or_all_disks_know` in `tests/cluster/test_witnesses.py`. Both fail on 0.3.0.
 
-**Cost.** With one replica down and no gateway, `exec` stalls. Its replies may wait for one round trip to a gateway; that
+**Cost.** With one replica down and no gateway, `exec` stalls, and does not say why. A tester reported that as a
+regression; it stays, since the loss was worse. Its replies may wait for one round trip to a gateway; that
 was not measured. Stamps grew, so the link protocol changed.

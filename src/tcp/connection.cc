@@ -55,9 +55,12 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
       excused_(context.excused_on(route_)),
       logged_acknowledgment_(record.acknowledged),
       logged_path_(record.path),
-      receiver_(record, context.commons),
+      share_(record, now),
+      receiver_(record),
       sender_(record, inherited, now) {
-  receiver_.grant(context_.events, now);
+  // Until all connections have been taken over, it is not known how much is lent.
+  receiver_.grant(record.consumed + kSmallestBuffer, context_.events, now);
+  hold_share();
   check_finished(now);
 }
 
@@ -123,6 +126,7 @@ void Connection::receive(const Segment& segment, Route route, bool redelivered, 
   const size_t logged_before = context_.events.size();
   if (segment.has(kUrg)) receiver_.note_urgent(segment, at, context_.events, now);
   if (segment.length() > 0) receiver_.take(segment, at, redelivered, context_.events, now);
+  if (segment.has(kFin)) hold_share();
   // Side by side, two events make each replica load the connection's memory only once.
   if (context_.events.size() > logged_before) log_progress();
   check_finished(now);
@@ -252,15 +256,19 @@ bool Connection::on_committed(const Event& event, Instant now) {
 }
 
 void Connection::on_action(const Action& action, Instant now) {
-  if (std::holds_alternative<action::Consumed>(action.what)) {
-    if (context_.commons.pressure) receiver_.offer_window();
-    return receiver_.grant(context_.events, now);
-  }
+  if (std::holds_alternative<action::Consumed>(action.what)) return grant(now);
   take_excuses(now);
   if (!was_waiting_ || std::holds_alternative<action::Released>(action.what)) progress_at_ = now;
   sender_.on_output(inherited_ && context_.catching_up, now);
   was_waiting_ = sender_.waiting();
   check_finished(now);
+}
+
+void Connection::grant(Instant now) {
+  const size_t buffer =
+      share_.buffer_after(record_, context_.commons.input_budget, context_.lent, now);
+  receiver_.grant(record_.consumed + buffer, context_.events, now);
+  hold_share();
 }
 
 void Connection::on_stall(Instant now) {

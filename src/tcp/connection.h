@@ -9,6 +9,7 @@
 #include "tcp/sender.h"
 #include "tcp/timer_wheel.h"
 #include "tcp/timestamp_clock.h"
+#include "tcp/window_share.h"
 
 namespace understudy::tcp {
 
@@ -19,6 +20,7 @@ struct Context {
   uint16_t mss;  // The largest segment that we take.
   EventQueue events;
   TimestampClock clock;
+  size_t lent = 0;          // Of the budget for unread input.
   bool catching_up = true;  // Actions that earlier leaders saw may still be to come.
   std::vector<StreamId> acknowledged_early;             // Those to tell when that ends.
   boost::container::flat_map<Route, Duration> excused;  // All the time in which nothing could pass.
@@ -56,6 +58,7 @@ class Connection : public TimerWheel::Timer,
   };
 
   Connection(const Record& record, Context& context, bool inherited, Instant now);
+  ~Connection() { share_.hold(0, context_.lent); }
 
   const Record& record() const { return record_; }
   Route route() const { return route_; }
@@ -83,8 +86,6 @@ class Connection : public TimerWheel::Timer,
 
   // Tells the client where we stand, in case the last leader's final words were lost.
   void announce();
-  // Returns whether the client must now be told of more room.
-  bool offer_window() { return receiver_.offer_window(); }
 
   Instant deadline() const;
   // Returns whether the client has failed to answer again, so that its route may be at fault.
@@ -111,6 +112,8 @@ class Connection : public TimerWheel::Timer,
   Segment header() const;
   void note_path(Route route, Instant now);
   void take_excuses(Instant now);
+  void grant(Instant now);
+  void hold_share() { share_.hold(receiver_.farthest() - record_.consumed, context_.lent); }
   void challenge(Instant now);
   void receive_reset(Claimed at, Instant now);
   void receive_unacceptable(const Segment& segment, Claimed at, Route route, Instant now);
@@ -145,6 +148,7 @@ class Connection : public TimerWheel::Timer,
   Duration excused_;  // How much of its route's has been taken.
   Offset logged_acknowledgment_;
   Path logged_path_;
+  WindowShare share_;
   Receiver receiver_;
   Sender sender_;
 };

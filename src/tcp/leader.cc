@@ -141,17 +141,9 @@ void Leader::on_committed(const Event& event, Table::Row* row, Instant now) {
 void Leader::on_action(const Action& action, Table::Row* row, Instant now) {
   if (const auto* passed = std::get_if<action::Passed>(&action.what))
     on_passed(passed->serial, now);
-  if (std::holds_alternative<action::Pressure>(action.what)) offer_windows(now);
   if (row == nullptr || !row->control) return;
   row->control->on_action(action, now);
   settle(*row->control, now);
-}
-
-void Leader::offer_windows(Instant now) {
-  if (context_.commons.pressure) return;
-  for (const auto& [id, row] : table_.rows()) {
-    if (row->control && row->control->offer_window()) settle(*row->control, now);
-  }
 }
 
 void Leader::receive(ByteView packets, Delivery delivery, Instant now) {

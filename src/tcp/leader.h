@@ -71,7 +71,6 @@ class Leader {
   void trim_pools(Instant now);
   void end(Connection& connection, Ending how, Instant now);
   void give_up(Connection& connection, Instant now);
-  void offer_windows(Instant now);
 
   uint64_t barrier(Instant now);
   void on_passed(uint64_t serial, Instant now);

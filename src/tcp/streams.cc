@@ -12,7 +12,6 @@
 namespace understudy::tcp {
 namespace {
 
-constexpr size_t kLargestBudget = 256 * kMiB;
 constexpr size_t kPressedOutputBuffer = 32 * kKiB;
 
 // Shorter input is copied out of its entry, and shorter output into the actions.
@@ -101,7 +100,7 @@ struct Streams::State {
   Commons commons;
   boost::unordered_flat_map<StreamId, std::unique_ptr<Stream>> streams;
   std::map<uint16_t, std::deque<StreamId>> accept_queues;
-  size_t input_held = 0;
+  size_t input_left_over = 0;  // Unread, of connections that have ended.
   size_t output_held = 0;
   size_t budget = kLargestBudget;
   size_t most_waiting = SIZE_MAX;  // For accept(), at all ports together.
@@ -150,6 +149,11 @@ struct Streams::State {
     Writer{actions}(action);
   }
 
+  void announce_input_budget() {
+    const size_t bytes = budget - std::min(budget, input_left_over / kMiB * kMiB);
+    if (bytes != commons.input_budget) announce({0, action::InputBudget{bytes}});
+  }
+
   template <class What>
   void act(Stream& stream, const What& what) {
     if (stream.ended) return;
@@ -186,9 +190,9 @@ struct Streams::State {
   }
 
   void drop_input(Stream& stream, Offset before) {
-    input_held -= stream.input.span();
+    const size_t held = stream.input.span();
     stream.input.drop_before(before);
-    input_held += stream.input.span();
+    if (stream.ended) input_left_over -= held - stream.input.span();
   }
 
   void consume(Stream& stream, Offset next) {
@@ -253,9 +257,7 @@ struct Streams::State {
       if (!stream.record.aborted) release(stream, true);
       return;
     }
-    input_held -= stream.input.span();
     hold_input(stream, data, events);
-    input_held += stream.input.span();
     // An urgent byte can be taken even while earlier ones are missing.
     if (data.at < stream.record.input.next() || stream.has_mark()) notify(stream, true, false);
     if (stream.input_shut && stream.record.closer != Closer::kNotYet && !stream.record.aborted) {
@@ -289,6 +291,7 @@ struct Streams::State {
     output_held -= record.output.span();
     record.output.drop_before(record.output.back());
     stream.ended = true;
+    input_left_over += stream.input.span();
     stream.error = error_for(how, record);
     notify(stream, true, true);
     if (record.released || !record.established) release(stream, false);
@@ -335,14 +338,11 @@ const Streams::Changes& Streams::apply(const SharedBytes& events) {
   for_each_message<Event>(
       events, [this](StreamId id) { prefetch(state_->find(id)); },
       [&](const Event& event) { state_->apply(event, events); });
+  state_->announce_input_budget();
   return state_->changes;
 }
 
 Actions Streams::take_actions() {
-  const bool pressure = state_->commons.pressure;
-  if ((state_->input_held > (pressure ? state_->budget / 4 * 3 : state_->budget)) != pressure) {
-    state_->announce({0, action::Pressure{!pressure}});
-  }
   if (state_->actions.empty()) return {};
   Actions taken{SharedBytes(std::exchange(state_->actions, {})),
                 std::exchange(state_->outputs, {})};
@@ -523,7 +523,7 @@ void Streams::fields(Reader& archive) {
   for (auto left = archive.read<size_t>(); left > 0; --left) {
     auto stream = std::make_unique<Stream>();
     archive(*stream);
-    state_->input_held += stream->input.span();
+    if (stream->ended) state_->input_left_over += stream->input.span();
     state_->output_held += stream->record.output.span();
     const StreamId id = stream->record.id;
     state_->streams[id] = std::move(stream);

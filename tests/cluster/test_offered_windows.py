@@ -9,6 +9,7 @@ from contextlib import ExitStack, suppress
 
 MIB = 2**20
 CLIENTS = 80
+ROUNDING = 127  # Of a scaled window.
 READS_THEN_RESTS = ["/usr/bin/python3", "-c", f"""
 import socket, time
 listener = socket.create_server(("", 7000))
@@ -23,7 +24,8 @@ time.sleep(1000)
 
 def offered(client):
     """The kernel's tcpi_snd_wnd."""
-    return struct.unpack_from("I", client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 232), 228)[0]
+    info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 232)
+    return struct.unpack_from("I", info, 228)[0]
 
 
 def upload(client, size, patience):
@@ -50,4 +52,4 @@ def test_a_window_that_was_offered_is_honoured(start_lab):
         windows = [offered(client) for client in clients]
         assert sum(windows) > CLIENTS * MIB
         for client, window in zip(clients, windows):
-            assert upload(client, window, 60)
+            assert upload(client, window - ROUNDING, 30)

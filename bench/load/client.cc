@@ -233,12 +233,12 @@ ClientRecord Client::record() const {
   return record;
 }
 
-void Client::lose(uint64_t& counter, std::string_view reason) {
+void Client::lose(uint64_t& counter, Complaints& complaints, std::string_view reason) {
   ++counter;
   sockaddr_in local{};
   socklen_t size = sizeof local;
   getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&local), &size);
-  cell_.tally().add_error(fmt::format("{} connection from port {} to {}: {}", name_of(plan_.role),
+  complaints.add(fmt::format("{} connection from port {} to {}: {}", name_of(plan_.role),
                                       ntohs(local.sin_port), format_endpoint(cell_.server()),
                                       printable(reason)));
   cell_.shift().loop().forget(socket_.get());
@@ -248,13 +248,13 @@ void Client::lose(uint64_t& counter, std::string_view reason) {
 
 void Client::lose_to(int error) {
   Tally& tally = cell_.tally();
-  lose(record_.bytes_sent == 0 ? tally.refused : tally.resets,
+  lose(record_.bytes_sent == 0 ? tally.refused : tally.resets, tally.about_closes,
        error == 0 ? "closed by the server" : std::strerror(error));
 }
 
 void Client::lose_to(const WrongReply& wrong) {
   cell_.tally().wrong_bytes += wrong.wrong_bytes;
-  lose(cell_.tally().wrong_replies, wrong.what());
+  lose(cell_.tally().wrong_replies, cell_.tally().about_replies, wrong.what());
 }
 
 }  // namespace understudy::load

@@ -102,7 +102,7 @@ class Client {
   void schedule_arrival();
   void note_pause(Instant since, Instant now);
   void update_interest();
-  void lose(uint64_t& counter, std::string_view reason);
+  void lose(uint64_t& counter, Complaints& complaints, std::string_view reason);
   void lose_to(int error);
   void lose_to(const WrongReply& wrong);
 

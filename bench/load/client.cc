@@ -239,8 +239,8 @@ void Client::lose(uint64_t& counter, Complaints& complaints, std::string_view re
   socklen_t size = sizeof local;
   getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&local), &size);
   complaints.add(fmt::format("{} connection from port {} to {}: {}", name_of(plan_.role),
-                                      ntohs(local.sin_port), format_endpoint(cell_.server()),
-                                      printable(reason)));
+                             ntohs(local.sin_port), format_endpoint(cell_.server()),
+                             printable(reason)));
   cell_.shift().loop().forget(socket_.get());
   socket_.reset();
   if (std::exchange(stage_, Stage::kLost) == Stage::kVerifying) cell_.on_lost_while_verifying();

@@ -1,8 +1,5 @@
 """What a server's workers see when they wait for clients, or for each other."""
 
-import pytest
-from evaluator import EVALUATOR, evaluate
-
 WORKERS = 6
 
 # Each worker serves one session, for ever.
@@ -30,17 +27,3 @@ def test_clients_that_come_together_each_wake_an_exclusive_worker(start_lab):
     for client in clients:
         client.settimeout(20)
         assert client.recv(5) == b"hello"
-
-
-class NoLocks(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=NoLocks, reason="journal/bugs/pipes-cannot-be-locked.md")
-def test_a_pipe_can_be_locked(start_lab):
-    lab = start_lab(EVALUATOR)
-    lock = "__import__('ctypes').CDLL(None).flock(os.pipe()[1], 2)"
-    result = evaluate(lab.connect(7000, timeout=60), lock)
-    if result == "-1":
-        raise NoLocks
-    assert result == "0"

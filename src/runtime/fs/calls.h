@@ -98,6 +98,5 @@ Result sys_fadvise64(Thread& thread, int descriptor, int64_t offset, int64_t len
 Result sys_readahead(Thread& thread, int descriptor);
 
 // lock_calls.cc
-Result sys_flock(Thread& thread, int descriptor, int operation);
 
 }  // namespace understudy::runtime::fs

@@ -16,6 +16,7 @@ struct Mount {
   std::string device;  // The same for every copy of a mount.
   Path root;           // What it shows of its file system.
   Path point;
+  bool is_read_only = false;
   std::string type;
   std::string source;
   std::string options;  // The file system's.

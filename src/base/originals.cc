@@ -13,6 +13,7 @@
 #include "base/hash.h"
 #include "base/mount_table.h"
 #include "base/paths.h"
+#include "base/set_aside.h"
 
 namespace understudy {
 namespace {
@@ -150,7 +151,8 @@ Uncovered beneath_covers(const Path& path, const std::function<void(const Path&)
     if (name == ".." && trail.size() > 1) trail.pop_back();
     if (name.empty() || name == "/" || name == "." || name == "..") continue;
     const Path whole = trail.back().name / name;
-    const Path location = original_of(whole).value_or(trail.back().location / name);
+    const Path location =
+        original_of(whole).value_or(child_despite_aside(trail.back().location, name));
     std::error_code no_link;
     const Path target = std::filesystem::read_symlink(location, no_link);
     if (no_link) {

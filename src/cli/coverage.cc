@@ -10,13 +10,15 @@
 namespace understudy::cli {
 namespace {
 
+constexpr const char* kRecordEnding = ".covered";
+
 // One that is running old entries again may know only an earlier list.
 bool knows_folders(const Answer& answer) {
   return field<bool>(answer.reply, "in_step") && field<Json>(answer.reply, "data").is_array();
 }
 
-bool has_files(const Path& state) {
-  return exists(state / "volume/manifest");
+bool is_formed(const Answer& answer) {
+  return field<bool>(answer.reply, "formed");
 }
 
 Path place_of(const Path& folder) try {
@@ -44,7 +46,6 @@ std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& me
       }
     }
   } else {
-    const auto is_formed = [](const Answer& each) { return field<bool>(each.reply, "formed"); };
     if (!has_files(state) && std::ranges::none_of(answers, is_formed)) return {};
     if (!covered.empty()) return covered;
     folders = configured;
@@ -52,20 +53,35 @@ std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& me
   return {folders.begin(), folders.end()};
 }
 
-CoverRecord::CoverRecord(const Path& state)
-    : state_(state), file_(tidy(absolute(state)) += ".covered") {}
+CoverRecord::CoverRecord(const Path& state) : file_(tidy(absolute(state)) += kRecordEnding) {}
 
-void CoverRecord::remember(const std::set<Path>& folders) {
-  if (folders == written_ || !has_files(state_)) return;
-  replace_file(file_, encode(std::vector<std::string>(folders.begin(), folders.end())));
-  written_ = folders;
+std::vector<CoverRecord> CoverRecord::packaged(const std::string& replica) {
+  std::vector<CoverRecord> records;
+  std::error_code no_folder;
+  for (const Path& file : std::filesystem::directory_iterator(kPackagedStates, no_folder)) {
+    if (file.extension() == kRecordEnding && (replica.empty() || file.stem() == replica)) {
+      records.emplace_back(file.parent_path() / file.stem());
+    }
+  }
+  return records;
 }
 
-std::set<Path> CoverRecord::recall() const {
+void CoverRecord::remember(const std::set<Path>& folders) const {
+  if (folders == recall()) return;
+  replace_file(file_, encode(std::vector<std::string>(folders.begin(), folders.end())));
+}
+
+std::set<Path> CoverRecord::recall() const try {
   struct stat status {};
-  if (lstat(file_.c_str(), &status) != 0 || status.st_uid != 0 || !has_files(state_)) return {};
+  if (lstat(file_.c_str(), &status) != 0 || status.st_uid != 0) return {};
   const auto folders = decode<std::vector<std::string>>(read_file(file_));
   return {folders.begin(), folders.end()};
+} catch (const Error&) {
+  return {};  // It is written again.
+}
+
+bool has_files(const Path& state) {
+  return exists(state / "volume/manifest");
 }
 
 bool is_settled(const config::Member& member, const Path& state, const std::set<Path>& covered) {
@@ -73,8 +89,7 @@ bool is_settled(const config::Member& member, const Path& state, const std::set<
   return has_files(state) && covered == std::set<Path>(configured.begin(), configured.end());
 }
 
-std::string describe_rivalry(const config::Config& config, const config::Member& member,
-                             const Path& folder) {
+Groups rivals_for(const config::Config& config, const config::Member& member, const Path& folder) {
   const auto is_beside = [&](const config::Node& node) {
     const Ipv4 own = member.node().address.address;
     return node.address.address == own ||
@@ -85,17 +100,43 @@ std::string describe_rivalry(const config::Config& config, const config::Member&
     const Path other_place = place_of(other);
     return is_within(other_place, one_place) || is_within(one_place, other_place);
   };
+  Groups rivals;
   for (const config::Group& group : config.groups) {
-    if (group.name == member.group.name || std::ranges::none_of(group.server.data, overlaps) ||
-        std::ranges::none_of(group.replicas, is_beside)) {
-      continue;
+    if (group.name != member.group.name && std::ranges::any_of(group.server.data, overlaps) &&
+        std::ranges::any_of(group.replicas, is_beside)) {
+      rivals.push_back(&group);
     }
-    return fmt::format(
-        "groups \"{}\" and \"{}\" both have files at {} on this host, so it shows neither: back "
-        "each up through `understudy mount --group`",
-        member.group.name, group.name, folder.string());
   }
-  return "";
+  return rivals;
+}
+
+std::optional<bool> Rivals::are_formed(const Cluster& cluster, const Groups& groups) {
+  Groups asked = groups;
+  std::erase_if(asked, [&](const config::Group* group) { return formed_.contains(group->name); });
+  if (asked.empty()) return true;
+  const std::vector<Answer> answers = cluster.ask_replicas(asked, {{"op", "files"}});
+  std::optional<bool> verdict = true;
+  for (size_t i = 0; i < asked.size(); ++i) {
+    const auto own = std::span(answers).subspan(i * kReplicas, kReplicas);
+    if (std::ranges::any_of(own, is_formed)) {
+      formed_.insert(asked[i]->name);
+    } else if (own.front()) {
+      verdict = false;
+    } else if (verdict == true) {
+      verdict.reset();
+    }
+  }
+  return verdict;
+}
+
+std::string describe_rivalry(const config::Config& config, const config::Member& member,
+                             const Path& folder) {
+  const Groups rivals = rivals_for(config, member, folder);
+  if (rivals.empty()) return "";
+  return fmt::format(
+      "groups \"{}\" and \"{}\" both have files at {} on this host, so it shows neither: back "
+      "each up through `understudy mount --group`",
+      member.group.name, rivals.front()->name, folder.string());
 }
 
 std::string why_not_shown(const config::Config& config, const config::Member& member,

@@ -32,7 +32,7 @@ constexpr uint64_t kAmpleProcesses = 4096;
 struct Options {
   std::string config;
   std::string name;
-  std::string state = "/var/lib/understudy";
+  std::string state = kPackagedStates;
 };
 
 class Findings {

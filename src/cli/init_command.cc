@@ -1,5 +1,6 @@
 // understudy init
 #include <algorithm>
+#include <thread>
 
 #include "base/error.h"
 #include "base/report.h"
@@ -12,6 +13,8 @@ namespace understudy::cli {
 namespace {
 
 constexpr Duration kLongestImport = 24h * 7;
+constexpr Duration kUncoveringTime = 5s;
+constexpr Duration kUncoveringPoll = 100ms;
 // A server that has been started this often without once listening is not going to.
 constexpr uint64_t kHopelessStarts = 4;
 
@@ -82,11 +85,23 @@ Groups find_empty_groups(const Cluster& cluster, const Groups& groups, Duration 
   return empty;
 }
 
+// A cover service that has yet to see that the group is empty is about to put the files back.
+void await_hosts_files(const Cluster& cluster, const config::Group& group) {
+  if (group.server.data.empty()) return;
+  const config::Member first = cluster.config().replica(group.replicas.front().name);
+  const Instant deadline = Clock::now() + kUncoveringTime;
+  while (field<bool>(cluster.ask(first, {{"op", "folders"}}), "has_files_aside") &&
+         Clock::now() < deadline) {
+    std::this_thread::sleep_for(kUncoveringPoll);
+  }
+}
+
 void form(const Cluster& cluster, const Groups& groups, const Options& options) {
   std::vector<Question> questions;
   for (const config::Group* group : groups) {
     Json request = {{"op", "form"}};
     if (options.image.empty()) {
+      await_hosts_files(cluster, *group);
       request["trusted"] = supply_trusted_xattrs(cluster, *group, options.accept_lost_attributes);
     } else {
       request["image"] = std::filesystem::absolute(options.image);

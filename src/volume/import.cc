@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/paths.h"
+#include "base/set_aside.h"
 #include "volume/builder.h"
 #include "volume/data_folders.h"
 #include "volume/stored.h"
@@ -16,6 +17,14 @@ namespace {
 int64_t expect(int64_t result, std::string_view path) {
   if (result < 0) throw SystemError(-result, fmt::format("cannot import {}", path));
   return result;
+}
+
+[[noreturn]] void refuse_aside(const std::string& folder) {
+  throw Error(
+      "the files of {} have been moved into its {}, since they are from before an earlier `init`. "
+      "To import them all the same, stop this host's cover services and run `understudy cover "
+      "--remove`. Otherwise move that folder away",
+      folder, kAsideFolder);
 }
 
 class Importer {
@@ -33,9 +42,12 @@ class Importer {
         next = files_.create(top_, name.native(), {.mode = S_IFDIR | 0755}, now_);
       top_ = expect(next, import.to);
     }
+    // A cover may be moving them, and the listing may then have neither name.
+    if (has_files_aside(import.from)) refuse_aside(import.to);
     walk_host(
         import.from, [this](const HostItem& item) { enter(item); },
         [this](const HostItem& item) { leave(item); });
+    if (has_files_aside(import.from)) refuse_aside(import.to);
   }
 
   Copied copied() const { return copied_; }
@@ -48,6 +60,7 @@ class Importer {
   Inode add(const HostItem& item) {
     const struct stat& status = item.status;
     const std::string path = item.trail.shown();
+    if (is_aside_folder(item.entry.name, status)) refuse_aside(Path(path).parent_path());
     const HostIdentity identity = HostIdentity::of(status);
     if (const auto first = linked_.find(identity); first != linked_.end()) {
       expect(files_.link(first->second, open_.back(), item.entry.name, now_), path);

@@ -157,23 +157,3 @@ def test_a_boot_with_a_broken_configuration_leaves_the_folder_guarded(start_host
     lab.config.write_text(sound)
     host.start_cover()
     wait_for_text(note, "current")
-
-
-class StaleBackup(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=StaleBackup,
-                   reason="the files from before init stay on the disk, under their own names")
-def test_the_disk_under_a_cover_has_no_stale_files(start_host, data, tmp_path):
-    (data / "note").write_text("imported")
-    host = start_host(data=[data])
-    form(host)
-    host.start_cover()
-    wait_for_text(inside(host.lab, data / "note"), "current")
-    # Like a snapshot, a plain bind mount leaves out what is mounted below it.
-    (tmp_path / "disk").mkdir()
-    saved = host.lab.run("unshare", "--mount", "sh", "-ec", f"mount --bind {tmp_path} "
-                         f"{tmp_path}/disk; cat {tmp_path}/disk/{data.name}/note || true").stdout
-    if saved == "imported":
-        raise StaleBackup

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/originals.h"
+#include "base/set_aside.h"
 #include "runtime/driver/host_fetch.h"
 
 namespace understudy::replica {
@@ -36,7 +37,11 @@ json FirstFiles::describe(const Membership& membership) {
   const auto is_empty = [](const Path& folder) {
     return std::filesystem::is_empty(beneath_covers(folder).location);
   };
-  return {{"reads_trusted", volume::can_read_trusted_xattrs()},
+  const auto is_aside = [](const Path& folder) {
+    return has_files_aside(beneath_covers(folder).location);
+  };
+  return {{"has_files_aside", std::ranges::any_of(server.data, is_aside)},
+          {"reads_trusted", volume::can_read_trusted_xattrs()},
           {"is_empty", std::ranges::all_of(server.data, is_empty)},
           {"folders", volume::identify_folders(server.data)}};
 }

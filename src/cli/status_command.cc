@@ -136,6 +136,9 @@ Row gateway_row(const Json& gateway, const Json& groups) {
       problem = "; it cannot reach " + unreachable.front();
     }
   }
+  if (const std::string why = text(gateway, "gives_up"); !why.empty()) {
+    problem += "; it gives up its clients: " + why;
+  }
   row.back() = fmt::format("carries {} of {} group(s){}", carried, groups.size(), problem);
   return row;
 }

@@ -40,7 +40,7 @@ MutableBytes Backlog::room() {
   return bulk_.room_for(kMaxPacketSize);
 }
 
-bool Backlog::add(ByteView packet, Flow flow, Instant now) {
+bool Backlog::add(ByteView packet, Flow flow, bool is_syn, Instant now) {
   Mark mark = marks_[flow % kMarks];
   if (!(mark.bulk ? bulk_ : small_).holds(mark.batch)) mark = {};
   mark.bulk = mark.bulk || mark.small_bytes + packet.size() > kSmallFlowBytes;
@@ -50,6 +50,7 @@ bool Backlog::add(ByteView packet, Flow flow, Instant now) {
   if (memory() + queue.block_size() + sizeof(Batch) > limit) return false;
 
   queue.push(packet, age_, now);
+  queue.batches().back().has_syn |= is_syn;
   bytes_ += sizeof(uint32_t) + packet.size();
   mark.batch = queue.last_number();
   if (!mark.bulk) mark.small_bytes += packet.size();
@@ -84,8 +85,15 @@ void Backlog::drop_first_sent() {
   if (resent_ > 0) --resent_;
 }
 
-void Backlog::settle(uint64_t serial) {
-  while (resent_ > 0 && sent_.front().serial <= serial) drop_first_sent();
+void Backlog::settle(uint64_t serial,
+                     const std::function<void(const tcp::Segment&)>& for_each_syn) {
+  for (; resent_ > 0 && sent_.front().serial <= serial; drop_first_sent()) {
+    if (!sent_.front().has_syn) continue;
+    for_each_packet(sent_.front().packets, [&](ByteView packet) {
+      const std::optional<tcp::Segment> segment = tcp::peek_segment(packet);
+      if (segment && segment->opens()) for_each_syn(*segment);
+    });
+  }
 }
 
 void Backlog::rewind() {

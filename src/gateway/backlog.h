@@ -7,6 +7,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <vector>
 
 #include "gateway/flow.h"
@@ -38,10 +39,10 @@ class Backlog {
   // stays there.
   MutableBytes room();
   // Returns false if there is no room. Bulk flows run out of room first.
-  bool add(ByteView packet, Flow flow, Instant now);
+  bool add(ByteView packet, Flow flow, bool is_syn, Instant now);
   // The next batch to send, with a new serial, or null. It is kept until it is settled.
   const Batch* take();
-  void settle(uint64_t serial);
+  void settle(uint64_t serial, const std::function<void(const tcp::Segment&)>& for_each_syn);
   // Everything is to be sent again, marked as re-delivered.
   void rewind();
 

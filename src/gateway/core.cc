@@ -41,6 +41,9 @@ void Core::receive(Slot slot, const link::Grant& grant, Instant now) {
   const bool had_lease = fence_.has_lease(now);
   measure_distance(slot, grant, now);
   refusal_.hear_replica(slot, grant.serving || grant.epoch > epoch_before, now);
+  if (grant.serving) refusal_.note_service_elsewhere(now);
+  if (grant.served) refusal_.note_service_elsewhere(now - link::kOldestHearsay);
+  service_.heard_majority = refusal_.heard_majority();
   fence_.hear(slot, grant, now);
 
   const bool new_group = fence_.group() != group_before;
@@ -72,6 +75,7 @@ void Core::choose_primary() {
 void Core::note_service(Instant now) {
   if (!fence_.has_lease(now)) return;
   refusal_.note_service(now);
+  service_.note(now);
   if (std::exchange(stalled_, false)) fence_.report_soon();
 }
 
@@ -81,7 +85,10 @@ void Core::receive(Slot slot, const link::Outbound& outbound, Instant now) {
   if (verdict != Fence::Verdict::kStale) {
     backlog_.note_log_bytes(outbound.log_bytes);
     backlog_.note_horizon(outbound.horizon);
-    if (primary_ == slot) backlog_.settle(outbound.settled);
+    if (primary_ == slot) {
+      backlog_.settle(outbound.settled,
+                      [this](const tcp::Segment& syn) { refusal_.note_accepted(syn); });
+    }
   }
   if (verdict != Fence::Verdict::kPass) {
     counters_.bytes_fenced += outbound.packets.size();
@@ -107,7 +114,7 @@ void Core::receive_from_client(ByteView packet, Instant now) {
   counters_.bytes_in += packet.size();
   refusal_.hear_client(now);
   if (segment && segment->opens()) return take_syn(packet, *segment, now);
-  hold(packet, flow_of(segment), now);
+  hold(packet, segment, now);
 }
 
 void Core::take_fragment(const tcp::Fragment& fragment, Instant now) {
@@ -123,7 +130,7 @@ void Core::take_syn(ByteView packet, const tcp::Segment& syn, Instant now) {
   }
   switch (refusal_.judge(packet, now)) {
     case Refusal::Verdict::kAdmit:
-      return hold(packet, flow_of(syn), now);
+      return hold(packet, syn, now);
     case Refusal::Verdict::kRefuse:
       return refuse(packet, counters_.connections_refused);
     case Refusal::Verdict::kNoRoom:
@@ -134,8 +141,9 @@ void Core::take_syn(ByteView packet, const tcp::Segment& syn, Instant now) {
   }
 }
 
-void Core::hold(ByteView packet, Flow flow, Instant now) {
-  if (!backlog_.add(packet, flow, now)) ++counters_.packets_dropped;
+void Core::hold(ByteView packet, const std::optional<tcp::Segment>& segment, Instant now) {
+  const bool is_syn = segment && segment->opens();
+  if (!backlog_.add(packet, flow_of(segment), is_syn, now)) ++counters_.packets_dropped;
 }
 
 void Core::refuse(ByteView packet, uint64_t& count) {
@@ -159,7 +167,7 @@ void Core::run_refusal(Instant now) {
     if (resolved->refused) {
       refuse(resolved->syn, counters_.connections_refused);
     } else {
-      hold(resolved->syn, flow_of(tcp::peek_segment(resolved->syn)), now);
+      hold(resolved->syn, tcp::peek_segment(resolved->syn), now);
     }
   }
   if (!resets_.empty()) ports_.refuse_clients(std::exchange(resets_, {}));

@@ -13,6 +13,7 @@
 #include "gateway/fence.h"
 #include "gateway/reassembler.h"
 #include "gateway/refusal.h"
+#include "gateway/service.h"
 
 namespace understudy::gateway {
 
@@ -64,6 +65,8 @@ class Core {
   void forget_what_clients_saw() { fence_.forget_what_clients_saw(); }
   // This process has not run for a long time, so the replicas have dropped its links.
   void note_freeze(Instant now) { refusal_.note_freeze(now); }
+  // Another gateway was served then.
+  void note_service_elsewhere(Instant then) { refusal_.note_service_elsewhere(then); }
 
   // Sends reports and batches. Also call it when a full data link has room again.
   void run(Instant now);
@@ -76,6 +79,7 @@ class Core {
   // The round trip that the path to a replica takes by itself, without the waits of busy machines.
   Duration distance_to(Slot slot) const { return replicas_.at(slot).distance.get(); }
   bool refusing() const { return refusal_.refusing(); }
+  const Service& service() const { return service_; }
   size_t held_bytes() const { return backlog_.bytes(); }
   // What the limit applies to.
   size_t held_memory() const { return backlog_.memory(); }
@@ -94,7 +98,7 @@ class Core {
   void note_service(Instant now);
   void take_fragment(const tcp::Fragment& fragment, Instant now);
   void take_syn(ByteView packet, const tcp::Segment& syn, Instant now);
-  void hold(ByteView packet, Flow flow, Instant now);
+  void hold(ByteView packet, const std::optional<tcp::Segment>& segment, Instant now);
   void refuse(ByteView packet, uint64_t& count);
   void run_refusal(Instant now);
   void send_reports(Instant now);
@@ -108,6 +112,7 @@ class Core {
   Fence fence_;
   Backlog backlog_{kDefaultHeldBytes};
   Refusal refusal_;
+  Service service_;
 
   std::optional<Slot> primary_;
   bool check_ages_ = false;

@@ -14,11 +14,12 @@ constexpr size_t kBytesPerTurn = 256 * kKiB;
 
 }  // namespace
 
-Relay::Relay(Home& home, const config::Group& group, Tun tun)
+Relay::Relay(Home& home, const config::Group& group, Tun tun, std::shared_ptr<Bulletin> bulletin)
     : home_(home),
       name_(group.name),
       egress_(std::make_shared<Egress>(std::move(tun), home.writers,
                                        [&loop = home.loop] { loop.wake(); })),
+      bulletin_(std::move(bulletin)),
       core_(group.virtual_address, *this, Clock::now()) {
   for (Replica& replica : replicas_) replica.data.emplace(home_.hub, link::Handlers{});
   home_.loop.watch(egress_->tun().fd(), EPOLLIN, [this](uint32_t) { read_clients(); });
@@ -66,7 +67,7 @@ link::Handlers Relay::handlers(Slot slot, const std::function<void(bool up)>& ch
 }
 
 void Relay::read_clients() {
-  const Instant now = Clock::now();
+  const Instant now = home_.carried_at = Clock::now();
   size_t bytes = 0;
   for (int i = 0; i < kPacketsPerTurn && bytes < kBytesPerTurn; ++i) {
     const ByteView packet = egress_->tun().read(core_.room_for_packet());
@@ -79,6 +80,7 @@ void Relay::read_clients() {
 void Relay::run(Instant now) {
   if (now - std::exchange(ran_at_, now) > link::kLongStall) core_.note_freeze(now);
   allowance_.turn(now);
+  exchange_news();
   core_.run(now);
   stages_.turn(now);
   if (paused_ != egress_->full()) {
@@ -98,12 +100,18 @@ void Relay::fit_links_to_paths(Instant now) {
   replicas_.at(core_.epoch() % kReplicas).data->warm_up(core_.held_bytes(), now);
 }
 
+void Relay::exchange_news() {
+  Service service = core_.service();
+  service.slow = std::max(service.slow, home_.starved_at);
+  core_.note_service_elsewhere(bulletin_->post(service));
+}
+
 void Relay::report_changes() {
   if (core_.refusing()) {
     if (std::exchange(reported_refusing_, true)) return;
     report_warning(
-        "group \"{}\" has no primary in reach, so new connections are refused and open "
-        "ones wait: see `understudy status`",
+        "group \"{}\" has no primary in reach, so open connections wait, and new connections "
+        "are refused unless it serves elsewhere: see `understudy status`",
         name_);
   } else if (core_.primary() && (reported_refusing_ || reported_epoch_ != core_.epoch())) {
     reported_refusing_ = false;
@@ -130,7 +138,7 @@ void Relay::send_inbound(Slot slot, const link::Inbound& inbound) {
 
 void Relay::pass_to_clients(const SharedBytes& packets) {
   update_fence();
-  const Instant now = Clock::now();
+  const Instant now = home_.carried_at = Clock::now();
   WriteBudget& budget = home_.write_budget;
   if (egress_->pass(packets, budget.allows(now))) budget.spend(now, Clock::now());
 }

@@ -1,6 +1,8 @@
 // Joins one group's Core to its TUN device and its six links.
 #pragma once
 
+#include <mutex>
+
 #include "config/config.h"
 #include "gateway/core.h"
 #include "gateway/egress.h"
@@ -23,6 +25,27 @@ struct RelayStatus {
   service::StageHistograms stages;
 };
 
+// Where a relay and the main thread leave news for each other, without waking it.
+class Bulletin {
+ public:
+  // Returns when another gateway was last served.
+  Instant post(const Service& service) {
+    const std::lock_guard lock(mutex_);
+    service_ = service;
+    return served_elsewhere_;
+  }
+  Service read(Instant served_elsewhere) {
+    const std::lock_guard lock(mutex_);
+    served_elsewhere_ = served_elsewhere;
+    return service_;
+  }
+
+ private:
+  std::mutex mutex_;
+  Service service_;
+  Instant served_elsewhere_ = Instant::min();
+};
+
 class Relay final : private Core::Ports {
  public:
   // What the relays of one thread share.
@@ -32,9 +55,11 @@ class Relay final : private Core::Ports {
     link::Hub& hub;
     WriterPool& writers;
     WriteBudget write_budget{};
+    Instant carried_at = Instant::min();  // When a packet last came from a client, or left for one.
+    Instant starved_at = Instant::min();
   };
 
-  Relay(Home& home, const config::Group& group, Tun tun);
+  Relay(Home& home, const config::Group& group, Tun tun, std::shared_ptr<Bulletin> bulletin);
   ~Relay() override;
 
   // Redials only the replicas whose name or address changed.
@@ -63,11 +88,13 @@ class Relay final : private Core::Ports {
   void fit_links_to_paths(Instant now);
   void read_clients();
   void update_fence() { egress_->set_fence(core_.epoch(), core_.lease_end()); }
+  void exchange_news();
   void report_changes();
 
   Home& home_;
   const std::string name_;
   const std::shared_ptr<Egress> egress_;
+  const std::shared_ptr<Bulletin> bulletin_;
   Core core_;
   Stages stages_{core_, name_};
   std::array<Replica, kReplicas> replicas_;

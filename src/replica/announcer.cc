@@ -41,32 +41,36 @@ Condition Announcer::condition(Instant now) const {
           .host_room = host_.host_room(),
           .real_time = host_.real_time(),
           .group = replica_.node.group(),
-          .working_peers = working_peers};
+          .working_peers = working_peers,
+          .serving = replica_.leadership.serving()};
 }
 
-link::Grant Announcer::grant(uint64_t serial) const {
+link::Grant Announcer::grant(uint64_t serial, Instant now) const {
   const log::Node& node = replica_.node;
   const Primary* primary = replica_.leadership.primary();
   const bool serves = primary && primary->serving() && primary->epoch() == node.epoch();
+  const Condition* leader =
+      node.leader() ? replica_.peers.find(*node.leader(), now, link::kOldestHearsay) : nullptr;
   return {.serial = serial,
           .group = node.group(),
           .epoch = node.epoch(),
           .counts = node.counts(),
           .serving = serves,
           .log_bytes = serves ? node.base_at(node.commit().index).bytes : 0,
-          .leads = node.role() == log::Role::kLeader};
+          .leads = node.role() == log::Role::kLeader,
+          .served = leader && leader->serving};
 }
 
 void Announcer::greet(Slot peer, Instant now) {
   links_.send_to_peer(peer, log::Channel::kControl, condition(now));
 }
 
-void Announcer::answer(Route gateway, const link::Report& report) {
-  links_.send_grant(gateway, grant(report.serial));
+void Announcer::answer(Route gateway, const link::Report& report, Instant now) {
+  links_.send_grant(gateway, grant(report.serial, now));
 }
 
 void Announcer::turn(Instant now) {
-  const link::Grant news = grant(0);
+  const link::Grant news = grant(0, now);
   const link::Grant& old = announced_grant_;
   if (std::tie(news.group, news.epoch, news.counts, news.serving, news.leads) !=
       std::tie(old.group, old.epoch, old.counts, old.serving, old.leads)) {

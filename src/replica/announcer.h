@@ -14,7 +14,7 @@ class Announcer {
   // Call it ahead of the log's messages, so that a peer that restarted learns of released output
   // before it may vote again.
   void greet(Slot peer, Instant now);
-  void answer(Route gateway, const link::Report& report);
+  void answer(Route gateway, const link::Report& report, Instant now);
   // The same holds for this.
   void turn(Instant now);
 
@@ -23,7 +23,7 @@ class Announcer {
 
  private:
   Health health() const;
-  link::Grant grant(uint64_t serial) const;
+  link::Grant grant(uint64_t serial, Instant now) const;
 
   ReplicaView replica_;
   Links& links_;

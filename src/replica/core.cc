@@ -138,7 +138,7 @@ void Core::hear(Route route, GatewayRoster::Gateway& gateway, const link::Report
                          {report.group, report.epoch, report.stamp.committed,
                           gateways_.is_witness(report), report.stamp.chain},
                          now);
-  announcer_.answer(route, report);
+  announcer_.answer(route, report, now);
 }
 
 void Core::runtime_said(const runtime::Outcome& outcome, Instant now) {

@@ -1,16 +1,29 @@
 """Gateways that run, but have lost one of their sides."""
 
+import contextlib
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from harness.lab import wait_for
 from harness.servers import redis
+from operating import fetch
 
 
 def cut_between(lab, one, *others):
     for other in others:
         lab.cut(source=one, to=other)
         lab.cut(source=other, to=one)
+
+
+def drop(lab, machine, match):
+    rules = f"table ip t {{ chain in {{ type filter hook input priority 0; {match} drop; }}; }}"
+    lab.run("nft", "-f", "-", input=rules, on=machine)
+
+
+def relay(lab, gateway):
+    return lab.status()["gateways"][gateway]["groups"]["group1"]
 
 
 @pytest.mark.parametrize("lost", ["clients", "lease"])
@@ -29,3 +42,43 @@ def test_a_client_that_only_receives_is_found_at_another_gateway(start_lab, data
         with lab.connect(server.port, timeout=30) as publisher:
             publisher.sendall(b"PUBLISH news hello\r\n")
             assert [news.readline() for _ in range(7)][-1] == b"hello\r\n"
+
+
+@pytest.mark.parametrize("second, cut_from", [("g2", ["a", "b", "c"]),
+                                              ("g1", ["a", "b", "c", "g2"])])
+def test_a_gateway_that_is_cut_off_refuses_no_resent_syn(start_lab, data, second, cut_from):
+    lab = start_lab(redis(data), gateways=2)
+    lab.route("g1")
+
+    def cut_off():
+        cut_between(lab, second, *cut_from)
+        wait_for(lambda: relay(lab, int(second == "g2"))["refusing"], "it to give up")
+
+    if second == "g2":
+        cut_off()
+    drop(lab, "client", "tcp flags & (syn | ack) == syn | ack counter")
+    with ThreadPoolExecutor() as pool:
+        connecting = pool.submit(lab.connect, 6379, timeout=40)
+        wait_for(lambda: "packets 0 " not in lab.run("nft", "list ruleset").stdout
+                 and not relay(lab, 0)["held_bytes"], "the first SYN to be accepted")
+        lab.route("g2") if second == "g2" else cut_off()
+        with contextlib.suppress(TimeoutError):
+            connecting.exception(timeout=5)
+        lab.heal()
+        lab.route("g1")
+        lab.run("nft", "delete table ip t")
+        connecting.result().close()
+
+
+def test_a_gateway_is_unhealthy_only_while_another_could_serve(start_lab, data):
+    lab = start_lab(redis(data), gateways=2, set_gateway=["metrics = 9740"])
+    lab.route("g1")
+    cut_between(lab, "g1", *"abc")
+    wait_for(lambda: fetch(lab, "g1", "/health")[0] == 503, "g1 to give up")
+    assert "gives up its clients" in lab.understudy("status", check=False).stdout
+    assert fetch(lab, "g2", "/health")[0] == 200
+    lab.crash("a", "b")
+    wait_for(lambda: relay(lab, 1)["refusing"], "g2 to miss the majority")
+    with pytest.raises(ConnectionRefusedError):
+        lab.connect(6379)
+    wait_for(lambda: all(fetch(lab, each, "/health")[0] == 200 for each in ("g1", "g2")), "health")

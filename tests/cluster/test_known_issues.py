@@ -49,12 +49,6 @@ def drop(lab, machine, match):
     lab.run("nft", "-f", "-", input=rules, on=machine)
 
 
-def cut_between(lab, one, others):
-    for other in others:
-        lab.cut(source=one, to=other)
-        lab.cut(source=other, to=one)
-
-
 def store(connection, mebibytes=1):
     for _ in range(mebibytes):
         connection.sendall(b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$%d\r\n%b\r\n" % (MIB, bytes(MIB)))
@@ -135,29 +129,6 @@ def test_a_replaced_machine_that_boots_again_is_refused(start_lab):
     wait_for(lambda: f"listens on {lab.machine('spare1').address}" in log.read_text(), "its start")
     with missed_by(LabError):
         wait_for(lambda: "does not list a" in log.read_text(), "its peers to refuse it", 3)
-
-
-@still_open("cut-off-gateway-resets-a-resent-syn")
-def test_a_gateway_that_is_cut_off_refuses_no_resent_syn(start_lab, data):
-    lab = start_lab(redis(data), gateways=2)
-    lab.route("g1")
-    cut_between(lab, "g2", "abc")
-
-    def relay(gateway):
-        return lab.status()["gateways"][gateway]["groups"]["group1"]
-
-    wait_for(lambda: relay(1)["refusing"], "g2 to give up")
-    drop(lab, "client", "tcp flags & (syn | ack) == syn | ack")
-    with ThreadPoolExecutor() as pool:
-        connecting = pool.submit(lab.connect, 6379, timeout=20)
-        wait_for(lambda: relay(0)["packets_in"], "the first SYN")
-        lab.route("g2")
-        with contextlib.suppress(TimeoutError):
-            connecting.exception(timeout=8)
-        lab.route("g1")
-        lab.run("nft", "delete table ip t")
-        with missed_by(ConnectionRefusedError):
-            connecting.result().close()
 
 
 @still_open("bad-link-to-a-gateway-pauses-clients")

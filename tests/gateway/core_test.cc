@@ -294,6 +294,39 @@ TEST_F(GatewayCore, RefusesInTheEndWhenNoReplicaAnswers) {
   EXPECT_THAT(delivered[0], IsEmpty());
 }
 
+TEST_F(GatewayCore, RefusesNobodyWhileTheGroupServesOthers) {
+  const std::vector<std::function<void()>> words{
+      [&] { core.note_service_elsewhere(now); }, [&] { grant(0, 3, true); },
+      [&] { core.receive(1, link::Grant{.group = kGroup, .epoch = 3, .served = true}, now); }};
+  for (const auto& word : words) {
+    for (uint32_t i = 0; i < 30; ++i) {
+      word();
+      pass(link::kLeaseRenewal);
+      client_sends(packet(1, i, 0, tcp::kSyn));
+    }
+  }
+  EXPECT_THAT(resets, IsEmpty());
+  for (uint32_t i = 0; i < 3; ++i) {
+    pass(kRefuseAfter / 3);
+    client_sends(packet(1, i));
+  }
+  resets.clear();
+  client_sends(packet(2, 100, 0, tcp::kSyn));
+  EXPECT_EQ(numbers_in(resets).size(), 1);
+}
+
+TEST_F(GatewayCore, NeverRefusesACopyOfASynThatWasCommitted) {
+  client_sends(packet(1, 100, 0, tcp::kSyn));
+  primary_sends(3, {}, inbound.serial);
+  for (int i = 0; i < 10; ++i) {
+    pass(500ms);
+    client_sends(packet(1, 100, 0, tcp::kSyn));
+  }
+  EXPECT_THAT(resets, IsEmpty());
+  client_sends(packet(1, 101, 0, tcp::kSyn));
+  EXPECT_EQ(numbers_in(resets).size(), 1);
+}
+
 TEST_F(GatewayCore, RefusesOnTimeWhenItHearsClientsAndNoReplica) {
   for (uint32_t i = 0; i < 3; ++i) {
     pass(kRefuseAfter / 3);

@@ -17,6 +17,7 @@ inline constexpr Duration kLeaseRenewal = 150ms;
 inline constexpr Duration kLeaseBound = kLease + kLease / 16;
 // Longer than a failover, even one that waits for a lease to run out.
 inline constexpr Duration kLongStall = 1s;
+inline constexpr Duration kOldestHearsay = 400ms;
 
 // Asks for a lease, and promises to pass no more packets of an epoch below `epoch`. Sent to all
 // three replicas every kLeaseRenewal, when a link comes up, and at once when `epoch` rises.
@@ -44,8 +45,9 @@ struct Grant {
   bool counts = false;   // False from a replica that may not vote yet: it grants no lease.
   bool serving = false;  // This replica leads `epoch` and takes packets.
   uint64_t log_bytes =
-      0;               // As in Outbound, if serving: old batches are dropped before any is sent.
-  bool leads = false;  // This replica has won `epoch`.
+      0;                // As in Outbound, if serving: old batches are dropped before any is sent.
+  bool leads = false;   // This replica has won `epoch`.
+  bool served = false;  // It follows a primary which said within kOldestHearsay that it serves.
 };
 
 // A replica drops batches addressed to an epoch that it does not serve.

@@ -96,6 +96,7 @@ struct Condition {
   Duration real_time{};
   GroupId group = 0;
   uint32_t working_peers = 0;  // Those that it has links to, and that count.
+  bool serving = false;
 };
 
 // From a backup to the primary of its epoch: its digests after entries `first` and onwards. It

@@ -38,10 +38,6 @@ Primary::~Primary() {
 
 void Primary::turn(Index stored, Instant now) {
   clock_.advance(execution_.note().times, now, serving());
-
-  if (ran_all_at_ <= last_proposal_ && execution_.executed() == node_.last().index) {
-    ran_all_at_ = now;
-  }
   make_headroom(now);
   release_output(stored, now);
   tcp::Stack& stack = execution_.stack();
@@ -85,24 +81,17 @@ void Primary::answer_callers(Index stored, Instant now) {
 }
 
 void Primary::make_headroom(Instant now) {
-  Duration slowest{};
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    if (peer.health.sound) slowest = std::max(slowest, peer.lag);
-  });
-  work_per_rest_ = headroom_.work_per_rest(server_.lag(now), serving() ? slowest : 0ns, now);
-  environment_.runtime.set_work_per_rest(work_per_rest_);
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const Condition* peer = group_.peers.find(slot, now);
+    std::optional<Headroom::Copy> backup;
+    if (serving() && peer && peer->health.sound) backup = {peer->executed, peer->lag};
+    headroom_.at(slot).look({execution_.executed(), server_.lag(now)}, backup, now);
+  }
+  environment_.runtime.set_work_per_rest(rests() ? kWorkPerRest : 0);
 }
 
 bool Primary::may_propose() const {
   return node_.can_propose() && execution_.delivered() >= inherited_;
-}
-
-bool Primary::someone_lags(Instant now) const {
-  bool lags = false;
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    lags |= peer.health.sound && peer.lag > kAllowedLag;
-  });
-  return lags;
 }
 
 Instant Primary::wanted_at(Instant now) const {
@@ -111,13 +100,8 @@ Instant Primary::wanted_at(Instant now) const {
   if (!traffic_) return wanted;
   const Index ahead = node_.last().index - execution_.executed();
   if (execution_.stack().events_are_urgent(now) || gate_.callers_wait()) return now;
-  if (execution_.runnable() && ahead < kEntriesAhead && !someone_lags(now)) return now;
+  if (execution_.runnable() && ahead < kEntriesAhead) return now;
   if (ahead > 0) return wanted;
-  // A server that is never idle would outrun a replica that is catching up, so it rests half the
-  // time.
-  if (execution_.runnable()) {
-    return std::min(wanted, ran_all_at_ + std::min(ran_all_at_ - last_proposal_, kAllowedLag));
-  }
   if (const std::optional<Duration>& timer = execution_.next_timer()) {
     wanted = std::min(wanted, clock_.instant_of(*timer));
   }

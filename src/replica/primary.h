@@ -2,6 +2,8 @@
 // once its output gate opens it alone talks to clients.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <optional>
 
 #include "replica/commit/output_gate.h"
@@ -40,7 +42,8 @@ class Primary {
   Epoch epoch() const { return epoch_; }
   bool serving() const { return traffic_.has_value(); }
   // Whether the server is being held back for a backup's sake.
-  bool rests() const { return work_per_rest_ != 0; }
+  bool rests() const { return std::ranges::any_of(headroom_, &Headroom::is_wanted); }
+  bool outruns(Slot backup) const { return headroom_.at(backup).backup_is_too_slow(); }
   // Whether its clients are kept waiting, by the server or by a link.
   bool is_strained(Instant now) const;
   bool link_is_full() const { return traffic_ && traffic_->backed_up_since() != kNever; }
@@ -54,7 +57,6 @@ class Primary {
   void answer_callers(Index stored, Instant now);
   void make_headroom(Instant now);
   bool may_propose() const;
-  bool someone_lags(Instant now) const;
   Instant wanted_at(Instant now) const;
   Instant allowed_at(Instant now) const;
   Index propose(const tcp::Events& events, Instant now);
@@ -70,10 +72,8 @@ class Primary {
   ServerControl control_;
   std::optional<GatewayTraffic> traffic_;
   GroupClock clock_;
-  Headroom headroom_;
-  uint32_t work_per_rest_ = 0;
+  std::array<Headroom, kReplicas> headroom_;
   Instant last_proposal_;
-  Instant ran_all_at_;  // When the server first had no entry left, after the last proposal.
 };
 
 }  // namespace understudy::replica

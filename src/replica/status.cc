@@ -119,6 +119,13 @@ Status status_of(const ReplicaView& replica, Instant now) {
         "up; `understudy restart` resets it",
         primary->clock().ahead() / 1s));
   }
+  for (Slot slot = 0; primary && slot < kReplicas; ++slot) {
+    if (!primary->outruns(slot)) continue;
+    status.record.notices.push_back(fmt::format(
+        "{}'s machine is too slow for this load: its server gained nothing while the primary's "
+        "rested a quarter of the time. Give it a faster or less busy one",
+        replica.settings.names.at(slot)));
+  }
   if (const std::optional<Death> death = server.deaths().cannot_cut()) {
     status.record.notices.push_back(
         fmt::format("{}'s runtime keeps dying as it writes checkpoints: {}",

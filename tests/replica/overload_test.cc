@@ -98,6 +98,13 @@ TEST(Headroom, ASlowerBackupCatchesUpUnderOverload) {
   EXPECT_FALSE(race.headroom.backup_is_too_slow());
 }
 
+TEST(Duty, ALongEntryEarnsItsFullRest) {
+  runtime::Duty duty;
+  const Instant now = Instant() + 1h;
+  duty.start_work(now);
+  EXPECT_GE(duty.stop_work(kWorkPerRest, now + 450ms), 140ms);
+}
+
 TEST(Headroom, ALongReplayIsHelpedThoughItsLagSeemsToGrow) {
   Race race{.backup_lag = 20s, .is_restored = true};
   race.run(60s, 0ms);

@@ -63,6 +63,12 @@ std::optional<Slot> Succession::best(Instant now) const {
 }
 
 std::optional<Succession::Choice> Succession::consider(const Leader& own, Instant now) {
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    LagMeter& lead = leads_.at(slot);
+    lead.limit(peer.executed);
+    lead.logged(peer.executed, now);
+    lead.ran(own.condition.executed);
+  });
   const std::optional<Slot> first = best(now);
   for (Slot step = 0; step < kReplicas; ++step) {
     const Slot slot = (first.value_or(0) + step) % kReplicas;
@@ -132,9 +138,11 @@ std::string Succession::reason_for(Slot slot, const Condition& own, Tenure tenur
   if (own.health.draining && gap < kMargin / 2) return "it is draining or stopping";
   if (is_requested(slot, gap, now)) return "the operator asked";
   if (own.disk_wait > kStuck) return "its disk is stuck";
-  // Under overload all three lag, and a hand-over would only add its pause.
-  const bool behind =
-      tenure == Tenure::kElected ? gap < -kMargin : own.lag > kServerStuck && peer.lag < kMargin;
+  // Under overload all three lag, and a hand-over would only add its pause. Nor is it worth that if
+  // the peer has merely finished the same burst a little sooner, as it will while this one rests.
+  const bool behind = tenure == Tenure::kElected ? gap < -kMargin
+                                                 : own.lag > kServerStuck && peer.lag < kMargin &&
+                                                       leads_.at(slot).lag(now) > kServerStuck / 2;
   if (behind && own.executed < peer.executed) {
     return "its copy of the server fell behind";
   }

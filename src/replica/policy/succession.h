@@ -69,6 +69,7 @@ class Succession {
   Slowness slowness_;
   std::optional<std::pair<Slot, Instant>> requested_;
   std::array<std::optional<Instant>, kReplicas> better_connected_since_;
+  std::array<LagMeter, kReplicas> leads_;  // Of each peer's server over this one.
   Instant chose_at_;
 };
 

@@ -19,14 +19,16 @@ Health Announcer::health() const {
 
 Condition Announcer::condition(Instant now) const {
   const Execution* execution = replica_.server.execution();
+  const log::Node& node = replica_.node;
   uint32_t working_peers = 0;
   replica_.peers.for_each(now, [&](Slot slot, const Condition&) {
-    const log::PeerView peer = replica_.node.peer(slot);
+    const log::PeerView peer = node.peer(slot);
     working_peers += peer.takes_entries && peer.counts ? 1 : 0;
   });
-  return {.epoch = replica_.node.epoch(),
+  return {.epoch = node.epoch(),
           .health = health(),
-          .committed = replica_.node.commit().index,
+          .committed = node.commit().index,
+          .kept = node.has_state() ? std::min(node.commit().index, node.durable()) : 0,
           .executed = execution ? execution->executed() : 0,
           .run = replica_.server.run(),
           .lag = replica_.server.lag(now),
@@ -40,7 +42,7 @@ Condition Announcer::condition(Instant now) const {
           .volume_room = replica_.settings.volume_room,
           .host_room = host_.host_room(),
           .real_time = host_.real_time(),
-          .group = replica_.node.group(),
+          .group = node.group(),
           .working_peers = working_peers,
           .serving = replica_.leadership.serving()};
 }

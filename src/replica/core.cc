@@ -36,8 +36,7 @@ log::Options Core::log_options() {
           .incarnation = environment_.host.random() | 1,
           .gateways = settings_.gateways.size(),
           .make_vote_note = [this] { return encode(vote_note(claims_, gateways_, now_)); },
-          .vote_note_is_stored = [this] { return reporter_.has_stored_news(); },
-          .retain_bytes = settings_.log_size / 2};
+          .vote_note_is_stored = [this] { return reporter_.has_stored_news(); }};
 }
 
 ServerLifecycle::Handlers Core::server_handlers() {
@@ -154,6 +153,7 @@ void Core::host_answered(runtime::HostAnswer answer) {
 
 void Core::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now) {
   server_.transfer_ended(checkpoint, now);
+  if (checkpoint) log_bound_.copy_arrived();
 }
 
 void Core::checkpoint_is_damaged(const std::string& message, Instant now) {
@@ -174,7 +174,6 @@ void Core::replace_checkpoint(bool rewrite_memory) {
 void Core::disk_share_changed(uint64_t log_size, uint64_t volume_room) {
   settings_.log_size = log_size;
   settings_.volume_room = volume_room;
-  node_.set_retain_bytes(log_size / 2);
 }
 
 void Core::reconfigure(Settings settings, Instant now) {
@@ -185,6 +184,7 @@ void Core::reconfigure(Settings settings, Instant now) {
 
 void Core::turn(Instant now) {
   now_ = now;
+  log_bound_.turn({server_.checkpoint(), server_.transferring()}, now);
   node_.tick(now, hints_);
   leadership_.end_if_deposed(now);
   if (std::exchange(epoch_, node_.epoch()) != epoch_) epoch_changed(now);
@@ -215,6 +215,7 @@ void Core::turn(Instant now) {
 
 log::Hints Core::choose_hints(Instant now) const {
   log::Hints hints = review_.hints();
+  hints.full = log_bound_.is_full();
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;
 }

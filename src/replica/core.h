@@ -6,6 +6,7 @@
 #include "replica/announcer.h"
 #include "replica/commit/reporter.h"
 #include "replica/operator_requests.h"
+#include "replica/policy/log_bound.h"
 #include "replica/policy/write_timing.h"
 #include "replica/progress.h"
 #include "replica/status.h"
@@ -83,6 +84,7 @@ class Core {
   WriteTiming write_timing_;
   LagMeter lag_;
   ServerLifecycle server_;
+  LogBound log_bound_{group(), node_, environment_.storage};
   Coroner coroner_;
   Leadership leadership_;
   RoleReview review_;

@@ -246,7 +246,7 @@ void Node::tick(Instant now, const Hints& hints) {
   state.election.tick(state.now);
   state.settle_role();
   if (state.leader) state.leader->tick(state.now);
-  if (state.follower) state.follower->tick(counts());
+  if (state.follower) state.follower->tick(counts(), hints.full);
   state.delivery.tidy(state.leader ? state.leader->sent_to_all() : last().index);
   state.announce();
   state.has_news = had_leader != leader().has_value();
@@ -324,6 +324,12 @@ void Node::keep_for_no_peer() {
 
 void Node::discard_through(Index index) {
   state_->delivery.discard_through(index);
+}
+
+void Node::drop_through(Index index) {
+  INVARIANT(!state_->leader);
+  state_->has_news = true;
+  state_->history.trim(index);
 }
 
 void Node::install(const Base& checkpoint) {
@@ -417,6 +423,10 @@ Role Node::role() const {
 
 std::optional<Slot> Node::leader() const {
   return state_->election.leader();
+}
+
+Index Node::first_index() const {
+  return state_->history.first_index();
 }
 
 Position Node::last() const {

@@ -83,6 +83,8 @@ class Node {
   Base base_at(Index index) const;
   // This replica's own checkpoint at a delivered index is durable: the log before it may go.
   void discard_through(Index index);
+  // Drops durable, committed entries though no checkpoint covers them. Both peers must hold them.
+  void drop_through(Index index);
   // The entries stored so far go as soon as a checkpoint allows, even if a peer lacks them.
   void keep_for_no_peer();
   // The state now starts from this durable checkpoint, from a peer or not. Keeps whatever follows
@@ -114,6 +116,7 @@ class Node {
   Epoch epoch() const;  // Tell the gateways whenever it changes, even while not counting.
   Role role() const;
   std::optional<Slot> leader() const;
+  Index first_index() const;  // Of the base, which the first entry follows.
   Position last() const;
   // Two replicas hold the log up to here in memory, so no election alone can replace it.
   Index replicated() const;

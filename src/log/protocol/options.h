@@ -36,6 +36,7 @@ struct Hints {
   bool reluctant = false;  // It stands for election late, so that it wins only if it must.
   bool strained = false;   // Its clients are kept waiting, so a laggard's backlog goes more slowly.
   bool idle = false;       // As a leader it beats slowly, and takes longer to be missed.
+  bool full = false;       // As a follower it takes no entries.
 };
 
 }  // namespace understudy::log

@@ -54,6 +54,8 @@ class Storage {
   virtual void ask_disk(log::DiskRequest request) = 0;
   // By how many bytes the log may outgrow `log_size` at present.
   virtual uint64_t spare_log_room() const = 0;
+  // The same if the alternative is to stall, whatever the configuration says.
+  virtual uint64_t utmost_log_room() const = 0;
 
   // The note of the checkpoint on disk. Nothing if there is none, or it is known to be damaged.
   virtual std::optional<CheckpointNote> stored_checkpoint() = 0;

@@ -81,6 +81,7 @@ struct Condition {
   Epoch epoch = 0;
   Health health;
   Index committed = 0;
+  Index kept = 0;  // Its checkpoint and its disk's log hold all that is committed up to here.
   Index executed = 0;
   LogPlace run;
   Duration lag{};

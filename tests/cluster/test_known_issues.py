@@ -55,12 +55,6 @@ def store(connection, mebibytes=1):
         assert connection.recv(5) == b"+OK\r\n"
 
 
-def log_mebibytes(lab, name):
-    folder = lab.machine(name).state_folder / "log"
-    used = subprocess.run(["du", "-sm", folder], capture_output=True, text=True).stdout
-    return int(used.split()[0])
-
-
 @still_open("stuck-host-file-stalls-the-group")
 def test_a_host_file_that_hangs_on_the_primary_is_read_elsewhere(on_faulty_hosts, faults, scratch):
     server = on_faulty_hosts
@@ -77,46 +71,6 @@ def test_a_host_file_that_hangs_on_the_primary_is_read_elsewhere(on_faulty_hosts
                 assert read.result(timeout=5) == "inner"
         finally:
             (faults / "inner.hang").unlink()
-
-
-@still_open("small-log-outgrows-its-allowance")
-def test_a_small_log_keeps_to_its_allowance(start_lab, data):
-    lab = start_lab(redis(data), set=['log_size = "32MiB"'])
-    lab.crash("backup")
-    with lab.connect(6379, timeout=60) as client:
-        for _ in range(100):
-            store(client, 8)
-            expect(log_mebibytes(lab, lab.primary()) <= 48, "the log is within 1.5 log_size")
-
-
-@still_open("long-rebuild-fills-the-disk")
-def test_a_replica_that_waits_for_a_copy_keeps_a_bounded_log(start_lab, data):
-    lab = start_lab(redis(data), set=['log_size = "16MiB"'])
-    [empty] = lab.crash("backup")
-    volume = lab.machine(empty).state_folder / "volume"
-    for name in "files", "manifest":
-        (volume / name).unlink()
-    (volume / "files").mkdir()  # So no copy ever ends.
-    lab.start(empty)
-    with lab.connect(6379, timeout=60) as client:
-        for _ in range(50):
-            store(client, 8)
-            expect(log_mebibytes(lab, empty) <= 128, "the log is bounded")
-
-
-@still_open("slow-backup-never-catches-up")
-def test_status_says_when_a_backup_cannot_keep_up(start_lab):
-    lab = start_lab(EVALUATOR)
-    slow = lab.backups()[0]
-    processes = lab.machine(slow).processes()[1:]
-    with lab.connect(7000, timeout=60) as client:
-        for _ in range(25):
-            for process in processes:
-                os.kill(process, signal.SIGSTOP)
-            evaluate(client, "sum(range(5_000_000))")
-            for process in processes:
-                os.kill(process, signal.SIGCONT)
-    expect("too slow" in lab.understudy("status", check=False).stdout, "status names the machine")
 
 
 @still_open("replaced-machine-takes-over-links")

@@ -1,7 +1,10 @@
-"""Backups at the end of a slow or broken path."""
+"""Backups that are slow, or at the end of a slow or broken path."""
 
+import os
+import signal
 import time
 
+from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
 from harness.load import Load
 from harness.servers import diod, redis
@@ -52,3 +55,41 @@ def test_a_backup_is_not_ready_while_a_working_gateway_cannot_reach_it(start_lab
     lab.cut(source="g1", to=lab.backups()[0])
     wait_for(lambda: "fewer gateways" in str(lab.group()), "the status to say so")
     assert lab.group()["state"] == "degraded"
+
+
+def test_status_says_when_a_backup_cannot_keep_up(start_lab):
+    lab = start_lab(EVALUATOR)
+    slow = lab.backups()[0]
+    processes = lab.machine(slow).processes()[1:]
+    for process in processes:
+        os.kill(process, signal.SIGSTOP)
+    with lab.connect(7000, timeout=60) as client:
+
+        def is_named():
+            evaluate(client, "sum(range(5_000_000))")
+            return f"{slow}'s machine is too slow" in lab.understudy("status", check=False).stdout
+
+        wait_for(is_named, "status to name the machine", 90)
+    for process in processes:
+        os.kill(process, signal.SIGCONT)
+    lab.wait_ready()
+    wait_for(lambda: "too slow" not in lab.understudy("status", check=False).stdout, "its end")
+
+
+def test_a_frozen_backup_leaves_a_busy_server_no_time_idle(start_lab):
+    lab = start_lab(EVALUATOR)
+    frozen = lab.backups()[0]
+    for process in lab.machine(frozen).processes()[1:]:
+        os.kill(process, signal.SIGSTOP)
+
+    def replica(field, value):
+        return next(each for each in lab.group()["replicas"] if each[field] == value)
+
+    def next_entries_are_waiting():
+        readings = [replica("role", "primary") for _ in range(10)]
+        return sum(each["committed"] - each["executed"] >= 2 for each in readings) >= 5
+
+    with lab.connect(7000) as client:
+        client.sendall(b"all(os.stat('.') for _ in iter(int, 1))\n")
+        wait_for(lambda: replica("name", frozen)["lag_ms"] > 1000, "the backup to lag")
+        wait_for(next_entries_are_waiting, "entries to be logged ahead of the server", 15)

@@ -90,6 +90,23 @@ TEST_F(TransferPolicyTest, ACopyThatKeepsFallingBehindNeverHoldsMuchOfTheLog) {
   }
 }
 
+TEST_F(TransferPolicyTest, ACopyThatGainsSlowlyOnLittleLogSkipsAheadOnce) {
+  const auto wish_after = [&](Index entries) {
+    wish();
+    run_for(6s);
+    copy.run.index += entries;
+    return wish();
+  };
+  copy.lag = 8s;
+  EXPECT_FALSE(wish_after(0)) << "it is frozen";
+  EXPECT_FALSE(wish_after(50)) << "it will soon be there";
+  EXPECT_TRUE(wish_after(1));
+  policy.ended(true, now);
+  EXPECT_FALSE(wish_after(1));
+  policy.caught_up();
+  EXPECT_TRUE(wish_after(1));
+}
+
 TEST_F(TransferPolicyTest, NeverSkipsBackToAPeerThatHasOnlyBegunItsReplay) {
   copy.lag = 1s;
   of_other.run.bytes = own.settings.log_size;

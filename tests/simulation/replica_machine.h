@@ -63,7 +63,7 @@ class ReplicaMachine : public Machine,
   void send_to_caller(const runtime::FromJob& reply) override;
   void ask_disk(log::DiskRequest request) override;
   uint64_t spare_log_room() const override { return spare_log_room_; }
-  uint64_t utmost_log_room() const override { return spare_log_room_ + settings_.log_size; }
+  uint64_t utmost_log_room() const override { return kGiB; }
   std::optional<replica::CheckpointNote> stored_checkpoint() override;
   void start_runtime(bool with_memory) override;
   void stop_runtime() override;

@@ -140,9 +140,10 @@ std::string Succession::reason_for(Slot slot, const Condition& own, Tenure tenur
   if (own.disk_wait > kStuck) return "its disk is stuck";
   // Under overload all three lag, and a hand-over would only add its pause. Nor is it worth that if
   // the peer has merely finished the same burst a little sooner, as it will while this one rests.
-  const bool behind = tenure == Tenure::kElected ? gap < -kMargin
-                                                 : own.lag > kServerStuck && peer.lag < kMargin &&
-                                                       leads_.at(slot).lag(now) > kServerStuck / 2;
+  const bool behind = tenure == Tenure::kElected
+                          ? gap < -kMargin
+                          : own.lag > kServerStuck && peer.lag < kMargin &&
+                                leads_.at(slot).lag(now) > kServerStuck - kMargin;
   if (behind && own.executed < peer.executed) {
     return "its copy of the server fell behind";
   }

@@ -10,10 +10,19 @@ namespace {
 
 // A peer with a sound checkpoint offers it well within this.
 constexpr Duration kStranded = 1s;
+// A backlog of this age or more has this long to halve.
+constexpr Duration kLongBacklog = 2s;
+constexpr Duration kTimeToHalve = 5s;
 
 }  // namespace
 
 void TransferPolicy::review(const Copy& copy, Instant now) {
+  if (!copy.is_restoring) {
+    if (restoring_since_) restore_took_ = now - *std::exchange(restoring_since_, std::nullopt);
+  } else if (!restoring_since_) {
+    restoring_since_ = now;
+  }
+  if (copy.is_restoring || copy.lag < kLongBacklog + 2 * restore_took_) chase_.reset();
   wish_ = make_wish(copy, now);
   if (copy.checkpoint || group_.node.group() == 0) {
     stranded_since_.reset();
@@ -59,10 +68,21 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   const uint64_t gap = log_weight(ahead.index - own.index, ahead.bytes - own.bytes);
   if (!least_gap_ && copy.is_restoring) return std::nullopt;
   least_gap_ = std::min(gap, least_gap_.value_or(gap));
-  if (gap < *least_gap_ + group_.settings.log_size / 2) return std::nullopt;
+  const bool is_wide = gap >= *least_gap_ + group_.settings.log_size / 2;
+  if (!is_wide && !gains_too_slowly(own.index, gap, now)) return std::nullopt;
   // A wish that moved on with the log would never be met.
   const bool stands = wish_ && wish_->from == from && wish_->at_least > own.index;
   return CheckpointWish{from, stands ? wish_->at_least : source.executed};
+}
+
+// Few entries can be much work. One copy is worth trying before the server has next caught up.
+bool TransferPolicy::gains_too_slowly(Index executed, uint64_t gap, Instant now) {
+  if (has_skipped_) return false;
+  if (!chase_) chase_ = {now, executed, gap};
+  if (now < chase_->began + kTimeToHalve) return false;
+  if (executed > chase_->executed && gap > chase_->gap / 2) return true;
+  chase_.reset();
+  return false;
 }
 
 // What this machine cannot run, restore or write, another may have got past.
@@ -113,14 +133,21 @@ std::optional<CheckpointWish> TransferPolicy::should_fetch(const Copy& copy, Ins
   return wish_;
 }
 
+void TransferPolicy::caught_up() {
+  least_gap_ = 0;
+  has_skipped_ = false;
+}
+
 void TransferPolicy::ended(bool succeeded, Instant now) {
   if (std::exchange(mending_, false)) {
     mendings_.failed(now);
     stranded_since_.reset();
   }
+  has_skipped_ |= wish_ && wish_->is_shortcut;
   wish_.reset();
   if (!succeeded) return transfers_.failed(now);
   least_gap_.reset();
+  restoring_since_.reset();
 }
 
 }  // namespace understudy::replica

@@ -34,7 +34,9 @@ void TransferPolicy::review(const Copy& copy, Instant now) {
 // Copying from the other backup spares the primary's clients.
 std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instant now) {
   if (const auto need = group_.node.needs_checkpoint()) {
-    const CheckpointWish wish{ready_backup(group_, now).value_or(need->from), need->at_least};
+    CheckpointWish wish{ready_backup(group_, now).value_or(need->from), need->at_least};
+    // The start of the log may move on faster than the source can write a checkpoint.
+    if (wish_ && !group_.node.has_state()) wish.at_least = std::min(wish.at_least, wish_->at_least);
     const std::optional<CheckpointWish> newer = wish_to_skip_ahead(copy, now);
     return newer && newer->at_least > wish.at_least ? *newer : wish;
   }

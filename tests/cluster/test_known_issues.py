@@ -3,9 +3,6 @@ account. Only Missed counts as the expected failure, so a broken set-up still fa
 
 import contextlib
 import json
-import os
-import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest

@@ -7,34 +7,15 @@
 
 #include "base/report.h"
 #include "volume/data_folders.h"
-#include "volume/tree_copy.h"
+#include "volume/host_tree.h"
+#include "volume/scratch.h"
 
 namespace understudy::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-using volume::kScratchRoot;
-
 constexpr off_t kRoomForLosses = 512 * kKiB;
-
-// Without the folders, most of which are the host's and root's, and without sockets and pipes.
-class ScratchCensus : public volume::TreeCopy {
- public:
-  explicit ScratchCensus(volume::FileSystem& files)
-      : TreeCopy(files, {std::string(kScratchRoot)}, volume::OnDamage::kThrow, {}) {}
-
-  std::vector<std::string> paths;
-
- private:
-  bool enter(const Item&) override { return trail_.shown() != volume::kLogsRoot; }
-  void leave(const Item&) override {}
-  bool copy_file(const Item& item) override {
-    if (!S_ISREG(item.attributes.mode) && !S_ISLNK(item.attributes.mode)) return false;
-    paths.push_back(trail_.whole());
-    return true;
-  }
-};
 
 }  // namespace
 
@@ -134,11 +115,7 @@ void report_losses(const volume::Copied& copied, const ExportForm& form) {
 
 std::vector<std::string> servers_paths(volume::FileSystem& files, const ExportForm& form) try {
   std::vector<std::string> paths = volume::data_folders(files);
-  if (files.lookup(volume::kRootInode, kScratchRoot.substr(1)) > 0) {
-    ScratchCensus census(files);
-    census.run();
-    paths.insert(paths.end(), census.paths.begin(), census.paths.end());
-  }
+  std::ranges::move(volume::own_scratch_paths(files, form.as_image), std::back_inserter(paths));
   if (paths.empty()) throw Error("the group has no `data` folders, and no scratch files");
   return paths;
 } catch (const volume::Damaged&) {

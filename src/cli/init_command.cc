@@ -15,7 +15,9 @@ namespace {
 constexpr Duration kLongestImport = 24h * 7;
 constexpr Duration kUncoveringTime = 5s;
 constexpr Duration kUncoveringPoll = 100ms;
-// A server that has been started this often without once listening is not going to.
+constexpr Duration kProbation = 1200ms;
+constexpr Duration kProbationAfterExit = 5s;
+// A server that has been started this often without lasting is not going to.
 constexpr uint64_t kHopelessStarts = 4;
 
 struct Options {
@@ -133,17 +135,20 @@ void form(const Cluster& cluster, const Groups& groups, const Options& options) 
   std::fflush(stdout);
 }
 
+void require_hope(const config::Group& group, const Json& replica) {
+  const auto server = field<Json>(replica, "server");
+  if (field<uint64_t>(server, "starts") < kHopelessStarts) return;
+  throw Error(
+      "group \"{}\" is formed, but its server {} and keeps doing so: see its output in "
+      "the log of replica \"{}\", correct the configuration, and run `understudy restart`",
+      group.name, text(server, "last_exit"), text(replica, "name"));
+}
+
 std::string why_not_ready(const config::Group& group, const Json& seen) {
   std::string obstacle = seen["primary"].is_null() ? group.name + " has no primary" : "";
   for (const Json& replica : seen["replicas"]) {
     if (field<bool>(replica, "ready")) continue;
-    const auto server = field<Json>(replica, "server");
-    if (field<uint64_t>(server, "starts") >= kHopelessStarts) {
-      throw Error(
-          "group \"{}\" is formed, but its server {} and keeps doing so: see its output in "
-          "the log of replica \"{}\", correct the configuration, and run `understudy restart`",
-          group.name, text(server, "last_exit"), text(replica, "name"));
-    }
+    require_hope(group, replica);
     obstacle = complaint(replica);
     if (const auto transfer = field<Json>(replica, "transfer"); transfer.is_object()) {
       return fmt::format("{} ({} of {})", obstacle,
@@ -153,6 +158,28 @@ std::string why_not_ready(const config::Group& group, const Json& seen) {
   }
   return obstacle;
 }
+
+// Many servers listen first, and only then find that they cannot work.
+class Probation {
+ public:
+  std::string why_not_over(const config::Group& group, const Json& seen) {
+    for (const Json& replica : seen["replicas"]) {
+      if (replica["name"] != seen["primary"] || !field<bool>(replica, "ready")) continue;
+      const auto starts = field<uint64_t>(field<Json>(replica, "server"), "starts");
+      if (starts == starts_) continue;
+      if (starts_) require_hope(group, replica);
+      starts_ = starts;
+      over_at_ = Clock::now() + (starts > 1 ? kProbationAfterExit : kProbation);
+    }
+    if (std::string obstacle = why_not_ready(group, seen); !obstacle.empty()) return obstacle;
+    if (Clock::now() >= over_at_) return "";
+    return fmt::format("the server of {} has only just begun to listen", group.name);
+  }
+
+ private:
+  std::optional<uint64_t> starts_;
+  Instant over_at_;
+};
 
 void init(const Options& options) {
   const Cluster cluster(options.config);
@@ -166,7 +193,11 @@ void init(const Options& options) {
                 options.group.empty() ? "every group is" : "the group is");
   }
   form(cluster, groups, options);
-  wait_for_groups(cluster, groups, limit, why_not_ready);
+  std::map<std::string, Probation> probations;
+  wait_for_groups(cluster, groups, limit + kProbation,
+                  [&](const config::Group& group, const Json& seen) {
+                    return probations[group.name].why_not_over(group, seen);
+                  });
   for (const config::Group* group : groups) {
     fmt::print("{}: ready at {}\n", group->name, format_address(group->virtual_address));
   }

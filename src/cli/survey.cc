@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kProgressInterval = 2s;
-constexpr Duration kFailoverTime = 3s;
 
 const Json kStatusRequest = {{"op", "status"}};
 
@@ -87,8 +86,7 @@ std::pair<std::string, std::string> verdict(const config::Group& group, const Js
   if (field<Json>(*primary, "unpublished_ports").size() == field<size_t>(*primary, "listeners")) {
     return {"down", "the server listens on no port that `ports` publishes"};
   }
-  if (field<int>(*primary, "gateways_reached") == 0)
-    return {"down", "no gateway reaches the primary"};
+  if (field<int>(*primary, "gateways_reached") == 0) return {"down", kNoGateway};
   return {problems.empty() ? "protected" : "degraded", why};
 }
 

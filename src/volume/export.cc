@@ -7,6 +7,7 @@
 
 #include "volume/data_folders.h"
 #include "volume/export_attributes.h"
+#include "volume/scratch.h"
 #include "volume/tree_copy.h"
 #include "volume/ways.h"
 
@@ -94,6 +95,7 @@ class Exporter : public TreeCopy {
       if (!access_acl.empty()) xattrs["system.posix_acl_access"] = access_acl;
     } else {
       xattrs = xattrs_of(directory);
+      xattrs.erase(kMirrorAttribute);
     }
     if (!knows_guards_ && depth_ == 0) {
       attributes.mode &= S_IFMT | S_IRWXU;

@@ -2,6 +2,7 @@
 
 import subprocess
 
+import pytest
 from harness.lab import UNDERSTUDY
 from misbehaving import misbehaving_server, needs_rdrand
 
@@ -29,6 +30,28 @@ def test_a_client_can_be_given_and_the_hosts_files_are_left_alone(data):
 def test_a_failing_client_fails_the_check():
     code, output = check("--client", "false", "--", "redis-server")
     assert code == 1 and "the client failed" in output
+
+
+def test_a_client_that_never_connects_fails_the_check():
+    code, output = check("--client", "true", "--", "redis-server")
+    assert code == 1 and "made no connection" in output
+
+
+@pytest.mark.parametrize("work, verdict, words", [
+    ("time.sleep(1000)", 1, "neither answered nor closed"),
+    ("listener.accept()[0].close()", 1, "closed every connection at once"),
+    ("listener.accept()[0].recv(100)", 0, "does not show that it serves")])
+def test_a_server_that_listens_need_not_serve(work, verdict, words):
+    code, output = check("--seconds", 1000 if verdict == 0 else 8, "--", "/usr/bin/python3", "-c",
+                         "import socket, time\nlistener = socket.create_server(('', 80))\n"
+                         f"while True: {work}")
+    assert code == verdict and words in output and "served" not in output
+
+
+def test_it_names_the_call_that_nfs_servers_need():
+    code, output = check("--until-exit", "--", "/usr/bin/python3", "-c",
+                         "import ctypes; ctypes.CDLL(None).name_to_handle_at(-100, b'/', 0, 0, 0)")
+    assert code == 0 and "system call name_to_handle_at" in output
 
 
 def test_it_names_the_call_that_stands_in_the_way():

@@ -2,7 +2,6 @@
 account. Only Missed counts as the expected failure, so a broken set-up still fails."""
 
 import contextlib
-import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -118,22 +117,6 @@ def test_two_replicas_serve_after_one_restarts_with_a_gateway_down(start_lab):
             assert evaluate(client, "1") == "1"
 
 
-@still_open("tools-pass-what-does-not-serve")
-def test_history_outlasts_a_power_loss(start_lab):
-    lab = start_lab(EVALUATOR)
-    lab.understudy("switchover")
-
-    def epochs():
-        history = json.loads(lab.understudy("history", "--json").stdout)
-        return {each["epoch"] for each in history["events"]}
-
-    before = wait_for(lambda: len(epochs()) > 1 and epochs(), "the hand-over's record")
-    lab.crash("a", "b", "c")
-    lab.start()
-    lab.wait_ready()
-    expect(before <= epochs(), "the earlier takeovers are still listed")
-
-
 @still_open("stand-in-gateway-takes-a-write-along")
 def test_a_gateway_that_came_and_went_while_the_other_was_away_is_missed(start_lab, data):
     lab = start_lab(EVALUATOR, data=[data], gateways=2)
@@ -165,13 +148,3 @@ def test_a_gateway_that_came_and_went_while_the_other_was_away_is_missed(start_l
         wait_for(lambda: lab.group().get("primary"), "a primary without the write", 20)
     lab.start(primary)
     expect(read(lab, data) == "confirmed", "the write is kept")
-
-
-@still_open("image-leaves-out-empty-scratch-folders")
-def test_an_export_keeps_an_empty_scratch_folder(start_lab, data, tmp_path):
-    lab = start_lab(EVALUATOR, data=[data])
-    lab.understudy("exec", "--", "sh", "-c", "mkdir -p /tmp/spool/incoming; : >/tmp/spool/index",
-                   input="")
-    lab.understudy("export", tmp_path / "out")
-    [index] = (tmp_path / "out").glob(".scratch/**/spool/index")
-    expect(index.with_name("incoming").is_dir(), "the tree is whole")

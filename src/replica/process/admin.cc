@@ -75,7 +75,7 @@ json Admin::answer(const std::string& operation, const json& request) {
     report["current"] = node.has_state() && node.epoch_is_committed();
     return report;
   }
-  if (operation == "history") return history_json(process_);
+  if (operation == "history") return {{"events", process_.history().events()}};
   if (operation == "folders") return first_files_.describe(process_.membership());
   if (operation == "trusted") return first_files_.take_trusted(request);
   if (operation == "switchover") return switch_over(request);

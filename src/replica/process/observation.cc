@@ -72,6 +72,12 @@ json scrub_json(const Scrubber::Figures& scrub) {
           {"damaged_blocks", scrub.blocks_damaged}};
 }
 
+json gateway_names(const Membership& membership) {
+  json names = json::array();
+  for (const config::Gateway& gateway : membership.config.gateways) names.push_back(gateway.name);
+  return names;
+}
+
 }  // namespace
 
 json status_json(Process& process) {
@@ -107,6 +113,7 @@ json status_json(Process& process) {
       {"committed", status.committed},
       {"executed", status.executed},
       {"gateways_reached", status.gateways_reached},
+      {"gateway_names", gateway_names(membership)},
       {"gateways", membership.config.gateways.size()},
       {"checkpoint",
        {{"index", status.checkpoint.value_or(0)},
@@ -139,18 +146,6 @@ json status_json(Process& process) {
       {"nondeterministic", or_null(status.nondeterminism)},
       {"notices", status.record.notices},
   };
-}
-
-json history_json(Process& process) {
-  json events = json::array();
-  for (const Takeover& takeover : process.core().takeovers().latest()) {
-    events.push_back({{"time", to_seconds(takeover.real_time)},
-                      {"epoch", takeover.epoch},
-                      {"primary", process.membership().name},
-                      {"cause", takeover.cause},
-                      {"pause_ms", to_milliseconds(takeover.pause)}});
-  }
-  return {{"events", events}};
 }
 
 service::Observation observe(Process& process) {

@@ -105,6 +105,7 @@ void Process::turn() {
   runtime_.flush();
   hub_.flush(now);
   storage_.flush();
+  history_.follow(core_.takeovers());
 }
 
 }  // namespace understudy::replica

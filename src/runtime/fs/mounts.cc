@@ -97,7 +97,7 @@ void Mounts::clear() {
 
 void Mounts::plan() {
   for (const char* path : {"/proc", "/sys", "/dev"}) planned_.push_back({Kind::kMadeUp, path});
-  for (const char* path : {"/tmp", "/var/tmp", "/run", "/dev/shm"}) {
+  for (const char* path : volume::kScratchFolders) {
     planned_.push_back({Kind::kScratch, path, std::string(kScratchRoot) + path});
   }
   const auto fixed = static_cast<ptrdiff_t>(planned_.size());

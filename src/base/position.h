@@ -29,12 +29,21 @@ struct DigestAt {
   bool operator==(const DigestAt&) const = default;
 };
 
+// Orders the changes to a group's set of gateways.
+struct RosterVersion {
+  Epoch epoch = 0;      // Of the primary that made it.
+  uint64_t number = 0;  // Zero: before the first.
+
+  auto operator<=>(const RosterVersion&) const = default;
+};
+
 // What a primary may have revealed to clients.
 struct Stamp {
   Position committed;
   DigestAt released;
   uint64_t chain = 0;   // The log's checksum at `committed`.
-  uint64_t roster = 0;  // Names the set of gateways through which it may reveal more.
+  uint64_t roster = 0;  // Names the set of gateways through which it may reveal more, if settled.
+  RosterVersion roster_version;
 
   bool operator==(const Stamp&) const = default;
 };

@@ -54,7 +54,12 @@ Fence::Verdict Fence::judge(Slot slot, const link::Outbound& outbound, Instant n
     stamp_.committed = outbound.stamp.committed;
     stamp_.chain = outbound.stamp.chain;
   }
+  if (outbound.stamp.roster != stamp_.roster ||
+      outbound.stamp.roster_version != stamp_.roster_version) {
+    report_soon();
+  }
   stamp_.roster = outbound.stamp.roster;
+  stamp_.roster_version = outbound.stamp.roster_version;
   if (outbound.stamp.released.index > stamp_.released.index) {
     stamp_.released = outbound.stamp.released;
   }

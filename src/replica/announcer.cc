@@ -44,7 +44,9 @@ Condition Announcer::condition(Instant now) const {
           .real_time = host_.real_time(),
           .group = node.group(),
           .working_peers = working_peers,
-          .serving = replica_.leadership.serving()};
+          .serving = replica_.leadership.serving(),
+          .roster = replica_.gateways.roster(),
+          .stored_roster = replica_.reporter.stored_roster()};
 }
 
 link::Grant Announcer::grant(uint64_t serial, Instant now) const {
@@ -81,6 +83,9 @@ void Announcer::turn(Instant now) {
     next_condition_ = now;
     for (const auto& [route, gateway] : replica_.gateways.all()) links_.send_grant(route, news);
   }
+  const Roster& roster = replica_.gateways.roster();
+  const RosterNews rosters{roster.version, roster.settled, replica_.reporter.stored_roster()};
+  if (std::exchange(announced_roster_, rosters) != rosters) next_condition_ = now;
   const bool reaches_gateway = replica_.gateways.reached(now) > 0;
   const bool changed =
       std::exchange(announced_reach_, reaches_gateway) != reaches_gateway || health_has_changed();

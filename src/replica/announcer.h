@@ -2,6 +2,8 @@
 // request, and at once when something changes that they act on.
 #pragma once
 
+#include <tuple>
+
 #include "replica/view.h"
 
 namespace understudy::replica {
@@ -22,6 +24,8 @@ class Announcer {
   bool health_has_changed() const { return health() != announced_health_; }
 
  private:
+  using RosterNews = std::tuple<RosterVersion, bool, RosterVersion>;
+
   Health health() const;
   link::Grant grant(uint64_t serial, Instant now) const;
 
@@ -32,6 +36,7 @@ class Announcer {
   Health announced_health_;
   bool announced_reach_ = false;
   link::Grant announced_grant_;
+  RosterNews announced_roster_;
 };
 
 }  // namespace understudy::replica

@@ -27,7 +27,9 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
       announcer_(view_, environment.links, environment.host, now) {
   if (base_of(checkpoint, recovered.promise.group)) server_.set_checkpoint(*checkpoint);
   gateways_.configure(settings_.gateways, now);
-  for (const Claim claim : stored_claims(recovered)) claims_.add(claim);
+  const StoredNote note = stored_note(recovered);
+  for (const Claim claim : note.claims) claims_.add(claim);
+  gateways_.learn(note.roster);
   if (!recovered.damage.empty()) environment_.host.report(Severity::kError, recovered.damage);
 }
 
@@ -131,6 +133,8 @@ void Core::hear(Route route, GatewayRoster::Gateway& gateway, const link::Report
   gateway.note_report(now);
   if (report.group == node_.group()) {
     gateway.report = report;
+    gateways_.learn(report.stamp);
+    follow_roster(now);
     claims_.gateway_said(report.stamp, node_.leader().has_value());
   }
   node_.gateway_reported(gateway_number(route),
@@ -185,6 +189,7 @@ void Core::reconfigure(Settings settings, Instant now) {
 void Core::turn(Instant now) {
   now_ = now;
   log_bound_.turn({server_.checkpoint(), server_.transferring()}, now);
+  follow_roster(now);
   node_.tick(now, hints_);
   leadership_.end_if_deposed(now);
   if (std::exchange(epoch_, node_.epoch()) != epoch_) epoch_changed(now);
@@ -200,6 +205,7 @@ void Core::turn(Instant now) {
     review_.became_primary(now);
     hearsay_.became_primary();
   }
+  if (leadership_.primary()) lead_roster(now);
   leadership_.turn(reporter_.stored(), now);
   if (now >= review_.deadline() || announcer_.health_has_changed()) review_role(now);
 
@@ -211,6 +217,31 @@ void Core::turn(Instant now) {
     environment_.links.send_to_peer(outgoing.to, outgoing.channel, std::move(outgoing.message));
   }
   store_and_report(now);
+}
+
+// An empty replica hears its peers' conditions before it joins their group.
+void Core::follow_roster(Instant now) {
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const Condition* peer = peers_.find(slot, now, Duration::max());
+    if (peer && peer->group == node_.group()) gateways_.learn(peer->roster);
+  }
+  // The gateways' reports were weighed against the roster before.
+  const RosterVersion version = gateways_.roster().version;
+  if (std::exchange(roster_version_, version) != version) {
+    node_.set_gateways(settings_.gateways.size());
+  }
+}
+
+// A peer that is in a later epoch may have voted before it had the roster.
+void Core::lead_roster(Instant now) {
+  gateways_.propose(node_.epoch());
+  const Roster& roster = gateways_.roster();
+  if (roster.settled || reporter_.stored_roster() != roster.version) return;
+  int disks = 1;
+  peers_.for_each(now, [&](Slot, const Condition& peer) {
+    disks += peer.epoch == node_.epoch() && peer.stored_roster == roster.version ? 1 : 0;
+  });
+  gateways_.weigh(disks);
 }
 
 log::Hints Core::choose_hints(Instant now) const {
@@ -251,6 +282,7 @@ void Core::assert_order() const {
 }
 
 void Core::store_and_report(Instant now) {
+  reporter_.remember(gateways_.roster());
   reporter_.turn(server_.sound() ? &server_.execution()->effects() : nullptr);
   if (std::optional<Digests> report = reporter_.take_report()) {
     report->lag = server_.lag(now);

@@ -62,6 +62,8 @@ class Core {
   void hear(Slot peer, const Condition& condition, Instant now);
   void hear(Slot peer, const Digests& report);
   void hear(Route route, GatewayRoster::Gateway& gateway, const link::Report& report, Instant now);
+  void follow_roster(Instant now);
+  void lead_roster(Instant now);
   void epoch_changed(Instant now);
   void review_role(Instant now);
   log::Hints choose_hints(Instant now) const;
@@ -73,6 +75,7 @@ class Core {
   Instant now_;
   // As of the last turn.
   Epoch epoch_ = 0;
+  RosterVersion roster_version_;
   log::Hints hints_;
 
   GatewayRoster gateways_;
@@ -88,7 +91,7 @@ class Core {
   Coroner coroner_;
   Leadership leadership_;
   RoleReview review_;
-  ReplicaView view_{group(), claims_, hearsay_, server_, coroner_, leadership_, review_};
+  ReplicaView view_{group(), claims_, reporter_, hearsay_, server_, coroner_, leadership_, review_};
   Announcer announcer_;
   OperatorRequests requests_{view_, node_, server_, leadership_, review_};
 };

@@ -40,6 +40,8 @@ void GatewayTraffic::seek_witness(Index index) {
 void GatewayTraffic::answer_reports(const Stamp& stamp) {
   for (const auto& [route, gateway] : group_.gateways.all()) {
     Exchange& exchange = exchanges_[route];
+    const std::pair roster(stamp.roster, stamp.roster_version);
+    if (std::exchange(exchange.roster, roster) != roster) exchange.due = Instant::min();
     if (std::exchange(exchange.answered_report, gateway.reported) == gateway.reported) continue;
     const link::Report& report = gateway.report;
     if (!group_.gateways.is_witness(report) || report.stamp.committed < stamp.committed) {
@@ -77,7 +79,9 @@ void GatewayTraffic::run_timers(Instant now) {
 }
 
 bool GatewayTraffic::carries(Route route, Instant now) const {
-  return group_.gateways.is_reached(route, now) && !group_.gateways.all().at(route).report.stalled;
+  const GatewayRoster& gateways = group_.gateways;
+  return gateways.is_reached(route, now) && !gateways.all().at(route).report.stalled &&
+         gateways.admits(route);
 }
 
 // If a connection's gateway is gone, its client may well be reachable through another. Not every
@@ -133,7 +137,7 @@ void GatewayTraffic::turn(DigestAt released, Index committed, Instant now) {
   backed_up_since_ = lacked_room_ ? std::min(backed_up_since_, now) : kNever;
   const log::Node& node = group_.node;
   const Stamp stamp{node.commit(), released, node.base_at(node.commit().index).chain,
-                    group_.gateways.identity()};
+                    group_.gateways.identity(), group_.gateways.roster().version};
   answer_reports(stamp);
   for (auto& [route, exchange] : exchanges_) {
     exchange.allowance.turn(now);

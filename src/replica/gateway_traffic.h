@@ -44,6 +44,7 @@ class GatewayTraffic {
     std::deque<Logged> unsettled;
     Instant due = kNever;  // For a stamp, even if there are no packets.
     std::optional<Instant> answered_report;
+    std::pair<uint64_t, RosterVersion> roster;  // As last stamped.
     bool wants_report = false;
     Pieces packets;
     link::Allowance allowance;

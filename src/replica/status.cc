@@ -71,6 +71,11 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
     return primary->control().obstacle();
   }
   if (primary && !primary->serving()) return "it is taking over";
+  if (primary && replica.gateways.awaits_admission(now)) {
+    return "the gateways that it reaches are new, and may carry nothing until an earlier one or "
+           "all three replicas know of them. Bring back that gateway or the replica that is away, "
+           "if need be with an empty state folder";
+  }
   if (execution->starting()) return "the server is starting";
   if (execution->stack().counters().listeners == 0) {
     if (execution->stopping()) return describe_stopping(*execution->stopping());

@@ -1,6 +1,7 @@
 // A replica's parts, for those that only describe them.
 #pragma once
 
+#include "replica/commit/reporter.h"
 #include "replica/group/hearsay.h"
 #include "replica/leadership.h"
 #include "replica/policy/role_review.h"
@@ -10,6 +11,7 @@ namespace understudy::replica {
 
 struct ReplicaView : GroupView {
   const Claims& claims;
+  const Reporter& reporter;
   const Hearsay& hearsay;
   const ServerLifecycle& server;
   const Coroner& coroner;

@@ -9,8 +9,7 @@ import test_host_files
 from evaluator import EVALUATOR, evaluate
 from harness.lab import LabError, wait_for
 from harness.servers import redis
-from operating import editing, hang_up, spawn_node
-from test_witnesses import read, write
+from operating import editing, spawn_node
 
 start, scratch = test_host_files.start, test_host_files.scratch
 faults, on_faulty_hosts = test_host_files.faults, test_host_files.on_faulty_hosts
@@ -117,34 +116,3 @@ def test_two_replicas_serve_after_one_restarts_with_a_gateway_down(start_lab):
             assert evaluate(client, "1") == "1"
 
 
-@still_open("stand-in-gateway-takes-a-write-along")
-def test_a_gateway_that_came_and_went_while_the_other_was_away_is_missed(start_lab, data):
-    lab = start_lab(EVALUATOR, data=[data], gateways=2)
-
-    def list_gateways(gateways):
-        with editing(lab) as config:
-            before, config["gateway"] = config["gateway"], gateways or config["gateway"][:1]
-        hang_up(lab, *(each.name for each in lab.nodes() if each.kind == "replica"))
-        return before
-
-    both = list_gateways(None)
-    lab.route("g1")
-    write(lab, data, "first")
-    [away] = lab.crash("backup")
-    lab.cut("g1")
-    list_gateways(both)
-    lab.route("g2")
-    write(lab, data, "confirmed")
-    lab.stop("g2")
-    list_gateways(None)
-    primary = lab.primary()
-    [backup] = set("abc") - {primary, away}
-    lab.crash(primary, backup)
-    lab.wipe(backup)
-    lab.heal()
-    lab.route("g1")
-    lab.start(backup, away)
-    with contextlib.suppress(LabError):
-        wait_for(lambda: lab.group().get("primary"), "a primary without the write", 20)
-    lab.start(primary)
-    expect(read(lab, data) == "confirmed", "the write is kept")

@@ -36,6 +36,11 @@ def wait_for_stall(lab, reason):
     wait_for(has_stalled, f"a stall, because {reason}")
 
 
+def serves_nobody_for_a_while(lab):
+    with pytest.raises(Exception, match="waited"):
+        wait_for(lambda: lab.group().get("primary"), "a primary without the write", 3)
+
+
 def trust(lab):
     """It refuses while a replica that has yet to hear the gateway still leads."""
     wait_for(lambda: lab.understudy("trust", "--accept-data-loss", check=False).returncode == 0,
@@ -92,8 +97,65 @@ def test_a_gateway_that_is_removed_takes_nothing_with_it(start_lab, data):
     lab.route("g1")
     lab.start(backup, away)
     wait_for(lambda: lab.status()["gateways"][0]["reachable"], "the other gateway")
-    with pytest.raises(Exception, match="waited"):
-        wait_for(lambda: lab.group().get("primary"), "a primary without the write", 3)
+    serves_nobody_for_a_while(lab)
+    lab.start(primary)
+    assert read(lab, data) == "confirmed"
+
+
+def list_gateways(lab, gateways):
+    with editing(lab) as config:
+        config["gateway"] = gateways
+    hang_up(lab, *(each.name for each in lab.nodes() if each.kind == "replica"))
+
+
+def start_without_g2(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], gateways=2)
+    with editing(lab) as config:
+        both = config["gateway"]
+    list_gateways(lab, both[:1])
+    lab.route("g1")
+    write(lab, data, "first")
+    return lab, both
+
+
+def test_a_new_gateway_confirms_nothing_that_the_old_one_could_deny(start_lab, data):
+    lab, both = start_without_g2(start_lab, data)
+    lab.crash("backup")
+    lab.cut("g1")
+    list_gateways(lab, both)
+    lab.route("g2")
+    wait_for(lambda: "are new" in lab.understudy("status", check=False).stdout, "the reason")
+    with pytest.raises(TimeoutError):
+        lab.connect(7000, timeout=2).close()
+    with pytest.raises(Exception, match="timed out"):
+        lab.understudy("exec", "--", "echo", input="", timeout=2)
+    lab.heal()
+    assert read(lab, data) == "first"
+
+
+@pytest.mark.parametrize("told", ["g1", "every disk"])
+def test_a_gateway_that_came_and_went_takes_nothing_with_it(start_lab, data, told):
+    """The file loses g2 while no replica runs, so nobody hears of that."""
+    lab, both = start_without_g2(start_lab, data)
+    away = lab.backups()[0]
+    cut_g1, lose_a_replica = lambda: lab.cut("g1"), lambda: lab.crash(away)
+    before, after = (lose_a_replica, cut_g1) if told == "g1" else (cut_g1, lose_a_replica)
+    before()
+    list_gateways(lab, both)
+    lab.route("g2")
+    write(lab, data, "second")
+    after()
+    write(lab, data, "confirmed")
+    primary = lab.primary()
+    [backup] = set("abc") - {primary, away}
+    lab.crash(primary, backup, "g2")
+    with editing(lab) as config:
+        config["gateway"] = both[:1]
+    lab.wipe(backup)
+    lab.heal()
+    lab.route("g1")
+    lab.start(backup, away)
+    serves_nobody_for_a_while(lab)
     lab.start(primary)
     assert read(lab, data) == "confirmed"
 
@@ -156,8 +218,7 @@ def test_two_bad_logs_wait_for_the_third_that_has_a_command_s_write(start_lab, d
         segment.write_bytes(segment.read_bytes().replace(b"printf confirmed", b"printf CONFIRMED"))
     lab.heal()
     lab.start("a", "b")
-    with pytest.raises(Exception, match="waited"):
-        wait_for(lambda: lab.group().get("primary"), "a primary without the write", 3)
+    serves_nobody_for_a_while(lab)
     lab.start("c")
     assert read(lab, data) == "confirmed"
 

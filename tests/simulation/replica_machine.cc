@@ -23,7 +23,7 @@ void ReplicaMachine::audit(const log::Record& stored) {
     auditor_.order.entry_is_stored(slot(), disk.image.promise.epoch,
                                    disk.image.at(entry->position.index - 1), *entry);
   } else if (const auto* note = std::get_if<log::Note>(&stored)) {
-    for (const replica::Claim claim : decode<replica::StoredClaims>(note->bytes).claims) {
+    for (const replica::Claim claim : decode<replica::StoredNote>(note->bytes).claims) {
       auditor_.order.digest_is_stored(slot(), claim.digest);
     }
   }

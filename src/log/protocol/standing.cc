@@ -14,10 +14,6 @@ Epoch era_of(Epoch epoch) {
   return epoch - epoch % kEpochsPerEra;
 }
 
-Epoch age_of(Epoch epoch) {
-  return epoch - epoch % kEpochsPerAge;
-}
-
 // Leaves half an era or more for elections that no witness has heard of.
 Epoch era_beyond(Epoch epoch) {
   return era_of(epoch + kEpochsPerEra / 2) + kEpochsPerEra;

@@ -24,6 +24,10 @@ inline constexpr Epoch kEpochsPerEra = 1'000'000;
 // out may have opened eras of its own, but not this many.
 inline constexpr Epoch kEpochsPerAge = 1'000'000 * kEpochsPerEra;
 
+inline Epoch age_of(Epoch epoch) {
+  return epoch - epoch % kEpochsPerAge;
+}
+
 class Standing {
  public:
   Standing(const Options& options, History& history, const Peers& peers, const Delivery& delivery);

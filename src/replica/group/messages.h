@@ -98,6 +98,8 @@ struct Condition {
   GroupId group = 0;
   uint32_t working_peers = 0;  // Those that it has links to, and that count.
   bool serving = false;
+  Roster roster;
+  RosterVersion stored_roster;
 };
 
 // From a backup to the primary of its epoch: its digests after entries `first` and onwards. It
@@ -119,9 +121,10 @@ struct VoteNote {
 };
 
 // What a replica keeps in its log's Note for its votes after a restart. This is a stored format.
-struct StoredClaims {
+struct StoredNote {
   GroupId group = 0;
   std::vector<Claim> claims;
+  Roster roster;
 };
 
 // The replica's own state at a checkpoint. This is a stored format.

@@ -17,6 +17,9 @@ TEST(History, KnowsWhichEntriesItWentOnWithoutEvenAfterTrimming) {
     EXPECT_TRUE(history.has_gone_on_without({3, 10}));
     EXPECT_FALSE(history.has_gone_on_without({6, 19}));
     EXPECT_TRUE(history.has_gone_on_without({6, 20}));
+    EXPECT_TRUE(history.has_gone_on_without({4, 9}));
+    EXPECT_TRUE(history.has_gone_on_without({12, 29}));
+    EXPECT_FALSE(history.has_gone_on_without({13, 29}));
   }
 }
 

@@ -42,12 +42,12 @@ Index History::start_of_epoch(Index index) const {
 }
 
 bool History::has_gone_on_without(Position position) const {
+  if (last().position.epoch < position.epoch) return false;
   if (position.index >= first_index()) {
-    return at(std::min(position.index, last_index())).position.epoch > position.epoch;
+    return at(std::min(position.index, last_index())).position.epoch != position.epoch;
   }
-  return std::ranges::any_of(trimmed_epochs_, [&](Position first) {
-    return first.epoch > position.epoch && first.index <= position.index;
-  });
+  const auto next = std::ranges::upper_bound(trimmed_epochs_, position.index, {}, &Position::index);
+  return next != trimmed_epochs_.begin() && std::prev(next)->epoch != position.epoch;
 }
 
 uint64_t History::weight(Index after, Index through) const {

@@ -31,7 +31,8 @@ class History {
   bool holds(const Base& base) const;
   // The first index whose entry has the same epoch as the one at `index`.
   Index start_of_epoch(Index index) const;
-  // Whether an entry of a later epoch is at or before that index. It remembers what it has trimmed.
+  // Whether the log has reached that epoch and has another's entry at that index, or has passed the
+  // epoch before the index. It remembers what it has trimmed.
   bool has_gone_on_without(Position position) const;
   // The memory that the entries in (after, through] take. Both are clamped to the log.
   uint64_t weight(Index after, Index through) const;

@@ -16,8 +16,13 @@ void Fence::hear(Slot slot, const link::Grant& grant, Instant now) {
   if (grant.serial == 0 && !has_lease(now)) report_soon();
 }
 
+// An empty replica may have joined one whose disk is from an abandoned group. Those two do not
+// count.
 void Fence::follow_group_id() {
-  const auto id = [this](Slot slot) { return grants_.at(slot).group; };
+  const auto id = [this](Slot slot) {
+    const link::Grant& grant = grants_.at(slot);
+    return group_ == 0 || grant.counts ? grant.group : 0;
+  };
   const GroupId named = id(0) == id(1) || id(0) == id(2) ? id(0) : id(1) == id(2) ? id(1) : 0;
   if (named == 0 || named == group_) return;
   group_ = named;

@@ -18,7 +18,8 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
     : settings_(std::move(settings)),
       environment_(environment),
       now_(now),
-      node_(log_options(), recovered, base_of(checkpoint, recovered.promise.group), now),
+      node_(log_options(stored_note(recovered).memo), recovered,
+            base_of(checkpoint, recovered.promise.group), now),
       server_(group(), node_, lag_, environment.storage, environment.runtime, environment.host,
               server_handlers()),
       coroner_(group(), server_, claims_, environment.runtime),
@@ -33,10 +34,11 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
   if (!recovered.damage.empty()) environment_.host.report(Severity::kError, recovered.damage);
 }
 
-log::Options Core::log_options() {
+log::Options Core::log_options(const log::Memo& memo) {
   return {.slot = settings_.slot,
           .incarnation = environment_.host.random() | 1,
           .gateways = settings_.gateways.size(),
+          .memo = memo,
           .make_vote_note = [this] { return encode(vote_note(claims_, gateways_, now_)); },
           .vote_note_is_stored = [this] { return reporter_.has_stored_news(); }};
 }
@@ -292,11 +294,19 @@ void Core::store_and_report(Instant now) {
   std::optional<WriteTiming::Server> server;
   if (server_.sound() && node_.counts())
     server = {server_.execution()->executed(), server_.lag(now)};
-  if (write_timing_.is_due(node_.unwritten(), server, now) || reporter_.wants_write()) {
-    reporter_.add_note();
-    environment_.storage.ask_disk(node_.take_write().value());
-    write_timing_.written();
-  }
+  if (write_timing_.is_due(node_.unwritten(), server, now) || reporter_.wants_write()) write_log();
+}
+
+void Core::write_log() {
+  reporter_.add_note();
+  environment_.storage.ask_disk(node_.take_write().value());
+  write_timing_.written();
+}
+
+void Core::seal() {
+  node_.seal();
+  reporter_.turn(nullptr);
+  if (reporter_.wants_write()) write_log();
 }
 
 Instant Core::deadline(Instant now) const {

@@ -44,6 +44,8 @@ class Core {
 
   void turn(Instant now);
   Instant deadline(Instant now) const;
+  // For a clean stop, after the last turn. The owner should wait until the disk has finished.
+  void seal();
 
   Status status(Instant now) const { return status_of(view_, now); }
   Progress progress(Instant now) const { return progress_of(view_, now); }
@@ -55,7 +57,7 @@ class Core {
 
  private:
   GroupView group() const { return {settings_, node_, gateways_, peers_}; }
-  log::Options log_options();
+  log::Options log_options(const log::Memo& memo);
   ServerLifecycle::Handlers server_handlers();
   size_t gateway_number(Route route) const;
 
@@ -69,6 +71,7 @@ class Core {
   log::Hints choose_hints(Instant now) const;
   void assert_order() const;
   void store_and_report(Instant now);
+  void write_log();
 
   Settings settings_;
   Environment environment_;

@@ -104,13 +104,13 @@ def test_a_crash_beside_a_backup_that_is_far_behind_keeps_the_bound(start_lab, d
 
 
 @still_open("restart-with-a-gateway-down-stalls")
-def test_two_replicas_serve_after_one_restarts_with_a_gateway_down(start_lab):
+def test_two_replicas_serve_after_one_crashes_with_a_gateway_down(start_lab):
     lab = start_lab(EVALUATOR, gateways=2)
     lab.route("g1")
     dead, other = lab.backups()
     with lab.connect(7000, timeout=5) as client:
         lab.crash(dead, "g2")
-        lab.stop(other)
+        lab.crash(other)
         lab.start(other)
         with missed_by(TimeoutError):
             assert evaluate(client, "1") == "1"

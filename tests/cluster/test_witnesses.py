@@ -5,7 +5,7 @@ import shutil
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
-from operating import editing, hang_up
+from operating import editing, hang_up, wait_carrying
 
 
 def ask(lab, expression):
@@ -124,11 +124,12 @@ def test_a_new_gateway_confirms_nothing_that_the_old_one_could_deny(start_lab, d
     lab.cut("g1")
     list_gateways(lab, both)
     lab.route("g2")
-    wait_for(lambda: "are new" in lab.understudy("status", check=False).stdout, "the reason")
+    wait_carrying(lab, "g2")
     with pytest.raises(TimeoutError):
         lab.connect(7000, timeout=2).close()
     with pytest.raises(Exception, match="timed out"):
         lab.understudy("exec", "--", "echo", input="", timeout=2)
+    wait_for(lambda: "are new" in lab.understudy("status", check=False).stdout, "the reason")
     lab.heal()
     assert read(lab, data) == "first"
 
@@ -191,6 +192,32 @@ def test_a_gateway_that_is_heard_late_stops_a_group_that_went_back(
     wait_for_stall(lab, "clients may have seen")
     trust(lab)
     assert read(lab, data) == "first"
+
+
+def test_a_loss_is_remembered_when_every_node_restarts(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=[data])
+    go_back(lab, data, tmp_path)
+    lab.heal()
+    wait_for(lambda: all("gone on without" in each.get("why", "")
+                         for each in lab.group()["replicas"]), "all three to know")
+    lab.stop("a", "b", "c", "g1")
+    lab.start()
+    wait_for_stall(lab, "clients may have seen")
+    trust(lab)
+    assert read(lab, data) == "first"
+
+
+def test_two_replicas_serve_after_clean_restarts_with_a_gateway_down(start_lab):
+    lab = start_lab(EVALUATOR, gateways=3)
+    lab.route("g1")
+    primary, (dead, other) = lab.primary(), lab.backups()
+    with lab.connect(7000, timeout=30) as client:
+        lab.crash(dead, "g3")
+        for name in other, primary, other:
+            assert evaluate(client, "1") == "1"
+            lab.stop(name, "g2")
+            lab.start(name, "g2")
+        assert evaluate(client, "2") == "2"
 
 
 def test_the_true_disks_end_the_stall_with_the_write(start_lab, data, tmp_path):

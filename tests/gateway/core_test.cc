@@ -412,6 +412,17 @@ TEST_F(GatewayCore, StartsOverWhenTwoReplicasNameAnotherGroup) {
   EXPECT_TRUE(primary_sends(3));
 }
 
+TEST_F(GatewayCore, KeepsItsGroupWhileThoseThatNameAnotherDoNotCount) {
+  take_over(31);
+  primary_sends(31, {{31, 500}, {500, 1}});
+  for (const Slot slot : {0, 2})
+    core.receive(slot, link::Grant{.group = kGroup + 1, .epoch = 3}, now);
+  now += link::kLeaseRenewal;
+  core.run(now);
+  EXPECT_EQ(report.group, kGroup);
+  EXPECT_EQ(report.stamp.committed, (Position{31, 500}));
+}
+
 TEST_F(GatewayCore, IgnoresWhatIsNotForTheGroup) {
   Bytes elsewhere = packet(1, 1);
   elsewhere[kOffloadHeaderSize + 19] ^= 1;

@@ -13,6 +13,9 @@ constexpr Duration kForEver = 1h;
 
 class NodeStory : public ::testing::TestWithParam<uint64_t> {
  protected:
+  explicit NodeStory(size_t gateways = 1)
+      : cluster(GetParam(), gateways, std::getenv("LOG_TRACE") != nullptr) {}
+
   // Afterwards `a` leads.
   void start() {
     cluster.start();
@@ -44,7 +47,13 @@ class NodeStory : public ::testing::TestWithParam<uint64_t> {
     machine.start();
   }
 
-  Cluster cluster{GetParam(), 1, std::getenv("LOG_TRACE") != nullptr};
+  void stop(Replica& replica) {
+    replica.stop();
+    world.run_for(100ms);
+    replica.crash();
+  }
+
+  Cluster cluster;
   World& world = cluster.world;
   Replica& a = cluster.replicas[0];
   Replica& b = cluster.replicas[1];
@@ -412,6 +421,27 @@ TEST_P(NodeStory, NobodyLeadsWithoutACheckpointWithinReach) {
   EXPECT_TRUE(cluster.settles(5s));
 }
 
+TEST_P(NodeStory, ALaggardKeepsItsStateWhileTheOtherPeersIsUnknown) {
+  cluster.options.retain_bytes = 0;
+  start();
+  b.fetches_checkpoints = c.fetches_checkpoints = false;
+  c.crash();
+  c.wipe();
+  c.start();
+  world.run_for(1s);
+  isolate(b, kForEver);
+  world.run_for(3s);
+  ASSERT_TRUE(b.node().has_state() && !c.node().has_state());
+  c.crash();
+  restart(a);
+  cluster.network.heal();
+  world.run_for(3s);
+  ASSERT_TRUE(a.leads() && b.node().needs_checkpoint());
+  EXPECT_TRUE(b.node().has_state());
+  b.fetches_checkpoints = true;
+  EXPECT_TRUE(cluster.settles(2s));
+}
+
 TEST_P(NodeStory, AReplicaOfAnotherGroupIsRefused) {
   start();
   c.crash();
@@ -421,6 +451,79 @@ TEST_P(NodeStory, AReplicaOfAnotherGroupIsRefused) {
   EXPECT_THAT(a.node().peer(c.slot()).refusal, HasSubstr("belongs to group 0000000000000005"));
   EXPECT_TRUE(a.leads() && a.node().epoch() < 500);
   EXPECT_FALSE(c.node().counts());
+}
+
+class NodeSeal : public NodeStory {
+ protected:
+  NodeSeal() : NodeStory(2) { start(); }
+
+  // `b` counts once more, and `a` hears nothing of it. Then its disk goes back to the seal.
+  void live_again_without_a() {
+    const simulation::DiskImage sealed = b.disk.image;
+    const std::optional<Base> checkpoint = b.checkpoint;
+    isolate(a, kForEver);
+    b.start();
+    cluster.progresses(3s);
+    for (Machine* machine : std::initializer_list<Machine*>{&b, &c, &other}) machine->crash();
+    b.disk.image = sealed;
+    b.checkpoint = checkpoint;
+    for (Machine* machine : cluster.machines()) cluster.network.sever_links_of(*machine);
+    cluster.network.heal();
+    b.start();
+    world.run_for(3s);
+  }
+
+  void stop_b_in_the_keeping_of_a() {
+    cluster.network.cut(c, b, 200ms);
+    world.run_for(50ms);
+    stop(b);
+  }
+
+  Gateway& other = cluster.gateways[1];
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeSeal, ::testing::Range<uint64_t>(1, 6));
+
+TEST_P(NodeSeal, OnePeerAndOneGatewayVouchForACleanStop) {
+  c.crash();
+  other.crash();
+  for (Replica* replica : {&b, &a, &b}) {
+    world.run_for(100ms);
+    stop(*replica);
+    replica->start();
+    EXPECT_TRUE(cluster.progresses(2s));
+  }
+  restart(b);
+  EXPECT_FALSE(cluster.progresses(3s));
+}
+
+TEST_P(NodeSeal, IsVoidOnceTheKeeperHasMetALaterLife) {
+  stop_b_in_the_keeping_of_a();
+  const simulation::DiskImage sealed = b.disk.image;
+  b.start();
+  ASSERT_TRUE(cluster.settles(2s));
+  live_again_without_a();
+  b.crash();
+  b.disk.image = sealed;
+  b.start();
+  world.run_for(3s);
+  EXPECT_FALSE(b.node().counts());
+}
+
+TEST_P(NodeSeal, IsVoidAfterANewEra) {
+  stop_b_in_the_keeping_of_a();
+  live_again_without_a();
+  ASSERT_TRUE(cluster.has_changed_era());
+  EXPECT_FALSE(b.node().counts());
+}
+
+TEST_P(NodeSeal, IsVouchedForByNoOtherPeer) {
+  stop_b_in_the_keeping_of_a();
+  a.crash();
+  other.crash();
+  b.start();
+  world.run_for(3s);
+  EXPECT_FALSE(b.node().counts());
 }
 
 // `c` has just returned, and lacks about 20 MB.

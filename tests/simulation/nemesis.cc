@@ -22,6 +22,7 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
   Network& network = cluster_.network;
   const std::vector<Fault> all{
       [&](ReplicaMachine& replica) { restart(replica); },
+      [&](ReplicaMachine& replica) { restart_cleanly(replica); },
       [&](ReplicaMachine& replica) { replica.pause(any_span()); },
       [&](ReplicaMachine&) { restart(cluster_.gateways[random_.below(cluster_.gateways.size())]); },
       [&](ReplicaMachine&) { any_machine().pause(any_span()); },
@@ -182,6 +183,15 @@ void Nemesis::restart(Machine& machine) {
   machine.crash();
   if (random_.one_in(2)) cluster_.network.sever_links_of(machine);
   world_.after(any_span(), [&machine] { machine.start(); });
+}
+
+// Its disk may later go back to this moment.
+void Nemesis::restart_cleanly(ReplicaMachine& replica) {
+  if (!replica.is_up()) return;
+  replica.stop();
+  world_.run_for(random_.spread(1ms, 200ms));
+  restart(replica);
+  backups_[replica.slot()] = {replica.disk.image, replica.checkpoint};
 }
 
 // Keeping some gateways makes the deposed primary that the fence exists for.

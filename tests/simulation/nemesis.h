@@ -15,6 +15,7 @@ class Nemesis {
   // Returns once every fault has ended.
   void wait_out();
   void restart(Machine& machine);
+  void restart_cleanly(ReplicaMachine& replica);
   // Only the first call has any effect.
   void flood();
   // Call it once the machines and the network are calm.

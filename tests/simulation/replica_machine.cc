@@ -89,7 +89,14 @@ void ReplicaMachine::order(std::function<void(replica::Core&, Instant)> request)
   });
 }
 
+void ReplicaMachine::stop() {
+  post([this] {
+    if (!std::exchange(stopped_, true)) core_->seal();
+  });
+}
+
 void ReplicaMachine::on_start() {
+  stopped_ = false;
   Random& random = world().random;
   spare_log_room_ = random.one_in(4) ? random.below(2 * settings_.log_size) : 0;
   host_room_ = {.memory = random.between(4 * kGiB, 64 * kGiB)};
@@ -109,6 +116,7 @@ void ReplicaMachine::on_crash() {
 }
 
 Instant ReplicaMachine::turn() {
+  if (stopped_) return kNever;
   core_->turn(now());
   auditor_.order.look_at(slot(), core_->node());
   if (world().traced()) trace_state();

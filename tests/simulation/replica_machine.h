@@ -28,6 +28,8 @@ class ReplicaMachine : public Machine,
   uint64_t runtime_starts() const { return runtime_starts_; }
   // As `understudy init` does.
   void form();
+  // Seals its disk, and takes no more turns. It is up until the caller crashes it.
+  void stop();
   // Makes an operator's request, and ignores a refusal.
   void order(std::function<void(replica::Core&, Instant)> request);
 
@@ -97,6 +99,7 @@ class ReplicaMachine : public Machine,
   std::optional<replica::Core> core_;
   uint64_t spare_log_room_ = 0;
   replica::HostRoom host_room_;
+  bool stopped_ = false;
   uint64_t runtime_starts_ = 0;
   std::string traced_;
 };

@@ -107,6 +107,7 @@ void History::reset(const Base& base) {
   for (PendingWrite& write : pending_writes_) write.last = 0;
   items_.clear();
   trimmed_epochs_.clear();
+  ++resets_;
   cached_.clear();
   base_ = base;
   commit_ = replicated_ = first_index();

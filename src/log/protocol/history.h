@@ -51,6 +51,7 @@ class History {
   // Replaces the entry at its index, if there is one, and all later ones.
   void append(const Entry& entry);
   void reset(const Base& base);
+  uint64_t resets() const { return resets_; }
   void trim(Index through);
   uint64_t write_note(Bytes note);
   uint64_t durable_note() const { return durable_note_; }
@@ -105,6 +106,7 @@ class History {
   Index replicated_ = 0;
   std::optional<Index> replaced_;
 
+  uint64_t resets_ = 0;
   uint64_t note_ = 0;
   uint64_t durable_note_ = 0;
   uint64_t serial_ = 0;

@@ -195,9 +195,9 @@ std::vector<Entry> Leader::take_batch(Slot slot) {
   return entries;
 }
 
+// A peer that has not been heard since this replica started may have been waiting for a checkpoint.
 bool Leader::state_is_safe_without(const Peer& peer) const {
-  const Peer& other = peers_.other_than(peer.slot);
-  return delivery_.has_state() && (other.incarnation == 0 || other.status.has_state);
+  return delivery_.has_state() && peers_.other_than(peer.slot).status.has_state;
 }
 
 void Leader::send_rebase(const Peer& peer) {

@@ -284,6 +284,14 @@ uint64_t Node::durable_note() const {
   return state_->history.durable_note();
 }
 
+const Memo& Node::memo() const {
+  return state_->standing.memo();
+}
+
+void Node::seal() {
+  state_->standing.seal();
+}
+
 bool Node::can_propose() const {
   return state_->leader && state_->leader->can_propose();
 }

@@ -62,6 +62,10 @@ class Node {
   // Stores it after the entries so far, in place of the last. Returns its number, from 1.
   uint64_t write_note(Bytes note);
   uint64_t durable_note() const;
+  // The note must hold this, for Options::memo at the next start.
+  const Memo& memo() const;
+  // For a clean stop. The owner stores all that is unwritten and the memo, and sends nothing more.
+  void seal();
 
   // False on a follower, during a hand-over, and while too much is uncommitted or unwritten.
   bool can_propose() const;

@@ -27,7 +27,8 @@ Standing::Standing(const Options& options, History& history, const Peers& peers,
       history_(history),
       peers_(peers),
       delivery_(delivery),
-      gateways_(options.gateways) {}
+      gateways_(options.gateways),
+      memo_{.lost = options.memo.lost} {}
 
 void Standing::set_gateway(size_t gateway, const std::optional<GatewayReport>& report) {
   gateways_.at(gateway) = report;
@@ -57,13 +58,19 @@ bool Standing::has_lost(const GatewayReport& report) const {
   return own.position == seen && own.chain != report.chain;
 }
 
-// The loss is over once the leader of a better log has replaced this one.
+// The loss is over once the leader of a better log has replaced this one. Trimming only hides it.
 void Standing::note_losses() {
-  if (lost_ && !has_lost(*lost_)) lost_.reset();
+  if (memo_.lost) {
+    const Position seen = memo_.lost->committed;
+    const bool is_hidden = seen.index < history_.first_index() && !is_given_up(seen) &&
+                           history_.resets() == resets_at_loss_;
+    if (!is_hidden && !has_lost(*memo_.lost)) memo_.lost.reset();
+  }
   for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
     const GatewayReport* report = report_of(gateway);
-    if (report && has_lost(*report)) lost_ = *report;
+    if (report && has_lost(*report)) memo_.lost = *report;
   }
+  resets_at_loss_ = history_.resets();
 }
 
 void Standing::found() {
@@ -79,6 +86,14 @@ Epoch Standing::trust() {
   }
   recover(best);
   return vouched_era_;
+}
+
+void Standing::seal() {
+  const Peer* keeper = nullptr;
+  for (const Peer& peer : peers_) {
+    if (in_group(peer) && (!keeper || peer.last_heard > keeper->last_heard)) keeper = &peer;
+  }
+  if (keeper && counts()) memo_.seal = {options_.incarnation, history_.epoch(), keeper->slot};
 }
 
 bool Standing::in_group(const Peer& peer) const {
@@ -138,6 +153,7 @@ Epoch Standing::required_epoch(bool has_leader) const {
 void Standing::update(bool has_leader, Instant now) {
   started_ = std::min(started_, now);
   note_losses();
+  hear_keeper();
   hear_peers(now);
   hear_gateways(has_leader, now);
   const Position floor = std::max(history_.promise().floor, gateways_committed());
@@ -168,6 +184,21 @@ void Standing::hear_peers(Instant now) {
     waiting_until_ = kNever;
   } else if (both_count || has_waited_for_gateways(now)) {
     recover(held);
+  }
+}
+
+// The disk may have been put back to its seal. But an incarnation that counted in between either
+// met the keeper, or had every gateway fence off the seal's era.
+void Standing::hear_keeper() {
+  const std::optional<Seal>& seal = options_.memo.seal;
+  if (recovered_ || !seal || seal->keeper == options_.slot || history_.promise().incomplete) return;
+  const Peer& keeper = peers_[seal->keeper];
+  if (!in_group(keeper) || keeper.status.previous != seal->incarnation) return;
+  if (era_of(history_.epoch()) > era_of(seal->epoch)) return;
+  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
+    if (!report_of(gateway) || !report_of(gateway)->witness) continue;
+    vouched_era_ = std::max(vouched_era_, era_of(seal->epoch));
+    return recover(history_.promise().floor);
   }
 }
 
@@ -240,7 +271,7 @@ bool Standing::is_vouched_for() const {
 }
 
 bool Standing::counts() const {
-  return is_vouched_for() && !lost_;
+  return is_vouched_for() && !memo_.lost;
 }
 
 Position Standing::vote_threshold() const {
@@ -268,7 +299,7 @@ void Standing::testify(Status& status) const {
   status.held = std::max(history_.durable_position(), history_.promise().floor);
   status.last = history_.last().position;
   // Its log ends late, but is worth less than any that has the entry.
-  if (lost_) status = {};
+  if (memo_.lost) status = {};
   status.durable_epoch = history_.durable_promise().epoch;
   status.wanted_epoch = asking_at_ == kNever ? wanted_era_ : 0;
 }
@@ -277,13 +308,13 @@ std::string Standing::obstacle(bool has_leader) const {
   if (history_.promise().group == 0) {
     return "it is empty: run `understudy init` if the group is new";
   }
-  if (lost_) {
+  if (memo_.lost) {
     return fmt::format(
         "clients may have seen entry {} of epoch {}, and the log has gone on without it: disks "
         "were "
         "emptied or put back. Bring back one that has it, or accept the loss with `understudy "
         "trust`",
-        lost_->committed.index, lost_->committed.epoch);
+        memo_.lost->committed.index, memo_.lost->committed.epoch);
   }
   if (waiting_until_ != kNever) return "it is waiting to hear from every gateway";
   const auto peers = std::count_if(peers_.begin(), peers_.end(),

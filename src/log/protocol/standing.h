@@ -5,6 +5,9 @@
 // every gateway do. In the second case the absent peer may hold epochs and entries that nobody else
 // knows of, so the group moves to a new era: a range of epochs above any that it could have won.
 //
+// A replica that stopped cleanly needs fewer: its seal shows that the disk is as it left it, and
+// one peer and one gateway can tell that it has not counted since.
+//
 // Peers that restarted together may all have old disks, so the gateways get time to speak too. And
 // whenever a gateway turns out to know of an entry that the log has lost, nobody counts.
 #pragma once
@@ -39,6 +42,8 @@ class Standing {
   void found();
   // Returns the epoch to move to.
   Epoch trust();
+  void seal();
+  const Memo& memo() const { return memo_; }
 
   // The epoch that the gateways, a peer's request or this replica's own new era call for.
   Epoch required_epoch(bool has_leader) const;
@@ -50,7 +55,7 @@ class Standing {
   // For a leader: whether a gateway knows of more than it holds. Its disk was put back, then, and
   // it may have won an epoch for the second time.
   bool is_behind_gateways() const {
-    return lost_ || gateways_committed() > history_.last().position;
+    return memo_.lost || gateways_committed() > history_.last().position;
   }
   // The least that a candidate's log must reach to get this replica's vote.
   Position vote_threshold() const;
@@ -75,6 +80,7 @@ class Standing {
 
   void note_losses();
   void hear_peers(Instant now);
+  void hear_keeper();
   bool has_waited_for_gateways(Instant now);
   void hear_gateways(bool has_leader, Instant now);
   void recover(Position floor);
@@ -85,8 +91,8 @@ class Standing {
   const Peers& peers_;
   const Delivery& delivery_;
   std::vector<std::optional<GatewayReport>> gateways_;
-  // What a gateway knew of and the log has lost. The gateway's restart does not undo that.
-  std::optional<GatewayReport> lost_;
+  Memo memo_;
+  uint64_t resets_at_loss_ = 0;
   bool recovered_ = false;
   // The first epoch of the latest era that every future set of witnesses is sure to know of.
   // Nobody counts in a later one, so nobody is elected in it.

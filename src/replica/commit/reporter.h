@@ -55,6 +55,7 @@ class Reporter {
   Index offered_ = 0;  // In the latest note.
   bool note_is_stale_ = false;
   Roster roster_;
+  log::Memo memo_;
   RosterVersion stored_roster_;
   uint64_t news_in_ = 0;  // The number of a note.
   std::deque<Offer> writing_;

@@ -125,6 +125,7 @@ struct StoredNote {
   GroupId group = 0;
   std::vector<Claim> claims;
   Roster roster;
+  log::Memo memo;
 };
 
 // The replica's own state at a checkpoint. This is a stored format.

@@ -37,6 +37,7 @@ class Process {
   void apply_membership();
   void accept(const link::Hello& hello, link::Link link);
   void turn();
+  void seal();
   bool may_exit(Instant now) const;
 
   Membership membership_;

@@ -36,7 +36,8 @@ void Relay::configure(const config::Group& group, size_t held_bytes_limit) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const config::Node& node = group.replicas.at(slot);
     const config::Node& dialled = replicas_.at(slot).node;
-    if (node.name != dialled.name || node.address != dialled.address) dial(slot, node);
+    const bool has_moved = replicas_.at(slot).greeted_as != home_.gateway_name;
+    if (has_moved || node.name != dialled.name || node.address != dialled.address) dial(slot, node);
   }
 }
 
@@ -50,6 +51,7 @@ void Relay::dial(Slot slot, const config::Node& node) {
   };
   Replica& replica = replicas_.at(slot);
   replica.node = node;
+  replica.greeted_as = home_.gateway_name;
   replica.control = {home_.hub, node.address, hello(link::Purpose::kGatewayControl),
                      handlers(slot, control_changed)};
   replica.data.emplace(home_.hub, handlers(slot, data_changed));

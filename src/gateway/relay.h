@@ -62,7 +62,7 @@ class Relay final : private Core::Ports {
   Relay(Home& home, const config::Group& group, Tun tun, std::shared_ptr<Bulletin> bulletin);
   ~Relay() override;
 
-  // Redials only the replicas whose name or address changed.
+  // Redials only the replicas whose name or address changed, or all if the gateway has moved.
   void configure(const config::Group& group, size_t held_bytes_limit);
   void forget_what_clients_saw() { core_.forget_what_clients_saw(); }
   void run(Instant now);
@@ -73,6 +73,7 @@ class Relay final : private Core::Ports {
  private:
   struct Replica {
     config::Node node;
+    std::string greeted_as;
     link::Dialer control;
     std::optional<link::Bundle> data;
   };

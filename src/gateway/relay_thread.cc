@@ -54,6 +54,10 @@ void RelayThread::forget_what_clients_saw(const std::string& group) {
   call([&] { relays_.at(group).forget_what_clients_saw(); });
 }
 
+void RelayThread::greet_as(const std::string& name) {
+  call([&] { home_.gateway_name = name; });
+}
+
 void RelayThread::set_keys(const link::Keys& keys) {
   call([&] { hub_.set_keys(keys); });
 }

@@ -23,6 +23,8 @@ class RelayThread {
   void configure(const config::Group& group, size_t held_bytes_limit);
   void remove(const std::string& group);
   void forget_what_clients_saw(const std::string& group);
+  // For the groups that are configured from now on. See link::name_at().
+  void greet_as(const std::string& name);
   void set_keys(const link::Keys& keys);
   std::vector<RelayStatus> status();
 

@@ -10,6 +10,7 @@
 #include "gateway/relay_thread.h"
 #include "gateway/routes.h"
 #include "link/transport/lanes.h"
+#include "link/transport/sender_name.h"
 #include "service/service.h"
 
 namespace understudy::gateway {
@@ -122,7 +123,9 @@ class Gateway {
                                          Core::kDefaultHeldBytes);
     for (const config::Group& group : config.groups) {
       if (!placed_.contains(group.name)) add_group(group);
-      placed_.at(group.name).thread->configure(group, held_bytes);
+      RelayThread& thread = *placed_.at(group.name).thread;
+      thread.greet_as(link::name_at(name_, addresses_));
+      thread.configure(group, held_bytes);
     }
   }
 
@@ -132,6 +135,7 @@ class Gateway {
           hub_, self.address, "", name_,
           [this](const link::Hello& hello, link::Link link) { admit(hello, std::move(link)); });
     }
+    if (std::ranges::count(addresses_, self.address) == 0) addresses_.push_back(self.address);
     if (self.metrics == metrics_address_) return;
     const std::optional<Endpoint> before = metrics_address_;
     try {
@@ -222,6 +226,7 @@ class Gateway {
   const std::string name_;
   const unsigned threads_;
   link::Keys keys_;
+  std::vector<Endpoint> addresses_;  // All that it has listened on.
   bool stopping_ = false;
   Instant next_route_check_;
   std::string route_failure_;

@@ -68,18 +68,6 @@ def test_a_host_file_that_hangs_on_the_primary_is_read_elsewhere(on_faulty_hosts
             (faults / "inner.hang").unlink()
 
 
-@still_open("replaced-machine-takes-over-links")
-def test_a_replaced_machine_that_boots_again_is_refused(start_lab):
-    lab = start_lab(EVALUATOR, spares=1)
-    with editing(lab) as config:  # Only the old machine reads this.
-        config["group"][0]["replicas"][0]["address"] = lab.machine("spare1").address + ":7400"
-    log = lab.folder / "a.log"
-    spawn_node(lab, "replica", "a", "spare1", "--state", lab.machine("spare1").state_folder)
-    wait_for(lambda: f"listens on {lab.machine('spare1').address}" in log.read_text(), "its start")
-    with missed_by(LabError):
-        wait_for(lambda: "does not list a" in log.read_text(), "its peers to refuse it", 3)
-
-
 @still_open("bad-link-to-a-gateway-pauses-clients")
 def test_a_crawling_link_between_the_gateway_and_the_primary_is_got_round(start_lab, data):
     lab = start_lab(redis(data))

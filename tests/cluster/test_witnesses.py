@@ -78,6 +78,18 @@ def test_a_command_is_answered_only_once_a_gateway_or_all_disks_know(start_lab, 
     assert lab.understudy("exec", "--", "echo", "stamped", input="").stdout == "stamped\n"
 
 
+@pytest.mark.parametrize("command", [["restart"], ["reload", "--signal", "none"]])
+def test_an_operator_is_answered_only_once_a_gateway_or_all_disks_know(start_lab, command):
+    lab = start_lab(EVALUATOR)
+    lab.cut("g1")
+    lab.understudy(*command)
+    lab.crash("backup")
+    unsure = lab.understudy(*command, "--timeout", "3", check=False)
+    assert unsure.returncode == 1 and "could undo it" in unsure.stderr
+    lab.heal()
+    lab.understudy(*command)
+
+
 def test_a_gateway_that_is_removed_takes_nothing_with_it(start_lab, data):
     lab = start_lab(EVALUATOR, data=[data], gateways=2)
     lab.route("g2")

@@ -107,8 +107,11 @@ void Nemesis::add_exits(std::vector<Fault>& faults) {
   cluster_.clients.forgive_resets();
   faults.emplace_back([this](ReplicaMachine& replica) {
     replica.order([by_signal = random_.one_in(2)](replica::Core& core, Instant now) {
-      if (by_signal) return core.requests().reload_server(SIGSEGV);
-      core.requests().restart_server({}, now);
+      if (by_signal) {
+        core.requests().reload_server(SIGSEGV);
+      } else {
+        core.requests().restart_server({}, now);
+      }
     });
   });
 }

@@ -441,6 +441,10 @@ Position Node::last() const {
   return state_->history.last().position;
 }
 
+bool Node::has_gone_on_without(Position entry) const {
+  return state_->history.has_gone_on_without(entry);
+}
+
 Position Node::commit() const {
   return state_->history.at(state_->history.commit()).position;
 }

@@ -122,6 +122,7 @@ class Node {
   std::optional<Slot> leader() const;
   Index first_index() const;  // Of the base, which the first entry follows.
   Position last() const;
+  bool has_gone_on_without(Position entry) const;
   // Two replicas hold the log up to here in memory, so no election alone can replace it.
   Index replicated() const;
   Position commit() const;

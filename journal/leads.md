@@ -5,12 +5,6 @@ Unless it says otherwise, each comes from reading the code.
 
 ## May lose data or answer wrongly
 
-- `Leader::state_is_safe_without` trusts a peer that it has never heard. If c was rebased and died before its copy,
-  and a restarts and tells b to drop its state, then a has the only copy. Distrusting that peer would stall commits
-  while b copies.
-- `restart`, `reload`, `export` and views go by the commit, which a gateway learns of up to 150 ms later.
-- A loss that was detected is kept only in memory, so restarting the gateway and the replicas hides it.
-- An empty replica can join a stale peer while the gateways and the other peer are away. The gateways then follow.
 - A deposed primary's log can look the newest to whoever picks a folder for `export --state`. It now names the epoch.
 - One wrong reply from diod at `memory_limit` ([memory-after-bursts](memory-after-bursts.md)) has not been reproduced,
   and nobody has tried again.

@@ -9,7 +9,6 @@ import test_host_files
 from evaluator import EVALUATOR, evaluate
 from harness.lab import LabError, wait_for
 from harness.servers import redis
-from operating import editing, spawn_node
 
 start, scratch = test_host_files.start, test_host_files.scratch
 faults, on_faulty_hosts = test_host_files.faults, test_host_files.on_faulty_hosts

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import test_host_files
 from evaluator import EVALUATOR, evaluate
-from harness.lab import LabError, wait_for
 from harness.servers import redis
 
 start, scratch = test_host_files.start, test_host_files.scratch
@@ -101,5 +100,3 @@ def test_two_replicas_serve_after_one_crashes_with_a_gateway_down(start_lab):
         lab.start(other)
         with missed_by(TimeoutError):
             assert evaluate(client, "1") == "1"
-
-

@@ -75,6 +75,13 @@ void Client::begin_verifying() {
   launch(verify());
 }
 
+bool Client::dispute(std::string complaint) {
+  if (stage_ >= Stage::kVerifying) return false;
+  dispute_ = std::move(complaint);
+  disputed_since_ = std::min(disputed_since_, Clock::now());
+  return true;
+}
+
 void Client::schedule_arrival() {
   const double seconds = std::min(arrivals_.exponential() / plan_.rate, 1e6);
   next_arrival_ += std::chrono::duration_cast<Duration>(seconds * 1s);
@@ -192,6 +199,7 @@ size_t Client::deliver_replies(ByteView input, Instant now) {
                                     [&](const Waiter& waiter) { return waiter.tag == frame.tag; });
     expect(found != waiters_.end(), "a reply to no request: {}", text_of(reply_).substr(0, 40));
     const Waiter waiter = *found;
+    expect(waiter.since <= disputed_since_, "{}", dispute_);
     waiters_.erase(found);
     ++cell_.tally().replies;
     if (plan_.role != Role::kSlowReader && waiter.since <= now) {

@@ -43,6 +43,10 @@ class Client {
   void flush();
 
   bool lost() const { return stage_ == Stage::kLost; }
+  // A rival has got what this client holds. That is right if the server has closed this connection,
+  // which the client may not have seen yet. So it is a wrong reply once a later request is answered.
+  // False if no request is to come.
+  bool dispute(std::string complaint);
   bool busy() const { return !lost() && !operations_.empty(); }
   // Counts the pause under way, if any.
   void note_stall();
@@ -123,6 +127,8 @@ class Client {
   ByteView reply_;
   std::vector<Waiter> waiters_;
   std::list<Task> operations_;
+  std::string dispute_;
+  Instant disputed_since_ = kNever;
 
   Instant next_arrival_;
   double credit_ = 0;  // Arrivals that are yet to be started.

@@ -27,6 +27,7 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
       review_(group(), node_, lag_, environment.host, now),
       announcer_(view_, environment.links, environment.host, now) {
   if (base_of(checkpoint, recovered.promise.group)) server_.set_checkpoint(*checkpoint);
+  server_.inherit_deaths(now);
   gateways_.configure(settings_.gateways, now);
   const StoredNote note = stored_note(recovered);
   for (const Claim claim : note.claims) claims_.add(claim);

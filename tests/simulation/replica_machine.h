@@ -78,7 +78,10 @@ class ReplicaMachine : public Machine,
   uint64_t server_calls() const override { return runtime.calls(); }
   std::optional<std::pair<uint64_t, int32_t>> running_job() const override;
   runtime::ServerUse server_use() const override { return runtime.use(); }
+  void leave_testament(const replica::Testament& testament) override { testament_ = testament; }
+  replica::Testament inherited_testament() const override { return testament_; }
   replica::HostRoom host_room() const override { return host_room_; }
+  uint64_t free_memory() const override { return host_room_.memory; }
   void ask_host(const runtime::HostRequest& request) override;
   bool waits_for_network(const runtime::HostRequest& request) const override {
     return request.id % 2 == 0;
@@ -100,6 +103,7 @@ class ReplicaMachine : public Machine,
   uint64_t spare_log_room_ = 0;
   replica::HostRoom host_room_;
   bool stopped_ = false;
+  replica::Testament testament_;
   uint64_t runtime_starts_ = 0;
   std::string traced_;
 };

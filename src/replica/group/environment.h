@@ -69,6 +69,12 @@ class Storage {
   virtual std::optional<Index> checkpoint_being_copied() const = 0;
 };
 
+// What a replica's next process is to believe, should this one be killed along with its runtime.
+struct Testament {
+  GroupId group = 0;
+  std::vector<Death> deaths;
+};
+
 // The process that runs the server.
 class Runtime {
  public:
@@ -88,6 +94,9 @@ class Runtime {
   // If a job's process is running its own code: since which moment of the entry, and which process.
   virtual std::optional<std::pair<uint64_t, int32_t>> running_job() const = 0;
   virtual runtime::ServerUse server_use() const = 0;
+  // Each replaces the last. It may be lost.
+  virtual void leave_testament(const Testament& testament) = 0;
+  virtual Testament inherited_testament() const = 0;
 };
 
 // The machine, and its operator.
@@ -96,6 +105,8 @@ class Host {
   virtual ~Host() = default;
 
   virtual HostRoom host_room() const = 0;
+  // At this very moment, with swap.
+  virtual uint64_t free_memory() const = 0;
   // The answer goes to Core::host_answered().
   virtual void ask_host(const runtime::HostRequest& request) = 0;
   virtual bool waits_for_network(const runtime::HostRequest& request) const = 0;

@@ -104,7 +104,7 @@ HostRooms ServerControl::host_rooms() const {
 
 void ServerControl::kill_if_out_of_memory() {
   const runtime::ServerUse use = runtime_.server_use();
-  if (use.memory.used <= use.limits.memory || use.entry < last_start_) return;
+  if (!runtime::is_beyond_grant(use.memory.used, use.granted) || use.entry < last_start_) return;
   const std::optional<runtime::OutOfMemory> victim = rationing_.choose_victim(host_rooms(), use);
   if (!victim) return;
   controls_.emplace_back(*victim);

@@ -23,7 +23,7 @@ void archive_kernel(auto& archive) {
 }
 
 void archive_host(auto& archive) {
-  archive(host.entry, host.server, host.limits, host.measured, host.clocks, host.random,
+  archive(host.entry, host.server, host.limits, host.measured, host.granted_memory, host.clocks, host.random,
           host.digest, host.notices, host.requests, network);
 }
 

@@ -6,8 +6,6 @@ Unless it says otherwise, each comes from reading the code.
 ## May lose data or answer wrongly
 
 - A deposed primary's log can look the newest to whoever picks a folder for `export --state`. It now names the epoch.
-- One wrong reply from diod at `memory_limit` ([memory-after-bursts](memory-after-bursts.md)) has not been reproduced,
-  and nobody has tried again.
 - A host's bind mount of a `data` folder gives the server stale files.
 - A host folder that was renamed inside scratch, and host names that were removed, revert at an upgrade.
 - A file that a backup's host lost before the server first read it stays visible after a failover, until `reload`.
@@ -16,7 +14,6 @@ Unless it says otherwise, each comes from reading the code.
   without sending another.
 - A start on a host with an older `data` list makes exports omit that folder.
 - A replica without CAP_DAC_READ_SEARCH knows of no covers, so its server may read another group's.
-- An out-of-memory kill by a neighbour on two machines, inside an entry, still counts against the server.
 - One audit of PostgreSQL, at a load average of 79, flagged promise 5: a wiped replica and a whole one served while the
   third was down. The restart rule allows that with the gateways' word, so the audit's window is the likelier fault.
 

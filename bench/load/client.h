@@ -44,8 +44,8 @@ class Client {
 
   bool lost() const { return stage_ == Stage::kLost; }
   // A rival has got what this client holds. That is right if the server has closed this connection,
-  // which the client may not have seen yet. So it is a wrong reply once a later request is answered.
-  // False if no request is to come.
+  // which the client may not have seen yet. So it is a wrong reply once a later request is
+  // answered. False if no request is to come.
   bool dispute(std::string complaint);
   bool busy() const { return !lost() && !operations_.empty(); }
   // Counts the pause under way, if any.

@@ -97,8 +97,8 @@ def test_runtimes_that_a_neighbour_gets_killed_are_no_evidence(lab, machines):
 def test_a_server_that_does_not_grow_outlasts_a_neighbour(lab, machines):
     with connect(lab) as innocent:
         evaluate(innocent, TAKE.format(100, 0))
-        wait_for(lambda: all(each["memory_used"] > 100 * MIB for each in lab.group()["replicas"]),
-                 "its measurement")
+        wait_for(lambda: all((each["memory_used"] or 0) > 100 * MIB
+                             for each in lab.group()["replicas"]), "its measurement")
         for name in "ab":
             machines.set(name, mebibytes=400, free=1)
 

@@ -111,7 +111,7 @@ class Scenario {
     const auto are_written = [&] {
       bool written = true;
       for (ReplicaMachine& replica : cluster_.replicas) {
-        if (replica.status().checkpoint >= now) continue;
+        if (replica.is_up() && replica.status().checkpoint >= now) continue;
         written = false;
         replica.order([](replica::Core& core, Instant) { core.requests().request_checkpoint(); });
       }

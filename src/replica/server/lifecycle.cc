@@ -264,13 +264,13 @@ void ServerLifecycle::failed(const runtime::Failed& failure, Instant now) {
 Death ServerLifecycle::describe_death(const runtime::Failed& failure) const {
   const Index executed = execution_ ? execution_->executed() : *checkpoint();
   return {.at = {executed + 1, failure.moment},
-              .process = failure.process,
-              .restoring = !execution_,
-              .blameless = !execution_ || !failure.is_death(),
-              .message = failure.message,
-              .since = node_.commit().index,
-              .surveyed = survey().end().position.index,
-              .checkpoint_time = checkpoint_->times.real};
+          .process = failure.process,
+          .restoring = !execution_,
+          .blameless = !execution_ || !failure.is_death(),
+          .message = failure.message,
+          .since = node_.commit().index,
+          .surveyed = survey().end().position.index,
+          .checkpoint_time = checkpoint_->times.real};
 }
 
 void ServerLifecycle::note_death(const runtime::Failed& failure) {

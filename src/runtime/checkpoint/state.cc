@@ -23,8 +23,8 @@ void archive_kernel(auto& archive) {
 }
 
 void archive_host(auto& archive) {
-  archive(host.entry, host.server, host.limits, host.measured, host.granted_memory, host.clocks, host.random,
-          host.digest, host.notices, host.requests, network);
+  archive(host.entry, host.server, host.limits, host.measured, host.granted_memory, host.clocks,
+          host.random, host.digest, host.notices, host.requests, network);
 }
 
 void save_processes(Writer& writer) {

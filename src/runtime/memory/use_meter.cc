@@ -242,7 +242,8 @@ class Growth {
   uint64_t latest_ = 0;
 };
 
-// The soonest that the server could reach its limit, then outgrow its grant, then fill the machines.
+// The soonest that the server could reach its limit, then outgrow its grant, then fill the
+// machines.
 Duration interval_after(const ServerUse& use) {
   const uint64_t limit = use.limits.memory;
   const uint64_t next = use.memory.used <= limit                         ? limit
@@ -271,7 +272,7 @@ void tell_use_meter() {
                               !SharedMemory::all().empty()};
   const uint64_t mapped = AddressSpace::grown_bytes_of_all();
   const bool urgent = last_entry == 0 || host.limits != brief.limits ||
- host.granted_memory != brief.granted ||
+                      host.granted_memory != brief.granted ||
                       std::max(mapped, brief.mapped) - std::min(mapped, brief.mapped) >
                           std::min(host.limits.memory / kNoticedShare, kMostUnnoticed);
   if (urgent || population != listed) {

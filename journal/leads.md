@@ -19,7 +19,6 @@ Unless it says otherwise, each comes from reading the code.
 
 ## May stall or grow
 
-- A primary whose entries reach nobody does not resign while a backup is rebuilding or drained.
 - A disk that fails now and then may pile up `log/damaged.N` folders before its replica catches up.
 - The replica's unit has no start timeout, so a long log may be killed at every start.
 - A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. Shared memory is

@@ -87,6 +87,7 @@ std::pair<std::string, std::string> verdict(const config::Group& group, const Js
     return {"down", "the server listens on no port that `ports` publishes"};
   }
   if (field<int>(*primary, "gateways_reached") == 0) return {"down", kNoGateway};
+  if (!text(*primary, "standstill").empty()) return {"down", "nobody is served: " + why};
   return {problems.empty() ? "protected" : "degraded", why};
 }
 

@@ -33,6 +33,9 @@ Condition Announcer::condition(Instant now) const {
           .run = replica_.server.run(),
           .lag = replica_.server.lag(now),
           .disk_wait = replica_.disk_wait(now),
+          .answerable = replica_.questions.answerable(),
+          .stands_back =
+              replica_.review.gave_up_lately(now) || replica_.questions.wait(now) >= kReadyLag,
           .slowness = replica_.review.slowness(),
           .machine = replica_.settings.machine,
           .gateways_reached = replica_.gateways.reached(now),

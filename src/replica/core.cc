@@ -49,6 +49,7 @@ ServerLifecycle::Handlers Core::server_handlers() {
               [this] {
                 leadership_.end(now_);
                 claims_.end_life();
+                questions_.forget();
               },
           .diverged = [this](Divergence divergence) { claims_.diverged(divergence); }};
 }
@@ -155,7 +156,11 @@ void Core::runtime_said(const runtime::Outcome& outcome, Instant now) {
 }
 
 void Core::host_answered(runtime::HostAnswer answer) {
-  if (Primary* primary = leadership_.primary()) primary->control().host_answered(std::move(answer));
+  Primary* primary = leadership_.primary();
+  if (questions_.answered(answer.request,
+                          primary ? std::optional(primary->epoch()) : std::nullopt)) {
+    primary->control().add_control(std::move(answer));
+  }
 }
 
 void Core::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now) {
@@ -210,6 +215,7 @@ void Core::turn(Instant now) {
   }
   if (leadership_.primary()) lead_roster(now);
   leadership_.turn(reporter_.stored(), now);
+  ask_host(now);
   if (now >= review_.deadline() || announcer_.health_has_changed()) review_role(now);
 
   hints_ = choose_hints(now);
@@ -261,13 +267,25 @@ void Core::epoch_changed(Instant now) {
   review_.epoch_changed(now);
 }
 
+void Core::ask_host(Instant now) {
+  if (!server_.sound()) return;
+  const Primary* primary = leadership_.primary();
+  const bool logs = primary && primary->is_confirmed();
+  questions_.turn(server_.execution()->effects().open_requests(),
+                  logs ? std::optional(primary->epoch()) : std::nullopt, now);
+}
+
 void Core::review_role(Instant now) {
   const Primary* primary = leadership_.primary();
   review_.measure(primary && primary->rests(), now);
+  service_.look(progress(now), review_.commit_distance(), now);
   review_.decide({.condition = announcer_.condition(now),
                   .tenure = leadership_.tenure(),
                   .vouched = server_.survey().vouched(),
-                  .transferring = server_.transferring()},
+                  .transferring = server_.transferring(),
+                  .standstill = service_.standstill(),
+                  .without_commit = service_.without_commit(),
+                  .overdue_questions = questions_.overdue(now)},
                  now);
 }
 

@@ -67,6 +67,7 @@ class Core {
   void follow_roster(Instant now);
   void lead_roster(Instant now);
   void epoch_changed(Instant now);
+  void ask_host(Instant now);
   void review_role(Instant now);
   log::Hints choose_hints(Instant now) const;
   void assert_order() const;
@@ -91,10 +92,13 @@ class Core {
   LagMeter lag_;
   ServerLifecycle server_;
   LogBound log_bound_{group(), node_, environment_.storage};
+  HostQuestions questions_{environment_.host};
+  ServiceWatch service_;
   Coroner coroner_;
   Leadership leadership_;
   RoleReview review_;
-  ReplicaView view_{group(), claims_, reporter_, hearsay_, server_, coroner_, leadership_, review_};
+  ReplicaView view_{group(),    claims_,  reporter_, hearsay_,    server_,
+                    questions_, service_, coroner_,  leadership_, review_};
   Announcer announcer_;
   OperatorRequests requests_{view_, node_, server_, leadership_, review_};
 };

@@ -46,7 +46,7 @@ void Primary::turn(Index stored, Instant now) {
   } else if (!traffic_ && gate_.open()) {
     traffic_.emplace(group_, environment_.links, stack, now);
   }
-  control_.turn(serving() && !gate_.exit_is_unconfirmed(), now);
+  control_.turn(is_confirmed(), now);
   if (traffic_) traffic_->run_timers(now);
   if (may_propose() && now >= wanted_at(now) && now >= allowed_at(now)) {
     propose(traffic_ ? stack.take_events() : tcp::Events{}, now);

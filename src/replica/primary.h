@@ -41,6 +41,8 @@ class Primary {
 
   Epoch epoch() const { return epoch_; }
   bool serving() const { return traffic_.has_value(); }
+  // Whether the server's state, running or exited, is known to be the group's.
+  bool is_confirmed() const { return serving() && !gate_.exit_is_unconfirmed(); }
   // Whether the server is being held back for a backup's sake.
   bool rests() const { return std::ranges::any_of(headroom_, &Headroom::is_wanted); }
   bool outruns(Slot backup) const { return headroom_.at(backup).backup_is_too_slow(); }

@@ -9,7 +9,8 @@ Progress progress_of(const ReplicaView& replica, Instant now) {
                     .appended = last,
                     .replicated = node.replicated(),
                     .stored = node.durable(),
-                    .committed = node.commit().index};
+                    .committed = node.commit().index,
+                    .leads = node.role() == log::Role::kLeader};
   const Execution* execution = replica.server.execution();
   if (!execution) return progress;
   progress.runs_server = true;

@@ -1,4 +1,4 @@
-// How far a replica has got with its log, for timing the stages of a request.
+// How far a replica has got with its log, for timing and watching the stages of a request.
 #pragma once
 
 #include "replica/view.h"
@@ -18,6 +18,7 @@ struct Progress {
   Index delivered = 0;
   Index executed = 0;
 
+  bool leads = false;
   bool serving = false;
   Index first_held = 0;  // Of the entries whose output awaits its release. Zero if none does.
   Index last_held = 0;

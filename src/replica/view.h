@@ -4,8 +4,10 @@
 #include "replica/commit/reporter.h"
 #include "replica/group/hearsay.h"
 #include "replica/leadership.h"
+#include "replica/policy/host_questions.h"
 #include "replica/policy/role_review.h"
 #include "replica/server/coroner.h"
+#include "replica/service_watch.h"
 
 namespace understudy::replica {
 
@@ -14,6 +16,8 @@ struct ReplicaView : GroupView {
   const Reporter& reporter;
   const Hearsay& hearsay;
   const ServerLifecycle& server;
+  const HostQuestions& questions;
+  const ServiceWatch& service;
   const Coroner& coroner;
   const Leadership& leadership;
   const RoleReview& review;
@@ -22,6 +26,13 @@ struct ReplicaView : GroupView {
   Index known_commit() const { return std::max(hearsay.committed(), node.commit().index); }
   Duration disk_wait(Instant now) const {
     return now - node.oldest_unfinished_write().value_or(now);
+  }
+  // The one judgement of its health: whatever has waited longest.
+  HoldUp hold_up(Instant now) const {
+    using enum HoldUp::Cause;
+    return std::ranges::max({HoldUp{kServer, server.lag(now)}, HoldUp{kDisk, disk_wait(now)},
+                             HoldUp{kHost, questions.wait(now)}, service.standstill()},
+                            {}, &HoldUp::wait);
   }
 };
 

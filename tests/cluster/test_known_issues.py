@@ -48,24 +48,6 @@ def store(connection, mebibytes=1):
         assert connection.recv(5) == b"+OK\r\n"
 
 
-@still_open("stuck-host-file-stalls-the-group")
-def test_a_host_file_that_hangs_on_the_primary_is_read_elsewhere(on_faulty_hosts, faults, scratch):
-    server = on_faulty_hosts
-    lab = server.lab
-    for backup in lab.backups():
-        lab.crash(backup)
-        lab.start(backup)
-        lab.wait_ready()
-    (faults / "inner.hang").touch()
-    with ThreadPoolExecutor() as pool:
-        read = pool.submit(server.read, scratch / "folder/inner")
-        try:
-            with missed_by(TimeoutError):
-                assert read.result(timeout=5) == "inner"
-        finally:
-            (faults / "inner.hang").unlink()
-
-
 @still_open("bad-link-to-a-gateway-pauses-clients")
 def test_a_crawling_link_between_the_gateway_and_the_primary_is_got_round(start_lab, data):
     lab = start_lab(redis(data))

@@ -86,6 +86,8 @@ struct Condition {
   LogPlace run;
   Duration lag{};
   Duration disk_wait{};
+  std::vector<uint64_t> answerable;  // Open questions of the server's that its host has answered.
+  bool stands_back = false;  // It would serve worse than it looks, so it leads only if it must.
   Duration slowness{};  // How long its machine would keep clients waiting, were it the primary.
   uint64_t machine = 0;
   uint32_t gateways_reached = 0;

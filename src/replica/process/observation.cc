@@ -103,6 +103,7 @@ json status_json(Process& process) {
       {"primary", or_null(status.primary, [&](Slot slot) { return membership.node(slot).name; })},
       {"ready", status.why_not_ready.empty()},
       {"why", status.why_not_ready},
+      {"standstill", or_null(status.standstill)},
       {"counts", status.counts},
       {"serving", status.serving},
       {"draining", status.draining},
@@ -152,7 +153,8 @@ service::Observation observe(Process& process) {
   const Status status = process.core().status(Clock::now());
   const service::Metrics::Labels labels{{"group", process.membership().group().name},
                                         {"replica", process.membership().name}};
-  service::Observation observation{.not_ready = status.why_not_ready};
+  service::Observation observation{.unhealthy = status.standstill,
+                                   .not_ready = status.why_not_ready};
   const auto gauge = [&](std::string_view name, std::string_view help, double value) {
     observation.metrics.gauge(fmt::format("replica_{}", name), help, labels, value);
   };

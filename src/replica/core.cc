@@ -255,6 +255,7 @@ void Core::lead_roster(Instant now) {
 
 log::Hints Core::choose_hints(Instant now) const {
   log::Hints hints = review_.hints();
+  hints.skipping = laggards_.skipping();
   hints.full = log_bound_.is_full();
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;
@@ -275,10 +276,23 @@ void Core::ask_host(Instant now) {
                   logs ? std::optional(primary->epoch()) : std::nullopt, now);
 }
 
+void Core::watch_service(Instant now) {
+  service_.look(progress(now), review_.commit_distance(), now);
+  const std::optional<Slot> laggard =
+      laggards_.look(service_.without_commit(), server_.sound(), now);
+  if (!laggard) return;
+  environment_.host.report(
+      Severity::kWarning,
+      fmt::format(
+          "commits need {}, which is far behind: it skips its backlog, and copies a checkpoint",
+          settings_.names.at(*laggard)));
+  environment_.links.clear_data_link(*laggard);
+}
+
 void Core::review_role(Instant now) {
   const Primary* primary = leadership_.primary();
   review_.measure(primary && primary->rests(), now);
-  service_.look(progress(now), review_.commit_distance(), now);
+  watch_service(now);
   review_.decide({.condition = announcer_.condition(now),
                   .tenure = leadership_.tenure(),
                   .vouched = server_.survey().vouched(),

@@ -6,6 +6,7 @@
 #include "replica/announcer.h"
 #include "replica/commit/reporter.h"
 #include "replica/operator_requests.h"
+#include "replica/policy/laggard_watch.h"
 #include "replica/policy/log_bound.h"
 #include "replica/policy/write_timing.h"
 #include "replica/progress.h"
@@ -68,6 +69,7 @@ class Core {
   void lead_roster(Instant now);
   void epoch_changed(Instant now);
   void ask_host(Instant now);
+  void watch_service(Instant now);
   void review_role(Instant now);
   log::Hints choose_hints(Instant now) const;
   void assert_order() const;
@@ -94,6 +96,7 @@ class Core {
   LogBound log_bound_{group(), node_, environment_.storage};
   HostQuestions questions_{environment_.host};
   ServiceWatch service_;
+  LaggardWatch laggards_{group()};
   Coroner coroner_;
   Leadership leadership_;
   RoleReview review_;

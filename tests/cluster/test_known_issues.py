@@ -57,20 +57,6 @@ def test_a_crawling_link_between_the_gateway_and_the_primary_is_got_round(start_
             store(client)
 
 
-@still_open("crash-beside-a-laggard-misses-the-bound")
-def test_a_crash_beside_a_backup_that_is_far_behind_keeps_the_bound(start_lab, data):
-    lab = start_lab(redis(data))
-    laggard, other = lab.backups()
-    drop(lab, laggard, "meta length > 1400 limit rate over 2 mbytes/second")
-    with lab.connect(6379, timeout=60) as client:
-        store(client, 40)
-        lab.crash(other)
-        client.settimeout(PROMISED_PAUSE)
-        client.sendall(b"PING\r\n")
-        with missed_by(TimeoutError):
-            assert client.recv(7) == b"+PONG\r\n"
-
-
 @still_open("restart-with-a-gateway-down-stalls")
 def test_two_replicas_serve_after_one_crashes_with_a_gateway_down(start_lab):
     lab = start_lab(EVALUATOR, gateways=2)

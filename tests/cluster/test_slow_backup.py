@@ -4,10 +4,14 @@ import os
 import signal
 import time
 
+import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
 from harness.load import Load
 from harness.servers import diod, redis
+from test_log_room import store
+
+PROMISED_PAUSE = 1.5
 
 
 def test_an_earlier_cut_between_the_backups_does_not_slow_it(start_lab, data):
@@ -93,3 +97,31 @@ def test_a_frozen_backup_leaves_a_busy_server_no_time_idle(start_lab):
         client.sendall(b"all(os.stat('.') for _ in iter(int, 1))\n")
         wait_for(lambda: replica("name", frozen)["lag_ms"] > 1000, "the backup to lag")
         wait_for(next_entries_are_waiting, "entries to be logged ahead of the server", 15)
+
+
+@pytest.mark.parametrize("victim", ["primary", "backup"])
+@pytest.mark.parametrize("place", [0, 1])
+def test_a_crash_beside_a_backup_that_is_far_behind_keeps_the_bound(start_lab, data, victim, place):
+    lab = start_lab(redis(data))
+    lab.understudy("switchover", "--to", "b")  # So one backup dials it, and it dials the other.
+    lab.wait_ready()
+    laggard, other = "ac"[place], "ca"[place]
+    lab.run("nft", "-f", "-", on=laggard, input=(
+        "table ip t { chain in { type filter hook input priority 0; "
+        "meta length > 1400 limit rate over 2 mbytes/second drop; }; }"))
+    with lab.connect(6379, timeout=60) as client:
+        store(client, 40)
+        dead = lab.primary() if victim == "primary" else other
+        lab.crash(dead)
+        client.settimeout(PROMISED_PAUSE)
+        client.sendall(b"INCR n\r\n")
+        assert client.recv(4) == b":1\r\n"
+
+        # What the laggard stored must join what the dead replica has.
+        [survivor] = set("abc") - {laggard, dead}
+        lab.crash(survivor)
+        lab.run("nft", "flush ruleset", on=laggard)
+        lab.start(dead)
+        client.settimeout(60)
+        client.sendall(b"INCR n\r\n")
+        assert client.recv(4) == b":2\r\n"

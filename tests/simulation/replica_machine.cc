@@ -144,6 +144,11 @@ void ReplicaMachine::send_to_peer(Slot peer, log::Channel channel,
   peers_[peer].by_channel[static_cast<size_t>(channel)]->send(*this, encode(message));
 }
 
+void ReplicaMachine::clear_data_link(Slot peer) {
+  world().count("backlog skipped");
+  peers_[peer].by_channel[kData]->sever();
+}
+
 void ReplicaMachine::send_grant(tcp::Route gateway, const link::Grant& grant) {
   gateways_.at(gateway)[kControl]->send(*this, encode(link::ToGateway(grant)));
 }

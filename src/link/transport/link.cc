@@ -68,6 +68,11 @@ void Link::drop(const std::string& reason) {
   if (connection_) connection_->drop(reason);
 }
 
+void Link::abort(const std::string& reason) {
+  if (up()) abort_on_close(wire()->fd());
+  drop(reason);
+}
+
 FrameWriter& Link::begin_message() {
   return wire()->frames();
 }

@@ -102,6 +102,8 @@ class Link {
   void pause_reading(bool paused);
   // Takes the link down at the next flush(). A Dialer then dials again.
   void drop(const std::string& reason);
+  // The same, and the other end need not first receive what the kernel holds.
+  void abort(const std::string& reason);
 
  protected:
   std::shared_ptr<Connection> connection_;

@@ -62,6 +62,11 @@ Fd start_connecting(Endpoint address) {
   return socket;
 }
 
+void abort_on_close(int socket) {
+  const linger none{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &none, sizeof none);
+}
+
 bool is_connecting(int socket) {
   pollfd request{socket, POLLOUT, 0};
   return poll(&request, 1, 0) == 0;

@@ -20,6 +20,9 @@ int error_of(int socket);
 // In words, from what recv() has just returned and errno.
 std::string why_reading_failed(ssize_t count);
 
+// Closing it will reset the connection, and discard what has not arrived.
+void abort_on_close(int socket);
+
 Duration round_trip_of(int socket);
 
 // After a loss, the kernel widens the window by one segment a round trip instead of doubling it.

@@ -61,7 +61,7 @@ struct Append {
   bool wants_receipt = true;  // Otherwise the answer may wait for the disk.
 };
 
-// From the leader, whose log starts after `base` and cannot be joined to the follower's.
+// From the leader, which sends nothing up to `base`, and finds that the follower's log lacks it.
 struct Rebase {
   enum class Cause : uint8_t {
     kBehind,

@@ -237,7 +237,7 @@ void Node::tick(Instant now, const Hints& hints) {
   state.set_time(now);
   state.idle = hints.idle;
   state.election.set_reluctant(hints.reluctant);
-  if (state.leader) state.leader->set_strained(hints.strained);
+  if (state.leader) state.leader->set_hints(hints);
   if (state.hung_up) state.election.lost(*std::exchange(state.hung_up, {}), state.now);
   state.adopt(state.standing.required_epoch(leader().has_value()));
   state.standing.update(leader().has_value(), state.now);
@@ -489,6 +489,7 @@ PeerView Node::peer(Slot slot) const {
           .counts = peer.status.counts,
           .has_state = peer.status.has_state,
           .matched = state_->leader ? state_->leader->matched(slot) : 0,
+          .skippable = state_->leader ? state_->leader->skippable(slot) : 0,
           .refusal = peer.refusal};
 }
 

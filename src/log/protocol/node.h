@@ -24,8 +24,9 @@ struct PeerView {
   GroupId group = 0;
   bool counts = false;
   bool has_state = false;
-  Index matched = 0;    // On a leader: how much of its log is durable there.
-  std::string refusal;  // Why its messages are ignored, if they are.
+  Index matched = 0;       // On a leader: how much of its log is durable there.
+  uint64_t skippable = 0;  // On a leader: the bytes that it lacks and could do without.
+  std::string refusal;     // Why its messages are ignored, if they are.
 };
 
 struct CheckpointNeed {

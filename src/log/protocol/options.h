@@ -38,6 +38,8 @@ struct Hints {
   bool strained = false;   // Its clients are kept waiting, so a laggard's backlog goes more slowly.
   bool idle = false;       // As a leader it beats slowly, and takes longer to be missed.
   bool full = false;       // As a follower it takes no entries.
+  // As a leader it has this follower go on from what the other holds, and give up its state.
+  std::optional<Slot> skipping;
 };
 
 }  // namespace understudy::log

@@ -37,6 +37,8 @@ class Links {
 
   // Messages on a link that is down are lost.
   virtual void send_to_peer(Slot peer, log::Channel channel, const PeerMessage& message) = 0;
+  // Breaks it, so that nothing waits behind what is on its way.
+  virtual void clear_data_link(Slot peer) = 0;
   virtual void send_grant(Route gateway, const link::Grant& grant) = 0;
   virtual void send_outbound(Route gateway, const link::Outbound& outbound) = 0;
   virtual size_t queued_for(Route gateway) const = 0;

@@ -30,9 +30,9 @@ struct ReplicaView : GroupView {
   // The one judgement of its health: whatever has waited longest.
   HoldUp hold_up(Instant now) const {
     using enum HoldUp::Cause;
-    return std::ranges::max({HoldUp{kServer, server.lag(now)}, HoldUp{kDisk, disk_wait(now)},
-                             HoldUp{kHost, questions.wait(now)}, service.standstill()},
-                            {}, &HoldUp::wait);
+    return std::max({HoldUp{kServer, server.lag(now)}, HoldUp{kDisk, disk_wait(now)},
+                     HoldUp{kHost, questions.wait(now)}, service.standstill()},
+                    [](const HoldUp& a, const HoldUp& b) { return a.wait < b.wait; });
   }
 };
 

@@ -2,15 +2,10 @@
 account. Only Missed counts as the expected failure, so a broken set-up still fails."""
 
 import contextlib
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-import test_host_files
 from evaluator import EVALUATOR, evaluate
 from harness.servers import redis
-
-start, scratch = test_host_files.start, test_host_files.scratch
-faults, on_faulty_hosts = test_host_files.faults, test_host_files.on_faulty_hosts
 
 MIB = 1 << 20
 PROMISED_PAUSE = 1.5

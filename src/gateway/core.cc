@@ -43,6 +43,7 @@ void Core::receive(Slot slot, const link::Grant& grant, Instant now) {
   refusal_.hear_replica(slot, grant.serving || grant.epoch > epoch_before, now);
   if (grant.serving) refusal_.note_service_elsewhere(now);
   if (grant.served) refusal_.note_service_elsewhere(now - link::kOldestHearsay);
+  if (grant.outdone) service_.slow = now;
   service_.heard_majority = refusal_.heard_majority();
   fence_.hear(slot, grant, now);
 
@@ -101,6 +102,10 @@ void Core::receive(Slot slot, const link::Outbound& outbound, Instant now) {
   ports_.pass_to_clients(outbound.packets.joined());
 }
 
+void Core::receive(Slot slot, const link::Trial& trial, Instant) {
+  if (ports_.data_link_has_room(slot)) ports_.send_trial(slot, trial);
+}
+
 void Core::receive_from_client(ByteView packet, Instant now) {
   if (packet.size() > kMaxPacketSize) return;
   const std::optional<tcp::Segment> segment = tcp::peek_segment(packet);
@@ -154,11 +159,20 @@ void Core::refuse(ByteView packet, uint64_t& count) {
 }
 
 void Core::run(Instant now) {
+  meter_link(now);
   if (now >= fence_.next_report()) send_reports(now);
   if (std::exchange(check_ages_, false)) backlog_.expire(now);
   run_refusal(now);
   // Without a lease the replies would be dropped, and clients would have to wait for a timeout.
   if (primary_ && fence_.has_lease(now)) send_batches();
+}
+
+void Core::meter_link(Instant now) {
+  if (std::exchange(metered_epoch_, epoch()) != epoch()) choke_ = {};
+  if (now < choke_.next_sample()) return;
+  const bool was_choked = choke_.rate().has_value();
+  choke_.sample(ports_.delivery_to(epoch() % kReplicas), now);
+  if (choke_.rate() && !was_choked) fence_.report_soon();
 }
 
 void Core::run_refusal(Instant now) {
@@ -178,6 +192,7 @@ void Core::send_reports(Instant now) {
   stalled_ |= now - refusal_.last_served() >= link::kLongStall;
   link::Report report = fence_.make_report(now);
   report.stalled = stalled_;
+  report.choke = choke_.rate();
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if (replicas_[slot].control_up) ports_.send_report(slot, report);
   }
@@ -195,7 +210,8 @@ void Core::send_batches() {
 }
 
 Instant Core::deadline() const {
-  return std::min(fence_.next_report(), refusal_.deadline());
+  const Instant sample = primary_ && held_bytes() > 0 ? choke_.next_sample() : kNever;
+  return std::min({fence_.next_report(), refusal_.deadline(), sample});
 }
 
 }  // namespace understudy::gateway

@@ -14,6 +14,7 @@
 #include "gateway/reassembler.h"
 #include "gateway/refusal.h"
 #include "gateway/service.h"
+#include "link/gateway/choke.h"
 
 namespace understudy::gateway {
 
@@ -26,6 +27,8 @@ class Core {
     // Packets of an epoch below the report's must have left, or been dropped, before it is sent.
     virtual void send_report(Slot slot, const link::Report& report) = 0;
     virtual bool data_link_has_room(Slot slot) = 0;
+    virtual link::Delivery delivery_to(Slot slot) = 0;
+    virtual void send_trial(Slot slot, const link::Trial& trial) = 0;
     virtual void send_inbound(Slot slot, const link::Inbound& inbound) = 0;
     // The primary's packets. Each may leave only while epoch() is unchanged, before lease_end().
     virtual void pass_to_clients(const SharedBytes& packets) = 0;
@@ -56,6 +59,7 @@ class Core {
   void set_data_link(Slot slot, bool up);
   void receive(Slot slot, const link::Grant& grant, Instant now);
   void receive(Slot slot, const link::Outbound& outbound, Instant now);
+  void receive(Slot slot, const link::Trial& trial, Instant now);
   // Where to read the next packet. From anywhere else it is copied.
   MutableBytes room_for_packet() { return backlog_.room(); }
   // One packet, as in base/packet_batch.h.
@@ -100,6 +104,7 @@ class Core {
   void take_syn(ByteView packet, const tcp::Segment& syn, Instant now);
   void hold(ByteView packet, const std::optional<tcp::Segment>& segment, Instant now);
   void refuse(ByteView packet, uint64_t& count);
+  void meter_link(Instant now);
   void run_refusal(Instant now);
   void send_reports(Instant now);
   void send_batches();
@@ -113,6 +118,8 @@ class Core {
   Backlog backlog_{kDefaultHeldBytes};
   Refusal refusal_;
   Service service_;
+  link::ChokeMeter choke_;
+  Epoch metered_epoch_ = 0;
 
   std::optional<Slot> primary_;
   bool check_ages_ = false;

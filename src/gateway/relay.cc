@@ -133,6 +133,10 @@ bool Relay::data_link_has_room(Slot slot) {
   return data.up() && data.queued_bytes() < allowance_.bytes();
 }
 
+void Relay::send_trial(Slot slot, const link::Trial& trial) {
+  replicas_.at(slot).data->send(link::ToReplica(trial));
+}
+
 void Relay::send_inbound(Slot slot, const link::Inbound& inbound) {
   allowance_.note_sent(inbound.packets.size());
   replicas_.at(slot).data->send(link::ToReplica(inbound));

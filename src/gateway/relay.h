@@ -80,6 +80,8 @@ class Relay final : private Core::Ports {
 
   void send_report(Slot slot, const link::Report& report) override;
   bool data_link_has_room(Slot slot) override;
+  link::Delivery delivery_to(Slot slot) override { return replicas_.at(slot).data->delivery(); }
+  void send_trial(Slot slot, const link::Trial& trial) override;
   void send_inbound(Slot slot, const link::Inbound& inbound) override;
   void pass_to_clients(const SharedBytes& packets) override;
   void refuse_clients(ByteView packets) override;

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kTimeToAnswer = 150ms;
 constexpr Duration kWordLife = 400ms;
 constexpr Duration kForgetAfter = 10s;
+constexpr Duration kLongestShunning = 10min;
 
 void keep_since(Instant& since, bool holds, Instant now) {
   since = holds ? std::min(since, now) : kNever;
@@ -24,6 +25,15 @@ void keep_since(Instant& since, bool holds, Instant now) {
 bool Standing::is_slow(Instant now) const {
   return std::ranges::any_of(own_,
                              [&](const auto& own) { return now < own.second.slow + kSlowFor; });
+}
+
+void Standing::remember_slowness(Instant now) {
+  const bool recovers = was_slow_ && !is_slow(now);
+  was_slow_ = is_slow(now);
+  if (!recovers) return;
+  const bool forgiven = now > shunned_until_ + kLongestShunning;
+  shunned_for_ = forgiven ? 0ns : std::clamp<Duration>(4 * shunned_for_, 30s, kLongestShunning);
+  shunned_until_ = now + shunned_for_;
 }
 
 // A gateway is given up for all groups at once, so the other must be no worse for any.
@@ -47,6 +57,7 @@ std::string Standing::compare(const std::string& name, const Peer& peer, Instant
 
 void Standing::review(Services own, bool has_peers, Instant now) {
   own_ = std::move(own);
+  remember_slowness(now);
   const auto any_group = [this](const auto& test) {
     return std::ranges::any_of(own_, [&](const auto& group) { return test(group.second); });
   };
@@ -73,7 +84,7 @@ void Standing::review(Services own, bool has_peers, Instant now) {
 }
 
 Word Standing::answer(Duration asked_at, Instant now) const {
-  Word word{.asked_at = asked_at, .slow = is_slow(now)};
+  Word word{.asked_at = asked_at, .slow = was_slow_ || now < shunned_until_};
   for (const auto& [group, own] : own_) {
     if (own.has_begun()) word.groups[group] = {now - own.began, now - own.last};
   }

@@ -52,12 +52,17 @@ class Standing {
   };
 
   bool is_slow(Instant now) const;
+  void remember_slowness(Instant now);
   std::string compare(const std::string& name, const Peer& peer, Instant now) const;
 
   Services own_;
   std::map<std::string, Peer> peers_;
   Instant trouble_since_ = kNever;
   Instant alone_since_ = kNever;
+  // Others are told that it is slow for longer each time, since it may well be the load's fault.
+  bool was_slow_ = false;
+  Duration shunned_for_{};
+  Instant shunned_until_ = Instant::min();
   std::string gives_up_;
 };
 

@@ -49,7 +49,8 @@ Condition Announcer::condition(Instant now) const {
           .working_peers = working_peers,
           .serving = replica_.leadership.serving(),
           .roster = replica_.gateways.roster(),
-          .stored_roster = replica_.reporter.stored_roster()};
+          .stored_roster = replica_.reporter.stored_roster(),
+          .paths = replica_.paths.paths()};
 }
 
 link::Grant Announcer::grant(uint64_t serial, Instant now) const {
@@ -73,7 +74,9 @@ void Announcer::greet(Slot peer, Instant now) {
 }
 
 void Announcer::answer(Route gateway, const link::Report& report, Instant now) {
-  links_.send_grant(gateway, grant(report.serial, now));
+  link::Grant answer = grant(report.serial, now);
+  answer.outdone = replica_.paths.is_outdone(gateway);
+  links_.send_grant(gateway, answer);
 }
 
 void Announcer::turn(Instant now) {

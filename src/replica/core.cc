@@ -125,6 +125,8 @@ void Core::gateway_said(Route route, const link::ToReplica& message, Instant now
   if (const auto* report = std::get_if<link::Report>(&message)) {
     return hear(route, *gateway, *report, now);
   }
+  if (const auto* trial = std::get_if<link::Trial>(&message))
+    return paths_.echoed(route, *trial, now);
   const auto& inbound = std::get<link::Inbound>(message);
   if (!serving() || inbound.epoch != leadership_.primary()->epoch()) return;
   gateway->carried_packets = now;
@@ -293,6 +295,7 @@ void Core::review_role(Instant now) {
   const Primary* primary = leadership_.primary();
   review_.measure(primary && primary->rests(), now);
   watch_service(now);
+  paths_.look(now);
   review_.decide({.condition = announcer_.condition(now),
                   .tenure = leadership_.tenure(),
                   .vouched = server_.survey().vouched(),

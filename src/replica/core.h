@@ -100,8 +100,9 @@ class Core {
   Coroner coroner_;
   Leadership leadership_;
   RoleReview review_;
+  PathReview paths_{group(), environment_.links};
   ReplicaView view_{group(),    claims_,  reporter_, hearsay_,    server_,
-                    questions_, service_, coroner_,  leadership_, review_};
+                    questions_, service_, coroner_,  leadership_, review_, paths_};
   Announcer announcer_;
   OperatorRequests requests_{view_, node_, server_, leadership_, review_};
 };

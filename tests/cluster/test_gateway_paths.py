@@ -1,4 +1,4 @@
-"""Gateways that run, but have lost one of their sides."""
+"""Gateways that run, but have lost one of their sides, or have a bad path."""
 
 import contextlib
 import socket
@@ -7,8 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.lab import wait_for
-from harness.servers import redis
-from operating import fetch
+from harness.servers import diod, redis
+from operating import fetch, under_load
+
+MIB = 1 << 20
+PROMISED_PAUSE = 1.5
 
 
 def cut_between(lab, one, *others):
@@ -82,3 +85,62 @@ def test_a_gateway_is_unhealthy_only_while_another_could_serve(start_lab, data):
     with pytest.raises(ConnectionRefusedError):
         lab.connect(6379)
     wait_for(lambda: all(fetch(lab, each, "/health")[0] == 200 for each in ("g1", "g2")), "health")
+
+
+def echo(client, size):
+    client.sendall(b"*2\r\n$4\r\nECHO\r\n$%d\r\n%b\r\n" % (size, bytes(size)))
+    with client.makefile("rb") as reply:
+        assert reply.readline() + reply.read(size + 2) == b"$%d\r\n%b\r\n" % (size, bytes(size))
+
+
+@pytest.mark.parametrize("size", [8000, MIB])
+@pytest.mark.parametrize("inbound", [True, False])
+def test_a_path_to_the_gateway_that_drops_large_frames_is_got_round(start_lab, data, inbound, size):
+    lab = start_lab(redis(data))
+    with lab.connect(6379, timeout=PROMISED_PAUSE) as client:
+        for _ in range(2):
+            source, to = ("g1", lab.primary()) if inbound else (lab.primary(), "g1")
+            drop(lab, to, f"ip saddr {lab.machine(source).address} meta length > 1400")
+            echo(client, size)
+            lab.wait_ready()
+
+
+def crawl(lab, machine, mbit):
+    lab.run("tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", f"{mbit}mbit", "burst",
+            "64kb", "latency", "50ms", on=machine)
+
+
+def test_a_lossy_path_to_the_gateway_is_got_round_once(start_lab, data):
+    server = diod(data)
+    lab = start_lab(server, no_offload=True)
+    with under_load(lab, server):
+        primary = lab.primary()
+        lab.shape(source="g1", to=primary, loss_percent=40)
+        lab.shape(source=primary, to="g1", loss_percent=15)
+        wait_for(lambda: lab.primary() != primary, "a hand-over")
+        epoch = lab.group()["epoch"]
+        time.sleep(2)
+        assert lab.group()["epoch"] == epoch
+
+
+def test_a_load_that_fills_every_path_alike_moves_nothing(start_lab, data):
+    lab = start_lab(redis(data), gateways=2)
+    lab.route("g1")
+    for machine in "a", "b", "c", "g1", "g2":
+        crawl(lab, machine, 40)
+    with lab.connect(6379, timeout=60) as client:
+        echo(client, 6 * MIB)
+    assert "lossy or slow" not in lab.logs(1000)
+    assert "network is slow" not in lab.logs(1000)
+
+
+def test_a_gateway_whose_own_network_crawls_gives_up(start_lab, data):
+    lab = start_lab(redis(data), gateways=2)
+    lab.route("g1")
+    crawl(lab, "g1", 8)
+    with lab.connect(6379, timeout=60) as client, ThreadPoolExecutor() as pool:
+        echoing = pool.submit(echo, client, 16 * MIB)
+        wait_for(lambda: "network is slow" in lab.machine("g1").log.read_text(), "g1 to give up")
+        lab.route("g2")
+        echoing.result()
+    assert "lossy or slow" not in lab.logs(1000)

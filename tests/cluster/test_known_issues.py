@@ -43,15 +43,6 @@ def store(connection, mebibytes=1):
         assert connection.recv(5) == b"+OK\r\n"
 
 
-@still_open("bad-link-to-a-gateway-pauses-clients")
-def test_a_crawling_link_between_the_gateway_and_the_primary_is_got_round(start_lab, data):
-    lab = start_lab(redis(data))
-    with lab.connect(6379, timeout=PROMISED_PAUSE) as client:
-        drop(lab, lab.primary(), f"ip saddr {lab.machine('g1').address} meta length > 1400")
-        with missed_by(TimeoutError):
-            store(client)
-
-
 @still_open("restart-with-a-gateway-down-stalls")
 def test_two_replicas_serve_after_one_crashes_with_a_gateway_down(start_lab):
     lab = start_lab(EVALUATOR, gateways=2)

@@ -32,6 +32,8 @@ class GatewayCore : public testing::Test, Core::Ports {
 
   void send_report(Slot, const link::Report& sent) override { report = sent; }
   bool data_link_has_room(Slot) override { return room > 0; }
+  link::Delivery delivery_to(Slot) override { return {}; }
+  void send_trial(Slot, const link::Trial&) override {}
   void send_inbound(Slot slot, const link::Inbound& sent) override {
     --room;
     inbound = sent;

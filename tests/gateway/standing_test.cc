@@ -108,6 +108,14 @@ TEST_F(GatewayStanding, ALoadThatIsSlowAnywhereIsNotPassedToAndFro) {
   pass(Standing::kSlowFor / 2);
   EXPECT_EQ(other.reviews_given_up, 0);
   EXPECT_FALSE(own.gives_up());
+  int moves = 0;
+  for (const Instant end = now + 10min; now < end; pass(Standing::kInterval)) {
+    if (!(own.slow ? own : other).gives_up()) continue;
+    std::swap(own.slow, other.slow);
+    ++moves;
+    pass(500ms);
+  }
+  EXPECT_LE(moves, 10);
 }
 
 TEST(Starvation, TakesRepeatedWaitsButNotWorkOrOneFreeze) {

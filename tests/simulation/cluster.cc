@@ -74,6 +74,7 @@ void Cluster::set_path(const Machine& from, const Machine& to, Conditions condit
   conditions.bytes_per_second = strain.link_bytes_per_second;
   conditions.longest_queue = strain.longest_queue;
   conditions.cuts = network.between(from, to).cuts;
+  conditions.narrowings = network.between(from, to).narrowings;
   const Machine* lossy = strain.lossy_replica ? &replicas[*strain.lossy_replica] : &from;
   if (lossy == &from || lossy == &to) conditions.loss_odds = strain.loss_odds;
   network.between(from, to) = conditions;

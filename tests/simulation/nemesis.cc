@@ -30,6 +30,14 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
       [&](ReplicaMachine& replica) { network.cut(any_machine(), replica, any_span()); },
       [&](ReplicaMachine& replica) { isolate(replica, random_.one_in(2)); },
       [&](ReplicaMachine&) { network.sever_any_link(); },
+      [&](ReplicaMachine& replica) {
+        const Machine& other = any_machine();
+        random_.one_in(2) ? network.narrow(replica, other, any_span())
+                          : network.narrow(other, replica, any_span());
+      },
+      [&](ReplicaMachine&) {
+        lose_a_side(cluster_.gateways[random_.below(cluster_.gateways.size())]);
+      },
       [&](ReplicaMachine& replica) { replica.disk.stick(any_span()); },
       [&](ReplicaMachine& replica) { replica.runtime.stall(any_span()); },
       [&](ReplicaMachine& replica) {
@@ -195,6 +203,20 @@ void Nemesis::restart_cleanly(ReplicaMachine& replica) {
   world_.run_for(random_.spread(1ms, 200ms));
   restart(replica);
   backups_[replica.slot()] = {replica.disk.image, replica.checkpoint};
+}
+
+void Nemesis::lose_a_side(GatewayMachine& gateway) {
+  const Duration span = any_span();
+  if (random_.one_in(2)) {
+    const bool hears = random_.one_in(2);
+    if (!hears) gateway.deafen(span);
+    if (hears || random_.one_in(2)) gateway.mute(span);
+    return;
+  }
+  for (const ReplicaMachine& replica : cluster_.replicas) {
+    cluster_.network.cut(gateway, replica, span);
+    cluster_.network.cut(replica, gateway, span);
+  }
 }
 
 // Keeping some gateways makes the deposed primary that the fence exists for.

@@ -50,6 +50,7 @@ class Nemesis {
   Duration any_span();
   void await_a_telling_moment();
   void isolate(const Machine& machine, bool gateways_too);
+  void lose_a_side(GatewayMachine& gateway);
   bool may_lose_disk(ReplicaMachine& replica);
   void lose_disk(ReplicaMachine& replica);
   void leave_a_laggard_and_a_lost_disk(ReplicaMachine& absent);

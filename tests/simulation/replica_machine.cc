@@ -162,6 +162,14 @@ size_t ReplicaMachine::queued_for(tcp::Route gateway) const {
   return gateways_.at(gateway)[kData]->queued_bytes(*this);
 }
 
+link::Delivery ReplicaMachine::delivery_to(tcp::Route gateway) const {
+  return gateways_.at(gateway)[kData]->delivery(*this);
+}
+
+void ReplicaMachine::send_trial(tcp::Route gateway, const link::Trial& trial) {
+  gateways_.at(gateway)[kData]->send(*this, encode(link::ToGateway(trial)));
+}
+
 void ReplicaMachine::pause_intake(bool paused) {
   if (paused) world().count("intake paused");
   for (const auto& [route, links] : gateways_) links[kData]->pause_reading(*this, paused);

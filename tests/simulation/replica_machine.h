@@ -62,6 +62,8 @@ class ReplicaMachine : public Machine,
   void send_grant(tcp::Route gateway, const link::Grant& grant) override;
   void send_outbound(tcp::Route gateway, const link::Outbound& outbound) override;
   size_t queued_for(tcp::Route gateway) const override;
+  link::Delivery delivery_to(tcp::Route gateway) const override;
+  void send_trial(tcp::Route gateway, const link::Trial& trial) override;
   void pause_intake(bool paused) override;
   void send_to_caller(const runtime::FromJob& reply) override;
   void ask_disk(log::DiskRequest request) override;

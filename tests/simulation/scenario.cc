@@ -44,10 +44,10 @@ class Scenario {
     const uint16_t port = clients_.open_eager();
     expect_progress("a new connection is served", port, kTimeToRecover);
     world_.run_for(random_.between(300ms, 800ms));
-    const auto finale =
-        random_.one_of({&Scenario::crash_one, &Scenario::crash_beside_a_distant_backup,
-                        &Scenario::depose_the_primary, &Scenario::lose_majority,
-                        &Scenario::lose_power, &Scenario::run_on_two});
+    const auto finale = random_.one_of(
+        {&Scenario::crash_one, &Scenario::crash_beside_a_distant_backup,
+         &Scenario::depose_the_primary, &Scenario::lose_majority, &Scenario::lose_power,
+         &Scenario::run_on_two, &Scenario::narrow_the_primarys_paths});
     if (random_.one_in(24)) flood(port);
     (this->*finale)(port);
     finish_clients();
@@ -347,6 +347,27 @@ class Scenario {
     expect("a deposed primary rejoins", [&] { return cluster_.is_healthy(); });
     world_.count(primary->runtime_starts() == starts ? "deposed primary kept its server"
                                                      : "deposed primary started its server again");
+  }
+
+  void narrow_the_primarys_paths(uint16_t port) {
+    const ReplicaMachine* primary = cluster_.primary();
+    if (!primary) return;
+    const bool inbound = random_.one_in(2);
+    const Duration span = 5s;
+    for (const GatewayMachine& gateway : cluster_.gateways) {
+      inbound ? cluster_.network.narrow(gateway, *primary, span)
+              : cluster_.network.narrow(*primary, gateway, span);
+    }
+    const Duration began = world_.now();
+    clients_.open_upload(4 * kKiB, 0s);
+    const Duration limit = cluster_.strain.is_none() ? kPromisedPause : kTimeToRecover;
+    expect(
+        "promise 4: a path that drops large frames is got round",
+        [&] { return !clients_.are_uploading(); }, limit);
+    expect_progress("promise 4: a connection outlives that path", port,
+                    began + limit - world_.now());
+    world_.count("narrow path to the gateways tested");
+    world_.run_for(span);
   }
 
   void lose_majority(uint16_t port) {

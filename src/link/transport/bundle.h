@@ -57,6 +57,7 @@ class Bundle {
   bool up() const { return link_.up(); }
   size_t strands() const { return strands_.size(); }
   size_t queued_bytes() const;
+  Delivery delivery() const;
   std::string failure() const { return link_.failure(); }
   // It lasts through redials.
   void pause_reading(bool paused);

@@ -60,6 +60,10 @@ size_t Link::window_room() const {
   return room > taken ? room - taken : 0;
 }
 
+Delivery Link::delivery(bool has_more) const {
+  return up() ? delivery_of(wire()->fd(), has_more) : Delivery();
+}
+
 void Link::pause_reading(bool paused) {
   if (connection_) connection_->pause_reading(paused);
 }

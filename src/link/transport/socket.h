@@ -4,6 +4,7 @@
 #include "base/endpoint.h"
 #include "base/fd.h"
 #include "base/time.h"
+#include "link/transport/delivery.h"
 
 namespace understudy::link {
 
@@ -30,5 +31,7 @@ bool has_left_slow_start(int socket);
 
 // How many more bytes the kernel would transmit at once.
 size_t room_in_window(int socket);
+// `has_more`: its owner keeps back what cannot leave at once.
+Delivery delivery_of(int socket, bool has_more);
 
 }  // namespace understudy::link

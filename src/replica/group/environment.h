@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "link/gateway/protocol.h"
+#include "link/transport/delivery.h"
 #include "log/requests.h"
 #include "replica/group/messages.h"
 #include "runtime/channel/job_protocol.h"
@@ -42,6 +43,8 @@ class Links {
   virtual void send_grant(Route gateway, const link::Grant& grant) = 0;
   virtual void send_outbound(Route gateway, const link::Outbound& outbound) = 0;
   virtual size_t queued_for(Route gateway) const = 0;
+  virtual link::Delivery delivery_to(Route gateway) const = 0;
+  virtual void send_trial(Route gateway, const link::Trial& trial) = 0;
   // While paused, few further Inbound batches arrive.
   virtual void pause_intake(bool paused) = 0;
   // To whoever runs that job through this replica.

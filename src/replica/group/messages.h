@@ -76,6 +76,16 @@ struct Health {
   bool operator==(const Health&) const = default;
 };
 
+// The bytes a second that each choked path to a gateway carries.
+using Chokes = std::map<Route, uint64_t>;
+
+// See PathReview.
+struct Paths {
+  Chokes chokes;                   // A leader's own.
+  std::optional<Epoch> better_in;  // Its path to such a gateway is much better than that leader's.
+  bool poor = false;               // It lately gave up leading for a better one.
+};
+
 // Sent to both peers regularly, and first of all on a new control link.
 struct Condition {
   Epoch epoch = 0;
@@ -102,6 +112,7 @@ struct Condition {
   bool serving = false;
   Roster roster;
   RosterVersion stored_roster;
+  Paths paths;
 };
 
 // From a backup to the primary of its epoch: its digests after entries `first` and onwards. It

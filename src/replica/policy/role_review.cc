@@ -114,7 +114,7 @@ void RoleReview::decide(const Succession::Leader& own, Instant now) {
   leave_a_standstill(own, now);
   hints_.reluctant = condition.stands_back || !condition.health.sound || draining_ ||
                      condition.lag > kReluctantLag || condition.disk_wait > kReluctantLag ||
-                     condition.gateways_reached == 0;
+                     condition.gateways_reached == 0 || condition.paths.poor;
   if (node_.handing_over()) {
     if (succession_.should_resign(now)) node_.resign(now);
   } else if (node_.role() == log::Role::kLeader && now >= next_hand_over_) {

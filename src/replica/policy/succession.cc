@@ -56,7 +56,7 @@ std::optional<Slot> Succession::best(Instant now) const {
   std::optional<Slot> best;
   std::tuple<bool, bool, bool, Duration> best_rank;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const std::tuple rank(peer.stands_back, peer.slowness >= Slowness::kSlow,
+    const std::tuple rank(peer.stands_back || peer.paths.poor, peer.slowness >= Slowness::kSlow,
                           group_.gateways.busy_beside(slot, now), peer.lag);
     if (!is_fit(slot, now) || (best && best_rank <= rank)) return;
     best = slot;
@@ -177,6 +177,8 @@ std::string Succession::reason_for(Slot slot, const Leader& leader, Instant now)
     return "it lost its path to a gateway";
   }
   if (peer.gateways_reached < own.gateways_reached || peer.stands_back) return "";
+  if (peer.paths.better_in == own.epoch) return "its path to a gateway is lossy or slow";
+  if (peer.paths.poor) return "";
 
   const bool gateway_here = group_.gateways.busy_beside(group_.settings.slot, now);
   const bool gateway_there = group_.gateways.busy_beside(slot, now);

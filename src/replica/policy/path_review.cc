@@ -1,0 +1,137 @@
+#include "replica/policy/path_review.h"
+
+#include <algorithm>
+
+namespace understudy::replica {
+namespace {
+
+// The primary's link may share its network card with two links to backups.
+constexpr int kQuickerBy = 4;
+// A trial is what the choked path carries in this long, within bounds.
+constexpr Duration kTrialSpan = 200ms;
+constexpr uint64_t kLeastTrial = 64 * kKiB;
+constexpr uint64_t kMostTrial = 2 * kMiB;
+constexpr Duration kLongestTrial = 600ms;
+// Beyond this, a trial would time the machines and not the path.
+constexpr uint64_t kFastestChoke = 64 * kMiB;
+constexpr Duration kFirstRest = 50ms;
+constexpr Duration kLongestRest = 16s;
+constexpr Duration kEpisodeGap = 5s;
+constexpr Duration kBackupsFirst = 150ms;
+constexpr Duration kPoorFor = 60s;
+
+uint64_t slowest(const Chokes& chokes) {
+  return std::ranges::min_element(chokes, {}, &Chokes::value_type::second)->second;
+}
+
+}  // namespace
+
+void PathReview::look(Instant now) {
+  const log::Node& node = group_.node;
+  if (std::exchange(epoch_, node.epoch()) != epoch_) leave_epoch(now);
+  const bool leads = node.role() == log::Role::kLeader;
+  const Condition* leader = node.leader() ? group_.peers.find(*node.leader(), now) : nullptr;
+  paths_ = {.chokes = leads ? measure(now) : Chokes(), .poor = now < poor_until_};
+  outdone_.clear();
+  const Chokes chokes =
+      with_reported(leader && leader->epoch == epoch_ ? leader->paths.chokes : paths_.chokes, now);
+  if (chokes.empty()) {
+    choked_since_ = kNever;
+    if (now > choked_at_ + kEpisodeGap) races_.clear();
+    return;
+  }
+  choked_at_ = now;
+  choked_since_ = std::min(choked_since_, now);
+  leads ? lead(chokes, now) : follow(chokes, now);
+}
+
+void PathReview::leave_epoch(Instant now) {
+  meters_.clear();
+  races_.clear();
+  choked_since_ = kNever;
+  if (!std::exchange(was_beaten_, false)) return;
+  poor_until_ = now + kPoorFor;
+  comeback_.failed(now);
+}
+
+Chokes PathReview::measure(Instant now) {
+  Chokes chokes;
+  for (const auto& [route, gateway] : group_.gateways.all()) {
+    link::ChokeMeter& meter = meters_[route];
+    if (now >= meter.next_sample()) meter.sample(links_.delivery_to(route), now);
+    if (meter.rate() && gateway.data_link) chokes[route] = *meter.rate();
+  }
+  return chokes;
+}
+
+// A path that is choked both ways is judged by the direction that carries more.
+Chokes PathReview::with_reported(Chokes chokes, Instant now) const {
+  for (const auto& [route, gateway] : group_.gateways.all()) {
+    const link::Report& report = gateway.report;
+    if (report.choke && report.epoch == epoch_ && group_.gateways.is_reached(route, now)) {
+      chokes[route] = std::max(chokes[route], *report.choke);
+    }
+  }
+  return chokes;
+}
+
+void PathReview::lead(const Chokes& chokes, Instant now) {
+  bool beaten = false;
+  group_.peers.for_each(
+      now, [&](Slot, const Condition& peer) { beaten |= peer.paths.better_in == epoch_; });
+  if (beaten) {
+    was_beaten_ = true;
+    beaten_ = chokes;
+    return;
+  }
+  for (const auto& [other, gateway] : group_.gateways.all()) {
+    const bool is_rival = group_.gateways.is_reached(other, now) && !chokes.contains(other) &&
+                          gateway.beside != group_.settings.slot;
+    if (!is_rival) continue;
+    const uint64_t rate = slowest(chokes);
+    if (!beats(other, rate, now) || now - choked_since_ < kBackupsFirst) return;
+    for (const auto& [route, its_rate] : chokes) {
+      if (its_rate == rate) outdone_.insert(route);
+    }
+    return;
+  }
+}
+
+// It must not merely move the trouble back to a gateway whose path it left for the same reason.
+void PathReview::follow(const Chokes& chokes, Instant now) {
+  if (now < comeback_.next_attempt()) return;
+  bool better = false;
+  for (const auto& [route, rate] : chokes) better |= beats(route, rate, now);
+  for (const auto& [route, rate] : beaten_) {
+    if (paths_.poor && !chokes.contains(route) && group_.gateways.is_reached(route, now)) {
+      better &= beats(route, rate, now);
+    }
+  }
+  if (better) paths_.better_in = epoch_;
+}
+
+// By the last trial. Trials take from the clients, so they become rare unless things get worse.
+bool PathReview::beats(Route route, uint64_t rate, Instant now) {
+  if (rate > kFastestChoke || !group_.gateways.is_reached(route, now)) return false;
+  Race& race = races_[route];
+  const bool is_due =
+      race.serial == 0 || now > race.must_end + (rate < race.rate / 2 ? 0ns : race.rest);
+  if (is_due && links_.queued_for(route) < kLeastTrial) {
+    const uint64_t bytes = std::clamp(rate * (kTrialSpan / 1ms) / 1000, kLeastTrial, kMostTrial);
+    const std::chrono::microseconds there_and_back(2 * bytes * 1'000'000 / (rate + 1));
+    race = {.serial = ++serial_,
+            .rate = rate,
+            .must_end = now + std::min<Duration>(there_and_back / kQuickerBy, kLongestTrial),
+            .rest = std::clamp(2 * race.rest, kFirstRest, kLongestRest)};
+    links_.send_trial(route, {race.serial, SharedBytes(Bytes(bytes))});
+  }
+  return race.won && rate <= 2 * race.rate + kLeastTrial;
+}
+
+void PathReview::echoed(Route route, const link::Trial& trial, Instant now) {
+  const auto found = races_.find(route);
+  if (found == races_.end() || found->second.serial != trial.serial) return;
+  found->second.won = now <= found->second.must_end;
+}
+
+}  // namespace understudy::replica

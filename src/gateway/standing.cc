@@ -93,9 +93,14 @@ Word Standing::answer(Duration asked_at, Instant now) const {
 
 void Standing::hear(const std::string& peer, const Word& word) {
   const Instant asked(word.asked_at);
-  Peer& known = peers_[peer] = {.heard = asked, .slow = word.slow};
+  Peer& known = peers_[peer];
+  known.heard = asked;
+  known.slow = word.slow;
   for (const auto& [group, served] : word.groups) {
-    known.groups[group] = {.began = asked - served.began, .last = asked - served.last};
+    Service& service = known.groups[group];
+    service.began = asked - served.began;
+    // A question that took longer to arrive makes the same moment look earlier.
+    service.last = std::max(service.last, asked - served.last);
   }
 }
 

@@ -101,8 +101,8 @@ class Core {
   Leadership leadership_;
   RoleReview review_;
   PathReview paths_{group(), environment_.links};
-  ReplicaView view_{group(),    claims_,  reporter_, hearsay_,    server_,
-                    questions_, service_, coroner_,  leadership_, review_, paths_};
+  ReplicaView view_{group(),  claims_,  reporter_,   hearsay_, server_, questions_,
+                    service_, coroner_, leadership_, review_,  paths_};
   Announcer announcer_;
   OperatorRequests requests_{view_, node_, server_, leadership_, review_};
 };

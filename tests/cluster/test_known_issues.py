@@ -5,7 +5,6 @@ import contextlib
 
 import pytest
 from evaluator import EVALUATOR, evaluate
-from harness.servers import redis
 
 MIB = 1 << 20
 PROMISED_PAUSE = 1.5

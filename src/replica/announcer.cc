@@ -47,7 +47,7 @@ Condition Announcer::condition(Instant now) const {
           .real_time = host_.real_time(),
           .group = node.group(),
           .working_peers = working_peers,
-          .serving = replica_.leadership.serving(),
+          .serving = replica_.takes_clients(),
           .roster = replica_.gateways.roster(),
           .stored_roster = replica_.reporter.stored_roster(),
           .paths = replica_.paths.paths()};
@@ -56,7 +56,7 @@ Condition Announcer::condition(Instant now) const {
 link::Grant Announcer::grant(uint64_t serial, Instant now) const {
   const log::Node& node = replica_.node;
   const Primary* primary = replica_.leadership.primary();
-  const bool serves = primary && primary->serving() && primary->epoch() == node.epoch();
+  const bool serves = replica_.takes_clients() && primary->epoch() == node.epoch();
   const Condition* leader =
       node.leader() ? replica_.peers.find(*node.leader(), now, link::kOldestHearsay) : nullptr;
   return {.serial = serial,

@@ -280,6 +280,7 @@ void Core::ask_host(Instant now) {
 
 void Core::watch_service(Instant now) {
   service_.look(progress(now), review_.commit_distance(), now);
+  if (Primary* primary = leadership_.primary()) primary->set_outage(service_.is_outage());
   const std::optional<Slot> laggard =
       laggards_.look(service_.without_commit(), server_.sound(), now);
   if (!laggard) return;

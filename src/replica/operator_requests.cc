@@ -77,7 +77,7 @@ OperatorRequests::Fate OperatorRequests::fate_of(Position entry, Instant now) {
 }
 
 void OperatorRequests::tell_job(runtime::ToJob message) {
-  if (leadership_.serving()) leadership_.primary()->control().add_control(std::move(message));
+  if (leadership_.serving()) leadership_.primary()->tell_job(std::move(message));
 }
 
 Index OperatorRequests::request_checkpoint() {

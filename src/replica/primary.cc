@@ -37,7 +37,10 @@ Primary::~Primary() {
 }
 
 void Primary::turn(Index stored, Instant now) {
-  clock_.advance(execution_.note().times, now, serving());
+  clock_.advance(execution_.note().times, now, time_passes(now));
+  std::erase_if(callers_, [this](const auto& caller) {
+    return clock_.monotonic() - caller.second > runtime::kJobLease;
+  });
   make_headroom(now);
   release_output(stored, now);
   tcp::Stack& stack = execution_.stack();
@@ -52,6 +55,24 @@ void Primary::turn(Index stored, Instant now) {
     propose(traffic_ ? stack.take_events() : tcp::Events{}, now);
   }
   if (traffic_) traffic_->turn(gate_.released(), execution_.effects().committed(), now);
+}
+
+void Primary::tell_job(runtime::ToJob message) {
+  if (message.kind == runtime::ToJob::Kind::kLeave) {
+    callers_.erase(message.job);
+  } else {
+    callers_[message.job] = clock_.monotonic();
+  }
+  control_.add_control(std::move(message));
+}
+
+// The server's timers must not run out on clients that cannot be heard or answered. But an
+// operator's command, or a server that starts or stops, needs them without any gateway.
+bool Primary::time_passes(Instant now) const {
+  if (!serving() || is_outage_) return false;
+  if (group_.gateways.reached(now) > 0 || !callers_.empty() || execution_.stopping()) return true;
+  const tcp::Stack::Counters tcp = execution_.stack().counters();
+  return tcp.connections == 0 || tcp.listeners == 0;
 }
 
 bool Primary::is_strained(Instant now) const {
@@ -102,7 +123,7 @@ Instant Primary::wanted_at(Instant now) const {
   if (execution_.stack().events_are_urgent(now) || gate_.callers_wait()) return now;
   if (execution_.runnable() && ahead < kEntriesAhead) return now;
   if (ahead > 0) return wanted;
-  if (const std::optional<Duration>& timer = execution_.next_timer()) {
+  if (const std::optional<Duration>& timer = execution_.next_timer(); timer && time_passes(now)) {
     wanted = std::min(wanted, clock_.instant_of(*timer));
   }
   return std::min(wanted, last_proposal_ + kHeartbeat);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <optional>
 
 #include "replica/commit/output_gate.h"
@@ -29,6 +30,9 @@ class Primary {
   void receive(Route route, const link::Inbound& inbound, Instant now) {
     traffic_->receive(route, inbound, now);
   }
+  void tell_job(runtime::ToJob message);
+  // As ServiceWatch judges it.
+  void set_outage(bool outage) { is_outage_ = outage; }
 
   // `stored` is the last entry whose digest is on this replica's disk.
   void turn(Index stored, Instant now);
@@ -58,6 +62,7 @@ class Primary {
   void release_output(Index stored, Instant now);
   void answer_callers(Index stored, Instant now);
   void make_headroom(Instant now);
+  bool time_passes(Instant now) const;
   bool may_propose() const;
   Instant wanted_at(Instant now) const;
   Instant allowed_at(Instant now) const;
@@ -74,6 +79,8 @@ class Primary {
   ServerControl control_;
   std::optional<GatewayTraffic> traffic_;
   GroupClock clock_;
+  bool is_outage_ = false;
+  std::map<runtime::JobId, Duration> callers_;  // When each last spoke, by the clock.
   std::array<Headroom, kReplicas> headroom_;
   Instant last_proposal_;
 };

@@ -12,6 +12,7 @@ struct Progress {
   Index replicated = 0;  // A second replica is known to have it.
   Index stored = 0;      // On this replica's disk.
   Index committed = 0;
+  uint64_t next_bytes = 0;  // Of the entry after that.
 
   bool runs_server = false;
   bool writes_checkpoint = false;

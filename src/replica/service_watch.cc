@@ -7,6 +7,7 @@ namespace {
 
 // A freeze of this machine says nothing of any stage.
 constexpr Duration kLongestLook = 150ms;
+constexpr Duration kOutage = 1s;
 
 std::optional<uint64_t> place_of(HoldUp::Cause stage, const Progress& progress) {
   const auto if_it_has_work = [](bool has_work, uint64_t place) {
@@ -30,12 +31,21 @@ std::optional<uint64_t> place_of(HoldUp::Cause stage, const Progress& progress) 
 
 void ServiceWatch::look(const Progress& progress, Duration distance, Instant now) {
   const Duration step = std::min(now - std::exchange(looked_at_, now), kLongestLook);
+  next_bytes_ = progress.next_bytes;
   for (Stage& stage : stages_) {
     const std::optional<uint64_t> place = place_of(stage.still.cause, progress);
     const bool stands = std::exchange(stage.at, place) == place && place;
     stage.waited = stands ? stage.waited + step : 0ns;
     stage.still.wait = std::max(stage.waited - distance, 0ns);
   }
+}
+
+bool ServiceWatch::has_stopped(const Stage& stage) const {
+  return stage.still.wait >= kOutage + time_to_carry(next_bytes_);
+}
+
+bool ServiceWatch::is_outage() const {
+  return std::ranges::any_of(stages_, [this](const Stage& stage) { return has_stopped(stage); });
 }
 
 HoldUp ServiceWatch::standstill() const {

@@ -19,6 +19,10 @@ class ServiceWatch {
   // The stage that has stood still for longest.
   HoldUp standstill() const;
   Duration without_commit() const { return stages_.front().still.wait; }
+  // The group is then as good as without a majority, though its replicas may hear each other.
+  bool commits_have_stopped() const { return has_stopped(stages_.front()); }
+  // Whether that or any other stage has. Clients can then do nothing in time.
+  bool is_outage() const;
 
  private:
   struct Stage {
@@ -27,11 +31,14 @@ class ServiceWatch {
     Duration waited{};
   };
 
+  bool has_stopped(const Stage& stage) const;
+
   std::array<Stage, 4> stages_{{{{HoldUp::Cause::kCommit}},
                                 {{HoldUp::Cause::kServer}},
                                 {{HoldUp::Cause::kRelease}},
                                 {{HoldUp::Cause::kLink}}}};
   Instant looked_at_;
+  uint64_t next_bytes_ = 0;
 };
 
 }  // namespace understudy::replica

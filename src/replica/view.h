@@ -29,6 +29,8 @@ struct ReplicaView : GroupView {
   Duration disk_wait(Instant now) const {
     return now - node.oldest_unfinished_write().value_or(now);
   }
+  // What gateways are told. If not, they hold their clients' packets, and soon refuse newcomers.
+  bool takes_clients() const { return leadership.serving() && !service.commits_have_stopped(); }
   // The one judgement of its health: whatever has waited longest.
   HoldUp hold_up(Instant now) const {
     using enum HoldUp::Cause;

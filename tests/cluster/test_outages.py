@@ -1,10 +1,12 @@
 """Time in which a client cannot be heard does not count against it."""
 
+import os
+import signal
 import time
 
 import pytest
 from evaluator import EVALUATOR, evaluate
-from harness.lab import wait_for
+from harness.lab import BUILD, wait_for
 from harness.servers import redis
 from lines import Lines
 
@@ -53,3 +55,56 @@ def test_output_finds_the_gateway_that_reaches_the_client(start_lab, pathless):
         lab.crash("g1")
         lab.understudy("reload")
         assert client.recv(4) == b"news"
+
+
+def monotonic_time(client):
+    return float(evaluate(client, "__import__('time').monotonic()"))
+
+
+@pytest.mark.parametrize("fault", ["gateway", "servers"])
+def test_the_servers_clock_stands_while_the_group_is_down(start_lab, fault):
+    lab = start_lab(EVALUATOR)
+    servers = [process for name in "abc" for process in lab.machine(name).processes()[1:]]
+    with lab.connect(7000, timeout=60) as client:
+        began, before = time.monotonic(), monotonic_time(client)
+        if fault == "gateway":
+            lab.pause("g1")
+        for process in servers if fault == "servers" else []:
+            os.kill(process, signal.SIGSTOP)
+        wait_for(lambda: lab.group()["state"] == "down", "the outage")
+        time.sleep(5)
+        lab.resume()
+        for process in servers:
+            os.kill(process, signal.SIGCONT)
+        assert monotonic_time(client) - before < time.monotonic() - began - 4
+
+
+def test_commands_have_their_timers_without_a_gateway(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000):
+        lab.stop("g1")
+        wait_for(lambda: lab.group()["state"] == "down", "the outage")
+        lab.understudy("exec", "--", "sleep", "1", input="")
+
+
+def test_a_majority_that_commits_nothing_refuses_newcomers_and_stops_the_clock(start_lab):
+    lab = start_lab(EVALUATOR)
+    dead, stuck = lab.backups()
+
+    def is_refused():
+        try:
+            lab.connect(7000, timeout=1).close()
+        except (ConnectionRefusedError, TimeoutError) as failure:
+            return isinstance(failure, ConnectionRefusedError)
+
+    with lab.connect(7000, timeout=60) as client:
+        began, before = time.monotonic(), monotonic_time(client)
+        lab.crash(stuck)
+        lab.start(stuck, env=[f"LD_PRELOAD={BUILD / 'libslow_disk.so'}", "SLOW_LOG_MS=600000"])
+        wait_for(lambda: f"{stuck}: its disk is stuck" in lab.group()["why"], "its first write")
+        lab.crash(dead)
+        wait_for(is_refused, "a refusal")
+        time.sleep(5)
+        assert lab.group()["primary"]
+        lab.start(dead)
+        assert monotonic_time(client) - before < time.monotonic() - began - 4

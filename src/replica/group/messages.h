@@ -65,6 +65,7 @@ struct Health {
   bool sound = false;  // Its server runs and has not diverged.
   bool draining = false;
   std::optional<Index> checkpoint;
+  bool cutting = false;  // Or writing the next.
   std::optional<CheckpointWish> wish;
   std::string handing_over;    // Why, on a primary that is.
   std::optional<Death> stuck;  // See Deaths.

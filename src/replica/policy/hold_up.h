@@ -12,4 +12,9 @@ struct HoldUp {
   Duration wait{};
 };
 
+// What a narrow path may add to the wait for an entry's commit.
+constexpr Duration time_to_carry(uint64_t bytes) {
+  return bytes * 1us;
+}
+
 }  // namespace understudy::replica

@@ -8,7 +8,6 @@ constexpr Duration kReviewInterval = 25ms;
 constexpr Duration kIdleReviewInterval = 100ms;
 constexpr Duration kHandOverRetry = 200ms;
 constexpr Duration kReluctantLag = 100ms;
-constexpr Duration kSlowestByte = 1us;
 
 }  // namespace
 
@@ -88,7 +87,7 @@ void RoleReview::leave_a_standstill(const Succession::Leader& own, Instant now) 
   if (const Index commit = node_.commit().index; commit < node_.last().index) {
     const uint64_t bytes = node_.base_at(commit + 1).bytes - node_.base_at(commit).bytes;
     // A hand-over would wait for the successor to hold the whole log.
-    if (std::min(own.without_commit, could_have_left) > patience_.length() + bytes * kSlowestByte) {
+    if (std::min(own.without_commit, could_have_left) > patience_.length() + time_to_carry(bytes)) {
       host_.report(Severity::kWarning,
                    "resigning: its log entries reach neither backup, though both answer. Check the "
                    "network, and its MTU");

@@ -32,9 +32,14 @@ void TransferPolicy::review(const Copy& copy, Instant now) {
 }
 
 // Copying from the other backup spares the primary's clients.
+Slot TransferPolicy::backup_or(Slot primary, Instant now) const {
+  const std::optional<Slot> backup = ready_backup(group_, now);
+  return backup && backup != failed_source_ ? *backup : primary;
+}
+
 std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instant now) {
   if (const auto need = group_.node.needs_checkpoint()) {
-    CheckpointWish wish{ready_backup(group_, now).value_or(need->from), need->at_least};
+    CheckpointWish wish{backup_or(need->from, now), need->at_least};
     // The start of the log may move on faster than the source can write a checkpoint.
     if (wish_ && !group_.node.has_state()) wish.at_least = std::min(wish.at_least, wish_->at_least);
     const std::optional<CheckpointWish> newer = wish_to_skip_ahead(copy, now);
@@ -59,7 +64,7 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   const Condition* primary = leader ? group_.peers.find(*leader, now) : nullptr;
   // Until the primary has released output, the group may yet need this copy of the server.
   if (!primary || primary->released.epoch != node.epoch()) return std::nullopt;
-  const Slot from = ready_backup(group_, now).value_or(*leader);
+  const Slot from = backup_or(*leader, now);
   const Condition& source = *group_.peers.find(from, now);
   const LogPlace ahead = source.run;
   const LogPlace own = copy.run;
@@ -94,11 +99,12 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_get_past(const Death& deat
   // Only a later checkpoint ends a run of deadly cuts.
   const Index at_least = std::max({death.at.entry, death.since + (in_cut ? 1 : 0), last_kill});
   std::optional<CheckpointWish> wish;
-  std::pair<bool, bool> best;
+  std::tuple<bool, bool, bool> best;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const bool is_past = can_be_source(peer) && !peer.health.stuck && peer.executed >= at_least;
     // The other backup's cuts may be deadly too, and tried only once a minute.
-    const std::pair merit(!peer.health.cannot_cut, (slot == group_.node.leader()) == in_cut);
+    const std::tuple merit(slot != failed_source_, !peer.health.cannot_cut,
+                           (slot == group_.node.leader()) == in_cut);
     if (!is_past || (wish && merit < best)) return;
     wish = {slot, at_least};
     best = merit;
@@ -113,7 +119,9 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_rebuild(const Copy& copy, 
   const Index at_least = std::max(*copy.diverged_at, copy.checkpoint.value_or(0) + 1);
   std::optional<CheckpointWish> wish;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    if (can_be_source(peer) && (!wish || slot == group_.node.leader())) wish = {slot, at_least};
+    const bool is_better = !wish || wish->from == failed_source_ ||
+                           (slot == group_.node.leader() && slot != failed_source_);
+    if (can_be_source(peer) && is_better) wish = {slot, at_least};
   });
   return wish;
 }
@@ -144,6 +152,8 @@ void TransferPolicy::ended(bool succeeded, Instant now) {
   if (std::exchange(mending_, false)) {
     mendings_.failed(now);
     stranded_since_.reset();
+  } else if (wish_) {
+    failed_source_ = succeeded ? std::nullopt : std::optional(wish_->from);
   }
   has_skipped_ |= wish_ && wish_->is_shortcut;
   wish_.reset();

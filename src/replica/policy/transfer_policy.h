@@ -50,6 +50,7 @@ class TransferPolicy {
     uint64_t gap = 0;
   };
 
+  Slot backup_or(Slot primary, Instant now) const;
   std::optional<CheckpointWish> make_wish(const Copy& copy, Instant now);
   std::optional<CheckpointWish> wish_to_skip_ahead(const Copy& copy, Instant now);
   bool gains_too_slowly(Index executed, uint64_t gap, Instant now);
@@ -59,6 +60,7 @@ class TransferPolicy {
 
   GroupView group_;
   std::optional<CheckpointWish> wish_;
+  std::optional<Slot> failed_source_;      // Of the last copy. The next tries the other peer.
   std::optional<uint64_t> least_gap_ = 0;  // To the source, since the last copy began to run.
   std::optional<Instant> stranded_since_;  // Without a checkpoint.
   std::optional<Instant> restoring_since_;

@@ -23,5 +23,18 @@ struct Mount {
 };
 
 std::vector<Mount> list_mounts();
+// The last of the deepest at or above that name, or null.
+const Mount* mount_holding(const std::vector<Mount>& mounts, const Path& name);
+
+class MountWatch {
+ public:
+  MountWatch();
+
+  // Since it was made, or last asked.
+  bool has_changed();
+
+ private:
+  Fd table_;
+};
 
 }  // namespace understudy

@@ -1,7 +1,6 @@
 #include "base/originals.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -11,7 +10,6 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "base/mount_table.h"
 #include "base/paths.h"
 #include "base/set_aside.h"
 
@@ -19,15 +17,6 @@ namespace understudy {
 namespace {
 
 constexpr int kMostLinks = 40;
-
-// Its source is "REPLICA:FOLDER". Any user may mount a file system of that type, but not as root's.
-// An original may hold copies of the covers below it, which cover nothing.
-bool is_of_a_cover(const Mount& mount) {
-  return (mount.type == kGuardType || mount.type == kViewType) &&
-         mount.source.find(':') != std::string::npos &&
-         mount.options.find(",user_id=0,") != std::string::npos &&
-         !is_within(mount.point, kOriginalsFolder);
-}
 
 const Mount* mounted_on(const Mount& below, const std::vector<Mount>& mounts) {
   const auto found = std::ranges::find_if(mounts, [&](const Mount& each) {
@@ -73,8 +62,7 @@ class Names {
  public:
   std::optional<Path> original_of(const Path& name) {
     const std::lock_guard lock(mutex_);
-    pollfd change{.fd = table_.get(), .events = POLLPRI};
-    if (poll(&change, 1, 0) != 0) originals_.reset();
+    if (watch_.has_changed()) originals_.reset();
     if (!originals_) originals_ = work_out(list_mounts());
     const auto found = originals_->find(name);
     return found != originals_->end() ? std::optional(found->second) : std::nullopt;
@@ -95,7 +83,7 @@ class Names {
   }
 
   std::mutex mutex_;
-  Fd table_ = open_file(kMountTable, O_RDONLY);
+  MountWatch watch_;
   std::optional<std::map<Path, Path>> originals_;
 };
 
@@ -111,6 +99,15 @@ bool is_same_folder(const Path& one, const Path& other) {
 }
 
 }  // namespace
+
+// Its source is "REPLICA:FOLDER". Any user may mount a file system of that type, but not as root's.
+// An original may hold copies of the covers below it, which cover nothing.
+bool is_of_a_cover(const Mount& mount) {
+  return (mount.type == kGuardType || mount.type == kViewType) &&
+         mount.source.find(':') != std::string::npos &&
+         mount.options.find(",user_id=0,") != std::string::npos &&
+         !is_within(mount.point, kOriginalsFolder);
+}
 
 std::vector<Cover> list_covers() {
   return covers_among(list_mounts());

@@ -8,7 +8,7 @@
 #include <functional>
 #include <optional>
 
-#include "base/files.h"
+#include "base/mount_table.h"
 
 namespace understudy {
 
@@ -37,6 +37,8 @@ struct Cover {
   bool has_original = true;
 };
 
+// Whether it is a guard, or the view on one.
+bool is_of_a_cover(const Mount& mount);
 // Those of this mount namespace.
 std::vector<Cover> list_covers();
 // Originals that are mounted, and whose folders have no guard.

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "base/paths.h"
 #include "base/report.h"
 #include "volume/data_folders.h"
 #include "volume/host_tree.h"
@@ -16,6 +17,13 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr off_t kRoomForLosses = 512 * kKiB;
+
+std::string describe_omission(const std::string& folder) {
+  return fmt::format(
+      "{0} is left out: the group has files there, but the server was last started without it in "
+      "`data`. `export --path {0}` saves them",
+      folder);
+}
 
 }  // namespace
 
@@ -51,8 +59,9 @@ Workplace::~Workplace() {
   }
 }
 
-volume::Copied Workplace::write(volume::FileSystem& files, const std::vector<std::string>& paths,
+volume::Copied Workplace::write(volume::FileSystem& files, const Selection& selection,
                                 const ExportForm& form, const volume::Expect& expect) {
+  const auto& [paths, missed] = selection;
   if (fs::exists(tree())) volume::remove_tree(tree());
   // Should the tree fill the disk, the list of what it lacks gets this room.
   const Path reserve = scratch() / "reserve";
@@ -63,6 +72,10 @@ volume::Copied Workplace::write(volume::FileSystem& files, const std::vector<std
       form.as_image
           ? volume::clone(files, paths, volume::volume_of_image(tree()), 0, {}, on_damage, expect)
           : volume::export_tree(files, paths, tree(), on_damage, expect);
+  for (const std::string& folder : missed) {
+    ++copied.incomplete;
+    (copied.losses += printable(describe_omission(folder))) += '\n';
+  }
   state_ = State::kWritten;
   try {
     fs::remove(reserve);
@@ -113,14 +126,21 @@ void report_losses(const volume::Copied& copied, const ExportForm& form) {
       summary, lacks_content ? "" : "; or else export as root, or add --accept-lost-attributes");
 }
 
-std::vector<std::string> servers_paths(volume::FileSystem& files, const ExportForm& form) try {
+Selection servers_paths(volume::FileSystem& files, const ExportForm& form,
+                        const std::vector<std::string>& configured) try {
   std::vector<std::string> paths = volume::data_folders(files);
   std::ranges::move(volume::own_scratch_paths(files, form.as_image), std::back_inserter(paths));
+  std::vector<std::string> missed;
+  for (const std::string& former : volume::former_data_folders(files)) {
+    report_warning("{}", describe_omission(former));
+    const auto is_wanted = [&](const Path& folder) { return is_within(former, tidy(folder)); };
+    if (std::ranges::any_of(configured, is_wanted)) missed.push_back(former);
+  }
   if (paths.empty()) throw Error("the group has no `data` folders, and no scratch files");
-  return paths;
+  return {std::move(paths), std::move(missed)};
 } catch (const volume::Damaged&) {
   if (!form.skip_damaged) throw;
-  return {"/"};
+  return {.paths = {"/"}};
 }
 
 }  // namespace understudy::cli

@@ -214,9 +214,8 @@ class Walk {
 
   void run(const Fd& top, const Path& name) {
     // A cover's own mounts are not those of the folder under it.
-    std::erase_if(mounts_, [&](const Mount& mount) {
-      return mount.point == name && (mount.type == kGuardType || mount.type == kViewType);
-    });
+    std::erase_if(mounts_,
+                  [&](const Mount& mount) { return mount.point == name && is_of_a_cover(mount); });
     visit(open_child(top, "."), name);
     if (first_) throw Error("{}", *first_);
   }
@@ -225,20 +224,20 @@ class Walk {
   void visit(const Fd& folder, const Path& name) try {
     must(folder.get(), "cannot open {}", name.string());
     Names ways;
-    const Mount* own = &mounts_.at(0);
     for (const Mount& mount : mounts_) {
-      if (is_within(name, mount.point)) {
-        if (!is_within(name, own->point) || is_within(mount.point, own->point)) own = &mount;
-      } else if (is_within(mount.point, name)) {
+      if (mount.point != name && is_within(mount.point, name)) {
         ways.insert(*mount.point.lexically_relative(name).begin());
       }
     }
-    if (may_be_shared(own->type)) return;
+    // In a chroot, the table may lack the root's.
+    const Mount* listed = mount_holding(mounts_, name);
+    const Mount own = listed != nullptr ? *listed : Mount();
+    if (may_be_shared(own.type)) return;
     for (const std::string& way : ways) {
       if (const Fd inner = open_child(folder, way)) visit(inner, name / way);
     }
     Aside aside(folder, name);
-    step_(aside, ways, *own);
+    step_(aside, ways, own);
   } catch (const std::exception& error) {
     if (!first_) first_ = error.what();
     return;

@@ -150,17 +150,21 @@ bool Calls::is_gated(const Version& version, NodeId id) const {
 
 // An incremental backup saves what has changed since the last one began. A write from before its
 // start that it did not see would be passed over by every later one.
-void Calls::admit_lister(pid_t thread) {
-  const Instant now = Clock::now();
-  const auto is_over = [&](const auto& lister) { return now - lister.second > kLongestJobPause; };
-  if (const auto known = listers_.find(thread); known == listers_.end() || is_over(*known)) {
-    std::erase_if(listers_, is_over);
+void Calls::admit(LastSeen& readers, pid_t reader) {
+  if (present_ == nullptr) return;
+  const auto is_over = [](const auto& each) {
+    return Clock::now() - each.second > kLongestJobPause;
+  };
+  if (const auto known = readers.find(reader); known == readers.end() || is_over(*known)) {
+    std::erase_if(readers, is_over);
     if (!present_->catch_up()) throw Refusal{EIO};
   }
-  listers_[thread] = now;
+  readers[reader] = Clock::now();
 }
 
 void Calls::lookup(fuse_req_t request, NodeId parent, const char* name) {
+  // Not each process: a script that runs one for each file would have a checkpoint cut for each.
+  admit(jobs_, getpgid(fuse_req_ctx(request)->pid));
   const auto [version, directory] = as_it_is_now(parent);
   if (is_gated(*version, parent)) pass_gates(request, *version);
   const Inode inode = or_refuse(version->lookup(directory, name));
@@ -240,7 +244,7 @@ void Calls::close(NodeId id) {
 }
 
 void Calls::opendir(fuse_req_t request, NodeId id, fuse_file_info* file) {
-  if (present_ != nullptr) admit_lister(fuse_req_ctx(request)->pid);
+  admit(listers_, fuse_req_ctx(request)->pid);
   Seen seen = as_it_is_now(id);
   if (is_gated(*seen.version, id)) pass_gates(request, *seen.version);
   open_folders_[file->fh = ++last_handle_] = std::move(seen);

@@ -19,6 +19,9 @@ DataFolders data_folders(FileSystem& files);
 // Returns zero, or a negative errno.
 int record_data_folders(FileSystem& files, DataFolders folders);
 
+// Those that have left `data`, or of which only a part is still in it, unless they are empty.
+DataFolders former_data_folders(FileSystem& files);
+
 // Whether `path` is one of the folders, or lies in one.
 bool lies_in(const DataFolders& folders, const std::string& path);
 

@@ -122,6 +122,19 @@ def test_an_upgrade_keeps_the_served_copy_of_a_linked_folder(start_lab, data, tm
     assert test_files.Server(lab).read(link / "file") == "served"
 
 
+def test_an_export_says_that_an_older_list_has_cost_it_a_folder(start, data, tmp_path):
+    second = tmp_path / "second"
+    second.mkdir()
+    server = start(data=[data, second])
+    server.write(second / "file", "saved")
+    set_data(server.lab, data)
+    server.restart()
+    assert f"{second} is left out" in server.lab.understudy("export", tmp_path / "meant").stderr
+    set_data(server.lab, data, second)
+    assert server.lab.understudy("export", tmp_path / "out", check=False).returncode == 1
+    assert f"{second} is left out" in (tmp_path / "out/export-losses.txt").read_text()
+
+
 def test_an_export_keeps_the_servers_empty_scratch_folders(start, scratch, tmp_path):
     server = start()
     server("os.makedirs('/tmp/spool/incoming'), os.mkdir('/run/empty')")

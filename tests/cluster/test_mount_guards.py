@@ -52,6 +52,16 @@ def test_the_folders_above_a_views_top_still_guard_it(start_lab, share):
     wait_for(lambda: may(lab, "cat", view / "file"), "the new mode")
 
 
+def test_a_job_that_lists_no_folder_misses_no_change(start_lab, share):
+    lab = start_lab(EVALUATOR, data=[share])
+    view = share.parent / "view"
+    mount(lab, view, "--path", share)
+    for text in ("old", "new", "newer"):
+        serve(lab, f"open('ledger', 'w').write('{text}')")
+        time.sleep(0.5)  # The kernel may remember a name for that long.
+        assert lab.run("setsid", "--wait", "cat", view / "ledger").stdout == text
+
+
 def test_an_incremental_backup_misses_no_change(start_lab, share):
     (share / "ledger").write_text("old")
     work, restored = share.parent, share.parent / "restored"

@@ -69,7 +69,12 @@ WindDown::WindDown(OldGroup& old, const config::Member& member, Consent consent,
 // The end of a later start is that of the program that stands in for the server.
 void WindDown::report_end_of_server(const Json& replica) const {
   const std::string end = text(server_of(replica), "last_exit");
-  if (end.empty() || (exists(record_) && !earlier_signal(replica))) return;
+  if (exists(record_) && !earlier_signal(replica)) {
+    return report_info(
+        "the old release no longer knows how the server ended: its output is in "
+        "logs/output.log, in the state folder");
+  }
+  if (end.empty()) return;
   if (end == "exited with status 0") return report_info("the server {}", end);
   report_warning("the server's first process {}{}", end,
                  old_.release() == Release::k02 ? ", and any others were killed with it" : "");

@@ -16,6 +16,7 @@
 #include <map>
 #include <thread>
 
+#include "base/aliases.h"
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/originals.h"
@@ -189,8 +190,9 @@ class Walker {
       const Path location =
           original.value_or(is_below_cover ? child_despite_aside("", name, folder) : Path(name));
       Fd fd(must(openat(folder, location.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC), "open"));
-      // No cover has reached it by this name, or none since the boot.
-      is_covered = is_covered || has_files_aside("", fd.get());
+      // No cover need have reached it by this name, or since the boot.
+      is_covered = is_covered || is_in_data_by_any_name(fd, step.path, policy_.data) ||
+                   has_files_aside("", fd.get());
       if (is_covered && is_unrelated(step.path)) throw SystemError(kCovered, "covered");
       step.facts = describe(fd);
       trail_.push_back({step.path, std::move(fd), is_covered});

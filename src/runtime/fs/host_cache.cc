@@ -47,8 +47,8 @@ HostCache& host_cache() {
 void report_host_error(std::string_view path, int error) {
   if (error == kCovered) {
     notice(
-        "the server was refused {}: it is in another group's data folder, or in one that has left "
-        "`data` and is still covered, so the host's own copy is stale",
+        "the server was refused {}: it is in another group's data folder, in one that has left "
+        "`data` and is still covered, or in a bind mount of its own, so the host's copy is stale",
         path);
   }
   if (error != EACCES) return;

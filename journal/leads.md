@@ -5,22 +5,13 @@ Unless it says otherwise, each comes from reading the code.
 
 ## May lose data or answer wrongly
 
-- A deposed primary's log can look the newest to whoever picks a folder for `export --state`. It now names the epoch.
-- A host's bind mount of a `data` folder gives the server stale files.
-- A host folder that was renamed inside scratch, and host names that were removed, revert at an upgrade.
 - A file that a backup's host lost before the server first read it stays visible after a failover, until `reload`.
-- An incremental job that lists no folder can still miss a write from up to `--max-age` before it.
-- An upgrade from 0.3.0 says nothing of a save that fails at once. `restart --force` soon after a refused signal kills
-  without sending another.
-- A start on a host with an older `data` list makes exports omit that folder.
-- A replica without CAP_DAC_READ_SEARCH knows of no covers, so its server may read another group's.
 - One audit of PostgreSQL, at a load average of 79, flagged promise 5: a wiped replica and a whole one served while the
   third was down. The restart rule allows that with the gateways' word, so the audit's window is the likelier fault.
 
 ## May stall or grow
 
 - A disk that fails now and then may pile up `log/damaged.N` folders before its replica catches up.
-- The replica's unit has no start timeout, so a long log may be killed at every start.
 - A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. Shared memory is
   hashed inside the cut.
 - On machines that have shrunk, shared pages and whatever the replay writes must still fit.

@@ -14,10 +14,12 @@ every acknowledged write, or fails with EIO. Two other ways were weighed and not
 pause in reading fails whenever something else is reading. Showing later change times gives times that are not
 the server's, and does nothing for jobs that go by the time of modification.
 
-**Left.** A job that lists no folder, or a daemon whose same thread listed one under a minute before the job
-began, still gets what is up to `--max-age` old.
+A process group's first lookup does the same, for jobs that list nothing.
 
-**Test.** `tests/cluster/test_mount_guards.py::test_an_incremental_backup_misses_no_change`.
+**Left.** A daemon whose same thread listed a folder under a minute before the job began still gets what is up to `--max-age` old.
+
+**Test.** `tests/cluster/test_mount_guards.py::test_an_incremental_backup_misses_no_change`, and
+`test_a_job_that_lists_no_folder_misses_no_change`.
 
 **Cost.** Each new `ls` asks the group. If files have changed it costs a backup a checkpoint, and the view's
 readers wait for that and for up to 0.5 s. Not measured under load.

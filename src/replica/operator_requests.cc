@@ -58,6 +58,12 @@ std::optional<Duration> OperatorRequests::restart_server(const Restart& restart,
   return std::nullopt;
 }
 
+std::optional<Duration> OperatorRequests::last_stop_signal() const {
+  const auto& execution = server_.execution();
+  if (!execution || !execution->stopping()) return std::nullopt;
+  return execution->stopping()->signalled_at;
+}
+
 bool OperatorRequests::awaits_restart(uint64_t starts) {
   return is_stranded() || primary_or_throw().control().rests_at(starts);
 }

@@ -24,6 +24,8 @@ class OperatorRequests {
   Slot switch_over(std::optional<Slot> successor, Instant now);
   // Returns how long the server should be given to stop, or nothing if it is being killed.
   std::optional<Duration> restart_server(const Restart& restart, Instant now);
+  // When the server last had its stop signal, on its own clock, if it has yet to end.
+  std::optional<Duration> last_stop_signal() const;
   // Whether a restart that was asked for after that many starts has yet to lead to another.
   bool awaits_restart(uint64_t starts);
   // Returns the entry that is to hold the request.

@@ -118,6 +118,20 @@ def test_a_restart_after_the_time_is_up_signals_again(start_lab):
     wait_for(lambda: lab.understudy("restart", check=False).returncode == 0, "a second signal")
 
 
+def test_a_forced_restart_kills_nothing_that_it_has_not_signalled(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], set=[f'directory="{data}"', 'stop_timeout="1s"'])
+    with lab.connect(7000) as connection:
+        start_child(connection, "save = lambda *_: (os.mkdir('saved'), os._exit(0))",
+                    on_signal("SIGTERM", "signal.signal(15, save)"))
+    # Then the stop that the next command joins is younger than its timeout.
+    assert "has not stopped" in lab.understudy("restart", check=False).stderr
+    with editing(lab) as config:
+        config["group"][0]["stop_timeout"] = "5s"
+    assert "killing" not in lab.understudy("restart", "--force").stderr
+    with lab.connect(7000) as connection:
+        assert evaluate(connection, "os.listdir()") == "['saved']"
+
+
 def test_a_child_that_does_not_listen_is_not_taken_for_the_server(start_lab):
     lab = start_lab(EVALUATOR)
     with lab.connect(7000) as connection:

@@ -110,6 +110,7 @@ std::string WindDown::step(const Json& replicas) {
   if (!is_alive(*primary)) return await_checkpoints(replicas, *primary);
   ended_by_.reset();
   if (!field<bool>(*primary, "serving")) return await_replay(*primary);
+  saw_no_stop_ |= text(server_of(*primary), "stopping").empty();
   if (old_.release() == Release::k02 && !consent_.kill && !signalled_ &&
       !has_had_signal(*primary)) {
     if (std::string wait = await_first_process(replicas, *primary); !wait.empty()) return wait;
@@ -231,8 +232,8 @@ std::string WindDown::stop_server(const Json& primary) {
   const Duration limit = member_.group.server.stop_timeout;
   if (!signalled_ && text(server_of(primary), "stuck").empty()) {
     // A stop that no upgrade began may be a save, or one that the server refused long ago.
-    const bool is_others =
-        !consent_.signal_again && has_had_signal(primary) && !earlier_signal(primary);
+    const bool is_others = !consent_.signal_again && has_had_signal(primary) &&
+                           !earlier_signal(primary) && (is_own(primary) || !saw_no_stop_);
     if (is_others && !has_lasted("an earlier stop", limit)) return "the server may be stopping";
     signal_server(primary, consent_.signal_again || is_others);
   }

@@ -62,6 +62,7 @@ class WindDown {
   Epoch epoch_ = 0;
   bool signalled_ = false;            // In this epoch.
   bool was_sent_ = false;             // By this run.
+  bool saw_no_stop_ = false;          // So any that shows later is a peer's, from this upgrade.
   std::optional<Index> replayed_by_;  // The primary had run the old log when it ran this entry.
   std::optional<Index> ended_by_;     // The server had ended when this entry was run.
   uint64_t starts_ = 0;

@@ -30,7 +30,10 @@ json restart(OperatorRequests& requests, const json& request) {
                                  request.value("force", false), request.value("kill", false)};
   if (request.contains("may_lose_from")) wish.may_lose_from = request.at("may_lose_from");
   const std::optional<Duration> timeout = requests.restart_server(wish, Clock::now());
-  return timeout ? json{{"stop_timeout", *timeout / 1s}} : json{{"killed", true}};
+  if (!timeout) return {{"killed", true}};
+  json reply{{"stop_timeout", *timeout / 1s}};
+  if (const auto at = requests.last_stop_signal()) reply["signalled_at"] = at->count();
+  return reply;
 }
 
 // Of the entry that is named, or else of the last one committed.

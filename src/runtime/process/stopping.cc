@@ -148,7 +148,8 @@ void kill_server_if_due() {
 
 std::optional<Stopping> describe_stopping() {
   if (!kernel.stop) return std::nullopt;
-  return Stopping{kernel.stop->status.has_value(), name_processes(kServer)};
+  return Stopping{kernel.stop->status.has_value(), name_processes(kServer),
+                  kernel.stop->signalled_at};
 }
 
 void signal_server(int number) {

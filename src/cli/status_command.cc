@@ -111,6 +111,8 @@ std::string notes(const Json& group) {
     }
     for (const auto& notice : field<std::vector<std::string>>(replica, "notices")) add(notice);
   }
+  for (const auto& problem : field<std::vector<std::string>>(group, "gateway_problems"))
+    add(problem);
   std::string lines;
   for (const std::string& note : all) lines += fmt::format("  note: {}\n", printable(note));
   return lines;

@@ -117,6 +117,7 @@ void Core::receive_from_client(ByteView packet, Instant now) {
   if (!wanted) return;
   ++counters_.packets_in;
   counters_.bytes_in += packet.size();
+  heard_client_ = now;
   refusal_.hear_client(now);
   if (segment && segment->opens()) return take_syn(packet, *segment, now);
   hold(packet, segment, now);

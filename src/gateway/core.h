@@ -76,6 +76,9 @@ class Core {
   void run(Instant now);
   Instant deadline() const;
 
+  Ipv4 virtual_address() const { return virtual_address_; }
+  const PortSet& published() const { return published_; }
+  Instant heard_client() const { return heard_client_; }
   Epoch epoch() const { return fence_.epoch(); }
   Instant lease_end() const { return fence_.lease().end(); }
   // The replica that packets go to.
@@ -122,6 +125,7 @@ class Core {
   Epoch metered_epoch_ = 0;
 
   std::optional<Slot> primary_;
+  Instant heard_client_ = Instant::min();
   bool check_ages_ = false;
   bool stalled_ = true;  // Clients may have waited since before this process started.
   Bytes resets_;

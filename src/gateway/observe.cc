@@ -43,7 +43,13 @@ nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& 
                        {"groups", nlohmann::json::object()}};
   for (const link::Key& key : keys) reply["keys"].push_back(key.fingerprint());
   for (const RelayStatus& relay : relays) {
+    std::vector<std::pair<uint16_t, uint16_t>> ports;
+    ports.reserve(relay.published.ranges.size());
+    for (const auto& [first, last] : relay.published.ranges) ports.emplace_back(first, last);
     reply["groups"][relay.group] = {
+        {"virtual_address", format_address(relay.virtual_address)},
+        {"ports", ports},
+        {"has_clients", relay.has_clients},
         {"epoch", relay.epoch},
         {"primary", relay.primary ? nlohmann::json(*relay.primary) : nullptr},
         {"lease", relay.has_lease},

@@ -155,6 +155,9 @@ void Relay::refuse_clients(ByteView packets) {
 
 RelayStatus Relay::status() const {
   RelayStatus status{.group = name_,
+                     .virtual_address = core_.virtual_address(),
+                     .published = core_.published(),
+                     .has_clients = Clock::now() < core_.heard_client() + 1s,
                      .epoch = core_.epoch(),
                      .has_lease = Clock::now() < core_.lease_end(),
                      .refusing = core_.refusing(),

@@ -15,6 +15,9 @@ namespace understudy::gateway {
 
 struct RelayStatus {
   std::string group;
+  Ipv4 virtual_address = 0;
+  PortSet published;
+  bool has_clients = false;  // One was heard in the last second.
   Epoch epoch = 0;
   std::optional<std::string> primary;
   bool has_lease = false;

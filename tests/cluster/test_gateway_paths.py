@@ -80,6 +80,13 @@ def test_a_gateway_is_unhealthy_only_while_another_could_serve(start_lab, data):
     wait_for(lambda: fetch(lab, "g1", "/health")[0] == 503, "g1 to give up")
     assert "gives up its clients" in lab.understudy("status", check=False).stdout
     assert fetch(lab, "g2", "/health")[0] == 200
+
+    def status_misses_a_client():
+        with contextlib.suppress(TimeoutError):
+            lab.connect(6379, timeout=0.1)
+        return "still routed to it" in lab.group()["why"]
+
+    wait_for(status_misses_a_client, "status to see that nobody follows /health")
     lab.crash("a", "b")
     wait_for(lambda: relay(lab, 1)["refusing"], "g2 to miss the majority")
     with pytest.raises(ConnectionRefusedError):
@@ -103,6 +110,13 @@ def test_a_path_to_the_gateway_that_drops_large_frames_is_got_round(start_lab, d
             drop(lab, to, f"ip saddr {lab.machine(source).address} meta length > 1400")
             echo(client, size)
             lab.wait_ready()
+
+
+def test_a_primary_that_receives_no_large_frame_hands_over(start_lab, data):
+    lab = start_lab(redis(data))
+    with lab.connect(6379, timeout=PROMISED_PAUSE) as client:
+        drop(lab, lab.primary(), "meta length > 1400")
+        echo(client, 5000)
 
 
 def crawl(lab, machine, mbit):

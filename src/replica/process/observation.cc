@@ -108,6 +108,7 @@ json status_json(Process& process) {
       {"serving", status.serving},
       {"draining", status.draining},
       {"listeners", status.tcp.listeners},
+      {"listening_ports", status.listening_ports},
       {"unpublished_ports", unpublished(status.listening_ports, membership.group())},
       {"connections", status.tcp.connections},
       {"lag_ms", to_milliseconds(status.lag)},

@@ -127,6 +127,7 @@ std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id) {
   child->regions_ = regions_;
   child->inherited_bytes_ = regions_.charged_bytes();
   child->host_mappings_ = host_mappings_;
+  child->live_code_.inherit(live_code_);
   child->on_disk_ = on_disk_;
   child->heap = heap;
   child->trampoline_areas = trampoline_areas;
@@ -155,6 +156,8 @@ void AddressSpace::attach_paged_regions() {
 bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
   if (!is_guest_range(start, size)) return false;
   unpark({start, start + size});
+  if ((protection & PROT_WRITE) && live_code_.is_used())
+    live_code_.let_store({start, start + size});
   for (const Address end = start + size; start < end;) {
     const Region* region = regions_.find(start);
     if (!region || !(effective(region->protection) & protection)) return false;
@@ -166,7 +169,7 @@ bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
     }
     if (region->kind == Region::kStack && (parked_ || has_folded_stacks())) {
       unfold(*region);
-    } else if (!region->content) {
+    } else if (!region->content && !region->is_writable_code()) {
       const Window window{region->range.start, region->range.size(), effective(region->protection)};
       if (windows_.size() < windows_.capacity()) {
         windows_.push_back(window);
@@ -201,6 +204,7 @@ bool AddressSpace::is_paged(Address start, uint64_t size) const {
 
 void AddressSpace::map_afresh(const Region& region, int protection) {
   pager_.detach(region.range);
+  live_code_.forget(region.range);
   on_disk_ -= interval_of(region.range);
   map_on_host(region, protection);
   if (region.paged()) pager_.attach(region);
@@ -258,6 +262,7 @@ void AddressSpace::unmap(AddressRange range) {
   unpark(range);
   host_mappings_.forget(range);
   pager_.detach(range);
+  live_code_.forget(range);
   on_disk_ -= interval_of(range);
   expect_of_host(munmap(pointer_to(range.start), range.size()) == 0, "unmap");
   charge_work(kMappingWork);
@@ -271,6 +276,7 @@ void AddressSpace::protect(Region part, uint8_t protection) {
   make_room_on_host(kEnds + 1);  // The guard below it may change too.
   unpark({start - kLargestGuard, part.range.end});
   host_mappings_.forget(part.range);
+  live_code_.forget(part.range);
   if (may_be_marked(part)) madvise(pointer_to(start), part.range.size(), kMadviseRemoveGuard);
   const bool stored_to_file = part.stores_to_file();
   part.protection = protection;
@@ -292,6 +298,7 @@ void AddressSpace::relabel(Region part) {
 void AddressSpace::discard(const Region& part) {
   if (part.shared || part.kind == Region::kTrampolines) return;
   unpark(part.range);
+  live_code_.let_store(part.range);
   if (intersects(on_disk_, interval_of(part.range))) {
     make_room_on_host(kEnds);
     return map_afresh(part, part.protection);
@@ -310,6 +317,8 @@ void AddressSpace::move(Region part, Address to) {
   unpark({to, to + part.range.size()});
   host_mappings_.forget({to, to + part.range.size()});
   pager_.detach({to, to + part.range.size()});
+  live_code_.let_store(part.range);
+  live_code_.forget({to, to + part.range.size()});
   if (part.paged()) {
     pager_.move(part, to);
   } else {

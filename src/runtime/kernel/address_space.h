@@ -10,6 +10,7 @@
 #include "runtime/carrier/load_meter.h"
 #include "runtime/kernel/family.h"
 #include "runtime/kernel/host_mappings.h"
+#include "runtime/kernel/live_code.h"
 #include "runtime/kernel/pager.h"
 #include "runtime/kernel/parked_stacks.h"
 #include "runtime/kernel/regions.h"
@@ -33,6 +34,7 @@ class AddressSpace {
   Carrier& carrier() const { return *carrier_; }
   const Regions& regions() const { return regions_; }
   Pager& pager() { return pager_; }
+  LiveCode& live_code() { return live_code_; }
 
   // Whether the host may share its private pages with another living space.
   bool has_relatives() const { return family_ && family_->members().size() > 1; }
@@ -99,7 +101,7 @@ class AddressSpace {
   bool locks_new_mappings = false;
 
  private:
-  // A recently used region that has no content.
+  // A recently used region that has no content, and holds no live code.
   struct Window {
     Address start = 0;
     uint64_t size = 0;
@@ -132,6 +134,7 @@ class AddressSpace {
   Ref<Family> family_;  // Null until it has a part in a fork.
   Regions regions_;
   Pager pager_{carrier_};
+  LiveCode live_code_{regions_};
   uint64_t inherited_bytes_ = 0;
   uint64_t grown_bytes_ = 0;
   HostMappings host_mappings_;

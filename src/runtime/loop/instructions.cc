@@ -7,6 +7,7 @@
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "runtime/memory/stepping.h"
 
 namespace understudy::runtime {
 namespace {
@@ -16,12 +17,6 @@ using code::Unsteady;
 constexpr uint64_t kCarryFlag = 0x1;
 constexpr uint64_t kZeroFlag = 0x40;
 constexpr uint64_t kStatusFlags = 0x8d5;
-
-ByteView code_at(Address address) {
-  size_t size = code::kLongestInstruction;
-  while (size != 0 && !current_space().allows(address, size, PROT_EXEC)) --size;
-  return {pointer_to(address), size};
-}
 
 uint64_t& numbered(GeneralRegisters& registers, uint8_t number) {
   using R = GeneralRegisters;

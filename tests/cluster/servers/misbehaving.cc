@@ -19,11 +19,13 @@
 
 namespace {
 
-// The runtime would serve an rdrand in the program's own code. This one is generated, and nothing
-// asks cpuid first, so hiding the instruction does not help.
+// The runtime would serve an rdrand in the program's own code. This one is generated, and lies
+// inside what seems to be another instruction.
 uint64_t hardware_random() {
   static void* const code = [] {
-    constexpr std::string_view kCode = "\x48\x0f\xc7\xf0\x73\xfa\xc3";  // 1: rdrand; jnc 1b; ret
+    constexpr std::string_view kCode =
+        // jmp 1f; the opcode of a mov; 1: rdrand; jnc 1b; ret
+        "\xeb\x01\xb8\x48\x0f\xc7\xf0\x73\xfa\xc3";
     void* page =
         mmap(nullptr, kCode.size(), PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     kCode.copy(static_cast<char*>(page), kCode.size());

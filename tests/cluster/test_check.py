@@ -1,6 +1,7 @@
 """`understudy check` passes servers that will work, and says what is wrong with the others."""
 
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness.lab import UNDERSTUDY
@@ -116,3 +117,23 @@ def test_bad_input_is_explained(tmp_path):
     assert "correct --port" in check("--client", "false", "--port", 9, "--", "redis-server")[1]
     assert check("--until-exit", "true", "--port", 9)[0] == 0
     assert "is not a folder" in check("--data", tmp_path / "missing", "--", "true")[1]
+
+
+def test_the_x87_instruction_pointer_is_the_same_in_every_run(tmp_path, data):
+    """Only AMD's processors forget it."""
+    source = Path(__file__).with_name("servers") / "x87_pointer.cc"
+    subprocess.run(["g++", "-O1", "-o", tmp_path / "server", source], check=True)
+    code, output = check("--data", data, "--restores", 20, "--until-exit", "--",
+                         tmp_path / "server")
+    assert code == 0, output
+
+
+def test_python_threads_may_wait_for_each_other_in_a_bare_loop():
+    code, output = check("--until-exit", "--", "/usr/bin/python3", "-c", """
+import threading, time
+done = []
+threading.Thread(target=lambda: (time.sleep(0.05), done.append(1))).start()
+while not done:
+    pass
+""")
+    assert code == 0 and "waits in a loop with no system call" in output, output

@@ -189,13 +189,14 @@ char* generate_and_protect(std::string_view code, size_t offset = 0) {
   return page + offset;
 }
 
-TEST(Processor, ShowsItsProfileToProtectedCodeThatAsksLate) {
+TEST(Processor, ShowsItsProfileToGeneratedCodeThatAsksLate) {
   // mov $15000, %ecx; 1: dec %ecx; jnz 1b
   const std::string loop("\xb9\x98\x3a\0\0\xff\xc9\x75\xfc", 9);
   char* const code = generate_and_protect(loop + std::string(generated_name, generated_flags));
-  for (int round = 0; round < 2; ++round) {
+  for (int round = 0; round < 3; ++round) {
     expect_shown(run(code));
     let_others_block();
+    if (round == 1) mprotect(code, kPage, PROT_READ | PROT_WRITE | PROT_EXEC);
   }
 }
 
@@ -303,6 +304,32 @@ TEST(Processor, AnOperandLikeRdrandDoesNotHoldProtectedCodeUp) {
   // mov $100000000, %ecx; 1: mov $0xf0c70f, %eax; dec %ecx; jnz 1b; ret
   OBSERVE(run(
       generate_and_protect({"\xb9\x00\xe1\xf5\x05\xb8\x0f\xc7\xf0\0\xff\xc9\x75\xf7\xc3", 15})));
+}
+
+TEST(Processor, StoresItsX87StateWithoutPointers) {
+  struct {
+    std::array<uint32_t, 7> environment{};
+    std::array<uint32_t, 27> state{};
+    long double square = 0;
+    uint16_t control_afterwards = 0;
+  } stored;
+  const uint16_t unmasked = 0x37b;
+  asm volatile(
+      "fldcw %[control]; fld1; fldpi; fmul %%st(0), %%st(0); mov %[stored], %%r13; mov $2, %%r9d;"
+      "fnstenv -8(%%r13, %%r9, 4); fnstcw %[afterwards]; fnsave 28(%%r13); frstor 28(%%r13);"
+      "fstpt %[square]; fninit"
+      : [square] "=m"(stored.square), [afterwards] "=m"(stored.control_afterwards)
+      : [stored] "r"(&stored), [control] "m"(unmasked)
+      : "r9", "r13", "memory");
+  for (const size_t word : {0, 1, 2}) {
+    OBSERVE(stored.environment.at(word));
+    OBSERVE(stored.state.at(word));
+  }
+  OBSERVE(stored.control_afterwards);
+  OBSERVE(static_cast<int64_t>(stored.square * 1e15L));
+  if (is_hosted()) {
+    EXPECT_EQ(stored.environment[3] | stored.state[3], 0);
+  }
 }
 
 // The host need not have these instructions.

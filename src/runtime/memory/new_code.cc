@@ -57,7 +57,7 @@ void mark(AddressSpace& space, const Region& part, const std::vector<uint64_t>& 
                       original.begin())) {
         continue;
       }
-      site[0] = code::kMark;
+      site[0] = code::mark_for(site[0]);
       changed = true;
     }
     if (changed) space.overwrite_code(page, bytes);

@@ -19,7 +19,8 @@ namespace understudy::runtime {
 namespace {
 
 constexpr int64_t kMostSteps = 10'000;
-constexpr int64_t kStepsPerEntry = 4;  // What changing the protection twice costs.
+constexpr int64_t kStepsPerEntry = 4;   // What changing the protection twice costs.
+constexpr int64_t kStepsPerVisit = 10;  // Of a live page that seems to hold a cpuid.
 // Steps come back at this rate, for code that is made later. It holds them to 0.3% of the time.
 constexpr auto kTimePerStep = std::chrono::milliseconds(1);
 constexpr uint64_t kMostSearched = kMiB;
@@ -38,6 +39,13 @@ struct Budget {
     left = std::min(kMostSteps, left + earned);
   }
 
+  bool spend(int64_t amount) {
+    top_up();
+    if (left < amount) return false;
+    left -= amount;
+    return true;
+  }
+
   int64_t left = kMostSteps;
   std::chrono::steady_clock::time_point topped_up;
 };
@@ -54,6 +62,7 @@ constinit thread_local struct {
   bool host_traps = false;
   Budget steps;
   Budget own_stores;
+  Budget visits;
   std::array<Address, kMostPages> pages{};
   size_t page_count = 0;
   // The region or page that is being stepped through, if any.
@@ -85,6 +94,12 @@ ByteView code_in(Address page) {
 // It follows from the bytes alone, so a restored replica guards the same pages.
 bool needs_guard(Address page) {
   return code::seems_to_hold_unsteady(code_in(page), !watch.host_traps);
+}
+
+// Java keeps the code that asks cpuid in one page with some that runs all the time.
+bool needs_live_guard(Address page) {
+  if (!needs_guard(page)) return false;
+  return code::seems_to_hold_unsteady(code_in(page), false) || watch.visits.spend(kStepsPerVisit);
 }
 
 bool is_watched(Address page) {
@@ -159,7 +174,7 @@ bool enter_page(Address page, Stepping why, siginfo_t& signal, gregset_t& regist
 bool enter_live_page(Address page, siginfo_t& signal, gregset_t& registers) {
   AddressSpace& space = current_space();
   if (space.allows(page, kPageSize, PROT_READ)) {  // Or it lies past the end of its file.
-    if (needs_guard(page)) return enter_page(page, Stepping::kGuarded, signal, registers);
+    if (needs_live_guard(page)) return enter_page(page, Stepping::kGuarded, signal, registers);
     watch.steps.top_up();
     if (!watch.host_traps && watch.steps.left > 0 && !(registers[REG_EFL] & kTrapFlag) &&
         text_of(code_in(page)).find(kCpuid) != std::string_view::npos) {
@@ -181,9 +196,7 @@ bool store_to_live_code(Address page, siginfo_t& signal, gregset_t& registers) {
     if (!space.live_code().are_same_page(page, own)) continue;
     const Region& region = *space.regions().find(own);
     if (!(region.protection & PROT_EXEC)) continue;
-    watch.own_stores.top_up();
-    if (--watch.own_stores.left > 0) return enter_page(own, Stepping::kOneStore, signal, registers);
-    watch.own_stores.left = 0;
+    if (watch.own_stores.spend(1)) return enter_page(own, Stepping::kOneStore, signal, registers);
     protect_on_host({own, own + kPageSize}, region.protection);
   }
   return true;

@@ -101,8 +101,7 @@ int main(int, char** argv) {
   if (how == "spin") {
     std::atomic<bool> started = false;
     std::thread([&] { started = true; }).detach();
-    while (!started) {
-    }
+    while (!started) secret = secret + 1;
   }
   const int listener = listen_on(7000);
   for (;;) {

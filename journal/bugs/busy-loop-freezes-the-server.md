@@ -25,6 +25,7 @@ start again from its checkpoint, and trap each turn until the count matched: abo
 A loop in a [guarded page](../../docs/processor.md) is not followed either.
 
 **Tests.** `Edges.*BareLoop*` and `Edges.ALoopThatCountsInMemoryIsNotTakenForASpin` in `tests/syscalls/edges_test.cc`, and `test_python_threads_may_wait_for_each_other_in_a_bare_loop` in `tests/cluster/test_check.py`.
+`test_a_thread_that_spins_for_ever_holds_nobody_up` in `tests/cluster/test_waiting_workers.py` takes one through a failover.
 `test_a_thread_may_wait_for_another_in_a_loop_that_counts` in `tests/cluster/test_processor_gaps.py` is expected to fail.
 
 **Cost.** One more thread, which wakes 20 times a second. A long computation in a server of several threads is stepped for 512 instructions after 50 ms, and then ever more seldom, down to once a second.

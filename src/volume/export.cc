@@ -158,7 +158,9 @@ class Exporter : public TreeCopy {
     Fd file(::openat(entry.directory, entry.name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     if (!file) return miss(item, errno);
     int error = 0;
+    std::vector<Extent> reserved;
     try {
+      reserved = files_.reserved_past_end(item.inode);
       error = write_data(item.inode, file);
     } catch (const Damaged&) {
       discard(item);
@@ -166,6 +168,7 @@ class Exporter : public TreeCopy {
     }
     const bool has_all_data = error == 0;
     if (has_all_data && ::ftruncate(file.get(), item.attributes.size) != 0) error = errno;
+    if (error == 0) reserve(file, item.attributes.size, reserved);
     const off_t size = ::lseek(file.get(), 0, SEEK_END);
     // A part of a file would take the room that others need.
     const bool is_kept = has_all_data || error == EFBIG;
@@ -181,6 +184,15 @@ class Exporter : public TreeCopy {
         fmt::format("is cut short at {} of {} bytes, and lacks {} ({})", size, item.attributes.size,
                     has_all_data ? "only a final hole" : "data", std::strerror(error)));
     return true;
+  }
+
+  // It holds no data, so a target that refuses loses none. A part would take room that others need.
+  static void reserve(const Fd& file, uint64_t size, const std::vector<Extent>& past_end) {
+    for (const auto [offset, length] : past_end) {
+      if (::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, offset, length) == 0) continue;
+      std::ignore = ::ftruncate(file.get(), size);
+      return;
+    }
   }
 
   // Returns the target's errno, or zero.

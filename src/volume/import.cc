@@ -1,5 +1,8 @@
 // Makes a volume's first checkpoint from directories on this host.
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -25,6 +28,30 @@ int64_t expect(int64_t result, std::string_view path) {
       "To import them all the same, stop this host's cover services and run `understudy cover "
       "--remove`. Otherwise move that folder away",
       folder, kAsideFolder);
+}
+
+// What fallocate(2) has set aside, which SEEK_DATA takes for holes. Where the file system cannot
+// list that, the count of blocks tells only whether it is the whole file.
+std::vector<Extent> reserved_in(const Fd& file, const struct stat& status) {
+  constexpr uint32_t kAtOnce = 64;
+  alignas(fiemap) std::array<uint8_t, sizeof(fiemap) + kAtOnce * sizeof(fiemap_extent)> buffer{};
+  fiemap& map = *new (buffer.data()) fiemap{.fm_extent_count = kAtOnce};
+  std::vector<Extent> reserved;
+  do {
+    map.fm_length = FIEMAP_MAX_OFFSET - map.fm_start;
+    if (::ioctl(file.get(), FS_IOC_FIEMAP, &map) != 0) {
+      const bool is_whole = status.st_blocks * S_BLKSIZE >= status.st_size;
+      if (is_whole) reserved.push_back({0, static_cast<uint64_t>(status.st_size)});
+      break;
+    }
+    for (const fiemap_extent& extent : std::span(&map.fm_extents[0], map.fm_mapped_extents)) {
+      if (extent.fe_flags & FIEMAP_EXTENT_UNWRITTEN) {
+        reserved.push_back({extent.fe_logical, extent.fe_length});
+      }
+      map.fm_start = extent.fe_logical + extent.fe_length;
+    }
+  } while (map.fm_mapped_extents == kAtOnce);
+  return reserved;
 }
 
 class Importer {
@@ -126,6 +153,10 @@ class Importer {
       builder_.write_back_if_due();
     }
     expect(files_.truncate(inode, size, now_), path);
+    if (item.status.st_blocks * uint64_t{S_BLKSIZE} <= files_.attributes(inode).blocks * kBlockSize)
+      return;
+    for (const Extent extent : reserved_in(file, item.status))
+      expect(builder_.reserve(inode, extent), path);
   }
 
   static size_t read(const Fd& file, MutableBytes into, uint64_t offset, std::string_view path) {

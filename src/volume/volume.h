@@ -23,13 +23,6 @@ namespace understudy::volume {
 // a memory image is best attached with its addresses as the offsets.
 using AttachmentId = uint32_t;
 
-struct Extent {
-  uint64_t offset = 0;
-  uint64_t length = 0;
-
-  bool operator==(const Extent&) const = default;
-};
-
 // A checkpoint that has been cut. Its calls block, are made one at a time and in this order, and
 // may run beside the server's use of the files. It must not outlive the Volume.
 class Draft {

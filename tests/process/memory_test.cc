@@ -1,6 +1,10 @@
 // Neither a checkpoint nor a restore needs more memory than the running server.
 #include <gmock/gmock.h>
 
+#include <fstream>
+#include <thread>
+
+#include "base/files.h"
 #include "tests/process/stepper.h"
 
 namespace understudy::runtime {
@@ -45,6 +49,7 @@ void expect_to_fit(const std::string& step, int workers, const char* check = "pa
   rig.settle({kTinyMachines});
   const double running = mebibytes_used(rig);
   rig.checkpoint();
+  rig.checkpoint();  // It waits for the first one's huge pages.
   EXPECT_LT(mebibytes_used(rig), running + 16);
   for (int round = 0; round < 2; ++round) {
     rig.checkpoint();
@@ -118,6 +123,69 @@ TEST(Memory, DiscardingMostOfEachHugePageFreesIt) {
   const double full = mebibytes_used(rig);
   take_steps(rig);
   EXPECT_LT(mebibytes_used(rig), full - 28);
+}
+
+TEST(Memory, ACheckpointPutsDenseMemoryOnHugePages) {
+  const Path setting = "/sys/kernel/mm/transparent_hugepage/enabled";
+  if (!exists(setting) || text_of(read_file(setting)).find("[never]") != std::string_view::npos) {
+    GTEST_SKIP() << "this host has no huge pages";
+  }
+  Rig rig;
+  rig.settle({kSmallMachines, stepper({"reserve(96); touch()"})});
+  take_steps(rig);
+  rig.checkpoint();
+  const auto has_huge_pages = [](pid_t carrier) {
+    std::string word;
+    std::ifstream summary(fmt::format("/proc/{}/smaps_rollup", carrier));
+    while (summary >> word && word != "AnonHugePages:") continue;
+    uint64_t kibibytes = 0;
+    return summary >> kibibytes && kibibytes >= 16 * kKiB;
+  };
+  for (const Instant deadline = Clock::now() + 20s;
+       std::ranges::none_of(rig.carriers(), has_huge_pages); std::this_thread::sleep_for(10ms)) {
+    ASSERT_LT(Clock::now(), deadline);
+  }
+}
+
+TEST(Memory, PagesThatWereOnlyReadStayFreeAfterACheckpoint) {
+  expect_to_fit(
+      "reserve(128)\n"
+      "for page in range(128 << 8): kept[-1][page << 12] if page % 64 > 32 else "
+      "kept[-1].__setitem__(page << 12, 1)",
+      0);
+}
+
+TEST(Memory, WhatIsFreedOrForkedDuringACheckpointTakesNoMoreAfterIt) {
+  for (const char* step : {"for at in range(0, 96 << 20, 2 << 20):\n"
+                           " kept[-1].madvise(mmap.MADV_DONTNEED, at + 4096, (2 << 20) - 4096)",
+                           "child()"}) {
+    Rig rig;
+    rig.settle({kSmallMachines, stepper({"reserve(96); touch()", step})});
+    take_steps(rig);
+    const double full = mebibytes_used(rig);
+    rig.cut();
+    take_steps(rig);
+    rig.settle({kTinyMachines});
+    rig.commit();
+    rig.checkpoint();
+    EXPECT_LT(mebibytes_used(rig), step[0] == 'f' ? full - 80 : full + 16);
+  }
+}
+
+TEST(Memory, DiscardingWhatIsInheritedTakesNoMemory) {
+  Rig rig;
+  rig.settle({kSmallMachines,
+              stepper({"reserve(96); touch()",
+                       "child(lambda: [kept[-1].madvise(mmap.MADV_DONTNEED, at, 448 << 10)\n"
+                       "               for at in range(0, 96 << 20, 1 << 20)])"})});
+  take_steps(rig);
+  rig.settle({kTinyMachines});
+  const double before = mebibytes_used(rig);
+  rig.settle({kSmallMachines});
+  take_steps(rig);
+  rig.settle({kTinyMachines});
+  EXPECT_LT(mebibytes_used(rig), before + 16);
+  EXPECT_EQ(results(rig), "ok ok ");
 }
 
 TEST(Memory, TheProcessThatFilledSharedMemoryIsTheLargest) {

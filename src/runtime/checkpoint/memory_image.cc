@@ -22,7 +22,7 @@ MemoryImage::MemoryImage(AddressSpace& space)
   carrier_.leave_errand([this, repairs] {
     frozen_ = Carrier::fork();
     if (stacks_) stacks_->include_in_forks();
-    if (repairs) repair_.emplace();
+    if (repairs) repair_.emplace(*frozen_);
   });
 }
 
@@ -31,7 +31,7 @@ void MemoryImage::attach_to(volume::Draft& draft) {
   frozen_->call([this, target = &draft] { attach_frozen(*target); });
   frozen_.reset();
   stacks_.reset();
-  if (repair_) repair_->begin(std::move(full_huge_pages_));
+  if (repair_) repair_->begin(std::move(maybe_dense_));
 }
 
 void MemoryImage::attach_frozen(volume::Draft& draft) {
@@ -57,14 +57,11 @@ void MemoryImage::attach_frozen(volume::Draft& draft) {
 void MemoryImage::attach_own(volume::Draft& draft, AddressRange piece, PageMap::Pages pages,
                              bool over_file) {
   if (pages.none()) return;
-  const size_t resident = pages.count();
+  if (!over_file && piece.size() == kHugePageSize && pages.count() >= kLeastPagesForHuge) {
+    maybe_dense_.push_back(piece.start);
+  }
   for (size_t page = 0; page < pages.size() && !over_file; ++page) {
     if (pages[page] && is_zero_page(piece.start + page * kPageSize)) pages.reset(page);
-  }
-  // A page that was only read looks resident, but takes no memory.
-  if (!over_file && piece.size() == kHugePageSize && resident >= kLeastPagesForHuge &&
-      pages.count() > pages.size() / 2) {
-    full_huge_pages_.push_back(piece.start);
   }
   for_each_run(pages, piece.start, [&](AddressRange run) {
     draft.attach(id_, run.start, {pointer_to(run.start), run.size()});

@@ -1,6 +1,7 @@
 #include "runtime/kernel/address_space.h"
 
 #include "runtime/carrier/host_memory.h"
+#include "runtime/carrier/page_map.h"
 #include "runtime/host/failure.h"
 #include "runtime/kernel/paged_content.h"
 #include "runtime/kernel/run_queue.h"
@@ -62,14 +63,12 @@ bool mark_if_guard(const Region* region) {
 }
 
 // Giving back part of a huge page would split it, and allocators do that all the time. So the part
-// is only cleared, until half of the page is zeros.
+// is only cleared, until half of the page is zeros. Clearing a shared page would copy it.
 void discard_within_huge_page(AddressRange part, AddressRange region) {
   const Address start = part.start & -kHugePageSize;
   const AddressRange whole{start, start + kHugePageSize};
-  std::array<uint8_t, kHugePageSize / kPageSize> resident{};
   if (whole.start < region.start || whole.end > region.end ||
-      mincore(pointer_to(start), kHugePageSize, resident.data()) != 0 ||
-      std::find(resident.begin(), resident.end(), 0) != resident.end()) {
+      PageMap().count_unshared(start) < kHugePageSize / kPageSize) {
     return discard_on_host(part);
   }
   std::memset(pointer_to(part.start), 0, part.size());

@@ -8,6 +8,9 @@ namespace {
 constexpr size_t kMostPendingEvents = 2 * kMiB;
 // How long news of a settled batch waits for packets to ride with.
 constexpr Duration kSettleDelay = 10ms;
+// While other gateways serve, one that stays away may have taken its clients along. The server must
+// learn of that, and free what they hold.
+constexpr Duration kLongestExcusedAbsence = 30s;
 
 }  // namespace
 
@@ -68,13 +71,21 @@ void GatewayTraffic::run_timers(Instant now) {
   const Duration step = now - std::exchange(timers_run_at_, now);
   open_routes_.clear();
   for (const auto& [route, gateway] : group_.gateways.all()) {
-    if (intake_paused_ || step > kLongestStep || !carries(route, now)) {
-      stack_.excuse(route, step);
-    } else {
+    if (!intake_paused_ && step <= kLongestStep && carries(route, now)) {
       open_routes_.push_back(route);
+      absences_.erase(route);
     }
   }
-  if (open_routes_.empty()) all_shut_at_ = now;
+  if (open_routes_.empty()) {
+    all_shut_at_ = now;
+    stack_.excuse(std::nullopt, step);
+  } else {
+    for (const auto& [route, gateway] : group_.gateways.all()) {
+      if (!carries(route, now) && (absences_[route] += step) <= kLongestExcusedAbsence) {
+        stack_.excuse(route, step);
+      }
+    }
+  }
   stack_.run_timers(now, open_routes_);
 }
 

@@ -64,7 +64,8 @@ class GatewayTraffic {
   std::set<Route> stalled_;
   Index witness_sought_ = 0;
   Instant timers_run_at_;
-  std::vector<Route> open_routes_;  // As of the last run_timers().
+  std::vector<Route> open_routes_;      // As of the last run_timers().
+  std::map<Route, Duration> absences_;  // While others carried.
   Instant all_shut_at_;
   std::optional<Route> stand_in_;  // In this turn.
   size_t stand_ins_ = 0;

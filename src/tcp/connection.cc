@@ -22,6 +22,8 @@ constexpr Duration kAfterClient = 200ms;
 constexpr Duration kProbeIsLost = 500ms;
 // Until a stream is this long, no number from its past can pass for a present one.
 constexpr Offset kBeforeAnyWrap = 2 * kGiB;
+// Two minutes even of microseconds, and little of the range that an old connection's clock covers.
+constexpr uint32_t kShortlyBefore = 1 << 27;
 
 template <class Number>
 bool differs_twofold(Number a, Number b, Number floor) {
@@ -78,11 +80,18 @@ bool Connection::disowns(const Segment& segment) const {
 // A client's next connection from the same port may well overlap its last one's numbers. A gateway
 // keeps a flow in order, so what follows on the same route is no older.
 bool Connection::may_predate(const Segment& segment, Delivery delivery) const {
-  if (record_.id <= delivery.horizon || !established_ || segment.has(kSyn)) return false;
+  if (!established_ || segment.has(kSyn)) return false;
+  const std::optional<uint32_t>& opened = record_.handshake.timestamp;
+  // The horizon knows nothing of how long a packet took to reach its gateway.
+  if (delivery.redelivered && opened && segment.timestamps &&
+      precedes(segment.timestamps->value, *opened) &&
+      *opened - segment.timestamps->value < kShortlyBefore) {
+    return true;
+  }
+  if (record_.id <= delivery.horizon) return false;
   const bool is_ageless = delivery.redelivered && delivery.horizon == 0;
   if (delivery.route == route_ && (is_ageless || !delivery.redelivered)) return false;
   if (is_ageless && record_.input.next() >= kBeforeAnyWrap) return true;
-  const std::optional<uint32_t>& opened = record_.handshake.timestamp;
   if (!opened || !segment.timestamps) return true;
   return delivery.redelivered ? !precedes(*opened, segment.timestamps->value)
                               : precedes(segment.timestamps->value, *opened);

@@ -22,12 +22,14 @@ struct Context {
   TimestampClock clock;
   size_t lent = 0;          // Of the budget for unread input.
   bool catching_up = true;  // Actions that earlier leaders saw may still be to come.
-  std::vector<StreamId> acknowledged_early;             // Those to tell when that ends.
-  boost::container::flat_map<Route, Duration> excused;  // All the time in which nothing could pass.
+  std::vector<StreamId> acknowledged_early;  // Those to tell when that ends.
+  // All the time in which nothing could pass anywhere, and in which nothing could on one route.
+  Duration excused_everywhere{};
+  boost::container::flat_map<Route, Duration> excused;
 
   Duration excused_on(Route route) const {
     const auto found = excused.find(route);
-    return found == excused.end() ? 0ns : found->second;
+    return excused_everywhere + (found == excused.end() ? 0ns : found->second);
   }
 };
 

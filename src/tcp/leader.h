@@ -22,7 +22,9 @@ class Leader {
 
   // As in Stack.
   void receive(ByteView packets, Delivery delivery, Instant now);
-  void excuse(Route route, Duration time) { context_.excused[route] += time; }
+  void excuse(std::optional<Route> route, Duration time) {
+    (route ? context_.excused[*route] : context_.excused_everywhere) += time;
+  }
   void note_stall(std::span<const Route> routes, Instant now);
   void run_timers(Instant now, std::span<const Route> open_routes);
   size_t pending_event_bytes() const;

@@ -100,10 +100,12 @@ struct Streams::State {
   Commons commons;
   boost::unordered_flat_map<StreamId, std::unique_ptr<Stream>> streams;
   std::map<uint16_t, std::deque<StreamId>> accept_queues;
+  size_t input_held = 0;
   size_t input_left_over = 0;  // Unread, of connections that have ended.
   size_t output_held = 0;
   size_t budget = kLargestBudget;
-  size_t most_waiting = SIZE_MAX;  // For accept(), at all ports together.
+  // New SYNs are dropped while the buffers hold this much, or those that wait for accept() could.
+  size_t most_held = SIZE_MAX;
 
   Changes changes;
   Bytes actions;
@@ -172,7 +174,8 @@ struct Streams::State {
     if (own >= kShortAcceptQueue) {
       for (const auto& [other, queue] : accept_queues) all += queue.size();
     }
-    const bool full = own >= kFullAcceptQueue || (own >= kShortAcceptQueue && all >= most_waiting);
+    const bool full = own >= kFullAcceptQueue || input_held + output_held > most_held ||
+                      (own >= kShortAcceptQueue && all >= most_held / kSmallestBuffer);
     set_port_state(port, full ? PortState::kFull : PortState::kOpen);
   }
 
@@ -192,6 +195,7 @@ struct Streams::State {
   void drop_input(Stream& stream, Offset before) {
     const size_t held = stream.input.span();
     stream.input.drop_before(before);
+    input_held -= held - stream.input.span();
     if (stream.ended) input_left_over -= held - stream.input.span();
   }
 
@@ -257,7 +261,9 @@ struct Streams::State {
       if (!stream.record.aborted) release(stream, true);
       return;
     }
+    input_held -= stream.input.span();
     hold_input(stream, data, events);
+    input_held += stream.input.span();
     // An urgent byte can be taken even while earlier ones are missing.
     if (data.at < stream.record.input.next() || stream.has_mark()) notify(stream, true, false);
     if (stream.input_shut && stream.record.closer != Closer::kNotYet && !stream.record.aborted) {
@@ -339,6 +345,7 @@ const Streams::Changes& Streams::apply(const SharedBytes& events) {
       events, [this](StreamId id) { prefetch(state_->find(id)); },
       [&](const Event& event) { state_->apply(event, events); });
   state_->announce_input_budget();
+  for (const auto& [port, queue] : state_->accept_queues) state_->open_or_fill(port);
   return state_->changes;
 }
 
@@ -352,7 +359,7 @@ Actions Streams::take_actions() {
 
 void Streams::set_budget(size_t bytes) {
   state_->budget = std::min(bytes, kLargestBudget);
-  state_->most_waiting = bytes / kSmallestBuffer * 2;
+  state_->most_held = 2 * bytes;
 }
 
 void Streams::listen(uint16_t port) {
@@ -523,6 +530,7 @@ void Streams::fields(Reader& archive) {
   for (auto left = archive.read<size_t>(); left > 0; --left) {
     auto stream = std::make_unique<Stream>();
     archive(*stream);
+    state_->input_held += stream->input.span();
     if (stream->ended) state_->input_left_over += stream->input.span();
     state_->output_held += stream->record.output.span();
     const StreamId id = stream->record.id;

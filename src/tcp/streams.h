@@ -90,7 +90,8 @@ class Streams {
   Actions take_actions();
 
   // Beyond a small buffer each, all connections together hold no more than this, or than 256 MiB,
-  // in one direction. Those that wait for accept() could fill twice this at most. It is not saved.
+  // in one direction. No more are admitted while they hold twice this, or those that wait for
+  // accept() could. It is not saved.
   void set_budget(size_t bytes);
 
   // Publishes a port. Both calls may be repeated; unlisten() resets whatever was not accepted.

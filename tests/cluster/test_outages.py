@@ -9,6 +9,7 @@ from evaluator import EVALUATOR, evaluate
 from harness.lab import BUILD, wait_for
 from harness.servers import redis
 from lines import Lines
+from operating import editing, hang_up
 
 SEND_ON_RELOAD = "__import__('signal').signal(1, lambda *_: client.send(b'news'))"
 
@@ -43,6 +44,47 @@ def test_a_freeze_does_not_count_towards_the_user_timeout(start_lab):
         lab.resume()
         assert client.recv(4) == b"news"
         assert evaluate(client, "1 + 1") == "2"
+
+
+def test_an_outage_does_not_count_against_the_client_of_a_removed_gateway(start_lab):
+    lab = start_lab(EVALUATOR, gateways=2)
+    lab.route("g1")
+    with lab.connect(7000, timeout=60) as client:
+        evaluate(client, "client.setsockopt(6, socket.TCP_USER_TIMEOUT, 4000)")
+        evaluate(client, SEND_ON_RELOAD)
+        time.sleep(0.5)  # For its last acknowledgment.
+        lab.route("g2")
+        lab.stop("g1")
+        with editing(lab) as config:
+            del config["gateway"][0]
+        hang_up(lab, *"abc")
+        lab.crash("g2")
+        lab.understudy("reload")
+        time.sleep(6)
+        lab.start("g2")
+        lab.route("g2")
+        assert client.recv(4) == b"news"
+
+
+def test_a_client_that_died_with_its_gateway_is_timed_out(start_lab, data):
+    lab = start_lab(redis(data, "--tcp-keepalive", "1"), gateways=2)
+    lab.route("g1")
+    dead = Lines(lab, 6379)
+    number = dead.ask("CLIENT ID")[1:]
+    time.sleep(0.3)  # For its last acknowledgment.
+    port = dead.connection.getsockname()[1]
+    lab.run("nft", "add table ip t; add chain ip t out { type filter hook output priority 0; }; "
+            f"add rule ip t out tcp sport {port} drop")
+    lab.crash("g1")
+    lab.route("g2")
+
+    def is_listed():
+        other = Lines(lab, 6379)
+        with other.connection:
+            return other.ask(f"CLIENT LIST ID {number}") != "$0"
+
+    assert is_listed()
+    wait_for(lambda: not is_listed(), "the server to drop it", 90)
 
 
 @pytest.mark.parametrize("pathless", ["g2", "g3"])

@@ -139,6 +139,24 @@ TEST_F(Limits, OnASmallMachineFewerConnectionsMayWaitToBeAccepted) {
   EXPECT_EQ(settle_and_hear(), "syn ack 0");
 }
 
+TEST_F(Limits, NoMoreClientsGetInWhileClosedConnectionsHoldHalfTheMemory) {
+  streams.set_budget(4 * kMiB);
+  size_t held = 0;
+  for (syn.source.port = 1; syn.source.port < 1000; ++syn.source.port) {
+    receive(syn);
+    if (settle_and_hear().empty()) break;
+    exchange({.window = 0});
+    id = streams.accept(kServer.port).value();
+    held += streams.write(id, Bytes(30 * kKiB));
+    streams.close(id);
+    settle_and_hear();
+  }
+  EXPECT_NEAR(held, 8 * kMiB, 100 * kKiB);
+  EXPECT_EQ(stack().counters().resets_sent, 0);
+  for (int turn = 0; turn < 3; ++turn) after(121s);
+  connect();
+}
+
 TEST_F(Limits, AnIdleConnectionTakesUnderThreeKibibytesInStreamsAndTwoStacks) {
   constexpr size_t kCount = 5000;
   const size_t before = heap_in_use();
@@ -221,9 +239,9 @@ TEST_F(Limits, EveryWindowThatWasOfferedIsHonouredAndTogetherTheyKeepToTheBudget
 }
 
 TEST_F(Limits, PastTheInputBudgetConnectionsThatAreReadGoOnAndLaterGrowAgain) {
-  streams.set_budget(0);
+  streams.set_budget(kMiB / 2);
   Claimed edge = widen_window();
-  EXPECT_LE(edge - sent, 128 * kKiB);
+  EXPECT_LE(edge - sent, 144 * kKiB);
   EXPECT_GE(edge - sent, 96 * kKiB);
   streams.set_budget(256 * kMiB);
   fill(edge);

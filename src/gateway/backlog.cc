@@ -105,17 +105,29 @@ void Backlog::rewind() {
 
 // What came before the first news has no horizon either, which makes the primary wary of it.
 void Backlog::note_log_bytes(uint64_t log_bytes) {
-  if (log_bytes <= age_.log_bytes) return;
-  if (std::exchange(age_.log_bytes, log_bytes) != 0) return;
+  if (log_bytes <= latest_.log_bytes) return;
+  const bool is_first = std::exchange(latest_.log_bytes, log_bytes) == 0;
+  if (is_first || !unread_) age_.log_bytes = log_bytes;
+  if (!is_first) return;
   for (std::deque<Batch>* batches : all()) {
     for (Batch& batch : *batches) batch.age.log_bytes = log_bytes;
   }
 }
 
+void Backlog::note_horizon(uint64_t horizon) {
+  latest_.horizon = horizon;
+  if (!unread_) age_.horizon = horizon;
+}
+
+void Backlog::note_unread(bool some_wait) {
+  unread_ = some_wait;
+  if (!unread_) age_ = latest_;
+}
+
 void Backlog::expire(Instant now) {
   const auto is_old = [&](const Batch& batch) {
     return now - batch.first_arrival > kOldestTime ||
-           age_.log_bytes > batch.age.log_bytes + kOldestLogBytes;
+           latest_.log_bytes > batch.age.log_bytes + kOldestLogBytes;
   };
   for (PacketQueue* queue : {&small_, &bulk_}) {
     while (!queue->empty() && is_old(queue->batches().front())) {
@@ -130,7 +142,7 @@ void Backlog::expire(Instant now) {
 void Backlog::start_over() {
   expire(kNever);
   INVARIANT(bytes_ == 0);
-  age_ = {};
+  age_ = latest_ = {};
 }
 
 // Every batch is copied, so that no block is kept for the little that is left in it.

@@ -49,7 +49,9 @@ class Backlog {
   // Sequence numbers wrap, so a packet that is old enough, by the clock or by the group's log,
   // could pass for a new one.
   void note_log_bytes(uint64_t log_bytes);
-  void note_horizon(uint64_t horizon) { age_.horizon = horizon; }
+  void note_horizon(uint64_t horizon);
+  // Packets that wait on the host may be from before any news, so those keep the earlier age.
+  void note_unread(bool some_wait);
   void expire(Instant now);
   void discard_syns();
   // For a group that was formed anew.
@@ -70,7 +72,9 @@ class Backlog {
   size_t memory_limit_;
   size_t pinned_ = 0;
   size_t bytes_ = 0;
-  GroupAge age_;
+  GroupAge latest_;
+  GroupAge age_;  // Of the next packet.
+  bool unread_ = false;
   PacketQueue small_;
   PacketQueue bulk_;
   std::vector<Mark> marks_;

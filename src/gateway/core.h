@@ -60,6 +60,8 @@ class Core {
   void receive(Slot slot, const link::Grant& grant, Instant now);
   void receive(Slot slot, const link::Outbound& outbound, Instant now);
   void receive(Slot slot, const link::Trial& trial, Instant now);
+  // Call before each message from a replica. See Backlog.
+  void note_unread(bool some_wait) { backlog_.note_unread(some_wait); }
   // Where to read the next packet. From anywhere else it is copied.
   MutableBytes room_for_packet() { return backlog_.room(); }
   // One packet, as in base/packet_batch.h.

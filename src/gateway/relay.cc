@@ -61,6 +61,7 @@ void Relay::dial(Slot slot, const config::Node& node) {
 
 link::Handlers Relay::handlers(Slot slot, const std::function<void(bool up)>& changed) {
   const auto receive = [this, slot](const link::Message& received) {
+    core_.note_unread(egress_->tun().has_unread());
     std::visit([&](const auto& message) { core_.receive(slot, message, Clock::now()); },
                received.as<link::ToGateway>());
     update_fence();
@@ -73,7 +74,7 @@ void Relay::read_clients() {
   size_t bytes = 0;
   for (int i = 0; i < kPacketsPerTurn && bytes < kBytesPerTurn; ++i) {
     const ByteView packet = egress_->tun().read(core_.room_for_packet());
-    if (packet.empty()) return;
+    if (packet.empty()) return core_.note_unread(egress_->tun().has_unread());
     bytes += packet.size();
     core_.receive_from_client(packet, now);
   }

@@ -2,12 +2,23 @@
 account. Only Missed counts as the expected failure, so a broken set-up still fails."""
 
 import contextlib
+import socket
+import time
 
 import pytest
 from evaluator import EVALUATOR, evaluate
+from test_limits import Machines
 
 MIB = 1 << 20
 PROMISED_PAUSE = 1.5
+NEVER_READS = """
+import socket, time
+listener = socket.create_server(("", 7000), backlog=1024)
+clients = [listener.accept()[0] for _ in range(900)]
+for client in clients:
+    client.send(b"!")
+time.sleep(1000)
+"""
 
 
 class Missed(Exception):
@@ -53,3 +64,45 @@ def test_two_replicas_serve_after_one_crashes_with_a_gateway_down(start_lab):
         lab.start(other)
         with missed_by(TimeoutError):
             assert evaluate(client, "1") == "1"
+
+
+@still_open("new-gateways-held-packets-are-dropped")
+def test_what_a_new_gateway_held_through_a_power_loss_is_delivered(start_lab):
+    lab = start_lab(EVALUATOR, gateways=2)
+    lab.route("g1")
+    lab.run("sysctl", "net.ipv4.tcp_timestamps=0")
+    with lab.connect(7000, timeout=5) as client:
+        assert evaluate(client, "1") == "1"
+        lab.crash("a", "b", "c", "g1", "g2")
+        lab.start("g1", "g2")
+        lab.route("g2")
+        client.sendall(b"1 + 1\n")
+        time.sleep(2)
+        # From here on the client's timer is as good as backed off for ever.
+        lab.run("nft", "add table ip t; add chain ip t out { type filter hook output priority 0; };"
+                " add rule ip t out tcp dport 7000 tcp flags & psh != 0 drop")
+        lab.start("a", "b", "c")
+        lab.wait_ready()
+        with missed_by(TimeoutError):
+            assert client.recv(2) == b"2\n"
+
+
+@still_open("small-buffers-outgrow-a-small-machine")
+def test_clients_that_connect_first_and_then_fill_their_buffers_fit_in_memory(
+        start_lab, tmp_path):
+    machines = Machines(tmp_path)
+    for name in "abc":
+        machines.set(name, mebibytes=192)
+    lab = start_lab(["/usr/bin/python3", "-c", NEVER_READS], program=machines.program)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(lab.connect(7000, timeout=60)) for _ in range(900)]
+        for client in clients:
+            assert client.recv(1) == b"!"
+        for client in clients:
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MIB)
+            client.send(bytes(128 << 10), socket.MSG_DONTWAIT)
+        for _ in range(60):
+            time.sleep(0.5)
+            for replica in lab.group()["replicas"]:
+                used, limit = replica.get("memory_used", 0), replica["limits"]["memory"]
+                expect(used < limit, f"{used} bytes of {limit} are used")

@@ -218,6 +218,19 @@ TEST_F(GatewayCore, APacketKeepsTheHorizonAtWhichItCame) {
   }
 }
 
+TEST_F(GatewayCore, NewsDoesNotVouchForPacketsThatWaitedUnread) {
+  core.receive(0, link::Outbound{.epoch = 3, .log_bytes = 1, .horizon = 7}, now);
+  core.note_unread(true);
+  core.receive(0, link::Outbound{.epoch = 3, .log_bytes = kGiB, .horizon = 8}, now);
+  client_sends(packet(1, 1));
+  EXPECT_EQ(inbound.horizon, 7);
+  core.note_unread(false);
+  client_sends(packet(1, 2));
+  EXPECT_EQ(inbound.horizon, 8);
+  take_over(4, kGiB + 2);
+  EXPECT_THAT(delivered[1], ElementsAre(2));
+}
+
 TEST_F(GatewayCore, RefusesOnlyNewConnectionsAndOnlyAfterAWhile) {
   for (int i = 0; i < 10; ++i) {
     grant(1, 4);

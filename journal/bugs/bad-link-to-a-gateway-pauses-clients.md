@@ -28,7 +28,8 @@ second path for every packet and every settlement, while a hand-over exists and 
 
 **Mistakes on the way.** A backup's claim to a better path named no epoch, so it could count against the next primary.
 On a machine that the hot load saturated, the busy gateway found itself starved and the idle one not. That is true, but
-two gateways would have traded such a load every 10 s, so each relapse is now held against a gateway for longer.
+two gateways would have traded such a load every 10 s, so each relapse is now held against a gateway for longer. An audit showed a
+gateway that had just restarted being blamed for the link to its dead predecessor.
 
 **Tests.** `tests/cluster/test_gateway_paths.py`, which also fills every path alike and expects no move;
 `test_a_gateway_that_hardly_runs_is_got_round` in `test_operations_recipes.py`; `tests/link/choke_test.cc`; the

@@ -148,6 +148,21 @@ def test_a_load_that_fills_every_path_alike_moves_nothing(start_lab, data):
     assert "network is slow" not in lab.logs(1000)
 
 
+def test_a_gateway_that_was_away_is_not_taken_for_slow(start_lab, data):
+    server = redis(data)
+    lab = start_lab(server, gateways=2)
+    with under_load(lab, server) as load:
+        for seconds in 0.3, 0.5, 0.7:
+            lab.route("g1")
+            load.wait_until_flowing()
+            lab.crash("g1")
+            lab.route("g2")
+            time.sleep(seconds)
+            lab.start("g1")
+            lab.wait_ready()
+    assert "network is slow" not in lab.machine("g1").log.read_text()
+
+
 def test_a_gateway_whose_own_network_crawls_gives_up(start_lab, data):
     lab = start_lab(redis(data), gateways=2)
     lab.route("g1")

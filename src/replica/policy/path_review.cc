@@ -18,6 +18,8 @@ constexpr Duration kFirstRest = 50ms;
 constexpr Duration kLongestRest = 16s;
 constexpr Duration kEpisodeGap = 5s;
 constexpr Duration kBackupsFirst = 150ms;
+// A gateway that was away gave up by itself, and TCP takes a while to see that it is back.
+constexpr Duration kBackFor = 1s;
 constexpr Duration kPoorFor = 60s;
 
 uint64_t slowest(const Chokes& chokes) {
@@ -58,6 +60,7 @@ Chokes PathReview::measure(Instant now) {
   Chokes chokes;
   for (const auto& [route, gateway] : group_.gateways.all()) {
     link::ChokeMeter& meter = meters_[route];
+    if (!group_.gateways.is_reached(route, now)) missed_at_[route] = now;
     if (now >= meter.next_sample()) meter.sample(links_.delivery_to(route), now);
     if (meter.rate() && gateway.data_link) chokes[route] = *meter.rate();
   }
@@ -91,7 +94,7 @@ void PathReview::lead(const Chokes& chokes, Instant now) {
     const uint64_t rate = slowest(chokes);
     if (!beats(other, rate, now) || now - choked_since_ < kBackupsFirst) return;
     for (const auto& [route, its_rate] : chokes) {
-      if (its_rate == rate) outdone_.insert(route);
+      if (its_rate == rate && now > missed_at_[route] + kBackFor) outdone_.insert(route);
     }
     return;
   }

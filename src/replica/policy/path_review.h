@@ -51,6 +51,7 @@ class PathReview {
   Instant choked_since_ = kNever;
   Instant choked_at_ = Instant::min();
   std::set<Route> outdone_;
+  std::map<Route, Instant> missed_at_;
 
   Chokes beaten_;            // Its own, when a backup last beat them.
   bool was_beaten_ = false;  // In this epoch.

@@ -43,9 +43,7 @@ class Aliases {
     std::vector<Mount> disks = mounts_;
     std::erase_if(disks, is_of_a_cover);
     std::vector<Path> names(folders.begin(), folders.end());
-    for (const Mount& mount : mounts_) {
-      if (mount.type == kGuardType && is_of_a_cover(mount)) names.push_back(mount.point);
-    }
+    for (const Cover& cover : list_covers()) names.push_back(cover.point);
     spots_.clear();
     for (const Path& name : names) {
       if (const Mount* mount = mount_holding(disks, tidy(name))) spots_.emplace_back(*mount, name);

@@ -25,6 +25,24 @@ const Mount* mounted_on(const Mount& below, const std::vector<Mount>& mounts) {
   return found != mounts.end() ? &*found : nullptr;
 }
 
+// By another file system than a cover's, at its own point or above.
+bool is_hidden(const Mount& mount, const std::vector<Mount>& mounts) {
+  for (const Mount* above = &mount; (above = mounted_on(*above, mounts)) != nullptr;) {
+    if (!is_of_a_cover(*above)) return true;
+  }
+  for (const Mount* step = &mount; step->point != "/";) {
+    const auto hides_it = [&](const Mount& other) {
+      return other.parent == step->parent && other.id != step->id && other.point != "/" &&
+             is_within(step->point, other.point) && !is_of_a_cover(other);
+    };
+    if (std::ranges::any_of(mounts, hides_it)) return true;
+    const auto parent = std::ranges::find(mounts, step->parent, &Mount::id);
+    if (parent == mounts.end()) break;
+    step = &*parent;
+  }
+  return false;
+}
+
 Cover cover_at(const Mount& guard, const std::vector<Mount>& mounts) {
   const size_t colon = guard.source.find(':');
   Cover cover{guard.source.substr(0, colon), guard.source.substr(colon + 1), guard.point, guard.id};
@@ -32,26 +50,21 @@ Cover cover_at(const Mount& guard, const std::vector<Mount>& mounts) {
   if (above != nullptr && above->type == kViewType && above->source == guard.source) {
     cover.view = above->id;
     cover.has_view = true;
-    above = mounted_on(*above, mounts);
   }
-  cover.is_on_top = above == nullptr;
   cover.has_original =
       std::ranges::count(mounts, place_for_original(guard.point), &Mount::point) > 0;
   return cover;
 }
 
 std::vector<Cover> covers_among(const std::vector<Mount>& mounts) {
-  const auto rank = [](const Cover& cover) {
-    return std::pair(cover.has_original, cover.is_on_top);
-  };
   std::vector<Cover> covers;
   std::map<std::string, size_t> by_device;
   for (const Mount& mount : mounts) {
-    if (mount.type != kGuardType || !is_of_a_cover(mount)) continue;
+    if (mount.type != kGuardType || !is_of_a_cover(mount) || is_hidden(mount, mounts)) continue;
     const Cover copy = cover_at(mount, mounts);
     const auto [known, is_new] = by_device.try_emplace(mount.device, covers.size());
     if (is_new) covers.push_back(copy);
-    if (rank(copy) > rank(covers[known->second])) covers[known->second] = copy;
+    if (copy.has_original && !covers[known->second].has_original) covers[known->second] = copy;
   }
   return covers;
 }
@@ -75,7 +88,7 @@ class Names {
       if (!cover.has_original) continue;
       const std::string& source = std::ranges::find(mounts, cover.guard, &Mount::id)->source;
       for (const Mount& mount : mounts) {
-        if (mount.source != source || !is_of_a_cover(mount)) continue;
+        if (mount.source != source || !is_of_a_cover(mount) || is_hidden(mount, mounts)) continue;
         originals[mount.point] = tidy(place_for_original(cover.point) / mount.root.relative_path());
       }
     }
@@ -135,6 +148,10 @@ std::optional<Path> original_of(const Path& folder) {
   if (Path place = place_for_original(folder); is_same_folder(place, folder)) return place;
   static Names names;
   return names.original_of(folder);
+}
+
+bool is_part_of_an_original(const Uncovered& place) {
+  return place.location != place.name && place.location.parent_path() != kOriginalsFolder;
 }
 
 Uncovered beneath_covers(const Path& path, const std::function<void(const Path&)>& on_link) {

@@ -35,22 +35,25 @@ std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& me
   std::vector<Answer> answers =
       cluster.ask_all({{&member.node(), member.group.name, request}}, Cluster::kAnswerTimeout);
   if (!knows_folders(answers.front())) answers = cluster.ask_replicas({&member.group}, request);
-  const std::vector<std::string>& configured = member.group.server.data;
-  std::vector<std::string> folders;
-  if (const auto answer = std::ranges::find_if(answers, knows_folders); answer != answers.end()) {
-    // Root mounts nowhere on a replica's word alone.
-    for (const std::string& folder : field<std::vector<std::string>>(answer->reply, "data")) {
-      const auto is_it = [&](const Path& other) { return other == folder; };
-      if (std::ranges::any_of(configured, is_it) || std::ranges::any_of(covered, is_it)) {
-        folders.push_back(folder);
-      }
-    }
-  } else {
+  // A folder may have left the file, for a restart that is yet to come.
+  std::set<Path> known = CoverRecord(state).recall();
+  known.insert(member.group.server.data.begin(), member.group.server.data.end());
+  const auto answer = std::ranges::find_if(answers, knows_folders);
+  if (answer == answers.end()) {
     if (!has_files(state) && std::ranges::none_of(answers, is_formed)) return {};
-    if (!covered.empty()) return covered;
-    folders = configured;
+    return covered.empty() ? known : covered;
   }
-  return {folders.begin(), folders.end()};
+  // Root mounts nowhere on a replica's word alone.
+  std::set<Path> folders;
+  for (const Path folder : field<std::vector<std::string>>(answer->reply, "data")) {
+    for (const std::set<Path>* each : {&covered, &std::as_const(known)}) {
+      const auto own = std::ranges::find(*each, tidy(folder), tidy);
+      if (own == each->end()) continue;
+      folders.insert(*own);
+      break;
+    }
+  }
+  return folders;
 }
 
 CoverRecord::CoverRecord(const Path& state) : file_(tidy(absolute(state)) += kRecordEnding) {}
@@ -146,7 +149,7 @@ std::string why_not_shown(const config::Config& config, const config::Member& me
   }
   const std::string service = "understudy-cover@" + member.node().name;
   for (const Cover& cover : list_covers()) {
-    if (cover.folder != folder || !cover.is_on_top || !cover.has_original) continue;
+    if (cover.folder != folder || !cover.has_original) continue;
     const auto is_its_owner = [&](const config::Node& node) { return node.name == cover.replica; };
     if (std::ranges::none_of(member.group.replicas, is_its_owner)) {
       return fmt::format(

@@ -10,8 +10,8 @@ namespace understudy::cli {
 inline constexpr const char* kPackagedStates = "/var/lib/understudy";
 
 // Those that the server has in the volume. While the group cannot say, those that are `covered`,
-// or after a boot all of `data`. None once the state folder is empty and no replica has the group,
-// which is how a restore begins.
+// or after a boot all that are on record or in `data`. None once the state folder is empty and no
+// replica has the group, which is how a restore begins.
 std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& member,
                                 const Path& state, const std::set<Path>& covered);
 

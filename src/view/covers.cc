@@ -71,6 +71,11 @@ void attempt(Problems& problems, const Path& folder, const std::function<void()>
 
 void remove_stray_originals() {
   for (const Path& place : list_stray_originals()) {
+    try {
+      put_back(open_for_moving(place), place);
+    } catch (const Error& error) {
+      report_warning("{}", error.what());
+    }
     must(umount2(place.c_str(), MNT_DETACH), "cannot unmount {}", place.string());
     rmdir(place.c_str());
   }
@@ -119,14 +124,6 @@ Fd lock_covers() {
   return lock;
 }
 
-void require_on_top(const Cover& cover) {
-  if (cover.is_on_top) return;
-  throw Error(
-      "another file system was mounted on {} after its cover; unmount that, and make it "
-      "part of local-fs.target",
-      cover.point.string());
-}
-
 // The kernel takes away most copies of a mount along with it, so the list is made afresh each time.
 // A later cover may hide an earlier one.
 void remove_each(const std::function<bool(const Cover&)>& is_unwanted, Problems& problems) {
@@ -135,7 +132,6 @@ void remove_each(const std::function<bool(const Cover&)>& is_unwanted, Problems&
     const std::vector<Cover> covers = list_covers();
     const auto cover = std::find_if(covers.rbegin(), covers.rend(), is_unwanted);
     if (cover == covers.rend()) return;
-    require_on_top(*cover);
     if (cover->has_original) {
       attempt(problems, cover->folder,
               [&] { put_back(open_for_moving(place_for_original(cover->point)), cover->point); });
@@ -181,8 +177,7 @@ std::vector<std::string> put_back_uncovered(const std::set<Path>& folders) {
 
 Covers::~Covers() try {
   for (const Cover& cover : list_covers()) {
-    if (cover.replica == replica_ && cover.has_view && cover.is_on_top)
-      detach(cover.point, cover.view);
+    if (cover.replica == replica_ && cover.has_view) detach(cover.point, cover.view);
   }
 } catch (const Error& error) {
   report_warning("{}", error.what());
@@ -219,7 +214,6 @@ std::vector<std::string> Covers::arrange(const std::set<Path>& folders,
     attempt(problems, folder, [&] {
       if (!find(folder)) guard(folder);
       const Cover cover = find(folder).value();
-      require_on_top(cover);
       if (cover.has_view && shown_.contains(folder)) return;
       if (cover.has_view) detach(cover.point, cover.view);
       if (!guard_only.contains(folder)) show(cover);

@@ -25,7 +25,7 @@ whoever is left out.
 
 | Way | Against it |
 |---|---|
-| The primary retires a silent gateway, so that nobody need ask it | It only moves the stall. g2 may then carry nothing until g1 or all three replicas know, so it cannot stand in when g1 and one replica fail, as it does today. |
+| The primary retires a silent gateway, so that nobody need ask it | It only moves the stall. Say c and g2 were merely cut off, and return as a and g1 fall silent. b, c and g2 serve today, and none has restarted. They would have to stall, or the story above could follow. |
 | Each replica keeps its position in `/run` | It helps a process that died, and not a machine. |
 
 **Tests.** `test_two_replicas_serve_after_clean_restarts_with_a_gateway_down` in `tests/cluster/test_witnesses.py`, and

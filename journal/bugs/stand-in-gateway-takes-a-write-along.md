@@ -26,6 +26,9 @@ Two simpler rules fail, on paper. Waiting for three disks on each write until th
 but never ends if that gateway is gone for good. Naming the new set in stamps at once lets a primary stamp g2 and die
 before any peer knows: the next goes on with g1, and now g2 is the stale witness. So stamps name only a settled set.
 
+At first each unsettled change narrowed the admitted gateways further, so renaming the only gateway while a replica was
+down could not be undone. Now only its author settles a change, and so knows that it may take it back.
+
 The model has `GATEWAY_VISITS`, and spin finds the loss in the variant `NO_ADMISSION`.
 
 **Tests.** `test_a_new_gateway_confirms_nothing_that_the_old_one_could_deny` and

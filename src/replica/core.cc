@@ -247,7 +247,8 @@ void Core::follow_roster(Instant now) {
 void Core::lead_roster(Instant now) {
   gateways_.propose(node_.epoch());
   const Roster& roster = gateways_.roster();
-  if (roster.settled || reporter_.stored_roster() != roster.version) return;
+  if (roster.settled || roster.version.epoch != node_.epoch()) return;
+  if (reporter_.stored_roster() != roster.version) return;
   int disks = 1;
   peers_.for_each(now, [&](Slot, const Condition& peer) {
     disks += peer.epoch == node_.epoch() && peer.stored_roster == roster.version ? 1 : 0;

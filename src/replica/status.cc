@@ -97,7 +97,8 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   if (primary && !primary->serving()) return "it is taking over";
   if (primary && replica.gateways.awaits_admission(now)) {
     return "the gateways that it reaches are new, and may carry nothing until an earlier one or "
-           "all three replicas know of them. Bring back that gateway or the replica that is away, "
+           "all three replicas know of them. List and start an earlier gateway, or start the "
+           "replica that is away, "
            "if need be with an empty state folder";
   }
   if (execution->starting()) return "the server is starting";

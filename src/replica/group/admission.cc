@@ -21,10 +21,13 @@ void Admission::propose(const std::vector<tcp::Route>& routes, Epoch epoch) {
   const RosterVersion last = roster_.version;
   // `trust` has given up whatever the gateways of an earlier age knew.
   const bool is_first = last.number == 0 || log::age_of(last.epoch) < log::age_of(epoch);
-  if (last.epoch > epoch || (!is_first && routes == roster_.routes)) return;
+  // Only its author settles a roster, so only that one can be sure that it has not.
+  const bool is_own_draft = !roster_.settled && last.epoch == epoch;
+  const bool will_do = !is_first && routes == roster_.routes && (roster_.settled || is_own_draft);
+  if (will_do || last.epoch > epoch) return;
+  if (!is_own_draft) admitted_before_ = is_first ? routes : roster_.admitted;
   Roster next{.version = {epoch, last.number + 1}, .routes = routes};
-  std::ranges::set_intersection(routes, is_first ? routes : roster_.admitted,
-                                std::back_inserter(next.admitted));
+  std::ranges::set_intersection(routes, admitted_before_, std::back_inserter(next.admitted));
   roster_ = std::move(next);
 }
 

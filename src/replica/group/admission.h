@@ -18,7 +18,8 @@ struct Roster {
   RosterVersion version;
   bool settled = false;
   std::vector<tcp::Route> routes;
-  std::vector<tcp::Route> admitted;  // Those that were in every set since the last settled one.
+  std::vector<tcp::Route>
+      admitted;  // Those that are also in every set that may be the last settled.
 
   bool operator==(const Roster&) const = default;
 };
@@ -30,13 +31,14 @@ class Admission {
 
   // From this replica's disk, a peer or a gateway. It keeps the later one.
   void learn(const Roster& roster);
-  // On the primary of `epoch`, whose file lists these, in order. It does nothing if they are known.
+  // On the primary of `epoch`, whose file lists these, in order.
   void propose(const std::vector<tcp::Route>& routes, Epoch epoch);
   // `disks` hold the roster, the primary's among them. Two let every later primary know of it.
   void weigh(int disks, bool admitted_one_is_stamped);
 
  private:
   Roster roster_;
+  std::vector<tcp::Route> admitted_before_;  // This primary's unsettled changes.
 };
 
 }  // namespace understudy::replica

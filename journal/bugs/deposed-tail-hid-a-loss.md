@@ -3,7 +3,7 @@
 Status: fixed
 
 **Found by** a model's review, while the rule for [two old disks](two-old-disks-lost-a-write.md) was put into
-`models/restart.pml`. It was shown there and in a unit test, and not on the real system.
+`models/restart.pml`. An independent model tester found it at the same time, on the real system.
 
 **How it showed.** A primary is cut off, and logs entries that nobody gets. The other two commit a write at one of those
 indexes, and both lose it. The first is elected again, and goes on. The gateway that knew of the write raised no alarm.

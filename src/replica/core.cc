@@ -26,7 +26,10 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
       leadership_(group(), node_, server_, claims_, environment),
       review_(group(), node_, lag_, environment.host, now),
       announcer_(view_, environment.links, environment.host, now) {
-  if (base_of(checkpoint, recovered.promise.group)) server_.set_checkpoint(*checkpoint);
+  if (base_of(checkpoint, recovered.promise.group)) {
+    server_.set_checkpoint(*checkpoint);
+    node_.recall_epochs(checkpoint->epochs);
+  }
   server_.inherit_deaths(now);
   gateways_.configure(settings_.gateways, now);
   const StoredNote note = stored_note(recovered);

@@ -36,9 +36,9 @@ def wait_for_stall(lab, reason):
     wait_for(has_stalled, f"a stall, because {reason}")
 
 
-def serves_nobody_for_a_while(lab):
+def serves_nobody_for_a_while(lab, seconds=3):
     with pytest.raises(Exception, match="waited"):
-        wait_for(lambda: lab.group().get("primary"), "a primary without the write", 3)
+        wait_for(lambda: lab.group().get("primary"), "a primary without the write", seconds)
 
 
 def trust(lab):
@@ -173,8 +173,8 @@ def test_a_gateway_that_came_and_went_takes_nothing_with_it(start_lab, data, tol
     assert read(lab, data) == "confirmed"
 
 
-def go_back(lab, data, disks, other_disk="empty"):
-    """Both holders of a write lose it, and go on without g1. `disks` gets the true ones."""
+def go_back(lab, data, disks, other_disk="old"):
+    """Both holders of a write lose it, and start without g1. `disks` gets the true ones."""
     write(lab, data, "first")
     [away] = lab.crash("backup")
     holders = sorted(set("abc") - {away})
@@ -191,15 +191,38 @@ def go_back(lab, data, disks, other_disk="empty"):
         shutil.copytree(disks / "old" / name, lab.machine(name).state_folder, dirs_exist_ok=True)
     lab.cut("g1")
     lab.start()
-    lab.primary()
+    if other_disk == "old":
+        lab.primary()
     return holders
 
 
-@pytest.mark.parametrize("other_disk", ["old", "empty"])
+@pytest.mark.parametrize("meanwhile", ["nothing", "restarts", "rebuilds"])
 def test_a_gateway_that_is_heard_late_stops_a_group_that_went_back(
-        start_lab, data, tmp_path, other_disk):
+        start_lab, data, tmp_path, meanwhile):
     lab = start_lab(EVALUATOR, data=[data])
-    go_back(lab, data, tmp_path, other_disk)
+    go_back(lab, data, tmp_path)
+    if meanwhile != "nothing":
+        for _ in range(10):  # The log passes the write's place, and is then trimmed.
+            lab.understudy("exec", "--", "true", input="")
+        for name in "abc":
+            lab.understudy("export", "--from", name, tmp_path / name)
+        for name in "abc":
+            lab.stop(name)
+            if meanwhile == "rebuilds":
+                lab.wipe(name)
+            lab.start(name)
+            wait_for(lambda: all(each.get("ready") for each in lab.group()["replicas"]), "all three")
+    lab.heal()
+    wait_for_stall(lab, "clients may have seen")
+    trust(lab)
+    assert read(lab, data) == "first"
+
+
+def test_an_old_and_an_empty_disk_wait_for_every_gateway(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=[data])
+    go_back(lab, data, tmp_path, other_disk="empty")
+    serves_nobody_for_a_while(lab, 7)
+    wait_for_stall(lab, "waiting to hear from every gateway")
     lab.heal()
     wait_for_stall(lab, "clients may have seen")
     trust(lab)

@@ -34,6 +34,10 @@ class History {
   // Whether the log has reached that epoch and has another's entry at that index, or has passed the
   // epoch before the index. It remembers what it has trimmed.
   bool has_gone_on_without(Position position) const;
+  // The first entry of each of the last epochs up to there.
+  std::vector<Position> epochs_through(Index through) const;
+  // Takes those of a checkpoint that joins the log.
+  void recall_epochs(std::vector<Position> starts);
   // The memory that the entries in (after, through] take. Both are clamped to the log.
   uint64_t weight(Index after, Index through) const;
 
@@ -99,8 +103,8 @@ class History {
   Promise durable_promise_;
   Base base_;
   std::deque<Base> items_;
-  std::deque<Position> trimmed_epochs_;  // The first trimmed entry of each of the last few.
-  std::deque<Entry> cached_;             // The last few.
+  std::vector<Position> trimmed_epochs_;  // The first trimmed entry of each of the last few.
+  std::deque<Entry> cached_;              // The last few.
   Index durable_ = 0;
   Index commit_ = 0;
   Index replicated_ = 0;

@@ -241,6 +241,7 @@ void Node::tick(Instant now, const Hints& hints) {
   if (state.hung_up) state.election.lost(*std::exchange(state.hung_up, {}), state.now);
   state.adopt(state.standing.required_epoch(leader().has_value()));
   state.standing.update(leader().has_value(), state.now);
+  state.adopt(state.standing.least_epoch());
   const bool had_leader = leader().has_value();
   if (state.leader && state.standing.is_behind_gateways()) state.election.resign(state.now);
   state.election.tick(state.now);
@@ -324,6 +325,14 @@ bool Node::delivered_is_void() const {
 
 Base Node::base_at(Index index) const {
   return state_->history.at(index);
+}
+
+std::vector<Position> Node::epochs_through(Index index) const {
+  return state_->history.epochs_through(index);
+}
+
+void Node::recall_epochs(const std::vector<Position>& epochs) {
+  if (has_state()) state_->history.recall_epochs(epochs);
 }
 
 void Node::keep_for_no_peer() {

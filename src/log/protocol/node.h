@@ -86,6 +86,10 @@ class Node {
   // For an index from the checkpoint's to last().index, while has_state(). Keep it in a
   // checkpoint's note.
   Base base_at(Index index) const;
+  // Keep these there too, and give them back after each start and install(). They show whether the
+  // log went on without an entry whose place it has trimmed.
+  std::vector<Position> epochs_through(Index index) const;
+  void recall_epochs(const std::vector<Position>& epochs);
   // This replica's own checkpoint at a delivered index is durable: the log before it may go.
   void discard_through(Index index);
   // Drops durable, committed entries though no checkpoint covers them. Both peers must hold them.

@@ -9,6 +9,7 @@ namespace {
 
 // Time for both peers' links to come up. A new era is safe without it, but needless.
 constexpr int kSuspicionsBeforeNewEra = 4;
+constexpr Epoch kMostEpochsSkipped = 9'999;
 
 Epoch era_of(Epoch epoch) {
   return epoch - epoch % kEpochsPerEra;
@@ -180,11 +181,10 @@ void Standing::hear_peers(Instant now) {
     if (!recovered_ && peer.epoch == 0 && peer.status.has_state) recover(peer.status.held);
   }
   vouched_era_ = std::max(vouched_era_, era_of(on_every_disk));
-  if (recovered_ || !both_testify) {
-    waiting_until_ = kNever;
-  } else if (both_count || has_waited_for_gateways(now)) {
-    recover(held);
-  }
+  awaits_gateways_ = false;
+  waiting_until_ = kNever;
+  if (recovered_ || !both_testify) return;
+  both_count ? recover(held) : wait_for_gateways(held, now);
 }
 
 // The disk may have been put back to its seal. But an incarnation that counted in between either
@@ -202,11 +202,19 @@ void Standing::hear_keeper() {
   }
 }
 
-// Waiting for ever would let a dead gateway keep the group down after a power loss.
-bool Standing::has_waited_for_gateways(Instant now) {
+// Waiting for ever would let a dead gateway keep the group down after a power loss. But beside a
+// disk that is known to be lost, one old one is enough to lose an entry.
+void Standing::wait_for_gateways(Position held, Instant now) {
+  if (std::ranges::all_of(gateways_, [](const auto& report) { return report.has_value(); })) {
+    return recover(held);
+  }
+  awaits_gateways_ = true;
+  if (history_.promise().incomplete) return;
   waiting_until_ = started_ + options_.gateway_patience;
-  return now >= waiting_until_ ||
-         std::ranges::all_of(gateways_, [](const auto& report) { return report.has_value(); });
+  if (now < waiting_until_) return;
+  // Old disks would win the same epochs again, which only the checksums could then tell apart.
+  least_epoch_ = history_.epoch() + 1 + options_.incarnation % kMostEpochsSkipped;
+  recover(held);
 }
 
 // A floor taken from a peer may name entries that were never committed and are now gone.
@@ -253,6 +261,7 @@ void Standing::hear_gateways(bool has_leader, Instant now) {
 
 void Standing::recover(Position floor) {
   recovered_ = true;
+  awaits_gateways_ = false;
   waiting_until_ = kNever;
   Promise promise = history_.promise();
   promise.floor = floor > history_.durable_position() ? floor : Position{};
@@ -317,6 +326,12 @@ std::string Standing::obstacle(bool has_leader) const {
         memo_.lost->committed.index, memo_.lost->committed.epoch);
   }
   if (waiting_until_ != kNever) return "it is waiting to hear from every gateway";
+  if (awaits_gateways_) {
+    return "its log was empty or damaged, and a peer has restarted too, so it is waiting to hear "
+           "from "
+           "every gateway. Bring them back, or accept the disks as they are with `understudy "
+           "trust`";
+  }
   const auto peers = std::count_if(peers_.begin(), peers_.end(),
                                    [&](const Peer& peer) { return is_witness(peer); });
   size_t gateways = 0;

@@ -49,6 +49,8 @@ class Standing {
   Epoch required_epoch(bool has_leader) const;
   // Weighs the witnesses. Call it once required_epoch() has been adopted.
   void update(bool has_leader, Instant now);
+  // Adopt it after update().
+  Epoch least_epoch() const { return least_epoch_; }
   Instant deadline() const { return std::min(asking_at_, waiting_until_); }
 
   bool counts() const;
@@ -81,7 +83,7 @@ class Standing {
   void note_losses();
   void hear_peers(Instant now);
   void hear_keeper();
-  bool has_waited_for_gateways(Instant now);
+  void wait_for_gateways(Position held, Instant now);
   void hear_gateways(bool has_leader, Instant now);
   void recover(Position floor);
   void set_floor(Position floor);
@@ -98,6 +100,8 @@ class Standing {
   // Nobody counts in a later one, so nobody is elected in it.
   Epoch vouched_era_ = 0;
   Epoch wanted_era_ = 0;
+  Epoch least_epoch_ = 0;
+  bool awaits_gateways_ = false;
   Instant started_ = kNever;
   Instant waiting_until_ = kNever;  // For the gateways, once both peers have testified.
   Instant asking_at_ = kNever;      // For `wanted_era_`. Never, once it has asked.

@@ -18,8 +18,8 @@ struct Roster {
   RosterVersion version;
   bool settled = false;
   std::vector<tcp::Route> routes;
-  std::vector<tcp::Route>
-      admitted;  // Those that are also in every set that may be the last settled.
+  // Those that are also in every set that may be the last one settled.
+  std::vector<tcp::Route> admitted;
 
   bool operator==(const Roster&) const = default;
 };
@@ -38,7 +38,7 @@ class Admission {
 
  private:
   Roster roster_;
-  std::vector<tcp::Route> admitted_before_;  // This primary's unsettled changes.
+  std::vector<tcp::Route> admitted_before_;  // As of before this primary's unsettled changes.
 };
 
 }  // namespace understudy::replica

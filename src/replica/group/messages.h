@@ -149,6 +149,13 @@ struct CheckpointNote {
   Times times;
   runtime::CpuProfile cpu;  // From the last Start; empty before the first.
   uint64_t starts = 0;
+  std::vector<Position> epochs;  // See log::Node::epochs_through(). Since state format 3.
+
+  void fields(Writer& archive) const { archive(group, base, times, cpu, starts, epochs); }
+  void fields(Reader& archive) {
+    archive(group, base, times, cpu, starts);
+    if (!archive.empty()) archive(epochs);
+  }
 };
 
 // Of a group's first checkpoint, which holds only files.

@@ -31,6 +31,7 @@ void Checkpointer::turn(const Execution& execution, Index committed, const Death
       schedule_.cut_is_due(committed, delivered, !may_pause(group_, committed, lag, now), now)) {
     CheckpointNote note = execution.note();
     note.base = group_.node.base_at(delivered);
+    note.epochs = group_.node.epochs_through(delivered);
     runtime_.command(runtime::CutCheckpoint{encode(note), rewrite_is_wanted_});
     is_rewriting_ = rewrite_is_wanted_;
     schedule_.cut(std::move(note), host_.random(), now);

@@ -161,6 +161,7 @@ void ServerLifecycle::adopt(const CheckpointNote& checkpoint, Instant now) {
     return checkpoint_is_damaged("the checkpoint copied belongs to another group", now);
   }
   node_.install(checkpoint.base);
+  node_.recall_epochs(checkpoint.epochs);
 }
 
 void ServerLifecycle::checkpoint_is_damaged(const std::string& message, Instant now) {

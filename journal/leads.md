@@ -15,8 +15,7 @@ Unless it says otherwise, each comes from reading the code.
 - A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. Shared memory is
   hashed inside the cut.
 - On machines that have shrunk, shared pages and whatever the replay writes must still fit.
-- Accepted connections that the server never reads hold 128 KiB each beyond the budget. Replayed output of `exec` is
-  held in memory.
+- Accepted connections that the server never reads hold 128 KiB each beyond the budget.
 - 256 host lookups that are stuck at once block the rest.
 - On a full volume, a server whose own files and its users' are of one owner loses half its room with each folder that fills.
 - A gateway that receives from a client but cannot send to it is not got round. The reset of a connection that is given up

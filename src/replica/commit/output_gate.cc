@@ -33,7 +33,7 @@ OutputGate::OutputGate(const GroupView& group, const LogSurvey& survey, Effects&
     fence_.add(note.leases, now);
     claims_.insert(claims_.end(), note.claims.begin(), note.claims.end());
   }
-  effects_.hold_output();
+  effects_.hold_output(must_confirm_);
 }
 
 void OutputGate::peer_reported(Slot peer, const Digests& report) {

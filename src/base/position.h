@@ -13,6 +13,14 @@ using GroupId = uint64_t;  // Drawn at random when a group is formed. Zero: not 
 using Epoch = uint64_t;    // Only the replica in slot (epoch mod 3) may lead an epoch.
 using Index = uint64_t;    // Counts log entries. Zero: before the first.
 
+// `trust` begins an age, which gives up all that only earlier ones know of. A replica that was left
+// out may have opened eras of its own, but not a million.
+inline constexpr Epoch kEpochsPerAge = 1'000'000'000'000;
+
+inline Epoch age_of(Epoch epoch) {
+  return epoch - epoch % kEpochsPerAge;
+}
+
 // An entry's identity. The order is Raft's: the greater is the more up to date.
 struct Position {
   Epoch epoch = 0;

@@ -46,6 +46,8 @@ void Fence::heed_grant(Slot slot) {
 
 void Fence::raise_epoch(Epoch epoch) {
   if (epoch <= epoch_) return;
+  // It may have been out of reach of `trust`.
+  if (age_of(stamp_.committed.epoch) < age_of(epoch)) forget_what_clients_saw();
   epoch_ = epoch;
   report_soon();
 }

@@ -438,6 +438,13 @@ TEST_F(GatewayCore, KeepsItsGroupWhileThoseThatNameAnotherDoNotCount) {
   EXPECT_EQ(report.stamp.committed, (Position{31, 500}));
 }
 
+TEST_F(GatewayCore, ForgetsWhatClientsSawBeforeATrustThatItMissed) {
+  take_over(31);
+  primary_sends(31, {{31, 500}, {500, 1}});
+  take_over(kEpochsPerAge + 2);
+  EXPECT_EQ(report.stamp, Stamp());
+}
+
 TEST_F(GatewayCore, IgnoresWhatIsNotForTheGroup) {
   Bytes elsewhere = packet(1, 1);
   elsewhere[kOffloadHeaderSize + 19] ^= 1;

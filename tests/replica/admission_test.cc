@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "log/protocol/standing.h"
-
 namespace understudy::replica {
 namespace {
 
@@ -50,7 +48,7 @@ TEST_F(AdmissionTest, ItsSuccessorAllowsThatTheChangeWasSettled) {
 }
 
 TEST_F(AdmissionTest, TrustGivesUpEarlierGateways) {
-  admission.propose({2}, log::kEpochsPerAge + 2);
+  admission.propose({2}, kEpochsPerAge + 2);
   EXPECT_TRUE(admission.admits(2));
 }
 

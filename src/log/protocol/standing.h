@@ -23,13 +23,6 @@
 namespace understudy::log {
 
 inline constexpr Epoch kEpochsPerEra = 1'000'000;
-// `trust` begins an age, which gives up all that only earlier ones know of. A replica that was left
-// out may have opened eras of its own, but not this many.
-inline constexpr Epoch kEpochsPerAge = 1'000'000 * kEpochsPerEra;
-
-inline Epoch age_of(Epoch epoch) {
-  return epoch - epoch % kEpochsPerAge;
-}
 
 class Standing {
  public:

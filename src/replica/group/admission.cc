@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <iterator>
 
-#include "log/protocol/standing.h"
-
 namespace understudy::replica {
 
 bool Admission::admits(tcp::Route route) const {
@@ -20,7 +18,7 @@ void Admission::learn(const Roster& roster) {
 void Admission::propose(const std::vector<tcp::Route>& routes, Epoch epoch) {
   const RosterVersion last = roster_.version;
   // `trust` has given up whatever the gateways of an earlier age knew.
-  const bool is_first = last.number == 0 || log::age_of(last.epoch) < log::age_of(epoch);
+  const bool is_first = last.number == 0 || age_of(last.epoch) < age_of(epoch);
   // Only its author settles a roster, so only that one can be sure that it has not.
   const bool is_own_draft = !roster_.settled && last.epoch == epoch;
   const bool will_do = !is_first && routes == roster_.routes && (roster_.settled || is_own_draft);

@@ -6,6 +6,8 @@
 namespace understudy::replica {
 namespace {
 
+constexpr Duration kFollowUp = 20ms;
+
 // A checkpoint without the log that went with it may belong to a group that was formed before.
 std::optional<log::Base> base_of(const std::optional<CheckpointNote>& note, GroupId group) {
   return note && note->group == group ? std::optional(note->base) : std::nullopt;
@@ -332,6 +334,7 @@ void Core::store_and_report(Instant now) {
     environment_.links.send_to_peer(*node_.leader(), log::Channel::kData, *std::move(report));
   }
   for (const log::Read& read : node_.take_reads()) environment_.storage.ask_disk(read);
+  if (now >= follow_up_at()) reporter_.repeat_note();
   std::optional<WriteTiming::Server> server;
   if (server_.sound() && node_.counts())
     server = {server_.execution()->executed(), server_.lag(now)};
@@ -340,8 +343,25 @@ void Core::store_and_report(Instant now) {
 
 void Core::write_log() {
   reporter_.add_note();
-  environment_.storage.ask_disk(node_.take_write().value());
+  const bool is_alone = !node_.oldest_unfinished_write();
+  log::Write write = node_.take_write().value();
+  const auto is_entry = [](const log::Record& each) {
+    return std::holds_alternative<log::Entry>(each);
+  };
+  if (std::ranges::any_of(write.records, is_entry)) {
+    entries_written_at_ = now_;
+  } else if (is_alone) {
+    entries_written_at_ = kNever;
+  }
+  environment_.storage.ask_disk(std::move(write));
   write_timing_.written();
+}
+
+// Damage to the log's last write can pass for a tear, so entries do not stay last for long.
+Instant Core::follow_up_at() const {
+  if (entries_written_at_ == kNever || node_.unwritten() || node_.oldest_unfinished_write())
+    return kNever;
+  return entries_written_at_ + kFollowUp;
 }
 
 void Core::seal() {
@@ -353,7 +373,7 @@ void Core::seal() {
 Instant Core::deadline(Instant now) const {
   if (server_.has_more_to_deliver()) return now;
   const Primary* primary = leadership_.primary();
-  return std::min({node_.deadline(), write_timing_.deadline(), review_.deadline(),
+  return std::min({node_.deadline(), write_timing_.deadline(), follow_up_at(), review_.deadline(),
                    primary ? primary->deadline(now) : kNever});
 }
 

@@ -75,6 +75,7 @@ class Core {
   void assert_order() const;
   void store_and_report(Instant now);
   void write_log();
+  Instant follow_up_at() const;
 
   Settings settings_;
   Environment environment_;
@@ -82,6 +83,7 @@ class Core {
   // As of the last turn.
   Epoch epoch_ = 0;
   RosterVersion roster_version_;
+  Instant entries_written_at_ = kNever;  // Unless a later write shows that they were whole.
   log::Hints hints_;
 
   GatewayRoster gateways_;

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
+from log_frames import frames
 from operating import editing, hang_up, wait_carrying
 
 
@@ -211,7 +212,7 @@ def test_a_gateway_that_is_heard_late_stops_a_group_that_went_back(
             if meanwhile == "rebuilds":
                 lab.wipe(name)
             lab.start(name)
-            wait_for(lambda: all(each.get("ready") for each in lab.group()["replicas"]), "all three")
+            wait_for(lambda: all(each.get("ready") for each in lab.group()["replicas"]), "all")
     lab.heal()
     wait_for_stall(lab, "clients may have seen")
     trust(lab)
@@ -283,6 +284,19 @@ def test_two_bad_logs_wait_for_the_third_that_has_a_command_s_write(start_lab, d
     serves_nobody_for_a_while(lab)
     lab.start("c")
     assert read(lab, data) == "confirmed"
+
+
+def test_an_entry_is_not_left_as_the_last_write_where_damage_would_pass_for_a_tear(start_lab):
+    lab = start_lab(EVALUATOR)
+    assert ask(lab, "'precious'") == "precious"
+
+    def idle_writes():
+        log = frames(lab, lab.backups()[0])
+        start = max(at for at, each in enumerate(log) if b"precious" in each.payloads)
+        kinds = "".join("e" if each.payloads else "-" for each in log[start:])
+        return kinds.count("e") >= 8 and kinds
+
+    assert wait_for(idle_writes, "entries of an idle group", 60).count("e-") >= 4
 
 
 def test_a_replica_that_trust_left_out_never_overwrites_later_writes(start_lab, data, tmp_path):

@@ -31,6 +31,8 @@ class Reporter {
   void remember(const Roster& roster);
   RosterVersion stored_roster() const { return stored_roster_; }
 
+  void repeat_note() { note_is_stale_ = true; }
+
   // Whether a digest is worth a write of its own. Others ride with the next entry.
   bool wants_write() const;
   // Call it before each write of the log.

@@ -46,7 +46,8 @@ log::Options Core::log_options(const log::Memo& memo) {
           .gateways = settings_.gateways.size(),
           .memo = memo,
           .make_vote_note = [this] { return encode(vote_note(claims_, gateways_, now_)); },
-          .vote_note_is_stored = [this] { return reporter_.has_stored_news(); }};
+          .vote_note_is_stored = [this] { return reporter_.has_stored_news(); },
+          .window_bytes = settings_.log_window};
 }
 
 ServerLifecycle::Handlers Core::server_handlers() {

@@ -181,7 +181,32 @@ void ReplicaMachine::send_to_caller(const runtime::FromJob& reply) {
 }
 
 void ReplicaMachine::ask_disk(log::DiskRequest request) {
+  if (const auto* write = std::get_if<log::Write>(&request)) check_memory(*write);
   disk.submit(std::move(request));
+}
+
+// A write may take it past the limit, but none with entries may follow.
+void ReplicaMachine::check_memory(const log::Write& write) {
+  const bool has_entries = std::ranges::any_of(write.records, [](const log::Record& record) {
+    const auto* entry = std::get_if<log::Entry>(&record);
+    return entry && !entry->payload.empty();
+  });
+  if (!has_entries) return;
+  if (disk.queued_bytes() >= 2 * settings_.log_window) {
+    throw Violation("{} takes entries while {} bytes wait for its disk", name(),
+                    disk.queued_bytes());
+  }
+  if (disk.queued_bytes() >= settings_.log_window) world().count("entries queued beyond a window");
+}
+
+void ReplicaMachine::check_log_through(Index index) const {
+  uint64_t bytes = 0;
+  for (const log::Entry& entry : disk.image.entries) {
+    if (entry.position.index <= index) bytes += replica::log_weight(1, entry.payload.size());
+  }
+  if (bytes <= settings_.log_size * 3 / 2 + spare_log_room_) return;
+  throw Violation("{}'s log takes {} bytes, with a log_size of {}", name(), bytes,
+                  settings_.log_size);
 }
 
 std::optional<replica::CheckpointNote> ReplicaMachine::stored_checkpoint() {
@@ -253,7 +278,8 @@ void ReplicaMachine::fetch_checkpoint(Slot peer, Index at_least) {
   post_after(world().random.spread(1ms, 500ms) + copying, [this, &source, &lent, at_least] {
     const std::optional<Checkpoint> copy =
         lent ? std::exchange(lent, std::nullopt) : source.checkpoint;
-    const bool arrives = reaches(source) && copy && !copy->damaged && copy->index() >= at_least;
+    const bool arrives = world().now() >= copies_fail_until && reaches(source) && copy &&
+                         !copy->damaged && copy->index() >= at_least;
     if (arrives) checkpoint = copy;
     world().count(arrives ? "checkpoint copied" : "transfer failed");
     end_transfer(arrives);

@@ -32,7 +32,10 @@ class ReplicaMachine : public Machine,
   void stop();
   // Makes an operator's request, and ignores a refusal.
   void order(std::function<void(replica::Core&, Instant)> request);
+  // Throws if its log, up to that entry, takes more of the disk than the manual allows.
+  void check_log_through(Index index) const;
 
+  Duration copies_fail_until{};
   Disk disk;
   std::optional<Checkpoint> checkpoint;
   ModelRuntime runtime;
@@ -48,6 +51,7 @@ class ReplicaMachine : public Machine,
   void hear(Slot peer, ByteView bytes);
   void hear(const runtime::Outcome& outcome);
   void audit(const log::Record& stored);
+  void check_memory(const log::Write& write);
   void run(const runtime::Run& run);
   bool reaches(const ReplicaMachine& source) const;
   void end_transfer(bool succeeded);

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "link/gateway/protocol.h"
 #include "link/transport/delivery.h"
+#include "log/protocol/options.h"
 #include "log/requests.h"
 #include "replica/group/messages.h"
 #include "runtime/channel/job_protocol.h"
@@ -23,6 +24,7 @@ struct Settings {
   Ipv4 virtual_address = 0;
   std::vector<GatewaySetting> gateways;
   uint64_t log_size = kGiB;
+  uint64_t log_window = log::Options().window_bytes;
   uint64_t volume_limit = 0;
   Slot first_primary = 0;  // Who leads a new group, so that primaries spread over the machines.
   runtime::CpuProfile cpu;

@@ -21,7 +21,8 @@ std::optional<Index> LogBound::safe_on_both_peers(Instant now) const {
   Index safe = std::min(node_.commit().index, node_.durable());
   int holders = 0;
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    holders += can_be_source(peer) && peer.epoch == node_.epoch() ? 1 : 0;
+    const bool can_cut = can_be_source(peer) && !peer.health.cannot_cut;
+    holders += can_cut && peer.epoch == node_.epoch() ? 1 : 0;
     safe = std::min(safe, peer.kept);
   });
   if (holders < kReplicas - 1 || weight_after(safe) > group_.settings.log_size / 2) {

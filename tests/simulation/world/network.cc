@@ -68,6 +68,7 @@ void Link::connect() {
     side.sent.clear();
     side.queued = side.delivered = 0;
     side.sent_by = {};
+    side.pumping = false;
     side.end.machine->post([&side, connection = connection_] {
       side.connection = connection;
       side.end.on_up();
@@ -108,7 +109,7 @@ void Link::send(const Machine& sender, Bytes message) {
   const Conditions& path = conditions_from(from);
   side.sent.push_back(
       {world_.now() + path.delay + path.jitter, world_.now() + delay, std::move(message)});
-  if (!std::exchange(side.pumping, true)) world_.after(delay, [this, from] { pump(from); });
+  if (!std::exchange(side.pumping, true)) pump_after(delay, from);
 }
 
 Duration Link::transit(size_t from, size_t bytes) {
@@ -148,6 +149,13 @@ void Link::pause_reading(const Machine& reader, bool paused) {
   sides_[side_of(reader)].paused_in = paused ? reader.life() : 0;
 }
 
+// A new connection does not wait for what the last one was carrying.
+void Link::pump_after(Duration delay, size_t from) {
+  world_.after(delay, [this, from, connection = connection_] {
+    if (connection == connection_) pump(from);
+  });
+}
+
 void Link::pump(size_t from) {
   Side& side = sides_[from];
   Side& other = sides_[1 - from];
@@ -168,7 +176,7 @@ void Link::pump(size_t from) {
   if (!side.pumping) return;
   const Duration wait = passable && !is_plugged(from) ? side.sent.front().arrival - world_.now()
                                                       : world_.random.between(1ms, kResendTimeout);
-  world_.after(is_read ? wait : std::max<Duration>(wait, 1ms), [this, from] { pump(from); });
+  pump_after(is_read ? wait : std::max<Duration>(wait, 1ms), from);
 }
 
 Link& Network::connect(Link::End first, Link::End second) {

@@ -82,6 +82,7 @@ class Link {
   void tell_down(Side& side);
   Duration transit(size_t from, size_t bytes);
   Duration loss_delay(const Conditions& conditions, Duration round_trip, size_t bytes);
+  void pump_after(Duration delay, size_t from);
   void pump(size_t from);
 
   Network& network_;

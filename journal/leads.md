@@ -11,7 +11,6 @@ Unless it says otherwise, each comes from reading the code.
 
 ## May stall or grow
 
-- A disk that fails now and then may pile up `log/damaged.N` folders before its replica catches up.
 - A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. Shared memory is
   hashed inside the cut.
 - On machines that have shrunk, shared pages and whatever the replay writes must still fit.

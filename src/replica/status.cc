@@ -78,8 +78,8 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   if (const HoldUp hold_up = replica.hold_up(now); hold_up.wait >= kReadyLag) {
     return describe(hold_up.cause, replica);
   }
-  if (replica.review.gave_up_lately(now) && !replica.leadership.serving()) {
-    return "it has just given up leading, since its clients were not being served";
+  if (replica.review.gave_up_lately(now)) {
+    return "it gave up leading a moment ago, since its clients were not being served";
   }
   const Condition* leader = replica.peers.find(*node.leader(), now);
   // After the primary's crash, a gateway needs both backups for its lease.

@@ -209,6 +209,15 @@ Survey survey_log(const Path& folder) {
   return survey;
 }
 
+void void_log(const Path& folder) {
+  replace_file(segment_path(folder, 0), {});
+  std::filesystem::remove(folder / kLabelFile);
+  sync_directory(folder);
+  for (const auto& item : std::filesystem::directory_iterator(folder)) {
+    if (segment_number(item.path()) != 0) std::filesystem::remove(item.path());
+  }
+}
+
 bool mend_label(const Path& folder, uint64_t salt) {
   try {
     ::posix_fadvise(open_file(folder / kLabelFile, O_RDONLY).get(), 0, 0, POSIX_FADV_DONTNEED);

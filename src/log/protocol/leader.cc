@@ -222,7 +222,10 @@ Index Leader::skip_point(const Peer& peer) const {
 uint64_t Leader::skippable(Slot slot) const {
   const Peer& peer = peers_[slot];
   const Index has = std::max(followers_[slot].received, index_if_held(peer.status.last));
-  return history_.weight(has, skip_point(peer));
+  const Index point = skip_point(peer);
+  // What has been trimmed since it was sent can no longer be weighed.
+  const bool lacks_trimmed = has < std::min(point, history_.first_index());
+  return history_.weight(has, point) + (lacks_trimmed ? options_.window_bytes : 0);
 }
 
 void Leader::send_rebase(const Peer& peer, Index after) {

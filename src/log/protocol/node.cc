@@ -97,7 +97,9 @@ struct Node::State {
       if (from != owner_of(history.epoch())) return;
       if (!follower) follower.emplace(history, peers);
       // Entries can trail a leader's resignation, which comes on the other link.
-      if (peer.epoch < history.epoch() || peer.status.role != Role::kFollower) {
+      // On a narrow path they can also trail its death, by as long as their backlog takes.
+      const bool still_beats = now - peer.status_arrived < options.longest_suspicion;
+      if (peer.epoch < history.epoch() || (peer.status.role != Role::kFollower && still_beats)) {
         election.heard_leader(now);
       }
       act();

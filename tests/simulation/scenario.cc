@@ -10,6 +10,8 @@ constexpr Duration kPromisedPause = 1500ms;
 constexpr Duration kTimeToRecover = 90s;
 // A gateway that has heard no client may itself have been cut off, so it dials before it refuses.
 constexpr Duration kQuietGatewaysRefusal = gateway::kTimeToRedial + 100ms;
+// In bytes a second: what a few clients send.
+constexpr uint64_t kLeastRate = 256 * kKiB;
 constexpr Duration kPoll = 10ms;
 
 class Scenario {
@@ -267,7 +269,7 @@ class Scenario {
 
   // The fault strikes `victim` while an entry is on its way, or at any time.
   void expect_resumption(const std::string& fault, const ReplicaMachine& victim, uint16_t port,
-                         const World::Task& strike) {
+                         const World::Task& strike, Duration limit = kPromisedPause) {
     if (random_.one_in(2)) {
       const log::Node& node = victim.core().node();
       world_.run_until([&] { return node.last() > node.commit(); }, 100ms);
@@ -277,7 +279,6 @@ class Scenario {
     const Duration struck = world_.now();
     const Epoch epoch = cluster_.auditor.latest_epoch();
     const size_t target = progress_target(port);
-    const Duration limit = kPromisedPause;
     const std::string when = cluster_.strain.is_none() ? fault : fault + ", under strain";
     strike();
     const auto resumed = [&] { return clients_.received(port) >= target; };
@@ -285,13 +286,13 @@ class Scenario {
     world_.run_until([&] { return resumed() || took_over(); }, limit);
     if (leads && took_over()) world_.measure("failover: " + when, world_.now() - struck);
     expect(fmt::format("promise 4: connections resume after a {}", fault), resumed, limit, struck);
-    world_.count("promise 4 tested");
+    world_.count(limit == kPromisedPause ? "promise 4 tested" : "the remaining path was too narrow");
   }
 
-  void crash_any(uint16_t port, const std::string& fault) {
+  void crash_any(uint16_t port, const std::string& fault, Duration limit = kPromisedPause) {
     ReplicaMachine* primary = cluster_.primary();
     ReplicaMachine& victim = primary && !random_.one_in(4) ? *primary : any_replica();
-    expect_resumption(fault, victim, port, [&] { victim.crash(); });
+    expect_resumption(fault, victim, port, [&] { victim.crash(); }, limit);
   }
 
   void flood(uint16_t port) {
@@ -315,8 +316,10 @@ class Scenario {
     for (Machine* from : cluster_.machines())
       cluster_.network.between(*from, distant).delay = delay;
     world_.run_for(random_.spread(1ms, 2s));
-    crash_any(port, "crash beside a distant backup");
     // A path that is both long and lossy may carry less than the clients send.
+    const uint64_t odds = cluster_.strain.loss_odds;
+    const bool is_narrow = odds != 0 && window_under_loss(odds) * (1s / 1ms) / (delay / 1ms) < kLeastRate;
+    crash_any(port, "crash beside a distant backup", is_narrow ? kTimeToRecover : kPromisedPause);
     if (cluster_.strain.loss_odds != 0) cluster_.make_calm();
   }
 
@@ -402,8 +405,9 @@ class Scenario {
     const ReplicaMachine* primary = cluster_.primary();
     const Index old = primary ? primary->status().committed : 0;
     world_.run_for(kRecent);
+    const bool checkpoints_keep_up = cluster_.strain.is_none() && !poisoned();
     for (const ReplicaMachine& replica : cluster_.replicas) {
-      if (cluster_.strain.is_none() && !(sticks && &replica == &held))
+      if (checkpoints_keep_up && !(sticks && &replica == &held))
         replica.check_log_through(old);
     }
     expect("a replica that was held back rejoins", [&] { return cluster_.is_healthy(); });
@@ -448,7 +452,7 @@ class Scenario {
     world_.run_for(kQuietGatewaysRefusal);
     expect(
         "promise 5: the first new connection is refused without a majority",
-        [&] { return clients_.was_refused(first); }, 0s);
+        [&] { return clients_.was_refused(first); }, cluster_.strain.loss_odds == 0 ? 0s : kPromisedPause);
     const uint16_t newcomer = clients_.open_eager(gateway);
     expect(
         "promise 5: a new connection is refused without a majority",

@@ -225,7 +225,7 @@ uint64_t Leader::skippable(Slot slot) const {
   const Index point = skip_point(peer);
   // What has been trimmed since it was sent can no longer be weighed.
   const bool lacks_trimmed = has < std::min(point, history_.first_index());
-  return history_.weight(has, point) + (lacks_trimmed ? options_.window_bytes : 0);
+  return history_.weight(has, point) + (lacks_trimmed ? options_.batch_bytes : 0);
 }
 
 void Leader::send_rebase(const Peer& peer, Index after) {

@@ -45,6 +45,7 @@ std::optional<Slot> LaggardWatch::look(Duration without_commit, bool has_copy, I
   const double would_go = static_cast<double>(wait_->backlog - backlog) *
                           ((kWorthWaiting + kRoundTripsWorthWaiting * distance) / tried);
   if (would_go < static_cast<double>(backlog)) skipping_ = laggard;
+  wait_ = {*laggard, now, backlog};
   return skipping_;
 }
 

@@ -11,12 +11,12 @@ constexpr size_t kSegment = 1448;
 // The other losses are followed by a segment that reveals them.
 constexpr uint64_t kOneTimeoutIn = 4;
 
-// Mathis's estimate of what a loss-based sender keeps in flight.
+}  // namespace
+
 uint64_t window_under_loss(uint64_t loss_odds) {
   return static_cast<uint64_t>(1.22 * kSegment * std::sqrt(static_cast<double>(loss_odds)));
 }
 
-}  // namespace
 
 Link::Link(Network& network, End first, End second)
     : network_(network),

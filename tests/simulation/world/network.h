@@ -27,6 +27,9 @@ struct Conditions {
   Duration busy_until{};
 };
 
+// Mathis's estimate of what a loss-based sender keeps in flight.
+uint64_t window_under_loss(uint64_t loss_odds);
+
 class Network;
 
 class Link {

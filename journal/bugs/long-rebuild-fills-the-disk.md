@@ -13,7 +13,9 @@ the free space, so that a rebuild under heavy input still ends. While a peer is 
 an entry. Then nothing is dropped, and at that limit the replica takes no more entries until its copy is done.
 
 **Tried.** A limit of twice `log_size`: in one simulator seed of 600, every copy came too late. In
-another, the wish for a checkpoint moved on with each drop, faster than the source could write one; it now stands. Going by the peers'
+another, the wish for a checkpoint moved on with each drop, faster than the source could write one; it now stands. In a third, the
+log was dropped while no peer could cut, and the coroner then waited for ever for this replica to try. Now nothing is dropped
+for such peers, and a replica that awaits a cut is not waited for. Going by the peers'
 checkpoints instead of their logs was not built: a peer with a large disk may put its cut off for 16 GiB.
 
 **Test.** `tests/replica/log_bound_test.cc`, and `test_a_replica_that_waits_for_a_copy_keeps_a_bounded_log` in

@@ -13,4 +13,5 @@ does not hand straight back. Its patience returns to 800 ms once another has led
 
 **Test.** `test_it_resigns_too_while_a_backup_could_not_take_over` in `tests/cluster/test_bad_paths.py`.
 
-**Cost.** None known.
+**Cost.** A replica that gave up is not `ready` for 10 s. The simulator showed why: where large frames passed on no path,
+`status` said "protected" for half a second after each takeover.

@@ -7,6 +7,8 @@ import time
 
 import pytest
 from evaluator import EVALUATOR, evaluate
+from harness.lab import BUILD
+from harness.servers import redis
 from log_frames import BLOCK, frames
 from test_limits import Machines
 
@@ -52,6 +54,22 @@ def store(connection, mebibytes=1):
     for _ in range(mebibytes):
         connection.sendall(b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$%d\r\n%b\r\n" % (MIB, bytes(MIB)))
         assert connection.recv(5) == b"+OK\r\n"
+
+
+@still_open("crash-beside-a-laggard-misses-the-bound")
+def test_a_crash_beside_a_backup_whose_disk_is_far_behind_keeps_the_bound(start_lab, data):
+    lab = start_lab(redis(data))
+    laggard, other = lab.backups()
+    lab.crash(laggard)
+    lab.start(laggard, env=[f"LD_PRELOAD={BUILD / 'libslow_disk.so'}", "SLOW_LOG_MS=300"])
+    lab.wait_ready()
+    with lab.connect(6379, timeout=60) as client:
+        store(client, 100)
+        lab.crash(other)
+        client.settimeout(PROMISED_PAUSE)
+        client.sendall(b"PING\r\n")
+        with missed_by(TimeoutError):
+            assert client.recv(7) == b"+PONG\r\n"
 
 
 @still_open("restart-with-a-gateway-down-stalls")

@@ -286,13 +286,15 @@ class Scenario {
     world_.run_until([&] { return resumed() || took_over(); }, limit);
     if (leads && took_over()) world_.measure("failover: " + when, world_.now() - struck);
     expect(fmt::format("promise 4: connections resume after a {}", fault), resumed, limit, struck);
-    world_.count(limit == kPromisedPause ? "promise 4 tested" : "the remaining path was too narrow");
+    world_.count(limit == kPromisedPause ? "promise 4 tested"
+                                         : "the remaining path was too narrow");
   }
 
   void crash_any(uint16_t port, const std::string& fault, Duration limit = kPromisedPause) {
     ReplicaMachine* primary = cluster_.primary();
     ReplicaMachine& victim = primary && !random_.one_in(4) ? *primary : any_replica();
-    expect_resumption(fault, victim, port, [&] { victim.crash(); }, limit);
+    expect_resumption(
+        fault, victim, port, [&] { victim.crash(); }, limit);
   }
 
   void flood(uint16_t port) {
@@ -318,7 +320,8 @@ class Scenario {
     world_.run_for(random_.spread(1ms, 2s));
     // A path that is both long and lossy may carry less than the clients send.
     const uint64_t odds = cluster_.strain.loss_odds;
-    const bool is_narrow = odds != 0 && window_under_loss(odds) * (1s / 1ms) / (delay / 1ms) < kLeastRate;
+    const bool is_narrow =
+        odds != 0 && window_under_loss(odds) * (1s / 1ms) / (delay / 1ms) < kLeastRate;
     crash_any(port, "crash beside a distant backup", is_narrow ? kTimeToRecover : kPromisedPause);
     if (cluster_.strain.loss_odds != 0) cluster_.make_calm();
   }
@@ -407,8 +410,7 @@ class Scenario {
     world_.run_for(kRecent);
     const bool checkpoints_keep_up = cluster_.strain.is_none() && !poisoned();
     for (const ReplicaMachine& replica : cluster_.replicas) {
-      if (checkpoints_keep_up && !(sticks && &replica == &held))
-        replica.check_log_through(old);
+      if (checkpoints_keep_up && !(sticks && &replica == &held)) replica.check_log_through(old);
     }
     expect("a replica that was held back rejoins", [&] { return cluster_.is_healthy(); });
     world_.count("bounds beside a stuck disk or rebuild tested");
@@ -452,7 +454,8 @@ class Scenario {
     world_.run_for(kQuietGatewaysRefusal);
     expect(
         "promise 5: the first new connection is refused without a majority",
-        [&] { return clients_.was_refused(first); }, cluster_.strain.loss_odds == 0 ? 0s : kPromisedPause);
+        [&] { return clients_.was_refused(first); },
+        cluster_.strain.loss_odds == 0 ? 0s : kPromisedPause);
     const uint16_t newcomer = clients_.open_eager(gateway);
     expect(
         "promise 5: a new connection is refused without a majority",

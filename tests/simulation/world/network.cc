@@ -17,7 +17,6 @@ uint64_t window_under_loss(uint64_t loss_odds) {
   return static_cast<uint64_t>(1.22 * kSegment * std::sqrt(static_cast<double>(loss_odds)));
 }
 
-
 Link::Link(Network& network, End first, End second)
     : network_(network),
       world_(network.world()),

@@ -28,6 +28,8 @@ class Nemesis {
 
   bool has_lost_a_disk() const { return lost_ != nullptr; }
   bool has_caused_divergence() const { return diverged_; }
+  // A replica whose cuts were deadly puts the next off, even once the poison is gone.
+  bool has_poisoned() const { return poisoner_.has_value(); }
   bool replays_need_luck() const { return poisoner_ && poisoner_->needs_luck(); }
   bool has_ended_the_server() const {
     return ended_ || (poisoner_ && poisoner_->has_excused_resets());

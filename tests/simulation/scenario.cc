@@ -408,7 +408,7 @@ class Scenario {
     const ReplicaMachine* primary = cluster_.primary();
     const Index old = primary ? primary->status().committed : 0;
     world_.run_for(kRecent);
-    const bool checkpoints_keep_up = cluster_.strain.is_none() && !poisoned();
+    const bool checkpoints_keep_up = cluster_.strain.is_none() && !nemesis_.has_poisoned();
     for (const ReplicaMachine& replica : cluster_.replicas) {
       if (checkpoints_keep_up && !(sticks && &replica == &held)) replica.check_log_through(old);
     }

@@ -39,7 +39,7 @@ def test_it_resigns_too_while_a_backup_could_not_take_over(start_lab, state):
         lab.start(unfit)
     with lab.connect(7000, timeout=30) as connection:
         primary = lab.primary()
-        for backup in lab.backups():
+        for backup in set("abc") - {primary}:
             drop_large_packets(lab, primary, backup)
         assert evaluate(connection, f"len('{'x' * 8000}')") == "8000"
 

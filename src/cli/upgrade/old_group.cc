@@ -107,6 +107,10 @@ void OldGroup::configure(int stop_signal, Duration stop_timeout) const {
     table.insert("memory_limit", static_cast<int64_t>(group.server.memory_limit));
   }
   if (release() == Release::k03) {
+    // Without them it takes their covers for another group's, and refuses the server what is below.
+    toml::array data;
+    data.insert(data.end(), group.server.data.begin(), group.server.data.end());
+    table.insert("data", data);
     table.insert("ports", "all");
     table.insert("stop_signal", std::to_string(stop_signal));
     table.insert("stop_timeout", fmt::format("{}s", stop_timeout / 1s));

@@ -1,10 +1,13 @@
 #include "cli/upgrade/wind_down.h"
 
+#include <sys/wait.h>
+
 #include <fstream>
 #include <iterator>
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "base/process.h"
 #include "base/report.h"
 #include "cli/upgrade/meeting.h"
 
@@ -46,6 +49,12 @@ std::string complaint(const Json& replica) {
 // The old release names this command whenever it cannot choose between copies of the server.
 bool is_disputed(const Json& replica) {
   return text(replica, "why").find("restart --force") != std::string::npos;
+}
+
+// Shells and Java give a signal's number in their status.
+bool is_ordinary_end(std::string_view end, int signal) {
+  return std::ranges::any_of(std::array{0, W_EXITCODE(0, signal), W_EXITCODE(128 + signal, 0)},
+                             [&](int status) { return describe_exit(status) == end; });
 }
 
 // The old runtime has a child for each of the server's processes.
@@ -115,6 +124,7 @@ std::string WindDown::step(const Json& replicas) {
       !has_had_signal(*primary)) {
     if (std::string wait = await_first_process(replicas, *primary); !wait.empty()) return wait;
   }
+  if (has_lasted("a server", kQuiet / 2)) watched_start_ = starts_;
   if (!signalled_ && !has_lasted("a server", kQuiet)) return "the server is working off its input";
   return stop_server(*primary);
 }
@@ -185,6 +195,10 @@ std::optional<int> WindDown::earlier_signal(const Json& replica) const {
   return earlier.signal;
 }
 
+void WindDown::record_signal(const Json& primary) const {
+  replace_file(record_, encode(Signalled{group_id_of(primary), starts_of(primary), signal_}));
+}
+
 // Many servers give up their save at a second one. Release 0.3 shows whether its log has a stop.
 bool WindDown::has_had_signal(const Json& primary) const {
   if (old_.release() == Release::k02) return earlier_signal(primary) == signal_;
@@ -196,7 +210,7 @@ bool WindDown::has_had_signal(const Json& primary) const {
 void WindDown::signal_server(const Json& primary, bool again) {
   signalled_ = true;
   const bool is_needed = again || !has_had_signal(primary);
-  replace_file(record_, encode(Signalled{group_id_of(primary), starts_of(primary), signal_}));
+  record_signal(primary);
   if (!is_needed) {
     report_info("waiting for the server, which has had SIG{}", sigabbrev_np(signal_));
     if (old_.release() == Release::k03 && is_own(primary)) old_.prolong_stop();
@@ -256,6 +270,19 @@ std::string WindDown::stop_server(const Json& primary) {
   return "the server is being killed";
 }
 
+void WindDown::require_ordinary_end(const Json& primary) {
+  // Another machine's signal may have ended it before this one came to record it.
+  if (watched_start_ == starts_ && !earlier_signal(primary)) record_signal(primary);
+  const std::optional<int> signal = earlier_signal(primary);
+  const std::string end = text(server_of(primary), "last_exit");
+  if (!signal || is_ordinary_end(end, *signal) || consent_.kill || consent_.force) return;
+  throw Error(
+      "after SIG{} the server's first process {}, so it may have failed to save: its output is in "
+      "logs/output.log, in the state folder. To go on with the files as they are, add --kill on "
+      "all three",
+      sigabbrev_np(*signal), end);
+}
+
 // One copy's end may be its machine's doing, so all three must have ended.
 std::string WindDown::await_checkpoints(const Json& replicas, const Json& primary) {
   Index executed = 0;
@@ -268,6 +295,7 @@ std::string WindDown::await_checkpoints(const Json& replicas, const Json& primar
     ended_by_.reset();
     return complaint(field<bool>(primary, "serving") ? replica : primary);
   }
+  require_ordinary_end(primary);
   if (!ended_by_) ended_by_ = executed;
   if (checkpoint_of(replicas.at(member_.slot)) < *ended_by_ && is_due("checkpoint", kAskAgain)) {
     old_.write_checkpoint();

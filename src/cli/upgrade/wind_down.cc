@@ -51,10 +51,11 @@ bool is_disputed(const Json& replica) {
   return text(replica, "why").find("restart --force") != std::string::npos;
 }
 
-// Shells and Java give a signal's number in their status.
+// Shells and Java give a signal's number in their status. 127 is that of the server's stand-in.
 bool is_ordinary_end(std::string_view end, int signal) {
-  return std::ranges::any_of(std::array{0, W_EXITCODE(0, signal), W_EXITCODE(128 + signal, 0)},
-                             [&](int status) { return describe_exit(status) == end; });
+  const std::array statuses{0, W_EXITCODE(0, signal), W_EXITCODE(128 + signal, 0),
+                            W_EXITCODE(127, 0)};
+  return std::ranges::any_of(statuses, [&](int status) { return describe_exit(status) == end; });
 }
 
 // The old runtime has a child for each of the server's processes.
@@ -124,7 +125,7 @@ std::string WindDown::step(const Json& replicas) {
       !has_had_signal(*primary)) {
     if (std::string wait = await_first_process(replicas, *primary); !wait.empty()) return wait;
   }
-  if (has_lasted("a server", kQuiet / 2)) watched_start_ = starts_;
+  if (has_lasted("a server", kQuiet / 2) && !watched_start_) watched_start_ = starts_;
   if (!signalled_ && !has_lasted("a server", kQuiet)) return "the server is working off its input";
   return stop_server(*primary);
 }

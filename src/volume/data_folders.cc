@@ -14,17 +14,6 @@ namespace {
 // Of the root, which neither the server nor a view shows.
 constexpr std::string_view kAttribute = "understudy.data";
 
-// An imported directory has its original's access time, and not that of its own birth.
-bool looks_like_a_way(FileSystem& files, Inode directory) {
-  const Attributes facts = files.attributes(directory);
-  if (facts.mode != (S_IFDIR | 0755) || facts.uid != 0 || facts.gid != 0) return false;
-  if (facts.accessed != facts.born || facts.links <= 2) return false;
-  bool has_only_directories = true;
-  files.list(directory, 0,
-             [&](const Listed& entry) { return has_only_directories = entry.type == DT_DIR; });
-  return has_only_directories;
-}
-
 DataFolders infer(FileSystem& files, const DataFolders& known = {}) {
   DataFolders folders;
   std::vector<std::pair<Inode, std::string>> waiting{{kRootInode, ""}};
@@ -48,6 +37,17 @@ DataFolders infer(FileSystem& files, const DataFolders& known = {}) {
 }
 
 }  // namespace
+
+// An imported directory has its original's access time, and not that of its own birth.
+bool looks_like_a_way(FileSystem& files, Inode directory) {
+  const Attributes facts = files.attributes(directory);
+  if (facts.mode != (S_IFDIR | 0755) || facts.uid != 0 || facts.gid != 0) return false;
+  if (facts.accessed != facts.born || facts.links <= 2) return false;
+  bool has_only_directories = true;
+  files.list(directory, 0,
+             [&](const Listed& entry) { return has_only_directories = entry.type == DT_DIR; });
+  return has_only_directories;
+}
 
 std::optional<DataFolders> recorded_data_folders(FileSystem& files) {
   const FileSystem::Xattrs xattrs = files.xattrs(kRootInode);

@@ -104,10 +104,12 @@ class Exporter : public TreeCopy {
     if (!directory.is_above) report(shortfall);
   }
 
-  // In the volume, the folders above the data folders are all open.
+  // In the volume, the folders above the data folders, past and present, are all open.
   void find_guards() {
     const Ways ways = recorded_ways(files_);
-    for (const Path data : data_folders(files_)) {
+    DataFolders folders = data_folders(files_);
+    std::ranges::copy(former_data_folders(files_), std::back_inserter(folders));
+    for (const Path data : folders) {
       Path path = "/";
       int64_t inode = kRootInode;
       for (const Path& name : data.parent_path().relative_path()) {

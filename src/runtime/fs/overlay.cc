@@ -12,6 +12,7 @@
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/open_file.h"
 #include "runtime/host/host.h"
+#include "volume/data_folders.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -24,14 +25,6 @@ bool copy_content(const Node& from, Inode to) {
     offset += count;
     const int64_t written = store().write(to, offset - count, ByteView(chunk).first(count), {});
     if (written != static_cast<int64_t>(count)) return false;
-  }
-}
-
-void set_access_acl(Inode inode, ByteView acl, Duration now) {
-  if (acl.empty()) {
-    store().remove_xattr(inode, kAccessAcl, now);
-  } else {
-    without_limit([&] { store().set_xattr(inode, kAccessAcl, acl, 0, now); });
   }
 }
 
@@ -52,8 +45,8 @@ void Overlay::lay_tree_over(VolumeNode& directory, const std::string& host_path)
   std::vector<std::pair<Inode, std::string>> waiting{{directory.inode(), host_path}};
   while (!waiting.empty()) {
     const Inode inode = waiting.back().first;
-    volume::Mirror mirror =
-        volume::recorded_mirror(store(), inode).value_or(volume::Mirror{waiting.back().second});
+    const std::optional<volume::Mirror> recorded = volume::recorded_mirror(store(), inode);
+    volume::Mirror mirror = recorded.value_or(volume::Mirror{waiting.back().second});
     waiting.pop_back();
     if (inode == directory.inode()) mirror.path = host_path;
     store().list(inode, 0, [&](const volume::Listed& item) {
@@ -67,7 +60,8 @@ void Overlay::lay_tree_over(VolumeNode& directory, const std::string& host_path)
     if (mirror.path.empty()) continue;
     beneath_[inode] = {.path = std::move(mirror.path),
                        .ownership = std::move(mirror.ownership),
-                       .hidden = std::move(mirror.hidden)};
+                       .hidden = std::move(mirror.hidden),
+                       .is_unrecorded = !recorded && !volume::looks_like_a_way(store(), inode)};
   }
 }
 
@@ -168,10 +162,10 @@ void Overlay::follow_host(Thread& thread, VolumeNode& directory) {
 
 void Overlay::take_permissions(VolumeNode& directory, const HostFacts& facts) {
   const Ownership ownership{facts.mode & ALLPERMS, facts.uid, facts.gid, facts.access_acl};
-  if (std::exchange(beneath(directory)->ownership, ownership) == ownership) return;
-  const Duration now = host.clocks.real();
-  store().change(directory.inode(), {ownership.mode, ownership.uid, ownership.gid}, now);
-  set_access_acl(directory.inode(), ownership.access_acl, now);
+  Beneath& lower = *beneath(directory);
+  const bool keeps_own = std::exchange(lower.is_unrecorded, false);
+  if (std::exchange(lower.ownership, ownership) == ownership) return;
+  if (!keeps_own) set_ownership(directory.inode(), ownership);
   record(directory.inode());
 }
 

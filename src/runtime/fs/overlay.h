@@ -58,6 +58,9 @@ class Overlay {
     std::set<std::string, std::less<>> hidden;
     uint64_t machine = 0;  // That last had the original. Zero unless the directory is a copy.
     bool is_gone = false;
+    // It is from an earlier release, or the server made it. If it differs from the host's, that may
+    // be the server's doing.
+    bool is_unrecorded = false;
   };
 
   Beneath* beneath(const VolumeNode& directory);

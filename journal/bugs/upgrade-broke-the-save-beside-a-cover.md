@@ -12,7 +12,7 @@ took it for another group's. And no end of the server made `upgrade` stop.
 **Fix.** That configuration has `data`. An end other than status 0, the stop signal, or 128 plus that signal, makes `upgrade` stop before
 any folder changes, until it is given `--kill`. That cannot bring back what the server held, but the failure is no longer a success.
 
-**A wrong try.** At first the end of the program that stands in for the server, with 127, was sometimes taken for the server's. If that
+**Wrong tries.** A run that began from the last checkpoint, which has no status, took that for a failure. And the end of the program that stands in for the server, with 127, was sometimes taken for the server's. If that
 program has started, the old release no longer knows how the server ended, and `upgrade` can only say so.
 
 **Tests.** `tests/cluster/test_upgrade_saves.py`.

@@ -276,7 +276,9 @@ void WindDown::require_ordinary_end(const Json& primary) {
   if (watched_start_ == starts_ && !earlier_signal(primary)) record_signal(primary);
   const std::optional<int> signal = earlier_signal(primary);
   const std::string end = text(server_of(primary), "last_exit");
-  if (!signal || is_ordinary_end(end, *signal) || consent_.kill || consent_.force) return;
+  // A checkpoint does not say how it ended, but none is asked for until this has passed.
+  if (!signal || end.empty() || is_ordinary_end(end, *signal)) return;
+  if (consent_.kill || consent_.force) return;
   throw Error(
       "after SIG{} the server's first process {}, so it may have failed to save: its output is in "
       "logs/output.log, in the state folder. To go on with the files as they are, add --kill on "

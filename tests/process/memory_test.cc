@@ -92,6 +92,87 @@ TEST(Memory, SharedMemoryIsNeverHeldTwice) {
   expect_to_fit("reserve(64, mmap.MAP_SHARED); fill(1); worker()", 1);
 }
 
+// Each byte that a restore has from after the cut is counted twice by the replay.
+TEST(Memory, SharedMemoryIsSavedAsItWasAtTheCut) {
+  constexpr const char* kSetup = R"(
+import random, zlib
+def count(pool, pages):
+    for page in pages: pool[page << 12] += 1
+def address(pool): return ctypes.addressof(ctypes.c_char.from_buffer(pool))
+def scattered(): return random.Random(1).sample(range(len(pool) >> 12), 3000)
+def in_child(work):
+    if os.fork() == 0: work(); os._exit(0)
+    assert os.wait()[1] == 0
+def sums(): print(*seen, *[zlib.crc32(each) for each in kept if not each.closed], end=' ')
+seen = []
+for size in 112, 1, 1, 1, 1, 1, 1, 1, 64: reserve(size, mmap.MAP_SHARED); touch()
+written_first, read_into, punched, guarded, moved, ended, by_worker, code, pool = kept
+reserve(16, mmap.MAP_SHARED)
+c(libc.mprotect(ctypes.c_void_p(address(guarded)), 1 << 20, mmap.PROT_READ))
+c(libc.mprotect(ctypes.c_void_p(address(code)), 1 << 20, 7))
+go, done = os.pipe(), os.pipe()
+child(lambda: (os.read(go[0], 1), count(by_worker, range(256)), os.write(done[1], b'.')))
+program = os.open(sys.executable, os.O_RDONLY)
+)";
+  constexpr const char* kChanges = R"(
+seen += [zlib.crc32(each) for each in (read_into, punched, ended)]
+os.preadv(program, [memoryview(read_into)[at << 16:][:5000] for at in range(16)], 0)
+punched.madvise(mmap.MADV_REMOVE)
+c(libc.mprotect(ctypes.c_void_p(address(guarded)), 1 << 20, 3)); count(guarded, range(256))
+count(moved, [100])
+libc.mremap.restype = ctypes.c_long
+target = mmap.mmap(-1, 1 << 20, mmap.MAP_PRIVATE)
+c(libc.mremap(ctypes.c_void_p(address(moved)), 1 << 20, 1 << 20, 3, ctypes.c_void_p(address(target))))
+kept[4] = target; count(target, range(256))
+ended.close()
+os.write(go[1], b'.'); os.read(done[0], 1)
+count(code, range(256))
+count(kept[-1], [3000])
+in_child(lambda: count(pool, scattered()[::2]))
+count(pool, scattered())
+)";
+  Rig rig;
+  rig.settle({kSmallMachines, stepper({kSetup, kChanges, "sums()"})});
+  take_steps(rig);
+  rig.checkpoint();
+  rig.cut();
+  take_steps(rig, 2);
+  rig.commit();
+  const Ran first = rig.run();
+  const std::string output = rig.output();
+  EXPECT_THAT(output, testing::MatchesRegex("ok ok ([0-9]+ )+ok "));
+  rig.restart();
+  Ran again;
+  while (!rig.has_caught_up()) {
+    rig.resend();
+    again = std::get<Ran>(rig.receive().value());
+  }
+  EXPECT_EQ(again.digest, first.digest);
+}
+
+TEST(Memory, ACutDoesNotWaitForSharedMemoryToBeWritten) {
+  Rig rig;
+  rig.settle({kSmallMachines, stepper({"reserve(200, mmap.MAP_SHARED); touch()"})});
+  take_steps(rig);
+  const auto bytes_read = [&] {
+    std::string label;
+    uint64_t bytes = 0;
+    std::ifstream(fmt::format("/proc/{}/io", rig.launcher().pid())) >> label >> bytes;
+    return bytes;
+  };
+  // A loaded host may be slow to run the server, but hardly every time.
+  bool ran_meanwhile = false;
+  for (int round = 0; round < 20 && !ran_meanwhile; ++round) {
+    const uint64_t before = bytes_read();
+    rig.cut();
+    rig.run();
+    ran_meanwhile = bytes_read() < before + 150 * kMiB;
+    rig.commit();
+    ASSERT_GE(bytes_read(), before + 200 * kMiB);
+  }
+  EXPECT_TRUE(ran_meanwhile);
+}
+
 TEST(Memory, FullPipesAreNeverHeldTwice) {
   expect_to_fit(
       "pipes = [os.pipe() for _ in range(64)]\n"

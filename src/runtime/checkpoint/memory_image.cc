@@ -7,6 +7,8 @@ namespace understudy::runtime {
 namespace {
 
 constexpr uint64_t kLeastToRepair = 64 * kMiB;
+// Closing so much takes a while, which the processes had better spend side by side.
+constexpr uint64_t kLeastToHurry = 64 * kMiB;
 
 }  // namespace
 
@@ -19,11 +21,14 @@ MemoryImage::MemoryImage(AddressSpace& space)
       on_disk_(space.on_disk()) {
   // Joining up pages that relatives share would give each of them a copy.
   const bool repairs = space.regions().charged_bytes() >= kLeastToRepair && !space.has_relatives();
-  carrier_.leave_errand([this, repairs] {
+  StoreBarrier::Closing closing = space.barrier().close_views();
+  carrier_.leave_errand([this, repairs, close_views = std::move(closing.errand)] {
+    close_views();
     frozen_ = Carrier::fork();
     if (stacks_) stacks_->include_in_forks();
     if (repairs) repair_.emplace(*frozen_);
   });
+  if (closing.bytes >= kLeastToHurry) carrier_.hurry_errand();
 }
 
 void MemoryImage::attach_to(volume::Draft& draft) {

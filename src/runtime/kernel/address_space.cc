@@ -3,6 +3,7 @@
 #include "runtime/carrier/host_memory.h"
 #include "runtime/carrier/page_map.h"
 #include "runtime/host/failure.h"
+#include "runtime/host/replica.h"
 #include "runtime/kernel/paged_content.h"
 #include "runtime/kernel/run_queue.h"
 
@@ -128,6 +129,7 @@ std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id) {
   child->host_mappings_ = host_mappings_;
   child->live_code_.inherit(live_code_);
   child->on_disk_ = on_disk_;
+  child->barrier_.inherit(barrier_);
   child->heap = heap;
   child->trampoline_areas = trampoline_areas;
   if (pager_.is_used()) child->attach_paged_regions();
@@ -165,6 +167,12 @@ bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
     if (region->paged() &&
         !prepare_pages(region->part({start, std::min(end, usable)}), protection)) {
       return false;
+    }
+    if ((protection & PROT_WRITE) && region->is_view()) {
+      const uint64_t call = vitals().calls.load(std::memory_order_relaxed);
+      const bool is_first = std::exchange(last_storing_call_, call) != call;
+      const AddressRange part{start, std::min(end, usable)};
+      if (barrier_.is_closed(*region, part)) open_view(*region, part, is_first);
     }
     if (region->kind == Region::kStack && (parked_ || has_folded_stacks())) {
       unfold(*region);
@@ -211,6 +219,7 @@ void AddressSpace::map_afresh(const Region& region, int protection) {
 
 void AddressSpace::record(Region region) {
   charge_work(kMappingWork);
+  barrier_.cover(region);
   regions_.put(std::move(region));
   regions_changed();
 }
@@ -244,6 +253,20 @@ bool AddressSpace::bring_back_stack(Address address) {
   if (unpark({address, address + 1})) return true;
   const Region* region = regions_.find(address);
   return region && region->protection != PROT_NONE && unfold(*region);
+}
+
+// The runtime may give the host a buffer that it has checked, so that must stay open for the call.
+void AddressSpace::open_view(const Region& view, AddressRange part, bool has_no_other_open) {
+  if (has_no_other_open) barrier_.limit_openings();
+  make_room_on_host(kEnds);
+  barrier_.open(view, part);
+}
+
+bool AddressSpace::pass_barrier(Address address, bool by_server) {
+  const Region* const region = regions_.find(address);
+  if (!region || !barrier_.is_closed(*region, {address, address + 1})) return false;
+  open_view(*region, {address, address + 1}, by_server);
+  return true;
 }
 
 void AddressSpace::map(Region region) {
@@ -318,6 +341,7 @@ void AddressSpace::move(Region part, Address to) {
   pager_.detach({to, to + part.range.size()});
   live_code_.let_store(part.range);
   live_code_.forget({to, to + part.range.size()});
+  barrier_.lift(part);
   if (part.paged()) {
     pager_.move(part, to);
   } else {
@@ -437,6 +461,7 @@ void AddressSpace::restore(const AddressSpace* mould, const std::function<void()
   for (const auto& [start, region] : regions_.all()) {
     unmap_mould_until(start);
     mapped = region.range.end;
+    barrier_.cover(region);
     if (mould && !region.shared && while_filling(region) == kReadWrite) {
       map_over(*mould, region);
     } else {

@@ -99,6 +99,16 @@ bool touched_absent_stack(const siginfo_t& fault) {
          or_fail([&] { return current_space().bring_back_stack(address); });
 }
 
+// If so, the store can be made now.
+bool met_store_barrier(const siginfo_t& fault, bool by_server) {
+  const auto address = reinterpret_cast<Address>(fault.si_addr);
+  if (fault.si_code != SEGV_ACCERR || address >= kGuestEnd || !Carrier::self().space) return false;
+  const int interrupted_errno = errno;
+  const bool passed = or_fail([&] { return current_space().pass_barrier(address, by_server); });
+  errno = interrupted_errno;
+  return passed;
+}
+
 // If so, it has the page now. The runtime's own copies to and from the server's memory fault too.
 bool touched_paged_file(const siginfo_t& signal, const ucontext_t& context, bool by_server) {
   constexpr greg_t kWasPresent = 1;
@@ -170,6 +180,7 @@ extern "C" void understudy_handle_signal(int number, siginfo_t* info, ucontext_t
   } else {
     const bool by_server = fs_base != processor.fs_base;
     if (number == SIGBUS && touched_paged_file(*info, *context, by_server)) return;
+    if (number == SIGSEGV && met_store_barrier(*info, by_server)) return;
     if (!by_server) {
       report_own_fault(number);
       return die_of(number);

@@ -11,8 +11,8 @@ Unless it says otherwise, each comes from reading the code.
 
 ## May stall or grow
 
-- A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. Shared memory is
-  hashed inside the cut.
+- A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. So could
+  protecting tens of GiB of shared memory. Shared memory that has been executable is still written inside the cut.
 - On machines that have shrunk, shared pages and whatever the replay writes must still fit.
 - Accepted connections that the server never reads hold 128 KiB each beyond the budget.
 - 256 host lookups that are stuck at once block the rest.

@@ -112,11 +112,11 @@ c(libc.mprotect(ctypes.c_void_p(address(guarded)), 1 << 20, mmap.PROT_READ))
 c(libc.mprotect(ctypes.c_void_p(address(code)), 1 << 20, 7))
 go, done = os.pipe(), os.pipe()
 child(lambda: (os.read(go[0], 1), count(by_worker, range(256)), os.write(done[1], b'.')))
-program = os.open(sys.executable, os.O_RDONLY)
+file = os.open('/tmp/file', os.O_RDWR | os.O_CREAT); os.write(file, b'f' * (1 << 20))
 )";
   constexpr const char* kChanges = R"(
 seen += [zlib.crc32(each) for each in (read_into, punched, ended)]
-os.preadv(program, [memoryview(read_into)[at << 16:][:5000] for at in range(16)], 0)
+assert os.preadv(file, [memoryview(read_into)[at << 18:][:1 << 17] for at in range(4)], 0) == 1 << 19
 punched.madvise(mmap.MADV_REMOVE)
 c(libc.mprotect(ctypes.c_void_p(address(guarded)), 1 << 20, 3)); count(guarded, range(256))
 count(moved, [100])
@@ -135,6 +135,7 @@ count(pool, scattered())
   rig.settle({kSmallMachines, stepper({kSetup, kChanges, "sums()"})});
   take_steps(rig);
   rig.checkpoint();
+  rig.restart();  // So the file is read from the host, straight into the server's memory.
   rig.cut();
   take_steps(rig, 2);
   rig.commit();

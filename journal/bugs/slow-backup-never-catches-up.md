@@ -22,6 +22,10 @@ gains nothing with the help: below three quarters of the speed, it could catch u
 
 **Tried.** The first alone, as the tester proposed, changed nothing: 0 of 115 again. With the second, 26 hand-overs in 100 s.
 
+With all five, the tester's backup comes into step within half a minute. On 32 cores at a load average of 50 it was then
+ready in 22 of 111 readings, and in 43 of 106: there each burst of requests takes the primary itself over 500 ms. It has not
+been measured on a quiet machine.
+
 **Test.** `Headroom.*` and `Duty.*` in `tests/replica/overload_test.cc`,
 `SuccessionTest.ABackupThatFinishesABurstALittleSoonerIsNoBetter`,
 `TransferPolicyTest.ACopyThatGainsSlowlyOnLittleLogSkipsAheadOnce`, and `test_status_says_when_a_backup_cannot_keep_up` in

@@ -159,6 +159,7 @@ TEST_F(Limits, NoMoreClientsGetInWhileClosedConnectionsHoldHalfTheMemory) {
 
 TEST_F(Limits, AnIdleConnectionTakesUnderThreeKibibytesInStreamsAndTwoStacks) {
   constexpr size_t kCount = 5000;
+  connect();  // The first also makes the tables whose size is fixed.
   const size_t before = heap_in_use();
   for (syn.source.port = 1; syn.source.port <= kCount; ++syn.source.port) {
     connect();

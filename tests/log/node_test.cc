@@ -458,7 +458,7 @@ class NodeSeal : public NodeStory {
   NodeSeal() : NodeStory(2) { start(); }
 
   // `b` counts once more, and `a` hears nothing of it. Then its disk goes back to the seal.
-  void live_again_without_a() {
+  void live_again_without_a(bool gateway_is_heard = true) {
     const simulation::DiskImage sealed = b.disk.image;
     const std::optional<Base> checkpoint = b.checkpoint;
     isolate(a, kForEver);
@@ -469,6 +469,7 @@ class NodeSeal : public NodeStory {
     b.checkpoint = checkpoint;
     for (Machine* machine : cluster.machines()) cluster.network.sever_links_of(*machine);
     cluster.network.heal();
+    if (!gateway_is_heard) isolate(gateway, kForEver);
     b.start();
     world.run_for(3s);
   }
@@ -514,6 +515,12 @@ TEST_P(NodeSeal, IsVoidAfterANewEra) {
   stop_b_in_the_keeping_of_a();
   live_again_without_a();
   ASSERT_TRUE(cluster.has_changed_era());
+  EXPECT_FALSE(b.node().counts());
+}
+
+TEST_P(NodeSeal, NeedsAGatewayThatWouldKnowOfANewEra) {
+  stop_b_in_the_keeping_of_a();
+  live_again_without_a(false);
   EXPECT_FALSE(b.node().counts());
 }
 

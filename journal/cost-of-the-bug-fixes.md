@@ -21,4 +21,4 @@ memory](bugs/huge-pages-inflate-sparse-memory.md). The hot load, bulk and Redis 
 An independent model tester ran six records at b80cb3c: 275 faults, 198,344 replies and 1,712 commands, with no wrong,
 lost or repeated byte. The worst pause after a single fault was 1.03 s. Those runs did not drop unsynced writes. The same
 tester's aimed scripts found five holes in the new rules for witnesses and resignation, of which
-[one is open](bugs/stand-in-gateway-takes-a-write-along.md).
+[one was fixed later](bugs/stand-in-gateway-takes-a-write-along.md).

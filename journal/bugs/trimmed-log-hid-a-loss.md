@@ -10,8 +10,10 @@ when it returned.
 
 **Causes and fixes.**
 
-- A replica gave up on a silent gateway even if it knew that its own disk was lost. It now waits, since one old disk
-  beside it is within what the manual promises.
+- A replica gave up on a silent gateway even if it knew that its own disk was lost. It now waits until some gateway that
+  kept running has spoken, or all have. Waiting for all was built first. It kept a group down that had only an empty
+  disk and a dead gateway, beside a gateway that knew of every write. What is left takes a gateway that was cut off
+  during the writes, and is then heard while the one that knows is not. The loss is then reported late.
 - Where each trimmed epoch began was known only in memory. Checkpoints now list the last 1,024, so the list also
   reaches a replica that is rebuilt.
 - That list cannot tell an epoch from the same epoch won again, which is what two old disks do. Whoever goes on without
@@ -21,4 +23,4 @@ when it returned.
 **Tests.** `test_an_old_and_an_empty_disk_wait_for_every_gateway` and
 `test_a_gateway_that_is_heard_late_stops_a_group_that_went_back` in `tests/cluster/test_witnesses.py`.
 
-**Cost.** A power loss that takes a disk and a gateway for good needs `trust`, or that gateway's removal from the file.
+**Cost.** A power loss that takes a disk and a gateway for good, and that no other gateway outlasts, needs `trust`, or that gateway's removal from the file.

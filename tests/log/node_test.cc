@@ -533,6 +533,21 @@ TEST_P(NodeSeal, IsVouchedForByNoOtherPeer) {
   EXPECT_FALSE(b.node().counts());
 }
 
+using NodeTwoGateways = NodeSeal;
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeTwoGateways, ::testing::Range<uint64_t>(1, 6));
+
+TEST_P(NodeTwoGateways, AnEmptyDiskAfterAPowerLossNeedsOneThatKeptRunning) {
+  other.crash();
+  for (const bool kept_running : {true, false}) {
+    for (Replica& replica : cluster.replicas) replica.crash();
+    if (!kept_running) restart(gateway);
+    b.wipe();
+    for (Replica& replica : cluster.replicas) replica.start();
+    EXPECT_EQ(cluster.settles(15s), kept_running);
+  }
+}
+
 // `c` has just returned, and lacks about 20 MB.
 class NodeCatchUp : public NodeStory {
  protected:

@@ -111,11 +111,16 @@ const GatewayReport* Standing::report_of(size_t gateway) const {
   return ours ? &*report : nullptr;
 }
 
-bool Standing::every_gateway_is_witness() const {
+size_t Standing::gateway_witnesses() const {
+  size_t count = 0;
   for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
-    if (!report_of(gateway) || !report_of(gateway)->witness) return false;
+    if (report_of(gateway) && report_of(gateway)->witness) ++count;
   }
-  return !gateways_.empty();
+  return count;
+}
+
+bool Standing::every_gateway_is_witness() const {
+  return !gateways_.empty() && gateway_witnesses() == gateways_.size();
 }
 
 Position Standing::gateways_committed() const {
@@ -194,22 +199,20 @@ void Standing::hear_keeper() {
   if (recovered_ || !seal || seal->keeper == options_.slot || history_.promise().incomplete) return;
   const Peer& keeper = peers_[seal->keeper];
   if (!in_group(keeper) || keeper.status.previous != seal->incarnation) return;
-  if (era_of(history_.epoch()) > era_of(seal->epoch)) return;
-  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
-    if (!report_of(gateway) || !report_of(gateway)->witness) continue;
-    vouched_era_ = std::max(vouched_era_, era_of(seal->epoch));
-    return recover(history_.promise().floor);
-  }
+  if (gateway_witnesses() == 0 || era_of(history_.epoch()) > era_of(seal->epoch)) return;
+  vouched_era_ = std::max(vouched_era_, era_of(seal->epoch));
+  recover(history_.promise().floor);
 }
 
 // Waiting for ever would let a dead gateway keep the group down after a power loss. But beside a
-// disk that is known to be lost, one old one is enough to lose an entry.
+// disk that is known to be lost, one old one is enough to lose an entry, so some gateway must
+// vouch.
 void Standing::wait_for_gateways(Position held, Instant now) {
   if (std::ranges::all_of(gateways_, [](const auto& report) { return report.has_value(); })) {
     return recover(held);
   }
   awaits_gateways_ = true;
-  if (history_.promise().incomplete) return;
+  if (history_.promise().incomplete && gateway_witnesses() == 0) return;
   waiting_until_ = started_ + options_.gateway_patience;
   if (now < waiting_until_) return;
   // Old disks would win the same epochs again, which only the checksums could then tell apart.
@@ -334,16 +337,12 @@ std::string Standing::obstacle(bool has_leader) const {
   }
   const auto peers = std::count_if(peers_.begin(), peers_.end(),
                                    [&](const Peer& peer) { return is_witness(peer); });
-  size_t gateways = 0;
-  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
-    if (report_of(gateway) && report_of(gateway)->witness) ++gateways;
-  }
   if (!counts()) {
     return fmt::format(
         "it cannot yet be sure that its disk is current: that takes both peers, or one peer and "
         "every gateway, and {} of 2 peers and {} of {} gateways can vouch for it. Bring the others "
         "back, or accept the disks as they are with `understudy trust`",
-        peers, gateways, gateways_.size());
+        peers, gateway_witnesses(), gateways_.size());
   }
   const Position floor = history_.promise().floor;
   // A leader holds the entries of its own epoch, though a gateway's news of them may come first.

@@ -64,6 +64,7 @@ class Standing {
   bool in_group(const Peer& peer) const;
   bool is_witness(const Peer& peer) const;
   const GatewayReport* report_of(size_t gateway) const;
+  size_t gateway_witnesses() const;
   bool every_gateway_is_witness() const;
   bool is_given_up(Position position) const;
   bool has_lost(const GatewayReport& report) const;

@@ -290,13 +290,12 @@ def test_an_entry_is_not_left_as_the_last_write_where_damage_would_pass_for_a_te
     lab = start_lab(EVALUATOR)
     assert ask(lab, "'precious'") == "precious"
 
-    def idle_writes():
+    def pauses_after_entries():
         log = frames(lab, lab.backups()[0])
         start = max(at for at, each in enumerate(log) if b"precious" in each.payloads)
-        kinds = "".join("e" if each.payloads else "-" for each in log[start:])
-        return kinds.count("e") >= 8 and kinds
+        return "".join("e" if each.payloads else "-" for each in log[start:]).count("e-")
 
-    assert wait_for(idle_writes, "entries of an idle group", 60).count("e-") >= 4
+    wait_for(lambda: pauses_after_entries() >= 6, "writes that follow an idle group's entries")
 
 
 def test_a_replica_that_trust_left_out_never_overwrites_later_writes(start_lab, data, tmp_path):

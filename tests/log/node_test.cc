@@ -544,7 +544,7 @@ TEST_P(NodeTwoGateways, AnEmptyDiskAfterAPowerLossNeedsOneThatKeptRunning) {
     if (!kept_running) restart(gateway);
     b.wipe();
     for (Replica& replica : cluster.replicas) replica.start();
-    EXPECT_EQ(cluster.settles(15s), kept_running);
+    EXPECT_EQ(cluster.progresses(15s), kept_running);
   }
 }
 

@@ -5,6 +5,8 @@ Unless it says otherwise, each comes from reading the code.
 
 ## May lose data or answer wrongly
 
+- A command is answered by all three disks, and two are lost. If the third returns and dies again before they have copied
+  its log, the gateways' word lowers their floor, and they go on without the write.
 - A file that a backup's host lost before the server first read it stays visible after a failover, until `reload`.
 - One audit of PostgreSQL, at a load average of 79, flagged promise 5: a wiped replica and a whole one served while the
   third was down. The restart rule allows that with the gateways' word, so the audit's window is the likelier fault.

@@ -344,6 +344,28 @@ TEST_P(NodeStory, ALostDiskHelpsElectNoLaggard) {
   }
 }
 
+// A command may have been answered on the strength of all three disks.
+TEST_P(NodeStory, TwoLostDisksKeepWhatOnlyTheThirdKnows) {
+  cluster.workload.checkpoint_odds = 100'000;
+  start();
+  isolate(gateway, kForEver);
+  world.run_for(100ms);
+  const simulation::DiskImage earlier = b.disk.image;
+  world.run_for(500ms);
+  const Position answered = c.disk.image.last();
+  for (Replica& replica : cluster.replicas) replica.crash();
+  for (Machine* machine : cluster.machines()) cluster.network.sever_links_of(*machine);
+  cluster.network.heal();
+  a.wipe();
+  b.disk.image = earlier;
+  b.disk.image.promise.incomplete = true;
+  for (Replica& replica : cluster.replicas) replica.start();
+  c.hint({.reluctant = true});
+  c.disk.latency = 100ms;
+  ASSERT_TRUE(cluster.settles(10s));
+  EXPECT_EQ(c.node().base_at(answered.index).position, answered);
+}
+
 TEST_P(NodeStory, WithoutWitnessesTheGroupWaitsForTheOperator) {
   start();
   for (Machine* machine : cluster.machines()) restart(*machine);

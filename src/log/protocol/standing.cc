@@ -240,6 +240,15 @@ bool Standing::has_peer_to_go_on_with() const {
   return present == kReplicas - 1 || (present > 0 && one_is_whole);
 }
 
+// What a command was told of may be left on one disk, and known to no gateway.
+Position Standing::held_by_peers() const {
+  Position highest;
+  for (const Peer& peer : peers_) {
+    if (is_witness(peer)) highest = std::max(highest, std::min(peer.status.held, peer.status.last));
+  }
+  return highest;
+}
+
 void Standing::hear_gateways(bool has_leader, Instant now) {
   const bool would_help = !is_vouched_for() || (floor_is_out_of_reach() &&
                                                 gateways_committed() < history_.promise().floor);
@@ -257,7 +266,8 @@ void Standing::hear_gateways(bool has_leader, Instant now) {
   if (!std::all_of(gateways_.begin(), gateways_.end(), has_fenced)) return;
   if (!options_.vote_note_is_stored()) return;
   vouched_era_ = std::max(vouched_era_, wanted_era_);
-  recover(gateways_committed());
+  recover(
+      std::max(gateways_committed(), history_.promise().incomplete ? held_by_peers() : Position{}));
   wanted_era_ = 0;
   asking_at_ = now;
 }

@@ -69,6 +69,7 @@ class Standing {
   bool is_given_up(Position position) const;
   bool has_lost(const GatewayReport& report) const;
   Position gateways_committed() const;
+  Position held_by_peers() const;
   Epoch highest_era_on_two_disks() const;
   bool has_peer_to_go_on_with() const;
   bool floor_is_out_of_reach() const;

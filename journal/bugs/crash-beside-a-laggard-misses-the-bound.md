@@ -24,7 +24,9 @@ it was weighed as nothing.
   entries that it has acknowledged from memory. That was not built.
 - If the primary dies and both backups' servers are far behind, one must first run its backlog.
 - With no exemption at all, 8,000 simulator seeds missed 1.5 s under loss seven times, each with 3 to 5% loss on the path to
-  a distant backup. The simulator now allows longer only where such a path carries under 256 KiB/s.
+  a distant backup. The simulator now allows longer only where such a path carries under 256 KiB/s. One later seed
+  missed at 0.1% loss, beside a backup that was both distant and behind: the election, the trial and the new connection
+  each cost round trips.
 - Audits have missed the bound under the hot load, with nodes 100 ms apart, for clients without timestamps after an outage,
   when one client or a cold disk holds up the server, and with 128 groups in one cell. Those have not been repeated.
 

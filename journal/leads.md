@@ -13,6 +13,8 @@ Unless it says otherwise, each comes from reading the code.
 
 ## May stall or grow
 
+- Where no large frame passes between replicas, and a primary is deposed before it resigns, `status` says "protected" for
+  the first half second of its successor. One simulator seed in 8,000 showed it.
 - A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. So could
   protecting tens of GiB of shared memory. Shared memory that has been executable is still written inside the cut.
 - On machines that have shrunk, shared pages and whatever the replay writes must still fit.

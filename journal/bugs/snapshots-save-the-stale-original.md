@@ -19,10 +19,10 @@ name. It cannot have the current ones, which are only in the state folder.
 | A boot takes the mounts | `NAME.covered` is written before the move. `cover --remove` reads those records and the configuration |
 | A backup is put there meanwhile | It is not on the list, so nothing is merged. Folders without files do not count, since services make those at a boot |
 | A mount inside would be carried along, and fail at the next boot | The way to it stays, and each folder on it has its own aside folder |
-| `init` imports the aside folder | It refuses, after waiting 5 s for a service that is about to put the files back |
+| `init` imports the aside folder | It refuses, after waiting 5 s for a service that is about to put the files back. `check`, which keeps nothing, reads through it |
 | Another group has yet to import the folder | The files stay in place, or go back, until that group is formed |
 
-**Rejected without a try.** Renaming the folder is atomic, but impossible when `data` is a mount. Letting the import
+**Rejected without a try.** Renaming the folder is atomic, but impossible when `data` is a mount. Letting `init`
 read through the aside folder would race with the move, and would silently restore stale files from a snapshot's backup.
 
 **Left.** Immutable files cannot be moved, and the service's log names them. Read-only mounts and network file systems

@@ -61,6 +61,7 @@ class Importer {
 
   void import(const Import& import) {
     inspect_ = import.inspect;
+    takes_stale_files_ = import.takes_stale_files;
     top_ = kRootInode;
     for (const Path& name : Path(import.to).relative_path()) {
       if (name.empty()) continue;
@@ -70,32 +71,44 @@ class Importer {
       top_ = expect(next, import.to);
     }
     // A cover may be moving them, and the listing may then have neither name.
-    if (has_files_aside(import.from)) refuse_aside(import.to);
+    const auto require_in_place = [&] {
+      if (!takes_stale_files_ && has_files_aside(import.from)) refuse_aside(import.to);
+    };
+    require_in_place();
     walk_host(
         import.from, [this](const HostItem& item) { enter(item); },
         [this](const HostItem& item) { leave(item); });
-    if (has_files_aside(import.from)) refuse_aside(import.to);
+    require_in_place();
   }
 
   Copied copied() const { return copied_; }
 
  private:
   static constexpr Inode kFurtherName = 0;
+  static constexpr Inode kAside = ~Inode{0};  // The aside folder, or a child of it.
 
   void enter(const HostItem& item) { open_.push_back(open_.empty() ? top_ : add(item)); }
+
+  Inode parent() const {
+    return *std::find_if(open_.rbegin(), open_.rend(), [](Inode open) { return open != kAside; });
+  }
 
   Inode add(const HostItem& item) {
     const struct stat& status = item.status;
     const std::string path = item.trail.shown();
-    if (is_aside_folder(item.entry.name, status)) refuse_aside(Path(path).parent_path());
+    if (is_aside_folder(item.entry.name, status)) {
+      if (!takes_stale_files_) refuse_aside(Path(path).parent_path());
+      return kAside;
+    }
+    if (open_.back() == kAside && open_.rbegin()[1] != kAside) return kAside;
     const HostIdentity identity = HostIdentity::of(status);
     if (const auto first = linked_.find(identity); first != linked_.end()) {
-      expect(files_.link(first->second, open_.back(), item.entry.name, now_), path);
+      expect(files_.link(first->second, parent(), item.entry.name, now_), path);
       return kFurtherName;
     }
     const std::string target = S_ISLNK(status.st_mode) ? read_link(item) : "";
     const NewInode what{.mode = status.st_mode, .device = status.st_rdev, .target = target};
-    const Inode inode = expect(files_.create(open_.back(), item.entry.name, what, now_), path);
+    const Inode inode = expect(files_.create(parent(), item.entry.name, what, now_), path);
     if (!S_ISDIR(status.st_mode) && status.st_nlink > 1) linked_[identity] = inode;
     if (S_ISREG(status.st_mode)) copy_content(inode, item, path);
     return inode;
@@ -104,7 +117,7 @@ class Importer {
   void leave(const HostItem& item) {
     const Inode inode = open_.back();
     open_.pop_back();
-    if (inode == kFurtherName) return;
+    if (inode == kFurtherName || inode == kAside) return;
     ++copied_.files;
     const struct stat& status = item.status;
     copy_xattrs(inode, item);
@@ -182,6 +195,7 @@ class Importer {
   const TrustedXattrs& trusted_;
   FileTime now_ = std::chrono::system_clock::now().time_since_epoch();
   Import::Inspect inspect_;
+  bool takes_stale_files_ = false;
   Inode top_ = kRootInode;
   std::vector<Inode> open_;  // What has been entered and not left.
   std::map<HostIdentity, Inode> linked_;
@@ -204,7 +218,7 @@ std::vector<Import> checked(std::vector<Import> imports, const Folder& folder) {
       throw Error("the state folder lies inside the data folder {}; move it out", from.string());
     }
     const auto covers = [&](const Import& other) { return is_within(import.to, other.to); };
-    if (std::ranges::none_of(kept, covers)) kept.push_back({from, import.to, import.inspect});
+    if (std::ranges::none_of(kept, covers)) kept.emplace_back(import).from = from;
   }
   return kept;
 }

@@ -215,3 +215,13 @@ def test_the_server_keeps_the_hosts_folders_inside_data(start_host, data):
     form_and_cover(host, data)
     host.lab.understudy("restart")
     assert serve(host.lab, "open('logs/daily/today', 'w').write('line')") == "4"
+
+
+def test_a_configured_server_can_still_be_checked_on_the_hosts_files(start_host, data):
+    fill(data)
+    host = start_host(data=[data])
+    form_and_cover(host, data)
+    with editing(host.lab) as config:
+        config["group"][0]["command"] = ["/bin/sh", "-c", "ls -A | xargs; cat inner/deep"]
+    done = host.lab.understudy("check", "--group", "group1", "--until-exit", "--output")
+    assert ".hidden inner link note\n  imported" in done.stdout

@@ -7,6 +7,13 @@ Unless it says otherwise, each comes from reading the code.
 
 - A command is answered by all three disks, and two are lost. If the third returns and dies again before they have copied
   its log, the gateways' word lowers their floor, and they go on without the write.
+- A packet without a timestamp that is delayed before it reaches a gateway's host may pass for a later connection's.
+- Taking the inner of two linked `data` folders out before the first start after `upgrade` may serve the stale copy.
+- `upgrade` does not ask when the old release kills the server in the replay, as under the lower limits of an operator's shell.
+- An image written with `--skip-damaged` has `lost+found` outside `data`, where neither `init --image` nor an export of it looks.
+- A `data` folder that is respelled after its old path has stopped leading there starts empty. Its files stay in the volume.
+- A kill after deadly cuts picks its victim by mapped size, not by use.
+- `recv(MSG_OOB)` after a reset differed from Linux, and one `fchmod` gave EROFS.
 - A file that a backup's host lost before the server first read it stays visible after a failover, until `reload`.
 - One audit of PostgreSQL, at a load average of 79, flagged promise 5: a wiped replica and a whole one served while the
   third was down. The restart rule allows that with the gateways' word, so the audit's window is the likelier fault.
@@ -18,7 +25,12 @@ Unless it says otherwise, each comes from reading the code.
 - A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. So could
   protecting tens of GiB of shared memory. Shared memory that has been executable is still written inside the cut.
 - On machines that have shrunk, shared pages and whatever the replay writes must still fit.
-- Accepted connections that the server never reads hold 128 KiB each beyond the budget.
+- Dead clients may outlive their timeouts under a long overload, since time in which the primary reads nothing is excused.
+- "Protected" may be reported while the backups can pass each other only small frames.
+- `drain` of the primary once exited with 0 while neither backup reached one of two gateways.
+- Room cut from an open file stays with its claim while that writes once a minute, so truncating a busy log frees nothing.
+- Forks are allowed up to three quarters of the machine, a cut doubles their page tables, and pages that a child has moved with
+  `mremap` are not shared again after a restore.
 - 256 host lookups that are stuck at once block the rest.
 - On a full volume, a server whose own files and its users' are of one owner loses half its room with each folder that fills.
 - A gateway that receives from a client but cannot send to it is not got round. The reset of a connection that is given up
@@ -29,5 +41,5 @@ Unless it says otherwise, each comes from reading the code.
 
 ## Never tried by a tester
 
-The packaged units under systemd, cgroup v2, views of users other than root, the limits on closing connections, groups
-that share machines, and the clients' timers under CUBIC.
+The packaged units under systemd, cgroup v2, views of users other than root, groups that share machines, and the clients'
+timers under CUBIC.

@@ -11,6 +11,7 @@ from harness.lab import BUILD
 from harness.servers import redis
 from log_frames import BLOCK, frames
 from test_limits import Machines
+from test_witnesses import go_back
 
 MIB = 1 << 20
 PROMISED_PAUSE = 1.5
@@ -143,3 +144,10 @@ def test_damage_to_a_long_last_write_is_noticed(start_lab):
     lab.start(name)
     lab.wait_ready()
     expect("damaged" in lab.machine(name).log.read_text(), "the replica knows of its loss")
+
+
+@still_open("two-old-disks-serve-until-the-gateway-returns")
+def test_two_old_disks_do_not_serve_while_the_gateway_that_knows_is_away(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=[data])
+    go_back(lab, data, tmp_path)
+    expect(lab.group()["primary"] is None, "a primary serves without a confirmed write")

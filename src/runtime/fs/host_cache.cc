@@ -76,6 +76,13 @@ void HostCache::fail_if_covered(Thread& thread, const std::string& path) {
   if (look_up_or_ask(thread, path, {}).error == kCovered) find(thread, path, {});
 }
 
+void HostCache::forget_covered() {
+  for (auto next = known_.begin(); next != known_.end();) {
+    const auto& [path, known] = *next++;
+    if (known.error == kCovered) forget_changed(std::string(path));
+  }
+}
+
 const HostCache::Known* HostCache::look_up(const std::string& path) const {
   static const Known missing{.error = ENOENT};
   if (const auto found = known_.find(path); found != known_.end()) return &found->second;

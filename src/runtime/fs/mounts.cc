@@ -1,5 +1,7 @@
 #include "runtime/fs/mounts.h"
 
+#include <dirent.h>
+
 #include <algorithm>
 
 #include "base/files.h"
@@ -151,13 +153,9 @@ void Mounts::order(Thread& thread) {
     return std::pair(mount.leads_to.size(), mount.kind);
   });
   require_separate_data_folders(planned_);
-  follow_new_spellings(planned_, [&](const std::string& path) {
-    return walk(thread, path,
-                [&](Node& directory, std::string_view name) {
-                  return directory.child(thread, name, {});
-                })
-        ->path();
-  });
+  follow_new_spellings(planned_, [&](const std::string& path) { return resolve(thread, path); });
+  // The covers of the folders that have left are about to go.
+  host_cache().forget_covered();
   is_ordered_ = true;
 }
 
@@ -184,6 +182,20 @@ Ref<Node> Mounts::make_way(Thread& thread, std::string path) const {
   return walk(thread, std::move(path), [&](Node& directory, std::string_view name) {
     return make_step(thread, directory, name);
   });
+}
+
+// A folder that has left `data` is still covered, so it is not entered if its parent can tell.
+std::string Mounts::resolve(Thread& thread, const std::string& path) const {
+  const auto look = [&](Node& directory, std::string_view name) {
+    return directory.child(thread, name, {});
+  };
+  const Ref<Node> parent = walk(thread, std::string(directory_of(path)), look);
+  for (const DirectoryEntry& entry : parent->entries(thread)) {
+    if (entry.name == last_name_of(path) && entry.type == DT_DIR) {
+      return join_path(parent->path(), entry.name);
+    }
+  }
+  return walk(thread, path, look)->path();
 }
 
 Ref<Node> Mounts::walk(Thread& thread, std::string path, const Step& step) const {

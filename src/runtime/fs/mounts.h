@@ -50,6 +50,7 @@ class Mounts {
   void order(Thread& thread);
   void mount(Thread& thread, Mount mount);
   Ref<Node> make_way(Thread& thread, std::string path) const;
+  std::string resolve(Thread& thread, const std::string& path) const;
   Ref<Node> walk(Thread& thread, std::string path, const Step& step) const;
 
   Ref<Node> root_;

@@ -14,7 +14,6 @@ Unless it says otherwise, each comes from reading the code.
 - A `data` folder that is respelled after its old path has stopped leading there starts empty. Its files stay in the volume.
 - A kill after deadly cuts picks its victim by mapped size, not by use.
 - `recv(MSG_OOB)` after a reset differed from Linux, and one `fchmod` gave EROFS.
-- A file that a backup's host lost before the server first read it stays visible after a failover, until `reload`.
 - One audit of PostgreSQL, at a load average of 79, flagged promise 5: a wiped replica and a whole one served while the
   third was down. The restart rule allows that with the gateways' word, so the audit's window is the likelier fault.
 

@@ -162,7 +162,7 @@ std::string why_not_ready(const config::Group& group, const Json& seen) {
 // Many servers listen first, and only then find that they cannot work.
 class Probation {
  public:
-  std::string why_not_over(const config::Group& group, const Json& seen) {
+  void observe(const config::Group& group, const Json& seen) {
     for (const Json& replica : seen["replicas"]) {
       if (replica["name"] != seen["primary"] || !field<bool>(replica, "ready")) continue;
       const auto starts = field<uint64_t>(field<Json>(replica, "server"), "starts");
@@ -171,15 +171,27 @@ class Probation {
       starts_ = starts;
       over_at_ = Clock::now() + (starts > 1 ? kProbationAfterExit : kProbation);
     }
-    if (std::string obstacle = why_not_ready(group, seen); !obstacle.empty()) return obstacle;
-    if (Clock::now() >= over_at_) return "";
-    return fmt::format("the server of {} has only just begun to listen", group.name);
   }
+  Instant over_at() const { return over_at_; }
 
  private:
   std::optional<uint64_t> starts_;
   Instant over_at_;
 };
+
+void await_lasting_servers(const Cluster& cluster, const Groups& groups, Duration limit) {
+  std::map<std::string, Probation> probations;
+  for (Instant over_at;; std::this_thread::sleep_until(over_at)) {
+    const Instant asked_at = Clock::now();
+    wait_for_groups(cluster, groups, limit, [&](const config::Group& group, const Json& seen) {
+      Probation& probation = probations[group.name];
+      probation.observe(group, seen);
+      over_at = std::max(over_at, probation.over_at());
+      return why_not_ready(group, seen);
+    });
+    if (over_at <= asked_at) return;
+  }
+}
 
 void init(const Options& options) {
   const Cluster cluster(options.config);
@@ -193,11 +205,7 @@ void init(const Options& options) {
                 options.group.empty() ? "every group is" : "the group is");
   }
   form(cluster, groups, options);
-  std::map<std::string, Probation> probations;
-  wait_for_groups(cluster, groups, limit + kProbation,
-                  [&](const config::Group& group, const Json& seen) {
-                    return probations[group.name].why_not_over(group, seen);
-                  });
+  await_lasting_servers(cluster, groups, limit);
   for (const config::Group* group : groups) {
     fmt::print("{}: ready at {}\n", group->name, format_address(group->virtual_address));
   }

@@ -32,9 +32,7 @@ Unless it says otherwise, each comes from reading the code.
   `mremap` are not shared again after a restore.
 - 256 host lookups that are stuck at once block the rest.
 - On a full volume, a server whose own files and its users' are of one owner loses half its room with each folder that fills.
-- A gateway that receives from a client but cannot send to it is not got round. The reset of a connection that is given up
-  is sent only once.
-- The stack accepts peers in 127.0.0.0/8, which matters on a gateway with `route_localnet=1`.
+- The reset of a connection that is given up is sent only once.
 - A simulator seed missed 1.5 s with a backup 113 ms away: the winner was in a cut, handed over, and the second election
   cost 0.5 s.
 

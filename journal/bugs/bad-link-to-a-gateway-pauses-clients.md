@@ -31,6 +31,16 @@ On a machine that the hot load saturated, the busy gateway found itself starved 
 two gateways would have traded such a load every 10 s, so each relapse is now held against a gateway for longer. An audit showed a
 gateway that had just restarted being blamed for the link to its dead predecessor.
 
+The test that fills every path alike saw one needless hand-over in 14 runs. We blamed the log for filling the primary's
+network card, and credited the link with the log's rate, but that did not end it. A download had filled the card, and the link to the
+*idle* gateway, with its few packets lost again and again, looked far slower than any other. Idle gateways are now left
+out beside a busy one, and all waiting links are credited with the highest rate.
+
+With five labs sharing its processors, one run at 8 Mbit/s took 3.7 s, probably because races were lost for want of
+processor time. Races of twice the length disturbed a full network more, and were dropped. A gateway whose own
+network drops packets can still draw a hand-over that does not help, when the primary's link to it stands still. Giving
+such a link 0.35 s more failed in the simulator: it was dropped and dialled again first, and so never judged.
+
 **Tests.** `tests/cluster/test_gateway_paths.py`, which also fills every path alike and expects no move;
 `test_a_gateway_that_hardly_runs_is_got_round` in `test_operations_recipes.py`; `tests/link/choke_test.cc`; the
 simulator's `narrow_the_primarys_paths`.

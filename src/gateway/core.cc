@@ -193,7 +193,7 @@ void Core::send_reports(Instant now) {
   stalled_ |= now - refusal_.last_served() >= link::kLongStall;
   link::Report report = fence_.make_report(now);
   report.stalled = stalled_;
-  report.choke = choke_.rate();
+  if (held_bytes() > 0) report.choke = choke_.rate();  // Otherwise it is only returning a Trial.
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if (replicas_[slot].control_up) ports_.send_report(slot, report);
   }

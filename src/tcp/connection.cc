@@ -66,6 +66,21 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
   check_finished(now);
 }
 
+Connection::~Connection() {
+  share_.hold(0, context_.lent);
+  context_.detours.erase(record_.id);
+}
+
+Detour* Connection::detour() const {
+  const auto found = context_.detours.find(record_.id);
+  return found == context_.detours.end() ? nullptr : &found->second;
+}
+
+Route Connection::outlet() const {
+  const Detour* other = detour();
+  return other != nullptr ? other->route().value_or(route_) : route_;
+}
+
 Connection::Pool Connection::pool() const {
   if (!established_) return Pool::kHalfOpen;
   if (in_time_wait_) return Pool::kTimeWait;
@@ -108,17 +123,60 @@ void Connection::take_excuses(Instant now) {
   if (established_ && prompts_ > 0 && time >= kProbeIsLost) --prompts_;
 }
 
-void Connection::receive(const Segment& segment, Route route, bool redelivered, Instant now) {
+bool Connection::receive(const Segment& segment, Route route, bool redelivered, Instant now) {
   take_excuses(now);
   const Claimed at = receiver_.offset_of(segment.sequence);
-  if (segment.has(kRst)) return receive_reset(at, now);
-  if (!segment.has(kSyn) && !segment.has(kAck)) return;
+  if (segment.has(kRst)) receive_reset(at, now);
+  if (segment.has(kRst) || (!segment.has(kSyn) && !segment.has(kAck))) return false;
   // A gateway's held packets are young enough, and may well be overtaken by another's.
   const bool stale = !redelivered && receiver_.is_stale(segment, now);
+  const bool repeats = !redelivered && is_repeat(segment, at);
   if (segment.has(kSyn) || stale || !receiver_.acceptable(at, segment.length())) {
-    return receive_unacceptable(segment, at, redelivered ? route_ : route, now);
+    receive_unacceptable(segment, at, redelivered ? route_ : route, now);
+  } else {
+    receive_acceptable(segment, at, route, redelivered, now);
   }
+  if (!repeats) return false;
+  // A client is slow to repeat a SYN, so once is enough.
+  if (!established_) return prompt_due_ && now - prompted_at_ >= Detour::kResendGap;
+  return context_.detours[record_.id].note_repeat(now);
+}
+
+// A single byte is what some clients send as a keepalive.
+bool Connection::is_repeat(const Segment& segment, Claimed at) const {
+  if (!established_) return segment.opens() && segment.sequence == record_.handshake.peer_isn;
+  return at >= 0 && (segment.payload.size() > 1 || segment.has(kFin)) &&
+         Offset(at) + segment.length() <= record_.input.acknowledgment();
+}
+
+// A client that has got anything through its own route says so, and a probe's answer says nothing.
+void Connection::note_answer(const Segment& segment, Offset acknowledged_before, Instant now) {
+  Detour* other = detour();
+  if (other == nullptr) return;
+  if (sender_.acknowledged() > acknowledged_before || segment.sack_count > 0 ||
+      segment.window == 0) {
+    other->withdraw();
+  } else if (segment.length() == 0 && other->note_answer(now)) {
+    sender_.on_new_route(now);
+    receiver_.owe_acknowledgment();
+  }
+  if (segment.length() > 0 && !is_repeat(segment, receiver_.offset_of(segment.sequence)))
+    other->note_new_input();
+  if (other->is_idle(now)) context_.detours.erase(record_.id);
+}
+
+void Connection::on_sought(std::span<const Route> probed, Instant now) {
+  if (Detour* other = detour()) other->leave();
+  // An idle client's own route may well have carried a keepalive.
+  if (established_ && !probed.empty() && prompts_ == 0) {
+    context_.detours[record_.id].propose(probed, now);
+  }
+}
+
+void Connection::receive_acceptable(const Segment& segment, Claimed at, Route route,
+                                    bool redelivered, Instant now) {
   if (!established_) establish(segment, now);
+  const Offset acknowledged_before = sender_.acknowledged();
   // The gateway ages what it holds by the log, in which output does not show.
   const bool may_have_wrapped = redelivered && sender_.acknowledged() >= kBeforeAnyWrap;
   if (!may_have_wrapped && !receive_acknowledgment(segment, at, redelivered, now)) {
@@ -131,7 +189,10 @@ void Connection::receive(const Segment& segment, Route route, bool redelivered, 
   prompts_ = 0;
   silences_ = 0;
   receiver_.note_timestamp(segment, at, now);
-  if (!redelivered) receiver_.note_answer(segment, new_route, now);
+  if (!redelivered) {
+    receiver_.note_answer(segment, new_route, now);
+    note_answer(segment, acknowledged_before, now);
+  }
   const size_t logged_before = context_.events.size();
   if (segment.has(kUrg)) receiver_.note_urgent(segment, at, context_.events, now);
   if (segment.length() > 0) receiver_.take(segment, at, redelivered, context_.events, now);
@@ -159,6 +220,7 @@ void Connection::receive_unacceptable(const Segment& segment, Claimed at, Route 
 
 void Connection::note_path(Route route, Instant now) {
   if (std::exchange(route_, route) != route) {
+    context_.detours.erase(record_.id);
     sender_.on_new_route(now);
     excused_ = context_.excused_on(route_);
   }
@@ -370,13 +432,17 @@ Segment Connection::reset() const {
 }
 
 Segment Connection::probe() const {
+  if (!established_) return syn_ack();
   Segment segment = header();
   segment.sequence = to_wire(record_.handshake.local_isn, sender_.acknowledged()) - 1;
   return segment;
 }
 
 void Connection::send(Pieces& batch, Instant now) {
-  if (!established_) return append_segment(batch.tail(), syn_ack(now));
+  if (!established_) {
+    append_segment(batch.tail(), syn_ack());
+    return prompted(now);
+  }
   if (receiver_.withholds()) {
     append_segment(batch.tail(), probe());
     return receiver_.stall_probe().on_probe_sent(now);
@@ -415,7 +481,7 @@ void Connection::send_data(Pieces& batch, Segment& segment, Range range, Instant
   receiver_.sent(true, now);
 }
 
-Segment Connection::syn_ack(Instant now) {
+Segment Connection::syn_ack() const {
   const Handshake& handshake = record_.handshake;
   Segment segment = header();
   segment.sequence = handshake.local_isn;
@@ -427,7 +493,6 @@ Segment Connection::syn_ack(Instant now) {
   if (segment.timestamps && segment.timestamps->echo == 0) {
     segment.timestamps->echo = handshake.timestamp.value_or(0);
   }
-  prompted(now);
   return segment;
 }
 

@@ -5,6 +5,9 @@
 // ending(), wants_to_send() and deadline().
 #pragma once
 
+#include <unordered_map>
+
+#include "tcp/detour.h"
 #include "tcp/receiver.h"
 #include "tcp/sender.h"
 #include "tcp/timer_wheel.h"
@@ -26,6 +29,7 @@ struct Context {
   // All the time in which nothing could pass anywhere, and in which nothing could on one route.
   Duration excused_everywhere{};
   boost::container::flat_map<Route, Duration> excused;
+  std::unordered_map<StreamId, Detour> detours;  // Only of the few that are in trouble.
 
   Duration excused_on(Route route) const {
     const auto found = excused.find(route);
@@ -60,10 +64,12 @@ class Connection : public TimerWheel::Timer,
   };
 
   Connection(const Record& record, Context& context, bool inherited, Instant now);
-  ~Connection() { share_.hold(0, context_.lent); }
+  ~Connection();
 
   const Record& record() const { return record_; }
   Route route() const { return route_; }
+  // Where its output goes.
+  Route outlet() const;
   Pool pool() const;
   Filing& filing() { return filing_; }
   const Filing& filing() const { return filing_; }
@@ -76,7 +82,8 @@ class Connection : public TimerWheel::Timer,
   bool disowns(const Segment& segment) const;
   // Whether it may have been held since an earlier connection, or an earlier wrap of this one.
   bool may_predate(const Segment& segment, Delivery delivery) const;
-  void receive(const Segment& segment, Route route, bool redelivered, Instant now);
+  // Returns whether the client keeps repeating itself, so that its route may be at fault.
+  bool receive(const Segment& segment, Route route, bool redelivered, Instant now);
   bool is_superseded_by(const Segment& syn) const;
   void on_too_big(const TooBig& report, Instant now) { sender_.on_too_big(report, now); }
   // Returns false if the event tells the control block nothing.
@@ -98,8 +105,10 @@ class Connection : public TimerWheel::Timer,
   // Adds one packet.
   void send(Pieces& batch, Instant now);
   Segment reset() const;
-  // From before all that the client has, so that it answers and ignores the rest.
+  // From before all that the client has, so that it answers and ignores the rest. Or the SYN-ACK.
   Segment probe() const;
+  // Output returns to its own route, until the client answers the probe that those have been given.
+  void on_sought(std::span<const Route> probed, Instant now);
   // How many timers have run out since the client was last heard. It wraps.
   uint16_t silences() const { return silences_; }
 
@@ -117,6 +126,11 @@ class Connection : public TimerWheel::Timer,
   void grant(Instant now);
   void hold_share() { share_.hold(receiver_.farthest() - record_.consumed, context_.lent); }
   void challenge(Instant now);
+  bool is_repeat(const Segment& segment, Claimed at) const;
+  Detour* detour() const;
+  void note_answer(const Segment& segment, Offset acknowledged_before, Instant now);
+  void receive_acceptable(const Segment& segment, Claimed at, Route route, bool redelivered,
+                          Instant now);
   void receive_reset(Claimed at, Instant now);
   void receive_unacceptable(const Segment& segment, Claimed at, Route route, Instant now);
   void establish(const Segment& segment, Instant now);
@@ -126,7 +140,7 @@ class Connection : public TimerWheel::Timer,
   Instant give_up_at() const;
   Instant prompt_at() const;
   void send_data(Pieces& batch, Segment& segment, Range range, Instant now);
-  Segment syn_ack(Instant now);
+  Segment syn_ack() const;
   void prompted(Instant now);
 
   const Record& record_;

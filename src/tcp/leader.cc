@@ -20,7 +20,8 @@ constexpr Duration kQuiet = 2s;
 constexpr size_t kAnnouncementsPerMillisecond = 64;
 
 bool is_unicast(Ipv4 address) {
-  return address >> 24 != 0 && address >> 28 != 0xe && address != UINT32_MAX;
+  return address >> 24 != 0 && address >> 24 != 127 && address >> 28 != 0xe &&
+         address != UINT32_MAX;
 }
 
 // Keeps the segment's end, which is all that an answer needs of its data. A SYN's data is ignored.
@@ -206,9 +207,9 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
   }
   if (connection.disowns(segment)) return receive_stray(segment, route, redelivered, now);
   if (connection.may_predate(segment, delivery)) return false;
-  const Route route_before = connection.route();
-  connection.receive(segment, route, redelivered, now);
-  if (connection.route() != route_before) Scheduler::remove(connection);
+  const Route outlet_before = connection.outlet();
+  if (connection.receive(segment, route, redelivered, now)) seek_client(connection, now);
+  if (connection.outlet() != outlet_before) Scheduler::remove(connection);
   settle(connection, now);
   return true;
 }
@@ -313,7 +314,7 @@ void Leader::give_up(Connection& connection, Instant now) {
   if (connection.has_said_all()) return end(connection, Ending::kClosed, now);
   // The decision is this leader's own, so the client hears of it only once it is committed.
   if (connection.pool() != Kind::kHalfOpen) {
-    held_.push_back({barrier(now), connection.reset(), connection.route()});
+    held_.push_back({barrier(now), connection.reset(), connection.outlet()});
   }
   end(connection, Ending::kTimedOut, now);
 }
@@ -376,19 +377,25 @@ void Leader::note_stall(std::span<const Route> routes, Instant now) {
 
 // A client that only receives never shows that it has moved to another gateway, but its answer to
 // a probe does. Its own route gets every resend meanwhile.
-void Leader::seek_client(const Connection& connection, std::span<const Route> routes) {
+void Leader::seek_client(Connection& connection, Instant now) {
+  const std::vector<Route>& routes = open_routes_;
+  std::vector<Route> probed;
   constexpr size_t kRoutesAtOnce = 4;
   for (size_t i = 0; i < std::min(kRoutesAtOnce, routes.size()); ++i) {
     const Route route = routes[(connection.silences() * kRoutesAtOnce + i) % routes.size()];
-    if (route != connection.route()) send_loose(connection.probe(), route);
+    if (route != connection.route()) probed.push_back(route);
   }
+  for (const Route route : probed) send_loose(connection.probe(), route);
+  if (connection.outlet() != connection.route()) Scheduler::remove(connection);
+  connection.on_sought(probed, now);
 }
 
 void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
   timers_run_at_ = now;
+  open_routes_.assign(open_routes.begin(), open_routes.end());
   while (TimerWheel::Timer* timer = timers_.pop(now)) {
     auto& connection = static_cast<Connection&>(*timer);
-    if (connection.run_timers(now)) seek_client(connection, open_routes);
+    if (connection.run_timers(now)) seek_client(connection, now);
     settle(connection, now);
   }
   if (announce_at_ <= now) announce_some(now);

@@ -77,7 +77,7 @@ class Leader {
   uint64_t barrier(Instant now);
   void on_passed(uint64_t serial, Instant now);
   void release(const Held& held, Instant now);
-  void seek_client(const Connection& connection, std::span<const Route> routes);
+  void seek_client(Connection& connection, Instant now);
   void send_loose(const Segment& segment, Route route);
 
   Stack::Options options_;
@@ -102,6 +102,7 @@ class Leader {
   std::deque<StreamId> unannounced_;
   std::vector<Table::Abandoned> abandoned_;  // Whose clients are yet to be told.
   Instant announce_at_;
+  std::vector<Route> open_routes_;
   Instant timers_run_at_ = Instant::min();
 };
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.lab import wait_for
+from harness.load import Load
 from harness.servers import diod, redis
 from operating import fetch, under_load
 
@@ -119,6 +120,19 @@ def test_a_primary_that_receives_no_large_frame_hands_over(start_lab, data):
         echo(client, 5000)
 
 
+@pytest.mark.parametrize("gateways", [2, 3])
+def test_a_gateway_that_cannot_send_to_its_clients_is_got_round(start_lab, data, gateways):
+    lab = start_lab(redis(data), gateways=gateways)
+    lab.route("g1")
+    with lab.connect(6379, timeout=30) as earlier:
+        for mute in range(1, gateways):
+            lab.cut(source=f"g{mute}", to="client")
+        with lab.connect(6379, timeout=30) as later:
+            for client in earlier, later:
+                for size in 10, MIB:
+                    echo(client, size)
+
+
 def crawl(lab, machine, mbit):
     lab.run("tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", f"{mbit}mbit", "burst",
             "64kb", "latency", "50ms", on=machine)
@@ -164,12 +178,13 @@ def test_a_gateway_that_was_away_is_not_taken_for_slow(start_lab, data):
 
 
 def test_a_gateway_whose_own_network_crawls_gives_up(start_lab, data):
-    lab = start_lab(redis(data), gateways=2)
+    server = diod(data)
+    lab = start_lab(server, gateways=2)
     lab.route("g1")
-    crawl(lab, "g1", 8)
-    with lab.connect(6379, timeout=60) as client, ThreadPoolExecutor() as pool:
-        echoing = pool.submit(echo, client, 16 * MIB)
-        wait_for(lambda: "network is slow" in lab.machine("g1").log.read_text(), "g1 to give up")
+    with Load(lab, server, connections=200, upload_mb=4) as load:
+        crawl(lab, "g1", 8)
+        wait_for(lambda: "gives up" in lab.machine("g1").log.read_text(), "g1 to give up")
         lab.route("g2")
-        echoing.result()
-    assert "lossy or slow" not in lab.logs(1000)
+        load.wait_until_flowing()
+        assert load.finish()["intact"]
+    assert "gives up" not in lab.machine("g2").log.read_text()

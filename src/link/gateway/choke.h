@@ -27,7 +27,8 @@ class ChokeMeter {
       if (delivery.bytes < samples_.back().bytes) samples_.clear();
     }
     samples_.push_back({now, delivery.bytes});
-    while (samples_.size() > 2 && now - samples_[1].at >= kWindow) samples_.pop_front();
+    const Duration window = waited_ < kPatience ? kFirstWindow : kLongestWindow;
+    while (samples_.size() > 2 && now - samples_[1].at >= window) samples_.pop_front();
   }
 
   // In bytes a second, while it is choked.
@@ -40,7 +41,9 @@ class ChokeMeter {
  private:
   // Longer than TCP takes over one loss.
   static constexpr Duration kPatience = 350ms;
-  static constexpr Duration kWindow = 250ms;
+  // The rate must leave out what came before the trouble.
+  static constexpr Duration kFirstWindow = 250ms;
+  static constexpr Duration kLongestWindow = 600ms;
   // A freeze of this machine says nothing of its paths.
   static constexpr Duration kLongestStep = 100ms;
   static constexpr int kRelief = 3;

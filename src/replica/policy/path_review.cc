@@ -17,14 +17,10 @@ constexpr uint64_t kFastestChoke = 64 * kMiB;
 constexpr Duration kFirstRest = 50ms;
 constexpr Duration kLongestRest = 16s;
 constexpr Duration kEpisodeGap = 5s;
-constexpr Duration kBackupsFirst = 150ms;
 // A gateway that was away gave up by itself, and TCP takes a while to see that it is back.
 constexpr Duration kBackFor = 1s;
+constexpr Duration kRecentTraffic = 5s;
 constexpr Duration kPoorFor = 60s;
-
-uint64_t slowest(const Chokes& chokes) {
-  return std::ranges::min_element(chokes, {}, &Chokes::value_type::second)->second;
-}
 
 }  // namespace
 
@@ -33,48 +29,70 @@ void PathReview::look(Instant now) {
   if (std::exchange(epoch_, node.epoch()) != epoch_) leave_epoch(now);
   const bool leads = node.role() == log::Role::kLeader;
   const Condition* leader = node.leader() ? group_.peers.find(*node.leader(), now) : nullptr;
-  paths_ = {.chokes = leads ? measure(now) : Chokes(), .poor = now < poor_until_};
+  paths_ = {.chokes = leads ? measure(now) : Chokes(),
+            .log_rate = leads ? measure_log(now) : 0,
+            .poor = now < poor_until_};
   outdone_.clear();
   const Chokes chokes =
-      with_reported(leader && leader->epoch == epoch_ ? leader->paths.chokes : paths_.chokes, now);
+      with_reported(leader && leader->epoch == epoch_ ? leader->paths : paths_, now);
   if (chokes.empty()) {
-    choked_since_ = kNever;
     if (now > choked_at_ + kEpisodeGap) races_.clear();
     return;
   }
   choked_at_ = now;
-  choked_since_ = std::min(choked_since_, now);
   leads ? lead(chokes, now) : follow(chokes, now);
 }
 
 void PathReview::leave_epoch(Instant now) {
   meters_.clear();
+  log_meter_ = {};
   races_.clear();
-  choked_since_ = kNever;
   if (!std::exchange(was_beaten_, false)) return;
   poor_until_ = now + kPoorFor;
   comeback_.failed(now);
 }
 
+// An idle gateway's few bytes may be lost again and again beside a busy one's.
 Chokes PathReview::measure(Instant now) {
+  const auto is_busy = [now](const GatewayRoster::Gateway& gateway) {
+    return gateway.carried_packets && now < *gateway.carried_packets + kRecentTraffic;
+  };
+  const bool one_is_busy = std::ranges::any_of(
+      group_.gateways.all(), [&](const auto& entry) { return is_busy(entry.second); });
   Chokes chokes;
   for (const auto& [route, gateway] : group_.gateways.all()) {
     link::ChokeMeter& meter = meters_[route];
     if (!group_.gateways.is_reached(route, now)) missed_at_[route] = now;
     if (now >= meter.next_sample()) meter.sample(links_.delivery_to(route), now);
-    if (meter.rate() && gateway.data_link) chokes[route] = *meter.rate();
+    if (meter.rate() && gateway.data_link && (is_busy(gateway) || !one_is_busy)) {
+      chokes[route] = *meter.rate();
+    }
   }
   return chokes;
 }
 
-// A path that is choked both ways is judged by the direction that carries more.
-Chokes PathReview::with_reported(Chokes chokes, Instant now) const {
+uint64_t PathReview::measure_log(Instant now) {
+  const log::Node& node = group_.node;
+  if (now >= log_meter_.next_sample()) {
+    const bool waits = node.replicated() < std::exchange(sampled_entry_, node.last().index);
+    log_meter_.sample({node.base_at(sampled_entry_).bytes, waits}, now);
+  }
+  return log_meter_.rate().value_or(0);
+}
+
+// Each is credited with the most that any choked link carries, in either direction, since that one
+// may have filled the primary's network card and left the others nothing.
+Chokes PathReview::with_reported(const Paths& leaders, Instant now) const {
+  Chokes chokes = leaders.chokes;
   for (const auto& [route, gateway] : group_.gateways.all()) {
     const link::Report& report = gateway.report;
     if (report.choke && report.epoch == epoch_ && group_.gateways.is_reached(route, now)) {
       chokes[route] = std::max(chokes[route], *report.choke);
     }
   }
+  uint64_t most = leaders.log_rate;
+  for (const auto& [route, rate] : chokes) most = std::max(most, rate);
+  for (auto& [route, rate] : chokes) rate = most;
   return chokes;
 }
 
@@ -91,10 +109,10 @@ void PathReview::lead(const Chokes& chokes, Instant now) {
     const bool is_rival = group_.gateways.is_reached(other, now) && !chokes.contains(other) &&
                           gateway.beside != group_.settings.slot;
     if (!is_rival) continue;
-    const uint64_t rate = slowest(chokes);
-    if (!beats(other, rate, now) || now - choked_since_ < kBackupsFirst) return;
-    for (const auto& [route, its_rate] : chokes) {
-      if (its_rate == rate && now > missed_at_[route] + kBackFor) outdone_.insert(route);
+    // Twice, which also lets the backups go first.
+    if (!beats(other, chokes.begin()->second, now) || !races_[other].won_before) return;
+    for (const auto& [route, rate] : chokes) {
+      if (now > missed_at_[route] + kBackFor) outdone_.insert(route);
     }
     return;
   }
@@ -125,7 +143,8 @@ bool PathReview::beats(Route route, uint64_t rate, Instant now) {
     race = {.serial = ++serial_,
             .rate = rate,
             .must_end = now + std::min<Duration>(there_and_back / kQuickerBy, kLongestTrial),
-            .rest = std::clamp(2 * race.rest, kFirstRest, kLongestRest)};
+            .rest = std::clamp(2 * race.rest, kFirstRest, kLongestRest),
+            .won_before = race.won};
     links_.send_trial(route, {race.serial, SharedBytes(Bytes(bytes))});
   }
   return race.won && rate <= 2 * race.rate + kLeastTrial;

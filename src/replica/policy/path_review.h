@@ -32,11 +32,13 @@ class PathReview {
     Instant must_end;
     Duration rest{};
     bool won = false;
+    bool won_before = false;
   };
 
   void leave_epoch(Instant now);
   Chokes measure(Instant now);
-  Chokes with_reported(Chokes chokes, Instant now) const;
+  uint64_t measure_log(Instant now);
+  Chokes with_reported(const Paths& leaders, Instant now) const;
   void lead(const Chokes& chokes, Instant now);
   void follow(const Chokes& chokes, Instant now);
   bool beats(Route route, uint64_t rate, Instant now);
@@ -46,9 +48,10 @@ class PathReview {
   Paths paths_;
   Epoch epoch_ = 0;
   std::map<Route, link::ChokeMeter> meters_;
+  link::ChokeMeter log_meter_;
+  Index sampled_entry_ = 0;
   std::map<Route, Race> races_;
   uint64_t serial_ = 0;
-  Instant choked_since_ = kNever;
   Instant choked_at_ = Instant::min();
   std::set<Route> outdone_;
   std::map<Route, Instant> missed_at_;

@@ -1,6 +1,8 @@
 # A backup that is a little slow never caught up
 
-Status: fixed
+Status: open
+
+It now catches up, but under overload it is ready only about half the time. A strict expected failure cannot show that, so there is none.
 
 **Found by** the project's own earlier tests; an independent model tester measured it.
 
@@ -23,7 +25,7 @@ gains nothing with the help: below three quarters of the speed, it could catch u
 **Tried.** The first alone, as the tester proposed, changed nothing: 0 of 115 again. With the second, 26 hand-overs in 100 s.
 
 With all five, the tester's backup comes into step within half a minute. On 32 cores at a load average of 50 it was then
-ready in 22 of 111 readings, and in 43 of 106: there each burst of requests takes the primary itself over 500 ms. It has not
+ready in 22 of 111 readings, in 43 of 106, and in 40 of 115: there each burst of requests takes the primary itself over 500 ms. It has not
 been measured on a quiet machine.
 
 **Test.** `Headroom.*` and `Duty.*` in `tests/replica/overload_test.cc`,

@@ -1,5 +1,5 @@
 # The load generator reported a wrong reply from diod at `memory_limit`
-Status: fixed
+Status: not a fault of the system
 
 The fault was in the load generator's report. Nothing was found in the group.
 

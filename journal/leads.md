@@ -14,11 +14,17 @@ Unless it says otherwise, each comes from reading the code.
 - A `data` folder that is respelled after its old path has stopped leading there starts empty. Its files stay in the volume.
 - A kill after deadly cuts picks its victim by mapped size, not by use.
 - `recv(MSG_OOB)` after a reset differed from Linux, and one `fchmod` gave EROFS.
+- Under a cover, immutable files, read-only mounts and network file systems are not moved aside, so a snapshot still shows them.
+  A second group on the very same folder imports the originals.
+- An upgrade undoes renames and removals of the host's names in scratch folders.
 - One audit of PostgreSQL, at a load average of 79, flagged promise 5: a wiped replica and a whole one served while the
   third was down. The restart rule allows that with the gateways' word, so the audit's window is the likelier fault.
 
 ## May stall or grow
 
+- `doctor` exits with 0, and a warning, if all the gateways in its file are new and have yet to start. Without `--client`, `check`
+  passes, with a note, a server that only hangs up on its probe. `restart` exits with 0 while the gateways have the old `ports`.
+- Each new program that reads a busy view waits for a checkpoint, so `find -exec` is slow.
 - Where no large frame passes between replicas, and a primary is deposed before it resigns, `status` says "protected" for
   the first half second of its successor. One simulator seed in 8,000 showed it.
 - A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. So could

@@ -8,6 +8,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [Damage to a log's last write passes for a torn write](damaged-last-write-passes-for-torn.md)
+- [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)

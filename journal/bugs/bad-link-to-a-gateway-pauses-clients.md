@@ -41,11 +41,9 @@ processor time. Races of twice the length disturbed a full network more, and wer
 network drops packets can still draw a hand-over that does not help, when the primary's link to it stands still. Giving
 such a link 0.35 s more failed in the simulator: it was dropped and dialled again first, and so never judged.
 
-**What is left.** With every network card filled and dropping packets, and six labs side by side, the test still saw a
-needless hand-over in 2 of 73 runs. With those 0.35 s it saw none in 95. The likely cure is that wait, together with a
-choke that outlasts a redial of its link.
+**What is left** is [a needless hand-over now and then](full-network-causes-a-needless-hand-over.md).
 
-**Tests.** `tests/cluster/test_gateway_paths.py`, which also fills every path alike and expects no move;
+**Tests.** `tests/cluster/test_gateway_paths.py`, which also fills every path alike and expects no flapping;
 `test_a_gateway_that_hardly_runs_is_got_round` in `test_operations_recipes.py`; `tests/link/choke_test.cc`; the
 simulator's `narrow_the_primarys_paths`.
 

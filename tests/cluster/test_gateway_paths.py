@@ -151,15 +151,22 @@ def test_a_lossy_path_to_the_gateway_is_got_round_once(start_lab, data):
         assert lab.group()["epoch"] == epoch
 
 
-def test_a_load_that_fills_every_path_alike_moves_nothing(start_lab, data):
+def logs_of_a_load_that_fills_every_path_alike(start_lab, data):
     lab = start_lab(redis(data), gateways=2)
     lab.route("g1")
     for machine in "a", "b", "c", "g1", "g2":
         crawl(lab, machine, 40)
     with lab.connect(6379, timeout=60) as client:
         echo(client, 6 * MIB)
-    assert "lossy or slow" not in lab.logs(1000)
-    assert "network is slow" not in lab.logs(1000)
+    logs = lab.logs(1000)
+    lab.down()
+    return logs
+
+
+def test_a_load_that_fills_every_path_alike_causes_no_flapping(start_lab, data):
+    logs = logs_of_a_load_that_fills_every_path_alike(start_lab, data)
+    assert logs.count("no longer the primary") <= 1
+    assert "network is slow" not in logs
 
 
 def test_a_gateway_that_was_away_is_not_taken_for_slow(start_lab, data):

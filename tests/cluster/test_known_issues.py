@@ -10,6 +10,7 @@ from evaluator import EVALUATOR, evaluate
 from harness.lab import BUILD
 from harness.servers import redis
 from log_frames import BLOCK, frames
+from test_gateway_paths import logs_of_a_load_that_fills_every_path_alike
 from test_limits import Machines
 from test_witnesses import go_back
 
@@ -151,3 +152,12 @@ def test_two_old_disks_do_not_serve_while_the_gateway_that_knows_is_away(start_l
     lab = start_lab(EVALUATOR, data=[data])
     go_back(lab, data, tmp_path)
     expect(lab.group()["primary"] is None, "a primary serves without a confirmed write")
+
+
+@pytest.mark.slow
+@still_open("full-network-causes-a-needless-hand-over")
+def test_a_load_that_fills_every_path_alike_moves_nothing(start_lab, data):
+    """About one run in forty shows it."""
+    for _ in range(300):
+        logs = logs_of_a_load_that_fills_every_path_alike(start_lab, data)
+        expect("lossy or slow" not in logs, "a hand-over")

@@ -8,6 +8,8 @@
 namespace understudy::gateway {
 namespace {
 
+constexpr Ipv4 kLoopbackNetwork = 127;
+
 bool is_useful_icmp(ByteView packet, Ipv4 virtual_address) {
   const tcp::Packet parsed = tcp::parse_packet(packet);
   const auto* echo = std::get_if<tcp::EchoRequest>(&parsed);
@@ -114,7 +116,8 @@ void Core::receive_from_client(ByteView packet, Instant now) {
   }
   const bool wanted = segment ? segment->destination.address == virtual_address_
                               : is_useful_icmp(packet, virtual_address_);
-  if (!wanted) return;
+  // The server would take it for a local client.
+  if (!wanted || (segment && segment->source.address >> 24 == kLoopbackNetwork)) return;
   ++counters_.packets_in;
   counters_.bytes_in += packet.size();
   heard_client_ = now;

@@ -20,8 +20,7 @@ constexpr Duration kQuiet = 2s;
 constexpr size_t kAnnouncementsPerMillisecond = 64;
 
 bool is_unicast(Ipv4 address) {
-  return address >> 24 != 0 && address >> 24 != 127 && address >> 28 != 0xe &&
-         address != UINT32_MAX;
+  return address >> 24 != 0 && address >> 28 != 0xe && address != UINT32_MAX;
 }
 
 // Keeps the segment's end, which is all that an answer needs of its data. A SYN's data is ignored.

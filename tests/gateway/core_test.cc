@@ -218,6 +218,12 @@ TEST_F(GatewayCore, APacketKeepsTheHorizonAtWhichItCame) {
   }
 }
 
+TEST_F(GatewayCore, NoClientHasALoopbackAddress) {
+  client_sends(packet(1, 1, 0, tcp::kSyn, 0x7f00'0002));
+  client_sends(packet(1, 2, 0, tcp::kSyn));
+  EXPECT_THAT(delivered[0], ElementsAre(2));
+}
+
 TEST_F(GatewayCore, NewsDoesNotVouchForPacketsThatWaitedUnread) {
   core.receive(0, link::Outbound{.epoch = 3, .log_bytes = 1, .horizon = 7}, now);
   core.note_unread(true);

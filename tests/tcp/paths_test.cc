@@ -74,12 +74,6 @@ TEST_F(Paths, AClientThatKeepsRepeatingItselfIsAnsweredThroughAnotherGateway) {
   EXPECT_EQ(hear(1), "ack 5");
 }
 
-TEST_F(Paths, NoClientHasALoopbackAddress) {
-  syn.source.address = 0x7f00'0002;
-  receive(syn);
-  EXPECT_EQ(settle_and_hear(), "");
-}
-
 TEST_F(Paths, AnUnansweredKeepaliveIsRepeatedThroughOtherGateways) {
   connect();
   streams.set_patience(id,

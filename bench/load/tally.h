@@ -21,12 +21,6 @@ class Histogram {
   std::vector<uint64_t> counts_;
 };
 
-struct Complaints {
-  std::vector<std::string> first;
-
-  void add(std::string complaint);
-};
-
 struct Tally {
   uint64_t connected = 0;
   uint64_t verified = 0;
@@ -42,12 +36,10 @@ struct Tally {
   uint64_t resets = 0;
   uint64_t wrong_replies = 0;
   uint64_t wrong_bytes = 0;
-  // The first few of each, so that a flood of closes cannot hide a wrong reply.
-  Complaints about_replies;
-  Complaints about_closes;
+  std::vector<std::string> errors;  // The first few.
 
   uint64_t lost() const { return refused + resets + wrong_replies; }
-  std::vector<std::string> errors() const;
+  void add_error(std::string error);
   void merge(const Tally& other);
 };
 

@@ -1,7 +1,6 @@
 // A node's HTTP endpoints for monitoring:
 //   /metrics   Prometheus text
-//   /health    200 while the node's loop is turning, unless another node should have its work
-//   /alone     200 while a gateway hears no majority and no other gateway
+//   /health    200 while the node's loop is turning
 //   /ready     200 while the node can do its job, and otherwise 503 with the reason
 #pragma once
 
@@ -16,10 +15,7 @@ namespace understudy::service {
 
 struct Observation {
   Metrics metrics;
-  // Each is the reason, or empty. An unhealthy node is not ready either.
-  std::string unhealthy;
-  std::string not_ready;
-  bool alone = false;
+  std::string not_ready;  // The reason, or empty.
 };
 
 // Serves from its own thread, but calls `observe` inside the loop's wait(). Callers need no key, so

@@ -78,9 +78,6 @@ class Cloner : public TreeCopy {
       return true;
     });
     expect(to().truncate(copy, item.attributes.size, {}));
-    for (const Extent extent : files_.reserved_past_end(item.inode)) {
-      expect(builder_->reserve(copy, extent));
-    }
   }
 
   void finish(const Item& item, Inode copy) {

@@ -76,15 +76,13 @@ def remove_gateway(scene):
 
 @second_fault
 def remove_dead_gateway_in_outage(scene):
-    """It may be the only one to know of a write, so two restarted replicas wait for the third."""
+    """Two restarted replicas then have all the witnesses that they need."""
     scene.crash(scene.gateway)
     scene.sleep(0.5, 1)
     scene.crash(*scene.replicas)
+    scene.lose_majority(2)
     with without_gateway(scene):
-        *pair, third = scene.random.sample(scene.replicas, 3)
-        scene.start(*pair)
-        scene.lose_majority(left="unfit pair")
-        scene.start(third)
+        scene.start(*scene.random.sample(scene.replicas, 2))
         scene.wait_until_answered()
 
 

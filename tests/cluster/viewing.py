@@ -2,7 +2,6 @@
 
 import errno
 import os
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -48,12 +47,7 @@ def error_of(action):
 
 
 def wait_for_text(file, text):
-    def has_it():
-        with suppress(OSError):
-            return file.read_text() == text
-        return False
-
-    wait_for(has_it, f"{text} in {file}")
+    wait_for(lambda: not error_of(file.read_text) and file.read_text() == text, f"{text} in {file}")
 
 
 def checkpoints(lab):

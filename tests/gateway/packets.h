@@ -10,11 +10,10 @@ namespace understudy::gateway {
 inline constexpr Ipv4 kVirtual = 0xc612'0001;
 inline constexpr Ipv4 kClient = 0x0a00'0002;
 
-inline Bytes packet(uint16_t port, uint32_t number, size_t size = 10, uint8_t flags = tcp::kAck,
-                    Ipv4 source = kClient) {
+inline Bytes packet(uint16_t port, uint32_t number, size_t size = 10, uint8_t flags = tcp::kAck) {
   const Bytes payload(size);
   Bytes batch;
-  tcp::append_segment(batch, {.source = {source, port},
+  tcp::append_segment(batch, {.source = {kClient, port},
                               .destination = {kVirtual, 564},
                               .sequence = number,
                               .flags = flags,

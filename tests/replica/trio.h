@@ -26,7 +26,6 @@ struct Member {
   Peers peers;
   Claims claims;
   log::Node node;
-  log::Hints hints;
   bool is_cut_off = false;
   bool disk_is_stuck = false;
   Bytes stored_note;
@@ -69,7 +68,7 @@ class Trio {
   void exchange() {
     for (bool busy = true; std::exchange(busy, false);) {
       for (Member& member : members) {
-        member.node.tick(now, member.hints);
+        member.node.tick(now, {});
         busy |= send(member);
         busy |= write(member);
       }

@@ -36,7 +36,6 @@ class Poisoner {
     kTwoByCoincidence,
     // Only the poisoned session may be.
     kEverywhere,
-    kWholeReplicas,
     kTwoReplicas,
     kAtDifferentPoints,
     kAtChangingPoints,

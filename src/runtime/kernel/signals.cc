@@ -37,8 +37,7 @@ void notify_signal_files() {
 }
 
 // Returns false if the signal is dropped.
-bool enqueue(Process& process, PendingSignals& pending, SignalSet mask, const SignalInfo& info,
-             Sender sender) {
+bool enqueue(Process& process, PendingSignals& pending, SignalSet mask, const SignalInfo& info) {
   const SignalSet bit = signal_bit(info.number);
   if (bit & kStopping) discard(process, signal_bit(SIGCONT));
   if (info.number == SIGCONT) {
@@ -47,8 +46,7 @@ bool enqueue(Process& process, PendingSignals& pending, SignalSet mask, const Si
   }
   if (info.number == SIGCONT || info.number == SIGKILL) set_stopped(process, false);
   if (is_ignored(process, info.number) && !(mask & bit)) return false;
-  const bool merges =
-      sender != Sender::kTimer && (info.number < kFirstRealTime || is_full(pending));
+  const bool merges = info.number < kFirstRealTime || is_full(pending);
   if (merges && (pending.set & bit)) return false;
   pending.set |= bit;
   pending.queue.push_back(info);
@@ -94,14 +92,14 @@ SignalInfo take(PendingSignals& pending, int number) {
 
 }  // namespace
 
-void send_signal(Process& process, const SignalInfo& info, Sender sender) {
+void send_signal(Process& process, const SignalInfo& info) {
   if (process.threads.empty()) return;
   const SignalSet mask = process.threads.begin()->second->signal_mask;
-  if (enqueue(process, process.signals, mask, info, sender)) choose_thread(process, info.number);
+  if (enqueue(process, process.signals, mask, info)) choose_thread(process, info.number);
 }
 
-void send_signal(Thread& thread, const SignalInfo& info, Sender sender) {
-  if (!enqueue(*thread.process, thread.signals, thread.signal_mask, info, sender)) return;
+void send_signal(Thread& thread, const SignalInfo& info) {
+  if (!enqueue(*thread.process, thread.signals, thread.signal_mask, info)) return;
   if (!(thread.signal_mask & signal_bit(info.number))) choose(thread, info.number);
 }
 

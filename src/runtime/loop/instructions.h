@@ -6,6 +6,6 @@
 namespace understudy::runtime {
 
 // For a thread that has had a general protection fault. False if that was not for one of these.
-bool emulate_instruction(Registers& all);
+bool emulate_instruction(GeneralRegisters& registers);
 
 }  // namespace understudy::runtime

@@ -19,13 +19,11 @@
 
 namespace {
 
-// The runtime would serve an rdrand in the program's own code. This one is generated, and lies
-// inside what seems to be another instruction.
+// The runtime would serve an rdrand in the program's own code. This one is generated, and nothing
+// asks cpuid first, so hiding the instruction does not help.
 uint64_t hardware_random() {
   static void* const code = [] {
-    constexpr std::string_view kCode =
-        // jmp 1f; the opcode of a mov; 1: rdrand; jnc 1b; ret
-        "\xeb\x01\xb8\x48\x0f\xc7\xf0\x73\xfa\xc3";
+    constexpr std::string_view kCode = "\x48\x0f\xc7\xf0\x73\xfa\xc3";  // 1: rdrand; jnc 1b; ret
     void* page =
         mmap(nullptr, kCode.size(), PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     kCode.copy(static_cast<char*>(page), kCode.size());
@@ -101,14 +99,13 @@ int main(int, char** argv) {
   if (how == "spin") {
     std::atomic<bool> started = false;
     std::thread([&] { started = true; }).detach();
-    while (!started) secret = secret + 1;
+    while (!started) {
+    }
   }
   const int listener = listen_on(7000);
   for (;;) {
     const int client = accept(listener, nullptr, nullptr);
     if (how == "store-rdrand") store_a_number(client);
     if (how == "send-rdrand") std::thread(draw_numbers, client).detach();
-    // Or `check` would wait for an answer.
-    if (how == "hide-rdrand" || how == "file-rdrand") send(client, "!", 1, MSG_NOSIGNAL);
   }
 }

@@ -460,3 +460,14 @@ through a power cut of the primary, and then of all three. On separate machines 
 system on each, over VXLAN since that network has no multicast, with the key copied without `ssh`. Those
 had no udev, so `/dev/net/tun` was closed to the gateway's user. The gateway said so, but `doctor`, run as
 root, had passed it.
+
+## A power loss that takes the drive's cache
+
+The audit's disks kept every direct write, synced or not. With `--volatile-disks` each disk's image lies on a second ext4, whose page cache stands for the drive's. At a crash a part of
+that is written back, and the rest is dropped. This needs no device of our own, since a loop device turns a flush into an `fsync` of its image.
+
+With `O_DSYNC` taken out of `SegmentPool::open`, four power losses on such disks broke promises 1, 2, 4 and 6. The unchanged build kept all.
+
+**Wrong guesses.** I expected the old disks to miss that planted bug, and they caught it too. Probably that is because a segment made in haste is only allocated, so that its writes
+need the file system's journal. So a test now shows the difference directly, with `dd`. That test showed that my first version dropped nothing of a large write: the kernel writes back whole
+folios of up to 2 MiB, and each had been touched.

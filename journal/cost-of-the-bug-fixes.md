@@ -20,5 +20,8 @@ memory](bugs/huge-pages-inflate-sparse-memory.md). The hot load, bulk and Redis 
 
 An independent model tester ran six records at b80cb3c: 275 faults, 198,344 replies and 1,712 commands, with no wrong,
 lost or repeated byte. The worst pause after a single fault was 1.03 s. Those runs did not drop unsynced writes. The same
-tester's aimed scripts found five holes in the new rules for witnesses and resignation, of which
-[one is open](bugs/stand-in-gateway-takes-a-write-along.md).
+tester's aimed scripts found five holes in the new rules for witnesses and resignation.
+
+Another ran 21 records at fbdd653: 819 episodes of faults, 777,000 replies and 4,734 commands, again with no wrong, lost or
+repeated byte and no reset. The worst pause after a single fault was 1.04 s. Its aimed scripts found eleven bugs, two of
+them made by fixes. Two more testers found 22 in the runtime and the operator's tools, many of them next to a fix.

@@ -78,8 +78,8 @@ with the whole lab on four CPUs. Each row is one run:
 | 45 s | Strict, 4 GiB | Reached the limit | diod closed 843 connections |
 | 45 s | Default | 8,164 MiB, with 1,499 touched in all | All verified |
 
-The wrong reply was not kept, and did not recur. It was probably diod's own report of ENOMEM, since no
-replica diverged. A server that touched all that it took, with the same build, was refused at 4,080 MiB.
+The wrong reply was not kept. [Both kinds that later runs found](bugs/wrong-reply-at-the-memory-limit.md) occur on plain Linux too.
+A server that touched all that it took, with the same build, was refused at 4,080 MiB.
 
 ## A slow restore
 

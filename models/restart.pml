@@ -14,13 +14,22 @@
  *
  * With COMMANDS, replies also leave without passing the gateway, once all three disks hold them.
  * With GATEWAY_LEAVES, a second gateway passes output until it is removed, and the first is stamped
- * at any time.
+ * at any time. With GATEWAY_VISITS, a second one is added and then removed, and a replica may
+ * return with a file that lacks it at any time.
+ *
+ * With CLEAN_STOP, the first restart is of a replica that seals its disk and names one peer as its
+ * keeper. Its disk may go back to that seal at any later restart.
+ *
+ * With TWO_OLD, two disks go back at once. Only the gateway's stamp can then stop a leader.
  *
  * Broken variants:
  *   REPLY_AT_COMMIT  a command's reply leaves as soon as it is committed
  *   NO_ROSTER        the first gateway testifies though its stamp is from before the removal
- *   TWO_OLD          two disks go back at once, and the gateway's position counts as reached by
- *                    any log that ends later. The replicas compare the entry itself instead
+ *   NO_ADMISSION     a gateway that is added passes output at once
+ *   ANY_KEEPER       either peer can vouch for a seal
+ *   ANY_ERA          a seal holds though the gateway has been in a later era
+ *   BY_ORDER         the gateway's stamp counts as reached by any log that ends later
+ *   BY_LATER_EPOCH   or unless the entry in its place is of its epoch or a later one
  *   NO_WITNESSES     a restarted replica votes at once
  *   NO_FLOOR         it learns the epoch from its witnesses, but not the position
  *   NO_FENCE         on the path with one peer, the gateway's report is taken as it is
@@ -111,15 +120,54 @@ bool gateway_witness = true;
 #ifdef GATEWAY_LEAVES
 bool second_gateway = true, stamp_names_second = true;
 #endif
+#ifdef GATEWAY_VISITS
+byte roster, stamped_roster, known_roster[3]; /* The second gateway is in roster 1. */
+#ifdef NO_ADMISSION
+#define second_gateway (roster == 1)
+#else
+#define second_gateway \
+  (roster == 1 && (stamped_roster == 1 || known_roster[0] + known_roster[1] + known_roster[2] == 3))
+#endif
+#endif
 #if defined(GATEWAY_LEAVES) && !defined(NO_ROSTER)
 #define gateway_testifies (gateway_witness && !stamp_names_second)
 #elif defined(GATEWAY_LEAVES)
 #define gateway_testifies (gateway_witness && !second_gateway)
+#elif defined(GATEWAY_VISITS)
+#define gateway_testifies (gateway_witness && stamped_roster != 1 && stamped_roster >= known_roster[r])
 #else
 #define gateway_testifies gateway_witness
 #endif
-#ifdef TWO_OLD
+#ifdef CLEAN_STOP
+#define SEALER 0
+int sealed_log;
+byte keeper, sealed_epoch, sealed_floor;
+bool has_seal;
+byte lives_met[3]; /* Of the sealer's since. Two stands for any that void the seal. */
+#ifdef ANY_KEEPER
+#define keeps(p) true
+#else
+#define keeps(p) (p == keeper)
+#endif
+#ifdef ANY_ERA
+#define seal_is_recent true
+#else
+#define seal_is_recent (gateway_witness && era_of(gateway_epoch) <= era_of(sealed_epoch))
+#endif
+#endif
+#define in_its_place(r) position(r, size(shown))
+#if defined(BY_ORDER)
 #define may_serve(r) (last(r) >= gateway_stamp)
+#elif defined(TWO_OLD)
+#ifdef BY_LATER_EPOCH
+#define may_differ(r) (in_its_place(r) >= gateway_stamp)
+#else
+#define may_differ(r) (last(r) / 4 >= gateway_stamp / 4)
+#endif
+#define has_lost(r) \
+  (size(log[r]) < size(shown) -> last(r) / 4 > gateway_stamp / 4 \
+                               : may_differ(r) && !extends(log[r], shown))
+#define may_serve(r) (last(r) >= gateway_stamp && !has_lost(r))
 #else
 #define may_serve(r) true
 #endif
@@ -216,10 +264,21 @@ inline recover(r, reported) {
 inline testify(r, p) {
   adopt(r, epoch[p]);
   acked(p, r) = 0;
+#ifdef GATEWAY_VISITS
+  known_roster[r] = max(known_roster[r], known_roster[p]);
+#endif
+#ifdef CLEAN_STOP
+  lives_met[p] = (r == SEALER -> max(lives_met[p], 1) : lives_met[p]);
+#endif
   heard[r] = heard[r] | (1 << p)
 }
 
 inline restart(r) {
+#ifdef CLEAN_STOP
+  lives_met[1] = (r == 1 || (r == SEALER && lives_met[1]) -> 2 : lives_met[1]);
+  lives_met[2] = (r == 2 || (r == SEALER && lives_met[2]) -> 2 : lives_met[2]);
+  has_seal = has_seal && r != SEALER;
+#endif
   ran = 0; ran_epoch = 0;
   cut(r, durable[r]);
   resign(r);
@@ -249,12 +308,30 @@ inline crash(r) {
 inline age_disk(r) {
   lost_disks++;
   epoch[r] = 0;
+#ifdef GATEWAY_VISITS
+  known_roster[r] = 0;
+#endif
   if
   :: durable[r] = 0
   :: durable[r] > 1 -> durable[r] = 1
   :: durable[r] > 2 -> durable[r] = 2
   fi
 }
+
+#ifdef CLEAN_STOP
+inline start_from_seal() {
+  restarts++;
+  restart(SEALER);
+  log[SEALER] = sealed_log;
+  durable[SEALER] = size(sealed_log);
+  epoch[SEALER] = sealed_epoch;
+  floor[SEALER] = sealed_floor;
+  has_seal = true
+}
+#define may_crash (restarts > 0 && restarts < RESTARTS)
+#else
+#define may_crash (restarts < RESTARTS)
+#endif
 
 /* What `r` does alone, or with the gateway. */
 active [3] proctype replica() provided (may_be_led) {
@@ -309,8 +386,29 @@ end:
 #ifdef GATEWAY_LEAVES
       stamp_names_second = second_gateway;
 #endif
+#ifdef GATEWAY_VISITS
+      stamped_roster = known_roster[r];
+#endif
       gateway_witness = true
     }
+#ifdef GATEWAY_VISITS
+  :: d_step { /* Is given the next file. */
+      role[r] == LEADER && known_roster[r] == roster && roster < 2 ->
+      roster++;
+      known_roster[r] = roster
+    }
+#endif
+#ifdef CLEAN_STOP
+  :: atomic { /* Stops cleanly, and starts again. */
+      r == SEALER && restarts == 0 && counts(r) ->
+      if :: keeper = 1 :: keeper = 2 fi;
+      d_step {
+        sealed_log = log[r]; sealed_epoch = epoch[r]; sealed_floor = floor[r];
+        start_from_seal()
+      }
+    }
+  :: d_step { r == SEALER && may_crash -> start_from_seal() }
+#endif
 #ifdef COMMANDS
   :: d_step { /* Replies to a command. One that waits for the gateway is the step above. */
       has_committed(r) &&
@@ -321,8 +419,11 @@ end:
       confirm(r)
     }
 #endif
-#ifdef GATEWAY_LEAVES
+#if defined(GATEWAY_LEAVES) || defined(GATEWAY_VISITS)
   :: d_step { /* Sends output through the second gateway, which is fenced like the first. */
+#ifdef GATEWAY_VISITS
+      known_roster[r] == 1 &&
+#endif
       second_gateway && has_committed(r) && epoch[r] >= gateway_epoch &&
       on_two_disks(r) > size(shown) ->
       confirm(r)
@@ -337,11 +438,11 @@ end:
       :: else
       fi
     }
-  :: d_step { restarts < RESTARTS -> crash(r) }
+  :: d_step { may_crash -> crash(r) }
 #ifdef TWO_OLD
-  :: atomic { restarts < RESTARTS -> age_disk(r); age_disk((r + 1) % 3); d_step { crash(r) } }
+  :: atomic { may_crash -> age_disk(r); age_disk((r + 1) % 3); d_step { crash(r) } }
 #endif
-  :: atomic { restarts < RESTARTS && lost_disks < LOST_DISKS -> age_disk(r); d_step { crash(r) } }
+  :: atomic { may_crash && lost_disks < LOST_DISKS -> age_disk(r); d_step { crash(r) } }
   :: d_step { /* Both peers have testified. */
       !recovered[r] && (heard[r] | (1 << r)) == 7 ->
       value = floor[r];
@@ -419,6 +520,17 @@ end:
       testify(r, p);
       floor[r] = max(floor[r], held(p))
     }
+#ifdef GATEWAY_VISITS
+  :: d_step { known_roster[p] > known_roster[r] -> known_roster[r] = known_roster[p] }
+#endif
+#ifdef CLEAN_STOP
+  :: d_step { /* The keeper has met no life since the seal but this one. */
+      r == SEALER && !recovered[r] && has_seal && keeps(p) && lives_met[p] == 1 && seal_is_recent ->
+      vouched[r] = max(vouched[r], era_of(sealed_epoch));
+      value = floor[r];
+      recover(r, value)
+    }
+#endif
   :: d_step { /* A peer that counts vouches for its era. */
       counts(p) && era_of(epoch[p]) > vouched[r] ->
       adopt(r, epoch[p]);

@@ -75,6 +75,13 @@ void Client::begin_verifying() {
   launch(verify());
 }
 
+bool Client::dispute(std::string complaint) {
+  if (stage_ >= Stage::kVerifying) return false;
+  dispute_ = std::move(complaint);
+  disputed_since_ = std::min(disputed_since_, Clock::now());
+  return true;
+}
+
 void Client::schedule_arrival() {
   const double seconds = std::min(arrivals_.exponential() / plan_.rate, 1e6);
   next_arrival_ += std::chrono::duration_cast<Duration>(seconds * 1s);
@@ -192,6 +199,7 @@ size_t Client::deliver_replies(ByteView input, Instant now) {
                                     [&](const Waiter& waiter) { return waiter.tag == frame.tag; });
     expect(found != waiters_.end(), "a reply to no request: {}", text_of(reply_).substr(0, 40));
     const Waiter waiter = *found;
+    expect(waiter.since <= disputed_since_, "{}", dispute_);
     waiters_.erase(found);
     ++cell_.tally().replies;
     if (plan_.role != Role::kSlowReader && waiter.since <= now) {
@@ -233,14 +241,14 @@ ClientRecord Client::record() const {
   return record;
 }
 
-void Client::lose(uint64_t& counter, std::string_view reason) {
+void Client::lose(uint64_t& counter, Complaints& complaints, std::string_view reason) {
   ++counter;
   sockaddr_in local{};
   socklen_t size = sizeof local;
   getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&local), &size);
-  cell_.tally().add_error(fmt::format("{} connection from port {} to {}: {}", name_of(plan_.role),
-                                      ntohs(local.sin_port), format_endpoint(cell_.server()),
-                                      printable(reason)));
+  complaints.add(fmt::format("{} connection from port {} to {}: {}", name_of(plan_.role),
+                             ntohs(local.sin_port), format_endpoint(cell_.server()),
+                             printable(reason)));
   cell_.shift().loop().forget(socket_.get());
   socket_.reset();
   if (std::exchange(stage_, Stage::kLost) == Stage::kVerifying) cell_.on_lost_while_verifying();
@@ -248,13 +256,13 @@ void Client::lose(uint64_t& counter, std::string_view reason) {
 
 void Client::lose_to(int error) {
   Tally& tally = cell_.tally();
-  lose(record_.bytes_sent == 0 ? tally.refused : tally.resets,
+  lose(record_.bytes_sent == 0 ? tally.refused : tally.resets, tally.about_closes,
        error == 0 ? "closed by the server" : std::strerror(error));
 }
 
 void Client::lose_to(const WrongReply& wrong) {
   cell_.tally().wrong_bytes += wrong.wrong_bytes;
-  lose(cell_.tally().wrong_replies, wrong.what());
+  lose(cell_.tally().wrong_replies, cell_.tally().about_replies, wrong.what());
 }
 
 }  // namespace understudy::load

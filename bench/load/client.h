@@ -43,6 +43,10 @@ class Client {
   void flush();
 
   bool lost() const { return stage_ == Stage::kLost; }
+  // A rival has got what this client holds. That is right if the server has closed this connection,
+  // which the client may not have seen yet. So it is a wrong reply once a later request is
+  // answered. False if no request is to come.
+  bool dispute(std::string complaint);
   bool busy() const { return !lost() && !operations_.empty(); }
   // Counts the pause under way, if any.
   void note_stall();
@@ -102,7 +106,7 @@ class Client {
   void schedule_arrival();
   void note_pause(Instant since, Instant now);
   void update_interest();
-  void lose(uint64_t& counter, std::string_view reason);
+  void lose(uint64_t& counter, Complaints& complaints, std::string_view reason);
   void lose_to(int error);
   void lose_to(const WrongReply& wrong);
 
@@ -123,6 +127,8 @@ class Client {
   ByteView reply_;
   std::vector<Waiter> waiters_;
   std::list<Task> operations_;
+  std::string dispute_;
+  Instant disputed_since_ = kNever;
 
   Instant next_arrival_;
   double credit_ = 0;  // Arrivals that are yet to be started.

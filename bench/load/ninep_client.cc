@@ -111,8 +111,11 @@ Task Session::lock(Fid fid, const File& file, LockType type, LockStatus expected
   const auto status = reply.take<LockStatus>();
   // A holder that has lost its connection has lost its lock too, and is already reported.
   if (file.lock_holder != nullptr && file.lock_holder->lost()) co_return;
-  expect(status == expected, "the lock on {} was {}", file.name,
-         expected == LockStatus::kBlocked ? "granted twice" : "refused, though it is free");
+  if (status == expected) co_return;
+  expect(expected == LockStatus::kBlocked, "the lock on {} was refused, though it is free",
+         file.name);
+  const std::string complaint = fmt::format("the lock on {} was granted twice", file.name);
+  expect(status == LockStatus::kGranted && file.lock_holder->dispute(complaint), "{}", complaint);
 }
 
 Task Session::clunk(Fid fid) {

@@ -20,7 +20,7 @@ struct File {
   uint64_t writes_started = 0;
   uint64_t writes_finished = 0;
   std::optional<Times> times;  // As last reported while no write was under way.
-  const Client* lock_holder = nullptr;
+  Client* lock_holder = nullptr;
   bool lock_in_motion = false;
   std::vector<SharedValue> blocks;
 };

@@ -116,7 +116,7 @@ Json Report::result(const std::vector<ClientRecord>& clients, Duration pause_lim
                      {"own_lag_ms", milliseconds(total_.measured.own_lag)},
                      {"own_cpu_seconds", own_cpu_seconds()},
                      {"most_bytes_each_way", most_each_way},
-                     {"errors", total().errors},
+                     {"errors", total().errors()},
                      {"latencies", Json::array()},
                      {"timeline", timeline_},
                      {"pauses", pauses}});

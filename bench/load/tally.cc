@@ -46,8 +46,14 @@ std::vector<std::pair<Duration, uint64_t>> Histogram::buckets() const {
   return used;
 }
 
-void Tally::add_error(std::string error) {
-  if (errors.size() < kMaxErrors) errors.push_back(std::move(error));
+void Complaints::add(std::string complaint) {
+  if (first.size() < kMaxErrors) first.push_back(std::move(complaint));
+}
+
+std::vector<std::string> Tally::errors() const {
+  std::vector<std::string> all = about_replies.first;
+  all.insert(all.end(), about_closes.first.begin(), about_closes.first.end());
+  return all;
 }
 
 void Tally::merge(const Tally& other) {
@@ -64,7 +70,8 @@ void Tally::merge(const Tally& other) {
   resets += other.resets;
   wrong_replies += other.wrong_replies;
   wrong_bytes += other.wrong_bytes;
-  for (const std::string& error : other.errors) add_error(error);
+  for (const std::string& each : other.about_replies.first) about_replies.add(each);
+  for (const std::string& each : other.about_closes.first) about_closes.add(each);
 }
 
 }  // namespace understudy::load

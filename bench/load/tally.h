@@ -21,6 +21,12 @@ class Histogram {
   std::vector<uint64_t> counts_;
 };
 
+struct Complaints {
+  std::vector<std::string> first;
+
+  void add(std::string complaint);
+};
+
 struct Tally {
   uint64_t connected = 0;
   uint64_t verified = 0;
@@ -36,10 +42,12 @@ struct Tally {
   uint64_t resets = 0;
   uint64_t wrong_replies = 0;
   uint64_t wrong_bytes = 0;
-  std::vector<std::string> errors;  // The first few.
+  // The first few of each, so that a flood of closes cannot hide a wrong reply.
+  Complaints about_replies;
+  Complaints about_closes;
 
   uint64_t lost() const { return refused + resets + wrong_replies; }
-  void add_error(std::string error);
+  std::vector<std::string> errors() const;
   void merge(const Tally& other);
 };
 

@@ -1,4 +1,5 @@
-// Preloaded into a replica, this makes each durable write take $SLOW_DISK_MS longer.
+// Preloaded into a replica, this makes each durable write take $SLOW_DISK_MS longer. $SLOW_LOG_MS
+// does that to the log's alone.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <liburing.h>
@@ -14,6 +15,11 @@ int delay_ms() {
   return kDelay != nullptr ? atoi(kDelay) : 0;
 }
 
+int log_delay_ms() {
+  static const char* const kDelay = getenv("SLOW_LOG_MS");
+  return kDelay != nullptr ? atoi(kDelay) : delay_ms();
+}
+
 }  // namespace
 
 extern "C" {
@@ -22,7 +28,7 @@ extern "C" {
 int io_uring_submit(io_uring* ring) {
   static const auto kSubmit =
       reinterpret_cast<int (*)(io_uring*)>(dlsym(RTLD_NEXT, "io_uring_submit"));
-  __kernel_timespec delay{delay_ms() / 1000, delay_ms() % 1000 * 1'000'000LL};
+  __kernel_timespec delay{log_delay_ms() / 1000, log_delay_ms() % 1000 * 1'000'000LL};
   io_uring_sqe* first = &ring->sq.sqes[(ring->sq.sqe_tail - 1) & *ring->sq.kring_mask];
   *io_uring_get_sqe(ring) = *first;
   io_uring_prep_timeout(first, &delay, 0, IORING_TIMEOUT_ETIME_SUCCESS);

@@ -5,49 +5,54 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
-- [A bad link to a gateway, or a starved gateway, pauses clients for as long as it lasts](bad-link-to-a-gateway-pauses-clients.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
-- [A gateway that is cut off resets a resent SYN](cut-off-gateway-resets-a-resent-syn.md)
-- [An export leaves out empty scratch folders](image-leaves-out-empty-scratch-folders.md)
-- [During a long rebuild the new replica's log grows until its disk is full](long-rebuild-fills-the-disk.md)
-- [`flock` and `lockf` fail on a pipe](pipes-cannot-be-locked.md)
+- [Damage to a log's last write passes for a torn write](damaged-last-write-passes-for-torn.md)
+- [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
+- [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
-- [A replaced machine that boots again takes over its successor's links](replaced-machine-takes-over-links.md)
-- [A request that takes down whole replicas keeps the group down](request-that-kills-whole-replicas.md)
-- [Two live replicas do not serve if one restarted while a gateway is down](restart-with-a-gateway-down-stalls.md)
-- [Shrinking windows lose closed uploads, or hang them for a minute](shrinking-windows-hang-uploads.md)
-- [A backup that is too slow never catches up, and slows the server](slow-backup-never-catches-up.md)
-- [A small log outgrows its allowance](small-log-outgrows-its-allowance.md)
-- [A snapshot of the host's disk saves the files from before `init`](snapshots-save-the-stale-original.md)
-- [A gateway that comes and goes while the other is away takes a write along](stand-in-gateway-takes-a-write-along.md)
-- [A host file that hangs on the primary stalls the group](stuck-host-file-stalls-the-group.md)
-- [`check` and `lab up` pass servers that do not serve, and a power loss erases `history`](tools-pass-what-does-not-serve.md)
-- [A server that reads the x87 unit's instruction pointer can diverge](x87-instruction-pointer.md)
+- [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
+- [A backup that is a little slow never caught up](slow-backup-never-catches-up.md)
+- [Thousands of clients that send and never read can get the server killed](small-buffers-outgrow-a-small-machine.md)
+- [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
 
 ## Fixed
 
 - [The alignment-check flag, or the trap flag, ended the server](alignment-check-flag-ends-the-server.md)
+- [All three replicas cut a checkpoint at once](all-replicas-cut-at-once.md)
 - [One bad block on the last disk blocked every rebuild and export](bad-block-blocks-every-copy.md)
+- [A bad link to a gateway, or a starved gateway, pauses clients for as long as it lasts](bad-link-to-a-gateway-pauses-clients.md)
 - [A block of unchanged memory that was bad on all disks was never written again](bad-memory-block-never-rewritten.md)
+- [The server read stale files through a bind mount of its own `data`](bind-mount-of-data-was-stale.md)
 - [After a boot with a mistake in the configuration, the stale files showed](boot-with-bad-configuration-uncovers.md)
 - [A busy server reset clients that answered every keepalive](busy-server-reset-live-clients.md)
 - [A bad index block that was good in the page cache was never mended](cached-bad-block-never-mended.md)
+- [A checkpoint doubled half-used memory, and the server was killed within its limit](checkpoint-fills-half-used-memory.md)
 - [The first checkpoint of shared memory starved or killed the server, PostgreSQL included](checkpoint-of-shared-memory-starves-the-server.md)
 - [A server that exited with 0 was not started again while a child lived](clean-exit-taken-for-a-daemon.md)
 - [Clients that never read got the server killed for memory, and it could not start again](clients-that-never-read-get-the-server-killed.md)
+- [The stack took clients with loopback addresses](clients-with-loopback-addresses.md)
+- [The unread output of closed connections kept a restarted server down](closed-connections-keep-the-server-down.md)
 - [A cover locked out a server that is not root](cover-locks-out-the-server.md)
 - [A server read another group's files by the cover's other name](cover-reached-by-another-name.md)
 - [`cover --remove` unmounted the operator's disk](cover-remove-unmounts-the-disk.md)
 - [A neighbour that used up two backups' tasks got the healthy server killed](crowded-backups-got-the-server-killed.md)
+- [A gateway that is cut off resets a resent SYN](cut-off-gateway-resets-a-resent-syn.md)
+- [A checkpoint of shared memory paused PostgreSQL for seconds](cut-waits-for-shared-memory.md)
 - [A damaged log was kept for good, and filled the disk](damaged-log-fills-the-disk.md)
+- [Damaged logs piled up](damaged-logs-piled-up.md)
+- [A client that died with its gateway kept its locks for ever](dead-client-behind-a-dead-gateway.md)
 - [A host file 40 folders deep gave ENOENT](deep-host-file-gave-enoent.md)
+- [A deposed primary's last entries hid a loss from a gateway's stamp](deposed-tail-hid-a-loss.md)
+- [`MADV_DONTNEED` in a forked worker took memory instead of freeing it](discarding-inherited-memory-copies-it.md)
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
 - [An empty replica joined the group from before a restore](empty-replica-joined-the-old-group.md)
 - [With `EPOLLEXCLUSIVE`, clients hung while workers slept](exclusive-workers-sleep-while-clients-wait.md)
 - [Two backups that died in every restore stalled the server's next start](exit-waited-for-backups-that-cannot-run.md)
 - [Exports and views gave the files from before a restore](export-came-from-before-a-restore.md)
 - [`export --state` gave no way to tell which replica had every write](export-of-a-stopped-replica-names-no-epoch.md)
+- [An export left out a folder in silence, after a start with an older `data` list](export-omitted-a-folder-in-silence.md)
+- [`export --path` of a folder that had left `data` opened the folders above it](export-opened-the-way-to-a-former-folder.md)
 - [An export opened the closed folder above `data`](export-opens-the-folder-above-data.md)
 - [An export to a disk that filled up looked whole](export-to-a-full-disk-looks-whole.md)
 - [Exports and views waited for a replica that was cut off](export-waits-for-a-cut-off-replica.md)
@@ -57,18 +62,27 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A host folder that was moved from `/tmp` into `data` was never stored](folder-moved-from-scratch-was-never-stored.md)
 - [After lowered limits, `restart --force` dropped confirmed writes without saying so](forced-restart-dropped-confirmed-writes.md)
 - [`restart --force` during a replayed computation lost confirmed writes](forced-restart-in-a-replayed-computation.md)
+- [`restart --force` killed a server that it had never signalled](forced-restart-killed-without-a-signal.md)
 - [`restart --force` left robust mutexes locked for ever](forced-restart-leaves-robust-mutexes-locked.md)
 - [A pre-forking server at a third of its limit could not be restored after a power cut](forked-workers-cannot-be-restored.md)
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
+- [A gateway that had been frozen put an old connection's bytes into a new one](frozen-gateway-vouched-for-old-bytes.md)
 - [A full volume could lock everyone out](full-volume-locked-everyone-out.md)
+- [A stale replica and an empty one made a gateway forget the true group](gateway-followed-a-stale-pair.md)
 - [A gateway never restored its route](gateway-never-restored-its-route.md)
+- [While no gateway reached the primary, the server's sessions expired](gateway-outage-expired-sessions.md)
+- [A gateway that could receive from clients but not send to them hung them](gateway-that-cannot-send-hung-clients.md)
+- [A gateway that missed `trust` kept a digest of the lost history](gateway-that-missed-trust-kept-its-digest.md)
 - [A gateway could have a replica's name](gateway-with-a-replicas-name.md)
 - [A large host file stayed stale after a refused open](half-fetched-host-file-stayed-stale.md)
 - [Reading host files filled every replica's disk](host-files-filled-every-disk.md)
 - [An exclusive `flock` was granted twice in a `logs` folder](host-log-had-two-locks.md)
 - [Huge pages inflated sparse memory 512 times, and the server was killed](huge-pages-inflate-sparse-memory.md)
+- [An export left out empty scratch folders, and what the server had done to the host's](image-leaves-out-empty-scratch-folders.md)
+- [`init` dropped preallocated blocks, so overwriting them failed on a full volume](import-drops-preallocated-blocks.md)
 - [An incremental backup of a view missed a change for good](incremental-backup-misses-a-change.md)
 - [`init` dropped `trusted.*` attributes with only a warning](init-drops-trusted-attributes.md)
+- [`init` imported what lay under a late disk, or under another group's cover](init-imported-from-under-a-cover.md)
 - [`init` overwrote the last copies of files whose logs were lost](init-overwrote-files-without-logs.md)
 - [`init` was quadratic in a file's attributes, and gave up on peers that were still copying](init-quadratic-in-attributes.md)
 - [The input of 64 commands aborted the primary](input-of-many-commands-aborted-the-primary.md)
@@ -76,14 +90,19 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Rotating the key, or replacing a machine, ended a running `exec` or `export`](key-rotation-ends-commands.md)
 - [Rotating the key dropped its access list, and opened it to its group](keygen-drops-the-keys-access-list.md)
 - [A kill for memory took the server, not the child that had filled shared memory](kill-for-memory-takes-the-wrong-process.md)
+- [One lagging backup halved the server's speed](lagging-backup-halved-the-servers-speed.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
 - [The TCP tests crashed when they were linked with `-O1 -flto`](link-at-a-lower-level-broke-tcp.md)
 - [A `data` folder that was a link into another was backed up as it was at `init`](linked-data-folder-was-backed-up-stale.md)
 - [Writes to a `data` folder were dropped if a link led it under `logs`](linked-data-folder-was-hidden-by-logs.md)
 - [Log writes were dropped on an idle disk, some with no mark](log-writes-were-dropped-on-an-idle-disk.md)
+- [During a long rebuild the new replica's log grew until its disk was full](long-rebuild-fills-the-disk.md)
+- [systemd would kill a replica that took over 90 s to read its log](long-start-was-killed-by-systemd.md)
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)
 - [A primary on a narrow path stayed if one backup was an entry behind](narrow-primary-stayed-beside-a-laggard.md)
+- [A neighbour that filled two machines' memory got the server killed](neighbour-got-the-server-killed.md)
+- [A primary whose entries reached nobody stayed while a backup was drained or rebuilding](no-resignation-beside-an-unfit-backup.md)
 - [One old and one empty disk lost confirmed writes silently](old-and-empty-disk-lost-writes.md)
 - [Bytes of an old connection replaced acknowledged bytes of a new one](old-connections-bytes-in-a-new-one.md)
 - [After a failover the server kept the old primary's host files](old-primarys-host-files-outlived-a-failover.md)
@@ -93,18 +112,31 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Time with a frozen primary, or with no gateway, counted against clients](outages-counted-against-clients.md)
 - [Output fell back to a gateway that could not reach the client](output-to-a-gateway-without-a-path.md)
 - [Three seconds of read errors at a start unformed the group](passing-read-error-unforms-the-group.md)
+- [A change of `data` that the server had not taken up emptied views and uncovered the folder](pending-data-change-uncovered-a-folder.md)
+- [`flock` and `lockf` failed on a pipe](pipes-cannot-be-locked.md)
 - [Another user could share a port, `ppoll` missed a signal, and a reopened pipe shared its flags](ports-polls-and-reopened-pipes-differ-from-linux.md)
+- [A primary whose machine dropped large incoming frames never yielded](primary-deaf-to-large-frames.md)
 - [A primary whose entries reached neither backup never yielded](primary-whose-entries-reach-nobody.md)
 - ["Protected" while the backups could not reach each other](protected-with-backups-apart.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
+- [A rebuild asked a backup that could not deliver for ever](rebuild-never-changed-its-source.md)
 - [The source of a rebuild committed no checkpoint](rebuild-source-commits-nothing.md)
 - [The servers' shared test failed now and then, when the rebuilt copy handed over](rebuilt-copy-handed-over-in-a-test.md)
 - [A gateway's refused reload closed `/health`](refused-reload-closed-health.md)
+- [`reload` killed a start script, or reached nobody](reload-hit-the-start-script.md)
 - [Removing a gateway lost an answered write](removed-gateway-took-its-knowledge.md)
+- [An outage reset the quiet clients of a gateway that had been removed](removed-gateways-clients-were-not-excused.md)
+- [A replaced machine that booted again took over its successor's links](replaced-machine-takes-over-links.md)
 - [The replay after a power loss expired the server's sessions](replay-counted-as-the-servers-time.md)
+- [A new primary held all replayed output of `exec` in memory](replayed-exec-output-was-held-in-memory.md)
 - [After a power loss the new primary kept all replayed output in memory](replayed-output-was-held-in-memory.md)
 - [A replica that `trust` had left out returned, and overwrote later writes](replica-left-out-of-trust-came-back.md)
+- [A request that took down whole replicas kept the group down](request-that-kills-whole-replicas.md)
 - [The advised rescue export made the last disk unusable](rescue-export-disables-the-last-disk.md)
+- [A linked `data` folder was empty once it was named by its real path](respelled-data-folder-was-empty.md)
+- [`restart` and `reload` reported what a fault could still undo](restart-and-reload-could-be-undone.md)
+- [Restarting every node hid a loss that had been detected](restart-hid-a-known-loss.md)
+- [`restart` without `--force` got a saving process killed](restart-killed-a-late-save.md)
 - [Once a group had logged 1 GiB, a restarted gateway dropped all that it held](restarted-gateway-dropped-what-it-held.md)
 - [After the machines' memory was lowered, no replica could restore the server](restore-does-not-fit-smaller-machines.md)
 - [A restore filled sparse heaps with huge pages, and never ended](restore-fills-sparse-heaps.md)
@@ -112,37 +144,60 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
 - [A second salvage deleted the only copy of the log](second-salvage-deletes-the-log.md)
+- [A forking server that exited with 0 was not started again](session-taken-for-a-daemon.md)
 - [A folder that two groups shared showed one group's files](shared-folder-shows-one-group.md)
+- [Shrinking windows lose closed uploads, or hang them for a minute](shrinking-windows-hang-uploads.md)
 - [`export --skip-damaged` dropped a folder's sound files](skip-damaged-drops-sound-files.md)
 - [A slow backup's log grew without bound](slow-backups-log-grew-without-bound.md)
 - [One slow host file held up all others, and `exec`](slow-host-file-blocked-all-others.md)
+- [A small log outgrew its allowance](small-log-outgrows-its-allowance.md)
 - [Small writes to a Unix stream socket were torn](small-writes-to-a-unix-socket-are-torn.md)
+- [A snapshot of the host's disk saved the files from before `init`](snapshots-save-the-stale-original.md)
 - [Changes to the folders above a mount, to `logs` folders and to removed scratch folders never showed](some-host-folders-never-changed.md)
 - [A thread that waited for a spin lock froze the server](spin-lock-freezes-the-server.md)
 - [A held acknowledgment dropped unsent output after 4 GiB](stale-acknowledgment-after-a-wrap.md)
 - [A gateway that lost its clients' side, or its lease, hung clients that only receive](stalled-gateway-hangs-subscribers.md)
+- [A gateway that came and went while the other was away took a write along](stand-in-gateway-takes-a-write-along.md)
 - [Static arrays escaped the memory limits](static-arrays-escape-memory-limits.md)
 - [`status` advised `trust` while the group served](status-advised-trust-while-serving.md)
 - [`status` exited with 0 after a change that only the gateways had taken](status-missed-a-refused-change.md)
+- [`status` said "protected" while the gateways had the old `ports`](status-missed-the-gateways-ports.md)
 - [A stopped cover showed the stale files of a bind-mounted folder](stopped-cover-shows-bind-mounted-folder.md)
 - [A backup with a stuck disk was chosen as a source](stuck-disk-chosen-as-source.md)
 - [A stuck or slow disk on a backup filled its memory](stuck-disk-fills-a-backups-memory.md)
+- [A host file that hung on the primary stalled the group](stuck-host-file-stalls-the-group.md)
+- [With two disks stuck, new connections hung and sessions expired](stuck-majority-was-no-outage.md)
 - [A timer's signal was lost, a periodic timer lost its phase, and `read` gave a false EFAULT](timers-and-reads-differ-from-linux.md)
+- [POSIX timers that shared a standard signal lost their expiries](timers-that-share-a-signal-are-lost.md)
+- [`check`, `lab up` and `doctor` passed servers that did not serve, and a power loss erased `history`](tools-pass-what-does-not-serve.md)
+- [A checkpoint and a restart hid a loss from a gateway that was heard late](trimmed-log-hid-a-loss.md)
 - [Bringing back the disks that had the lost entry did not help](true-disks-did-not-end-the-stall.md)
 - [`trust` made another group's state folder the primary](trust-made-a-foreign-folder-primary.md)
 - [A command's write on three disks was lost with a damaged and an empty one](two-bad-logs-lost-a-commands-write.md)
+- [Two bad logs waited for the third, and then outvoted it](two-bad-logs-outvoted-the-third.md)
 - [Two old disks lost an answered write silently, though a gateway knew of it](two-old-disks-lost-a-write.md)
 - [Two `restart` commands at once ended the server's save](two-restarts-signalled-twice.md)
+- [A laggard dropped one of the last two copies of the state](unheard-peer-was-taken-to-have-state.md)
 - [After a partial upgrade and going back, the only way offered lost the later writes](upgrade-advised-dropping-later-writes.md)
+- [`upgrade` made the server's save fail beside a cover, and went on](upgrade-broke-the-save-beside-a-cover.md)
+- [An upgrade from 0.3.0 said nothing of a save that failed at once](upgrade-hid-a-failed-save.md)
 - [`upgrade --kill` ended a replay in a long computation, and lost confirmed files](upgrade-killed-a-replayed-computation.md)
 - [`upgrade` killed a wrapper's child before it had saved](upgrade-killed-a-wrappers-child.md)
 - [`upgrade` could not take a folder of 0.3.0, and a replica advised emptying it](upgrade-knew-only-one-release.md)
 - [After going back to 0.3.0, a crashed server was not started again](upgrade-left-a-stop-of-a-year.md)
+- [An upgrade gave a scratch folder back to the host's owner and mode](upgrade-reopened-a-scratch-folder.md)
 - [Running `upgrade` again signalled a server in the middle of its save](upgrade-run-again-signalled-twice.md)
 - [`upgrade` withheld the stop signal because of a `restart` long past](upgrade-withheld-its-signal.md)
 - [A view applied a renamed folder's old access list](view-keeps-renamed-folders-access-list.md)
 - [A view of one path opened what a closed folder above it guarded](view-of-one-path-drops-closed-folder.md)
 - [Changing `data` could hide files or bring old ones back, and `export` could omit a folder](volume-did-not-know-its-data-folders.md)
 - [Connections that waited for `accept` filled the memory, and the server was killed](waiting-connections-get-the-server-killed.md)
+- [Widening `data` made a closed folder root's, with mode 0755](widening-data-opened-a-folder.md)
 - [A write that `exec` had confirmed was lost with one disk](write-confirmed-by-exec-was-lost.md)
+- [A server that reads the x87 unit's instruction pointer could diverge](x87-instruction-pointer.md)
 - [A gateway dropped young packets together with old ones](young-packets-expired-with-old-ones.md)
+
+## Not reproduced, or not a fault of the system
+
+- [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
+- [The load generator reported a wrong reply from diod at `memory_limit`](wrong-reply-at-the-memory-limit.md)

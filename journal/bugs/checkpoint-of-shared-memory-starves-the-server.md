@@ -17,7 +17,7 @@ too, and keeps no more than that. A restore gives the encoding's pages back as i
 
 Copying to a buffer that the meter does not count was considered, and not built: it hides the need without removing it.
 Freezing shared memory by write protection would take the work out of the pause, but every carrier and the runtime's
-own stores would have to take part. It was not tried.
+own stores would have to take part. It was [built later](cut-waits-for-shared-memory.md).
 
 **Tests.** `Memory.SharedMemoryIsNeverHeldTwice` and `Memory.FullPipesAreNeverHeldTwice` in `tests/process/memory_test.cc`.
 

@@ -14,10 +14,17 @@ every acknowledged write, or fails with EIO. Two other ways were weighed and not
 pause in reading fails whenever something else is reading. Showing later change times gives times that are not
 the server's, and does nothing for jobs that go by the time of modification.
 
-**Left.** A job that lists no folder, or a daemon whose same thread listed one under a minute before the job
-began, still gets what is up to `--max-age` old.
+An independent model tester then lost changes with `tar *`, with named files, and with `exec tar` after a glob. So a
+program's first lookup does the same, and a program is known by its thread, name and start. For half a second after that,
+the kernel may remember nothing, or the next program would be answered from its memory. Catching up once for each
+process group was built first ("Refuse stale names of data folders, and say what exports and upgrades leave out"). It
+spares scripts that run a program for each file, but a shell's glob and its `tar` are one group.
 
-**Test.** `tests/cluster/test_mount_guards.py::test_an_incremental_backup_misses_no_change`.
+**Left.** A daemon whose same thread read the view under a minute before the job began still gets what is up to
+`--max-age` old. So does a job for a file that such a program has looked at in the half second before.
 
-**Cost.** Each new `ls` asks the group. If files have changed it costs a backup a checkpoint, and the view's
+**Test.** `tests/cluster/test_mount_guards.py::test_an_incremental_backup_misses_no_change`, and the
+two before it.
+
+**Cost.** Each new program asks the group, so `find -exec` is slow on a view of a busy one. If files have changed it costs a backup a checkpoint, and the view's
 readers wait for that and for up to 0.5 s. Not measured under load.

@@ -14,7 +14,7 @@ for that one. The gateway's later report was compared by order.
 **Fix.** The same as for two old disks, with the same limit: if the gateway restarts too, the three disks cannot be told
 from one whole disk beside an empty one and a laggard, which must recover by itself.
 
-**Test.** `test_a_gateway_that_is_heard_late_stops_a_group_that_went_back[empty]` in `tests/cluster/test_witnesses.py`,
-which fails on 0.3.0.
+**Test.** `test_an_old_and_an_empty_disk_wait_for_every_gateway` in `tests/cluster/test_witnesses.py`.
+Its first form failed on 0.3.0.
 
 **Cost.** As for two old disks.

@@ -13,7 +13,8 @@ time, so that a file which it never had does not vanish. It is now dropped if it
 file was fetched, not since the last recheck, which covers a rolling removal.
 
 What remains is a file that was removed from a backup before the server first read it on the primary. That looks
-exactly like a file that only the primary had, and it stays until `understudy reload`.
+exactly like a file that only the primary had, and it stays until `understudy reload`. Dropping both kinds would
+break the manual's promise that programs and settings need exist only on the primary that first reads them.
 
 **Test.** `Recheck.AnotherHostsFileIsFetchedAgainWhateverTheTimes` in `host_fetch_test.cc`. It replaces the half of an
 earlier test that asked for the old behaviour.

@@ -1,13 +1,16 @@
-# `flock` and `lockf` fail on a pipe
+# `flock` and `lockf` failed on a pipe
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester, who compared calls with Linux.
 
-**How it shows.** `flock` on a pipe gives ENOLCK, and `lockf` on a named pipe EINVAL. Linux grants both. No lock is granted wrongly.
+**How it showed.** `flock` on a pipe gave ENOLCK, and `lockf` on a named pipe EINVAL. Linux grants both. No lock was granted wrongly.
 
-**Cause.** Locks belong to the open files of `runtime/fs`, and a pipe's end is not one of them.
+**Cause.** Locks belonged to the open files of `runtime/fs`, and a pipe's end is not one of them. Sockets and the other descriptors without a path had the same fault.
 
-**Tried.** Nothing yet. A pipe would need a `Locks` of its own, released when an end closes.
+**Fix.** Every open file has locks. A pipe's ends share the pipe's, and any other file without a path makes its own when first asked.
+On Linux all eventfds, timers and epoll sets share one inode, and so one set of locks for the whole machine. Here each has its own.
 
-**Test.** `test_a_pipe_can_be_locked` in `tests/cluster/test_waiting_workers.py`, expected to fail.
+**Tests.** `Lock.APipesEndsShareTheirLocks`, `Lock.ANamedPipeCanBeLockedAndWaitedFor` and `Lock.ASocketCanBeLocked` in `tests/syscalls/lock_test.cc`, which are compared with Linux across checkpoints.
+
+**Cost.** Eight bytes for each open file, in memory and in a checkpoint.

@@ -2,7 +2,7 @@
 
 Status: open
 
-It is fixed for code that is made executable after it was written, and open for code that is writable and executable at once, or mapped from a file or shared.
+It is fixed for generated code of every kind, except where the search cannot see the instruction or the change.
 
 **Found** in the project's own notes; an independent model tester showed that a crash of the primary then leaves the group down.
 
@@ -23,12 +23,26 @@ It would cost much time, since stepping is a thousand times slower. So a place c
 | LLVM's code, which does ask `cpuid` | 12,000 | 0 | 3 |
 | Random bytes | 12,000 | 7 | 137 |
 
-The first version missed an instruction that followed zeros, since the last zero and its first two bytes decode as an `add`. An instruction that crosses the end of a page still escapes, and so may one right behind data.
+The first version missed an instruction that followed zeros, since the last zero and its first two bytes decode as an `add`.
 
-**What is left, and why.** Code that stays writable, as Java's and PCRE2's does, changes with no call. Each page would have to be writable or executable in turn, with a fault and a search at every
-change. Java keeps counters beside its code, and an instruction that stores into its own page needs stepping. It was not built.
+**Code that stays writable,** as Java's and PCRE2's does, changes with no call. On the host each such page is now writable or executable in turn, and is searched at the fault that
+follows a store. A shared page is write-protected in all of the process's mappings while it can run. An instruction that stores into its own page is stepped with both rights. A page that does that all the
+time keeps them, or a counter beside a loop would cost three traps a turn.
 
-**Tests.** `Processor.*ProtectedCode*` in `tests/syscalls/processor_test.cc` show the fix. `test_rdrand_in_code_that_stays_writable_is_the_same_in_every_run` in
-`tests/cluster/test_processor_gaps.py` shows the rest, and is expected to fail.
+The first version guarded a page with `cpuid` for good, as for other generated code. On a host that cannot trap it, a Java program of 7 s had not ended after 100 s. My guess is that Java's stub that asks shares a page with busy ones.
+Such a page is now guarded for a budget of visits, each of any length. Replays in `understudy check`, in seconds, one run each at a load average of 40, which moves them more than the change does:
 
-**Cost.** One search of the bytes at each `mprotect` that makes code executable; not measured. The runtime version changes.
+| | Before | After | Before, without the trap | After |
+|---|--:|--:|--:|--:|
+| Java compiles and runs a program of maps, streams and patterns | 6.4 | 3.5 | 9.3 | 7.9 |
+| Node compiles and runs 3,000 functions | 3.3 | 2.6 | 2.5 | 2.7 |
+| `grep -P` on 3 million lines | 0.20 | 0.23 | | |
+
+**What is left, and why.** An instruction right behind data decodes as part of another, and guarding every page with those bytes would step through honest code. A store by another process,
+or a `write` to the file, causes no fault in the process that runs the page. That would need its pages searched again at every switch, and was not built.
+[The manual](../../docs/processor.md) lists the two budgets.
+
+**Tests.** `Processor.RandomNumbers*` and their neighbours in `tests/syscalls/processor_test.cc` show the fix. `test_rdrand_right_behind_data_in_generated_code_is_the_same_in_every_run` in
+`tests/cluster/test_processor_gaps.py` shows the rest, and is expected to fail. The tests that need a server which diverges use that gap too.
+
+**Cost.** One search at each `mprotect` that makes code executable. Two faults and a search whenever writable code is changed and run again. The runtime version changes.

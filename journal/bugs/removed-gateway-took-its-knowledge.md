@@ -18,8 +18,7 @@ The gateway that is asked is the one party that is sure to be there, and it need
 
 The model has `GATEWAY_LEAVES`, and spin finds the loss in the variant `NO_ROSTER`.
 
-**Left.** A gateway that is added carries traffic at once. Until the others have had their next stamp, a replica that still
-has the old file would not ask it. That was not reproduced.
+Adding a gateway had [the same fault](stand-in-gateway-takes-a-write-along.md).
 
 **Test.** `test_a_gateway_that_is_removed_takes_nothing_with_it` in `tests/cluster/test_witnesses.py`. It cuts g1 off, so
 that periodic stamps cannot hide the bug, and fails on 0.3.0.

@@ -1,16 +1,20 @@
-# A replaced machine that boots again takes over its successor's links
+# A replaced machine that booted again took over its successor's links
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
-**How it shows.** The spare has the old machine's names. With both up, the links change hands ten times a second, and
-clients paused for up to 24 s. By reading, the old disk also counts towards commits.
+**How it showed.** The spare had the old machine's names. With both up, the links changed hands ten times a second, and
+clients paused for up to 24 s. By reading, the old disk also counted towards commits.
 
-**Cause.** A caller is known by its name alone, and a new link replaces the one that is up.
+**Cause.** A caller was known by its name alone, and a new link replaces the one that is up.
 
-**Tried.** A draft has a node greet as "NAME at ADDRESS", which keeps the greeting's layout. It was never built. It
-would refuse a gateway that moves before the replicas have the new file, so that order needs thought.
+**Fix.** A node greets as "NAME at ADDRESS", from its own file, which keeps the greeting's layout. A replica refuses a
+caller that its file lists elsewhere. A gateway can move without a restart, so it gives every address that it has had.
 
-**Test.** `test_a_replaced_machine_that_boots_again_is_refused` in `tests/cluster/test_known_issues.py`, an expected
-failure.
+The packets' source address would not do, on a machine with several. Refusing only while the right caller is linked
+would end the flapping too, but an old gateway could then testify in its successor's place, with an old stamp.
+
+**Tests.** `tests/cluster/test_replaced_machines.py`.
+
+**Cost.** A node that is restarted at a new address is refused until the replicas have the new file.

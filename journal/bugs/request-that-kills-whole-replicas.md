@@ -1,15 +1,27 @@
-# A request that takes down whole replicas keeps the group down
-Status: open
+# A request that took down whole replicas kept the group down
+Status: fixed
 
 **Found** in the project's own earlier notes, and shown by an independent model tester.
 
-**How it shows.** Where running out of memory ends all of a machine's processes together, as under `memory.oom.group`, one request killed the replicas over 150
-times in 75 s, and the group never served. Nothing is lost: it goes on once one machine has the memory, or kills only the runtime.
+**How it showed.** Where running out of memory ends all of a machine's processes together, as under `memory.oom.group`, one request killed the replicas over 150
+times in 75 s, and the group never served. Nothing was lost.
 
-**Cause.** Deaths are counted in the replica's memory, so a replica that dies with its runtime never becomes a witness.
+**Cause.** Deaths were counted in the replica's memory, so a replica that died with its runtime never became a witness.
 
-**Tried.** Nothing was built. The plain fix stores the running entry and counts the lives that ended there. But a stored mark cannot tell an OOM kill from a crash or
-a power loss, so two replicas that crash twice in a long replay would get an innocent process killed. It needs evidence too, such as the control group's count of OOM kills
-or the server's last measured size, kept in a mapped file.
+**Fix.** Storing the running entry and counting the lives that ended there would get an innocent process killed by two crashes in a long computation. So an end counts only on
+evidence: at its last measurement the server was beyond [its grant](neighbour-got-the-server-killed.md), and larger than in the entry before. While that holds, the replica
+keeps the death that it would report in a file, and its next process counts it. Three more things were needed:
 
-**Test.** `test_a_request_that_takes_down_whole_replicas_is_got_past` in `tests/cluster/test_deaths.py` is expected to fail.
+- A new process was measured only from the end of its first entry, which a child that fills the machine never reaches. It is now measured as soon as it runs.
+- A witness that replays at once is dead again before a leader has heard two. After two such ends it waits for up to 5 s.
+- A new process reads old kills as news, which would have reset its count for ever. Only a kill that the last death did not know of does that now.
+
+The kernel's count of OOM kills was the other evidence considered. It does not say whose fault they were, and a container's is new at each start.
+
+**What is left.** A limit that the replica cannot read, or an abort in its own code at one entry, leaves no such evidence. The group then waits.
+
+**Tests.** `test_a_request_that_takes_down_whole_replicas_is_got_past` in `tests/cluster/test_deaths_memory.py`, and the simulator's poison of whole replicas.
+The expected failure of that name ended replicas at 80 MiB on machines that had a thousand times as much, which nothing can tell from crashes. It now gives them 400 MiB and ends them at 330,
+and `test_crashes_during_a_request_that_fits_kill_nothing` holds the old pattern to the opposite result.
+
+**Cost.** One thread in each replica, and small unsynced writes while the server grows beyond its grant. Two crashes of two replicas in just that state, with no progress between, get the process killed.

@@ -1,15 +1,35 @@
-# Two live replicas do not serve if one restarted while a gateway is down
+# Two live replicas do not serve if one crashed and returned while a gateway is down
 
 Status: open
 
-**Found by** the project's own earlier tests.
+**Found by** the project's own earlier tests. It is fixed for clean stops: restarts of the service, reboots and upgrades.
 
-**Cause.** The replica needs both peers, or one and every gateway. In general that is right: it and the absent peer
-may have committed writes that only the absent gateway passed, and it may have an old disk.
+**Cause.** The replica needs both peers, or one and every gateway. After a crash that is right. Say a lives, b has
+restarted, and c and g2 are silent. b and c may have committed writes that only g2 passed, while a was cut off, and b may
+have an old disk. a, b and g1 see the same as if nothing had happened.
 
-**Tried.** Nothing was built. Two common cases could be proved safe: a clean stop that leaves a note with a peer, and
-a process that died on a machine that did not, which could keep its position in `/run`. A model's review, on paper,
-found the note unsafe if both peers get it, or after a `trust` that its holder never heard of.
+**The fix for clean stops.** A replica's last write is a *seal*: its incarnation, its epoch, and one peer, the keeper. A
+disk with the seal holds all that this incarnation promised, but it may have been put back there after a later one. Any
+later one that counted either met the keeper, or had every gateway fence off the era. So the replica goes on if the
+keeper has met none since, and one gateway that is a witness knows of no later era. No message is needed at the stop, and
+no clock.
 
-**Test.** `test_two_replicas_serve_after_one_restarts_with_a_gateway_down` in `tests/cluster/test_known_issues.py`, an
+It was modelled first (`CLEAN_STOP`). Spin finds a loss if either peer may vouch (`ANY_KEEPER`), and without the gateway
+(`ANY_ERA`). Both simulators stop replicas cleanly, and put disks back to their seals.
+
+One assumption is new. If `trust` leaves out a keeper and a gateway that in truth still run, and a disk is then put
+back to its seal, they vouch for it. Nothing that those three hold could show the `trust`. The manual says to stop
+whoever is left out.
+
+**Why crashes stay open.** Two more ways were worked out on paper, and not built.
+
+| Way | Against it |
+|---|---|
+| The primary retires a silent gateway, so that nobody need ask it | It only moves the stall. Say c and g2 were merely cut off, and return as a and g1 fall silent. b, c and g2 serve today, and none has restarted. They would have to stall, or the story above could follow. |
+| Each replica keeps its position in `/run` | It helps a process that died, and not a machine. |
+
+**Tests.** `test_two_replicas_serve_after_clean_restarts_with_a_gateway_down` in `tests/cluster/test_witnesses.py`, and
+`NodeSeal`. `test_two_replicas_serve_after_one_crashes_with_a_gateway_down` in `tests/cluster/test_known_issues.py` is an
 expected failure.
+
+**Cost.** One more write of the log at a stop, for which it waits up to 1 s.

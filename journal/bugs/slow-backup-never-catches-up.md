@@ -1,17 +1,36 @@
-# A backup that is too slow never catches up, and slows the server
+# A backup that is a little slow never caught up
 
 Status: open
 
-**Found by** the project's own earlier tests; an independent model tester measured it, and found the slowing.
+It now catches up, but under overload it is ready only about half the time. A strict expected failure cannot show that, so there is none.
 
-**How it shows.** A backup at 0.85 of the speed was ready in none of 115 readings under a busy Redis. While any backup
-lags by 50 ms, a request that needs several entries takes twice as long, where the manual allows a quarter more.
+**Found by** the project's own earlier tests; an independent model tester measured it.
 
-**Cause.** `Headroom` gives a backup only a sixteenth of the time under overload, and gives up for 70 s in 90. Apart
-from it, `Primary::wanted_at` rests a busy server half the time, without those limits.
+**How it showed.** A backup at 0.85 of the speed was ready in none of 115 readings under a busy Redis.
 
-**Tried.** Its [log is bounded](slow-backups-log-grew-without-bound.md) now. Nothing else yet. A backup below three
-quarters of the speed cannot catch up without slowing clients, and `status` should say so.
+**Cause.** Five things, each of which hid the next:
 
-**Test.** `test_status_says_when_a_backup_cannot_keep_up` in `tests/cluster/test_known_issues.py`, an expected
-failure. The slowing has no test, since only a ratio of timings shows it.
+1. `Headroom` gave only a sixteenth of the time once clients waited 300 ms.
+2. `Duty` rested for at most 20 ms after an entry, and under overload an entry runs for 200 ms.
+3. The full rest made the primary lag its healthy backup, so it handed over every two seconds, and the rest began anew.
+4. A restored copy's lag grows until it has run its whole backlog, so it seemed to gain nothing and lost the help.
+5. Even with the quarter, it gains only a tenth of a second each second. It skipped ahead by a checkpoint only when it
+   was half of `log_size` behind, and 10 s of small scripts are far less.
+
+**Fix.** The quarter holds under overload and after long entries. A primary leaves for its lag only if a backup has been
+ahead for as long. Gain is also counted in entries, and for each backup by itself, so that a frozen one does not cost the
+other its help. A copy that does not halve a long backlog in 5 s skips ahead, once. `status` names a backup that
+gains nothing with the help: below three quarters of the speed, it could catch up only by slowing clients further.
+
+**Tried.** The first alone, as the tester proposed, changed nothing: 0 of 115 again. With the second, 26 hand-overs in 100 s.
+
+With all five, the tester's backup comes into step within half a minute. On 32 cores at a load average of 50 it was then
+ready in 22 of 111 readings, in 43 of 106, and in 40 of 115: there each burst of requests takes the primary itself over 500 ms. It has not
+been measured on a quiet machine.
+
+**Test.** `Headroom.*` and `Duty.*` in `tests/replica/overload_test.cc`,
+`SuccessionTest.ABackupThatFinishesABurstALittleSoonerIsNoBetter`,
+`TransferPolicyTest.ACopyThatGainsSlowlyOnLittleLogSkipsAheadOnce`, and `test_status_says_when_a_backup_cannot_keep_up` in
+`tests/cluster/test_slow_backup.py`.
+
+**Cost.** An overloaded server loses a quarter of its speed while a backup catches up, where it lost a sixteenth.

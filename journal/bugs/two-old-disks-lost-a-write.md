@@ -26,8 +26,8 @@ stamped within 150 ms of the commit.
 At first the 5 s began when both peers had testified. An empty replica testifies only after its own wait, so the two
 waits added up. They now count from the replica's start.
 
-Spin finds the loss in the model's variant `TWO_OLD`. The fixed rule is not modelled: there a checksum is the history itself,
-so the rule would be the claim.
+The model has `TWO_OLD`, and spin finds the loss in the variant `BY_ORDER`. Modelling the fixed rule showed
+[a gap in it](deposed-tail-hid-a-loss.md).
 
 **What no fix can do.** If every gateway that knew has restarted too, no machine remembers the write, and the disks look
 exactly like those of a power loss just before it, which must recover. Gateways store nothing.

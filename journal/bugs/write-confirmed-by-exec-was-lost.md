@@ -21,8 +21,7 @@ accepting three disks was rejected too: one old and one empty disk would then lo
 
 The model has `COMMANDS` for these replies, and spin finds the loss in the variant `REPLY_AT_COMMIT`.
 
-**Left.** `restart`, `reload`, `export` and views go by the commit, so what they show is known to a gateway up to 150 ms
-later, or later still if none is reached.
+`restart` and `reload` had [the same fault](restart-and-reload-could-be-undone.md).
 
 **Tests.** `test_a_write_that_a_command_confirmed_outlasts_a_lost_disk` and
 `test_a_command_is_answered_only_once_a_gateway_or_all_disks_know` in `tests/cluster/test_witnesses.py`. Both fail on 0.3.0.

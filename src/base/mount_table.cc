@@ -1,8 +1,13 @@
 #include "base/mount_table.h"
 
+#include <fcntl.h>
+#include <poll.h>
+
 #include <algorithm>
 #include <boost/algorithm/string/split.hpp>
 #include <sstream>
+
+#include "base/paths.h"
 
 namespace understudy {
 namespace {
@@ -33,11 +38,28 @@ std::vector<Mount> list_mounts() {
                       .device = words.at(2),
                       .root = unescaped(words.at(3)),
                       .point = unescaped(words.at(4)),
+                      .is_read_only = words.at(5).starts_with("ro"),
                       .type = words.at(dash + 1),
                       .source = unescaped(words.at(dash + 2)),
                       .options = words.at(dash + 3)});
   }
   return mounts;
+}
+
+const Mount* mount_holding(const std::vector<Mount>& mounts, const Path& name) {
+  const Mount* found = nullptr;
+  for (const Mount& mount : mounts) {
+    if (!is_within(name, mount.point)) continue;
+    if (found == nullptr || is_within(mount.point, found->point)) found = &mount;
+  }
+  return found;
+}
+
+MountWatch::MountWatch() : table_(open_file(kMountTable, O_RDONLY)) {}
+
+bool MountWatch::has_changed() {
+  pollfd change{.fd = table_.get(), .events = POLLPRI};
+  return poll(&change, 1, 0) != 0;
 }
 
 }  // namespace understudy

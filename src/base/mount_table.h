@@ -16,11 +16,25 @@ struct Mount {
   std::string device;  // The same for every copy of a mount.
   Path root;           // What it shows of its file system.
   Path point;
+  bool is_read_only = false;
   std::string type;
   std::string source;
   std::string options;  // The file system's.
 };
 
 std::vector<Mount> list_mounts();
+// The last of the deepest at or above that name, or null.
+const Mount* mount_holding(const std::vector<Mount>& mounts, const Path& name);
+
+class MountWatch {
+ public:
+  MountWatch();
+
+  // Since it was made, or last asked.
+  bool has_changed();
+
+ private:
+  Fd table_;
+};
 
 }  // namespace understudy

@@ -1,7 +1,6 @@
 #include "base/originals.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -11,28 +10,37 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "base/mount_table.h"
 #include "base/paths.h"
+#include "base/set_aside.h"
 
 namespace understudy {
 namespace {
 
 constexpr int kMostLinks = 40;
 
-// Its source is "REPLICA:FOLDER". Any user may mount a file system of that type, but not as root's.
-// An original may hold copies of the covers below it, which cover nothing.
-bool is_of_a_cover(const Mount& mount) {
-  return (mount.type == kGuardType || mount.type == kViewType) &&
-         mount.source.find(':') != std::string::npos &&
-         mount.options.find(",user_id=0,") != std::string::npos &&
-         !is_within(mount.point, kOriginalsFolder);
-}
-
 const Mount* mounted_on(const Mount& below, const std::vector<Mount>& mounts) {
   const auto found = std::ranges::find_if(mounts, [&](const Mount& each) {
     return each.parent == below.id && each.point == below.point;
   });
   return found != mounts.end() ? &*found : nullptr;
+}
+
+// By another file system than a cover's, at its own point or above.
+bool is_hidden(const Mount& mount, const std::vector<Mount>& mounts) {
+  for (const Mount* above = &mount; (above = mounted_on(*above, mounts)) != nullptr;) {
+    if (!is_of_a_cover(*above)) return true;
+  }
+  for (const Mount* step = &mount; step->point != "/";) {
+    const auto hides_it = [&](const Mount& other) {
+      return other.parent == step->parent && other.id != step->id && other.point != "/" &&
+             is_within(step->point, other.point) && !is_of_a_cover(other);
+    };
+    if (std::ranges::any_of(mounts, hides_it)) return true;
+    const auto parent = std::ranges::find(mounts, step->parent, &Mount::id);
+    if (parent == mounts.end()) break;
+    step = &*parent;
+  }
+  return false;
 }
 
 Cover cover_at(const Mount& guard, const std::vector<Mount>& mounts) {
@@ -42,26 +50,21 @@ Cover cover_at(const Mount& guard, const std::vector<Mount>& mounts) {
   if (above != nullptr && above->type == kViewType && above->source == guard.source) {
     cover.view = above->id;
     cover.has_view = true;
-    above = mounted_on(*above, mounts);
   }
-  cover.is_on_top = above == nullptr;
   cover.has_original =
       std::ranges::count(mounts, place_for_original(guard.point), &Mount::point) > 0;
   return cover;
 }
 
 std::vector<Cover> covers_among(const std::vector<Mount>& mounts) {
-  const auto rank = [](const Cover& cover) {
-    return std::pair(cover.has_original, cover.is_on_top);
-  };
   std::vector<Cover> covers;
   std::map<std::string, size_t> by_device;
   for (const Mount& mount : mounts) {
-    if (mount.type != kGuardType || !is_of_a_cover(mount)) continue;
+    if (mount.type != kGuardType || !is_of_a_cover(mount) || is_hidden(mount, mounts)) continue;
     const Cover copy = cover_at(mount, mounts);
     const auto [known, is_new] = by_device.try_emplace(mount.device, covers.size());
     if (is_new) covers.push_back(copy);
-    if (rank(copy) > rank(covers[known->second])) covers[known->second] = copy;
+    if (copy.has_original && !covers[known->second].has_original) covers[known->second] = copy;
   }
   return covers;
 }
@@ -72,8 +75,7 @@ class Names {
  public:
   std::optional<Path> original_of(const Path& name) {
     const std::lock_guard lock(mutex_);
-    pollfd change{.fd = table_.get(), .events = POLLPRI};
-    if (poll(&change, 1, 0) != 0) originals_.reset();
+    if (watch_.has_changed()) originals_.reset();
     if (!originals_) originals_ = work_out(list_mounts());
     const auto found = originals_->find(name);
     return found != originals_->end() ? std::optional(found->second) : std::nullopt;
@@ -86,7 +88,7 @@ class Names {
       if (!cover.has_original) continue;
       const std::string& source = std::ranges::find(mounts, cover.guard, &Mount::id)->source;
       for (const Mount& mount : mounts) {
-        if (mount.source != source || !is_of_a_cover(mount)) continue;
+        if (mount.source != source || !is_of_a_cover(mount) || is_hidden(mount, mounts)) continue;
         originals[mount.point] = tidy(place_for_original(cover.point) / mount.root.relative_path());
       }
     }
@@ -94,7 +96,7 @@ class Names {
   }
 
   std::mutex mutex_;
-  Fd table_ = open_file(kMountTable, O_RDONLY);
+  MountWatch watch_;
   std::optional<std::map<Path, Path>> originals_;
 };
 
@@ -110,6 +112,15 @@ bool is_same_folder(const Path& one, const Path& other) {
 }
 
 }  // namespace
+
+// Its source is "REPLICA:FOLDER". Any user may mount a file system of that type, but not as root's.
+// An original may hold copies of the covers below it, which cover nothing.
+bool is_of_a_cover(const Mount& mount) {
+  return (mount.type == kGuardType || mount.type == kViewType) &&
+         mount.source.find(':') != std::string::npos &&
+         mount.options.find(",user_id=0,") != std::string::npos &&
+         !is_within(mount.point, kOriginalsFolder);
+}
 
 std::vector<Cover> list_covers() {
   return covers_among(list_mounts());
@@ -139,6 +150,10 @@ std::optional<Path> original_of(const Path& folder) {
   return names.original_of(folder);
 }
 
+bool is_part_of_an_original(const Uncovered& place) {
+  return place.location != place.name && place.location.parent_path() != kOriginalsFolder;
+}
+
 Uncovered beneath_covers(const Path& path, const std::function<void(const Path&)>& on_link) {
   std::vector<Uncovered> trail{{"/", "/"}};
   const Path from_root = absolute(path);
@@ -150,7 +165,8 @@ Uncovered beneath_covers(const Path& path, const std::function<void(const Path&)
     if (name == ".." && trail.size() > 1) trail.pop_back();
     if (name.empty() || name == "/" || name == "." || name == "..") continue;
     const Path whole = trail.back().name / name;
-    const Path location = original_of(whole).value_or(trail.back().location / name);
+    const Path location =
+        original_of(whole).value_or(child_despite_aside(trail.back().location, name));
     std::error_code no_link;
     const Path target = std::filesystem::read_symlink(location, no_link);
     if (no_link) {

@@ -8,7 +8,7 @@
 #include <functional>
 #include <optional>
 
-#include "base/files.h"
+#include "base/mount_table.h"
 
 namespace understudy {
 
@@ -32,12 +32,13 @@ struct Cover {
   uint64_t guard = 0;  // The ids of its mounts there.
   uint64_t view = 0;
   bool has_view = false;
-  bool is_on_top = true;  // Or else another file system has since been mounted there.
   // Or else it is not where it was put: a copy that has outlived the cover, for example.
   bool has_original = true;
 };
 
-// Those of this mount namespace.
+// Whether it is a guard, or the view on one.
+bool is_of_a_cover(const Mount& mount);
+// Those of this mount namespace. One that a disk has since been mounted over covers nothing.
 std::vector<Cover> list_covers();
 // Originals that are mounted, and whose folders have no guard.
 std::vector<Path> list_stray_originals();
@@ -51,6 +52,9 @@ struct Uncovered {
   Path name;      // Free of symbolic links.
   Path location;  // Where to find what has that name, if there were no covers.
 };
+
+// Whether it lies below the top of a covered folder, or has been set aside.
+bool is_part_of_an_original(const Uncovered& place);
 
 // Follows a path as if there were no covers. What is missing is taken as it is written.
 // `on_link` is given the location of each symbolic link, and may throw.

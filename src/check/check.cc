@@ -63,8 +63,14 @@ bool judge_run(const Trial& trial, const Recording& recording) {
     return say(false, "the server does not listen on port {}: correct --port", trial.port);
   }
   const Traffic& traffic = recording.traffic;
-  if (recording.timed_out) return say(false, "the client did not finish within {} s", seconds);
   if (!traffic.problem.empty()) return say(false, "{}", traffic.problem);
+  if (recording.timed_out) return say(false, "the client did not finish within {} s", seconds);
+  if (traffic.bytes_received == 0) {
+    say(true, "took {} connections: {} bytes in", traffic.connections, traffic.bytes_sent);
+    fmt::print("note    it answered nothing, so this does not show that it serves{}\n",
+               trial.client.empty() ? ": try it with --client" : "");
+    return true;
+  }
   return say(true, "served {} connections: {} bytes in, {} bytes out", traffic.connections,
              traffic.bytes_sent, traffic.bytes_received);
 }

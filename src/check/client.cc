@@ -51,7 +51,11 @@ class Client : public Visitors {
       ended_ = now;
       if (status != 0) traffic_.problem = "the client failed";
     }
-    return !ended_ || now < *ended_ + kFarewell;
+    if (!ended_ || now < *ended_ + kFarewell) return true;
+    if (traffic_.connections == 0 && traffic_.problem.empty()) {
+      traffic_.problem = "the client made no connection to 127.0.0.1:$PORT";
+    }
+    return false;
   }
 
  private:

@@ -143,8 +143,9 @@ void prepare_state(const Trial& trial, const Path& state) {
   if (trial.server.uid == 0 && !trial.server.data.empty() && !volume::can_read_trusted_xattrs()) {
     report_warning("without CAP_SYS_ADMIN, the server's files lack any trusted.* attributes");
   }
-  volume::create(state / "volume", runtime::imports_for(trial.server, trial.policy), kFirstIndex,
-                 {});
+  std::vector<volume::Import> imports = runtime::imports_for(trial.server, trial.policy);
+  for (volume::Import& import : imports) import.takes_stale_files = true;
+  volume::create(state / "volume", imports, kFirstIndex, {});
 }
 
 Recording record(const Trial& trial, const Path& state) {

@@ -10,13 +10,15 @@
 namespace understudy::cli {
 namespace {
 
+constexpr const char* kRecordEnding = ".covered";
+
 // One that is running old entries again may know only an earlier list.
 bool knows_folders(const Answer& answer) {
   return field<bool>(answer.reply, "in_step") && field<Json>(answer.reply, "data").is_array();
 }
 
-bool has_files(const Path& state) {
-  return exists(state / "volume/manifest");
+bool is_formed(const Answer& answer) {
+  return field<bool>(answer.reply, "formed");
 }
 
 Path place_of(const Path& folder) try {
@@ -33,39 +35,56 @@ std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& me
   std::vector<Answer> answers =
       cluster.ask_all({{&member.node(), member.group.name, request}}, Cluster::kAnswerTimeout);
   if (!knows_folders(answers.front())) answers = cluster.ask_replicas({&member.group}, request);
-  const std::vector<std::string>& configured = member.group.server.data;
-  std::vector<std::string> folders;
-  if (const auto answer = std::ranges::find_if(answers, knows_folders); answer != answers.end()) {
-    // Root mounts nowhere on a replica's word alone.
-    for (const std::string& folder : field<std::vector<std::string>>(answer->reply, "data")) {
-      const auto is_it = [&](const Path& other) { return other == folder; };
-      if (std::ranges::any_of(configured, is_it) || std::ranges::any_of(covered, is_it)) {
-        folders.push_back(folder);
-      }
-    }
-  } else {
-    const auto is_formed = [](const Answer& each) { return field<bool>(each.reply, "formed"); };
+  // A folder may have left the file, for a restart that is yet to come.
+  std::set<Path> known = CoverRecord(state).recall();
+  known.insert(member.group.server.data.begin(), member.group.server.data.end());
+  const auto answer = std::ranges::find_if(answers, knows_folders);
+  if (answer == answers.end()) {
     if (!has_files(state) && std::ranges::none_of(answers, is_formed)) return {};
-    if (!covered.empty()) return covered;
-    folders = configured;
+    return covered.empty() ? known : covered;
   }
-  return {folders.begin(), folders.end()};
+  // Root mounts nowhere on a replica's word alone.
+  std::set<Path> folders;
+  for (const Path folder : field<std::vector<std::string>>(answer->reply, "data")) {
+    for (const std::set<Path>* each : {&covered, &std::as_const(known)}) {
+      const auto own = std::ranges::find(*each, tidy(folder), tidy);
+      if (own == each->end()) continue;
+      folders.insert(*own);
+      break;
+    }
+  }
+  return folders;
 }
 
-CoverRecord::CoverRecord(const Path& state)
-    : state_(state), file_(tidy(absolute(state)) += ".covered") {}
+CoverRecord::CoverRecord(const Path& state) : file_(tidy(absolute(state)) += kRecordEnding) {}
 
-void CoverRecord::remember(const std::set<Path>& folders) {
-  if (folders == written_ || !has_files(state_)) return;
+std::vector<CoverRecord> CoverRecord::packaged(const std::string& replica) {
+  std::vector<CoverRecord> records;
+  std::error_code no_folder;
+  for (const Path& file : std::filesystem::directory_iterator(kPackagedStates, no_folder)) {
+    if (file.extension() == kRecordEnding && (replica.empty() || file.stem() == replica)) {
+      records.emplace_back(file.parent_path() / file.stem());
+    }
+  }
+  return records;
+}
+
+void CoverRecord::remember(const std::set<Path>& folders) const {
+  if (folders == recall()) return;
   replace_file(file_, encode(std::vector<std::string>(folders.begin(), folders.end())));
-  written_ = folders;
 }
 
-std::set<Path> CoverRecord::recall() const {
+std::set<Path> CoverRecord::recall() const try {
   struct stat status {};
-  if (lstat(file_.c_str(), &status) != 0 || status.st_uid != 0 || !has_files(state_)) return {};
+  if (lstat(file_.c_str(), &status) != 0 || status.st_uid != 0) return {};
   const auto folders = decode<std::vector<std::string>>(read_file(file_));
   return {folders.begin(), folders.end()};
+} catch (const Error&) {
+  return {};  // It is written again.
+}
+
+bool has_files(const Path& state) {
+  return exists(state / "volume/manifest");
 }
 
 bool is_settled(const config::Member& member, const Path& state, const std::set<Path>& covered) {
@@ -73,8 +92,7 @@ bool is_settled(const config::Member& member, const Path& state, const std::set<
   return has_files(state) && covered == std::set<Path>(configured.begin(), configured.end());
 }
 
-std::string describe_rivalry(const config::Config& config, const config::Member& member,
-                             const Path& folder) {
+Groups rivals_for(const config::Config& config, const config::Member& member, const Path& folder) {
   const auto is_beside = [&](const config::Node& node) {
     const Ipv4 own = member.node().address.address;
     return node.address.address == own ||
@@ -85,17 +103,43 @@ std::string describe_rivalry(const config::Config& config, const config::Member&
     const Path other_place = place_of(other);
     return is_within(other_place, one_place) || is_within(one_place, other_place);
   };
+  Groups rivals;
   for (const config::Group& group : config.groups) {
-    if (group.name == member.group.name || std::ranges::none_of(group.server.data, overlaps) ||
-        std::ranges::none_of(group.replicas, is_beside)) {
-      continue;
+    if (group.name != member.group.name && std::ranges::any_of(group.server.data, overlaps) &&
+        std::ranges::any_of(group.replicas, is_beside)) {
+      rivals.push_back(&group);
     }
-    return fmt::format(
-        "groups \"{}\" and \"{}\" both have files at {} on this host, so it shows neither: back "
-        "each up through `understudy mount --group`",
-        member.group.name, group.name, folder.string());
   }
-  return "";
+  return rivals;
+}
+
+std::optional<bool> Rivals::are_formed(const Cluster& cluster, const Groups& groups) {
+  Groups asked = groups;
+  std::erase_if(asked, [&](const config::Group* group) { return formed_.contains(group->name); });
+  if (asked.empty()) return true;
+  const std::vector<Answer> answers = cluster.ask_replicas(asked, {{"op", "files"}});
+  std::optional<bool> verdict = true;
+  for (size_t i = 0; i < asked.size(); ++i) {
+    const auto own = std::span(answers).subspan(i * kReplicas, kReplicas);
+    if (std::ranges::any_of(own, is_formed)) {
+      formed_.insert(asked[i]->name);
+    } else if (own.front()) {
+      verdict = false;
+    } else if (verdict == true) {
+      verdict.reset();
+    }
+  }
+  return verdict;
+}
+
+std::string describe_rivalry(const config::Config& config, const config::Member& member,
+                             const Path& folder) {
+  const Groups rivals = rivals_for(config, member, folder);
+  if (rivals.empty()) return "";
+  return fmt::format(
+      "groups \"{}\" and \"{}\" both have files at {} on this host, so it shows neither: back "
+      "each up through `understudy mount --group`",
+      member.group.name, rivals.front()->name, folder.string());
 }
 
 std::string why_not_shown(const config::Config& config, const config::Member& member,
@@ -105,7 +149,7 @@ std::string why_not_shown(const config::Config& config, const config::Member& me
   }
   const std::string service = "understudy-cover@" + member.node().name;
   for (const Cover& cover : list_covers()) {
-    if (cover.folder != folder || !cover.is_on_top || !cover.has_original) continue;
+    if (cover.folder != folder || !cover.has_original) continue;
     const auto is_its_owner = [&](const config::Node& node) { return node.name == cover.replica; };
     if (std::ranges::none_of(member.group.replicas, is_its_owner)) {
       return fmt::format(

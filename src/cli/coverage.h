@@ -7,31 +7,48 @@
 
 namespace understudy::cli {
 
+inline constexpr const char* kPackagedStates = "/var/lib/understudy";
+
 // Those that the server has in the volume. While the group cannot say, those that are `covered`,
-// or after a boot all of `data`. None once the state folder is empty and no replica has the group,
-// which is how a restore begins.
+// or after a boot all that are on record or in `data`. None once the state folder is empty and no
+// replica has the group, which is how a restore begins.
 std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& member,
                                 const Path& state, const std::set<Path>& covered);
 
-// The folders that were last covered, for a boot at which the configuration cannot be read.
+// The folders that were last covered, and so may have their files set aside. Mounts go with a boot.
 class CoverRecord {
  public:
   explicit CoverRecord(const Path& state);
 
-  void remember(const std::set<Path>& folders);
-  // None once the state folder is empty.
+  // That replica's in the package's folder, or all if the name is empty.
+  static std::vector<CoverRecord> packaged(const std::string& replica);
+
+  void remember(const std::set<Path>& folders) const;
   std::set<Path> recall() const;
 
  private:
-  Path state_;
   Path file_;  // Beside the state folder, since the replica may write in that.
-  std::optional<std::set<Path>> written_;
 };
+
+bool has_files(const Path& state);
 
 // Whether asking the group is unlikely to change anything.
 bool is_settled(const config::Member& member, const Path& state, const std::set<Path>& covered);
 
-// Empty unless another group on that host has the folder too, or one above or below it.
+// The other groups on that host that have the folder too, or one above or below it.
+Groups rivals_for(const config::Config& config, const config::Member& member, const Path& folder);
+
+// Those that have yet to be formed may want to import the host's files.
+class Rivals {
+ public:
+  // Nothing if they cannot say.
+  std::optional<bool> are_formed(const Cluster& cluster, const Groups& groups);
+
+ private:
+  std::set<std::string> formed_;
+};
+
+// Empty if there is no rival.
 std::string describe_rivalry(const config::Config& config, const config::Member& member,
                              const Path& folder);
 

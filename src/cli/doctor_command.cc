@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 #include <set>
+#include <thread>
 
 #include "base/error.h"
 #include "base/host_resources.h"
@@ -26,13 +27,15 @@ namespace {
 constexpr size_t kProbeBlock = 4 * kKiB;
 constexpr size_t kProbeWrites = 100;
 constexpr Duration kSlowDisk = 10ms;
+constexpr Duration kSurveyInterval = 200ms;
+constexpr int kNobodyServed = 3;  // As for `status`.
 constexpr uint64_t kAmpleMappings = 262144;
 constexpr uint64_t kAmpleProcesses = 4096;
 
 struct Options {
   std::string config;
   std::string name;
-  std::string state = "/var/lib/understudy";
+  std::string state = kPackagedStates;
 };
 
 class Findings {
@@ -40,8 +43,13 @@ class Findings {
   void good(std::string_view topic, const std::string& words) { print("ok", topic, words); }
   void doubt(std::string_view topic, const std::string& words) { print("warning", topic, words); }
   void bad(std::string_view topic, const std::string& words) {
-    ++failures_;
+    has_failed_ = true;
     print("FAILED", topic, words);
+  }
+
+  void down(const std::string& words) {
+    is_down_ = true;
+    print("DOWN", "service", words);
   }
 
   // `test` returns what it found, or throws.
@@ -55,7 +63,7 @@ class Findings {
     }
   }
 
-  int failures() const { return failures_; }
+  int exit_code() const { return has_failed_ ? 1 : is_down_ ? kNobodyServed : 0; }
 
  private:
   static void print(std::string_view verdict, std::string_view topic, const std::string& words) {
@@ -63,7 +71,8 @@ class Findings {
     std::fflush(stdout);
   }
 
-  int failures_ = 0;
+  bool has_failed_ = false;
+  bool is_down_ = false;
 };
 
 std::string setting(const Path& file) {
@@ -258,8 +267,56 @@ void check_layout(Findings& findings, const config::Config& config) {
   findings.doubt("layout", "there is one gateway, and clients stall while it is down: add another");
 }
 
-void check_peers(Findings& findings, const Cluster& cluster) {
-  const Json seen = survey(cluster, cluster.groups(""));
+bool serves(const Json& group) {
+  return text(group, "state") == "protected" || text(group, "state") == "degraded";
+}
+
+Json survey_past_failovers(const Cluster& cluster) {
+  const auto may_be_electing = [](const Json& group) {
+    const auto is_formed = [](const Json& replica) { return field<bool>(replica, "formed"); };
+    return !serves(group) && std::ranges::any_of(group["replicas"], is_formed);
+  };
+  for (const Instant deadline = Clock::now() + kFailoverTime;;
+       std::this_thread::sleep_for(kSurveyInterval)) {
+    Json seen = survey(cluster, cluster.groups(""));
+    if (Clock::now() > deadline || std::ranges::none_of(seen["groups"], may_be_electing)) {
+      return seen;
+    }
+  }
+}
+
+// The file is being checked before its gateways are started, and the group lacks only those.
+bool awaits_new_gateways(const Json& group, const Json& gateways) {
+  const Json& replicas = group["replicas"];
+  const auto primary = std::ranges::find(replicas, text(group, "primary"),
+                                         [](const Json& replica) { return text(replica, "name"); });
+  if (primary == replicas.end() || text(group, "why") != kNoGateway) return false;
+  return std::ranges::all_of(gateways, [&](const Json& gateway) {
+    const std::vector name{text(gateway, "name")};
+    return !field<bool>(gateway, "reachable") &&
+           std::ranges::count(field(*primary, "gateway_names", name), name.front()) == 0;
+  });
+}
+
+void check_service(Findings& findings, const Json& seen) {
+  for (const Json& group : seen["groups"]) {
+    const std::string name = text(group, "name");
+    const std::string why = text(group, "why");
+    if (text(group, "state") == "protected") {
+      findings.good("service", name + " serves, and would survive a crash");
+    } else if (serves(group)) {
+      findings.doubt("service", fmt::format("{} might not survive a crash: {}", name, why));
+    } else if (awaits_new_gateways(group, seen["gateways"])) {
+      findings.doubt("service", name +
+                                    " will serve once this file's new gateways have been "
+                                    "started, and its replicas have reread it");
+    } else {
+      findings.down(fmt::format("{} serves nobody: {}", name, why));
+    }
+  }
+}
+
+void check_peers(Findings& findings, const Cluster& cluster, const Json& seen) {
   std::vector<Json> nodes = seen["gateways"];
   for (const Json& group : seen["groups"]) {
     nodes.insert(nodes.end(), group["replicas"].begin(), group["replicas"].end());
@@ -311,8 +368,13 @@ void examine(const Options& options) {
                        link::load_keys(config.key_file).back().fingerprint());
   });
   check_this_host(findings, config, options);
-  if (has_key) check_peers(findings, Cluster(options.config));
-  exit_with(findings.failures() > 0 ? 1 : 0);
+  if (has_key) {
+    const Cluster cluster(options.config);
+    const Json seen = survey_past_failovers(cluster);
+    check_peers(findings, cluster, seen);
+    check_service(findings, seen);
+  }
+  exit_with(findings.exit_code());
 }
 
 }  // namespace
@@ -321,7 +383,7 @@ void add_doctor_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command =
       *app.add_subcommand("doctor", "Check this host, the configuration and the peers");
-  command.footer("Exits with 1 if a check fails. Warnings alone give 0.");
+  command.footer("Exits with 1 if a check fails, or else with 3 if a group serves nobody.");
   add_config_option(command, options->config);
   command
       .add_option("--name", options->name, "Check for this node; by default for all on this host")

@@ -43,8 +43,10 @@ Fd lock_stopped(const Path& state) {
   return lock;
 }
 
-std::vector<std::string> paths_to_export(const Options& options, volume::FileSystem& files) {
-  return options.paths.empty() ? servers_paths(files, options.form) : options.paths;
+Selection paths_to_export(const Options& options, volume::FileSystem& files,
+                          const std::vector<std::string>& configured = {}) {
+  return options.paths.empty() ? servers_paths(files, options.form, configured)
+                               : Selection{options.paths};
 }
 
 void report_export(const Options& options, const volume::Copied& copied,
@@ -78,8 +80,9 @@ void tell_progress(const GroupReader& reader, const std::stop_token& stop) {
 // If its source is lost, other replicas have whatever has not changed since. For anything else it
 // must begin again, since the export is of one moment.
 void export_running(const Options& options) {
-  GroupReader reader(options.config,
-                     Cluster(options.config).one_group(options.group, options.replica).name);
+  const Cluster cluster(options.config);
+  const config::Group& group = cluster.one_group(options.group, options.replica);
+  GroupReader reader(options.config, group.name);
   Workplace workplace(options.target);
   const std::jthread teller([&](const std::stop_token& stop) { tell_progress(reader, stop); });
   for (int attempt = 1;; ++attempt) {
@@ -91,7 +94,8 @@ void export_running(const Options& options) {
             .snapshot;
     try {
       const volume::Copied copied = workplace.write(
-          snapshot->files(), paths_to_export(options, snapshot->files()), options.form,
+          snapshot->files(), paths_to_export(options, snapshot->files(), group.server.data),
+          options.form,
           [&](std::span<const volume::Inode> next) { snapshot->expect_contents(next); });
       return report_export(options, copied,
                            fmt::format("log entry {}", snapshot->origin().checkpoint.index));
@@ -117,7 +121,7 @@ void export_stopped(const Options& options) {
     moment = fmt::format("log entry {} of epoch {}", end.index, end.epoch);
   }
   volume::CommittedFiles committed(volume);
-  const std::vector<std::string> paths = paths_to_export(options, committed.files());
+  const Selection paths = paths_to_export(options, committed.files());
   report_export(options, workplace.write(committed.files(), paths, options.form), moment);
 }
 

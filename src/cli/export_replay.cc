@@ -35,7 +35,7 @@ class LogTail {
                            std::count(found.entries.begin(), found.entries.end(), checkpoint.base);
     if (continues) last_ = found.base.position.index + found.entries.size();
     if (last_ >= first_) end_ = found.entries.back().position;
-    claims_ = replica::stored_claims(found);
+    claims_ = replica::stored_note(found).claims;
     std::erase_if(claims_, [&](replica::Claim claim) {
       return std::ranges::none_of(found.entries,
                                   [&](const log::Base& entry) { return claim.is_about(entry); });

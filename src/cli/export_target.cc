@@ -5,36 +5,25 @@
 
 #include <csignal>
 
+#include "base/paths.h"
 #include "base/report.h"
 #include "volume/data_folders.h"
-#include "volume/tree_copy.h"
+#include "volume/host_tree.h"
+#include "volume/scratch.h"
 
 namespace understudy::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-using volume::kScratchRoot;
-
 constexpr off_t kRoomForLosses = 512 * kKiB;
 
-// Without the folders, most of which are the host's and root's, and without sockets and pipes.
-class ScratchCensus : public volume::TreeCopy {
- public:
-  explicit ScratchCensus(volume::FileSystem& files)
-      : TreeCopy(files, {std::string(kScratchRoot)}, volume::OnDamage::kThrow, {}) {}
-
-  std::vector<std::string> paths;
-
- private:
-  bool enter(const Item&) override { return trail_.shown() != volume::kLogsRoot; }
-  void leave(const Item&) override {}
-  bool copy_file(const Item& item) override {
-    if (!S_ISREG(item.attributes.mode) && !S_ISLNK(item.attributes.mode)) return false;
-    paths.push_back(trail_.whole());
-    return true;
-  }
-};
+std::string describe_omission(const std::string& folder) {
+  return fmt::format(
+      "{0} is left out: the group has files there, but the server was last started without it in "
+      "`data`. `export --path {0}` saves them",
+      folder);
+}
 
 }  // namespace
 
@@ -70,8 +59,9 @@ Workplace::~Workplace() {
   }
 }
 
-volume::Copied Workplace::write(volume::FileSystem& files, const std::vector<std::string>& paths,
+volume::Copied Workplace::write(volume::FileSystem& files, const Selection& selection,
                                 const ExportForm& form, const volume::Expect& expect) {
+  const auto& [paths, missed] = selection;
   if (fs::exists(tree())) volume::remove_tree(tree());
   // Should the tree fill the disk, the list of what it lacks gets this room.
   const Path reserve = scratch() / "reserve";
@@ -82,6 +72,10 @@ volume::Copied Workplace::write(volume::FileSystem& files, const std::vector<std
       form.as_image
           ? volume::clone(files, paths, volume::volume_of_image(tree()), 0, {}, on_damage, expect)
           : volume::export_tree(files, paths, tree(), on_damage, expect);
+  for (const std::string& folder : missed) {
+    ++copied.incomplete;
+    (copied.losses += printable(describe_omission(folder))) += '\n';
+  }
   state_ = State::kWritten;
   try {
     fs::remove(reserve);
@@ -132,18 +126,21 @@ void report_losses(const volume::Copied& copied, const ExportForm& form) {
       summary, lacks_content ? "" : "; or else export as root, or add --accept-lost-attributes");
 }
 
-std::vector<std::string> servers_paths(volume::FileSystem& files, const ExportForm& form) try {
+Selection servers_paths(volume::FileSystem& files, const ExportForm& form,
+                        const std::vector<std::string>& configured) try {
   std::vector<std::string> paths = volume::data_folders(files);
-  if (files.lookup(volume::kRootInode, kScratchRoot.substr(1)) > 0) {
-    ScratchCensus census(files);
-    census.run();
-    paths.insert(paths.end(), census.paths.begin(), census.paths.end());
+  std::ranges::move(volume::own_scratch_paths(files, form.as_image), std::back_inserter(paths));
+  std::vector<std::string> missed;
+  for (const std::string& former : volume::former_data_folders(files)) {
+    report_warning("{}", describe_omission(former));
+    const auto is_wanted = [&](const Path& folder) { return is_within(former, tidy(folder)); };
+    if (std::ranges::any_of(configured, is_wanted)) missed.push_back(former);
   }
   if (paths.empty()) throw Error("the group has no `data` folders, and no scratch files");
-  return paths;
+  return {std::move(paths), std::move(missed)};
 } catch (const volume::Damaged&) {
   if (!form.skip_damaged) throw;
-  return {"/"};
+  return {.paths = {"/"}};
 }
 
 }  // namespace understudy::cli

@@ -11,6 +11,12 @@ struct ExportForm {
   bool accept_lost_attributes = false;
 };
 
+struct Selection {
+  std::vector<std::string> paths;
+  std::vector<std::string>
+      missed;  // Folders that the operator expects, and that are not among those.
+};
+
 // All work happens in a folder whose name says so, and the result moves out of it only at the end.
 // Unless the result is whole, or has its list of losses, that folder stays.
 class Workplace {
@@ -20,7 +26,7 @@ class Workplace {
 
   Path scratch() const { return target_ / "export-incomplete"; }
   // After an exception it may be called again.
-  volume::Copied write(volume::FileSystem& files, const std::vector<std::string>& paths,
+  volume::Copied write(volume::FileSystem& files, const Selection& selection,
                        const ExportForm& form, const volume::Expect& expect = {});
 
  private:
@@ -36,7 +42,9 @@ class Workplace {
 
 // Throws if anything was lost that `form` does not accept.
 void report_losses(const volume::Copied& copied, const ExportForm& form);
-// The data folders, as the group knows them, and the scratch files.
-std::vector<std::string> servers_paths(volume::FileSystem& files, const ExportForm& form);
+// The data folders, as the group knows them, and the scratch files. A replica with an older list
+// may have started the server, so `configured` may have folders that are left out.
+Selection servers_paths(volume::FileSystem& files, const ExportForm& form,
+                        const std::vector<std::string>& configured);
 
 }  // namespace understudy::cli

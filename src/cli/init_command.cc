@@ -1,5 +1,6 @@
 // understudy init
 #include <algorithm>
+#include <thread>
 
 #include "base/error.h"
 #include "base/report.h"
@@ -12,7 +13,11 @@ namespace understudy::cli {
 namespace {
 
 constexpr Duration kLongestImport = 24h * 7;
-// A server that has been started this often without once listening is not going to.
+constexpr Duration kUncoveringTime = 5s;
+constexpr Duration kUncoveringPoll = 100ms;
+constexpr Duration kProbation = 1200ms;
+constexpr Duration kProbationAfterExit = 5s;
+// A server that has been started this often without lasting is not going to.
 constexpr uint64_t kHopelessStarts = 4;
 
 struct Options {
@@ -82,11 +87,23 @@ Groups find_empty_groups(const Cluster& cluster, const Groups& groups, Duration 
   return empty;
 }
 
+// A cover service that has yet to see that the group is empty is about to put the files back.
+void await_hosts_files(const Cluster& cluster, const config::Group& group) {
+  if (group.server.data.empty()) return;
+  const config::Member first = cluster.config().replica(group.replicas.front().name);
+  const Instant deadline = Clock::now() + kUncoveringTime;
+  while (field<bool>(cluster.ask(first, {{"op", "folders"}}), "has_files_aside") &&
+         Clock::now() < deadline) {
+    std::this_thread::sleep_for(kUncoveringPoll);
+  }
+}
+
 void form(const Cluster& cluster, const Groups& groups, const Options& options) {
   std::vector<Question> questions;
   for (const config::Group* group : groups) {
     Json request = {{"op", "form"}};
     if (options.image.empty()) {
+      await_hosts_files(cluster, *group);
       request["trusted"] = supply_trusted_xattrs(cluster, *group, options.accept_lost_attributes);
     } else {
       request["image"] = std::filesystem::absolute(options.image);
@@ -118,17 +135,20 @@ void form(const Cluster& cluster, const Groups& groups, const Options& options) 
   std::fflush(stdout);
 }
 
+void require_hope(const config::Group& group, const Json& replica) {
+  const auto server = field<Json>(replica, "server");
+  if (field<uint64_t>(server, "starts") < kHopelessStarts) return;
+  throw Error(
+      "group \"{}\" is formed, but its server {} and keeps doing so: see its output in "
+      "the log of replica \"{}\", correct the configuration, and run `understudy restart`",
+      group.name, text(server, "last_exit"), text(replica, "name"));
+}
+
 std::string why_not_ready(const config::Group& group, const Json& seen) {
   std::string obstacle = seen["primary"].is_null() ? group.name + " has no primary" : "";
   for (const Json& replica : seen["replicas"]) {
     if (field<bool>(replica, "ready")) continue;
-    const auto server = field<Json>(replica, "server");
-    if (field<uint64_t>(server, "starts") >= kHopelessStarts) {
-      throw Error(
-          "group \"{}\" is formed, but its server {} and keeps doing so: see its output in "
-          "the log of replica \"{}\", correct the configuration, and run `understudy restart`",
-          group.name, text(server, "last_exit"), text(replica, "name"));
-    }
+    require_hope(group, replica);
     obstacle = complaint(replica);
     if (const auto transfer = field<Json>(replica, "transfer"); transfer.is_object()) {
       return fmt::format("{} ({} of {})", obstacle,
@@ -137,6 +157,40 @@ std::string why_not_ready(const config::Group& group, const Json& seen) {
     }
   }
   return obstacle;
+}
+
+// Many servers listen first, and only then find that they cannot work.
+class Probation {
+ public:
+  void observe(const config::Group& group, const Json& seen) {
+    for (const Json& replica : seen["replicas"]) {
+      if (replica["name"] != seen["primary"] || !field<bool>(replica, "ready")) continue;
+      const auto starts = field<uint64_t>(field<Json>(replica, "server"), "starts");
+      if (starts == starts_) continue;
+      if (starts_) require_hope(group, replica);
+      starts_ = starts;
+      over_at_ = Clock::now() + (starts > 1 ? kProbationAfterExit : kProbation);
+    }
+  }
+  Instant over_at() const { return over_at_; }
+
+ private:
+  std::optional<uint64_t> starts_;
+  Instant over_at_;
+};
+
+void await_lasting_servers(const Cluster& cluster, const Groups& groups, Duration limit) {
+  std::map<std::string, Probation> probations;
+  for (Instant over_at;; std::this_thread::sleep_until(over_at)) {
+    const Instant asked_at = Clock::now();
+    wait_for_groups(cluster, groups, limit, [&](const config::Group& group, const Json& seen) {
+      Probation& probation = probations[group.name];
+      probation.observe(group, seen);
+      over_at = std::max(over_at, probation.over_at());
+      return why_not_ready(group, seen);
+    });
+    if (over_at <= asked_at) return;
+  }
 }
 
 void init(const Options& options) {
@@ -151,7 +205,7 @@ void init(const Options& options) {
                 options.group.empty() ? "every group is" : "the group is");
   }
   form(cluster, groups, options);
-  wait_for_groups(cluster, groups, limit, why_not_ready);
+  await_lasting_servers(cluster, groups, limit);
   for (const config::Group* group : groups) {
     fmt::print("{}: ready at {}\n", group->name, format_address(group->virtual_address));
   }

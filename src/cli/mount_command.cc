@@ -71,40 +71,70 @@ void mount(const Options& options) {
   service.run([] {});
 }
 
-// Brings the covers into line, and returns what stands in the way.
-std::vector<std::string> review(view::Covers& covers, CoverRecord& record, const Options& options,
-                                Instant& asked_at) try {
-  const Cluster cluster(options.config);
-  const config::Member member = cluster.config().replica(options.name);
-  std::set<Path> folders = covers.covered();
-  if (!is_settled(member, options.state, folders) || Clock::now() - asked_at > kSettledInterval) {
-    folders = folders_to_cover(cluster, member, options.state, folders);
-    asked_at = Clock::now();
+// Keeps one replica's covers in line with its group.
+class Keeper {
+ public:
+  Keeper(const Options& options, view::Covers::MakePresent make_present)
+      : options_(options), covers_(options.name, std::move(make_present)), record_(options.state) {}
+
+  // Returns what stands in the way.
+  std::vector<std::string> review() {
+    problems_.clear();
+    try {
+      const Cluster cluster(options_.config);
+      arrange(cluster, cluster.config().replica(options_.name));
+    } catch (const std::exception& error) {
+      problems_.emplace_back(error.what());
+    }
+    std::erase(problems_, "");
+    return problems_;
   }
-  std::vector<std::string> problems;
-  std::set<Path> contested;
-  for (const Path& folder : folders) {
-    const std::string rivalry = describe_rivalry(cluster.config(), member, folder);
-    if (rivalry.empty()) continue;
-    contested.insert(folder);
-    problems.push_back(rivalry);
+
+ private:
+  void arrange(const Cluster& cluster, const config::Member& member) {
+    const std::set<Path> covered = covers_.covered();
+    std::set<Path> folders = covered;
+    if (!is_settled(member, options_.state, folders) ||
+        Clock::now() - asked_at_ > kSettledInterval) {
+      folders = folders_to_cover(cluster, member, options_.state, folders);
+      asked_at_ = Clock::now();
+    }
+    std::set<Path> contested;
+    for (const Path& folder : folders) {
+      problems_.push_back(describe_rivalry(cluster.config(), member, folder));
+      if (!problems_.back().empty()) contested.insert(folder);
+    }
+    std::ranges::move(covers_.arrange(folders, contested), std::back_inserter(problems_));
+    // That is tried only once: a later try could meet a restore that is under way.
+    std::set<Path> dropped = record_.recall();
+    std::erase_if(dropped, [&](const Path& folder) {
+      return folders.contains(folder) || covered.contains(folder);
+    });
+    std::ranges::move(view::put_back_uncovered(dropped), std::back_inserter(problems_));
+    // Nothing is moved that is not on record.
+    record_.remember(folders);
+    for (const Path& folder : folders) {
+      const Groups rivals = rivals_for(cluster.config(), member, folder);
+      if (const std::optional<bool> are_formed = rivals_.are_formed(cluster, rivals)) {
+        problems_.push_back(covers_.keep_aside(folder, *are_formed));
+      }
+    }
   }
-  std::ranges::move(covers.arrange(folders, contested), std::back_inserter(problems));
-  try {
-    record.remember(folders);
-  } catch (const Error& error) {
-    problems.emplace_back(error.what());
-  }
-  return problems;
-} catch (const std::exception& error) {
-  return {error.what()};
-}
+
+  const Options& options_;
+  view::Covers covers_;
+  CoverRecord record_;
+  Rivals rivals_;
+  Instant asked_at_;
+  std::vector<std::string> problems_;
+};
 
 // After a boot, a mistake in the configuration must not bring the stale files back.
 std::string group_or_guard(const Options& options) try {
   return Cluster(options.config).config().replica(options.name).group.name;
 } catch (const Error&) {
-  if (const std::set<Path> folders = CoverRecord(options.state).recall(); !folders.empty()) {
+  const std::set<Path> folders = CoverRecord(options.state).recall();
+  if (!folders.empty() && has_files(options.state)) {
     view::Covers guards(options.name, {});
     for (const std::string& problem : guards.arrange(folders, folders))
       report_warning("{}", problem);
@@ -112,23 +142,53 @@ std::string group_or_guard(const Options& options) try {
   throw;
 }
 
+// The records may have gone with the state folders. The configuration may be gone too.
+std::set<Path> configured_folders(const Options& options) try {
+  const config::Config config = config::load_config(options.config);
+  std::set<Path> folders;
+  for (const config::Group& group : config.groups) {
+    const auto is_meant = [&](const config::Node& node) {
+      return options.name.empty() || node.name == options.name;
+    };
+    if (std::ranges::any_of(group.replicas, is_meant)) {
+      folders.insert(group.server.data.begin(), group.server.data.end());
+    }
+  }
+  return folders;
+} catch (const Error&) {
+  return {};
+}
+
+void uncover(const Options& options) {
+  const std::vector<CoverRecord> records = options.state.empty()
+                                               ? CoverRecord::packaged(options.name)
+                                               : std::vector{CoverRecord(options.state)};
+  std::set<Path> unmounted = configured_folders(options);
+  for (const CoverRecord& record : records) unmounted.merge(record.recall());
+  for (const Cover& cover : list_covers()) {
+    if (cover.has_original) unmounted.erase(cover.folder);
+  }
+  std::vector<std::string> problems = view::remove_covers(options.name);
+  std::ranges::move(view::put_back_uncovered(unmounted), std::back_inserter(problems));
+  if (!problems.empty()) throw Error("{}", fmt::join(problems, "; "));
+  for (const CoverRecord& record : records) record.remember({});
+}
+
 void cover(const Options& options) {
-  if (options.remove) return view::remove_covers(options.name);
+  if (options.remove) return uncover(options);
   if (options.name.empty() || options.state.empty()) {
     throw CLI::RequiredError("--name with --state");
   }
   const std::string group = group_or_guard(options);
   if (geteuid() != 0) throw Error("only root can cover folders");
   Service service;
-  view::Covers covers(options.name, [&](const Path& folder) {
+  Keeper keeper(options, [&](const Path& folder) {
     const auto feed = std::make_shared<Feed>(options, group, folder);
     return std::shared_ptr<view::Present>(feed, &feed->present);
   });
-  CoverRecord record(options.state);
-  Instant asked_at;
   std::vector<std::string> reported;
   service.run([&] {
-    std::vector<std::string> problems = review(covers, record, options, asked_at);
+    std::vector<std::string> problems = keeper.review();
     for (const std::string& problem : problems) {
       if (std::ranges::count(reported, problem) == 0) report_warning("{}", problem);
     }

@@ -61,7 +61,9 @@ class Restart {
       request_["after_starts"] = starts_;
       return request;
     }));
-    wait_until_clear([this] { return obstacle_to_start(); }, stop_timeout_.value_or(0s) + limit_);
+    earlier_signal_ = last_signal_;
+    wait_until_clear([this] { return obstacle_to_start(); },
+                     stop_timeout_.value_or(0s) * (earlier_signal_.is_null() ? 1 : 2) + limit_);
     wait_until_clear(
         [this] {
           const Json seen = look();
@@ -100,6 +102,7 @@ class Restart {
   }
 
   void take(const Json& reply) {
+    last_signal_ = field<Json>(reply, "signalled_at");
     if (reply.contains("stop_timeout")) stop_timeout_ = 1s * field<int64_t>(reply, "stop_timeout");
     if (!field<bool>(reply, "killed") || std::exchange(killed_, true)) return;
     fmt::print(stderr, "Warning: killing the server, which loses what it has not saved{}{}\n",
@@ -119,7 +122,12 @@ class Restart {
     if (!signalled_at_ && !holdup_.empty()) signalled_at_ = now;
     if (!holdup_.empty() && stop_timeout_) {
       const bool deaf = force_ && remaining.empty() && now - *signalled_at_ >= kDeafFor;
-      if (deaf || now - *signalled_at_ >= *stop_timeout_) give_up_on_server();
+      const bool is_late = now - *signalled_at_ >= *stop_timeout_;
+      if (is_late && force_ && !deaf && has_only_joined()) {
+        signal_again(now);
+      } else if (is_late || deaf) {
+        give_up_on_server();
+      }
     }
     const Answer answer = ask(request_);
     if (answer.failure.find(kAcceptLossOption) != std::string::npos) {
@@ -130,6 +138,17 @@ class Restart {
     if (!holdup_.empty()) return "the server is stopping: " + holdup_;
     const std::string why = field<bool>(seen, "serving") ? "" : text(seen, "why");
     return why.empty() ? "the old server has yet to end" : why;
+  }
+
+  bool has_only_joined() const {
+    return !earlier_signal_.is_null() && earlier_signal_ == last_signal_;
+  }
+
+  // The server may have refused the earlier one, for a reason that has since been put right.
+  void signal_again(Instant now) {
+    request_["request"] = std::random_device()();
+    earlier_signal_ = nullptr;
+    signalled_at_ = now;
   }
 
   void give_up_on_server() {
@@ -150,6 +169,8 @@ class Restart {
   Json request_;
   std::optional<Duration> stop_timeout_;
   std::optional<Instant> signalled_at_;
+  Json last_signal_;     // When the primary says that the server had it.
+  Json earlier_signal_;  // The same, from before this request.
   std::string holdup_;
   bool killed_ = false;
 };

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <cstring>
 
+#include "base/error.h"
 #include "base/process.h"
 #include "cli/commands.h"
 #include "cli/restart.h"
@@ -21,17 +22,48 @@ struct Options {
   std::string signal = "HUP";
 };
 
+// Waits until one lost disk could not undo that entry, or else all that is committed now. Returns
+// false if the log has gone on without it.
+bool becomes_safe(const Cluster& cluster, const config::Group& group, Json entry, Duration limit) {
+  std::optional<config::Member> primary;
+  wait_until_clear(
+      [&]() -> std::string {
+        if (!primary) primary.emplace(find_primary(cluster, group));
+        entry["op"] = "fate";
+        const Answer answer =
+            cluster.ask_all({{&primary->node(), group.name, entry}}, Cluster::kAnswerTimeout)[0];
+        if (!answer) {
+          primary.reset();
+          return answer.failure;
+        }
+        entry = answer.reply;
+        if (field<bool>(entry, "witnessed") || field<bool>(entry, "dropped")) return "";
+        return "it is under way, but a lost disk could undo it until a gateway or all three "
+               "replicas know of it";
+      },
+      limit);
+  return field<bool>(entry, "witnessed");
+}
+
 void restart(const Options& options) {
   const Cluster cluster(options.config);
-  restart_server(cluster, cluster.one_group(options.group), options.force,
-                 seconds(options.timeout_s), options.may_lose_from);
+  const config::Group& group = cluster.one_group(options.group);
+  const Duration limit = seconds(options.timeout_s);
+  restart_server(cluster, group, options.force, limit, options.may_lose_from);
+  if (!becomes_safe(cluster, group, Json::object(), limit)) {
+    throw Error("a replica has lost its disk meanwhile, which may have undone the restart");
+  }
 }
 
 void reload(const Options& options) {
   const int signal = boost::iequals(options.signal, "none") ? 0 : parse_signal(options.signal);
   const Cluster cluster(options.config);
   const config::Group& group = cluster.one_group(options.group);
-  cluster.ask(find_primary(cluster, group), {{"op", "reload"}, {"signal", signal}});
+  const Json request{{"op", "reload"}, {"signal", signal}};
+  while (!becomes_safe(cluster, group, cluster.ask(find_primary(cluster, group), request),
+                       seconds(options.timeout_s))) {
+    fmt::print(stderr, "The primary changed before it had logged that. Asking again.\n");
+  }
   fmt::print("{}: the server will see the primary's host files afresh{}\n", group.name,
              signal == 0 ? "" : fmt::format(", and is sent SIG{}", sigabbrev_np(signal)));
 }
@@ -70,6 +102,8 @@ void add_server_command(CLI::App& app) {
   reloading.add_option("--signal", options->signal, "The signal to send, or \"none\"")
       ->type_name("NAME")
       ->capture_default_str();
+  add_timeout_option(reloading, options->timeout_s,
+                     "How long to wait for that to be safely logged");
   reloading.callback([options] { reload(*options); });
 }
 

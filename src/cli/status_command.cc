@@ -111,6 +111,8 @@ std::string notes(const Json& group) {
     }
     for (const auto& notice : field<std::vector<std::string>>(replica, "notices")) add(notice);
   }
+  for (const auto& problem : field<std::vector<std::string>>(group, "gateway_problems"))
+    add(problem);
   std::string lines;
   for (const std::string& note : all) lines += fmt::format("  note: {}\n", printable(note));
   return lines;
@@ -135,6 +137,9 @@ Row gateway_row(const Json& gateway, const Json& groups) {
     } else if (!unreachable.empty()) {
       problem = "; it cannot reach " + unreachable.front();
     }
+  }
+  if (const std::string why = text(gateway, "gives_up"); !why.empty()) {
+    problem += "; it gives up its clients: " + why;
   }
   row.back() = fmt::format("carries {} of {} group(s){}", carried, groups.size(), problem);
   return row;

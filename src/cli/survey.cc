@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kProgressInterval = 2s;
-constexpr Duration kFailoverTime = 3s;
 
 const Json kStatusRequest = {{"op", "status"}};
 
@@ -87,9 +86,58 @@ std::pair<std::string, std::string> verdict(const config::Group& group, const Js
   if (field<Json>(*primary, "unpublished_ports").size() == field<size_t>(*primary, "listeners")) {
     return {"down", "the server listens on no port that `ports` publishes"};
   }
-  if (field<int>(*primary, "gateways_reached") == 0)
-    return {"down", "no gateway reaches the primary"};
+  if (field<int>(*primary, "gateways_reached") == 0) return {"down", kNoGateway};
+  if (!text(*primary, "standstill").empty()) return {"down", "nobody is served: " + why};
   return {problems.empty() ? "protected" : "degraded", why};
+}
+
+// Of the ports that the server listens on. Nodes of older releases do not say.
+std::optional<std::set<uint16_t>> passed_ports(const Json& relay, const Json& primary) {
+  if (!relay.contains("ports") || !primary.contains("listening_ports")) return std::nullopt;
+  std::set<uint16_t> passed;
+  if (text(relay, "virtual_address") != text(primary, "virtual_address")) return passed;
+  for (const uint16_t port : primary["listening_ports"]) {
+    for (const Json& range : relay["ports"]) {
+      if (range[0] <= port && port <= range[1]) passed.insert(port);
+    }
+  }
+  return passed;
+}
+
+// Only gateways enforce `ports`, and only they know where clients are routed.
+void consult_gateways(Json& group, const Json& gateways) {
+  const std::string state = text(group, "state");
+  if (state != "protected" && state != "degraded") return;
+  const Json& replicas = group["replicas"];
+  const Json& primary = *std::ranges::find(replicas, text(group, "primary"),
+                                           [](const Json& each) { return text(each, "name"); });
+  auto published = field<std::set<uint16_t>>(primary, "listening_ports");
+  for (const uint16_t port : field<std::vector<uint16_t>>(primary, "unpublished_ports")) {
+    published.erase(port);
+  }
+  std::vector<std::string> problems;
+  bool one_may_pass = false;
+  for (const Json& gateway : gateways) {
+    const auto relay = field<Json>(field<Json>(gateway, "groups"), text(group, "name").c_str());
+    if (relay.is_null()) continue;
+    const auto passed = passed_ports(relay, primary);
+    one_may_pass |= !passed || !passed->empty();
+    if (passed && passed != published) {
+      problems.push_back(fmt::format(
+          "{}: it has other `ports` than the primary, or another virtual address. Reload every "
+          "node with one file",
+          text(gateway, "name")));
+    } else if (field<bool>(relay, "has_clients") && !text(gateway, "gives_up").empty()) {
+      problems.push_back(text(gateway, "name") +
+                         ": it has given up, but clients are still routed to it");
+    }
+  }
+  if (problems.empty()) return;
+  group["gateway_problems"] = problems;
+  if (state == "degraded") problems.push_back(text(group, "why"));
+  group["state"] = one_may_pass ? "degraded" : "down";
+  group["why"] = fmt::format("{}", fmt::join(problems, "; "));
+  group["survives_crash"] = false;
 }
 
 }  // namespace
@@ -153,6 +201,7 @@ Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
   for (const config::Gateway& node : gateways) {
     document["gateways"].push_back(describe_node(node, *next++));
   }
+  for (Json& group : document["groups"]) consult_gateways(group, document["gateways"]);
   return document;
 }
 

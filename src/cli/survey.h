@@ -8,6 +8,9 @@
 
 namespace understudy::cli {
 
+inline constexpr Duration kFailoverTime = 3s;
+inline constexpr const char* kNoGateway = "no gateway reaches the primary";
+
 // As when one of them has a disk from before a restore.
 bool are_of_different_groups(const Json& replicas);
 // One element of "groups", from its three replicas' answers.

@@ -40,7 +40,7 @@ MutableBytes Backlog::room() {
   return bulk_.room_for(kMaxPacketSize);
 }
 
-bool Backlog::add(ByteView packet, Flow flow, Instant now) {
+bool Backlog::add(ByteView packet, Flow flow, bool is_syn, Instant now) {
   Mark mark = marks_[flow % kMarks];
   if (!(mark.bulk ? bulk_ : small_).holds(mark.batch)) mark = {};
   mark.bulk = mark.bulk || mark.small_bytes + packet.size() > kSmallFlowBytes;
@@ -50,6 +50,7 @@ bool Backlog::add(ByteView packet, Flow flow, Instant now) {
   if (memory() + queue.block_size() + sizeof(Batch) > limit) return false;
 
   queue.push(packet, age_, now);
+  queue.batches().back().has_syn |= is_syn;
   bytes_ += sizeof(uint32_t) + packet.size();
   mark.batch = queue.last_number();
   if (!mark.bulk) mark.small_bytes += packet.size();
@@ -84,8 +85,15 @@ void Backlog::drop_first_sent() {
   if (resent_ > 0) --resent_;
 }
 
-void Backlog::settle(uint64_t serial) {
-  while (resent_ > 0 && sent_.front().serial <= serial) drop_first_sent();
+void Backlog::settle(uint64_t serial,
+                     const std::function<void(const tcp::Segment&)>& for_each_syn) {
+  for (; resent_ > 0 && sent_.front().serial <= serial; drop_first_sent()) {
+    if (!sent_.front().has_syn) continue;
+    for_each_packet(sent_.front().packets, [&](ByteView packet) {
+      const std::optional<tcp::Segment> segment = tcp::peek_segment(packet);
+      if (segment && segment->opens()) for_each_syn(*segment);
+    });
+  }
 }
 
 void Backlog::rewind() {
@@ -97,17 +105,29 @@ void Backlog::rewind() {
 
 // What came before the first news has no horizon either, which makes the primary wary of it.
 void Backlog::note_log_bytes(uint64_t log_bytes) {
-  if (log_bytes <= age_.log_bytes) return;
-  if (std::exchange(age_.log_bytes, log_bytes) != 0) return;
+  if (log_bytes <= latest_.log_bytes) return;
+  const bool is_first = std::exchange(latest_.log_bytes, log_bytes) == 0;
+  if (is_first || !unread_) age_.log_bytes = log_bytes;
+  if (!is_first) return;
   for (std::deque<Batch>* batches : all()) {
     for (Batch& batch : *batches) batch.age.log_bytes = log_bytes;
   }
 }
 
+void Backlog::note_horizon(uint64_t horizon) {
+  latest_.horizon = horizon;
+  if (!unread_) age_.horizon = horizon;
+}
+
+void Backlog::note_unread(bool some_wait) {
+  unread_ = some_wait;
+  if (!unread_) age_ = latest_;
+}
+
 void Backlog::expire(Instant now) {
   const auto is_old = [&](const Batch& batch) {
     return now - batch.first_arrival > kOldestTime ||
-           age_.log_bytes > batch.age.log_bytes + kOldestLogBytes;
+           latest_.log_bytes > batch.age.log_bytes + kOldestLogBytes;
   };
   for (PacketQueue* queue : {&small_, &bulk_}) {
     while (!queue->empty() && is_old(queue->batches().front())) {
@@ -122,7 +142,7 @@ void Backlog::expire(Instant now) {
 void Backlog::start_over() {
   expire(kNever);
   INVARIANT(bytes_ == 0);
-  age_ = {};
+  age_ = latest_ = {};
 }
 
 // Every batch is copied, so that no block is kept for the little that is left in it.

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <vector>
 
 #include "gateway/flow.h"
@@ -38,17 +39,19 @@ class Backlog {
   // stays there.
   MutableBytes room();
   // Returns false if there is no room. Bulk flows run out of room first.
-  bool add(ByteView packet, Flow flow, Instant now);
+  bool add(ByteView packet, Flow flow, bool is_syn, Instant now);
   // The next batch to send, with a new serial, or null. It is kept until it is settled.
   const Batch* take();
-  void settle(uint64_t serial);
+  void settle(uint64_t serial, const std::function<void(const tcp::Segment&)>& for_each_syn);
   // Everything is to be sent again, marked as re-delivered.
   void rewind();
 
   // Sequence numbers wrap, so a packet that is old enough, by the clock or by the group's log,
   // could pass for a new one.
   void note_log_bytes(uint64_t log_bytes);
-  void note_horizon(uint64_t horizon) { age_.horizon = horizon; }
+  void note_horizon(uint64_t horizon);
+  // Packets that wait on the host may be from before any news, so those keep the earlier age.
+  void note_unread(bool some_wait);
   void expire(Instant now);
   void discard_syns();
   // For a group that was formed anew.
@@ -69,7 +72,9 @@ class Backlog {
   size_t memory_limit_;
   size_t pinned_ = 0;
   size_t bytes_ = 0;
-  GroupAge age_;
+  GroupAge latest_;
+  GroupAge age_;  // Of the next packet.
+  bool unread_ = false;
   PacketQueue small_;
   PacketQueue bulk_;
   std::vector<Mark> marks_;

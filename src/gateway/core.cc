@@ -8,6 +8,8 @@
 namespace understudy::gateway {
 namespace {
 
+constexpr Ipv4 kLoopbackNetwork = 127;
+
 bool is_useful_icmp(ByteView packet, Ipv4 virtual_address) {
   const tcp::Packet parsed = tcp::parse_packet(packet);
   const auto* echo = std::get_if<tcp::EchoRequest>(&parsed);
@@ -41,6 +43,10 @@ void Core::receive(Slot slot, const link::Grant& grant, Instant now) {
   const bool had_lease = fence_.has_lease(now);
   measure_distance(slot, grant, now);
   refusal_.hear_replica(slot, grant.serving || grant.epoch > epoch_before, now);
+  if (grant.serving) refusal_.note_service_elsewhere(now);
+  if (grant.served) refusal_.note_service_elsewhere(now - link::kOldestHearsay);
+  if (grant.outdone) service_.slow = now;
+  service_.heard_majority = refusal_.heard_majority();
   fence_.hear(slot, grant, now);
 
   const bool new_group = fence_.group() != group_before;
@@ -72,6 +78,7 @@ void Core::choose_primary() {
 void Core::note_service(Instant now) {
   if (!fence_.has_lease(now)) return;
   refusal_.note_service(now);
+  service_.note(now);
   if (std::exchange(stalled_, false)) fence_.report_soon();
 }
 
@@ -81,7 +88,10 @@ void Core::receive(Slot slot, const link::Outbound& outbound, Instant now) {
   if (verdict != Fence::Verdict::kStale) {
     backlog_.note_log_bytes(outbound.log_bytes);
     backlog_.note_horizon(outbound.horizon);
-    if (primary_ == slot) backlog_.settle(outbound.settled);
+    if (primary_ == slot) {
+      backlog_.settle(outbound.settled,
+                      [this](const tcp::Segment& syn) { refusal_.note_accepted(syn); });
+    }
   }
   if (verdict != Fence::Verdict::kPass) {
     counters_.bytes_fenced += outbound.packets.size();
@@ -94,6 +104,10 @@ void Core::receive(Slot slot, const link::Outbound& outbound, Instant now) {
   ports_.pass_to_clients(outbound.packets.joined());
 }
 
+void Core::receive(Slot slot, const link::Trial& trial, Instant) {
+  if (ports_.data_link_has_room(slot)) ports_.send_trial(slot, trial);
+}
+
 void Core::receive_from_client(ByteView packet, Instant now) {
   if (packet.size() > kMaxPacketSize) return;
   const std::optional<tcp::Segment> segment = tcp::peek_segment(packet);
@@ -102,12 +116,14 @@ void Core::receive_from_client(ByteView packet, Instant now) {
   }
   const bool wanted = segment ? segment->destination.address == virtual_address_
                               : is_useful_icmp(packet, virtual_address_);
-  if (!wanted) return;
+  // The server would take it for a local client.
+  if (!wanted || (segment && segment->source.address >> 24 == kLoopbackNetwork)) return;
   ++counters_.packets_in;
   counters_.bytes_in += packet.size();
+  heard_client_ = now;
   refusal_.hear_client(now);
   if (segment && segment->opens()) return take_syn(packet, *segment, now);
-  hold(packet, flow_of(segment), now);
+  hold(packet, segment, now);
 }
 
 void Core::take_fragment(const tcp::Fragment& fragment, Instant now) {
@@ -123,7 +139,7 @@ void Core::take_syn(ByteView packet, const tcp::Segment& syn, Instant now) {
   }
   switch (refusal_.judge(packet, now)) {
     case Refusal::Verdict::kAdmit:
-      return hold(packet, flow_of(syn), now);
+      return hold(packet, syn, now);
     case Refusal::Verdict::kRefuse:
       return refuse(packet, counters_.connections_refused);
     case Refusal::Verdict::kNoRoom:
@@ -134,8 +150,9 @@ void Core::take_syn(ByteView packet, const tcp::Segment& syn, Instant now) {
   }
 }
 
-void Core::hold(ByteView packet, Flow flow, Instant now) {
-  if (!backlog_.add(packet, flow, now)) ++counters_.packets_dropped;
+void Core::hold(ByteView packet, const std::optional<tcp::Segment>& segment, Instant now) {
+  const bool is_syn = segment && segment->opens();
+  if (!backlog_.add(packet, flow_of(segment), is_syn, now)) ++counters_.packets_dropped;
 }
 
 void Core::refuse(ByteView packet, uint64_t& count) {
@@ -146,11 +163,20 @@ void Core::refuse(ByteView packet, uint64_t& count) {
 }
 
 void Core::run(Instant now) {
+  meter_link(now);
   if (now >= fence_.next_report()) send_reports(now);
   if (std::exchange(check_ages_, false)) backlog_.expire(now);
   run_refusal(now);
   // Without a lease the replies would be dropped, and clients would have to wait for a timeout.
   if (primary_ && fence_.has_lease(now)) send_batches();
+}
+
+void Core::meter_link(Instant now) {
+  if (std::exchange(metered_epoch_, epoch()) != epoch()) choke_ = {};
+  if (now < choke_.next_sample()) return;
+  const bool was_choked = choke_.rate().has_value();
+  choke_.sample(ports_.delivery_to(epoch() % kReplicas), now);
+  if (choke_.rate() && !was_choked) fence_.report_soon();
 }
 
 void Core::run_refusal(Instant now) {
@@ -159,7 +185,7 @@ void Core::run_refusal(Instant now) {
     if (resolved->refused) {
       refuse(resolved->syn, counters_.connections_refused);
     } else {
-      hold(resolved->syn, flow_of(tcp::peek_segment(resolved->syn)), now);
+      hold(resolved->syn, tcp::peek_segment(resolved->syn), now);
     }
   }
   if (!resets_.empty()) ports_.refuse_clients(std::exchange(resets_, {}));
@@ -170,6 +196,7 @@ void Core::send_reports(Instant now) {
   stalled_ |= now - refusal_.last_served() >= link::kLongStall;
   link::Report report = fence_.make_report(now);
   report.stalled = stalled_;
+  if (held_bytes() > 0) report.choke = choke_.rate();  // Otherwise it is only returning a Trial.
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if (replicas_[slot].control_up) ports_.send_report(slot, report);
   }
@@ -187,7 +214,8 @@ void Core::send_batches() {
 }
 
 Instant Core::deadline() const {
-  return std::min(fence_.next_report(), refusal_.deadline());
+  const Instant sample = primary_ && held_bytes() > 0 ? choke_.next_sample() : kNever;
+  return std::min({fence_.next_report(), refusal_.deadline(), sample});
 }
 
 }  // namespace understudy::gateway

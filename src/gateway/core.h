@@ -13,6 +13,8 @@
 #include "gateway/fence.h"
 #include "gateway/reassembler.h"
 #include "gateway/refusal.h"
+#include "gateway/service.h"
+#include "link/gateway/choke.h"
 
 namespace understudy::gateway {
 
@@ -25,6 +27,8 @@ class Core {
     // Packets of an epoch below the report's must have left, or been dropped, before it is sent.
     virtual void send_report(Slot slot, const link::Report& report) = 0;
     virtual bool data_link_has_room(Slot slot) = 0;
+    virtual link::Delivery delivery_to(Slot slot) = 0;
+    virtual void send_trial(Slot slot, const link::Trial& trial) = 0;
     virtual void send_inbound(Slot slot, const link::Inbound& inbound) = 0;
     // The primary's packets. Each may leave only while epoch() is unchanged, before lease_end().
     virtual void pass_to_clients(const SharedBytes& packets) = 0;
@@ -55,6 +59,9 @@ class Core {
   void set_data_link(Slot slot, bool up);
   void receive(Slot slot, const link::Grant& grant, Instant now);
   void receive(Slot slot, const link::Outbound& outbound, Instant now);
+  void receive(Slot slot, const link::Trial& trial, Instant now);
+  // Call before each message from a replica. See Backlog.
+  void note_unread(bool some_wait) { backlog_.note_unread(some_wait); }
   // Where to read the next packet. From anywhere else it is copied.
   MutableBytes room_for_packet() { return backlog_.room(); }
   // One packet, as in base/packet_batch.h.
@@ -64,11 +71,16 @@ class Core {
   void forget_what_clients_saw() { fence_.forget_what_clients_saw(); }
   // This process has not run for a long time, so the replicas have dropped its links.
   void note_freeze(Instant now) { refusal_.note_freeze(now); }
+  // Another gateway was served then.
+  void note_service_elsewhere(Instant then) { refusal_.note_service_elsewhere(then); }
 
   // Sends reports and batches. Also call it when a full data link has room again.
   void run(Instant now);
   Instant deadline() const;
 
+  Ipv4 virtual_address() const { return virtual_address_; }
+  const PortSet& published() const { return published_; }
+  Instant heard_client() const { return heard_client_; }
   Epoch epoch() const { return fence_.epoch(); }
   Instant lease_end() const { return fence_.lease().end(); }
   // The replica that packets go to.
@@ -76,6 +88,7 @@ class Core {
   // The round trip that the path to a replica takes by itself, without the waits of busy machines.
   Duration distance_to(Slot slot) const { return replicas_.at(slot).distance.get(); }
   bool refusing() const { return refusal_.refusing(); }
+  const Service& service() const { return service_; }
   size_t held_bytes() const { return backlog_.bytes(); }
   // What the limit applies to.
   size_t held_memory() const { return backlog_.memory(); }
@@ -94,8 +107,9 @@ class Core {
   void note_service(Instant now);
   void take_fragment(const tcp::Fragment& fragment, Instant now);
   void take_syn(ByteView packet, const tcp::Segment& syn, Instant now);
-  void hold(ByteView packet, Flow flow, Instant now);
+  void hold(ByteView packet, const std::optional<tcp::Segment>& segment, Instant now);
   void refuse(ByteView packet, uint64_t& count);
+  void meter_link(Instant now);
   void run_refusal(Instant now);
   void send_reports(Instant now);
   void send_batches();
@@ -108,8 +122,12 @@ class Core {
   Fence fence_;
   Backlog backlog_{kDefaultHeldBytes};
   Refusal refusal_;
+  Service service_;
+  link::ChokeMeter choke_;
+  Epoch metered_epoch_ = 0;
 
   std::optional<Slot> primary_;
+  Instant heard_client_ = Instant::min();
   bool check_ages_ = false;
   bool stalled_ = true;  // Clients may have waited since before this process started.
   Bytes resets_;

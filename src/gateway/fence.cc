@@ -16,8 +16,13 @@ void Fence::hear(Slot slot, const link::Grant& grant, Instant now) {
   if (grant.serial == 0 && !has_lease(now)) report_soon();
 }
 
+// An empty replica may have joined one whose disk is from an abandoned group. Those two do not
+// count.
 void Fence::follow_group_id() {
-  const auto id = [this](Slot slot) { return grants_.at(slot).group; };
+  const auto id = [this](Slot slot) {
+    const link::Grant& grant = grants_.at(slot);
+    return group_ == 0 || grant.counts ? grant.group : 0;
+  };
   const GroupId named = id(0) == id(1) || id(0) == id(2) ? id(0) : id(1) == id(2) ? id(1) : 0;
   if (named == 0 || named == group_) return;
   group_ = named;
@@ -41,6 +46,8 @@ void Fence::heed_grant(Slot slot) {
 
 void Fence::raise_epoch(Epoch epoch) {
   if (epoch <= epoch_) return;
+  // It may have been out of reach of `trust`.
+  if (age_of(stamp_.committed.epoch) < age_of(epoch)) forget_what_clients_saw();
   epoch_ = epoch;
   report_soon();
 }
@@ -54,7 +61,12 @@ Fence::Verdict Fence::judge(Slot slot, const link::Outbound& outbound, Instant n
     stamp_.committed = outbound.stamp.committed;
     stamp_.chain = outbound.stamp.chain;
   }
+  if (outbound.stamp.roster != stamp_.roster ||
+      outbound.stamp.roster_version != stamp_.roster_version) {
+    report_soon();
+  }
   stamp_.roster = outbound.stamp.roster;
+  stamp_.roster_version = outbound.stamp.roster_version;
   if (outbound.stamp.released.index > stamp_.released.index) {
     stamp_.released = outbound.stamp.released;
   }

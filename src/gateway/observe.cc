@@ -36,11 +36,20 @@ bool is_carried(const RelayStatus& relay) {
 
 }  // namespace
 
-nlohmann::json describe(const std::vector<RelayStatus>& relays, const link::Keys& keys) {
-  nlohmann::json reply{{"version", UNDERSTUDY_VERSION}, {"groups", nlohmann::json::object()}};
+nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& standing,
+                        const link::Keys& keys) {
+  nlohmann::json reply{{"version", UNDERSTUDY_VERSION},
+                       {"gives_up", standing.gives_up()},
+                       {"groups", nlohmann::json::object()}};
   for (const link::Key& key : keys) reply["keys"].push_back(key.fingerprint());
   for (const RelayStatus& relay : relays) {
+    std::vector<std::pair<uint16_t, uint16_t>> ports;
+    ports.reserve(relay.published.ranges.size());
+    for (const auto& [first, last] : relay.published.ranges) ports.emplace_back(first, last);
     reply["groups"][relay.group] = {
+        {"virtual_address", format_address(relay.virtual_address)},
+        {"ports", ports},
+        {"has_clients", relay.has_clients},
         {"epoch", relay.epoch},
         {"primary", relay.primary ? nlohmann::json(*relay.primary) : nullptr},
         {"lease", relay.has_lease},
@@ -52,14 +61,15 @@ nlohmann::json describe(const std::vector<RelayStatus>& relays, const link::Keys
   return reply;
 }
 
-service::Observation observe(const std::string& gateway, const std::vector<RelayStatus>& relays) {
+service::Observation observe(const std::string& gateway, const std::vector<RelayStatus>& relays,
+                             const Standing& standing) {
   service::Observation seen;
   service::Metrics& metrics = seen.metrics;
   for (const RelayStatus& relay : relays) {
     const service::Metrics::Labels labels{{"gateway", gateway}, {"group", relay.group}};
     metrics.gauge("gateway_epoch", "The lowest epoch that may reach clients.", labels, relay.epoch);
     metrics.gauge("gateway_lease", "1 while it holds a lease.", labels, relay.has_lease);
-    metrics.gauge("gateway_refusing", "1 while it refuses new connections.", labels,
+    metrics.gauge("gateway_refusing", "1 while it has no primary for new connections.", labels,
                   relay.refusing);
     metrics.gauge("gateway_held_bytes", "Bytes kept for re-delivery.", labels, relay.held_bytes);
     metrics.gauge("gateway_unreachable_replicas", "Replicas that it lacks a link to.", labels,
@@ -73,6 +83,10 @@ service::Observation observe(const std::string& gateway, const std::vector<Relay
   if (std::none_of(relays.begin(), relays.end(), is_carried)) {
     seen.not_ready = "it reaches no group's primary";
   }
+  metrics.gauge("gateway_giving_up", "1 while its clients should use another gateway.",
+                {{"gateway", gateway}}, !standing.gives_up().empty());
+  seen.unhealthy = standing.gives_up();
+  seen.alone = standing.is_alone();
   return seen;
 }
 

@@ -4,11 +4,14 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/relay.h"
+#include "gateway/standing.h"
 #include "service/metrics_server.h"
 
 namespace understudy::gateway {
 
-nlohmann::json describe(const std::vector<RelayStatus>& relays, const link::Keys& keys);
-service::Observation observe(const std::string& gateway, const std::vector<RelayStatus>& relays);
+nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& standing,
+                        const link::Keys& keys);
+service::Observation observe(const std::string& gateway, const std::vector<RelayStatus>& relays,
+                             const Standing& standing);
 
 }  // namespace understudy::gateway

@@ -36,6 +36,7 @@ struct Batch {
   GroupAge age;         // When it began. Its packets share the horizon.
   uint64_t serial = 0;  // Of its latest sending.
   bool redelivered = false;
+  bool has_syn = false;
 };
 
 class PacketQueue {

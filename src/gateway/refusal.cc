@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "gateway/flow.h"
 #include "link/gateway/protocol.h"
 
 namespace understudy::gateway {
@@ -17,6 +18,11 @@ constexpr Duration kHarmlessSilence = kRefuseAfter - kLongestDoubt;
 constexpr int kRoundTripsToRedial = 4;
 constexpr size_t kMostDoubtfulSyns = 4096;
 constexpr size_t kLargestDoubtfulSyn = 256;
+constexpr size_t kMostAccepted = 8192;
+
+uint32_t fingerprint(const tcp::Segment& syn) {
+  return flow_of(syn) ^ syn.sequence;
+}
 
 }  // namespace
 
@@ -38,6 +44,12 @@ void Refusal::hear_client(Instant now) {
   if (now - std::exchange(last_input_, now) > kHarmlessSilence) doubt_for(time_to_redial(), now);
 }
 
+Instant Refusal::heard_majority() const {
+  std::array heard = heard_;
+  std::ranges::sort(heard);
+  return heard[1];
+}
+
 void Refusal::note_freeze(Instant now) {
   doubt_for(kLongestDoubt, now);
 }
@@ -45,6 +57,15 @@ void Refusal::note_freeze(Instant now) {
 void Refusal::note_service(Instant now) {
   last_served_ = now;
   refusing_ = false;
+}
+
+void Refusal::note_service_elsewhere(Instant then) {
+  serves_until_ = std::max(serves_until_, then + kRefuseAfter);
+}
+
+void Refusal::note_accepted(const tcp::Segment& syn) {
+  if (accepted_.size() == kMostAccepted) accepted_.pop_front();
+  accepted_.push_back(fingerprint(syn));
 }
 
 Duration Refusal::time_to_redial() const {
@@ -62,7 +83,10 @@ bool Refusal::run(Instant now) {
 
 Refusal::Verdict Refusal::judge(ByteView syn, Instant now) {
   if (!refusing_) return Verdict::kAdmit;
-  if (now >= doubtful_until_) return Verdict::kRefuse;
+  if (std::ranges::count(accepted_, fingerprint(tcp::peek_segment(syn).value())) > 0) {
+    return Verdict::kWait;
+  }
+  if (now >= std::max(doubtful_until_, serves_until_)) return Verdict::kRefuse;
   if (doubtful_.size() == kMostDoubtfulSyns || syn.size() > kLargestDoubtfulSyn) {
     return Verdict::kNoRoom;
   }
@@ -71,14 +95,18 @@ Refusal::Verdict Refusal::judge(ByteView syn, Instant now) {
 }
 
 Instant Refusal::next_refusal() const {
-  return doubtful_.empty() ? kNever : std::min(doubtful_.front().refuse_by, doubtful_until_);
+  if (doubtful_.empty()) return kNever;
+  return std::min(doubtful_.front().refuse_by, std::max(doubtful_until_, serves_until_));
 }
 
 std::optional<Refusal::Resolved> Refusal::resolve(Instant now) {
   while (!doubtful_.empty() && !(refusing_ && now < next_refusal())) {
     DoubtfulSyn syn = std::move(doubtful_.front());
     doubtful_.pop_front();
-    if (refusing_ || now < syn.refuse_by) return Resolved{std::move(syn.packet), refusing_};
+    // Otherwise its client is about to send it again.
+    if (refusing_ ? now >= serves_until_ : now < syn.refuse_by) {
+      return Resolved{std::move(syn.packet), refusing_};
+    }
   }
   return std::nullopt;
 }

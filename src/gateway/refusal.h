@@ -1,6 +1,6 @@
 // Decides when new connections are refused for lack of a primary (promise 5). A gateway cannot
-// always tell a group that is down from one that is briefly out of its reach, so while it is in
-// doubt, SYNs wait here.
+// always tell a group that is down from one that is out of its reach, so while it is in doubt, or
+// knows that the group serves others, SYNs wait here.
 #pragma once
 
 #include <array>
@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/position.h"
 #include "base/time.h"
+#include "tcp/packet.h"
 
 namespace understudy::gateway {
 
@@ -38,16 +39,21 @@ class Refusal {
   void note_freeze(Instant now);
   // A primary has been heard, under a lease.
   void note_service(Instant now);
+  // A replica or another gateway says that the group served then.
+  void note_service_elsewhere(Instant then);
+  // A majority has this SYN, so a copy of it is not a new connection.
+  void note_accepted(const tcp::Segment& syn);
 
   // Returns true as refusal begins.
   bool run(Instant now);
-  // A SYN that must wait is copied, and comes back from resolve().
+  // A SYN that must wait is copied, and may come back from resolve().
   Verdict judge(ByteView syn, Instant now);
   std::optional<Resolved> resolve(Instant now);
   Instant deadline() const;
 
   bool refusing() const { return refusing_; }
   Instant last_served() const { return last_served_; }
+  Instant heard_majority() const;
 
  private:
   struct DoubtfulSyn {
@@ -66,6 +72,8 @@ class Refusal {
   Instant last_input_;      // From a client, or from two replicas.
   Instant doubtful_until_;  // The group may be up, though out of our reach.
   std::deque<DoubtfulSyn> doubtful_;
+  Instant serves_until_ = Instant::min();  // Until then, others' word holds.
+  std::deque<uint32_t> accepted_;          // The latest SYNs' fingerprints.
 };
 
 }  // namespace understudy::gateway

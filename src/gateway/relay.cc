@@ -14,11 +14,12 @@ constexpr size_t kBytesPerTurn = 256 * kKiB;
 
 }  // namespace
 
-Relay::Relay(Home& home, const config::Group& group, Tun tun)
+Relay::Relay(Home& home, const config::Group& group, Tun tun, std::shared_ptr<Bulletin> bulletin)
     : home_(home),
       name_(group.name),
       egress_(std::make_shared<Egress>(std::move(tun), home.writers,
                                        [&loop = home.loop] { loop.wake(); })),
+      bulletin_(std::move(bulletin)),
       core_(group.virtual_address, *this, Clock::now()) {
   for (Replica& replica : replicas_) replica.data.emplace(home_.hub, link::Handlers{});
   home_.loop.watch(egress_->tun().fd(), EPOLLIN, [this](uint32_t) { read_clients(); });
@@ -35,7 +36,8 @@ void Relay::configure(const config::Group& group, size_t held_bytes_limit) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const config::Node& node = group.replicas.at(slot);
     const config::Node& dialled = replicas_.at(slot).node;
-    if (node.name != dialled.name || node.address != dialled.address) dial(slot, node);
+    const bool has_moved = replicas_.at(slot).greeted_as != home_.gateway_name;
+    if (has_moved || node.name != dialled.name || node.address != dialled.address) dial(slot, node);
   }
 }
 
@@ -49,6 +51,7 @@ void Relay::dial(Slot slot, const config::Node& node) {
   };
   Replica& replica = replicas_.at(slot);
   replica.node = node;
+  replica.greeted_as = home_.gateway_name;
   replica.control = {home_.hub, node.address, hello(link::Purpose::kGatewayControl),
                      handlers(slot, control_changed)};
   replica.data.emplace(home_.hub, handlers(slot, data_changed));
@@ -58,6 +61,7 @@ void Relay::dial(Slot slot, const config::Node& node) {
 
 link::Handlers Relay::handlers(Slot slot, const std::function<void(bool up)>& changed) {
   const auto receive = [this, slot](const link::Message& received) {
+    core_.note_unread(egress_->tun().has_unread());
     std::visit([&](const auto& message) { core_.receive(slot, message, Clock::now()); },
                received.as<link::ToGateway>());
     update_fence();
@@ -66,11 +70,11 @@ link::Handlers Relay::handlers(Slot slot, const std::function<void(bool up)>& ch
 }
 
 void Relay::read_clients() {
-  const Instant now = Clock::now();
+  const Instant now = home_.carried_at = Clock::now();
   size_t bytes = 0;
   for (int i = 0; i < kPacketsPerTurn && bytes < kBytesPerTurn; ++i) {
     const ByteView packet = egress_->tun().read(core_.room_for_packet());
-    if (packet.empty()) return;
+    if (packet.empty()) return core_.note_unread(egress_->tun().has_unread());
     bytes += packet.size();
     core_.receive_from_client(packet, now);
   }
@@ -79,6 +83,7 @@ void Relay::read_clients() {
 void Relay::run(Instant now) {
   if (now - std::exchange(ran_at_, now) > link::kLongStall) core_.note_freeze(now);
   allowance_.turn(now);
+  exchange_news();
   core_.run(now);
   stages_.turn(now);
   if (paused_ != egress_->full()) {
@@ -98,12 +103,18 @@ void Relay::fit_links_to_paths(Instant now) {
   replicas_.at(core_.epoch() % kReplicas).data->warm_up(core_.held_bytes(), now);
 }
 
+void Relay::exchange_news() {
+  Service service = core_.service();
+  service.slow = std::max(service.slow, home_.starved_at);
+  core_.note_service_elsewhere(bulletin_->post(service));
+}
+
 void Relay::report_changes() {
   if (core_.refusing()) {
     if (std::exchange(reported_refusing_, true)) return;
     report_warning(
-        "group \"{}\" has no primary in reach, so new connections are refused and open "
-        "ones wait: see `understudy status`",
+        "group \"{}\" has no primary in reach, so open connections wait, and new connections "
+        "are refused unless it serves elsewhere: see `understudy status`",
         name_);
   } else if (core_.primary() && (reported_refusing_ || reported_epoch_ != core_.epoch())) {
     reported_refusing_ = false;
@@ -123,6 +134,10 @@ bool Relay::data_link_has_room(Slot slot) {
   return data.up() && data.queued_bytes() < allowance_.bytes();
 }
 
+void Relay::send_trial(Slot slot, const link::Trial& trial) {
+  replicas_.at(slot).data->send(link::ToReplica(trial));
+}
+
 void Relay::send_inbound(Slot slot, const link::Inbound& inbound) {
   allowance_.note_sent(inbound.packets.size());
   replicas_.at(slot).data->send(link::ToReplica(inbound));
@@ -130,7 +145,7 @@ void Relay::send_inbound(Slot slot, const link::Inbound& inbound) {
 
 void Relay::pass_to_clients(const SharedBytes& packets) {
   update_fence();
-  const Instant now = Clock::now();
+  const Instant now = home_.carried_at = Clock::now();
   WriteBudget& budget = home_.write_budget;
   if (egress_->pass(packets, budget.allows(now))) budget.spend(now, Clock::now());
 }
@@ -141,6 +156,9 @@ void Relay::refuse_clients(ByteView packets) {
 
 RelayStatus Relay::status() const {
   RelayStatus status{.group = name_,
+                     .virtual_address = core_.virtual_address(),
+                     .published = core_.published(),
+                     .has_clients = Clock::now() < core_.heard_client() + 1s,
                      .epoch = core_.epoch(),
                      .has_lease = Clock::now() < core_.lease_end(),
                      .refusing = core_.refusing(),

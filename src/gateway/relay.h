@@ -1,6 +1,8 @@
 // Joins one group's Core to its TUN device and its six links.
 #pragma once
 
+#include <mutex>
+
 #include "config/config.h"
 #include "gateway/core.h"
 #include "gateway/egress.h"
@@ -13,6 +15,9 @@ namespace understudy::gateway {
 
 struct RelayStatus {
   std::string group;
+  Ipv4 virtual_address = 0;
+  PortSet published;
+  bool has_clients = false;  // One was heard in the last second.
   Epoch epoch = 0;
   std::optional<std::string> primary;
   bool has_lease = false;
@@ -21,6 +26,27 @@ struct RelayStatus {
   std::vector<std::string> unreachable;  // Each replica that is, and why.
   Core::Counters counters;
   service::StageHistograms stages;
+};
+
+// Where a relay and the main thread leave news for each other, without waking it.
+class Bulletin {
+ public:
+  // Returns when another gateway was last served.
+  Instant post(const Service& service) {
+    const std::lock_guard lock(mutex_);
+    service_ = service;
+    return served_elsewhere_;
+  }
+  Service read(Instant served_elsewhere) {
+    const std::lock_guard lock(mutex_);
+    served_elsewhere_ = served_elsewhere;
+    return service_;
+  }
+
+ private:
+  std::mutex mutex_;
+  Service service_;
+  Instant served_elsewhere_ = Instant::min();
 };
 
 class Relay final : private Core::Ports {
@@ -32,12 +58,14 @@ class Relay final : private Core::Ports {
     link::Hub& hub;
     WriterPool& writers;
     WriteBudget write_budget{};
+    Instant carried_at = Instant::min();  // When a packet last came from a client, or left for one.
+    Instant starved_at = Instant::min();
   };
 
-  Relay(Home& home, const config::Group& group, Tun tun);
+  Relay(Home& home, const config::Group& group, Tun tun, std::shared_ptr<Bulletin> bulletin);
   ~Relay() override;
 
-  // Redials only the replicas whose name or address changed.
+  // Redials only the replicas whose name or address changed, or all if the gateway has moved.
   void configure(const config::Group& group, size_t held_bytes_limit);
   void forget_what_clients_saw() { core_.forget_what_clients_saw(); }
   void run(Instant now);
@@ -48,12 +76,15 @@ class Relay final : private Core::Ports {
  private:
   struct Replica {
     config::Node node;
+    std::string greeted_as;
     link::Dialer control;
     std::optional<link::Bundle> data;
   };
 
   void send_report(Slot slot, const link::Report& report) override;
   bool data_link_has_room(Slot slot) override;
+  link::Delivery delivery_to(Slot slot) override { return replicas_.at(slot).data->delivery(); }
+  void send_trial(Slot slot, const link::Trial& trial) override;
   void send_inbound(Slot slot, const link::Inbound& inbound) override;
   void pass_to_clients(const SharedBytes& packets) override;
   void refuse_clients(ByteView packets) override;
@@ -63,11 +94,13 @@ class Relay final : private Core::Ports {
   void fit_links_to_paths(Instant now);
   void read_clients();
   void update_fence() { egress_->set_fence(core_.epoch(), core_.lease_end()); }
+  void exchange_news();
   void report_changes();
 
   Home& home_;
   const std::string name_;
   const std::shared_ptr<Egress> egress_;
+  const std::shared_ptr<Bulletin> bulletin_;
   Core core_;
   Stages stages_{core_, name_};
   std::array<Replica, kReplicas> replicas_;

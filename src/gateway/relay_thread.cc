@@ -1,6 +1,17 @@
 #include "gateway/relay_thread.h"
 
 namespace understudy::gateway {
+namespace {
+
+constexpr Duration kIdleAfter = 1s;
+
+Duration processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
 
 RelayThread::RelayThread(const std::string& gateway_name, link::Keys keys, WriterPool& writers,
                          std::function<void(std::exception_ptr)> failed)
@@ -21,8 +32,9 @@ auto RelayThread::call(Task task) {
   return result.get();
 }
 
-void RelayThread::add(const config::Group& group, Tun tun) {
-  call([&] { relays_.try_emplace(group.name, home_, group, std::move(tun)); });
+void RelayThread::add(const config::Group& group, Tun tun,
+                      const std::shared_ptr<Bulletin>& bulletin) {
+  call([&] { relays_.try_emplace(group.name, home_, group, std::move(tun), bulletin); });
 }
 
 void RelayThread::configure(const config::Group& group, size_t held_bytes_limit) {
@@ -40,6 +52,10 @@ void RelayThread::remove(const std::string& group) {
 
 void RelayThread::forget_what_clients_saw(const std::string& group) {
   call([&] { relays_.at(group).forget_what_clients_saw(); });
+}
+
+void RelayThread::greet_as(const std::string& name) {
+  call([&] { home_.gateway_name = name; });
 }
 
 void RelayThread::set_keys(const link::Keys& keys) {
@@ -66,9 +82,23 @@ void RelayThread::run() {
   while (!stopping_) loop_.wait(kNever);
 }
 
+// Only while there is traffic, so that an idle gateway sleeps. Returns when to call it again.
+Instant RelayThread::watch_for_starvation(Instant now) {
+  if (now > home_.carried_at + kIdleAfter) return ticked_at_ = kNever;
+  if (ticked_at_ == kNever || now >= ticked_at_ + Starvation::kTick) {
+    const Duration worked = processor_time();
+    if (ticked_at_ != kNever && starvation_.tick(now - ticked_at_, worked - worked_)) {
+      home_.starved_at = now;
+    }
+    ticked_at_ = now;
+    worked_ = worked;
+  }
+  return ticked_at_ + Starvation::kTick;
+}
+
 void RelayThread::turn() {
   const Instant now = Clock::now();
-  Instant deadline = kNever;
+  Instant deadline = watch_for_starvation(now);
   for (auto& [name, relay] : relays_) {
     relay.run(now);
     deadline = std::min(deadline, relay.deadline());

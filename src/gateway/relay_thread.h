@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "gateway/relay.h"
+#include "gateway/starvation.h"
 
 namespace understudy::gateway {
 
@@ -18,10 +19,12 @@ class RelayThread {
               std::function<void(std::exception_ptr)> failed);
   ~RelayThread();
 
-  void add(const config::Group& group, Tun tun);
+  void add(const config::Group& group, Tun tun, const std::shared_ptr<Bulletin>& bulletin);
   void configure(const config::Group& group, size_t held_bytes_limit);
   void remove(const std::string& group);
   void forget_what_clients_saw(const std::string& group);
+  // For the groups that are configured from now on. See link::name_at().
+  void greet_as(const std::string& name);
   void set_keys(const link::Keys& keys);
   std::vector<RelayStatus> status();
 
@@ -30,12 +33,16 @@ class RelayThread {
   auto call(Task task);
   void run();
   void turn();
+  Instant watch_for_starvation(Instant now);
 
   EventLoop loop_;
   link::Hub hub_;
   Relay::Home home_;
   std::map<std::string, Relay> relays_;
   const std::function<void(std::exception_ptr)> failed_;
+  Starvation starvation_;
+  Instant ticked_at_ = kNever;
+  Duration worked_{};  // By then.
   bool stopping_ = false;
   std::jthread thread_;
 };

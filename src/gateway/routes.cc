@@ -1,6 +1,7 @@
 #include "gateway/routes.h"
 
 #include <libmnl/libmnl.h>
+#include <linux/if.h>
 #include <linux/rtnetlink.h>
 
 #include <array>
@@ -15,22 +16,24 @@ namespace {
 constexpr uint32_t kDeviceMetric = 1;
 constexpr uint32_t kBlackholeMetric = 2;
 
-// One request about the route to one address.
-class RouteRequest {
+// One request to the kernel, whose fixed part is a `Subject`.
+template <class Subject>
+class Request {
  public:
-  RouteRequest(uint16_t type, uint16_t flags, Ipv4 address)
+  Request(uint16_t type, uint16_t flags)
       : header_(mnl_nlmsg_put_header(buffer_.data())),
-        route_(static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(header_, sizeof(rtmsg)))) {
+        subject_(static_cast<Subject*>(mnl_nlmsg_put_extra_header(header_, sizeof(Subject)))) {
     header_->nlmsg_type = type;
     header_->nlmsg_flags = NLM_F_REQUEST | flags;
-    route_->rtm_family = AF_INET;
-    route_->rtm_dst_len = 32;
-    put(RTA_DST, htonl(address));
   }
 
   // After a successful send() of a query, this is the answer.
-  rtmsg& route() { return *route_; }
+  Subject& subject() { return *subject_; }
   void put(uint16_t attribute, uint32_t value) { mnl_attr_put_u32(header_, attribute, value); }
+  void put_byte(uint16_t attribute, uint8_t value) { mnl_attr_put_u8(header_, attribute, value); }
+  void put_text(uint16_t attribute, const std::string& text) {
+    mnl_attr_put_strz(header_, attribute, text.c_str());
+  }
 
   // Returns the kernel's verdict: zero or an errno.
   int send() {
@@ -46,17 +49,26 @@ class RouteRequest {
  private:
   alignas(nlmsghdr) std::array<char, 8192> buffer_{};
   nlmsghdr* header_;
-  rtmsg* route_;
+  Subject* subject_;
+};
+
+// About the route to one address.
+struct RouteRequest : Request<rtmsg> {
+  RouteRequest(uint16_t type, uint16_t flags, Ipv4 address) : Request(type, flags) {
+    subject().rtm_family = AF_INET;
+    subject().rtm_dst_len = 32;
+    put(RTA_DST, htonl(address));
+  }
 };
 
 void add_route(Ipv4 address, uint8_t type, uint32_t metric, int device_index) {
   RouteRequest request(RTM_NEWROUTE, NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE, address);
-  request.route().rtm_table = RT_TABLE_MAIN;
-  request.route().rtm_protocol = RTPROT_STATIC;
-  request.route().rtm_type = type;
+  request.subject().rtm_table = RT_TABLE_MAIN;
+  request.subject().rtm_protocol = RTPROT_STATIC;
+  request.subject().rtm_type = type;
   request.put(RTA_PRIORITY, metric);
   if (device_index != 0) {
-    request.route().rtm_scope = RT_SCOPE_LINK;
+    request.subject().rtm_scope = RT_SCOPE_LINK;
     request.put(RTA_OIF, device_index);
   }
   if (const int code = request.send(); code != 0) {
@@ -68,7 +80,7 @@ void add_route(Ipv4 address, uint8_t type, uint32_t metric, int device_index) {
 
 bool is_local(Ipv4 address) {
   RouteRequest request(RTM_GETROUTE, 0, address);
-  return request.send() == 0 && request.route().rtm_type == RTN_LOCAL;
+  return request.send() == 0 && request.subject().rtm_type == RTN_LOCAL;
 }
 
 void check_not_local(Ipv4 virtual_address) {
@@ -82,6 +94,15 @@ void check_not_local(Ipv4 virtual_address) {
 void add_routes(Ipv4 virtual_address, int device_index) {
   add_route(virtual_address, RTN_BLACKHOLE, kBlackholeMetric, 0);
   add_route(virtual_address, RTN_UNICAST, kDeviceMetric, device_index);
+}
+
+void set_dormant(const std::string& device, bool dormant) {
+  Request<ifinfomsg> request(RTM_SETLINK, NLM_F_ACK);
+  request.put_text(IFLA_IFNAME, device);
+  request.put_byte(IFLA_OPERSTATE, dormant ? IF_OPER_DORMANT : IF_OPER_UP);
+  if (const int code = request.send(); code != 0) {
+    throw SystemError(code, "cannot set the state of the TUN device " + device);
+  }
 }
 
 bool forwards_packets() {

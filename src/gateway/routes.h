@@ -10,6 +10,8 @@ bool is_local(Ipv4 address);
 void check_not_local(Ipv4 virtual_address);
 // A route into the device, and a blackhole that takes over when the device is gone.
 void add_routes(Ipv4 virtual_address, int device_index);
+// A dormant device still passes packets, but does not count as running, as for keepalived.
+void set_dormant(const std::string& device, bool dormant);
 bool forwards_packets();
 
 }  // namespace understudy::gateway

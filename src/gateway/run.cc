@@ -6,9 +6,11 @@
 
 #include "base/report.h"
 #include "gateway/observe.h"
+#include "gateway/peer_links.h"
 #include "gateway/relay_thread.h"
 #include "gateway/routes.h"
 #include "link/transport/lanes.h"
+#include "link/transport/sender_name.h"
 #include "service/service.h"
 
 namespace understudy::gateway {
@@ -46,7 +48,8 @@ class Gateway {
     }
     service::notify_started();
     while (!stopping_) {
-      loop_.wait(std::min(hub_.deadline(), next_route_check_));
+      loop_.wait(std::min({hub_.deadline(), next_route_check_, next_review_}));
+      if (Clock::now() >= next_review_) review(Clock::now());
       if (Clock::now() >= next_route_check_) restore_routes();
       hub_.flush(Clock::now());
       callers_.remove_if([](const link::Link& caller) { return !caller.up(); });
@@ -58,7 +61,26 @@ class Gateway {
   struct Place {
     Ipv4 address = 0;
     RelayThread* thread = nullptr;
+    std::shared_ptr<Bulletin> bulletin;
   };
+
+  void review(Instant now) {
+    next_review_ = now + Standing::kInterval;
+    Standing::Services services;
+    for (const auto& [name, place] : placed_) {
+      services[name] = place.bulletin->read(standing_.served_elsewhere(name));
+    }
+    standing_.review(std::move(services), peers_.has_peers(), now);
+    peers_.turn(now);
+    if (dormant_ == !standing_.gives_up().empty()) return;
+    dormant_ = !dormant_;
+    next_route_check_ = now;
+    if (dormant_) {
+      report_warning("gateway \"{}\" gives up its clients: {}", name_, standing_.gives_up());
+    } else {
+      report_info("gateway \"{}\" takes clients again", name_);
+    }
+  }
 
   // A network manager may flush them, or take the devices down.
   void restore_routes() {
@@ -67,6 +89,7 @@ class Gateway {
     for (const auto& [name, place] : placed_) {
       try {
         Tun::restore_route(place.address);
+        set_dormant(Tun::device_name(place.address), dormant_);
       } catch (const Error& error) {
         failure = error.what();
       }
@@ -94,12 +117,15 @@ class Gateway {
     for (RelayThread& thread : relay_threads_) thread.set_keys(keys_);
     for (const config::Group& group : config.groups) check_not_local(group.virtual_address);
     listen(self);
+    peers_.configure(config.gateways);
     remove_groups_not_in(config);
     const size_t held_bytes = std::clamp(kHeldBytesForAll / config.groups.size(), kLeastHeldBytes,
                                          Core::kDefaultHeldBytes);
     for (const config::Group& group : config.groups) {
       if (!placed_.contains(group.name)) add_group(group);
-      placed_.at(group.name).thread->configure(group, held_bytes);
+      RelayThread& thread = *placed_.at(group.name).thread;
+      thread.greet_as(link::name_at(name_, addresses_));
+      thread.configure(group, held_bytes);
     }
   }
 
@@ -109,6 +135,7 @@ class Gateway {
           hub_, self.address, "", name_,
           [this](const link::Hello& hello, link::Link link) { admit(hello, std::move(link)); });
     }
+    if (std::ranges::count(addresses_, self.address) == 0) addresses_.push_back(self.address);
     if (self.metrics == metrics_address_) return;
     const std::optional<Endpoint> before = metrics_address_;
     try {
@@ -123,7 +150,8 @@ class Gateway {
   void serve_metrics(std::optional<Endpoint> address) {
     metrics_.reset();
     metrics_address_.reset();
-    if (address) metrics_.emplace(loop_, *address, [this] { return observe(name_, status()); });
+    if (address)
+      metrics_.emplace(loop_, *address, [this] { return observe(name_, status(), standing_); });
     metrics_address_ = address;
   }
 
@@ -141,8 +169,9 @@ class Gateway {
   void add_group(const config::Group& group) {
     Tun tun(group.virtual_address);
     RelayThread& thread = idlest_thread();
-    thread.add(group, std::move(tun));
-    placed_[group.name] = {group.virtual_address, &thread};
+    const auto bulletin = std::make_shared<Bulletin>();
+    thread.add(group, std::move(tun), bulletin);
+    placed_[group.name] = {group.virtual_address, &thread, bulletin};
   }
 
   RelayThread& idlest_thread() {
@@ -169,7 +198,8 @@ class Gateway {
   }
 
   void admit(const link::Hello& hello, link::Link link) {
-    if (hello.purpose != link::Purpose::kAdmin) throw Error("a gateway takes only administration");
+    if (hello.purpose == link::Purpose::kGatewayPeer) return peers_.accept(std::move(link));
+    if (hello.purpose != link::Purpose::kAdmin) throw Error("a gateway takes no such call");
     link::Link& caller = callers_.emplace_back(std::move(link));
     caller.set_handlers({.message = [this, &caller](ByteView request) {
       nlohmann::json reply;
@@ -185,7 +215,7 @@ class Gateway {
 
   nlohmann::json answer(const nlohmann::json& request) {
     const std::string operation = request.at("op");
-    if (operation == "status") return describe(status(), keys_);
+    if (operation == "status") return describe(status(), standing_, keys_);
     if (operation != "trust") throw Error("a gateway has no operation \"{}\"", operation);
     const std::string group = request.at("group");
     if (placed_.contains(group)) placed_.at(group).thread->forget_what_clients_saw(group);
@@ -196,12 +226,17 @@ class Gateway {
   const std::string name_;
   const unsigned threads_;
   link::Keys keys_;
+  std::vector<Endpoint> addresses_;  // All that it has listened on.
   bool stopping_ = false;
   Instant next_route_check_;
   std::string route_failure_;
+  Instant next_review_;
+  Standing standing_;
+  bool dormant_ = false;
   EventLoop loop_;
   service::ServiceSignals signals_{loop_, [this] { stopping_ = true; }, [this] { reload(); }};
   link::Hub hub_;
+  PeerLinks peers_{hub_, name_, standing_};
   WriterPool writers_;
   std::list<RelayThread> relay_threads_;
   std::map<std::string, Place> placed_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <tuple>
@@ -103,6 +104,11 @@ ByteView Tun::read(MutableBytes buffer) const {
   if (size < 0 && (errno == EAGAIN || errno == EINTR || errno == EINVAL)) return {};
   must(size, "a TUN device was deleted or has failed");
   return buffer.first(std::min<size_t>(size, buffer.size()));
+}
+
+bool Tun::has_unread() const {
+  pollfd wanted{device_.get(), POLLIN};
+  return ::poll(&wanted, 1, 0) != 0;
 }
 
 void Tun::write(ByteView packet) const {

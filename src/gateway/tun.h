@@ -20,6 +20,7 @@ class Tun {
   int fd() const { return device_.get(); }
   // Empty if nothing waits. Throws if the device is gone.
   ByteView read(MutableBytes buffer) const;
+  bool has_unread() const;
   // From any thread. A packet that the kernel rejects is lost, as on any network.
   void write(ByteView packet) const;
 

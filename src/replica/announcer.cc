@@ -19,18 +19,23 @@ Health Announcer::health() const {
 
 Condition Announcer::condition(Instant now) const {
   const Execution* execution = replica_.server.execution();
+  const log::Node& node = replica_.node;
   uint32_t working_peers = 0;
   replica_.peers.for_each(now, [&](Slot slot, const Condition&) {
-    const log::PeerView peer = replica_.node.peer(slot);
+    const log::PeerView peer = node.peer(slot);
     working_peers += peer.takes_entries && peer.counts ? 1 : 0;
   });
-  return {.epoch = replica_.node.epoch(),
+  return {.epoch = node.epoch(),
           .health = health(),
-          .committed = replica_.node.commit().index,
+          .committed = node.commit().index,
+          .kept = node.has_state() ? std::min(node.commit().index, node.durable()) : 0,
           .executed = execution ? execution->executed() : 0,
           .run = replica_.server.run(),
           .lag = replica_.server.lag(now),
           .disk_wait = replica_.disk_wait(now),
+          .answerable = replica_.questions.answerable(),
+          .stands_back =
+              replica_.review.gave_up_lately(now) || replica_.questions.wait(now) >= kReadyLag,
           .slowness = replica_.review.slowness(),
           .machine = replica_.settings.machine,
           .gateways_reached = replica_.gateways.reached(now),
@@ -40,33 +45,42 @@ Condition Announcer::condition(Instant now) const {
           .volume_room = replica_.settings.volume_room,
           .host_room = host_.host_room(),
           .real_time = host_.real_time(),
-          .group = replica_.node.group(),
-          .working_peers = working_peers};
+          .group = node.group(),
+          .working_peers = working_peers,
+          .serving = replica_.takes_clients(),
+          .roster = replica_.gateways.roster(),
+          .stored_roster = replica_.reporter.stored_roster(),
+          .paths = replica_.paths.paths()};
 }
 
-link::Grant Announcer::grant(uint64_t serial) const {
+link::Grant Announcer::grant(uint64_t serial, Instant now) const {
   const log::Node& node = replica_.node;
   const Primary* primary = replica_.leadership.primary();
-  const bool serves = primary && primary->serving() && primary->epoch() == node.epoch();
+  const bool serves = replica_.takes_clients() && primary->epoch() == node.epoch();
+  const Condition* leader =
+      node.leader() ? replica_.peers.find(*node.leader(), now, link::kOldestHearsay) : nullptr;
   return {.serial = serial,
           .group = node.group(),
           .epoch = node.epoch(),
           .counts = node.counts(),
           .serving = serves,
           .log_bytes = serves ? node.base_at(node.commit().index).bytes : 0,
-          .leads = node.role() == log::Role::kLeader};
+          .leads = node.role() == log::Role::kLeader,
+          .served = leader && leader->serving};
 }
 
 void Announcer::greet(Slot peer, Instant now) {
   links_.send_to_peer(peer, log::Channel::kControl, condition(now));
 }
 
-void Announcer::answer(Route gateway, const link::Report& report) {
-  links_.send_grant(gateway, grant(report.serial));
+void Announcer::answer(Route gateway, const link::Report& report, Instant now) {
+  link::Grant answer = grant(report.serial, now);
+  answer.outdone = replica_.paths.is_outdone(gateway);
+  links_.send_grant(gateway, answer);
 }
 
 void Announcer::turn(Instant now) {
-  const link::Grant news = grant(0);
+  const link::Grant news = grant(0, now);
   const link::Grant& old = announced_grant_;
   if (std::tie(news.group, news.epoch, news.counts, news.serving, news.leads) !=
       std::tie(old.group, old.epoch, old.counts, old.serving, old.leads)) {
@@ -75,6 +89,9 @@ void Announcer::turn(Instant now) {
     next_condition_ = now;
     for (const auto& [route, gateway] : replica_.gateways.all()) links_.send_grant(route, news);
   }
+  const Roster& roster = replica_.gateways.roster();
+  const RosterNews rosters{roster.version, roster.settled, replica_.reporter.stored_roster()};
+  if (std::exchange(announced_roster_, rosters) != rosters) next_condition_ = now;
   const bool reaches_gateway = replica_.gateways.reached(now) > 0;
   const bool changed =
       std::exchange(announced_reach_, reaches_gateway) != reaches_gateway || health_has_changed();

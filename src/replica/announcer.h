@@ -2,6 +2,8 @@
 // request, and at once when something changes that they act on.
 #pragma once
 
+#include <tuple>
+
 #include "replica/view.h"
 
 namespace understudy::replica {
@@ -14,7 +16,7 @@ class Announcer {
   // Call it ahead of the log's messages, so that a peer that restarted learns of released output
   // before it may vote again.
   void greet(Slot peer, Instant now);
-  void answer(Route gateway, const link::Report& report);
+  void answer(Route gateway, const link::Report& report, Instant now);
   // The same holds for this.
   void turn(Instant now);
 
@@ -22,8 +24,10 @@ class Announcer {
   bool health_has_changed() const { return health() != announced_health_; }
 
  private:
+  using RosterNews = std::tuple<RosterVersion, bool, RosterVersion>;
+
   Health health() const;
-  link::Grant grant(uint64_t serial) const;
+  link::Grant grant(uint64_t serial, Instant now) const;
 
   ReplicaView replica_;
   Links& links_;
@@ -32,6 +36,7 @@ class Announcer {
   Health announced_health_;
   bool announced_reach_ = false;
   link::Grant announced_grant_;
+  RosterNews announced_roster_;
 };
 
 }  // namespace understudy::replica

@@ -6,6 +6,8 @@
 #include "replica/announcer.h"
 #include "replica/commit/reporter.h"
 #include "replica/operator_requests.h"
+#include "replica/policy/laggard_watch.h"
+#include "replica/policy/log_bound.h"
 #include "replica/policy/write_timing.h"
 #include "replica/progress.h"
 #include "replica/status.h"
@@ -43,6 +45,8 @@ class Core {
 
   void turn(Instant now);
   Instant deadline(Instant now) const;
+  // For a clean stop, after the last turn. The owner should wait until the disk has finished.
+  void seal();
 
   Status status(Instant now) const { return status_of(view_, now); }
   Progress progress(Instant now) const { return progress_of(view_, now); }
@@ -54,24 +58,32 @@ class Core {
 
  private:
   GroupView group() const { return {settings_, node_, gateways_, peers_}; }
-  log::Options log_options();
+  log::Options log_options(const log::Memo& memo);
   ServerLifecycle::Handlers server_handlers();
   size_t gateway_number(Route route) const;
 
   void hear(Slot peer, const Condition& condition, Instant now);
   void hear(Slot peer, const Digests& report);
   void hear(Route route, GatewayRoster::Gateway& gateway, const link::Report& report, Instant now);
+  void follow_roster(Instant now);
+  void lead_roster(Instant now);
   void epoch_changed(Instant now);
+  void ask_host(Instant now);
+  void watch_service(Instant now);
   void review_role(Instant now);
   log::Hints choose_hints(Instant now) const;
   void assert_order() const;
   void store_and_report(Instant now);
+  void write_log();
+  Instant follow_up_at() const;
 
   Settings settings_;
   Environment environment_;
   Instant now_;
   // As of the last turn.
   Epoch epoch_ = 0;
+  RosterVersion roster_version_;
+  Instant entries_written_at_ = kNever;  // Unless a later write shows that they were whole.
   log::Hints hints_;
 
   GatewayRoster gateways_;
@@ -83,10 +95,16 @@ class Core {
   WriteTiming write_timing_;
   LagMeter lag_;
   ServerLifecycle server_;
+  LogBound log_bound_{group(), node_, environment_.storage};
+  HostQuestions questions_{environment_.host};
+  ServiceWatch service_;
+  LaggardWatch laggards_{group()};
   Coroner coroner_;
   Leadership leadership_;
   RoleReview review_;
-  ReplicaView view_{group(), claims_, hearsay_, server_, coroner_, leadership_, review_};
+  PathReview paths_{group(), environment_.links};
+  ReplicaView view_{group(),  claims_,  reporter_,   hearsay_, server_, questions_,
+                    service_, coroner_, leadership_, review_,  paths_};
   Announcer announcer_;
   OperatorRequests requests_{view_, node_, server_, leadership_, review_};
 };

@@ -8,6 +8,9 @@ namespace {
 constexpr size_t kMostPendingEvents = 2 * kMiB;
 // How long news of a settled batch waits for packets to ride with.
 constexpr Duration kSettleDelay = 10ms;
+// While other gateways serve, one that stays away may have taken its clients along. The server must
+// learn of that, and free what they hold.
+constexpr Duration kLongestExcusedAbsence = 30s;
 
 }  // namespace
 
@@ -40,6 +43,8 @@ void GatewayTraffic::seek_witness(Index index) {
 void GatewayTraffic::answer_reports(const Stamp& stamp) {
   for (const auto& [route, gateway] : group_.gateways.all()) {
     Exchange& exchange = exchanges_[route];
+    const std::pair roster(stamp.roster, stamp.roster_version);
+    if (std::exchange(exchange.roster, roster) != roster) exchange.due = Instant::min();
     if (std::exchange(exchange.answered_report, gateway.reported) == gateway.reported) continue;
     const link::Report& report = gateway.report;
     if (!group_.gateways.is_witness(report) || report.stamp.committed < stamp.committed) {
@@ -66,18 +71,28 @@ void GatewayTraffic::run_timers(Instant now) {
   const Duration step = now - std::exchange(timers_run_at_, now);
   open_routes_.clear();
   for (const auto& [route, gateway] : group_.gateways.all()) {
-    if (intake_paused_ || step > kLongestStep || !carries(route, now)) {
-      stack_.excuse(route, step);
-    } else {
+    if (!intake_paused_ && step <= kLongestStep && carries(route, now)) {
       open_routes_.push_back(route);
+      absences_.erase(route);
     }
   }
-  if (open_routes_.empty()) all_shut_at_ = now;
+  if (open_routes_.empty()) {
+    all_shut_at_ = now;
+    stack_.excuse(std::nullopt, step);
+  } else {
+    for (const auto& [route, gateway] : group_.gateways.all()) {
+      if (!carries(route, now) && (absences_[route] += step) <= kLongestExcusedAbsence) {
+        stack_.excuse(route, step);
+      }
+    }
+  }
   stack_.run_timers(now, open_routes_);
 }
 
 bool GatewayTraffic::carries(Route route, Instant now) const {
-  return group_.gateways.is_reached(route, now) && !group_.gateways.all().at(route).report.stalled;
+  const GatewayRoster& gateways = group_.gateways;
+  return gateways.is_reached(route, now) && !gateways.all().at(route).report.stalled &&
+         gateways.admits(route);
 }
 
 // If a connection's gateway is gone, its client may well be reachable through another. Not every
@@ -133,7 +148,7 @@ void GatewayTraffic::turn(DigestAt released, Index committed, Instant now) {
   backed_up_since_ = lacked_room_ ? std::min(backed_up_since_, now) : kNever;
   const log::Node& node = group_.node;
   const Stamp stamp{node.commit(), released, node.base_at(node.commit().index).chain,
-                    group_.gateways.identity()};
+                    group_.gateways.identity(), group_.gateways.roster().version};
   answer_reports(stamp);
   for (auto& [route, exchange] : exchanges_) {
     exchange.allowance.turn(now);

@@ -44,6 +44,7 @@ class GatewayTraffic {
     std::deque<Logged> unsettled;
     Instant due = kNever;  // For a stamp, even if there are no packets.
     std::optional<Instant> answered_report;
+    std::pair<uint64_t, RosterVersion> roster;  // As last stamped.
     bool wants_report = false;
     Pieces packets;
     link::Allowance allowance;
@@ -63,7 +64,8 @@ class GatewayTraffic {
   std::set<Route> stalled_;
   Index witness_sought_ = 0;
   Instant timers_run_at_;
-  std::vector<Route> open_routes_;  // As of the last run_timers().
+  std::vector<Route> open_routes_;      // As of the last run_timers().
+  std::map<Route, Duration> absences_;  // While others carried.
   Instant all_shut_at_;
   std::optional<Route> stand_in_;  // In this turn.
   size_t stand_ins_ = 0;

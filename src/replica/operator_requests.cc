@@ -1,5 +1,6 @@
 #include "replica/operator_requests.h"
 
+#include "replica/commit/witnesses.h"
 #include "replica/status.h"
 
 namespace understudy::replica {
@@ -57,16 +58,32 @@ std::optional<Duration> OperatorRequests::restart_server(const Restart& restart,
   return std::nullopt;
 }
 
+std::optional<Duration> OperatorRequests::last_stop_signal() const {
+  const auto& execution = server_.execution();
+  if (!execution || !execution->stopping()) return std::nullopt;
+  return execution->stopping()->signalled_at;
+}
+
 bool OperatorRequests::awaits_restart(uint64_t starts) {
   return is_stranded() || primary_or_throw().control().rests_at(starts);
 }
 
-void OperatorRequests::reload_server(int32_t signal) {
+Position OperatorRequests::reload_server(int32_t signal) {
   primary_or_throw().control().request_reload(signal);
+  return {node_.epoch(), node_.last().index + 1};
+}
+
+OperatorRequests::Fate OperatorRequests::fate_of(Position entry, Instant now) {
+  primary_or_throw();
+  if (!node_.epoch_is_committed() || node_.epoch() < entry.epoch) return Fate::kOpen;
+  if (node_.has_gone_on_without(entry)) return Fate::kDropped;
+  return witnessed(replica_, node_.durable(), now) >= entry.index && node_.commit() >= entry
+             ? Fate::kWitnessed
+             : Fate::kOpen;
 }
 
 void OperatorRequests::tell_job(runtime::ToJob message) {
-  if (leadership_.serving()) leadership_.primary()->control().add_control(std::move(message));
+  if (leadership_.serving()) leadership_.primary()->tell_job(std::move(message));
 }
 
 Index OperatorRequests::request_checkpoint() {

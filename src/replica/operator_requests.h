@@ -14,6 +14,8 @@ class OperatorRequests {
     std::optional<Index> may_lose_from;  // Acknowledged changes from this entry on may be dropped.
   };
 
+  enum class Fate : uint8_t { kOpen, kWitnessed, kDropped };
+
   OperatorRequests(const ReplicaView& replica, log::Node& node, ServerLifecycle& server,
                    Leadership& leadership, RoleReview& review)
       : replica_(replica), node_(node), server_(server), leadership_(leadership), review_(review) {}
@@ -22,9 +24,14 @@ class OperatorRequests {
   Slot switch_over(std::optional<Slot> successor, Instant now);
   // Returns how long the server should be given to stop, or nothing if it is being killed.
   std::optional<Duration> restart_server(const Restart& restart, Instant now);
+  // When the server last had its stop signal, on its own clock, if it has yet to end.
+  std::optional<Duration> last_stop_signal() const;
   // Whether a restart that was asked for after that many starts has yet to lead to another.
   bool awaits_restart(uint64_t starts);
-  void reload_server(int32_t signal);
+  // Returns the entry that is to hold the request.
+  Position reload_server(int32_t signal);
+  // Whether an entry would be missed if a disk lost it.
+  Fate fate_of(Position entry, Instant now);
   // Drops it unless this replica serves.
   void tell_job(runtime::ToJob message);
   // Returns the index that the checkpoint will reach.

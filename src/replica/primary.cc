@@ -37,11 +37,10 @@ Primary::~Primary() {
 }
 
 void Primary::turn(Index stored, Instant now) {
-  clock_.advance(execution_.note().times, now, serving());
-
-  if (ran_all_at_ <= last_proposal_ && execution_.executed() == node_.last().index) {
-    ran_all_at_ = now;
-  }
+  clock_.advance(execution_.note().times, now, time_passes(now));
+  std::erase_if(callers_, [this](const auto& caller) {
+    return clock_.monotonic() - caller.second > runtime::kJobLease;
+  });
   make_headroom(now);
   release_output(stored, now);
   tcp::Stack& stack = execution_.stack();
@@ -50,12 +49,30 @@ void Primary::turn(Index stored, Instant now) {
   } else if (!traffic_ && gate_.open()) {
     traffic_.emplace(group_, environment_.links, stack, now);
   }
-  control_.turn(serving() && !gate_.exit_is_unconfirmed(), now);
+  control_.turn(is_confirmed(), now);
   if (traffic_) traffic_->run_timers(now);
   if (may_propose() && now >= wanted_at(now) && now >= allowed_at(now)) {
     propose(traffic_ ? stack.take_events() : tcp::Events{}, now);
   }
   if (traffic_) traffic_->turn(gate_.released(), execution_.effects().committed(), now);
+}
+
+void Primary::tell_job(runtime::ToJob message) {
+  if (message.kind == runtime::ToJob::Kind::kLeave) {
+    callers_.erase(message.job);
+  } else {
+    callers_[message.job] = clock_.monotonic();
+  }
+  control_.add_control(std::move(message));
+}
+
+// The server's timers must not run out on clients that cannot be heard or answered. But an
+// operator's command, or a server that starts or stops, needs them without any gateway.
+bool Primary::time_passes(Instant now) const {
+  if (!serving() || is_outage_) return false;
+  if (group_.gateways.reached(now) > 0 || !callers_.empty() || execution_.stopping()) return true;
+  const tcp::Stack::Counters tcp = execution_.stack().counters();
+  return tcp.connections == 0 || tcp.listeners == 0;
 }
 
 bool Primary::is_strained(Instant now) const {
@@ -85,24 +102,17 @@ void Primary::answer_callers(Index stored, Instant now) {
 }
 
 void Primary::make_headroom(Instant now) {
-  Duration slowest{};
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    if (peer.health.sound) slowest = std::max(slowest, peer.lag);
-  });
-  work_per_rest_ = headroom_.work_per_rest(server_.lag(now), serving() ? slowest : 0ns, now);
-  environment_.runtime.set_work_per_rest(work_per_rest_);
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const Condition* peer = group_.peers.find(slot, now);
+    std::optional<Headroom::Copy> backup;
+    if (serving() && peer && peer->health.sound) backup = {peer->executed, peer->lag};
+    headroom_.at(slot).look({execution_.executed(), server_.lag(now)}, backup, now);
+  }
+  environment_.runtime.set_work_per_rest(rests() ? kWorkPerRest : 0);
 }
 
 bool Primary::may_propose() const {
   return node_.can_propose() && execution_.delivered() >= inherited_;
-}
-
-bool Primary::someone_lags(Instant now) const {
-  bool lags = false;
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    lags |= peer.health.sound && peer.lag > kAllowedLag;
-  });
-  return lags;
 }
 
 Instant Primary::wanted_at(Instant now) const {
@@ -111,14 +121,9 @@ Instant Primary::wanted_at(Instant now) const {
   if (!traffic_) return wanted;
   const Index ahead = node_.last().index - execution_.executed();
   if (execution_.stack().events_are_urgent(now) || gate_.callers_wait()) return now;
-  if (execution_.runnable() && ahead < kEntriesAhead && !someone_lags(now)) return now;
+  if (execution_.runnable() && ahead < kEntriesAhead) return now;
   if (ahead > 0) return wanted;
-  // A server that is never idle would outrun a replica that is catching up, so it rests half the
-  // time.
-  if (execution_.runnable()) {
-    return std::min(wanted, ran_all_at_ + std::min(ran_all_at_ - last_proposal_, kAllowedLag));
-  }
-  if (const std::optional<Duration>& timer = execution_.next_timer()) {
+  if (const std::optional<Duration>& timer = execution_.next_timer(); timer && time_passes(now)) {
     wanted = std::min(wanted, clock_.instant_of(*timer));
   }
   return std::min(wanted, last_proposal_ + kHeartbeat);

@@ -2,6 +2,9 @@
 // once its output gate opens it alone talks to clients.
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <map>
 #include <optional>
 
 #include "replica/commit/output_gate.h"
@@ -27,6 +30,9 @@ class Primary {
   void receive(Route route, const link::Inbound& inbound, Instant now) {
     traffic_->receive(route, inbound, now);
   }
+  void tell_job(runtime::ToJob message);
+  // As ServiceWatch judges it.
+  void set_outage(bool outage) { is_outage_ = outage; }
 
   // `stored` is the last entry whose digest is on this replica's disk.
   void turn(Index stored, Instant now);
@@ -39,8 +45,11 @@ class Primary {
 
   Epoch epoch() const { return epoch_; }
   bool serving() const { return traffic_.has_value(); }
+  // Whether the server's state, running or exited, is known to be the group's.
+  bool is_confirmed() const { return serving() && !gate_.exit_is_unconfirmed(); }
   // Whether the server is being held back for a backup's sake.
-  bool rests() const { return work_per_rest_ != 0; }
+  bool rests() const { return std::ranges::any_of(headroom_, &Headroom::is_wanted); }
+  bool outruns(Slot backup) const { return headroom_.at(backup).backup_is_too_slow(); }
   // Whether its clients are kept waiting, by the server or by a link.
   bool is_strained(Instant now) const;
   bool link_is_full() const { return traffic_ && traffic_->backed_up_since() != kNever; }
@@ -53,8 +62,8 @@ class Primary {
   void release_output(Index stored, Instant now);
   void answer_callers(Index stored, Instant now);
   void make_headroom(Instant now);
+  bool time_passes(Instant now) const;
   bool may_propose() const;
-  bool someone_lags(Instant now) const;
   Instant wanted_at(Instant now) const;
   Instant allowed_at(Instant now) const;
   Index propose(const tcp::Events& events, Instant now);
@@ -70,10 +79,10 @@ class Primary {
   ServerControl control_;
   std::optional<GatewayTraffic> traffic_;
   GroupClock clock_;
-  Headroom headroom_;
-  uint32_t work_per_rest_ = 0;
+  bool is_outage_ = false;
+  std::map<runtime::JobId, Duration> callers_;  // When each last spoke, by the clock.
+  std::array<Headroom, kReplicas> headroom_;
   Instant last_proposal_;
-  Instant ran_all_at_;  // When the server first had no entry left, after the last proposal.
 };
 
 }  // namespace understudy::replica

@@ -9,7 +9,11 @@ Progress progress_of(const ReplicaView& replica, Instant now) {
                     .appended = last,
                     .replicated = node.replicated(),
                     .stored = node.durable(),
-                    .committed = node.commit().index};
+                    .committed = node.commit().index,
+                    .leads = node.role() == log::Role::kLeader};
+  if (const Index commit = progress.committed; commit < last) {
+    progress.next_bytes = node.base_at(commit + 1).bytes - node.base_at(commit).bytes;
+  }
   const Execution* execution = replica.server.execution();
   if (!execution) return progress;
   progress.runs_server = true;

@@ -1,4 +1,4 @@
-// How far a replica has got with its log, for timing the stages of a request.
+// How far a replica has got with its log, for timing and watching the stages of a request.
 #pragma once
 
 #include "replica/view.h"
@@ -12,12 +12,14 @@ struct Progress {
   Index replicated = 0;  // A second replica is known to have it.
   Index stored = 0;      // On this replica's disk.
   Index committed = 0;
+  uint64_t next_bytes = 0;  // Of the entry after that.
 
   bool runs_server = false;
   bool writes_checkpoint = false;
   Index delivered = 0;
   Index executed = 0;
 
+  bool leads = false;
   bool serving = false;
   Index first_held = 0;  // Of the entries whose output awaits its release. Zero if none does.
   Index last_held = 0;

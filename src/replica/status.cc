@@ -3,6 +3,9 @@
 namespace understudy::replica {
 namespace {
 
+// No failover takes as long.
+constexpr Duration kLongestPause = 1500ms;
+
 std::string describe_stopping(const runtime::Stopping& stopping) {
   return fmt::format("the server has had its stop signal, and is started again once these end: {}",
                      stopping.remaining);
@@ -14,6 +17,29 @@ std::string describe_role(const log::Node& node, const ServerLifecycle& server) 
   if (node.role() == log::Role::kCandidate) return "candidate";
   return node.has_state() && !server.transferring() && !server.diverged_at() ? "backup"
                                                                              : "rebuilding";
+}
+
+std::string describe(HoldUp::Cause cause, const ReplicaView& replica) {
+  using enum HoldUp::Cause;
+  switch (cause) {
+    case kServer: {
+      const Execution& execution = *replica.server.execution();
+      return fmt::format(
+          "its server is {} log entries behind",
+          std::max(replica.known_commit(), execution.delivered()) - execution.executed());
+    }
+    case kDisk:
+      return "its disk is stuck";
+    case kHost:
+      return "a file on its host does not answer";
+    case kCommit:
+      return "its log entries are not being committed";
+    case kRelease:
+      return "its server's output waits to be confirmed";
+    case kLink:
+      return "its link to a gateway takes no output";
+  }
+  return "";
 }
 
 bool is_recomputing(const ReplicaView& replica, Instant now) {
@@ -49,11 +75,12 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   if (is_recomputing(replica, now)) {
     return "its server is repeating a long computation that it finished before: wait for it";
   }
-  if (const Duration lag = server.lag(now); lag >= kReadyLag) {
-    return fmt::format("its server is {} log entries behind",
-                       replica.known_commit() - execution->executed());
+  if (const HoldUp hold_up = replica.hold_up(now); hold_up.wait >= kReadyLag) {
+    return describe(hold_up.cause, replica);
   }
-  if (replica.disk_wait(now) >= kReadyLag) return "its disk is stuck";
+  if (replica.review.gave_up_lately(now)) {
+    return "it gave up leading a moment ago, since its clients were not being served";
+  }
   const Condition* leader = replica.peers.find(*node.leader(), now);
   // After the primary's crash, a gateway needs both backups for its lease.
   if (const uint32_t reached = replica.gateways.reached(now);
@@ -71,6 +98,12 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
     return primary->control().obstacle();
   }
   if (primary && !primary->serving()) return "it is taking over";
+  if (primary && replica.gateways.awaits_admission(now)) {
+    return "the gateways that it reaches are new, and may carry nothing until an earlier one or "
+           "all three replicas know of them. List and start an earlier gateway, or start the "
+           "replica that is away, "
+           "if need be with an empty state folder";
+  }
   if (execution->starting()) return "the server is starting";
   if (execution->stack().counters().listeners == 0) {
     if (execution->stopping()) return describe_stopping(*execution->stopping());
@@ -102,6 +135,9 @@ Status status_of(const ReplicaView& replica, Instant now) {
                 .server_silence = is_recomputing(replica, now) ? 0ns : server.server_silence(now),
                 .takeovers = replica.leadership.takeovers().count(),
                 .record = server.record()};
+  if (const HoldUp still = replica.service.standstill(); primary && still.wait >= kLongestPause) {
+    status.standstill = describe(still.cause, replica);
+  }
   if (const Execution* execution = server.execution()) {
     status.executed = execution->executed();
     status.server_alive = execution->server_alive();
@@ -118,6 +154,13 @@ Status status_of(const ReplicaView& replica, Instant now) {
         "the server's clock is {} s ahead of the machines', and runs a tenth slow until they catch "
         "up; `understudy restart` resets it",
         primary->clock().ahead() / 1s));
+  }
+  for (Slot slot = 0; primary && slot < kReplicas; ++slot) {
+    if (!primary->outruns(slot)) continue;
+    status.record.notices.push_back(fmt::format(
+        "{}'s machine is too slow for this load: its server gained nothing while the primary's "
+        "rested a quarter of the time. Give it a faster or less busy one",
+        replica.settings.names.at(slot)));
   }
   if (const std::optional<Death> death = server.deaths().cannot_cut()) {
     status.record.notices.push_back(

@@ -16,6 +16,7 @@ struct Status {
   Epoch epoch = 0;
   std::optional<Slot> primary;
   std::string why_not_ready;  // Empty if it could serve within half a second.
+  std::string standstill;     // Why this primary serves nobody, if so.
   bool counts = false;
   bool serving = false;
   bool draining = false;

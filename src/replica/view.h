@@ -1,25 +1,42 @@
 // A replica's parts, for those that only describe them.
 #pragma once
 
+#include "replica/commit/reporter.h"
 #include "replica/group/hearsay.h"
 #include "replica/leadership.h"
+#include "replica/policy/host_questions.h"
+#include "replica/policy/path_review.h"
 #include "replica/policy/role_review.h"
 #include "replica/server/coroner.h"
+#include "replica/service_watch.h"
 
 namespace understudy::replica {
 
 struct ReplicaView : GroupView {
   const Claims& claims;
+  const Reporter& reporter;
   const Hearsay& hearsay;
   const ServerLifecycle& server;
+  const HostQuestions& questions;
+  const ServiceWatch& service;
   const Coroner& coroner;
   const Leadership& leadership;
   const RoleReview& review;
+  const PathReview& paths;
 
   // The furthest that this replica knows the log to be committed.
   Index known_commit() const { return std::max(hearsay.committed(), node.commit().index); }
   Duration disk_wait(Instant now) const {
     return now - node.oldest_unfinished_write().value_or(now);
+  }
+  // What gateways are told. If not, they hold their clients' packets, and soon refuse newcomers.
+  bool takes_clients() const { return leadership.serving() && !service.commits_have_stopped(); }
+  // The one judgement of its health: whatever has waited longest.
+  HoldUp hold_up(Instant now) const {
+    using enum HoldUp::Cause;
+    return std::max({HoldUp{kServer, server.lag(now)}, HoldUp{kDisk, disk_wait(now)},
+                     HoldUp{kHost, questions.wait(now)}, service.standstill()},
+                    [](const HoldUp& a, const HoldUp& b) { return a.wait < b.wait; });
   }
 };
 

@@ -72,7 +72,7 @@ class Call : public std::enable_shared_from_this<Call> {
   void route() {
     const std::string_view target = request_.get().target();
     path_ = target.substr(0, target.find('?'));
-    if (path_ != "/metrics" && path_ != "/health" && path_ != "/ready") {
+    if (path_ != "/metrics" && path_ != "/health" && path_ != "/ready" && path_ != "/alone") {
       return reply(http::status::not_found, "try /metrics, /health or /ready");
     }
     seen_ = observer_.ask();
@@ -89,10 +89,12 @@ class Call : public std::enable_shared_from_this<Call> {
   }
 
   void reply(const Observation& seen) {
-    if (path_ == "/ready" && !seen.not_ready.empty()) {
-      return reply(http::status::service_unavailable, seen.not_ready);
-    }
-    reply(http::status::ok, path_ == "/metrics" ? seen.metrics.text() : "ok");
+    if (path_ == "/metrics") return reply(http::status::ok, seen.metrics.text());
+    std::string objection = seen.unhealthy;
+    if (path_ == "/alone") objection = seen.alone ? "" : "it is not alone";
+    if (objection.empty() && path_ == "/ready") objection = seen.not_ready;
+    if (!objection.empty()) return reply(http::status::service_unavailable, objection);
+    reply(http::status::ok, "ok");
   }
 
   void reply(http::status status, const std::string& body) {

@@ -1,6 +1,7 @@
 // A node's HTTP endpoints for monitoring:
 //   /metrics   Prometheus text
-//   /health    200 while the node's loop is turning
+//   /health    200 while the node's loop is turning, unless another node should have its work
+//   /alone     200 while a gateway hears no majority and no other gateway
 //   /ready     200 while the node can do its job, and otherwise 503 with the reason
 #pragma once
 
@@ -15,7 +16,10 @@ namespace understudy::service {
 
 struct Observation {
   Metrics metrics;
-  std::string not_ready;  // The reason, or empty.
+  // Each is the reason, or empty. An unhealthy node is not ready either.
+  std::string unhealthy;
+  std::string not_ready;
+  bool alone = false;
 };
 
 // Serves from its own thread, but calls `observe` inside the loop's wait(). Callers need no key, so

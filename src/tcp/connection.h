@@ -5,10 +5,14 @@
 // ending(), wants_to_send() and deadline().
 #pragma once
 
+#include <unordered_map>
+
+#include "tcp/detour.h"
 #include "tcp/receiver.h"
 #include "tcp/sender.h"
 #include "tcp/timer_wheel.h"
 #include "tcp/timestamp_clock.h"
+#include "tcp/window_share.h"
 
 namespace understudy::tcp {
 
@@ -19,13 +23,17 @@ struct Context {
   uint16_t mss;  // The largest segment that we take.
   EventQueue events;
   TimestampClock clock;
+  size_t lent = 0;          // Of the budget for unread input.
   bool catching_up = true;  // Actions that earlier leaders saw may still be to come.
-  std::vector<StreamId> acknowledged_early;             // Those to tell when that ends.
-  boost::container::flat_map<Route, Duration> excused;  // All the time in which nothing could pass.
+  std::vector<StreamId> acknowledged_early;  // Those to tell when that ends.
+  // All the time in which nothing could pass anywhere, and in which nothing could on one route.
+  Duration excused_everywhere{};
+  boost::container::flat_map<Route, Duration> excused;
+  std::unordered_map<StreamId, Detour> detours;  // Only of the few that are in trouble.
 
   Duration excused_on(Route route) const {
     const auto found = excused.find(route);
-    return found == excused.end() ? 0ns : found->second;
+    return excused_everywhere + (found == excused.end() ? 0ns : found->second);
   }
 };
 
@@ -56,9 +64,12 @@ class Connection : public TimerWheel::Timer,
   };
 
   Connection(const Record& record, Context& context, bool inherited, Instant now);
+  ~Connection();
 
   const Record& record() const { return record_; }
   Route route() const { return route_; }
+  // Where its output goes.
+  Route outlet() const;
   Pool pool() const;
   Filing& filing() { return filing_; }
   const Filing& filing() const { return filing_; }
@@ -71,7 +82,8 @@ class Connection : public TimerWheel::Timer,
   bool disowns(const Segment& segment) const;
   // Whether it may have been held since an earlier connection, or an earlier wrap of this one.
   bool may_predate(const Segment& segment, Delivery delivery) const;
-  void receive(const Segment& segment, Route route, bool redelivered, Instant now);
+  // Returns whether the client keeps repeating itself, so that its route may be at fault.
+  bool receive(const Segment& segment, Route route, bool redelivered, Instant now);
   bool is_superseded_by(const Segment& syn) const;
   void on_too_big(const TooBig& report, Instant now) { sender_.on_too_big(report, now); }
   // Returns false if the event tells the control block nothing.
@@ -83,8 +95,6 @@ class Connection : public TimerWheel::Timer,
 
   // Tells the client where we stand, in case the last leader's final words were lost.
   void announce();
-  // Returns whether the client must now be told of more room.
-  bool offer_window() { return receiver_.offer_window(); }
 
   Instant deadline() const;
   // Returns whether the client has failed to answer again, so that its route may be at fault.
@@ -95,8 +105,10 @@ class Connection : public TimerWheel::Timer,
   // Adds one packet.
   void send(Pieces& batch, Instant now);
   Segment reset() const;
-  // From before all that the client has, so that it answers and ignores the rest.
+  // From before all that the client has, so that it answers and ignores the rest. Or the SYN-ACK.
   Segment probe() const;
+  // Output returns to its own route, until the client answers the probe that those have been given.
+  void on_sought(std::span<const Route> probed, Instant now);
   // How many timers have run out since the client was last heard. It wraps.
   uint16_t silences() const { return silences_; }
 
@@ -111,7 +123,14 @@ class Connection : public TimerWheel::Timer,
   Segment header() const;
   void note_path(Route route, Instant now);
   void take_excuses(Instant now);
+  void grant(Instant now);
+  void hold_share() { share_.hold(receiver_.farthest() - record_.consumed, context_.lent); }
   void challenge(Instant now);
+  bool is_repeat(const Segment& segment, Claimed at) const;
+  Detour* detour() const;
+  void note_answer(const Segment& segment, Offset acknowledged_before, Instant now);
+  void receive_acceptable(const Segment& segment, Claimed at, Route route, bool redelivered,
+                          Instant now);
   void receive_reset(Claimed at, Instant now);
   void receive_unacceptable(const Segment& segment, Claimed at, Route route, Instant now);
   void establish(const Segment& segment, Instant now);
@@ -121,7 +140,7 @@ class Connection : public TimerWheel::Timer,
   Instant give_up_at() const;
   Instant prompt_at() const;
   void send_data(Pieces& batch, Segment& segment, Range range, Instant now);
-  Segment syn_ack(Instant now);
+  Segment syn_ack() const;
   void prompted(Instant now);
 
   const Record& record_;
@@ -145,6 +164,7 @@ class Connection : public TimerWheel::Timer,
   Duration excused_;  // How much of its route's has been taken.
   Offset logged_acknowledgment_;
   Path logged_path_;
+  WindowShare share_;
   Receiver receiver_;
   Sender sender_;
 };

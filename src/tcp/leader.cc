@@ -141,17 +141,9 @@ void Leader::on_committed(const Event& event, Table::Row* row, Instant now) {
 void Leader::on_action(const Action& action, Table::Row* row, Instant now) {
   if (const auto* passed = std::get_if<action::Passed>(&action.what))
     on_passed(passed->serial, now);
-  if (std::holds_alternative<action::Pressure>(action.what)) offer_windows(now);
   if (row == nullptr || !row->control) return;
   row->control->on_action(action, now);
   settle(*row->control, now);
-}
-
-void Leader::offer_windows(Instant now) {
-  if (context_.commons.pressure) return;
-  for (const auto& [id, row] : table_.rows()) {
-    if (row->control && row->control->offer_window()) settle(*row->control, now);
-  }
 }
 
 void Leader::receive(ByteView packets, Delivery delivery, Instant now) {
@@ -214,9 +206,9 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
   }
   if (connection.disowns(segment)) return receive_stray(segment, route, redelivered, now);
   if (connection.may_predate(segment, delivery)) return false;
-  const Route route_before = connection.route();
-  connection.receive(segment, route, redelivered, now);
-  if (connection.route() != route_before) Scheduler::remove(connection);
+  const Route outlet_before = connection.outlet();
+  if (connection.receive(segment, route, redelivered, now)) seek_client(connection, now);
+  if (connection.outlet() != outlet_before) Scheduler::remove(connection);
   settle(connection, now);
   return true;
 }
@@ -321,7 +313,7 @@ void Leader::give_up(Connection& connection, Instant now) {
   if (connection.has_said_all()) return end(connection, Ending::kClosed, now);
   // The decision is this leader's own, so the client hears of it only once it is committed.
   if (connection.pool() != Kind::kHalfOpen) {
-    held_.push_back({barrier(now), connection.reset(), connection.route()});
+    held_.push_back({barrier(now), connection.reset(), connection.outlet()});
   }
   end(connection, Ending::kTimedOut, now);
 }
@@ -384,19 +376,25 @@ void Leader::note_stall(std::span<const Route> routes, Instant now) {
 
 // A client that only receives never shows that it has moved to another gateway, but its answer to
 // a probe does. Its own route gets every resend meanwhile.
-void Leader::seek_client(const Connection& connection, std::span<const Route> routes) {
+void Leader::seek_client(Connection& connection, Instant now) {
+  const std::vector<Route>& routes = open_routes_;
+  std::vector<Route> probed;
   constexpr size_t kRoutesAtOnce = 4;
   for (size_t i = 0; i < std::min(kRoutesAtOnce, routes.size()); ++i) {
     const Route route = routes[(connection.silences() * kRoutesAtOnce + i) % routes.size()];
-    if (route != connection.route()) send_loose(connection.probe(), route);
+    if (route != connection.route()) probed.push_back(route);
   }
+  for (const Route route : probed) send_loose(connection.probe(), route);
+  if (connection.outlet() != connection.route()) Scheduler::remove(connection);
+  connection.on_sought(probed, now);
 }
 
 void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
   timers_run_at_ = now;
+  open_routes_.assign(open_routes.begin(), open_routes.end());
   while (TimerWheel::Timer* timer = timers_.pop(now)) {
     auto& connection = static_cast<Connection&>(*timer);
-    if (connection.run_timers(now)) seek_client(connection, open_routes);
+    if (connection.run_timers(now)) seek_client(connection, now);
     settle(connection, now);
   }
   if (announce_at_ <= now) announce_some(now);

@@ -22,7 +22,9 @@ class Leader {
 
   // As in Stack.
   void receive(ByteView packets, Delivery delivery, Instant now);
-  void excuse(Route route, Duration time) { context_.excused[route] += time; }
+  void excuse(std::optional<Route> route, Duration time) {
+    (route ? context_.excused[*route] : context_.excused_everywhere) += time;
+  }
   void note_stall(std::span<const Route> routes, Instant now);
   void run_timers(Instant now, std::span<const Route> open_routes);
   size_t pending_event_bytes() const;
@@ -71,12 +73,11 @@ class Leader {
   void trim_pools(Instant now);
   void end(Connection& connection, Ending how, Instant now);
   void give_up(Connection& connection, Instant now);
-  void offer_windows(Instant now);
 
   uint64_t barrier(Instant now);
   void on_passed(uint64_t serial, Instant now);
   void release(const Held& held, Instant now);
-  void seek_client(const Connection& connection, std::span<const Route> routes);
+  void seek_client(Connection& connection, Instant now);
   void send_loose(const Segment& segment, Route route);
 
   Stack::Options options_;
@@ -101,6 +102,7 @@ class Leader {
   std::deque<StreamId> unannounced_;
   std::vector<Table::Abandoned> abandoned_;  // Whose clients are yet to be told.
   Instant announce_at_;
+  std::vector<Route> open_routes_;
   Instant timers_run_at_ = Instant::min();
 };
 

@@ -141,9 +141,9 @@ struct Listening {
   PortState state = PortState::kClosed;
 };
 
-// Whether unread input, over all connections, is beyond its budget.
-struct Pressure {
-  bool high = false;
+// How much input, beyond their smallest buffers, all open connections together may be offered.
+struct InputBudget {
+  size_t bytes = 0;
 };
 
 struct Passed {
@@ -158,7 +158,7 @@ struct Refused {};
 struct Action {
   StreamId id = 0;  // As in Event.
   std::variant<action::Output, action::Consumed, action::Shutdown, action::Released, Patience,
-               action::Listening, action::Pressure, action::Passed, action::Refused,
+               action::Listening, action::InputBudget, action::Passed, action::Refused,
                action::LargeOutput>
       what;
 };

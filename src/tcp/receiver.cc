@@ -16,9 +16,8 @@ constexpr size_t kAsGoodAsShut = 1460;
 
 }  // namespace
 
-Receiver::Receiver(const Record& record, const Commons& commons)
+Receiver::Receiver(const Record& record)
     : record_(record),
-      commons_(commons),
       logged_(record.input),
       granted_(record.edge),
       acknowledged_(record.input.acknowledgment()),
@@ -94,7 +93,7 @@ void Receiver::take(const Segment& segment, Claimed at, bool redelivered, EventQ
   if (at + segment.length() <= claimed(record_.input.acknowledgment())) {
     return redelivered ? owe_acknowledgment() : report_repeat(at, segment.length());
   }
-  const Offset limit = std::min(edge(), logged_.fin().value_or(record_.edge));
+  const Offset limit = logged_.fin().value_or(record_.edge);
   const Range range{Offset(std::max(at, committed)), Offset(std::clamp<Claimed>(end, 0, limit))};
   // What cannot be taken, and what we hold already beyond a hole, changes nothing in the log.
   const bool held = range.begin < range.end && !record_.input.first_gap_in(range);
@@ -126,9 +125,7 @@ void Receiver::report_repeat(Claimed at, size_t length) {
   owe_acknowledgment();
 }
 
-void Receiver::grant(EventQueue& events, Instant now) {
-  const Offset edge = record_.consumed +
-                      (commons_.pressure ? kSmallestBuffer : buffer_size_after(record_.consumed));
+void Receiver::grant(Offset edge, EventQueue& events, Instant now) {
   if (edge < granted_ + kWindowStep || logged_.complete()) return;
   granted_ = edge;
   // While the client has ample room, the news can wait for other events.
@@ -168,12 +165,10 @@ void Receiver::on_data_committed(Range range, size_t mss, Instant now) {
 }
 
 // As on Linux, an update goes by itself only if it at least doubles the window.
-bool Receiver::offer_window() {
+void Receiver::offer_window() {
   const Offset next = record_.input.next();
   const size_t left = advertised_edge_ - std::min(advertised_edge_, next);
-  const bool doubled = window() > 2 * left;
-  owed_ |= doubled;
-  return doubled;
+  owed_ |= window() > 2 * left;
 }
 
 void Receiver::run_timers(Instant now) {
@@ -193,15 +188,8 @@ bool Receiver::withholds() const {
   return stall_probe_.withholds(record_.input.next()) && !logged_.fin() && !record_.aborted;
 }
 
-// Past the input budget the window shrinks. A client that is shown a shut window waits for ever,
-// but one whose data is refused in an open window times out.
-Offset Receiver::edge() const {
-  return commons_.pressure ? std::min(record_.edge, record_.consumed + kSmallestBuffer)
-                           : record_.edge;
-}
-
 uint16_t Receiver::window_field() const {
-  const size_t room = edge() - std::min(edge(), record_.input.acknowledgment());
+  const size_t room = record_.edge - std::min(record_.edge, record_.input.acknowledgment());
   return std::min<size_t>(record_.handshake.peer_scale ? room >> kWindowScale : room, UINT16_MAX);
 }
 

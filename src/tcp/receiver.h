@@ -18,7 +18,7 @@ class Receiver {
  public:
   enum class Match : uint8_t { kOutside, kInWindow, kExact };
 
-  Receiver(const Record& record, const Commons& commons);
+  explicit Receiver(const Record& record);
 
   Claimed offset_of(uint32_t sequence) const;
   // RFC 9293, 3.10.7.4, except that an acknowledgment is heard while the window is shut.
@@ -40,11 +40,13 @@ class Receiver {
   // Acknowledges a segment that came again, with a D-SACK if all of it is committed.
   void report_repeat(Claimed at, size_t length);
   // Logs a new edge for the window, if the server has made enough room.
-  void grant(EventQueue& events, Instant now);
+  void grant(Offset edge, EventQueue& events, Instant now);
+  // How far input may yet reach.
+  Offset farthest() const { return logged_.fin().value_or(granted_); }
 
   void on_data_committed(Range range, size_t mss, Instant now);
-  // Owes an acknowledgment if the window has grown enough, and returns whether it had.
-  bool offer_window();
+  // Owes an acknowledgment if the window has grown enough.
+  void offer_window();
 
   void owe_acknowledgment() { owed_ = true; }
   bool owes_acknowledgment() const { return owed_ || duplicates_owed_ > 0; }
@@ -62,14 +64,12 @@ class Receiver {
 
  private:
   void echo(const Segment& segment, Instant now);
-  Offset edge() const;
   uint16_t window_field() const;
   size_t window() const;
   void note_recent(Range range);
   void add_sacks(Segment& segment) const;
 
   const Record& record_;
-  const Commons& commons_;
   Arrivals logged_;  // The record's, and what is on its way there.
   Offset granted_;
   Offset acknowledged_;  // As last sent.

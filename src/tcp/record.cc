@@ -76,7 +76,7 @@ void Commons::apply(const Action& action) {
                    ports[listening.port] = listening.state;
                    if (listening.state == PortState::kClosed) ports.erase(listening.port);
                  },
-                 [&](const action::Pressure& news) { pressure = news.high; },
+                 [&](const action::InputBudget& news) { input_budget = news.bytes; },
                  [](const auto&) {},
              },
              action.what);

@@ -13,6 +13,8 @@ namespace understudy::tcp {
 // Either direction's buffer starts small and grows by what has passed through it.
 inline constexpr size_t kSmallestBuffer = 128 * kKiB;
 inline constexpr size_t kLargestBuffer = 4 * kMiB;
+// For all connections together.
+inline constexpr size_t kLargestBudget = 256 * kMiB;
 // Input is reported as consumed, and the window is moved, in steps of at least this.
 inline constexpr size_t kWindowStep = 32 * kKiB;
 
@@ -54,7 +56,7 @@ struct Commons {
   uint64_t timestamp_ceiling = 0;
   uint64_t last_barrier = 0;
   boost::container::flat_map<uint16_t, PortState> ports;  // None is closed.
-  bool pressure = false;
+  size_t input_budget = kLargestBudget;
 
   PortState port_state(uint16_t port) const;
 

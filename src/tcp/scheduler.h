@@ -15,7 +15,7 @@ class Scheduler {
   // Queues a connection that wants to send, unless it is queued already.
   void add(Connection& connection) {
     if (connection.Link<ToSend>::is_linked()) return;
-    Lane& lane = lanes_[connection.route()];
+    Lane& lane = lanes_[connection.outlet()];
     (connection.is_bulk() ? lane.bulk : lane.small).push_back(connection);
     lane.has_news = true;
   }

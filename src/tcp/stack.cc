@@ -67,7 +67,7 @@ void Stack::receive_batch(ByteView packets, Route route, bool redelivered, Insta
   state_->leading().receive(packets, {route, redelivered, horizon}, now);
 }
 
-void Stack::excuse(Route route, Duration time) {
+void Stack::excuse(std::optional<Route> route, Duration time) {
   state_->leading().excuse(route, time);
 }
 

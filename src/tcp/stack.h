@@ -9,6 +9,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/bytes.h"
@@ -71,9 +72,9 @@ class Stack {
   // The rest is for a leader. `packets` is a batch, as in base/packet_batch.h.
   void receive_batch(ByteView packets, Route route, bool redelivered, Instant now,
                      Horizon horizon = UINT64_MAX);
-  // Says that nothing could pass on this route for that long, which must not count against its
-  // clients. Call it before run_timers().
-  void excuse(Route route, Duration time);
+  // Says that nothing could pass on this route, or else on any, for that long, which must not count
+  // against its clients. Call it before run_timers().
+  void excuse(std::optional<Route> route, Duration time);
   // Says that clients on these routes have had no service for a long time. Call it before
   // transmit() can acknowledge what they sent meanwhile.
   void note_stall(std::span<const Route> routes, Instant now);

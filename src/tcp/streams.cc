@@ -12,7 +12,6 @@
 namespace understudy::tcp {
 namespace {
 
-constexpr size_t kLargestBudget = 256 * kMiB;
 constexpr size_t kPressedOutputBuffer = 32 * kKiB;
 
 // Shorter input is copied out of its entry, and shorter output into the actions.
@@ -102,9 +101,11 @@ struct Streams::State {
   boost::unordered_flat_map<StreamId, std::unique_ptr<Stream>> streams;
   std::map<uint16_t, std::deque<StreamId>> accept_queues;
   size_t input_held = 0;
+  size_t input_left_over = 0;  // Unread, of connections that have ended.
   size_t output_held = 0;
   size_t budget = kLargestBudget;
-  size_t most_waiting = SIZE_MAX;  // For accept(), at all ports together.
+  // New SYNs are dropped while the buffers hold this much, or those that wait for accept() could.
+  size_t most_held = SIZE_MAX;
 
   Changes changes;
   Bytes actions;
@@ -150,6 +151,11 @@ struct Streams::State {
     Writer{actions}(action);
   }
 
+  void announce_input_budget() {
+    const size_t bytes = budget - std::min(budget, input_left_over / kMiB * kMiB);
+    if (bytes != commons.input_budget) announce({0, action::InputBudget{bytes}});
+  }
+
   template <class What>
   void act(Stream& stream, const What& what) {
     if (stream.ended) return;
@@ -168,7 +174,8 @@ struct Streams::State {
     if (own >= kShortAcceptQueue) {
       for (const auto& [other, queue] : accept_queues) all += queue.size();
     }
-    const bool full = own >= kFullAcceptQueue || (own >= kShortAcceptQueue && all >= most_waiting);
+    const bool full = own >= kFullAcceptQueue || input_held + output_held > most_held ||
+                      (own >= kShortAcceptQueue && all >= most_held / kSmallestBuffer);
     set_port_state(port, full ? PortState::kFull : PortState::kOpen);
   }
 
@@ -186,9 +193,10 @@ struct Streams::State {
   }
 
   void drop_input(Stream& stream, Offset before) {
-    input_held -= stream.input.span();
+    const size_t held = stream.input.span();
     stream.input.drop_before(before);
-    input_held += stream.input.span();
+    input_held -= held - stream.input.span();
+    if (stream.ended) input_left_over -= held - stream.input.span();
   }
 
   void consume(Stream& stream, Offset next) {
@@ -289,6 +297,7 @@ struct Streams::State {
     output_held -= record.output.span();
     record.output.drop_before(record.output.back());
     stream.ended = true;
+    input_left_over += stream.input.span();
     stream.error = error_for(how, record);
     notify(stream, true, true);
     if (record.released || !record.established) release(stream, false);
@@ -335,14 +344,12 @@ const Streams::Changes& Streams::apply(const SharedBytes& events) {
   for_each_message<Event>(
       events, [this](StreamId id) { prefetch(state_->find(id)); },
       [&](const Event& event) { state_->apply(event, events); });
+  state_->announce_input_budget();
+  for (const auto& [port, queue] : state_->accept_queues) state_->open_or_fill(port);
   return state_->changes;
 }
 
 Actions Streams::take_actions() {
-  const bool pressure = state_->commons.pressure;
-  if ((state_->input_held > (pressure ? state_->budget / 4 * 3 : state_->budget)) != pressure) {
-    state_->announce({0, action::Pressure{!pressure}});
-  }
   if (state_->actions.empty()) return {};
   Actions taken{SharedBytes(std::exchange(state_->actions, {})),
                 std::exchange(state_->outputs, {})};
@@ -352,7 +359,7 @@ Actions Streams::take_actions() {
 
 void Streams::set_budget(size_t bytes) {
   state_->budget = std::min(bytes, kLargestBudget);
-  state_->most_waiting = bytes / kSmallestBuffer * 2;
+  state_->most_held = 2 * bytes;
 }
 
 void Streams::listen(uint16_t port) {
@@ -524,6 +531,7 @@ void Streams::fields(Reader& archive) {
     auto stream = std::make_unique<Stream>();
     archive(*stream);
     state_->input_held += stream->input.span();
+    if (stream->ended) state_->input_left_over += stream->input.span();
     state_->output_held += stream->record.output.span();
     const StreamId id = stream->record.id;
     state_->streams[id] = std::move(stream);

@@ -89,9 +89,9 @@ class Streams {
   // What the Stack must learn of everything since the last call.
   Actions take_actions();
 
-  // Once all connections together hold more than this, or than 256 MiB, in one direction, every
-  // buffer for that falls back to a small size. Those that wait for accept() could fill twice this
-  // at most. It is not saved.
+  // Beyond a small buffer each, all connections together hold no more than this, or than 256 MiB,
+  // in one direction. No more are admitted while they hold twice this, or those that wait for
+  // accept() could. It is not saved.
   void set_budget(size_t bytes);
 
   // Publishes a port. Both calls may be repeated; unlisten() resets whatever was not accepted.

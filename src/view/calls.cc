@@ -4,8 +4,11 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/split.hpp>
 #include <climits>
 
+#include "base/files.h"
+#include "base/hash.h"
 #include "base/report.h"
 
 namespace understudy::view {
@@ -66,6 +69,23 @@ void pass_gates(fuse_req_t request, const Version& version) {
                                                            : S_IXOTH;
     if ((gate.permissions & needed) == 0) throw Refusal{EACCES};
   }
+}
+
+// A thread keeps its number through exec, and numbers are used again. So its name and the time of
+// its start count too, and the place of its stack if that is shown.
+uint64_t identify_program(pid_t thread) try {
+  constexpr size_t kStart = 19;
+  constexpr size_t kStack = 25;
+  const Bytes status = read_file(fmt::format("/proc/{0}/task/{0}/stat", thread));
+  const std::string_view text = text_of(status);
+  const size_t name_end = text.rfind(") ");
+  if (name_end == std::string_view::npos) return thread;
+  std::vector<std::string> fields;
+  boost::split(fields, text.substr(name_end + 2), [](char each) { return each == ' '; });
+  return hash_of(bytes_of(
+      fmt::format("{} {} {}", text.substr(0, name_end), fields.at(kStart), fields.at(kStack))));
+} catch (const SystemError&) {
+  return thread;
 }
 
 }  // namespace
@@ -150,17 +170,21 @@ bool Calls::is_gated(const Version& version, NodeId id) const {
 
 // An incremental backup saves what has changed since the last one began. A write from before its
 // start that it did not see would be passed over by every later one.
-void Calls::admit_lister(pid_t thread) {
-  const Instant now = Clock::now();
-  const auto is_over = [&](const auto& lister) { return now - lister.second > kLongestJobPause; };
-  if (const auto known = listers_.find(thread); known == listers_.end() || is_over(*known)) {
-    std::erase_if(listers_, is_over);
+void Calls::admit(LastSeen& readers, fuse_req_t request) {
+  if (present_ == nullptr) return;
+  const uint64_t reader = identify_program(fuse_req_ctx(request)->pid);
+  const auto is_over = [](const auto& each) {
+    return Clock::now() - each.second > kLongestJobPause;
+  };
+  if (const auto known = readers.find(reader); known == readers.end() || is_over(*known)) {
+    std::erase_if(readers, is_over);
     if (!present_->catch_up()) throw Refusal{EIO};
   }
-  listers_[thread] = now;
+  readers[reader] = Clock::now();
 }
 
 void Calls::lookup(fuse_req_t request, NodeId parent, const char* name) {
+  admit(readers_, request);
   const auto [version, directory] = as_it_is_now(parent);
   if (is_gated(*version, parent)) pass_gates(request, *version);
   const Inode inode = or_refuse(version->lookup(directory, name));
@@ -240,7 +264,7 @@ void Calls::close(NodeId id) {
 }
 
 void Calls::opendir(fuse_req_t request, NodeId id, fuse_file_info* file) {
-  if (present_ != nullptr) admit_lister(fuse_req_ctx(request)->pid);
+  admit(listers_, request);
   Seen seen = as_it_is_now(id);
   if (is_gated(*seen.version, id)) pass_gates(request, *seen.version);
   open_folders_[file->fh = ++last_handle_] = std::move(seen);

@@ -36,7 +36,8 @@ class Calls {
   Seen move_to_present(NodeId id);
   double lease() const;
   bool is_gated(const Version& version, NodeId id) const;
-  void admit_lister(pid_t thread);
+  using LastSeen = std::unordered_map<uint64_t, Instant>;
+  void admit(LastSeen& readers, fuse_req_t request);
 
   void lookup(fuse_req_t request, NodeId parent, const char* name);
   void forget(fuse_req_t request, NodeId id, uint64_t lookups);
@@ -59,7 +60,8 @@ class Calls {
   bool keeps_gates_;
   fuse_session* session_ = nullptr;
   Nodes nodes_;
-  std::unordered_map<pid_t, Instant> listers_;  // When each last opened a folder.
+  LastSeen listers_;  // Programs that open folders,
+  LastSeen readers_;  // and that look names up.
   std::unordered_map<uint64_t, Seen> open_folders_;
   uint64_t last_handle_ = 0;
   const volume::Snapshot* last_used_ = nullptr;  // Only to compare: it may be gone.

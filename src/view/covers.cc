@@ -10,9 +10,14 @@
 
 #include "base/paths.h"
 #include "base/report.h"
+#include "view/aside.h"
 
 namespace understudy::view {
 namespace {
+
+using Problems = std::vector<std::string>;
+
+constexpr Duration kMoveRetryInterval = 60s;
 
 // Whoever may write above the folder could otherwise lead root's mounts anywhere.
 Fd open_point(const Path& point) {
@@ -42,8 +47,35 @@ void detach(const Path& point, uint64_t mount) {
   must(umount2(path_to(top).c_str(), MNT_DETACH), "cannot unmount {}", point.string());
 }
 
+// With all that is mounted below it. It is mounted nowhere, and lasts while it is open.
+Fd copy_mounts(const Fd& folder, const Path& name, mount_attr wanted) {
+  Fd copy(must(open_tree(folder.get(), "",
+                         OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH | AT_RECURSIVE),
+               "cannot bind {}", name.string()));
+  must(mount_setattr(copy.get(), "", AT_EMPTY_PATH | AT_RECURSIVE, &wanted, sizeof wanted),
+       "cannot bind {}", name.string());
+  return copy;
+}
+
+Fd open_for_moving(const Path& place) {
+  return copy_mounts(open_file(place, O_PATH), place, {.attr_clr = MOUNT_ATTR_RDONLY});
+}
+
+void attempt(Problems& problems, const Path& folder, const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const std::exception& error) {
+    problems.push_back(fmt::format("{}: {}", folder.string(), error.what()));
+  }
+}
+
 void remove_stray_originals() {
   for (const Path& place : list_stray_originals()) {
+    try {
+      put_back(open_for_moving(place), place);
+    } catch (const Error& error) {
+      report_warning("{}", error.what());
+    }
     must(umount2(place.c_str(), MNT_DETACH), "cannot unmount {}", place.string());
     rmdir(place.c_str());
   }
@@ -62,15 +94,11 @@ void create_closed_folders(const Path& folder, mode_t mode = S_IRWXU) {
 }
 
 // The copy is private, or the guard would be passed on to it.
-void put_original_aside(const Path& point, const Fd& folder) {
+void bind_original(const Path& point, const Fd& folder) {
   const Path place = place_for_original(point);
   std::filesystem::create_directory(place);
-  const Fd copy(must(open_tree(folder.get(), "",
-                               OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH | AT_RECURSIVE),
-                     "cannot bind {}", point.string()));
-  mount_attr wanted{.attr_set = MOUNT_ATTR_RDONLY, .propagation = MS_PRIVATE};
-  must(mount_setattr(copy.get(), "", AT_EMPTY_PATH | AT_RECURSIVE, &wanted, sizeof wanted),
-       "cannot bind {}", point.string());
+  const Fd copy =
+      copy_mounts(folder, point, {.attr_set = MOUNT_ATTR_RDONLY, .propagation = MS_PRIVATE});
   must(move_mount(copy.get(), "", AT_FDCWD, place.c_str(), MOVE_MOUNT_F_EMPTY_PATH),
        "cannot mount on {}", place.string());
 }
@@ -96,23 +124,18 @@ Fd lock_covers() {
   return lock;
 }
 
-void require_on_top(const Cover& cover) {
-  if (cover.is_on_top) return;
-  throw Error(
-      "another file system was mounted on {} after its cover; unmount that, and make it "
-      "part of local-fs.target",
-      cover.point.string());
-}
-
 // The kernel takes away most copies of a mount along with it, so the list is made afresh each time.
 // A later cover may hide an earlier one.
-void remove_each(const std::function<bool(const Cover&)>& is_unwanted) {
+void remove_each(const std::function<bool(const Cover&)>& is_unwanted, Problems& problems) {
   for (;;) {
     remove_stray_originals();
     const std::vector<Cover> covers = list_covers();
     const auto cover = std::find_if(covers.rbegin(), covers.rend(), is_unwanted);
     if (cover == covers.rend()) return;
-    require_on_top(*cover);
+    if (cover->has_original) {
+      attempt(problems, cover->folder,
+              [&] { put_back(open_for_moving(place_for_original(cover->point)), cover->point); });
+    }
     if (cover->has_view) detach(cover->point, cover->view);
     detach(cover->point, cover->guard);
     report_info("{} is no longer covered", cover->point.string());
@@ -129,16 +152,32 @@ bool is_served(const Cover& cover) try {
   return false;
 }
 
-void remove_covers(const std::string& replica) {
-  if (list_covers().empty() && list_stray_originals().empty()) return;
+std::vector<std::string> remove_covers(const std::string& replica) {
+  if (list_covers().empty() && list_stray_originals().empty()) return {};
   const Fd lock = lock_covers();
-  remove_each([&](const Cover& cover) { return replica.empty() || cover.replica == replica; });
+  Problems problems;
+  remove_each([&](const Cover& cover) { return replica.empty() || cover.replica == replica; },
+              problems);
+  return problems;
+}
+
+std::vector<std::string> put_back_uncovered(const std::set<Path>& folders) {
+  if (folders.empty()) return {};
+  const Fd lock = lock_covers();
+  Problems problems;
+  for (const Path& folder : folders) {
+    attempt(problems, folder, [&] {
+      const Uncovered place = beneath_covers(folder);
+      if (place.location != place.name || !is_directory(place.name)) return;
+      put_back(open_point(place.name), place.name);
+    });
+  }
+  return problems;
 }
 
 Covers::~Covers() try {
   for (const Cover& cover : list_covers()) {
-    if (cover.replica == replica_ && cover.has_view && cover.is_on_top)
-      detach(cover.point, cover.view);
+    if (cover.replica == replica_ && cover.has_view) detach(cover.point, cover.view);
   }
 } catch (const Error& error) {
   report_warning("{}", error.what());
@@ -156,20 +195,15 @@ std::set<Path> Covers::covered() const {
 std::vector<std::string> Covers::arrange(const std::set<Path>& folders,
                                          const std::set<Path>& guard_only) {
   const Fd lock = lock_covers();
-  std::vector<std::string> problems;
-  const auto attempt = [&](const Path& folder, const std::function<void()>& work) {
-    try {
-      work();
-    } catch (const std::exception& error) {
-      problems.push_back(fmt::format("{}: {}", folder.string(), error.what()));
-    }
-  };
+  Problems problems;
   for (const Path& folder : covered()) {
-    attempt(folder, [&] {
-      remove_each([&](const Cover& cover) {
-        return cover.replica == replica_ && cover.folder == folder &&
-               (!folders.contains(folder) || !cover.has_original);
-      });
+    attempt(problems, folder, [&] {
+      remove_each(
+          [&](const Cover& cover) {
+            return cover.replica == replica_ && cover.folder == folder &&
+                   (!folders.contains(folder) || !cover.has_original);
+          },
+          problems);
     });
   }
   std::erase_if(shown_, [&](const auto& each) {
@@ -177,17 +211,37 @@ std::vector<std::string> Covers::arrange(const std::set<Path>& folders,
            each.second.session->has_ended();
   });
   for (const Path& folder : folders) {
-    attempt(folder, [&] {
+    attempt(problems, folder, [&] {
       if (!find(folder)) guard(folder);
       const Cover cover = find(folder).value();
-      require_on_top(cover);
       if (cover.has_view && shown_.contains(folder)) return;
       if (cover.has_view) detach(cover.point, cover.view);
       if (!guard_only.contains(folder)) show(cover);
     });
   }
-  attempt(kOriginalsFolder, remove_stray_originals);
+  attempt(problems, kOriginalsFolder, remove_stray_originals);
   return problems;
+}
+
+std::string Covers::keep_aside(const Path& folder, bool is_wanted) {
+  if (const auto moved = moved_.find(folder); moved != moved_.end()) {
+    const auto& [is_aside, at, problem] = moved->second;
+    const bool is_due = !problem.empty() && Clock::now() - at > kMoveRetryInterval;
+    if (is_aside == is_wanted && !is_due) return problem;
+  }
+  const Fd lock = lock_covers();
+  const std::optional<Cover> cover = find(folder);
+  if (!cover) return "";
+  Moved& moved = moved_[folder] = {is_wanted, Clock::now()};
+  try {
+    const Fd original = open_for_moving(place_for_original(cover->point));
+    (is_wanted ? set_aside : put_back)(original, cover->point);
+  } catch (const Error& error) {
+    moved.problem = fmt::format(
+        "{}{}", error.what(),
+        is_wanted ? ". A snapshot of this disk would show stale files as current ones" : "");
+  }
+  return moved.problem;
 }
 
 std::optional<Cover> Covers::find(const Path& folder) const {
@@ -198,6 +252,7 @@ std::optional<Cover> Covers::find(const Path& folder) const {
 }
 
 void Covers::guard(const Path& folder) {
+  moved_.erase(folder);
   remove_stray_originals();
   const Uncovered place = beneath_covers(folder, refuse_link_of_user);
   for (const Cover& other : list_covers()) {
@@ -207,7 +262,7 @@ void Covers::guard(const Path& folder) {
   const Cover cover{replica_, folder, place.name};
   create_closed_folders(cover.point);
   const Fd point = open_point(cover.point);
-  put_original_aside(cover.point, point);
+  bind_original(cover.point, point);
   // The kernel remembers what it is told once, and fails all else when the session has ended.
   const Session session(nullptr, mount_fuse(cover, point, kGuardType));
   struct statx status {};

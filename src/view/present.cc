@@ -34,6 +34,7 @@ bool Present::catch_up() {
   if (next_.valid()) take_next();
   ask();
   if (next_.valid()) take_next();
+  caught_up_at_ = Clock::now();
   return as_of_ >= wanted;
 }
 
@@ -41,7 +42,9 @@ void Present::require() {
   adopt(supply_());
 }
 
-Duration Present::lease() const {
+Duration Present::lease() {
+  if (Clock::now() < caught_up_at_ + kLease) return 0ns;
+  remembered_until_ = lease_end_;
   return std::max<Duration>(lease_end_ - kLeaseMargin - Clock::now(), 0ns);
 }
 
@@ -70,7 +73,7 @@ void Present::ask() {
 
 void Present::adopt(const Vouched& vouched) {
   auto version = std::make_shared<Version>(vouched, top_);
-  if (!version_ || !version->is_like(*version_)) std::this_thread::sleep_until(lease_end_);
+  if (!version_ || !version->is_like(*version_)) std::this_thread::sleep_until(remembered_until_);
   if (!is_young(vouched.as_of)) throw Error("the group took too long to write a checkpoint");
   version_ = std::move(version);
   as_of_ = vouched.as_of;

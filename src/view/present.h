@@ -28,7 +28,8 @@ class Present {
   void cancel() const { cancel_(); }
   // For how long the kernel may remember what the last get() showed. All such times end together,
   // before the version changes, so that one version's permissions never open another's files.
-  Duration lease() const;
+  // There are none just after catch_up(), when the next program may be about to start.
+  Duration lease();
   // The replicas no longer have all of that snapshot, which need not be the present one.
   void discard(const volume::Snapshot* overtaken);
   // Lets go of what has grown too old, so that no replica keeps it for nobody.
@@ -49,6 +50,8 @@ class Present {
   Instant as_of_;
   std::function<bool()> is_kept_;
   Instant lease_end_;
+  Instant remembered_until_;  // The end of the last lease that the kernel was given.
+  Instant caught_up_at_;
   std::string failure_;
   Instant failed_at_;
   std::future<Vouched> next_;

@@ -28,6 +28,18 @@ void Builder::write_back_if_due() {
   file.write_back();
 }
 
+int Builder::reserve(Inode file, Extent extent) {
+  for (uint64_t done = 0; done < extent.length; done += kWriteBackEvery) {
+    const uint64_t length = std::min(extent.length - done, kWriteBackEvery);
+    if (const int error =
+            files_->allocate(file, extent.offset + done, length, true, std::nullopt)) {
+      return error;
+    }
+    write_back_if_due();
+  }
+  return 0;
+}
+
 void Builder::commit(Index index, Bytes note) {
   stores_.commit_now(
       {.seed = seed_, .index = index, .note = std::move(note), .file_system = files_->save()});

@@ -13,6 +13,8 @@ class Builder {
   FileSystem& files() { return *files_; }
   // Call it after each write, so that the final sync is short.
   void write_back_if_due();
+  // As FileSystem::allocate(), which leaves the file's size and times.
+  int reserve(Inode file, Extent extent);
   void commit(Index index, Bytes note);
 
  private:

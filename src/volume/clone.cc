@@ -78,6 +78,9 @@ class Cloner : public TreeCopy {
       return true;
     });
     expect(to().truncate(copy, item.attributes.size, {}));
+    for (const Extent extent : files_.reserved_past_end(item.inode)) {
+      expect(builder_->reserve(copy, extent));
+    }
   }
 
   void finish(const Item& item, Inode copy) {

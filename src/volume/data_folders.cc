@@ -14,24 +14,13 @@ namespace {
 // Of the root, which neither the server nor a view shows.
 constexpr std::string_view kAttribute = "understudy.data";
 
-// An imported directory has its original's access time, and not that of its own birth.
-bool looks_like_a_way(FileSystem& files, Inode directory) {
-  const Attributes facts = files.attributes(directory);
-  if (facts.mode != (S_IFDIR | 0755) || facts.uid != 0 || facts.gid != 0) return false;
-  if (facts.accessed != facts.born || facts.links <= 2) return false;
-  bool has_only_directories = true;
-  files.list(directory, 0,
-             [&](const Listed& entry) { return has_only_directories = entry.type == DT_DIR; });
-  return has_only_directories;
-}
-
-DataFolders infer(FileSystem& files) {
+DataFolders infer(FileSystem& files, const DataFolders& known = {}) {
   DataFolders folders;
   std::vector<std::pair<Inode, std::string>> waiting{{kRootInode, ""}};
   while (!waiting.empty()) {
     const std::pair<Inode, std::string> next = std::move(waiting.back());
     waiting.pop_back();
-    if (next.second == kScratchRoot) continue;
+    if (next.second == kScratchRoot || lies_in(known, next.second)) continue;
     if (next.first != kRootInode && !looks_like_a_way(files, next.first)) {
       folders.push_back(next.second);
       continue;
@@ -49,6 +38,17 @@ DataFolders infer(FileSystem& files) {
 
 }  // namespace
 
+// An imported directory has its original's access time, and not that of its own birth.
+bool looks_like_a_way(FileSystem& files, Inode directory) {
+  const Attributes facts = files.attributes(directory);
+  if (facts.mode != (S_IFDIR | 0755) || facts.uid != 0 || facts.gid != 0) return false;
+  if (facts.accessed != facts.born || facts.links <= 2) return false;
+  bool has_only_directories = true;
+  files.list(directory, 0,
+             [&](const Listed& entry) { return has_only_directories = entry.type == DT_DIR; });
+  return has_only_directories;
+}
+
 std::optional<DataFolders> recorded_data_folders(FileSystem& files) {
   const FileSystem::Xattrs xattrs = files.xattrs(kRootInode);
   const auto record = xattrs.find(kAttribute);
@@ -59,6 +59,20 @@ std::optional<DataFolders> recorded_data_folders(FileSystem& files) {
 DataFolders data_folders(FileSystem& files) {
   std::optional<DataFolders> recorded = recorded_data_folders(files);
   return recorded ? std::move(*recorded) : infer(files);
+}
+
+DataFolders former_data_folders(FileSystem& files) {
+  DataFolders former = infer(files, data_folders(files));
+  std::erase_if(former, [&](const Path& folder) {
+    int64_t inode = kRootInode;
+    for (const Path& name : folder.relative_path()) inode = files.lookup(inode, name.native());
+    bool is_empty = true;
+    files.list(inode, 0, [&](const Listed& entry) {
+      return is_empty = entry.name == "." || entry.name == "..";
+    });
+    return is_empty;
+  });
+  return former;
 }
 
 int record_data_folders(FileSystem& files, DataFolders folders) {

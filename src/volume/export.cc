@@ -7,6 +7,7 @@
 
 #include "volume/data_folders.h"
 #include "volume/export_attributes.h"
+#include "volume/scratch.h"
 #include "volume/tree_copy.h"
 #include "volume/ways.h"
 
@@ -94,6 +95,7 @@ class Exporter : public TreeCopy {
       if (!access_acl.empty()) xattrs["system.posix_acl_access"] = access_acl;
     } else {
       xattrs = xattrs_of(directory);
+      xattrs.erase(kMirrorAttribute);
     }
     if (!knows_guards_ && depth_ == 0) {
       attributes.mode &= S_IFMT | S_IRWXU;
@@ -102,10 +104,12 @@ class Exporter : public TreeCopy {
     if (!directory.is_above) report(shortfall);
   }
 
-  // In the volume, the folders above the data folders are all open.
+  // In the volume, the folders above the data folders, past and present, are all open.
   void find_guards() {
     const Ways ways = recorded_ways(files_);
-    for (const Path data : data_folders(files_)) {
+    DataFolders folders = data_folders(files_);
+    std::ranges::copy(former_data_folders(files_), std::back_inserter(folders));
+    for (const Path data : folders) {
       Path path = "/";
       int64_t inode = kRootInode;
       for (const Path& name : data.parent_path().relative_path()) {
@@ -156,7 +160,9 @@ class Exporter : public TreeCopy {
     Fd file(::openat(entry.directory, entry.name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     if (!file) return miss(item, errno);
     int error = 0;
+    std::vector<Extent> reserved;
     try {
+      reserved = files_.reserved_past_end(item.inode);
       error = write_data(item.inode, file);
     } catch (const Damaged&) {
       discard(item);
@@ -164,6 +170,7 @@ class Exporter : public TreeCopy {
     }
     const bool has_all_data = error == 0;
     if (has_all_data && ::ftruncate(file.get(), item.attributes.size) != 0) error = errno;
+    if (error == 0) reserve(file, item.attributes.size, reserved);
     const off_t size = ::lseek(file.get(), 0, SEEK_END);
     // A part of a file would take the room that others need.
     const bool is_kept = has_all_data || error == EFBIG;
@@ -179,6 +186,15 @@ class Exporter : public TreeCopy {
         fmt::format("is cut short at {} of {} bytes, and lacks {} ({})", size, item.attributes.size,
                     has_all_data ? "only a final hole" : "data", std::strerror(error)));
     return true;
+  }
+
+  // It holds no data, so a target that refuses loses none. A part would take room that others need.
+  static void reserve(const Fd& file, uint64_t size, const std::vector<Extent>& past_end) {
+    for (const auto [offset, length] : past_end) {
+      if (::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, offset, length) == 0) continue;
+      std::ignore = ::ftruncate(file.get(), size);
+      return;
+    }
   }
 
   // Returns the target's errno, or zero.

@@ -153,6 +153,16 @@ int64_t FileSystem::seek_hole(Inode file, uint64_t offset) {
   return std::clamp(block * kBlockSize, offset, size);
 }
 
+std::vector<Extent> FileSystem::reserved_past_end(Inode file) {
+  std::vector<Extent> reserved;
+  uint64_t end = blocks_for(attributes(file).size);
+  while (const std::optional<uint64_t> first = store_.tree().next_block(file, end)) {
+    end = store_.next_hole(file, *first, blocks_for(kLargestFile));
+    reserved.push_back({*first * kBlockSize, (end - *first) * kBlockSize});
+  }
+  return reserved;
+}
+
 FileSystem::Xattrs FileSystem::xattrs(Inode inode) {
   Bytes bytes(std::min<size_t>(load_inode(store_, inode).xattr_bytes, kMostXattrBytes));
   if (bytes.empty()) return {};

@@ -52,6 +52,13 @@ struct Usage {
   uint64_t inodes = 0;
 };
 
+struct Extent {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+
+  bool operator==(const Extent&) const = default;
+};
+
 class FileSystem {
  public:
   // `header` is what save() returned, or empty for a file system with only a root directory.
@@ -97,6 +104,8 @@ class FileSystem {
   int zero_range(Inode file, uint64_t offset, uint64_t length, bool keep_size, FileTime now);
   int64_t seek_data(Inode file, uint64_t offset);  // As SEEK_DATA and SEEK_HOLE.
   int64_t seek_hole(Inode file, uint64_t offset);
+  // What allocate() has taken beyond the file's last block.
+  std::vector<Extent> reserved_past_end(Inode file);
 
   // Extended attributes. `flags` is zero, XATTR_CREATE or XATTR_REPLACE.
   using Xattrs = std::map<std::string, Bytes, std::less<>>;

@@ -38,6 +38,8 @@ struct Import {
   // May refuse a regular file by throwing. It is called with no content, and then with each piece
   // before that is stored. A piece repeats up to kOverlap bytes of the one before.
   Inspect inspect = [](const Path&, ByteView) {};
+  // Files that a cover has set aside are taken as if they were in their places, and not refused.
+  bool takes_stale_files = false;
 };
 
 struct Copied {

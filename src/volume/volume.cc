@@ -45,6 +45,19 @@ class OpenDraft : public Draft {
     write_changed(id, size / kBlockSize, last);
   }
 
+  void put(AttachmentId id, uint64_t offset, ByteView blocks) override {
+    INVARIANT(!written_ && offset % kBlockSize == 0 && blocks.size() % kBlockSize == 0);
+    uint64_t& size = checkpoint_.attachment_sizes[id];
+    size = std::max(size, offset + blocks.size());
+    write_changed(id, offset / kBlockSize, blocks);
+  }
+
+  void clear(AttachmentId id, Extent blocks) override {
+    INVARIANT(!written_);
+    attachments_.tree().erase_blocks(id, blocks.offset / kBlockSize,
+                                     (blocks.offset + blocks.length) / kBlockSize);
+  }
+
   uint64_t write() override {
     INVARIANT(!written_);
     erase_unattached();

@@ -23,13 +23,6 @@ namespace understudy::volume {
 // a memory image is best attached with its addresses as the offsets.
 using AttachmentId = uint32_t;
 
-struct Extent {
-  uint64_t offset = 0;
-  uint64_t length = 0;
-
-  bool operator==(const Extent&) const = default;
-};
-
 // A checkpoint that has been cut. Its calls block, are made one at a time and in this order, and
 // may run beside the server's use of the files. It must not outlive the Volume.
 class Draft {
@@ -40,6 +33,10 @@ class Draft {
   virtual void share_no_attachment() = 0;
   // Offsets are multiples of kBlockSize, below 2^63, and ascend within an attachment.
   virtual void attach(AttachmentId id, uint64_t offset, ByteView bytes) = 0;
+  // An attachment of whole blocks may instead come in any order. Each block up to its last must
+  // then be put or cleared, since it is otherwise as in the last checkpoint.
+  virtual void put(AttachmentId id, uint64_t offset, ByteView blocks) = 0;
+  virtual void clear(AttachmentId id, Extent blocks) = 0;
   // Makes everything durable, in small steps. Returns the bytes written since the previous cut.
   virtual uint64_t write() = 0;
   // Makes this the checkpoint to restart from, with one rename.

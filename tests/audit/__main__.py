@@ -40,6 +40,8 @@ def parse_options():
                      help="keep the background load's headers, to explain it if it is late")
     run.add_argument("--host-disks", action="store_true",
                      help="keep state on the host's disk: no stuck disks, and no lost writes")
+    run.add_argument("--volatile-disks", action="store_true",
+                     help="have a crash also drop and tear direct writes that were not synced")
 
     recorder = verbs.add_parser("record", help="only run the clients (needs CAP_NET_RAW)")
     recorder.add_argument("protocol", choices=DIALECTS)

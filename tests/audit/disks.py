@@ -2,11 +2,16 @@
 
 They are ext4 on loop devices, backed by memory and mounted only inside the lab, so they end with
 it. This needs root.
+
+Such a disk keeps a direct write whether or not it was synced. A volatile one does not: its image
+lies on a second ext4, whose page cache stands for the drive's own.
 """
 
 import contextlib
+import ctypes
 import fcntl
 import os
+import random
 import struct
 import subprocess
 import sys
@@ -14,6 +19,7 @@ from pathlib import Path
 
 LOOP_MAJOR = 7
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587d, 2
+WRITE_AND_WAIT, PAGE, STRIPE = 7, 4096, 2 << 20
 
 # A process of its own, which thaws when its input closes, so that no disk stays frozen.
 FREEZER = """
@@ -29,9 +35,27 @@ with contextlib.ExitStack() as frozen, concurrent.futures.ThreadPoolExecutor() a
 """
 
 
+def write_back_some(image, chance):
+    """Runs of a few pages each, so that a longer write is torn. The kernel may round each up to a
+    stripe, so every other stripe is left alone."""
+    write_back = ctypes.CDLL(None).sync_file_range
+    write_back.argtypes = [ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint]
+    end, chosen = 0, chance.randrange(2)
+    with open(image, "rb") as file, contextlib.suppress(OSError):  # No data follows.
+        while True:
+            at = os.lseek(file.fileno(), end, os.SEEK_DATA)
+            end = os.lseek(file.fileno(), at, os.SEEK_HOLE)
+            while at < end:
+                size = min(chance.randint(1, 8) * PAGE, STRIPE - at % STRIPE)
+                if at // STRIPE % 2 == chosen:
+                    write_back(file.fileno(), at, size, WRITE_AND_WAIT)
+                at += size + chance.randint(1, 8) * PAGE
+
+
 class Disks:
-    def __init__(self, lab, folder):
-        self._lab, self._folder = lab, folder
+    def __init__(self, lab, folder, volatile=False):
+        self._lab, self._folder, self.volatile = lab, folder, volatile
+        self._chance = random.Random(1)
         self._root = Path(f"/proc/{lab.status()['lab']['supervisor']}/root")
         folder.mkdir()
         self._run("mount", "-t", "tmpfs", "disks", folder)
@@ -39,6 +63,9 @@ class Disks:
     def adopt(self, name):
         """Moves a stopped replica's state, if it has any, to a new disk."""
         state, disk, image = self._lab.folder / name, self._folder / name, self._image(name)
+        if self.volatile and not self._inside(image.parent).exists():
+            self._run("sh", "-ec", 'mkdir "$1"; mkfs.ext4 -q "$1.image" 16G; '
+                      'mount -o loop,noinit_itable "$1.image" "$1"', "sh", image.parent)
         self._run("sh", "-ec", 'if mountpoint -q "$1"; then umount "$1"; fi; mkdir -p "$1" "$3"; '
                   'rm -f "$2"; mkfs.ext4 -q "$2" 12G; mount -o loop "$2" "$1"; '
                   'mv "$3" "$1/state"; ln -s "$1/state" "$3"; sync -f "$1"',
@@ -46,14 +73,22 @@ class Disks:
 
     def refuse_writes(self, name):
         """Also those that are stuck or unsynced, until `lose_unsynced_writes`."""
-        with self._open(name) as disk:
-            fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+        for layer in reversed(self._layers(name)):
+            with self._open(layer.name) as disk:
+                fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
 
     def lose_unsynced_writes(self, name):
+        if self.volatile:
+            write_back_some(self._inside(self._image(name)), self._chance)
         self.refuse_writes(name)
         # The killed processes may take a moment to let go of their files.
-        self._run("sh", "-ec", 'for _ in $(seq 100); do umount "$1" && break; sleep 0.05; done; '
-                  'mount -o loop "$2" "$1"', "sh", self._folder / name, self._image(name))
+        for layer in self._layers(name):
+            self._run("sh", "-c", 'for _ in $(seq 100); do umount "$1" && exit; sleep 0.05; done; '
+                      'exit 1', "sh", layer)
+        if self.volatile:
+            cache = self._image(name).parent
+            self._run("mount", "-o", "loop,noinit_itable", f"{cache}.image", cache)
+        self._run("mount", "-o", "loop", self._image(name), self._folder / name)
 
     @contextlib.contextmanager
     def stuck(self, *names):
@@ -68,7 +103,7 @@ class Disks:
 
     @contextlib.contextmanager
     def _open(self, name):
-        disk = os.open(self._root / (self._folder / name).relative_to("/"), os.O_RDONLY)
+        disk = os.open(self._inside(self._folder / name), os.O_RDONLY)
         try:
             # On the bare mount point, these calls would stop the host's own file system.
             if os.major(os.fstat(disk).st_dev) != LOOP_MAJOR or (
@@ -79,7 +114,14 @@ class Disks:
             os.close(disk)
 
     def _image(self, name):
-        return self._folder / f"{name}.image"
+        return self._folder / (f"{name}.cache/image" if self.volatile else f"{name}.image")
+
+    def _layers(self, name):
+        """Mount points, from the top down."""
+        return [self._folder / name, *[self._image(name).parent] * self.volatile]
+
+    def _inside(self, path):
+        return self._root / path.relative_to("/")
 
     def _run(self, *command):
         self._lab.run(*command, on="router")

@@ -76,13 +76,15 @@ def remove_gateway(scene):
 
 @second_fault
 def remove_dead_gateway_in_outage(scene):
-    """Two restarted replicas then have all the witnesses that they need."""
+    """It may be the only one to know of a write, so two restarted replicas wait for the third."""
     scene.crash(scene.gateway)
     scene.sleep(0.5, 1)
     scene.crash(*scene.replicas)
-    scene.lose_majority(2)
     with without_gateway(scene):
-        scene.start(*scene.random.sample(scene.replicas, 2))
+        *pair, third = scene.random.sample(scene.replicas, 3)
+        scene.start(*pair)
+        scene.lose_majority(left="unfit pair")
+        scene.start(third)
         scene.wait_until_answered()
 
 

@@ -43,6 +43,7 @@ class Plan:
     neighbour: bool = False
     forking: bool = False
     host_disks: bool = False
+    volatile_disks: bool = False
     other_build: Path | None = None
     capture_load: bool = False
 
@@ -120,8 +121,8 @@ def possible_kinds(plan):
     return [kind for kind in plan.named_kinds if kind not in lacking]
 
 
-def move_to_own_disks(lab, folder):
-    disks, names = Disks(lab, folder), replicas_of(lab)
+def move_to_own_disks(lab, plan, folder):
+    disks, names = Disks(lab, folder, plan.volatile_disks), replicas_of(lab)
     lab.crash(*names)
     for name in [*names, operations.REPLACEMENT]:
         disks.adopt(name)
@@ -202,7 +203,7 @@ def run(plan, folder):
                groups=1 + plan.neighbour,
                set=[f'log_size = "{plan.log_size}"', 'scrub_interval = "10s"',
                     *['user = "postgres"'] * (plan.protocol == "postgres")])
-        disks = None if plan.host_disks else move_to_own_disks(lab, folder / "disks")
+        disks = None if plan.host_disks else move_to_own_disks(lab, plan, folder / "disks")
         if any(kind.startswith("fragment") for kind in plan.named_kinds):
             for machine in ("client", LOAD_MACHINE, PLAIN_MACHINE):
                 lab.run("sysctl", "net.ipv4.ip_no_pmtu_disc=1", on=machine)

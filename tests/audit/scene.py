@@ -88,6 +88,8 @@ class Scene:
     def crash(self, *names):
         self.do("crash", *names)
         self._unsynced.update(set(names) - set(GATEWAYS))
+        if self.disks and self.disks.volatile:  # The file system would soon flush the cache.
+            self._lose_unsynced_writes(names)
         if set(names) & set(GATEWAYS):
             self.record["gateway_crashed"] = True
 
@@ -98,10 +100,13 @@ class Scene:
             self.disks.adopt(name)
 
     def start(self, *names, options=()):
+        self._lose_unsynced_writes(names)
+        self.do("start", *names, *options)
+
+    def _lose_unsynced_writes(self, names):
         for name in self._unsynced & set(names) if self.disks else ():
             self.disks.lose_unsynced_writes(name)
         self._unsynced -= set(names)
-        self.do("start", *names, *options)
 
     @contextlib.contextmanager
     def processes(self, name, which):

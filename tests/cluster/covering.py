@@ -44,8 +44,13 @@ class Host:
             replica.kill()
             replica.wait()
 
-    def start_cover(self, name="a"):
-        return self.run_unit("cover", name, options=["--max-age", 2])
+    def start_cover(self, name="a", *wrapper):
+        return self.run_unit("cover", name, *wrapper, options=["--max-age", 2])
+
+    def boot(self, folder):
+        """Once the cover service has stopped, its mounts are all that is left to lose."""
+        self.stop_replicas()
+        self.lab.run("sh", "-ec", f"umount --lazy {folder} /run/understudy/originals/*")
 
     def wait_for_mounts(self, folder, types):
         wait_for(lambda: mount_types(self.lab, folder) == types, f"{types} on {folder}")

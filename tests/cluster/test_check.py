@@ -1,7 +1,9 @@
 """`understudy check` passes servers that will work, and says what is wrong with the others."""
 
 import subprocess
+from pathlib import Path
 
+import pytest
 from harness.lab import UNDERSTUDY
 from misbehaving import misbehaving_server, needs_rdrand
 
@@ -29,6 +31,28 @@ def test_a_client_can_be_given_and_the_hosts_files_are_left_alone(data):
 def test_a_failing_client_fails_the_check():
     code, output = check("--client", "false", "--", "redis-server")
     assert code == 1 and "the client failed" in output
+
+
+def test_a_client_that_never_connects_fails_the_check():
+    code, output = check("--client", "true", "--", "redis-server")
+    assert code == 1 and "made no connection" in output
+
+
+@pytest.mark.parametrize("work, verdict, words", [
+    ("time.sleep(1000)", 1, "neither answered nor closed"),
+    ("listener.accept()[0].close()", 1, "closed every connection at once"),
+    ("listener.accept()[0].recv(100)", 0, "does not show that it serves")])
+def test_a_server_that_listens_need_not_serve(work, verdict, words):
+    code, output = check("--seconds", 1000 if verdict == 0 else 8, "--", "/usr/bin/python3", "-c",
+                         "import socket, time\nlistener = socket.create_server(('', 80))\n"
+                         f"while True: {work}")
+    assert code == verdict and words in output and "served" not in output
+
+
+def test_it_names_the_call_that_nfs_servers_need():
+    code, output = check("--until-exit", "--", "/usr/bin/python3", "-c",
+                         "import ctypes; ctypes.CDLL(None).name_to_handle_at(-100, b'/', 0, 0, 0)")
+    assert code == 0 and "system call name_to_handle_at" in output
 
 
 def test_it_names_the_call_that_stands_in_the_way():
@@ -93,3 +117,23 @@ def test_bad_input_is_explained(tmp_path):
     assert "correct --port" in check("--client", "false", "--port", 9, "--", "redis-server")[1]
     assert check("--until-exit", "true", "--port", 9)[0] == 0
     assert "is not a folder" in check("--data", tmp_path / "missing", "--", "true")[1]
+
+
+def test_the_x87_instruction_pointer_is_the_same_in_every_run(tmp_path, data):
+    """Only AMD's processors forget it."""
+    source = Path(__file__).with_name("servers") / "x87_pointer.cc"
+    subprocess.run(["g++", "-O1", "-o", tmp_path / "server", source], check=True)
+    code, output = check("--data", data, "--restores", 20, "--until-exit", "--",
+                         tmp_path / "server")
+    assert code == 0, output
+
+
+def test_python_threads_may_wait_for_each_other_in_a_bare_loop():
+    code, output = check("--until-exit", "--", "/usr/bin/python3", "-c", """
+import threading, time
+done = []
+threading.Thread(target=lambda: (time.sleep(0.05), done.append(1))).start()
+while not done:
+    pass
+""")
+    assert code == 0 and "waits in a loop with no system call" in output, output

@@ -112,6 +112,76 @@ def test_covers_follow_the_folders_that_the_server_has(start_host, data, tmp_pat
     assert inside(lab, added / "note").read_text() == "new"
 
 
+def test_a_change_that_the_server_has_not_taken_up_uncovers_nothing(start_host, data, tmp_path):
+    full = tmp_path / "full"
+    for folder in (data, full):
+        folder.mkdir(exist_ok=True)
+        (folder / "note").write_text("host's")
+    host = start_host(data=[data])
+    lab, note = host.lab, inside(host.lab, data / "note")
+    host.start_replicas()
+    lab.understudy("init")
+    serve(lab, "open('note', 'w').write('current')")
+    cover = host.start_cover()
+    wait_for_text(note, "current")
+    wait_for((host.folder / "a.covered").exists, "the record")
+    with editing(lab) as config:
+        config["group"][0].update(data=[str(full)], directory="/")
+
+    def boot():
+        cover.terminate()
+        cover.wait()
+        lab.run(UNDERSTUDY, "cover", "--remove")
+        started = host.start_cover()
+        wait_for_text(note, "current")
+        return started
+
+    cover = boot()
+    assert lab.understudy("restart", "--timeout", 2, check=False).returncode == 1
+    wait_for(lambda: "has files that `init` did not import" in lab.logs(1000), "the refusal")
+    boot()
+
+
+@pytest.mark.parametrize("where", ["on", "above"])
+def test_a_disk_that_comes_late_is_covered_and_then_imported(start_host, tmp_path, where):
+    share = tmp_path / "srv/share"
+    share.mkdir(parents=True)
+    (share / "note").write_text("under the disk")
+    host = start_host(data=[share])
+    lab, note = host.lab, inside(host.lab, share / "note")
+    host.start_replicas()
+    lab.understudy("init")
+    serve(lab, "open('note', 'w').write('current')")
+    host.start_cover()
+    wait_for_text(note, "current")
+    inner = "" if where == "on" else "share"
+    lab.run("sh", "-ec", f"cd {tmp_path}; mkdir -p disk/{inner}; printf saved > disk/{inner}/note; "
+                         f"mount --bind disk {share if where == 'on' else share.parent}")
+    wait_for_text(note, "current")
+    assert (share / "note").read_text() == "under the disk"
+    host.stop_replicas()
+    shutil.rmtree(host.folder)
+    wait_for_text(note, "saved")
+    host.start_replicas()
+    lab.understudy("init")
+    assert serve(lab, "open('note').read()") == "saved"
+
+
+def test_init_refuses_a_folder_inside_another_groups_cover(start_host, data):
+    (data / "inner").mkdir()
+    (data / "inner/note").write_text("stale")
+    host = start_host(data=[data], groups=2)
+    lab = host.lab
+    with editing(lab) as config:
+        config["group"][1].update(data=[str(data / "inner")], directory="/")
+    host.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+    lab.understudy("init", "--group", "group1")
+    host.start_cover("a1")
+    host.wait_for_mounts(data, VIEW)
+    refused = lab.understudy("init", "--group", "group2", check=False)
+    assert refused.returncode == 1 and "lies in another data folder" in refused.stderr
+
+
 def test_a_folder_that_two_groups_have_on_one_host_shows_neither(start_host, data):
     (data / "note").write_text("imported")
     host = start_host(data=[data], groups=2)

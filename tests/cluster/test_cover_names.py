@@ -159,21 +159,39 @@ def test_a_boot_with_a_broken_configuration_leaves_the_folder_guarded(start_host
     wait_for_text(note, "current")
 
 
-class StaleBackup(Exception):
-    pass
+def test_a_server_is_refused_the_stale_names_of_its_own_data(start_lab, data, tmp_path):
+    (data / "inner").mkdir()
+    (data / "inner/note").write_text("imported")
+    (tmp_path / "plain").write_text("host's")
+    lab = start_lab(EVALUATOR, data=[data])
+    serve(lab, "open('inner/note', 'w').write('current')")
+    for number, source in enumerate((data / "inner", data, tmp_path)):
+        alias = tmp_path / f"alias{number}"
+        alias.mkdir()
+        lab.run("mount", "--bind", source, alias)
+        lab.understudy("reload")
+        note = alias / (data / "inner/note").relative_to(source)
+        refused = lab.understudy("exec", "--", "cat", note, check=False)
+        assert refused.stdout == "" and "Object is remote" in refused.stderr
+    assert serve(lab, f"open('{alias}/plain').read()") == "host's"
 
 
-@pytest.mark.xfail(strict=True, raises=StaleBackup,
-                   reason="the files from before init stay on the disk, under their own names")
-def test_the_disk_under_a_cover_has_no_stale_files(start_host, data, tmp_path):
-    (data / "note").write_text("imported")
-    host = start_host(data=[data])
-    form(host)
-    host.start_cover()
-    wait_for_text(inside(host.lab, data / "note"), "current")
-    # Like a snapshot, a plain bind mount leaves out what is mounted below it.
-    (tmp_path / "disk").mkdir()
-    saved = host.lab.run("unshare", "--mount", "sh", "-ec", f"mount --bind {tmp_path} "
-                         f"{tmp_path}/disk; cat {tmp_path}/disk/{data.name}/note || true").stdout
-    if saved == "imported":
-        raise StaleBackup
+def test_a_replica_that_cannot_see_the_originals_still_refuses_a_cover(start_host, data, tmp_path):
+    (tmp_path / "other").mkdir()
+    host = start_host(data=[data], groups=2)
+    lab = host.lab
+    with editing(lab) as config:
+        config["group"][1].update(data=[str(tmp_path / "other")], directory="/")
+    host.start_replicas(["a1", "b1", "c1"])
+    # Their own /run has no originals, which is all that a replica without the capability can tell.
+    for name in ("a2", "b2", "c2"):
+        (host.folder / name).mkdir()
+        host.run_unit("replica", name, "unshare", "--mount", "--propagation=slave", "sh", "-ec",
+                      'mount -t tmpfs run /run; exec "$@"', "sh")
+    lab.understudy("init")
+    wait_protected(lab)
+    serve(lab, "open('note', 'w').write('secret')")
+    host.start_cover("a1")
+    wait_for_text(inside(lab, data / "note"), "secret")
+    refused = lab.understudy("exec", "--group", "group2", "--", "cat", data / "note", check=False)
+    assert refused.stdout == "" and "Object is remote" in refused.stderr

@@ -1,6 +1,7 @@
 """What becomes of the files when `data` changes, or names its folders through links."""
 
 import errno
+import os
 
 import pytest
 import test_files
@@ -119,6 +120,54 @@ def test_an_upgrade_keeps_the_served_copy_of_a_linked_folder(start_lab, data, tm
     set_data(lab, data)
     lab.understudy("restart")
     assert test_files.Server(lab).read(link / "file") == "served"
+
+
+def test_an_export_says_that_an_older_list_has_cost_it_a_folder(start, data, tmp_path):
+    second = tmp_path / "second"
+    second.mkdir()
+    server = start(data=[data, second])
+    server.write(second / "file", "saved")
+    set_data(server.lab, data)
+    server.restart()
+    assert f"{second} is left out" in server.lab.understudy("export", tmp_path / "meant").stderr
+    set_data(server.lab, data, second)
+    assert server.lab.understudy("export", tmp_path / "out", check=False).returncode == 1
+    assert f"{second} is left out" in (tmp_path / "out/export-losses.txt").read_text()
+
+
+def test_an_export_keeps_the_servers_empty_scratch_folders(start, scratch, tmp_path):
+    server = start()
+    server("os.makedirs('/tmp/spool/incoming'), os.mkdir('/run/empty')")
+    server.write("/tmp/spool/index", "saved")
+    assert server.names(scratch / "folder") == ["inner"]
+    server.lab.understudy("export", tmp_path / "out")
+    top = tmp_path / "out/.scratch"
+    assert sorted(str(path.relative_to(top)) for path in top.rglob("*")) == [
+        "run", "run/empty", "tmp", "tmp/spool", "tmp/spool/incoming", "tmp/spool/index"]
+    assert os.listxattr(top / "tmp") == server("os.listxattr('/tmp')") == []
+
+
+def test_an_image_keeps_what_the_server_did_to_the_hosts_scratch_files(start, scratch, tmp_path):
+    for name in ("emptied", "again", "closed"):
+        (scratch / name).mkdir()
+        (scratch / name / "pid").touch()
+    server = start()
+    server(f"os.chdir('{scratch}'), os.rename('folder', 'renamed'), os.unlink('emptied/pid'), "
+           "os.unlink('again/pid'), os.rmdir('again'), os.mkdir('again'), "
+           "os.chmod('closed', 0o700)")
+
+    def look():
+        names = ("", "renamed", "emptied", "again", "closed")
+        return [(server.names(scratch / name), server(f"os.stat('{scratch / name}').st_mode"))
+                for name in names]
+
+    before, lab = look(), server.lab
+    lab.understudy("export", tmp_path / "image", "--image")
+    lab.wipe("a", "b", "c")
+    lab.start()
+    lab.understudy("init", "--image", tmp_path / "image")
+    server.reconnect()
+    assert look() == before
 
 
 def test_a_backup_has_the_groups_folders_and_its_scratch_files(start, data, tmp_path):

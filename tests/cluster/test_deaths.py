@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from deadly import MIB, OomKiller, limit_data, memory_of, replica_processes, signal_runtimes
+from deadly import MIB, OomKiller, limit_data, replica_processes, signal_runtimes
 from evaluator import evaluate
 from harness.lab import UNDERSTUDY, LabError, wait_for
 from harness.recovery import replica
@@ -194,32 +194,6 @@ def test_export_gets_past_a_deadly_entry(lab, data, tmp_path, decided):
     assert export.returncode == 0, warnings
     assert (tmp_path / "out" / data.relative_to("/") / "answered").read_text() == "answered"
     assert ("The server is killed" in warnings) == bool(killer.victims[export.pid]) != decided
-
-
-class StaysDown(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=StaysDown, reason="deaths are counted only in memory")
-def test_a_request_that_takes_down_whole_replicas_is_got_past(lab):
-    """As under memory.oom.group, with a service manager that starts each replica again."""
-    ends = dict.fromkeys("abc", 0)
-
-    def has_decided():
-        for name in ends:
-            if max(map(memory_of, lab.machine(name).processes()), default=0) > OOM_LIMIT:
-                lab.crash(name)
-                lab.start(name)
-                ends[name] += 1
-        if min(ends.values()) >= 5:
-            raise StaysDown
-        return "the group killed" in lab.logs()
-
-    with connect(lab) as bystander, connect(lab) as guilty:
-        evaluate(bystander, "(secret := 42)")
-        guilty.sendall(GROW_FOR_EVER)
-        wait_for(has_decided, "a decision", 120)
-        assert evaluate(bystander, "secret") == "42"
 
 
 def test_a_process_that_two_replicas_cannot_restore_lives_on(lab):

@@ -87,6 +87,19 @@ def test_only_the_listed_ports_are_published(start_lab, data):
     assert "publish" not in lab.understudy("status").stdout
 
 
+def test_status_goes_by_the_ports_that_the_gateways_have(start_lab, data):
+    server = redis(data)
+    lab = start_lab(server, gateways=2)
+    with editing(lab) as config:
+        config["group"][0]["ports"] = [server.port + 1]
+    for gateway, code in ("g1", 2), ("g2", 3):
+        hang_up(lab, gateway)
+        status = lab.understudy("status", check=False)
+        assert status.returncode == code and f"{gateway}: it has other `ports`" in status.stdout
+    doctor = lab.understudy("doctor", "--state", lab.folder, check=False)
+    assert doctor.returncode != 0 and "other `ports`" in doctor.stdout
+
+
 @pytest.mark.parametrize("offload", [True, False])
 def test_a_client_behind_a_router_that_fragments_is_served(start_lab, data, offload):
     server = redis(data)

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import tempfile
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -103,6 +104,42 @@ def test_stuck_host_files_hold_up_no_others(on_faulty_hosts, faults, scratch):
     finally:
         (faults / "stuck.hang").unlink()
     assert server("all(looks)")
+
+
+def test_a_file_that_hangs_on_the_primary_is_read_elsewhere(on_faulty_hosts, faults, scratch):
+    server = on_faulty_hosts
+    lab = server.lab
+    for backup in lab.backups():
+        lab.crash(backup)
+        lab.start(backup)
+        lab.wait_ready()
+    primary = lab.primary()
+    (faults / "inner.hang").touch()
+    with ThreadPoolExecutor() as pool:
+        read = pool.submit(server.read, scratch / "folder/inner")
+        try:
+            assert read.result(timeout=20) == "inner"
+            wait_for(lambda: f"{primary}: a file on its host" in lab.group()["why"], "the reason")
+        finally:
+            (faults / "inner.hang").unlink()
+    lab.wait_ready()
+
+
+def test_a_file_that_hangs_everywhere_shows_and_moves_nothing(on_faulty_hosts, faults, scratch):
+    server = on_faulty_hosts
+    lab = server.lab
+    (faults / "inner.hang").touch()
+    with ThreadPoolExecutor() as pool:
+        read = pool.submit(server.read, scratch / "folder/inner")
+        try:
+            wait_for(lambda: "a file on its host" in lab.group()["why"], "status to say so")
+            committed = lab.group()["replicas"][0]["committed"]
+            wait_for(lambda: lab.group()["replicas"][0]["committed"] > committed + 3, "heartbeats")
+            assert lab.understudy("status", check=False).returncode == 2
+        finally:
+            (faults / "inner.hang").unlink()
+        assert read.result() == "inner"
+    assert "a file on its host" not in lab.understudy("history").stdout
 
 
 def test_changes_show_while_a_remembered_name_hangs(on_faulty_hosts, faults, scratch):

@@ -168,6 +168,14 @@ def test_a_server_that_fails_to_start_is_quoted(tmp_path):
     assert not (tmp_path / "lab").exists()
 
 
+def test_a_server_that_keeps_ending_once_it_listens_is_quoted(tmp_path):
+    lab = Lab(tmp_path / "lab")
+    source = "import socket, time; s = socket.create_server(('', 80)); time.sleep(0.5); exit('no')"
+    with pytest.raises(LabError, match="exited with status 1"):
+        lab.up([sys.executable, "-c", source])
+        lab.down()
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="every other test already runs as an ordinary user")
 def test_an_ordinary_user_can_run_a_lab():
     # The test's own mount namespace has a TUN device that the user may open.

@@ -54,9 +54,9 @@ exec prlimit {limits} unshare --mount --propagation slave sh -c '
         for name in "abc":
             self.set(name)
 
-    def set(self, name, mebibytes=4096, mappings=65530):
-        size = f"{mebibytes * 1024:12} kB"
-        for kind, text in (("meminfo", f"MemTotal: {size}\nMemAvailable: {size}\n"),
+    def set(self, name, mebibytes=4096, mappings=65530, free=None):
+        size, left = (f"{each * 1024:12} kB" for each in (mebibytes, free or mebibytes))
+        for kind, text in (("meminfo", f"MemTotal: {size}\nMemAvailable: {left}\n"),
                            ("mappings", f"{mappings:<12}\n")):
             with open(os.open(self.folder / f"{name}.{kind}", os.O_WRONLY | os.O_CREAT), "w") as to:
                 to.write(text)

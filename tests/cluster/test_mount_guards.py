@@ -2,7 +2,6 @@
 
 import subprocess
 import tempfile
-import time
 from pathlib import Path
 
 import pytest
@@ -31,10 +30,9 @@ def test_a_renamed_folder_has_its_present_access_list(start_lab, share):
                    shell=True, cwd=share, check=True)
     lab = start_lab(EVALUATOR, data=[share])
     view = share.parent / "view"
-    mount(lab, view, "--path", share, "--max-age", 2)
+    mount(lab, view, "--path", share)
     assert may(lab, "cat", view / "old/file")
     lab.understudy("exec", "--", "sh", "-ec", "setfacl -x u:65534 old; mv old new")
-    time.sleep(2)
     assert not may(lab, "cat", view / "new/file")
     assert may(lab, "cat", view / "new/file", user=())
 
@@ -50,6 +48,28 @@ def test_the_folders_above_a_views_top_still_guard_it(start_lab, share):
         assert not may(lab, "cat", view / "file") and not may(lab, "ls", view)
     serve(lab, "os.chmod('home', 0o755)")
     wait_for(lambda: may(lab, "cat", view / "file"), "the new mode")
+
+
+def test_a_job_that_lists_no_folder_misses_no_change(start_lab, share):
+    lab = start_lab(EVALUATOR, data=[share])
+    view = share.parent / "view"
+    mount(lab, view, "--path", share)
+    for text in ("old", "new", "newer"):
+        serve(lab, f"open('ledger', 'w').write('{text}')")
+        assert lab.run("cat", view / "ledger").stdout == text
+
+
+@pytest.mark.parametrize("reader", ["cat ledger", "exec tar -cf - ."])
+def test_a_program_that_a_script_starts_after_a_listing_misses_no_change(start_lab, share, reader):
+    (share / "ledger").write_text("old")
+    lab = start_lab(EVALUATOR, data=[share])
+    view = share.parent / "view"
+    mount(lab, view, "--path", share)
+    job = lab.spawn("sh", "-ec", f"cd {view}; echo *; read -r line; {reader}",
+                    stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    job.stdout.readline()
+    serve(lab, "open('ledger', 'w').write('changed')")
+    assert b"changed" in job.communicate(b"\n")[0]
 
 
 def test_an_incremental_backup_misses_no_change(start_lab, share):

@@ -90,6 +90,10 @@ def test_the_units_run_the_packaged_program(root):
     assert "ExecStart=/usr/bin/understudy replica " in unit(root, "replica").read_text()
 
 
+def test_a_replica_is_not_killed_for_reading_a_long_log(root):
+    assert "\nTimeoutStartSec=infinity\n" in unit(root, "replica").read_text()
+
+
 def test_the_manual_and_completion_know_every_command(root):
     program = root / "usr/bin/understudy"
     commands = re.findall(r"^  ([a-z]+) ", output_of(program, "--help"), re.MULTILINE)

@@ -4,6 +4,9 @@ The machines get a second interface, on one Ethernet with the router, since VRRP
 """
 
 import os
+import signal
+import time
+from pathlib import Path
 
 import pytest
 from harness.lab import wait_for
@@ -13,6 +16,9 @@ from operating import (EXAMPLES, editing, hang_up, spawn_node, under_load, wait_
 
 MACHINES = {"a": "10.9.0.1", "b": "10.9.0.2", "c": "10.9.0.3"}
 NEXT_HOP = "10.9.0.100"
+LAYOUTS = {"present": EXAMPLES / "keepalived.conf",
+           "released": Path(__file__).with_name("keepalived-0.3.0.conf")}
+as_root = pytest.mark.skipif(os.geteuid() != 0, reason="keepalived runs its script as another user")
 
 
 def ip(lab, machine, *commands):
@@ -47,15 +53,26 @@ class ThreeMachines:
         """More specific than the lab's own route."""
         ip(self.lab, "router", f"route replace {self.lab.address} {hops}")
 
+    def cut_off(self, name, adverts_too):
+        """From the other two, but not from the router."""
+        others = set(MACHINES) - {name}
+        peers = [self.lab.machine(other).address for other in others]
+        peers += [MACHINES[other] for other in others if adverts_too]
+        own = self.lab.machine(name).address + f", {MACHINES[name]}" * adverts_too
+        for on, sources in (name, ", ".join(peers)), *((other, own) for other in others):
+            self.lab.run("nft", "-f", "-", on=on, input=(
+                "table ip t { chain in { type filter hook input priority 0; "
+                f"ip saddr {{ {sources} }} drop; }}; }}"))
+
     def crash(self, name):
         """Its kernel would still answer ARP for the next hop, so it leaves the Ethernet too."""
         self.lab.crash(name)
         ip(self.lab, "router", f"link set lan-{name} nomaster")
 
 
-def start_keepalived(lab, name):
+def start_keepalived(lab, name, layout):
     config = lab.folder / f"keepalived-{name}.conf"
-    text = (EXAMPLES / "keepalived.conf").read_text()
+    text = LAYOUTS[layout].read_text()
     config.write_text(text.replace("eth0", "lan").replace("10.1.0.100", NEXT_HOP))
     with open(config.with_suffix(".log"), "w") as log:
         lab.spawn("keepalived", "--dont-fork", "--log-console", "--no-syslog", "--vrrp",
@@ -70,21 +87,31 @@ def holder_of_next_hop(lab):
     return holders[0] if len(holders) == 1 else None
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="keepalived runs its script as another user")
-@pytest.mark.parametrize("victim", ["gateway", "primary", "both", "gateway process"])
-def test_keepalived(start_lab, data, victim):
-    server = diod(data)
-    lab = start_lab(server)
+def float_next_hop(lab, layout="present"):
     machines = ThreeMachines(lab)
-    logs = [start_keepalived(lab, name) for name in MACHINES]
+    logs = [start_keepalived(lab, name, layout) for name in MACHINES]
     wait_for(lambda: all("BACKUP STATE" in log.read_text() for log in logs), "keepalived")
     assert ": Line " not in logs[0].read_text(), "keepalived objects to the example"
     wait_for(lambda: holder_of_next_hop(lab), "a master")
     machines.route(f"via {NEXT_HOP}")
+    return machines
+
+
+def settled_holder(lab):
+    active = wait_for(lambda: holder_of_next_hop(lab), "a master")
+    wait_for(lambda: lab.primary() != active, "the primary to avoid the active gateway")
+    wait_protected(lab)
+    return active
+
+
+@as_root
+@pytest.mark.parametrize("victim", ["gateway", "primary", "both", "gateway process"])
+def test_keepalived(start_lab, data, victim):
+    server = diod(data)
+    lab = start_lab(server)
+    machines = float_next_hop(lab)
     with under_load(lab, server):
-        active = wait_for(lambda: holder_of_next_hop(lab), "a master")
-        wait_for(lambda: lab.primary() != active, "the primary to avoid the active gateway")
-        wait_protected(lab)
+        active = settled_holder(lab)
         primary = lab.primary()
         assert "active gateway" in lab.understudy("switchover", "--to", active, check=False).stderr
         if victim == "both":
@@ -96,6 +123,64 @@ def test_keepalived(start_lab, data, victim):
                  "gateway process": machines.gateways[active].kill}.get(
                      victim, lambda: machines.crash(active))
         crash()
+
+
+@as_root
+@pytest.mark.parametrize("layout, victim, adverts_too", [
+    ("released", "holder", False), ("present", "holder", True), ("present", "idle", True)])
+def test_a_machine_that_is_cut_off_keeps_no_clients(start_lab, data, layout, victim, adverts_too):
+    server = diod(data)
+    lab = start_lab(server)
+    machines = float_next_hop(lab, layout)
+    with under_load(lab, server):
+        name = settled_holder(lab)
+        if victim == "idle":
+            [name] = set(MACHINES) - {name, lab.primary()}
+        machines.cut_off(name, adverts_too)
+        for _ in range(12):  # Until well after it has stepped aside, and would announce itself.
+            time.sleep(0.5)
+            lab.connect(server.port).close()
+
+
+@as_root
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_the_last_machine_refuses(start_lab, data, layout):
+    server = diod(data)
+    lab = start_lab(server)
+    machines = float_next_hop(lab, layout)
+    holder = holder_of_next_hop(lab)
+    other, last = set(MACHINES) - {holder}
+    machines.crash(holder)
+    machines.crash(other)
+    log = lab.folder / f"gateway-{last}.log"
+    wait_for(lambda: "takes clients again" in log.read_text().rpartition("neither a majority")[2]
+             and "neither a majority" in log.read_text(), "it to step aside in vain")
+    wait_for(lambda: NEXT_HOP in ip(lab, last, "address show"), "it to answer for the next hop")
+    ip(lab, "router", "neighbour flush dev lan")
+    with pytest.raises(ConnectionRefusedError):
+        lab.connect(server.port)
+
+
+@as_root
+@pytest.mark.parametrize("fault", ["frozen", "starved"])
+def test_a_gateway_that_hardly_runs_is_got_round(start_lab, data, fault):
+    server = diod(data)
+    lab = start_lab(server)
+    machines = float_next_hop(lab)
+    with under_load(lab, server):
+        active = settled_holder(lab)
+        gateway = machines.gateways[active]
+        log = lab.folder / f"gateway-{active}.log"
+        deadline = time.monotonic() + 10
+        while fault == "starved" and "is slow" not in log.read_text():
+            assert time.monotonic() < deadline, "it keeps its clients"
+            gateway.send_signal(signal.SIGSTOP)
+            time.sleep(0.1)
+            gateway.send_signal(signal.SIGCONT)
+            time.sleep(0.005)
+        if fault == "frozen":
+            gateway.send_signal(signal.SIGSTOP)
+        wait_for(lambda: holder_of_next_hop(lab) not in (None, active), "another master")
 
 
 @pytest.mark.parametrize("victim", ["primary", "backup"])

@@ -111,6 +111,42 @@ def test_doctor_works_beside_running_nodes_and_names_each_fix(start_lab, server)
     assert re.search("FAILED.*chmod o=", doctor("a").stdout)
 
 
+def test_doctor_passes_only_while_a_client_would_be_served(start_lab, server):
+    lab = start_lab(server)
+
+    def expect(code, words):
+        done = lab.understudy("doctor", check=False)
+        assert done.returncode == code and re.search(words, done.stdout), done.stdout
+
+    lab.crash("backup")
+    expect(0, "warning +service.*might not survive")
+    lab.stop("g1")
+    wait_for(lambda: lab.understudy("status", check=False).returncode == 3, "the gateway's loss")
+    expect(3, "DOWN +service.*no gateway")
+    with editing(lab) as config:
+        config["gateway"][0]["name"] = "new"
+    expect(0, "will serve once")
+    lab.crash(*(each.name for each in lab.machines() if each.state == "running"
+                and each.kind == "replica"))
+    expect(3, "DOWN +service.*no replica answers")
+
+
+def test_history_outlasts_a_power_loss(start_lab, server):
+    lab = start_lab(server)
+    lab.understudy("switchover")
+
+    def events():
+        return json.loads(lab.understudy("history", "--json").stdout)["events"]
+
+    before = wait_for(lambda: len(events()) > 1 and events(), "the hand-over's record")
+    wait_for(lambda: all((lab.folder / each["primary"] / "history").exists() for each in before),
+             "the records to be written")
+    lab.crash("a", "b", "c")
+    lab.start()
+    lab.wait_ready()
+    assert events()[:len(before)] == before and len(events()) > len(before)
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to make a device")
 @pytest.mark.parametrize("mode, group, fails", [("600", 0, True), ("660", 0, True),
                                                 ("660", 987, False), ("666", 0, False)])

@@ -1,12 +1,15 @@
 """Time in which a client cannot be heard does not count against it."""
 
+import os
+import signal
 import time
 
 import pytest
 from evaluator import EVALUATOR, evaluate
-from harness.lab import wait_for
+from harness.lab import BUILD, wait_for
 from harness.servers import redis
 from lines import Lines
+from operating import editing, hang_up
 
 SEND_ON_RELOAD = "__import__('signal').signal(1, lambda *_: client.send(b'news'))"
 
@@ -43,6 +46,47 @@ def test_a_freeze_does_not_count_towards_the_user_timeout(start_lab):
         assert evaluate(client, "1 + 1") == "2"
 
 
+def test_an_outage_does_not_count_against_the_client_of_a_removed_gateway(start_lab):
+    lab = start_lab(EVALUATOR, gateways=2)
+    lab.route("g1")
+    with lab.connect(7000, timeout=60) as client:
+        evaluate(client, "client.setsockopt(6, socket.TCP_USER_TIMEOUT, 4000)")
+        evaluate(client, SEND_ON_RELOAD)
+        time.sleep(0.5)  # For its last acknowledgment.
+        lab.route("g2")
+        lab.stop("g1")
+        with editing(lab) as config:
+            del config["gateway"][0]
+        hang_up(lab, *"abc")
+        lab.crash("g2")
+        lab.understudy("reload")
+        time.sleep(6)
+        lab.start("g2")
+        lab.route("g2")
+        assert client.recv(4) == b"news"
+
+
+def test_a_client_that_died_with_its_gateway_is_timed_out(start_lab, data):
+    lab = start_lab(redis(data, "--tcp-keepalive", "1"), gateways=2)
+    lab.route("g1")
+    dead = Lines(lab, 6379)
+    number = dead.ask("CLIENT ID")[1:]
+    time.sleep(0.3)  # For its last acknowledgment.
+    port = dead.connection.getsockname()[1]
+    lab.run("nft", "add table ip t; add chain ip t out { type filter hook output priority 0; }; "
+            f"add rule ip t out tcp sport {port} drop")
+    lab.crash("g1")
+    lab.route("g2")
+
+    def is_listed():
+        other = Lines(lab, 6379)
+        with other.connection:
+            return other.ask(f"CLIENT LIST ID {number}") != "$0"
+
+    assert is_listed()
+    wait_for(lambda: not is_listed(), "the server to drop it", 90)
+
+
 @pytest.mark.parametrize("pathless", ["g2", "g3"])
 def test_output_finds_the_gateway_that_reaches_the_client(start_lab, pathless):
     lab = start_lab(EVALUATOR, gateways=3)
@@ -53,3 +97,56 @@ def test_output_finds_the_gateway_that_reaches_the_client(start_lab, pathless):
         lab.crash("g1")
         lab.understudy("reload")
         assert client.recv(4) == b"news"
+
+
+def monotonic_time(client):
+    return float(evaluate(client, "__import__('time').monotonic()"))
+
+
+@pytest.mark.parametrize("fault", ["gateway", "servers"])
+def test_the_servers_clock_stands_while_the_group_is_down(start_lab, fault):
+    lab = start_lab(EVALUATOR)
+    servers = [process for name in "abc" for process in lab.machine(name).processes()[1:]]
+    with lab.connect(7000, timeout=60) as client:
+        began, before = time.monotonic(), monotonic_time(client)
+        if fault == "gateway":
+            lab.pause("g1")
+        for process in servers if fault == "servers" else []:
+            os.kill(process, signal.SIGSTOP)
+        wait_for(lambda: lab.group()["state"] == "down", "the outage")
+        time.sleep(5)
+        lab.resume()
+        for process in servers:
+            os.kill(process, signal.SIGCONT)
+        assert monotonic_time(client) - before < time.monotonic() - began - 4
+
+
+def test_commands_have_their_timers_without_a_gateway(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000):
+        lab.stop("g1")
+        wait_for(lambda: lab.group()["state"] == "down", "the outage")
+        lab.understudy("exec", "--", "sleep", "1", input="")
+
+
+def test_a_majority_that_commits_nothing_refuses_newcomers_and_stops_the_clock(start_lab):
+    lab = start_lab(EVALUATOR)
+    dead, stuck = lab.backups()
+
+    def is_refused():
+        try:
+            lab.connect(7000, timeout=1).close()
+        except (ConnectionRefusedError, TimeoutError) as failure:
+            return isinstance(failure, ConnectionRefusedError)
+
+    with lab.connect(7000, timeout=60) as client:
+        began, before = time.monotonic(), monotonic_time(client)
+        lab.crash(stuck)
+        lab.start(stuck, env=[f"LD_PRELOAD={BUILD / 'libslow_disk.so'}", "SLOW_LOG_MS=600000"])
+        wait_for(lambda: f"{stuck}: its disk is stuck" in lab.group()["why"], "its first write")
+        lab.crash(dead)
+        wait_for(is_refused, "a refusal")
+        time.sleep(5)
+        assert lab.group()["primary"]
+        lab.start(dead)
+        assert monotonic_time(client) - before < time.monotonic() - began - 4

@@ -164,6 +164,8 @@ def test_deleted_files_give_their_space_back(start_lab, data, tmp_path):
     with lab.connect(7000, timeout=60) as connection:
         evaluate(connection, "open('big', 'wb').write(bytes(100_000_000))")
         evaluate(connection, "open('kept', 'w').write('kept')")
+        # The last blocks would wait in a cache until the volume is idle.
+        lab.understudy("export", tmp_path / "first", "--from", "b", "--path", data / "kept")
         wait_for(lambda: blocks.stat().st_blocks * 512 > 100_000_000, "the backup to write")
         evaluate(connection, "os.unlink('big')")
         lab.understudy("export", tmp_path / "out", "--from", "b")

@@ -1,10 +1,17 @@
-"""Backups at the end of a slow or broken path."""
+"""Backups that are slow, or at the end of a slow or broken path."""
 
+import os
+import signal
 import time
 
+import pytest
+from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
 from harness.load import Load
 from harness.servers import diod, redis
+from test_log_room import store
+
+PROMISED_PAUSE = 1.5
 
 
 def test_an_earlier_cut_between_the_backups_does_not_slow_it(start_lab, data):
@@ -52,3 +59,69 @@ def test_a_backup_is_not_ready_while_a_working_gateway_cannot_reach_it(start_lab
     lab.cut(source="g1", to=lab.backups()[0])
     wait_for(lambda: "fewer gateways" in str(lab.group()), "the status to say so")
     assert lab.group()["state"] == "degraded"
+
+
+def test_status_says_when_a_backup_cannot_keep_up(start_lab):
+    lab = start_lab(EVALUATOR)
+    slow = lab.backups()[0]
+    processes = lab.machine(slow).processes()[1:]
+    for process in processes:
+        os.kill(process, signal.SIGSTOP)
+    with lab.connect(7000, timeout=60) as client:
+
+        def is_named():
+            evaluate(client, "sum(range(5_000_000))")
+            return f"{slow}'s machine is too slow" in lab.understudy("status", check=False).stdout
+
+        wait_for(is_named, "status to name the machine", 90)
+    for process in processes:
+        os.kill(process, signal.SIGCONT)
+    lab.wait_ready()
+    wait_for(lambda: "too slow" not in lab.understudy("status", check=False).stdout, "its end")
+
+
+def test_a_frozen_backup_leaves_a_busy_server_no_time_idle(start_lab):
+    lab = start_lab(EVALUATOR)
+    frozen = lab.backups()[0]
+    for process in lab.machine(frozen).processes()[1:]:
+        os.kill(process, signal.SIGSTOP)
+
+    def replica(field, value):
+        return next(each for each in lab.group()["replicas"] if each[field] == value)
+
+    def next_entries_are_waiting():
+        readings = [replica("role", "primary") for _ in range(10)]
+        return sum(each["committed"] - each["executed"] >= 2 for each in readings) >= 5
+
+    with lab.connect(7000) as client:
+        client.sendall(b"all(os.stat('.') for _ in iter(int, 1))\n")
+        wait_for(lambda: replica("name", frozen)["lag_ms"] > 1000, "the backup to lag")
+        wait_for(next_entries_are_waiting, "entries to be logged ahead of the server", 15)
+
+
+@pytest.mark.parametrize("victim", ["primary", "backup"])
+@pytest.mark.parametrize("place", [0, 1])
+def test_a_crash_beside_a_backup_that_is_far_behind_keeps_the_bound(start_lab, data, victim, place):
+    lab = start_lab(redis(data))
+    lab.understudy("switchover", "--to", "b")  # So one backup dials it, and it dials the other.
+    lab.wait_ready()
+    laggard, other = "ac"[place], "ca"[place]
+    lab.run("nft", "-f", "-", on=laggard, input=(
+        "table ip t { chain in { type filter hook input priority 0; "
+        "meta length > 1400 limit rate over 2 mbytes/second drop; }; }"))
+    with lab.connect(6379, timeout=60) as client:
+        store(client, 40)
+        dead = lab.primary() if victim == "primary" else other
+        lab.crash(dead)
+        client.settimeout(PROMISED_PAUSE)
+        client.sendall(b"INCR n\r\n")
+        assert client.recv(4) == b":1\r\n"
+
+        # What the laggard stored must join what the dead replica has.
+        [survivor] = set("abc") - {laggard, dead}
+        lab.crash(survivor)
+        lab.run("nft", "flush ruleset", on=laggard)
+        lab.start(dead)
+        client.settimeout(60)
+        client.sendall(b"INCR n\r\n")
+        assert client.recv(4) == b":2\r\n"

@@ -59,6 +59,31 @@ def test_a_reload_reaches_the_handler_and_ends_nothing(start_lab):
         wait_for(lambda: evaluate(connection, "heard") == "['HUP']", "the signal")
 
 
+@pytest.mark.parametrize("wrapper", [
+    ["/bin/bash", "-c", "trap 'echo ended' EXIT; \"$@\"", "bash"],
+    ["/usr/bin/nohup", "/bin/sh", "-c", '"$@"; echo ended', "sh"],
+    ["/usr/sbin/runuser", "-u", "nobody", "--"],
+], ids=["exit-trap", "nohup", "runuser"])
+def test_a_reload_passes_over_a_wrapper_that_only_seems_to_handle_it(start_lab, wrapper):
+    lab = start_lab([*wrapper, *EVALUATOR], set=['user="root"', 'directory="/"'])
+    with lab.connect(7000) as connection:
+        evaluate(connection, "(heard := [], signal := __import__('signal'))")
+        evaluate(connection, on_signal("SIGHUP", "heard.append('HUP')"))
+        lab.understudy("reload")
+        wait_for(lambda: evaluate(connection, "heard") == "['HUP']", "the signal")
+
+
+def test_a_reload_reaches_a_script_that_has_a_trap_for_it(start_lab):
+    script = 'trap : EXIT; trap \'kill -USR1 $!\' HUP; "$@" & while :; do wait; done'
+    lab = start_lab(["/bin/bash", "-c", script, "bash", *EVALUATOR])
+    with lab.connect(7000) as connection:
+        evaluate(connection, "(heard := [], signal := __import__('signal'))")
+        for name in ("SIGHUP", "SIGUSR1"):
+            evaluate(connection, on_signal(name, f"heard.append('{name}')"))
+        lab.understudy("reload")
+        wait_for(lambda: evaluate(connection, "heard") == "['SIGUSR1']", "the signal")
+
+
 def test_a_server_that_does_not_stop_is_killed_only_by_force(start_lab, data):
     """Redis refuses to stop while it cannot save."""
     (data / "dump.rdb").mkdir()
@@ -116,6 +141,61 @@ def test_a_restart_after_the_time_is_up_signals_again(start_lab):
         start_child(connection, on_signal("SIGTERM", "signal.signal(15, signal.SIG_DFL)"))
     assert "has not stopped" in lab.understudy("restart", check=False).stderr
     wait_for(lambda: lab.understudy("restart", check=False).returncode == 0, "a second signal")
+
+
+def test_a_forced_restart_kills_nothing_that_it_has_not_signalled(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], set=[f'directory="{data}"', 'stop_timeout="1s"'])
+    with lab.connect(7000) as connection:
+        start_child(connection, "save = lambda *_: (os.mkdir('saved'), os._exit(0))",
+                    on_signal("SIGTERM", "signal.signal(15, save)"))
+    # Then the stop that the next command joins is younger than its timeout.
+    assert "has not stopped" in lab.understudy("restart", check=False).stderr
+    with editing(lab) as config:
+        config["group"][0]["stop_timeout"] = "5s"
+    assert "killing" not in lab.understudy("restart", "--force").stderr
+    with lab.connect(7000) as connection:
+        assert evaluate(connection, "os.listdir()") == "['saved']"
+
+
+@pytest.mark.parametrize("status", [0, 1])
+def test_a_save_outlasts_a_first_process_that_ends_late(start_lab, data, status):
+    lab = start_lab(EVALUATOR, data=[data], set=[f'directory="{data}"', 'stop_timeout="1s"'])
+    with lab.connect(7000) as connection:
+        evaluate(connection, "(signal := __import__('signal'), time := __import__('time'))")
+        start_child(connection, on_signal(
+            "SIGTERM", "print('begun', file=open('saved', 'a')), time.sleep(5), "
+            "print('done', file=open('saved', 'a')), os._exit(0)"))
+        evaluate(connection, on_signal("SIGTERM", f"time.sleep(2), os._exit({status})"))
+    lab.understudy("restart", check=False)
+    wait_for(lambda: server_of(lab)["starts"] == 2, "the next start")
+    lab.wait_ready()
+    with lab.connect(7000) as connection:
+        assert evaluate(connection, "open('saved').read().split()") == "['begun', 'done']"
+
+
+def test_a_stop_that_was_refused_does_not_keep_a_crashed_server_down(start_lab):
+    lab = start_lab(EVALUATOR, set=['stop_timeout="1s"'])
+    with lab.connect(7000) as connection:
+        evaluate(connection, "(signal := __import__('signal')).signal(15, signal.SIG_IGN)")
+        start_child(connection)
+        assert "has not stopped" in lab.understudy("restart", check=False).stderr
+        evaluate(connection, "__import__('time').sleep(1)")
+        evaluate(connection, "os.abort()")
+    wait_for(lambda: server_of(lab)["starts"] == 2, "the next start")
+
+
+@pytest.mark.parametrize("child", ["session", "helper"])
+def test_a_fork_that_merely_inherited_the_listener_is_not_taken_for_the_server(start_lab, child):
+    lab = start_lab(EVALUATOR)
+    closing = "os.close(client.fileno())" if child == "helper" else "0"
+    with lab.connect(7000) as first:
+        evaluate(first, f"os.fork() or ({closing}, __import__('time').sleep(1000))")
+        if child == "session":
+            first.sendall(b"os._exit(0)\n")
+    if child == "helper":
+        with lab.connect(7000) as second:
+            evaluate(second, "os._exit(0)")
+    wait_for(lambda: server_of(lab)["starts"] == 2, "the next start")
 
 
 def test_a_child_that_does_not_listen_is_not_taken_for_the_server(start_lab):

@@ -267,3 +267,11 @@ def test_a_server_that_is_not_deterministic_takes_force(start_lab, data, tmp_pat
     serve(lab)
     lab.understudy("export", tmp_path / "out")
     assert (tmp_path / f"out{data}/kept").read_text() == "yes"
+
+
+def test_a_save_that_fails_at_once_is_reported(start_lab):
+    source = f"import os, signal; signal.signal(15, lambda *_: os._exit(7))\n{SOURCE}"
+    lab = start_old_group(start_lab, [*EVALUATOR[:-1], source], "0.3.0")
+    end_old_group(lab, "clean-stop")
+    for said in upgrade(lab, "--kill"):
+        assert "first process exited with status 7" in said or "no longer knows" in said

@@ -1,6 +1,5 @@
 """What a server's workers see when they wait for clients, or for each other."""
 
-import pytest
 from evaluator import EVALUATOR, evaluate
 
 WORKERS = 6
@@ -32,15 +31,12 @@ def test_clients_that_come_together_each_wake_an_exclusive_worker(start_lab):
         assert client.recv(5) == b"hello"
 
 
-class NoLocks(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=NoLocks, reason="journal/bugs/pipes-cannot-be-locked.md")
-def test_a_pipe_can_be_locked(start_lab):
+def test_a_thread_that_spins_for_ever_holds_nobody_up(start_lab):
     lab = start_lab(EVALUATOR)
-    lock = "__import__('ctypes').CDLL(None).flock(os.pipe()[1], 2)"
-    result = evaluate(lab.connect(7000, timeout=60), lock)
-    if result == "-1":
-        raise NoLocks
-    assert result == "0"
+    with lab.connect(7000, timeout=60) as client:
+        evaluate(client, "__import__('_thread').start_new_thread(exec, ('while True: pass', {}))")
+        nap = "__import__('time').sleep(0.2)"
+        assert evaluate(client, nap) == "None"
+        lab.crash()
+        assert evaluate(client, nap) == "None"
+    assert not any(each.get("divergences") for each in lab.group()["replicas"])

@@ -2,6 +2,7 @@
 
 import errno
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -47,7 +48,12 @@ def error_of(action):
 
 
 def wait_for_text(file, text):
-    wait_for(lambda: not error_of(file.read_text) and file.read_text() == text, f"{text} in {file}")
+    def has_it():
+        with suppress(OSError):
+            return file.read_text() == text
+        return False
+
+    wait_for(has_it, f"{text} in {file}")
 
 
 def checkpoints(lab):

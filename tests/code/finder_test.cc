@@ -110,7 +110,8 @@ TEST(Finder, NamesOnlySuchBytesWhateverIsDamaged) {
     if (round % 10 == 0) bytes.resize(chance() % bytes.size());
     for (const uint64_t offset : found_in(bytes)) {
       ASSERT_LT(offset, bytes.size());
-      ASSERT_TRUE(decode_unsteady(ByteView(bytes).subspan(offset)));
+      const ByteView rest = ByteView(bytes).subspan(offset);
+      ASSERT_TRUE(decode_unsteady(rest) || decode_x87_store(rest));
     }
   }
 }

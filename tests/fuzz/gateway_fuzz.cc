@@ -54,6 +54,8 @@ class Run : Core::Ports {
  private:
   void send_report(Slot, const link::Report&) override {}
   bool data_link_has_room(Slot) override { return true; }
+  link::Delivery delivery_to(Slot) override { return {}; }
+  void send_trial(Slot, const link::Trial&) override {}
   void send_inbound(Slot slot, const link::Inbound& inbound) override {
     INVARIANT(inbound.epoch % kReplicas == slot);
     for_each_packet(inbound.packets, [](ByteView) {});

@@ -32,6 +32,8 @@ class GatewayCore : public testing::Test, Core::Ports {
 
   void send_report(Slot, const link::Report& sent) override { report = sent; }
   bool data_link_has_room(Slot) override { return room > 0; }
+  link::Delivery delivery_to(Slot) override { return {}; }
+  void send_trial(Slot, const link::Trial&) override {}
   void send_inbound(Slot slot, const link::Inbound& sent) override {
     --room;
     inbound = sent;
@@ -216,6 +218,25 @@ TEST_F(GatewayCore, APacketKeepsTheHorizonAtWhichItCame) {
   }
 }
 
+TEST_F(GatewayCore, NoClientHasALoopbackAddress) {
+  client_sends(packet(1, 1, 0, tcp::kSyn, 0x7f00'0002));
+  client_sends(packet(1, 2, 0, tcp::kSyn));
+  EXPECT_THAT(delivered[0], ElementsAre(2));
+}
+
+TEST_F(GatewayCore, NewsDoesNotVouchForPacketsThatWaitedUnread) {
+  core.receive(0, link::Outbound{.epoch = 3, .log_bytes = 1, .horizon = 7}, now);
+  core.note_unread(true);
+  core.receive(0, link::Outbound{.epoch = 3, .log_bytes = kGiB, .horizon = 8}, now);
+  client_sends(packet(1, 1));
+  EXPECT_EQ(inbound.horizon, 7);
+  core.note_unread(false);
+  client_sends(packet(1, 2));
+  EXPECT_EQ(inbound.horizon, 8);
+  take_over(4, kGiB + 2);
+  EXPECT_THAT(delivered[1], ElementsAre(2));
+}
+
 TEST_F(GatewayCore, RefusesOnlyNewConnectionsAndOnlyAfterAWhile) {
   for (int i = 0; i < 10; ++i) {
     grant(1, 4);
@@ -292,6 +313,39 @@ TEST_F(GatewayCore, RefusesInTheEndWhenNoReplicaAnswers) {
   EXPECT_EQ(numbers_in(resets).size(), 1);
   take_over(3);
   EXPECT_THAT(delivered[0], IsEmpty());
+}
+
+TEST_F(GatewayCore, RefusesNobodyWhileTheGroupServesOthers) {
+  const std::vector<std::function<void()>> words{
+      [&] { core.note_service_elsewhere(now); }, [&] { grant(0, 3, true); },
+      [&] { core.receive(1, link::Grant{.group = kGroup, .epoch = 3, .served = true}, now); }};
+  for (const auto& word : words) {
+    for (uint32_t i = 0; i < 30; ++i) {
+      word();
+      pass(link::kLeaseRenewal);
+      client_sends(packet(1, i, 0, tcp::kSyn));
+    }
+  }
+  EXPECT_THAT(resets, IsEmpty());
+  for (uint32_t i = 0; i < 3; ++i) {
+    pass(kRefuseAfter / 3);
+    client_sends(packet(1, i));
+  }
+  resets.clear();
+  client_sends(packet(2, 100, 0, tcp::kSyn));
+  EXPECT_EQ(numbers_in(resets).size(), 1);
+}
+
+TEST_F(GatewayCore, NeverRefusesACopyOfASynThatWasCommitted) {
+  client_sends(packet(1, 100, 0, tcp::kSyn));
+  primary_sends(3, {}, inbound.serial);
+  for (int i = 0; i < 10; ++i) {
+    pass(500ms);
+    client_sends(packet(1, 100, 0, tcp::kSyn));
+  }
+  EXPECT_THAT(resets, IsEmpty());
+  client_sends(packet(1, 101, 0, tcp::kSyn));
+  EXPECT_EQ(numbers_in(resets).size(), 1);
 }
 
 TEST_F(GatewayCore, RefusesOnTimeWhenItHearsClientsAndNoReplica) {
@@ -377,6 +431,24 @@ TEST_F(GatewayCore, StartsOverWhenTwoReplicasNameAnotherGroup) {
   EXPECT_EQ(report.stamp, Stamp());
   EXPECT_THAT(delivered[0], IsEmpty());
   EXPECT_TRUE(primary_sends(3));
+}
+
+TEST_F(GatewayCore, KeepsItsGroupWhileThoseThatNameAnotherDoNotCount) {
+  take_over(31);
+  primary_sends(31, {{31, 500}, {500, 1}});
+  for (const Slot slot : {0, 2})
+    core.receive(slot, link::Grant{.group = kGroup + 1, .epoch = 3}, now);
+  now += link::kLeaseRenewal;
+  core.run(now);
+  EXPECT_EQ(report.group, kGroup);
+  EXPECT_EQ(report.stamp.committed, (Position{31, 500}));
+}
+
+TEST_F(GatewayCore, ForgetsWhatClientsSawBeforeATrustThatItMissed) {
+  take_over(31);
+  primary_sends(31, {{31, 500}, {500, 1}});
+  take_over(kEpochsPerAge + 2);
+  EXPECT_EQ(report.stamp, Stamp());
 }
 
 TEST_F(GatewayCore, IgnoresWhatIsNotForTheGroup) {

@@ -10,10 +10,11 @@ namespace understudy::gateway {
 inline constexpr Ipv4 kVirtual = 0xc612'0001;
 inline constexpr Ipv4 kClient = 0x0a00'0002;
 
-inline Bytes packet(uint16_t port, uint32_t number, size_t size = 10, uint8_t flags = tcp::kAck) {
+inline Bytes packet(uint16_t port, uint32_t number, size_t size = 10, uint8_t flags = tcp::kAck,
+                    Ipv4 source = kClient) {
   const Bytes payload(size);
   Bytes batch;
-  tcp::append_segment(batch, {.source = {kClient, port},
+  tcp::append_segment(batch, {.source = {source, port},
                               .destination = {kVirtual, 564},
                               .sequence = number,
                               .flags = flags,

@@ -33,7 +33,11 @@ void Replica::on_start() {
   options.incarnation = world().random.next() | 1;
   options.gateways = gateway_links.size();
   options.make_vote_note = [this] { return Bytes{slot_}; };
-  node_.emplace(options, disk.image.recover(), checkpoint, now());
+  const Recovered recovered = disk.image.recover();
+  if (!recovered.note.empty()) options.memo = decode<Memo>(recovered.note);
+  node_.emplace(options, recovered, checkpoint, now());
+  memo_ = {};
+  stopped_ = false;
   applied_ = checkpoint.value_or(Base{});
   uncommitted_.clear();
   next_proposal_ = now();
@@ -66,6 +70,15 @@ void Replica::wipe() {
   checkpoint.reset();
 }
 
+void Replica::stop() {
+  post([this] {
+    if (std::exchange(stopped_, true)) return;
+    node_->seal();
+    write_at_ = now();
+    write();
+  });
+}
+
 void Replica::order(std::function<void(Node&, Instant)> task) {
   post([this, task = std::move(task)] { task(*node_, now()); });
 }
@@ -88,6 +101,7 @@ Link::End Replica::gateway_end(size_t gateway) {
 }
 
 Instant Replica::turn() {
+  if (stopped_) return kNever;
   propose();
   node_->tick(now(), hints_);
   if (leads()) cluster_.note_leading(*this);
@@ -148,6 +162,7 @@ void Replica::apply() {
 }
 
 void Replica::write() {
+  if (std::exchange(memo_, node_->memo()) != node_->memo()) node_->write_note(encode(memo_));
   if (!node_->unwritten()) return;
   const Duration longest = cluster_.workload.longest_write_delay;
   if (write_at_ == kNever)

@@ -32,6 +32,8 @@ class Replica : public Machine {
   bool is_whole() const;
   void form();
   void wipe();
+  // Seals its disk, and does no more. It is up until the caller crashes it.
+  void stop();
   // Runs `task` on the Node, in the machine's loop.
   void order(std::function<void(Node&, Instant)> task);
   // For every tick until the next crash.
@@ -69,6 +71,8 @@ class Replica : public Machine {
   Instant next_proposal_;
   Instant write_at_ = kNever;
   bool fetching_ = false;
+  bool stopped_ = false;
+  Memo memo_;
   std::vector<Bytes> told_;
   std::string traced_;
 };

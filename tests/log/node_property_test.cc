@@ -111,6 +111,15 @@ class Trial {
     world().after(any_span(), [&machine] { machine.start(); });
   }
 
+  // Its disk may later go back to this moment.
+  void restart_cleanly(Replica& replica) {
+    if (!replica.is_up()) return;
+    replica.stop();
+    world().run_for(random_.spread(1ms, 200ms));
+    restart(replica);
+    backups_[replica.slot()] = {replica.disk.image, replica.checkpoint};
+  }
+
   void lose_disk(Replica& replica, bool reckless) {
     const bool another_is_lost = lost_ && lost_ != &replica;
     if (!replica.is_up() || (another_is_lost && !reckless)) return;
@@ -176,7 +185,7 @@ class Trial {
     Replica& replica = leader && random_.one_in(3) ? *leader : any_replica();
     Machine& machine = any_machine();
     const Duration span = any_span();
-    switch (random_.below(15)) {
+    switch (random_.below(17)) {
       case 0:
         return restart(replica);
       case 1:
@@ -208,6 +217,9 @@ class Trial {
         return forget_unseen_commits(replica, reckless);
       case 12:
         return lose_an_entry_that_has_run();
+      case 13:
+      case 14:
+        return restart_cleanly(replica);
       default:
         return lose_disk(replica, reckless);
     }

@@ -13,6 +13,9 @@ constexpr Duration kForEver = 1h;
 
 class NodeStory : public ::testing::TestWithParam<uint64_t> {
  protected:
+  explicit NodeStory(size_t gateways = 1)
+      : cluster(GetParam(), gateways, std::getenv("LOG_TRACE") != nullptr) {}
+
   // Afterwards `a` leads.
   void start() {
     cluster.start();
@@ -44,7 +47,13 @@ class NodeStory : public ::testing::TestWithParam<uint64_t> {
     machine.start();
   }
 
-  Cluster cluster{GetParam(), 1, std::getenv("LOG_TRACE") != nullptr};
+  void stop(Replica& replica) {
+    replica.stop();
+    world.run_for(100ms);
+    replica.crash();
+  }
+
+  Cluster cluster;
   World& world = cluster.world;
   Replica& a = cluster.replicas[0];
   Replica& b = cluster.replicas[1];
@@ -335,6 +344,28 @@ TEST_P(NodeStory, ALostDiskHelpsElectNoLaggard) {
   }
 }
 
+// A command may have been answered on the strength of all three disks.
+TEST_P(NodeStory, TwoLostDisksKeepWhatOnlyTheThirdKnows) {
+  cluster.workload.checkpoint_odds = 100'000;
+  start();
+  isolate(gateway, kForEver);
+  world.run_for(100ms);
+  const simulation::DiskImage earlier = b.disk.image;
+  world.run_for(500ms);
+  const Position answered = c.disk.image.last();
+  for (Replica& replica : cluster.replicas) replica.crash();
+  for (Machine* machine : cluster.machines()) cluster.network.sever_links_of(*machine);
+  cluster.network.heal();
+  a.wipe();
+  b.disk.image = earlier;
+  b.disk.image.promise.incomplete = true;
+  for (Replica& replica : cluster.replicas) replica.start();
+  c.hint({.reluctant = true});
+  c.disk.latency = 100ms;
+  ASSERT_TRUE(cluster.settles(10s));
+  EXPECT_EQ(c.node().base_at(answered.index).position, answered);
+}
+
 TEST_P(NodeStory, WithoutWitnessesTheGroupWaitsForTheOperator) {
   start();
   for (Machine* machine : cluster.machines()) restart(*machine);
@@ -412,6 +443,27 @@ TEST_P(NodeStory, NobodyLeadsWithoutACheckpointWithinReach) {
   EXPECT_TRUE(cluster.settles(5s));
 }
 
+TEST_P(NodeStory, ALaggardKeepsItsStateWhileTheOtherPeersIsUnknown) {
+  cluster.options.retain_bytes = 0;
+  start();
+  b.fetches_checkpoints = c.fetches_checkpoints = false;
+  c.crash();
+  c.wipe();
+  c.start();
+  world.run_for(1s);
+  isolate(b, kForEver);
+  world.run_for(3s);
+  ASSERT_TRUE(b.node().has_state() && !c.node().has_state());
+  c.crash();
+  restart(a);
+  cluster.network.heal();
+  world.run_for(3s);
+  ASSERT_TRUE(a.leads() && b.node().needs_checkpoint());
+  EXPECT_TRUE(b.node().has_state());
+  b.fetches_checkpoints = true;
+  EXPECT_TRUE(cluster.settles(2s));
+}
+
 TEST_P(NodeStory, AReplicaOfAnotherGroupIsRefused) {
   start();
   c.crash();
@@ -421,6 +473,101 @@ TEST_P(NodeStory, AReplicaOfAnotherGroupIsRefused) {
   EXPECT_THAT(a.node().peer(c.slot()).refusal, HasSubstr("belongs to group 0000000000000005"));
   EXPECT_TRUE(a.leads() && a.node().epoch() < 500);
   EXPECT_FALSE(c.node().counts());
+}
+
+class NodeSeal : public NodeStory {
+ protected:
+  NodeSeal() : NodeStory(2) { start(); }
+
+  // `b` counts once more, and `a` hears nothing of it. Then its disk goes back to the seal.
+  void live_again_without_a(bool gateway_is_heard = true) {
+    const simulation::DiskImage sealed = b.disk.image;
+    const std::optional<Base> checkpoint = b.checkpoint;
+    isolate(a, kForEver);
+    b.start();
+    cluster.progresses(3s);
+    for (Machine* machine : std::initializer_list<Machine*>{&b, &c, &other}) machine->crash();
+    b.disk.image = sealed;
+    b.checkpoint = checkpoint;
+    for (Machine* machine : cluster.machines()) cluster.network.sever_links_of(*machine);
+    cluster.network.heal();
+    if (!gateway_is_heard) isolate(gateway, kForEver);
+    b.start();
+    world.run_for(3s);
+  }
+
+  void stop_b_in_the_keeping_of_a() {
+    cluster.network.cut(c, b, 200ms);
+    world.run_for(50ms);
+    stop(b);
+  }
+
+  Gateway& other = cluster.gateways[1];
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeSeal, ::testing::Range<uint64_t>(1, 6));
+
+TEST_P(NodeSeal, OnePeerAndOneGatewayVouchForACleanStop) {
+  c.crash();
+  other.crash();
+  for (Replica* replica : {&b, &a, &b}) {
+    world.run_for(100ms);
+    stop(*replica);
+    replica->start();
+    EXPECT_TRUE(cluster.progresses(2s));
+  }
+  restart(b);
+  EXPECT_FALSE(cluster.progresses(3s));
+}
+
+TEST_P(NodeSeal, IsVoidOnceTheKeeperHasMetALaterLife) {
+  stop_b_in_the_keeping_of_a();
+  const simulation::DiskImage sealed = b.disk.image;
+  b.start();
+  ASSERT_TRUE(cluster.settles(2s));
+  live_again_without_a();
+  b.crash();
+  b.disk.image = sealed;
+  b.start();
+  world.run_for(3s);
+  EXPECT_FALSE(b.node().counts());
+}
+
+TEST_P(NodeSeal, IsVoidAfterANewEra) {
+  stop_b_in_the_keeping_of_a();
+  live_again_without_a();
+  ASSERT_TRUE(cluster.has_changed_era());
+  EXPECT_FALSE(b.node().counts());
+}
+
+TEST_P(NodeSeal, NeedsAGatewayThatWouldKnowOfANewEra) {
+  stop_b_in_the_keeping_of_a();
+  live_again_without_a(false);
+  EXPECT_FALSE(b.node().counts());
+}
+
+TEST_P(NodeSeal, IsVouchedForByNoOtherPeer) {
+  stop_b_in_the_keeping_of_a();
+  a.crash();
+  other.crash();
+  b.start();
+  world.run_for(3s);
+  EXPECT_FALSE(b.node().counts());
+}
+
+using NodeTwoGateways = NodeSeal;
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeTwoGateways, ::testing::Range<uint64_t>(1, 6));
+
+TEST_P(NodeTwoGateways, AnEmptyDiskAfterAPowerLossNeedsOneThatKeptRunning) {
+  other.crash();
+  for (const bool kept_running : {true, false}) {
+    for (Replica& replica : cluster.replicas) replica.crash();
+    if (!kept_running) restart(gateway);
+    b.wipe();
+    for (Replica& replica : cluster.replicas) replica.start();
+    EXPECT_EQ(cluster.progresses(15s), kept_running);
+  }
 }
 
 // `c` has just returned, and lacks about 20 MB.

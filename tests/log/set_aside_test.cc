@@ -66,6 +66,36 @@ TEST_F(SetAside, OutlastsASecondFault) {
   EXPECT_EQ(found.entries.size(), kEntries);
 }
 
+TEST_F(SetAside, FaultsThatPassDoNotPileUp) {
+  for (int fault = 0; fault < 10; ++fault) {
+    const UnreadableSector sector(label(), 0);
+    store.reopen();
+    store.close();
+    EXPECT_LE(logs_set_aside(store.folder()).size(), 4);
+  }
+  expect_whole(kPromise);
+}
+
+TEST_F(SetAside, NorDoThoseThatLastAndNoneIsForgotten) {
+  const auto flip = [](const Path& path) {
+    Bytes content = read_file(path);
+    content.back() ^= 1;
+    replace_file(path, content);
+  };
+  for (int fault = 0; fault < 10; ++fault) {
+    flip(label());
+    store.reopen();
+    store.close();
+    EXPECT_LE(logs_set_aside(store.folder()).size(), 4);
+  }
+  for (const Path& kept : logs_set_aside(store.folder())) {
+    if (std::filesystem::exists(kept / "label")) flip(kept / "label");
+  }
+  const Recovered found = store.reopen();
+  EXPECT_EQ(found.entries.size(), kEntries);
+  EXPECT_TRUE(found.promise.incomplete);
+}
+
 TEST_F(SetAside, TakesBackNoPromiseThatWasMadeSince) {
   const Promise later{.group = 9, .epoch = 7, .floor = {3, 4}};
   {

@@ -257,6 +257,14 @@ TEST_P(StoreTest, AFrameThatFollowedATornOneNeverComesBack) {
   expect_intact(store.reopen());
 }
 
+TEST_P(StoreTest, ALastFrameInOneSectorCannotBeTorn) {
+  append(1000);
+  append(100);
+  store.close();
+  damage_entry(2);
+  expect_salvaged(store.reopen(), 1);
+}
+
 TEST_P(StoreTest, DamageToAnOverlappedFrameShowsOnceALaterOneVouchesForIt) {
   append_two_at_once();
   append(1000);

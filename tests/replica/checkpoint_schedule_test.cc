@@ -67,6 +67,18 @@ TEST_F(Schedule, SpareRoomPutsACutOffUntilItIsUsedOrGoneOrAMinuteHasPassed) {
   EXPECT_TRUE(schedule_.cut_is_due(50, 60, true, kStart));
 }
 
+TEST_F(Schedule, ReplicasThatStartedTogetherDoNotCutTogetherByTheClock) {
+  CheckpointSchedule other;
+  other.restart(kGiB, 0x9e3779b97f4a7c15, kStart);
+  for (CheckpointSchedule* each : {&schedule_, &other}) each->count_entry(4 * kMiB);
+  Instant now = kStart;
+  while (!other.cut_is_due(50, 60, true, now)) now += 100ms;
+  EXPECT_FALSE(schedule_.cut_is_due(50, 60, true, now));
+  schedule_.set_peer_is_cutting(true);
+  EXPECT_FALSE(schedule_.cut_is_due(50, 60, true, kStart + 89s));
+  EXPECT_TRUE(schedule_.cut_is_due(50, 60, true, kStart + 90s));
+}
+
 TEST_F(Schedule, CutsForAPeerOnceItHasRunFarEnough) {
   schedule_.wanted_at(70);
   EXPECT_FALSE(schedule_.cut_is_due(50, 69, false, kStart));

@@ -104,6 +104,15 @@ TEST_F(EffectsTest, ADeposedPrimaryKeepsBackWhatIsNotCommittedAndDropsJobsReplie
   EXPECT_TRUE(effects.job_replies().empty());
 }
 
+TEST_F(EffectsTest, ANewPrimaryKeepsNoJobsReplyFromTheLogThatItReplays) {
+  effects.hold_output(deliver());
+  run({.job_replies = {{.job = 1}}});
+  EXPECT_TRUE(effects.job_replies().empty());
+  deliver();
+  run({.job_replies = {{.job = 1}}});
+  EXPECT_EQ(effects.job_replies().size(), 1U);
+}
+
 TEST_F(EffectsTest, AQuestionForTheHostOpensAndClosesAtCommits) {
   const Index asks = deliver();
   run({.requests = {{.id = 5}}});

@@ -39,7 +39,7 @@ struct Copy {
   std::vector<Index> stored_claims() const {
     std::vector<Index> indexes;
     for (const Claim claim :
-         replica::stored_claims({.promise = {.group = kGroup}, .note = member.stored_note})) {
+         stored_note({.promise = {.group = kGroup}, .note = member.stored_note}).claims) {
       if (claim.digest.index != 0) indexes.push_back(claim.digest.index);
     }
     return indexes;
@@ -252,11 +252,15 @@ TEST_F(OutputGateTest, ASuccessorMustMatchItsVotersClaimUnlessEveryGatewayTestif
   EXPECT_THAT(gate->obstacle(), testing::HasSubstr(fmt::format("differ at log entry {}", index)));
 
   Copy& successor = copy_of(leader());
-  leader().gateways.find(kGateway)->report = {
-      .group = kGroup,
-      .stamp = {.released = {index, 100 + index}, .roster = leader().gateways.identity()},
-      .witness = true,
-      .acknowledged = leader().node.epoch()};
+  GatewayRoster& gateways = leader().gateways;
+  gateways.propose(leader().node.epoch());
+  gateways.weigh(kReplicas);
+  gateways.find(kGateway)->report = {.group = kGroup,
+                                     .stamp = {.released = {index, 100 + index},
+                                               .roster = gateways.identity(),
+                                               .roster_version = gateways.roster().version},
+                                     .witness = true,
+                                     .acknowledged = leader().node.epoch()};
   settle();
   EXPECT_EQ(gate->obstacle().empty(), &successor == &b);
   EXPECT_EQ(successor.effects.digests().diverged_at().has_value(), &successor == &c);

@@ -40,25 +40,30 @@ TEST(BacklogLimit, OnlyAServerThatCouldRunABurstInTimeIsQuick) {
   EXPECT_FALSE(limit.server_is_quick());
 }
 
-// The primary's server runs entries of a millisecond, and waits `gap` for each. A backup's is as
-// fast.
+// The primary's server runs entries of a millisecond, and waits `gap` for each. A backup's runs at
+// `speed` times that pace.
 struct Race {
   Duration own_lag{};
   Duration backup_lag{};
-  bool frozen = false;
+  double speed = 1;
+  bool is_restored = false;  // It then takes its backlog to be as old as its own start.
   Duration rested{};
+  Index executed = 10'000'000;
   Instant now = Instant() + 1h;
   Headroom headroom;
   runtime::Duty duty;
 
   void run(Duration span, Duration gap) {
-    for (const Instant end = now + span; now < end;) {
+    for (const Instant began = now; now < began + span; ++executed) {
       now += 1ms;
-      const uint32_t ratio = headroom.work_per_rest(own_lag, backup_lag, now);
-      const Duration rest = ratio == 0 ? 0ns : duty.stop_work(ratio, now);
+      const Headroom::Copy backup{executed - (backup_lag - own_lag) / 1ms,
+                                  is_restored ? 1s + (now - began) : backup_lag};
+      headroom.look({executed, own_lag}, backup, now);
+      const Duration rest = headroom.is_wanted() ? duty.stop_work(kWorkPerRest, now) : 0ns;
       const Duration idle = std::max(rest, gap);
       rested += rest;
-      backup_lag = frozen ? backup_lag + 1ms + idle : std::max(backup_lag - idle, own_lag);
+      backup_lag += 1ms - std::chrono::duration_cast<Duration>(speed * (1ms + idle));
+      backup_lag = std::max(backup_lag, own_lag);
       duty.start_work(now += idle);
     }
   }
@@ -73,9 +78,10 @@ TEST(Headroom, ABackupCatchesUpWithAServerThatIsNeverIdle) {
 }
 
 TEST(Headroom, ABackupThatGainsNothingCostsLittle) {
-  Race race{.frozen = true};
+  Race race{.speed = 0};
   race.run(180s, 0ms);
   EXPECT_LT(race.rested, 11s);
+  EXPECT_TRUE(race.headroom.backup_is_too_slow());
 }
 
 TEST(Headroom, AServerWithTimeToSpareNeverRests) {
@@ -84,11 +90,26 @@ TEST(Headroom, AServerWithTimeToSpareNeverRests) {
   EXPECT_EQ(race.rested, 0ms);
 }
 
-TEST(Headroom, ClientsThatWaitLongComeFirst) {
-  Race race{.own_lag = kLongestLag, .backup_lag = 1h};
-  race.run(10s, 0ms);
-  EXPECT_GT(race.rested, 0ms);
-  EXPECT_LT(race.rested, 1s);
+TEST(Headroom, ASlowerBackupCatchesUpUnderOverload) {
+  Race race{.own_lag = kLongestLag, .backup_lag = 5s, .speed = 0.85};
+  race.run(60s, 0ms);
+  EXPECT_LE(race.backup_lag, kLongestLag + kFarBehind + 1ms);
+  EXPECT_LE(race.rested, 15s);
+  EXPECT_FALSE(race.headroom.backup_is_too_slow());
+}
+
+TEST(Duty, ALongEntryEarnsItsFullRest) {
+  runtime::Duty duty;
+  const Instant now = Instant() + 1h;
+  duty.start_work(now);
+  EXPECT_GE(duty.stop_work(kWorkPerRest, now + 450ms), 140ms);
+}
+
+TEST(Headroom, ALongReplayIsHelpedThoughItsLagSeemsToGrow) {
+  Race race{.backup_lag = 20s, .is_restored = true};
+  race.run(60s, 0ms);
+  EXPECT_LE(race.backup_lag, 6s);
+  EXPECT_FALSE(race.headroom.backup_is_too_slow());
 }
 
 }  // namespace

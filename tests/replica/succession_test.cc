@@ -66,8 +66,20 @@ TEST_F(SuccessionTest, LagIsAReasonOnlyIfABackupHasNone) {
   of_own.lag = 1s;
   of_b.lag = of_c.lag = 300ms;
   EXPECT_FALSE(successor());
+  run_for(700ms);
+  EXPECT_FALSE(successor());
   of_c.lag = 0ms;
   EXPECT_EQ(successor(), c);
+}
+
+TEST_F(SuccessionTest, ABackupThatFinishesABurstALittleSoonerIsNoBetter) {
+  of_own.executed = 9;
+  of_own.lag = 800ms;
+  EXPECT_FALSE(successor());
+  run_for(400ms);
+  EXPECT_FALSE(successor());
+  run_for(300ms);
+  EXPECT_TRUE(successor());
 }
 
 TEST_F(SuccessionTest, TheOperatorsChoiceIsWaitedForButNotForEver) {

@@ -90,6 +90,45 @@ TEST_F(TransferPolicyTest, ACopyThatKeepsFallingBehindNeverHoldsMuchOfTheLog) {
   }
 }
 
+TEST_F(TransferPolicyTest, ACopyThatGainsSlowlyOnLittleLogSkipsAheadOnce) {
+  const auto wish_after = [&](Index entries) {
+    wish();
+    run_for(6s);
+    copy.run.index += entries;
+    return wish();
+  };
+  copy.lag = 8s;
+  EXPECT_FALSE(wish_after(0)) << "it is frozen";
+  EXPECT_FALSE(wish_after(50)) << "it will soon be there";
+  EXPECT_TRUE(wish_after(1));
+  policy.ended(true, now);
+  EXPECT_FALSE(wish_after(1));
+  policy.caught_up();
+  EXPECT_TRUE(wish_after(1));
+}
+
+TEST_F(TransferPolicyTest, EveryKindOfCopyTurnsToTheOtherPeerAfterAFailure) {
+  const auto expect_turns = [&](Slot first, Slot second) {
+    for (const Slot source : {first, second, first}) {
+      EXPECT_EQ(wish().value().from, source);
+      policy.ended(false, now);
+    }
+    wish();
+    policy.ended(true, now);
+    policy.caught_up();
+  };
+  copy.lag = 1s;
+  of_other.run.bytes = of_primary.run.bytes = own.settings.log_size;
+  expect_turns(other, primary);
+  copy.lag = 0s;
+  copy.diverged_at = 15;
+  expect_turns(primary, other);
+  copy.stuck = Death{.at = {50}};
+  expect_turns(other, primary);
+  own.node.forget_checkpoint();
+  expect_turns(other, primary);
+}
+
 TEST_F(TransferPolicyTest, NeverSkipsBackToAPeerThatHasOnlyBegunItsReplay) {
   copy.lag = 1s;
   of_other.run.bytes = own.settings.log_size;

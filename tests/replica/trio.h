@@ -26,6 +26,7 @@ struct Member {
   Peers peers;
   Claims claims;
   log::Node node;
+  log::Hints hints;
   bool is_cut_off = false;
   bool disk_is_stuck = false;
   Bytes stored_note;
@@ -68,7 +69,7 @@ class Trio {
   void exchange() {
     for (bool busy = true; std::exchange(busy, false);) {
       for (Member& member : members) {
-        member.node.tick(now, {});
+        member.node.tick(now, member.hints);
         busy |= send(member);
         busy |= write(member);
       }

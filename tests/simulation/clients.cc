@@ -150,7 +150,7 @@ void Clients::transmit(Connection& connection) {
   Bytes batch;
   connection.tcp.transmit(batch, now());
   for_each_packet(batch, [&](ByteView packet) {
-    if (random_.one_in(gateways_[connection.gateway].is_up() ? weather.reroute_odds : 2)) {
+    if (random_.one_in(gateways_[connection.gateway].hears_clients() ? weather.reroute_odds : 2)) {
       connection.gateway = random_.below(gateways_.size());
     }
     carry([&gateway = gateways_[connection.gateway], packet = copy_of(packet)] {

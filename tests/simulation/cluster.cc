@@ -17,7 +17,7 @@ Strain Strain::draw(Random& random) {
     strain.longest_queue = random.spread(1ms, 100ms);
   }
   if (random.one_in(2)) {
-    strain.loss_odds = random.one_of<uint64_t>({1000, 100, 100, 30});
+    strain.loss_odds = random.one_of<uint64_t>({1000, 100, 30, 20});
     if (random.one_in(2)) strain.lossy_replica = random.below(kReplicas);
   }
   strain.disk_bytes_per_second = random.spread(4 * kMiB, 1 * kGiB);
@@ -46,6 +46,7 @@ Cluster::Cluster(World& given) : world(given) {
                              .virtual_address = kServerEndpoint.address,
                              .log_size = random.spread(400 * kKiB, 40 * kMiB),
                              .first_primary = static_cast<Slot>(random.below(kReplicas))};
+  if (random.one_in(3)) settings.log_window = random.spread(256 * kKiB, 4 * kMiB);
   for (tcp::Route route = random.between(1, 3); route > 0; --route) {
     settings.gateways.push_back({route});
     gateways.emplace_back(world, auditor, route,
@@ -74,6 +75,7 @@ void Cluster::set_path(const Machine& from, const Machine& to, Conditions condit
   conditions.bytes_per_second = strain.link_bytes_per_second;
   conditions.longest_queue = strain.longest_queue;
   conditions.cuts = network.between(from, to).cuts;
+  conditions.narrowings = network.between(from, to).narrowings;
   const Machine* lossy = strain.lossy_replica ? &replicas[*strain.lossy_replica] : &from;
   if (lossy == &from || lossy == &to) conditions.loss_odds = strain.loss_odds;
   network.between(from, to) = conditions;
@@ -156,6 +158,14 @@ bool Cluster::is_healthy() {
          std::all_of(replicas.begin(), replicas.end(), [&](const ReplicaMachine& replica) {
            return !replica.is_up() || (replica.status().why_not_ready.empty() &&
                                        replica.status().epoch == serving->status().epoch);
+         });
+}
+
+bool Cluster::is_protected() {
+  const ReplicaMachine* serving = primary();
+  return serving && serving->status().gateways_reached > 0 &&
+         std::ranges::all_of(replicas, [](const ReplicaMachine& replica) {
+           return replica.is_up() && replica.status().why_not_ready.empty();
          });
 }
 

@@ -43,6 +43,7 @@ class Cluster {
   Epoch highest_epoch() const;
   bool every_gateway_is_witness() const;
   // What `understudy status` would say.
+  bool is_protected();
   std::string describe();
 
   World& world;

@@ -45,6 +45,8 @@ void GatewayMachine::receive(Slot slot, ByteView bytes) {
   if (const auto* grant = std::get_if<link::Grant>(&message)) {
     return core_->receive(slot, *grant, now());
   }
+  if (const auto* trial = std::get_if<link::Trial>(&message))
+    return core_->receive(slot, *trial, now());
   const auto& outbound = std::get<link::Outbound>(message);
   const uint64_t fenced = core_->counters().bytes_fenced;
   sender_epoch_ = outbound.epoch;
@@ -53,7 +55,12 @@ void GatewayMachine::receive(Slot slot, ByteView bytes) {
   if (core_->counters().bytes_fenced != fenced) world().count("batch fenced");
 }
 
+void GatewayMachine::send_to_client(ByteView packet) {
+  if (world().now() >= mute_until_) to_clients_(copy_of(packet));
+}
+
 void GatewayMachine::receive_from_client(Bytes packet) {
+  if (!hears_clients()) return;
   post([this, packet = std::move(packet)] { core_->receive_from_client(packet, now()); });
 }
 
@@ -67,6 +74,15 @@ bool GatewayMachine::data_link_has_room(Slot slot) {
   return !waits_for_room_;
 }
 
+link::Delivery GatewayMachine::delivery_to(Slot slot) {
+  return links_[slot][kData]->delivery(*this);
+}
+
+void GatewayMachine::send_trial(Slot slot, const link::Trial& trial) {
+  world().count("path tried");
+  links_[slot][kData]->send(*this, encode(link::ToReplica(trial)));
+}
+
 void GatewayMachine::send_inbound(Slot slot, const link::Inbound& inbound) {
   if (inbound.redelivered) world().count("batch re-delivered");
   links_[slot][kData]->send(*this, encode(link::ToReplica(inbound)));
@@ -76,12 +92,12 @@ void GatewayMachine::pass_to_clients(const SharedBytes& packets) {
   if (!packets.empty()) auditor_.output_passes(sender_epoch_, sender_released_);
   for_each_packet(packets, [&](ByteView packet) {
     auditor_.gateway_passes(sender_epoch_, tcp::peek_segment(packet).value());
-    to_clients_(copy_of(packet));
+    send_to_client(packet);
   });
 }
 
 void GatewayMachine::refuse_clients(ByteView packets) {
-  for_each_packet(packets, [&](ByteView packet) { to_clients_(copy_of(packet)); });
+  for_each_packet(packets, [&](ByteView packet) { send_to_client(packet); });
 }
 
 }  // namespace understudy::simulation

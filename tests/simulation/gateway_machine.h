@@ -13,6 +13,10 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
 
   void connect(ReplicaMachine& replica);
   void receive_from_client(Bytes packet);
+  // Its side towards the clients loses all that it would receive, or send, for that long.
+  void deafen(Duration span) { deaf_until_ = world().now() + span; }
+  void mute(Duration span) { mute_until_ = world().now() + span; }
+  bool hears_clients() const { return is_up() && world().now() >= deaf_until_; }
   // Whether it can vouch for a replica that restarts.
   bool is_witness() const { return is_up() && witness_; }
   bool is_carrying() const { return is_witness() && core_->primary() && !core_->refusing(); }
@@ -22,9 +26,12 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
   void on_crash() override { core_.reset(); }
   Instant turn() override;
   void receive(Slot slot, ByteView bytes);
+  void send_to_client(ByteView packet);
 
   void send_report(Slot slot, const link::Report& report) override;
   bool data_link_has_room(Slot slot) override;
+  link::Delivery delivery_to(Slot slot) override;
+  void send_trial(Slot slot, const link::Trial& trial) override;
   void send_inbound(Slot slot, const link::Inbound& inbound) override;
   void pass_to_clients(const SharedBytes& packets) override;
   void refuse_clients(ByteView packets) override;
@@ -36,6 +43,8 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
   std::optional<gateway::Core> core_;
   Index sender_released_ = 0;
   Epoch sender_epoch_ = 0;  // Of the batch in hand.
+  Duration deaf_until_{};
+  Duration mute_until_{};
   bool witness_ = false;
   bool waits_for_room_ = false;
 };

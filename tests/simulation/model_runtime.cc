@@ -62,6 +62,7 @@ void ModelRuntime::stop() {
 void ModelRuntime::lose_power() {
   running_ = committing_ = lingers_ = false;
   spinning_since_.reset();
+  swelling_.reset();
   ++life_;
 }
 
@@ -70,7 +71,9 @@ runtime::ServerUse ModelRuntime::use() const {
   const uint64_t memory = server_.processes() * 16 * kMiB;
   return {.entry = server_.digest().index,
           .memory = {memory, memory},
-          .processes = server_.processes()};
+          .largest_process = swelling_ ? swelling_->process : 0,
+          .processes = server_.processes(),
+          .swelling = swelling_ ? std::optional(swelling_->moment) : std::nullopt};
 }
 
 void ModelRuntime::command(const runtime::Command& command) {
@@ -98,9 +101,22 @@ void ModelRuntime::spin(const Spinning& spinning) {
 void ModelRuntime::die(const Poisoned& poisoned) {
   halted_ = true;
   then(world_.random.spread(100us, 300ms), [this, poisoned] {
+    if (poisoned.takes_replica) return take_replica_down(poisoned);
     world_.count("runtime poisoned");
     on_outcome_(runtime::Failed{poisoned.crowded ? Cause::kCrowded : Cause::kCrashed, "poisoned",
                                 poisoned.moment, poisoned.process});
+  });
+}
+
+void ModelRuntime::take_replica_down(const Poisoned& poisoned) {
+  swelling_ = poisoned;
+  world_.after(world_.random.spread(1ms, 100ms), [this, life = life_] {
+    if (life != life_) return;
+    world_.count("whole replica poisoned");
+    machine_.crash();
+    world_.after(1s, [this, life = machine_.life()] {
+      if (life == machine_.life()) machine_.start();
+    });
   });
 }
 

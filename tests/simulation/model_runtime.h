@@ -66,6 +66,7 @@ class ModelRuntime {
   void commit();
   void spin(const Spinning& spinning);
   void die(const Poisoned& poisoned);
+  void take_replica_down(const Poisoned& poisoned);
   // Runs `task` on the machine after the work in hand and `work` more, unless the runtime stops.
   void then(Duration work, World::Task task);
   void meanwhile(Duration delay, World::Task task);
@@ -80,6 +81,7 @@ class ModelRuntime {
   bool committing_ = false;
   bool lingers_ = false;
   std::optional<uint64_t> spinning_since_;
+  std::optional<Poisoned> swelling_;
   uint32_t work_per_rest_ = 0;
   Duration writing_until_{};
   bool lacks_memory_ = false;

@@ -154,7 +154,7 @@ void ModelServer::serve(tcp::StreamId id) {
     if (poison.spend(Poison::Strikes::kRequest, session.client_port, session.consumed,
                      session.consumed + request.size())) {
       throw Poisoned{moment_, poison.hides ? session.client_port - 1 : session.client_port,
-                     poison.crowds};
+                     poison.crowds, poison.takes_replica};
     }
   }
   session.consumed += streams_.read(id, request);

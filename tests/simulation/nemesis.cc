@@ -22,6 +22,7 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
   Network& network = cluster_.network;
   const std::vector<Fault> all{
       [&](ReplicaMachine& replica) { restart(replica); },
+      [&](ReplicaMachine& replica) { restart_cleanly(replica); },
       [&](ReplicaMachine& replica) { replica.pause(any_span()); },
       [&](ReplicaMachine&) { restart(cluster_.gateways[random_.below(cluster_.gateways.size())]); },
       [&](ReplicaMachine&) { any_machine().pause(any_span()); },
@@ -29,6 +30,14 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
       [&](ReplicaMachine& replica) { network.cut(any_machine(), replica, any_span()); },
       [&](ReplicaMachine& replica) { isolate(replica, random_.one_in(2)); },
       [&](ReplicaMachine&) { network.sever_any_link(); },
+      [&](ReplicaMachine& replica) {
+        const Machine& other = any_machine();
+        random_.one_in(2) ? network.narrow(replica, other, any_span())
+                          : network.narrow(other, replica, any_span());
+      },
+      [&](ReplicaMachine&) {
+        lose_a_side(cluster_.gateways[random_.below(cluster_.gateways.size())]);
+      },
       [&](ReplicaMachine& replica) { replica.disk.stick(any_span()); },
       [&](ReplicaMachine& replica) { replica.runtime.stall(any_span()); },
       [&](ReplicaMachine& replica) {
@@ -106,8 +115,11 @@ void Nemesis::add_exits(std::vector<Fault>& faults) {
   cluster_.clients.forgive_resets();
   faults.emplace_back([this](ReplicaMachine& replica) {
     replica.order([by_signal = random_.one_in(2)](replica::Core& core, Instant now) {
-      if (by_signal) return core.requests().reload_server(SIGSEGV);
-      core.requests().restart_server({}, now);
+      if (by_signal) {
+        core.requests().reload_server(SIGSEGV);
+      } else {
+        core.requests().restart_server({}, now);
+      }
     });
   });
 }
@@ -182,6 +194,29 @@ void Nemesis::restart(Machine& machine) {
   machine.crash();
   if (random_.one_in(2)) cluster_.network.sever_links_of(machine);
   world_.after(any_span(), [&machine] { machine.start(); });
+}
+
+// Its disk may later go back to this moment.
+void Nemesis::restart_cleanly(ReplicaMachine& replica) {
+  if (!replica.is_up()) return;
+  replica.stop();
+  world_.run_for(random_.spread(1ms, 200ms));
+  restart(replica);
+  backups_[replica.slot()] = {replica.disk.image, replica.checkpoint};
+}
+
+void Nemesis::lose_a_side(GatewayMachine& gateway) {
+  const Duration span = any_span();
+  if (random_.one_in(2)) {
+    const bool hears = random_.one_in(2);
+    if (!hears) gateway.deafen(span);
+    if (hears || random_.one_in(2)) gateway.mute(span);
+    return;
+  }
+  for (const ReplicaMachine& replica : cluster_.replicas) {
+    cluster_.network.cut(gateway, replica, span);
+    cluster_.network.cut(replica, gateway, span);
+  }
 }
 
 // Keeping some gateways makes the deposed primary that the fence exists for.

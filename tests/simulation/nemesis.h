@@ -15,6 +15,7 @@ class Nemesis {
   // Returns once every fault has ended.
   void wait_out();
   void restart(Machine& machine);
+  void restart_cleanly(ReplicaMachine& replica);
   // Only the first call has any effect.
   void flood();
   // Call it once the machines and the network are calm.
@@ -27,6 +28,8 @@ class Nemesis {
 
   bool has_lost_a_disk() const { return lost_ != nullptr; }
   bool has_caused_divergence() const { return diverged_; }
+  // A replica whose cuts were deadly puts the next off, even once the poison is gone.
+  bool has_poisoned() const { return poisoner_.has_value(); }
   bool replays_need_luck() const { return poisoner_ && poisoner_->needs_luck(); }
   bool has_ended_the_server() const {
     return ended_ || (poisoner_ && poisoner_->has_excused_resets());
@@ -49,6 +52,7 @@ class Nemesis {
   Duration any_span();
   void await_a_telling_moment();
   void isolate(const Machine& machine, bool gateways_too);
+  void lose_a_side(GatewayMachine& gateway);
   bool may_lose_disk(ReplicaMachine& replica);
   void lose_disk(ReplicaMachine& replica);
   void leave_a_laggard_and_a_lost_disk(ReplicaMachine& absent);

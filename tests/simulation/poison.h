@@ -19,8 +19,9 @@ struct Poison {
   uint64_t times = UINT64_MAX;
   uint64_t jitter = 0;  // Each life of the runtime gets further by up to this much.
   uint64_t luck = 0;
-  bool hides = false;   // Another process gets the blame.
-  bool crowds = false;  // It is the machine that has no task left for the request.
+  bool hides = false;          // Another process gets the blame.
+  bool crowds = false;         // It is the machine that has no task left for the request.
+  bool takes_replica = false;  // The server swells, and all of the machine's processes end.
 
   // Whether it strikes in a session that has read from `before` to `after`.
   bool spend(Strikes when, uint16_t client_port, uint64_t before, uint64_t after) {
@@ -36,6 +37,7 @@ struct Poisoned {
   uint64_t moment = 0;
   int32_t process = 0;
   bool crowded = false;
+  bool takes_replica = false;
 };
 
 }  // namespace understudy::simulation

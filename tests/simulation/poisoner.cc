@@ -23,7 +23,8 @@ void Poisoner::strike() {
   Poison poison{.port = cluster_.clients.open_eager(),
                 .offset = random_.below(10 * kEagerRequest),
                 .hides = kind_ == kBlameIsWrong,
-                .crowds = kind_ == kOnCrowdedMachines};
+                .crowds = kind_ == kOnCrowdedMachines,
+                .takes_replica = kind_ == kWholeReplicas};
   cluster_.world.trace("port {} is poisoned, in way {}", poison.port, static_cast<int>(kind_));
   if (kind_ == kTwoByCoincidence) poison.times = 1;
   if (kind_ == kAtChangingPoints) poison.jitter = 3 * kEagerRequest;

@@ -36,6 +36,7 @@ class Poisoner {
     kTwoByCoincidence,
     // Only the poisoned session may be.
     kEverywhere,
+    kWholeReplicas,
     kTwoReplicas,
     kAtDifferentPoints,
     kAtChangingPoints,

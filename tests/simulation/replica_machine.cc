@@ -23,7 +23,7 @@ void ReplicaMachine::audit(const log::Record& stored) {
     auditor_.order.entry_is_stored(slot(), disk.image.promise.epoch,
                                    disk.image.at(entry->position.index - 1), *entry);
   } else if (const auto* note = std::get_if<log::Note>(&stored)) {
-    for (const replica::Claim claim : decode<replica::StoredClaims>(note->bytes).claims) {
+    for (const replica::Claim claim : decode<replica::StoredNote>(note->bytes).claims) {
       auditor_.order.digest_is_stored(slot(), claim.digest);
     }
   }
@@ -89,7 +89,14 @@ void ReplicaMachine::order(std::function<void(replica::Core&, Instant)> request)
   });
 }
 
+void ReplicaMachine::stop() {
+  post([this] {
+    if (!std::exchange(stopped_, true)) core_->seal();
+  });
+}
+
 void ReplicaMachine::on_start() {
+  stopped_ = false;
   Random& random = world().random;
   spare_log_room_ = random.one_in(4) ? random.below(2 * settings_.log_size) : 0;
   host_room_ = {.memory = random.between(4 * kGiB, 64 * kGiB)};
@@ -109,6 +116,7 @@ void ReplicaMachine::on_crash() {
 }
 
 Instant ReplicaMachine::turn() {
+  if (stopped_) return kNever;
   core_->turn(now());
   auditor_.order.look_at(slot(), core_->node());
   if (world().traced()) trace_state();
@@ -136,6 +144,11 @@ void ReplicaMachine::send_to_peer(Slot peer, log::Channel channel,
   peers_[peer].by_channel[static_cast<size_t>(channel)]->send(*this, encode(message));
 }
 
+void ReplicaMachine::clear_data_link(Slot peer) {
+  world().count("backlog skipped");
+  peers_[peer].by_channel[kData]->sever();
+}
+
 void ReplicaMachine::send_grant(tcp::Route gateway, const link::Grant& grant) {
   gateways_.at(gateway)[kControl]->send(*this, encode(link::ToGateway(grant)));
 }
@@ -149,6 +162,14 @@ size_t ReplicaMachine::queued_for(tcp::Route gateway) const {
   return gateways_.at(gateway)[kData]->queued_bytes(*this);
 }
 
+link::Delivery ReplicaMachine::delivery_to(tcp::Route gateway) const {
+  return gateways_.at(gateway)[kData]->delivery(*this);
+}
+
+void ReplicaMachine::send_trial(tcp::Route gateway, const link::Trial& trial) {
+  gateways_.at(gateway)[kData]->send(*this, encode(link::ToGateway(trial)));
+}
+
 void ReplicaMachine::pause_intake(bool paused) {
   if (paused) world().count("intake paused");
   for (const auto& [route, links] : gateways_) links[kData]->pause_reading(*this, paused);
@@ -160,7 +181,32 @@ void ReplicaMachine::send_to_caller(const runtime::FromJob& reply) {
 }
 
 void ReplicaMachine::ask_disk(log::DiskRequest request) {
+  if (const auto* write = std::get_if<log::Write>(&request)) check_memory(*write);
   disk.submit(std::move(request));
+}
+
+// A write may take it past the limit, but none with entries may follow.
+void ReplicaMachine::check_memory(const log::Write& write) {
+  const bool has_entries = std::ranges::any_of(write.records, [](const log::Record& record) {
+    const auto* entry = std::get_if<log::Entry>(&record);
+    return entry && !entry->payload.empty();
+  });
+  if (!has_entries) return;
+  if (disk.queued_bytes() >= 2 * settings_.log_window) {
+    throw Violation("{} takes entries while {} bytes wait for its disk", name(),
+                    disk.queued_bytes());
+  }
+  if (disk.queued_bytes() >= settings_.log_window) world().count("entries queued beyond a window");
+}
+
+void ReplicaMachine::check_log_through(Index index) const {
+  uint64_t bytes = 0;
+  for (const log::Entry& entry : disk.image.entries) {
+    if (entry.position.index <= index) bytes += replica::log_weight(1, entry.payload.size());
+  }
+  if (bytes <= settings_.log_size * 3 / 2 + spare_log_room_) return;
+  throw Violation("{}'s log takes {} bytes, with a log_size of {}", name(), bytes,
+                  settings_.log_size);
 }
 
 std::optional<replica::CheckpointNote> ReplicaMachine::stored_checkpoint() {
@@ -232,7 +278,8 @@ void ReplicaMachine::fetch_checkpoint(Slot peer, Index at_least) {
   post_after(world().random.spread(1ms, 500ms) + copying, [this, &source, &lent, at_least] {
     const std::optional<Checkpoint> copy =
         lent ? std::exchange(lent, std::nullopt) : source.checkpoint;
-    const bool arrives = reaches(source) && copy && !copy->damaged && copy->index() >= at_least;
+    const bool arrives = world().now() >= copies_fail_until && reaches(source) && copy &&
+                         !copy->damaged && copy->index() >= at_least;
     if (arrives) checkpoint = copy;
     world().count(arrives ? "checkpoint copied" : "transfer failed");
     end_transfer(arrives);

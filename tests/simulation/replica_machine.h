@@ -28,9 +28,14 @@ class ReplicaMachine : public Machine,
   uint64_t runtime_starts() const { return runtime_starts_; }
   // As `understudy init` does.
   void form();
+  // Seals its disk, and takes no more turns. It is up until the caller crashes it.
+  void stop();
   // Makes an operator's request, and ignores a refusal.
   void order(std::function<void(replica::Core&, Instant)> request);
+  // Throws if its log, up to that entry, takes more of the disk than the manual allows.
+  void check_log_through(Index index) const;
 
+  Duration copies_fail_until{};
   Disk disk;
   std::optional<Checkpoint> checkpoint;
   ModelRuntime runtime;
@@ -46,6 +51,7 @@ class ReplicaMachine : public Machine,
   void hear(Slot peer, ByteView bytes);
   void hear(const runtime::Outcome& outcome);
   void audit(const log::Record& stored);
+  void check_memory(const log::Write& write);
   void run(const runtime::Run& run);
   bool reaches(const ReplicaMachine& source) const;
   void end_transfer(bool succeeded);
@@ -56,13 +62,17 @@ class ReplicaMachine : public Machine,
   Instant turn() override;
 
   void send_to_peer(Slot peer, log::Channel channel, const replica::PeerMessage& message) override;
+  void clear_data_link(Slot peer) override;
   void send_grant(tcp::Route gateway, const link::Grant& grant) override;
   void send_outbound(tcp::Route gateway, const link::Outbound& outbound) override;
   size_t queued_for(tcp::Route gateway) const override;
+  link::Delivery delivery_to(tcp::Route gateway) const override;
+  void send_trial(tcp::Route gateway, const link::Trial& trial) override;
   void pause_intake(bool paused) override;
   void send_to_caller(const runtime::FromJob& reply) override;
   void ask_disk(log::DiskRequest request) override;
   uint64_t spare_log_room() const override { return spare_log_room_; }
+  uint64_t utmost_log_room() const override { return kGiB; }
   std::optional<replica::CheckpointNote> stored_checkpoint() override;
   void start_runtime(bool with_memory) override;
   void stop_runtime() override;
@@ -75,7 +85,10 @@ class ReplicaMachine : public Machine,
   uint64_t server_calls() const override { return runtime.calls(); }
   std::optional<std::pair<uint64_t, int32_t>> running_job() const override;
   runtime::ServerUse server_use() const override { return runtime.use(); }
+  void leave_testament(const replica::Testament& testament) override { testament_ = testament; }
+  replica::Testament inherited_testament() const override { return testament_; }
   replica::HostRoom host_room() const override { return host_room_; }
+  uint64_t free_memory() const override { return host_room_.memory; }
   void ask_host(const runtime::HostRequest& request) override;
   bool waits_for_network(const runtime::HostRequest& request) const override {
     return request.id % 2 == 0;
@@ -96,6 +109,8 @@ class ReplicaMachine : public Machine,
   std::optional<replica::Core> core_;
   uint64_t spare_log_room_ = 0;
   replica::HostRoom host_room_;
+  bool stopped_ = false;
+  replica::Testament testament_;
   uint64_t runtime_starts_ = 0;
   std::string traced_;
 };

@@ -10,6 +10,8 @@ constexpr Duration kPromisedPause = 1500ms;
 constexpr Duration kTimeToRecover = 90s;
 // A gateway that has heard no client may itself have been cut off, so it dials before it refuses.
 constexpr Duration kQuietGatewaysRefusal = gateway::kTimeToRedial + 100ms;
+// In bytes a second: what a few clients send.
+constexpr uint64_t kLeastRate = 256 * kKiB;
 constexpr Duration kPoll = 10ms;
 
 class Scenario {
@@ -44,10 +46,11 @@ class Scenario {
     const uint16_t port = clients_.open_eager();
     expect_progress("a new connection is served", port, kTimeToRecover);
     world_.run_for(random_.between(300ms, 800ms));
-    const auto finale =
-        random_.one_of({&Scenario::crash_one, &Scenario::crash_beside_a_distant_backup,
-                        &Scenario::depose_the_primary, &Scenario::lose_majority,
-                        &Scenario::lose_power, &Scenario::run_on_two});
+    const auto finale = random_.one_of(
+        {&Scenario::crash_one, &Scenario::crash_beside_a_distant_backup,
+         &Scenario::depose_the_primary, &Scenario::lose_majority, &Scenario::lose_power,
+         &Scenario::run_on_two, &Scenario::narrow_the_primarys_paths,
+         &Scenario::crash_beside_a_laggard, &Scenario::hold_one_back, &Scenario::stand_still});
     if (random_.one_in(24)) flood(port);
     (this->*finale)(port);
     finish_clients();
@@ -111,7 +114,7 @@ class Scenario {
     const auto are_written = [&] {
       bool written = true;
       for (ReplicaMachine& replica : cluster_.replicas) {
-        if (replica.status().checkpoint >= now) continue;
+        if (replica.is_up() && replica.status().checkpoint >= now) continue;
         written = false;
         replica.order([](replica::Core& core, Instant) { core.requests().request_checkpoint(); });
       }
@@ -266,18 +269,16 @@ class Scenario {
 
   // The fault strikes `victim` while an entry is on its way, or at any time.
   void expect_resumption(const std::string& fault, const ReplicaMachine& victim, uint16_t port,
-                         const World::Task& strike) {
+                         const World::Task& strike, Duration limit = kPromisedPause) {
     if (random_.one_in(2)) {
       const log::Node& node = victim.core().node();
       world_.run_until([&] { return node.last() > node.commit(); }, 100ms);
       world_.run_for(random_.spread(1us, 1ms));
     }
-    const bool is_promised = promise_4_applies(victim);
     const bool leads = victim.is_serving();
     const Duration struck = world_.now();
     const Epoch epoch = cluster_.auditor.latest_epoch();
     const size_t target = progress_target(port);
-    const Duration limit = is_promised ? kPromisedPause : kTimeToRecover;
     const std::string when = cluster_.strain.is_none() ? fault : fault + ", under strain";
     strike();
     const auto resumed = [&] { return clients_.received(port) >= target; };
@@ -285,23 +286,15 @@ class Scenario {
     world_.run_until([&] { return resumed() || took_over(); }, limit);
     if (leads && took_over()) world_.measure("failover: " + when, world_.now() - struck);
     expect(fmt::format("promise 4: connections resume after a {}", fault), resumed, limit, struck);
-    world_.count(is_promised ? "promise 4 tested" : "promise 4's conditions not met");
+    world_.count(limit == kPromisedPause ? "promise 4 tested"
+                                         : "the remaining path was too narrow");
   }
 
-  // As docs/promises.md has it. Without strain, the calm network must see to that.
-  bool promise_4_applies(const ReplicaMachine& victim) {
-    const Strain& strain = cluster_.strain;
-    if (strain.is_none()) return true;
-    if (strain.loss_odds != 0 && strain.loss_odds <= 100) return false;
-    return std::ranges::all_of(cluster_.replicas, [&](const ReplicaMachine& replica) {
-      return &replica == &victim || replica.status().why_not_ready.empty();
-    });
-  }
-
-  void crash_any(uint16_t port, const std::string& fault) {
+  void crash_any(uint16_t port, const std::string& fault, Duration limit = kPromisedPause) {
     ReplicaMachine* primary = cluster_.primary();
     ReplicaMachine& victim = primary && !random_.one_in(4) ? *primary : any_replica();
-    expect_resumption(fault, victim, port, [&] { victim.crash(); });
+    expect_resumption(
+        fault, victim, port, [&] { victim.crash(); }, limit);
   }
 
   void flood(uint16_t port) {
@@ -325,8 +318,11 @@ class Scenario {
     for (Machine* from : cluster_.machines())
       cluster_.network.between(*from, distant).delay = delay;
     world_.run_for(random_.spread(1ms, 2s));
-    crash_any(port, "crash beside a distant backup");
     // A path that is both long and lossy may carry less than the clients send.
+    const uint64_t odds = cluster_.strain.loss_odds;
+    const bool is_narrow =
+        odds != 0 && window_under_loss(odds) * (1s / 1ms) / (delay / 1ms) < kLeastRate;
+    crash_any(port, "crash beside a distant backup", is_narrow ? kTimeToRecover : kPromisedPause);
     if (cluster_.strain.loss_odds != 0) cluster_.make_calm();
   }
 
@@ -349,17 +345,108 @@ class Scenario {
                                                      : "deposed primary started its server again");
   }
 
-  void lose_majority(uint16_t port) {
-    // What is on its way would blur the times at which service ends and refusal begins.
-    if (!cluster_.strain.is_none()) {
-      cluster_.strain = {};
-      cluster_.make_calm();
-      world_.run_for(3s);
+  void narrow_the_primarys_paths(uint16_t port) {
+    const ReplicaMachine* primary = cluster_.primary();
+    if (!primary) return;
+    const bool inbound = random_.one_in(2);
+    const Duration span = 5s;
+    for (const GatewayMachine& gateway : cluster_.gateways) {
+      inbound ? cluster_.network.narrow(gateway, *primary, span)
+              : cluster_.network.narrow(*primary, gateway, span);
     }
+    const Duration began = world_.now();
+    clients_.open_upload(4 * kKiB, 0s);
+    const Duration limit = cluster_.strain.is_none() ? kPromisedPause : kTimeToRecover;
+    expect(
+        "promise 4: a path that drops large frames is got round",
+        [&] { return !clients_.are_uploading(); }, limit);
+    expect_progress("promise 4: a connection outlives that path", port,
+                    began + limit - world_.now());
+    world_.count("narrow path to the gateways tested");
+    world_.run_for(span);
+  }
+
+  void send_bulk(uint64_t uploads, Duration span) {
+    for (; uploads > 0; --uploads) {
+      clients_.open_upload(random_.between(56 * kKiB, 72 * kKiB), random_.between(0s, span));
+    }
+    world_.run_for(span);
+  }
+
+  void crash_beside_a_laggard(uint16_t port) {
+    ReplicaMachine* primary = cluster_.primary();
+    if (!primary || !cluster_.strain.is_none()) return crash_one(port);
+    const uint64_t step = random_.between(1, 2);
+    const ReplicaMachine& laggard = cluster_.after(*primary, step);
+    const uint64_t rate = random_.spread(400 * kKiB, 2 * kMiB);
+    for (const ReplicaMachine& from : cluster_.replicas) {
+      cluster_.network.between(from, laggard).bytes_per_second = rate;
+    }
+    send_bulk(random_.between(8, 40), 200ms);
+    expect("uploads are served beside a laggard", [&] { return !clients_.are_uploading(); });
+    ReplicaMachine& victim =
+        random_.one_in(2) ? *primary : cluster_.after(*primary, kReplicas - step);
+    expect_resumption("crash beside a laggard", victim, port, [&] { victim.crash(); });
+  }
+
+  // Input goes on while one replica's disk is stuck, or it gets no copy of a checkpoint.
+  void hold_one_back(uint16_t port) {
+    constexpr Duration kSpan = 6s;
+    // What was logged this recently may wait for a checkpoint that is being written.
+    constexpr Duration kRecent = 2s;
+    ReplicaMachine& held = any_replica();
+    const bool sticks = random_.one_in(2);
+    expect_resumption(sticks ? "stuck disk" : "wiped disk", held, port, [&] {
+      if (sticks) return held.disk.stick(kSpan + kPromisedPause);
+      held.crash();
+      held.disk.image = {};
+      held.checkpoint.reset();
+      held.copies_fail_until = world_.now() + kSpan + kPromisedPause;
+      world_.after(100ms, [&held] { held.start(); });
+    });
+    send_bulk(random_.between(0, 40), kSpan - kRecent);
+    const ReplicaMachine* primary = cluster_.primary();
+    const Index old = primary ? primary->status().committed : 0;
+    world_.run_for(kRecent);
+    const bool checkpoints_keep_up = cluster_.strain.is_none() && !nemesis_.has_poisoned();
+    for (const ReplicaMachine& replica : cluster_.replicas) {
+      if (checkpoints_keep_up && !(sticks && &replica == &held)) replica.check_log_through(old);
+    }
+    expect("a replica that was held back rejoins", [&] { return cluster_.is_healthy(); });
+    world_.count("bounds beside a stuck disk or rebuild tested");
+  }
+
+  // No other primary would do better, so all that the group can do is say so.
+  void stand_still(uint16_t port) {
+    constexpr Duration kSpan = 5s;
+    const Duration end = world_.now() + kSpan;
+    const ReplicaMachine& spared = any_replica();
+    const uint64_t kind = random_.below(3);
+    for (ReplicaMachine& replica : cluster_.replicas) {
+      if (kind == 0 && &replica != &spared) replica.disk.stick(kSpan);
+      if (kind == 1) replica.runtime.stall(kSpan);
+      for (const uint64_t step : {1, 2}) {
+        if (kind == 2) cluster_.network.narrow(replica, cluster_.after(replica, step), kSpan);
+      }
+    }
+    clients_.open_upload(4 * kKiB, 0s);
+    size_t received = 0;
+    for (Duration served = world_.now(); world_.now() < end; world_.run_for(kPoll)) {
+      if (std::exchange(received, clients_.received(port)) != received) served = world_.now();
+      if (world_.now() - served > kPromisedPause && cluster_.is_protected()) {
+        throw Violation("the group is protected while its clients wait{}", cluster_.describe());
+      }
+    }
+    expect_progress("connections resume after a standstill", port, kTimeToRecover);
+    world_.count("status during a standstill tested");
+  }
+
+  void lose_majority(uint16_t port) {
     ReplicaMachine& survivor = any_replica();
     cluster_.after(survivor, 1).crash();
     cluster_.after(survivor, 2).crash();
-    world_.run_for(100ms);
+    // Under strain, what was on its way keeps arriving, and with it the last news of a primary.
+    world_.run_for(cluster_.strain.is_none() ? 100ms : kPromisedPause);
     const size_t received = clients_.received(port);
     world_.run_for(link::kLeaseBound + gateway::kRefuseAfter - kQuietGatewaysRefusal);
     const size_t gateway = random_.below(cluster_.gateways.size());
@@ -367,7 +454,8 @@ class Scenario {
     world_.run_for(kQuietGatewaysRefusal);
     expect(
         "promise 5: the first new connection is refused without a majority",
-        [&] { return clients_.was_refused(first); }, 0s);
+        [&] { return clients_.was_refused(first); },
+        cluster_.strain.loss_odds == 0 ? 0s : kPromisedPause);
     const uint16_t newcomer = clients_.open_eager(gateway);
     expect(
         "promise 5: a new connection is refused without a majority",

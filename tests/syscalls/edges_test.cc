@@ -195,6 +195,60 @@ TEST(Edges, AProgramCanStepItselfThroughCalls) {
   }
 }
 
+// Where each thread is stopped shows in the memory that a second run must match.
+TEST(Edges, ThreadsMayWaitForEachOtherInBareLoops) {
+  std::atomic<int> turn = 0;
+  std::atomic<bool> locked = false;
+  volatile int phase = 0;
+  std::string seen;
+  const auto play = [&](int own) {
+    for (int round = own; round < 40; round += 2) {
+      while (turn != round) {
+        for (const int each : {1, 2, 3}) phase = each;
+      }
+      seen += std::to_string(phase);
+      ++turn;
+      while (locked.exchange(true)) {
+      }
+      usleep(100);
+      locked = false;
+    }
+  };
+  std::thread other(play, 1);
+  play(0);
+  other.join();
+  put_file("phases", seen);
+  OBSERVE(turn.load());
+}
+
+TEST(Edges, AThreadMayWaitForATimerInABareLoop) {
+  static volatile sig_atomic_t rang = 0;
+  signal(SIGALRM, [](int) { rang = 1; });
+  ualarm(20'000, 0);
+  while (rang == 0) {
+  }
+  OBSERVE(rang);
+}
+
+// Its registers repeat, and only memory shows that it will end.
+TEST(Edges, ALoopThatCountsInMemoryIsNotTakenForASpin) {
+  std::atomic<uint64_t> left = uint64_t{300'000'000} << 8;
+  std::atomic<bool> done = false;
+  std::thread other([&] {
+    while (!done) {
+      if (is_hosted() && left != 0) put_file("left", std::to_string(left));
+      usleep(1000);
+    }
+  });
+  asm volatile("1: subq $256, %0; jz 2f; xor %%eax, %%eax; jmp 1b; 2:"
+               : "+m"(left)
+               :
+               : "rax", "cc");
+  done = true;
+  other.join();
+  OBSERVE(left.load());
+}
+
 TEST(Edges, ASpinLocksHolderMayMakeCalls) {
   pthread_spinlock_t lock{};
   pthread_spin_init(&lock, PTHREAD_PROCESS_PRIVATE);

@@ -1,5 +1,6 @@
 // flock, POSIX locks and OFD locks.
 #include <sys/file.h>
+#include <sys/socket.h>
 
 #include <csignal>
 #include <random>
@@ -158,6 +159,44 @@ TEST(Lock, OneOfTwoIsToldOfADeadlock) {
   const pid_t first = spawn([&] { cross(0, 1); });
   const pid_t second = spawn([&] { cross(1, 0); });
   EXPECT_EQ(OBSERVE(WEXITSTATUS(reap(first)) + WEXITSTATUS(reap(second))), EDEADLK);
+}
+
+TEST(Lock, APipesEndsShareTheirLocks) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const Fd reader(ends[0]);
+  Fd writer(ends[1]);
+  EXPECT_EQ(OBSERVE(flock(writer.get(), LOCK_EX)), 0);
+  OBSERVE(lock(reader, F_SETLK, F_WRLCK));
+  OBSERVE(lock(writer, F_OFD_SETLK, F_WRLCK, 3, 4));
+  let_others_block();
+  OBSERVE(flock(reader.get(), LOCK_SH | LOCK_NB));
+  OBSERVE(lock_at(reader, 0, 0));
+  writer.reset();
+  OBSERVE(flock(reader.get(), LOCK_SH | LOCK_NB));
+  OBSERVE(lock_at(reader, 0, 0));
+}
+
+TEST(Lock, ANamedPipeCanBeLockedAndWaitedFor) {
+  ASSERT_EQ(mkfifo("common", 0644), 0);
+  const Fd holder = open_common();
+  EXPECT_EQ(OBSERVE(lockf(holder.get(), F_LOCK, 0)), 0);
+  const pid_t waiter = spawn([] { _exit(lockf(open_common().get(), F_LOCK, 0) == 0 ? 0 : errno); });
+  let_others_block();
+  OBSERVE(lock_at(holder, 0));
+  open_common();  // Closing it gives up the lock.
+  OBSERVE(reap(waiter));
+}
+
+TEST(Lock, ASocketCanBeLocked) {
+  const Fd shared(socket(AF_UNIX, SOCK_STREAM, 0));
+  EXPECT_EQ(OBSERVE(flock(shared.get(), LOCK_EX)), 0);
+  OBSERVE(lock(shared, F_SETLK, F_WRLCK));
+  let_others_block();
+  const auto rival = [&] { _exit(lock(shared, F_SETLK, F_WRLCK) == 0 ? 0 : errno); };
+  OBSERVE(reap(spawn(rival)));
+  close(dup(shared.get()));
+  OBSERVE(reap(spawn(rival)));
 }
 
 TEST(Lock, AFileInProcHasOneSetOfLocks) {

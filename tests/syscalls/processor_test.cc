@@ -189,13 +189,14 @@ char* generate_and_protect(std::string_view code, size_t offset = 0) {
   return page + offset;
 }
 
-TEST(Processor, ShowsItsProfileToProtectedCodeThatAsksLate) {
+TEST(Processor, ShowsItsProfileToGeneratedCodeThatAsksLate) {
   // mov $15000, %ecx; 1: dec %ecx; jnz 1b
   const std::string loop("\xb9\x98\x3a\0\0\xff\xc9\x75\xfc", 9);
   char* const code = generate_and_protect(loop + std::string(generated_name, generated_flags));
-  for (int round = 0; round < 2; ++round) {
+  for (int round = 0; round < 3; ++round) {
     expect_shown(run(code));
     let_others_block();
+    if (round == 1) mprotect(code, kPage, PROT_READ | PROT_WRITE | PROT_EXEC);
   }
 }
 
@@ -212,10 +213,123 @@ TEST(Processor, RandomNumbersInProtectedCodeComeFromTheLog) {
   put_file("numbers", numbers);
 }
 
+constexpr std::string_view kDraw = "\x48\x0f\xc7\xf0\xc3";   // rdrand %rax; ret
+constexpr std::string_view kSeven("\xb8\x07\0\0\0\xc3", 6);  // mov $7, %eax; ret
+constexpr int kAllRights = PROT_READ | PROT_WRITE | PROT_EXEC;
+
+// The numbers go to a file, which a second run must repeat.
+void draw_from_changing_code(char* code, const std::function<void(std::string_view)>& write) {
+  std::string numbers;
+  for (int round = 0; round < 3; ++round) {
+    write(kSeven);
+    EXPECT_EQ(run(code), 7);
+    if (!is_hosted()) continue;
+    write(kDraw);
+    numbers += fmt::format("{} ", run(code));
+    let_others_block();
+    numbers += fmt::format("{} ", run(code));
+  }
+  put_file("numbers", numbers);
+}
+
+auto storing_at(char* place) {
+  return [place](std::string_view code) { code.copy(place, code.size()); };
+}
+
+TEST(Processor, RandomNumbersInWritableCodeComeFromTheLog) {
+  for (const int sharing : {MAP_PRIVATE, MAP_SHARED}) {
+    char* const pages =
+        static_cast<char*>(mmap(nullptr, 2 * kPage, kAllRights, sharing | MAP_ANONYMOUS, -1, 0));
+    for (const size_t offset : {size_t{0}, size_t{1001}, kPage - 3, kPage - 2, kPage - 1}) {
+      std::fill_n(pages, 2 * kPage, 0);
+      draw_from_changing_code(pages + offset, storing_at(pages + offset));
+    }
+  }
+}
+
+TEST(Processor, RandomNumbersInCodeThatIsWrittenThroughAnotherMappingComeFromTheLog) {
+  const Fd file(open("code", O_RDWR | O_CREAT, 0700));
+  ASSERT_EQ(ftruncate(file.get(), kPage), 0);
+  char* const code = map_code(PROT_READ | PROT_EXEC, MAP_SHARED, file.get());
+  const auto map_for_writing = [&] {
+    return map_code(PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
+  };
+  draw_from_changing_code(code, storing_at(map_for_writing()));
+  draw_from_changing_code(code, [&](auto bytes) { storing_at(map_for_writing())(bytes); });
+}
+
+TEST(Processor, RandomNumbersInAFileThatIsNoProgramComeFromTheLog) {
+  if (!is_hosted()) return;
+  put_file("code", std::string(kDraw));
+  const Fd file(open("code", O_RDONLY));
+  put_file("numbers",
+           std::to_string(run(map_code(PROT_READ | PROT_EXEC, MAP_PRIVATE, file.get()))));
+}
+
+TEST(Processor, ACallMayWriteToCodeThatHasRun) {
+  char* const code = map_code(kAllRights);
+  draw_from_changing_code(code, [&](std::string_view bytes) {
+    put_file("code", std::string(bytes));
+    const Fd file(open("code", O_RDONLY));
+    EXPECT_EQ(read(file.get(), code, kPage), bytes.size());
+  });
+}
+
+TEST(Processor, CodeThatHasRunCanBeMovedInheritedAndDiscarded) {
+  char* const first = map_code(kAllRights);
+  storing_at(first)(kSeven);
+  OBSERVE(run(first));
+  char* const code = static_cast<char*>(
+      mremap(first, kPage, kPage, MREMAP_MAYMOVE | MREMAP_FIXED, map_code(PROT_NONE)));
+  code[1] = 8;
+  OBSERVE(run(code));
+  OBSERVE(reap(spawn([&] {
+    code[1] = 9;
+    _exit(static_cast<int>(run(code)));
+  })));
+  OBSERVE(madvise(code, kPage, MADV_DONTNEED));
+  draw_from_changing_code(code, storing_at(code));
+}
+
+TEST(Processor, CodeMayCountInItsOwnPage) {
+  // mov $100000000, %ecx; 1: incl 2040(%rip); dec %ecx; jnz 1b; mov 2030(%rip), %eax; ret
+  constexpr std::string_view kLoop(
+      "\xb9\x00\xe1\xf5\x05\xff\x05\xf8\x07\0\0\xff\xc9\x75\xf6\x8b\x05\xee\x07\0\0\xc3", 22);
+  char* const code = map_code(kAllRights);
+  storing_at(code)(kLoop);
+  EXPECT_EQ(OBSERVE(run(code)), 100'000'000);
+}
+
 TEST(Processor, AnOperandLikeRdrandDoesNotHoldProtectedCodeUp) {
   // mov $100000000, %ecx; 1: mov $0xf0c70f, %eax; dec %ecx; jnz 1b; ret
   OBSERVE(run(
       generate_and_protect({"\xb9\x00\xe1\xf5\x05\xb8\x0f\xc7\xf0\0\xff\xc9\x75\xf7\xc3", 15})));
+}
+
+TEST(Processor, StoresItsX87StateWithoutPointers) {
+  struct {
+    std::array<uint32_t, 7> environment{};
+    std::array<uint32_t, 27> state{};
+    long double square = 0;
+    uint16_t control_afterwards = 0;
+  } stored;
+  const uint16_t unmasked = 0x37b;
+  asm volatile(
+      "fldcw %[control]; fld1; fldpi; fmul %%st(0), %%st(0); mov %[stored], %%r13; mov $2, %%r9d;"
+      "fnstenv -8(%%r13, %%r9, 4); fnstcw %[afterwards]; fnsave 28(%%r13); frstor 28(%%r13);"
+      "fstpt %[square]; fninit"
+      : [square] "=m"(stored.square), [afterwards] "=m"(stored.control_afterwards)
+      : [stored] "r"(&stored), [control] "m"(unmasked)
+      : "r9", "r13", "memory");
+  for (const size_t word : {0, 1, 2}) {
+    OBSERVE(stored.environment.at(word));
+    OBSERVE(stored.state.at(word));
+  }
+  OBSERVE(stored.control_afterwards);
+  OBSERVE(static_cast<int64_t>(stored.square * 1e15L));
+  if (is_hosted()) {
+    EXPECT_EQ(stored.environment[3] | stored.state[3], 0);
+  }
 }
 
 // The host need not have these instructions.

@@ -273,6 +273,30 @@ TEST(Timer, CountsOverrunsWhileItsSignalWaits) {
   OBSERVE(timer_delete(timer));
 }
 
+TEST(Timer, EachQueuesItsOwnSignalThoughTheNumberIsPending) {
+  mask(SIG_BLOCK, {SIGUSR1});
+  OBSERVE(kill(getpid(), SIGUSR1));
+  std::array<timer_t, 4> timers{};
+  for (int i = 0; timer_t & timer : timers) {
+    sigevent event{.sigev_value = {++i}, .sigev_signo = SIGUSR1, .sigev_notify = SIGEV_SIGNAL};
+    ASSERT_EQ(timer_create(CLOCK_MONOTONIC, &event, &timer), 0);
+    const itimerspec soon{.it_value = {0, 1'000'000}};
+    OBSERVE(timer_settime(timer, 0, &soon, nullptr));
+  }
+  std::this_thread::sleep_for(20ms);
+  OBSERVE(kill(getpid(), SIGUSR1));
+  const sigset_t set = set_of({SIGUSR1});
+  const timespec patience{.tv_sec = 5};
+  std::vector<int> values;
+  for (siginfo_t info{}; values.size() < 5 && sigtimedwait(&set, &info, &patience) > 0;) {
+    values.push_back(info.si_code == SI_TIMER ? info.si_int : 0);
+  }
+  EXPECT_THAT(values, testing::UnorderedElementsAre(0, 1, 2, 3, 4));
+  const timespec at_once{};
+  OBSERVE(sigtimedwait(&set, nullptr, &at_once));
+  for (timer_t timer : timers) OBSERVE(timer_delete(timer));
+}
+
 TEST(Timer, SleepsLastAtLeastAsLongAsAsked) {
   for (const clockid_t clock : {CLOCK_REALTIME, CLOCK_MONOTONIC}) {
     timespec until{};

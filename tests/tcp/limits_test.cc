@@ -26,29 +26,35 @@ class Limits : public Story {
     }
   }
 
-  // Fills the input budget from other ports.
-  std::vector<StreamId> press() {
-    const auto own = std::tuple(syn, server_isn, id);
-    std::vector<StreamId> unread;
-    for (syn.source.port = 1; syn.source.port <= 2100; ++syn.source.port) {
-      connect(0ms);
-      for (Claimed at = 0; at < 130'000; at += 65'000) exchange({at, filler(65'000)});
-      unread.push_back(id);
-    }
-    std::tie(syn, server_isn, id) = own;
-    return unread;
-  }
-
-  // Has the server read enough to earn a window of a megabyte.
+  // Has the server read enough to earn the largest window. Returns the edge that is then offered.
   Claimed widen_window() {
-    Claimed sent = 0;
-    for (; sent < 1'000'000; sent += 50'000) {
-      exchange({sent, filler(50'000)});
+    constexpr Claimed kPiece = 50'000;
+    ++syn.source.port;
+    syn.window_scale = 0;
+    connect(0ms);
+    for (sent = 0; sent < 100 * kPiece; sent += kPiece) {
+      exchange({sent, filler(kPiece)});
       read();
       settle_and_hear();
     }
-    return sent;
+    return sent + offered();
   }
+
+  // Asks as a keepalive does.
+  Claimed offered() {
+    exchange({sent - 1});
+    return Claimed{heard.at(0).window} << 7;
+  }
+
+  void fill(Claimed edge) {
+    while (sent < edge) {
+      const Claimed size = std::min<Claimed>(60'000, edge - sent);
+      exchange({sent, filler(size)});
+      sent += size;
+    }
+  }
+
+  Claimed sent = 0;
 
  private:
   static constexpr Route kElsewhere = 9;
@@ -133,8 +139,27 @@ TEST_F(Limits, OnASmallMachineFewerConnectionsMayWaitToBeAccepted) {
   EXPECT_EQ(settle_and_hear(), "syn ack 0");
 }
 
+TEST_F(Limits, NoMoreClientsGetInWhileClosedConnectionsHoldHalfTheMemory) {
+  streams.set_budget(4 * kMiB);
+  size_t held = 0;
+  for (syn.source.port = 1; syn.source.port < 1000; ++syn.source.port) {
+    receive(syn);
+    if (settle_and_hear().empty()) break;
+    exchange({.window = 0});
+    id = streams.accept(kServer.port).value();
+    held += streams.write(id, Bytes(30 * kKiB));
+    streams.close(id);
+    settle_and_hear();
+  }
+  EXPECT_NEAR(held, 8 * kMiB, 100 * kKiB);
+  EXPECT_EQ(stack().counters().resets_sent, 0);
+  for (int turn = 0; turn < 3; ++turn) after(121s);
+  connect();
+}
+
 TEST_F(Limits, AnIdleConnectionTakesUnderThreeKibibytesInStreamsAndTwoStacks) {
   constexpr size_t kCount = 5000;
+  connect();  // The first also makes the tables whose size is fixed.
   const size_t before = heap_in_use();
   for (syn.source.port = 1; syn.source.port <= kCount; ++syn.source.port) {
     connect();
@@ -190,38 +215,71 @@ TEST_F(Limits, AClientThatFallsSilentIsDroppedSoonerOnceTheServerHasClosed) {
   EXPECT_EQ(after(2s), "rst");
 }
 
-TEST_F(Limits, PastTheInputBudgetOnlyConnectionsThatAreReadGoOn) {
-  connect();
-  Claimed sent = widen_window();
-  press();
-  for (int round = 0; round < 2; ++round) {
-    for (Claimed at = 0; at < 500'000; at += 50'000) exchange({sent + at, filler(50'000)});
-    const size_t taken = read().size();
-    EXPECT_EQ(taken, 128 * kKiB);
-    sent += claimed(taken);
-    settle();
+TEST_F(Limits, EveryWindowThatWasOfferedIsHonouredAndTogetherTheyKeepToTheBudget) {
+  constexpr size_t kClients = 100;
+  std::vector<std::tuple<Segment, uint32_t, StreamId, Claimed, Claimed>> clients;
+  for (size_t i = 0; i < kClients; ++i) {
+    const Claimed edge = widen_window();
+    clients.emplace_back(syn, server_isn, id, sent, edge);
+    if (i != kClients * 2 / 3) continue;
+    fail_over();
+    for (int round = 0; round < 10; ++round) after(1s);
   }
+  size_t held = 0;
+  for (const auto& client : clients) {
+    Claimed edge = 0;
+    std::tie(syn, server_isn, id, sent, edge) = client;
+    const size_t window = edge - sent;
+    fill(edge + 60'000);
+    EXPECT_GE(streams.status(id).unread, window);
+    EXPECT_EQ(heard.at(0).window, 0);
+    held += streams.status(id).unread;
+  }
+  EXPECT_GT(held, 200 * kMiB);
+  EXPECT_LE(held, 256 * kMiB + kClients * 128 * kKiB);
 }
 
-TEST_F(Limits, PastTheInputBudgetTheWindowShowsWhatIsRefusedAndThenReopens) {
-  connect();
-  Claimed sent = widen_window();
-  const std::vector<StreamId> unread = press();
-  const auto fill = [&] {
-    for (Claimed at = 0; at < 150'000; at += 50'000) exchange({sent + at, filler(50'000)});
-    sent += 128 * kKiB;
-    EXPECT_EQ(heard.at(0).window, 0) << "or the client resends until it gives up";
-  };
-  fill();
+TEST_F(Limits, PastTheInputBudgetConnectionsThatAreReadGoOnAndLaterGrowAgain) {
+  streams.set_budget(kMiB / 2);
+  Claimed edge = widen_window();
+  EXPECT_LE(edge - sent, 144 * kKiB);
+  EXPECT_GE(edge - sent, 96 * kKiB);
+  streams.set_budget(256 * kMiB);
+  fill(edge);
   read();
-  EXPECT_EQ(settle_and_hear(), fmt::format("ack {}", sent));
-  EXPECT_EQ(heard.at(0).window, UINT16_MAX);
-  fill();
-  for (const StreamId other : unread) streams.abort(other);
   settle_and_hear();
-  std::erase_if(heard, [](const Segment& segment) { return segment.has(kRst); });
-  EXPECT_EQ(heard.at(0).destination, kClient);
-  EXPECT_EQ(heard.at(0).window, UINT16_MAX);
+  EXPECT_GT(offered(), 4'000'000);
+}
+
+TEST_F(Limits, InputThatAResetLeftUnreadCountsUntilTheServerLetsGo) {
+  streams.set_budget(64 * kMiB);
+  const auto next_window = [&] {
+    const Claimed edge = widen_window();
+    return edge - sent;
+  };
+  const Claimed first = next_window();
+  std::vector<StreamId> left;
+  for (Claimed window = first; window > first / 2; window = next_window()) {
+    ASSERT_LT(left.size(), 32);
+    fill(sent + window);
+    exchange({.at = sent, .flags = kRst});
+    left.push_back(id);
+  }
+  exchange({.at = sent, .flags = kFin | kAck});
+  for (const StreamId stream : left) streams.close(stream);
+  EXPECT_EQ(next_window(), first);
+}
+
+TEST_F(Limits, AClientThatSendsSlowlyKeepsASmallWindow) {
+  syn.window_scale = 0;
+  connect();
+  for (sent = 0; sent < 5'000'000; sent += 50'000) {
+    now += 1s;
+    exchange({sent, filler(50'000)});
+    read();
+    settle_and_hear();
+  }
+  EXPECT_LT(offered(), 200 * kKiB);
 }
 
 TEST_F(Limits, StraySegmentsWaitInABoundedQueue) {

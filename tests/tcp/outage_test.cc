@@ -49,6 +49,15 @@ TEST_F(Held, ATimestampAfterTheSynsIsProofEnough) {
   EXPECT_EQ(read(), "101");
 }
 
+TEST_F(Held, ATimestampFromBeforeTheSynsOutweighsTheHorizon) {
+  syn.timestamps = {100};
+  reconnect();
+  for (const uint32_t time : {99, 100}) {
+    exchange({.data = std::to_string(time), .timestamps = Timestamps{time}, .redelivered = true});
+  }
+  EXPECT_EQ(read(), "100");
+}
+
 TEST_F(Held, AGatewayThatHadHeardNothingIsBelievedOnItsOwnConnections) {
   reconnect();
   exchange({.data = "held", .redelivered = true, .horizon = 0});

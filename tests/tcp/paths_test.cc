@@ -26,6 +26,54 @@ TEST_F(Paths, ASilentClientIsSoughtThroughOtherGatewaysAndStillGetsEveryResend) 
   EXPECT_EQ(exchange({.route = 1}), "0..5 ack 0");
 }
 
+TEST_F(Paths, AClientThatHearsOnlyProbesGetsItsOutputTheSameWay) {
+  syn.sack_permitted = false;
+  connect();
+  say("hello");
+  wait_with_routes(220ms);
+  hear(0);
+  wait_with_routes(440ms);
+  ASSERT_EQ(hear(1), "probe ack 0");
+  hear(0);
+  EXPECT_EQ(exchange({}), "");
+  EXPECT_EQ(hear(1), "0..5 ack 0");
+  for (int i = 0; i < 2; ++i) {
+    hear(1);
+    wait_with_routes(2s);
+  }
+  EXPECT_EQ(hear(0), "0..5 ack 0") << "a detour that fails is left";
+}
+
+TEST_F(Paths, AClientThatGotItsResendStaysOnItsOwnRoute) {
+  syn.sack_permitted = false;
+  connect();
+  say("hello");
+  for (const Duration wait : {220ms, 440ms}) {
+    wait_with_routes(wait);
+    hear(0);
+  }
+  exchange({.ack = 5});
+  exchange({.ack = 5});
+  EXPECT_EQ(say("more"), "5..9 ack 0");
+}
+
+TEST_F(Paths, AClientThatKeepsRepeatingItselfIsAnsweredThroughAnotherGateway) {
+  receive(syn);
+  ASSERT_EQ(settle_and_hear(), "syn ack 0");
+  wait_with_routes(1s);
+  receive(syn);
+  EXPECT_EQ(hear(0), "syn ack 0");
+  EXPECT_EQ(hear(1), "syn ack 0");
+  exchange({.data = "hello"});
+  for (const char* elsewhere : {"", "probe ack 5 sack 0..5"}) {
+    wait_with_routes(200ms);
+    exchange({.data = "hello"});
+    EXPECT_EQ(hear(1), elsewhere);
+  }
+  EXPECT_EQ(exchange({.at = 5}), "");
+  EXPECT_EQ(hear(1), "ack 5");
+}
+
 TEST_F(Paths, AnUnansweredKeepaliveIsRepeatedThroughOtherGateways) {
   connect();
   streams.set_patience(id,

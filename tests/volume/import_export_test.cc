@@ -1,6 +1,9 @@
 // A tree comes out of the volume as it went in.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
@@ -145,6 +148,31 @@ TEST_F(ImportExport, ACloneStoresAFilesAttributesAtOnce) {
 }
 
 // On tmpfs each search costs as much as the rest of the file.
+TEST_F(ImportExport, KeepsReservedBlocks) {
+  const auto mebibytes_of = [](const Path& path) {
+    struct stat status {};
+    must(::stat(path.c_str(), &status), "stat");
+    return status.st_blocks * 512 / kMiB;
+  };
+  const Fd journal = open_file(data / "journal", O_WRONLY | O_CREAT);
+  ASSERT_EQ(::fallocate(journal.get(), 0, 0, 3 * kMiB), 0);
+  write_at(journal.get(), bytes_of("record"), kMiB);
+  const Fd log = open_file(data / "log", O_WRONLY | O_CREAT);
+  write_at(log.get(), bytes_of("line"), 0);
+  ASSERT_EQ(::fallocate(log.get(), FALLOC_FL_KEEP_SIZE, 0, 2 * kMiB), 0);
+
+  create(volume, {{data, "/a"}}, 1, {});
+  clone(CommittedFiles(volume).files(), {"/a"}, folder / "image", 1, {}, OnDamage::kThrow, {});
+  export_tree(folder / "image", {"/a"}, folder / "out");
+  EXPECT_TRUE(describe(folder / "out/a") == describe(data));
+  EXPECT_EQ(mebibytes_of(folder / "out/a/journal"), 3);
+  // A file system without FIEMAP cannot say where they are.
+  if (fiemap map{.fm_length = 1}; ::ioctl(log.get(), FS_IOC_FIEMAP, &map) == 0) {
+    EXPECT_EQ(mebibytes_of(folder / "out/a/log"), 2);
+  }
+  EXPECT_EQ(mebibytes_of(folder / "out/a/sparse"), 0);
+}
+
 TEST_F(ImportExport, SeeksEachHoleOnce) {
   replace_file(data / "inner/empty/dense", Bytes(8 * kMiB, 'x'));
   holes_sought = 0;

@@ -236,7 +236,8 @@ void add_upgrade_command(CLI::App& app) {
   command.add_flag("--signal-again", options->consent.signal_again,
                    "Send it even if an earlier run has; a server may then give up its save");
   command.add_flag("--kill", options->consent.kill,
-                   "Kill what the signal does not reach, or has not ended after `stop_timeout`");
+                   "Kill what the signal does not reach, or has not ended after `stop_timeout`; "
+                   "go on if the server fails as it stops");
   command.add_flag("--trust", options->consent.trust,
                    "Go on from one folder, if the other two are lost; may lose data");
   command.add_flag("--force", options->consent.force,

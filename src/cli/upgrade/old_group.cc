@@ -8,6 +8,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 #include <sstream>
+#include <thread>
 
 #include "base/error.h"
 #include "lab/process.h"
@@ -24,6 +25,8 @@ constexpr const char* kGroupName = "being-upgraded";
 constexpr const char* kNoWait = "--timeout=0.001";
 constexpr rlim_t kLargestOutput = 64 * kKiB;
 constexpr Duration kLongestRequest = 5s;
+// A primary whose server lags for longer hands over.
+constexpr Duration kLongestFreeze = 500ms;
 // For one whose arrival does not show.
 constexpr Duration kUnseenRequest = 700ms;
 
@@ -104,6 +107,10 @@ void OldGroup::configure(int stop_signal, Duration stop_timeout) const {
     table.insert("memory_limit", static_cast<int64_t>(group.server.memory_limit));
   }
   if (release() == Release::k03) {
+    // Without them it takes their covers for another group's, and refuses the server what is below.
+    toml::array data;
+    data.insert(data.end(), group.server.data.begin(), group.server.data.end());
+    table.insert("data", data);
     table.insert("ports", "all");
     table.insert("stop_signal", std::to_string(stop_signal));
     table.insert("stop_timeout", fmt::format("{}s", stop_timeout / 1s));
@@ -178,12 +185,35 @@ void OldGroup::let_stop_lapse() const {
   request_stop(SIGCONT, member_.group.server.stop_timeout, kUnseenRequest);
 }
 
+size_t OldGroup::count_stops() const {
+  const Bytes log = read_file(replica_log());
+  const std::string_view text = text_of(log);
+  size_t count = 0;
+  for (size_t at = 0; (at = text.find("stopping the server on request", at)) != text.npos; ++at) {
+    ++count;
+  }
+  return count;
+}
+
 void OldGroup::request_stop(int signal, Duration timeout, Duration patience) const {
   configure(signal, timeout);
   const auto server = [this] { return field<Json>(ask_status().at(member_.slot), "server"); };
-  const Json before = server();
+  const Json own = ask_status().at(member_.slot);
+  const auto before = field<Json>(own, "server");
+  const size_t stops_before = count_stops();
+  // A server that ended while the stand-in exists would be followed by it, and its status lost.
+  const int runtime_pid = field<int>(own, "runtime_pid");
+  const Fd runtime = runtime_pid > 0 ? lab::open_process(runtime_pid) : Fd();
+  if (runtime) lab::signal_process(runtime, SIGSTOP);
   allow_starts();
   lab::Job restart(command({"restart", kNoWait}));
+  for (const Instant end = Clock::now() + kLongestFreeze; Clock::now() < end;) {
+    std::this_thread::sleep_for(2ms);
+    if (count_stops() == stops_before) continue;
+    fs::remove(stand_in());
+    break;
+  }
+  if (runtime) lab::signal_process(runtime, SIGCONT);
   const Instant limit = Clock::now() + patience;
   while (!restart.wait_until(Clock::now() + 10ms) && Clock::now() < limit && server() == before) {
   }

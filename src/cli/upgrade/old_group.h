@@ -57,6 +57,8 @@ class OldGroup {
   Path stand_in() const { return work_ / "no-server"; }
   void allow_starts() const;
   void configure(int stop_signal, Duration stop_timeout) const;
+  // Those that the old replica has taken, as primary.
+  size_t count_stops() const;
   void request_stop(int signal, Duration timeout, Duration patience) const;
   Json ask_status() const;
 

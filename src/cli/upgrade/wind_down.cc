@@ -1,10 +1,13 @@
 #include "cli/upgrade/wind_down.h"
 
+#include <sys/wait.h>
+
 #include <fstream>
 #include <iterator>
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "base/process.h"
 #include "base/report.h"
 #include "cli/upgrade/meeting.h"
 
@@ -48,6 +51,13 @@ bool is_disputed(const Json& replica) {
   return text(replica, "why").find("restart --force") != std::string::npos;
 }
 
+// Shells and Java give a signal's number in their status. 127 is that of the server's stand-in.
+bool is_ordinary_end(std::string_view end, int signal) {
+  const std::array statuses{0, W_EXITCODE(0, signal), W_EXITCODE(128 + signal, 0),
+                            W_EXITCODE(127, 0)};
+  return std::ranges::any_of(statuses, [&](int status) { return describe_exit(status) == end; });
+}
+
 // The old runtime has a child for each of the server's processes.
 ptrdiff_t count_processes(const Json& replica) {
   std::ifstream children(
@@ -69,7 +79,12 @@ WindDown::WindDown(OldGroup& old, const config::Member& member, Consent consent,
 // The end of a later start is that of the program that stands in for the server.
 void WindDown::report_end_of_server(const Json& replica) const {
   const std::string end = text(server_of(replica), "last_exit");
-  if (end.empty() || (exists(record_) && !earlier_signal(replica))) return;
+  if (exists(record_) && !earlier_signal(replica)) {
+    return report_info(
+        "the old release no longer knows how the server ended: its output is in "
+        "logs/output.log, in the state folder");
+  }
+  if (end.empty()) return;
   if (end == "exited with status 0") return report_info("the server {}", end);
   report_warning("the server's first process {}{}", end,
                  old_.release() == Release::k02 ? ", and any others were killed with it" : "");
@@ -105,10 +120,12 @@ std::string WindDown::step(const Json& replicas) {
   if (!is_alive(*primary)) return await_checkpoints(replicas, *primary);
   ended_by_.reset();
   if (!field<bool>(*primary, "serving")) return await_replay(*primary);
+  saw_no_stop_ |= text(server_of(*primary), "stopping").empty();
   if (old_.release() == Release::k02 && !consent_.kill && !signalled_ &&
       !has_had_signal(*primary)) {
     if (std::string wait = await_first_process(replicas, *primary); !wait.empty()) return wait;
   }
+  if (has_lasted("a server", kQuiet / 2) && !watched_start_) watched_start_ = starts_;
   if (!signalled_ && !has_lasted("a server", kQuiet)) return "the server is working off its input";
   return stop_server(*primary);
 }
@@ -179,6 +196,10 @@ std::optional<int> WindDown::earlier_signal(const Json& replica) const {
   return earlier.signal;
 }
 
+void WindDown::record_signal(const Json& primary) const {
+  replace_file(record_, encode(Signalled{group_id_of(primary), starts_of(primary), signal_}));
+}
+
 // Many servers give up their save at a second one. Release 0.3 shows whether its log has a stop.
 bool WindDown::has_had_signal(const Json& primary) const {
   if (old_.release() == Release::k02) return earlier_signal(primary) == signal_;
@@ -190,7 +211,7 @@ bool WindDown::has_had_signal(const Json& primary) const {
 void WindDown::signal_server(const Json& primary, bool again) {
   signalled_ = true;
   const bool is_needed = again || !has_had_signal(primary);
-  replace_file(record_, encode(Signalled{group_id_of(primary), starts_of(primary), signal_}));
+  record_signal(primary);
   if (!is_needed) {
     report_info("waiting for the server, which has had SIG{}", sigabbrev_np(signal_));
     if (old_.release() == Release::k03 && is_own(primary)) old_.prolong_stop();
@@ -226,8 +247,8 @@ std::string WindDown::stop_server(const Json& primary) {
   const Duration limit = member_.group.server.stop_timeout;
   if (!signalled_ && text(server_of(primary), "stuck").empty()) {
     // A stop that no upgrade began may be a save, or one that the server refused long ago.
-    const bool is_others =
-        !consent_.signal_again && has_had_signal(primary) && !earlier_signal(primary);
+    const bool is_others = !consent_.signal_again && has_had_signal(primary) &&
+                           !earlier_signal(primary) && (is_own(primary) || !saw_no_stop_);
     if (is_others && !has_lasted("an earlier stop", limit)) return "the server may be stopping";
     signal_server(primary, consent_.signal_again || is_others);
   }
@@ -250,6 +271,21 @@ std::string WindDown::stop_server(const Json& primary) {
   return "the server is being killed";
 }
 
+void WindDown::require_ordinary_end(const Json& primary) {
+  // Another machine's signal may have ended it before this one came to record it.
+  if (watched_start_ == starts_ && !earlier_signal(primary)) record_signal(primary);
+  const std::optional<int> signal = earlier_signal(primary);
+  const std::string end = text(server_of(primary), "last_exit");
+  // A checkpoint does not say how it ended, but none is asked for until this has passed.
+  if (!signal || end.empty() || is_ordinary_end(end, *signal)) return;
+  if (consent_.kill || consent_.force) return;
+  throw Error(
+      "after SIG{} the server's first process {}, so it may have failed to save: its output is in "
+      "logs/output.log, in the state folder. To go on with the files as they are, add --kill on "
+      "all three",
+      sigabbrev_np(*signal), end);
+}
+
 // One copy's end may be its machine's doing, so all three must have ended.
 std::string WindDown::await_checkpoints(const Json& replicas, const Json& primary) {
   Index executed = 0;
@@ -262,6 +298,7 @@ std::string WindDown::await_checkpoints(const Json& replicas, const Json& primar
     ended_by_.reset();
     return complaint(field<bool>(primary, "serving") ? replica : primary);
   }
+  require_ordinary_end(primary);
   if (!ended_by_) ended_by_ = executed;
   if (checkpoint_of(replicas.at(member_.slot)) < *ended_by_ && is_due("checkpoint", kAskAgain)) {
     old_.write_checkpoint();

@@ -14,7 +14,7 @@ namespace understudy::cli {
 struct Consent {
   bool trust = false;         // To go on from disks that nobody vouches for.
   bool force = false;         // To settle for the primary's files, where the copies differ.
-  bool kill = false;          // To kill processes of the server.
+  bool kill = false;          // To lose what the server has not saved.
   bool signal_again = false;  // To signal a server that may be in the middle of saving.
 };
 
@@ -42,10 +42,12 @@ class WindDown {
   std::string stop_server(const Json& primary);
   std::string await_first_process(const Json& replicas, const Json& primary);
   std::optional<int> earlier_signal(const Json& replica) const;
+  void record_signal(const Json& primary) const;
   bool has_had_signal(const Json& primary) const;
   void signal_server(const Json& primary, bool again);
   std::string await_replay(const Json& primary);
   void kill_server(const Json& primary, const std::string& why);
+  void require_ordinary_end(const Json& primary);
   std::string await_checkpoints(const Json& replicas, const Json& primary);
 
   bool is_own(const Json& replica) const { return text(replica, "name") == member_.node().name; }
@@ -62,9 +64,11 @@ class WindDown {
   Epoch epoch_ = 0;
   bool signalled_ = false;            // In this epoch.
   bool was_sent_ = false;             // By this run.
+  bool saw_no_stop_ = false;          // So any that shows later is a peer's, from this upgrade.
   std::optional<Index> replayed_by_;  // The primary had run the old log when it ran this entry.
   std::optional<Index> ended_by_;     // The server had ended when this entry was run.
   uint64_t starts_ = 0;
+  std::optional<uint64_t> watched_start_;  // This run has seen it wait for its signal.
   std::map<std::string_view, Instant> found_since_;
   std::map<std::string_view, Instant> found_now_;
   std::map<std::string_view, Instant> next_time_;

@@ -2,6 +2,7 @@
 // twice: a control link for reports and grants, and a data link for packets.
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "base/pieces.h"
@@ -17,6 +18,7 @@ inline constexpr Duration kLeaseRenewal = 150ms;
 inline constexpr Duration kLeaseBound = kLease + kLease / 16;
 // Longer than a failover, even one that waits for a lease to run out.
 inline constexpr Duration kLongStall = 1s;
+inline constexpr Duration kOldestHearsay = 400ms;
 
 // Asks for a lease, and promises to pass no more packets of an epoch below `epoch`. Sent to all
 // three replicas every kLeaseRenewal, when a link comes up, and at once when `epoch` rises.
@@ -34,6 +36,8 @@ struct Report {
   // It has had no primary, or no lease, for kLongStall or since it started. The end of that is
   // reported at once.
   bool stalled = false;
+  // While its data link to the primary of `epoch` is choked: the bytes a second that it carries.
+  std::optional<uint64_t> choke;
 };
 
 // Answers a Report. With serial 0 it is news that the replica's epoch or role changed.
@@ -44,8 +48,10 @@ struct Grant {
   bool counts = false;   // False from a replica that may not vote yet: it grants no lease.
   bool serving = false;  // This replica leads `epoch` and takes packets.
   uint64_t log_bytes =
-      0;               // As in Outbound, if serving: old batches are dropped before any is sent.
-  bool leads = false;  // This replica has won `epoch`.
+      0;                 // As in Outbound, if serving: old batches are dropped before any is sent.
+  bool leads = false;    // This replica has won `epoch`.
+  bool outdone = false;  // The path to this gateway is choked, and that to another is much better.
+  bool served = false;   // It follows a primary which said within kOldestHearsay that it serves.
 };
 
 // A replica drops batches addressed to an epoch that it does not serve.
@@ -68,7 +74,13 @@ struct Outbound {
   uint64_t horizon = 0;       // The last connection opened. See tcp::Horizon.
 };
 
-using ToReplica = std::variant<Report, Inbound>;
-using ToGateway = std::variant<Grant, Outbound>;
+// From any replica, over the data link, to time its path. The gateway sends it back.
+struct Trial {
+  uint64_t serial = 0;
+  SharedBytes padding;
+};
+
+using ToReplica = std::variant<Report, Inbound, Trial>;
+using ToGateway = std::variant<Grant, Outbound, Trial>;
 
 }  // namespace understudy::link

@@ -141,6 +141,17 @@ size_t Bundle::queued_bytes() const {
   return bytes;
 }
 
+Delivery Bundle::delivery() const {
+  const bool has_more = held_bytes_ > 0 && cuts_messages();
+  Delivery all = link_.delivery(has_more);
+  for (const Link& strand : strands_) {
+    const Delivery one = strand.delivery(has_more);
+    all.bytes += one.bytes;
+    all.waits_for_path |= one.waits_for_path;
+  }
+  return all;
+}
+
 bool Bundle::must_wait() {
   return in_turn().socket_is_full() && in_turn().queued_bytes() >= kMostBehindAFullSocket;
 }

@@ -44,6 +44,9 @@ class Bundle {
   // But a caller whose purpose is kStrand joins the present link.
   void accept(Purpose purpose, Link link);
 
+  // As on a Link.
+  void abort(const std::string& reason) { link_.abort(reason); }
+
   // Call it every turn with the round trip of a link where nothing queues. The end that dials
   // checks a long one with the kernels, and then opens the strands.
   void set_round_trip(Duration round_trip, Instant now);
@@ -54,6 +57,7 @@ class Bundle {
   bool up() const { return link_.up(); }
   size_t strands() const { return strands_.size(); }
   size_t queued_bytes() const;
+  Delivery delivery() const;
   std::string failure() const { return link_.failure(); }
   // It lasts through redials.
   void pause_reading(bool paused);

@@ -21,6 +21,7 @@ enum class Purpose : uint8_t {
   kAdmin,
   kStrand,  // One more connection for the data link between the same two nodes.
   kJob,
+  kGatewayPeer,  // From one gateway to another.
 };
 
 inline bool is_control(Purpose purpose) {

@@ -60,12 +60,21 @@ size_t Link::window_room() const {
   return room > taken ? room - taken : 0;
 }
 
+Delivery Link::delivery(bool has_more) const {
+  return up() ? delivery_of(wire()->fd(), has_more) : Delivery();
+}
+
 void Link::pause_reading(bool paused) {
   if (connection_) connection_->pause_reading(paused);
 }
 
 void Link::drop(const std::string& reason) {
   if (connection_) connection_->drop(reason);
+}
+
+void Link::abort(const std::string& reason) {
+  if (up()) abort_on_close(wire()->fd());
+  drop(reason);
 }
 
 FrameWriter& Link::begin_message() {

@@ -17,6 +17,7 @@
 #include "base/codec.h"
 #include "base/endpoint.h"
 #include "base/event_loop.h"
+#include "link/transport/delivery.h"
 #include "link/transport/frames.h"
 #include "link/transport/hello.h"
 #include "link/transport/keys.h"
@@ -98,10 +99,14 @@ class Link {
   bool socket_is_full() const;
   // How much more could leave now, without waiting for an acknowledgment. It asks the kernel.
   size_t window_room() const;
+  // It asks the kernel too. `has_more`: the caller is waiting for window_room().
+  Delivery delivery(bool has_more) const;
   // Back-pressure on the sender. What was already read, up to about 2 MiB, is still delivered.
   void pause_reading(bool paused);
   // Takes the link down at the next flush(). A Dialer then dials again.
   void drop(const std::string& reason);
+  // The same, and the other end need not first receive what the kernel holds.
+  void abort(const std::string& reason);
 
  protected:
   std::shared_ptr<Connection> connection_;

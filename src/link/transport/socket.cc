@@ -62,6 +62,11 @@ Fd start_connecting(Endpoint address) {
   return socket;
 }
 
+void abort_on_close(int socket) {
+  const linger none{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &none, sizeof none);
+}
+
 bool is_connecting(int socket) {
   pollfd request{socket, POLLOUT, 0};
   return poll(&request, 1, 0) == 0;
@@ -95,6 +100,20 @@ size_t room_in_window(int socket) {
   const int64_t offered = info.tcpi_snd_wnd != 0 ? info.tcpi_snd_wnd : INT32_MAX;
   const int64_t window = std::min(segments * segment, offered);
   return std::max<int64_t>(0, window - info.tcpi_unacked * segment - info.tcpi_notsent_bytes);
+}
+
+Delivery delivery_of(int socket, bool has_more) {
+  constexpr uint32_t kLongQueueMicroseconds = 300'000;
+  const tcp_info info = state_of(socket);
+  const auto in_flight =
+      static_cast<int64_t>(info.tcpi_bytes_sent - info.tcpi_bytes_retrans - info.tcpi_bytes_acked);
+  const bool reader_has_room = in_flight + 2 * int64_t{info.tcpi_snd_mss} < info.tcpi_snd_wnd;
+  const bool is_held =
+      info.tcpi_notsent_bytes > 0 || (has_more && info.tcpi_unacked + 1 >= info.tcpi_snd_cwnd);
+  const bool is_late = info.tcpi_ca_state >= TCP_CA_Recovery ||
+                       info.tcpi_rtt > uint64_t{info.tcpi_min_rtt} + kLongQueueMicroseconds;
+  return {info.tcpi_bytes_acked, (is_held && reader_has_room) ||
+                                     (is_late && info.tcpi_unacked > 0 && info.tcpi_snd_wnd > 0)};
 }
 
 }  // namespace understudy::link

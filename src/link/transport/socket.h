@@ -4,6 +4,7 @@
 #include "base/endpoint.h"
 #include "base/fd.h"
 #include "base/time.h"
+#include "link/transport/delivery.h"
 
 namespace understudy::link {
 
@@ -20,6 +21,9 @@ int error_of(int socket);
 // In words, from what recv() has just returned and errno.
 std::string why_reading_failed(ssize_t count);
 
+// Closing it will reset the connection, and discard what has not arrived.
+void abort_on_close(int socket);
+
 Duration round_trip_of(int socket);
 
 // After a loss, the kernel widens the window by one segment a round trip instead of doubling it.
@@ -27,5 +31,7 @@ bool has_left_slow_start(int socket);
 
 // How many more bytes the kernel would transmit at once.
 size_t room_in_window(int socket);
+// `has_more`: its owner keeps back what cannot leave at once.
+Delivery delivery_of(int socket, bool has_more);
 
 }  // namespace understudy::link

@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::string_view kLabelFile = "label";
 constexpr std::string_view kLabelName = "understudy log";
+constexpr uint64_t kSectorSize = 512;  // A disk writes this much whole, or not at all.
 
 // Every format version keeps this as it is.
 struct Label {
@@ -125,7 +126,15 @@ class Surveyor {
       end = frame->end();
     }
     if (end != 0) survey_.segments[sequence] = {file, end};
+    if (cannot_be_torn(content, sequence, end)) vouched_ = std::max(vouched_, {sequence, end + 1});
     return end;
+  }
+
+  // Whether the bad frame there is the log's next, and lies in one sector.
+  bool cannot_be_torn(ByteView content, uint64_t sequence, uint64_t offset) const {
+    const FrameHeader header = header_starting(content.subspan(std::min(offset, content.size())));
+    return header.salt == survey_.salt && header.sequence == sequence &&
+           header.previous == survey_.last_checksum && header.size() <= kSectorSize;
   }
 
   // Segments before a break do not matter if they turn out to have been trimmed.
@@ -156,7 +165,7 @@ class Surveyor {
     const auto newest = survey_.segments.rbegin();
     if (vouched_ >
         (survey_.segments.empty() ? Location() : Location{newest->first, newest->second.end})) {
-      survey_.damage = "a record fails its checksum, and later ones are intact";
+      survey_.damage = "a record fails its checksum, and no loss of power explains that";
     }
     if (catalog.is_complete()) return;
     survey_.damage = "a segment is missing or fails its checksum";
@@ -198,6 +207,15 @@ Survey survey_log(const Path& folder) {
     return {.damage = error.what()};
   }
   return survey;
+}
+
+void void_log(const Path& folder) {
+  replace_file(segment_path(folder, 0), {});
+  std::filesystem::remove(folder / kLabelFile);
+  sync_directory(folder);
+  for (const auto& item : std::filesystem::directory_iterator(folder)) {
+    if (segment_number(item.path()) != 0) std::filesystem::remove(item.path());
+  }
 }
 
 bool mend_label(const Path& folder, uint64_t salt) {

@@ -31,6 +31,8 @@ struct Survey {
 
 // Labels the folder if it holds no log yet. Throws if the log has another format version.
 Survey survey_log(const Path& folder);
+// Frees its space, and leaves a log that every survey finds damaged.
+void void_log(const Path& folder);
 // Writes an open log's label again if it is damaged, and returns whether it was.
 bool mend_label(const Path& folder, uint64_t salt);
 // Whether a read failed through the fault of the file.

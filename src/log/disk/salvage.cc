@@ -142,6 +142,20 @@ Survey replace_current(const Path& folder, const Surveyed& found, const Merged& 
   return survey;
 }
 
+// The first has what came before the trouble, and each later one was made from those before it.
+// But one that goes may have held a promise that no other shows. Then the second is left as a log
+// that is damaged for good, so that the others are never taken for the whole truth.
+void thin_out(const Path& folder, const std::vector<Version>& versions) {
+  constexpr size_t kKeptAtEachEnd = 2;
+  const std::vector<Path> kept = logs_set_aside(folder);
+  for (size_t i = kKeptAtEachEnd; i + kKeptAtEachEnd < kept.size(); ++i) {
+    const Promise& promise = versions.at(i).extent.promise;
+    const bool never_counted = versions[i].is_whole && (promise.incomplete || promise.group == 0);
+    if (!never_counted) void_log(kept[1]);
+    fs::remove_all(kept[i]);
+  }
+}
+
 }  // namespace
 
 std::vector<Path> logs_set_aside(const Path& folder) {
@@ -176,6 +190,7 @@ OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest
   }
   if (!survey.damage.empty() || gains(merged, found.versions.back().extent)) {
     survey = replace_current(top, found, merged, smallest_segment, largest_segment);
+    thin_out(top, found.versions);
   }
   open.log =
       std::make_unique<SegmentLog>(current, std::move(survey), smallest_segment, largest_segment);

@@ -85,6 +85,12 @@ bool SegmentLog::has_room_for(uint64_t bytes) const {
   return sequence > condemned_ && segment.end + overlap_ + bytes <= segment.file.size;
 }
 
+// A frame that is large for its segment runs over the end, or much of each file would stay unused.
+bool SegmentLog::may_leave_newest() const {
+  const auto& [sequence, segment] = *segments_.rbegin();
+  return segment.end != 0 && (sequence <= condemned_ || segment.end >= segment.file.size / 8 * 7);
+}
+
 // A segment's first frame is written alone, so recovery finds all unfinished frames in one run.
 bool SegmentLog::can_place(std::span<const Record> records) const {
   if (overlap_ == 0) return true;
@@ -103,7 +109,7 @@ PlacedFrame SegmentLog::place(std::span<const Record> records) {
     bound += FrameBuilder::bound_of(records[count++]);
   }
   // With no spare at hand the segment is extended, which is slower than a spare but beats waiting.
-  if (overlap_ == 0 && segments_.rbegin()->second.end != 0 && !has_room_for(bound)) {
+  if (overlap_ == 0 && !has_room_for(bound) && may_leave_newest()) {
     if (const std::optional<SegmentFile> spare = pool_.take()) start_segment(*spare);
   }
   const auto& [sequence, segment] = *segments_.rbegin();

@@ -68,6 +68,7 @@ class SegmentLog {
   void start_segment(const SegmentFile& file);
   uint64_t overhead_bound() const;
   bool has_room_for(uint64_t bytes) const;
+  bool may_leave_newest() const;
   uint64_t oldest_needed() const;
   void release_before(uint64_t sequence);
 

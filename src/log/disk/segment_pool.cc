@@ -17,6 +17,8 @@ constexpr std::string_view kExtension = ".segment";
 constexpr uint64_t kZeroingStep = 256 * kKiB;
 // Longer than any log goes between trims.
 constexpr Duration kLongestDisuse = 1h;
+// The oldest, the newest and a spare are partly unused, and must fit in the room too.
+constexpr uint64_t kSegmentsInRoom = 32;
 
 }  // namespace
 
@@ -97,8 +99,9 @@ SegmentFile SegmentPool::create(uint64_t size, bool in_haste) {
 }
 
 void SegmentPool::provide_for(uint64_t log_bytes) {
-  const uint64_t size = std::clamp(log_bytes / 2, smallest_, largest_);
   const std::lock_guard lock(mutex_);
+  const uint64_t size =
+      std::clamp(std::min(log_bytes / 2, room_ / kSegmentsInRoom), smallest_, largest_);
   if (growing_ || 2 * spare_bytes_ >= size) return;
   growing_ = true;
   worker_.submit([this, size] { grow(size); });
@@ -132,8 +135,14 @@ void SegmentPool::set_room(uint64_t bytes, uint64_t taken) {
   shed(taken);
 }
 
-// The last spare stays, since it would only be made again.
+// The last spare stays, since it would only be made again. But none does that is far too large.
 void SegmentPool::shed(uint64_t taken) {
+  std::erase_if(spares_, [this](const Spare& spare) {
+    if (spare.file.size / 2 <= std::max(room_ / kSegmentsInRoom, smallest_)) return false;
+    discard(spare.file);
+    spare_bytes_ -= spare.file.size;
+    return true;
+  });
   const Instant stale = Clock::now() - kLongestDisuse;
   while (spares_.size() > 1 && (taken + spare_bytes_ > room_ || spares_.front().since < stale)) {
     discard(spares_.front().file);

@@ -39,7 +39,7 @@ class SegmentPool {
   std::optional<SegmentFile> take();
   // Makes a file on the caller's thread. In haste it only reserves the blocks, if it can.
   SegmentFile create(uint64_t size, bool in_haste = false);
-  // Grows the pool, in proportion to the size of the log.
+  // Grows the pool, in proportion to the size of the log and to its room.
   void provide_for(uint64_t log_bytes);
   // Trimmed files are kept for the log's next peak. Those are deleted that have lain unused for an
   // hour, or that do not fit in the room beside the `taken` bytes of the log's other files.

@@ -47,7 +47,7 @@ void Follower::receive(const Append& append) {
 // The leader's window opens again whenever it trims its log or starts a round, so only this bounds
 // what waits in memory. What is passed over is asked for again, once the disk has caught up.
 bool Follower::passes_over_for_the_disk() {
-  has_passed_over_ |= history_.is_backed_up();
+  has_passed_over_ |= is_full_ || history_.is_backed_up();
   return has_passed_over_;
 }
 
@@ -97,8 +97,9 @@ void Follower::ask_again() {
   reject(history_.last_index());
 }
 
-void Follower::tick(bool counts) {
-  if (has_passed_over_ && !history_.is_backed_up()) {
+void Follower::tick(bool counts, bool full) {
+  is_full_ = full;
+  if (has_passed_over_ && !full && !history_.is_backed_up()) {
     has_passed_over_ = false;
     reject(history_.last_index());
   }

@@ -18,7 +18,7 @@ class Follower {
   // Set while the log cannot go on without a checkpoint at this index or later.
   std::optional<Index> checkpoint_awaited() const { return checkpoint_awaited_; }
 
-  void tick(bool counts);
+  void tick(bool counts, bool full);
 
  private:
   bool passes_over_for_the_disk();
@@ -32,6 +32,7 @@ class Follower {
   uint64_t round_ = 0;
   bool receipt_wanted_ = true;
   bool joined_ = false;
+  bool is_full_ = false;
   bool has_passed_over_ = false;
   Index matched_ = 0;  // The log is known to be the leader's up to here.
   std::optional<Accepted> reported_;

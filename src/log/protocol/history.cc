@@ -10,7 +10,7 @@ namespace {
 
 // So that limits in bytes also bound a run of empty entries.
 constexpr uint64_t kWeightPerEntry = 128;
-constexpr size_t kMostTrimmedEpochs = 1024;
+constexpr ptrdiff_t kMostTrimmedEpochs = 1024;
 
 }  // namespace
 
@@ -42,12 +42,31 @@ Index History::start_of_epoch(Index index) const {
 }
 
 bool History::has_gone_on_without(Position position) const {
+  if (last().position.epoch < position.epoch) return false;
   if (position.index >= first_index()) {
-    return at(std::min(position.index, last_index())).position.epoch > position.epoch;
+    return at(std::min(position.index, last_index())).position.epoch != position.epoch;
   }
-  return std::ranges::any_of(trimmed_epochs_, [&](Position first) {
-    return first.epoch > position.epoch && first.index <= position.index;
-  });
+  const auto next = std::ranges::upper_bound(trimmed_epochs_, position.index, {}, &Position::index);
+  return next != trimmed_epochs_.begin() && std::prev(next)->epoch != position.epoch;
+}
+
+std::vector<Position> History::epochs_through(Index through) const {
+  std::vector<Position> starts = trimmed_epochs_;
+  for (auto item = items_.begin(); item != items_.end() && item->position.index <= through;) {
+    const Epoch epoch = item->position.epoch;
+    if (starts.empty() || starts.back().epoch != epoch) starts.push_back(item->position);
+    item = std::partition_point(item, items_.end(),
+                                [&](const Base& later) { return later.position.epoch == epoch; });
+  }
+  starts.erase(starts.begin(), starts.end() - std::min(std::ssize(starts), kMostTrimmedEpochs));
+  return starts;
+}
+
+void History::recall_epochs(std::vector<Position> starts) {
+  std::erase_if(starts, [&](Position start) { return start.index > first_index(); });
+  const bool tells_more = !starts.empty() && (trimmed_epochs_.empty() ||
+                                              starts.front().index < trimmed_epochs_.front().index);
+  if (tells_more) trimmed_epochs_ = std::move(starts);
 }
 
 uint64_t History::weight(Index after, Index through) const {
@@ -107,6 +126,7 @@ void History::reset(const Base& base) {
   for (PendingWrite& write : pending_writes_) write.last = 0;
   items_.clear();
   trimmed_epochs_.clear();
+  ++resets_;
   cached_.clear();
   base_ = base;
   commit_ = replicated_ = first_index();
@@ -127,13 +147,7 @@ void History::trim(Index through) {
   if (through <= first_index()) return;
   INVARIANT(through <= durable_ && through <= commit_);
   const Base base = at(through);
-  const size_t known = trimmed_epochs_.size();
-  for (Index index = through; index > first_index(); index = start_of_epoch(index) - 1) {
-    const Position first = at(start_of_epoch(index)).position;
-    if (known > 0 && first.epoch == trimmed_epochs_[known - 1].epoch) break;
-    trimmed_epochs_.insert(trimmed_epochs_.begin() + static_cast<ptrdiff_t>(known), first);
-  }
-  while (trimmed_epochs_.size() > kMostTrimmedEpochs) trimmed_epochs_.pop_front();
+  trimmed_epochs_ = epochs_through(through);
   items_.erase(items_.begin(), items_.begin() + static_cast<ptrdiff_t>(through - first_index()));
   base_ = base;
   while (cached_.size() > items_.size()) cached_.pop_front();

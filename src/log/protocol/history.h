@@ -31,8 +31,13 @@ class History {
   bool holds(const Base& base) const;
   // The first index whose entry has the same epoch as the one at `index`.
   Index start_of_epoch(Index index) const;
-  // Whether an entry of a later epoch is at or before that index. It remembers what it has trimmed.
+  // Whether the log has reached that epoch and has another's entry at that index, or has passed the
+  // epoch before the index. It remembers what it has trimmed.
   bool has_gone_on_without(Position position) const;
+  // The first entry of each of the last epochs up to there.
+  std::vector<Position> epochs_through(Index through) const;
+  // Takes those of a checkpoint that joins the log.
+  void recall_epochs(std::vector<Position> starts);
   // The memory that the entries in (after, through] take. Both are clamped to the log.
   uint64_t weight(Index after, Index through) const;
 
@@ -50,6 +55,7 @@ class History {
   // Replaces the entry at its index, if there is one, and all later ones.
   void append(const Entry& entry);
   void reset(const Base& base);
+  uint64_t resets() const { return resets_; }
   void trim(Index through);
   uint64_t write_note(Bytes note);
   uint64_t durable_note() const { return durable_note_; }
@@ -97,13 +103,14 @@ class History {
   Promise durable_promise_;
   Base base_;
   std::deque<Base> items_;
-  std::deque<Position> trimmed_epochs_;  // The first trimmed entry of each of the last few.
-  std::deque<Entry> cached_;             // The last few.
+  std::vector<Position> trimmed_epochs_;  // The first trimmed entry of each of the last few.
+  std::deque<Entry> cached_;              // The last few.
   Index durable_ = 0;
   Index commit_ = 0;
   Index replicated_ = 0;
   std::optional<Index> replaced_;
 
+  uint64_t resets_ = 0;
   uint64_t note_ = 0;
   uint64_t durable_note_ = 0;
   uint64_t serial_ = 0;

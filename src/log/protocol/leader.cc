@@ -146,7 +146,7 @@ void Leader::set_pace(const Peer& peer, Instant now) {
   if (!is_spare) {
     follower.pace.reset();
   } else if (follower.pace) {
-    const bool clients_wait = strained_ || others.is_late(other.distance.get(), now);
+    const bool clients_wait = hints_.strained || others.is_late(other.distance.get(), now);
     follower.pace->update(history_.last().bytes, clients_wait, now);
   } else if (backlog > kBatchesWorthPacing * options_.batch_bytes) {
     follower.pace.emplace(history_.last().bytes, now);
@@ -161,8 +161,10 @@ bool Leader::replicate(const Peer& peer, Instant now) {
   if (follower.guessed && !follower.joined && !follower.will_join) foresee_place(peer);
   const bool streams = follower.joined || follower.will_join;
   if (follower.asked && !streams) return false;
-  if (follower.conflicts || follower.sent < history_.first_index()) {
-    send_rebase(peer);
+  const Index start =
+      std::max(history_.first_index(), hints_.skipping == peer.slot ? skip_point(peer) : 0);
+  if (follower.conflicts || follower.sent < start) {
+    send_rebase(peer, start);
     return false;
   }
   set_pace(peer, now);
@@ -195,20 +197,46 @@ std::vector<Entry> Leader::take_batch(Slot slot) {
   return entries;
 }
 
+// A peer that has not been heard since this replica started may have been waiting for a checkpoint.
 bool Leader::state_is_safe_without(const Peer& peer) const {
-  const Peer& other = peers_.other_than(peer.slot);
-  return delivery_.has_state() && (other.incarnation == 0 || other.status.has_state);
+  return delivery_.has_state() && peers_.other_than(peer.slot).status.has_state;
 }
 
-void Leader::send_rebase(const Peer& peer) {
+Index Leader::index_if_held(Position position) const {
+  const bool is_held = position.index >= history_.first_index() &&
+                       position.index <= history_.last_index() &&
+                       history_.at(position.index).position == position;
+  return is_held ? position.index : 0;
+}
+
+// Up to here the other peer's disk has everything, so that peer's entries from here on join it.
+Index Leader::skip_point(const Peer& peer) const {
+  const Peer& other = peers_.other_than(peer.slot);
+  if (other.incarnation == 0 || !state_is_safe_without(peer)) return 0;
+  // What it holds may be only a floor, if that is beyond its log.
+  const Status& said = other.status;
+  const Index held = said.held <= said.last ? index_if_held(said.held) : 0;
+  return std::min(history_.commit(), std::max(held, matched(other.slot)));
+}
+
+uint64_t Leader::skippable(Slot slot) const {
+  const Peer& peer = peers_[slot];
+  const Index has = std::max(followers_[slot].received, index_if_held(peer.status.last));
+  const Index point = skip_point(peer);
+  // What has been trimmed since it was sent can no longer be weighed.
+  const bool lacks_trimmed = has < std::min(point, history_.first_index());
+  return history_.weight(has, point) + (lacks_trimmed ? options_.batch_bytes : 0);
+}
+
+void Leader::send_rebase(const Peer& peer, Index after) {
   Progress& follower = followers_[peer.slot];
   Rebase::Cause cause = Rebase::Cause::kBehind;
   if (!state_is_safe_without(peer)) cause = Rebase::Cause::kBehindAndNeeded;
   if (follower.conflicts) cause = Rebase::Cause::kConflict;
-  start_round(follower, history_.first_index());
+  start_round(follower, after);
   follower.asked = true;
   follower.held_back = cause == Rebase::Cause::kBehindAndNeeded && peer.status.has_state;
-  peers_.send(peer.slot, Channel::kData, Rebase{follower.round, history_.base(), cause});
+  peers_.send(peer.slot, Channel::kData, Rebase{follower.round, history_.at(after), cause});
 }
 
 void Leader::continue_hand_over(Instant now) {

@@ -21,12 +21,13 @@ class Leader {
   bool has_joined(Slot slot) const { return followers_[slot].joined; }
   // Entries up to here have been sent to every connected peer.
   Index sent_to_all() const;
+  uint64_t skippable(Slot slot) const;
 
   bool can_propose() const;
   Index propose(SharedBytes payload);
   bool hand_over(Slot successor, Instant now);
   bool handing_over() const { return hand_over_.has_value(); }
-  void set_strained(bool strained) { strained_ = strained; }
+  void set_hints(const Hints& hints) { hints_ = hints; }
 
   void receive(Slot from, const Accepted& accepted);
   void receive(Slot from, const Rejected& rejected);
@@ -67,7 +68,9 @@ class Leader {
   bool replicate(const Peer& peer, Instant now);
   std::vector<Entry> take_batch(Slot slot);
   bool state_is_safe_without(const Peer& peer) const;
-  void send_rebase(const Peer& peer);
+  Index index_if_held(Position position) const;
+  Index skip_point(const Peer& peer) const;
+  void send_rebase(const Peer& peer, Index after);
   bool window_is_open(const Progress& follower) const;
   void continue_hand_over(Instant now);
 
@@ -80,7 +83,7 @@ class Leader {
   std::array<Promptness, kReplicas> promptness_;
   std::optional<HandOver> hand_over_;
   std::optional<Slot> quickest_;  // One follower's receipt is enough to run an entry.
-  bool strained_ = false;
+  Hints hints_;
   Instant deadline_ = kNever;
 };
 

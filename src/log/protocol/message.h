@@ -33,6 +33,8 @@ struct Status {
   Duration beat{};  // When the next Status is due.
   Duration sent{};  // By the sender's clock.
   Duration echo{};  // The receiver's last `sent` plus the time since it arrived, or zero.
+  // The last of the receiver's incarnations that the sender met before the present one, or zero.
+  Incarnation previous = 0;
 };
 
 struct VoteRequest {
@@ -59,7 +61,7 @@ struct Append {
   bool wants_receipt = true;  // Otherwise the answer may wait for the disk.
 };
 
-// From the leader, whose log starts after `base` and cannot be joined to the follower's.
+// From the leader, which sends nothing up to `base`, and finds that the follower's log lacks it.
 struct Rebase {
   enum class Cause : uint8_t {
     kBehind,
@@ -103,6 +105,25 @@ struct GatewayReport {
   Position committed;  // The highest that it may have shown to clients.
   bool witness = false;
   uint64_t chain = 0;  // The log's checksum at `committed`.
+
+  bool operator==(const GatewayReport&) const = default;
+};
+
+// Left by a replica that stopped cleanly: the disk holds all that this incarnation promised.
+struct Seal {
+  Incarnation incarnation = 0;
+  Epoch epoch = 0;
+  Slot keeper = 0;  // The one peer that may confirm that no other incarnation has followed.
+
+  bool operator==(const Seal&) const = default;
+};
+
+// What a Node has its owner keep in the log's Note. This is a stored format.
+struct Memo {
+  std::optional<GatewayReport> lost;  // What a gateway knew of, and the log has gone on without.
+  std::optional<Seal> seal;
+
+  bool operator==(const Memo&) const = default;
 };
 
 struct Outgoing {

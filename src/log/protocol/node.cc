@@ -97,7 +97,9 @@ struct Node::State {
       if (from != owner_of(history.epoch())) return;
       if (!follower) follower.emplace(history, peers);
       // Entries can trail a leader's resignation, which comes on the other link.
-      if (peer.epoch < history.epoch() || peer.status.role != Role::kFollower) {
+      // On a narrow path they can also trail its death, by as long as their backlog takes.
+      const bool still_beats = now - peer.status_arrived < options.longest_suspicion;
+      if (peer.epoch < history.epoch() || (peer.status.role != Role::kFollower && still_beats)) {
         election.heard_leader(now);
       }
       act();
@@ -237,16 +239,17 @@ void Node::tick(Instant now, const Hints& hints) {
   state.set_time(now);
   state.idle = hints.idle;
   state.election.set_reluctant(hints.reluctant);
-  if (state.leader) state.leader->set_strained(hints.strained);
+  if (state.leader) state.leader->set_hints(hints);
   if (state.hung_up) state.election.lost(*std::exchange(state.hung_up, {}), state.now);
   state.adopt(state.standing.required_epoch(leader().has_value()));
   state.standing.update(leader().has_value(), state.now);
+  state.adopt(state.standing.least_epoch());
   const bool had_leader = leader().has_value();
   if (state.leader && state.standing.is_behind_gateways()) state.election.resign(state.now);
   state.election.tick(state.now);
   state.settle_role();
   if (state.leader) state.leader->tick(state.now);
-  if (state.follower) state.follower->tick(counts());
+  if (state.follower) state.follower->tick(counts(), hints.full);
   state.delivery.tidy(state.leader ? state.leader->sent_to_all() : last().index);
   state.announce();
   state.has_news = had_leader != leader().has_value();
@@ -284,6 +287,14 @@ uint64_t Node::durable_note() const {
   return state_->history.durable_note();
 }
 
+const Memo& Node::memo() const {
+  return state_->standing.memo();
+}
+
+void Node::seal() {
+  state_->standing.seal();
+}
+
 bool Node::can_propose() const {
   return state_->leader && state_->leader->can_propose();
 }
@@ -318,12 +329,26 @@ Base Node::base_at(Index index) const {
   return state_->history.at(index);
 }
 
+std::vector<Position> Node::epochs_through(Index index) const {
+  return state_->history.epochs_through(index);
+}
+
+void Node::recall_epochs(const std::vector<Position>& epochs) {
+  if (has_state()) state_->history.recall_epochs(epochs);
+}
+
 void Node::keep_for_no_peer() {
   state_->delivery.keep_for_no_peer();
 }
 
 void Node::discard_through(Index index) {
   state_->delivery.discard_through(index);
+}
+
+void Node::drop_through(Index index) {
+  INVARIANT(!state_->leader);
+  state_->has_news = true;
+  state_->history.trim(index);
 }
 
 void Node::install(const Base& checkpoint) {
@@ -419,8 +444,16 @@ std::optional<Slot> Node::leader() const {
   return state_->election.leader();
 }
 
+Index Node::first_index() const {
+  return state_->history.first_index();
+}
+
 Position Node::last() const {
   return state_->history.last().position;
+}
+
+bool Node::has_gone_on_without(Position entry) const {
+  return state_->history.has_gone_on_without(entry);
 }
 
 Position Node::commit() const {
@@ -467,6 +500,7 @@ PeerView Node::peer(Slot slot) const {
           .counts = peer.status.counts,
           .has_state = peer.status.has_state,
           .matched = state_->leader ? state_->leader->matched(slot) : 0,
+          .skippable = state_->leader ? state_->leader->skippable(slot) : 0,
           .refusal = peer.refusal};
 }
 

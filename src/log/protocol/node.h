@@ -24,8 +24,9 @@ struct PeerView {
   GroupId group = 0;
   bool counts = false;
   bool has_state = false;
-  Index matched = 0;    // On a leader: how much of its log is durable there.
-  std::string refusal;  // Why its messages are ignored, if they are.
+  Index matched = 0;       // On a leader: how much of its log is durable there.
+  uint64_t skippable = 0;  // On a leader: the bytes that it lacks and could do without.
+  std::string refusal;     // Why its messages are ignored, if they are.
 };
 
 struct CheckpointNeed {
@@ -62,6 +63,10 @@ class Node {
   // Stores it after the entries so far, in place of the last. Returns its number, from 1.
   uint64_t write_note(Bytes note);
   uint64_t durable_note() const;
+  // The note must hold this, for Options::memo at the next start.
+  const Memo& memo() const;
+  // For a clean stop. The owner stores all that is unwritten and the memo, and sends nothing more.
+  void seal();
 
   // False on a follower, during a hand-over, and while too much is uncommitted or unwritten.
   bool can_propose() const;
@@ -81,8 +86,14 @@ class Node {
   // For an index from the checkpoint's to last().index, while has_state(). Keep it in a
   // checkpoint's note.
   Base base_at(Index index) const;
+  // Keep these there too, and give them back after each start and install(). They show whether the
+  // log went on without an entry whose place it has trimmed.
+  std::vector<Position> epochs_through(Index index) const;
+  void recall_epochs(const std::vector<Position>& epochs);
   // This replica's own checkpoint at a delivered index is durable: the log before it may go.
   void discard_through(Index index);
+  // Drops durable, committed entries though no checkpoint covers them. Both peers must hold them.
+  void drop_through(Index index);
   // The entries stored so far go as soon as a checkpoint allows, even if a peer lacks them.
   void keep_for_no_peer();
   // The state now starts from this durable checkpoint, from a peer or not. Keeps whatever follows
@@ -114,7 +125,9 @@ class Node {
   Epoch epoch() const;  // Tell the gateways whenever it changes, even while not counting.
   Role role() const;
   std::optional<Slot> leader() const;
+  Index first_index() const;  // Of the base, which the first entry follows.
   Position last() const;
+  bool has_gone_on_without(Position entry) const;
   // Two replicas hold the log up to here in memory, so no election alone can replace it.
   Index replicated() const;
   Position commit() const;

@@ -12,6 +12,7 @@ struct Options {
   Slot slot = 0;
   Incarnation incarnation = 0;
   size_t gateways = 0;  // How many the cluster has. They are numbered from zero.
+  Memo memo;            // As last stored.
   // Called as this replica casts a vote. The winner finds the result in Node::vote_note().
   std::function<Bytes()> make_vote_note;
   // Whether what the gateways have added to that would survive a loss of power. A new era may drop
@@ -36,6 +37,9 @@ struct Hints {
   bool reluctant = false;  // It stands for election late, so that it wins only if it must.
   bool strained = false;   // Its clients are kept waiting, so a laggard's backlog goes more slowly.
   bool idle = false;       // As a leader it beats slowly, and takes longer to be missed.
+  bool full = false;       // As a follower it takes no entries.
+  // As a leader it has this follower go on from what the other holds, and give up its state.
+  std::optional<Slot> skipping;
 };
 
 }  // namespace understudy::log

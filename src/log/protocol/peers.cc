@@ -54,6 +54,7 @@ void Peers::set_link(Slot slot, Channel channel, bool up) {
 void Peers::note_status(Slot slot, const Message& message, const Status& status, Instant now) {
   Peer& peer = (*this)[slot];
   peer.connected = message.to == options_.incarnation;
+  if (message.from != peer.incarnation) peer.previous = peer.incarnation;
   peer.incarnation = message.from;
   peer.epoch = message.epoch;
   peer.status = status;
@@ -89,6 +90,7 @@ void Peers::announce(Status status, Instant now) {
     if (!peer.control_up) continue;
     const bool can_echo = peer.status.sent != Duration::zero();
     status.echo = can_echo ? peer.status.sent + (now - peer.status_arrived) : Duration::zero();
+    status.previous = peer.previous;
     Message message = address(peer, status);
     if (peer.told && now < peer.status_due && news_in(*peer.told) == news_in(message)) continue;
     peer.told = message;

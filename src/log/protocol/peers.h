@@ -24,6 +24,7 @@ struct Peer {
   // of this incarnation. By then it had disowned whatever earlier incarnations told it.
   bool connected = false;
   Incarnation incarnation = 0;
+  Incarnation previous = 0;
   GroupId group = 0;
   Epoch epoch = 0;
   Status status;

@@ -9,13 +9,10 @@ namespace {
 
 // Time for both peers' links to come up. A new era is safe without it, but needless.
 constexpr int kSuspicionsBeforeNewEra = 4;
+constexpr Epoch kMostEpochsSkipped = 9'999;
 
 Epoch era_of(Epoch epoch) {
   return epoch - epoch % kEpochsPerEra;
-}
-
-Epoch age_of(Epoch epoch) {
-  return epoch - epoch % kEpochsPerAge;
 }
 
 // Leaves half an era or more for elections that no witness has heard of.
@@ -31,7 +28,8 @@ Standing::Standing(const Options& options, History& history, const Peers& peers,
       history_(history),
       peers_(peers),
       delivery_(delivery),
-      gateways_(options.gateways) {}
+      gateways_(options.gateways),
+      memo_{.lost = options.memo.lost} {}
 
 void Standing::set_gateway(size_t gateway, const std::optional<GatewayReport>& report) {
   gateways_.at(gateway) = report;
@@ -61,13 +59,19 @@ bool Standing::has_lost(const GatewayReport& report) const {
   return own.position == seen && own.chain != report.chain;
 }
 
-// The loss is over once the leader of a better log has replaced this one.
+// The loss is over once the leader of a better log has replaced this one. Trimming only hides it.
 void Standing::note_losses() {
-  if (lost_ && !has_lost(*lost_)) lost_.reset();
+  if (memo_.lost) {
+    const Position seen = memo_.lost->committed;
+    const bool is_hidden = seen.index < history_.first_index() && !is_given_up(seen) &&
+                           history_.resets() == resets_at_loss_;
+    if (!is_hidden && !has_lost(*memo_.lost)) memo_.lost.reset();
+  }
   for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
     const GatewayReport* report = report_of(gateway);
-    if (report && has_lost(*report)) lost_ = *report;
+    if (report && has_lost(*report)) memo_.lost = *report;
   }
+  resets_at_loss_ = history_.resets();
 }
 
 void Standing::found() {
@@ -85,6 +89,14 @@ Epoch Standing::trust() {
   return vouched_era_;
 }
 
+void Standing::seal() {
+  const Peer* keeper = nullptr;
+  for (const Peer& peer : peers_) {
+    if (in_group(peer) && (!keeper || peer.last_heard > keeper->last_heard)) keeper = &peer;
+  }
+  if (keeper && counts()) memo_.seal = {options_.incarnation, history_.epoch(), keeper->slot};
+}
+
 bool Standing::in_group(const Peer& peer) const {
   return peer.connected && peer.group != 0 && peer.group == history_.promise().group;
 }
@@ -99,11 +111,16 @@ const GatewayReport* Standing::report_of(size_t gateway) const {
   return ours ? &*report : nullptr;
 }
 
-bool Standing::every_gateway_is_witness() const {
+size_t Standing::gateway_witnesses() const {
+  size_t count = 0;
   for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
-    if (!report_of(gateway) || !report_of(gateway)->witness) return false;
+    if (report_of(gateway) && report_of(gateway)->witness) ++count;
   }
-  return !gateways_.empty();
+  return count;
+}
+
+bool Standing::every_gateway_is_witness() const {
+  return !gateways_.empty() && gateway_witnesses() == gateways_.size();
 }
 
 Position Standing::gateways_committed() const {
@@ -142,6 +159,7 @@ Epoch Standing::required_epoch(bool has_leader) const {
 void Standing::update(bool has_leader, Instant now) {
   started_ = std::min(started_, now);
   note_losses();
+  hear_keeper();
   hear_peers(now);
   hear_gateways(has_leader, now);
   const Position floor = std::max(history_.promise().floor, gateways_committed());
@@ -168,18 +186,38 @@ void Standing::hear_peers(Instant now) {
     if (!recovered_ && peer.epoch == 0 && peer.status.has_state) recover(peer.status.held);
   }
   vouched_era_ = std::max(vouched_era_, era_of(on_every_disk));
-  if (recovered_ || !both_testify) {
-    waiting_until_ = kNever;
-  } else if (both_count || has_waited_for_gateways(now)) {
-    recover(held);
-  }
+  awaits_gateways_ = false;
+  waiting_until_ = kNever;
+  if (recovered_ || !both_testify) return;
+  both_count ? recover(held) : wait_for_gateways(held, now);
 }
 
-// Waiting for ever would let a dead gateway keep the group down after a power loss.
-bool Standing::has_waited_for_gateways(Instant now) {
+// The disk may have been put back to its seal. But an incarnation that counted in between either
+// met the keeper, or had every gateway fence off the seal's era.
+void Standing::hear_keeper() {
+  const std::optional<Seal>& seal = options_.memo.seal;
+  if (recovered_ || !seal || seal->keeper == options_.slot || history_.promise().incomplete) return;
+  const Peer& keeper = peers_[seal->keeper];
+  if (!in_group(keeper) || keeper.status.previous != seal->incarnation) return;
+  if (gateway_witnesses() == 0 || era_of(history_.epoch()) > era_of(seal->epoch)) return;
+  vouched_era_ = std::max(vouched_era_, era_of(seal->epoch));
+  recover(history_.promise().floor);
+}
+
+// Waiting for ever would let a dead gateway keep the group down after a power loss. But beside a
+// disk that is known to be lost, one old one is enough to lose an entry, so some gateway must
+// vouch.
+void Standing::wait_for_gateways(Position held, Instant now) {
+  if (std::ranges::all_of(gateways_, [](const auto& report) { return report.has_value(); })) {
+    return recover(held);
+  }
+  awaits_gateways_ = true;
+  if (history_.promise().incomplete && gateway_witnesses() == 0) return;
   waiting_until_ = started_ + options_.gateway_patience;
-  return now >= waiting_until_ ||
-         std::ranges::all_of(gateways_, [](const auto& report) { return report.has_value(); });
+  if (now < waiting_until_) return;
+  // Old disks would win the same epochs again, which only the checksums could then tell apart.
+  least_epoch_ = history_.epoch() + 1 + options_.incarnation % kMostEpochsSkipped;
+  recover(held);
 }
 
 // A floor taken from a peer may name entries that were never committed and are now gone.
@@ -202,6 +240,15 @@ bool Standing::has_peer_to_go_on_with() const {
   return present == kReplicas - 1 || (present > 0 && one_is_whole);
 }
 
+// What a command was told of may be left on one disk, and known to no gateway.
+Position Standing::held_by_peers() const {
+  Position highest;
+  for (const Peer& peer : peers_) {
+    if (is_witness(peer)) highest = std::max(highest, std::min(peer.status.held, peer.status.last));
+  }
+  return highest;
+}
+
 void Standing::hear_gateways(bool has_leader, Instant now) {
   const bool would_help = !is_vouched_for() || (floor_is_out_of_reach() &&
                                                 gateways_committed() < history_.promise().floor);
@@ -219,13 +266,15 @@ void Standing::hear_gateways(bool has_leader, Instant now) {
   if (!std::all_of(gateways_.begin(), gateways_.end(), has_fenced)) return;
   if (!options_.vote_note_is_stored()) return;
   vouched_era_ = std::max(vouched_era_, wanted_era_);
-  recover(gateways_committed());
+  recover(
+      std::max(gateways_committed(), history_.promise().incomplete ? held_by_peers() : Position{}));
   wanted_era_ = 0;
   asking_at_ = now;
 }
 
 void Standing::recover(Position floor) {
   recovered_ = true;
+  awaits_gateways_ = false;
   waiting_until_ = kNever;
   Promise promise = history_.promise();
   promise.floor = floor > history_.durable_position() ? floor : Position{};
@@ -244,7 +293,7 @@ bool Standing::is_vouched_for() const {
 }
 
 bool Standing::counts() const {
-  return is_vouched_for() && !lost_;
+  return is_vouched_for() && !memo_.lost;
 }
 
 Position Standing::vote_threshold() const {
@@ -272,7 +321,7 @@ void Standing::testify(Status& status) const {
   status.held = std::max(history_.durable_position(), history_.promise().floor);
   status.last = history_.last().position;
   // Its log ends late, but is worth less than any that has the entry.
-  if (lost_) status = {};
+  if (memo_.lost) status = {};
   status.durable_epoch = history_.durable_promise().epoch;
   status.wanted_epoch = asking_at_ == kNever ? wanted_era_ : 0;
 }
@@ -281,27 +330,29 @@ std::string Standing::obstacle(bool has_leader) const {
   if (history_.promise().group == 0) {
     return "it is empty: run `understudy init` if the group is new";
   }
-  if (lost_) {
+  if (memo_.lost) {
     return fmt::format(
         "clients may have seen entry {} of epoch {}, and the log has gone on without it: disks "
         "were "
         "emptied or put back. Bring back one that has it, or accept the loss with `understudy "
         "trust`",
-        lost_->committed.index, lost_->committed.epoch);
+        memo_.lost->committed.index, memo_.lost->committed.epoch);
   }
   if (waiting_until_ != kNever) return "it is waiting to hear from every gateway";
+  if (awaits_gateways_) {
+    return "its log was empty or damaged, and a peer has restarted too, so it is waiting to hear "
+           "from "
+           "every gateway. Bring them back, or accept the disks as they are with `understudy "
+           "trust`";
+  }
   const auto peers = std::count_if(peers_.begin(), peers_.end(),
                                    [&](const Peer& peer) { return is_witness(peer); });
-  size_t gateways = 0;
-  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
-    if (report_of(gateway) && report_of(gateway)->witness) ++gateways;
-  }
   if (!counts()) {
     return fmt::format(
         "it cannot yet be sure that its disk is current: that takes both peers, or one peer and "
         "every gateway, and {} of 2 peers and {} of {} gateways can vouch for it. Bring the others "
         "back, or accept the disks as they are with `understudy trust`",
-        peers, gateways, gateways_.size());
+        peers, gateway_witnesses(), gateways_.size());
   }
   const Position floor = history_.promise().floor;
   // A leader holds the entries of its own epoch, though a gateway's news of them may come first.

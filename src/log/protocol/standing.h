@@ -5,6 +5,9 @@
 // every gateway do. In the second case the absent peer may hold epochs and entries that nobody else
 // knows of, so the group moves to a new era: a range of epochs above any that it could have won.
 //
+// A replica that stopped cleanly needs fewer: its seal shows that the disk is as it left it, and
+// one peer and one gateway can tell that it has not counted since.
+//
 // Peers that restarted together may all have old disks, so the gateways get time to speak too. And
 // whenever a gateway turns out to know of an entry that the log has lost, nobody counts.
 #pragma once
@@ -20,9 +23,6 @@
 namespace understudy::log {
 
 inline constexpr Epoch kEpochsPerEra = 1'000'000;
-// `trust` begins an age, which gives up all that only earlier ones know of. A replica that was left
-// out may have opened eras of its own, but not this many.
-inline constexpr Epoch kEpochsPerAge = 1'000'000 * kEpochsPerEra;
 
 class Standing {
  public:
@@ -35,18 +35,22 @@ class Standing {
   void found();
   // Returns the epoch to move to.
   Epoch trust();
+  void seal();
+  const Memo& memo() const { return memo_; }
 
   // The epoch that the gateways, a peer's request or this replica's own new era call for.
   Epoch required_epoch(bool has_leader) const;
   // Weighs the witnesses. Call it once required_epoch() has been adopted.
   void update(bool has_leader, Instant now);
+  // Adopt it after update().
+  Epoch least_epoch() const { return least_epoch_; }
   Instant deadline() const { return std::min(asking_at_, waiting_until_); }
 
   bool counts() const;
   // For a leader: whether a gateway knows of more than it holds. Its disk was put back, then, and
   // it may have won an epoch for the second time.
   bool is_behind_gateways() const {
-    return lost_ || gateways_committed() > history_.last().position;
+    return memo_.lost || gateways_committed() > history_.last().position;
   }
   // The least that a candidate's log must reach to get this replica's vote.
   Position vote_threshold() const;
@@ -60,10 +64,12 @@ class Standing {
   bool in_group(const Peer& peer) const;
   bool is_witness(const Peer& peer) const;
   const GatewayReport* report_of(size_t gateway) const;
+  size_t gateway_witnesses() const;
   bool every_gateway_is_witness() const;
   bool is_given_up(Position position) const;
   bool has_lost(const GatewayReport& report) const;
   Position gateways_committed() const;
+  Position held_by_peers() const;
   Epoch highest_era_on_two_disks() const;
   bool has_peer_to_go_on_with() const;
   bool floor_is_out_of_reach() const;
@@ -71,7 +77,8 @@ class Standing {
 
   void note_losses();
   void hear_peers(Instant now);
-  bool has_waited_for_gateways(Instant now);
+  void hear_keeper();
+  void wait_for_gateways(Position held, Instant now);
   void hear_gateways(bool has_leader, Instant now);
   void recover(Position floor);
   void set_floor(Position floor);
@@ -81,13 +88,15 @@ class Standing {
   const Peers& peers_;
   const Delivery& delivery_;
   std::vector<std::optional<GatewayReport>> gateways_;
-  // What a gateway knew of and the log has lost. The gateway's restart does not undo that.
-  std::optional<GatewayReport> lost_;
+  Memo memo_;
+  uint64_t resets_at_loss_ = 0;
   bool recovered_ = false;
   // The first epoch of the latest era that every future set of witnesses is sure to know of.
   // Nobody counts in a later one, so nobody is elected in it.
   Epoch vouched_era_ = 0;
   Epoch wanted_era_ = 0;
+  Epoch least_epoch_ = 0;
+  bool awaits_gateways_ = false;
   Instant started_ = kNever;
   Instant waiting_until_ = kNever;  // For the gateways, once both peers have testified.
   Instant asking_at_ = kNever;      // For `wanted_era_`. Never, once it has asked.

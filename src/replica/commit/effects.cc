@@ -31,7 +31,7 @@ void Effects::ran(const runtime::Ran& ran, bool exits, Instant now) {
   for (const runtime::HostRequest& request : ran.requests) asked_.emplace_back(index, request);
   const bool shows = !ran.actions.empty() || exits || !ran.job_replies.empty();
   if (shows || index == opened_epoch_) awaited_ = index;
-  if (holding_) {
+  if (holding_ && index > inherited_) {
     for (const auto& reply : ran.job_replies) job_replies_.emplace_back(index, reply);
   }
   if (shows) held_.push_back({index, ran.actions, now});
@@ -65,6 +65,11 @@ void Effects::release_through(Index index, Instant now) {
   for (; !held_.empty() && held_.front().index <= index; held_.pop_front()) {
     stack_.apply_actions(held_.front().actions, now);
   }
+}
+
+void Effects::hold_output(Index inherited) {
+  holding_ = true;
+  inherited_ = inherited;
 }
 
 void Effects::stop_holding(Instant now) {

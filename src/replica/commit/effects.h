@@ -40,7 +40,8 @@ class Effects {
 
   // A primary holds output back. On a backup it goes into the table unconfirmed: nothing is sent
   // from there until a later digest is.
-  void hold_output() { holding_ = true; }
+  // Jobs' replies up to the entry `inherited` are dropped: their callers ask a new primary again.
+  void hold_output(Index inherited = 0);
   void stop_holding(Instant now);
 
   Index delivered() const { return committed_ + uncommitted_.size(); }
@@ -73,6 +74,7 @@ class Effects {
   Index opened_epoch_ = 0;  // The last entry delivered that did.
   Index awaited_ = 0;
   bool holding_ = false;
+  Index inherited_ = 0;
   std::deque<Output> held_;
   std::deque<std::pair<Index, runtime::FromJob>> job_replies_;
   std::deque<std::pair<Index, runtime::HostRequest>> asked_;

@@ -33,7 +33,7 @@ OutputGate::OutputGate(const GroupView& group, const LogSurvey& survey, Effects&
     fence_.add(note.leases, now);
     claims_.insert(claims_.end(), note.claims.begin(), note.claims.end());
   }
-  effects_.hold_output();
+  effects_.hold_output(must_confirm_);
 }
 
 void OutputGate::peer_reported(Slot peer, const Digests& report) {
@@ -97,7 +97,9 @@ std::optional<Index> OutputGate::try_to_clear(Instant now) {
   };
   for (const auto& [route, gateway] : group_.gateways.all()) {
     const DigestAt seen = gateway.report.stamp.released;
-    if (gateway.report.group == group_.node.group() && differs(seen)) return seen.index;
+    const bool is_given_up = age_of(gateway.report.epoch) < age_of(epoch_);
+    if (gateway.report.group == group_.node.group() && !is_given_up && differs(seen))
+      return seen.index;
   }
   for (const Claim claim : claims_) {
     if (claim.digest.index <= book.verified() || !differs(claim.digest) ||

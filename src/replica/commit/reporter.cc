@@ -12,10 +12,10 @@ constexpr Index kMostUncommitted = 64;
 
 }  // namespace
 
-std::vector<Claim> stored_claims(const log::Recovered& recovered) {
+StoredNote stored_note(const log::Recovered& recovered) {
   if (recovered.note.empty()) return {};
-  auto stored = decode<StoredClaims>(recovered.note);
-  return stored.group == recovered.promise.group ? std::move(stored.claims) : std::vector<Claim>();
+  auto stored = decode<StoredNote>(recovered.note);
+  return stored.group == recovered.promise.group ? std::move(stored) : StoredNote();
 }
 
 void Reporter::turn(const Effects* effects) {
@@ -25,6 +25,7 @@ void Reporter::turn(const Effects* effects) {
                            node_.base_at(effects->executed()).position.epoch == node_.epoch());
   effects_ = is_current ? effects : nullptr;
   note_is_stale_ |= claims_.take_news();
+  note_is_stale_ |= std::exchange(memo_, node_.memo()) != node_.memo();
   if (!is_current) {
     // The next write withdraws the offer, which nothing may then rest on.
     note_is_stale_ |= std::exchange(offered_, 0) != 0;
@@ -34,7 +35,14 @@ void Reporter::turn(const Effects* effects) {
   }
 }
 
+void Reporter::remember(const Roster& roster) {
+  if (roster == roster_) return;
+  roster_ = roster;
+  note_is_stale_ = true;
+}
+
 void Reporter::disk_finished() {
+  if (!note_is_stale_ && node_.durable_note() >= news_in_) stored_roster_ = roster_.version;
   for (; !writing_.empty() && writing_.front().note <= node_.durable_note(); writing_.pop_front()) {
     stored_ = std::move(writing_.front().run);
   }
@@ -75,7 +83,7 @@ void Reporter::add_note() {
     const log::Base entry = node_.base_at(index);
     run.push_back({entry.position.epoch, effects_->digests().at(index), entry.chain});
   }
-  StoredClaims note{node_.group(), claims_.all()};
+  StoredNote note{node_.group(), claims_.all(), roster_, memo_};
   note.claims.insert(note.claims.end(), run.begin(), run.end());
   writing_.push_back({node_.write_note(encode(note)), std::move(run)});
   if (std::exchange(note_is_stale_, false)) news_in_ = writing_.back().note;

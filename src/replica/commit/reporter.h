@@ -13,7 +13,7 @@
 namespace understudy::replica {
 
 // What a replica's last Note says, if that is from this group.
-std::vector<Claim> stored_claims(const log::Recovered& recovered);
+StoredNote stored_note(const log::Recovered& recovered);
 
 class Reporter {
  public:
@@ -26,6 +26,12 @@ class Reporter {
   std::optional<Digests> take_report();
   // The primary may have dropped the reports so far.
   void report_again() { reported_ = 0; }
+
+  // Has the note hold this too.
+  void remember(const Roster& roster);
+  RosterVersion stored_roster() const { return stored_roster_; }
+
+  void repeat_note() { note_is_stale_ = true; }
 
   // Whether a digest is worth a write of its own. Others ride with the next entry.
   bool wants_write() const;
@@ -50,6 +56,9 @@ class Reporter {
   const Effects* effects_ = nullptr;
   Index offered_ = 0;  // In the latest note.
   bool note_is_stale_ = false;
+  Roster roster_;
+  log::Memo memo_;
+  RosterVersion stored_roster_;
   uint64_t news_in_ = 0;  // The number of a note.
   std::deque<Offer> writing_;
   std::vector<Claim> stored_;

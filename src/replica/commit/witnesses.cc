@@ -11,7 +11,7 @@ Index witnessed(const GroupView& group, Index stored, Instant now) {
   bool one_can = false;
   for (const auto& [route, gateway] : group.gateways.all()) {
     const link::Report& report = gateway.report;
-    if (report.group != node.group()) continue;
+    if (report.group != node.group() || !group.gateways.admits(route)) continue;
     one_can |= group.gateways.is_reached(route, now) && !report.stalled;
     const Position stamped = report.stamp.committed;
     if (stamped.epoch == node.epoch()) known = std::max(known, stamped.index);

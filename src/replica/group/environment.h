@@ -9,6 +9,8 @@
 
 #include "base/error.h"
 #include "link/gateway/protocol.h"
+#include "link/transport/delivery.h"
+#include "log/protocol/options.h"
 #include "log/requests.h"
 #include "replica/group/messages.h"
 #include "runtime/channel/job_protocol.h"
@@ -22,6 +24,7 @@ struct Settings {
   Ipv4 virtual_address = 0;
   std::vector<GatewaySetting> gateways;
   uint64_t log_size = kGiB;
+  uint64_t log_window = log::Options().window_bytes;
   uint64_t volume_limit = 0;
   Slot first_primary = 0;  // Who leads a new group, so that primaries spread over the machines.
   runtime::CpuProfile cpu;
@@ -37,9 +40,13 @@ class Links {
 
   // Messages on a link that is down are lost.
   virtual void send_to_peer(Slot peer, log::Channel channel, const PeerMessage& message) = 0;
+  // Breaks it, so that nothing waits behind what is on its way.
+  virtual void clear_data_link(Slot peer) = 0;
   virtual void send_grant(Route gateway, const link::Grant& grant) = 0;
   virtual void send_outbound(Route gateway, const link::Outbound& outbound) = 0;
   virtual size_t queued_for(Route gateway) const = 0;
+  virtual link::Delivery delivery_to(Route gateway) const = 0;
+  virtual void send_trial(Route gateway, const link::Trial& trial) = 0;
   // While paused, few further Inbound batches arrive.
   virtual void pause_intake(bool paused) = 0;
   // To whoever runs that job through this replica.
@@ -54,6 +61,8 @@ class Storage {
   virtual void ask_disk(log::DiskRequest request) = 0;
   // By how many bytes the log may outgrow `log_size` at present.
   virtual uint64_t spare_log_room() const = 0;
+  // The same if the alternative is to stall, whatever the configuration says.
+  virtual uint64_t utmost_log_room() const = 0;
 
   // The note of the checkpoint on disk. Nothing if there is none, or it is known to be damaged.
   virtual std::optional<CheckpointNote> stored_checkpoint() = 0;
@@ -65,6 +74,12 @@ class Storage {
   virtual bool mend_checkpoint() = 0;
   // One of this replica's, which a commit should leave readable.
   virtual std::optional<Index> checkpoint_being_copied() const = 0;
+};
+
+// What a replica's next process is to believe, should this one be killed along with its runtime.
+struct Testament {
+  GroupId group = 0;
+  std::vector<Death> deaths;
 };
 
 // The process that runs the server.
@@ -86,6 +101,9 @@ class Runtime {
   // If a job's process is running its own code: since which moment of the entry, and which process.
   virtual std::optional<std::pair<uint64_t, int32_t>> running_job() const = 0;
   virtual runtime::ServerUse server_use() const = 0;
+  // Each replaces the last. It may be lost.
+  virtual void leave_testament(const Testament& testament) = 0;
+  virtual Testament inherited_testament() const = 0;
 };
 
 // The machine, and its operator.
@@ -94,6 +112,8 @@ class Host {
   virtual ~Host() = default;
 
   virtual HostRoom host_room() const = 0;
+  // At this very moment, with swap.
+  virtual uint64_t free_memory() const = 0;
   // The answer goes to Core::host_answered().
   virtual void ask_host(const runtime::HostRequest& request) = 0;
   virtual bool waits_for_network(const runtime::HostRequest& request) const = 0;

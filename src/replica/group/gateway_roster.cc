@@ -32,9 +32,24 @@ void GatewayRoster::configure(const std::vector<GatewaySetting>& settings, Insta
     gateway.beside = setting.beside;
   }
   gateways_ = std::move(next);
-  std::vector<Route> routes;
-  for (const auto& [route, gateway] : gateways_) routes.push_back(route);
-  identity_ = hash_of(encode(routes));
+  routes_.clear();
+  for (const auto& [route, gateway] : gateways_) routes_.push_back(route);
+  identity_ = hash_of(encode(routes_));
+}
+
+void GatewayRoster::learn(const Stamp& stamp) {
+  if (stamp.roster == identity_) admission_.learn({stamp.roster_version, true, routes_, routes_});
+}
+
+void GatewayRoster::weigh(int disks) {
+  const auto is_stamped = [this](const auto& entry) {
+    return admits(entry.first) && entry.second.report.stamp.roster_version == roster().version;
+  };
+  admission_.weigh(disks, std::ranges::any_of(gateways_, is_stamped));
+}
+
+uint64_t GatewayRoster::identity() const {
+  return roster().settled && roster().routes == routes_ ? identity_ : 0;
 }
 
 GatewayRoster::Gateway* GatewayRoster::find(Route route) {
@@ -62,6 +77,11 @@ bool GatewayRoster::is_reached(Route route, Instant now) const {
 uint32_t GatewayRoster::reached(Instant now) const {
   return std::count_if(gateways_.begin(), gateways_.end(),
                        [&](const auto& entry) { return is_reached(entry.first, now); });
+}
+
+bool GatewayRoster::awaits_admission(Instant now) const {
+  const auto can_carry = [&](Route route) { return admits(route) && is_reached(route, now); };
+  return reached(now) > 0 && std::ranges::none_of(routes_, can_carry);
 }
 
 bool GatewayRoster::busy_beside(Slot slot, Instant now) const {

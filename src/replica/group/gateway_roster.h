@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "link/gateway/protocol.h"
-#include "tcp/stack.h"
+#include "replica/group/admission.h"
 
 namespace understudy::replica {
 
@@ -41,18 +41,29 @@ class GatewayRoster {
   Gateway* find(Route route);
   const std::map<Route, Gateway>& all() const { return gateways_; }
 
-  // Equal on replicas that have the same gateways.
-  uint64_t identity() const { return identity_; }
+  const Roster& roster() const { return admission_.roster(); }
+  // Whether that gateway may reveal anything.
+  bool admits(Route route) const { return admission_.admits(route); }
+  void learn(const Roster& roster) { admission_.learn(roster); }
+  void learn(const Stamp& stamp);
+  // On the primary of `epoch`: makes its gateways the group's, and admits them once that is safe.
+  void propose(Epoch epoch) { admission_.propose(routes_, epoch); }
+  void weigh(int disks);
+  // Names the set that is configured, for a stamp, once it is settled. Zero until then.
+  uint64_t identity() const;
   // Whether the gateway remembers all that it passed, and its primary used no gateway but these. A
   // gateway that was removed may be the only one to know of a write, until the rest are told.
   bool is_witness(const link::Report& report) const {
-    return report.witness && report.stamp.roster == identity_;
+    return report.witness && report.stamp.roster == identity_ &&
+           report.stamp.roster_version >= roster().version;
   }
 
   Leases leases(Instant now) const;
   // How many could carry this replica's packets now.
   uint32_t reached(Instant now) const;
   bool is_reached(Route route, Instant now) const;
+  // Whether it reaches some, and none of those is admitted.
+  bool awaits_admission(Instant now) const;
   // Whether a gateway on that replica's machine carried client traffic lately.
   bool busy_beside(Slot slot, Instant now) const;
   // Whether every gateway has fenced off older epochs and remembers all that it passed. If so,
@@ -61,7 +72,9 @@ class GatewayRoster {
 
  private:
   std::map<Route, Gateway> gateways_;
-  uint64_t identity_ = 0;
+  std::vector<Route> routes_;
+  uint64_t identity_ = 0;  // Equal on replicas that have the same gateways.
+  Admission admission_;
 };
 
 }  // namespace understudy::replica

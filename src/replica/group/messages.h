@@ -65,6 +65,7 @@ struct Health {
   bool sound = false;  // Its server runs and has not diverged.
   bool draining = false;
   std::optional<Index> checkpoint;
+  bool cutting = false;  // Or writing the next.
   std::optional<CheckpointWish> wish;
   std::string handing_over;    // Why, on a primary that is.
   std::optional<Death> stuck;  // See Deaths.
@@ -76,15 +77,29 @@ struct Health {
   bool operator==(const Health&) const = default;
 };
 
+// The bytes a second that each choked path to a gateway carries.
+using Chokes = std::map<Route, uint64_t>;
+
+// See PathReview.
+struct Paths {
+  Chokes chokes;                   // A leader's own.
+  uint64_t log_rate = 0;           // If its entries wait for the paths to both backups too.
+  std::optional<Epoch> better_in;  // Its path to such a gateway is much better than that leader's.
+  bool poor = false;               // It lately gave up leading for a better one.
+};
+
 // Sent to both peers regularly, and first of all on a new control link.
 struct Condition {
   Epoch epoch = 0;
   Health health;
   Index committed = 0;
+  Index kept = 0;  // Its checkpoint and its disk's log hold all that is committed up to here.
   Index executed = 0;
   LogPlace run;
   Duration lag{};
   Duration disk_wait{};
+  std::vector<uint64_t> answerable;  // Open questions of the server's that its host has answered.
+  bool stands_back = false;  // It would serve worse than it looks, so it leads only if it must.
   Duration slowness{};  // How long its machine would keep clients waiting, were it the primary.
   uint64_t machine = 0;
   uint32_t gateways_reached = 0;
@@ -96,6 +111,10 @@ struct Condition {
   Duration real_time{};
   GroupId group = 0;
   uint32_t working_peers = 0;  // Those that it has links to, and that count.
+  bool serving = false;
+  Roster roster;
+  RosterVersion stored_roster;
+  Paths paths;
 };
 
 // From a backup to the primary of its epoch: its digests after entries `first` and onwards. It
@@ -117,9 +136,11 @@ struct VoteNote {
 };
 
 // What a replica keeps in its log's Note for its votes after a restart. This is a stored format.
-struct StoredClaims {
+struct StoredNote {
   GroupId group = 0;
   std::vector<Claim> claims;
+  Roster roster;
+  log::Memo memo;
 };
 
 // The replica's own state at a checkpoint. This is a stored format.
@@ -129,6 +150,13 @@ struct CheckpointNote {
   Times times;
   runtime::CpuProfile cpu;  // From the last Start; empty before the first.
   uint64_t starts = 0;
+  std::vector<Position> epochs;  // See log::Node::epochs_through(). Since state format 3.
+
+  void fields(Writer& archive) const { archive(group, base, times, cpu, starts, epochs); }
+  void fields(Reader& archive) {
+    archive(group, base, times, cpu, starts);
+    if (!archive.empty()) archive(epochs);
+  }
 };
 
 // Of a group's first checkpoint, which holds only files.

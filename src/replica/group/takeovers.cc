@@ -1,11 +1,6 @@
 #include "replica/group/takeovers.h"
 
 namespace understudy::replica {
-namespace {
-
-constexpr size_t kMostTakeovers = 100;
-
-}  // namespace
 
 void Takeovers::watch_leader(Instant now) {
   const std::optional<Slot> leader = group_.node.leader();
@@ -28,8 +23,7 @@ const Takeover& Takeovers::add(Duration real_time, Instant now) {
     takeover.pause = now - old->last_heard;
   }
   ++count_;
-  if (latest_.size() == kMostTakeovers) latest_.pop_front();
-  return latest_.emplace_back(std::move(takeover));
+  return latest_ = std::move(takeover);
 }
 
 }  // namespace understudy::replica

@@ -1,7 +1,6 @@
 // The times that this replica became the primary, and why.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <string>
 
@@ -28,7 +27,7 @@ class Takeovers {
 
   // Whether the last leader chose to go.
   bool was_handed_over() const { return predecessor_ && !predecessor_->handed_over.empty(); }
-  const std::deque<Takeover>& latest() const { return latest_; }
+  const Takeover& latest() const { return latest_; }
   uint64_t count() const { return count_; }
 
  private:
@@ -41,7 +40,7 @@ class Takeovers {
 
   GroupView group_;
   std::optional<Predecessor> predecessor_;
-  std::deque<Takeover> latest_;
+  Takeover latest_;
   uint64_t count_ = 0;
 };
 

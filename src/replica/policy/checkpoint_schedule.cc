@@ -5,6 +5,9 @@ namespace {
 
 // Light traffic can still be slow to run again, so time alone also brings a checkpoint.
 constexpr Duration kLongestGap = 60s;
+constexpr Duration kShortestGap = 45s;
+// Replicas that stop together cannot stand in for each other.
+constexpr Duration kWaitForPeersCut = 30s;
 // Writing checkpoints takes at most a fifth of the time, unless the log would outgrow its size.
 constexpr int kRestFactor = 4;
 
@@ -26,6 +29,7 @@ void CheckpointSchedule::set_log_size(uint64_t bytes) {
 // Random, so that the replicas of a group, and groups on one machine, do not pause together.
 void CheckpointSchedule::draw_spacing(uint64_t random) {
   spacing_ = log_size_ / 8 + random % (log_size_ / 8 + 1);
+  gap_ = kLongestGap - Duration(random % (kLongestGap - kShortestGap).count());
 }
 
 bool CheckpointSchedule::cut_is_due(Index committed, Index delivered, bool awaited,
@@ -36,7 +40,7 @@ bool CheckpointSchedule::cut_is_due(Index committed, Index delivered, bool await
   const Duration rest = now - idle_since_;
   if (rest < kRestFactor * writing_took_) return false;
   if (!awaited && logged_since_cut_ >= spacing_) return true;
-  return rest >= kLongestGap && logged_since_cut_ >= 4 * kMiB;
+  return rest >= gap_ + (peer_is_cutting_ ? kWaitForPeersCut : 0s) && logged_since_cut_ >= 4 * kMiB;
 }
 
 void CheckpointSchedule::cut(CheckpointNote note, uint64_t random, Instant now) {

@@ -28,6 +28,7 @@ class CheckpointSchedule {
   void set_log_size(uint64_t bytes);
   // By how much the log may outgrow its size, to put off a cut that would be noticed.
   void set_spare_room(uint64_t bytes) { spare_room_ = bytes; }
+  void set_peer_is_cutting(bool cutting) { peer_is_cutting_ = cutting; }
   // Someone wants a checkpoint at or after this index.
   void wanted_at(Index index) { wanted_ = std::max(wanted_, index); }
 
@@ -59,6 +60,8 @@ class CheckpointSchedule {
   uint64_t log_size_ = 0;
   uint64_t spare_room_ = 0;
   uint64_t spacing_ = 0;
+  Duration gap_{};
+  bool peer_is_cutting_ = false;
   uint64_t logged_since_cut_ = 0;
   Index wanted_ = 0;
   Instant cut_at_;

@@ -68,20 +68,52 @@ void RoleReview::measure(bool rests, Instant now) {
   next_review_ = now + (hints_.idle ? kIdleReviewInterval : kReviewInterval);
 }
 
+Duration RoleReview::commit_distance() const {
+  std::optional<Duration> nearest;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (slot == group_.settings.slot || !node_.peer(slot).connected) continue;
+    nearest = std::min(nearest.value_or(Duration::max()), node_.distance_to(slot));
+  }
+  return nearest.value_or(0ns);
+}
+
+// Beats go over another link than entries, and are small, so they may well arrive while nothing
+// else does. A server that stands still is left to Succession, since every copy may.
+void RoleReview::leave_a_standstill(const Succession::Leader& own, Instant now) {
+  const bool leads = node_.role() == log::Role::kLeader;
+  patience_.look(!leads && node_.leader() && node_.epoch_is_committed(), now);
+  if (!leads || !succession_.backups_could_go_on(now)) successors_since_ = now;
+  const Duration could_have_left = now - successors_since_;
+  if (const Index commit = node_.commit().index; commit < node_.last().index) {
+    const uint64_t bytes = node_.base_at(commit + 1).bytes - node_.base_at(commit).bytes;
+    // A hand-over would wait for the successor to hold the whole log.
+    if (std::min(own.without_commit, could_have_left) > patience_.length() + time_to_carry(bytes)) {
+      host_.report(Severity::kWarning,
+                   "resigning: its log entries reach neither backup, though both answer. Check the "
+                   "network, and its MTU");
+      patience_.gave_up(now);
+      return node_.resign(now);
+    }
+  }
+  const auto [cause, wait] = own.standstill;
+  const bool is_output = (cause == HoldUp::Cause::kRelease || cause == HoldUp::Cause::kLink) &&
+                         own.without_commit < wait / 2;
+  if (!is_output || std::min(wait, could_have_left) <= patience_.length() ||
+      now < next_hand_over_) {
+    return;
+  }
+  if (const std::optional<Slot> successor = succession_.best(now)) {
+    patience_.gave_up(now);
+    hand_over({*successor, "its output does not leave"}, now);
+  }
+}
+
 void RoleReview::decide(const Succession::Leader& own, Instant now) {
   const Condition& condition = own.condition;
-  replication_.look(node_, succession_.both_backups_work(now), now);
-  // A hand-over would wait for the successor to hold the whole log.
-  if (replication_.is_stalled()) {
-    host_.report(Severity::kWarning,
-                 "resigning: its log entries reach neither backup, though both answer. Check the "
-                 "network, and its MTU");
-    replication_.gave_up(now);
-    node_.resign(now);
-  }
-  hints_.reluctant = replication_.should_stand_back(now) || !condition.health.sound || draining_ ||
+  leave_a_standstill(own, now);
+  hints_.reluctant = condition.stands_back || !condition.health.sound || draining_ ||
                      condition.lag > kReluctantLag || condition.disk_wait > kReluctantLag ||
-                     condition.gateways_reached == 0;
+                     condition.gateways_reached == 0 || condition.paths.poor;
   if (node_.handing_over()) {
     if (succession_.should_resign(now)) node_.resign(now);
   } else if (node_.role() == log::Role::kLeader && now >= next_hand_over_) {

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "replica/policy/replication_watch.h"
+#include "replica/policy/patience.h"
 #include "replica/policy/succession.h"
 
 namespace understudy::replica {
@@ -30,16 +30,21 @@ class RoleReview {
 
   const log::Hints& hints() const { return hints_; }
   bool draining() const { return draining_; }
+  bool gave_up_lately(Instant now) const { return patience_.should_stand_back(now); }
+  Duration commit_distance() const;
   // Why, if it is.
   const std::string& handing_over() const { return handing_over_; }
   Duration slowness() const { return succession_.slowness().reported(); }
 
  private:
+  void leave_a_standstill(const Succession::Leader& own, Instant now);
+
   GroupView group_;
   log::Node& node_;
   Host& host_;
   Succession succession_;
-  ReplicationWatch replication_;
+  Patience patience_;
+  Instant successors_since_;  // Since when the backups could have done without this leader.
   log::Hints hints_;
   bool draining_ = false;
   std::string handing_over_;

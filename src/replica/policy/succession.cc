@@ -21,9 +21,13 @@ constexpr Duration kFresh = 200ms;
 
 }  // namespace
 
+bool Succession::is_reachable(Slot slot, Instant now) const {
+  return group_.peers.find(slot, now, kFresh) != nullptr && group_.node.peer(slot).connected;
+}
+
 std::string Succession::refusal(Slot slot, Instant now) const {
-  const Condition* peer = group_.peers.find(slot, now, kFresh);
-  if (peer == nullptr || !group_.node.peer(slot).connected) return "it is not reachable";
+  if (!is_reachable(slot, now)) return "it is not reachable";
+  const Condition* peer = group_.peers.find(slot, now);
   if (peer->health.draining) return "it is draining";
   if (peer->gateways_reached == 0 && group_.gateways.reached(now) > 0) {
     return "it reaches no gateway";
@@ -32,13 +36,12 @@ std::string Succession::refusal(Slot slot, Instant now) const {
 }
 
 bool Succession::works(Slot slot, Instant now) const {
-  if (!refusal(slot, now).empty()) return false;
   const Condition& peer = *group_.peers.find(slot, now);
   return group_.node.peer(slot).counts && peer.health.sound && peer.disk_wait <= kWorking;
 }
 
 bool Succession::is_fit(Slot slot, Instant now) const {
-  return works(slot, now) &&
+  return refusal(slot, now).empty() && works(slot, now) &&
          group_.peers.find(slot, now)->lag <= kReadyLag + std::min(lag_.lag(now), kLongestLag);
 }
 
@@ -51,10 +54,10 @@ bool Succession::is_requested(Slot slot, Duration behind, Instant now) const {
 
 std::optional<Slot> Succession::best(Instant now) const {
   std::optional<Slot> best;
-  std::tuple<bool, bool, Duration> best_rank;
+  std::tuple<bool, bool, bool, Duration> best_rank;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const std::tuple rank(peer.slowness >= Slowness::kSlow, group_.gateways.busy_beside(slot, now),
-                          peer.lag);
+    const std::tuple rank(peer.stands_back || peer.paths.poor, peer.slowness >= Slowness::kSlow,
+                          group_.gateways.busy_beside(slot, now), peer.lag);
     if (!is_fit(slot, now) || (best && best_rank <= rank)) return;
     best = slot;
     best_rank = rank;
@@ -63,6 +66,12 @@ std::optional<Slot> Succession::best(Instant now) const {
 }
 
 std::optional<Succession::Choice> Succession::consider(const Leader& own, Instant now) {
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    LagMeter& lead = leads_.at(slot);
+    lead.limit(peer.executed);
+    lead.logged(peer.executed, now);
+    lead.ran(own.condition.executed);
+  });
   const std::optional<Slot> first = best(now);
   for (Slot step = 0; step < kReplicas; ++step) {
     const Slot slot = (first.value_or(0) + step) % kReplicas;
@@ -70,7 +79,7 @@ std::optional<Succession::Choice> Succession::consider(const Leader& own, Instan
       better_connected_since_.at(slot).reset();
       continue;
     }
-    std::string reason = reason_for(slot, own.condition, own.tenure, now);
+    std::string reason = reason_for(slot, own, now);
     if (reason.empty()) continue;
     slowness_.leave();
     chose_at_ = now;
@@ -90,9 +99,17 @@ bool Succession::should_resign(Instant now) const {
   return starved && fit == kReplicas - 1;
 }
 
-bool Succession::both_backups_work(Instant now) const {
-  const Slot own = group_.settings.slot;
-  return works((own + 1) % kReplicas, now) && works((own + 2) % kReplicas, now);
+// One that is drained or being rebuilt can still vote, and store the other's entries.
+bool Succession::backups_could_go_on(Instant now) const {
+  int voters = 0;
+  bool one_works = false;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    if (!is_reachable(slot, now) || !group_.node.peer(slot).counts) return;
+    ++voters;
+    one_works |=
+        works(slot, now) && (peer.gateways_reached > 0 || group_.gateways.reached(now) == 0);
+  });
+  return voters == kReplicas - 1 && one_works;
 }
 
 // A diverged copy cannot rebuild this one. But the operator can settle for it, if it leads. And a
@@ -124,19 +141,31 @@ std::optional<Succession::Choice> Succession::last_resort(const Leader& own, Ins
   return hope ? std::nullopt : choice;
 }
 
-std::string Succession::reason_for(Slot slot, const Condition& own, Tenure tenure, Instant now) {
+std::string Succession::reason_for(Slot slot, const Leader& leader, Instant now) {
+  const Condition& own = leader.condition;
+  const Tenure tenure = leader.tenure;
   const Condition& peer = *group_.peers.find(slot, now);
   if (!own.health.sound) return "its copy of the server is not running, or has diverged";
   // Clients would wait for a successor that lags.
   const Duration gap = peer.lag - own.lag;
-  if (own.health.draining && gap < kMargin / 2) return "it is draining or stopping";
+  if (own.health.draining && gap < kMargin / 2 && !peer.stands_back)
+    return "it is draining or stopping";
   if (is_requested(slot, gap, now)) return "the operator asked";
   if (own.disk_wait > kStuck) return "its disk is stuck";
-  // Under overload all three lag, and a hand-over would only add its pause.
-  const bool behind =
-      tenure == Tenure::kElected ? gap < -kMargin : own.lag > kServerStuck && peer.lag < kMargin;
+  // Under overload all three lag, and a hand-over would only add its pause. Nor is it worth that if
+  // the peer has merely finished the same burst a little sooner, as it will while this one rests.
+  const bool behind = tenure == Tenure::kElected
+                          ? gap < -kMargin
+                          : own.lag > kServerStuck && peer.lag < kMargin &&
+                                leads_.at(slot).lag(now) > kServerStuck - kMargin;
   if (behind && own.executed < peer.executed) {
     return "its copy of the server fell behind";
+  }
+  const auto could_answer = [&](uint64_t id) {
+    return std::ranges::count(peer.answerable, id) > 0;
+  };
+  if (std::ranges::any_of(leader.overdue_questions, could_answer)) {
+    return "a file on its host does not answer";
   }
 
   std::optional<Instant>& since = better_connected_since_.at(slot);
@@ -147,7 +176,9 @@ std::string Succession::reason_for(Slot slot, const Condition& own, Tenure tenur
   } else if (now - *since > kStuck) {
     return "it lost its path to a gateway";
   }
-  if (peer.gateways_reached < own.gateways_reached) return "";
+  if (peer.gateways_reached < own.gateways_reached || peer.stands_back) return "";
+  if (peer.paths.better_in == own.epoch) return "its path to a gateway is lossy or slow";
+  if (peer.paths.poor) return "";
 
   const bool gateway_here = group_.gateways.busy_beside(group_.settings.slot, now);
   const bool gateway_there = group_.gateways.busy_beside(slot, now);

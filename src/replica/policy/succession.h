@@ -6,6 +6,7 @@
 #include <string>
 
 #include "replica/group/view.h"
+#include "replica/policy/hold_up.h"
 #include "replica/policy/slowness.h"
 
 namespace understudy::replica {
@@ -28,6 +29,9 @@ class Succession {
     Tenure tenure = Tenure::kSettled;
     Index vouched = 0;  // As in LogSurvey.
     bool transferring = false;
+    HoldUp standstill;  // These two as in ServiceWatch.
+    Duration without_commit{};
+    std::vector<uint64_t> overdue_questions;
   };
 
   // How long an operator's wish waits for its successor to catch up.
@@ -44,8 +48,8 @@ class Succession {
   // During a hand-over: whether this leader is too starved to finish it, and is not needed to.
   bool should_resign(Instant now) const;
 
-  // However far their servers lag.
-  bool both_backups_work(Instant now) const;
+  // Whether the two could elect one of themselves that works, however far its server lags.
+  bool backups_could_go_on(Instant now) const;
 
   // The operator's wish, which is met once that peer has caught up, if it does so soon.
   void request(Slot successor, Instant now) { requested_ = {successor, now}; }
@@ -57,18 +61,20 @@ class Succession {
   std::optional<Slot> best(Instant now) const;
 
  private:
+  bool is_reachable(Slot slot, Instant now) const;
   bool works(Slot slot, Instant now) const;
   // Whether that peer could take over at once.
   bool is_fit(Slot slot, Instant now) const;
   bool is_requested(Slot slot, Duration behind, Instant now) const;
   std::optional<Choice> last_resort(const Leader& own, Instant now) const;
-  std::string reason_for(Slot slot, const Condition& own, Tenure tenure, Instant now);
+  std::string reason_for(Slot slot, const Leader& leader, Instant now);
 
   GroupView group_;
   const LagMeter& lag_;
   Slowness slowness_;
   std::optional<std::pair<Slot, Instant>> requested_;
   std::array<std::optional<Instant>, kReplicas> better_connected_since_;
+  std::array<LagMeter, kReplicas> leads_;  // Of each peer's server over this one.
   Instant chose_at_;
 };
 

@@ -35,7 +35,7 @@ class TransferPolicy {
   void mending_began() { mending_ = true; }
   // Either kind.
   void ended(bool succeeded, Instant now);
-  void caught_up() { least_gap_ = 0; }
+  void caught_up();
   // Whatever made rebuilds fail may be gone.
   void kill_logged() { rebuilds_.forgive(); }
 
@@ -43,16 +43,30 @@ class TransferPolicy {
   const std::optional<CheckpointWish>& wish() const { return wish_; }
 
  private:
+  // How a stretch of running far behind began.
+  struct Chase {
+    Instant began;
+    Index executed = 0;
+    uint64_t gap = 0;
+  };
+
+  Slot backup_or(Slot primary, Instant now) const;
   std::optional<CheckpointWish> make_wish(const Copy& copy, Instant now);
   std::optional<CheckpointWish> wish_to_skip_ahead(const Copy& copy, Instant now);
+  bool gains_too_slowly(Index executed, uint64_t gap, Instant now);
   std::optional<CheckpointWish> wish_to_get_past(const Death& death, Index last_kill,
                                                  Instant now) const;
   std::optional<CheckpointWish> wish_to_rebuild(const Copy& copy, Instant now) const;
 
   GroupView group_;
   std::optional<CheckpointWish> wish_;
+  std::optional<Slot> failed_source_;      // Of the last copy. The next tries the other peer.
   std::optional<uint64_t> least_gap_ = 0;  // To the source, since the last copy began to run.
   std::optional<Instant> stranded_since_;  // Without a checkpoint.
+  std::optional<Instant> restoring_since_;
+  Duration restore_took_{};
+  std::optional<Chase> chase_;
+  bool has_skipped_ = false;
   bool mending_ = false;
   Backoff transfers_{100ms, 2s};
   Backoff rebuilds_{500ms, 30s};

@@ -30,7 +30,22 @@ json restart(OperatorRequests& requests, const json& request) {
                                  request.value("force", false), request.value("kill", false)};
   if (request.contains("may_lose_from")) wish.may_lose_from = request.at("may_lose_from");
   const std::optional<Duration> timeout = requests.restart_server(wish, Clock::now());
-  return timeout ? json{{"stop_timeout", *timeout / 1s}} : json{{"killed", true}};
+  if (!timeout) return {{"killed", true}};
+  json reply{{"stop_timeout", *timeout / 1s}};
+  if (const auto at = requests.last_stop_signal()) reply["signalled_at"] = at->count();
+  return reply;
+}
+
+// Of the entry that is named, or else of the last one committed.
+json fate(Core& core, const json& request) {
+  using enum OperatorRequests::Fate;
+  const Position commit = core.node().commit();
+  const Position entry{request.value("epoch", commit.epoch), request.value("index", commit.index)};
+  const OperatorRequests::Fate found = core.requests().fate_of(entry, Clock::now());
+  return {{"epoch", entry.epoch},
+          {"index", entry.index},
+          {"witnessed", found == kWitnessed},
+          {"dropped", found == kDropped}};
 }
 
 }  // namespace
@@ -75,11 +90,12 @@ json Admin::answer(const std::string& operation, const json& request) {
     report["current"] = node.has_state() && node.epoch_is_committed();
     return report;
   }
-  if (operation == "history") return history_json(process_);
+  if (operation == "history") return {{"events", process_.history().events()}};
   if (operation == "folders") return first_files_.describe(process_.membership());
   if (operation == "trusted") return first_files_.take_trusted(request);
   if (operation == "switchover") return switch_over(request);
   if (operation == "restart") return restart(requests, request);
+  if (operation == "fate") return fate(process_.core(), request);
   if (operation == "account") return account_of(request.at("user"));
   if (operation == "checkpoint") return {{"index", requests.request_checkpoint()}};
   if (operation == "reread") {
@@ -87,7 +103,8 @@ json Admin::answer(const std::string& operation, const json& request) {
   } else if (operation == "reload") {
     const int32_t signal = request.value("signal", SIGHUP);
     if (signal < 0 || signal > SIGRTMAX) throw Error("there is no signal {}", signal);
-    requests.reload_server(signal);
+    const Position entry = requests.reload_server(signal);
+    return {{"epoch", entry.epoch}, {"index", entry.index}};
   } else if (operation == "drain") {
     process_.state().set_draining(request.at("on"));
     requests.drain(request.at("on"));

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/originals.h"
+#include "base/set_aside.h"
 #include "runtime/driver/host_fetch.h"
 
 namespace understudy::replica {
@@ -36,7 +37,12 @@ json FirstFiles::describe(const Membership& membership) {
   const auto is_empty = [](const Path& folder) {
     return std::filesystem::is_empty(beneath_covers(folder).location);
   };
-  return {{"reads_trusted", volume::can_read_trusted_xattrs()},
+  const auto is_aside = [](const Path& folder) {
+    const Uncovered place = beneath_covers(folder);
+    return has_files_aside(place.location) || is_part_of_an_original(place);
+  };
+  return {{"has_files_aside", std::ranges::any_of(server.data, is_aside)},
+          {"reads_trusted", volume::can_read_trusted_xattrs()},
           {"is_empty", std::ranges::all_of(server.data, is_empty)},
           {"folders", volume::identify_folders(server.data)}};
 }
@@ -68,6 +74,14 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
   }
   if (request.value("trusted", size_t{0}) != trusted_.size()) {
     throw Error("the replica restarted, or another `init` is running; try again");
+  }
+  for (const std::string& inner : membership.group().server.data) {
+    if (!is_part_of_an_original(beneath_covers(inner))) continue;
+    throw Error(
+        "{0} lies in another data folder, so the host of {1} has only its files from before that "
+        "one's `init`. Save the current ones with `understudy export --path {0}`, and put them in "
+        "a folder of their own",
+        inner, membership.name);
   }
   return [folder, trusted = std::exchange(trusted_, {}),
           imports = runtime::imports_for(server_with_folders(membership),

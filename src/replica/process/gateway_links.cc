@@ -51,6 +51,10 @@ void GatewayLinks::send(Route route, const link::Outbound& outbound) {
   if (knows(route)) gateways_.at(route).data->send(link::ToGateway(outbound));
 }
 
+void GatewayLinks::send(Route route, const link::Trial& trial) {
+  if (knows(route)) gateways_.at(route).data->send(link::ToGateway(trial));
+}
+
 size_t GatewayLinks::queued_bytes(Route route) const {
   return gateways_.at(route).data->queued_bytes();
 }

@@ -19,6 +19,8 @@ class GatewayLinks {
 
   void send(Route route, const link::Grant& grant);
   void send(Route route, const link::Outbound& outbound);
+  void send(Route route, const link::Trial& trial);
+  link::Delivery delivery(Route route) const { return gateways_.at(route).data->delivery(); }
   size_t queued_bytes(Route route) const;
   void pause_intake(bool paused);
 

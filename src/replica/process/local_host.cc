@@ -33,6 +33,11 @@ LocalHost::Fetcher& LocalHost::least_busy(std::span<Fetcher> fetchers) {
   }
 }
 
+uint64_t LocalHost::free_memory() const {
+  const HostResources host = HostResources::measure();
+  return host.free_memory + host.free_swap;
+}
+
 void LocalHost::ask_host(const runtime::HostRequest& request) {
   const runtime::HostPolicy policy = host_policy(membership_, state_);
   Fetcher* fetcher = waits_for_network(request) ? &least_busy(resolvers_) : &least_busy(readers_);

@@ -18,6 +18,7 @@ class LocalHost final : public Host {
             Path state);
 
   HostRoom host_room() const override { return watcher_.room(); }
+  uint64_t free_memory() const override;
   void ask_host(const runtime::HostRequest& request) override;
   bool waits_for_network(const runtime::HostRequest& request) const override;
   ServerSpec describe_server() override;

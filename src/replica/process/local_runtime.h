@@ -5,6 +5,7 @@
 
 #include "replica/process/file_report.h"
 #include "replica/process/local_storage.h"
+#include "replica/process/testament_file.h"
 #include "runtime/driver/launcher.h"
 
 namespace understudy::replica {
@@ -35,12 +36,15 @@ class LocalRuntime final : public Runtime {
   uint64_t server_calls() const override { return launcher_->calls(); }
   std::optional<std::pair<uint64_t, int32_t>> running_job() const override;
   runtime::ServerUse server_use() const override;
+  void leave_testament(const Testament& testament) override { testament_.write_soon(testament); }
+  Testament inherited_testament() const override { return testament_.found(); }
 
  private:
   EventLoop& loop_;
   Core& core_;
   LocalStorage& storage_;
   Path state_;
+  TestamentFile testament_{state_ / "testament"};
   std::unique_ptr<runtime::Launcher> launcher_;
   std::unique_ptr<runtime::Launcher> killed_;
   uint64_t life_ = 0;

@@ -44,6 +44,7 @@ class LocalStorage final : public Storage {
 
   void ask_disk(log::DiskRequest request) override { store_.submit(std::move(request)); }
   uint64_t spare_log_room() const override;
+  uint64_t utmost_log_room() const override { return disk_.free / (1 + disk_.sharers); }
   std::optional<CheckpointNote> stored_checkpoint() override;
   void fetch_checkpoint(Slot peer, Index at_least) override;
   bool mend_checkpoint() override;

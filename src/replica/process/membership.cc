@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "base/originals.h"
 #include "base/process.h"
+#include "link/transport/sender_name.h"
 #include "runtime/channel/cpu_profile.h"
 
 namespace understudy::replica {
@@ -68,7 +69,7 @@ std::optional<Slot> Membership::slot_of(std::string_view replica) const {
 }
 
 link::Hello Membership::hello(link::Purpose purpose, Slot to) const {
-  return {purpose, group().name, name, node(to).name};
+  return {purpose, group().name, link::name_at(name, {&node(slot).address, 1}), node(to).name};
 }
 
 Settings Membership::settings() const {

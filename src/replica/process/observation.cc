@@ -72,6 +72,12 @@ json scrub_json(const Scrubber::Figures& scrub) {
           {"damaged_blocks", scrub.blocks_damaged}};
 }
 
+json gateway_names(const Membership& membership) {
+  json names = json::array();
+  for (const config::Gateway& gateway : membership.config.gateways) names.push_back(gateway.name);
+  return names;
+}
+
 }  // namespace
 
 json status_json(Process& process) {
@@ -97,16 +103,19 @@ json status_json(Process& process) {
       {"primary", or_null(status.primary, [&](Slot slot) { return membership.node(slot).name; })},
       {"ready", status.why_not_ready.empty()},
       {"why", status.why_not_ready},
+      {"standstill", or_null(status.standstill)},
       {"counts", status.counts},
       {"serving", status.serving},
       {"draining", status.draining},
       {"listeners", status.tcp.listeners},
+      {"listening_ports", status.listening_ports},
       {"unpublished_ports", unpublished(status.listening_ports, membership.group())},
       {"connections", status.tcp.connections},
       {"lag_ms", to_milliseconds(status.lag)},
       {"committed", status.committed},
       {"executed", status.executed},
       {"gateways_reached", status.gateways_reached},
+      {"gateway_names", gateway_names(membership)},
       {"gateways", membership.config.gateways.size()},
       {"checkpoint",
        {{"index", status.checkpoint.value_or(0)},
@@ -141,23 +150,12 @@ json status_json(Process& process) {
   };
 }
 
-json history_json(Process& process) {
-  json events = json::array();
-  for (const Takeover& takeover : process.core().takeovers().latest()) {
-    events.push_back({{"time", to_seconds(takeover.real_time)},
-                      {"epoch", takeover.epoch},
-                      {"primary", process.membership().name},
-                      {"cause", takeover.cause},
-                      {"pause_ms", to_milliseconds(takeover.pause)}});
-  }
-  return {{"events", events}};
-}
-
 service::Observation observe(Process& process) {
   const Status status = process.core().status(Clock::now());
   const service::Metrics::Labels labels{{"group", process.membership().group().name},
                                         {"replica", process.membership().name}};
-  service::Observation observation{.not_ready = status.why_not_ready};
+  service::Observation observation{.unhealthy = status.standstill,
+                                   .not_ready = status.why_not_ready};
   const auto gauge = [&](std::string_view name, std::string_view help, double value) {
     observation.metrics.gauge(fmt::format("replica_{}", name), help, labels, value);
   };

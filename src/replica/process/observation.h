@@ -10,7 +10,6 @@ namespace understudy::replica {
 class Process;
 
 nlohmann::json status_json(Process& process);
-nlohmann::json history_json(Process& process);
 service::Observation observe(Process& process);
 
 }  // namespace understudy::replica

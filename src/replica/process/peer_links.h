@@ -17,6 +17,7 @@ class PeerLinks {
   void configure(const Membership& membership);
   // Returns false if peers have no link for that purpose.
   bool accept(Slot peer, link::Purpose purpose, link::Link link);
+  void clear(Slot peer) { peers_.at(peer).data->abort("its backlog is skipped"); }
   void send(Slot peer, log::Channel channel, const PeerMessage& message);
   // Fits the data links to their paths. Call it after the core's turn.
   void turn(Instant now);

@@ -7,6 +7,7 @@ namespace understudy::replica {
 namespace {
 
 constexpr Duration kStopGrace = 2s;
+constexpr Duration kSealPatience = 1s;
 
 }  // namespace
 
@@ -87,6 +88,18 @@ void Process::run() {
     stages_.turn(now, deadline);
     loop_.wait(deadline > now && runtime_.may_sleep() ? deadline : now);
   } while (!may_exit(Clock::now()));
+  seal();
+}
+
+// Without the seal, the next start needs more witnesses, and that is all.
+void Process::seal() {
+  core_.seal();
+  const Instant limit = Clock::now() + kSealPatience;
+  while (core_.node().oldest_unfinished_write() && Clock::now() < limit) {
+    storage_.flush();
+    loop_.wait(std::min(limit, storage_.deadline()));
+    storage_.hand_in_results();
+  }
 }
 
 bool Process::may_exit(Instant now) const {
@@ -105,6 +118,7 @@ void Process::turn() {
   runtime_.flush();
   hub_.flush(now);
   storage_.flush();
+  history_.follow(core_.takeovers());
 }
 
 }  // namespace understudy::replica

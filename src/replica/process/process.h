@@ -3,6 +3,7 @@
 #pragma once
 
 #include "replica/process/admin.h"
+#include "replica/process/history.h"
 #include "replica/process/local_host.h"
 #include "replica/process/replica_links.h"
 #include "replica/process/stages.h"
@@ -28,6 +29,7 @@ class Process {
   const LocalStorage& storage() const { return storage_; }
   LocalRuntime& runtime() { return runtime_; }
   const Host& host() const { return host_; }
+  const History& history() const { return history_; }
   const Stages& stages() const { return stages_; }
 
  private:
@@ -35,6 +37,7 @@ class Process {
   void apply_membership();
   void accept(const link::Hello& hello, link::Link link);
   void turn();
+  void seal();
   bool may_exit(Instant now) const;
 
   Membership membership_;
@@ -49,6 +52,7 @@ class Process {
   LocalHost host_;
   Core core_;
   Stages stages_{core_, membership_};
+  History history_{state_.path(), membership_.name};
   Admin admin_{*this};
   link::Listener listener_;
   std::optional<service::MetricsServer> metrics_;

@@ -1,5 +1,7 @@
 #include "replica/process/replica_links.h"
 
+#include "link/transport/sender_name.h"
+
 namespace understudy::replica {
 
 void ReplicaLinks::configure() {
@@ -9,15 +11,21 @@ void ReplicaLinks::configure() {
 
 void ReplicaLinks::accept(const link::Hello& hello, link::Link link) {
   if (hello.purpose == link::Purpose::kJob) return jobs_.accept(std::move(link));
-  const std::optional<Slot> peer = membership_.slot_of(hello.sender);
-  const Route route = route_of(hello.sender);
-  if (peer && peer < membership_.slot) {
-    if (peers_.accept(*peer, hello.purpose, std::move(link))) return;
-  } else if (gateways_.knows(route)) {
-    if (gateways_.accept(route, hello.purpose, std::move(link))) return;
+  const auto is_sender = [&](const config::Node& node) {
+    return link::is_name_at(hello.sender, node.name, node.address);
+  };
+  const auto& replicas = membership_.group().replicas;
+  const auto& gateways = membership_.config.gateways;
+  const Slot peer = std::ranges::find_if(replicas, is_sender) - replicas.begin();
+  const auto gateway = std::ranges::find_if(gateways, is_sender);
+  if (peer < membership_.slot) {
+    if (peers_.accept(peer, hello.purpose, std::move(link))) return;
+  } else if (gateway != gateways.end()) {
+    if (gateways_.accept(route_of(gateway->name), hello.purpose, std::move(link))) return;
   }
   throw Error(
-      "the configuration of {} does not list {} in that role; give every node the same file",
+      "the configuration of {} does not list {} in that role; give every node the same file, "
+      "or stop this one if it has been replaced",
       membership_.name, hello.sender);
 }
 

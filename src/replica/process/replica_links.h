@@ -23,6 +23,7 @@ class ReplicaLinks final : public Links {
   void send_to_peer(Slot peer, log::Channel channel, const PeerMessage& message) override {
     peers_.send(peer, channel, message);
   }
+  void clear_data_link(Slot peer) override { peers_.clear(peer); }
   void send_grant(Route gateway, const link::Grant& grant) override {
     gateways_.send(gateway, grant);
   }
@@ -30,6 +31,10 @@ class ReplicaLinks final : public Links {
     gateways_.send(gateway, outbound);
   }
   size_t queued_for(Route gateway) const override { return gateways_.queued_bytes(gateway); }
+  link::Delivery delivery_to(Route gateway) const override { return gateways_.delivery(gateway); }
+  void send_trial(Route gateway, const link::Trial& trial) override {
+    gateways_.send(gateway, trial);
+  }
   void pause_intake(bool paused) override { gateways_.pause_intake(paused); }
   void send_to_caller(const runtime::FromJob& reply) override { jobs_.send(reply); }
 

@@ -10,12 +10,15 @@ void Checkpointer::turn(const Execution& execution, Index committed, const Death
   schedule_.set_log_size(group_.settings.log_size);
   schedule_.set_spare_room(storage_.spare_log_room());
   bool being_copied = false;
+  bool peer_is_cutting = false;
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    peer_is_cutting |= peer.health.cutting;
     const std::optional<CheckpointWish>& wish = peer.health.wish;
     if (!wish || wish->from != group_.settings.slot) return;
     schedule_.wanted_at(wish->at_least);
     being_copied |= wish->at_least <= committed;
   });
+  schedule_.set_peer_is_cutting(peer_is_cutting);
   // A copy that is under way loses nothing by a commit that keeps its checkpoint readable.
   if (storage_.checkpoint_being_copied()) being_copied = false;
   if (schedule_.commit_is_due(committed, execution.digests().verified(), being_copied)) {
@@ -28,6 +31,7 @@ void Checkpointer::turn(const Execution& execution, Index committed, const Death
       schedule_.cut_is_due(committed, delivered, !may_pause(group_, committed, lag, now), now)) {
     CheckpointNote note = execution.note();
     note.base = group_.node.base_at(delivered);
+    note.epochs = group_.node.epochs_through(delivered);
     runtime_.command(runtime::CutCheckpoint{encode(note), rewrite_is_wanted_});
     is_rewriting_ = rewrite_is_wanted_;
     schedule_.cut(std::move(note), host_.random(), now);

@@ -13,8 +13,6 @@ constexpr Index kUnproposed = UINT64_MAX;
 constexpr Duration kWaitForPeers = 5s;
 constexpr Duration kReseedInterval = 60s;
 constexpr Duration kResponsive = 20ms;
-constexpr size_t kMostOpenFetches = 64;
-constexpr Duration kStuckFetch = 1s;
 
 }  // namespace
 
@@ -52,10 +50,6 @@ void ServerControl::request_reload(int32_t signal) {
   if (signal != 0) controls_.emplace_back(runtime::Signal{signal});
 }
 
-void ServerControl::host_answered(runtime::HostAnswer answer) {
-  if (fetched_.contains(answer.request)) controls_.emplace_back(std::move(answer));
-}
-
 void ServerControl::turn(bool confirmed, Instant now) {
   if (restart_) kill_and_start(now);
   kill_if_out_of_memory();
@@ -63,7 +57,6 @@ void ServerControl::turn(bool confirmed, Instant now) {
   if (const auto room = volume_.follow(now)) controls_.emplace_back(*room);
   volume_.report(execution_.volume());
   if (!restart_) start_if_down(now);
-  fetch_from_host(now);
 }
 
 std::vector<runtime::Control> ServerControl::take_controls(Index index, Instant now) {
@@ -104,7 +97,7 @@ HostRooms ServerControl::host_rooms() const {
 
 void ServerControl::kill_if_out_of_memory() {
   const runtime::ServerUse use = runtime_.server_use();
-  if (use.memory.used <= use.limits.memory || use.entry < last_start_) return;
+  if (!runtime::is_beyond_grant(use.memory.used, use.granted) || use.entry < last_start_) return;
   const std::optional<runtime::OutOfMemory> victim = rationing_.choose_victim(host_rooms(), use);
   if (!victim) return;
   controls_.emplace_back(*victim);
@@ -158,20 +151,6 @@ void ServerControl::kill_and_start(Instant now) {
   host_.report(Severity::kWarning, spinning ? "killing the server, which is spinning"
                                             : "killing the server on request");
   start(*std::exchange(restart_, std::nullopt), std::move(*cpu), now);
-}
-
-void ServerControl::fetch_from_host(Instant now) {
-  const auto& open = execution_.effects().open_requests();
-  std::erase_if(fetched_, [&](const auto& fetch) { return !open.contains(fetch.first); });
-  // Counted apart, so that a dead name server does not hold up files. Nor does a stuck file.
-  std::array<size_t, 2> counts{};
-  for (const auto& [id, request] : open) {
-    const bool is_network = host_.waits_for_network(request);
-    const auto asked = fetched_.find(id);
-    if (!is_network && asked != fetched_.end() && now - asked->second >= kStuckFetch) continue;
-    if (++counts.at(is_network) > kMostOpenFetches) continue;
-    if (fetched_.emplace(id, now).second) host_.ask_host(request);
-  }
 }
 
 }  // namespace understudy::replica

@@ -1,5 +1,5 @@
-// The primary's care of the server: starts it, starts it again after an exit or on request, and
-// fetches what it asks of the host. All of it takes effect through the log.
+// The primary's care of the server: starts it, and starts it again after an exit or on request.
+// All of it takes effect through the log.
 #pragma once
 
 #include <map>
@@ -27,7 +27,6 @@ class ServerControl {
   bool rests_at(uint64_t starts) const;
   void request_reload(int32_t signal);
   void add_control(runtime::Control control) { controls_.push_back(std::move(control)); }
-  void host_answered(runtime::HostAnswer answer);
 
   // `confirmed`: the server's state, running or exited, is known to be the group's. A kill does
   // not wait for that, because a spinning server is never confirmed.
@@ -48,7 +47,6 @@ class ServerControl {
   void start(ServerSpec server, runtime::CpuProfile cpu, Instant now);
   void start_if_down(Instant now);
   void kill_and_start(Instant now);
-  void fetch_from_host(Instant now);
 
   GroupView group_;
   const ServerLifecycle& server_;
@@ -62,9 +60,8 @@ class ServerControl {
   bool founded_ = false;
   bool exit_noted_ = false;
   Backoff starts_{100ms, 5s};
-  std::optional<ServerSpec> restart_;    // To start in place of the one that is to be killed.
-  std::map<uint64_t, Duration> stops_;   // Each request since the last start, and its timeout.
-  std::map<uint64_t, Instant> fetched_;  // When each was asked.
+  std::optional<ServerSpec> restart_;   // To start in place of the one that is to be killed.
+  std::map<uint64_t, Duration> stops_;  // Each request since the last start, and its timeout.
   Instant reseeded_;
   VolumeWatch volume_{group_, host_};
   Rationing rationing_;

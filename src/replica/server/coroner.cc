@@ -190,7 +190,10 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
   for_each_health(now, [&](Slot slot, const Health& health, Index) {
     const std::optional<Death>& death = health.cannot_cut;
     if (!death || death->blameless || death->at.entry < survey.last_kill()) {
-      hope |= !health.stuck && (health.sound || health.last_death);
+      // One that needs a later checkpoint than this has can cut none before that is written.
+      const bool awaits_a_cut =
+          health.wish && !health.wish->is_shortcut && health.wish->at_least > server_.checkpoint();
+      hope |= !health.stuck && (health.sound || (health.last_death && !awaits_a_cut));
       return;
     }
     witnesses.push_back({slot, *death});

@@ -70,10 +70,12 @@ void Deaths::copied_checkpoint(Index index) {
 }
 
 // One more death shows that it was no cure. A checkpoint from before it is no better than it was.
-void Deaths::kill_logged(Index index) {
+bool Deaths::kill_logged(Index index) {
   kill_ = index;
+  if (is_retrying() && in_runs_.back().surveyed >= index) return false;
   while (in_runs_.size() > 1 && !in_runs_.back().restoring) in_runs_.pop_front();
   cuts_.forgive();
+  return true;
 }
 
 // An accident among them must not get an innocent process killed.

@@ -24,12 +24,14 @@ class Deaths {
   void checkpoint_committed();
   // Deaths before that entry say nothing of what the runtime will do now.
   void copied_checkpoint(Index index);
-  void kill_logged(Index index);
+  // Returns false if the last death came in spite of it.
+  bool kill_logged(Index index);
 
   // Set once two lives have died of one process, or three of any, without getting further.
   std::optional<Death> stuck() const;
   // Until the runtime has got further.
   std::optional<Death> last() const;
+  std::vector<Death> latest() const { return {in_runs_.begin(), in_runs_.end()}; }
   // Set once successive cuts have been deadly.
   std::optional<Death> cannot_cut() const;
   // Whether two lives have failed without getting further.

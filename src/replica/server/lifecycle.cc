@@ -5,6 +5,12 @@
 #include "base/overloaded.h"
 
 namespace understudy::replica {
+namespace {
+
+// A replica that the next replay will end must first be heard, together with another.
+constexpr Duration kTestimony = 5s;
+
+}  // namespace
 
 ServerLifecycle::ServerLifecycle(const GroupView& group, log::Node& node, LagMeter& lag,
                                  Storage& storage, Runtime& runtime, Host& host, Handlers handlers)
@@ -25,9 +31,23 @@ void ServerLifecycle::set_checkpoint(const CheckpointNote& checkpoint) {
   feed_.start_from(checkpoint);
 }
 
+void ServerLifecycle::inherit_deaths(Instant now) {
+  const Testament testament = runtime_.inherited_testament();
+  testament_ = testament.deaths;
+  if (!checkpoint_ || testament.group != node_.group()) return;
+  for (const Death& death : testament.deaths) {
+    if (death.at.entry > *checkpoint()) deaths_.died(death, true);
+  }
+  if (!deaths_.is_retrying()) return;
+  incidents_.failed({.message = deaths_.last()->message});
+  feed_.read_ahead();
+  if (deaths_.stuck()) testifies_until_ = now + kTestimony;
+}
+
 Health ServerLifecycle::health() const {
   return {.sound = sound(),
           .checkpoint = checkpoint(),
+          .cutting = execution_ && checkpointer_.in_progress(),
           .wish = transfers_.wish(),
           .stuck = deaths_.stuck(),
           .last_death = deaths_.last(),
@@ -54,13 +74,15 @@ void ServerLifecycle::turn(Instant now) {
   if (feed_.is_void()) forget_dropped_entries();
   if (!node_.has_state()) stop();
   if (execution_) notice_divergence();
+  if (uncounted_ && !runtime_.runtime_lingers()) count_death(now);
+  revise_testament();
   if (!transferring()) consider_transfer(now);
   if (!runtime_.runtime_lingers()) {
     if (const auto wish = std::exchange(granted_, std::nullopt)) {
       storage_.fetch_checkpoint(wish->from, wish->at_least);
     }
     if (phase_ == Phase::kStopped && node_.has_state() && feed_.has_read_ahead() &&
-        now >= restarts_.next_attempt()) {
+        now >= restarts_.next_attempt() && (now >= testifies_until_ || !deaths_.stuck())) {
       start(now);
     }
   }
@@ -88,6 +110,7 @@ void ServerLifecycle::forget_dropped_entries() {
   stop();
   feed_.rewind(checkpoint_);
   deaths_ = {};
+  uncounted_.reset();
   replayed_exit_ = 0;
   lag_ = {};
 }
@@ -138,6 +161,7 @@ void ServerLifecycle::adopt(const CheckpointNote& checkpoint, Instant now) {
     return checkpoint_is_damaged("the checkpoint copied belongs to another group", now);
   }
   node_.install(checkpoint.base);
+  node_.recall_epochs(checkpoint.epochs);
 }
 
 void ServerLifecycle::checkpoint_is_damaged(const std::string& message, Instant now) {
@@ -229,7 +253,7 @@ void ServerLifecycle::failed(const runtime::Failed& failure, Instant now) {
     return checkpoint_is_damaged(failure.message, now);
   }
   if (failure.is_death() || failure.cause == runtime::Failed::Cause::kCrowded) {
-    note_death(failure, now);
+    note_death(failure);
   } else if (failure.cause != runtime::Failed::Cause::kOverrun) {
     deaths_.failed((execution_ ? execution_->executed() : *checkpoint()) + 1);
   }
@@ -239,21 +263,59 @@ void ServerLifecycle::failed(const runtime::Failed& failure, Instant now) {
 }
 
 // A checkpoint is of a server that ran, so a machine that cannot restore it has less to give.
-void ServerLifecycle::note_death(const runtime::Failed& failure, Instant now) {
+Death ServerLifecycle::describe_death(const runtime::Failed& failure) const {
   const Index executed = execution_ ? execution_->executed() : *checkpoint();
-  Death death{.at = {executed + 1, failure.moment},
-              .process = failure.process,
-              .restoring = !execution_,
-              .blameless = !execution_ || !failure.is_death(),
-              .message = failure.message,
-              .since = node_.commit().index,
-              .surveyed = survey().end().position.index,
-              .checkpoint_time = checkpoint_->times.real};
-  deaths_.died(death, execution_ && execution_->delivered() > executed);
+  return {.at = {executed + 1, failure.moment},
+          .process = failure.process,
+          .restoring = !execution_,
+          .blameless = !execution_ || !failure.is_death(),
+          .message = failure.message,
+          .since = node_.commit().index,
+          .surveyed = survey().end().position.index,
+          .checkpoint_time = checkpoint_->times.real};
+}
+
+void ServerLifecycle::note_death(const runtime::Failed& failure) {
+  uncounted_ = {.death = describe_death(failure)};
+  if (!execution_) return;
+  uncounted_->in_entry = execution_->delivered() > execution_->executed();
   const std::optional<Index> cut = checkpointer_.in_progress();
-  if (!execution_ || !cut || *cut > executed) return;
+  if (cut <= execution_->executed()) uncounted_->cut = cut;
+  if (failure.cause == runtime::Failed::Cause::kKilled) {
+    uncounted_->granted = runtime_.server_use().granted;
+  }
+}
+
+void ServerLifecycle::count_death(Instant now) {
+  auto [death, in_entry, cut, granted] = *std::exchange(uncounted_, std::nullopt);
+  if (granted != 0 && !runtime::is_beyond_grant(host_.free_memory(), granted)) {
+    death.blameless = true;
+    death.message += ", and other programs leave too little memory for it";
+  }
+  deaths_.died(death, in_entry);
+  if (!cut) return;
   death.at = {*cut};
   deaths_.died_while_cutting(std::move(death), now);
+}
+
+// An end that takes this process too looks like any crash. It counts as a death only if the server
+// was just then outgrowing the machine.
+void ServerLifecycle::revise_testament() {
+  std::optional<Death> feared;
+  if (execution_ && execution_->delivered() > execution_->executed()) {
+    if (const runtime::ServerUse use = runtime_.server_use(); use.swelling) {
+      feared = describe_death(
+          {.message = "the whole replica was ended as the server outgrew the machine's memory",
+           .moment = *use.swelling,
+           .process = use.largest_process});
+    }
+  }
+  if (!feared && testament_.empty()) return;
+  std::vector<Death> deaths = deaths_.latest();
+  if (feared) deaths.push_back(*feared);
+  if (deaths == testament_) return;
+  testament_ = deaths;
+  runtime_.leave_testament({node_.group(), std::move(deaths)});
 }
 
 // Entries that wait take memory, and a replay must not have less than the run that died. But a
@@ -275,8 +337,7 @@ void ServerLifecycle::take(const LogFeed::Item& item) {
 void ServerLifecycle::take_kill(const runtime::Kill& kill) {
   incidents_.killed(kill);
   if (execution_ && kill.rewrites(execution_->delivered())) start_over();
-  deaths_.kill_logged(kill.until);
-  restarts_.forgive();
+  if (deaths_.kill_logged(kill.until)) restarts_.forgive();
   transfers_.kill_logged();
   checkpointer_.want(kill.until);
 }

@@ -26,6 +26,8 @@ class ServerLifecycle {
 
   // The committed checkpoint: the one found at the start, or a new group's first.
   void set_checkpoint(const CheckpointNote& checkpoint);
+  // At the start, from a process that was killed along with its runtime.
+  void inherit_deaths(Instant now);
   void runtime_said(const runtime::Outcome& outcome, Instant now);
   // With nothing, the transfer failed and left the old checkpoint as it was.
   void transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now);
@@ -64,6 +66,14 @@ class ServerLifecycle {
  private:
   enum class Phase : uint8_t { kStopped, kRestoring, kRunning, kTransferring };
 
+  // Who was to blame shows only once the runtime has given back its memory.
+  struct UncountedDeath {
+    Death death;
+    bool in_entry = false;
+    std::optional<Index> cut;
+    uint64_t granted = 0;  // If it may have been killed for memory.
+  };
+
   void forget_dropped_entries();
   void notice_divergence();
   void consider_transfer(Instant now);
@@ -73,7 +83,10 @@ class ServerLifecycle {
   void restored(const runtime::Ran& state, Instant now);
   void ran(const runtime::Ran& ran, Instant now);
   void failed(const runtime::Failed& failure, Instant now);
-  void note_death(const runtime::Failed& failure, Instant now);
+  Death describe_death(const runtime::Failed& failure) const;
+  void note_death(const runtime::Failed& failure);
+  void count_death(Instant now);
+  void revise_testament();
   bool may_deliver(Instant now) const;
   void take(const LogFeed::Item& item);
   void take_kill(const runtime::Kill& kill);
@@ -94,6 +107,9 @@ class ServerLifecycle {
   Index replayed_exit_ = 0;
   std::optional<CheckpointWish> granted_;  // A transfer that waits for the runtime to end.
   Backoff restarts_{100ms, 5s};
+  Instant testifies_until_ = Instant::min();
+  std::optional<UncountedDeath> uncounted_;
+  std::vector<Death> testament_;
 
   LogFeed feed_;
   Checkpointer checkpointer_;

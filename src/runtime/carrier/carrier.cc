@@ -133,8 +133,12 @@ void Carrier::run_errand() {
   wake_waiters(errand_state_);
 }
 
-void Carrier::finish_errand() {
+void Carrier::hurry_errand() {
   if (errand_state_ == kErrandLeft) post(kHurry);
+}
+
+void Carrier::finish_errand() {
+  hurry_errand();
   while (errand_state_ == kErrandLeft) wait_while_equal(errand_state_, kErrandLeft);
   errand_state_ = kNoErrand;
 }

@@ -59,6 +59,7 @@ class Carrier {
   // it now. Any thread must later call finish_errand(), which hurries it if need be. The carrier
   // stays valid until then.
   void leave_errand(std::function<void()> errand);
+  void hurry_errand();
   void finish_errand();
 
   // Gives this carrier the turn, and returns when the caller next has it.

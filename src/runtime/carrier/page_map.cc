@@ -2,9 +2,10 @@
 
 #include <fcntl.h>
 
-#include <array>
+#include <algorithm>
 
 #include "base/files.h"
+#include "runtime/carrier/raw_call.h"
 #include "runtime/host/failure.h"
 
 namespace understudy::runtime {
@@ -13,20 +14,32 @@ namespace {
 constexpr uint64_t kPresent = uint64_t{1} << 63;
 constexpr uint64_t kSwapped = uint64_t{1} << 62;
 constexpr uint64_t kOfFile = uint64_t{1} << 61;
+constexpr uint64_t kUnshared = uint64_t{1} << 56;
 
 }  // namespace
 
 PageMap::PageMap(AddressSet also_own)
     : file_(open_file("/proc/self/pagemap", O_RDONLY)), also_own_(std::move(also_own)) {}
 
+bool PageMap::read(AddressRange range, Entries& entries) const {
+  const uint64_t size = range.size() / kPageSize * sizeof(uint64_t);
+  return raw_call(SYS_pread64, file_.get(), reinterpret_cast<Address>(entries.data()), size,
+                  range.start / kPageSize * sizeof(uint64_t)) == static_cast<int64_t>(size);
+}
+
+size_t PageMap::count_unshared(Address huge_page) const {
+  Entries entries{};
+  if (!read({huge_page, huge_page + kHugePageSize}, entries)) return 0;
+  return std::ranges::count_if(entries, [](uint64_t entry) {
+    return (entry & (kPresent | kOfFile | kUnshared)) == (kPresent | kUnshared);
+  });
+}
+
 PageMap::Pages PageMap::own_pages(AddressRange range) const {
-  std::array<uint64_t, Pages().size()> entries;
+  Entries entries{};
   const size_t count = range.size() / kPageSize;
   INVARIANT(count <= entries.size());
-  const MutableBytes bytes(reinterpret_cast<uint8_t*>(entries.data()), count * sizeof(uint64_t));
-  if (read_at(file_.get(), bytes, range.start / kPageSize * sizeof(uint64_t)) != bytes.size()) {
-    fail_to_read_memory();
-  }
+  if (!read(range, entries)) fail_to_read_memory();
   Pages own;
   for (size_t page = 0; page < count; ++page) {
     if ((entries[page] & (kPresent | kSwapped)) && !(entries[page] & kOfFile)) own.set(page);

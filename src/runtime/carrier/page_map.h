@@ -1,6 +1,7 @@
 // Finds the pages that a process has written, or at least has in memory of its own.
 #pragma once
 
+#include <array>
 #include <bitset>
 
 #include "base/fd.h"
@@ -19,8 +20,15 @@ class PageMap {
   // The range lies within one huge page, and the first bit stands for its start. Throws if the
   // process has ended.
   Pages own_pages(AddressRange range) const;
+  // How many pages of a huge page take memory for this process alone. One that was only read takes
+  // none. It neither throws nor sets errno.
+  size_t count_unshared(Address huge_page) const;
 
  private:
+  using Entries = std::array<uint64_t, Pages().size()>;
+
+  bool read(AddressRange range, Entries& entries) const;
+
   Fd file_;
   AddressSet also_own_;
 };

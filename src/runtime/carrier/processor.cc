@@ -33,6 +33,15 @@ void take_x87(const Registers& registers) {
                  "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15");
 }
 
+void copy_context(const ucontext_t& context, Registers& registers) {
+  constexpr uint64_t kResumeFlag = 1 << 16;
+  std::memcpy(&registers.general, context.uc_mcontext.gregs, sizeof(registers.general));
+  registers.general.flags &= ~kResumeFlag;
+  reinterpret_cast<const SavedState*>(context.uc_mcontext.fpregs)->copy_to(registers);
+  registers.wide = wide_registers_from(
+      *reinterpret_cast<const WideArea*>(context.uc_mcontext.fpregs), kHostWideLayout);
+}
+
 void release_wide() {
   processor.registers->wide = wide_registers_from(processor.wide, kHostWideLayout);
   processor.wide.parts = 0;

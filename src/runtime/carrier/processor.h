@@ -1,6 +1,8 @@
 // What ties a carrier's processor to the runtime while the server's code runs on it.
 #pragma once
 
+#include <ucontext.h>
+
 #include "base/bytes.h"
 #include "runtime/carrier/layout.h"
 #include "runtime/carrier/registers.h"
@@ -38,6 +40,9 @@ void set_runtime_stack(MutableBytes stack);
 void release_x87();
 // The reverse, for the thread that is about to run.
 void take_x87(const Registers& registers);
+
+// All but fs_base, from a signal's frame.
+void copy_context(const ucontext_t& context, Registers& registers);
 
 // After a call that was made with AVX-512's registers in use. They go into the thread's Registers,
 // and the processor's own are cleared for whoever runs next.

@@ -120,6 +120,10 @@ void RuntimeEnd::send(const Outcome& outcome) {
   outcomes_.collect_returns();
 }
 
+void RuntimeEnd::wake_replica() const {
+  eventfd_write(bell_, 1);
+}
+
 void RuntimeEnd::leave_last_words(const Failed& failure) {
   if (memory_->failing.exchange(true)) return;
   memory_->cause = failure.cause;

@@ -62,6 +62,8 @@ class RuntimeEnd {
   Command receive();
   // For any thread.
   void send(const Outcome& outcome);
+  // Has the replica look at the vitals.
+  void wake_replica() const;
   // Takes no lock, so that it works whatever became of the other threads.
   void leave_last_words(const Failed& failure);
 

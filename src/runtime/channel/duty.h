@@ -22,7 +22,7 @@ class Duty {
 
  private:
   static constexpr Duration kShortestRest = 500us;
-  static constexpr Duration kLongestRest = 20ms;
+  static constexpr Duration kLongestRest = 200ms;
   static constexpr Duration kMostCredit = 10ms;
 
   Duration lap(Instant now) { return now - std::exchange(since_, now).value_or(now); }

@@ -47,7 +47,8 @@ struct HostRequest {
 // A server whose processes have had their stop signal, and have not all ended.
 struct Stopping {
   bool first_has_ended = false;
-  std::string remaining;  // For the operator.
+  std::string remaining;    // For the operator.
+  Duration signalled_at{};  // The latest time, on the monotonic clock.
 };
 
 // One for each Run, once the server has done all that it will before the next entry. Identical on

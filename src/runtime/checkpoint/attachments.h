@@ -13,9 +13,13 @@ inline volume::AttachmentId attachment_of(const AddressSpace& space) {
   return kStateParts + space.id();
 }
 
-inline volume::AttachmentId attachment_of(const SharedMemory& memory) {
+inline volume::AttachmentId attachment_of_shared(int32_t number) {
   static_assert(kStateParts + AddressSpace::kLastId <= INT32_MAX);
-  return uint32_t{1} << 31 | memory.number();
+  return uint32_t{1} << 31 | number;
+}
+
+inline volume::AttachmentId attachment_of(const SharedMemory& memory) {
+  return attachment_of_shared(memory.number());
 }
 
 }  // namespace understudy::runtime

@@ -43,12 +43,17 @@ class Checkpoints {
       draft_ = volume_.cut(index, std::move(note));
       if (rewrite_memory) draft_->share_no_attachment();
       draft_made_.notify_all();
-      for (const auto& [number, memory] : SharedMemory::all())
-        attach_shared_memory(*memory, *draft_);
     });
+    for (const auto& [number, memory] : SharedMemory::all()) memory->freeze();
     for (AddressSpace* space : spaces) images_.emplace_back(*space);
     Carrier::supervisor().finish_call();
     for (StateEncoder& encoder : encoders_) encoder.finish();
+    in_background([this] {
+      while (const auto piece = frozen_pages().next()) attach_shared_piece(*piece, *draft_);
+    });
+    for (const auto& [number, memory] : SharedMemory::all()) {
+      if (memory->was_shared_as_code) memory->thaw({0, memory->size()});
+    }
     in_background([this, pause = Clock::now() - start] { write(pause); });
   }
 

@@ -1,5 +1,6 @@
 #include "runtime/checkpoint/huge_page_repair.h"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -7,24 +8,15 @@
 #include <csignal>
 
 #include "runtime/carrier/carrier.h"
+#include "runtime/carrier/raw_call.h"
 
 namespace understudy::runtime {
-namespace {
 
-// The helper has the carrier's thread-local storage, so it must not set errno.
-int64_t raw_call(int64_t number, uint64_t first = 0, uint64_t second = 0, uint64_t third = 0) {
-  asm volatile("xor %%r10d, %%r10d; syscall"
-               : "+a"(number)
-               : "D"(first), "S"(second), "d"(third)
-               : "rcx", "r10", "r11", "memory");
-  return number;
-}
-
-}  // namespace
-
-HugePageRepair::HugePageRepair() : supervisor_(Carrier::supervisor().pid()) {
+HugePageRepair::HugePageRepair(const Carrier& frozen)
+    : supervisor_(Carrier::supervisor().pid()),
+      frozen_(static_cast<int>(syscall(SYS_pidfd_open, frozen.pid(), 0))) {
   const int flags = CLONE_VM | CLONE_FILES | CLONE_PARENT | SIGCHLD;
-  if (clone(run_helper, stack_.end(), flags, this) < 0) state_ = kDone;
+  if (!frozen_ || clone(run_helper, stack_.end(), flags, this) < 0) state_ = kDone;
 }
 
 HugePageRepair::~HugePageRepair() {
@@ -45,7 +37,11 @@ int HugePageRepair::run_helper(void* repair) {
   while (self.state_ == kWaiting) {
     raw_call(SYS_futex, reinterpret_cast<Address>(&self.state_), FUTEX_WAIT, kWaiting);
   }
+  // Until the frozen copy has ended, it shares every page.
+  pollfd ended{.fd = self.frozen_.get(), .events = POLLIN};
+  raw_call(SYS_poll, reinterpret_cast<Address>(&ended), 1, -1);
   for (const Address page : self.huge_pages_) {
+    if (self.page_map_.count_unshared(page) < kLeastPagesForHuge) continue;
     for (const int advice : {MADV_HUGEPAGE, kMadviseCollapse, MADV_NOHUGEPAGE}) {
       raw_call(SYS_madvise, page, kHugePageSize, advice);
     }

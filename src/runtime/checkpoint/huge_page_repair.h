@@ -9,7 +9,8 @@
 #include <array>
 #include <vector>
 
-#include "runtime/carrier/layout.h"
+#include "runtime/carrier/carrier.h"
+#include "runtime/carrier/page_map.h"
 #include "runtime/carrier/shared_futex.h"
 
 namespace understudy::runtime {
@@ -20,13 +21,14 @@ inline constexpr size_t kLeastPagesForHuge = 480;
 class HugePageRepair {
  public:
   // In the server's carrier. Starts the helper process, which waits.
-  HugePageRepair();
+  explicit HugePageRepair(const Carrier& frozen);
   HugePageRepair(const HugePageRepair&) = delete;
   HugePageRepair& operator=(const HugePageRepair&) = delete;
   // Waits for the helper, which must have been told to begin.
   ~HugePageRepair();
 
-  // The server cannot tell, whatever it has done with those addresses since.
+  // Each is joined up if it is dense when its turn comes. The server cannot tell, whatever it has
+  // done with those addresses since.
   void begin(std::vector<Address> huge_pages);
 
  private:
@@ -35,6 +37,8 @@ class HugePageRepair {
   static int run_helper(void* repair);
 
   pid_t supervisor_;
+  Fd frozen_;  // A pidfd.
+  PageMap page_map_;
   FutexWord state_ = kWaiting;
   std::vector<Address> huge_pages_;
   alignas(16) std::array<uint8_t, 16 * kKiB> stack_;

@@ -7,6 +7,8 @@ namespace understudy::runtime {
 namespace {
 
 constexpr uint64_t kLeastToRepair = 64 * kMiB;
+// Closing so much takes a while, which the processes had better spend side by side.
+constexpr uint64_t kLeastToHurry = 64 * kMiB;
 
 }  // namespace
 
@@ -19,11 +21,14 @@ MemoryImage::MemoryImage(AddressSpace& space)
       on_disk_(space.on_disk()) {
   // Joining up pages that relatives share would give each of them a copy.
   const bool repairs = space.regions().charged_bytes() >= kLeastToRepair && !space.has_relatives();
-  carrier_.leave_errand([this, repairs] {
+  StoreBarrier::Closing closing = space.barrier().close_views();
+  carrier_.leave_errand([this, repairs, close_views = std::move(closing.errand)] {
+    close_views();
     frozen_ = Carrier::fork();
     if (stacks_) stacks_->include_in_forks();
-    if (repairs) repair_.emplace();
+    if (repairs) repair_.emplace(*frozen_);
   });
+  if (closing.bytes >= kLeastToHurry) carrier_.hurry_errand();
 }
 
 void MemoryImage::attach_to(volume::Draft& draft) {
@@ -31,7 +36,7 @@ void MemoryImage::attach_to(volume::Draft& draft) {
   frozen_->call([this, target = &draft] { attach_frozen(*target); });
   frozen_.reset();
   stacks_.reset();
-  if (repair_) repair_->begin(std::move(full_huge_pages_));
+  if (repair_) repair_->begin(std::move(maybe_dense_));
 }
 
 void MemoryImage::attach_frozen(volume::Draft& draft) {
@@ -57,14 +62,11 @@ void MemoryImage::attach_frozen(volume::Draft& draft) {
 void MemoryImage::attach_own(volume::Draft& draft, AddressRange piece, PageMap::Pages pages,
                              bool over_file) {
   if (pages.none()) return;
-  const size_t resident = pages.count();
+  if (!over_file && piece.size() == kHugePageSize && pages.count() >= kLeastPagesForHuge) {
+    maybe_dense_.push_back(piece.start);
+  }
   for (size_t page = 0; page < pages.size() && !over_file; ++page) {
     if (pages[page] && is_zero_page(piece.start + page * kPageSize)) pages.reset(page);
-  }
-  // A page that was only read looks resident, but takes no memory.
-  if (!over_file && piece.size() == kHugePageSize && resident >= kLeastPagesForHuge &&
-      pages.count() > pages.size() / 2) {
-    full_huge_pages_.push_back(piece.start);
   }
   for_each_run(pages, piece.start, [&](AddressRange run) {
     draft.attach(id_, run.start, {pointer_to(run.start), run.size()});

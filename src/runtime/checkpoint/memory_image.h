@@ -30,7 +30,7 @@ class MemoryImage {
   bool has_folded_stacks_;
   AddressSet on_disk_;
   Carrier::Handle frozen_;
-  std::vector<Address> full_huge_pages_;
+  std::vector<Address> maybe_dense_;  // Starts of huge pages.
   std::optional<HugePageRepair> repair_;
 };
 

@@ -7,37 +7,25 @@
 #include "runtime/checkpoint/attachments.h"
 
 namespace understudy::runtime {
-namespace {
 
-constexpr size_t kPagesAtOnce = 64;
-
-// Calls `visit(offset, buffer)` for each piece of the extent.
-void in_pieces(volume::Extent extent, const auto& visit) {
-  Bytes buffer(std::min(extent.length, kPagesAtOnce * kPageSize));
-  for (uint64_t done = 0; done < extent.length; done += buffer.size()) {
-    visit(extent.offset + done,
-          MutableBytes(buffer).first(std::min(buffer.size(), extent.length - done)));
+void attach_shared_piece(const FrozenPages::Piece& piece, volume::Draft& draft) {
+  const volume::AttachmentId id = attachment_of_shared(piece.memory);
+  std::bitset<FrozenPages::kPieceSize / kPageSize> pages;
+  for (size_t page = 0; page < piece.bytes.size() / kPageSize; ++page) {
+    const auto start = reinterpret_cast<Address>(&piece.bytes[page * kPageSize]);
+    pages[page] = !is_all_zeros({start, start + kPageSize});
   }
-}
-
-}  // namespace
-
-void attach_shared_memory(SharedMemory& memory, volume::Draft& draft) {
-  const auto attach = [&](uint64_t offset, MutableBytes piece) {
-    memory.read(offset, piece);
-    std::bitset<kPagesAtOnce> pages;
-    for (size_t page = 0; page < piece.size() / kPageSize; ++page) {
-      const auto start = reinterpret_cast<Address>(&piece[page * kPageSize]);
-      pages[page] = !is_all_zeros({start, start + kPageSize});
-    }
-    for_each_run(pages, 0, [&](AddressRange run) {
-      draft.attach(attachment_of(memory), offset + run.start, piece.subspan(run.start, run.size()));
-    });
+  uint64_t done = piece.range.start;
+  const auto clear_until = [&](uint64_t end) {
+    if (done < end) draft.clear(id, {done, end - done});
   };
-  for (off_t start = 0, end = 0; (start = lseek(memory.descriptor(), end, SEEK_DATA)) >= 0;) {
-    end = must(lseek(memory.descriptor(), start, SEEK_HOLE), "cannot scan shared memory");
-    in_pieces({static_cast<uint64_t>(start), static_cast<uint64_t>(end - start)}, attach);
-  }
+  for_each_run(pages, piece.range.start, [&](AddressRange run) {
+    clear_until(run.start);
+    draft.put(id, run.start,
+              ByteView(piece.bytes).subspan(run.start - piece.range.start, run.size()));
+    done = run.end;
+  });
+  clear_until(piece.range.end);
 }
 
 void restore_shared_memory(SharedMemory& memory, volume::Volume& volume) {
@@ -47,10 +35,12 @@ void restore_shared_memory(SharedMemory& memory, volume::Volume& volume) {
 }
 
 void restore_shared_memory(SharedMemory& memory, volume::Volume& volume, volume::Extent part) {
-  in_pieces(part, [&](uint64_t offset, MutableBytes piece) {
-    volume.read_attachment(attachment_of(memory), offset, piece);
-    write_at(memory.descriptor(), piece, offset);
-  });
+  Bytes buffer(std::min(part.length, 256 * kKiB));
+  for (uint64_t done = 0; done < part.length; done += buffer.size()) {
+    const auto piece = MutableBytes(buffer).first(std::min(buffer.size(), part.length - done));
+    volume.read_attachment(attachment_of(memory), part.offset + done, piece);
+    write_at(memory.descriptor(), piece, part.offset + done);
+  }
 }
 
 }  // namespace understudy::runtime

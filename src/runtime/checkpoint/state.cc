@@ -3,6 +3,7 @@
 #include "runtime/fs/fs.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
+#include "runtime/io/lock_calls.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
@@ -22,8 +23,8 @@ void archive_kernel(auto& archive) {
 }
 
 void archive_host(auto& archive) {
-  archive(host.entry, host.server, host.limits, host.measured, host.clocks, host.random,
-          host.digest, host.notices, host.requests, network);
+  archive(host.entry, host.server, host.limits, host.measured, host.granted_memory, host.clocks,
+          host.random, host.digest, host.notices, host.requests, network);
 }
 
 void save_processes(Writer& writer) {
@@ -101,6 +102,7 @@ void save_state_part(size_t part, Writer& writer) {
       },
       [](Writer& writer) {
         fs::save(writer);
+        save_lock_waits(writer);
         archive_host(writer);
       },
   };
@@ -123,6 +125,7 @@ void load_state_part(size_t part, Reader& reader) {
       },
       [](Reader& reader) {
         fs::load(reader);
+        load_lock_waits(reader);
         archive_host(reader);
         finish_loading_objects();
       },

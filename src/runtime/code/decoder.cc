@@ -96,6 +96,7 @@ class Decoder {
   }
 
   void take_modrm() {
+    result_.modrm_at = at_;
     const uint8_t modrm = take();
     const int mode = modrm >> 6;
     if (mode == 3) return;

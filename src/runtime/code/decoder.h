@@ -18,6 +18,7 @@ struct Instruction {
 
   uint8_t size = 0;
   uint8_t prefixes = 0;  // Bytes before the opcode or its escape.
+  uint8_t modrm_at = 0;  // Zero if it has none.
   Flow flow = kNext;
   // Both are from the instruction's end.
   std::optional<int32_t> target;

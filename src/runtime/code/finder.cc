@@ -67,6 +67,9 @@ class Finder {
     for (const uint64_t suspect : suspects_) {
       if (looks_like_cpuid(suspect)) found_.doubtful.push_back(file_.offset_of(suspect));
     }
+    // Their bytes are far more common, so they come last, and only a function's tables can tell.
+    collect_x87_suspects();
+    if (!suspects_.empty()) judge_by_unwind_information();
     std::ranges::sort(found_.certain);
     std::ranges::sort(found_.doubtful);
     return std::move(found_);
@@ -103,6 +106,19 @@ class Finder {
         });
   }
 
+  void collect_x87_suspects() {
+    suspects_.clear();
+    scan(
+        file_,
+        [](__m128i first, __m128i second) {
+          return any_of(first, kStoreEnvironment, kStoreState) &
+                 any_of(second & _mm_set1_epi8(-8), 0x30, 0x70, 0xb0);
+        },
+        [&](uint64_t address, const uint8_t*) {
+          if (suspects_.size() < kMostSuspects && file_.in_text(address)) suspects_.insert(address);
+        });
+  }
+
   bool has_suspect(Span span) const {
     const auto next = suspects_.lower_bound(span.start);
     return next != suspects_.end() && *next < span.end;
@@ -117,9 +133,9 @@ class Finder {
     const uint64_t end = address + instruction.size;
     for (auto at = suspects_.lower_bound(address); at != suspects_.end() && *at < end; ++at) {
       const ByteView bytes = file_.bytes_at(address, kLongestInstruction, kCodeWindow);
-      walk.verdicts.emplace_back(
-          *at, text_of(bytes).starts_with(kPause) ||
-                   (*at == address + instruction.prefixes && decode_unsteady(bytes)));
+      walk.verdicts.emplace_back(*at, (*at == address && text_of(bytes).starts_with(kPause)) ||
+                                          (*at == address + instruction.prefixes &&
+                                           (decode_unsteady(bytes) || decode_x87_store(bytes))));
     }
     walk.jumps_indirectly |= instruction.flow == Instruction::kIndirectJump;
     walk.refers_to_itself |= instruction.operand && end + *instruction.operand != bounds.start &&

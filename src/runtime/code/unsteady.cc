@@ -7,6 +7,21 @@
 
 namespace understudy::runtime::code {
 
+std::optional<X87Store> decode_x87_store(ByteView bytes) {
+  std::array<uint8_t, kLongestInstruction> plain{};
+  const size_t size = std::min(bytes.size(), plain.size());
+  std::copy_n(bytes.begin(), size, plain.begin());
+  uint8_t* const opcode = &plain[(plain[0] & 0xf0) == 0x40 ? 1 : 0];
+  for (const uint8_t real : {kStoreEnvironment, kStoreState}) {
+    if ((*opcode != real && *opcode != mark_for(real)) || !is_x87_store_modrm(opcode[1])) continue;
+    *opcode = real;
+    if (const auto instruction = decode_instruction({plain.data(), size})) {
+      return X87Store{*instruction, real == kStoreState};
+    }
+  }
+  return {};
+}
+
 std::optional<Unsteady> decode_unsteady(ByteView bytes) {
   std::array<uint8_t, kLongestInstruction + 2> plain{};
   const size_t size = std::min(bytes.size(), kLongestInstruction);

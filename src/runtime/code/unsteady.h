@@ -6,7 +6,7 @@
 
 #include <optional>
 
-#include "base/bytes.h"
+#include "runtime/code/decoder.h"
 
 namespace understudy::runtime::code {
 
@@ -22,6 +22,27 @@ constexpr bool is_unsteady_opcode(uint8_t first, uint8_t second) {
 // Its mark takes the place of its prefix.
 inline constexpr std::string_view kPause = "\xf3\x90";
 inline constexpr std::string_view kMarkedPause = "\xfa\x90";
+
+// `fnstenv` and `fnsave` store the address of the last x87 instruction, which AMD's processors
+// forget whenever the host switches tasks. The mark takes the place of their opcode.
+inline constexpr uint8_t kStoreEnvironment = 0xd9;
+inline constexpr uint8_t kStoreState = 0xdd;
+
+constexpr bool is_x87_store_modrm(uint8_t modrm) {
+  return (modrm >> 3 & 7) == 6 && modrm < 0xc0;
+}
+
+constexpr uint8_t mark_for(uint8_t first) {
+  return first == kStoreState ? 0xfb : kMark;  // sti
+}
+
+struct X87Store {
+  Instruction instruction;
+  bool with_registers = false;
+};
+
+// Marked or not, and with no prefix but REX.
+std::optional<X87Store> decode_x87_store(ByteView bytes);
 
 struct Unsteady {
   enum Kind : uint8_t { kCpuid, kXgetbv, kRandom, kRdpid, kLsl };

@@ -16,12 +16,14 @@
 #include <map>
 #include <thread>
 
+#include "base/aliases.h"
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/originals.h"
 #include "base/overloaded.h"
 #include "base/paths.h"
 #include "base/process.h"
+#include "base/set_aside.h"
 #include "runtime/channel/host_questions.h"
 #include "runtime/driver/host_recheck.h"
 
@@ -182,10 +184,16 @@ class Walker {
     step.path = trail_.empty() ? name : (Path(trail_.back().path) / name).string();
     try {
       const std::optional<Path> original = original_to_enter(step.path);
-      const bool is_covered = original || (!trail_.empty() && trail_.back().is_covered);
+      const bool is_below_cover = !trail_.empty() && trail_.back().is_covered;
+      bool is_covered = original || is_below_cover;
       if (is_covered && is_unrelated(step.path)) throw SystemError(kCovered, "covered");
-      const Path location = original.value_or(name);
+      const Path location =
+          original.value_or(is_below_cover ? child_despite_aside("", name, folder) : Path(name));
       Fd fd(must(openat(folder, location.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC), "open"));
+      // No cover need have reached it by this name, or since the boot.
+      is_covered = is_covered || is_in_data_by_any_name(fd, step.path, policy_.data) ||
+                   has_files_aside("", fd.get());
+      if (is_covered && is_unrelated(step.path)) throw SystemError(kCovered, "covered");
       step.facts = describe(fd);
       trail_.push_back({step.path, std::move(fd), is_covered});
     } catch (const SystemError& error) {

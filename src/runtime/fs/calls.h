@@ -95,9 +95,9 @@ Result sys_syncfs(Thread& thread, int descriptor);
 Result sys_sync_file_range(Thread& thread, int descriptor, int64_t offset, int64_t length,
                            uint32_t flags);
 Result sys_fadvise64(Thread& thread, int descriptor, int64_t offset, int64_t length, int advice);
+Result sys_name_to_handle_at(Thread& thread);
 Result sys_readahead(Thread& thread, int descriptor);
 
 // lock_calls.cc
-Result sys_flock(Thread& thread, int descriptor, int operation);
 
 }  // namespace understudy::runtime::fs

@@ -4,6 +4,7 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
+#include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
@@ -132,6 +133,10 @@ Result sys_sync_file_range(Thread& thread, int descriptor, int64_t offset, int64
 Result sys_fadvise64(Thread& thread, int descriptor, int64_t, int64_t length, int advice) {
   open_file_at(thread, descriptor, ESPIPE);
   return length < 0 || advice < POSIX_FADV_NORMAL || advice > POSIX_FADV_NOREUSE ? -EINVAL : 0;
+}
+
+Result sys_name_to_handle_at(Thread&) {
+  return unsupported(EOPNOTSUPP, "system call name_to_handle_at");
 }
 
 Result sys_readahead(Thread& thread, int descriptor) {

@@ -43,16 +43,23 @@ auto old_rank(const Mount& mount) {
   return std::pair(mount.path.size(), std::ranges::find_if(host.server.data, is_it));
 }
 
+// `to` is made if it is missing.
+void exchange_directories(const std::string& from, const std::string& to) {
+  make_directories(to);
+  without_limit([&] {
+    checked(store().rename(find_directory(directory_of(from)), last_name_of(from),
+                           find_directory(directory_of(to)), last_name_of(to), RENAME_EXCHANGE,
+                           host.clocks.real()));
+  });
+}
+
 // It takes its place in the outer folder, and the stale copy stays under the inner name.
 void keep_served_copy(const Overlap& overlap) {
   const auto& [inner, outer] = overlap;
   if (old_rank(*inner) < old_rank(*outer) || find_directory(inner->volume_path) == 0) return;
   const std::string home =
       outer->volume_path + std::string(*path_below(outer->leads_to, inner->leads_to));
-  make_directories(home);
-  checked(store().rename(find_directory(directory_of(inner->volume_path)),
-                         last_name_of(inner->volume_path), find_directory(directory_of(home)),
-                         last_name_of(home), RENAME_EXCHANGE, host.clocks.real()));
+  exchange_directories(inner->volume_path, home);
 }
 
 void join_imported_copies(const std::vector<Overlap>& overlaps) {
@@ -68,6 +75,36 @@ void join_imported_copies(const std::vector<Overlap>& overlaps) {
     });
     without_limit([&] { volume::record_data_folders(store(), folders); });
   }
+}
+
+// Empty if it leads nowhere.
+std::string destination_of(const std::string& folder, const Resolve& resolve) {
+  try {
+    return resolve(folder);
+  } catch (const CallEnded& ended) {
+    constexpr std::array kDeadEnds{ENOENT, ENOTDIR, EACCES, ELOOP, kCovered};
+    if (std::ranges::count(kDeadEnds, -ended.result) == 0) throw;
+    return "";
+  }
+}
+
+struct Move {
+  std::string leaver;  // The folder that has left `data`.
+  std::string from;
+  std::string to;
+};
+
+std::optional<Move> find_move(const std::string& leaver, const std::string& place,
+                              const Mount& mount) {
+  // Within one spelling, the files are where they belong.
+  if (path_below(leaver, mount.volume_path)) return std::nullopt;
+  if (const auto rest = path_below(mount.leads_to, place)) {
+    return Move{leaver, leaver, mount.volume_path + std::string(*rest)};
+  }
+  if (const auto rest = path_below(place, mount.leads_to)) {
+    return Move{leaver, leaver + std::string(*rest), mount.volume_path};
+  }
+  return std::nullopt;
 }
 
 bool host_has_files_in(Thread& thread, const std::string& path) {
@@ -102,6 +139,38 @@ void require_separate_data_folders(const std::vector<Mount>& planned) {
                          : "take the first out of `data`");
   }
   fail(EBUSY);
+}
+
+void follow_new_spellings(const std::vector<Mount>& planned, const Resolve& resolve) {
+  volume::DataFolders held = volume::data_folders(store());
+  std::vector<const Mount*> newcomers;
+  for (const Mount& mount : planned) {
+    if (mount.kind == Mounts::Kind::kData && !volume::lies_in(held, mount.volume_path)) {
+      newcomers.push_back(&mount);
+    }
+  }
+  if (newcomers.empty()) return;
+  // Nothing changes until the host has answered every question.
+  std::vector<Move> moves;
+  for (const std::string& folder : held) {
+    if (volume::lies_in(host.server.data, folder)) continue;
+    const std::string place = destination_of(folder, resolve);
+    if (place.empty()) continue;
+    for (const Mount* mount : newcomers) {
+      if (auto move = find_move(folder, place, *mount)) moves.push_back(std::move(*move));
+    }
+  }
+  for (const auto& [leaver, from, to] : moves) {
+    if (find_directory(from) == 0) continue;
+    exchange_directories(from, to);
+    // It stays if it has what the group stored under the other name earlier.
+    store().remove_directory(find_directory(directory_of(from)), last_name_of(from),
+                             host.clocks.real());
+    std::erase(held, leaver);
+    held.push_back(to);
+    without_limit([&] { volume::record_data_folders(store(), held); });
+    notice("{} leads to the same place as {} did, and has its files", to, from);
+  }
 }
 
 void admit_data_folder(Thread& thread, const Mount& mount) {

@@ -6,8 +6,10 @@
 
 #include "base/originals.h"
 #include "base/paths.h"
+#include "runtime/fs/node.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/host.h"
+#include "volume/data_folders.h"
 #include "volume/ways.h"
 
 namespace understudy::runtime::fs {
@@ -43,6 +45,28 @@ void reconcile_way(WalkStep& step) {
   volume::Ways ways = volume::recorded_ways(store());
   ways[step.path] = {facts.mode, facts.uid, facts.gid, facts.access_acl};
   without_limit([&] { volume::record_ways(store(), ways); });
+}
+
+bool is_mere_way(const std::string& path) {
+  return !volume::lies_in(volume::data_folders(store()), path) &&
+         volume::looks_like_a_way(store(), find_directory(path));
+}
+
+void guard_ways_below(const std::string& path) {
+  const volume::Ways ways = volume::recorded_ways(store());
+  volume::DataFolders folders = volume::data_folders(store());
+  std::ranges::copy(volume::former_data_folders(store()), std::back_inserter(folders));
+  for (const std::string& folder : folders) {
+    if (!path_below(path, folder)) continue;
+    for (std::string way(directory_of(folder)); way.size() > path.size();
+         way = std::string(directory_of(way))) {
+      if (find_directory(way) == 0 || !is_mere_way(way)) continue;
+      volume::Way guard = volume::guard_of(ways, way, folder);
+      // What is not known is closed to all but the server.
+      if (guard == volume::kClosedWay) guard.uid = host.server.uid;
+      set_ownership(find_directory(way), {guard.mode, guard.uid, guard.gid, guard.access_acl});
+    }
+  }
 }
 
 }  // namespace understudy::runtime::fs

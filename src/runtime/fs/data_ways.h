@@ -11,4 +11,9 @@ HostFacts stand_in_for(const std::string& path);
 // permissions.
 void reconcile_way(WalkStep& step);
 
+// Whether the volume has this directory only on the way to data folders, past or present.
+bool is_mere_way(const std::string& path);
+// When such a directory becomes a data folder, the others in it get the host's last permissions.
+void guard_ways_below(const std::string& path);
+
 }  // namespace understudy::runtime::fs

@@ -3,7 +3,6 @@
 #include "runtime/fs/growth.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/local_logs.h"
-#include "runtime/fs/lock_calls.h"
 #include "runtime/fs/made_up_node.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
@@ -77,14 +76,12 @@ void prepare_cut() {
 void save(Writer& writer) {
   writer(host_cache(), overlay(), mounts(), console_tail());
   save_store(writer);
-  save_lock_waits(writer);
   OpenFile::save_outside_files(writer);
 }
 
 void load(Reader& reader) {
   reader(host_cache(), overlay(), mounts(), console_tail());
   load_store(reader);
-  load_lock_waits(reader);
   OpenFile::load_outside_files(reader);
 }
 

@@ -47,8 +47,8 @@ HostCache& host_cache() {
 void report_host_error(std::string_view path, int error) {
   if (error == kCovered) {
     notice(
-        "the server was refused {}: it is in another group's data folder, or in one that has left "
-        "`data` and is still covered, so the host's own copy is stale",
+        "the server was refused {}: it is in another group's data folder, in one that has left "
+        "`data` and is still covered, or in a bind mount of its own, so the host's copy is stale",
         path);
   }
   if (error != EACCES) return;
@@ -74,6 +74,13 @@ Ref<HostNode> HostCache::find_readable(Thread& thread, const std::string& path) 
 
 void HostCache::fail_if_covered(Thread& thread, const std::string& path) {
   if (look_up_or_ask(thread, path, {}).error == kCovered) find(thread, path, {});
+}
+
+void HostCache::forget_covered() {
+  for (auto next = known_.begin(); next != known_.end();) {
+    const auto& [path, known] = *next++;
+    if (known.error == kCovered) forget_changed(std::string(path));
+  }
 }
 
 const HostCache::Known* HostCache::look_up(const std::string& path) const {

@@ -45,6 +45,7 @@ class HostCache {
   void take_answer(ByteView question, ByteView answer);
   // Keeps only what is pinned. Open files keep their content.
   void forget();
+  void forget_covered();
   void forget_pins() { pinned_.clear(); }
   // The one that answered last.
   uint64_t machine() const { return machine_; }

@@ -1,9 +1,12 @@
 #include "runtime/fs/mounts.h"
 
+#include <dirent.h>
+
 #include <algorithm>
 
 #include "base/files.h"
 #include "runtime/fs/data_admission.h"
+#include "runtime/fs/data_ways.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/made_up_node.h"
 #include "runtime/fs/overlay.h"
@@ -26,22 +29,28 @@ std::string normalized(std::string_view path) {
 }
 
 // Scratch and logs folders go on to follow the host's, if it has them.
-volume::Change first_ownership(const Mounts::Mount& mount) {
-  const auto* original = dynamic_cast<HostNode*>(mount.covered.get());
-  if (original && !original->is_made_up()) {
-    return {original->facts().mode, original->facts().uid, original->facts().gid};
+volume::Ownership first_ownership(Thread& thread, const Mounts::Mount& mount) {
+  const Ref<HostNode> original =
+      host_cache().find_despite_errors(thread, mount.covered->path()).node;
+  if (original && original->is_directory() && !original->is_made_up()) {
+    const HostFacts& facts = original->facts();
+    return {facts.mode, facts.uid, facts.gid, facts.access_acl};
   }
-  if (mount.kind == Kind::kScratch) return {mount.path == "/run" ? 0755 : 01777};
+  if (mount.kind == Kind::kScratch) return {mount.path == "/run" ? 0755U : 01777U};
   return {0755, host.server.uid, host.server.gid};
 }
 
-Ref<VolumeNode> open_volume_folder(const Mounts::Mount& mount) {
-  Inode inode = find_directory(mount.volume_path);
-  if (inode == 0) {
-    inode = make_directories(mount.volume_path);
-    store().change(inode, first_ownership(mount), host.clocks.real());
-  }
-  return VolumeNode::of(inode, mount.kind == Kind::kLogs);
+Ref<VolumeNode> open_volume_folder(Thread& thread, const Mounts::Mount& mount) {
+  const bool is_log = mount.kind == Kind::kLogs;
+  const Inode found = find_directory(mount.volume_path);
+  const bool was_way = found != 0 && mount.kind == Kind::kData && is_mere_way(mount.volume_path);
+  if (found != 0 && !was_way) return VolumeNode::of(found, is_log);
+  const volume::Ownership ownership = first_ownership(thread, mount);
+  Ref<VolumeNode> folder = VolumeNode::of(make_directories(mount.volume_path), is_log);
+  if (was_way) guard_ways_below(mount.volume_path);
+  set_ownership(folder->inode(), ownership);
+  if (mount.kind != Kind::kData) overlay().lay_over(*folder, mount.covered->path());
+  return folder;
 }
 
 Ref<Node> make_way_in_volume(Thread& thread, VolumeNode& directory, std::string_view name) {
@@ -97,7 +106,7 @@ void Mounts::clear() {
 
 void Mounts::plan() {
   for (const char* path : {"/proc", "/sys", "/dev"}) planned_.push_back({Kind::kMadeUp, path});
-  for (const char* path : {"/tmp", "/var/tmp", "/run", "/dev/shm"}) {
+  for (const char* path : volume::kScratchFolders) {
     planned_.push_back({Kind::kScratch, path, std::string(kScratchRoot) + path});
   }
   const auto fixed = static_cast<ptrdiff_t>(planned_.size());
@@ -144,6 +153,9 @@ void Mounts::order(Thread& thread) {
     return std::pair(mount.leads_to.size(), mount.kind);
   });
   require_separate_data_folders(planned_);
+  follow_new_spellings(planned_, [&](const std::string& path) { return resolve(thread, path); });
+  // The covers of the folders that have left are about to go.
+  host_cache().forget_covered();
   is_ordered_ = true;
 }
 
@@ -154,7 +166,7 @@ void Mounts::mount(Thread& thread, Mount mount) {
   if (mount.kind == Kind::kMadeUp) {
     mount.root = MadeUpNode::at(mount.path);
   } else {
-    const Ref<VolumeNode> folder = open_volume_folder(mount);
+    const Ref<VolumeNode> folder = open_volume_folder(thread, mount);
     mount.root = folder;
     mount.path = mount.covered->path();
     if (mount.kind != Kind::kData) {
@@ -167,14 +179,33 @@ void Mounts::mount(Thread& thread, Mount mount) {
 }
 
 Ref<Node> Mounts::make_way(Thread& thread, std::string path) const {
+  return walk(thread, std::move(path), [&](Node& directory, std::string_view name) {
+    return make_step(thread, directory, name);
+  });
+}
+
+// A folder that has left `data` is still covered, so it is not entered if its parent can tell.
+std::string Mounts::resolve(Thread& thread, const std::string& path) const {
+  const auto look = [&](Node& directory, std::string_view name) {
+    return directory.child(thread, name, {});
+  };
+  const Ref<Node> parent = walk(thread, std::string(directory_of(path)), look);
+  for (const DirectoryEntry& entry : parent->entries(thread)) {
+    if (entry.name == last_name_of(path) && entry.type == DT_DIR) {
+      return join_path(parent->path(), entry.name);
+    }
+  }
+  return walk(thread, path, look)->path();
+}
+
+Ref<Node> Mounts::walk(Thread& thread, std::string path, const Step& step) const {
   Ref<Node> directory = root_;
   std::string_view rest = path;
   for (int links = 0;;) {
     const std::string_view name = take_name(rest);
     if (name.empty()) return directory;
     if (name == ".") continue;
-    Ref<Node> next =
-        name == ".." ? parent_of(thread, directory) : make_step(thread, *directory, name);
+    Ref<Node> next = name == ".." ? parent_of(thread, directory) : step(*directory, name);
     if (!next) fail(ENOENT);
     if (next->is_link()) {
       if (++links > kMostLinks) fail(ELOOP);

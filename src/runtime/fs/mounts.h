@@ -1,6 +1,7 @@
 // The server's view: the host's tree, with folders of the volume and made-up ones mounted on it.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -44,9 +45,13 @@ class Mounts {
   void fields(auto& archive) { archive(root_, planned_, mounted_, is_ordered_); }
 
  private:
+  using Step = std::function<Ref<Node>(Node& directory, std::string_view name)>;
+
   void order(Thread& thread);
   void mount(Thread& thread, Mount mount);
   Ref<Node> make_way(Thread& thread, std::string path) const;
+  std::string resolve(Thread& thread, const std::string& path) const;
+  Ref<Node> walk(Thread& thread, std::string path, const Step& step) const;
 
   Ref<Node> root_;
   std::vector<Mount> planned_;

@@ -24,6 +24,10 @@ std::optional<std::vector<std::string>> take_data_folders() {
   const std::pair count(mounts().all().size(), mounts().still_planned());
   if (host.server.command.empty() || std::exchange(told_mounts, count) == count)
     return std::nullopt;
+  // A start that is refused leaves the record as it was.
+  if (std::optional<volume::DataFolders> recorded = volume::recorded_data_folders(store())) {
+    return recorded;
+  }
   const volume::DataFolders held = volume::data_folders(store());
   std::vector<std::string> folders;
   for (const std::string& folder : host.server.data) {

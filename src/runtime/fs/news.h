@@ -10,7 +10,7 @@ namespace understudy::runtime::fs {
 
 // Whether a checkpoint would have other files now than at the last call.
 bool take_change();
-// The folders of `data` that the volume holds, unless they are as at the last call, or no server
+// The volume's data folders, unless they are as at the last call, or no server
 // has been started.
 std::optional<std::vector<std::string>> take_data_folders();
 

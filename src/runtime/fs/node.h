@@ -11,7 +11,6 @@
 #include <string_view>
 #include <vector>
 
-#include "runtime/fs/locks.h"
 #include "runtime/kernel/file.h"
 #include "volume/inode.h"
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "runtime/fs/host_node.h"
-#include "runtime/fs/lock_calls.h"
 #include "runtime/fs/volume_node.h"
 #include "runtime/host/host.h"
 #include "runtime/io/pipe.h"
@@ -76,15 +75,14 @@ OpenFile::OpenFile(Ref<Node> node, int flags) : File(flags), node_(std::move(nod
 
 OpenFile::~OpenFile() {
   if (!node_) return;
-  locks().try_whole(id(), LockType::kNone);
-  locks().set_range({.owner = {.file = id()}});
+  OpenFile::locks().file_closed(id());
   if (!is_outside(*node_)) return;
   const auto file = outside_files.find(node_->key().inode);
   file->second.openings.erase(Weak(*this));
   if (file->second.openings.empty()) outside_files.erase(file);
 }
 
-Locks& OpenFile::locks() const {
+Locks& OpenFile::locks() {
   if (!is_outside(*node_)) return node_->locks();
   OutsideFile& file = outside_files.at(node_->key().inode);
   return file.copy ? file.copy->locks() : file.locks;
@@ -123,7 +121,7 @@ void OpenFile::load_outside_files(Reader& reader) {
 }
 
 void OpenFile::descriptor_closed(Pid pid) {
-  if (!(flags() & O_PATH)) locks().set_range({.owner = {.process = pid}});
+  if (!(flags() & O_PATH)) locks().descriptor_closed(pid);
 }
 
 Result OpenFile::seek(Thread&, int64_t offset, int whence) {
@@ -138,7 +136,6 @@ Result OpenFile::seek(Thread&, int64_t offset, int whence) {
 }
 
 Result OpenFile::fcntl(Thread& thread, int command, uint64_t argument) {
-  if (is_lock_command(command)) return run_lock_command(thread, *this, command, argument);
   if (command == F_GETLEASE) return F_UNLCK;
   if (command == F_SETLEASE) return unsupported(EINVAL, "file leases");
   if (command == F_ADD_SEALS) return unsupported(EINVAL, "file seals");

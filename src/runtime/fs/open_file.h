@@ -16,8 +16,8 @@ class OpenFile : public File {
   ~OpenFile() override;
 
   Node& node() const { return *node_; }
-  Locks& locks() const;
-  uint64_t position() const { return position_; }
+  Locks& locks() override;
+  uint64_t position() const override { return position_; }
 
   bool is_seekable() const override { return true; }
   Result seek(Thread& thread, int64_t offset, int whence) override;
@@ -26,7 +26,6 @@ class OpenFile : public File {
     return node_->status();
   }
   std::string link_text() const override;
-  // The process loses its POSIX locks on the file.
   void descriptor_closed(Pid pid) override;
 
   void save(Writer& writer) const override;

@@ -12,6 +12,7 @@
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/open_file.h"
 #include "runtime/host/host.h"
+#include "volume/data_folders.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -24,14 +25,6 @@ bool copy_content(const Node& from, Inode to) {
     offset += count;
     const int64_t written = store().write(to, offset - count, ByteView(chunk).first(count), {});
     if (written != static_cast<int64_t>(count)) return false;
-  }
-}
-
-void set_access_acl(Inode inode, ByteView acl, Duration now) {
-  if (acl.empty()) {
-    store().remove_xattr(inode, kAccessAcl, now);
-  } else {
-    without_limit([&] { store().set_xattr(inode, kAccessAcl, acl, 0, now); });
   }
 }
 
@@ -48,19 +41,41 @@ void Overlay::lay_over(VolumeNode& directory, std::string host_path) {
 
 void Overlay::lay_tree_over(VolumeNode& directory, const std::string& host_path) {
   if (lies_over_host(directory)) return lay_over(directory, host_path);
+  // A directory with no record lies over its own name, if it has one.
   std::vector<std::pair<Inode, std::string>> waiting{{directory.inode(), host_path}};
   while (!waiting.empty()) {
     const Inode inode = waiting.back().first;
-    const std::string& path = beneath_[inode].path = std::move(waiting.back().second);
+    const std::optional<volume::Mirror> recorded = volume::recorded_mirror(store(), inode);
+    volume::Mirror mirror = recorded.value_or(volume::Mirror{waiting.back().second});
     waiting.pop_back();
+    if (inode == directory.inode()) mirror.path = host_path;
     store().list(inode, 0, [&](const volume::Listed& item) {
       if (item.type == DT_DIR && item.name != "." && item.name != "..") {
-        std::string inner = join_path(path, item.name);
-        if (inner.size() < PATH_MAX) waiting.emplace_back(item.inode, std::move(inner));
+        const bool shows_host = !mirror.path.empty() && !mirror.hidden.contains(item.name) &&
+                                mirror.path.size() + item.name.size() + 1 < PATH_MAX;
+        waiting.emplace_back(item.inode, shows_host ? join_path(mirror.path, item.name) : "");
       }
       return true;
     });
+    if (mirror.path.empty()) continue;
+    beneath_[inode] = {.path = std::move(mirror.path),
+                       .ownership = std::move(mirror.ownership),
+                       .hidden = std::move(mirror.hidden),
+                       .is_unrecorded = !recorded && !volume::looks_like_a_way(store(), inode)};
   }
+}
+
+void Overlay::record(Inode directory) const {
+  const Beneath& lower = beneath_.at(directory);
+  without_limit([&] {
+    if (volume::record_mirror(store(), directory, {lower.path, lower.ownership, lower.hidden}) <
+        0) {
+      notice(
+          "the server has removed too many of the host's names in {} to record: the latest would "
+          "show again after an upgrade or a restore",
+          lower.path);
+    }
+  });
 }
 
 Overlay::Beneath* Overlay::beneath(const VolumeNode& directory) {
@@ -147,10 +162,11 @@ void Overlay::follow_host(Thread& thread, VolumeNode& directory) {
 
 void Overlay::take_permissions(VolumeNode& directory, const HostFacts& facts) {
   const Ownership ownership{facts.mode & ALLPERMS, facts.uid, facts.gid, facts.access_acl};
-  if (std::exchange(beneath(directory)->ownership, ownership) == ownership) return;
-  const Duration now = host.clocks.real();
-  store().change(directory.inode(), {ownership.mode, ownership.uid, ownership.gid}, now);
-  set_access_acl(directory.inode(), ownership.access_acl, now);
+  Beneath& lower = *beneath(directory);
+  const bool keeps_own = std::exchange(lower.is_unrecorded, false);
+  if (std::exchange(lower.ownership, ownership) == ownership) return;
+  if (!keeps_own) set_ownership(directory.inode(), ownership);
+  record(directory.inode());
 }
 
 // It is where it was found, and has the host's permissions.
@@ -260,6 +276,9 @@ void Overlay::require_only_own_files(Thread& thread, const VolumeNode& top) {
 void Overlay::take_off_host(const VolumeNode& top) {
   for_each_directory(top.inode(), [&](Inode inode) {
     beneath_.erase(inode);
+    without_limit([&] {
+      store().remove_xattr(inode, volume::kMirrorAttribute, store().attributes(inode).changed);
+    });
     return true;
   });
 }
@@ -267,7 +286,8 @@ void Overlay::take_off_host(const VolumeNode& top) {
 void Overlay::hide_host_name(Thread& thread, VolumeNode& directory, std::string_view name) {
   Beneath* lower = beneath(directory);
   if (!lower || !find_listed(thread, *lower)) return;
-  if (host_cache().find_readable(thread, join_path(lower->path, name))) lower->hidden.emplace(name);
+  if (!host_cache().find_readable(thread, join_path(lower->path, name))) return;
+  if (lower->hidden.emplace(name).second) record(directory.inode());
 }
 
 }  // namespace understudy::runtime::fs

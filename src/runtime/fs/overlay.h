@@ -8,13 +8,14 @@
 
 #include "runtime/fs/host_node.h"
 #include "runtime/fs/path.h"
+#include "volume/scratch.h"
 
 namespace understudy::runtime::fs {
 
 class Overlay {
  public:
   void lay_over(VolumeNode& directory, std::string host_path);
-  // Also the directories in it. They outlast an upgrade, whereas this record of them does not.
+  // Also the directories in it, as the volume records them: after an upgrade that is all there is.
   void lay_tree_over(VolumeNode& directory, const std::string& host_path);
   // For a new directory on the way to a mount, which the host lacks.
   void stand_in(const VolumeNode& parent, std::string_view name, VolumeNode& directory);
@@ -48,14 +49,7 @@ class Overlay {
   void fields(auto& archive) { archive(beneath_); }
 
  private:
-  struct Ownership {
-    uint32_t mode = 0;
-    uint32_t uid = 0;
-    uint32_t gid = 0;
-    Bytes access_acl;
-
-    bool operator==(const Ownership&) const = default;
-  };
+  using Ownership = volume::Ownership;
 
   struct Beneath {
     std::string path;
@@ -64,12 +58,16 @@ class Overlay {
     std::set<std::string, std::less<>> hidden;
     uint64_t machine = 0;  // That last had the original. Zero unless the directory is a copy.
     bool is_gone = false;
+    // It is from an earlier release, or the server made it. If it differs from the host's, that may
+    // be the server's doing.
+    bool is_unrecorded = false;
   };
 
   Beneath* beneath(const VolumeNode& directory);
   static Ref<HostNode> find_listed(Thread& thread, const Beneath& beneath);
   static Ref<HostNode> find_child(Thread& thread, const Beneath& beneath, std::string_view name,
                                   const Ahead& ahead);
+  void record(Inode directory) const;
   bool is_plain_copy(Inode directory) const;
   void take_permissions(VolumeNode& directory, const HostFacts& facts);
   void remove_gone_children(Thread& thread, VolumeNode& directory, const HostNode& listed);

@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <sys/stat.h>
 
+#include "runtime/fs/acl.h"
 #include "runtime/fs/node.h"
 #include "runtime/host/host.h"
 
@@ -163,6 +164,20 @@ Inode make_directories(std::string_view path) {
   });
   if (!S_ISDIR(store().attributes(checked(inode)).mode)) fail(ENOTDIR);
   return inode;
+}
+
+void set_access_acl(Inode inode, ByteView acl, Duration now) {
+  if (acl.empty()) {
+    store().remove_xattr(inode, kAccessAcl, now);
+  } else {
+    without_limit([&] { store().set_xattr(inode, kAccessAcl, acl, 0, now); });
+  }
+}
+
+void set_ownership(Inode inode, const volume::Ownership& ownership) {
+  const Duration now = host.clocks.real();
+  store().change(inode, {ownership.mode & ALLPERMS, ownership.uid, ownership.gid}, now);
+  set_access_acl(inode, ownership.access_acl, now);
 }
 
 void save_store(Writer& writer) {

@@ -9,6 +9,7 @@
 #include "runtime/channel/volume_use.h"
 #include "runtime/fs/reserves.h"
 #include "volume/file_system.h"
+#include "volume/scratch.h"
 
 namespace understudy::runtime::fs {
 
@@ -49,6 +50,9 @@ bool has_files(Inode directory);
 void for_each_directory(Inode top, const std::function<bool(Inode)>& visit);
 // Makes what is missing, owned by root.
 Inode make_directories(std::string_view path);
+// An empty list removes it.
+void set_access_acl(Inode inode, ByteView acl, Duration now);
+void set_ownership(Inode inode, const volume::Ownership& ownership);
 
 void save_store(Writer& writer);
 void load_store(Reader& reader);

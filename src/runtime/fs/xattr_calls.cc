@@ -8,6 +8,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/thread.h"
+#include "volume/scratch.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -39,6 +40,7 @@ std::string_view read_name(Address address) {
 }
 
 bool is_visible(const Credentials& who, std::string_view name) {
+  if (name == volume::kMirrorAttribute) return false;
   return !name.starts_with("trusted.") || who.can(CAP_SYS_ADMIN);
 }
 

@@ -18,6 +18,7 @@ struct Host {
   ServerSpec server;  // From the last Start.
   HostLimits limits;  // As last logged, like the next.
   MeasuredMemory measured;
+  uint64_t granted_memory = 0;  // See is_beyond_grant().
   Clocks clocks;
   Random random;
   Digest digest;

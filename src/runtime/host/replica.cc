@@ -39,6 +39,10 @@ void send_outcome(const Outcome& outcome) {
   channel->send(outcome);
 }
 
+void wake_replica() {
+  channel->wake_replica();
+}
+
 void send_failure(const Failed& failure) {
   channel->leave_last_words(failure);
 }

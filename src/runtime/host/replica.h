@@ -20,6 +20,7 @@ Command receive_command();
 
 // Any thread may send.
 void send_outcome(const Outcome& outcome);
+void wake_replica();
 
 // Takes no lock. Only the first failure is heard, and only once the runtime has exited.
 void send_failure(const Failed& failure);

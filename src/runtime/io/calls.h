@@ -12,6 +12,7 @@ Result sys_close_range(Thread& thread, uint32_t first, uint32_t last, uint32_t f
 Result sys_dup(Thread& thread, int fd);
 Result sys_dup2(Thread& thread, int fd, int new_fd);
 Result sys_dup3(Thread& thread, int fd, int new_fd, int flags);
+Result sys_flock(Thread& thread, int descriptor, int operation);
 Result sys_fcntl(Thread& thread, int fd, int command, uint64_t argument);
 Result sys_ioctl(Thread& thread, int fd, uint32_t request, uint64_t argument);
 

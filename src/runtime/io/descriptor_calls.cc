@@ -4,6 +4,7 @@
 
 #include "runtime/host/host.h"
 #include "runtime/io/calls.h"
+#include "runtime/io/lock_calls.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
@@ -43,6 +44,7 @@ Result control_open_file(Thread& thread, File& file, int command, uint64_t argum
     case F_SETOWN:
       return set_owner(file, static_cast<Pid>(argument));
     default:
+      if (is_lock_command(command)) return run_lock_command(thread, file, command, argument);
       return file.fcntl(thread, command, argument);
   }
 }
@@ -95,7 +97,7 @@ Result sys_fcntl(Thread& thread, int fd, int command, uint64_t argument) {
   // The descriptor was closed during a wait for a lock. Only an OFD lock can outlive it.
   if (thread.call.file && thread.call.file.get() != file) {
     if (command != F_OFD_SETLKW) return -EBADF;
-    return file_for_call(thread, fd).fcntl(thread, command, argument);
+    return run_lock_command(thread, file_for_call(thread, fd), command, argument);
   }
   if (file == nullptr) return -EBADF;
   DescriptorTable& table = thread.process->descriptors;

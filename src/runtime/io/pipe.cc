@@ -45,7 +45,9 @@ struct Pipe : Saved<Pipe, Object> {
   }
 
   size_t room() const { return capacity - bytes.size(); }
-  void fields(auto& archive) { archive(bytes, capacity, reading, writing, place, inode, mode); }
+  void fields(auto& archive) {
+    archive(bytes, capacity, reading, writing, place, inode, mode, locks);
+  }
 
   ByteQueue bytes;
   size_t capacity = 64 * kKiB;
@@ -54,6 +56,7 @@ struct Pipe : Saved<Pipe, Object> {
   Ref<File> place;  // Of a named pipe.
   ino_t inode = 0;
   mode_t mode = 0600;
+  Locks locks;
 };
 
 class PipeEnd : public Saved<PipeEnd, File> {
@@ -70,6 +73,7 @@ class PipeEnd : public Saved<PipeEnd, File> {
   }
 
   ~PipeEnd() override {
+    pipe_->locks.file_closed(id());
     pipe_->reading.files.erase(Weak<File>(*this));
     pipe_->writing.files.erase(Weak<File>(*this));
     if (may_write() && !pipe_->writing.is_open()) pipe_->reading.notify(POLLHUP);
@@ -126,6 +130,9 @@ class PipeEnd : public Saved<PipeEnd, File> {
     if (command == F_SETPIPE_SZ) return resize(static_cast<uint32_t>(argument));
     return File::fcntl(thread, command, argument);
   }
+
+  Locks& locks() override { return pipe_->locks; }
+  void descriptor_closed(Pid process) override { locks().descriptor_closed(process); }
 
   struct stat status() const override {
     if (pipe_->place) return pipe_->place->status();

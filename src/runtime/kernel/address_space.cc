@@ -1,7 +1,9 @@
 #include "runtime/kernel/address_space.h"
 
 #include "runtime/carrier/host_memory.h"
+#include "runtime/carrier/page_map.h"
 #include "runtime/host/failure.h"
+#include "runtime/host/replica.h"
 #include "runtime/kernel/paged_content.h"
 #include "runtime/kernel/run_queue.h"
 
@@ -62,14 +64,12 @@ bool mark_if_guard(const Region* region) {
 }
 
 // Giving back part of a huge page would split it, and allocators do that all the time. So the part
-// is only cleared, until half of the page is zeros.
+// is only cleared, until half of the page is zeros. Clearing a shared page would copy it.
 void discard_within_huge_page(AddressRange part, AddressRange region) {
   const Address start = part.start & -kHugePageSize;
   const AddressRange whole{start, start + kHugePageSize};
-  std::array<uint8_t, kHugePageSize / kPageSize> resident{};
   if (whole.start < region.start || whole.end > region.end ||
-      mincore(pointer_to(start), kHugePageSize, resident.data()) != 0 ||
-      std::find(resident.begin(), resident.end(), 0) != resident.end()) {
+      PageMap().count_unshared(start) < kHugePageSize / kPageSize) {
     return discard_on_host(part);
   }
   std::memset(pointer_to(part.start), 0, part.size());
@@ -127,7 +127,9 @@ std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id) {
   child->regions_ = regions_;
   child->inherited_bytes_ = regions_.charged_bytes();
   child->host_mappings_ = host_mappings_;
+  child->live_code_.inherit(live_code_);
   child->on_disk_ = on_disk_;
+  child->barrier_.inherit(barrier_);
   child->heap = heap;
   child->trampoline_areas = trampoline_areas;
   if (pager_.is_used()) child->attach_paged_regions();
@@ -155,6 +157,8 @@ void AddressSpace::attach_paged_regions() {
 bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
   if (!is_guest_range(start, size)) return false;
   unpark({start, start + size});
+  if ((protection & PROT_WRITE) && live_code_.is_used())
+    live_code_.let_store({start, start + size});
   for (const Address end = start + size; start < end;) {
     const Region* region = regions_.find(start);
     if (!region || !(effective(region->protection) & protection)) return false;
@@ -164,9 +168,15 @@ bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
         !prepare_pages(region->part({start, std::min(end, usable)}), protection)) {
       return false;
     }
+    if ((protection & PROT_WRITE) && region->is_view()) {
+      const uint64_t call = vitals().calls.load(std::memory_order_relaxed);
+      const bool is_first = std::exchange(last_storing_call_, call) != call;
+      const AddressRange part{start, std::min(end, usable)};
+      if (barrier_.is_closed(*region, part)) open_view(*region, part, is_first);
+    }
     if (region->kind == Region::kStack && (parked_ || has_folded_stacks())) {
       unfold(*region);
-    } else if (!region->content) {
+    } else if (!region->content && !region->is_writable_code()) {
       const Window window{region->range.start, region->range.size(), effective(region->protection)};
       if (windows_.size() < windows_.capacity()) {
         windows_.push_back(window);
@@ -201,6 +211,7 @@ bool AddressSpace::is_paged(Address start, uint64_t size) const {
 
 void AddressSpace::map_afresh(const Region& region, int protection) {
   pager_.detach(region.range);
+  live_code_.forget(region.range);
   on_disk_ -= interval_of(region.range);
   map_on_host(region, protection);
   if (region.paged()) pager_.attach(region);
@@ -208,6 +219,7 @@ void AddressSpace::map_afresh(const Region& region, int protection) {
 
 void AddressSpace::record(Region region) {
   charge_work(kMappingWork);
+  barrier_.cover(region);
   regions_.put(std::move(region));
   regions_changed();
 }
@@ -243,6 +255,20 @@ bool AddressSpace::bring_back_stack(Address address) {
   return region && region->protection != PROT_NONE && unfold(*region);
 }
 
+// The runtime may give the host a buffer that it has checked, so that must stay open for the call.
+void AddressSpace::open_view(const Region& view, AddressRange part, bool has_no_other_open) {
+  if (has_no_other_open) barrier_.limit_openings();
+  make_room_on_host(kEnds);
+  barrier_.open(view, part);
+}
+
+bool AddressSpace::pass_barrier(Address address, bool by_server) {
+  const Region* const region = regions_.find(address);
+  if (!region || !barrier_.is_closed(*region, {address, address + 1})) return false;
+  open_view(*region, {address, address + 1}, by_server);
+  return true;
+}
+
 void AddressSpace::map(Region region) {
   make_room_on_host(kEnds);
   unpark(region.range);
@@ -258,6 +284,7 @@ void AddressSpace::unmap(AddressRange range) {
   unpark(range);
   host_mappings_.forget(range);
   pager_.detach(range);
+  live_code_.forget(range);
   on_disk_ -= interval_of(range);
   expect_of_host(munmap(pointer_to(range.start), range.size()) == 0, "unmap");
   charge_work(kMappingWork);
@@ -271,6 +298,7 @@ void AddressSpace::protect(Region part, uint8_t protection) {
   make_room_on_host(kEnds + 1);  // The guard below it may change too.
   unpark({start - kLargestGuard, part.range.end});
   host_mappings_.forget(part.range);
+  live_code_.forget(part.range);
   if (may_be_marked(part)) madvise(pointer_to(start), part.range.size(), kMadviseRemoveGuard);
   const bool stored_to_file = part.stores_to_file();
   part.protection = protection;
@@ -292,6 +320,7 @@ void AddressSpace::relabel(Region part) {
 void AddressSpace::discard(const Region& part) {
   if (part.shared || part.kind == Region::kTrampolines) return;
   unpark(part.range);
+  live_code_.let_store(part.range);
   if (intersects(on_disk_, interval_of(part.range))) {
     make_room_on_host(kEnds);
     return map_afresh(part, part.protection);
@@ -310,6 +339,9 @@ void AddressSpace::move(Region part, Address to) {
   unpark({to, to + part.range.size()});
   host_mappings_.forget({to, to + part.range.size()});
   pager_.detach({to, to + part.range.size()});
+  live_code_.let_store(part.range);
+  live_code_.forget({to, to + part.range.size()});
+  barrier_.lift(part);
   if (part.paged()) {
     pager_.move(part, to);
   } else {
@@ -429,6 +461,7 @@ void AddressSpace::restore(const AddressSpace* mould, const std::function<void()
   for (const auto& [start, region] : regions_.all()) {
     unmap_mould_until(start);
     mapped = region.range.end;
+    barrier_.cover(region);
     if (mould && !region.shared && while_filling(region) == kReadWrite) {
       map_over(*mould, region);
     } else {

@@ -10,9 +10,11 @@
 #include "runtime/carrier/load_meter.h"
 #include "runtime/kernel/family.h"
 #include "runtime/kernel/host_mappings.h"
+#include "runtime/kernel/live_code.h"
 #include "runtime/kernel/pager.h"
 #include "runtime/kernel/parked_stacks.h"
 #include "runtime/kernel/regions.h"
+#include "runtime/kernel/store_barrier.h"
 
 namespace understudy::runtime {
 
@@ -33,6 +35,8 @@ class AddressSpace {
   Carrier& carrier() const { return *carrier_; }
   const Regions& regions() const { return regions_; }
   Pager& pager() { return pager_; }
+  StoreBarrier& barrier() { return barrier_; }
+  LiveCode& live_code() { return live_code_; }
 
   // Whether the host may share its private pages with another living space.
   bool has_relatives() const { return family_ && family_->members().size() > 1; }
@@ -65,6 +69,8 @@ class AddressSpace {
   std::shared_ptr<ParkedStacks> park_stacks();
   // After a fault. If a stack had been parked or folded there, it is back, and this returns true.
   bool bring_back_stack(Address address);
+  // After a fault. If the barrier caused it, a store may now go on, and this returns true.
+  bool pass_barrier(Address address, bool by_server);
   bool has_folded_stacks() const { return host_mappings_.has_folded(); }
   void between_entries();
 
@@ -99,7 +105,7 @@ class AddressSpace {
   bool locks_new_mappings = false;
 
  private:
-  // A recently used region that has no content.
+  // A recently used region that has no content, and holds no live code.
   struct Window {
     Address start = 0;
     uint64_t size = 0;
@@ -124,6 +130,7 @@ class AddressSpace {
   void regions_changed();
   bool unpark(AddressRange range) { return parked_ && parked_->bring_back(range); }
   bool unfold(const Region& region);
+  void open_view(const Region& view, AddressRange part, bool has_no_other_open);
   // Precedes whatever may add that many to the host's mappings.
   void make_room_on_host(uint64_t mappings);
 
@@ -132,6 +139,9 @@ class AddressSpace {
   Ref<Family> family_;  // Null until it has a part in a fork.
   Regions regions_;
   Pager pager_{carrier_};
+  StoreBarrier barrier_{regions_};
+  uint64_t last_storing_call_ = 0;  // The count of calls when a view was last checked for that.
+  LiveCode live_code_{regions_};
   uint64_t inherited_bytes_ = 0;
   uint64_t grown_bytes_ = 0;
   HostMappings host_mappings_;

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "runtime/carrier/layout.h"
 #include "runtime/kernel/object.h"
 
 namespace understudy::runtime {
@@ -28,11 +29,17 @@ class Content : public Object {
   virtual PagedContent* paged() { return nullptr; }
   // Only if it may be mapped shared and writable.
   virtual void punch_hole(uint64_t offset, uint64_t length) = 0;
+  // Whether a checkpoint still needs some of it unchanged. See store_barrier.h.
+  virtual bool is_frozen() const { return false; }
+  // Lets those offsets change, and returns the widest range around them that may.
+  virtual AddressRange thaw(AddressRange) { return {0, UINT64_MAX}; }
   // True for host files, until the server changes them.
   virtual bool is_immutable() const = 0;
 
   virtual std::string path() const = 0;
   virtual uint64_t inode_number() const = 0;
+
+  bool was_shared_as_code = false;  // On this host.
 
  private:
   static inline uint64_t count_ = 0;

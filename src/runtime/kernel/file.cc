@@ -36,6 +36,15 @@ Result File::fcntl(Thread&, int command, uint64_t) {
   return unsupported(EINVAL, "fcntl command {} on a {}", command, kind());
 }
 
+Locks& File::locks() {
+  if (!own_locks_) own_locks_ = make<OwnLocks>();
+  return own_locks_->locks;
+}
+
+void File::descriptor_closed(Pid process) {
+  if (own_locks_) own_locks_->locks.descriptor_closed(process);
+}
+
 struct stat File::status() const {
   return status_of_type(0600);
 }

@@ -13,6 +13,7 @@
 #include <string>
 
 #include "runtime/kernel/buffers.h"
+#include "runtime/kernel/locks.h"
 #include "runtime/kernel/object.h"
 #include "runtime/kernel/wait_queue.h"
 
@@ -45,7 +46,8 @@ class File : public Object {
   // The default is -ESPIPE, which pread and pwrite then return too.
   virtual bool is_seekable() const { return false; }
   virtual Result seek(Thread& thread, int64_t offset, int whence);
-  // Requests and commands that are not about the descriptor or flags(): locks and seals, say.
+  virtual uint64_t position() const { return 0; }
+  // Requests and commands that are not about the descriptor, flags() or locks(): seals, say.
   // The defaults answer for a file that has none, with a notice if Linux might have done more.
   virtual Result ioctl(Thread& thread, uint32_t request, uint64_t argument);
   virtual Result fcntl(Thread& thread, int command, uint64_t argument);
@@ -77,8 +79,10 @@ class File : public Object {
   // About how much write() would take now, so that sendfile reads no more than that.
   virtual size_t room() const { return SIZE_MAX; }
 
-  // Whenever a process closes a descriptor that names this file, by any means.
-  virtual void descriptor_closed(Pid) {}
+  // The defaults are for a file that cannot be opened twice.
+  virtual Locks& locks();
+  // Whenever a process closes a descriptor that names this file. It loses its POSIX locks.
+  virtual void descriptor_closed(Pid process);
 
   virtual Socket* as_socket() { return nullptr; }
 
@@ -87,10 +91,10 @@ class File : public Object {
   void set_owner(Pid owner) { owner_ = owner; }
 
   void save(Writer& writer) const override {
-    writer(flags_, was_waited_for_, owner_, readers_, writers_);
+    writer(flags_, was_waited_for_, owner_, readers_, writers_, own_locks_);
   }
   void load(Reader& reader) override {
-    reader(flags_, was_waited_for_, owner_, readers_, writers_);
+    reader(flags_, was_waited_for_, owner_, readers_, writers_, own_locks_);
   }
 
  protected:
@@ -98,6 +102,14 @@ class File : public Object {
 
  private:
   friend class Epoll;
+
+  struct OwnLocks : Saved<OwnLocks, Object> {
+    static constexpr std::string_view kKind = "locks";
+
+    void fields(auto& archive) { archive(locks); }
+
+    Locks locks;
+  };
 
   int access() const { return flags_ & (O_ACCMODE | O_PATH); }
 
@@ -113,6 +125,7 @@ class File : public Object {
   Pid owner_ = 0;
   WaitQueue readers_;
   WaitQueue writers_;
+  Ref<OwnLocks> own_locks_;  // Null until they are asked for.
 };
 
 }  // namespace understudy::runtime

@@ -77,6 +77,7 @@ struct Process {
   int32_t parent_death_signal = 0;
   bool holds_parent = false;  // Between vfork and exec.
   bool has_executed = false;  // Since the fork.
+  bool has_accepted = false;  // A client, since the fork.
   bool stopped = false;
   int32_t fatal_signal = 0;  // It has been sent one, and ends when any of its threads is next due.
   Credentials::Ids last_user;                // In a zombie.
@@ -87,7 +88,7 @@ struct Process {
     archive(pid, parent, group, session, job, started, image, limits, niceness, dumpable,
             no_new_privileges, descriptors, fs, busy, actions, signals, signal_arrived, next_timer,
             children, child_changed, exit_signal, parent_death_signal, holds_parent, has_executed,
-            stopped, fatal_signal, last_user, unreported_change, exit_status);
+            has_accepted, stopped, fatal_signal, last_user, unreported_change, exit_status);
   }
 };
 

@@ -194,6 +194,7 @@ const std::shared_ptr<const RegionsSnapshot>& Regions::snapshot() const {
       if (start != stacks.end) add_if_long(made.stack_spans, std::exchange(stacks, region.range));
       stacks.end = region.range.end;
     }
+    if (region.is_view()) made.views.push_back(region.range);
     if (region.shared || region.untouched) continue;
     made.private_memory.push_back(
         {region.range, static_cast<bool>(region.content), region.protection != PROT_NONE});

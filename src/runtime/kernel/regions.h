@@ -33,6 +33,9 @@ struct Region {
 
   PagedContent* paged() const { return content ? content->paged() : nullptr; }
   bool stores_to_file() const { return shared && (protection & PROT_WRITE) && paged(); }
+  bool is_writable_code() const { return (protection & PROT_WRITE) && (protection & PROT_EXEC); }
+  // See store_barrier.h.
+  bool is_view() const { return shared && content && !paged(); }
   uint64_t offset_of(Address address) const { return offset + (address - range.start); }
   // Counts against the memory limit. Stacks are mostly never touched, so they do not. Nor does a
   // shared file, whose pages can leave memory.
@@ -59,6 +62,7 @@ struct RegionsSnapshot {
 
   Bytes encoded;
   std::vector<Stretch> private_memory;
+  std::vector<AddressRange> views;
   std::vector<AddressRange> stack_spans;  // Long runs of stacks and guards, in whole huge pages.
 };
 

@@ -37,7 +37,8 @@ void notify_signal_files() {
 }
 
 // Returns false if the signal is dropped.
-bool enqueue(Process& process, PendingSignals& pending, SignalSet mask, const SignalInfo& info) {
+bool enqueue(Process& process, PendingSignals& pending, SignalSet mask, const SignalInfo& info,
+             Sender sender) {
   const SignalSet bit = signal_bit(info.number);
   if (bit & kStopping) discard(process, signal_bit(SIGCONT));
   if (info.number == SIGCONT) {
@@ -46,7 +47,8 @@ bool enqueue(Process& process, PendingSignals& pending, SignalSet mask, const Si
   }
   if (info.number == SIGCONT || info.number == SIGKILL) set_stopped(process, false);
   if (is_ignored(process, info.number) && !(mask & bit)) return false;
-  const bool merges = info.number < kFirstRealTime || is_full(pending);
+  const bool merges =
+      sender != Sender::kTimer && (info.number < kFirstRealTime || is_full(pending));
   if (merges && (pending.set & bit)) return false;
   pending.set |= bit;
   pending.queue.push_back(info);
@@ -92,14 +94,14 @@ SignalInfo take(PendingSignals& pending, int number) {
 
 }  // namespace
 
-void send_signal(Process& process, const SignalInfo& info) {
+void send_signal(Process& process, const SignalInfo& info, Sender sender) {
   if (process.threads.empty()) return;
   const SignalSet mask = process.threads.begin()->second->signal_mask;
-  if (enqueue(process, process.signals, mask, info)) choose_thread(process, info.number);
+  if (enqueue(process, process.signals, mask, info, sender)) choose_thread(process, info.number);
 }
 
-void send_signal(Thread& thread, const SignalInfo& info) {
-  if (!enqueue(*thread.process, thread.signals, thread.signal_mask, info)) return;
+void send_signal(Thread& thread, const SignalInfo& info, Sender sender) {
+  if (!enqueue(*thread.process, thread.signals, thread.signal_mask, info, sender)) return;
   if (!(thread.signal_mask & signal_bit(info.number))) choose(thread, info.number);
 }
 

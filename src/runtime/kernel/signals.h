@@ -56,9 +56,12 @@ struct PendingSignals {
   std::vector<SignalInfo> queue;
 };
 
+// A timer's signal is queued even if its number is pending, or the queue is full.
+enum class Sender { kOther, kTimer };
+
 // Neither acts at once. A fatal signal ends its target when any of its threads would next run.
-void send_signal(Process& process, const SignalInfo& info);
-void send_signal(Thread& thread, const SignalInfo& info);
+void send_signal(Process& process, const SignalInfo& info, Sender sender = Sender::kOther);
+void send_signal(Thread& thread, const SignalInfo& info, Sender sender = Sender::kOther);
 
 // Whether a signal would interrupt the call if it blocked. A call that has made progress asks, so
 // as to return that progress instead.

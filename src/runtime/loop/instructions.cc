@@ -1,5 +1,6 @@
 #include "runtime/loop/instructions.h"
 
+#include "runtime/carrier/saved_state.h"
 #include "runtime/channel/cpu_profile.h"
 #include "runtime/code/decoder.h"
 #include "runtime/code/unsteady.h"
@@ -7,6 +8,8 @@
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "runtime/loop/operands.h"
+#include "runtime/memory/stepping.h"
 
 namespace understudy::runtime {
 namespace {
@@ -16,20 +19,6 @@ using code::Unsteady;
 constexpr uint64_t kCarryFlag = 0x1;
 constexpr uint64_t kZeroFlag = 0x40;
 constexpr uint64_t kStatusFlags = 0x8d5;
-
-ByteView code_at(Address address) {
-  size_t size = code::kLongestInstruction;
-  while (size != 0 && !current_space().allows(address, size, PROT_EXEC)) --size;
-  return {pointer_to(address), size};
-}
-
-uint64_t& numbered(GeneralRegisters& registers, uint8_t number) {
-  using R = GeneralRegisters;
-  constexpr std::array kInOrder{&R::rax, &R::rcx, &R::rdx, &R::rbx, &R::rsp, &R::rbp,
-                                &R::rsi, &R::rdi, &R::r8,  &R::r9,  &R::r10, &R::r11,
-                                &R::r12, &R::r13, &R::r14, &R::r15};
-  return registers.*kInOrder.at(number);
-}
 
 void write_result(uint64_t& target, uint64_t value, uint8_t width) {
   if (width == 2) value = (target & ~uint64_t{UINT16_MAX}) | (value & UINT16_MAX);
@@ -86,9 +75,39 @@ bool emulate_unsteady(GeneralRegisters& registers, const Unsteady& instruction) 
   return true;
 }
 
+// The real instruction runs, and then the pointers to the last one and its operand are cleared.
+bool emulate_x87_store(Registers& registers, ByteView marked) {
+  constexpr size_t kEnvironmentSize = 28, kStateSize = 108;
+  constexpr size_t kPointersAt = 12, kPointersSize = 14;
+  const std::optional<code::X87Store> store = code::decode_x87_store(marked);
+  if (!store) return false;
+  const Address address =
+      operand_address(marked, store->instruction, registers.general, registers.fs_base).value();
+  const size_t size = store->with_registers ? kStateSize : kEnvironmentSize;
+  if (!current_space().allows(address, size, PROT_WRITE)) return false;
+
+  std::array<uint8_t, kStateSize> stored{};
+  SavedState state;
+  asm volatile("fxsave64 %0" : "+m"(state));
+  const uint64_t own_mxcsr = state.x87[SavedState::kMxcsrWord];
+  state.x87 = registers.x87;
+  state.x87[SavedState::kMxcsrWord] = own_mxcsr;
+  asm volatile("fxrstor64 %0; test %2, %2; jz 1f; fnsave %1; jmp 2f; 1: fnstenv %1; 2: fxsave64 %0"
+               : "+m"(state), "+m"(stored)
+               : "r"(store->with_registers)
+               : "cc", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8",
+                 "xmm9", "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15");
+  state.copy_x87_to(registers);
+  std::fill_n(&stored[kPointersAt], kPointersSize, 0);
+  std::memcpy(pointer_to(address), stored.data(), size);
+  registers.general.rip += store->instruction.size;
+  return true;
+}
+
 }  // namespace
 
-bool emulate_instruction(GeneralRegisters& registers) {
+bool emulate_instruction(Registers& all) {
+  GeneralRegisters& registers = all.general;
   const ByteView bytes = code_at(registers.rip);
   if (text_of(bytes).starts_with("\x0f\x31")) {
     emulate_rdtsc(registers);
@@ -106,6 +125,7 @@ bool emulate_instruction(GeneralRegisters& registers) {
     registers.rip += code::kMarkedPause.size();
     return true;
   }
+  if (emulate_x87_store(all, bytes)) return true;
   const std::optional<Unsteady> instruction = code::decode_unsteady(bytes);
   return instruction && emulate_unsteady(registers, *instruction);
 }

@@ -6,6 +6,6 @@
 namespace understudy::runtime {
 
 // For a thread that has had a general protection fault. False if that was not for one of these.
-bool emulate_instruction(GeneralRegisters& registers);
+bool emulate_instruction(Registers& all);
 
 }  // namespace understudy::runtime

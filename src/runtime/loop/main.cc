@@ -22,6 +22,7 @@
 #include "runtime/host/replica.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/loop/dispatch.h"
+#include "runtime/loop/spins.h"
 #include "runtime/loop/step.h"
 #include "runtime/loop/trap.h"
 #include "runtime/memory/use_meter.h"
@@ -123,6 +124,7 @@ void start(const Path& state) {
   restore_checkpoint(*volume, state);
   std::thread(keep_house, std::ref(*volume)).detach();
   std::thread(run_use_meter).detach();
+  std::thread(watch_for_spins).detach();
   // Otherwise each of the server's processes would fault on every page of its output.
   std::thread([] { or_fail([] { process_pool().make_huge_pages_until(kNever); }); }).detach();
   report_restored();

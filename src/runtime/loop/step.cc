@@ -127,6 +127,8 @@ void open_entry(const Run& run) {
   host.clocks.advance_to(entry.real_time, entry.monotonic_time);
   begin_kills(run.kills);
   for (const Control& control : entry.controls) apply_control(control, entry.real_time);
+  host.granted_memory =
+      std::max(host.limits.memory, std::min(host.granted_memory, host.measured.used));
   network.apply(run.payload.share(entry.network));
   expire_deadlines();
   expire_timer_files();

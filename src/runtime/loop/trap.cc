@@ -19,6 +19,7 @@
 #include "runtime/kernel/run_queue.h"
 #include "runtime/loop/instructions.h"
 #include "runtime/loop/scheduler.h"
+#include "runtime/loop/spins.h"
 #include "runtime/memory/patch.h"
 #include "runtime/memory/stepping.h"
 #include "runtime/process/signal_delivery.h"
@@ -39,8 +40,7 @@ static_assert(offsetof(Processor, has_wide) == 41 && offsetof(Processor, looks_a
               offsetof(Processor, wide) == 64);
 
 constinit thread_local siginfo_t last_signal{};
-
-constexpr uint64_t kResumeFlag = 1 << 16;
+constinit thread_local bool was_spinning = false;
 
 Registers* schedule() {
   Registers& registers = or_fail([] { return &next_thread(); })->registers;
@@ -73,6 +73,7 @@ int fault_code(Address address) {
 void take_signal(Thread& thread) {
   GeneralRegisters& registers = thread.registers.general;
   const int number = last_signal.si_signo;
+  if (was_spinning) return yield_spinning_thread();
   if (number == kProbeSignal) return;
   // The server has stepped itself through a patched call site.
   if (registers.rip == reinterpret_cast<Address>(understudy_call_entry)) {
@@ -83,20 +84,12 @@ void take_signal(Thread& thread) {
   }
   if (number == SIGSYS) return take_system_call(thread);
   if (number == SIGTRAP && leave_patch(*thread.process->memory, registers)) return;
-  if (number == SIGSEGV && last_signal.si_code == SI_KERNEL && emulate_instruction(registers)) {
+  if (number == SIGSEGV && last_signal.si_code == SI_KERNEL &&
+      emulate_instruction(thread.registers)) {
     return charge_work(kTrapWork);
   }
   const auto address = reinterpret_cast<Address>(last_signal.si_addr);
   force_signal(thread, number, fault_code(address), address);
-}
-
-void save_context(const ucontext_t& context, Registers& registers) {
-  std::memcpy(&registers.general, context.uc_mcontext.gregs, sizeof(registers.general));
-  registers.general.flags &= ~kResumeFlag;
-  reinterpret_cast<const SavedState*>(context.uc_mcontext.fpregs)->copy_to(registers);
-  registers.wide = wide_registers_from(
-      *reinterpret_cast<const WideArea*>(context.uc_mcontext.fpregs), kHostWideLayout);
-  processor.holds_x87 = false;
 }
 
 // If so, it is back now, and the instruction can run again as after any page fault.
@@ -104,6 +97,16 @@ bool touched_absent_stack(const siginfo_t& fault) {
   const auto address = reinterpret_cast<Address>(fault.si_addr);
   return fault.si_code != SI_KERNEL && address < kGuestEnd &&
          or_fail([&] { return current_space().bring_back_stack(address); });
+}
+
+// If so, the store can be made now.
+bool met_store_barrier(const siginfo_t& fault, bool by_server) {
+  const auto address = reinterpret_cast<Address>(fault.si_addr);
+  if (fault.si_code != SEGV_ACCERR || address >= kGuestEnd || !Carrier::self().space) return false;
+  const int interrupted_errno = errno;
+  const bool passed = or_fail([&] { return current_space().pass_barrier(address, by_server); });
+  errno = interrupted_errno;
+  return passed;
 }
 
 // If so, it has the page now. The runtime's own copies to and from the server's memory fault too.
@@ -127,7 +130,6 @@ bool touched_paged_file(const siginfo_t& signal, const ucontext_t& context, bool
 
 // Returns true if the server is to be abandoned where it is.
 bool answer_probe(Address address) {
-  if (address >= kGuestEnd) return false;
   const Thread& thread = running_thread();
   Vitals& shared = vitals();
   shared.thread_name = {};
@@ -170,21 +172,28 @@ extern "C" Registers* understudy_serve_call() {
 extern "C" void understudy_handle_signal(int number, siginfo_t* info, ucontext_t* context,
                                          uint64_t fs_base) {
   if (number == kProbeSignal) {
-    if (!answer_probe(context->uc_mcontext.gregs[REG_RIP])) return;
+    const Address address = context->uc_mcontext.gregs[REG_RIP];
+    if (address >= kGuestEnd) return;
+    if (!answer_probe(address)) return or_fail([&] { begin_following(*context, fs_base); });
   } else if (info->si_code <= 0) {
     return die_of(number);  // It was sent from outside.
   } else {
     const bool by_server = fs_base != processor.fs_base;
     if (number == SIGBUS && touched_paged_file(*info, *context, by_server)) return;
+    if (number == SIGSEGV && met_store_barrier(*info, by_server)) return;
     if (!by_server) {
       report_own_fault(number);
       return die_of(number);
     }
     if (number == SIGSEGV && touched_absent_stack(*info)) return;
   }
+  const Followed followed = or_fail([&] { return follow(*info, *context, fs_base); });
+  if (followed == Followed::kGoesOn) return;
   if (or_fail([&] { return step_watched_code(*info, *context); })) return;
-  save_context(*context, *processor.registers);
+  copy_context(*context, *processor.registers);
+  processor.holds_x87 = false;
   last_signal = *info;
+  was_spinning = followed == Followed::kSpins;
   understudy_switch_stack([] {
     or_fail([] {
       if (!abandon_if_due()) take_signal(running_thread());

@@ -57,15 +57,11 @@ void mark(AddressSpace& space, const Region& part, const std::vector<uint64_t>& 
                       original.begin())) {
         continue;
       }
-      site[0] = code::kMark;
+      site[0] = code::mark_for(site[0]);
       changed = true;
     }
     if (changed) space.overwrite_code(page, bytes);
   }
-}
-
-bool is_from_program(const Region& region) {
-  return region.content && !region.shared && !as_code(*region.content).text().empty();
 }
 
 bool is_code(const Region& region) {
@@ -73,7 +69,8 @@ bool is_code(const Region& region) {
 }
 
 void watch(const Region& region, const std::vector<uint64_t>& doubtful) {
-  if ((region.protection & PROT_WRITE) || !is_from_program(region)) return watch_code(region);
+  if (is_live(region)) return;
+  if (!region.content) return watch_code(region);
   for (const uint64_t offset : doubtful) {
     if (offset - region.offset >= region.range.size()) continue;
     watch_page(region, page_floor(region.range.start + offset - region.offset));
@@ -82,7 +79,15 @@ void watch(const Region& region, const std::vector<uint64_t>& doubtful) {
 
 }  // namespace
 
+bool is_live(const Region& region) {
+  return is_code(region) && (region.is_writable_code() || region.shared ||
+                             (region.content && as_code(*region.content).text().empty()));
+}
+
 void prepare_code(AddressSpace& space, const Region& part) {
+  if (part.shared && (part.protection & PROT_WRITE)) {
+    space.live_code().forbid_running(*part.content);
+  }
   if (!is_code(part)) return;
   const code::Findings found = unsteady_in(part);
   mark(space, part, found.certain);

@@ -12,8 +12,11 @@ namespace understudy::runtime {
 
 class AddressSpace;
 
+// Code that may change with no call (kernel/live_code.h), or is a file's but no program's. Its
+// pages are searched as they are first run.
+bool is_live(const Region& region);
+
 // In the space's carrier, once the part has been mapped, protected or read afresh from its file.
-// Does nothing unless it is executable.
 void prepare_code(AddressSpace& space, const Region& part);
 
 // In the space's carrier, once its memory is back from a checkpoint.

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include "base/files.h"
+#include "runtime/memory/frozen_pages.h"
 
 namespace understudy::runtime {
 namespace {
@@ -28,18 +29,32 @@ const std::map<int32_t, SharedMemory*>& SharedMemory::all() {
 }
 
 void SharedMemory::create() {
-  memory_ = Fd(must(memfd_create(kHostName, MFD_CLOEXEC), "cannot create shared memory"));
-  must(ftruncate(memory_.get(), static_cast<off_t>(size_)), "cannot size shared memory");
+  memory_ = std::make_shared<Fd>(
+      must(memfd_create(kHostName, MFD_CLOEXEC), "cannot create shared memory"));
+  must(ftruncate(memory_->get(), static_cast<off_t>(size_)), "cannot size shared memory");
   by_number[number_] = this;
 }
 
 size_t SharedMemory::read(uint64_t offset, MutableBytes into) const {
-  return read_at(memory_.get(), into, offset);
+  return read_at(memory_->get(), into, offset);
 }
 
 void SharedMemory::punch_hole(uint64_t offset, uint64_t length) {
-  must(fallocate(memory_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length),
+  thaw({offset, offset + length});
+  must(fallocate(memory_->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length),
        "cannot free shared memory");
+}
+
+void SharedMemory::freeze() const {
+  frozen_pages().freeze(number_, memory_, size_);
+}
+
+bool SharedMemory::is_frozen() const {
+  return frozen_pages().has(number_);
+}
+
+AddressRange SharedMemory::thaw(AddressRange range) {
+  return frozen_pages().thaw(number_, range);
 }
 
 void SharedMemory::fields(Reader& reader) {

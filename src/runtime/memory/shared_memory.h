@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "base/fd.h"
 #include "runtime/kernel/content.h"
@@ -25,8 +26,11 @@ class SharedMemory : public Saved<SharedMemory, Content> {
 
   uint64_t size() const override { return size_; }
   size_t read(uint64_t offset, MutableBytes into) const override;
-  int descriptor() override { return memory_.get(); }
+  int descriptor() override { return memory_->get(); }
   void punch_hole(uint64_t offset, uint64_t length) override;
+  void freeze() const;
+  bool is_frozen() const override;
+  AddressRange thaw(AddressRange range) override;
   bool is_immutable() const override { return false; }
   std::string path() const override { return "/dev/zero (deleted)"; }
   uint64_t inode_number() const override { return id(); }
@@ -39,7 +43,7 @@ class SharedMemory : public Saved<SharedMemory, Content> {
 
   int32_t number_ = -1;
   uint64_t size_ = 0;
-  Fd memory_;
+  std::shared_ptr<const Fd> memory_;  // A checkpoint may need it for longer.
 };
 
 }  // namespace understudy::runtime

@@ -13,33 +13,62 @@
 #include "runtime/code/generated.h"
 #include "runtime/code/unsteady.h"
 #include "runtime/kernel/address_space.h"
+#include "runtime/memory/new_code.h"
 
 namespace understudy::runtime {
 namespace {
 
 constexpr int64_t kMostSteps = 10'000;
-constexpr int64_t kStepsPerEntry = 4;  // What changing the protection twice costs.
+constexpr int64_t kStepsPerEntry = 4;   // What changing the protection twice costs.
+constexpr int64_t kStepsPerVisit = 10;  // Of a live page that seems to hold a cpuid.
 // Steps come back at this rate, for code that is made later. It holds them to 0.3% of the time.
 constexpr auto kTimePerStep = std::chrono::milliseconds(1);
 constexpr uint64_t kMostSearched = kMiB;
 constexpr size_t kMostPages = 16;  // Each splits a mapping on the host.
 
 constexpr greg_t kTrapFlag = 0x100;
-constexpr greg_t kWasFetch = 0x10;  // In a page fault's error code.
+constexpr greg_t kWasStore = 0x2;  // In a page fault's error code.
+constexpr greg_t kWasFetch = 0x10;
 constexpr std::string_view kCpuid = "\x0f\xa2";
 constexpr std::string_view kPushFlags = "\x9c";
+
+struct Budget {
+  void top_up() {
+    const int64_t earned = (std::chrono::steady_clock::now() - topped_up) / kTimePerStep;
+    topped_up += earned * kTimePerStep;
+    left = std::min(kMostSteps, left + earned);
+  }
+
+  bool spend(int64_t amount) {
+    top_up();
+    if (left < amount) return false;
+    left -= amount;
+    return true;
+  }
+
+  int64_t left = kMostSteps;
+  std::chrono::steady_clock::time_point topped_up;
+};
+
+enum class Stepping : uint8_t {
+  kForCpuid,      // While the budget lasts.
+  kLiveForCpuid,  // Likewise, and the page is searched again afterwards.
+  kGuarded,
+  kOneStore,  // Of an instruction into its own page.
+};
 
 // Each carrier has its own, which a fork copies along with the host's protections.
 constinit thread_local struct {
   bool host_traps = false;
-  int64_t steps_left = kMostSteps;
-  std::chrono::steady_clock::time_point topped_up;
+  Budget steps;
+  Budget own_stores;
+  Budget visits;
   std::array<Address, kMostPages> pages{};
   size_t page_count = 0;
   // The region or page that is being stepped through, if any.
   AddressRange range;
   int protection = PROT_NONE;
-  bool is_guarded = false;
+  Stepping why = Stepping::kForCpuid;
   bool pushed_flags = false;
 } watch;
 
@@ -49,23 +78,28 @@ void forbid_execution(AddressRange range, int protection) {
 }
 
 void withhold_execution(AddressRange range, int protection) {
-  if (watch.steps_left > 0) forbid_execution(range, protection);
+  if (watch.steps.left > 0) forbid_execution(range, protection);
 }
 
 bool is_sealed(const Region& region) {
   return region.kind == Region::kPlain && !region.content && !(region.protection & PROT_WRITE);
 }
 
-// It follows from the page's bytes alone, so a restored replica guards the same ones.
-bool needs_guard(const Region& region, Address page) {
-  return is_sealed(region) &&
-         code::seems_to_hold_unsteady({pointer_to(page), kPageSize}, !watch.host_traps);
+// With the rest of an instruction that may begin in it.
+ByteView code_in(Address page) {
+  const bool goes_on = current_space().allows(page + kPageSize, 1, PROT_EXEC);
+  return {pointer_to(page), kPageSize + (goes_on ? code::kLongestInstruction : 0)};
 }
 
-void top_up() {
-  const int64_t earned = (std::chrono::steady_clock::now() - watch.topped_up) / kTimePerStep;
-  watch.topped_up += earned * kTimePerStep;
-  watch.steps_left = std::min(kMostSteps, watch.steps_left + earned);
+// It follows from the bytes alone, so a restored replica guards the same pages.
+bool needs_guard(Address page) {
+  return code::seems_to_hold_unsteady(code_in(page), !watch.host_traps);
+}
+
+// Java keeps the code that asks cpuid in one page with some that runs all the time.
+bool needs_live_guard(Address page) {
+  if (!needs_guard(page)) return false;
+  return code::seems_to_hold_unsteady(code_in(page), false) || watch.visits.spend(kStepsPerVisit);
 }
 
 bool is_watched(Address page) {
@@ -73,9 +107,7 @@ bool is_watched(Address page) {
 }
 
 bool may_hold_cpuid(const Region& region) {
-  if (region.content || (region.protection & PROT_WRITE) || region.range.size() > kMostSearched) {
-    return true;
-  }
+  if (region.range.size() > kMostSearched) return true;
   return text_of({pointer_to(region.range.start), region.range.size()}).find(kCpuid) !=
          std::string_view::npos;
 }
@@ -87,14 +119,15 @@ bool starts_with(Address address, std::string_view code) {
 
 void stop_stepping(gregset_t& registers) {
   registers[REG_EFL] &= ~kTrapFlag;
-  (watch.is_guarded ? forbid_execution : withhold_execution)(watch.range, watch.protection);
+  (watch.why == Stepping::kForCpuid ? withhold_execution : forbid_execution)(watch.range,
+                                                                             watch.protection);
   watch.range = {};
 }
 
 bool is_caught(Address address) {
   if (starts_with(address, kCpuid)) return true;
-  if (!watch.is_guarded || address < watch.range.start) return false;
-  const auto found = code::decode_unsteady({pointer_to(address), watch.range.end - address});
+  if (watch.why != Stepping::kGuarded) return false;
+  const auto found = code::decode_unsteady(code_at(address));
   return found && (found->kind == code::Unsteady::kRandom || found->kind == code::Unsteady::kRdpid);
 }
 
@@ -104,12 +137,12 @@ bool take_step(siginfo_t& signal, gregset_t& registers) {
   const bool inside =
       next + code::kLongestInstruction > watch.range.start && next < watch.range.end;
   if (inside && is_caught(next)) {
-    watch.steps_left = kMostSteps;
+    watch.steps.left = kMostSteps;
     stop_stepping(registers);
     signal = {.si_signo = SIGSEGV, .si_code = SI_KERNEL};
     return false;
   }
-  if (inside && (watch.is_guarded || --watch.steps_left > 0)) {
+  if (inside && (watch.why >= Stepping::kGuarded || --watch.steps.left > 0)) {
     watch.pushed_flags = starts_with(next, kPushFlags);
     registers[REG_EFL] |= kTrapFlag;
   } else {
@@ -118,20 +151,65 @@ bool take_step(siginfo_t& signal, gregset_t& registers) {
   return true;
 }
 
-bool enter_guarded_page(Address page, int protection, siginfo_t& signal, gregset_t& registers) {
+bool enter_page(Address page, Stepping why, siginfo_t& signal, gregset_t& registers) {
+  const int protection = current_space().regions().find(page)->protection;
   AddressRange range{page, page + kPageSize};
   if (watch.range.size() != 0) {
     // One instruction may lie in two such pages.
     const auto next = static_cast<Address>(registers[REG_RIP]);
-    if (watch.is_guarded && next < page && watch.range.end == page) range.start -= kPageSize;
+    if (watch.why != Stepping::kForCpuid && watch.protection == protection && next < page &&
+        watch.range.end == page) {
+      range.start -= kPageSize;
+    }
     stop_stepping(registers);
   }
   protect_on_host(range, protection);
   if (registers[REG_EFL] & kTrapFlag) return true;  // The server is stepping by itself.
   watch.range = range;
   watch.protection = protection;
-  watch.is_guarded = true;
+  watch.why = why;
   return take_step(signal, registers);
+}
+
+bool enter_live_page(Address page, siginfo_t& signal, gregset_t& registers) {
+  AddressSpace& space = current_space();
+  if (space.allows(page, kPageSize, PROT_READ)) {  // Or it lies past the end of its file.
+    if (needs_live_guard(page)) return enter_page(page, Stepping::kGuarded, signal, registers);
+    watch.steps.top_up();
+    if (!watch.host_traps && watch.steps.left > 0 && !(registers[REG_EFL] & kTrapFlag) &&
+        text_of(code_in(page)).find(kCpuid) != std::string_view::npos) {
+      watch.steps.left -= kStepsPerEntry;
+      return enter_page(page, Stepping::kLiveForCpuid, signal, registers);
+    }
+  }
+  space.live_code().let_run(page);
+  return true;
+}
+
+// An instruction that stores into its own page needs both rights at once. A page that does so all
+// the time keeps them.
+bool store_to_live_code(Address page, siginfo_t& signal, gregset_t& registers) {
+  AddressSpace& space = current_space();
+  space.live_code().let_store({page, page + kPageSize});
+  const auto next = static_cast<Address>(registers[REG_RIP]);
+  for (const Address own : {page_floor(next), page_floor(next + code::kLongestInstruction - 1)}) {
+    if (!space.live_code().are_same_page(page, own)) continue;
+    const Region& region = *space.regions().find(own);
+    if (!(region.protection & PROT_EXEC)) continue;
+    if (watch.own_stores.spend(1)) return enter_page(own, Stepping::kOneStore, signal, registers);
+    protect_on_host({own, own + kPageSize}, region.protection);
+  }
+  return true;
+}
+
+bool is_withheld_store(const siginfo_t& signal, const gregset_t& registers) {
+  if (signal.si_signo != SIGSEGV || signal.si_code != SEGV_ACCERR ||
+      !(registers[REG_ERR] & kWasStore)) {
+    return false;
+  }
+  const auto address = reinterpret_cast<Address>(signal.si_addr);
+  return current_space().live_code().is_sealed(address) &&
+         (current_space().regions().find(address)->protection & PROT_WRITE);
 }
 
 // Null unless the fault is for want of what was withheld.
@@ -154,7 +232,14 @@ bool host_traps_cpuid() {
   return watch.host_traps;
 }
 
+ByteView code_at(Address address) {
+  size_t size = code::kLongestInstruction;
+  while (size != 0 && !current_space().allows(address, size, PROT_EXEC)) --size;
+  return {pointer_to(address), size};
+}
+
 void guard_code(const Region& region) {
+  if (is_live(region)) return forbid_execution(region.range, region.protection);
   if (!is_sealed(region)) return;
   // Reading all of a large reservation would fill its page tables.
   std::optional<PageMap> page_map;
@@ -163,7 +248,7 @@ void guard_code(const Region& region) {
     piece.end = std::min(region.range.end, (piece.start & -kHugePageSize) + kHugePageSize);
     const PageMap::Pages written = page_map ? page_map->own_pages(piece) : ~PageMap::Pages();
     for (Address page = piece.start; page < piece.end; page += kPageSize) {
-      if (written[(page - piece.start) / kPageSize] && needs_guard(region, page)) {
+      if (written[(page - piece.start) / kPageSize] && needs_guard(page)) {
         forbid_execution({page, page + kPageSize}, region.protection);
       }
     }
@@ -172,7 +257,7 @@ void guard_code(const Region& region) {
 
 void watch_code(const Region& region) {
   if (watch.host_traps || !may_hold_cpuid(region)) return;
-  top_up();
+  watch.steps.top_up();
   withhold_execution(region.range, region.protection);
 }
 
@@ -182,21 +267,25 @@ void watch_page(const Region& region, Address page) {
     if (watch.page_count == kMostPages) return;
     watch.pages[watch.page_count++] = page;
   }
-  top_up();
+  watch.steps.top_up();
   withhold_execution({page, page + kPageSize}, region.protection);
 }
 
 void keep_watching(Address page) {
-  if (is_watched(page)) watch_page(*current_space().regions().find(page), page);
+  const Region& region = *current_space().regions().find(page);
+  if (is_watched(page)) watch_page(region, page);
+  if (is_live(region)) forbid_execution({page, page + kPageSize}, region.protection);
 }
 
 bool step_watched_code(siginfo_t& signal, ucontext_t& context) {
   gregset_t& registers = context.uc_mcontext.gregs;
   const bool stepping = watch.range.size() != 0;
+  const Address page = page_floor(reinterpret_cast<Address>(signal.si_addr));
+  if (is_withheld_store(signal, registers)) return store_to_live_code(page, signal, registers);
   if (const Region* region = withheld_region(signal, registers)) {
-    const Address page = page_floor(reinterpret_cast<Address>(signal.si_addr));
-    if (needs_guard(*region, page)) {
-      return enter_guarded_page(page, region->protection, signal, registers);
+    if (is_live(*region)) return enter_live_page(page, signal, registers);
+    if (is_sealed(*region) && needs_guard(page)) {
+      return enter_page(page, Stepping::kGuarded, signal, registers);
     }
     const AddressRange range =
         is_watched(page) ? AddressRange{page, page + kPageSize} : region->range;
@@ -207,14 +296,16 @@ bool step_watched_code(siginfo_t& signal, ucontext_t& context) {
     if (registers[REG_EFL] & kTrapFlag) return true;
     watch.range = range;
     watch.protection = region->protection;
-    watch.is_guarded = false;
-    watch.steps_left -= kStepsPerEntry;
+    watch.why = Stepping::kForCpuid;
+    watch.steps.left -= kStepsPerEntry;
     return take_step(signal, registers);
   }
   if (!stepping) return false;
   if (signal.si_signo == SIGTRAP && signal.si_code == TRAP_TRACE) {
     if (watch.pushed_flags) pointer_to(registers[REG_RSP])[1] &= ~(kTrapFlag >> 8);
-    return take_step(signal, registers);
+    if (watch.why != Stepping::kOneStore) return take_step(signal, registers);
+    stop_stepping(registers);
+    return true;
   }
   if (signal.si_signo == SIGSYS) registers[REG_R11] &= ~kTrapFlag;
   stop_stepping(registers);

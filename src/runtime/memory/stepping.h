@@ -6,7 +6,8 @@
 // slower, so it stops after a while without a cpuid: programs ask before they do much else. The
 // server can see none of this, and the hosts need not agree on it. See journal/processor.md.
 //
-// Generated code that is no longer writable can be searched. A page of it that seems to hold a
+// Generated code is searched when it stops being writable or, if it is live, before each run that
+// follows a change. A page of it that seems to hold a
 // cpuid or an rdrand is *guarded*: it is stepped through however long that takes, and on every
 // host.
 #pragma once
@@ -22,6 +23,9 @@ namespace understudy::runtime {
 // Once in each carrier.
 void trap_cpuid();
 bool host_traps_cpuid();
+
+// As much of an instruction's bytes as is executable.
+ByteView code_at(Address address);
 
 // In the region's carrier. It must be executable.
 void guard_code(const Region& region);

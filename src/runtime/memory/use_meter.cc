@@ -28,6 +28,7 @@ constexpr Duration kSweepInterval = 15s;
 // A smaller change in what is mapped can wait for the next measurement.
 constexpr uint64_t kNoticedShare = 32;
 constexpr uint64_t kMostUnnoticed = 256 * kMiB;
+constexpr uint64_t kMostUnnoticedGrowth = 16 * kMiB;
 constexpr uint64_t kLastFreeMemory = 256 * kMiB;
 
 struct Subject {
@@ -42,6 +43,7 @@ struct Subject {
 struct Brief {
   Index entry = 0;
   HostLimits limits;
+  uint64_t granted = 0;
   uint64_t mapped = 0;
   std::vector<Subject> subjects;
   bool has_shared_memory = false;
@@ -52,16 +54,19 @@ std::condition_variable changed;
 Brief brief;
 bool is_news = false;
 std::atomic<Index> last_entry = 0;
+uint32_t last_listed_space = 0;
 
-std::vector<Subject> list_subjects() {
-  std::vector<Subject> subjects;
+void list_subjects() {
+  const std::lock_guard lock(mutex);
+  brief.has_shared_memory = !SharedMemory::all().empty();
+  brief.subjects.clear();
   for (const auto& [pid, process] : kernel.processes) {
     const AddressSpace* space = process->memory.get();
     if (space && !(process->holds_parent && process->memory.use_count() > 1)) {
-      subjects.push_back({pid, space->carrier().pid(), space->has_relatives()});
+      brief.subjects.push_back({pid, space->carrier().pid(), space->has_relatives()});
     }
   }
-  return subjects;
+  last_listed_space = kernel.last_space;
 }
 
 std::string describe(const Subject& subject, std::string_view file) {
@@ -212,18 +217,38 @@ ServerUse measure(Brief known, Sharing& sharing) {
   ServerUse use{.entry = known.entry,
                 .memory = {used, mapped},
                 .processes = known.subjects.size(),
-                .limits = known.limits};
+                .limits = known.limits,
+                .granted = known.granted};
   if (known.subjects.empty()) return use;
   const Subject largest = std::ranges::max(known.subjects, {}, &Subject::bytes);
   use.largest_process = largest.pid;
-  if (used > limit) spare_the_host(largest, used);
+  if (is_beyond_grant(used, known.granted)) spare_the_host(largest, used);
   return use;
 }
 
-// The soonest that the server could reach its limit or, from beyond that, fill the machines.
+class Growth {
+ public:
+  // Whether the server is larger than it was last seen to be in an earlier entry.
+  bool goes_on(const ServerUse& use, Index entry) {
+    if (entry_ == 0) latest_ = use.memory.used;
+    if (std::exchange(entry_, entry) != entry) earlier_ = latest_;
+    latest_ = use.memory.used;
+    return latest_ > earlier_ + std::min(use.granted / kNoticedShare, kMostUnnoticedGrowth);
+  }
+
+ private:
+  Index entry_ = 0;
+  uint64_t earlier_ = 0;
+  uint64_t latest_ = 0;
+};
+
+// The soonest that the server could reach its limit, then outgrow its grant, then fill the
+// machines.
 Duration interval_after(const ServerUse& use) {
   const uint64_t limit = use.limits.memory;
-  const uint64_t next = use.memory.used <= limit ? limit : limit / 4 * 7;
+  const uint64_t next = use.memory.used <= limit                         ? limit
+                        : !is_beyond_grant(use.memory.used, use.granted) ? use.granted / 4 * 5
+                                                                         : limit / 4 * 7;
   const uint64_t room = next - std::min(next, use.memory.used);
   return std::min<uint64_t>(room / kFastestGrowthPerMillisecond, kLongestInterval / 1ms) * 1ms;
 }
@@ -247,16 +272,17 @@ void tell_use_meter() {
                               !SharedMemory::all().empty()};
   const uint64_t mapped = AddressSpace::grown_bytes_of_all();
   const bool urgent = last_entry == 0 || host.limits != brief.limits ||
+                      host.granted_memory != brief.granted ||
                       std::max(mapped, brief.mapped) - std::min(mapped, brief.mapped) >
                           std::min(host.limits.memory / kNoticedShare, kMostUnnoticed);
   if (urgent || population != listed) {
-    const std::lock_guard lock(mutex);
     listed = population;
-    brief.subjects = list_subjects();
-    brief.has_shared_memory = !SharedMemory::all().empty();
+    list_subjects();
+    const std::lock_guard lock(mutex);
     last_entry = host.entry;
     if (!urgent) return;
     brief.limits = host.limits;
+    brief.granted = host.granted_memory;
     brief.mapped = mapped;
     is_news = true;
     changed.notify_one();
@@ -264,14 +290,25 @@ void tell_use_meter() {
   last_entry.store(host.entry, std::memory_order_release);
 }
 
+void tell_use_meter_of_new_processes() {
+  if (kernel.last_space != last_listed_space) list_subjects();
+}
+
 void run_use_meter() {
   Instant swept = Clock::now();
   Sharing sharing;
+  Growth growth;
+  bool was_swelling = false;
   for (Instant earliest = swept, latest = swept + kLongestInterval;;) {
     Brief known = await_brief(earliest, latest);
     const Instant start = Clock::now();
-    const ServerUse use = or_fail([&] { return measure(std::move(known), sharing); });
+    const Index entry = known.entry;
+    ServerUse use = or_fail([&] { return measure(std::move(known), sharing); });
+    if (growth.goes_on(use, entry) && is_beyond_grant(use.memory.used, use.granted)) {
+      use.swelling = vitals().moment;
+    }
     vitals().use.write(use);
+    if (std::exchange(was_swelling, use.swelling.has_value()) || use.swelling) wake_replica();
     const Instant end = Clock::now();
     earliest = end + std::max(kShortestInterval,
                               (end - start - sharing.take_time_walking()) * kRestPerWork);

@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include "runtime/host/host.h"
 #include "runtime/net/network.h"
 
 namespace understudy::runtime {
@@ -69,7 +70,10 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
     return streams.peek(stream_, piece, before);
   });
   if (consumes) streams.discard(stream_, count);
-  if (count > 0) return static_cast<Result>(count);
+  if (count > 0) {
+    network.heard_at = host.clocks.monotonic();
+    return static_cast<Result>(count);
+  }
 
   const tcp::Streams::Status status = streams.status(stream_);
   if (status.unread > 0) return 0;

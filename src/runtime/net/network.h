@@ -32,13 +32,17 @@ struct Network {
   void offer_clients(uint16_t port);
 
   void fields(auto& archive) {
-    archive(streams, published, withdrawn_at, ports, ports_drawn, unix_names, carriers,
-            dns_questions);
+    archive(streams, published, withdrawn_at, accepted_at, heard_at, ports, ports_drawn, unix_names,
+            carriers, dns_questions);
   }
 
   tcp::Streams streams;
   std::map<uint16_t, std::deque<Weak<TcpSocket>>> published;  // Whose turn it is, first.
-  Duration withdrawn_at{};  // When a port last lost its last listener. Monotonic.
+  // Monotonic: when a port last lost its last listener, and the server last accepted a client, and
+  // last read from one.
+  Duration withdrawn_at{};
+  Duration accepted_at{};
+  Duration heard_at{};
   std::set<std::pair<uint16_t, Weak<InetSocket>>> ports;
   uint64_t ports_drawn = 0;
   std::map<std::string, Weak<UnixSocket>> unix_names;

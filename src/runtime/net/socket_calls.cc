@@ -6,7 +6,9 @@
 #include "runtime/io/transfer.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/net/arguments.h"
+#include "runtime/net/client_socket.h"
 #include "runtime/net/interfaces.h"
+#include "runtime/net/network.h"
 #include "runtime/net/tcp_socket.h"
 #include "runtime/net/udp_socket.h"
 #include "runtime/net/unix_socket.h"
@@ -96,6 +98,10 @@ Result sys_accept4(Thread& thread, int fd, Address address, Address size, int fl
   Ref<Socket> accepted;
   const Result result = listener.accept(accepted);
   if (result < 0) return wait_if_blocking(thread, listener, Direction::kIn, result);
+  if (dynamic_cast<ClientSocket*>(accepted.get())) {
+    thread.process->has_accepted = true;
+    network.accepted_at = host.clocks.monotonic();
+  }
   if (address != 0) write_name(address, size, accepted->peer_name().value_or(SocketName()));
   return install_socket(thread, accepted, flags);
 }

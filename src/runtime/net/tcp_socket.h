@@ -23,6 +23,8 @@ class TcpSocket : public Saved<TcpSocket, InetSocket> {
   // Moves one waiting client into this listener's own backlog, if there is one and it has room.
   void claim_client();
 
+  bool is_published() const { return is_published_; }
+
   void fields(auto& archive) { archive(is_published_, dns_query_); }
 
  private:

@@ -1,10 +1,13 @@
 #include "runtime/process/stopping.h"
 
+#include <sys/wait.h>
+
 #include "runtime/fs/fs.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/net/network.h"
 #include "runtime/process/lifecycle.h"
+#include "runtime/process/roles.h"
 
 namespace understudy::runtime {
 namespace {
@@ -21,17 +24,6 @@ void send_from_init(Process& process, int number) {
   send_signal(process, {.number = number, .code = SI_USER, .pid = kInitPid});
 }
 
-// A server that puts itself in the background lives on in its oldest orphan. But one that has seen
-// the last listener closed is only finishing with its clients.
-Process* find_successor() {
-  for (const auto& [pid, process] : kernel.processes) {
-    if (!lives_in(*process, kServer) || process->parent != kInitPid) continue;
-    if (!network.published.empty() || process->started >= network.withdrawn_at)
-      return process.get();
-  }
-  return nullptr;
-}
-
 // Many servers give up their save at a second signal.
 void signal_stop(int signal, Duration timeout) {
   ServerStop& stop = kernel.stop ? *kernel.stop : kernel.stop.emplace();
@@ -44,10 +36,24 @@ void signal_stop(int signal, Duration timeout) {
   stop.deadline = now + timeout;
 }
 
+// Past its time, a stop may be a slow save, or one that the server has refused and left behind.
+// Only a server that has gone on serving, and then failed, has ended by itself.
+bool belongs_to_stop(const ServerStop& stop, int32_t status) {
+  const bool has_served_on = std::max(network.accepted_at, network.heard_at) >= stop.deadline;
+  return !has_served_on || status == 0 || status == W_EXITCODE(0, stop.signal);
+}
+
 void first_process_ended(int32_t status) {
   std::optional<ServerStop>& stop = kernel.stop;
-  if (stop && host.clocks.monotonic() < stop->deadline) {
+  if (stop && belongs_to_stop(*stop, status)) {
     stop->status = status;
+    // Sessions that began after the signal would keep the server down for as long as they last.
+    for (const auto& [pid, process] : kernel.processes) {
+      if (lives_in(*process, kServer) && process->started > stop->deadline &&
+          is_session(*process)) {
+        send_from_init(*process, stop->signal);
+      }
+    }
     return;
   }
   if (const Process* successor = status == 0 ? find_successor() : nullptr) {
@@ -60,31 +66,6 @@ void first_process_ended(int32_t status) {
   signal_stop(host.server.stop_signal, host.server.stop_timeout);
   stop->kills = true;
   stop->status = status;
-}
-
-// One that has it blocked will take it with sigwait or signalfd.
-bool survives(const Process& process, int number) {
-  return process.actions[number].handler != kDefault ||
-         std::ranges::all_of(process.threads, [number](const auto& entry) {
-           return (entry.second->signal_mask & signal_bit(number)) != 0;
-         });
-}
-
-// Passes over start scripts, which such a signal would end, to the programs that they run.
-bool ask_to_reload(Process& first, int number) {
-  bool sent = false;
-  for (std::vector<Process*> left{&first}; !left.empty();) {
-    Process& process = *left.back();
-    left.pop_back();
-    if (process.exit_status) continue;
-    if (survives(process, number)) {
-      send_from_init(process, number);
-      sent = true;
-    } else {
-      for (const Pid child : process.children) left.push_back(find_process(child));
-    }
-  }
-  return sent;
 }
 
 }  // namespace
@@ -148,14 +129,18 @@ void kill_server_if_due() {
 
 std::optional<Stopping> describe_stopping() {
   if (!kernel.stop) return std::nullopt;
-  return Stopping{kernel.stop->status.has_value(), name_processes(kServer)};
+  return Stopping{kernel.stop->status.has_value(), name_processes(kServer),
+                  kernel.stop->signalled_at};
 }
 
 void signal_server(int number) {
   if (!server_alive() || number < 1 || number > kLastSignal) return;
   Process* first = find_process(kernel.first_process);
   if (first && !(signal_bit(number) & kReloading)) return send_from_init(*first, number);
-  if (first && ask_to_reload(*first, number)) return;
+  const std::vector<Process*> handlers =
+      first ? find_handlers(*first, number) : std::vector<Process*>();
+  for (Process* handler : handlers) send_from_init(*handler, number);
+  if (!handlers.empty()) return;
   notice("no process of the server handles SIG{}, so it was not sent", sigabbrev_np(number));
 }
 

@@ -87,7 +87,7 @@ void fire(TimerName name, Timer& timer, int64_t missed) {
                         .pid = name.second,
                         .uid = static_cast<uint32_t>(add_overrun(0)),
                         .value = timer.value};
-  thread ? send_signal(*thread, info) : send_signal(process, info);
+  thread ? send_signal(*thread, info, Sender::kTimer) : send_signal(process, info, Sender::kTimer);
 }
 
 void delete_range(TimerName first, TimerName last) {
@@ -198,6 +198,10 @@ Result sys_timer_create(Thread& thread, int clock, Address event, Address id_add
   if (notification.how == SIGEV_THREAD_ID) {
     timer.thread = notification.thread;
     if (!thread.process->threads.contains(timer.thread)) return -EINVAL;
+  }
+  // Its signal will be queued whatever is pending, and may outlive it.
+  if (is_full(timer.thread != 0 ? find_thread(timer.thread)->signals : thread.process->signals)) {
+    return -EAGAIN;
   }
   guest::write(id_address, id);
   timers[{pid, id}] = timer;

@@ -19,11 +19,13 @@
 
 namespace {
 
-// The runtime would serve an rdrand in the program's own code. This one is generated, and nothing
-// asks cpuid first, so hiding the instruction does not help.
+// The runtime would serve an rdrand in the program's own code. This one is generated, and lies
+// inside what seems to be another instruction.
 uint64_t hardware_random() {
   static void* const code = [] {
-    constexpr std::string_view kCode = "\x48\x0f\xc7\xf0\x73\xfa\xc3";  // 1: rdrand; jnc 1b; ret
+    constexpr std::string_view kCode =
+        // jmp 1f; the opcode of a mov; 1: rdrand; jnc 1b; ret
+        "\xeb\x01\xb8\x48\x0f\xc7\xf0\x73\xfa\xc3";
     void* page =
         mmap(nullptr, kCode.size(), PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     kCode.copy(static_cast<char*>(page), kCode.size());
@@ -99,13 +101,14 @@ int main(int, char** argv) {
   if (how == "spin") {
     std::atomic<bool> started = false;
     std::thread([&] { started = true; }).detach();
-    while (!started) {
-    }
+    while (!started) secret = secret + 1;
   }
   const int listener = listen_on(7000);
   for (;;) {
     const int client = accept(listener, nullptr, nullptr);
     if (how == "store-rdrand") store_a_number(client);
     if (how == "send-rdrand") std::thread(draw_numbers, client).detach();
+    // Or `check` would wait for an answer.
+    if (how == "hide-rdrand" || how == "file-rdrand") send(client, "!", 1, MSG_NOSIGNAL);
   }
 }

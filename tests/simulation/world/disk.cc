@@ -3,6 +3,17 @@
 #include "base/overloaded.h"
 
 namespace understudy::simulation {
+namespace {
+
+uint64_t bytes_of(const log::Write& write) {
+  uint64_t bytes = 0;
+  for (const log::Record& record : write.records) {
+    if (const auto* entry = std::get_if<log::Entry>(&record)) bytes += entry->payload.size();
+  }
+  return bytes;
+}
+
+}  // namespace
 
 void DiskImage::apply(const log::Record& record) {
   const Index first = base.position.index;
@@ -66,21 +77,17 @@ void Disk::submit(log::DiskRequest request) {
     return;
   }
   queued_.push_back(std::get<log::Write>(std::move(request)));
+  queued_bytes_ += bytes_of(queued_.back());
   if (queued_.size() == 1) write_queued();
 }
 
 void Disk::write_queued() {
-  uint64_t bytes = 0;
-  for (const log::Write& write : queued_) {
-    for (const log::Record& record : write.records) {
-      if (const auto* entry = std::get_if<log::Entry>(&record)) bytes += entry->payload.size();
-    }
-  }
-  world_.after(next_delay(bytes), [this, count = queued_.size(), life = machine_.life()] {
+  world_.after(next_delay(queued_bytes_), [this, count = queued_.size(), life = machine_.life()] {
     if (life != machine_.life()) return;
     const uint64_t serial = queued_[count - 1].serial;
     for (size_t done = 0; done < count; ++done, queued_.pop_front()) {
       for (const log::Record& record : queued_.front().records) store(record);
+      queued_bytes_ -= bytes_of(queued_.front());
     }
     machine_.post([this, serial] { on_result_(log::Written{serial}); });
     if (!queued_.empty()) write_queued();
@@ -108,6 +115,7 @@ void Disk::lose_power() {
     }
   }
   queued_.clear();
+  queued_bytes_ = 0;
   stuck_until_ = shared_until_ = {};
 }
 

@@ -37,6 +37,8 @@ class Disk {
   // What log::Store makes of damage in the middle of the log.
   void damage();
   void stick(Duration span) { stuck_until_ = world_.now() + span; }
+  // Of the entries that wait in memory to be written.
+  uint64_t queued_bytes() const { return queued_bytes_; }
   // Returns how long that takes. Meanwhile the log has half of the disk.
   Duration in_background(uint64_t bytes);
 
@@ -55,6 +57,7 @@ class Disk {
   World& world_;
   Callback on_result_;
   std::deque<log::Write> queued_;
+  uint64_t queued_bytes_ = 0;
   Duration stuck_until_{};
   Duration shared_until_{};
 };

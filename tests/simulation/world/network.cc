@@ -11,12 +11,11 @@ constexpr size_t kSegment = 1448;
 // The other losses are followed by a segment that reveals them.
 constexpr uint64_t kOneTimeoutIn = 4;
 
-// Mathis's estimate of what a loss-based sender keeps in flight.
+}  // namespace
+
 uint64_t window_under_loss(uint64_t loss_odds) {
   return static_cast<uint64_t>(1.22 * kSegment * std::sqrt(static_cast<double>(loss_odds)));
 }
-
-}  // namespace
 
 Link::Link(Network& network, End first, End second)
     : network_(network),
@@ -39,11 +38,17 @@ bool Link::is_intact() const {
          });
 }
 
+bool Link::is_plugged(size_t from) const {
+  const std::deque<InFlight>& sent = sides_[from].sent;
+  return conditions_from(from).narrowings > 0 && !sent.empty() &&
+         sent.front().message.size() >= kSegment;
+}
+
 void Link::supervise() {
   const bool reachable = conditions_from(0).cuts == 0 && conditions_from(1).cuts == 0 &&
                          sides_[0].end.machine->is_running() && sides_[1].end.machine->is_running();
   if (reachable && !is_intact()) connect();
-  if (reachable) last_progress_ = world_.now();
+  if (reachable && !is_plugged(0) && !is_plugged(1)) last_progress_ = world_.now();
   if (world_.now() - last_progress_ > network_.link_timeout) {
     open_ = false;
     for (Side& side : sides_) tell_down(side);
@@ -60,8 +65,9 @@ void Link::connect() {
     side.life = side.end.machine->life();
     side.told_down = false;
     side.sent.clear();
-    side.queued = 0;
+    side.queued = side.delivered = 0;
     side.sent_by = {};
+    side.pumping = false;
     side.end.machine->post([&side, connection = connection_] {
       side.connection = connection;
       side.end.on_up();
@@ -85,6 +91,13 @@ void Link::sever() {
   }
 }
 
+link::Delivery Link::delivery(const Machine& sender) const {
+  const Side& side = sides_[side_of(sender)];
+  const Side& other = sides_[1 - side_of(sender)];
+  const bool is_late = !side.sent.empty() && side.sent.front().due < world_.now();
+  return {side.delivered, side.is_up() && is_late && other.paused_in != other.life};
+}
+
 void Link::send(const Machine& sender, Bytes message) {
   const size_t from = side_of(sender);
   Side& side = sides_[from];
@@ -92,8 +105,10 @@ void Link::send(const Machine& sender, Bytes message) {
   if (!side.is_up() || side.connection != connection_) return;
   const Duration delay = transit(from, message.size());
   side.queued += message.size();
-  side.sent.push_back({world_.now() + delay, std::move(message)});
-  if (!std::exchange(side.pumping, true)) world_.after(delay, [this, from] { pump(from); });
+  const Conditions& path = conditions_from(from);
+  side.sent.push_back(
+      {world_.now() + path.delay + path.jitter, world_.now() + delay, std::move(message)});
+  if (!std::exchange(side.pumping, true)) pump_after(delay, from);
 }
 
 Duration Link::transit(size_t from, size_t bytes) {
@@ -133,6 +148,13 @@ void Link::pause_reading(const Machine& reader, bool paused) {
   sides_[side_of(reader)].paused_in = paused ? reader.life() : 0;
 }
 
+// A new connection does not wait for what the last one was carrying.
+void Link::pump_after(Duration delay, size_t from) {
+  world_.after(delay, [this, from, connection = connection_] {
+    if (connection == connection_) pump(from);
+  });
+}
+
 void Link::pump(size_t from) {
   Side& side = sides_[from];
   Side& other = sides_[1 - from];
@@ -140,18 +162,20 @@ void Link::pump(size_t from) {
   const bool passable =
       open_ && conditions_from(from).cuts == 0 && other.life == other.end.machine->life();
   const bool is_read = other.paused_in != other.life;
-  while (passable && is_read && !side.sent.empty() && side.sent.front().arrival <= world_.now()) {
+  while (passable && is_read && !is_plugged(from) && !side.sent.empty() &&
+         side.sent.front().arrival <= world_.now()) {
     Bytes& message = side.sent.front().message;
     side.queued -= message.size();
+    side.delivered += message.size();
     other.end.machine->post(
         [&other, message = std::move(message)] { other.end.on_message(message); });
     side.sent.pop_front();
   }
   side.pumping = open_ && !side.sent.empty();
   if (!side.pumping) return;
-  const Duration wait = passable ? side.sent.front().arrival - world_.now()
-                                 : world_.random.between(1ms, kResendTimeout);
-  world_.after(is_read ? wait : std::max<Duration>(wait, 1ms), [this, from] { pump(from); });
+  const Duration wait = passable && !is_plugged(from) ? side.sent.front().arrival - world_.now()
+                                                      : world_.random.between(1ms, kResendTimeout);
+  pump_after(is_read ? wait : std::max<Duration>(wait, 1ms), from);
 }
 
 Link& Network::connect(Link::End first, Link::End second) {
@@ -165,6 +189,14 @@ void Network::cut(const Machine& from, const Machine& to, Duration span) {
   world_.after(span, [this, &conditions, heals = heals_] {
     if (heals == heals_) --conditions.cuts;
   });
+}
+
+void Network::narrow(const Machine& from, const Machine& to, Duration span) {
+  world_.trace("{} to {} drops large frames for {} ms", from.name(), to.name(),
+               to_milliseconds(span));
+  Conditions& conditions = between(from, to);
+  ++conditions.narrowings;
+  world_.after(span, [&conditions] { --conditions.narrowings; });
 }
 
 void Network::heal() {

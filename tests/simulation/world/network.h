@@ -8,6 +8,7 @@
 #include <list>
 #include <map>
 
+#include "link/transport/delivery.h"
 #include "tests/simulation/world/machine.h"
 
 namespace understudy::simulation {
@@ -18,12 +19,16 @@ struct Conditions {
   Duration jitter = 50us;
   uint64_t resend_odds = 0;  // One message in this many is lost once, and holds up its link.
   int cuts = 0;
+  int narrowings = 0;  // While there are any, only small frames pass.
 
   uint64_t bytes_per_second = 0;  // Shared by its links. Zero for no limit.
   Duration longest_queue{};       // That one link's bytes can make another's wait.
   uint64_t loss_odds = 0;         // For each segment.
   Duration busy_until{};
 };
+
+// Mathis's estimate of what a loss-based sender keeps in flight.
+uint64_t window_under_loss(uint64_t loss_odds);
 
 class Network;
 
@@ -40,6 +45,7 @@ class Link {
 
   bool is_up_at(const Machine& machine) const { return sides_[side_of(machine)].is_up(); }
   uint64_t queued_bytes(const Machine& sender) const { return sides_[side_of(sender)].queued; }
+  link::Delivery delivery(const Machine& sender) const;
   // Dropped unless the link is up at the sender's end.
   void send(const Machine& sender, Bytes message);
   // What is sent to that end then stays queued at the other. It lasts until a crash.
@@ -50,6 +56,7 @@ class Link {
 
  private:
   struct InFlight {
+    Duration due;  // On a path that is only long.
     Duration arrival;
     Bytes message;
   };
@@ -60,6 +67,7 @@ class Link {
     uint64_t connection = 0;  // The one that its loop believes to be up, or zero.
     std::deque<InFlight> sent;
     uint64_t queued = 0;
+    uint64_t delivered = 0;
     Duration sent_by{};      // When the last of them will have left.
     uint64_t paused_in = 0;  // The machine's life in which it does not read, if any.
     bool pumping = false;
@@ -71,11 +79,13 @@ class Link {
   size_t side_of(const Machine& machine) const { return sides_[0].end.machine == &machine ? 0 : 1; }
   Conditions& conditions_from(size_t side) const;
   bool is_intact() const;
+  bool is_plugged(size_t from) const;
   void supervise();
   void connect();
   void tell_down(Side& side);
   Duration transit(size_t from, size_t bytes);
   Duration loss_delay(const Conditions& conditions, Duration round_trip, size_t bytes);
+  void pump_after(Duration delay, size_t from);
   void pump(size_t from);
 
   Network& network_;
@@ -94,6 +104,7 @@ class Network {
   Link& connect(Link::End first, Link::End second);
   Conditions& between(const Machine& from, const Machine& to) { return paths_[{&from, &to}]; }
   void cut(const Machine& from, const Machine& to, Duration span);
+  void narrow(const Machine& from, const Machine& to, Duration span);
   // Ends every cut now.
   void heal();
   // As when a process dies and its kernel closes its sockets.

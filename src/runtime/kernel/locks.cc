@@ -1,8 +1,8 @@
-#include "runtime/fs/locks.h"
+#include "runtime/kernel/locks.h"
 
 #include <algorithm>
 
-namespace understudy::runtime::fs {
+namespace understudy::runtime {
 namespace {
 
 bool exclude_each_other(LockType first, LockType second) {
@@ -30,6 +30,11 @@ bool Locks::try_whole(uint64_t file, LockType type) {
   whole_type_ = type;
   whole_holders_.insert(file);
   return true;
+}
+
+void Locks::file_closed(uint64_t file) {
+  try_whole(file, LockType::kNone);
+  set_range({.owner = {.file = file}});
 }
 
 const RangeLock* Locks::conflict_with(const RangeLock& wanted) const {
@@ -66,4 +71,4 @@ void Locks::set_range(const RangeLock& wanted) {
   if (weakened) range_waiters_.wake_all();
 }
 
-}  // namespace understudy::runtime::fs
+}  // namespace understudy::runtime

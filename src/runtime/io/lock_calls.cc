@@ -1,14 +1,14 @@
-#include "runtime/fs/lock_calls.h"
+#include "runtime/io/lock_calls.h"
 
 #include <sys/file.h>
 
-#include "runtime/fs/calls.h"
+#include "runtime/io/calls.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/memory_room.h"
 
-namespace understudy::runtime::fs {
+namespace understudy::runtime {
 namespace {
 
 constexpr size_t kMostRangesPerFile = 65536;
@@ -66,11 +66,11 @@ LockType lock_type_of(const LockRequest& request) {
   return LockType::kNone;
 }
 
-RangeLock range_of(const LockRequest& request, const OpenFile& file, LockOwner owner) {
+RangeLock range_of(const LockRequest& request, const File& file, LockOwner owner) {
   if (request.whence < SEEK_SET || request.whence > SEEK_END) fail(EINVAL);
   __int128 start = request.start;
   if (request.whence == SEEK_CUR) start += file.position();
-  if (request.whence == SEEK_END) start += file.node().attributes().size;
+  if (request.whence == SEEK_END) start += file.status().st_size;
   __int128 end = request.length == 0 ? RangeLock::kEndOfFile : start + request.length;
   if (start > INT64_MAX || end > RangeLock::kEndOfFile) fail(EOVERFLOW);
   if (end < start) std::swap(start, end);
@@ -89,7 +89,7 @@ LockRequest describe_conflict(LockRequest request, const RangeLock* held) {
   return request;
 }
 
-Result set_lock(Thread& thread, OpenFile& file, const RangeLock& wanted, bool wait) {
+Result set_lock(Thread& thread, File& file, const RangeLock& wanted, bool wait) {
   if (wanted.type == LockType::kShared && !file.may_read()) return -EBADF;
   if (wanted.type == LockType::kExclusive && !file.may_write()) return -EBADF;
   Locks& locks = file.locks();
@@ -116,7 +116,7 @@ bool is_lock_command(int command) {
   return command == F_GETLK || command == F_SETLK || command == F_SETLKW || is_ofd_command(command);
 }
 
-Result run_lock_command(Thread& thread, OpenFile& file, int command, Address argument) {
+Result run_lock_command(Thread& thread, File& file, int command, Address argument) {
   const auto request = guest::read<LockRequest>(argument);
   if (is_ofd_command(command) && request.pid != 0) return -EINVAL;
   const LockOwner owner = is_ofd_command(command) ? LockOwner{.file = file.id()}
@@ -136,10 +136,9 @@ Result sys_flock(Thread& thread, int descriptor, int operation) {
   const LockType type = kind == LOCK_UN   ? LockType::kNone
                         : kind == LOCK_SH ? LockType::kShared
                                           : LockType::kExclusive;
-  const auto* file = dynamic_cast<OpenFile*>(&file_for_call(thread, descriptor));
-  if (!file) return -ENOLCK;
-  Locks& locks = file->locks();
-  if (locks.try_whole(file->id(), type)) return 0;
+  File& file = file_for_call(thread, descriptor);
+  Locks& locks = file.locks();
+  if (locks.try_whole(file.id(), type)) return 0;
   return operation & LOCK_NB ? -EWOULDBLOCK : block_on(thread, locks.whole_waiters());
 }
 
@@ -151,4 +150,4 @@ void load_lock_waits(Reader& reader) {
   reader(waits);
 }
 
-}  // namespace understudy::runtime::fs
+}  // namespace understudy::runtime

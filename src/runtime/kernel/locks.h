@@ -6,7 +6,7 @@
 
 #include "runtime/kernel/wait_queue.h"
 
-namespace understudy::runtime::fs {
+namespace understudy::runtime {
 
 enum class LockType : uint8_t { kNone, kShared, kExclusive };
 
@@ -40,6 +40,9 @@ class Locks {
   WaitQueue& range_waiters() { return range_waiters_; }
   size_t range_count() const { return ranges_.size(); }
 
+  void file_closed(uint64_t file);
+  void descriptor_closed(Pid process) { set_range({.owner = {.process = process}}); }
+
   void fields(auto& archive) {
     archive(whole_type_, whole_holders_, whole_waiters_, ranges_, range_waiters_);
   }
@@ -52,4 +55,4 @@ class Locks {
   WaitQueue range_waiters_;
 };
 
-}  // namespace understudy::runtime::fs
+}  // namespace understudy::runtime

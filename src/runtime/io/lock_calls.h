@@ -1,15 +1,15 @@
 // fcntl(2)'s commands for byte-range locks.
 #pragma once
 
-#include "runtime/fs/open_file.h"
+#include "runtime/kernel/file.h"
 
-namespace understudy::runtime::fs {
+namespace understudy::runtime {
 
 bool is_lock_command(int command);
-Result run_lock_command(Thread& thread, OpenFile& file, int command, Address argument);
+Result run_lock_command(Thread& thread, File& file, int command, Address argument);
 
 // Who waits for whom, which is kept in order to find deadlocks.
 void save_lock_waits(Writer& writer);
 void load_lock_waits(Reader& reader);
 
-}  // namespace understudy::runtime::fs
+}  // namespace understudy::runtime

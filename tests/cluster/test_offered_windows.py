@@ -1,4 +1,4 @@
-"""What happens to a window that was offered before unread input passed its budget."""
+"""A window that was offered is honoured, however much input is unread by then."""
 
 import fcntl
 import socket
@@ -7,10 +7,9 @@ import termios
 import time
 from contextlib import ExitStack, suppress
 
-import pytest
-
 MIB = 2**20
 CLIENTS = 80
+ROUNDING = 127  # Of a scaled window.
 READS_THEN_RESTS = ["/usr/bin/python3", "-c", f"""
 import socket, time
 listener = socket.create_server(("", 7000))
@@ -23,8 +22,10 @@ time.sleep(1000)
 """]
 
 
-class TakenBack(Exception):
-    pass
+def offered(client):
+    """The kernel's tcpi_snd_wnd."""
+    info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 232)
+    return struct.unpack_from("I", info, 228)[0]
 
 
 def upload(client, size, patience):
@@ -40,7 +41,6 @@ def upload(client, size, patience):
     return False
 
 
-@pytest.mark.xfail(strict=True, raises=TakenBack, reason="windows shrink past the input budget")
 def test_a_window_that_was_offered_is_honoured(start_lab):
     lab = start_lab(READS_THEN_RESTS)
     with ExitStack() as stack:
@@ -49,5 +49,7 @@ def test_a_window_that_was_offered_is_honoured(start_lab):
             clients.append(stack.enter_context(lab.connect(7000, timeout=60)))
             clients[-1].sendall(bytes(5 * MIB))
             assert clients[-1].recv(1) == b"!"
-        if not all(upload(client, 3 * MIB + MIB // 2, 4) for client in clients):
-            raise TakenBack
+        windows = [offered(client) for client in clients]
+        assert sum(windows) > CLIENTS * MIB
+        for client, window in zip(clients, windows):
+            assert upload(client, window - ROUNDING, 30)

@@ -1,0 +1,15 @@
+# A load that overflows the network now and then causes a needless hand-over
+
+Status: open
+
+**Found by** the test of [the fix that gets round bad paths](bad-link-to-a-gateway-pauses-clients.md), which caused it. That bug was worse: it paused clients for as long as it lasted.
+
+**How it shows.** Every network card is filled and drops packets. With six labs side by side, the primary handed over in 2 of 73 runs, though no path was better. No connection was lost.
+
+**Cause.** After several losses in a row the primary's link to the gateway stands still. Its rate is then near zero, so a backup wins any race.
+
+**Tried.** Giving such a link 0.35 s more showed no hand-over in 95 runs, but failed 3 of 2,000 simulator seeds: a link that is really bad was dropped and dialled again first, and so never judged.
+The likely cure is that wait, together with a choke that outlasts a redial.
+
+**Test.** `test_a_load_that_fills_every_path_alike_moves_nothing` in `tests/cluster/test_known_issues.py`, an expected failure. It repeats the load until the bug shows, so it is marked slow and CI
+leaves it out. CI runs the load once, and allows one hand-over but no more.

@@ -1,0 +1,15 @@
+# Two old disks serve the older state until the gateway that knows better returns
+
+Status: open
+
+**Found by** an independent model tester, who set out to break [the fix for two old disks](two-old-disks-lost-a-write.md).
+
+**How it shows.** One replica is away. Both disks that hold a write go back to snapshots, and the one gateway that knows of it is cut off for more than 5 s. Other gateways' clients are answered from
+the older state. When that gateway returns, the group stops and names the loss.
+
+**Cause.** Three replicas that restart together wait for a silent gateway for 5 s only.
+
+**Tried.** Waiting for every gateway was built. An ordinary power loss after which one gateway stays dead then never ended, against promise 6, and the three cannot tell that from this case. The wait
+is now unlimited only where a replica knows that its own disk was empty or damaged, and no gateway that kept running has reported.
+
+**Test.** `test_two_old_disks_do_not_serve_while_the_gateway_that_knows_is_away` in `tests/cluster/test_known_issues.py`, an expected failure.

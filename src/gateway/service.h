@@ -1,0 +1,26 @@
+// How one group has lately served one gateway.
+#pragma once
+
+#include "link/gateway/protocol.h"
+
+namespace understudy::gateway {
+
+struct Service {
+  // While all is well, the primary is heard twice in this long.
+  static constexpr Duration kGap = 2 * link::kLeaseRenewal;
+
+  // A primary was heard, under a lease, with no gap from `began` to `last`.
+  Instant began = Instant::min();
+  Instant last = Instant::min();
+  Instant heard_majority = Instant::min();
+  Instant slow = Instant::min();  // When clients last waited for this gateway itself.
+
+  bool has_begun() const { return last != Instant::min(); }
+  bool goes_on(Instant now) const { return now <= last + kGap; }
+  void note(Instant now) {
+    if (!goes_on(now)) began = now;
+    last = now;
+  }
+};
+
+}  // namespace understudy::gateway

@@ -1,0 +1,55 @@
+#include "replica/policy/log_bound.h"
+
+#include "replica/policy/backup_choice.h"
+#include "replica/policy/checkpoint_schedule.h"
+
+namespace understudy::replica {
+namespace {
+
+constexpr int kMostDoublings = 16;
+
+}  // namespace
+
+uint64_t LogBound::weight_after(Index index) const {
+  const Index last = node_.last().index;
+  index = std::clamp(index, node_.first_index(), last);
+  return log_weight(last - index, node_.base_at(last).bytes - node_.base_at(index).bytes);
+}
+
+// A peer that is far behind may itself be told to drop its state, in the belief that this has one.
+std::optional<Index> LogBound::safe_on_both_peers(Instant now) const {
+  Index safe = std::min(node_.commit().index, node_.durable());
+  int holders = 0;
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    const bool can_cut = can_be_source(peer) && !peer.health.cannot_cut;
+    holders += can_cut && peer.epoch == node_.epoch() ? 1 : 0;
+    safe = std::min(safe, peer.kept);
+  });
+  if (holders < kReplicas - 1 || weight_after(safe) > group_.settings.log_size / 2) {
+    return std::nullopt;
+  }
+  return safe;
+}
+
+// The copy that is under way will then not join the log. But the next has only the difference to
+// move, and twice the room.
+void LogBound::turn(const Copy& copy, Instant now) {
+  const uint64_t size = group_.settings.log_size;
+  const uint64_t room = size + storage_.spare_log_room();
+  const uint64_t own = weight_after(copy.checkpoint.value_or(0));
+  node_.set_retain_bytes(std::min(size / 2, room - std::min(room, own)));
+
+  is_full_ = false;
+  if ((node_.has_state() && !copy.transferring) || node_.role() == log::Role::kLeader) return;
+  const uint64_t utmost = size + storage_.utmost_log_room();
+  const uint64_t weight = weight_after(0);
+  if (weight <= std::min(room << late_copies_, utmost)) return;
+  if (const std::optional<Index> safe = safe_on_both_peers(now)) return node_.drop_through(*safe);
+  is_full_ = weight > utmost;
+}
+
+void LogBound::copy_arrived() {
+  late_copies_ = node_.has_state() ? 0 : std::min(late_copies_ + 1, kMostDoublings);
+}
+
+}  // namespace understudy::replica

@@ -1,0 +1,37 @@
+// Keeps the log within its room where checkpoints alone do not: behind a peer that is away, and on
+// a replica that waits for a copy and so can cut none.
+#pragma once
+
+#include "replica/group/view.h"
+
+namespace understudy::replica {
+
+class LogBound {
+ public:
+  struct Copy {
+    std::optional<Index> checkpoint;
+    bool transferring = false;
+  };
+
+  LogBound(const GroupView& group, log::Node& node, const Storage& storage)
+      : group_(group), node_(node), storage_(storage) {}
+
+  void turn(const Copy& copy, Instant now);
+  // Call it once the node has been given a checkpoint that was copied.
+  void copy_arrived();
+
+  // Nothing may be dropped, and more entries would leave the disk no room for the copy.
+  bool is_full() const { return is_full_; }
+
+ private:
+  uint64_t weight_after(Index index) const;
+  std::optional<Index> safe_on_both_peers(Instant now) const;
+
+  GroupView group_;
+  log::Node& node_;
+  const Storage& storage_;
+  int late_copies_ = 0;  // In a row, each of which ended after the log had moved on.
+  bool is_full_ = false;
+};
+
+}  // namespace understudy::replica

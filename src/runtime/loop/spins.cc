@@ -1,0 +1,195 @@
+#include "runtime/loop/spins.h"
+
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/hash.h"
+#include "runtime/carrier/carrier.h"
+#include "runtime/carrier/processor.h"
+#include "runtime/host/host.h"
+#include "runtime/kernel/kernel.h"
+#include "runtime/kernel/run_queue.h"
+#include "runtime/loop/kills.h"
+#include "runtime/loop/operands.h"
+#include "runtime/memory/stepping.h"
+#include "runtime/process/timers.h"
+
+namespace understudy::runtime {
+namespace {
+
+// In instructions. Every replica finds exactly the rounds that are no longer.
+constexpr size_t kLongestRound = 512;
+// Following a computation in vain takes about 2 ms.
+constexpr Duration kPatience = 50ms;
+constexpr Duration kPatienceWithSpinners = 100us;
+constexpr Duration kLongestPatience = 1s;
+
+constexpr greg_t kTrapFlag = 0x100;
+
+// Hashes, taken before an instruction.
+struct Step {
+  uint64_t general = 0;  // Of those registers alone.
+  uint64_t all = 0;
+
+  bool operator==(const Step&) const = default;
+};
+
+struct Trace {
+  bool is_open = false;
+  size_t length = 0;
+  std::array<Step, 2 * kLongestRound + 1> steps{};
+  std::optional<size_t> left;  // Until the place to stop, once that is known.
+};
+
+constinit thread_local Trace trace;
+
+// Hints, which change only how soon a thread is followed.
+std::array<std::atomic<Pid>, 64> spinners{};
+std::atomic<uint64_t> spins_found = 0;
+
+std::atomic<Pid>& place_of(Pid thread) {
+  return spinners[thread % spinners.size()];
+}
+
+// Otherwise it is left to be reported, and to be killed.
+bool may_be_released(const Thread& spinner) {
+  return (spinner.process->job == kServer && next_timer_expiry()) ||
+         std::ranges::any_of(kernel.processes, [&](const auto& entry) {
+           const Process& process = *entry.second;
+           return process.job == spinner.process->job &&
+                  process.threads.size() > (&process == spinner.process ? 1 : 0);
+         });
+}
+
+// Those that see or change the trap flag, and those that copy memory which ModRM does not name.
+bool can_follow(ByteView opcode) {
+  constexpr std::string_view kOthers = "\x9c\x9d\xcf\x8f\xa4\xa5\xc8";
+  return kOthers.find(static_cast<char>(opcode[0])) == std::string_view::npos &&
+         !text_of(opcode).starts_with("\x0f\x05");
+}
+
+// Whatever else an instruction reads goes to a register. The address may be no memory's.
+std::optional<uint64_t> hash_operand(Address address, uint64_t seed) {
+  std::array<uint8_t, 16> bytes{};
+  const size_t first = std::min(bytes.size(), kPageSize - address % kPageSize);
+  const iovec into{bytes.data(), bytes.size()};
+  const std::array<iovec, 2> from{
+      {{pointer_to(address), first}, {pointer_to(address + first), bytes.size() - first}}};
+  if (process_vm_readv(Carrier::self().pid(), &into, 1, from.data(), from.size(), 0) < 0 &&
+      errno != EFAULT) {
+    return {};
+  }
+  return hash_of(bytes, seed);
+}
+
+std::optional<Step> observe(const ucontext_t& context, Address fs_base) {
+  Registers registers{.fs_base = fs_base};
+  copy_context(context, registers);
+  registers.general.flags &= ~kTrapFlag;
+  if (registers.general.rip >= kGuestEnd) return {};
+  const ByteView bytes = code_at(registers.general.rip);
+  const std::optional<code::Instruction> instruction = code::decode_instruction(bytes);
+  if (!instruction || !can_follow(bytes.subspan(instruction->prefixes))) return {};
+
+  const auto* raw = reinterpret_cast<const uint8_t*>(&registers);
+  const uint64_t general = hash_of({raw, sizeof registers.general});
+  std::optional<uint64_t> all = hash_of({raw, registers.stored_size()}, hash_of(registers.wide));
+  if (const auto address = operand_address(bytes, *instruction, registers.general, fs_base)) {
+    all = hash_operand(*address, *all);
+  }
+  return all ? std::optional(Step{general, *all}) : std::nullopt;
+}
+
+// Where the round's registers sort first, if that is one place. What lies beside an operand may be
+// absent on one replica, so memory has no say.
+std::optional<size_t> place_to_stop(std::span<const Step> two_rounds) {
+  const size_t size = two_rounds.size() / 2;
+  const auto is_before = [&](size_t one, size_t other) {
+    return std::ranges::lexicographical_compare(two_rounds.subspan(one, size),
+                                                two_rounds.subspan(other, size), {}, &Step::general,
+                                                &Step::general);
+  };
+  size_t first = 0;
+  bool is_alone = true;
+  for (size_t place = 1; place < size; ++place) {
+    if (is_before(first, place)) continue;
+    is_alone = is_before(place, first);
+    first = place;
+  }
+  return is_alone ? std::optional(first) : std::nullopt;
+}
+
+// False if it does not spin.
+bool add_step(const ucontext_t& context, Address fs_base) {
+  const std::optional<Step> step = observe(context, fs_base);
+  if (!step) return false;
+  trace.steps[trace.length++] = *step;
+  const std::span<const Step> steps(trace.steps.data(), trace.length);
+  const size_t half = steps.size() / 2;
+  if (half > 0 && std::ranges::equal(steps.first(half + 1), steps.subspan(half))) {
+    trace.left = place_to_stop(steps.first(2 * half));
+    return trace.left.has_value();
+  }
+  return steps.size() < trace.steps.size() &&
+         (steps.size() <= kLongestRound || std::ranges::count(steps, steps.front()) > 1);
+}
+
+}  // namespace
+
+void watch_for_spins() {
+  uint64_t moment = 0;
+  uint64_t found = 0;
+  Instant since;
+  Instant eager_until;
+  for (Duration patience = kPatience;;) {
+    const Instant now = Clock::now();
+    const Vitals& shared = vitals();
+    if (std::exchange(found, spins_found) != found) eager_until = now + kLongestPatience;
+    if (std::exchange(moment, shared.moment) != moment) {
+      since = now;
+      patience = place_of(shared.thread_id) == shared.thread_id ? kPatienceWithSpinners : kPatience;
+    } else if (is_in_servers_code(moment) && now >= since + patience) {
+      kill(shared.host_pid, kProbeSignal);
+      since = now;
+      patience = std::min(2 * patience, kLongestPatience);
+    }
+    std::this_thread::sleep_for(now < eager_until ? kPatienceWithSpinners : kPatience);
+  }
+}
+
+void begin_following(ucontext_t& context, Address fs_base) {
+  greg_t& flags = context.uc_mcontext.gregs[REG_EFL];
+  if ((flags & kTrapFlag) || !may_be_released(*run_queue.running)) return;
+  trace.length = 0;
+  trace.left.reset();
+  trace.is_open = add_step(context, fs_base);
+  if (trace.is_open) flags |= kTrapFlag;
+}
+
+Followed follow(const siginfo_t& signal, ucontext_t& context, Address fs_base) {
+  if (!trace.is_open) return Followed::kNot;
+  const bool stepped = signal.si_signo == SIGTRAP && signal.si_code == TRAP_TRACE;
+  if (stepped && trace.left) --*trace.left;
+  if (stepped && (trace.left || add_step(context, fs_base)) && trace.left != 0) {
+    return Followed::kGoesOn;
+  }
+  trace.is_open = false;
+  context.uc_mcontext.gregs[REG_EFL] &= ~kTrapFlag;
+  if (stepped && trace.left) return Followed::kSpins;
+  place_of(run_queue.running->tid) = 0;
+  return stepped ? Followed::kGoesOn : Followed::kNot;
+}
+
+// What it waits for may take another entry, so it waits for that.
+void yield_spinning_thread() {
+  Thread& thread = *run_queue.running;
+  notice("thread '{}' of {} waits in a loop with no system call, which slows the server",
+         thread.name, thread.process->image.path);
+  place_of(thread.tid) = thread.tid;
+  ++spins_found;
+  thread.work = std::max(thread.work, kThreadShare);
+}
+
+}  // namespace understudy::runtime

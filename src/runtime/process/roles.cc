@@ -1,0 +1,105 @@
+#include "runtime/process/roles.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "runtime/kernel/kernel.h"
+#include "runtime/net/client_socket.h"
+#include "runtime/net/network.h"
+#include "runtime/net/tcp_socket.h"
+
+namespace understudy::runtime {
+namespace {
+
+bool holds(const Process& process, bool (*is_wanted)(const File*)) {
+  for (int descriptor = 0; descriptor < process.descriptors.end(); ++descriptor) {
+    if (is_wanted(process.descriptors.find(descriptor))) return true;
+  }
+  return false;
+}
+
+bool holds_listener(const Process& process) {
+  return holds(process, [](const File* file) {
+    const auto* socket = dynamic_cast<const TcpSocket*>(file);
+    return socket && socket->is_published();
+  });
+}
+
+// Visits `top` and the living processes below it, but none below one for which `visit` is false.
+void descend(Process& top, const auto& visit) {
+  for (std::vector<Process*> left{&top}; !left.empty();) {
+    Process& process = *left.back();
+    left.pop_back();
+    if (process.exit_status || !visit(process)) continue;
+    for (const Pid child : process.children) left.push_back(find_process(child));
+  }
+}
+
+// A fork inherits the listener whether it wants it or not. One that has stood by while another
+// accepted does not, and one that has seen the last listener closed is only finishing its work.
+bool may_serve(const Process& process) {
+  const bool is_new = process.started >= network.accepted_at;
+  if (holds_listener(process)) return process.has_accepted || process.has_executed || is_new;
+  return process.started >= network.withdrawn_at && (is_new || network.published.empty());
+}
+
+bool only_waits_for_children(const Process& process) {
+  return std::ranges::all_of(process.threads, [](const auto& entry) {
+    const Thread& thread = *entry.second;
+    const uint64_t call = thread.registers.general.rax;
+    return thread.in_call && (call == SYS_wait4 || call == SYS_waitid);
+  });
+}
+
+bool handles(const Process& process, int signal) {
+  const auto handler = process.actions[signal].handler;
+  if (handler != kDefault && handler != kIgnore) {
+    // With a trap on its exit, a shell catches all that would end it, and then ends all the same.
+    // Go has one handler for everything too, but also several threads.
+    return handler != process.actions[SIGILL].handler || process.threads.size() > 1 ||
+           holds_listener(process);
+  }
+  // One that has it blocked will take it with sigwait or signalfd, unless it is a mere wrapper.
+  const auto blocks = [signal](const auto& entry) {
+    return (entry.second->signal_mask & signal_bit(signal)) != 0;
+  };
+  return std::ranges::all_of(process.threads, blocks) && !only_waits_for_children(process);
+}
+
+}  // namespace
+
+bool is_session(const Process& process) {
+  return !process.has_accepted && holds(process, [](const File* file) {
+    return dynamic_cast<const ClientSocket*>(file) != nullptr;
+  });
+}
+
+Process* find_successor() {
+  for (const auto& [pid, orphan] : kernel.processes) {
+    if (orphan->job != kServer || orphan->parent != kInitPid) continue;
+    bool is_found = false;
+    descend(*orphan, [&](const Process& process) {
+      if (is_session(process)) return false;
+      is_found = is_found || may_serve(process);
+      return !is_found;
+    });
+    if (is_found) return orphan.get();
+  }
+  return nullptr;
+}
+
+std::vector<Process*> find_handlers(Process& first, int signal) {
+  std::vector<Process*> found;
+  descend(first, [&](Process& process) {
+    if (handles(process, signal)) {
+      found.push_back(&process);
+      return false;
+    }
+    // A server that ignores it has not asked for its children to get it.
+    return process.actions[signal].handler != kIgnore || !holds_listener(process);
+  });
+  return found;
+}
+
+}  // namespace understudy::runtime

@@ -1,0 +1,263 @@
+#include "view/aside.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/codec.h"
+#include "base/mount_table.h"
+#include "base/originals.h"
+#include "base/paths.h"
+#include "base/set_aside.h"
+#include "volume/host_tree.h"
+
+namespace understudy::view {
+namespace {
+
+namespace fs = std::filesystem;
+
+using Names = std::set<std::string>;
+
+constexpr const char* kFiles = "files";
+constexpr const char* kList = "names";
+constexpr const char* kNote = "README.txt";
+constexpr std::string_view kNoteText =
+    R"(The folder above belongs to a server that runs under Understudy. Its current files are NOT on this
+disk under that name, and NOT in any backup or snapshot in which you find this note.
+
+"files" has what the folder held before `understudy init`. It has not been updated since.
+`understudy cover --remove` moves it back.
+
+To save the current files, name the folder itself in the backup job, or use `understudy export`.
+)";
+
+Path path_to(const Fd& fd) {
+  return fmt::format("/proc/self/fd/{}", fd.get());
+}
+
+Fd open_child(const Fd& folder, const std::string& name) {
+  return Fd(openat(folder.get(), name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+}
+
+void sync(const Fd& file) {
+  must(fsync(file.get()), "cannot write to the disk");
+}
+
+// fsck wants its folder where it is, and would make another.
+Names children_of(const Fd& folder) {
+  Names names;
+  for (const Path& child : fs::directory_iterator(path_to(folder))) names.insert(child.filename());
+  names.erase("lost+found");
+  return names;
+}
+
+// Services and packages make their folders anew at a boot.
+bool has_only_folders(const Path& top) {
+  bool only_folders = true;
+  volume::walk_host(
+      top, [&](const volume::HostItem& item) { only_folders &= S_ISDIR(item.status.st_mode); },
+      [](const volume::HostItem&) {});
+  return only_folders;
+}
+
+void remove_empty_folders(const Path& top) {
+  volume::walk_host(
+      top, [](const volume::HostItem&) {},
+      [](const volume::HostItem& item) {
+        must(unlinkat(item.entry.directory, item.entry.name, AT_REMOVEDIR), "cannot remove {}",
+             item.entry.name);
+      });
+}
+
+// Other machines may be using the files, or moving them too.
+bool may_be_shared(std::string_view type) {
+  constexpr std::array kShared{"nfs",  "nfs4",  "cifs",   "smb3",     "9p",   "afs",
+                               "ceph", "ocfs2", "lustre", "virtiofs", "gfs2", "fuse"};
+  return std::ranges::count(kShared, type.substr(0, type.find('.'))) > 0;
+}
+
+// One folder and its aside folder. That has `files` only while the list of names is valid.
+class Aside {
+ public:
+  Aside(const Fd& folder, Path name) : folder_(folder), name_(std::move(name)) {
+    must(fstat(folder.get(), &before_), "cannot inspect {}", name_.string());
+    if (!has_files_aside("", folder.get())) return;
+    open();
+    files_ = open_child(aside_, kFiles);
+    if (files_) {
+      listed_ = decode<Names>(read_file(path_to(aside_) / kList));
+    } else if (errno != ENOENT) {
+      throw SystemError(errno, "cannot open " + shown());
+    }
+  }
+
+  void fill(const Names& staying) {
+    if (!files_ && !begin(staying)) return;
+    const Names aside = children_of(files_);
+    Names moving;
+    for (const std::string& name : children_of(folder_)) {
+      if (listed_.contains(name) && !aside.contains(name) && !staying.contains(name)) {
+        moving.insert(name);
+      }
+    }
+    move(moving, folder_, files_);
+    if (const auto other = find_newcomer()) {
+      throw Error("{} was put there after `init`, and the group does not have it",
+                  (name_ / *other).string());
+    }
+  }
+
+  void empty() {
+    if (!aside_) return;
+    if (files_) {
+      const Names aside = children_of(files_);
+      if (const auto other = find_newcomer(); other && !aside.empty()) {
+        throw Error(
+            "{} was put there after `init`, so the files from before stay in {}: move them out, or "
+            "remove that folder",
+            (name_ / *other).string(), shown());
+      }
+      for (const std::string& name : children_of(folder_)) {
+        if (aside.contains(name)) remove_empty_folders(path_to(folder_) / name);
+      }
+      move(aside, files_, folder_);
+      must(unlinkat(aside_.get(), kFiles, AT_REMOVEDIR), "cannot remove {}", shown());
+      sync(aside_);
+    }
+    for (const char* name : {kList, kNote}) unlinkat(aside_.get(), name, 0);
+    must(unlinkat(folder_.get(), kAsideFolder, AT_REMOVEDIR), "cannot remove {}", shown());
+    finish();
+  }
+
+ private:
+  std::string shown() const { return name_ / kAsideFolder; }
+
+  // Whoever may write in the folder may exchange it at any time.
+  void open() {
+    aside_ = open_child(folder_, kAsideFolder);
+    struct stat status {};
+    if (!aside_ || fstat(aside_.get(), &status) != 0 || !is_aside_folder(kAsideFolder, status)) {
+      throw Error("{} is not root's, with mode {:o}", shown(), kAsideMode);
+    }
+  }
+
+  // Returns false if there is nothing to set aside.
+  bool begin(const Names& staying) {
+    listed_ = children_of(folder_);
+    if (aside_) listed_.erase(kAsideFolder);
+    if (std::ranges::includes(staying, listed_)) return false;
+    if (!aside_) {
+      must(mkdirat(folder_.get(), kAsideFolder, kAsideMode), "cannot create {}", shown());
+      if (!has_files_aside("", folder_.get())) unlinkat(folder_.get(), kAsideFolder, AT_REMOVEDIR);
+      open();
+    }
+    write(kNote, bytes_of(kNoteText));
+    write(kList, encode(listed_));
+    sync(aside_);
+    must(mkdirat(aside_.get(), kFiles, S_IRWXU), "cannot create a folder in {}", shown());
+    sync(aside_);
+    sync(folder_);
+    files_ = open_file(path_to(aside_) / kFiles, O_RDONLY | O_DIRECTORY);
+    return true;
+  }
+
+  void write(const char* name, ByteView content) const {
+    const Fd file = open_file(path_to(aside_) / name, O_WRONLY | O_CREAT | O_TRUNC);
+    write_at(file.get(), content, 0);
+    sync(file);
+  }
+
+  void move(const Names& names, const Fd& from, const Fd& to) const {
+    std::optional<SystemError> first;
+    for (const std::string& name : names) {
+      if (renameat2(from.get(), name.c_str(), to.get(), name.c_str(), RENAME_NOREPLACE) == 0) {
+        continue;
+      }
+      const int code = errno;
+      if (!first) first.emplace(code, "cannot move " + (name_ / name).string());
+    }
+    sync(files_);
+    finish();
+    if (first) throw SystemError(*first);
+  }
+
+  void finish() const {
+    const std::array times{before_.st_atim, before_.st_mtim};
+    futimens(folder_.get(), times.data());
+    sync(folder_);
+  }
+
+  std::optional<std::string> find_newcomer() const {
+    const Names aside = children_of(files_);
+    for (const std::string& name : children_of(folder_)) {
+      const bool is_original = listed_.contains(name) && !aside.contains(name);
+      if (name != kAsideFolder && !is_original && !has_only_folders(path_to(folder_) / name)) {
+        return name;
+      }
+    }
+    return std::nullopt;
+  }
+
+  const Fd& folder_;
+  Path name_;
+  struct stat before_ {};
+  Fd aside_;
+  Fd files_;
+  Names listed_;
+};
+
+class Walk {
+ public:
+  // It is told which of the folder's children lead to mounts, and the folder's own mount.
+  using Step = std::function<void(Aside&, const Names& staying, const Mount& mount)>;
+
+  explicit Walk(Step step) : step_(std::move(step)) {}
+
+  void run(const Fd& top, const Path& name) {
+    // A cover's own mounts are not those of the folder under it.
+    std::erase_if(mounts_,
+                  [&](const Mount& mount) { return mount.point == name && is_of_a_cover(mount); });
+    visit(open_child(top, "."), name);
+    if (first_) throw Error("{}", *first_);
+  }
+
+ private:
+  void visit(const Fd& folder, const Path& name) try {
+    must(folder.get(), "cannot open {}", name.string());
+    Names ways;
+    for (const Mount& mount : mounts_) {
+      if (mount.point != name && is_within(mount.point, name)) {
+        ways.insert(*mount.point.lexically_relative(name).begin());
+      }
+    }
+    // In a chroot, the table may lack the root's.
+    const Mount* listed = mount_holding(mounts_, name);
+    const Mount own = listed != nullptr ? *listed : Mount();
+    if (may_be_shared(own.type)) return;
+    for (const std::string& way : ways) {
+      if (const Fd inner = open_child(folder, way)) visit(inner, name / way);
+    }
+    Aside aside(folder, name);
+    step_(aside, ways, own);
+  } catch (const std::exception& error) {
+    if (!first_) first_ = error.what();
+    return;
+  }
+
+  Step step_;
+  std::vector<Mount> mounts_ = list_mounts();
+  std::optional<std::string> first_;
+};
+
+}  // namespace
+
+void set_aside(const Fd& folder, const Path& name) {
+  Walk([](Aside& aside, const Names& staying, const Mount& mount) {
+    if (!mount.is_read_only) aside.fill(staying);
+  }).run(folder, name);
+}
+
+void put_back(const Fd& folder, const Path& name) {
+  Walk([](Aside& aside, const Names&, const Mount&) { aside.empty(); }).run(folder, name);
+}
+
+}  // namespace understudy::view

@@ -1,0 +1,18 @@
+// Moves a host folder's children into its aside folder, and back. Each step is one rename, and the
+// list of names is durable before the first, so either can follow a crash in either.
+#pragma once
+
+#include "base/files.h"
+
+namespace understudy::view {
+
+// `name` is the folder's in the table of mounts. What is mounted below it stays where it is, with
+// the way there, and is treated likewise. Both do what they can, and then throw if anything is
+// left.
+
+// Leaves alone what is mounted read-only, and what other machines may share.
+void set_aside(const Fd& folder, const Path& name);
+// Never mixes them with files that have been put in the folder meanwhile.
+void put_back(const Fd& folder, const Path& name);
+
+}  // namespace understudy::view

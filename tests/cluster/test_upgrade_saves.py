@@ -1,0 +1,42 @@
+"""The server's last save, when an upgrade stops it."""
+
+from evaluator import EVALUATOR, evaluate
+from harness.lab import wait_for
+from upgrading import end_old_group, old_programs, serve, start_old_group, state, upgrade
+
+
+def ask(lab, expression):
+    with lab.connect(7000) as client:
+        return evaluate(client, expression)
+
+
+def on_stop(lab, delay, action):
+    ask(lab, "__import__('signal').signal(15, lambda *_: "
+        f"[__import__('time').sleep({delay}), {action}])")
+
+
+def test_a_server_may_open_a_log_beneath_its_cover(start_lab, data):
+    (data / "log").mkdir()
+    lab = start_old_group(start_lab, EVALUATOR, "0.3.0", data=[data], set=[f'logs=["{data}/log"]'])
+    lab.run("mount", "-t", "tmpfs", "run", "/run")
+    cover = lab.spawn(old_programs("0.3.0") / "understudy", "cover", "--config", lab.config,
+                      "--name", "a", "--state", state(lab, "a"), on="a")
+    wait_for(lambda: lab.run("cat", "/proc/mounts").stdout.count(f" {data} ") == 2, "the cover")
+    on_stop(lab, 4, "open('log/last', 'w'), os.mkdir('saved'), os._exit(0)")
+    cover.terminate()
+    cover.wait()
+    end_old_group(lab, "clean-stop")
+    upgrade(lab)
+    serve(lab)
+    assert ask(lab, "os.path.exists('saved')") == "True"
+
+
+def test_an_upgrade_asks_before_it_goes_on_from_a_save_that_failed(start_lab, data):
+    lab = start_old_group(start_lab, EVALUATOR, "0.3.0", data=[data])
+    on_stop(lab, 2, "os.mkdir('begun'), os._exit(3)")
+    end_old_group(lab)
+    for _ in range(2):
+        assert all("status 3, so it may have failed" in said for said in upgrade(lab, code=1))
+    upgrade(lab, "--kill")
+    serve(lab)
+    assert ask(lab, "os.listdir()") == "['begun']"

@@ -1,0 +1,134 @@
+#include "gateway/standing.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "gateway/starvation.h"
+
+namespace understudy::gateway {
+namespace {
+
+// Two gateways of two groups.
+class GatewayStanding : public testing::Test {
+ protected:
+  struct Gateway {
+    std::set<std::string> served{"one", "two"};
+    bool hears_majority = true;
+    bool slow = false;
+    Standing::Services services{{"one", {}}, {"two", {}}};
+    Standing standing;
+    int reviews_given_up = 0;
+
+    bool gives_up() const { return !standing.gives_up().empty(); }
+  };
+
+  GatewayStanding() { pass(1s); }
+
+  void pass(Duration time) {
+    for (const Instant end = now + time; now < end;) {
+      now += Standing::kInterval;
+      review(own, other);
+      review(other, own);
+    }
+  }
+
+  void review(Gateway& gateway, const Gateway& peer) const {
+    for (auto& [group, service] : gateway.services) {
+      if (gateway.served.contains(group)) service.note(now);
+      if (gateway.hears_majority) service.heard_majority = now;
+      if (gateway.slow) service.slow = now;
+    }
+    gateway.standing.review(gateway.services, true, now);
+    gateway.reviews_given_up += gateway.gives_up() ? 1 : 0;
+    if (linked && gateway.standing.is_in_trouble()) {
+      gateway.standing.hear("peer", peer.standing.answer(now.time_since_epoch(), now));
+    }
+  }
+
+  Instant now = Instant() + 1h;
+  Gateway own;
+  Gateway other;
+  bool linked = true;
+};
+
+TEST_F(GatewayStanding, GivesUpWhileAnotherIsServedEvenThroughAFailover) {
+  own.served = {"one"};
+  pass(550ms);
+  EXPECT_TRUE(own.gives_up());
+  own.reviews_given_up = 0;
+  other.served = {"one"};
+  pass(700ms);
+  other.served = {"one", "two"};
+  pass(1300ms);
+  EXPECT_EQ(own.reviews_given_up, 2s / Standing::kInterval);
+  other.served = {"one"};
+  pass(1600ms);
+  EXPECT_FALSE(own.gives_up()) << "somebody must refuse";
+  EXPECT_EQ(other.reviews_given_up, 0);
+}
+
+TEST_F(GatewayStanding, KeepsItsClientsThroughAnOutage) {
+  own.served = {};
+  pass(150ms);
+  other.served = {};
+  own.hears_majority = other.hears_majority = false;
+  pass(5s);
+  other.served = {"one", "two"};
+  pass(250ms);
+  own.served = other.served;
+  pass(1s);
+  EXPECT_EQ(own.reviews_given_up + other.reviews_given_up, 0);
+}
+
+TEST_F(GatewayStanding, TwoThatEachLackAGroupBothStay) {
+  own.served = {"one"};
+  other.served = {"two"};
+  pass(5s);
+  EXPECT_EQ(own.reviews_given_up + other.reviews_given_up, 0);
+}
+
+TEST_F(GatewayStanding, OneThatIsAloneStepsAsideOnce) {
+  own.served = {};
+  own.hears_majority = linked = false;
+  pass(550ms);
+  EXPECT_TRUE(own.gives_up());
+  pass(60s);
+  EXPECT_EQ(own.reviews_given_up, Standing::kStepAside / Standing::kInterval);
+  EXPECT_TRUE(own.standing.is_alone());
+  EXPECT_FALSE(other.standing.is_alone());
+}
+
+TEST_F(GatewayStanding, ALoadThatIsSlowAnywhereIsNotPassedToAndFro) {
+  own.slow = true;
+  pass(150ms);
+  EXPECT_TRUE(own.gives_up());
+  own.slow = false;
+  other.slow = true;
+  pass(Standing::kSlowFor / 2);
+  EXPECT_EQ(other.reviews_given_up, 0);
+  EXPECT_FALSE(own.gives_up());
+  int moves = 0;
+  for (const Instant end = now + 10min; now < end; pass(Standing::kInterval)) {
+    if (!(own.slow ? own : other).gives_up()) continue;
+    std::swap(own.slow, other.slow);
+    ++moves;
+    pass(500ms);
+  }
+  EXPECT_LE(moves, 10);
+}
+
+TEST(Starvation, TakesRepeatedWaitsButNotWorkOrOneFreeze) {
+  Starvation starvation;
+  for (int i = 0; i < 1000; ++i) {
+    ASSERT_FALSE(starvation.tick(80ms, 60ms));
+    ASSERT_FALSE(starvation.tick(18ms, 3ms));
+  }
+  EXPECT_FALSE(starvation.tick(5s, 0ms));
+  starvation = {};
+  Duration waited{};
+  while (!starvation.tick(50ms, 3ms)) ASSERT_LT(waited += 50ms, 550ms);
+}
+
+}  // namespace
+}  // namespace understudy::gateway

@@ -1,0 +1,79 @@
+#include "replica/policy/log_bound.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/replica/trio.h"
+
+namespace understudy::replica {
+namespace {
+
+class SmallDisk : public Storage {
+ public:
+  void ask_disk(log::DiskRequest) override {}
+  uint64_t spare_log_room() const override { return 0; }
+  uint64_t utmost_log_room() const override { return 24 * kMiB; }
+  std::optional<CheckpointNote> stored_checkpoint() override { return {}; }
+  void fetch_checkpoint(Slot, Index) override {}
+  bool mend_checkpoint() override { return false; }
+  std::optional<Index> checkpoint_being_copied() const override { return {}; }
+};
+
+// Seen from a backup that is copying a checkpoint.
+class LogBoundTest : public testing::Test, public Trio {
+ protected:
+  LogBoundTest() { own.settings.log_size = 8 * kMiB; }
+
+  // Returns the most entries that its log held.
+  Index log_mebibytes(int count) {
+    Index most = 0;
+    for (; count > 0; --count) {
+      primary.node.propose(SharedBytes(Bytes(kMiB)));
+      run_for(20ms);
+      for (const Member* peer : {&primary, &other}) {
+        if (peer->is_cut_off) continue;
+        own.peers.heard(
+            peer->slot(),
+            {.epoch = peer->node.epoch(), .health = {.sound = true}, .kept = peer->node.durable()},
+            now);
+      }
+      bound.turn({.transferring = true}, now);
+      own.hints.full = bound.is_full();
+      exchange();
+      most = std::max(most, own.node.last().index - own.node.first_index());
+    }
+    return most;
+  }
+
+  Member& primary = leader();
+  Member& own = backup(1);
+  Member& other = backup(2);
+  SmallDisk disk;
+  LogBound bound{own.view(), own.node, disk};
+};
+
+TEST_F(LogBoundTest, DropsWhatBothPeersHoldAndGivesEachLateCopyTwiceTheRoom) {
+  EXPECT_LE(log_mebibytes(40), 8U);
+  EXPECT_FALSE(own.node.has_state());
+  bound.copy_arrived();
+  EXPECT_EQ(log_mebibytes(40), 15U);
+  for (int i = 0; i < 5; ++i) bound.copy_arrived();
+  EXPECT_EQ(log_mebibytes(80), 31U);
+  EXPECT_EQ(own.node.last(), primary.node.last());
+}
+
+TEST_F(LogBoundTest, StallsRatherThanDropTheSecondCopyOfAnEntry) {
+  const Index first = own.node.first_index();
+  other.is_cut_off = true;
+  EXPECT_LE(log_mebibytes(40), 34U);
+  EXPECT_EQ(own.node.first_index(), first);
+  EXPECT_LT(primary.node.commit(), primary.node.last());
+
+  other.is_cut_off = false;
+  primary.node.link_up(other.slot(), log::Channel::kData);
+  log_mebibytes(5);
+  run_for(2s);
+  EXPECT_EQ(own.node.last(), primary.node.last());
+}
+
+}  // namespace
+}  // namespace understudy::replica

@@ -1,8 +1,7 @@
-find_package(fmt REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(Threads REQUIRED)
 
-add_part(base fmt::fmt-header-only Boost::headers Threads::Threads)
+add_part(base Boost::headers Threads::Threads)
 set_source_files_properties(hash_avx2.cc PROPERTIES COMPILE_OPTIONS "-mavx2;-O3")
 target_include_directories(us_base PUBLIC ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(us_base PUBLIC UNDERSTUDY_VERSION="${PROJECT_VERSION}")

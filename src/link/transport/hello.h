@@ -10,7 +10,7 @@ namespace understudy::link {
 
 // Raise it with any change to a message that crosses a link. Administration is JSON and is let
 // through between versions, so that `status` and `switchover` work during an upgrade.
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 
 enum class Purpose : uint8_t {
   kPeerControl,

@@ -18,9 +18,9 @@
 namespace understudy::runtime {
 
 // Changes whenever the same log could make a server behave differently.
-inline constexpr uint32_t kRuntimeVersion = 4;
+inline constexpr uint32_t kRuntimeVersion = 5;
 // Of the runtime's own state in a checkpoint.
-inline constexpr uint32_t kStateFormat = 3;
+inline constexpr uint32_t kStateFormat = 4;
 
 // The processor as the server sees it: the features that all members have. Opaque outside the
 // runtime; see cpu_profile.h.

@@ -23,8 +23,11 @@ QUICK_SHARE = {
              "slow_replication", "lose_both_backups", "export_while_serving"],
 }
 
+pytestmark = pytest.mark.timed
 
-@pytest.fixture(scope="module", params=QUICK_SHARE)
+
+@pytest.fixture(scope="module", params=[
+    pytest.param(name, marks=pytest.mark.xdist_group(f"audit-{name}")) for name in QUICK_SHARE])
 def original(request, tmp_path_factory):
     folder, kinds = tmp_path_factory.mktemp("audit"), QUICK_SHARE[request.param]
     own_disks = os.access("/dev/loop-control", os.W_OK)

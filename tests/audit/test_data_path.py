@@ -12,6 +12,7 @@ from .run import Plan, run
 from .scene import SETS
 
 
+@pytest.mark.timed
 @pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="needs disks that stick")
 def test_clients_see_nothing_of_entries_that_ran_and_were_lost(tmp_path):
     run(Plan("diod", faults=len(SETS["fifth"]), kinds=["fifth"]), tmp_path)
@@ -22,6 +23,7 @@ def test_clients_see_nothing_of_entries_that_ran_and_were_lost(tmp_path):
     shutil.rmtree(tmp_path)
 
 
+@pytest.mark.timed
 @pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="needs disks of its own")
 def test_nothing_is_lost_with_the_disks_caches(tmp_path):
     kinds = ["crash_everything", "crash_all_three"]

@@ -10,8 +10,11 @@ import pytest
 from .check import Verdict, load
 from .run import Plan, run
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not os.access("/dev/fuse", os.W_OK),
-                                reason="mounts a view, and runs a command as another user")
+pytestmark = [
+    pytest.mark.timed,
+    pytest.mark.xdist_group("audit-services"),
+    pytest.mark.skipif(os.geteuid() != 0 or not os.access("/dev/fuse", os.W_OK),
+                       reason="mounts a view, and runs a command as another user")]
 
 KINDS = ["stream_through_power_loss", "view_through_crash", "refuse_memory_through_partition",
          "fill_volume_through_crash", "fragment_through_crash", "hide_port_through_partition"]

@@ -24,7 +24,9 @@ PUBLISH = "return redis.call('PUBLISH', 'numbers', redis.call('INCR', 'n')..' '.
 FILLER = "x" * 700
 FILE_BYTES = 96 << 20
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the audit needs root")
+pytestmark = [
+    pytest.mark.timed,
+    pytest.mark.skipif(os.geteuid() != 0, reason="the audit needs root")]
 
 
 @pytest.fixture

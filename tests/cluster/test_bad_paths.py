@@ -12,6 +12,7 @@ def drop_large_packets(lab, source, to):
         f"ip daddr {lab.machine(to).address} meta length > 1400 drop; }}; }}"))
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("one_by_one", [False, True])
 def test_a_primary_whose_entries_reach_no_backup_resigns(start_lab, one_by_one):
     lab = start_lab(EVALUATOR)
@@ -24,6 +25,7 @@ def test_a_primary_whose_entries_reach_no_backup_resigns(start_lab, one_by_one):
     assert "reach neither backup" in lab.machine(primary).log.read_text()
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("state", ["drained", "rebuilding"])
 def test_it_resigns_too_while_a_backup_could_not_take_over(start_lab, state):
     lab = start_lab(EVALUATOR)
@@ -44,6 +46,7 @@ def test_it_resigns_too_while_a_backup_could_not_take_over(start_lab, state):
         assert evaluate(connection, f"len('{'x' * 8000}')") == "8000"
 
 
+@pytest.mark.timed
 def test_a_primary_that_commits_nothing_is_down_whoever_asks(start_lab):
     lab = start_lab(EVALUATOR)
     with editing(lab) as config:
@@ -67,6 +70,7 @@ def test_a_primary_that_commits_nothing_is_down_whoever_asks(start_lab):
     wait_for(lambda: fetch(lab, primary, "/ready")[0] == 200, "the primary to be ready")
 
 
+@pytest.mark.timed
 def test_backups_that_cannot_reach_each_other_protect_nothing(start_lab):
     lab = start_lab(EVALUATOR)
     one, other = lab.backups()

@@ -60,6 +60,7 @@ def test_it_names_the_call_that_stands_in_the_way():
     assert code == 1 and "exited with status 1" in output and "system call msgget" in output
 
 
+@pytest.mark.timed
 def test_it_says_when_clients_could_not_reach_the_server():
     code, output = check("--seconds", 1, "--", "redis-server", "--bind", "127.0.0.1")
     assert code == 1 and "must listen on 0.0.0.0" in output

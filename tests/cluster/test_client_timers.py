@@ -11,6 +11,8 @@ from harness.servers import redis
 
 STALL_S = 8
 
+pytestmark = pytest.mark.timed
+
 
 def timeout_s(connection):
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 12)

@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 
+import pytest
 from deadly import signal_runtimes
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
@@ -38,6 +39,7 @@ def test_installing_another_release_changes_nothing_for_running_replicas(start_l
         assert evaluate(connection, "secret") == "42"
 
 
+@pytest.mark.timed
 def test_a_replayed_computation_is_not_taken_for_a_spin(start_lab, data):
     lab = start_lab(EVALUATOR, data=data, set=['stop_timeout="1s"'])
     with lab.connect(7000, timeout=120) as connection:
@@ -60,6 +62,7 @@ def test_a_replayed_computation_is_not_taken_for_a_spin(start_lab, data):
     assert not any(each["divergences"] for each in lab.group()["replicas"])
 
 
+@pytest.mark.timed
 def test_a_server_that_exits_does_not_wait_for_backups_that_cannot_run(start_lab, tmp_path):
     lab = start_lab(EVALUATOR)
     backups, primary = give_backups_own_programs(lab, tmp_path), lab.primary()

@@ -208,6 +208,7 @@ def test_tar_moves_a_tree_in_and_out(start, tmp_path):
     subprocess.run(["diff", "-r", "--no-dereference", tree, back], check=True)
 
 
+@pytest.mark.timed
 def test_a_slow_end_holds_up_only_its_own_stream(start):
     lab = start()
     unread = spawn(lab, "yes | tee written")

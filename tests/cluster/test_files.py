@@ -195,6 +195,7 @@ def test_changes_on_the_host_reach_the_server(start, scratch, then):
     assert not any(each.get("divergences") for each in server.lab.group()["replicas"])
 
 
+@pytest.mark.timed
 def test_a_file_that_changes_across_a_failover_is_never_a_mixture(start, scratch):
     size = 48 << 20
     (scratch / "big").write_bytes(b"a" * size)
@@ -364,6 +365,7 @@ def test_the_cache_forgets_rather_than_grow(start, scratch):
     assert server.read(scratch / "file") == "edited"
 
 
+@pytest.mark.timed
 def test_stores_to_a_mapped_file_reach_a_rebuilt_replica_and_an_export(start, data, tmp_path):
     (data / "mapped").write_bytes(bytes(1 << 20))
     server = start()

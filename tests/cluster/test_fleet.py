@@ -3,6 +3,7 @@
 import subprocess
 import sys
 
+import pytest
 from harness.fleet_plan import Fleet, generators_for, share_out
 from harness.lab import ROOT, wait_for
 from harness.servers import redis
@@ -27,6 +28,7 @@ def test_groups_that_share_machines_have_distinct_machines_and_ports():
     assert len({(replica.host, replica.port) for group in groups for replica in group}) == 21
 
 
+@pytest.mark.timed
 def test_a_fleet_runs_from_its_bundle_through_a_crash(start_lab, data, tmp_path):
     lab = start_lab(redis(data), bare=True, spares=5)
     replicas, clients = ["spare1", "spare2", "spare3"], ["spare4", "spare5"]

@@ -16,6 +16,7 @@ HELD_BYTES_LIMIT = 64 << 20
 IP_MTU_DISCOVER = 10
 
 
+@pytest.mark.timed
 def test_an_outage_in_one_group_leaves_another_alone(start_lab, data):
     server = redis(data)
     lab = start_lab(server, groups=2, set_gateway=["threads = 1"])
@@ -42,6 +43,7 @@ def test_an_outage_in_one_group_leaves_another_alone(start_lab, data):
                 assert [replies.readline(), replies.readline()] == [b"$8192\r\n", chunk + b"\r\n"]
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("fault, cure", [("cut", "heal"), ("pause", "resume")])
 def test_a_gateway_that_was_away_refuses_nobody_on_its_return(start_lab, data, fault, cure):
     server = redis(data)
@@ -119,6 +121,7 @@ def test_a_client_behind_a_router_that_fragments_is_served(start_lab, data, offl
     assert int(lab.run("nstat", "-asz", "IpFragOKs", on="router").stdout.split()[2]) > 1000
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("options", ["--groups 128 --busy-groups 128", "--bytes 60000"])
 def test_the_benchmark_gets_its_echoes(options):
     report = subprocess.run(

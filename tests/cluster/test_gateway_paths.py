@@ -101,6 +101,7 @@ def echo(client, size):
         assert reply.readline() + reply.read(size + 2) == b"$%d\r\n%b\r\n" % (size, bytes(size))
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("size", [8000, MIB])
 @pytest.mark.parametrize("inbound", [True, False])
 def test_a_path_to_the_gateway_that_drops_large_frames_is_got_round(start_lab, data, inbound, size):
@@ -113,6 +114,7 @@ def test_a_path_to_the_gateway_that_drops_large_frames_is_got_round(start_lab, d
             lab.wait_ready()
 
 
+@pytest.mark.timed
 def test_a_primary_that_receives_no_large_frame_hands_over(start_lab, data):
     lab = start_lab(redis(data))
     with lab.connect(6379, timeout=PROMISED_PAUSE) as client:
@@ -138,6 +140,7 @@ def crawl(lab, machine, mbit):
             "64kb", "latency", "50ms", on=machine)
 
 
+@pytest.mark.timed
 def test_a_lossy_path_to_the_gateway_is_got_round_once(start_lab, data):
     server = diod(data)
     lab = start_lab(server, no_offload=True)
@@ -163,12 +166,14 @@ def logs_of_a_load_that_fills_every_path_alike(start_lab, data):
     return logs
 
 
+@pytest.mark.timed
 def test_a_load_that_fills_every_path_alike_causes_no_flapping(start_lab, data):
     logs = logs_of_a_load_that_fills_every_path_alike(start_lab, data)
     assert logs.count("no longer the primary") <= 1
     assert "network is slow" not in logs
 
 
+@pytest.mark.timed
 def test_a_gateway_that_was_away_is_not_taken_for_slow(start_lab, data):
     server = redis(data)
     lab = start_lab(server, gateways=2)
@@ -184,6 +189,7 @@ def test_a_gateway_that_was_away_is_not_taken_for_slow(start_lab, data):
     assert "network is slow" not in lab.machine("g1").log.read_text()
 
 
+@pytest.mark.timed
 def test_a_gateway_whose_own_network_crawls_gives_up(start_lab, data):
     server = diod(data)
     lab = start_lab(server, gateways=2)

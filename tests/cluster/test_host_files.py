@@ -106,6 +106,7 @@ def test_stuck_host_files_hold_up_no_others(on_faulty_hosts, faults, scratch):
     assert server("all(looks)")
 
 
+@pytest.mark.timed
 def test_a_file_that_hangs_on_the_primary_is_read_elsewhere(on_faulty_hosts, faults, scratch):
     server = on_faulty_hosts
     lab = server.lab

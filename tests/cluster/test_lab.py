@@ -168,6 +168,7 @@ def test_a_server_that_fails_to_start_is_quoted(tmp_path):
     assert not (tmp_path / "lab").exists()
 
 
+@pytest.mark.timed
 def test_a_server_that_keeps_ending_once_it_listens_is_quoted(tmp_path):
     lab = Lab(tmp_path / "lab")
     source = "import socket, time; s = socket.create_server(('', 80)); time.sleep(0.5); exit('no')"

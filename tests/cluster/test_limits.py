@@ -107,6 +107,7 @@ def test_mappings_follow_the_least_machine_as_it_changes(start_lab, machines):
     wait_for(lambda: mappings_allowed() > 57000, "the higher limit")
 
 
+@pytest.mark.timed
 def test_the_default_memory_limit_bounds_what_all_processes_touch(start_lab, machines):
     machines.set("c", mebibytes=800)
     lab = start_lab(EVALUATOR, program=machines.program)
@@ -120,6 +121,7 @@ def test_the_default_memory_limit_bounds_what_all_processes_touch(start_lab, mac
     assert error == "ENOMEM" and 2 <= count <= 12
 
 
+@pytest.mark.timed
 def test_a_memory_limit_that_is_set_counts_what_is_untouched(start_lab):
     lab = start_lab(EVALUATOR)
     with editing(lab) as config:
@@ -130,6 +132,7 @@ def test_a_memory_limit_that_is_set_counts_what_is_untouched(start_lab):
     assert ask("until_refused(lambda: (reserve(600), time.sleep(0.3)), 5)") == ("ENOMEM", 1)
 
 
+@pytest.mark.timed
 def test_a_process_that_touches_more_than_the_machines_have_is_killed_alone(start_lab, machines):
     for name in "abc":
         machines.set(name, mebibytes=512)

@@ -22,6 +22,7 @@ def assert_fails(result):
         result.check()
 
 
+@pytest.mark.timed
 def test_a_sound_server_passes_and_gets_the_traffic_asked_for(start_lab, server):
     lab = start_lab(server, bare=True)
     with Load(lab, server, connections=300, requests=2000, upload_mb=8, seconds=3) as load:
@@ -33,6 +34,7 @@ def test_a_sound_server_passes_and_gets_the_traffic_asked_for(start_lab, server)
         "chatty", "uploader", "downloader", "slow reader", "idle"}
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("preset", ["requests", "upload", "download"])
 def test_closed_loops_pass(start_lab, server, preset):
     lab = start_lab(server, bare=True)
@@ -40,6 +42,7 @@ def test_closed_loops_pass(start_lab, server, preset):
         assert load.wait().check()["requests"] > 10
 
 
+@pytest.mark.timed
 def test_weights_divide_the_load_and_results_are_kept_apart(start_lab, data):
     lab = start_lab(diod(data), bare=True, groups=2)
     targets = [f"{lab.addresses[0]}=3", lab.addresses[1]]
@@ -52,6 +55,7 @@ def test_weights_divide_the_load_and_results_are_kept_apart(start_lab, data):
     assert second["connected"] == 30 and second["resets"] > 0
 
 
+@pytest.mark.timed
 def test_a_killed_server_counts_as_resets(start_lab, server):
     lab = start_lab(server, bare=True)
     with Load(lab, server, **SMALL) as load:
@@ -72,6 +76,7 @@ def test_a_silent_crash_counts_as_a_pause_without_end(start_lab, server):
     assert result["unanswered"] > 0 and result["worst_pause_ms"] > 2000
 
 
+@pytest.mark.timed
 def test_a_freeze_is_measured(start_lab, server):
     lab = start_lab(server, bare=True)
     with Load(lab, server, **SMALL) as load:
@@ -86,6 +91,7 @@ def test_a_freeze_is_measured(start_lab, server):
     assert result["intact"] and 1500 < result["worst_pause_ms"] < longest_ms
 
 
+@pytest.mark.timed
 def test_a_slow_readers_own_delay_is_no_pause(start_lab, server):
     lab = start_lab(server, bare=True)
     with Load(lab, server, seconds=2, **SMALL) as load:

@@ -10,6 +10,7 @@ from harness.load import Load
 from harness.servers import diod, redis
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("name", ["diod", "redis"])
 def test_the_demo_passes(name, tmp_path):
     done = subprocess.run([ROOT / "bench/demo", "--server", name, "--seed", "1"], text=True,
@@ -19,6 +20,7 @@ def test_the_demo_passes(name, tmp_path):
     assert not list(tmp_path.iterdir())
 
 
+@pytest.mark.timed
 def test_connections_outlive_each_machine_in_turn(start_lab, server):
     lab = start_lab(server)
     with Load(lab, server, connections=300) as load:
@@ -31,6 +33,7 @@ def test_connections_outlive_each_machine_in_turn(start_lab, server):
         load.finish().check()
 
 
+@pytest.mark.timed
 def test_a_crash_while_clients_are_connecting_loses_none(start_lab, server):
     lab = start_lab(server)
     lab.shape("client", delay_ms=5)
@@ -41,6 +44,7 @@ def test_a_crash_while_clients_are_connecting_loses_none(start_lab, server):
         load.finish().check()
 
 
+@pytest.mark.timed
 def test_flows_move_between_gateways(start_lab, server):
     lab = start_lab(server, gateways=2)
     with Load(lab, server, connections=300) as load:

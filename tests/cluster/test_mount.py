@@ -171,6 +171,7 @@ def test_what_is_open_keeps_its_version(start, work):
     wait_for_text(view / "small", "new")
 
 
+@pytest.mark.timed
 @needs_fuse
 def test_looking_costs_a_backup_a_checkpoint_only_after_a_change(start, work):
     (work / "data/note").write_text("first")
@@ -197,6 +198,7 @@ def test_looking_costs_a_backup_a_checkpoint_only_after_a_change(start, work):
     assert note.read_text() == "third"
 
 
+@pytest.mark.timed
 @needs_fuse
 def test_a_backup_goes_on_under_writes_and_through_the_crash_of_its_source(start, work):
     (work / "data/calm").mkdir()
@@ -246,6 +248,7 @@ def test_export_of_one_file_fetches_little_more(start, work):
     assert bytes_received(lab) - received < MIB
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("overwritten", [False, True])
 def test_export_is_of_one_moment_despite_the_crash_of_its_source(start, work, overwritten):
     size = 48 * MIB

@@ -39,6 +39,7 @@ def names(start_lab):
     return Names(start_lab(COMMAND))
 
 
+@pytest.mark.timed
 def test_a_name_is_asked_for_once_and_a_truncated_reply_again_over_tcp(names):
     names.use(CLIENT)
     for label in ("plain", "large"):

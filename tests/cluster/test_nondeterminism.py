@@ -14,7 +14,7 @@ from misbehaving import misbehaving_server, needs_rdrand
 
 REPLY_SIZE = 8 * 32768
 
-pytestmark = needs_rdrand
+pytestmark = [pytest.mark.timed, needs_rdrand]
 
 
 class Drawer:

@@ -109,6 +109,7 @@ def assert_none_diverged(lab):
     assert not any(each.get("divergences") for each in lab.group()["replicas"])
 
 
+@pytest.mark.timed
 def test_connections_survive_a_crash_and_a_rebuild(start_lab, server):
     lab = start_lab(server, set=SETTINGS, program=ON_OLD_KERNEL)
     with generator.Load(lab, server, connections=300) as load:
@@ -124,6 +125,7 @@ def test_connections_survive_a_crash_and_a_rebuild(start_lab, server):
     assert_none_diverged(lab)
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("command", [languages.node, languages.static_go])
 def test_sessions_move_between_kinds_of_host(start_lab, tmp_path, command):
     lab = start_mixed(start_lab, command(tmp_path))

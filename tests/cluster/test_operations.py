@@ -23,6 +23,7 @@ def ask_redis(lab, *words):
     return lab.run("redis-cli", "-h", lab.address, *words).stdout.strip()
 
 
+@pytest.mark.timed
 def test_switchover_goes_where_it_is_told_and_enters_the_history(start_lab, server):
     lab = start_lab(server)
     chosen = []
@@ -40,6 +41,7 @@ def test_switchover_goes_where_it_is_told_and_enters_the_history(start_lab, serv
     assert planned[:-1] == chosen
 
 
+@pytest.mark.timed
 def test_switchover_waits_for_a_backup_that_is_catching_up(start_lab, server):
     lab = start_lab(server)
     laggard = lab.backups()[0]
@@ -58,6 +60,7 @@ def test_switchover_waits_for_a_backup_that_is_catching_up(start_lab, server):
         load.wait_until_flowing()
 
 
+@pytest.mark.timed
 def test_switchover_to_a_dead_replica_is_refused(start_lab, server):
     lab = start_lab(server)
     primary = lab.primary()
@@ -67,6 +70,7 @@ def test_switchover_to_a_dead_replica_is_refused(start_lab, server):
     assert lab.primary() == primary
 
 
+@pytest.mark.timed
 def test_every_node_restarts_in_turn(start_lab, server):
     lab = start_lab(server, gateways=2)
     with under_load(lab, server) as load:
@@ -78,6 +82,7 @@ def test_every_node_restarts_in_turn(start_lab, server):
             wait_carrying(lab, "g1", "g2")
 
 
+@pytest.mark.timed
 def test_a_drained_machine_leads_nothing_until_it_is_undrained(start_lab, server):
     lab = start_lab(server)
     machine = lab.machine(lab.primary())
@@ -103,6 +108,7 @@ def test_drain_says_when_stopping_would_stall_the_group(start_lab, server):
     assert refusal.returncode == 1 and "would stall" in refusal.stderr
 
 
+@pytest.mark.timed
 def test_a_member_is_replaced_at_a_new_address_and_then_leads(start_lab, server):
     lab = start_lab(server, spares=1)
     with under_load(lab, server) as load:
@@ -118,6 +124,7 @@ def test_a_member_is_replaced_at_a_new_address_and_then_leads(start_lab, server)
         lab.crash("backup")
 
 
+@pytest.mark.timed
 def test_the_key_rotates_one_node_at_a_time(start_lab, server):
     lab = start_lab(server)
     key = lab.folder / tomllib.loads(lab.config.read_text())["key_file"]
@@ -136,6 +143,7 @@ def test_the_key_rotates_one_node_at_a_time(start_lab, server):
     assert "different cluster key" in lab.understudy("status", check=False).stdout
 
 
+@pytest.mark.timed
 def test_gateways_and_groups_come_and_go(start_lab, server):
     lab = start_lab(server, spares=1, gateways=2)
     spare = lab.machine("spare1").address
@@ -167,6 +175,7 @@ def test_gateways_and_groups_come_and_go(start_lab, server):
         lab.crash()
 
 
+@pytest.mark.timed
 def test_a_mistake_in_the_file_leaves_nodes_as_they_were(start_lab, server):
     lab = start_lab(server)
     with under_load(lab, server):
@@ -175,6 +184,7 @@ def test_a_mistake_in_the_file_leaves_nodes_as_they_were(start_lab, server):
         hang_up(lab, expect='did you mean "command"?')
 
 
+@pytest.mark.timed
 def test_reload_keeps_connections_and_restart_takes_new_settings(start_lab, data):
     server = redis(data)
     lab = start_lab(server)

@@ -39,6 +39,7 @@ def capabilities(root, node):
     return ",".join(["-all", *(name.lower().replace("cap_", "+") for name in names.split())])
 
 
+@pytest.mark.timed
 @pytest.mark.skipif(os.geteuid() != 0, reason="changes user")
 def test_the_package_survives_a_crash_with_the_privileges_of_its_units(root, start_lab, data):
     (data / "private").write_text("secret")

@@ -20,6 +20,8 @@ LAYOUTS = {"present": EXAMPLES / "keepalived.conf",
            "released": Path(__file__).with_name("keepalived-0.3.0.conf")}
 as_root = pytest.mark.skipif(os.geteuid() != 0, reason="keepalived runs its script as another user")
 
+pytestmark = pytest.mark.timed
+
 
 def ip(lab, machine, *commands):
     return lab.run("ip", "-batch", "-", on=machine, input="\n".join(commands)).stdout

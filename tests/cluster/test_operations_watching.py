@@ -38,6 +38,7 @@ def test_status_says_first_whether_a_crash_would_be_survived(start_lab, server):
         (name, "unreachable", False) for name in "abc"]
 
 
+@pytest.mark.timed
 def test_watch_and_history_show_a_failover(start_lab, server):
     lab = start_lab(server)
     watch = lab.spawn(UNDERSTUDY, "status", "--config", lab.config, "--watch", "--json",
@@ -54,6 +55,7 @@ def test_watch_and_history_show_a_failover(start_lab, server):
     assert f'takeovers by "{dead}" are missing' in history.stderr
 
 
+@pytest.mark.timed
 def test_metrics_hold_what_the_alerts_need(start_lab, server):
     lab = start_lab(server)
     with editing(lab) as config:
@@ -84,6 +86,7 @@ def test_alerts_fire_when_they_should(request):
     subprocess.run(["promtool", "test", "rules", cases], check=True)
 
 
+@pytest.mark.timed
 def test_doctor_works_beside_running_nodes_and_names_each_fix(start_lab, server):
     lab = start_lab(server)
 
@@ -111,6 +114,7 @@ def test_doctor_works_beside_running_nodes_and_names_each_fix(start_lab, server)
     assert re.search("FAILED.*chmod o=", doctor("a").stdout)
 
 
+@pytest.mark.timed
 def test_doctor_passes_only_while_a_client_would_be_served(start_lab, server):
     lab = start_lab(server)
 

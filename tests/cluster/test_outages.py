@@ -14,6 +14,7 @@ from operating import editing, hang_up
 SEND_ON_RELOAD = "__import__('signal').signal(1, lambda *_: client.send(b'news'))"
 
 
+@pytest.mark.timed
 def test_keepalive_spares_a_client_through_an_outage(start_lab, data):
     """The second gateway has no path to the client. Redis would give up after 3 + 3 s."""
     lab = start_lab(redis(data, "--tcp-keepalive", "3"), gateways=2)
@@ -30,6 +31,7 @@ def test_keepalive_spares_a_client_through_an_outage(start_lab, data):
     assert client.ask("INCR count") == ":2"
 
 
+@pytest.mark.timed
 def test_a_freeze_does_not_count_towards_the_user_timeout(start_lab):
     lab = start_lab(EVALUATOR)
     with lab.connect(7000, timeout=60) as client:
@@ -46,6 +48,7 @@ def test_a_freeze_does_not_count_towards_the_user_timeout(start_lab):
         assert evaluate(client, "1 + 1") == "2"
 
 
+@pytest.mark.timed
 def test_an_outage_does_not_count_against_the_client_of_a_removed_gateway(start_lab):
     lab = start_lab(EVALUATOR, gateways=2)
     lab.route("g1")
@@ -66,6 +69,7 @@ def test_an_outage_does_not_count_against_the_client_of_a_removed_gateway(start_
         assert client.recv(4) == b"news"
 
 
+@pytest.mark.timed
 def test_a_client_that_died_with_its_gateway_is_timed_out(start_lab, data):
     lab = start_lab(redis(data, "--tcp-keepalive", "1"), gateways=2)
     lab.route("g1")
@@ -103,6 +107,7 @@ def monotonic_time(client):
     return float(evaluate(client, "__import__('time').monotonic()"))
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("fault", ["gateway", "servers"])
 def test_the_servers_clock_stands_while_the_group_is_down(start_lab, fault):
     lab = start_lab(EVALUATOR)
@@ -129,6 +134,7 @@ def test_commands_have_their_timers_without_a_gateway(start_lab):
         lab.understudy("exec", "--", "sleep", "1", input="")
 
 
+@pytest.mark.timed
 def test_a_majority_that_commits_nothing_refuses_newcomers_and_stops_the_clock(start_lab):
     lab = start_lab(EVALUATOR)
     dead, stuck = lab.backups()

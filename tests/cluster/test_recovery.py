@@ -30,6 +30,7 @@ def rejoin(lab, *names):
     lab.wait_ready()
 
 
+@pytest.mark.timed
 def test_crashes_in_a_row(lab, load):
     pause = random.Random(1)
     for _ in range(100 if THOROUGH else 5):
@@ -40,6 +41,7 @@ def test_crashes_in_a_row(lab, load):
     print(load.finish().check().summary())
 
 
+@pytest.mark.timed
 def test_wiping_each_disk_in_turn(lab, load):
     for name in "abc":
         lab.crash(name)
@@ -61,6 +63,7 @@ def test_connections_resume_after_losing_the_majority(lab, load, victims):
     load.finish().check(max_pause_ms=30_000)
 
 
+@pytest.mark.timed
 def test_a_long_absence_moves_only_what_changed(start_lab, server):
     (server.data / "archive").write_bytes(os.urandom(200_000_000))
     lab = start_lab(server, set=SETTINGS)
@@ -76,6 +79,7 @@ def test_a_long_absence_moves_only_what_changed(start_lab, server):
         load.finish().check()
 
 
+@pytest.mark.timed
 def test_a_primary_puts_its_cut_off_and_a_returning_backup_skips_its_long_log(start_lab, data):
     if shutil.disk_usage(data).free < 10 * 2**30:
         pytest.skip("the log borrows only from a disk with room to spare")
@@ -95,6 +99,7 @@ def test_a_primary_puts_its_cut_off_and_a_returning_backup_skips_its_long_log(st
     assert len(copies_made_by(lab, victim)) > copies
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("leave, come_back", [("pause", "resume"), ("cut", "heal")])
 def test_a_replica_that_the_log_has_left_behind_catches_up(lab, load, leave, come_back):
     [victim] = getattr(lab, leave)("primary")
@@ -124,6 +129,7 @@ def test_a_transfer_goes_on_when_its_source_dies(start_lab, server):
         load.finish().check(max_pause_ms=30_000)
 
 
+@pytest.mark.timed
 def test_an_old_disk_cannot_stand_in_for_a_dead_replica(lab, load, tmp_path):
     a = lab.primary()
     b, c = lab.backups()
@@ -174,6 +180,7 @@ def garble_the_end(path):
     flip_bits(path, [end - 1] if end else [])
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("pattern, harm", [
     ("log/*/*.segment", garble_the_end),
     ("log/*/*.segment", flip_here_and_there),
@@ -208,6 +215,7 @@ def test_two_damaged_disks_are_repaired_from_the_third(lab, load):
     load.finish().check(max_pause_ms=30_000)
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("server", ["diod"], indirect=True)
 def test_a_flipped_bit_in_a_cold_file_never_reaches_a_client(start_lab, server):
     content = os.urandom(50_000_000)

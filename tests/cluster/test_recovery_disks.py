@@ -61,6 +61,7 @@ def wait_until_full(lab, name):
     wait_for(lambda: "No space left on device" in lab.machine(name).log.read_text(), "a full disk")
 
 
+@pytest.mark.timed
 def test_a_full_disk_takes_out_that_replica_alone(start_lab, server):
     lab = start_lab(server)
     give_disk_in_memory(lab, "a", "4G")
@@ -199,6 +200,7 @@ class Ext4Disks:
             self.lab.run("mount", "-o", "loop,noinit_itable", self.image(name), folder, on=name)
 
 
+@pytest.mark.timed
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"),
                     reason="it takes root and loop devices")
 def test_power_loss_with_unsynced_writes_dropped(start_lab, server):

@@ -58,6 +58,7 @@ def test_the_scrub_runs_by_default(start_lab, data):
     wait_for(lambda: all(scrubs(lab, "last_pass")), "a first pass")
 
 
+@pytest.mark.timed
 def test_the_scrub_mends_three_disks_with_no_replica_leaving(start_lab, server):
     lab = start_lab(server, set=[*SETTINGS, 'scrub_interval = "2s"'])
     with Load(lab, server, connections=CONNECTIONS) as load:
@@ -116,6 +117,7 @@ def test_three_replicas_that_meet_damage_at_once_mend_each_other(start_lab, serv
         load.finish().check(max_pause_ms=30_000)
 
 
+@pytest.mark.timed
 def test_an_empty_disk_is_rebuilt_from_two_that_have_rot(start_lab, server):
     lab = start_lab(server, set=SETTINGS)
     with Load(lab, server, connections=CONNECTIONS) as load:

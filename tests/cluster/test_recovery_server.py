@@ -56,6 +56,7 @@ def test_a_server_that_ends_is_restarted_with_its_files(start_lab, data, ending)
     assert ask_redis(lab, "GET", "kept") == "yes"
 
 
+@pytest.mark.timed
 def test_killing_one_copy_of_the_server_goes_unnoticed(start_lab, server):
     lab = start_lab(server, set=SETTINGS)
     with Load(lab, server, connections=CONNECTIONS) as load:
@@ -68,6 +69,7 @@ def test_killing_one_copy_of_the_server_goes_unnoticed(start_lab, server):
     assert replica(lab, lab.primary())["server"]["starts"] == 1
 
 
+@pytest.mark.timed
 def test_a_replica_goes_on_storing_while_its_runtime_is_slow_to_die(start_lab, data):
     lab = start_lab(redis(data))
     slow, other = lab.backups()
@@ -126,6 +128,7 @@ def exported(target, data):
     return target / data.relative_to("/")
 
 
+@pytest.mark.timed
 def test_export_of_a_group_under_load(start_lab, data, tmp_path):
     content = os.urandom(5_000_000)
     (data / "imported").write_bytes(content)
@@ -141,6 +144,7 @@ def test_export_of_a_group_under_load(start_lab, data, tmp_path):
     assert (tmp_path / "out").stat().st_mode & 0o777 == 0o700
 
 
+@pytest.mark.timed
 def test_stopped_replicas_export_what_the_running_group_does(start_lab, data, tmp_path):
     lab = start_lab(diod(data), set=SETTINGS)
     with Load(lab, diod(data), connections=CONNECTIONS) as load:
@@ -162,6 +166,7 @@ def test_export_never_takes_another_groups_files(start_lab, data, tmp_path):
     assert exported(tmp_path / "out", data).is_dir()
 
 
+@pytest.mark.timed
 def test_export_has_the_last_acknowledged_write(start_evaluator, data, tmp_path):
     lab = start_evaluator()
     state = lab.machine(lab.primary()).state_folder

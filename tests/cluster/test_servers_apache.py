@@ -27,6 +27,7 @@ def folder():
         yield folder
 
 
+@pytest.mark.timed
 def test_a_download_larger_than_its_memory_goes_on_through_crashes(start_lab, folder):
     pattern = random.Random(1).randbytes(MIB - 8)
     with (folder / "share/large").open("wb") as file:

@@ -44,6 +44,7 @@ def session(lab):
     return step
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("command", [python_asyncio, node, static_go])
 def test_sessions_survive(start_lab, tmp_path, command):
     lab = start_lab(command(tmp_path), set=SETTINGS)

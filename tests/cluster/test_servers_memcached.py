@@ -2,6 +2,7 @@
 
 import random
 
+import pytest
 from harness.recovery import wait_for_checkpoints
 from ordeal import Load, run_ordeal
 from pymemcache.client.base import Client
@@ -31,6 +32,7 @@ def rewriter(client, key, counted):
     return step
 
 
+@pytest.mark.timed
 def test_values_counters_and_half_sent_commands_survive(start_lab):
     lab = start_lab(["/usr/bin/memcached", "-u", "nobody", "-t", "4", "-m", "256"], set=SETTINGS)
     observer = client_of(lab)

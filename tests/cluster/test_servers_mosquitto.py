@@ -78,6 +78,7 @@ def relay(lab, topic):
     return step
 
 
+@pytest.mark.timed
 def test_messages_in_flight_arrive_exactly_once(lab):
     listener = Client(lab, "listener").follow("held")
     listener.publish("kept", b"a retained message", qos=2, retain=True).wait_for_publish(30)

@@ -134,6 +134,7 @@ class Upload:
         assert self.client.ask("UNLOCK", self.path, Lock_Token=self.token).status == 204
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("secure", [False, True], ids=["plain", "tls"])
 def test_locks_and_half_sent_uploads_survive(lab, folder, secure):
     tls = ssl.create_default_context(cafile=folder / "certificate.pem") if secure else None

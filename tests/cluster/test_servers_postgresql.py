@@ -69,6 +69,7 @@ def test_a_query_that_kills_runtimes_ends_as_under_the_oom_killer(lab):
             for each in lab.group()["replicas"]} == {(1, 1)}
 
 
+@pytest.mark.timed
 def test_open_transactions_cursors_and_locks_survive(lab):
     observer = Session(lab)
     assert observer.ask("""

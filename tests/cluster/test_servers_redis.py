@@ -34,6 +34,7 @@ def counter(lab, name):
     return step
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("save, settings", [
     pytest.param("BGSAVE", [], id="snapshots"),
     pytest.param("BGREWRITEAOF", ["--appendonly", "yes"], id="appendonly")])

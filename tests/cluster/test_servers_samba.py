@@ -33,6 +33,7 @@ def uploader(clients):
     return step
 
 
+@pytest.mark.timed
 def test_open_files_locks_and_uploads_survive(lab):
     clients = [Client(lab, number) for number in range(CLIENTS)]
     rival = Client(lab, CLIENTS)

@@ -5,6 +5,7 @@ import itertools
 import subprocess
 from pathlib import Path
 
+import pytest
 from harness.recovery import wait_for_checkpoints
 from lines import Program
 from ordeal import Load, run_ordeal
@@ -38,6 +39,8 @@ DNS = no
 Ident = no
 PAM = no
 """
+
+pytestmark = pytest.mark.timed
 
 
 def test_beanstalkd(start_lab, data):

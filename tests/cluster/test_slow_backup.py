@@ -14,6 +14,7 @@ from test_log_room import store
 PROMISED_PAUSE = 1.5
 
 
+@pytest.mark.timed
 def test_an_earlier_cut_between_the_backups_does_not_slow_it(start_lab, data):
     lab = start_lab(redis(data))
     near, far = lab.backups()
@@ -30,6 +31,7 @@ def test_an_earlier_cut_between_the_backups_does_not_slow_it(start_lab, data):
         load.finish().check()
 
 
+@pytest.mark.timed
 def test_the_idle_link_to_a_distant_backup_fills_in_time(start_lab, data):
     lab = start_lab(diod(data))
     with Load(lab, diod(data), connections=1500) as load:
@@ -40,6 +42,7 @@ def test_the_idle_link_to_a_distant_backup_fills_in_time(start_lab, data):
         load.finish().check()
 
 
+@pytest.mark.timed
 def test_replicas_link_up_over_a_round_trip_of_more_than_a_second(start_lab, data):
     server = redis(data)
     lab = start_lab(server)
@@ -54,6 +57,7 @@ def test_replicas_link_up_over_a_round_trip_of_more_than_a_second(start_lab, dat
         assert client.recv(7) == b"+PONG\r\n"
 
 
+@pytest.mark.timed
 def test_a_backup_is_not_ready_while_a_working_gateway_cannot_reach_it(start_lab, data):
     lab = start_lab(redis(data), gateways=2)
     lab.cut(source="g1", to=lab.backups()[0])
@@ -80,6 +84,7 @@ def test_status_says_when_a_backup_cannot_keep_up(start_lab):
     wait_for(lambda: "too slow" not in lab.understudy("status", check=False).stdout, "its end")
 
 
+@pytest.mark.timed
 def test_a_frozen_backup_leaves_a_busy_server_no_time_idle(start_lab):
     lab = start_lab(EVALUATOR)
     frozen = lab.backups()[0]
@@ -99,6 +104,7 @@ def test_a_frozen_backup_leaves_a_busy_server_no_time_idle(start_lab):
         wait_for(next_entries_are_waiting, "entries to be logged ahead of the server", 15)
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("victim", ["primary", "backup"])
 @pytest.mark.parametrize("place", [0, 1])
 def test_a_crash_beside_a_backup_that_is_far_behind_keeps_the_bound(start_lab, data, victim, place):

@@ -8,6 +8,8 @@ import pytest
 from harness.load import Load
 from harness.servers import redis
 
+pytestmark = pytest.mark.timed
+
 
 def test_a_starved_primary_hands_over(start_lab, data):
     lab = start_lab(redis(data))

@@ -42,6 +42,7 @@ class PauseLog:
         wait_for(lambda: max(waits(), default=0) > 100, f"a pause in `{stage}` in {self.log.name}")
 
 
+@pytest.mark.timed
 def test_a_stalled_server_is_named(lab, data):
     primary = lab.machine(lab.primary())
     with Load(lab, redis(data), connections=200) as load:
@@ -51,6 +52,7 @@ def test_a_stalled_server_is_named(lab, data):
         load.finish().check()
 
 
+@pytest.mark.timed
 def test_a_stalled_backup_is_named(lab, data):
     gone, stalled = map(lab.machine, lab.backups())
     lab.stop(gone.name)
@@ -64,6 +66,7 @@ def test_a_stalled_backup_is_named(lab, data):
         load.finish().check()
 
 
+@pytest.mark.timed
 def test_a_stalled_disk_is_named_by_its_replica_and_by_the_primary(lab, data):
     gone, slow = lab.backups()
     lab.stop(slow)
@@ -83,6 +86,7 @@ def test_a_gateway_names_the_lack_of_a_primary(lab, data):
         pauses.wait_for("total", meanwhile="no primary was in reach")
 
 
+@pytest.mark.timed
 def test_the_metrics_time_every_stage_that_a_request_passes(lab, data):
     turn_on_metrics(lab)
     Load(lab, redis(data), connections=200, seconds=1).wait().check()

@@ -104,6 +104,7 @@ def test_a_server_that_does_not_stop_is_killed_only_by_force(start_lab, data):
     assert server_of(lab)["stopping"] is None
 
 
+@pytest.mark.timed
 def test_a_stop_reaches_every_process_once_and_waits_through_a_failover(start_lab, data):
     lab = start_lab(EVALUATOR, data=[data], set=[f'directory="{data}"'])
     with editing(lab) as config:
@@ -143,6 +144,7 @@ def test_a_restart_after_the_time_is_up_signals_again(start_lab):
     wait_for(lambda: lab.understudy("restart", check=False).returncode == 0, "a second signal")
 
 
+@pytest.mark.timed
 def test_a_forced_restart_kills_nothing_that_it_has_not_signalled(start_lab, data):
     lab = start_lab(EVALUATOR, data=[data], set=[f'directory="{data}"', 'stop_timeout="1s"'])
     with lab.connect(7000) as connection:

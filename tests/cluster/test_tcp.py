@@ -53,6 +53,7 @@ def store(connection, value):
     return bulk
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("turned_off", [["sack"], ["sack", "timestamps", "window_scaling"]],
                          ids="-".join)
 def test_clients_without_options_survive_a_crash(start_lab, server, turned_off):
@@ -62,6 +63,7 @@ def test_clients_without_options_survive_a_crash(start_lab, server, turned_off):
     crash_under_load(lab, server)
 
 
+@pytest.mark.timed
 def test_distant_clients_survive_a_crash_and_drop_no_timestamp(start_lab, server):
     lab = start_lab(server)
     lab.shape("client", delay_ms=50)
@@ -90,12 +92,14 @@ def test_a_routers_report_of_a_narrow_path_reaches_each_primary(start_lab, data)
             ask(newcomer, b"GET v\r\n", reply)
 
 
+@pytest.mark.timed
 def test_thousands_connect_at_once(start_lab, data):
     server = redis(data)
     lab = start_lab(server)
     crash_under_load(lab, server, connections=5000, connect_window=5000, upload_mb=1, download_mb=1)
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("kind", ["flood", "malformed"])
 def test_forged_packets_hurt_no_real_client(start_lab, data, kind):
     server = redis(data)
@@ -119,6 +123,7 @@ def test_forged_packets_hurt_no_real_client(start_lab, data, kind):
         load.finish().check()
 
 
+@pytest.mark.timed
 def test_clients_that_never_read_hold_up_nobody_and_can_read_after_a_crash(start_lab, data):
     server = redis(data)
     lab = start_lab(server)

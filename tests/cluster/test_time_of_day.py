@@ -11,6 +11,7 @@ FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 WAITER = ["/usr/bin/python3", Path(__file__).with_name("servers") / "waiter.py"]
 
 
+@pytest.mark.timed
 @pytest.mark.skipif(not FAKETIME, reason="needs libfaketime")
 def test_no_wait_ends_early_when_a_slower_clock_takes_over(start_lab):
     lab = start_lab(WAITER)

@@ -481,6 +481,25 @@ TEST_P(StoreTest, DeletesOnlySpareFilesToFitItsRoom) {
   expect_intact(store.reopen());
 }
 
+// Each frame is larger than the file that it goes into, and nothing is trimmed meanwhile.
+TEST_P(StoreTest, SpareFilesGiveWayToFramesThatLengthenOthers) {
+  constexpr uint64_t kRoom = 2 * kMiB;
+  constexpr uint64_t kPayload = 100 * kKiB;
+  store->set_room(kRoom);
+  while (size_on_disk() < kRoom) append(6000);
+  write({Trim{model.recover().entries.back()}});
+  for (int i = 0; i < 12; ++i) {
+    // Files are deleted in the background, so there must be room for a frame before it comes.
+    const Instant limit = Clock::now() + 60s;
+    while (size_on_disk() > kRoom - kPayload) {
+      ASSERT_LT(Clock::now(), limit) << size_on_disk() << " bytes after " << i << " frames";
+      std::this_thread::sleep_for(1ms);
+    }
+    append(kPayload);
+  }
+  expect_intact(store.reopen());
+}
+
 TEST_P(StoreTest, ALargePayloadIsReadBackAligned) {
   write({entry_at(1, 100), entry_at(2, kLargePayload + 1), entry_at(3, kLargePayload + 1)});
   for (const Entry& entry : store.read(2, 3)) {

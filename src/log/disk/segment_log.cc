@@ -76,6 +76,14 @@ void SegmentLog::start_segment(const SegmentFile& file) {
   taken_bytes_ += file.size;
 }
 
+void SegmentLog::lengthen_newest(uint64_t size) {
+  {
+    const std::lock_guard lock(mutex_);
+    taken_bytes_ += size - std::exchange(segments_.rbegin()->second.file.size, size);
+  }
+  pool_.give_way_to(taken_bytes_);
+}
+
 uint64_t SegmentLog::overhead_bound() const {
   return FrameBuilder::kOverheadBound + catalog_.note().bytes.size();
 }
@@ -136,6 +144,7 @@ PlacedFrame SegmentLog::place(std::span<const Record> records) {
   const uint64_t size = round_up_to_block(header.size());
   last_checksum_ = header.checksum;
   overlap_ += size;
+  if (offset + size > segment.file.size) lengthen_newest(offset + size);
   return {pool_.descriptor_of(segment.file),
           {sequence, offset},
           size,
@@ -150,8 +159,6 @@ void SegmentLog::became_durable(const PlacedFrame& frame) {
     Segment& segment = segments_.at(frame.start.sequence);
     INVARIANT(segment.end == frame.start.offset);
     segment.end += frame.size;
-    const uint64_t size = std::max(segment.file.size, segment.end);
-    taken_bytes_ += size - std::exchange(segment.file.size, size);
   }
   overlap_ -= frame.size;
   used_bytes_ += frame.size;

@@ -66,6 +66,7 @@ class SegmentLog {
 
  private:
   void start_segment(const SegmentFile& file);
+  void lengthen_newest(uint64_t size);
   uint64_t overhead_bound() const;
   bool has_room_for(uint64_t bytes) const;
   bool may_leave_newest() const;
@@ -78,7 +79,7 @@ class SegmentLog {
   uint64_t last_checksum_;
   uint64_t overlap_ = 0;      // Bytes that are placed and not durable, all in the newest segment.
   uint64_t used_bytes_ = 0;   // By durable frames.
-  uint64_t taken_bytes_ = 0;  // By their files.
+  uint64_t taken_bytes_ = 0;  // By the segments' files, once the placed frames are in them.
   uint64_t written_bytes_ = 0;
   std::atomic<uint64_t> condemned_ = 0;
   // The one thread changes these two under the mutex, and reads them without.

@@ -19,6 +19,8 @@ constexpr uint64_t kZeroingStep = 256 * kKiB;
 constexpr Duration kLongestDisuse = 1h;
 // The oldest, the newest and a spare are partly unused, and must fit in the room too.
 constexpr uint64_t kSegmentsInRoom = 32;
+// Spares leave this part of the room free, since frames lengthen files faster than others go.
+constexpr uint64_t kHeadroomInRoom = 8;
 
 }  // namespace
 
@@ -135,6 +137,11 @@ void SegmentPool::set_room(uint64_t bytes, uint64_t taken) {
   shed(taken);
 }
 
+void SegmentPool::give_way_to(uint64_t taken) {
+  const std::lock_guard lock(mutex_);
+  shed(taken);
+}
+
 // The last spare stays, since it would only be made again. But none does that is far too large.
 void SegmentPool::shed(uint64_t taken) {
   std::erase_if(spares_, [this](const Spare& spare) {
@@ -144,7 +151,8 @@ void SegmentPool::shed(uint64_t taken) {
     return true;
   });
   const Instant stale = Clock::now() - kLongestDisuse;
-  while (spares_.size() > 1 && (taken + spare_bytes_ > room_ || spares_.front().since < stale)) {
+  const uint64_t most = room_ - room_ / kHeadroomInRoom;
+  while (spares_.size() > 1 && (taken + spare_bytes_ > most || spares_.front().since < stale)) {
     discard(spares_.front().file);
     spare_bytes_ -= spares_.front().file.size;
     spares_.pop_front();

@@ -45,6 +45,7 @@ class SegmentPool {
   // hour, or that do not fit in the room beside the `taken` bytes of the log's other files.
   void recycle(const std::vector<SegmentFile>& files, uint64_t taken);
   void set_room(uint64_t bytes, uint64_t taken);
+  void give_way_to(uint64_t taken);
   void discard(const SegmentFile& file);
 
  private:

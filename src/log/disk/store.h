@@ -39,7 +39,7 @@ class Store {
   // Runs the loop until there are some.
   std::vector<DiskResult> await_results();
 
-  // Files that the log has no use for at present are deleted while it takes more than this.
+  // Files that the log has no use for at present are deleted so that it stays within this.
   void set_room(uint64_t bytes);
 
   // These two are for one thread, which they block. Each scrub() checks the next piece of what a

@@ -11,6 +11,7 @@
 
 #include "base/hash.h"
 #include "log/disk/frame_builder.h"
+#include "tests/log/faulty_ring.h"
 #include "tests/log/scratch_store.h"
 #include "tests/log/unreadable_sector.h"
 #include "tests/simulation/world/disk.h"
@@ -443,6 +444,31 @@ TEST_P(StoreTest, AWriteThatFailsIsNeverAcknowledged) {
   ::setrlimit(RLIMIT_FSIZE, &usual);
   std::signal(SIGXFSZ, handler);
   expect_intact(store.reopen());
+}
+
+TEST_P(StoreTest, AWriteThatLengthensItsFileIsAcknowledgedOnlyWithTheNewSize) {
+  FaultyRing ring;
+  for (int round = 0; round < 20 && !HasFailure(); ++round) {
+    write_any();
+    if (round % 2 == 0) append(100 * kKiB);
+    store.close();
+    ring.drop_unsynced_sizes();
+    expect_intact(store.reopen());
+  }
+}
+
+TEST_P(StoreTest, AWriteWithinItsFileNeedsNoFurtherSync) {
+  const FaultyRing ring;
+  append(1000);
+  EXPECT_EQ(ring.syncs, 0);
+  append(100 * kKiB);
+  EXPECT_EQ(ring.syncs, 1);
+}
+
+TEST_P(StoreTest, ASizeThatCannotBeSyncedIsNeverAcknowledged) {
+  FaultyRing ring;
+  ring.failures = {0, EIO};
+  EXPECT_THAT([&] { append(100 * kKiB); }, ThrowsMessage<Error>(HasSubstr("Input/output error")));
 }
 
 TEST_P(StoreTest, ReusesItsFiles) {

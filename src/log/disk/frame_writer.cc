@@ -27,10 +27,11 @@ void FrameWriter::start(PlacedFrame frame) {
   frame_ = std::move(frame);
   started_ = Clock::now();
   written_ = 0;
-  submit_rest();
+  needs_sync_ = frame_->lengthens_file;
+  submit_next();
 }
 
-void FrameWriter::submit_rest() {
+void FrameWriter::prepare_rest(io_uring_sqe* request) {
   rest_.clear();
   uint64_t to_skip = written_;
   for (const SharedBytes& piece : frame_->pieces) {
@@ -39,9 +40,17 @@ void FrameWriter::submit_rest() {
     if (skipped == piece.size()) continue;
     rest_.push_back({const_cast<uint8_t*>(piece.data()) + skipped, piece.size() - skipped});
   }
-  io_uring_sqe* request = io_uring_get_sqe(&ring_);
   io_uring_prep_writev(request, frame_->descriptor, rest_.data(), rest_.size(),
                        frame_->start.offset + written_);
+}
+
+void FrameWriter::submit_next() {
+  io_uring_sqe* request = io_uring_get_sqe(&ring_);
+  if (written_ < frame_->size) {
+    prepare_rest(request);
+  } else {
+    io_uring_prep_fsync(request, frame_->descriptor, IORING_FSYNC_DATASYNC);
+  }
   // Otherwise the kernel first tries on this thread, where it waits for the file system's journal.
   io_uring_sqe_set_flags(request, IOSQE_ASYNC);
   const int result = io_uring_submit(&ring_);
@@ -49,18 +58,25 @@ void FrameWriter::submit_rest() {
   in_kernel_ = true;
 }
 
+// Returns the error that a request's result stands for, or zero.
+int FrameWriter::count_result(int result) {
+  if (result < 0) return -result;
+  if (written_ == frame_->size) {
+    needs_sync_ = false;
+  } else if (result == 0) {
+    return EIO;
+  }
+  written_ += result;
+  return 0;
+}
+
 std::optional<PlacedFrame> FrameWriter::take_durable() {
   if (io_uring_cqe* done = nullptr; io_uring_peek_cqe(&ring_, &done) == 0) {
-    const int result = done->res;
+    error_ = count_result(done->res);
     io_uring_cqe_seen(&ring_, done);
     in_kernel_ = false;
-    if (result > 0) {
-      written_ += result;
-      if (written_ == frame_->size) return std::exchange(frame_, std::nullopt);
-      submit_rest();
-    } else {
-      error_ = result < 0 ? -result : EIO;
-    }
+    if (written_ == frame_->size && !needs_sync_) return std::exchange(frame_, std::nullopt);
+    if (error_ == 0) submit_next();
   }
   if (error_ != 0) throw SystemError(error_, "cannot write to disk");
   return std::nullopt;

@@ -26,13 +26,17 @@ class FrameWriter {
   std::optional<PlacedFrame> take_durable();
 
  private:
-  void submit_rest();
+  void prepare_rest(io_uring_sqe* request);
+  void submit_next();
+  int count_result(int result);
 
   EventLoop& loop_;
   io_uring ring_{};
   std::optional<PlacedFrame> frame_;
   Instant started_;
   uint64_t written_ = 0;
+  // Before Linux 6.1.64, ext4 stores a file's new size only after the sync that O_DSYNC asks for.
+  bool needs_sync_ = false;
   std::vector<iovec> rest_;
   bool in_kernel_ = false;
   int error_ = 0;

@@ -144,13 +144,15 @@ PlacedFrame SegmentLog::place(std::span<const Record> records) {
   const uint64_t size = round_up_to_block(header.size());
   last_checksum_ = header.checksum;
   overlap_ += size;
-  if (offset + size > segment.file.size) lengthen_newest(offset + size);
+  const bool lengthens_file = offset + size > segment.file.size;
+  if (lengthens_file) lengthen_newest(offset + size);
   return {pool_.descriptor_of(segment.file),
           {sequence, offset},
           size,
           std::move(pieces),
           count,
-          oldest_needed()};
+          oldest_needed(),
+          lengthens_file};
 }
 
 void SegmentLog::became_durable(const PlacedFrame& frame) {

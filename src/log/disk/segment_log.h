@@ -18,6 +18,7 @@ struct PlacedFrame {
   std::vector<SharedBytes> pieces;
   size_t records = 0;
   uint64_t oldest_needed = 0;  // The segments before this one are free once it is durable.
+  bool lengthens_file = false;
 };
 
 // Durable entries that lie close together in one file.

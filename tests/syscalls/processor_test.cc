@@ -364,5 +364,23 @@ TEST(Processor, HasOneCoreAndNoStateBeyondAvx) {
   EXPECT_EQ(high, 0);
 }
 
+TEST(Processor, AnnouncesRoomForAllThatXsaveWrites) {
+  uint32_t eax = 0, size = 0, ecx = 0, edx = 0;
+  __cpuid_count(0xd, 0, eax, size, ecx, edx);
+  constexpr char kUntouched = 0x55;
+  alignas(64) static std::array<char, 1 << 16> area;
+  std::fill(area.begin() + size, area.end(), kUntouched);
+  // xor %edx, %edx; mov $-1, %eax; xsave64 (%rdi); ret
+  const char* code = generate_and_protect("\x31\xd2\xb8\xff\xff\xff\xff\x48\x0f\xae\x27\xc3");
+  reinterpret_cast<void (*)(void*)>(const_cast<char*>(code))(area.data());
+  EXPECT_EQ(std::count(area.begin() + size, area.end(), kUntouched), area.size() - size);
+
+  uint32_t forms = 0, compact_size = 0;
+  __cpuid_count(0xd, 1, forms, compact_size, ecx, edx);
+  if (OBSERVE(forms & bit_XSAVEC) && is_hosted()) {
+    EXPECT_GE(size, 11008);
+  }
+}
+
 }  // namespace
 }  // namespace understudy::syscalls

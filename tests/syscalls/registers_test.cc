@@ -1,4 +1,5 @@
 // A call, a switch of threads, a signal or a checkpoint must not disturb any register.
+#include <sys/auxv.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -163,6 +164,19 @@ TEST(Registers, ThoseOfAvx512SurviveThoughItWasNotOffered) {
   EXPECT_EQ(reap(child), 0);
   signal(SIGUSR1, [](int) { expect_wide_kept(4, SYS_getpid, 0, 0); });
   expect_wide_kept(5, SYS_kill, getpid(), SIGUSR1);
+}
+
+TEST(Registers, ThoseOfAvx512FitOnTheSmallestStackForSignals) {
+  if (!can_run_wide()) return;
+  constexpr size_t kForHandler = 64;
+  std::vector<char> room(getauxval(AT_MINSIGSTKSZ) + kForHandler);
+  const stack_t stack{.ss_sp = room.data(), .ss_size = room.size()};
+  ASSERT_EQ(sigaltstack(&stack, nullptr), 0);
+  struct sigaction action {};
+  action.sa_handler = [](int) {};
+  action.sa_flags = SA_ONSTACK;
+  sigaction(SIGUSR1, &action, nullptr);
+  expect_wide_kept(1, SYS_kill, getpid(), SIGUSR1);
 }
 
 TEST(Registers, AnyOneWordOfAvx512sSurvivesAlone) {

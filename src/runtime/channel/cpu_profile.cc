@@ -1,11 +1,14 @@
-// A profile is the feature words of kFeatureWords, in order.
+// A profile is the feature words of kFeatureWords, in order, and then the most that XSAVE writes on
+// any member. One from before 0.5.0 ends after seven words.
 #include "runtime/channel/cpu_profile.h"
 
 #include <asm/hwcap2.h>
 #include <cpuid.h>
+#include <fmt/format.h>
 #include <sys/auxv.h>
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <string_view>
@@ -16,6 +19,7 @@ namespace understudy::runtime {
 namespace {
 
 constexpr uint32_t kExtended = 0x80000000;
+constexpr uint32_t kStateLeaf = 0xd;
 constexpr uint32_t kBitErms = 1 << 9;
 constexpr uint32_t kBitFsrm = 1 << 4;
 constexpr uint32_t kBitFpu = 1 << 0;
@@ -28,6 +32,7 @@ struct FeatureWord {
   uint32_t leaf;
   uint32_t CpuidResult::*word;
   uint32_t shown;
+  uint32_t subleaf = 0;
 };
 
 // Left out: whatever is not deterministic by itself (rdrand, rdseed, rdpid, transactions), and
@@ -45,11 +50,48 @@ constexpr std::array kFeatureWords{
     FeatureWord{7, &CpuidResult::edx, kBitFsrm},
     FeatureWord{kExtended + 1, &CpuidResult::ecx, bit_LAHF_LM | bit_LZCNT | bit_PRFCHW},
     FeatureWord{kExtended + 1, &CpuidResult::edx, kBitSyscall | kBitNoExecute | bit_LM},
+    FeatureWord{kStateLeaf, &CpuidResult::eax, bit_XSAVEC, 1},
+};
+constexpr size_t kCompactionWord = kFeatureWords.size() - 1;
+constexpr size_t kStateSizeWord = kFeatureWords.size();
+
+// Each part of XSAVE's area that any processor has, as Intel lays it out.
+struct StatePart {
+  uint32_t number;
+  uint32_t size;
+  uint32_t offset;
+  bool is_aligned = false;  // In the compact form.
 };
 
-CpuidResult host_cpuid(uint32_t leaf) {
+constexpr std::array kStateParts{
+    StatePart{2, 256, 576},           // AVX
+    StatePart{3, 64, 960},            // MPX
+    StatePart{4, 64, 1024},           //
+    StatePart{5, 64, 1088},           // AVX-512
+    StatePart{6, 512, 1152},          //
+    StatePart{7, 1024, 1664},         //
+    StatePart{9, 8, 2688},            // Protection keys
+    StatePart{17, 64, 2752, true},    // AMX
+    StatePart{18, 8192, 2816, true},  //
+    StatePart{19, 128, 960},          // APX, in MPX's place
+};
+constexpr uint32_t kSizeWithoutAmx = 2696;
+constexpr uint32_t kSizeWithAmx = 11008;
+
+uint32_t word_of(const CpuProfile& profile, size_t index) {
+  return index < profile.size() ? profile[index] : 0;
+}
+
+// Room for AMX lets any known processor join later. But without XSAVEC, glibc would take all that
+// room from the stack to bind a function, which is more than a stack for signals may have.
+uint32_t shown_state_size(const CpuProfile& profile) {
+  return std::max(word_of(profile, kStateSizeWord),
+                  word_of(profile, kCompactionWord) ? kSizeWithAmx : kSizeWithoutAmx);
+}
+
+CpuidResult host_cpuid(uint32_t leaf, uint32_t subleaf) {
   CpuidResult result;
-  __get_cpuid_count(leaf, 0, &result.eax, &result.ebx, &result.ecx, &result.edx);
+  __get_cpuid_count(leaf, subleaf, &result.eax, &result.ebx, &result.ecx, &result.edx);
   return result;
 }
 
@@ -64,26 +106,30 @@ CpuidResult brand_part(uint32_t part) {
   return result;
 }
 
-// XSAVE cannot be trapped, so a program may save state that it was not shown. The size leaves room
-// for all that glibc asks for.
-CpuidResult describe_saved_state(uint32_t subleaf) {
-  constexpr uint32_t kSizeWithAvx512 = 2696;
-  if (subleaf == 0) return {kShownStateParts, kSizeWithAvx512, kSizeWithAvx512, 0};
-  if (subleaf == 2) return {256, 576, 0, 0};
+// XSAVE obeys the host's XCR0, so a program whose mask is fixed saves parts that it was not shown.
+// All are described, as by a processor that has them, under a system that has not turned them on.
+CpuidResult describe_saved_state(const CpuProfile& profile, uint32_t subleaf) {
+  const uint32_t size = shown_state_size(profile);
+  uint32_t parts = kShownStateParts;
+  for (const StatePart& part : kStateParts) {
+    if (part.offset + part.size > size) continue;
+    if (part.number == subleaf) return {part.size, part.offset, part.is_aligned ? 2U : 0U};
+    parts |= 1 << part.number;
+  }
+  if (subleaf == 0) return {parts, size, size};
+  if (subleaf == 1) return {0, size};
   return {};
 }
 
 // Libraries take their fast paths only for a vendor that they know, so this is a first Zen, with
 // caches of 32 KiB, 512 KiB and 16 MiB.
-CpuidResult fixed_answer(uint32_t leaf, uint32_t subleaf) {
+CpuidResult fixed_answer(uint32_t leaf) {
   constexpr uint32_t kModel = 0x00800f12;
   switch (leaf) {
     case 0:
       return with_vendor(0xd);
     case 1:
       return {kModel, 0x00010800};
-    case 0xd:
-      return describe_saved_state(subleaf);
     case kExtended:
       return with_vendor(kExtended + 8);
     case kExtended + 1:
@@ -105,22 +151,38 @@ CpuidResult fixed_answer(uint32_t leaf, uint32_t subleaf) {
 
 }  // namespace
 
-CpuProfile host_cpu_profile() {
+CpuProfile cpu_profile_of(const Cpuid& cpuid) {
   CpuProfile profile;
   for (const FeatureWord& feature : kFeatureWords) {
-    profile.push_back(host_cpuid(feature.leaf).*feature.word & feature.shown);
+    profile.push_back(cpuid(feature.leaf, feature.subleaf).*feature.word & feature.shown);
   }
+  profile.push_back(cpuid(kStateLeaf, 0).ebx);
   return profile;
 }
 
+CpuProfile host_cpu_profile() {
+  return cpu_profile_of(host_cpuid);
+}
+
 CpuProfile common_cpu_profile(const CpuProfile& first, const CpuProfile& second) {
-  CpuProfile common(std::min(first.size(), second.size()));
-  for (size_t i = 0; i < common.size(); ++i) common[i] = first[i] & second[i];
+  CpuProfile common = first.size() > second.size() ? first : second;
+  for (size_t i = 0; i < std::min(first.size(), second.size()); ++i) {
+    common[i] = i == kStateSizeWord ? std::max(first[i], second[i]) : first[i] & second[i];
+  }
   return common;
 }
 
-bool can_run(const CpuProfile& host, const CpuProfile& wanted) {
-  return common_cpu_profile(host, wanted) == wanted;
+std::optional<std::string> why_cannot_run(const CpuProfile& host, const CpuProfile& wanted) {
+  for (size_t i = 0; i < kFeatureWords.size(); ++i) {
+    if (word_of(wanted, i) & ~word_of(host, i)) {
+      return "this processor lacks features that the server is using";
+    }
+  }
+  if (word_of(host, kStateSizeWord) > shown_state_size(wanted)) {
+    return fmt::format("this processor saves {} bytes of registers, and the server has room for {}",
+                       word_of(host, kStateSizeWord), shown_state_size(wanted));
+  }
+  return {};
 }
 
 std::vector<std::string> missing_host_features() {
@@ -144,10 +206,14 @@ std::vector<std::string> missing_host_features() {
 }
 
 CpuidResult emulate_cpuid(const CpuProfile& profile, uint32_t leaf, uint32_t subleaf) {
-  CpuidResult result = fixed_answer(leaf, subleaf);
-  if (leaf == 7 && subleaf != 0) return result;
-  for (size_t i = 0; i < std::min(profile.size(), kFeatureWords.size()); ++i) {
-    if (kFeatureWords[i].leaf == leaf) result.*kFeatureWords[i].word = profile[i];
+  CpuidResult result =
+      leaf == kStateLeaf ? describe_saved_state(profile, subleaf) : fixed_answer(leaf);
+  const bool has_subleaves = leaf == 7 || leaf == kStateLeaf;
+  for (size_t i = 0; i < kFeatureWords.size(); ++i) {
+    const FeatureWord& feature = kFeatureWords[i];
+    if (feature.leaf == leaf && (!has_subleaves || feature.subleaf == subleaf)) {
+      result.*feature.word = word_of(profile, i);
+    }
   }
   return result;
 }

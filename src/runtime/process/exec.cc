@@ -141,7 +141,7 @@ std::vector<uint64_t> auxiliary_vector(const Credentials& credentials, StackBuil
           AT_HWCAP2, 0,
           AT_PAGESZ, kPageSize,
           AT_CLKTCK, 100,
-          AT_MINSIGSTKSZ, 2048,
+          AT_MINSIGSTKSZ, kShownSignalStackSize,
           AT_FLAGS, 0,
           AT_UID, credentials.uid.real, AT_EUID, credentials.uid.effective,
           AT_GID, credentials.gid.real, AT_EGID, credentials.gid.effective,

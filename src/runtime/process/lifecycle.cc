@@ -174,10 +174,10 @@ Thread& add_thread(Process& process, Pid tid) {
 }
 
 void check_processor() {
-  if ((server_alive() || !kernel.processes.empty()) && !can_run(kHostCpu, kernel.cpu)) {
+  if (!server_alive() && kernel.processes.empty()) return;
+  if (const std::optional<std::string> why = why_cannot_run(kHostCpu, kernel.cpu)) {
     throw LocalFailure(Failed::Cause::kUnfit,
-                       "this processor lacks features that the server is using: run `understudy "
-                       "restart` while all three replicas are up");
+                       *why + ": run `understudy restart` while all three replicas are up");
   }
 }
 

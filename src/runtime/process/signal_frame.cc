@@ -1,6 +1,7 @@
 // The frame that Linux puts on a thread's stack for a signal handler, and the return through it.
 #include "runtime/carrier/processor.h"
 #include "runtime/carrier/saved_state.h"
+#include "runtime/channel/cpu_profile.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
@@ -45,6 +46,9 @@ struct Frame {
 };
 
 static_assert(offsetof(Context, mask) == offsetof(ucontext_t, uc_sigmask));
+static_assert(kRedZone + sizeof(WideArea) + sizeof(kEndMagic) + sizeof(Frame) +
+                  2 * alignof(SavedState) <=
+              kShownSignalStackSize);
 
 uint64_t state_size(const Registers& registers) {
   return registers.wide.empty() ? sizeof(SavedState) : sizeof(WideArea);

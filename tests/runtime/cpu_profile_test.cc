@@ -143,6 +143,20 @@ TEST(CpuProfile, AHostThatLacksAFeatureIsRefused) {
               Optional(HasSubstr("lacks features")));
 }
 
+TEST(CpuProfile, ShowsAModelWhoseFeaturesEveryHostHas) {
+  for (const Leaves& host : kHosts) {
+    const Cpuid shown = shown_with(profile_of(host));
+    EXPECT_EQ(shown(0, 0).ebx, signature_INTEL_ebx);
+    EXPECT_EQ(shown(1, 0).eax, kHaswell.at({1, 0}).eax);
+    const Cpuid model = shown_with(profile_of(kHaswell));
+    for (const uint32_t leaf : {1U, 7U, kExtended + 1}) {
+      for (const auto word : {&CpuidResult::ebx, &CpuidResult::ecx, &CpuidResult::edx}) {
+        EXPECT_EQ(model(leaf, 0).*word & ~(shown(leaf, 0).*word), 0) << leaf;
+      }
+    }
+  }
+}
+
 TEST(CpuProfile, OneFromAnOlderReleaseLimitsOnlyWhatItKnew) {
   CpuProfile older = profile_of(kHaswell);
   older.resize(7);

@@ -364,6 +364,15 @@ TEST(Processor, HasOneCoreAndNoStateBeyondAvx) {
   EXPECT_EQ(high, 0);
 }
 
+TEST(Processor, LibrariesRecogniseTheModelAndItsCaches) {
+  if (!is_hosted()) return;
+  EXPECT_TRUE(__builtin_cpu_is("haswell"));
+  EXPECT_EQ(sysconf(_SC_LEVEL1_DCACHE_LINESIZE), 64);
+  EXPECT_EQ(sysconf(_SC_LEVEL1_DCACHE_SIZE), 32 << 10);
+  EXPECT_EQ(sysconf(_SC_LEVEL2_CACHE_SIZE), 512 << 10);
+  EXPECT_EQ(sysconf(_SC_LEVEL3_CACHE_SIZE), 16 << 20);
+}
+
 TEST(Processor, AnnouncesRoomForAllThatXsaveWrites) {
   uint32_t eax = 0, size = 0, ecx = 0, edx = 0;
   __cpuid_count(0xd, 0, eax, size, ecx, edx);

@@ -95,10 +95,6 @@ CpuidResult host_cpuid(uint32_t leaf, uint32_t subleaf) {
   return result;
 }
 
-CpuidResult with_vendor(uint32_t last_leaf) {
-  return {last_leaf, signature_AMD_ebx, signature_AMD_ecx, signature_AMD_edx};
-}
-
 CpuidResult brand_part(uint32_t part) {
   constexpr std::array<char, 48> kBrand{"Understudy virtual processor"};
   CpuidResult result;
@@ -121,27 +117,43 @@ CpuidResult describe_saved_state(const CpuProfile& profile, uint32_t subleaf) {
   return {};
 }
 
-// Libraries take their fast paths only for a vendor that they know, so this is a first Zen, with
-// caches of 32 KiB, 512 KiB and 16 MiB.
-CpuidResult fixed_answer(uint32_t leaf) {
-  constexpr uint32_t kModel = 0x00800f12;
+// Those of a core that shares none: 32 KiB for data and for code, 512 KiB and 16 MiB.
+CpuidResult describe_cache(uint32_t subleaf) {
+  enum Type : uint32_t { kData = 1, kCode, kBoth };
+  const auto cache = [](uint32_t level, Type type, uint32_t ways, uint32_t size) {
+    constexpr uint32_t kLine = 64, kNeedsNoSetUp = 1 << 8;
+    return CpuidResult{type | level << 5 | kNeedsNoSetUp, (ways - 1) << 22 | (kLine - 1),
+                       size / ways / kLine - 1};
+  };
+  const std::array caches{cache(1, kData, 8, 32 * kKiB), cache(1, kCode, 8, 32 * kKiB),
+                          cache(2, kBoth, 8, 512 * kKiB), cache(3, kBoth, 16, 16 * kMiB)};
+  return subleaf < caches.size() ? caches.at(subleaf) : CpuidResult{};
+}
+
+// Libraries take their fast paths only for a model that they know, and some take the model's word
+// for its instructions. So this is a Haswell, which has none that another processor with AVX2
+// lacks.
+CpuidResult answer_without_features(const CpuProfile& profile, uint32_t leaf, uint32_t subleaf) {
+  constexpr uint32_t kModel = 0x000306f2;
   switch (leaf) {
     case 0:
-      return with_vendor(0xd);
+      return {kStateLeaf, signature_INTEL_ebx, signature_INTEL_ecx, signature_INTEL_edx};
     case 1:
       return {kModel, 0x00010800};
+    case 2:
+      return {0xff01};  // The caches are in leaf 4.
+    case 4:
+      return describe_cache(subleaf);
+    case kStateLeaf:
+      return describe_saved_state(profile, subleaf);
     case kExtended:
-      return with_vendor(kExtended + 8);
-    case kExtended + 1:
-      return {kModel};
+      return {kExtended + 8};
     case kExtended + 2:
     case kExtended + 3:
     case kExtended + 4:
       return brand_part(leaf - kExtended - 2);
-    case kExtended + 5:
-      return {0, 0, 0x20080140, 0x20080140};
     case kExtended + 6:
-      return {0, 0, 0x02006140, 0x00808140};
+      return {0, 0, 0x02006040};
     case kExtended + 8:
       return {0x3030};
     default:
@@ -206,8 +218,7 @@ std::vector<std::string> missing_host_features() {
 }
 
 CpuidResult emulate_cpuid(const CpuProfile& profile, uint32_t leaf, uint32_t subleaf) {
-  CpuidResult result =
-      leaf == kStateLeaf ? describe_saved_state(profile, subleaf) : fixed_answer(leaf);
+  CpuidResult result = answer_without_features(profile, leaf, subleaf);
   const bool has_subleaves = leaf == 7 || leaf == kStateLeaf;
   for (size_t i = 0; i < kFeatureWords.size(); ++i) {
     const FeatureWord& feature = kFeatureWords[i];

@@ -440,11 +440,11 @@ Segment Connection::probe() const {
 
 void Connection::send(Pieces& batch, Instant now) {
   if (!established_) {
-    append_segment(batch.tail(), syn_ack());
+    send_bare(batch, syn_ack());
     return prompted(now);
   }
   if (receiver_.withholds()) {
-    append_segment(batch.tail(), probe());
+    send_bare(batch, probe());
     return receiver_.stall_probe().on_probe_sent(now);
   }
   Segment segment = header();
@@ -454,17 +454,22 @@ void Connection::send(Pieces& batch, Instant now) {
     segment.piece_size = piece;
     send_data(batch, segment, *range, now);
   } else if (record_.aborted) {
-    append_segment(batch.tail(), reset());
+    send_bare(batch, reset());
     ++context_.counters.resets_sent;
     ending_ = Ending::kReset;
   } else if (prompt_due_) {
     --segment.sequence;
-    append_segment(batch.tail(), segment);
+    send_bare(batch, segment);
     prompted(now);
   } else {
-    append_segment(batch.tail(), segment);
+    send_bare(batch, segment);
     receiver_.sent(false, now);
   }
+}
+
+void Connection::send_bare(Pieces& batch, Segment segment) {
+  context_.identifications.number(segment, 0);
+  append_segment(batch.tail(), segment);
 }
 
 void Connection::send_data(Pieces& batch, Segment& segment, Range range, Instant now) {
@@ -472,6 +477,9 @@ void Connection::send_data(Pieces& batch, Segment& segment, Range range, Instant
   segment.sequence = to_wire(record_.handshake.local_isn, range.begin);
   if (range.end > end) segment.flags |= kFin;
   if (end == record_.output.back()) segment.flags |= kPsh;
+  // A path may be narrower still.
+  segment.may_be_cut = sender_.segment_size() == SegmentSize::kSmallest && end > range.begin;
+  context_.identifications.number(segment, end - range.begin);
   append_headers(batch.tail(), segment, end - range.begin);
   record_.output.visit(range.begin, end, [&batch](ByteView piece, const SharedBytes* whole) {
     whole != nullptr ? batch.refer(whole->share(piece)) : batch.copy(piece);

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "tcp/detour.h"
+#include "tcp/identifications.h"
 #include "tcp/receiver.h"
 #include "tcp/sender.h"
 #include "tcp/timer_wheel.h"
@@ -23,6 +24,7 @@ struct Context {
   uint16_t mss;  // The largest segment that we take.
   EventQueue events;
   TimestampClock clock;
+  Identifications identifications;
   size_t lent = 0;          // Of the budget for unread input.
   bool catching_up = true;  // Actions that earlier leaders saw may still be to come.
   std::vector<StreamId> acknowledged_early;  // Those to tell when that ends.
@@ -139,6 +141,7 @@ class Connection : public TimerWheel::Timer,
   void check_finished(Instant now);
   Instant give_up_at() const;
   Instant prompt_at() const;
+  void send_bare(Pieces& batch, Segment segment);
   void send_data(Pieces& batch, Segment& segment, Range range, Instant now);
   Segment syn_ack() const;
   void prompted(Instant now);

@@ -50,10 +50,15 @@ Handshake negotiate(const Segment& syn, uint32_t isn, uint16_t own_mss) {
 Leader::Leader(const Stack::Options& options, Table& table, Stack::Counters& counters, Instant now)
     : options_(options),
       table_(table),
-      context_{table.commons(), counters, static_cast<uint16_t>(options.mtu - kBareHeadersSize),
-               EventQueue(), TimestampClock(table.commons(), now)},
+      context_{table.commons(),
+               counters,
+               static_cast<uint16_t>(options.mtu - kBareHeadersSize),
+               EventQueue(),
+               TimestampClock(table.commons(), now),
+               Identifications(options.seed, now)},
       timers_(now),
       admission_(options.seed),
+      echo_identifications_(~options.seed, now),
       flows_(table.rows().size(), FlowHash{options.seed}),
       last_id_(table.commons().last_id),
       last_barrier_(table.commons().last_barrier),
@@ -235,7 +240,7 @@ bool Leader::receive_too_big(const TooBig& report, Instant now) {
 
 bool Leader::receive_echo(const EchoRequest& request, Route route) {
   Bytes reply;
-  append_echo_reply(reply, request);
+  append_echo_reply(reply, request, echo_identifications_.take(request.source, 1));
   return scheduler_.add_loose(route, std::move(reply), kMaxWaitingEchoBytes);
 }
 
@@ -358,7 +363,8 @@ void Leader::release(const Held& held, Instant now) {
   send_loose(reset, held.route);
 }
 
-void Leader::send_loose(const Segment& segment, Route route) {
+void Leader::send_loose(Segment segment, Route route) {
+  context_.identifications.number(segment, 0);
   Bytes packet;
   append_segment(packet, segment);
   if (scheduler_.add_loose(route, std::move(packet), kMaxWaitingResetBytes) && segment.has(kRst)) {

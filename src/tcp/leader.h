@@ -78,7 +78,7 @@ class Leader {
   void on_passed(uint64_t serial, Instant now);
   void release(const Held& held, Instant now);
   void seek_client(Connection& connection, Instant now);
-  void send_loose(const Segment& segment, Route route);
+  void send_loose(Segment segment, Route route);
 
   Stack::Options options_;
   Table& table_;
@@ -86,6 +86,7 @@ class Leader {
   TimerWheel timers_;
   Scheduler scheduler_;
   Admission admission_;
+  Identifications echo_identifications_;  // Apart, so that a ping tells nothing about TCP.
   std::array<Pool, 3> pools_;
   LinkedList<Connection, ToLog> to_log_;
   size_t to_log_size_ = 0;

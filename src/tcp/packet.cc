@@ -143,6 +143,8 @@ bool parse_tcp(ByteView packet, const Datagram& datagram, Segment& segment) {
   segment.window = load_big_u16(&tcp[14]);
   segment.urgent_pointer = load_big_u16(&tcp[18]);
   segment.piece_size = packet[1] != 0 ? load_little_u16(&packet[4]) : 0;
+  segment.identification = load_big_u16(&datagram.header[4]);
+  segment.may_be_cut = (load_big_u16(&datagram.header[6]) & kDontFragment) == 0;
   segment.payload = tcp.subspan(header_size);
   return parse_options(tcp.first(header_size).subspan(kTcpHeaderSize), segment);
 }
@@ -167,16 +169,16 @@ Packet parse_icmp(const Datagram& datagram) {
 }
 
 // The writers below fill in bytes that start as zeros.
-void write_ip_header(uint8_t* ip, Ipv4 source, Ipv4 destination, uint8_t protocol,
-                     size_t body_size) {
+void write_ip_header(uint8_t* ip, const Fragment::Key& key, size_t body_size,
+                     bool may_be_cut = false) {
   ip[0] = 0x45;
   store_big_u16(ip + 2, kIpHeaderSize + body_size);
-  // A packet that is never fragmented needs no identification (RFC 6864).
-  store_big_u16(ip + 6, kDontFragment);
+  store_big_u16(ip + 4, key.identification);
+  store_big_u16(ip + 6, may_be_cut ? 0 : kDontFragment);
   ip[8] = 64;
-  ip[9] = protocol;
-  store_big_u32(ip + 12, source);
-  store_big_u32(ip + 16, destination);
+  ip[9] = key.protocol;
+  store_big_u32(ip + 12, key.source);
+  store_big_u32(ip + 16, key.destination);
   store_big_u16(ip + 10, ~sum_of({ip, kIpHeaderSize}));
 }
 
@@ -210,11 +212,12 @@ void write_options(uint8_t* at, const Segment& segment) {
   }
 }
 
-void append_icmp(Bytes& batch, Ipv4 source, Ipv4 destination, uint8_t type, uint8_t code,
+// Nothing would send it again in smaller pieces, so routers may cut it.
+void append_icmp(Bytes& batch, const Fragment::Key& key, uint8_t type, uint8_t code,
                  ByteView rest) {
   std::array<uint8_t, kOffloadHeaderSize + kIpHeaderSize + 4> headers{};
   uint8_t* ip = &headers[kOffloadHeaderSize];
-  write_ip_header(ip, source, destination, IPPROTO_ICMP, 4 + rest.size());
+  write_ip_header(ip, key, 4 + rest.size(), true);
   uint8_t* icmp = ip + kIpHeaderSize;
   icmp[0] = type;
   icmp[1] = code;
@@ -267,8 +270,7 @@ std::optional<Fragment> parse_fragment(ByteView packet) {
 
 Bytes packet_of(const Fragment::Key& key, ByteView body) {
   Bytes packet(kOffloadHeaderSize + kIpHeaderSize);
-  write_ip_header(&packet[kOffloadHeaderSize], key.source, key.destination, key.protocol,
-                  body.size());
+  write_ip_header(&packet[kOffloadHeaderSize], key, body.size());
   append(packet, body);
   return packet;
 }
@@ -290,7 +292,10 @@ void append_headers(Bytes& batch, const Segment& segment, size_t payload_size) {
   store_little_u16(&headers[8], kTcpChecksumAt);
 
   uint8_t* ip = &headers[kOffloadHeaderSize];
-  write_ip_header(ip, segment.source.address, segment.destination.address, IPPROTO_TCP, tcp_size);
+  write_ip_header(
+      ip,
+      {segment.source.address, segment.destination.address, IPPROTO_TCP, segment.identification},
+      tcp_size, segment.may_be_cut);
 
   uint8_t* tcp = ip + kIpHeaderSize;
   write_ports_and_sequence(tcp, segment.source, segment.destination, segment.sequence);
@@ -314,18 +319,20 @@ void append_segment(Bytes& batch, const Segment& segment) {
   append(batch, segment.payload);
 }
 
-void append_echo_reply(Bytes& batch, const EchoRequest& request) {
-  append_icmp(batch, request.destination, request.source, kEchoReply, 0, request.body);
+void append_echo_reply(Bytes& batch, const EchoRequest& request, uint16_t identification) {
+  append_icmp(batch, {request.destination, request.source, IPPROTO_ICMP, identification},
+              kEchoReply, 0, request.body);
 }
 
 void append_too_big(Bytes& batch, Ipv4 router, const TooBig& report) {
   std::array<uint8_t, 4 + kIpHeaderSize + kQuotedSize> rest{};
   store_big_u16(&rest[2], report.mtu);
-  write_ip_header(&rest[4], report.source.address, report.destination.address, IPPROTO_TCP,
+  write_ip_header(&rest[4], {report.source.address, report.destination.address, IPPROTO_TCP},
                   report.mtu);
   write_ports_and_sequence(&rest[4 + kIpHeaderSize], report.source, report.destination,
                            report.sequence);
-  append_icmp(batch, router, report.source.address, kUnreachable, kFragmentationNeeded, rest);
+  append_icmp(batch, {router, report.source.address, IPPROTO_ICMP}, kUnreachable,
+              kFragmentationNeeded, rest);
 }
 
 Segment reset_for(const Segment& segment) {

@@ -51,6 +51,8 @@ struct Segment {
   // If the payload is longer, the kernel or the network card cuts it into pieces of this size.
   uint16_t piece_size = 0;
   uint16_t urgent_pointer = 0;
+  uint16_t identification = 0;  // IP's, of the first piece. See identifications.h.
+  bool may_be_cut = false;      // By routers: Don't Fragment is clear.
   ByteView payload;
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
@@ -110,7 +112,7 @@ Bytes packet_of(const Fragment::Key& key, ByteView body);
 void append_segment(Bytes& batch, const Segment& segment);
 // Ignores `segment.payload`: the caller appends `payload_size` bytes.
 void append_headers(Bytes& batch, const Segment& segment, size_t payload_size);
-void append_echo_reply(Bytes& batch, const EchoRequest& request);
+void append_echo_reply(Bytes& batch, const EchoRequest& request, uint16_t identification);
 void append_too_big(Bytes& batch, Ipv4 router, const TooBig& report);
 
 // The answer to a segment, itself no reset, that belongs to no connection (RFC 9293, 3.10.7.1).

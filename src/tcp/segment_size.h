@@ -23,7 +23,7 @@ class SegmentSize {
   uint16_t value() const { return value_; }
 
   // Returns whether the size fell. One forged report cannot make segments tiny, but a path that
-  // really is that narrow reports again, and must be believed because we never allow fragments.
+  // really is that narrow reports again, and is believed.
   bool report_mtu(uint16_t mtu, Instant now) {
     constexpr int kFirstFloor = 512;
     const int floor = value_ > kFirstFloor ? kFirstFloor : kSmallest;

@@ -48,13 +48,6 @@ TEST(Packet, EveryTruncationIsRefused) {
   }
 }
 
-TEST(Packet, AnEchoReplyMayNotBeFragmentedBecauseItHasNoIdentification) {
-  Bytes batch;
-  append_echo_reply(batch, {kClient.address, kServer.address, bytes_of("ping")});
-  const ByteView ip = ByteView(batch).subspan(4 + kOffloadHeaderSize);
-  EXPECT_EQ(copy_of(ip.subspan(4, 4)), (Bytes{0, 0, 0x40, 0}));
-}
-
 TEST(KeyedHash, MatchesTheReferenceVector) {
   constexpr uint64_t kLow = 0x0706050403020100;
   constexpr uint64_t kHigh = 0x0f0e0d0c0b0a0908;

@@ -85,7 +85,10 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
 Result ClientSocket::receive_urgent(Buffers& into, int flags, Envelope& envelope) {
   const std::optional<tcp::Streams::Mark> mark = network.streams.mark(stream_);
   if (!mark || mark->taken || keeps_urgent_inline()) return -EINVAL;
-  if (!mark->byte) return network.streams.status(stream_).input_ended ? 0 : -EAGAIN;
+  const tcp::Streams::Status status = network.streams.status(stream_);
+  // As on Linux, a reset or a timeout hides the byte, unless a FIN came first.
+  if (status.peer_finished && !status.input_is_whole) return -ENOTCONN;
+  if (!mark->byte) return status.input_ended ? 0 : -EAGAIN;
   if ((flags & MSG_PEEK) == 0) network.streams.take_urgent(stream_);
   envelope.urgent = true;
   envelope.truncated = into.empty();

@@ -48,13 +48,19 @@ def give_disk_in_memory(lab, name, size):
     give_new_disk(lab, name, "-t", "tmpfs", "-o", f"size={size}", "disk")
 
 
-def resize_disk(lab, name, size):
-    lab.run("mount", "-o", f"remount,size={size}", lab.machine(name).state_folder, on=name)
+def resize_disk(lab, name, size, check=True):
+    return lab.run("mount", "-o", f"remount,size={size}", lab.machine(name).state_folder, on=name,
+                   check=check)
 
 
 def leave_little_room(lab, name):
-    used = lab.run("df", "--output=used", "-B1", lab.machine(name).state_folder, on=name)
-    resize_disk(lab, name, int(used.stdout.split()[1]) + 4_000_000)
+    """The kernel refuses a size that the log has outgrown since it was measured."""
+    def shrink():
+        used = lab.run("df", "--output=used", "-B1", lab.machine(name).state_folder, on=name)
+        size = int(used.stdout.split()[1]) + 4_000_000
+        return resize_disk(lab, name, size, check=False).returncode == 0
+
+    wait_for(shrink, "the disk to shrink")
 
 
 def wait_until_full(lab, name):
@@ -83,6 +89,7 @@ def test_connections_outlast_three_full_disks(start_lab, data):
     with lab.connect(7000, timeout=60) as connection:
         for name in "abc":
             give_disk_in_memory(lab, name, "1G")
+        for name in "abc":
             leave_little_room(lab, name)
         connection.sendall(b"open('big', 'wb').write(bytes(50_000_000))\n")
         for name in "abc":

@@ -21,7 +21,7 @@ bool Reclaimer::tick(BlockFile& file, Space& space) {
   if (auto latest = space.last_committed(); latest != cut_) {
     cut_ = std::move(latest);
     used_bytes_ = cut_->reserved().count() * kBlockSize;
-    is_finished_ = false;
+    passes_left_ = stretch_ == 0 ? 1 : 2;
   }
   if (spare_bytes(file) < kLeastSpare) {
     return std::ranges::any_of(written_,
@@ -30,16 +30,16 @@ bool Reclaimer::tick(BlockFile& file, Space& space) {
   DiskFile& disk = file.disk_file();
   if (stretch_ == 0) stretch_ = (disk.size() + kStretchBytes - 1) / kStretchBytes;
   size_t punches_left = kPunchesPerTick;
-  for (size_t i = 0; i < kStretchesPerTick && punches_left > 0 && !is_finished_; ++i) {
-    bool is_clear = false;
-    const auto punch = [&] { is_clear = punch_free_runs(disk, punches_left); };
-    if (!space.with_stretch(*cut_, stretch_ - 1, punch) || (!is_clear && punches_left > 0)) {
-      stretch_ = 0;
-    } else if (is_clear) {
+  for (size_t i = 0; i < kStretchesPerTick && punches_left > 0 && stretch_ > 0; ++i) {
+    bool is_done = true;  // A stretch that is in use again is passed over.
+    space.with_stretch(*cut_, stretch_ - 1, [&] { is_done = punch_free_runs(disk, punches_left); });
+    if (is_done) {
       --stretch_;
+    } else if (punches_left > 0) {
+      stretch_ = 0;
     }
-    is_finished_ = stretch_ == 0;
   }
+  if (stretch_ == 0) --passes_left_;
   return true;
 }
 
@@ -47,7 +47,7 @@ uint64_t Reclaimer::spare_bytes(BlockFile& file) {
   const uint64_t written = file.bytes_written();
   const uint64_t lately = written - std::exchange(written_.at(ticks_++ % written_.size()), written);
   // A server that has just started has yet to show what it needs.
-  if (is_finished_ || ticks_ < written_.size()) return 0;
+  if (passes_left_ == 0 || ticks_ < written_.size()) return 0;
   const uint64_t allocated = file.disk_file().allocated();
   return allocated - std::min(allocated, used_bytes_ + kHeadroomFactor * lately);
 }

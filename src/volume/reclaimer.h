@@ -25,8 +25,8 @@ class Reclaimer {
   size_t ticks_ = 0;
   std::shared_ptr<const Space::Cut> cut_;
   uint64_t used_bytes_ = 0;
-  bool is_finished_ = true;  // With this cut.
-  uint32_t stretch_ = 0;     // The one below it is next. Zero: start from the end.
+  int passes_left_ = 0;   // For this cut, with the one under way.
+  uint32_t stretch_ = 0;  // The one below it is next. Zero: start from the end.
 };
 
 }  // namespace understudy::volume

@@ -68,6 +68,19 @@ uint64_t Bitmap::count() const {
   return count;
 }
 
+bool Space::Cut::is_touched(uint32_t stretch) const {
+  if (is_abandoned_) return true;
+  return stretch < touched_.size() ? touched_[stretch].load() : stretch < untouched_from_;
+}
+
+void Space::Cut::touch(uint32_t stretch) {
+  if (stretch < touched_.size()) {
+    touched_[stretch] = true;
+  } else if (untouched_from_ <= stretch) {
+    untouched_from_ = stretch + 1;
+  }
+}
+
 Space::Space(Bitmap committed)
     : live_(committed),
       cut_(std::make_shared<Cut>(std::move(committed))),
@@ -116,9 +129,8 @@ std::optional<Address> Space::take_freed() {
 bool Space::enter_stretch() {
   const uint32_t stretch = cursor_ / kStretchBlocks;
   if (stretch == entered_stretch_) return true;
-  for (Cut* cut : {cut_.get(), committed_.get()}) {
-    if (cut->untouched_from <= stretch) cut->untouched_from = stretch + 1;
-  }
+  cut_->touch(stretch);
+  committed_->touch(stretch);
   if (borrowed_stretch_ == stretch) return false;
   entered_stretch_ = stretch;
   return true;
@@ -126,7 +138,7 @@ bool Space::enter_stretch() {
 
 bool Space::with_stretch(const Cut& cut, uint32_t stretch, const std::function<void()>& work) {
   borrowed_stretch_ = stretch;
-  const bool is_untouched = stretch >= cut.untouched_from;
+  const bool is_untouched = !cut.is_touched(stretch);
   if (is_untouched) work();
   borrowed_stretch_ = kNoStretch;
   return is_untouched;
@@ -188,7 +200,7 @@ void Space::notice_commit() {
   if (!cut_is_committed_) return;
   cut_is_committed_ = false;
   // A borrower may still hold the old cut, which is no longer kept up to date.
-  std::exchange(committed_, cut_)->untouched_from = kNoStretch;
+  std::exchange(committed_, cut_)->touch_all();
   cursor_ = 0;
 }
 

@@ -44,16 +44,26 @@ class Space {
  public:
   static constexpr uint64_t kStretchBlocks = 1024;
 
-  struct Cut {
-    explicit Cut(Bitmap blocks) : used(std::move(blocks)) {}
+  class Cut {
+   public:
+    explicit Cut(Bitmap blocks)
+        : used(std::move(blocks)), touched_(used.words() * Bitmap::kWordBlocks / kStretchBlocks) {}
 
     // Once it is committed: its own blocks, and those that are kept beside it.
     const Bitmap& reserved() const { return with_kept ? *with_kept : used; }
 
+    // Whether a block of that stretch may have been taken since the cut.
+    bool is_touched(uint32_t stretch) const;
+    void touch(uint32_t stretch);
+    void touch_all() { is_abandoned_ = true; }
+
     const Bitmap used;
     std::optional<Bitmap> with_kept;
-    // From this stretch on, no block has been taken since the cut.
-    std::atomic<uint32_t> untouched_from = 0;
+
+   private:
+    std::vector<std::atomic<bool>> touched_;
+    std::atomic<uint32_t> untouched_from_ = 0;  // For the stretches beyond those.
+    std::atomic<bool> is_abandoned_ = false;
   };
 
   explicit Space(Bitmap committed);

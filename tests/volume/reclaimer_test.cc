@@ -53,6 +53,34 @@ TEST_F(OnARealDisk, DeletedFilesGiveTheirSpaceBackOnceNoCheckpointHoldsThem) {
   verify(path_);
 }
 
+TEST_F(OnARealDisk, AWriteDuringTheCheckpointHoldsNoSpaceBack) {
+  add_file(*volume_, "deleted", 64 * kMiB, 1);
+  checkpoint(*volume_);
+  volume_->files().unlink(kRootInode, "deleted", {});
+  const auto draft = volume_->cut(2, {});
+  const Inode late = add_file(*volume_, "late", kMiB, 2);
+  draft->write();
+  draft->commit();
+  rest(*volume_);
+  EXPECT_LT(taken(), 25 * kMiB);
+  Bytes found(kMiB);
+  volume_->files().read(late, 0, found);
+  EXPECT_TRUE(found == Bytes(kMiB, 2));
+}
+
+TEST_F(OnARealDisk, ACheckpointInTheMiddleOfThePunchingHoldsNoSpaceBack) {
+  add_file(*volume_, "low", 64 * kMiB, 1);
+  add_file(*volume_, "high", 40 * kMiB, 2);
+  checkpoint(*volume_);
+  volume_->files().unlink(kRootInode, "low", {});
+  checkpoint(*volume_);
+  for (int i = 0; i < kQuietTicks && taken() > 100 * kMiB; ++i) volume_->write_back();
+  volume_->files().unlink(kRootInode, "high", {});
+  checkpoint(*volume_);
+  rest(*volume_);
+  EXPECT_LT(taken(), 25 * kMiB);
+}
+
 TEST_F(OnARealDisk, WritesThatACrashLostGiveTheirSpaceBack) {
   add_file(*volume_, "lost", 40 * kMiB, 1);
   volume_.emplace(path_);

@@ -12,7 +12,7 @@ from harness.servers import redis
 from log_frames import BLOCK, frames
 from test_gateway_paths import logs_of_a_load_that_fills_every_path_alike
 from test_limits import Machines
-from test_witnesses import go_back
+from test_witnesses import go_back, serves_nobody_for_a_while
 
 MIB = 1 << 20
 PROMISED_PAUSE = 1.5
@@ -58,6 +58,7 @@ def store(connection, mebibytes=1):
         assert connection.recv(5) == b"+OK\r\n"
 
 
+@pytest.mark.timed
 @still_open("crash-beside-a-laggard-misses-the-bound")
 def test_a_crash_beside_a_backup_whose_disk_is_far_behind_keeps_the_bound(start_lab, data):
     lab = start_lab(redis(data))
@@ -125,8 +126,9 @@ def test_clients_that_connect_first_and_then_fill_their_buffers_fit_in_memory(
         for _ in range(60):
             time.sleep(0.5)
             for replica in lab.group()["replicas"]:
-                used, limit = replica.get("memory_used", 0), replica["limits"]["memory"]
-                expect(used < limit, f"{used} bytes of {limit} are used")
+                if used := replica.get("memory_used"):
+                    limit = replica["limits"]["memory"]
+                    expect(used < limit, f"{used} bytes of {limit} are used")
 
 
 @still_open("damaged-last-write-passes-for-torn")
@@ -151,7 +153,8 @@ def test_damage_to_a_long_last_write_is_noticed(start_lab):
 def test_two_old_disks_do_not_serve_while_the_gateway_that_knows_is_away(start_lab, data, tmp_path):
     lab = start_lab(EVALUATOR, data=[data])
     go_back(lab, data, tmp_path)
-    expect(lab.group()["primary"] is None, "a primary serves without a confirmed write")
+    with missed_by(pytest.fail.Exception):
+        serves_nobody_for_a_while(lab)
 
 
 @pytest.mark.slow

@@ -8,14 +8,33 @@ function(add_part name)
   target_link_libraries(us_${name} PUBLIC ${part_UNPARSED_ARGUMENTS})
 endfunction()
 
-# add_part_test(NAME LIBRARIES...): the GoogleTest program NAME_test, from this folder's sources.
+# add_timed_test(NAME COMMAND...): a test that runs in real time, and so needs cores of its own.
+function(add_timed_test name)
+  add_test(NAME ${name} COMMAND ${ARGN})
+  set_tests_properties(${name} PROPERTIES LABELS timed)
+endfunction()
+
+# add_part_test(NAME LIBRARIES... [TIMED | SHARDS N]): the GoogleTest program NAME_test, from this
+# folder's sources. Under a sanitizer, N processes share its tests.
 function(add_part_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test TIMED SHARDS "")
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
-  add_test(NAME ${name} COMMAND ${name}_test)
+  target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock_main)
+  if(test_TIMED)
+    add_timed_test(${name} ${name}_test)
+  elseif(test_SHARDS AND SANITIZE)
+    math(EXPR last "${test_SHARDS} - 1")
+    foreach(shard RANGE ${last})
+      add_test(NAME ${name}/${shard} COMMAND ${name}_test)
+      set_tests_properties(${name}/${shard} PROPERTIES
+                           ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_SHARDS};GTEST_SHARD_INDEX=${shard}")
+    endforeach()
+  else()
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
 endfunction()
 
 # optimise_across_files(TARGET): for code whose time goes to many short calls between files.

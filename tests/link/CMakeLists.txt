@@ -1,1 +1,1 @@
-add_part_test(link us_link)
+add_part_test(link us_link TIMED)

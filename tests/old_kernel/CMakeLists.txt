@@ -12,8 +12,7 @@ file(GENERATE OUTPUT ${PROJECT_BINARY_DIR}/tests/understudy-on-old-kernel
      FILE_PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ
                       WORLD_EXECUTE)
 
-add_test(NAME process-on-old-kernel COMMAND old-kernel $<TARGET_FILE:process_test>)
-add_test(NAME link-on-old-kernel COMMAND old-kernel $<TARGET_FILE:link_test>)
-add_test(NAME syscalls-on-old-kernel
-         COMMAND old-kernel /usr/bin/python3 ${PROJECT_SOURCE_DIR}/tests/syscalls/compare.py
-                 --build ${PROJECT_BINARY_DIR})
+add_timed_test(process-on-old-kernel old-kernel $<TARGET_FILE:process_test>)
+add_timed_test(link-on-old-kernel old-kernel $<TARGET_FILE:link_test>)
+add_timed_test(syscalls-on-old-kernel old-kernel /usr/bin/python3
+               ${PROJECT_SOURCE_DIR}/tests/syscalls/compare.py --build ${PROJECT_BINARY_DIR})

@@ -3,7 +3,7 @@ if(NOT TARGET understudy-runtime)
   return()
 endif()
 
-add_part_test(process us_check)
+add_part_test(process us_check TIMED)
 set(runtime ${PROJECT_SOURCE_DIR}/src/runtime)
 target_sources(process_test PRIVATE ${runtime}/kernel/regions.cc ${runtime}/kernel/object.cc
                ${runtime}/kernel/footprint.cc ${runtime}/checkpoint/fork_tree.cc)

@@ -8,8 +8,8 @@ add_executable(syscalls_test ${sources})
 set_target_properties(syscalls_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_include_directories(syscalls_test PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(syscalls_test PRIVATE us_base GTest::gmock)
-add_test(NAME syscalls
-         COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/compare.py --build ${PROJECT_BINARY_DIR})
+add_timed_test(syscalls /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/compare.py
+               --build ${PROJECT_BINARY_DIR})
 # With so little, pages leave memory all the time, and stores into holes find no room.
 add_test(NAME random_mappings
          COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/compare.py --build ${PROJECT_BINARY_DIR}

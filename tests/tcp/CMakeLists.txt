@@ -1,1 +1,1 @@
-add_part_test(tcp us_tcp)
+add_part_test(tcp us_tcp SHARDS 4)

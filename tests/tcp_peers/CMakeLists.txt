@@ -5,9 +5,9 @@ if(NOT lwip_FOUND)
   return()
 endif()
 
-add_part_test(tcp_peers us_tcp PkgConfig::lwip)
+add_part_test(tcp_peers us_tcp PkgConfig::lwip TIMED)
 # These run in real time, so each kind of client gets a process of its own.
 set_tests_properties(tcp_peers PROPERTIES ENVIRONMENT "GTEST_FILTER=-Peers.*")
 foreach(kind Linux LinuxWithoutSack LinuxWithoutTimestamps LinuxWithoutScaling LinuxWithoutAny Lwip)
-  add_test(NAME tcp_peers_${kind} COMMAND tcp_peers_test --gtest_filter=Peers.*/${kind})
+  add_timed_test(tcp_peers_${kind} tcp_peers_test --gtest_filter=Peers.*/${kind})
 endforeach()

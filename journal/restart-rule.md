@@ -54,6 +54,28 @@ level: could an era be hidden? Two further rules say no.
   Otherwise a gateway could report the era, restart, and get a lease from two replicas that have not
   heard of it. We found this one by reasoning; the model's reports are too fresh to show it.
 
+## 4. A floor that the gateways cannot replace
+
+While no gateway can be stamped, a command's reply waits for all three disks. So the gateways may not know of
+it, and a floor that a lost disk takes from a peer is the only trace of that entry on that disk. The
+gateways' word used to lower any floor, and a restart beside one peer replaced it
+([the bug](bugs/two-bad-logs-went-on-once-they-had-seen-the-third.md)).
+
+| Option | Verdict |
+|---|---|
+| Lower such a floor only with both peers present | Safe, but one wiped disk and then the leader's death would stall the group. The floor is often an uncommitted entry of the leader's. |
+| Lower no floor that came from a peer | The same stall after any power loss. |
+| Keep the log `incomplete` until it reaches the floor | No new flag. But it is then no witness after a power loss, and salvage relies on an incomplete log never having voted. |
+| Store that the floor is *borrowed*, and lower it only to the end of a whole log | Chosen. Any whole log has such an entry, since all three had. |
+
+The model then showed that three lost logs must not go on either, though all are present
+(`ALL_PRESENT`, 0.2 million states). That needs `trust` now. It costs little: damage cuts a log short of
+the gateways' stamp, unless they were cut off, and so the group waited anyway.
+
+The model had no notion of a log that knows it is lost, nor of a replica that counts and opens an era for
+its floor. With both (`LOST_LOGS`), spin finds the old rule's fault in 5.3 million states, and the new rule holds in
+10 million. With faults at any time it had not finished at 16 million, so they begin after the first reply.
+
 ## What it costs
 
 **Committed entries can be replaced.** The gateways vouch for what clients saw, which is less than

@@ -22,7 +22,15 @@
  *
  * With TWO_OLD, two disks go back at once. Only the gateway's stamp can then stop a leader.
  *
+ * With LOST_LOGS, any number of logs are emptied or cut short, and their replicas know it. Such a
+ * replica borrows its floor, and is whole again once its log has reached that. A replica that counts
+ * may open an era to lower its floor. Faults begin once an entry of epoch 1 has been shown.
+ *
  * Broken variants:
+ *   WHOLE_AT_ONCE    a lost log is whole as soon as it has a floor
+ *   WHOLE_AT_RESTART or once its replica has restarted
+ *   ANY_WITNESS      it takes the end of the log of a peer whose own floor is borrowed
+ *   ALL_PRESENT      or of any peer, if both are present
  *   REPLY_AT_COMMIT  a command's reply leaves as soon as it is committed
  *   NO_ROSTER        the first gateway testifies though its stamp is from before the removal
  *   NO_ADMISSION     a gateway that is added passes output at once
@@ -155,6 +163,29 @@ byte lives_met[3]; /* Of the sealer's since. Two stands for any that void the se
 #define seal_is_recent (gateway_witness && era_of(gateway_epoch) <= era_of(sealed_epoch))
 #endif
 #endif
+#ifdef LOST_LOGS
+#define WHOLE 0
+#define INCOMPLETE 1
+#define BORROWED 2
+#define JUST_LOST 3
+#define MET 8 /* In `heard`: a peer that is no witness. */
+byte lack[3];
+#define is_whole(r) (lack[r] == WHOLE)
+#define is_witness(p) (lack[p] != INCOMPLETE)
+#define wants_era(r) (!counts(r) || floor[r] > max(last(r), gateway_stamp))
+#if defined(ANY_WITNESS)
+#define may_lend(p) is_witness(p)
+#elif defined(ALL_PRESENT)
+#define may_lend(p) (is_whole(p) || !(is_whole(0) || is_whole(1) || is_whole(2)))
+#else
+#define may_lend(p) is_whole(p)
+#endif
+#else
+#define is_whole(r) true
+#define is_witness(p) true
+#define wants_era(r) !counts(r)
+#endif
+#define is_fenced(r) (wanted[r] != 0 && gateway_testifies && gateway_epoch > wanted[r])
 #define in_its_place(r) position(r, size(shown))
 #if defined(BY_ORDER)
 #define may_serve(r) (last(r) >= gateway_stamp)
@@ -195,6 +226,9 @@ inline cut(r, kept) {
 
 inline write(r, n) {
   durable[r] = n;
+#ifdef LOST_LOGS
+  lack[r] = (lack[r] == BORROWED && floor[r] <= position(r, durable[r]) -> WHOLE : lack[r]);
+#endif
   floor[r] = (floor[r] > position(r, durable[r]) -> floor[r] : 0)
 }
 
@@ -253,11 +287,22 @@ inline recover(r, reported) {
   recovered[r] = true;
   heard[r] = 0;
   wanted[r] = 0;
+#if defined(WHOLE_AT_ONCE)
+  lack[r] = WHOLE;
+#elif defined(LOST_LOGS)
+  lack[r] = (!is_whole(r) && reported > position(r, durable[r]) -> BORROWED : WHOLE);
+#endif
 #ifdef NO_FLOOR
   floor[r] = 0
 #else
   floor[r] = (reported > position(r, durable[r]) -> reported : 0)
 #endif
+}
+
+inline recover_in_new_era(r, reported) {
+  vouched[r] = max(vouched[r], era_of(wanted[r]));
+  adopt(r, gateway_epoch);
+  recover(r, reported)
 }
 
 /* The peer `p` learns of the new incarnation of `r`, and answers. */
@@ -284,7 +329,15 @@ inline restart(r) {
   resign(r);
   /* Only an era is sure to have reached the disk, and the epochs of entries. */
   epoch[r] = max(era_of(epoch[r]), last(r) / 4);
-  heard[r] = 0; wanted[r] = 0; vouched[r] = 0; floor[r] = 0;
+  heard[r] = 0; wanted[r] = 0; vouched[r] = 0;
+#ifdef LOST_LOGS
+  floor[r] = (lack[r] == BORROWED -> floor[r] : 0);
+#else
+  floor[r] = 0;
+#endif
+#ifdef WHOLE_AT_RESTART
+  lack[r] = (lack[r] == BORROWED -> WHOLE : lack[r]);
+#endif
 #ifdef NO_WITNESSES
   vouched[r] = 255
 #else
@@ -318,6 +371,20 @@ inline age_disk(r) {
   fi
 }
 
+#ifdef LOST_LOGS
+inline lose_log(r) {
+  age_disk(r);
+  lack[r] = JUST_LOST
+}
+
+inline start_if_lost(r) {
+  if
+  :: lack[r] == JUST_LOST -> lack[r] = INCOMPLETE; restart(r)
+  :: else
+  fi
+}
+#endif
+
 #ifdef CLEAN_STOP
 inline start_from_seal() {
   restarts++;
@@ -329,6 +396,8 @@ inline start_from_seal() {
   has_seal = true
 }
 #define may_crash (restarts > 0 && restarts < RESTARTS)
+#elif defined(LOST_LOGS)
+#define may_crash (shown && epoch_at(shown, 1) == 1 && restarts < RESTARTS)
 #else
 #define may_crash (restarts < RESTARTS)
 #endif
@@ -442,9 +511,22 @@ end:
 #ifdef TWO_OLD
   :: atomic { may_crash -> age_disk(r); age_disk((r + 1) % 3); d_step { crash(r) } }
 #endif
+#ifdef LOST_LOGS
+  :: atomic {
+      may_crash ->
+      lose_log(r);
+      if :: lose_log((r + 1) % 3) :: skip fi;
+      if :: lose_log((r + 2) % 3) :: skip fi;
+      d_step {
+        lost_disks = 0;
+        start_if_lost(0); start_if_lost(1); start_if_lost(2);
+        crash(r)
+      }
+    }
+#endif
   :: atomic { may_crash && lost_disks < LOST_DISKS -> age_disk(r); d_step { crash(r) } }
   :: d_step { /* Both peers have testified. */
-      !recovered[r] && (heard[r] | (1 << r)) == 7 ->
+      !recovered[r] && (heard[r] | (1 << r)) % 8 == 7 ->
       value = floor[r];
       recover(r, value)
     }
@@ -462,7 +544,7 @@ end:
     }
 #else
   :: d_step { /* One peer and the gateway have testified: it chooses where to go. */
-      !counts(r) && (recovered[r] || heard[r] != 0) && gateway_testifies && wanted[r] == 0 &&
+      wants_era(r) && (recovered[r] || heard[r] != 0) && gateway_testifies && wanted[r] == 0 &&
       era_of(max(epoch[r], gateway_epoch)) + ERA < ERAS * ERA ->
       adopt(r, gateway_epoch);
 #ifdef NEXT_EPOCH
@@ -472,10 +554,7 @@ end:
 #endif
     }
   :: d_step { /* The gateway has fenced off everything before that. */
-      wanted[r] != 0 && gateway_testifies && gateway_epoch > wanted[r] ->
-      vouched[r] = max(vouched[r], era_of(wanted[r]));
-      adopt(r, gateway_epoch);
-      recover(r, gateway_stamp)
+      is_fenced(r) && is_whole(r) -> recover_in_new_era(r, gateway_stamp)
     }
 #endif
   od
@@ -516,10 +595,23 @@ end:
     }
 #endif
   :: d_step {
-      !recovered[r] && (heard[r] & (1 << p)) == 0 ->
+      !recovered[r] && (heard[r] & (1 << p)) == 0 && is_witness(p) ->
       testify(r, p);
       floor[r] = max(floor[r], held(p))
     }
+#ifdef LOST_LOGS
+  :: d_step {
+      !recovered[r] && heard[r] == 0 && !is_witness(p) ->
+      testify(r, p);
+      heard[r] = MET
+    }
+  :: d_step { /* What a command was told of is in every whole log. */
+      is_fenced(r) && !is_whole(r) && may_lend(p) ->
+      acked(p, r) = (recovered[r] -> acked(p, r) : 0);
+      value = max(gateway_stamp, min(held(p), last(p)));
+      recover_in_new_era(r, value)
+    }
+#endif
 #ifdef GATEWAY_VISITS
   :: d_step { known_roster[p] > known_roster[r] -> known_roster[r] = known_roster[p] }
 #endif

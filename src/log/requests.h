@@ -15,6 +15,22 @@ struct Promise {
   Epoch epoch = 0;
   Position floor;           // It votes for no candidate whose log ends before this.
   bool incomplete = false;  // The disk was empty or damaged, and no floor makes up for that yet.
+  bool borrowed = false;    // It was, and the log has yet to reach the floor that makes up for it.
+
+  // Whether the log holds all that it ever acknowledged, as far as the disk can tell.
+  bool is_whole() const { return !incomplete && !borrowed; }
+
+  // The two flags share a number.
+  void fields(Writer& archive) const {
+    archive(group, epoch, floor, (incomplete ? 1U : 0U) | (borrowed ? 2U : 0U));
+  }
+  void fields(Reader& archive) {
+    archive(group, epoch, floor);
+    const auto flags = archive.read<unsigned>();
+    if (flags > 3) throw DecodeError("a promise has unknown flags");
+    incomplete = (flags & 1) != 0;
+    borrowed = (flags & 2) != 0;
+  }
 
   bool operator==(const Promise&) const = default;
 };

@@ -344,28 +344,6 @@ TEST_P(NodeStory, ALostDiskHelpsElectNoLaggard) {
   }
 }
 
-// A command may have been answered on the strength of all three disks.
-TEST_P(NodeStory, TwoLostDisksKeepWhatOnlyTheThirdKnows) {
-  cluster.workload.checkpoint_odds = 100'000;
-  start();
-  isolate(gateway, kForEver);
-  world.run_for(100ms);
-  const simulation::DiskImage earlier = b.disk.image;
-  world.run_for(500ms);
-  const Position answered = c.disk.image.last();
-  for (Replica& replica : cluster.replicas) replica.crash();
-  for (Machine* machine : cluster.machines()) cluster.network.sever_links_of(*machine);
-  cluster.network.heal();
-  a.wipe();
-  b.disk.image = earlier;
-  b.disk.image.promise.incomplete = true;
-  for (Replica& replica : cluster.replicas) replica.start();
-  c.hint({.reluctant = true});
-  c.disk.latency = 100ms;
-  ASSERT_TRUE(cluster.settles(10s));
-  EXPECT_EQ(c.node().base_at(answered.index).position, answered);
-}
-
 TEST_P(NodeStory, WithoutWitnessesTheGroupWaitsForTheOperator) {
   start();
   for (Machine* machine : cluster.machines()) restart(*machine);
@@ -473,6 +451,126 @@ TEST_P(NodeStory, AReplicaOfAnotherGroupIsRefused) {
   EXPECT_THAT(a.node().peer(c.slot()).refusal, HasSubstr("belongs to group 0000000000000005"));
   EXPECT_TRUE(a.leads() && a.node().epoch() < 500);
   EXPECT_FALSE(c.node().counts());
+}
+
+// A command may have been answered on the strength of all three disks, unknown to the gateway.
+// Then all three lost power.
+class NodeLostLogs : public NodeStory {
+ protected:
+  NodeLostLogs() {
+    cluster.workload = {.least_payload = 4000, .most_payload = 4000, .checkpoint_odds = 100'000};
+    start();
+    isolate(gateway, kForEver);
+    world.run_for(100ms);
+    earlier = b.disk.image;
+    world.run_for(500ms);
+    answered = std::min({a.disk.image.last(), b.disk.image.last(), c.disk.image.last()});
+    for (Replica& replica : cluster.replicas) cut_power(replica);
+    cluster.network.heal();
+  }
+
+  void cut_power(Replica& replica) {
+    replica.crash();
+    cluster.network.sever_links_of(replica);
+  }
+
+  void damage(Replica& replica) {
+    replica.disk.image = earlier;
+    replica.disk.image.promise.incomplete = true;
+  }
+
+  void start_all() {
+    for (Replica& replica : cluster.replicas) replica.start();
+  }
+
+  // The others learn where its log ends, and get none of it.
+  void let_c_visit() {
+    const Duration span = 3s;
+    for (Replica* other : {&a, &b}) cluster.network.narrow(c, *other, span);
+    start_all();
+    world.run_for(span - 1ms);
+    cut_power(c);
+  }
+
+  void expect_a_wait_for_c() {
+    EXPECT_FALSE(cluster.progresses(5s));
+    EXPECT_THAT(a.node().obstacle(), HasSubstr("understudy trust"));
+    c.start();
+    expect_nothing_lost();
+  }
+
+  void expect_nothing_lost() {
+    ASSERT_TRUE(cluster.settles(10s));
+    EXPECT_FALSE(b.node().has_gone_on_without(answered));
+  }
+
+  simulation::DiskImage earlier;
+  Position answered;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeLostLogs, ::testing::Range<uint64_t>(1, 6));
+
+TEST_P(NodeLostLogs, TwoKeepWhatOnlyTheThirdKnows) {
+  a.wipe();
+  damage(b);
+  start_all();
+  c.hint({.reluctant = true});
+  c.disk.latency = 100ms;
+  expect_nothing_lost();
+}
+
+TEST_P(NodeLostLogs, TwoStillWaitOnceTheyHaveSeenTheThird) {
+  damage(a);
+  damage(b);
+  let_c_visit();
+  expect_a_wait_for_c();
+}
+
+TEST_P(NodeLostLogs, TheyStillWaitAfterAPowerLoss) {
+  damage(a);
+  damage(b);
+  let_c_visit();
+  for (Replica* replica : {&a, &b}) restart(*replica);
+  expect_a_wait_for_c();
+}
+
+TEST_P(NodeLostLogs, ABorrowedFloorMakesNoOtherLogWhole) {
+  damage(a);
+  damage(b);
+  let_c_visit();
+  cut_power(b);
+  damage(b);
+  b.start();
+  expect_a_wait_for_c();
+}
+
+TEST_P(NodeLostLogs, ASealMakesNoneWhole) {
+  damage(a);
+  damage(b);
+  let_c_visit();
+  stop(b);
+  b.start();
+  expect_a_wait_for_c();
+}
+
+TEST_P(NodeLostLogs, ThreeWaitForTheOperator) {
+  for (Replica& replica : cluster.replicas) damage(replica);
+  start_all();
+  EXPECT_FALSE(cluster.progresses(10s));
+  EXPECT_THAT(a.node().obstacle(), HasSubstr("no peer within reach has a whole one"));
+  for (Replica* replica : {&a, &b}) replica->order(&Node::trust);
+  EXPECT_TRUE(cluster.settles(5s));
+}
+
+// Only `c` had the entry that `a` took for its floor.
+TEST_P(NodeLostLogs, OneGoesOnWithAnyWholePeer) {
+  damage(a);
+  while (b.disk.image.last() > answered) b.disk.image.entries.pop_back();
+  c.disk.image.entries.emplace_back(Position{answered.epoch, c.disk.image.last().index + 1},
+                                    SharedBytes(Bytes(4000)));
+  let_c_visit();
+  ASSERT_GT(a.disk.image.promise.floor, b.disk.image.last());
+  expect_nothing_lost();
 }
 
 class NodeSeal : public NodeStory {

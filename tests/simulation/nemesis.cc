@@ -157,9 +157,11 @@ void Nemesis::run() {
   for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.divergence_odds = 0;
 }
 
-void Nemesis::tell_job(runtime::JobId job) {
+void Nemesis::tell_job(runtime::JobId job, size_t bytes) {
   for (ReplicaMachine& replica : cluster_.replicas) {
-    replica.order([job](replica::Core& core, Instant) { core.requests().tell_job({.job = job}); });
+    replica.order([=](replica::Core& core, Instant) {
+      core.requests().tell_job({.job = job, .input = {.bytes = Bytes(bytes)}});
+    });
   }
 }
 

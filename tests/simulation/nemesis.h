@@ -16,6 +16,7 @@ class Nemesis {
   void wait_out();
   void restart(Machine& machine);
   void restart_cleanly(ReplicaMachine& replica);
+  void tell_job(runtime::JobId job, size_t bytes = 0);
   // Only the first call has any effect.
   void flood();
   // Call it once the machines and the network are calm.
@@ -58,7 +59,6 @@ class Nemesis {
   void leave_a_laggard_and_a_lost_disk(ReplicaMachine& absent);
   void forget_unseen_commits(ReplicaMachine& absent);
   void lose_an_entry_that_has_run();
-  void tell_job(runtime::JobId job);
 
   Cluster& cluster_;
   World& world_;

@@ -163,6 +163,10 @@ void OrderAuditor::primary_sends(Slot slot, const link::Outbound& outbound) {
     throw Violation("promise 1: a stamp with output of entry {} calls entry {} committed",
                     released.index, committed.index);
   }
+  if (committed > answered_ && answered_.index != 0 && !entries_.agree(committed, answered_)) {
+    throw Violation("promise 1: replica {} serves without entry {}, which a job was told of", slot,
+                    answered_.index);
+  }
   if (released != life.digest(released.index) || !digests_.is_on_two_disks(released)) {
     throw Violation("promise 2: output of entry {} leaves before two disks hold its digest",
                     released.index);
@@ -201,9 +205,11 @@ void OrderAuditor::check_output(const Life& life, const tcp::Segment& segment, I
   }
 }
 
-void OrderAuditor::job_reply_leaves(Slot slot, Index entry) const {
+void OrderAuditor::job_reply_leaves(Slot slot, Index entry) {
   require_commit(slot, entry, "a job's reply");
-  if (digests_.is_logged(lives_[slot].digest(entry))) return;
+  const Life& life = lives_[slot];
+  answered_ = std::max(answered_, life.given.at(entry - life.first()));
+  if (digests_.is_logged(life.digest(entry))) return;
   throw Violation("promise 2: a job's reply of entry {} leaves before its digest is logged", entry);
 }
 

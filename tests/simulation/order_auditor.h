@@ -35,7 +35,7 @@ class OrderAuditor {
 
   // All that follows from it waits for its commit, and most of that for its digest too.
   void primary_sends(Slot slot, const link::Outbound& outbound);
-  void job_reply_leaves(Slot slot, Index entry) const;
+  void job_reply_leaves(Slot slot, Index entry);
   void host_is_asked(Slot slot, Index entry) const;
   void checkpoint_is_committed(Slot slot, Position position) const;
 
@@ -44,6 +44,8 @@ class OrderAuditor {
   // The last entry that a replay must get past: a primary has released it or logged its digest.
   Index last_released() const { return last_released_; }
   uint64_t commits() const { return commits_; }
+  // The last entry from which a reply to a job has left.
+  Position answered() const { return answered_; }
 
  private:
   // What committed entries hold of one client's connection.
@@ -91,6 +93,7 @@ class OrderAuditor {
   std::map<uint16_t, std::map<Position, uint32_t, std::greater<>>> server_isns_;
   Duration last_crash_ = Duration::min();
   Index last_released_ = 0;
+  Position answered_;
   uint64_t commits_ = 0;
 };
 

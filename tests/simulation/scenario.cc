@@ -50,7 +50,8 @@ class Scenario {
         {&Scenario::crash_one, &Scenario::crash_beside_a_distant_backup,
          &Scenario::depose_the_primary, &Scenario::lose_majority, &Scenario::lose_power,
          &Scenario::run_on_two, &Scenario::narrow_the_primarys_paths,
-         &Scenario::crash_beside_a_laggard, &Scenario::hold_one_back, &Scenario::stand_still});
+         &Scenario::crash_beside_a_laggard, &Scenario::hold_one_back, &Scenario::stand_still,
+         &Scenario::lose_two_logs});
     if (random_.one_in(24)) flood(port);
     (this->*finale)(port);
     finish_clients();
@@ -399,8 +400,7 @@ class Scenario {
     expect_resumption(sticks ? "stuck disk" : "wiped disk", held, port, [&] {
       if (sticks) return held.disk.stick(kSpan + kPromisedPause);
       held.crash();
-      held.disk.image = {};
-      held.checkpoint.reset();
+      lose_log(held, true);
       held.copies_fail_until = world_.now() + kSpan + kPromisedPause;
       world_.after(100ms, [&held] { held.start(); });
     });
@@ -489,6 +489,74 @@ class Scenario {
     nemesis_.wait_out();
     expect_progress("promise 6: two replicas recover unaided", port, kTimeToRecover);
     world_.count("restart beside a dead replica tested");
+  }
+
+  void answer_a_job_unknown_to_the_gateways() {
+    constexpr Duration kLong = 1h;
+    for (const GatewayMachine& gateway : cluster_.gateways) {
+      for (const ReplicaMachine& replica : cluster_.replicas) {
+        cluster_.network.cut(replica, gateway, kLong);
+        cluster_.network.cut(gateway, replica, kLong);
+      }
+    }
+    world_.run_for(2s);
+    const Position before = cluster_.auditor.order.answered();
+    expect("a job is answered while no gateway is reached", [&] {
+      nemesis_.tell_job(1, 4 * kKiB);
+      return cluster_.auditor.order.answered() > before;
+    });
+  }
+
+  static void lose_log(ReplicaMachine& replica, bool wholly) {
+    if (!wholly) return replica.disk.damage();
+    replica.disk.image = {};
+    replica.checkpoint.reset();
+  }
+
+  // Only the three disks know of a job's reply, and two lose it. The third comes and goes.
+  void lose_two_logs(uint16_t port) {
+    answer_a_job_unknown_to_the_gateways();
+    ReplicaMachine& whole = any_replica();
+    const auto any_other = [&]() -> auto& {
+      return cluster_.after(whole, random_.between(1, 2));
+    };
+    const auto cut_power = [&](ReplicaMachine& replica) {
+      replica.crash();
+      cluster_.network.sever_links_of(replica);
+    };
+    for (ReplicaMachine& replica : cluster_.replicas) cut_power(replica);
+    for (const uint64_t step : {1, 2}) {
+      ReplicaMachine& other = cluster_.after(whole, step);
+      if (!random_.one_in(4)) lose_log(other, random_.one_in(2));
+    }
+    cluster_.network.heal();
+    const auto is_ahead = [&](const ReplicaMachine& replica) {
+      return replica.disk.image.last() > whole.disk.image.last();
+    };
+    for (uint64_t left = random_.between(1, 6); left > 0; --left) {
+      const Duration visit = random_.spread(1ms, 3s);
+      for (ReplicaMachine& replica : cluster_.replicas) {
+        if (!random_.one_in(4)) cluster_.network.narrow(whole, replica, visit);
+        replica.start();
+      }
+      world_.run_for(visit);
+      cut_power(whole);
+      for (uint64_t restarts = random_.below(3); restarts > 0; --restarts) {
+        world_.run_for(random_.spread(1ms, 1s));
+        ReplicaMachine& other = any_other();
+        cut_power(other);
+        // Once they have gone on, the third lacks what clients have seen.
+        if (random_.one_in(2) && std::ranges::none_of(cluster_.replicas, is_ahead)) {
+          lose_log(other, random_.one_in(2));
+        }
+        other.start();
+      }
+      world_.run_for(random_.spread(100ms, 3s));
+    }
+    whole.start();
+    expect_progress("promise 6: connections resume when the only whole log returns", port,
+                    kTimeToRecover);
+    world_.count("two lost logs tested");
   }
 
   uint16_t open_on_a_whole_group() {

@@ -23,6 +23,7 @@ struct Status {
   Role role = Role::kFollower;
   bool counts = false;
   bool witness = false;    // Whether `held` can be relied on by a peer that restarted.
+  bool whole = false;      // Whether its log can be, too: `held` is no borrowed floor.
   bool has_state = false;  // Whether its log joins up with a checkpoint.
   bool led = false;        // Whether it hears a leader.
   Position last;

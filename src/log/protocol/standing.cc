@@ -105,6 +105,10 @@ bool Standing::is_witness(const Peer& peer) const {
   return in_group(peer) && peer.status.witness;
 }
 
+bool Standing::is_whole(const Peer& peer) const {
+  return is_witness(peer) && peer.status.whole;
+}
+
 const GatewayReport* Standing::report_of(size_t gateway) const {
   const auto& report = gateways_[gateway];
   const bool ours = report && report->group != 0 && report->group == history_.promise().group;
@@ -230,21 +234,17 @@ bool Standing::floor_is_out_of_reach() const {
 }
 
 // A command may have been answered once all three disks held its entry, unknown to any gateway. So
-// two damaged or empty logs wait for the third.
+// one of the two logs must be whole.
 bool Standing::has_peer_to_go_on_with() const {
-  const auto present =
-      std::ranges::count_if(peers_, [&](const Peer& peer) { return in_group(peer); });
-  const bool one_is_whole =
-      !history_.promise().incomplete ||
-      std::ranges::any_of(peers_, [&](const Peer& peer) { return is_witness(peer); });
-  return present == kReplicas - 1 || (present > 0 && one_is_whole);
+  return std::ranges::any_of(peers_, [&](const Peer& peer) {
+    return history_.promise().is_whole() ? in_group(peer) : is_whole(peer);
+  });
 }
 
-// What a command was told of may be left on one disk, and known to no gateway.
-Position Standing::held_by_peers() const {
+Position Standing::held_by_whole_peers() const {
   Position highest;
   for (const Peer& peer : peers_) {
-    if (is_witness(peer)) highest = std::max(highest, std::min(peer.status.held, peer.status.last));
+    if (is_whole(peer)) highest = std::max(highest, std::min(peer.status.held, peer.status.last));
   }
   return highest;
 }
@@ -266,8 +266,8 @@ void Standing::hear_gateways(bool has_leader, Instant now) {
   if (!std::all_of(gateways_.begin(), gateways_.end(), has_fenced)) return;
   if (!options_.vote_note_is_stored()) return;
   vouched_era_ = std::max(vouched_era_, wanted_era_);
-  recover(
-      std::max(gateways_committed(), history_.promise().incomplete ? held_by_peers() : Position{}));
+  const Position owed = history_.promise().is_whole() ? Position{} : held_by_whole_peers();
+  recover(std::max(gateways_committed(), owed));
   wanted_era_ = 0;
   asking_at_ = now;
 }
@@ -278,12 +278,14 @@ void Standing::recover(Position floor) {
   waiting_until_ = kNever;
   Promise promise = history_.promise();
   promise.floor = floor > history_.durable_position() ? floor : Position{};
+  promise.borrowed = !promise.is_whole() && promise.floor != Position{};
   promise.incomplete = false;
   history_.set_promise(promise);
 }
 
 void Standing::set_floor(Position floor) {
   Promise promise = history_.promise();
+  promise.borrowed &= promise.floor > history_.durable_position();
   promise.floor = floor;
   history_.set_promise(promise);
 }
@@ -317,6 +319,7 @@ bool Standing::may_stand() const {
 void Standing::testify(Status& status) const {
   status.counts = counts();
   status.witness = history_.promise().group != 0 && !history_.promise().incomplete;
+  status.whole = history_.promise().is_whole();
   // Entries that are only in memory could vanish, and leave the peer with a floor beyond every log.
   status.held = std::max(history_.durable_position(), history_.promise().floor);
   status.last = history_.last().position;
@@ -333,20 +336,25 @@ std::string Standing::obstacle(bool has_leader) const {
   if (memo_.lost) {
     return fmt::format(
         "clients may have seen entry {} of epoch {}, and the log has gone on without it: disks "
-        "were "
-        "emptied or put back. Bring back one that has it, or accept the loss with `understudy "
-        "trust`",
+        "were emptied or put back. Bring back one that has it, or accept the loss with "
+        "`understudy trust`",
         memo_.lost->committed.index, memo_.lost->committed.epoch);
   }
   if (waiting_until_ != kNever) return "it is waiting to hear from every gateway";
   if (awaits_gateways_) {
     return "its log was empty or damaged, and a peer has restarted too, so it is waiting to hear "
-           "from "
-           "every gateway. Bring them back, or accept the disks as they are with `understudy "
-           "trust`";
+           "from every gateway. Bring them back, or accept the disks as they are with "
+           "`understudy trust`";
   }
   const auto peers = std::count_if(peers_.begin(), peers_.end(),
                                    [&](const Peer& peer) { return is_witness(peer); });
+  const bool meets_a_peer =
+      std::ranges::any_of(peers_, [&](const Peer& peer) { return in_group(peer); });
+  if (!counts() && meets_a_peer && !has_peer_to_go_on_with()) {
+    return "it cannot yet be sure that its disk is current: its log was empty or damaged, and no "
+           "peer within reach has a whole one. Bring one back, or accept the disks as they are "
+           "with `understudy trust`";
+  }
   if (!counts()) {
     return fmt::format(
         "it cannot yet be sure that its disk is current: that takes both peers, or one peer and "

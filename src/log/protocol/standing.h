@@ -5,6 +5,10 @@
 // every gateway do. In the second case the absent peer may hold epochs and entries that nobody else
 // knows of, so the group moves to a new era: a range of epochs above any that it could have won.
 //
+// The gateways may not know of a command's reply, but then it waited for all three disks. So a log
+// that was empty or damaged also borrows the end of a whole one as its floor. Until it has reached
+// that, only another whole log can lower it.
+//
 // A replica that stopped cleanly needs fewer: its seal shows that the disk is as it left it, and
 // one peer and one gateway can tell that it has not counted since.
 //
@@ -63,13 +67,14 @@ class Standing {
   bool is_vouched_for() const;
   bool in_group(const Peer& peer) const;
   bool is_witness(const Peer& peer) const;
+  bool is_whole(const Peer& peer) const;
   const GatewayReport* report_of(size_t gateway) const;
   size_t gateway_witnesses() const;
   bool every_gateway_is_witness() const;
   bool is_given_up(Position position) const;
   bool has_lost(const GatewayReport& report) const;
   Position gateways_committed() const;
-  Position held_by_peers() const;
+  Position held_by_whole_peers() const;
   Epoch highest_era_on_two_disks() const;
   bool has_peer_to_go_on_with() const;
   bool floor_is_out_of_reach() const;

@@ -301,6 +301,9 @@ bool awaits_new_gateways(const Json& group, const Json& gateways) {
 void check_service(Findings& findings, const Json& seen) {
   for (const Json& group : seen["groups"]) {
     const std::string name = text(group, "name");
+    if (const std::string unlike = text(group, "unlike_processors"); !unlike.empty()) {
+      findings.doubt("processors", fmt::format("{}: {}", name, unlike));
+    }
     const std::string why = text(group, "why");
     if (text(group, "state") == "protected") {
       findings.good("service", name + " serves, and would survive a crash");

@@ -90,6 +90,7 @@ std::string notes(const Json& group) {
   const auto add = [&](const std::string& note) {
     if (!note.empty() && std::find(all.begin(), all.end(), note) == all.end()) all.push_back(note);
   };
+  add(text(group, "unlike_processors"));
   for (const Json& replica : group["replicas"]) {
     add(text(replica, "nondeterministic"));
     add(damage_note(replica));

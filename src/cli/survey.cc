@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/report.h"
+#include "runtime/channel/cpu_kind.h"
 
 namespace understudy::cli {
 namespace {
@@ -169,6 +170,9 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
   const bool ids_differ = are_of_different_groups(replicas);
   for (Json& replica : replicas) correct(group, replica, primary, ids_differ);
   const auto [state, why] = verdict(group, replicas, primary);
+  std::map<std::string, std::string> kinds;
+  for (const Json& replica : replicas) kinds[text(replica, "name")] = text(replica, "processor");
+  const std::string unlike = runtime::describe_unlike_cpus(kinds);
   return {{"name", group.name},
           {"virtual_address", format_address(group.virtual_address)},
           {"state", state},
@@ -178,6 +182,7 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
           {"primary", primary != nullptr ? primary->at("name") : Json()},
           {"connections", primary != nullptr ? field<uint64_t>(*primary, "connections") : 0},
           {"volume", primary != nullptr ? field<Json>(*primary, "volume") : Json()},
+          {"unlike_processors", unlike.empty() ? Json() : Json(unlike)},
           {"replicas", replicas}};
 }
 

@@ -1,6 +1,7 @@
 #include "replica/process/observation.h"
 
 #include "replica/process/process.h"
+#include "runtime/channel/cpu_kind.h"
 
 namespace understudy::replica {
 namespace {
@@ -143,6 +144,7 @@ json status_json(Process& process) {
       {"memory_used", use.memory.used},
       {"limits", use.entry == 0 ? json() : limits_json(use.limits)},
       {"host_limits", limits_json(process.host().host_room().most)},
+      {"processor", runtime::host_cpu_kind()},
       {"shortfalls", find_shortfalls(process)},
       {"divergences", status.record.divergences},
       {"nondeterministic", or_null(status.nondeterminism)},

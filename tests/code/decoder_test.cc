@@ -47,6 +47,27 @@ std::optional<Unsteady::Kind> kind_of(const ZydisDecodedInstruction& instruction
       return Unsteady::kRdpid;
     case ZYDIS_MNEMONIC_LSL:
       return instruction.raw.modrm.mod == 3 ? std::optional(Unsteady::kLsl) : std::nullopt;
+    case ZYDIS_MNEMONIC_FXSAVE:
+    case ZYDIS_MNEMONIC_FXSAVE64:
+      return Unsteady::kFxsave;
+    case ZYDIS_MNEMONIC_XSAVE:
+    case ZYDIS_MNEMONIC_XSAVE64:
+    case ZYDIS_MNEMONIC_XSAVEOPT:
+    case ZYDIS_MNEMONIC_XSAVEOPT64:
+      return Unsteady::kXsave;
+    case ZYDIS_MNEMONIC_XSAVEC:
+    case ZYDIS_MNEMONIC_XSAVEC64:
+      return Unsteady::kXsavec;
+    case ZYDIS_MNEMONIC_TPAUSE:
+    case ZYDIS_MNEMONIC_UMONITOR:
+    case ZYDIS_MNEMONIC_UMWAIT:
+    case ZYDIS_MNEMONIC_MWAITX:
+    case ZYDIS_MNEMONIC_RDPRU:
+    case ZYDIS_MNEMONIC_RDPKRU:
+    case ZYDIS_MNEMONIC_WRPKRU:
+    case ZYDIS_MNEMONIC_CLUI:
+    case ZYDIS_MNEMONIC_STUI:
+      return Unsteady::kAbsent;
     default:
       return {};
   }
@@ -74,10 +95,25 @@ TEST(Decoder, AgreesOnRandomBytes) {
     if (!found) continue;
     ++unsteady;
     bytes[ours->prefixes] = kMark;
-    ASSERT_EQ(decode_unsteady(bytes).value().size, theirs->length) << hex(bytes);
+    ASSERT_EQ(decode_unsteady(bytes).value().instruction.size, theirs->length) << hex(bytes);
   }
   EXPECT_GT(compared, 500'000);
   EXPECT_GT(unsteady, 1000);
+}
+
+TEST(Decoder, AgreesOnEveryNeighbourOfTheUnsteadyInstructions) {
+  for (const Bytes& prefixes : {Bytes{}, {0x48}, {0x44}, {0x66}, {0xf2}, {0xf3}, {0x66, 0x41}}) {
+    for (int opcodes = 0; opcodes <= UINT16_MAX; ++opcodes) {
+      Bytes bytes = prefixes;
+      append(bytes,
+             Bytes{kEscape, static_cast<uint8_t>(opcodes >> 8), static_cast<uint8_t>(opcodes)});
+      bytes.resize(kLongestInstruction, 1);
+      const auto theirs = judge(bytes);
+      if (!theirs) continue;
+      const auto found = decode_unsteady(bytes);
+      ASSERT_EQ(found ? std::optional(found->kind) : std::nullopt, kind_of(*theirs)) << hex(bytes);
+    }
+  }
 }
 
 // OpenSSL has code for every vector extension.

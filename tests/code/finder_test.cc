@@ -111,7 +111,8 @@ TEST(Finder, NamesOnlySuchBytesWhateverIsDamaged) {
     for (const uint64_t offset : found_in(bytes)) {
       ASSERT_LT(offset, bytes.size());
       const ByteView rest = ByteView(bytes).subspan(offset);
-      ASSERT_TRUE(decode_unsteady(rest) || decode_x87_store(rest));
+      ASSERT_TRUE(decode_unsteady(rest) || decode_x87_store(rest) ||
+                  text_of(rest).starts_with(kBeginTransaction));
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <cpuid.h>
 #include <sys/mman.h>
 
+#include <csignal>
 #include <cstring>
 #include <random>
 #include <set>
@@ -47,6 +48,16 @@ asm(R"(
     cpuid
     ret
     .cfi_endproc
+    .balign 16
+  absent_instructions:
+    .irp instruction, "xbegin .+6", "tpause %ecx", "umwait %ecx", mwaitx, rdpru, rdpkru, wrpkru
+      .cfi_startproc
+      \instruction
+      ret
+      .cfi_endproc
+      .balign 16
+    .endr
+  absent_end:
     .popsection
 
     .pushsection .data
@@ -73,6 +84,7 @@ uint32_t name_from_a_switch(const void* target);
 uint32_t operand_like_cpuid();
 extern uint32_t (*name_through_a_pointer)();
 extern const char case_of_the_switch[], table_among_code[], table_in_a_function[];
+extern const char absent_instructions[], absent_end[];
 extern const char generated_name[], generated_flags[], generated_end[];
 }
 
@@ -362,6 +374,56 @@ TEST(Processor, HasOneCoreAndNoStateBeyondAvx) {
   EXPECT_EQ(limit, 0);
   EXPECT_EQ(parts, 0b111);
   EXPECT_EQ(high, 0);
+}
+
+// A signal's return and a switch of tasks change which parts the processor takes for unused.
+TEST(Processor, WhatItSavesFollowsFromTheRegistersAlone) {
+  if (!is_hosted()) return;
+  constexpr size_t kMaskOfMxcsr = 7, kParts = 128, kCompactParts = 130;
+  alignas(64) std::array<uint32_t, 3000> legacy{}, standard{}, compact{};
+  asm volatile("fninit; vzeroall; fxsave %0; xsave %1; xsavec %2"
+               : "+m"(legacy), "+m"(standard), "+m"(compact)
+               : "a"(-1), "d"(-1)
+               : "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9",
+                 "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15");
+  EXPECT_EQ(legacy[kMaskOfMxcsr], 0xffff);
+  EXPECT_EQ(standard[kParts], 0b011);
+  EXPECT_EQ(compact[kCompactParts], 0b111);
+  legacy[kParts] = 0b011;
+  EXPECT_TRUE(standard == legacy);
+  legacy[kCompactParts] = 0b111;
+  legacy[kCompactParts + 1] = 1U << 31;
+  EXPECT_TRUE(compact == legacy);
+}
+
+int signal_from(void (*body)()) {
+  return WTERMSIG(reap(spawn(body)));
+}
+
+TEST(Processor, SavingFaultsWhereTheRealInstructionWould) {
+  static char* const closed = map_code(PROT_READ);
+  OBSERVE(signal_from([] {
+    asm volatile("xsave 16(%0)" : : "r"(map_code(PROT_WRITE)), "a"(7), "d"(0));
+  }));
+  OBSERVE(reap(spawn([] {
+    struct sigaction action {};
+    action.sa_flags = SA_SIGINFO;
+    action.sa_sigaction = [](int, siginfo_t* info, void*) {
+      _exit(page_of(static_cast<char*>(info->si_addr)) == closed ? info->si_code : 0);
+    };
+    sigaction(SIGSEGV, &action, nullptr);
+    asm volatile("xsave (%0)" : : "r"(closed), "a"(7), "d"(0));
+  })));
+}
+
+TEST(Processor, LacksWhatWouldShowTheHostsTiming) {
+  if (!is_hosted()) return;
+  constexpr size_t kSpacing = 16;
+  for (const char* code = absent_instructions; code < absent_end; code += kSpacing) {
+    EXPECT_EQ(signal_from(reinterpret_cast<void (*)()>(const_cast<char*>(code))), SIGILL);
+    // Or that would hold only on a host that lacks it too.
+    EXPECT_TRUE(code[0] == '\xfa' || code[1] == '\xfa') << (code - absent_instructions) / kSpacing;
+  }
 }
 
 TEST(Processor, LibrariesRecogniseTheModelAndItsCaches) {

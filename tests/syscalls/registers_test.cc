@@ -1,4 +1,6 @@
 // A call, a switch of threads, a signal or a checkpoint must not disturb any register.
+#include <cpuid.h>
+#include <fmt/format.h>
 #include <sys/auxv.h>
 #include <sys/syscall.h>
 
@@ -192,6 +194,110 @@ TEST(Registers, AnyOneWordOfAvx512sSurvivesAlone) {
     carried = zeros;
     carry_wide(carried, SYS_sched_yield, 0, 0);
     ASSERT_TRUE(carried == zeros) << word;
+  }
+}
+
+// The real XRSTOR must understand what the runtime saves in XSAVE's place.
+template <bool kCompact>
+Values carry_through_save(Values values, uint32_t mask) {
+  alignas(64) std::array<uint8_t, 11008> area{};
+  asm volatile(R"(
+      .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15
+      vmovdqu 32*\n(%%rbx), %%ymm\n
+      .endr
+      fldt 512(%%rbx)
+      .if %c[compact]
+      xsavec64 (%%rdi)
+      .else
+      xsave64 (%%rdi)
+      .endif
+      fstp %%st(0)
+      fldpi
+      .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15
+      vpcmpeqb %%ymm\n, %%ymm\n, %%ymm\n
+      .endr
+      xrstor64 (%%rdi)
+      fstpt 512(%%rbx)
+      .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15
+      vmovdqu %%ymm\n, 32*\n(%%rbx)
+      .endr
+      vzeroupper)"
+               :
+               : "a"(mask), "d"(0), "b"(&values), "D"(area.data()), [compact] "i"(kCompact)
+               : "memory", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8",
+                 "xmm9", "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15");
+  return values;
+}
+
+bool has_xsavec() {
+  uint32_t forms = 0, ebx = 0, ecx = 0, edx = 0;
+  __cpuid_count(0xd, 1, forms, ebx, ecx, edx);
+  return forms & bit_XSAVEC;
+}
+
+TEST(Registers, ComeBackFromASaveAsItsMaskSays) {
+  for (const auto carry : {carry_through_save<false>, carry_through_save<true>}) {
+    for (const bool upper_halves : {true, false}) {
+      const Values values = values_from(1, upper_halves);
+      EXPECT_TRUE(carry(values, 0xe00ff) == values);
+      for (uint32_t mask = 0; mask < 8; ++mask) {
+        const Values carried = carry(values, mask);
+        OBSERVE(fmt::format("{} {}", carried.x87, fmt::join(carried.vectors, " ")));
+      }
+    }
+    if (!has_xsavec()) break;
+  }
+}
+
+template <bool kCompact>
+[[gnu::target("avx512f,avx512bw")]] WideValues carry_wide_through_save(WideValues values,
+                                                                       uint32_t mask) {
+  alignas(64) std::array<uint8_t, 11008> area{};
+  asm volatile(R"(
+      .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31
+      vmovdqu64 64*\n(%%rbx), %%zmm\n
+      .endr
+      .irp n, 0,1,2,3,4,5,6,7
+      kmovq 2048+8*\n(%%rbx), %%k\n
+      .endr
+      .if %c[compact]
+      xsavec64 (%%rdi)
+      .else
+      xsave64 (%%rdi)
+      .endif
+      .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31
+      vpxorq %%zmm\n, %%zmm\n, %%zmm\n
+      .endr
+      .irp n, 0,1,2,3,4,5,6,7
+      kxorq %%k\n, %%k\n, %%k\n
+      .endr
+      xrstor64 (%%rdi)
+      .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31
+      vmovdqu64 %%zmm\n, 64*\n(%%rbx)
+      .endr
+      .irp n, 0,1,2,3,4,5,6,7
+      kmovq %%k\n, 2048+8*\n(%%rbx)
+      .endr
+      vzeroall)"
+               :
+               : "a"(mask), "d"(0), "b"(&values), "D"(area.data()), [compact] "i"(kCompact)
+               : "memory", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8",
+                 "xmm9", "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15");
+  return values;
+}
+
+TEST(Registers, ThoseOfAvx512ComeBackFromASaveToo) {
+  if (!can_run_wide()) return;
+  WideValues values;
+  std::iota(values.vectors.begin(), values.vectors.end(), 1);
+  std::iota(values.masks.begin(), values.masks.end(), 1000);
+  for (const auto carry : {carry_wide_through_save<false>, carry_wide_through_save<true>}) {
+    EXPECT_TRUE(carry(values, 0xee) == values);
+    for (const uint32_t mask : {0x06, 0x22, 0x46, 0x82, 0xc6}) {
+      const WideValues carried = carry(values, mask);
+      OBSERVE(fmt::format("{} {}", fmt::join(carried.masks, " "), fmt::join(carried.vectors, " ")));
+    }
+    if (!has_xsavec()) break;
   }
 }
 

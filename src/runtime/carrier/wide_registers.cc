@@ -8,10 +8,7 @@
 namespace understudy::runtime {
 namespace {
 
-constexpr int kFirstPart = 5;
-constexpr std::array<size_t, 3> kPartSizes{64, 512, 1024};
-
-static_assert(sizeof(WideArea) == kShownWideLayout.back() + kPartSizes.back());
+static_assert(sizeof(WideArea) == kShownWideLayout.back() + kWidePartSizes.back());
 
 WideLayout ask_for_layout() {
   constexpr uint32_t kStateLeaf = 0xd;
@@ -22,7 +19,7 @@ WideLayout ask_for_layout() {
   __get_cpuid_count(kStateLeaf, 1, &eax, &ebx, &ecx, &edx);
   if (!__builtin_cpu_supports("avx512f") || !(eax & kTellsWhatIsInUse)) return layout;
   for (size_t part = 0; part < layout.size(); ++part) {
-    __get_cpuid_count(kStateLeaf, kFirstPart + part, &eax, &layout[part], &ecx, &edx);
+    __get_cpuid_count(kStateLeaf, kFirstWidePart + part, &eax, &layout[part], &ecx, &edx);
   }
   return layout;
 }
@@ -36,9 +33,9 @@ Bytes wide_registers_from(const WideArea& area, const WideLayout& layout) {
   if (layout.front() == 0 || !(area.parts & kWideParts)) return {};
   Bytes wide;
   for (size_t part = 0; part < layout.size(); ++part) {
-    const size_t end = wide.size() + kPartSizes[part];
-    if (area.parts >> (kFirstPart + part) & 1) {
-      append(wide, {reinterpret_cast<const uint8_t*>(&area) + layout[part], kPartSizes[part]});
+    const size_t end = wide.size() + kWidePartSizes[part];
+    if (area.parts >> (kFirstWidePart + part) & 1) {
+      append(wide, {reinterpret_cast<const uint8_t*>(&area) + layout[part], kWidePartSizes[part]});
     }
     wide.resize(end);
   }
@@ -47,10 +44,11 @@ Bytes wide_registers_from(const WideArea& area, const WideLayout& layout) {
 
 void put_wide_registers(ByteView wide, WideArea& area, const WideLayout& layout) {
   if (layout.front() == 0) return;
-  for (size_t part = 0; part < layout.size() && wide.size() >= kPartSizes[part]; ++part) {
-    std::memcpy(reinterpret_cast<uint8_t*>(&area) + layout[part], wide.data(), kPartSizes[part]);
-    area.parts |= 1 << (kFirstPart + part);
-    wide = wide.subspan(kPartSizes[part]);
+  for (size_t part = 0; part < layout.size() && wide.size() >= kWidePartSizes[part]; ++part) {
+    std::memcpy(reinterpret_cast<uint8_t*>(&area) + layout[part], wide.data(),
+                kWidePartSizes[part]);
+    area.parts |= 1 << (kFirstWidePart + part);
+    wide = wide.subspan(kWidePartSizes[part]);
   }
 }
 

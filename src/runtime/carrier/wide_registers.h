@@ -11,6 +11,8 @@
 namespace understudy::runtime {
 
 inline constexpr uint64_t kWideParts = 0xe0;  // As XSAVE numbers them.
+inline constexpr int kFirstWidePart = 5;
+inline constexpr std::array<size_t, 3> kWidePartSizes{64, 512, 1024};
 
 // An area for XSAVE that has room for them.
 struct alignas(64) WideArea {

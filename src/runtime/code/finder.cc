@@ -68,7 +68,7 @@ class Finder {
       if (looks_like_cpuid(suspect)) found_.doubtful.push_back(file_.offset_of(suspect));
     }
     // Their bytes are far more common, so they come last, and only a function's tables can tell.
-    collect_x87_suspects();
+    collect_suspects_without_escape();
     if (!suspects_.empty()) judge_by_unwind_information();
     std::ranges::sort(found_.certain);
     std::ranges::sort(found_.doubtful);
@@ -95,7 +95,7 @@ class Finder {
     scan(
         file_,
         [](__m128i first, __m128i second) {
-          return (any_of(first, kEscape) & any_of(second, 0xa2, 0x01, 0xc7, 0x03)) |
+          return (any_of(first, kEscape) & any_of(second, 0xa2, 0x01, 0xc7, 0x03, 0xae)) |
                  (any_of(first, kPause[0]) & any_of(second, kPause[1]));
         },
         [&](uint64_t address, const uint8_t* bytes) {
@@ -106,13 +106,14 @@ class Finder {
         });
   }
 
-  void collect_x87_suspects() {
+  void collect_suspects_without_escape() {
     suspects_.clear();
     scan(
         file_,
         [](__m128i first, __m128i second) {
-          return any_of(first, kStoreEnvironment, kStoreState) &
-                 any_of(second & _mm_set1_epi8(-8), 0x30, 0x70, 0xb0);
+          return (any_of(first, kStoreEnvironment, kStoreState) &
+                  any_of(second & _mm_set1_epi8(-8), 0x30, 0x70, 0xb0)) |
+                 (any_of(first, kBeginTransaction[0]) & any_of(second, kBeginTransaction[1]));
         },
         [&](uint64_t address, const uint8_t*) {
           if (suspects_.size() < kMostSuspects && file_.in_text(address)) suspects_.insert(address);
@@ -133,7 +134,9 @@ class Finder {
     const uint64_t end = address + instruction.size;
     for (auto at = suspects_.lower_bound(address); at != suspects_.end() && *at < end; ++at) {
       const ByteView bytes = file_.bytes_at(address, kLongestInstruction, kCodeWindow);
-      walk.verdicts.emplace_back(*at, (*at == address && text_of(bytes).starts_with(kPause)) ||
+      const bool is_plain =
+          text_of(bytes).starts_with(kPause) || text_of(bytes).starts_with(kBeginTransaction);
+      walk.verdicts.emplace_back(*at, (*at == address && is_plain) ||
                                           (*at == address + instruction.prefixes &&
                                            (decode_unsteady(bytes) || decode_x87_store(bytes))));
     }

@@ -49,7 +49,8 @@ bool seems_to_hold_unsteady(ByteView page, bool cpuid_too) {
     if (opcode == '\xa2' && !cpuid_too) continue;
     for (size_t at = 0; (at = text.find(opcode, at + 1)) != std::string_view::npos;) {
       const ByteView rest = page.subspan(at - 1);
-      if (rest[0] == kEscape && decode_unsteady(rest) && is_opcode(page, at - 1) &&
+      if (rest[0] == kEscape && decode_unsteady(rest) &&
+          decode_unsteady(rest)->kind != Unsteady::kXsavec && is_opcode(page, at - 1) &&
           goes_on_as_code(rest)) {
         return true;
       }

@@ -40,16 +40,26 @@ std::optional<Unsteady> decode_unsteady(ByteView bytes) {
   };
   const uint8_t rex = escape != plain.begin() && (escape[-1] & 0xf0) == 0x40 ? escape[-1] : 0;
   const uint8_t modrm = escape[2];
-  Unsteady found{.size = instruction->size,
+  Unsteady found{.instruction = *instruction,
                  .width = static_cast<uint8_t>(rex & 8     ? 8
                                                : has(0x66) ? 2
                                                            : 4),
                  .reg = static_cast<uint8_t>((modrm >> 3 & 7) | (rex & 4) << 1),
                  .rm = static_cast<uint8_t>((modrm & 7) | (rex & 1) << 3)};
   if (has(0xf0)) return {};
-  if (opcode == 0x01) found.kind = Unsteady::kXgetbv;
+  if (opcode == 0x01) found.kind = modrm == 0xd0 ? Unsteady::kXgetbv : Unsteady::kAbsent;
   if (opcode == 0x03) found.kind = Unsteady::kLsl;
-  if (opcode == 0xc7) {
+  if (opcode != 0xae && opcode != 0xc7) return found;
+  const bool is_prefixed = has(0x66) || has(0xf2) || has(0xf3);
+  if (modrm < 0xc0) {
+    if (is_prefixed) return {};
+    found.kind = opcode == 0xc7         ? Unsteady::kXsavec
+                 : (found.reg & 7) == 0 ? Unsteady::kFxsave
+                                        : Unsteady::kXsave;
+  } else if (opcode == 0xae) {
+    if (!is_prefixed) return {};  // mfence
+    found.kind = Unsteady::kAbsent;
+  } else {
     if (has(0xf2) || (has(0xf3) && modrm < 0xf8)) return {};
     found.kind = has(0xf3) ? Unsteady::kRdpid : Unsteady::kRandom;
   }

@@ -14,9 +14,25 @@ inline constexpr uint8_t kMark = 0xfa;  // cli
 
 // From the two bytes that follow the escape or the mark.
 constexpr bool is_unsteady_opcode(uint8_t first, uint8_t second) {
-  return first == 0xa2 || (first == 0x01 && second == 0xd0) || (first == 0xc7 && second >= 0xf0) ||
-         (first == 0x03 && second >= 0xc0);
+  const int which = second >> 3 & 7;
+  const bool in_memory = second < 0xc0;
+  switch (first) {
+    case 0x01:  // xgetbv, rdpkru, wrpkru, mwaitx and rdpru.
+      return second == 0xd0 || second == 0xee || second == 0xef || second == 0xfb || second == 0xfd;
+    case 0x03:  // lsl
+      return !in_memory;
+    case 0xae:  // xsaveopt, tpause and umwait; fxsave and xsave.
+      return which == 6 || (in_memory && (which == 0 || which == 4));
+    case 0xc7:  // xsavec; rdrand, rdseed and rdpid.
+      return in_memory ? which == 4 : which >= 6;
+    default:
+      return first == 0xa2;  // cpuid
+  }
 }
+
+// Whether the transaction that `xbegin` opens is aborted depends on the host's interrupts.
+inline constexpr std::string_view kBeginTransaction = "\xc7\xf8";
+inline constexpr std::string_view kMarkedBeginTransaction = "\xfa\xf8";
 
 // `pause` asks nothing. But it is how a thread waits for another, which cannot run until it yields.
 // Its mark takes the place of its prefix.
@@ -45,10 +61,21 @@ struct X87Store {
 std::optional<X87Store> decode_x87_store(ByteView bytes);
 
 struct Unsteady {
-  enum Kind : uint8_t { kCpuid, kXgetbv, kRandom, kRdpid, kLsl };
+  enum Kind : uint8_t {
+    kCpuid,
+    kXgetbv,
+    kRandom,
+    kRdpid,
+    kLsl,
+    // What these store depends on the host's model, and on when it last switched tasks.
+    kFxsave,
+    kXsave,
+    kXsavec,
+    kAbsent,  // The processor that the server is shown does not have it.
+  };
 
   Kind kind = kCpuid;
-  uint8_t size = 0;
+  Instruction instruction;
   uint8_t width = 4;  // Of the result, in bytes.
   uint8_t reg = 0;    // The registers that ModRM names, numbered as the processor does.
   uint8_t rm = 0;

@@ -1,6 +1,7 @@
 #include "runtime/loop/instructions.h"
 
 #include "runtime/carrier/saved_state.h"
+#include "runtime/carrier/state_save.h"
 #include "runtime/channel/cpu_profile.h"
 #include "runtime/code/decoder.h"
 #include "runtime/code/unsteady.h"
@@ -10,6 +11,7 @@
 #include "runtime/kernel/run_queue.h"
 #include "runtime/loop/operands.h"
 #include "runtime/memory/stepping.h"
+#include "runtime/process/signal_delivery.h"
 
 namespace understudy::runtime {
 namespace {
@@ -33,20 +35,50 @@ void emulate_rdtsc(GeneralRegisters& registers) {
 }
 
 // Linux keeps the processor's number in the limit of one segment. The other three are flat.
-void emulate_lsl(GeneralRegisters& registers, const Unsteady& instruction) {
+void emulate_lsl(GeneralRegisters& registers, const Unsteady& found) {
   constexpr int kFirstFlat = 4, kLastFlat = 6, kOfProcessor = 15;
-  const auto selector = static_cast<uint16_t>(numbered(registers, instruction.rm));
+  const auto selector = static_cast<uint16_t>(numbered(registers, found.rm));
   const int index = selector & 4 ? 0 : selector >> 3;
   const bool flat = index >= kFirstFlat && index <= kLastFlat;
   registers.flags &= ~kZeroFlag;
   if (!flat && index != kOfProcessor) return;
   registers.flags |= kZeroFlag;
-  write_result(numbered(registers, instruction.reg), flat ? UINT32_MAX : 0, instruction.width);
+  write_result(numbered(registers, found.reg), flat ? UINT32_MAX : 0, found.width);
+}
+
+bool refuse_as_absent(const GeneralRegisters& registers) {
+  force_signal(*run_queue.running, SIGILL, ILL_ILLOPN, registers.rip);
+  return true;
+}
+
+// If not, the thread gets the fault. A handler for overflowing stacks goes by its address.
+bool may_store(Address start, size_t size) {
+  AddressSpace& space = current_space();
+  if (space.allows(start, size, PROT_WRITE)) return true;
+  const Address address = space.allows(start, 1, PROT_WRITE) ? start + size - 1 : start;
+  force_signal(*run_queue.running, SIGSEGV,
+               space.regions().find(address) ? SEGV_ACCERR : SEGV_MAPERR, address);
+  return false;
+}
+
+bool emulate_save(Registers& all, ByteView bytes, const Unsteady& save) {
+  GeneralRegisters& registers = all.general;
+  const Address address = operand_address(bytes, save.instruction, registers, all.fs_base).value();
+  const SaveForm form = save.kind == Unsteady::kFxsave  ? SaveForm::kLegacy
+                        : save.kind == Unsteady::kXsave ? SaveForm::kStandard
+                                                        : SaveForm::kCompact;
+  if (address % (form == SaveForm::kLegacy ? 16 : 64) != 0) return false;
+  const StateSave state(all, form, registers.rdx << 32 | (registers.rax & UINT32_MAX));
+  if (!may_store(address, state.size())) return true;
+  state.store(pointer_to(address));
+  registers.rip += save.instruction.size;
+  return true;
 }
 
 // False if the real one would fault too.
-bool emulate_unsteady(GeneralRegisters& registers, const Unsteady& instruction) {
-  switch (instruction.kind) {
+bool emulate_unsteady(Registers& all, ByteView bytes, const Unsteady& found) {
+  GeneralRegisters& registers = all.general;
+  switch (found.kind) {
     case Unsteady::kCpuid: {
       const CpuidResult result = emulate_cpuid(kernel.cpu, registers.rax, registers.rcx);
       registers.rax = result.eax;
@@ -61,17 +93,23 @@ bool emulate_unsteady(GeneralRegisters& registers, const Unsteady& instruction) 
       registers.rdx = 0;
       break;
     case Unsteady::kRandom:
-      write_result(numbered(registers, instruction.rm), host.random.next(), instruction.width);
+      write_result(numbered(registers, found.rm), host.random.next(), found.width);
       registers.flags = (registers.flags & ~kStatusFlags) | kCarryFlag;
       break;
     case Unsteady::kRdpid:
-      numbered(registers, instruction.rm) = 0;
+      numbered(registers, found.rm) = 0;
       break;
     case Unsteady::kLsl:
-      emulate_lsl(registers, instruction);
+      emulate_lsl(registers, found);
       break;
+    case Unsteady::kFxsave:
+    case Unsteady::kXsave:
+    case Unsteady::kXsavec:
+      return emulate_save(all, bytes, found);
+    case Unsteady::kAbsent:
+      return refuse_as_absent(registers);
   }
-  registers.rip += instruction.size;
+  registers.rip += found.instruction.size;
   return true;
 }
 
@@ -84,7 +122,7 @@ bool emulate_x87_store(Registers& registers, ByteView marked) {
   const Address address =
       operand_address(marked, store->instruction, registers.general, registers.fs_base).value();
   const size_t size = store->with_registers ? kStateSize : kEnvironmentSize;
-  if (!current_space().allows(address, size, PROT_WRITE)) return false;
+  if (!may_store(address, size)) return true;
 
   std::array<uint8_t, kStateSize> stored{};
   SavedState state;
@@ -125,9 +163,10 @@ bool emulate_instruction(Registers& all) {
     registers.rip += code::kMarkedPause.size();
     return true;
   }
+  if (text_of(bytes).starts_with(code::kMarkedBeginTransaction)) return refuse_as_absent(registers);
   if (emulate_x87_store(all, bytes)) return true;
   const std::optional<Unsteady> instruction = code::decode_unsteady(bytes);
-  return instruction && emulate_unsteady(registers, *instruction);
+  return instruction && emulate_unsteady(all, bytes, *instruction);
 }
 
 }  // namespace understudy::runtime

@@ -132,9 +132,10 @@ class Scene:
 
         With 0 seconds it says only that nobody can tell whether a majority lived in this scene.
         """
-        self.record.update(lost=time.time(), left=left)
+        lost = time.time()
+        self.record.update(lost=lost, left=left)
         time.sleep(self.random.uniform(4, 4.5) if seconds is None else seconds)
-        self.record["back"] = time.time()
+        self.record["back"] = lost if seconds == 0 else time.time()
 
     @contextlib.contextmanager
     def ending_connections(self):

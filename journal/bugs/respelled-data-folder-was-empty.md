@@ -15,5 +15,5 @@ is asked first, and such refusals are forgotten.
 
 **Test.** `test_files_follow_another_spelling_and_come_back` in `tests/cluster/test_data_folder_changes.py`.
 
-**Cost.** A start that swaps a covered, linked folder for another may wait 3 s for the cover. If the link is already gone at that start, or the folder
-left at an earlier one, the new folder still counts as new, and the files stay under the old path, where `export --path` finds them.
+**Cost.** A start that swaps a covered, linked folder for another may wait 3 s for the cover. A link that is already gone was
+[handled later](respelled-after-its-link-was-gone.md).

@@ -5,6 +5,7 @@
 
 #include "volume/builder.h"
 #include "volume/data_folders.h"
+#include "volume/spellings.h"
 #include "volume/tree_copy.h"
 #include "volume/ways.h"
 
@@ -19,7 +20,10 @@ class Cloner : public TreeCopy {
   Copied write_to(const Folder& folder, const std::optional<DataFolders>& data, Index index,
                   Bytes note) {
     builder_.emplace(folder);
-    despite_damage([&] { expect(record_ways(to(), recorded_ways(files_))); });
+    despite_damage([&] {
+      expect(record_ways(to(), recorded_ways(files_)));
+      expect(record_spellings(to(), recorded_spellings(files_)));
+    });
     Copied copied = run();
     if (data) expect(record_data_folders(to(), *data));
     builder_->commit(index, std::move(note));

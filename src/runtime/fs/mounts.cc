@@ -6,13 +6,13 @@
 
 #include "base/files.h"
 #include "runtime/fs/data_admission.h"
+#include "runtime/fs/data_spellings.h"
 #include "runtime/fs/data_ways.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/made_up_node.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/path.h"
 #include "runtime/host/host.h"
-#include "volume/data_folders.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -128,7 +128,7 @@ const Ref<Node>& Mounts::root(Thread& thread) {
     if (is_configured(planned_.front()) && !is_ordered_) order(thread);
     attempt(planned_.front(), [&] { mount(thread, planned_.front()); });
   }
-  without_limit([] { volume::record_data_folders(store(), host.server.data); });
+  record_served_folders(mounted_);
   return root_;
 }
 

@@ -68,13 +68,6 @@ std::string_view take_name(std::string_view& path) {
   return name;
 }
 
-std::optional<std::string_view> path_below(std::string_view folder, std::string_view path) {
-  if (folder == "/") return path;
-  if (!path.starts_with(folder)) return std::nullopt;
-  path.remove_prefix(folder.size());
-  return path.empty() || path.front() == '/' ? std::optional(path) : std::nullopt;
-}
-
 uint64_t inode_for_path(std::string_view path) {
   return hash_of(bytes_of(path)) >> 2;
 }

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/paths.h"
 #include "runtime/kernel/file.h"
 #include "volume/inode.h"
 
@@ -96,10 +97,6 @@ std::string_view directory_of(std::string_view path);
 std::string_view last_name_of(std::string_view path);
 // Removes the first name and the slashes before it. Empty at the end of the path.
 std::string_view take_name(std::string_view& path);
-// What follows `folder` in `path`, which is empty or starts with a slash; nothing if it lies
-// outside.
-std::optional<std::string_view> path_below(std::string_view folder, std::string_view path);
-
 // For files outside the volume: the same on every replica, and after a reload.
 uint64_t inode_for_path(std::string_view path);
 

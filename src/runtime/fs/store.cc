@@ -137,6 +137,15 @@ bool has_files(Inode directory) {
   return found;
 }
 
+bool has_files_below(Inode top) {
+  bool found = false;
+  for_each_directory(top, [&](Inode directory) {
+    found = has_files(directory);
+    return !found;
+  });
+  return found;
+}
+
 void for_each_directory(Inode top, const std::function<bool(Inode)>& visit) {
   for (std::vector<Inode> waiting{top}; !waiting.empty();) {
     const Inode directory = waiting.back();
@@ -164,6 +173,15 @@ Inode make_directories(std::string_view path) {
   });
   if (!S_ISDIR(store().attributes(checked(inode)).mode)) fail(ENOTDIR);
   return inode;
+}
+
+void exchange_directories(const std::string& from, const std::string& to) {
+  make_directories(to);
+  without_limit([&] {
+    checked(store().rename(find_directory(directory_of(from)), last_name_of(from),
+                           find_directory(directory_of(to)), last_name_of(to), RENAME_EXCHANGE,
+                           host.clocks.real()));
+  });
 }
 
 void set_access_acl(Inode inode, ByteView acl, Duration now) {

@@ -46,10 +46,14 @@ bool is_within(Inode directory, Inode ancestor);
 Inode find_directory(std::string_view path);
 // Whether it holds anything but directories.
 bool has_files(Inode directory);
+// At any depth. Directories do not count, since the runtime makes them too.
+bool has_files_below(Inode top);
 // Visits `top` and the directories below it, each before its children, while `visit` returns true.
 void for_each_directory(Inode top, const std::function<bool(Inode)>& visit);
 // Makes what is missing, owned by root.
 Inode make_directories(std::string_view path);
+// `to` is made if it is missing.
+void exchange_directories(const std::string& from, const std::string& to);
 // An empty list removes it.
 void set_access_acl(Inode inode, ByteView acl, Duration now);
 void set_ownership(Inode inode, const volume::Ownership& ownership);

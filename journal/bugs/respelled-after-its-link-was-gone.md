@@ -1,0 +1,33 @@
+# A `data` folder started empty if it was respelled after its link was gone
+
+Status: fixed
+
+**Found by** a review, and reproduced by an independent model tester.
+
+**How it showed.** `data` named a folder through a link, and Redis saved a key there. The operator removed the link, wrote the
+real path in `data`, and restarted. Redis was empty, `restart` exited with 0, and `status` said "protected".
+
+**Cause.** [The first fix](respelled-data-folder-was-empty.md) asked the host where the old path led, and only at that start.
+
+**Fix.** Each start records in the volume where each folder leads (`volume/spellings.h`). A new folder gets the files of
+any that leads, or has led, to the same place, into it or above it.
+
+| Case | Why one place for each present folder was not enough |
+|---|---|
+| The server restarts without the link, as on a host that lacks it, and is respelled later | The last place is then the path itself. So up to 16 are kept |
+| The folder leaves at one start, and comes back under another name at a later one | Past folders stay on record |
+| The operator changes back, with the link still gone | The files' old name counts as one of their places |
+| Two names have files for one place | The record is in the order of service, and the latest wins. Otherwise a stale copy could be served |
+| The folder was renamed on the host, or the volume is from before 0.5.0 and the link is gone | No record can tell. A start is refused if a folder with files leaves and is gone from the host, while a new one would be empty |
+
+The record is one more attribute of the root, so older volumes open unchanged, and gain it at their first start.
+
+**Rejected without a try.** Storing files under the path without links would tie them to one host's links, and a link that is
+pointed at a new disk would then empty the folder. Refusing every start that swaps one folder for another would break what the manual describes.
+
+**Left.** If the old path is still a folder on the host and has never been seen to lead to the new one, they count as different
+folders. The new one starts empty with a notice, and `export` names the old one.
+
+**Tests.** Both in `tests/cluster/test_data_spellings.py` failed before the fix. `tests/volume/spellings_test.cc` has the rules.
+
+**Cost.** Replacing a folder that is gone from the host by an unrelated one takes two restarts.

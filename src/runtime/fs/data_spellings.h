@@ -1,0 +1,18 @@
+// Files are stored under a data folder's path as it is spelled. They follow it to another spelling.
+#pragma once
+
+#include "runtime/fs/mounts.h"
+
+namespace understudy::runtime::fs {
+
+// Gives the path without links, or ends the call.
+using Resolve = std::function<std::string(const std::string&)>;
+
+// Moves the files of folders that have left `data` into the new ones that lead where they do, or
+// once did. Ends the call with an error and a notice if a new one may be an old one, renamed.
+void follow_new_spellings(const std::vector<Mounts::Mount>& planned, const Resolve& resolve);
+
+// Once all are mounted.
+void record_served_folders(const std::vector<Mounts::Mount>& mounted);
+
+}  // namespace understudy::runtime::fs

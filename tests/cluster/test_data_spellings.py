@@ -1,0 +1,45 @@
+"""A respelled `data` folder keeps its files, whatever has become of its old path."""
+
+import test_files
+from test_data_folders import expect_refusal, exported, set_data
+
+start = test_files.start
+
+
+def serve_with(server, *folders):
+    set_data(server.lab, *folders)
+    server.lab.understudy("restart")
+    server.reconnect()
+
+
+def test_files_follow_a_link_that_is_gone(start, data, tmp_path):
+    real, link = tmp_path / "disk/db", tmp_path / "link"
+    real.mkdir(parents=True)
+    link.symlink_to("disk")
+    server = start(data=[link / "db"], set=['directory="/"'])
+    server.write(link / "db/file", "saved")
+    link.unlink()
+    serve_with(server, real)
+    assert server.read(real / "file") == "saved"
+    assert exported(server.lab, tmp_path / "out", real / "file") == "saved"
+
+    serve_with(server, link / "db")
+    assert server.read(link / "db/file") == "saved"
+
+    serve_with(server, link / "db", data)
+    serve_with(server, data)
+    serve_with(server, data, real)
+    assert server.read(real / "file") == "saved"
+
+
+def test_a_renamed_folder_does_not_start_empty(start, tmp_path):
+    old, new = tmp_path / "old", tmp_path / "new"
+    old.mkdir()
+    server = start(data=[old], set=['directory="/"'])
+    server.write(old / "file", "saved")
+    old.rename(new)
+    set_data(server.lab, new)
+    expect_refusal(server.lab, f"{new} would start empty")
+    old.symlink_to(new)
+    serve_with(server, new)
+    assert server.read(new / "file") == "saved"

@@ -24,6 +24,8 @@ constexpr Duration kProbeIsLost = 500ms;
 constexpr Offset kBeforeAnyWrap = 2 * kGiB;
 // Two minutes even of microseconds, and little of the range that an old connection's clock covers.
 constexpr uint32_t kShortlyBefore = 1 << 27;
+// Seventy minutes of milliseconds, and a thousandth of what another connection may echo.
+constexpr uint32_t kOldestEcho = 1 << 22;
 
 template <class Number>
 bool differs_twofold(Number a, Number b, Number floor) {
@@ -108,6 +110,8 @@ bool Connection::may_predate(const Segment& segment, Delivery delivery) const {
   if (delivery.route == route_ && (is_ageless || !delivery.redelivered)) return false;
   if (is_ageless && record_.input.next() >= kBeforeAnyWrap) return true;
   if (!opened || !segment.timestamps) return true;
+  // Behind a NAT, the last connection's clock may be any. But each has its own origin on ours.
+  if (context_.clock.value(record_.handshake) - segment.timestamps->echo > kOldestEcho) return true;
   return delivery.redelivered ? !precedes(*opened, segment.timestamps->value)
                               : precedes(segment.timestamps->value, *opened);
 }
@@ -177,11 +181,7 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
                                     bool redelivered, Instant now) {
   if (!established_) establish(segment, now);
   const Offset acknowledged_before = sender_.acknowledged();
-  // The gateway ages what it holds by the log, in which output does not show.
-  const bool may_have_wrapped = redelivered && sender_.acknowledged() >= kBeforeAnyWrap;
-  if (!may_have_wrapped && !receive_acknowledgment(segment, at, redelivered, now)) {
-    return challenge(now);
-  }
+  if (!receive_acknowledgment(segment, at, redelivered, now)) return challenge(now);
 
   const bool new_route = route != route_;
   note_path(route, now);
@@ -264,12 +264,15 @@ bool Connection::receive_acknowledgment(const Segment& segment, Claimed at, bool
                              .position = at,
                              .window = window_in(segment),
                              .redelivered = redelivered};
+  const bool catching_up = inherited_ && context_.catching_up;
+  // It may be from an earlier wrap: the gateway ages what it holds by the log, in which output does
+  // not show.
+  if (redelivered && before >= kBeforeAnyWrap) return sender_.is_plausible(ack.next, catching_up);
   if (record_.handshake.timestamp && segment.timestamps) {
     ack.echo_age = context_.clock.age_of(segment.timestamps->echo, record_.handshake);
   }
   const bool was_early = sender_.acknowledged_early();
-  const Sender::Verdict verdict =
-      sender_.on_acknowledgment(ack, segment, inherited_ && context_.catching_up, now);
+  const Sender::Verdict verdict = sender_.on_acknowledgment(ack, segment, catching_up, now);
   if (verdict == Sender::Verdict::kInvalid) return false;
   if (verdict == Sender::Verdict::kInherited && !receiver_.fin_logged()) {
     receiver_.owe_acknowledgment();

@@ -204,10 +204,8 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
 
   Connection& connection = *found->second->control;
   if (segment.opens() && connection.is_superseded_by(segment)) {
-    // RFC 9293, 3.6.1: start beyond all that the last connection used.
-    const uint32_t isn = connection.reset().sequence + UINT16_MAX + 2;
     end(connection, Ending::kClosed, now);
-    return open(segment, route, isn, now);
+    return open(segment, route, now);
   }
   if (connection.disowns(segment)) return receive_stray(segment, route, redelivered, now);
   if (connection.may_predate(segment, delivery)) return false;
@@ -220,7 +218,7 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
 
 // Only the barrier can tell us that we still lead, and know of every port and connection.
 bool Leader::receive_stray(const Segment& segment, Route route, bool redelivered, Instant now) {
-  if (segment.opens() && open(segment, route, {}, now)) return true;
+  if (segment.opens() && open(segment, route, now)) return true;
   const bool closed = context_.commons.port_state(segment.destination.port) == PortState::kClosed;
   if (segment.has(kRst) || held_.size() >= kMaxHeldStrays) return false;
   // RFC 9293, 3.10.7.2: an open port ignores whatever acknowledges nothing.
@@ -244,7 +242,7 @@ bool Leader::receive_echo(const EchoRequest& request, Route route) {
   return scheduler_.add_loose(route, std::move(reply), kMaxWaitingEchoBytes);
 }
 
-bool Leader::open(const Segment& syn, Route route, std::optional<uint32_t> isn, Instant now) {
+bool Leader::open(const Segment& syn, Route route, Instant now) {
   if (context_.commons.port_state(syn.destination.port) != PortState::kOpen) return false;
   Pool& half_open = pool(Kind::kHalfOpen);
   if (half_open.size >= Admission::kCrowded &&
@@ -252,13 +250,10 @@ bool Leader::open(const Segment& syn, Route route, std::optional<uint32_t> isn, 
     give_up(half_open.members.front(), now);
   }
   if (!admission_.admits(syn, table_, half_open.size + opening_, flows_.size())) return false;
-  if (!isn) {
-    isn = keyed_hash(options_.seed, 0, flow_key(syn), options_.address) +
-          now.time_since_epoch() / 4us;
-  }
+  const uint32_t isn = table_.initial_number(flow_key(syn), now);
   flows_.try_emplace(flow_key(syn));
   ++opening_;
-  context_.events.add({++last_id_, event::Opened{negotiate(syn, *isn, context_.mss), route}}, now);
+  context_.events.add({++last_id_, event::Opened{negotiate(syn, isn, context_.mss), route}}, now);
   return true;
 }
 
@@ -309,6 +304,7 @@ void Leader::end(Connection& connection, Ending how, Instant now) {
   context_.events.add({record.id, event::Ended{how}},
                       awaited ? now : now + EventQueue::kLongestDelay);
   file(connection, Kind::kNone, now);
+  table_.note_end(record);
   flows_.erase(flow_key(record.handshake));
   table_.find(record.id)->control.reset();
 }
@@ -354,7 +350,7 @@ void Leader::release(const Held& held, Instant now) {
     if (found != flows_.end() && !(found->second && found->second->control->disowns(stray))) return;
     if (stray.opens() &&
         context_.commons.port_state(stray.destination.port) != PortState::kClosed) {
-      open(stray, held.route, {}, now);
+      open(stray, held.route, now);
       return;
     }
     if (held.redelivered || (!stray.opens() && table_.recalls(stray))) return;

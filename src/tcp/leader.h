@@ -66,7 +66,7 @@ class Leader {
   bool receive_stray(const Segment& segment, Route route, bool redelivered, Instant now);
   bool receive_too_big(const TooBig& report, Instant now);
   bool receive_echo(const EchoRequest& request, Route route);
-  bool open(const Segment& syn, Route route, std::optional<uint32_t> isn, Instant now);
+  bool open(const Segment& syn, Route route, Instant now);
 
   void settle(Connection& connection, Instant now);
   void file(Connection& connection, Connection::Pool kind, Instant now);

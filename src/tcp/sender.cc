@@ -89,20 +89,22 @@ void Sender::on_caught_up(Instant now) {
   arm_window_probe(now);
 }
 
+// RFC 5961, 5.2.
+bool Sender::is_plausible(Claimed next, bool catching_up) const {
+  return next >= claimed(acknowledged_ - std::min<Offset>(acknowledged_, largest_window_)) &&
+         next <= claimed(sent_end_ + (catching_up ? kFarthestAhead : 0));
+}
+
 Sender::Verdict Sender::on_acknowledgment(const Acknowledgment& ack, const Segment& segment,
                                           bool catching_up, Instant now) {
+  if (!is_plausible(ack.next, catching_up)) return Verdict::kInvalid;
   if (ack.next > claimed(sent_end_)) {
-    if (!catching_up || ack.next > claimed(sent_end_ + kFarthestAhead)) return Verdict::kInvalid;
     peer_edge_ = acknowledged_ + ack.window;
     if (ack.next <= claimed(early_)) return Verdict::kAccepted;
     early_ = ack.next;
     return Verdict::kInherited;
   }
-  if (ack.next < claimed(acknowledged_)) {
-    // RFC 5961, 5.2.
-    const Offset oldest = acknowledged_ - std::min<Offset>(acknowledged_, largest_window_);
-    return ack.next < claimed(oldest) ? Verdict::kInvalid : Verdict::kAccepted;
-  }
+  if (ack.next < claimed(acknowledged_)) return Verdict::kAccepted;
 
   const size_t bytes = ack.next - acknowledged_;
   const bool inherited = bytes > 0 && acknowledged_ < inherited_end_;

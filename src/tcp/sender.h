@@ -49,6 +49,8 @@ class Sender {
   // `catching_up` says that earlier leaders may have sent output that we have not seen yet.
   void on_output(bool catching_up, Instant now);
   void on_caught_up(Instant now);
+  // Whether the client may have sent that acknowledgment.
+  bool is_plausible(Claimed next, bool catching_up) const;
   Verdict on_acknowledgment(const Acknowledgment& ack, const Segment& segment, bool catching_up,
                             Instant now);
   void on_too_big(const TooBig& report, Instant now);

@@ -14,7 +14,7 @@ constexpr uint64_t kSynMark = uint64_t{1} << 32;
 }  // namespace
 
 Table::Table(ByteView description, uint64_t seed)
-    : ended_(seed, kEndingsRecalled), known_(seed, kAddressesRecalled) {
+    : ended_(seed, kEndingsRecalled), known_(seed, kAddressesRecalled), numbers_(seed) {
   Reader reader(description);
   if (!reader.empty()) reader(commons_);
   while (!reader.empty()) {
@@ -67,7 +67,15 @@ void Table::tally(const Record& record, int step) {
   if (record.delivered() && record.input.complete()) in_time_wait_ += step;
 }
 
+void Table::note_end(const Record& record) {
+  if (!record.established) return;
+  numbers_.note_end(
+      flow_key(record.handshake),
+      to_wire(record.handshake.local_isn, std::max(record.output_end(), record.acknowledged)));
+}
+
 void Table::erase(const Record& record, Ending how) {
+  note_end(record);
   const Handshake& handshake = record.handshake;
   // A half-open connection's SYN may rightly come again.
   if (record.established) ended_.add(flow_key(handshake), kSynMark | handshake.peer_isn);

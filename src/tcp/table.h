@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "tcp/connection.h"
+#include "tcp/initial_numbers.h"
 #include "tcp/packet.h"
 #include "tcp/recollection.h"
 #include "tcp/record.h"
@@ -67,6 +68,9 @@ class Table {
   bool recalls(const Segment& segment) const;
   // Whether the address has completed a handshake.
   bool knows(Ipv4 address) const { return known_.contains(address, 0); }
+  uint32_t initial_number(FlowKey flow, Instant now) const { return numbers_.choose(flow, now); }
+  // A leader says so at once, since the next SYN may come before the end is committed.
+  void note_end(const Record& record);
 
  private:
   template <class Message>
@@ -78,6 +82,7 @@ class Table {
   Rows rows_;
   Recollection<> ended_;
   Recollection<uint16_t> known_;  // A mistake costs only a place among the half-open.
+  InitialNumbers numbers_;
   std::vector<Abandoned> abandoned_;
   size_t half_open_ = 0;
   size_t in_time_wait_ = 0;

@@ -1,4 +1,5 @@
 // What a gateway held, and the time in which it carried nothing, must not harm a connection.
+#include "tcp/initial_numbers.h"
 #include "tests/tcp/story.h"
 
 namespace understudy::tcp {
@@ -15,6 +16,11 @@ class Held : public Story {
     syn.sequence += 5000;
     connect();
     ASSERT_EQ(id, 2);
+  }
+
+  uint32_t own_timestamp() {
+    say("!");
+    return heard.at(0).timestamps.value().value;
   }
 };
 
@@ -39,14 +45,33 @@ TEST_F(Held, NothingFromBeforeAConnectionBelongsToIt) {
 TEST_F(Held, ATimestampAfterTheSynsIsProofEnough) {
   syn.timestamps = {100};
   reconnect();
+  const uint32_t echo = own_timestamp();
   for (const uint32_t time : {99, 100, 101}) {
     exchange({.data = std::to_string(time),
-              .timestamps = Timestamps{time},
+              .timestamps = Timestamps{time, echo},
               .route = 1,
               .redelivered = true,
               .horizon = 1});
   }
   EXPECT_EQ(read(), "101");
+}
+
+// As behind a NAT, where the last user of the port had another clock.
+TEST_F(Held, ALaterTimestampProvesNothingIfItEchoesAnotherConnection) {
+  syn.timestamps = {100};
+  connect();
+  const uint32_t old_echo = own_timestamp();
+  exchange({.flags = kRst});
+  now += 1s;
+  connect();
+  for (const bool redelivered : {true, false}) {
+    exchange({.data = "old",
+              .timestamps = Timestamps{5000, old_echo},
+              .route = 1,
+              .redelivered = redelivered,
+              .horizon = 1});
+  }
+  EXPECT_EQ(read(), "");
 }
 
 TEST_F(Held, ATimestampFromBeforeTheSynsOutweighsTheHorizon) {
@@ -91,6 +116,65 @@ TEST_F(Held, AnAcknowledgmentFromAnEarlierWrapDropsNoOutput) {
   settle_and_hear();
   ASSERT_FALSE(heard.empty());
   EXPECT_EQ(heard[0].sequence, to_wire(server_isn, acknowledged));
+
+  exchange({.data = "old", .ack = acknowledged - claimed(kGiB), .redelivered = true});
+  exchange({.data = "new", .ack = acknowledged, .redelivered = true});
+  EXPECT_EQ(read(), "new") << "an acknowledgment that is not used must still fit";
+}
+
+// Delayed on its way to the gateway, so nothing but its numbers tells it from the next
+// connection's.
+class Late : public Story {
+ protected:
+  static constexpr size_t kPiece = 10'000;
+
+  // Returns the acknowledgment number that the client ends with.
+  uint32_t download(
+      int pieces, Duration each, const std::function<void()>& meanwhile = [] {}) {
+    for (Claimed end = kPiece; pieces > 0; --pieces, end += kPiece) {
+      say(filler(kPiece));
+      now += each;
+      exchange({.ack = end});
+      meanwhile();
+      acknowledged = end;
+    }
+    return to_wire(server_isn, acknowledged);
+  }
+
+  Claimed acknowledged = 0;
+};
+
+TEST_F(Late, ItsAcknowledgmentFitsNoLaterConnectionHoweverFastItsOwnWas) {
+  for (const Duration each : {10ms, 1ms, 0ms}) {
+    connect(0ms);
+    const uint32_t last = download(100, each);
+    send({.flags = kRst});  // Not yet committed when the SYN comes.
+    syn.sequence -= 5000;
+    connect(0ms);
+    download(110, each, [&] { exchange({.data = "old", .ack = from_wire(server_isn, last, 0)}); });
+    EXPECT_EQ(read(), "");
+    exchange({.flags = kRst});
+    ++syn.source.port;
+  }
+}
+
+TEST_F(Late, ANewLeaderStartsBeyondTheLastConnectionToo) {
+  for (int i = 0; i < 20; ++i) {
+    connect();
+    const uint32_t last = download(3, 1ms);
+    exchange({.flags = kRst});
+    fail_over();
+    syn.sequence -= 5000;
+    connect();
+    EXPECT_TRUE(precedes(last, server_isn));
+    exchange({.flags = kRst});
+    ++syn.source.port;
+  }
+}
+
+TEST(InitialNumbers, WhereNothingIsRememberedTheyRiseAsFastAsOnLinux) {
+  const InitialNumbers numbers(1);
+  EXPECT_EQ(numbers.choose(7, Instant(1s)) - numbers.choose(7, Instant()), 15'625'000);
 }
 
 class Outage : public Story {

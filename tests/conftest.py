@@ -1,4 +1,4 @@
-"""What all Python tests share: their folders, and what is kept when they fail."""
+"""What all Python tests share: their order, their folders, and what is kept when they fail."""
 
 import re
 import shutil
@@ -17,6 +17,18 @@ def pytest_configure(config):
     # A worker with a disk of its own does not see the folder that was made for it.
     if config.option.basetemp:
         Path(config.option.basetemp).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+
+def pytest_collection_modifyitems(items):
+    """Groups and long tests go first, so that no worker is left to run one alone at the end."""
+    long = (Path(__file__).parent / "runner/long-tests").read_text().split()
+
+    def rank(item):
+        if item.get_closest_marker("xdist_group"):
+            return -1
+        return long.index(item.originalname) if item.originalname in long else len(long)
+
+    items.sort(key=rank)
 
 
 @pytest.fixture

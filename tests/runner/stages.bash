@@ -5,6 +5,8 @@
 SANITIZED=(base config tcp log link service volume replica gateway simulation)
 THREADED=(base log link volume gateway)
 RELEASES=(0.2.0 0.3.0 0.4.0)
+# These need no servers but diod and Redis.
+QUICK_FILES=(tests/cluster/test_{main_job,files,deaths,restart,operations,mistakes}.py)
 # A folder in src/ may include only itself and those before it.
 LAYERS=(base config tcp log{,/protocol,/disk} link/{transport,gateway}
   service volume view runtime/{channel,driver} check
@@ -102,6 +104,12 @@ stage_timed() {
   tests/formats/build-old-programs "${RELEASES[@]}" >/dev/null
   build_sanitized
   tests/runner/python-tests timed
+}
+
+stage_quick() {
+  run_ctest build -E '^models$'
+  tests/runner/python-tests untimed "${QUICK_FILES[@]}"
+  tests/runner/python-tests timed tests/cluster/test_main_job.py
 }
 
 # Leaves the stage's output in STAGE.log, and its verdict in STAGE.verdict.

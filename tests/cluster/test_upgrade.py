@@ -13,11 +13,9 @@ import pytest
 from evaluator import EVALUATOR
 from harness.lab import BUILD, UNDERSTUDY, wait_for
 from operating import editing
-from upgrading import (RELEASES, REPLICAS, CallClient, Fixture, Interrupter, contents,
+from upgrading import (RELEASES, REPLICAS, CallClient, Fixture, Interrupter, contents, each_release,
                        end_old_group, finish, old_programs, replace_state, run_old, serve,
-                       spawn_upgrade, state, upgrade)
-
-both_releases = pytest.mark.parametrize("release", RELEASES)
+                       since_0_3, spawn_upgrade, state, upgrade)
 
 
 @pytest.fixture
@@ -34,7 +32,7 @@ def has_copied(lab, name):
     return "copying a checkpoint" in lab.machine(name).log.read_text().rpartition("listens on")[2]
 
 
-@both_releases
+@each_release
 @pytest.mark.parametrize("fixture", ["power-loss", "clean-stop"], indirect=True)
 def test_every_replica_serves_all_that_was_acknowledged(fixture, release):
     lab = fixture.lab
@@ -74,7 +72,7 @@ def test_root_leaves_a_folder_to_its_owner(fixture):
         lab.stop(*REPLICAS)
 
 
-@both_releases
+@each_release
 def test_mistakes_are_refused_and_change_nothing(fixture, tmp_path, release):
     lab, folder = fixture.lab, state(fixture.lab, "a")
     before = contents(folder)
@@ -82,7 +80,7 @@ def test_mistakes_are_refused_and_change_nothing(fixture, tmp_path, release):
                     ["export", "--config", lab.config, tmp_path / "out"]):
         refused = lab.run(UNDERSTUDY, *command, "--state", folder, on="a", check=False)
         assert refused.returncode == 1 and "run `understudy upgrade" in refused.stderr
-    [other] = set(RELEASES) - {release}
+    other = RELEASES[RELEASES.index(release) - 1]
     for programs, complaint in ((tmp_path, "are not in"), (BUILD, f"of release {release[:3]}"),
                                 (old_programs(other), f"of release {release[:3]}")):
         assert complaint in upgrade(lab, names="a", code=1, programs=programs)[0]
@@ -99,7 +97,7 @@ def test_mistakes_are_refused_and_change_nothing(fixture, tmp_path, release):
     fixture.check()
 
 
-@both_releases
+@each_release
 def test_any_machines_may_be_interrupted_again_and_again(fixture, release):
     """Under 0.2.0, a run that is killed just as it signals leaves the next one to ask."""
     lab, chance = fixture.lab, random.Random(1)
@@ -122,7 +120,7 @@ def test_any_machines_may_be_interrupted_again_and_again(fixture, release):
     fixture.check()
 
 
-@both_releases
+@each_release
 def test_the_switch_may_be_interrupted_at_each_step(fixture, tmp_path):
     """The other two are upgraded, and run as replicas."""
     lab, interrupter = fixture.lab, Interrupter(tmp_path)
@@ -150,7 +148,7 @@ def test_the_switch_may_be_interrupted_at_each_step(fixture, tmp_path):
     fixture.check()
 
 
-@both_releases
+@each_release
 def test_a_replica_that_was_left_behind_finishes_when_all_repeat(fixture, tmp_path, release):
     lab = fixture.lab
     slow = Interrupter(tmp_path).at(2, lab, "c", delay=1)
@@ -159,13 +157,14 @@ def test_a_replica_that_was_left_behind_finishes_when_all_repeat(fixture, tmp_pa
     assert all("c has not said that it is upgraded" in said for said in finish(others))
     old = lab.run(old_programs(release) / "understudy", "export", "--state", state(lab, "a"),
                   "--path", "/", tmp_path / "out", check=False)
-    assert ("has format version" if release == "0.2.0" else "is for runtime version") in old.stderr
+    assert {"0.2.0": "has format version", "0.3.0": "is for runtime version",
+            "0.4.0": 'has the versions "runtime 5"'}[release] in old.stderr
     upgrade(lab)
     serve(lab)
     fixture.check()
 
 
-@both_releases
+@each_release
 def test_the_old_release_can_be_gone_back_to_until_the_switch(fixture, tmp_path):
     lab = fixture.lab
     Interrupter(tmp_path).prepare_all(lab)
@@ -183,15 +182,15 @@ def test_the_old_release_can_be_gone_back_to_until_the_switch(fixture, tmp_path)
     fixture.check()
 
 
-@pytest.mark.parametrize("release", ["0.3.0"])
-def test_going_back_after_one_folder_has_changed_over_keeps_the_later_writes(fixture, tmp_path):
+@since_0_3
+def test_going_back_after_one_folder_has_changed_keeps_later_writes(fixture, tmp_path, release):
     lab, interrupter = fixture.lab, Interrupter(tmp_path)
     slow = [spawn_upgrade(lab, name, environment=interrupter.at(2, lab, name, delay=1))
             for name in "bc"]
     upgrade(lab, names="a")
     finish(slow, -9)
     run_old(lab, "b", "c", "g1")
-    wait_for(lambda: lab.run(old_programs("0.3.0") / "understudy", "trust", "--config", lab.config,
+    wait_for(lambda: lab.run(old_programs(release) / "understudy", "trust", "--config", lab.config,
                              "--accept-data-loss", on="router", check=False).returncode == 0
              or lab.group()["primary"], "the old release to serve")
     CallClient(lab).write("last/later", b"written after going back")
@@ -207,15 +206,19 @@ def test_going_back_after_one_folder_has_changed_over_keeps_the_later_writes(fix
     assert CallClient(lab).read("last/later") == b"written after going back"
 
 
-@pytest.mark.parametrize("release", ["0.3.0"])
-def test_a_damaged_stamp_does_not_pass_for_this_releases(fixture):
+@pytest.mark.parametrize("release, stamps", [
+    ("0.3.0", [["version"]] * 3), ("0.4.0", [["version"], ["formats"], ["version", "formats"]])])
+def test_a_damaged_stamp_does_not_pass_for_this_releases(fixture, stamps):
     lab = fixture.lab
-    for name in REPLICAS:
-        (state(lab, name) / "version").write_bytes(bytes(10))
-    refused = lab.run(UNDERSTUDY, "replica", "--config", lab.config, "--name", "a", "--state",
-                      state(lab, "a"), on="a", check=False)
-    assert "run `understudy upgrade" in refused.stderr
+    for name, damaged in zip(REPLICAS, stamps):
+        for stamp in damaged:
+            (state(lab, name) / stamp).write_bytes(bytes(10))
+        refused = lab.run(UNDERSTUDY, "replica", "--config", lab.config, "--name", name, "--state",
+                          state(lab, name), on=name, check=False)
+        assert "run `understudy upgrade" in refused.stderr
     upgrade(lab)
+    for stamp in ("version", "formats"):
+        (state(lab, "a") / stamp).write_bytes(bytes(10))
     serve(lab)
     fixture.check()
 
@@ -257,7 +260,7 @@ def test_a_damaged_checkpoint_is_rebuilt(fixture):
     fixture.check()
 
 
-@both_releases
+@each_release
 def test_an_empty_folder_is_filled(fixture):
     """Of the two that are left, one is far behind."""
     lab = fixture.lab
@@ -270,7 +273,7 @@ def test_an_empty_folder_is_filled(fixture):
     fixture.check()
 
 
-@both_releases
+@each_release
 def test_one_folder_alone_takes_trust(fixture):
     lab = fixture.lab
     for name in "ac":
@@ -283,7 +286,7 @@ def test_one_folder_alone_takes_trust(fixture):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="runs dpkg")
-@both_releases
+@each_release
 def test_the_package_keeps_the_old_programs(fixture, tmp_path, release):
     def run(*command):
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)

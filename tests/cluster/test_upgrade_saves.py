@@ -2,7 +2,8 @@
 
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
-from upgrading import end_old_group, old_programs, serve, start_old_group, state, upgrade
+from upgrading import (end_old_group, old_programs, serve, since_0_3, start_old_group, state,
+                       upgrade)
 
 
 def ask(lab, expression):
@@ -15,11 +16,12 @@ def on_stop(lab, delay, action):
         f"[__import__('time').sleep({delay}), {action}])")
 
 
-def test_a_server_may_open_a_log_beneath_its_cover(start_lab, data):
+@since_0_3
+def test_a_server_may_open_a_log_beneath_its_cover(start_lab, data, release):
     (data / "log").mkdir()
-    lab = start_old_group(start_lab, EVALUATOR, "0.3.0", data=[data], set=[f'logs=["{data}/log"]'])
+    lab = start_old_group(start_lab, EVALUATOR, release, data=[data], set=[f'logs=["{data}/log"]'])
     lab.run("mount", "-t", "tmpfs", "run", "/run")
-    cover = lab.spawn(old_programs("0.3.0") / "understudy", "cover", "--config", lab.config,
+    cover = lab.spawn(old_programs(release) / "understudy", "cover", "--config", lab.config,
                       "--name", "a", "--state", state(lab, "a"), on="a")
     wait_for(lambda: lab.run("cat", "/proc/mounts").stdout.count(f" {data} ") == 2, "the cover")
     on_stop(lab, 4, "open('log/last', 'w'), os.mkdir('saved'), os._exit(0)")
@@ -31,8 +33,9 @@ def test_a_server_may_open_a_log_beneath_its_cover(start_lab, data):
     assert ask(lab, "os.path.exists('saved')") == "True"
 
 
-def test_an_upgrade_asks_before_it_goes_on_from_a_save_that_failed(start_lab, data):
-    lab = start_old_group(start_lab, EVALUATOR, "0.3.0", data=[data])
+@since_0_3
+def test_an_upgrade_asks_before_it_goes_on_from_a_save_that_failed(start_lab, data, release):
+    lab = start_old_group(start_lab, EVALUATOR, release, data=[data])
     on_stop(lab, 2, "os.mkdir('begun'), os._exit(3)")
     end_old_group(lab)
     for _ in range(2):

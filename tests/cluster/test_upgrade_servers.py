@@ -15,10 +15,8 @@ from harness.load import Load
 from harness.servers import diod, redis
 from misbehaving import misbehaving_server, needs_rdrand
 from operating import editing, under_load
-from upgrading import (RELEASES, REPLICAS, end_old_group, old_programs, run_old, serve,
-                       spawn_upgrade, start_old_group, state, upgrade)
-
-both_releases = pytest.mark.parametrize("release", RELEASES)
+from upgrading import (REPLICAS, each_release, end_old_group, old_programs, run_old, serve,
+                       since_0_3, spawn_upgrade, start_old_group, state, upgrade)
 
 
 class Uploader(threading.Thread):
@@ -56,7 +54,7 @@ def ask(lab, expression):
         return evaluate(client, expression)
 
 
-@both_releases
+@each_release
 @pytest.mark.parametrize("ending", ["power-loss", "clean-stop"])
 def test_diod_under_load_with_one_replica_far_behind(start_lab, data, release, ending):
     server = diod(data)
@@ -98,7 +96,7 @@ def test_two_groups_at_once_save_what_redis_holds(start_lab, data):
         assert lab.run("redis-cli", "-h", address, "GET", "own").stdout.strip() == address
 
 
-@both_releases
+@each_release
 def test_a_rerun_does_not_signal_a_server_that_is_saving(start_lab, data, release):
     """It gives up at a second signal. It saves once the upgrade has been killed and run again."""
     lab = start_old_group(start_lab, EVALUATOR, release, data=[data])
@@ -118,7 +116,7 @@ def test_a_rerun_does_not_signal_a_server_that_is_saving(start_lab, data, releas
     assert ask(lab, "os.listdir()") == "['saved']"
 
 
-@both_releases
+@each_release
 def test_a_wrappers_child_is_not_killed_unsaved(start_lab, data, release):
     server = ["flock", data / "lock", "/usr/bin/python3", "-c", SOURCE]
     lab = start_old_group(start_lab, server, release, data=[data])
@@ -132,7 +130,7 @@ def test_a_wrappers_child_is_not_killed_unsaved(start_lab, data, release):
     assert ask(lab, f"os.path.exists('{data}/saved')") == "True"
 
 
-@both_releases
+@each_release
 def test_a_server_is_not_killed_unless_the_operator_says_so(start_lab, data, release):
     """The old `restart` would kill it after 10 s."""
     lab = start_old_group(start_lab, EVALUATOR, release, data=[data], set=['stop_timeout="1s"'])
@@ -147,7 +145,7 @@ def test_a_server_is_not_killed_unless_the_operator_says_so(start_lab, data, rel
     assert ask(lab, "os.listdir()") == "['saved']"
 
 
-@both_releases
+@each_release
 def test_a_server_that_spins_can_be_killed(start_lab, data, release):
     lab = start_old_group(start_lab, EVALUATOR, release, data=[data], set=['stop_timeout="1s"'])
     with lab.connect(7000) as client:
@@ -160,8 +158,9 @@ def test_a_server_that_spins_can_be_killed(start_lab, data, release):
     assert ask(lab, "os.listdir()") == "['kept']"
 
 
-def test_a_replayed_computation_is_waited_for(start_lab, data):
-    lab = start_old_group(start_lab, EVALUATOR, "0.3.0", data=[data], set=['stop_timeout="1s"'])
+@since_0_3
+def test_a_replayed_computation_is_waited_for(start_lab, data, release):
+    lab = start_old_group(start_lab, EVALUATOR, release, data=[data], set=['stop_timeout="1s"'])
     with lab.connect(7000, timeout=120) as client:
         began = time.monotonic()
         evaluate(client, "sum(range(20_000_000))")
@@ -177,10 +176,11 @@ REFUSES_ONCE = ("(signal := __import__('signal')).signal(15, lambda *_: signal.s
                 "*_: [__import__('time').sleep(2), os.mkdir('saved'), os._exit(0)]))")
 
 
-def test_a_stop_that_the_server_once_refused_is_asked_for_again(start_lab, data):
-    lab = start_old_group(start_lab, EVALUATOR, "0.3.0", data=[data], set=['stop_timeout="1s"'])
+@since_0_3
+def test_a_stop_that_the_server_once_refused_is_asked_for_again(start_lab, data, release):
+    lab = start_old_group(start_lab, EVALUATOR, release, data=[data], set=['stop_timeout="1s"'])
     ask(lab, REFUSES_ONCE)
-    lab.run(old_programs("0.3.0") / "understudy", "restart", "--config", lab.config, on="router",
+    lab.run(old_programs(release) / "understudy", "restart", "--config", lab.config, on="router",
             check=False)
     end_old_group(lab)
     with editing(lab) as config:
@@ -204,8 +204,9 @@ def test_a_signal_is_repeated_only_on_request(start_lab, data):
     assert ask(lab, "os.listdir()") == "['saved']"
 
 
-def test_going_back_leaves_no_stop_that_keeps_a_crashed_server_down(start_lab, data):
-    lab = start_old_group(start_lab, EVALUATOR, "0.3.0", data=[data], set=['stop_timeout="1s"'])
+@since_0_3
+def test_going_back_leaves_no_stop_that_keeps_a_crashed_server_down(start_lab, data, release):
+    lab = start_old_group(start_lab, EVALUATOR, release, data=[data], set=['stop_timeout="1s"'])
     ask(lab, "(signal := __import__('signal')).signal(15, signal.SIG_IGN), "
         "__import__('subprocess').Popen(['sleep', '1000']).pid")
     end_old_group(lab)
@@ -249,7 +250,7 @@ def test_a_server_that_does_not_start_keeps_its_files_and_sees_the_hosts(start_l
 
 
 @needs_rdrand
-@both_releases
+@each_release
 def test_a_server_that_is_not_deterministic_takes_force(start_lab, data, tmp_path, release):
     """Only the primary runs the draw that a client sees, and then the power fails."""
     (data / "kept").write_text("yes")
@@ -269,9 +270,10 @@ def test_a_server_that_is_not_deterministic_takes_force(start_lab, data, tmp_pat
     assert (tmp_path / f"out{data}/kept").read_text() == "yes"
 
 
-def test_a_save_that_fails_at_once_is_reported(start_lab):
+@since_0_3
+def test_a_save_that_fails_at_once_is_reported(start_lab, release):
     source = f"import os, signal; signal.signal(15, lambda *_: os._exit(7))\n{SOURCE}"
-    lab = start_old_group(start_lab, [*EVALUATOR[:-1], source], "0.3.0")
+    lab = start_old_group(start_lab, [*EVALUATOR[:-1], source], release)
     end_old_group(lab, "clean-stop")
     for said in upgrade(lab, "--kill"):
         assert "first process exited with status 7" in said or "no longer knows" in said

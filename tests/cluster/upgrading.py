@@ -7,6 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from harness.lab import ROOT, UNDERSTUDY
 from operating import editing
 
@@ -16,8 +17,11 @@ sys.path.insert(0, str(FORMATS))
 from call_client import CallClient, build_call_server  # noqa: E402
 
 REPLICAS = ("a", "b", "c")
-RELEASES = ("0.2.0", "0.3.0")
-NEW_SETTINGS = {"0.2.0": ("ports", "stop_signal", "stop_timeout"), "0.3.0": ()}
+RELEASES = ("0.2.0", "0.3.0", "0.4.0")
+NEW_SETTINGS = {"0.2.0": ("ports", "stop_signal", "stop_timeout"), "0.3.0": (), "0.4.0": ()}
+
+each_release = pytest.mark.parametrize("release", RELEASES)
+since_0_3 = pytest.mark.parametrize("release", RELEASES[1:])
 
 
 @functools.cache

@@ -10,6 +10,7 @@
 #include "base/process.h"
 #include "base/report.h"
 #include "cli/commands.h"
+#include "cli/restart.h"
 #include "cli/survey.h"
 #include "cli/upgrade/meeting.h"
 #include "cli/upgrade/old_folder.h"
@@ -217,7 +218,7 @@ void upgrade(const Options& options) {
 void add_upgrade_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand(
-      "upgrade", "Convert a stopped replica's state folder from release 0.2 or 0.3, in place");
+      "upgrade", "Convert a stopped replica's state folder from release 0.2, 0.3 or 0.4, in place");
   command.footer(
       "Run it for all three replicas of the group at the same time. It stops the server, whose "
       "connections end. If it is interrupted, run it again.");
@@ -240,9 +241,16 @@ void add_upgrade_command(CLI::App& app) {
                    "go on if the server fails as it stops");
   command.add_flag("--trust", options->consent.trust,
                    "Go on from one folder, if the other two are lost; may lose data");
-  command.add_flag("--force", options->consent.force,
-                   "Keep the primary's files, even though no other replica agrees with them; with "
-                   "--kill, also end a replay that spins");
+  CLI::Option* force = command.add_flag(
+      "--force", options->consent.force,
+      "Keep the primary's files, even though no other replica agrees with them; with "
+      "--kill, also end a replay that spins");
+  command
+      .add_option(
+          kAcceptLossOption, options->consent.may_lose_from,
+          "If no replica of 0.4 can replay its log, drop acknowledged writes from this entry on")
+      ->type_name("ENTRY")
+      ->needs(force);
   add_timeout_option(command, options->timeout_s, "How long to wait for the other two");
   command.callback([options] { upgrade(*options); });
 }

@@ -24,8 +24,8 @@ using replica::WrittenBy;
 constexpr GroupId kAncestry = 0xffff'ffff'0000'0000;
 
 // It differs from what another release's upgrade makes of the same group.
-GroupId ancestry_of(GroupId old_group) {
-  return hash_of(encode(old_group), runtime::kRuntimeVersion) & kAncestry;
+GroupId ancestry_of(GroupId old_group, uint32_t runtime_version = runtime::kRuntimeVersion) {
+  return hash_of(encode(old_group), runtime_version) & kAncestry;
 }
 
 // It is the log that all three would have had if `init` had run on each, so they vouch for one
@@ -55,10 +55,14 @@ OldFolder::OldFolder(Path state) : state_(std::move(state)) {
   record_ = decode<Record>(read_file(record_file(state_)));
   const WrittenBy writer = replica::who_wrote(state_);
   if (!descends_from(record_.proposal, record_.old_group)) {
-    // The upgrade to 0.3 left it.
-    if (record_.new_group != 0 && writer == WrittenBy::kRelease02) {
-      throw Error("the upgrade of {} to release 0.3 was cut short: finish it with that release",
-                  state_.string());
+    // An earlier release's upgrade left it.
+    if (record_.new_group != 0 &&
+        (writer == WrittenBy::kRelease02 || replica::is_between_03_and_04(state_))) {
+      const bool was_to_03 = (record_.proposal & kAncestry) == ancestry_of(record_.old_group, 3);
+      throw Error(
+          "the upgrade of {} to release {} was cut short: finish it on all three machines with "
+          "that release's `understudy upgrade --old-programs DIR`, and then run this one",
+          state_.string(), was_to_03 ? "0.3" : "0.4");
     }
     record_ = {};
     return;
@@ -69,7 +73,7 @@ OldFolder::OldFolder(Path state) : state_(std::move(state)) {
     finish_switch();
   } else if (record_.fingerprint != fingerprint()) {
     record_ = {};
-  } else if (replica::is_release_03_shut_out(state_)) {
+  } else if (replica::is_old_release_shut_out(state_)) {
     switch_to(record_.new_group);
   } else {
     record_.new_group = 0;
@@ -129,11 +133,11 @@ Bytes OldFolder::first_note() const {
   return encode(note);
 }
 
-// The point of no return is what the old release refuses: the stamp for 0.3, the manifest for 0.2.
+// The point of no return is what the old release refuses: the stamp, or for 0.2 the manifest.
 void OldFolder::switch_to(GroupId group) {
   record_.new_group = group;
   replace_file(record_file(state_), encode(record_));
-  if (replica::who_wrote(state_) == WrittenBy::kRelease03) replica::shut_out_release_03(state_);
+  replica::shut_out_old_release(state_);
   volume::keep_files_only(state_ / "volume", replica::founding_note(group).base.position.index,
                           first_note());
   finish_switch();

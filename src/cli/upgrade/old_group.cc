@@ -5,12 +5,14 @@
 #include <sys/wait.h>
 #include <toml++/toml.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 #include <sstream>
 #include <thread>
 
 #include "base/error.h"
+#include "cli/restart.h"
 #include "lab/process.h"
 #include "replica/process/state_version.h"
 
@@ -19,8 +21,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Links name their group, so this keeps out every node that runs with the real configuration.
-constexpr const char* kGroupName = "being-upgraded";
 // A command that is given this long makes its request, and does not wait for the result.
 constexpr const char* kNoWait = "--timeout=0.001";
 constexpr rlim_t kLargestOutput = 64 * kKiB;
@@ -31,14 +31,20 @@ constexpr Duration kLongestFreeze = 500ms;
 constexpr Duration kUnseenRequest = 700ms;
 
 std::string_view name_of(Release release) {
-  return release == Release::k02 ? "0.2" : "0.3";
+  return std::array{"0.2", "0.3", "0.4"}.at(static_cast<size_t>(release));
+}
+
+// Links name their receiver, so this keeps out every node that runs with the real configuration.
+std::string alias_of(Slot slot) {
+  return fmt::format("being-upgraded-{}", slot + 1);
 }
 
 std::vector<Release> releases_that_run(const Path& state) {
   const replica::WrittenBy writer = replica::who_wrote(state);
   if (writer == replica::WrittenBy::kRelease02) return {Release::k02};
   if (writer == replica::WrittenBy::kRelease03) return {Release::k03};
-  return {Release::k03, Release::k02};
+  if (writer == replica::WrittenBy::kRelease04) return {Release::k04};
+  return {Release::k04, Release::k03, Release::k02};
 }
 
 std::string last_line_of(const Path& file) {
@@ -60,7 +66,7 @@ OldProgram find_old_program(Path folder, const Path& state) {
       "name the folder that has `understudy` and `understudy-runtime` of release {} with "
       "--old-programs; in its package, which `dpkg-deb --extract` unpacks, that is "
       "usr/lib/understudy",
-      releases.size() == 1 ? name_of(releases[0]) : "0.2 or 0.3, as on the other machines,");
+      releases.size() == 1 ? name_of(releases[0]) : "0.2, 0.3 or 0.4, as on the other machines,");
   std::error_code missing;
   const Path program = fs::canonical(folder / "understudy", missing);
   if (missing || !exists(program.parent_path() / "understudy-runtime")) {
@@ -93,11 +99,11 @@ OldGroup::OldGroup(OldProgram program, const config::Config& config, const confi
 void OldGroup::configure(int stop_signal, Duration stop_timeout) const {
   const config::Group& group = member_.group;
   toml::array replicas;
-  for (const config::Node& node : group.replicas) {
-    replicas.push_back(
-        toml::table{{"name", node.name}, {"address", format_endpoint(node.address)}});
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    replicas.push_back(toml::table{{"name", alias_of(slot)},
+                                   {"address", format_endpoint(group.replicas.at(slot).address)}});
   }
-  toml::table table{{"name", kGroupName},
+  toml::table table{{"name", group.name},
                     {"virtual_address", format_address(group.virtual_address)},
                     {"command", toml::array{stand_in().string()}},
                     {"volume_limit", static_cast<int64_t>(group.server.volume_limit)},
@@ -106,7 +112,7 @@ void OldGroup::configure(int stop_signal, Duration stop_timeout) const {
   if (!group.server.memory_may_grow) {
     table.insert("memory_limit", static_cast<int64_t>(group.server.memory_limit));
   }
-  if (release() == Release::k03) {
+  if (release() != Release::k02) {
     // Without them it takes their covers for another group's, and refuses the server what is below.
     toml::array data;
     data.insert(data.end(), group.server.data.begin(), group.server.data.end());
@@ -138,7 +144,7 @@ void OldGroup::start_replica() {
   allow_starts();  // A replica with no checkpoint insists on it.
   const Fd log = open_file(replica_log(), O_WRONLY | O_CREAT | O_APPEND);
   replica_ = lab::open_process(
-      lab::spawn(command({"replica", "--name", member_.node().name, "--state", state_}), [&] {
+      lab::spawn(command({"replica", "--name", alias_of(member_.slot), "--state", state_}), [&] {
         dup2(log.get(), STDOUT_FILENO);
         dup2(log.get(), STDERR_FILENO);
       }));
@@ -162,12 +168,16 @@ Json OldGroup::survey() {
 }
 
 Json OldGroup::ask_status() const {
-  const Json seen = Json::parse(run({"status", "--json"}), nullptr, false);
+  std::string answer = run({"status", "--json"});
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    boost::replace_all(answer, alias_of(slot), member_.group.replicas.at(slot).name);
+  }
+  const Json seen = Json::parse(answer, nullptr, false);
   if (!seen.is_object()) throw Error("`{} status` gives no answer", program_.path.string());
   return seen.at("groups").at(0).at("replicas");
 }
 
-// The `restart` of 0.2 kills a server that takes its time. That of 0.3 waits for it, and is no
+// The `restart` of 0.2 kills a server that takes its time. A later one waits for it, and is no
 // longer needed once its request is in the log.
 void OldGroup::signal_server() const {
   if (release() == Release::k02) {
@@ -220,9 +230,12 @@ void OldGroup::request_stop(int signal, Duration timeout, Duration patience) con
   fs::remove(stand_in());
 }
 
-void OldGroup::kill_server(bool force) const {
+void OldGroup::kill_server(bool force, std::optional<Index> may_lose_from) const {
   std::vector<std::string> words{"restart", release() == Release::k02 ? kNoWait : "--timeout=2"};
-  if (force || release() == Release::k03) words.emplace_back("--force");
+  if (force || release() != Release::k02) words.emplace_back("--force");
+  if (may_lose_from && release() == Release::k04) {
+    words.push_back(fmt::format("{}={}", kAcceptLossOption, *may_lose_from));
+  }
   configure(signal_, 1s);
   allow_starts();
   run(words);
@@ -237,7 +250,8 @@ void OldGroup::trust() const {
 void OldGroup::write_checkpoint() const {
   const Path target = work_ / "no-export";
   fs::remove_all(target);
-  lab::Job(command({"export", "--from", member_.node().name, "--path", "/", kNoWait, target}), {},
+  lab::Job(command({"export", "--from", alias_of(member_.slot), "--path", "/", kNoWait, target}),
+           {},
            [] {
              const rlimit limit{kLargestOutput, kLargestOutput};
              signal(SIGXFSZ, SIG_IGN);

@@ -8,11 +8,11 @@
 
 namespace understudy::cli {
 
-enum class Release { k02, k03 };
+enum class Release { k02, k03, k04 };
 
 struct OldProgram {
   Path path;  // Of `understudy`.
-  Release release = Release::k03;
+  Release release = Release::k04;
 };
 
 // The one that can run this state folder, or throws with where to get it. An empty `folder` stands
@@ -38,14 +38,15 @@ class OldGroup {
 
   // These only ask. survey() shows what came of it.
 
-  // Release 0.2 signals the first process, from any machine. 0.3 signals all, from the primary's.
+  // Release 0.2 signals the first process, from any machine. The others signal all, from the
+  // primary's.
   void signal_server() const;
-  // Under 0.3, a first process that ends after its stop's time has ended by itself, and the others
-  // are then signalled and killed. These move that time, and send nothing but SIGCONT.
+  // From 0.3 on, a first process that ends after its stop's time has ended by itself, and the
+  // others are then signalled and killed. These move that time, and send nothing but SIGCONT.
   void prolong_stop() const;
   void let_stop_lapse() const;
   // After up to ten seconds, unless the copies differ and `force` settles for the primary's.
-  void kill_server(bool force) const;
+  void kill_server(bool force, std::optional<Index> may_lose_from = {}) const;
   void trust() const;
   void write_checkpoint() const;
 

@@ -4,11 +4,13 @@
 
 #include <fstream>
 #include <iterator>
+#include <regex>
 
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/process.h"
 #include "base/report.h"
+#include "cli/restart.h"
 #include "cli/upgrade/meeting.h"
 
 namespace understudy::cli {
@@ -49,6 +51,32 @@ std::string complaint(const Json& replica) {
 // The old release names this command whenever it cannot choose between copies of the server.
 bool is_disputed(const Json& replica) {
   return text(replica, "why").find("restart --force") != std::string::npos;
+}
+
+// The first entry whose writes the old release says that a forced restart would lose.
+std::optional<Index> first_entry_at_stake(const Json& replica) {
+  const std::string why = text(replica, "why");
+  std::smatch found;
+  if (!std::regex_search(why, found, std::regex(fmt::format("{} (\\d+)", kAcceptLossOption)))) {
+    return std::nullopt;
+  }
+  return std::stoull(found[1]);
+}
+
+// Their old replicas would never link up.
+void require_one_release(const Json& replicas) {
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const auto version = [&](Slot step) {
+      return text(replicas.at((slot + step) % kReplicas), "version");
+    };
+    if (version(0) == version(1) || version(0) == version(2)) continue;
+    throw Error(
+        "{0} runs release {1}, and {2} runs {3}: a folder is empty, or an earlier upgrade did not "
+        "finish. Move the folder of {0} aside, put an empty one in its place, and name the "
+        "programs of {3} there with --old-programs. That drops only what {0} has served alone",
+        text(replicas.at(slot), "name"), version(0),
+        text(replicas.at((slot + 1) % kReplicas), "name"), version(1));
+  }
 }
 
 // Shells and Java give a signal's number in their status. 127 is that of the server's stand-in.
@@ -108,6 +136,7 @@ std::string WindDown::step(const Json& replicas) {
     if (!field<bool>(replica, "reachable")) return complaint(replica);
     if (text(replica, "role") == "primary") primary = &replica;
   }
+  require_one_release(replicas);
   if (primary == nullptr) return await_primary(replicas);
   // A request lives in the primary's memory until it is logged.
   if (const auto epoch = field<Epoch>(*primary, "epoch"); std::exchange(epoch_, epoch) != epoch) {
@@ -155,6 +184,13 @@ std::string WindDown::await_primary(const Json& replicas) {
 
 std::string WindDown::settle_dispute(const Json& primary) {
   if (!has_lasted("a dispute", kHopeless)) return complaint(primary);
+  if (const std::optional<Index> entry = first_entry_at_stake(primary);
+      entry && *entry < consent_.may_lose_from.value_or(UINT64_MAX)) {
+    throw Error(
+        "no replica can replay its log. Give these machines what the server had before, and "
+        "nothing is lost. Otherwise add --force {} {} on all three. The old release says of {}",
+        kAcceptLossOption, *entry, complaint(primary));
+  }
   if (!consent_.force) {
     throw Error(
         "no replica can repeat what the server did: it is not deterministic, or needs more than "
@@ -165,7 +201,7 @@ std::string WindDown::settle_dispute(const Json& primary) {
   }
   if (is_due("force", kAskAgain)) {
     report_warning("killing the server, and keeping its files on {}", text(primary, "name"));
-    if (is_own(primary)) old_.kill_server(true);
+    if (is_own(primary)) old_.kill_server(true, consent_.may_lose_from);
   }
   return complaint(primary);
 }
@@ -200,7 +236,7 @@ void WindDown::record_signal(const Json& primary) const {
   replace_file(record_, encode(Signalled{group_id_of(primary), starts_of(primary), signal_}));
 }
 
-// Many servers give up their save at a second one. Release 0.3 shows whether its log has a stop.
+// Many servers give up their save at a second one. From 0.3 on, `status` shows a stop in the log.
 bool WindDown::has_had_signal(const Json& primary) const {
   if (old_.release() == Release::k02) return earlier_signal(primary) == signal_;
   return !text(server_of(primary), "stopping").empty() &&
@@ -214,7 +250,7 @@ void WindDown::signal_server(const Json& primary, bool again) {
   record_signal(primary);
   if (!is_needed) {
     report_info("waiting for the server, which has had SIG{}", sigabbrev_np(signal_));
-    if (old_.release() == Release::k03 && is_own(primary)) old_.prolong_stop();
+    if (old_.release() != Release::k02 && is_own(primary)) old_.prolong_stop();
     return;
   }
   was_sent_ = true;
@@ -255,7 +291,7 @@ std::string WindDown::stop_server(const Json& primary) {
   const char* wait = !signalled_ ? "a stuck server" : was_sent_ ? "a new signal" : "an old signal";
   if (!has_lasted(wait, limit)) return "the server has yet to end";
   if (!consent_.kill) {
-    if (signalled_ && old_.release() == Release::k03 && is_own(primary)) old_.let_stop_lapse();
+    if (signalled_ && old_.release() != Release::k02 && is_own(primary)) old_.let_stop_lapse();
     throw Error(
         "the server has not {} in {} s, and was left running. On all three, raise "
         "`stop_timeout`; or choose a --signal after which it does not wait for its clients, such "

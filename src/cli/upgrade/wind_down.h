@@ -16,6 +16,7 @@ struct Consent {
   bool force = false;         // To settle for the primary's files, where the copies differ.
   bool kill = false;          // To lose what the server has not saved.
   bool signal_again = false;  // To signal a server that may be in the middle of saving.
+  std::optional<Index> may_lose_from;  // With `force`: to drop entries that no replica can run.
 };
 
 class WindDown {

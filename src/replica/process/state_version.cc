@@ -14,7 +14,14 @@ namespace {
 // Release 0.3 has only the first. So even a stamp that cannot be read tells the two apart.
 constexpr const char* kVersionFile = "version";
 constexpr const char* kFormatsFile = "formats";
-constexpr std::string_view kVersionOf03 = "runtime 3\n";
+constexpr const char* kVersionOf03 = "runtime 3\n";
+constexpr const char* kVersionOf04 = "runtime 4\n";
+constexpr const char* kFormatsOf04 = "state 3\nvolume 2\nlog 2\n";
+
+// It is empty. Its name tells this release from 0.4 when neither stamp can be read.
+Path marker_in(const Path& state) {
+  return state / fmt::format("runtime.{}", runtime::kRuntimeVersion);
+}
 
 std::string own_version() {
   return fmt::format("runtime {}\n", runtime::kRuntimeVersion);
@@ -51,10 +58,17 @@ void write_stamp(const Path& file, const std::string& text) {
 
 WrittenBy who_wrote(const Path& state) {
   const std::optional<std::string> version = read_stamp(state / kVersionFile);
-  if (version != kVersionOf03) {
-    require_stamp(state, version, own_version());
-    require_stamp(state, read_stamp(state / kFormatsFile), own_formats());
-    if (exists(state / kFormatsFile)) return WrittenBy::kThisRelease;
+  const std::optional<std::string> formats = read_stamp(state / kFormatsFile);
+  if (version == kVersionOf03) return WrittenBy::kRelease03;
+  if (version == kVersionOf04 && formats.value_or(kFormatsOf04) == kFormatsOf04) {
+    return WrittenBy::kRelease04;
+  }
+  require_stamp(state, version, own_version());
+  if (formats == kFormatsOf04) return WrittenBy::kRelease04;
+  require_stamp(state, formats, own_formats());
+  if (exists(state / kFormatsFile)) {
+    return version || formats || exists(marker_in(state)) ? WrittenBy::kThisRelease
+                                                          : WrittenBy::kRelease04;
   }
   if (exists(state / kVersionFile)) return WrittenBy::kRelease03;
   return exists(state / "log") || exists(state / "volume") ? WrittenBy::kRelease02
@@ -73,15 +87,29 @@ void refuse_old_state(const Path& state) {
 void stamp_state(const Path& state) {
   write_stamp(state / kFormatsFile, own_formats());
   write_stamp(state / kVersionFile, own_version());
+  if (!exists(marker_in(state))) replace_file(marker_in(state), {});
 }
 
-void shut_out_release_03(const Path& state) {
-  std::filesystem::remove(state / kFormatsFile);
+// The other stamp goes on saying whose the folder is.
+void shut_out_old_release(const Path& state) {
+  const WrittenBy writer = who_wrote(state);
+  if (writer == WrittenBy::kRelease03) {
+    std::filesystem::remove(state / kFormatsFile);
+    sync_directory(state);
+  } else if (writer == WrittenBy::kRelease04) {
+    write_stamp(state / kFormatsFile, kFormatsOf04);
+  } else {
+    return;
+  }
   write_stamp(state / kVersionFile, own_version());
 }
 
-bool is_release_03_shut_out(const Path& state) {
+bool is_old_release_shut_out(const Path& state) {
   return read_stamp(state / kVersionFile) == own_version();
+}
+
+bool is_between_03_and_04(const Path& state) {
+  return read_stamp(state / kVersionFile) == kVersionOf04 && !exists(state / kFormatsFile);
 }
 
 }  // namespace understudy::replica

@@ -5,7 +5,7 @@
 
 namespace understudy::replica {
 
-enum class WrittenBy { kNobody, kRelease02, kRelease03, kThisRelease };
+enum class WrittenBy { kNobody, kRelease02, kRelease03, kRelease04, kThisRelease };
 
 // Throws if it is a release that this one does not know. It changes nothing.
 WrittenBy who_wrote(const Path& state);
@@ -14,8 +14,11 @@ void refuse_old_state(const Path& state);
 // Durably. A new folder gets it before any state.
 void stamp_state(const Path& state);
 
-// Makes release 0.3 refuse its folder, which this one refuses too until it is stamped.
-void shut_out_release_03(const Path& state);
-bool is_release_03_shut_out(const Path& state);
+// Makes release 0.3 or 0.4 refuse its folder, which this one refuses too until it is stamped.
+// Release 0.2 reads no stamp.
+void shut_out_old_release(const Path& state);
+bool is_old_release_shut_out(const Path& state);
+// Whether release 0.4 has shut out 0.3, and has yet to stamp the folder.
+bool is_between_03_and_04(const Path& state);
 
 }  // namespace understudy::replica

@@ -1,0 +1,88 @@
+// Describes what base/codec.h makes of a type, without its names.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "base/codec.h"
+#include "base/time.h"
+
+namespace understudy {
+
+template <class T>
+std::string layout_of();
+
+namespace layout_detail {
+
+// Stands in for a Writer.
+struct Archive {
+  template <class... Values>
+  void operator()(const Values&...) {
+    (members.push_back(layout_of<Values>()), ...);
+  }
+
+  std::vector<std::string> members;
+};
+
+// Only the types of its members are looked at, so it is never constructed.
+template <class T>
+union Blank {
+  Blank() {}   // NOLINT(modernize-use-equals-default)
+  ~Blank() {}  // NOLINT(modernize-use-equals-default)
+  T value;
+};
+
+template <class T>
+std::string members_of() {
+  Archive archive;
+  Blank<T> blank;
+  if constexpr (requires { blank.value.fields(archive); }) {
+    blank.value.fields(archive);
+  } else if constexpr (std::is_aggregate_v<T>) {
+    boost::pfr::for_each_field(blank.value, [&](const auto& member) { archive(member); });
+  } else {
+    return "custom";  // Its `fields` takes only a Writer.
+  }
+  return fmt::format("{{{}}}", fmt::join(archive.members, " "));
+}
+
+template <class... Choices>
+std::string choices_of(std::type_identity<std::variant<Choices...>>) {
+  return fmt::format("({})", fmt::join(std::array{layout_of<Choices>()...}, " | "));
+}
+
+}  // namespace layout_detail
+
+template <class T>
+std::string layout_of() {
+  using namespace codec_detail;
+  if constexpr (requires(T & object, Writer & writer) { object.fields(writer); }) {
+    return layout_detail::members_of<T>();
+  } else if constexpr (std::is_enum_v<T>) {
+    return layout_of<std::underlying_type_t<T>>();
+  } else if constexpr (std::is_integral_v<T>) {
+    return fmt::format("{}{}", std::is_signed_v<T> ? 'i' : 'u',
+                       std::numeric_limits<T>::digits + std::is_signed_v<T>);
+  } else if constexpr (kIsA<T, std::chrono::duration>) {
+    return std::is_same_v<T, Duration> ? "ns"
+                                       : fmt::format("{}/{}s", T::period::num, T::period::den);
+  } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, Bytes> ||
+                       std::is_same_v<T, ByteView> || std::is_same_v<T, SharedBytes> ||
+                       std::is_same_v<T, Pieces>) {
+    return "bytes";
+  } else if constexpr (kIsA<T, std::optional>) {
+    return layout_of<typename T::value_type>() + "?";
+  } else if constexpr (kIsA<T, std::variant>) {
+    return layout_detail::choices_of(std::type_identity<T>());
+  } else if constexpr (kIsA<T, std::pair>) {
+    return fmt::format("{{{} {}}}", layout_of<std::remove_const_t<typename T::first_type>>(),
+                       layout_of<typename T::second_type>());
+  } else if constexpr (kIsArray<T>) {
+    return fmt::format("{}*{}", layout_of<typename T::value_type>(), std::tuple_size_v<T>);
+  } else if constexpr (Container<T>) {
+    return fmt::format("[{}]", layout_of<typename T::value_type>());
+  } else {
+    return layout_detail::members_of<T>();
+  }
+}
+
+}  // namespace understudy

@@ -9,7 +9,6 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 #include <sstream>
-#include <thread>
 
 #include "base/error.h"
 #include "cli/restart.h"
@@ -24,11 +23,9 @@ namespace fs = std::filesystem;
 // A command that is given this long makes its request, and does not wait for the result.
 constexpr const char* kNoWait = "--timeout=0.001";
 constexpr rlim_t kLargestOutput = 64 * kKiB;
-constexpr Duration kLongestRequest = 5s;
+constexpr Duration kLongestRequest = 20s;
 // A primary whose server lags for longer hands over.
 constexpr Duration kLongestFreeze = 500ms;
-// For one whose arrival does not show.
-constexpr Duration kUnseenRequest = 700ms;
 
 std::string_view name_of(Release release) {
   return std::array{"0.2", "0.3", "0.4"}.at(static_cast<size_t>(release));
@@ -178,21 +175,23 @@ Json OldGroup::ask_status() const {
 }
 
 // The `restart` of 0.2 kills a server that takes its time. A later one waits for it, and is no
-// longer needed once its request is in the log.
-void OldGroup::signal_server() const {
+// longer needed once the primary has its request.
+void OldGroup::signal_server(bool is_stopping) const {
   if (release() == Release::k02) {
     run({"reload", "--signal", std::to_string(signal_)});
     return;
   }
-  request_stop(signal_, longest_run_, kLongestRequest);
+  // Release 0.4 does not send a stop's last signal again.
+  if (is_stopping && release() == Release::k04) prolong_stop();
+  request_stop(signal_, longest_run_);
 }
 
 void OldGroup::prolong_stop() const {
-  request_stop(SIGCONT, longest_run_, kUnseenRequest);
+  request_stop(SIGCONT, longest_run_);
 }
 
 void OldGroup::let_stop_lapse() const {
-  request_stop(SIGCONT, member_.group.server.stop_timeout, kUnseenRequest);
+  request_stop(SIGCONT, member_.group.server.stop_timeout);
 }
 
 size_t OldGroup::count_stops() const {
@@ -205,11 +204,9 @@ size_t OldGroup::count_stops() const {
   return count;
 }
 
-void OldGroup::request_stop(int signal, Duration timeout, Duration patience) const {
+void OldGroup::request_stop(int signal, Duration timeout) const {
   configure(signal, timeout);
-  const auto server = [this] { return field<Json>(ask_status().at(member_.slot), "server"); };
   const Json own = ask_status().at(member_.slot);
-  const auto before = field<Json>(own, "server");
   const size_t stops_before = count_stops();
   // A server that ended while the stand-in exists would be followed by it, and its status lost.
   const int runtime_pid = field<int>(own, "runtime_pid");
@@ -217,16 +214,15 @@ void OldGroup::request_stop(int signal, Duration timeout, Duration patience) con
   if (runtime) lab::signal_process(runtime, SIGSTOP);
   allow_starts();
   lab::Job restart(command({"restart", kNoWait}));
-  for (const Instant end = Clock::now() + kLongestFreeze; Clock::now() < end;) {
-    std::this_thread::sleep_for(2ms);
-    if (count_stops() == stops_before) continue;
+  const auto await_request = [&](Duration patience) {
+    for (const Instant end = Clock::now() + patience; count_stops() == stops_before;) {
+      if (restart.wait_until(Clock::now() + 2ms) || Clock::now() > end) return;
+    }
     fs::remove(stand_in());
-    break;
-  }
+  };
+  await_request(kLongestFreeze);
   if (runtime) lab::signal_process(runtime, SIGCONT);
-  const Instant limit = Clock::now() + patience;
-  while (!restart.wait_until(Clock::now() + 10ms) && Clock::now() < limit && server() == before) {
-  }
+  await_request(kLongestRequest);
   fs::remove(stand_in());
 }
 

@@ -40,7 +40,7 @@ class OldGroup {
 
   // Release 0.2 signals the first process, from any machine. The others signal all, from the
   // primary's.
-  void signal_server() const;
+  void signal_server(bool is_stopping) const;
   // From 0.3 on, a first process that ends after its stop's time has ended by itself, and the
   // others are then signalled and killed. These move that time, and send nothing but SIGCONT.
   void prolong_stop() const;
@@ -60,7 +60,7 @@ class OldGroup {
   void configure(int stop_signal, Duration stop_timeout) const;
   // Those that the old replica has taken, as primary.
   size_t count_stops() const;
-  void request_stop(int signal, Duration timeout, Duration patience) const;
+  void request_stop(int signal, Duration timeout) const;
   Json ask_status() const;
 
   OldProgram program_;

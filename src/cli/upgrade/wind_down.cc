@@ -255,7 +255,9 @@ void WindDown::signal_server(const Json& primary, bool again) {
   }
   was_sent_ = true;
   report_info("stopping the server with SIG{}", sigabbrev_np(signal_));
-  if (old_.release() == Release::k02 ? member_.slot == 0 : is_own(primary)) old_.signal_server();
+  if (old_.release() == Release::k02 ? member_.slot == 0 : is_own(primary)) {
+    old_.signal_server(!text(server_of(primary), "stopping").empty());
+  }
 }
 
 // The old releases cannot tell a spin from a long computation that ended before, and a kill in that

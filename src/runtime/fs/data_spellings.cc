@@ -85,7 +85,43 @@ void carry_out(const std::vector<Respelling>& plan) {
   }
 }
 
+FileTime last_change_in(const std::string& folder) {
+  FileTime last = store().attributes(find_directory(folder)).changed;
+  for_each_directory(find_directory(folder), [&](Inode directory) {
+    store().list(directory, 0, [&](const volume::Listed& entry) {
+      if (entry.name != "..") last = std::max(last, store().attributes(entry.inode).changed);
+      return true;
+    });
+    return true;
+  });
+  return last;
+}
+
 }  // namespace
+
+// An exchange marks both copies as changed at once, so it is not repeated.
+void keep_latest_copies(const std::vector<Mount>& planned, const Resolve& resolve) {
+  if (volume::recorded_data_folders(store())) return;
+  const volume::DataFolders served = volume::data_folders(store());
+  Spellings leavers;
+  for (const std::string& folder : served) {
+    if (!volume::lies_in(host.server.data, folder)) follow_leaver(leavers, folder, resolve);
+  }
+  std::vector<Newcomer> stayers;
+  for (const Mount& mount : planned) {
+    if (mount.kind == Mounts::Kind::kData && volume::lies_in(served, mount.volume_path)) {
+      stayers.push_back({mount.volume_path, mount.leads_to});
+    }
+  }
+  for (const Respelling& each : plan_respellings(leavers, stayers, host.server.data)) {
+    const std::string& to = each.to.folder;
+    if (find_directory(each.from) == 0 || find_directory(to) == 0) continue;
+    if (last_change_in(each.from) <= last_change_in(to)) continue;
+    exchange_directories(each.from, to);
+    notice("{} leads to the same place as {} did, and has its files, which are newer", to,
+           each.from);
+  }
+}
 
 void follow_new_spellings(const std::vector<Mount>& planned, const Resolve& resolve) {
   const volume::DataFolders served = volume::data_folders(store());

@@ -12,6 +12,10 @@ using Resolve = std::function<std::string(const std::string&)>;
 // once did. Ends the call with an error and a notice if a new one may be an old one, renamed.
 void follow_new_spellings(const std::vector<Mounts::Mount>& planned, const Resolve& resolve);
 
+// Releases before 0.4.0 imported a folder twice if two in `data` led to it. Where one of those has
+// left, this gives the other the copy that was written last.
+void keep_latest_copies(const std::vector<Mounts::Mount>& planned, const Resolve& resolve);
+
 // Once all are mounted.
 void record_served_folders(const std::vector<Mounts::Mount>& mounted);
 

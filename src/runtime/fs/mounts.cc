@@ -152,8 +152,10 @@ void Mounts::order(Thread& thread) {
   std::ranges::stable_sort(planned_, {}, [](const Mount& mount) {
     return std::pair(mount.leads_to.size(), mount.kind);
   });
+  const Resolve on_host = [&](const std::string& path) { return resolve(thread, path); };
+  keep_latest_copies(planned_, on_host);
   require_separate_data_folders(planned_);
-  follow_new_spellings(planned_, [&](const std::string& path) { return resolve(thread, path); });
+  follow_new_spellings(planned_, on_host);
   // The covers of the folders that have left are about to go.
   host_cache().forget_covered();
   is_ordered_ = true;

@@ -3,13 +3,20 @@
 
 #include "base/position.h"
 #include "volume/disk.h"
+#include "volume/scratch.h"
 
 namespace understudy::volume {
 
+using Mirrors = std::map<Inode, Mirror>;
+
+// Of the committed checkpoint. It is empty if there is none of that number.
+Bytes read_attachment(const Folder& folder, uint32_t id);
+
 // Equal for two checkpoints if keep_files_only() would leave them the same. It changes nothing.
-uint64_t files_identity(const Folder& folder);
+uint64_t files_identity(const Folder& folder, const Mirrors& mirrors);
 
 // Commits a checkpoint like that of create(), from the blocks that hold the present one's files.
-void keep_files_only(const Folder& folder, Index index, Bytes note);
+// It records those of `mirrors` that are directories in the scratch folders.
+void keep_files_only(const Folder& folder, const Mirrors& mirrors, Index index, Bytes note);
 
 }  // namespace understudy::volume

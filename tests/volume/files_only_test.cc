@@ -19,10 +19,10 @@ TEST(FilesOnly, KeepsTheFilesAndLeavesOrphansForTheNextStart) {
   const Usage usage = before.usage();
   replica.volume.reset();
 
-  const uint64_t identity = files_identity(replica.disk);
-  keep_files_only(replica.disk, 1, {'n'});
+  const uint64_t identity = files_identity(replica.disk, {});
+  keep_files_only(replica.disk, {}, 1, {'n'});
   verify(replica.disk);
-  EXPECT_EQ(files_identity(replica.disk), identity);
+  EXPECT_EQ(files_identity(replica.disk, {}), identity);
   Volume after(replica.disk);
   EXPECT_EQ(after.index(), 1);
   EXPECT_EQ(after.note(), Bytes{'n'});
@@ -35,12 +35,12 @@ TEST(FilesOnly, KeepsTheFilesAndLeavesOrphansForTheNextStart) {
 
 TEST(FilesOnly, TheIdentityFollowsTheFilesAlone) {
   Replica replica(1, 50);
-  const uint64_t first = files_identity(replica.disk);
+  const uint64_t first = files_identity(replica.disk, {});
   replica.volume->files().set_limit(kGiB);
   replica.advance(0);
-  EXPECT_EQ(files_identity(replica.disk), first);
+  EXPECT_EQ(files_identity(replica.disk, {}), first);
   add_random_file(replica, 1);
-  EXPECT_NE(files_identity(replica.disk), first);
+  EXPECT_NE(files_identity(replica.disk, {}), first);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "cli/upgrade/old_scratch.h"
 #include "log/disk/store.h"
 #include "replica/group/messages.h"
 #include "replica/process/state_folder.h"
@@ -109,7 +110,7 @@ void OldFolder::hand_to_old_replica() {
 
 void OldFolder::prepare(GroupId old_group) {
   lock();
-  const uint64_t files = volume::files_identity(state_ / "volume");
+  const uint64_t files = volume::files_identity(state_ / "volume", read_old_mirrors(state_));
   record_ = {old_group, ancestry_of(old_group) | (files & ~kAncestry) | 1, fingerprint()};
   replace_file(record_file(state_), encode(record_));
 }
@@ -138,8 +139,8 @@ void OldFolder::switch_to(GroupId group) {
   record_.new_group = group;
   replace_file(record_file(state_), encode(record_));
   replica::shut_out_old_release(state_);
-  volume::keep_files_only(state_ / "volume", replica::founding_note(group).base.position.index,
-                          first_note());
+  volume::keep_files_only(state_ / "volume", read_old_mirrors(state_),
+                          replica::founding_note(group).base.position.index, first_note());
   finish_switch();
 }
 

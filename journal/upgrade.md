@@ -84,3 +84,22 @@ recovery.
 `tests/formats/make_states.py` made them with 0.2.0. A volume caches the server's program, so the
 server is ours and uses no library. A checkpoint records the processor's features, so one replica was
 made to see only those of x86-64-v3. Each archive is about 310 KB.
+
+## From 0.4.0
+
+That release's command line is 0.3.0's in all that an upgrade uses, and its volume's format is the same. Its logs, notes and
+runtime state are read only by its own programs. Four things differed:
+
+- **It records its group's name in the folder,** and refuses the renamed group that kept the old replicas apart. Deleting
+  that file for the while would spoil going back after an interruption. A derived key would need no change to the folder, but
+  the old replica hides only its own key file from the server. So the group keeps its name, and the replicas take others:
+  a link names its receiver too. This serves all three releases, and 0.4.0 now refuses another group's folder for us.
+- **It has both stamps.** One write, of `version`, shuts it out, and `formats` goes on saying whose the folder is. With both
+  stamps damaged the two releases' folders would look alike, so this one adds an empty file whose name tells.
+- **It does not repeat a stop's signal** until that stop's time is over, which an upgrade sets to an hour. We had not
+  foreseen that; the test of a refused stop found it. A stop with SIGCONT in between makes the signal new.
+- **Its forced restart refuses to drop acknowledged writes** unless their first entry is named, so `upgrade` has that option too.
+
+A folder that 0.4.0's own upgrade had only prepared is simply of the release before. One that it left between two stamps is
+refused, with what to run. If it changed some folders over and not the others, the old replicas could never link up, so
+`upgrade` compares their releases and names the odd one.

@@ -3,6 +3,7 @@
 #include <linux/capability.h>
 #include <pwd.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -25,6 +26,7 @@ namespace fs = std::filesystem;
 constexpr Duration kLinger = 1s;
 constexpr Duration kLingerAfterError = 3s;  // Their clocks for it began at other moments.
 constexpr Duration kWaitForConfirmation = 10s;
+constexpr rlim_t kServiceFiles = 1 << 20;
 
 struct Options {
   std::string config;
@@ -35,6 +37,22 @@ struct Options {
   Consent consent;
   double timeout_s = 3600;
 };
+
+// The packaged service has none of a shell's limits, and the server must replay and save as it
+// would there. Whoever may not lift one keeps it.
+void lift_limits() {
+  for (const auto resource :
+       {RLIMIT_NOFILE, RLIMIT_NPROC, RLIMIT_AS, RLIMIT_DATA, RLIMIT_FSIZE, RLIMIT_CPU}) {
+    rlimit limit{};
+    getrlimit(resource, &limit);
+    const rlim_t wanted =
+        std::max(limit.rlim_max, resource == RLIMIT_NOFILE ? kServiceFiles : RLIM_INFINITY);
+    for (const rlim_t most : {limit.rlim_max, wanted}) {
+      limit = {most, most};
+      setrlimit(resource, &limit);
+    }
+  }
+}
 
 // Root takes on what the packaged service has, so that new files get the right owner, and the old
 // replica reads for the server what it could before.
@@ -205,6 +223,7 @@ class Upgrade {
 void upgrade(const Options& options) {
   const Cluster cluster(options.config);
   const Path state = fs::weakly_canonical(fs::absolute(options.state));
+  lift_limits();
   become_owner_of(state);
   if (!OldFolder::is_finished(state)) return Upgrade(options, cluster, state).run();
   if (!exists(state / "volume")) {

@@ -7,7 +7,6 @@
 
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
-#include <csignal>
 #include <sstream>
 
 #include "base/error.h"
@@ -147,9 +146,9 @@ void OldGroup::start_replica() {
       }));
 }
 
-void OldGroup::stop_replica() {
+void OldGroup::stop_replica(int signal) {
   if (!replica_) return;
-  lab::signal_process(replica_, SIGTERM);
+  lab::signal_process(replica_, signal);
   siginfo_t ended{};
   waitid(P_PIDFD, replica_.get(), &ended, WEXITED);
   replica_.reset();

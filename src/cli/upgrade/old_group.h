@@ -4,6 +4,8 @@
 // It is driven only through that release's command line, so nothing here knows its log or links.
 #pragma once
 
+#include <csignal>
+
 #include "cli/cluster.h"
 
 namespace understudy::cli {
@@ -32,7 +34,7 @@ class OldGroup {
 
   void start_replica();
   // Returns once its runtime has gone too.
-  void stop_replica();
+  void stop_replica(int signal = SIGTERM);
   // The three "replicas" of `status --json`. Throws if the one that was started has ended.
   Json survey();
 

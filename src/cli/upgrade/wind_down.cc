@@ -131,6 +131,7 @@ bool WindDown::is_due(std::string_view what, Duration interval) {
 
 std::string WindDown::step(const Json& replicas) {
   found_since_ = std::exchange(found_now_, {});
+  forestall_kill(replicas);
   const Json* primary = nullptr;
   for (const Json& replica : replicas) {
     if (!field<bool>(replica, "reachable")) return complaint(replica);
@@ -146,6 +147,7 @@ std::string WindDown::step(const Json& replicas) {
   }
   if (std::exchange(starts_, starts_of(*primary)) != starts_of(*primary)) ended_by_.reset();
   if (is_disputed(*primary)) return settle_dispute(*primary);
+  require_no_kill(*primary);
   if (!is_alive(*primary)) return await_checkpoints(replicas, *primary);
   ended_by_.reset();
   if (!field<bool>(*primary, "serving")) return await_replay(*primary);
@@ -157,6 +159,40 @@ std::string WindDown::step(const Json& replicas) {
   if (has_lasted("a server", kQuiet / 2) && !watched_start_) watched_start_ = starts_;
   if (!signalled_ && !has_lasted("a server", kQuiet)) return "the server is working off its input";
   return stop_server(*primary);
+}
+
+// Once two runtimes have died twice, the old group logs a kill that nothing takes back. A peer that
+// has gone may have done so for this reason.
+void WindDown::forestall_kill(const Json& replicas) {
+  const auto has_died = [](const Json& one) { return field<uint64_t>(one, "runtime_deaths") > 0; };
+  const auto is_out = [&](const Json& one) {
+    return has_died(one) || !field<bool>(one, "reachable");
+  };
+  const Json& own = replicas.at(member_.slot);
+  if (consent_.kill || consent_.force || !has_died(own) ||
+      std::ranges::count_if(replicas, is_out) < 2) {
+    return;
+  }
+  if (ended_by_) return;
+  old_.stop_replica(SIGKILL);
+  throw Error(
+      "the old runtime has died here, as upgrade/old-replica.log in the state folder tells, and if "
+      "that went on the old release would kill the server. Run the upgrade with as much memory and "
+      "as high limits as the replicas had; or add --kill on all three, and lose what the server "
+      "has not saved");
+}
+
+void WindDown::require_no_kill(const Json& primary) const {
+  const Json server = server_of(primary);
+  const bool was_killed = field<uint64_t>(server, "kills") > 0 ||
+                          (!is_alive(primary) && !earlier_signal(primary) &&
+                           text(server, "last_exit") == describe_exit(W_EXITCODE(0, SIGKILL)));
+  if (!was_killed || consent_.kill || consent_.force) return;
+  throw Error(
+      "the old release has killed a process of the server's, which lost what it had not saved: see "
+      "upgrade/old-replica.log in the state folder. To go on with the files as they are, add "
+      "--kill "
+      "on all three");
 }
 
 std::string WindDown::await_primary(const Json& replicas) {

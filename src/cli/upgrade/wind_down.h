@@ -38,6 +38,8 @@ class WindDown {
     int32_t signal = 0;
   };
 
+  void forestall_kill(const Json& replicas);
+  void require_no_kill(const Json& primary) const;
   std::string await_primary(const Json& replicas);
   std::string settle_dispute(const Json& primary);
   std::string stop_server(const Json& primary);

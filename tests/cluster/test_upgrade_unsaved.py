@@ -1,0 +1,109 @@
+"""An upgrade keeps what only the old server's memory and its view of the host held."""
+
+import re
+
+import pytest
+import test_files
+from deadly import MIB, OomKiller
+from harness.lab import wait_for
+from test_data_folders import set_data
+from upgrading import (REPLICAS, each_release, end_old_group, finish, old_programs, serve,
+                       since_0_3, spawn_upgrade, start_old_group, upgrade)
+
+scratch = test_files.scratch
+
+
+@each_release
+def test_the_hosts_names_in_scratch_stay_removed_and_renamed(start_lab, data, scratch, release):
+    top = scratch / "top"
+    (top / "folder/deep").mkdir(parents=True)
+    for name in ("removed", "renamed", "untouched", "folder/inner", "folder/deep/removed"):
+        (top / name).write_text(name)
+    lab = start_old_group(start_lab, test_files.COMMAND, release, data=[data])
+    assert test_files.Server(lab)(
+        f"os.chdir('{top}') or os.remove('removed') or os.remove('folder/deep/removed') or "
+        "os.rename('renamed', 'file') or os.rename('folder', 'moved')") is None
+    end_old_group(lab)
+    upgrade(lab)
+    serve(lab)
+    server = test_files.Server(lab)
+    assert server.names(top) == ["file", "moved", "untouched"]
+    assert server.read(top / "moved/inner") == "folder/inner"
+    assert server.names(top / "moved/deep") == []
+
+
+@pytest.mark.parametrize("left_before", [False, True])
+def test_a_linked_folder_may_leave_data_before_the_first_start(start_lab, data, tmp_path,
+                                                               left_before):
+    """Release 0.3.0 imported it twice, and served the inner copy while that was in `data`."""
+    (data / "inner").mkdir()
+    (data / "inner/file").write_text("imported")
+    link = tmp_path / "a-longer-name"
+    link.symlink_to(data / "inner")
+
+    def start_with_both(command):
+        lab = start_lab(command, data=[data])
+        set_data(lab, data, link)
+        return lab
+
+    lab = start_old_group(start_with_both, test_files.COMMAND, "0.3.0")
+    test_files.Server(lab).write(link / "file", "outdated" if left_before else "served")
+    if left_before:
+        set_data(lab, data)
+        lab.run(old_programs("0.3.0") / "understudy", "restart", "--config", lab.config,
+                on="router")
+        test_files.Server(lab).write(link / "file", "served")
+    end_old_group(lab, "clean-stop")
+    set_data(lab, data)
+    upgrade(lab)
+    serve(lab)
+    server = test_files.Server(lab)
+    assert server.read(link / "file") == "served"
+    server.restart()
+    assert server.read(link / "file") == "served"
+
+
+LARGE = f"len(large := b'x' * {200 * MIB})"
+
+
+def short_of_memory(upgrades, times=None):
+    return OomKiller([each.pid for each in upgrades], 150 * MIB, times)
+
+
+@since_0_3
+def test_an_upgrade_stops_before_the_old_release_kills_the_server(start_lab, data, release):
+    """Each runtime dies once. The third upgrade may be left waiting for the other two."""
+    lab = start_old_group(start_lab, test_files.COMMAND, release, data=[data])
+    server = test_files.Server(lab)
+    server("signal.signal(15, lambda *_: [os.mkdir('saved'), os._exit(0)])")
+    server(LARGE)
+    end_old_group(lab)
+    running = [spawn_upgrade(lab, name) for name in REPLICAS]
+    with short_of_memory(running, times=1):
+        wait_for(lambda: sum(each.poll() is not None for each in running) >= 2, "two to end", 120)
+    ended = [each for each in running if each.poll() is not None]
+    for each in running:
+        each.kill()
+        each.wait()
+    assert all("would kill the server" in said for said in finish(ended, 1))
+    upgrade(lab)
+    serve(lab)
+    assert test_files.Server(lab).names(data) == ["saved"]
+
+
+def test_writes_that_no_replica_can_repeat_are_dropped_only_by_name(start_lab, data):
+    lab = start_old_group(start_lab, test_files.COMMAND, "0.4.0", data=[data])
+    server = test_files.Server(lab)
+    server("os.mkdir('kept')")
+    server(f"{LARGE}, sum(range(50_000_000)), os.mkdir('dropped')")  # Time to be killed in.
+    end_old_group(lab)
+    running = [spawn_upgrade(lab, name, "--force") for name in REPLICAS]
+    with short_of_memory(running):
+        [entry] = {re.search(r"add --force --accept-data-loss-from (\d+)", said)[1]
+                   for said in finish(running, 1)}
+    running = [spawn_upgrade(lab, name, "--force", "--accept-data-loss-from", entry)
+               for name in REPLICAS]
+    with short_of_memory(running):
+        finish(running)
+    serve(lab)
+    assert "kept" in test_files.Server(lab).names(data)

@@ -13,6 +13,11 @@ std::string layout_of();
 
 namespace layout_detail {
 
+template <class T>
+concept HasFields = requires(T& object, Writer& writer) {
+  object.fields(writer);
+};
+
 // Stands in for a Writer.
 struct Archive {
   template <class... Values>
@@ -55,9 +60,7 @@ std::string choices_of(std::type_identity<std::variant<Choices...>>) {
 template <class T>
 std::string layout_of() {
   using namespace codec_detail;
-  if constexpr (requires(T & object, Writer & writer) { object.fields(writer); }) {
-    return layout_detail::members_of<T>();
-  } else if constexpr (std::is_enum_v<T>) {
+  if constexpr (std::is_enum_v<T>) {
     return layout_of<std::underlying_type_t<T>>();
   } else if constexpr (std::is_integral_v<T>) {
     return fmt::format("{}{}", std::is_signed_v<T> ? 'i' : 'u',
@@ -78,7 +81,7 @@ std::string layout_of() {
                        layout_of<typename T::second_type>());
   } else if constexpr (kIsArray<T>) {
     return fmt::format("{}*{}", layout_of<typename T::value_type>(), std::tuple_size_v<T>);
-  } else if constexpr (Container<T>) {
+  } else if constexpr (Container<T> && !layout_detail::HasFields<T>) {
     return fmt::format("[{}]", layout_of<typename T::value_type>());
   } else {
     return layout_detail::members_of<T>();

@@ -10,6 +10,7 @@
 #include "cli/export_replay.h"
 #include "cli/export_target.h"
 #include "cli/group_reader.h"
+#include "volume/image.h"
 
 namespace understudy::cli {
 namespace {
@@ -43,20 +44,30 @@ Fd lock_stopped(const Path& state) {
   return lock;
 }
 
+bool is_from_image(const Options& options) {
+  return !options.state.empty() && volume::is_image(options.state);
+}
+
 Selection paths_to_export(const Options& options, volume::FileSystem& files,
                           const std::vector<std::string>& configured = {}) {
-  return options.paths.empty() ? servers_paths(files, options.form, configured)
-                               : Selection{options.paths};
+  Selection selection = options.paths.empty()
+                            ? servers_paths(files, options.form, is_from_image(options), configured)
+                            : Selection{options.paths};
+  const Path losses = Path(options.state) / volume::kLossesFile;
+  if (is_from_image(options) && exists(losses)) {
+    report_warning("the image is not whole: {} says what it lacks", losses.string());
+    selection.earlier_losses = text_of(read_file(losses));
+  }
+  return selection;
 }
 
 void report_export(const Options& options, const volume::Copied& copied,
                    const std::string& moment) {
   fmt::print("Exported {} files and folders ({} bytes) to {}, as of {}\n", copied.files,
              copied.bytes, options.target, moment);
-  const bool is_from_image = !options.state.empty() && volume::is_image(options.state);
-  if (options.checkpoint_only && !is_from_image) {
+  if (options.checkpoint_only && !is_from_image(options)) {
     report_warning("the export lacks whatever was written after that checkpoint");
-  } else if (!options.state.empty() && !is_from_image) {
+  } else if (!options.state.empty() && !is_from_image(options)) {
     report_warning(
         "the export lacks any write that this replica had not received when it stopped. Of any two "
         "replicas, the one in the higher epoch has every acknowledged write; or in the same epoch, "
@@ -113,7 +124,7 @@ void export_stopped(const Options& options) {
   Workplace workplace(options.target);
   Path volume = Path(options.state) / "volume";
   std::string moment = "its last checkpoint";
-  if (volume::is_image(options.state)) {
+  if (is_from_image(options)) {
     moment = "the image";
   } else if (!options.checkpoint_only) {
     volume = workplace.scratch() / "volume";

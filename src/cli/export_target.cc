@@ -10,6 +10,7 @@
 #include "base/report.h"
 #include "volume/data_folders.h"
 #include "volume/host_tree.h"
+#include "volume/image.h"
 #include "volume/scratch.h"
 
 namespace understudy::cli {
@@ -62,7 +63,7 @@ Workplace::~Workplace() {
 
 volume::Copied Workplace::write(volume::FileSystem& files, const Selection& selection,
                                 const ExportForm& form, const volume::Expect& expect) {
-  const auto& [paths, missed] = selection;
+  const auto& [paths, missed, earlier_losses] = selection;
   if (fs::exists(tree())) volume::remove_tree(tree());
   // Should the tree fill the disk, the list of what it lacks gets this room.
   const Path reserve = scratch() / "reserve";
@@ -77,6 +78,7 @@ volume::Copied Workplace::write(volume::FileSystem& files, const Selection& sele
     ++copied.incomplete;
     (copied.losses += printable(describe_omission(folder))) += '\n';
   }
+  copied.losses += earlier_losses;
   state_ = State::kWritten;
   try {
     fs::remove(reserve);
@@ -94,7 +96,7 @@ volume::Copied Workplace::write(volume::FileSystem& files, const Selection& sele
 // For whoever restores it, long after the warnings have gone.
 void Workplace::list_losses(const std::string& losses) const {
   replace_file(scratch() / "losses", bytes_of(losses));
-  fs::rename(scratch() / "losses", target_ / "export-losses.txt");
+  fs::rename(scratch() / "losses", target_ / volume::kLossesFile);
 }
 
 // A restore from a tree that lacks attributes would change who may read what.
@@ -127,12 +129,15 @@ void report_losses(const volume::Copied& copied, const ExportForm& form) {
       summary, lacks_content ? "" : "; or else export as root, or add --accept-lost-attributes");
 }
 
-Selection servers_paths(volume::FileSystem& files, const ExportForm& form,
+Selection servers_paths(volume::FileSystem& files, const ExportForm& form, bool is_image,
                         const std::vector<std::string>& configured) try {
   std::vector<std::string> paths = volume::data_folders(files);
   std::ranges::move(volume::own_scratch_paths(files, form.as_image), std::back_inserter(paths));
+  std::ranges::move(volume::rescued_folders(files), std::back_inserter(paths));
+  if (is_image) std::ranges::move(volume::paths_besides(files, paths), std::back_inserter(paths));
   std::vector<std::string> missed;
   for (const std::string& former : volume::former_data_folders(files)) {
+    if (is_image || volume::lies_in(paths, former)) continue;
     report_warning("{}", describe_omission(former));
     const auto is_wanted = [&](const Path& folder) { return is_within(former, tidy(folder)); };
     if (std::ranges::any_of(configured, is_wanted)) missed.push_back(former);

@@ -14,7 +14,8 @@ struct ExportForm {
 struct Selection {
   std::vector<std::string> paths;
   std::vector<std::string>
-      missed;  // Folders that the operator expects, and that are not among those.
+      missed;                  // Folders that the operator expects, and that are not among those.
+  std::string earlier_losses;  // What the source lacks, if that is an image.
 };
 
 // All work happens in a folder whose name says so, and the result moves out of it only at the end.
@@ -42,9 +43,10 @@ class Workplace {
 
 // Throws if anything was lost that `form` does not accept.
 void report_losses(const volume::Copied& copied, const ExportForm& form);
-// The data folders, as the group knows them, and the scratch files. A replica with an older list
-// may have started the server, so `configured` may have folders that are left out.
-Selection servers_paths(volume::FileSystem& files, const ExportForm& form,
+// The data folders, as the group knows them, the scratch files and rescued ones; or all of an
+// image. A replica with an older list may have started the server, so `configured` may have folders
+// that are left out.
+Selection servers_paths(volume::FileSystem& files, const ExportForm& form, bool is_image,
                         const std::vector<std::string>& configured);
 
 }  // namespace understudy::cli

@@ -8,6 +8,7 @@
 #include "cli/init_trusted.h"
 #include "cli/survey.h"
 #include "cli/table.h"
+#include "volume/image.h"
 
 namespace understudy::cli {
 namespace {
@@ -98,6 +99,26 @@ void await_hosts_files(const Cluster& cluster, const config::Group& group) {
   }
 }
 
+// What the server will not find, though the operator may think that the image has brought it back.
+void account_for_image(const Json& reply, const std::string& image) {
+  if (field<bool>(reply, "has_losses")) {
+    report_warning("the image is not whole: its {} says what it lacks", volume::kLossesFile);
+  }
+  for (const std::string& folder : field<std::vector<std::string>>(reply, "rescued")) {
+    report_warning(
+        "{0} has rescued files whose names were lost. The group keeps them, and exports have them; "
+        "the server sees them only if {0} is added to `data`",
+        folder);
+  }
+  const auto named = field<std::vector<std::string>>(reply, "first_left_out");
+  if (named.empty()) return;
+  const auto unnamed = field<uint64_t>(reply, "left_out") - named.size();
+  report_warning(
+      "the image also has {}{}, which `data` does not, and so the group does not either. Keep the "
+      "image: `understudy export --state {}` writes out all of it",
+      fmt::join(named, ", "), unnamed > 0 ? fmt::format(" and {} more", unnamed) : "", image);
+}
+
 void form(const Cluster& cluster, const Groups& groups, const Options& options) {
   std::vector<Question> questions;
   for (const config::Group* group : groups) {
@@ -131,6 +152,7 @@ void form(const Cluster& cluster, const Groups& groups, const Options& options) 
           "{} files, such as {}, are immutable or append-only, which the group's copies are not",
           flagged, text(answers[i].reply, "first_flagged"));
     }
+    account_for_image(answers[i].reply, options.image);
   }
   std::fflush(stdout);
 }

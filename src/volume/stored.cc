@@ -21,15 +21,6 @@ CommittedFiles::CommittedFiles(const Folder& folder) {
 
 CommittedFiles::~CommittedFiles() = default;
 
-Folder volume_of_image(const Path& image) {
-  return image / "volume";
-}
-
-bool is_image(const Path& folder) {
-  const std::optional<Manifest> manifest = load_manifest(volume_of_image(folder));
-  return manifest && manifest->checkpoint.note.empty();
-}
-
 void copy_as_stored(const Folder& from, const Folder& to) {
   constexpr Address kBlocksPerStep = 256;
   const Manifest manifest = require_manifest(from);

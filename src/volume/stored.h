@@ -90,9 +90,4 @@ Copied clone(FileSystem& files, const std::vector<std::string>& paths, const Fol
              Index index, Bytes note, OnDamage on_damage = OnDamage::kThrow,
              const Expect& expect = {});
 
-// An image is a backup that holds everything, whatever its file system: a folder with a volume in
-// it, as a replica's state folder has, but with no note.
-Folder volume_of_image(const Path& image);
-bool is_image(const Path& folder);
-
 }  // namespace understudy::volume

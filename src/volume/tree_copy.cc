@@ -99,6 +99,7 @@ void TreeCopy::list_more(Level& level) {
 
 void TreeCopy::visit(Item item) {
   trail_.push(item.name);
+  if (levels_.size() == 1) top_names_.insert(item.name);
   bool is_made = false;
   despite_damage([&] {
     if (item.inode != kLostAndFound) item.attributes = files_.attributes(item.inode);
@@ -118,7 +119,11 @@ void TreeCopy::gather_nameless() {
     above_[kLostAndFound][fmt::format("#{}", inode)] = inode;
   }
   if (!above_.contains(kLostAndFound)) return;
-  const Item folder{"lost+found", kLostAndFound, {.mode = S_IFDIR | S_IRWXU}, true};
+  std::string name(kRescueFolder);
+  for (int number = 2; top_names_.contains(name); ++number) {
+    name = fmt::format("{}.{}", kRescueFolder, number);
+  }
+  const Item folder{name, kLostAndFound, {.mode = S_IFDIR | S_IRWXU}, true};
   trail_.push(folder.name);
   uint64_t not_a_loss = 0;
   report_loss(not_a_loss, fmt::format("has {} sound files or folders whose names were lost",

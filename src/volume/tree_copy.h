@@ -10,6 +10,9 @@
 
 namespace understudy::volume {
 
+// At the top of a copy. If that has one already, a dot and a number follow.
+inline constexpr std::string_view kRescueFolder = "lost+found";
+
 class TreeCopy {
  public:
   // Throws if the volume lacks one of `paths`.
@@ -61,6 +64,7 @@ class TreeCopy {
   Expect expect_;
   std::map<Inode, std::map<std::string, Inode>> above_;  // With the children that are wanted.
   std::vector<Level> levels_;
+  std::set<std::string> top_names_;
   bool has_gathered_ = false;
   Bytes buffer_ = Bytes(kMiB);
 };

@@ -6,11 +6,14 @@
 #include "base/originals.h"
 #include "base/set_aside.h"
 #include "runtime/driver/host_fetch.h"
+#include "volume/image.h"
 
 namespace understudy::replica {
 namespace {
 
 using nlohmann::json;
+
+constexpr size_t kMostNamed = 50;
 
 ServerSpec server_with_folders(const Membership& membership) {
   ServerSpec server = config::resolve_server(membership.group());
@@ -64,12 +67,15 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
     }
     return [=, data = membership.group().server.data](const CheckpointNote& note) {
       volume::CommittedFiles original(volume::volume_of_image(image));
-      std::vector<std::string> paths = data;
-      if (original.files().lookup(volume::kRootInode, volume::kScratchRoot.substr(1)) > 0) {
-        paths.emplace_back(volume::kScratchRoot);
-      }
-      return outcome_of(
-          volume::clone(original.files(), paths, folder, note.base.position.index, encode(note)));
+      const volume::Restored restored =
+          volume::restore(original.files(), data, folder, note.base.position.index, encode(note));
+      json outcome = outcome_of(restored.copied);
+      outcome["rescued"] = restored.rescued;
+      outcome["left_out"] = restored.left_out.size();
+      outcome["first_left_out"] =
+          std::span(restored.left_out).first(std::min(restored.left_out.size(), kMostNamed));
+      outcome["has_losses"] = exists(image / volume::kLossesFile);
+      return outcome;
     };
   }
   if (request.value("trusted", size_t{0}) != trusted_.size()) {

@@ -1,0 +1,78 @@
+#include "volume/image.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/paths.h"
+#include "volume/data_folders.h"
+#include "volume/manifest.h"
+#include "volume/tree_copy.h"
+
+namespace understudy::volume {
+namespace {
+
+std::map<std::string, Inode> children_of(FileSystem& files, Inode directory) {
+  std::map<std::string, Inode> children;
+  files.list(directory, 0, [&](const Listed& entry) {
+    if (entry.name != "." && entry.name != "..") children.emplace(entry.name, entry.inode);
+    return true;
+  });
+  return children;
+}
+
+}  // namespace
+
+Folder volume_of_image(const Path& image) {
+  return image / "volume";
+}
+
+bool is_image(const Path& folder) {
+  const std::optional<Manifest> manifest = load_manifest(volume_of_image(folder));
+  return manifest && manifest->checkpoint.note.empty();
+}
+
+std::vector<std::string> rescued_folders(FileSystem& files) {
+  std::vector<std::string> rescued;
+  for (const auto& [name, inode] : children_of(files, kRootInode)) {
+    const bool is_rescue = name.substr(0, name.find('.')) == kRescueFolder;
+    if (is_rescue && !children_of(files, inode).empty()) rescued.push_back("/" + name);
+  }
+  return rescued;
+}
+
+std::vector<std::string> paths_besides(FileSystem& files, std::vector<std::string> paths) {
+  paths.emplace_back(kScratchRoot);
+  for (std::string& path : paths) path = tidy(path);
+  std::vector<std::string> others;
+  std::vector<std::pair<std::string, Inode>> ways{{"", kRootInode}};
+  while (!ways.empty()) {
+    const auto [way, directory] = std::move(ways.back());
+    ways.pop_back();
+    for (const auto& [name, inode] : children_of(files, directory)) {
+      const std::string path = fmt::format("{}/{}", way, name);
+      if (lies_in(paths, path)) continue;
+      const auto lies_beyond = [&](const std::string& other) { return is_within(other, path); };
+      if (std::ranges::any_of(paths, lies_beyond) || looks_like_a_way(files, inode)) {
+        ways.emplace_back(path, inode);
+      } else {
+        others.push_back(path);
+      }
+    }
+  }
+  std::ranges::sort(others);
+  return others;
+}
+
+Restored restore(FileSystem& image, const std::vector<std::string>& data, const Folder& to,
+                 Index index, Bytes note) {
+  std::vector<std::string> rescued = rescued_folders(image);
+  std::erase_if(rescued, [&](const std::string& folder) { return lies_in(data, folder); });
+  std::vector<std::string> paths = data;
+  std::ranges::copy(rescued, std::back_inserter(paths));
+  if (image.lookup(kRootInode, kScratchRoot.substr(1)) > 0) paths.emplace_back(kScratchRoot);
+  return {clone(image, paths, to, index, std::move(note)), std::move(rescued),
+          paths_besides(image, paths)};
+}
+
+}  // namespace understudy::volume

@@ -1,0 +1,64 @@
+// Nothing in an image is dropped in silence.
+#include "volume/image.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "tests/volume/support.h"
+
+namespace understudy::volume {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Image : public testing::Test {
+ protected:
+  Image() {
+    fs::create_directories(host / "inner");
+    replace_file(host / "inner/file", bytes_of("inner"));
+    replace_file(host / "file", bytes_of("outer"));
+  }
+
+  // The folder's name is lost, and so it is rescued whole.
+  static void rescue(const Path& from, const std::string& name, const Path& to) {
+    Bytes stored = read_file(from / "files");
+    for (size_t at = 0; (at = text_of(stored).find(name, at)) != std::string::npos;) stored[at] = 0;
+    write_at(open_file(from / "files", O_WRONLY).get(), stored, 0);
+    clone(CommittedFiles(from).files(), {"/"}, to, 0, {}, OnDamage::kSkip);
+  }
+
+  Restored restore_with(const std::vector<std::string>& data) {
+    return restore(CommittedFiles(image).files(), data, group, 1, {});
+  }
+
+  TemporaryFolder folder;
+  Path host = folder / "host";
+  Path image = folder / "image";
+  Path group = folder / "group";
+};
+
+TEST_F(Image, ARestoreNamesWhatDataLacks) {
+  create(image, {{host, "/srv/one"}, {host, "/srv/two"}, {host, "/var/lib/three"}}, 0, {});
+  EXPECT_THAT(restore_with({"/srv", "/var/lib/three/"}).left_out, IsEmpty());
+  EXPECT_THAT(restore_with({"/srv/one/inner"}).left_out,
+              ElementsAre("/srv/one/file", "/srv/two", "/var/lib/three"));
+}
+
+TEST_F(Image, RescuedFilesOutlastARestoreAndASecondRescue) {
+  create(folder / "disk", {{host, "/one/first-name"}, {host, "/two/second-name"}}, 1, {});
+  rescue(folder / "disk", "first-name", image);
+  const Restored restored = restore_with({"/two/second-name"});
+  EXPECT_THAT(restored.rescued, ElementsAre("/lost+found"));
+  EXPECT_THAT(rescued_folders(CommittedFiles(group).files()), ElementsAre("/lost+found"));
+
+  rescue(group, "second-name", folder / "again");
+  CommittedFiles again(folder / "again");
+  const std::vector<std::string> rescued = rescued_folders(again.files());
+  ASSERT_THAT(rescued, ElementsAre("/lost+found", "/lost+found.2"));
+  EXPECT_EQ(export_tree(again.files(), rescued, folder / "out").bytes, 4 * 5);
+}
+
+}  // namespace
+}  // namespace understudy::volume

@@ -220,6 +220,7 @@ def test_a_process_whose_checkpoints_are_deadly_is_killed(start_lab, data):
     with connect(lab) as bystander, connect(lab) as large:
         pid = evaluate(large, "os.getpid()")
         evaluate(large, "len(kept := os.urandom(1 << 20) * 200)")
+        evaluate(bystander, "len(untouched := reserve())")
         with OomKiller(replica_processes(lab), OOM_LIMIT, room=1, takes=-1):
             for _ in range(24):
                 assert evaluate(bystander, f"len('{'x' * MIB}')") == str(MIB)

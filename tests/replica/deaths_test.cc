@@ -95,14 +95,20 @@ TEST(Deaths, ACutIsBlamedOnlyIfTheReplayGetsFurther) {
   EXPECT_EQ(deaths.cannot_cut().value().since, 40);
 }
 
-TEST(NextVictimOfCheckpoints, IsTheLargestProcessWhateverElseWasKilled) {
+TEST(NextKillForCheckpoints, IsOfTheLargestProcessWhateverElseWasKilled) {
+  const runtime::ServerUse use{.entry = 10, .largest_process = 7};
   std::vector<Kill> tried{{.process = 5}, {.process = kWholeServer}};
-  for (const int32_t victim : {runtime::kLargestProcess, kWholeServer}) {
-    EXPECT_EQ(next_victim_of_checkpoints(tried), victim);
-    tried.push_back({.process = victim});
+  for (const int32_t victim : {7, kWholeServer}) {
+    tried.push_back(next_kill_for_checkpoints(use, 10, tried).value());
+    EXPECT_EQ(tried.back().process, victim);
     tried.push_back({.process = 6});
   }
-  EXPECT_FALSE(next_victim_of_checkpoints(tried));
+  EXPECT_FALSE(next_kill_for_checkpoints(use, 10, tried));
+}
+
+TEST(NextKillForCheckpoints, WaitsUntilTheReplayHasBeenMeasured) {
+  EXPECT_FALSE(next_kill_for_checkpoints({.entry = 9, .largest_process = 7}, 10, {}));
+  EXPECT_FALSE(next_kill_for_checkpoints({.entry = 10}, 10, {}));
 }
 
 TEST(BothPeersAwaitACut, OnlyIfNeitherHasAnotherWay) {

@@ -71,7 +71,7 @@ runtime::ServerUse ModelRuntime::use() const {
   const uint64_t memory = server_.processes() * 16 * kMiB;
   return {.entry = server_.digest().index,
           .memory = {memory, memory},
-          .largest_process = swelling_ ? swelling_->process : 0,
+          .largest_process = swelling_ ? swelling_->process : server_.largest_process(),
           .processes = server_.processes(),
           .swelling = swelling_ ? std::optional(swelling_->moment) : std::nullopt};
 }

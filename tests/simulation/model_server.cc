@@ -104,18 +104,20 @@ void ModelServer::carry_out_kills(uint64_t moment) {
       was_killed_ = true;
       return end();
     }
-    auto victim = std::ranges::find(sessions_, kill.process,
-                                    [](const auto& one) { return one.second.client_port; });
-    if (kill.process == runtime::kLargestProcess && moment == 0) {
-      victim = std::ranges::max_element(sessions_, {},
-                                        [](const auto& one) { return one.second.consumed; });
-    }
+    const auto victim = std::ranges::find(sessions_, kill.process,
+                                          [](const auto& one) { return one.second.client_port; });
     if (victim == sessions_.end()) continue;
     stir(victim->first);
     streams_.abort(victim->first);
     std::erase_if(requests_, [&](const auto& request) { return request.second == victim->first; });
     sessions_.erase(victim);
   }
+}
+
+int32_t ModelServer::largest_process() const {
+  const auto largest =
+      std::ranges::max_element(sessions_, {}, [](const auto& one) { return one.second.consumed; });
+  return largest == sessions_.end() ? 0 : largest->second.client_port;
 }
 
 bool ModelServer::has_session(uint16_t client_port) const {

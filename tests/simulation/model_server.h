@@ -57,6 +57,7 @@ class ModelServer {
   bool has_session(uint16_t client_port) const;
   DigestAt digest() const { return digest_; }
   size_t processes() const { return sessions_.size(); }
+  int32_t largest_process() const;
   const std::vector<Write>& writes() const { return writes_; }
 
   void fields(auto& archive) {

@@ -25,7 +25,7 @@ bool reaches_back(const runtime::Entry& entry) {
 
 std::string describe_kill(const runtime::Kill& kill) {
   const std::string victim = kill.process == runtime::kWholeServer ? "the whole server"
-                             : kill.process == runtime::kLargestProcess
+                             : kill.is_largest
                                  ? "the server's largest process"
                                  : fmt::format("the server's process {}", kill.process);
   return fmt::format("the group killed {} in log entry {}, because {}", victim, kill.from.entry,

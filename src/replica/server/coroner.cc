@@ -46,11 +46,15 @@ std::optional<Kill> next_kill(const Death& death, Index last_output,
 }
 
 // A Kill for some other reason was not aimed at the checkpoint's size.
-std::optional<int32_t> next_victim_of_checkpoints(const std::vector<Kill>& tried) {
-  const auto largest = std::ranges::find(tried, runtime::kLargestProcess, &Kill::process);
-  if (largest == tried.end()) return runtime::kLargestProcess;
+std::optional<Kill> next_kill_for_checkpoints(const runtime::ServerUse& use, Index cut,
+                                              const std::vector<Kill>& tried) {
+  const auto largest = std::ranges::find_if(tried, &Kill::is_largest);
+  if (largest == tried.end()) {
+    if (use.entry < cut || use.largest_process == 0) return std::nullopt;
+    return Kill{.process = use.largest_process, .is_largest = true};
+  }
   const auto whole = std::ranges::find(largest, tried.end(), kWholeServer, &Kill::process);
-  return whole == tried.end() ? std::optional(kWholeServer) : std::nullopt;
+  return whole == tried.end() ? std::optional(Kill{.process = kWholeServer}) : std::nullopt;
 }
 
 bool both_peers_await_a_cut(const GroupView& group, Index checkpoint, Instant now) {
@@ -207,12 +211,13 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
                                   witnesses.front().slot == group_.settings.slot &&
                                   both_peers_await_a_cut(group_, server_.checkpoint().value(), now);
   if (witnesses.size() < kWitnesses && !own_word_is_enough) return std::nullopt;
-  const std::optional<int32_t> victim = next_victim_of_checkpoints(kills_after(survey, since));
-  if (!victim) return std::nullopt;
   const Death& death = witnesses.front().death;
-  return Kill{.from = {group_.node.last().index + 1, 0},
-              .process = *victim,
-              .why = testimony(witnesses, death, "a checkpoint")};
+  std::optional<Kill> kill =
+      next_kill_for_checkpoints(runtime_.server_use(), death.at.entry, kills_after(survey, since));
+  if (!kill) return std::nullopt;
+  kill->from = {group_.node.last().index + 1, 0};
+  kill->why = testimony(witnesses, death, "a checkpoint");
+  return kill;
 }
 
 // It holds up every client, and no signal can reach it. Unlike the server, it is not worth the

@@ -18,8 +18,10 @@ namespace understudy::replica {
 // The mildest Kill that has not been `tried` since that output, or nothing if all have.
 std::optional<runtime::Kill> next_kill(const Death& death, Index last_output,
                                        const std::vector<runtime::Kill>& tried);
-// The same for deadly checkpoints, with the Kills since the first of those deaths.
-std::optional<int32_t> next_victim_of_checkpoints(const std::vector<runtime::Kill>& tried);
+// The same for deadly checkpoints, with the Kills since the first of those deaths. The largest
+// process is known only once this copy has been measured as it was at that `cut`, or later.
+std::optional<runtime::Kill> next_kill_for_checkpoints(const runtime::ServerUse& use, Index cut,
+                                                       const std::vector<runtime::Kill>& tried);
 // Whether neither can run until this replica has a later checkpoint than that. They can then try no
 // cut of their own, so a deadly one will never have a second witness.
 bool both_peers_await_a_cut(const GroupView& group, Index checkpoint, Instant now);

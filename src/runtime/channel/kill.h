@@ -17,8 +17,6 @@ struct Point {
 };
 
 inline constexpr int32_t kWholeServer = 0;
-// Only for a Kill that begins in its own entry.
-inline constexpr int32_t kLargestProcess = -1;
 
 // From a point until the end of the entry that holds this control, that process gets SIGKILL if it
 // lives. The point usually lies in an earlier entry, so the replica passes it on with each Run.
@@ -26,7 +24,8 @@ struct Kill {
   Point from;
   Index until = 0;
   int32_t process = kWholeServer;
-  bool forced = false;  // By the operator, although output after the point may have left.
+  bool forced = false;      // By the operator, although output after the point may have left.
+  bool is_largest = false;  // The process was chosen for the memory that it uses on the primary.
   std::string why;
 
   bool rewrites(Index index) const { return index >= from.entry && index < until; }

@@ -1,7 +1,6 @@
 #include "runtime/loop/kills.h"
 
 #include "runtime/host/host.h"
-#include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
 #include "runtime/process/jobs.h"
@@ -9,15 +8,6 @@
 
 namespace understudy::runtime {
 namespace {
-
-Pid largest_process() {
-  std::pair<uint64_t, Pid> largest{0, kWholeServer};
-  for (const auto& [pid, process] : kernel.processes) {
-    if (!process->memory) continue;
-    largest = std::max(largest, {process->memory->regions().charged_bytes(), pid});
-  }
-  return largest.second;
-}
 
 bool kill_server() {
   if (kernel.processes.empty()) return false;
@@ -47,11 +37,8 @@ bool kill_process(const Kill& kill) {
 
 void begin_kills(const std::vector<Kill>& kills) {
   kills_in_force = kills;
-  for (Kill& kill : kills_in_force) {
-    if (kill.process == kLargestProcess) kill.process = largest_process();
-    // The log may hold answers to what the server asked when it lived on.
-    host.requests.skip_numbers_of(kill.until);
-  }
+  // The log may hold answers to what the server asked when it lived on.
+  for (const Kill& kill : kills) host.requests.skip_numbers_of(kill.until);
   kill_what_is_due(0);
 }
 

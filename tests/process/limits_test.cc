@@ -88,6 +88,31 @@ TEST(Limits, ObjectsAreRefusedWhenTheMachinesAreNearlyFull) {
             "ok ok ENFILE ENFILE ENFILE ok ENOMEM ENOBUFS ENOMEM ENOLCK ENOMEM EAGAIN EAGAIN ");
 }
 
+// Each is due twice while its signal is blocked, and the second time is after a restore.
+TEST(Limits, TheMostTimersQueueOneSignalEach) {
+  const char* make = R"(
+event = (ctypes.c_int * 16)(0, 0, signal.SIGRTMIN)
+def make():
+    c(libc.syscall(222, time.CLOCK_MONOTONIC, event, ctypes.byref(ctypes.c_int())))
+signal.alarm(10000)
+for _ in range(65536): make())";
+  const char* arm = R"(
+for timer in range(65536): c(libc.syscall(223, timer, 0, (ctypes.c_long * 4)(0, 0, 1, 0), None))
+time.sleep(2))";
+  const char* take = R"(
+for timer in range(65536):
+    info = signal.sigtimedwait([signal.SIGRTMIN], 0)
+    assert (info.si_pid, info.si_uid) == (timer, 1)
+assert not signal.sigtimedwait([signal.SIGRTMIN], 0))";
+  Rig rig;
+  rig.settle({stepper({make, arm, arm, take, "make()", "c(libc.syscall(226, 5))", "make()"})});
+  take_steps(rig, 2);
+  rig.checkpoint();
+  rig.restart();
+  take_steps(rig, 5);
+  EXPECT_EQ(results(rig), "ok ok ok ok EAGAIN ok ok ");
+}
+
 TEST(Limits, ProcessesMappedFilesAndLockingFollowTheLog) {
   Rig rig;
   const char* fill = "for _ in range(200): reserve(1, mmap.MAP_SHARED)";

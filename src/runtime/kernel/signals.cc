@@ -18,9 +18,10 @@ constexpr SignalSet kHarmless =
     signal_bit(SIGCHLD) | signal_bit(SIGURG) | signal_bit(SIGWINCH) | signal_bit(SIGCONT);
 
 void discard(PendingSignals& pending, SignalSet set) {
+  if (!(pending.set & set)) return;
   pending.set &= ~set;
   std::erase_if(pending.queue,
-                [set](const SignalInfo& info) { return signal_bit(info.number) & set; });
+                [set](const auto& queued) { return signal_bit(queued.second.number) & set; });
 }
 
 void discard(Process& process, SignalSet set) {
@@ -51,7 +52,7 @@ bool enqueue(Process& process, PendingSignals& pending, SignalSet mask, const Si
       sender != Sender::kTimer && (info.number < kFirstRealTime || is_full(pending));
   if (merges && (pending.set & bit)) return false;
   pending.set |= bit;
-  pending.queue.push_back(info);
+  pending.queue[{info.number, ++pending.last_ticket}] = info;
   process.signal_arrived.wake_all();
   notify_signal_files();
   return true;
@@ -84,11 +85,12 @@ void choose_thread(Process& process, int number) {
 }
 
 SignalInfo take(PendingSignals& pending, int number) {
-  const auto matches = [number](const SignalInfo& info) { return info.number == number; };
-  const auto first = std::find_if(pending.queue.begin(), pending.queue.end(), matches);
-  const SignalInfo info = *first;
-  const auto rest = pending.queue.erase(first);
-  if (std::none_of(rest, pending.queue.end(), matches)) pending.set &= ~signal_bit(number);
+  const auto first = pending.queue.lower_bound({number, 0});
+  const SignalInfo info = first->second;
+  const auto next = pending.queue.erase(first);
+  if (next == pending.queue.end() || next->second.number != number) {
+    pending.set &= ~signal_bit(number);
+  }
   return info;
 }
 

@@ -53,7 +53,8 @@ struct SignalAction {
 
 struct PendingSignals {
   SignalSet set = 0;
-  std::vector<SignalInfo> queue;
+  std::map<std::pair<int32_t, uint64_t>, SignalInfo> queue;  // By number, then by ticket.
+  uint64_t last_ticket = 0;
 };
 
 // A timer's signal is queued even if its number is pending, or the queue is full.

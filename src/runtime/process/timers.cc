@@ -16,7 +16,7 @@ namespace {
 using TimerName = std::pair<Pid, int32_t>;
 
 constexpr int32_t kAlarm = -1;  // The id of the timer that alarm and setitimer share.
-constexpr int32_t kMostTimers = 65536;
+constexpr size_t kMostTimers = 65536;
 
 struct Timer {
   int32_t clock = CLOCK_MONOTONIC;
@@ -27,6 +27,7 @@ struct Timer {
   Duration interval{};
   int32_t overrun = 0;
   Duration not_before{};  // A time of day, which may fall behind while the timer runs.
+  uint64_t ticket = 0;    // Of its last signal, unless that was ignored.
 };
 
 struct Setting {
@@ -42,8 +43,12 @@ struct Notification {
   Pid thread = 0;
 };
 
-std::map<TimerName, Timer> timers;
+std::map<Pid, std::map<int32_t, Timer>> timers;
 std::set<std::pair<Duration, TimerName>> expiries;
+
+Timer& timer_of(TimerName name) {
+  return timers[name.first][name.second];
+}
 
 void set_expiry(TimerName name, Timer& timer, std::optional<Duration> expiry) {
   if (timer.expiry) expiries.erase({*timer.expiry, name});
@@ -57,7 +62,7 @@ Setting setting_of(const Timer& timer) {
 }
 
 Setting replace_setting(TimerName name, Setting setting) {
-  Timer& timer = timers[name];
+  Timer& timer = timer_of(name);
   const Setting old = setting_of(timer);
   const bool armed = setting.delay != 0ns;
   set_expiry(name, timer,
@@ -77,9 +82,11 @@ void fire(TimerName name, Timer& timer, int64_t missed) {
   const auto add_overrun = [&](int64_t before) {
     return timer.overrun = static_cast<int32_t>(std::min<int64_t>(before + missed, INT32_MAX));
   };
-  for (SignalInfo& queued : (thread ? thread->signals : process.signals).queue) {
-    if (queued.code != SI_TIMER || queued.pid != name.second) continue;
-    queued.uid = add_overrun(int64_t{queued.uid} + 1);
+  PendingSignals& pending = thread ? thread->signals : process.signals;
+  const auto queued = pending.queue.find({timer.signal, timer.ticket});
+  if (queued != pending.queue.end() && queued->second.code == SI_TIMER &&
+      queued->second.pid == name.second) {
+    queued->second.uid = add_overrun(int64_t{queued->second.uid} + 1);
     return;
   }
   const SignalInfo info{.number = timer.signal,
@@ -87,19 +94,21 @@ void fire(TimerName name, Timer& timer, int64_t missed) {
                         .pid = name.second,
                         .uid = static_cast<uint32_t>(add_overrun(0)),
                         .value = timer.value};
+  timer.ticket = pending.last_ticket + 1;
   thread ? send_signal(*thread, info, Sender::kTimer) : send_signal(process, info, Sender::kTimer);
 }
 
-void delete_range(TimerName first, TimerName last) {
-  for (auto at = timers.lower_bound(first); at != timers.end() && at->first <= last;) {
-    set_expiry(at->first, at->second, {});
-    at = timers.erase(at);
+void delete_range(Pid pid, int32_t first, int32_t last) {
+  auto& own = timers[pid];
+  for (auto at = own.lower_bound(first); at != own.end() && at->first <= last; at = own.erase(at)) {
+    set_expiry({pid, at->first}, at->second, {});
   }
+  if (own.empty()) timers.erase(pid);
 }
 
 TimerName existing_timer(const Thread& thread, int id) {
   const TimerName name{thread.process->pid, id};
-  if (id < 0 || !timers.contains(name)) fail(EINVAL);
+  if (id < 0 || !timers[name.first].contains(id)) fail(EINVAL);
   return name;
 }
 
@@ -116,7 +125,7 @@ void write_coarse_setting(Address address, Setting setting) {
 void expire_timers(Duration now) {
   while (!expiries.empty() && expiries.begin()->first <= now) {
     const auto [expiry, name] = *expiries.begin();
-    Timer& timer = timers.at(name);
+    Timer& timer = timer_of(name);
     if (const Duration early = timer.not_before - host.clocks.real(); early > 0ns) {
       set_expiry(name, timer, now + early);
       continue;
@@ -134,11 +143,11 @@ std::optional<Duration> next_timer_expiry() {
 }
 
 void delete_timers_for_exec(Pid pid) {
-  delete_range({pid, 0}, {pid, INT32_MAX});
+  delete_range(pid, 0, INT32_MAX);
 }
 
 void delete_timers(Pid pid) {
-  delete_range({pid, kAlarm}, {pid, INT32_MAX});
+  delete_range(pid, kAlarm, INT32_MAX);
 }
 
 void save_timers(Writer& writer) {
@@ -169,7 +178,7 @@ Result sys_setitimer(Thread& thread, int which, Address wanted, Address old) {
 
 Result sys_getitimer(Thread& thread, int which, Address value) {
   if (which < ITIMER_REAL || which > ITIMER_PROF) return -EINVAL;
-  const Timer& alarm = timers[{thread.process->pid, kAlarm}];
+  const Timer& alarm = timer_of({thread.process->pid, kAlarm});
   write_coarse_setting(value, which == ITIMER_REAL ? setting_of(alarm) : Setting{});
   return 0;
 }
@@ -178,16 +187,14 @@ Result sys_timer_create(Thread& thread, int clock, Address event, Address id_add
   if (clock != CLOCK_REALTIME && clock != CLOCK_MONOTONIC && clock != CLOCK_BOOTTIME) {
     return unsupported(EINVAL, "timers on clock {}", clock < 0 ? CLOCK_THREAD_CPUTIME_ID : clock);
   }
-  const Pid pid = thread.process->pid;
-  const auto held =
-      std::distance(timers.lower_bound({pid, 0}), timers.lower_bound({pid + 1, kAlarm}));
-  if (held >= kMostTimers || !may_make_objects()) return -EAGAIN;
+  auto& own = timers[thread.process->pid];
+  if (own.size() - own.count(kAlarm) >= kMostTimers || !may_make_objects()) return -EAGAIN;
   // Ids count up, since a deleted timer's signal may still be pending under its own.
   int32_t& next = thread.process->next_timer;
   int32_t id = 0;
   do {
     id = std::exchange(next, (next + 1L) & INT32_MAX);
-  } while (timers.contains({pid, id}));
+  } while (own.contains(id));
   const Notification notification =
       event == 0 ? Notification{static_cast<uint64_t>(id)} : guest::read<Notification>(event);
   Timer timer{.clock = clock, .signal = 0, .value = notification.value};
@@ -204,7 +211,7 @@ Result sys_timer_create(Thread& thread, int clock, Address event, Address id_add
     return -EAGAIN;
   }
   guest::write(id_address, id);
-  timers[{pid, id}] = timer;
+  own[id] = timer;
   return 0;
 }
 
@@ -214,11 +221,11 @@ Result sys_timer_settime(Thread& thread, int id, int flags, Address wanted, Addr
   Setting setting{to_duration(value.it_value), to_duration(value.it_interval)};
   if ((flags & TIMER_ABSTIME) && setting.delay != 0ns) {
     // A time in the past stays so, since the later expiries count from it.
-    setting.delay -= read_clock(timers[name].clock);
+    setting.delay -= read_clock(timer_of(name).clock);
     if (setting.delay == 0ns) setting.delay = -1ns;
   }
   const Setting previous = replace_setting(name, setting);
-  if (Timer& timer = timers[name]; (flags & TIMER_ABSTIME) && timer.clock == CLOCK_REALTIME) {
+  if (Timer& timer = timer_of(name); (flags & TIMER_ABSTIME) && timer.clock == CLOCK_REALTIME) {
     timer.not_before = to_duration(value.it_value);
   }
   if (setting.delay < 0ns) expire_timers(host.clocks.monotonic());
@@ -227,17 +234,16 @@ Result sys_timer_settime(Thread& thread, int id, int flags, Address wanted, Addr
 }
 
 Result sys_timer_gettime(Thread& thread, int id, Address value) {
-  write_setting(value, setting_of(timers[existing_timer(thread, id)]));
+  write_setting(value, setting_of(timer_of(existing_timer(thread, id))));
   return 0;
 }
 
 Result sys_timer_getoverrun(Thread& thread, int id) {
-  return timers[existing_timer(thread, id)].overrun;
+  return timer_of(existing_timer(thread, id)).overrun;
 }
 
 Result sys_timer_delete(Thread& thread, int id) {
-  const TimerName name = existing_timer(thread, id);
-  delete_range(name, name);
+  delete_range(existing_timer(thread, id).first, id, id);
   return 0;
 }
 

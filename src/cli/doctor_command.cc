@@ -16,6 +16,7 @@
 #include "cli/coverage.h"
 #include "cli/survey.h"
 #include "cli/table.h"
+#include "gateway/forwarding.h"
 #include "gateway/routes.h"
 #include "gateway/tun.h"
 #include "log/disk/frame_writer.h"
@@ -79,6 +80,14 @@ std::string setting(const Path& file) {
   return boost::trim_copy(std::string(text_of(read_file(file))));
 }
 
+// Nothing here knows which interface the clients will come in on.
+void check_forwarding(Findings& findings) {
+  const auto forwarding = gateway::Forwarding::of_this_host();
+  if (forwarding.off.empty()) return findings.good("forwarding", "on");
+  if (forwarding.on_somewhere) return findings.doubt("forwarding", forwarding.gap());
+  findings.bad("forwarding", forwarding.gap());
+}
+
 // Replies come out of the TUN device, which the virtual address is routed to, so they always pass
 // the filter. Clients' packets may not, if they arrive by another way than the replies leave.
 void check_reverse_path(Findings& findings) {
@@ -87,7 +96,9 @@ void check_reverse_path(Findings& findings) {
   std::vector<std::string> strict;
   for (const auto& entry : std::filesystem::directory_iterator(interfaces)) {
     const std::string name = entry.path().filename();
-    if (name == "all" || name == "default" || name == "lo" || name.starts_with("us-")) continue;
+    if (name == "all" || name == "default" || name == "lo" ||
+        name.starts_with(gateway::Tun::kPrefix))
+      continue;
     if (std::max(everywhere, setting(entry.path() / "rp_filter")) == "1") strict.push_back(name);
   }
   if (strict.empty()) return findings.good("reverse path", "no strict filtering");
@@ -123,12 +134,7 @@ void check_gateway_host(Findings& findings, const config::Config& config) {
       gateway::check_not_local(group.virtual_address);
     return "no virtual address is this host's own";
   });
-  findings.check("forwarding", [] {
-    if (gateway::forwards_packets()) return "on";
-    throw Error(
-        "off, so only this host's own clients can connect: run `sysctl "
-        "net.ipv4.ip_forward=1`, and put that setting in /etc/sysctl.d");
-  });
+  check_forwarding(findings);
   check_reverse_path(findings);
 }
 

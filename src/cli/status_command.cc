@@ -141,6 +141,9 @@ Row gateway_row(const Json& gateway, const Json& groups) {
   }
   if (const std::string why = text(gateway, "gives_up"); !why.empty()) {
     problem += "; it gives up its clients: " + why;
+  } else if (const std::string gap = text(field<Json>(gateway, "forwarding"), "gap");
+             !gap.empty()) {
+    problem += "; " + gap;
   }
   row.back() = fmt::format("carries {} of {} group(s){}", carried, groups.size(), problem);
   return row;

@@ -122,8 +122,13 @@ void consult_gateways(Json& group, const Json& gateways) {
     const auto relay = field<Json>(field<Json>(gateway, "groups"), text(group, "name").c_str());
     if (relay.is_null()) continue;
     const auto passed = passed_ports(relay, primary);
-    one_may_pass |= !passed || !passed->empty();
-    if (passed && passed != published) {
+    const auto forwarding = field<Json>(gateway, "forwarding");
+    const bool blocked = field<bool>(forwarding, "blocked");
+    one_may_pass |=
+        (!passed || !passed->empty()) && (!blocked || field<bool>(relay, "has_clients"));
+    if (blocked) {
+      problems.push_back(text(gateway, "name") + ": " + text(forwarding, "gap"));
+    } else if (passed && passed != published) {
       problems.push_back(fmt::format(
           "{}: it has other `ports` than the primary, or another virtual address. Reload every "
           "node with one file",

@@ -37,10 +37,12 @@ bool is_carried(const RelayStatus& relay) {
 }  // namespace
 
 nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& standing,
-                        const link::Keys& keys) {
-  nlohmann::json reply{{"version", UNDERSTUDY_VERSION},
-                       {"gives_up", standing.gives_up()},
-                       {"groups", nlohmann::json::object()}};
+                        const Forwarding& forwarding, const link::Keys& keys) {
+  nlohmann::json reply{
+      {"version", UNDERSTUDY_VERSION},
+      {"gives_up", standing.gives_up()},
+      {"forwarding", {{"gap", forwarding.gap()}, {"blocked", forwarding.is_blocked()}}},
+      {"groups", nlohmann::json::object()}};
   for (const link::Key& key : keys) reply["keys"].push_back(key.fingerprint());
   for (const RelayStatus& relay : relays) {
     std::vector<std::pair<uint16_t, uint16_t>> ports;

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "gateway/forwarding.h"
 #include "gateway/relay.h"
 #include "gateway/standing.h"
 #include "service/metrics_server.h"
@@ -10,7 +11,7 @@
 namespace understudy::gateway {
 
 nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& standing,
-                        const link::Keys& keys);
+                        const Forwarding& forwarding, const link::Keys& keys);
 service::Observation observe(const std::string& gateway, const std::vector<RelayStatus>& relays,
                              const Standing& standing);
 

@@ -2,13 +2,13 @@
 
 #include <libmnl/libmnl.h>
 #include <linux/if.h>
+#include <linux/ip.h>
 #include <linux/rtnetlink.h>
 
 #include <array>
 #include <memory>
 
 #include "base/error.h"
-#include "base/files.h"
 
 namespace understudy::gateway {
 namespace {
@@ -33,6 +33,11 @@ class Request {
   void put_byte(uint16_t attribute, uint8_t value) { mnl_attr_put_u8(header_, attribute, value); }
   void put_text(uint16_t attribute, const std::string& text) {
     mnl_attr_put_strz(header_, attribute, text.c_str());
+  }
+  void nest(uint16_t attribute, const auto& fill) {
+    nlattr* start = mnl_attr_nest_start(header_, attribute);
+    fill();
+    mnl_attr_nest_end(header_, start);
   }
 
   // Returns the kernel's verdict: zero or an errno.
@@ -105,8 +110,17 @@ void set_dormant(const std::string& device, bool dormant) {
   }
 }
 
-bool forwards_packets() {
-  return text_of(read_file("/proc/sys/net/ipv4/ip_forward")).starts_with('1');
+void turn_on_forwarding(const std::string& device) {
+  Request<ifinfomsg> request(RTM_SETLINK, NLM_F_ACK);
+  request.put_text(IFLA_IFNAME, device);
+  request.nest(IFLA_AF_SPEC, [&] {
+    request.nest(AF_INET, [&] {
+      request.nest(IFLA_INET_CONF, [&] { request.put(IPV4_DEVCONF_FORWARDING, 1); });
+    });
+  });
+  if (const int code = request.send(); code != 0) {
+    throw SystemError(code, "cannot turn on forwarding for the TUN device " + device);
+  }
 }
 
 }  // namespace understudy::gateway

@@ -12,6 +12,7 @@ void check_not_local(Ipv4 virtual_address);
 void add_routes(Ipv4 virtual_address, int device_index);
 // A dormant device still passes packets, but does not count as running, as for keepalived.
 void set_dormant(const std::string& device, bool dormant);
-bool forwards_packets();
+// For packets that come out of the device. It works where /proc/sys is read-only.
+void turn_on_forwarding(const std::string& device);
 
 }  // namespace understudy::gateway

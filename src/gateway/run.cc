@@ -41,16 +41,12 @@ class Gateway {
 
   void run() {
     report_info("gateway \"{}\" carries {} group(s)", name_, placed_.size());
-    if (!forwards_packets()) {
-      report_warning(
-          "this host does not forward packets, so only its own clients can connect: run "
-          "`sysctl net.ipv4.ip_forward=1`");
-    }
+    check_host();
     service::notify_started();
     while (!stopping_) {
       loop_.wait(std::min({hub_.deadline(), next_route_check_, next_review_}));
       if (Clock::now() >= next_review_) review(Clock::now());
-      if (Clock::now() >= next_route_check_) restore_routes();
+      if (Clock::now() >= next_route_check_) check_host();
       hub_.flush(Clock::now());
       callers_.remove_if([](const link::Link& caller) { return !caller.up(); });
     }
@@ -82,18 +78,33 @@ class Gateway {
     }
   }
 
-  // A network manager may flush them, or take the devices down.
-  void restore_routes() {
+  void check_forwarding() {
+    const std::string before = std::exchange(forwarding_, Forwarding::of_this_host()).gap();
+    const std::string gap = forwarding_.gap();
+    if (gap != before && !gap.empty()) report_warning("{}", gap);
+    standing_.set_obstacle(forwarding_.is_blocked() ? gap : "");
+  }
+
+  void restore_device(Ipv4 address) const {
+    const std::string device = Tun::device_name(address);
+    Tun::restore_route(address);
+    set_dormant(device, dormant_);
+    if (forwarding_.on_somewhere && !forwards_from(device)) turn_on_forwarding(device);
+  }
+
+  // A network manager may flush the routes, take the devices down, or turn forwarding off.
+  void check_host() {
     next_route_check_ = Clock::now() + kRouteCheckInterval;
     std::string failure;
-    for (const auto& [name, place] : placed_) {
+    const auto attempt = [&failure](const auto& step) {
       try {
-        Tun::restore_route(place.address);
-        set_dormant(Tun::device_name(place.address), dormant_);
+        step();
       } catch (const Error& error) {
         failure = error.what();
       }
-    }
+    };
+    attempt([this] { check_forwarding(); });
+    for (const auto& placed : placed_) attempt([&] { restore_device(placed.second.address); });
     if (std::exchange(route_failure_, failure) != failure && !failure.empty()) {
       report_error("{}", failure);
     }
@@ -215,7 +226,7 @@ class Gateway {
 
   nlohmann::json answer(const nlohmann::json& request) {
     const std::string operation = request.at("op");
-    if (operation == "status") return describe(status(), standing_, keys_);
+    if (operation == "status") return describe(status(), standing_, forwarding_, keys_);
     if (operation != "trust") throw Error("a gateway has no operation \"{}\"", operation);
     const std::string group = request.at("group");
     if (placed_.contains(group)) placed_.at(group).thread->forget_what_clients_saw(group);
@@ -230,6 +241,7 @@ class Gateway {
   bool stopping_ = false;
   Instant next_route_check_;
   std::string route_failure_;
+  Forwarding forwarding_;
   Instant next_review_;
   Standing standing_;
   bool dormant_ = false;

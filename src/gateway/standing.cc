@@ -65,7 +65,7 @@ void Standing::review(Services own, bool has_peers, Instant now) {
   keep_since(trouble_since_, has_peers && (unserved || is_slow(now)), now);
   std::erase_if(peers_, [&](const auto& peer) { return now > peer.second.heard + kForgetAfter; });
 
-  std::string reason;
+  std::string reason = obstacle_;
   bool in_company = any_group([&](const Service& group) {
     return group.goes_on(now) || now <= group.heard_majority + Service::kGap;
   });
@@ -84,7 +84,8 @@ void Standing::review(Services own, bool has_peers, Instant now) {
 }
 
 Word Standing::answer(Duration asked_at, Instant now) const {
-  Word word{.asked_at = asked_at, .slow = was_slow_ || now < shunned_until_};
+  // A gateway that is merely slow must not leave its clients to one that shuts them out.
+  Word word{.asked_at = asked_at, .slow = was_slow_ || now < shunned_until_ || !obstacle_.empty()};
   for (const auto& [group, own] : own_) {
     if (own.has_begun()) word.groups[group] = {now - own.began, now - own.last};
   }

@@ -32,6 +32,8 @@ class Standing {
 
   // Call it every kInterval.
   void review(Services own, bool has_peers, Instant now);
+  // What on its own host keeps clients out, or empty.
+  void set_obstacle(std::string obstacle) { obstacle_ = std::move(obstacle); }
   // Whether to ask the other gateways now.
   bool is_in_trouble() const { return trouble_since_ != kNever; }
   Word answer(Duration asked_at, Instant now) const;
@@ -63,6 +65,7 @@ class Standing {
   bool was_slow_ = false;
   Duration shunned_for_{};
   Instant shunned_until_ = Instant::min();
+  std::string obstacle_;
   std::string gives_up_;
 };
 

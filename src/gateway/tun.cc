@@ -92,7 +92,7 @@ void Tun::restore_route(Ipv4 virtual_address) {
 }
 
 std::string Tun::device_name(Ipv4 virtual_address) {
-  return fmt::format("us-{:08x}", virtual_address);
+  return fmt::format("{}{:08x}", kPrefix, virtual_address);
 }
 
 void Tun::probe() {

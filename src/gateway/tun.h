@@ -11,6 +11,8 @@ namespace understudy::gateway {
 
 class Tun {
  public:
+  static constexpr std::string_view kPrefix = "us-";  // Of every device's name.
+
   // Routes the address into a new device, above a blackhole route that outlives the process.
   // Throws if the address is one of this host's own.
   explicit Tun(Ipv4 virtual_address);

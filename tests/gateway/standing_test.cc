@@ -52,6 +52,18 @@ class GatewayStanding : public testing::Test {
   bool linked = true;
 };
 
+TEST_F(GatewayStanding, OneThatShutsClientsOutGivesUpAndIsNoRefuge) {
+  own.standing.set_obstacle("closed");
+  other.slow = true;
+  pass(2s);
+  EXPECT_EQ(own.standing.gives_up(), "closed");
+  EXPECT_EQ(other.reviews_given_up, 0);
+  own.standing.set_obstacle("");
+  pass(200ms);
+  EXPECT_FALSE(own.gives_up());
+  EXPECT_TRUE(other.gives_up());
+}
+
 TEST_F(GatewayStanding, GivesUpWhileAnotherIsServedEvenThroughAFailover) {
   own.served = {"one"};
   pass(550ms);

@@ -1,0 +1,58 @@
+#include "gateway/forwarding.h"
+
+#include <ifaddrs.h>
+#include <net/if.h>
+
+#include <algorithm>
+#include <fstream>
+#include <memory>
+
+#include "base/error.h"
+#include "gateway/tun.h"
+
+namespace understudy::gateway {
+
+// An interface may vanish at any moment, and then forwards nothing.
+bool forwards_from(const std::string& interface) {
+  int value = 0;
+  std::ifstream("/proc/sys/net/ipv4/conf/" + interface + "/forwarding") >> value;
+  return value != 0;
+}
+
+Forwarding Forwarding::of_this_host() {
+  ifaddrs* first = nullptr;
+  must(getifaddrs(&first), "cannot list this host's interfaces");
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
+  Forwarding found{.is_wanted = forwards_from("all")};
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    const std::string name = entry->ifa_name;
+    const bool is_link = entry->ifa_addr == nullptr || entry->ifa_addr->sa_family == AF_PACKET;
+    if (!is_link || (entry->ifa_flags & (IFF_UP | IFF_LOOPBACK | IFF_SLAVE)) != IFF_UP ||
+        name.starts_with(Tun::kPrefix)) {
+      continue;
+    }
+    if (forwards_from(name)) {
+      found.on_somewhere = true;
+    } else {
+      found.off.push_back(name);
+    }
+  }
+  return found;
+}
+
+std::string Forwarding::gap() const {
+  if (off.empty()) return "";
+  if (!is_wanted && !on_somewhere) {
+    return "forwarding is off, so only clients on that host can connect: run `sysctl "
+           "net.ipv4.ip_forward=1`, and put that setting in /etc/sysctl.d";
+  }
+  // That is how sysctl spells a dot in a name.
+  std::string key = off.front();
+  std::ranges::replace(key, '.', '/');
+  return fmt::format(
+      "forwarding is off for clients that come in on {}: if any do, run `sysctl "
+      "net.ipv4.conf.{}.forwarding=1`, and put that setting in /etc/sysctl.d",
+      fmt::join(off, ", "), key);
+}
+
+}  // namespace understudy::gateway

@@ -1,0 +1,62 @@
+"""Linux forwards by each interface's own setting, and the gateway's tools must go by that too."""
+
+import re
+
+from harness.lab import UNDERSTUDY, wait_for
+from harness.servers import redis
+from operating import editing, fetch, hang_up, wait_protected
+
+
+def set_forwarding(lab, interface, value, on="g1"):
+    lab.run("sh", "-c", f"echo {value} > /proc/sys/net/ipv4/conf/{interface}/forwarding", on=on)
+
+
+def status(lab):
+    return lab.understudy("status", check=False)
+
+
+def doctor(lab):
+    """Its verdict on forwarding, and its words."""
+    report = lab.run(UNDERSTUDY, "doctor", "--config", lab.config, "--name", "g1", on="g1",
+                     check=False).stdout
+    return re.search(r"^(\w+) +forwarding +(.*)", report, re.MULTILINE).groups()
+
+
+def assert_served(lab, server):
+    with lab.connect(server.port, timeout=120) as client:
+        client.sendall(b"PING\r\n")
+        assert client.recv(9) == b"+PONG\r\n"
+
+
+def test_a_gateway_that_forwards_from_nowhere_says_so_and_gives_up(start_lab, data):
+    lab = start_lab(server := redis(data))
+    with editing(lab) as config:
+        config["gateway"][0]["metrics"] = 9740
+    hang_up(lab, "g1")
+    cure = "sysctl net.ipv4.conf.eth0.forwarding=1"
+    set_forwarding(lab, "eth0", 0)
+    wait_for(lambda: (seen := status(lab)).returncode == 3 and cure in seen.stdout, "the verdict")
+    wait_for(lambda: fetch(lab, "g1", "/health")[0] == 503, "it to give up")
+    verdict, words = doctor(lab)
+    assert verdict == "FAILED" and cure in words
+
+    set_forwarding(lab, "eth0", 1)
+    wait_protected(lab)
+    wait_for(lambda: fetch(lab, "g1", "/health")[0] == 200, "it to take clients again")
+    assert_served(lab, server)
+
+
+def test_the_clients_interface_is_enough_and_the_others_are_named(start_lab, data):
+    lab = start_lab(server := redis(data))
+    set_forwarding(lab, "all", 0)  # The gateway's own device too, which it must mend.
+    wait_for(lambda: "ip_forward=1" in status(lab).stdout, "a note")
+    wait_protected(lab)  # Its clients may be on its own host.
+    set_forwarding(lab, "eth0", 1)
+    assert_served(lab, server)
+    assert doctor(lab)[0] == "ok"
+
+    lab.run("sh", "-ec", "ip link add side.1 type veth peer other; ip link set side.1 up", on="g1")
+    cure = "sysctl net.ipv4.conf.side/1.forwarding=1"
+    wait_for(lambda: (seen := status(lab)).returncode == 0 and cure in seen.stdout, "a note")
+    verdict, words = doctor(lab)
+    assert verdict == "warning" and cure in words

@@ -45,6 +45,7 @@ void add_mount_command(CLI::App& app);
 void add_trust_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 void add_lab_command(CLI::App& app);
+void add_reread_command(CLI::App& app);
 void add_manual_command(CLI::App& app);
 
 }  // namespace understudy::cli

@@ -65,6 +65,7 @@ int run(int argc, char** argv) {
   add_trust_command(app);
   add_upgrade_command(app);
   add_lab_command(app);
+  add_reread_command(app);
   add_manual_command(app);
   unguard_words(app);
   try {

@@ -49,7 +49,8 @@ struct Service {
 
   EventLoop loop;
   bool is_stopped = false;
-  service::ServiceSignals signals{loop, [this] { is_stopped = true; }, [] {}};
+  std::function<void()> reload = [] {};
+  service::ServiceSignals signals{loop, [this] { is_stopped = true; }, [this] { reload(); }};
 };
 
 void mount(const Options& options) {
@@ -182,6 +183,7 @@ void cover(const Options& options) {
   const std::string group = group_or_guard(options);
   if (geteuid() != 0) throw Error("only root can cover folders");
   Service service;
+  service.reload = [&] { Cluster(options.config).config().replica(options.name); };
   Keeper keeper(options, [&](const Path& folder) {
     const auto feed = std::make_shared<Feed>(options, group, folder);
     return std::shared_ptr<view::Present>(feed, &feed->present);

@@ -111,13 +111,8 @@ class Gateway {
   }
 
   void reload() {
-    try {
-      apply(config::load_config(file_));
-      report_info("reread {}: {} group(s), {} key(s)", file_.string(), placed_.size(),
-                  keys_.size());
-    } catch (const Error& error) {
-      report_error("cannot apply the new configuration, and carries on: {}", error.what());
-    }
+    apply(config::load_config(file_));
+    report_info("reread {}: {} group(s), {} key(s)", file_.string(), placed_.size(), keys_.size());
   }
 
   void apply(const config::Config& config) {

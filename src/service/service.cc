@@ -7,8 +7,31 @@
 #include <csignal>
 
 #include "base/error.h"
+#include "base/report.h"
 
 namespace understudy::service {
+namespace {
+
+// It does nothing to a process that has taken over the id of an asker that gave up.
+constexpr int kVerdictSignal = SIGURG;
+constexpr timespec kGlance{.tv_nsec = 100'000'000};
+constexpr int kWantsVerdict = 0x756e6465;
+enum Verdict : uint8_t { kReloaded = 1, kRefused };
+
+void reload_and_answer(const std::function<void()>& reload, const signalfd_siginfo& request) {
+  Verdict verdict = kReloaded;
+  try {
+    reload();
+  } catch (const Error& error) {
+    report_error("cannot apply the new configuration, and carries on: {}", error.what());
+    verdict = kRefused;
+  }
+  if (request.ssi_code == SI_QUEUE && request.ssi_int == kWantsVerdict) {
+    sigqueue(static_cast<pid_t>(request.ssi_pid), kVerdictSignal, {.sival_int = verdict});
+  }
+}
+
+}  // namespace
 
 ServiceSignals::ServiceSignals(EventLoop& loop, std::function<void()> stop,
                                std::function<void()> reload)
@@ -22,12 +45,28 @@ ServiceSignals::ServiceSignals(EventLoop& loop, std::function<void()> stop,
               [this, stop = std::move(stop), reload = std::move(reload)](uint32_t) {
                 signalfd_siginfo signal{};
                 if (read(signals_.get(), &signal, sizeof signal) != sizeof signal) return;
-                (signal.ssi_signo == SIGHUP ? reload : stop)();
+                signal.ssi_signo == SIGHUP ? reload_and_answer(reload, signal) : stop();
               });
 }
 
 ServiceSignals::~ServiceSignals() {
   loop_.forget(signals_.get());
+}
+
+void ask_to_reload(pid_t node, Duration patience) {
+  sigset_t answers;
+  sigemptyset(&answers);
+  sigaddset(&answers, kVerdictSignal);
+  pthread_sigmask(SIG_BLOCK, &answers, nullptr);
+  must(sigqueue(node, SIGHUP, {.sival_int = kWantsVerdict}), "cannot signal process {}", node);
+  for (const Instant deadline = Clock::now() + patience; Clock::now() < deadline;) {
+    siginfo_t answer{};
+    if (sigtimedwait(&answers, &answer, &kGlance) < 0 || answer.si_pid != node) continue;
+    if (answer.si_value.sival_int == kReloaded) return;
+    throw Error("the node refused its new configuration, and its log says why");
+  }
+  throw Error("process {} has not answered: see in its log whether it reread its configuration",
+              node);
 }
 
 void notify_started() {

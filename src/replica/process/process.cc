@@ -21,12 +21,8 @@ Process::Process(Membership membership, const StateFolder& state)
             core_.requests().drain(true);
           },
           [this] {
-            try {
-              reread_configuration();
-              report_info("reread {}", membership_.config.file.string());
-            } catch (const Error& error) {
-              report_error("keeping the old configuration: {}", error.what());
-            }
+            reread_configuration();
+            report_info("reread {}", membership_.config.file.string());
           }),
       hub_(loop_, membership_.keys),
       links_(hub_, core_, membership_),

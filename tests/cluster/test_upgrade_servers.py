@@ -15,8 +15,8 @@ from harness.load import Load
 from harness.servers import diod, redis
 from misbehaving import misbehaving_server, needs_rdrand
 from operating import editing, under_load
-from upgrading import (REPLICAS, each_release, end_old_group, old_programs, run_old, serve,
-                       since_0_3, spawn_upgrade, start_old_group, state, upgrade)
+from upgrading import (REPLICAS, each_release, end_old_group, finish, old_programs, run_old,
+                       serve, since_0_3, spawn_upgrade, start_old_group, state, upgrade)
 
 
 class Uploader(threading.Thread):
@@ -204,13 +204,25 @@ def test_a_signal_is_repeated_only_on_request(start_lab, data):
     assert ask(lab, "os.listdir()") == "['saved']"
 
 
+def signaller(lab):
+    logs = {name: state(lab, name) / "upgrade/old-replica.log" for name in REPLICAS}
+    return next((name for name, log in logs.items()
+                 if log.exists() and "stopping the server" in log.read_text()), None)
+
+
 @since_0_3
 def test_going_back_leaves_no_stop_that_keeps_a_crashed_server_down(start_lab, data, release):
+    """The upgrade that sends the signal, and must take the stop back, is the last to give up."""
     lab = start_old_group(start_lab, EVALUATOR, release, data=[data], set=['stop_timeout="1s"'])
     ask(lab, "(signal := __import__('signal')).signal(15, signal.SIG_IGN), "
         "__import__('subprocess').Popen(['sleep', '1000']).pid")
     end_old_group(lab)
-    upgrade(lab, code=1)
+    running = {name: spawn_upgrade(lab, name, "--timeout", 60) for name in REPLICAS}
+    slow = running[wait_for(lambda: signaller(lab), "the signal", 60)]
+    slow.send_signal(signal.SIGSTOP)
+    time.sleep(6)
+    slow.send_signal(signal.SIGCONT)
+    finish(running.values(), 1)
     run_old(lab, *REPLICAS, "g1")
     wait_for(lambda: lab.group()["state"] == "protected", "the old release")
     ask(lab, "__import__('time').sleep(1.5), os.abort()")

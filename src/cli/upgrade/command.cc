@@ -24,7 +24,6 @@ namespace fs = std::filesystem;
 
 // Long enough for the other two to see what this one has seen, before it stops showing it.
 constexpr Duration kLinger = 1s;
-constexpr Duration kLingerAfterError = 3s;  // Their clocks for it began at other moments.
 constexpr Duration kWaitForConfirmation = 10s;
 constexpr rlim_t kServiceFiles = 1 << 20;
 
@@ -130,7 +129,7 @@ class Upgrade {
           },
           seconds(options_.timeout_s));
     } catch (const Error& error) {
-      std::this_thread::sleep_for(kLingerAfterError);
+      old_.outlast_primary();
       throw Error("{}. This folder is still the old release's", error.what());
     }
     old_.stop_replica();

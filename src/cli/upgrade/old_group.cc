@@ -8,6 +8,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <sstream>
+#include <thread>
 
 #include "base/error.h"
 #include "cli/restart.h"
@@ -23,6 +24,9 @@ namespace fs = std::filesystem;
 constexpr const char* kNoWait = "--timeout=0.001";
 constexpr rlim_t kLargestOutput = 64 * kKiB;
 constexpr Duration kLongestRequest = 20s;
+// Each machine times its waits from another moment.
+constexpr Duration kShortestLinger = 3s;
+constexpr Duration kLongestLinger = 30s;
 // A primary whose server lags for longer hands over.
 constexpr Duration kLongestFreeze = 500ms;
 
@@ -152,6 +156,19 @@ void OldGroup::stop_replica(int signal) {
   siginfo_t ended{};
   waitid(P_PIDFD, replica_.get(), &ended, WEXITED);
   replica_.reset();
+}
+
+void OldGroup::outlast_primary() const {
+  const Json replicas = ask_status();
+  if (!field<bool>(replicas.at(member_.slot), "reachable")) return;
+  const Instant limit = Clock::now() + kLongestLinger;
+  std::this_thread::sleep_for(kShortestLinger);
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (slot == member_.slot || text(replicas.at(slot), "role") != "primary") continue;
+    while (Clock::now() < limit && field<bool>(ask_status().at(slot), "reachable")) {
+      std::this_thread::sleep_for(100ms);
+    }
+  }
 }
 
 Json OldGroup::survey() {

@@ -35,6 +35,9 @@ class OldGroup {
   void start_replica();
   // Returns once its runtime has gone too.
   void stop_replica(int signal = SIGTERM);
+  // Before giving up: the others must get to see why, and the primary's upgrade needs a majority
+  // to leave the group in order.
+  void outlast_primary() const;
   // The three "replicas" of `status --json`. Throws if the one that was started has ended.
   Json survey();
 

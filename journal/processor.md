@@ -15,6 +15,9 @@ of saved state that `cpuid` reports must leave room for more than it shows.
 
 The cost is that servers lose AVX-512. Only AMD processors were tested.
 
+Both were first done wrongly for Intel: see [the model](bugs/shown-model-lacks-its-instructions.md),
+[the size](bugs/xsave-overruns-its-area.md) and [what is saved](bugs/xsave-header-depends-on-the-host.md).
+
 ## Hosts that cannot trap `cpuid`
 
 **Problem.** 0.2.0 treated such a host as an oddity, and warned. It is every AMD machine on Debian
@@ -72,7 +75,7 @@ a call's displacement, and none of the five that I looked at is real. A false do
 
 Stepping without a budget would be complete. But a hot loop that shared a page with a false doubt
 would then run a thousand times slower on one replica, for ever. So a late `cpuid` in such code can
-still escape, and so can any `rdrand` there. The tests use that one to make a server that diverges.
+still escape. [Guarding](bugs/rdrand-in-generated-code.md) later closed most of that, and the same for `rdrand`.
 
 ### Keeping AVX-512's registers
 

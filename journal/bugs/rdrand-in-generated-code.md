@@ -2,7 +2,7 @@
 
 Status: open
 
-It is fixed for generated code of every kind, except where the search cannot see the instruction or the change.
+It is fixed for generated code of every kind, except code that is written so that the same bytes are an operand too, and a page that keeps storing into itself.
 
 **Found** in the project's own notes; an independent model tester showed that a crash of the primary then leaves the group down.
 
@@ -14,7 +14,7 @@ same came of one that ran after 50,000 turns of a generated loop. Clients get no
 **What was fixed.** Anonymous memory is searched whenever it becomes executable and is not writable, and after a restore. A page that seems to hold one of these instructions is stepped through with no
 budget, on every host. Marking it would be far quicker, but a wrong guess would corrupt the data that compilers keep among their code, where a wrong guess now costs only time.
 
-It would cost much time, since stepping is a thousand times slower. So a place counts only if decoding from each of 15 bytes further back arrives at it, and code follows:
+It would cost much time, since stepping is a thousand times slower. So at first a place counted only if decoding from each of 15 bytes further back arrived at it, and code followed. That rule remains for `cpuid`:
 
 | Pages of | Searched | Guarded for `rdrand` | With `cpuid` too |
 |---|---|---|---|
@@ -38,11 +38,48 @@ Such a page is now guarded for a budget of visits, each of any length. Replays i
 | Node compiles and runs 3,000 functions | 3.3 | 2.6 | 2.5 | 2.7 |
 | `grep -P` on 3 million lines | 0.20 | 0.23 | | |
 
-**What is left, and why.** An instruction right behind data decodes as part of another, and guarding every page with those bytes would step through honest code. A store by another process,
-or a `write` to the file, causes no fault in the process that runs the page. That would need its pages searched again at every switch, and was not built.
-[The manual](../../docs/processor.md) lists the two budgets.
+**Behind data.** That rule missed an instruction right behind data, which decodes as part of another. Now a page is guarded if it holds `0F C7 F0` to `FF` at any offset, or across either end.
 
-**Tests.** `Processor.RandomNumbers*` and their neighbours in `tests/syscalls/processor_test.cc` show the fix. `test_rdrand_right_behind_data_in_generated_code_is_the_same_in_every_run` in
-`tests/cluster/test_processor_gaps.py` shows the rest, and is expected to fail. The tests that need a server which diverges use that gap too.
+I meant to stop there, since an earlier trial had found those bytes in only 9 of 20,689 pages. But a step takes 16 µs on this virtual machine, so a guarded loop of a million instructions held the server for over 10 s.
+And the bytes are not random: a jump back by 14,577 has them, as does any call from 3.7 MB further on. One of five runs of Node and Java had such a jump in its compiled code.
 
-**Cost.** One search at each `mprotect` that makes code executable. Two faults and a search whenever writable code is changed and run again. The runtime version changes.
+| Code | Pages | Places | Not a direct branch to code |
+|---|--:|--:|--:|
+| What Node compiled for 6,000 functions, in three runs | 9,579 | 0 | 0 |
+| What Java compiled while it ran `javac` 150 times, in two runs | 6,902 | 1 | 0 |
+| Node's own program, as a sample of a compiler's output | 6,796 | 5 | 1, and 2 that are real |
+| Python's and Redis's | 968 | 1 | 0 |
+| Java's VM | 3,410 | 1 | 1 |
+| LLVM 14's, with its tables | 24,929 | 22 | 7 |
+
+So a place stops counting in two cases. Either an instruction that holds it as an operand has run, or every decoding makes it the distance of a direct call or jump whose target is executable. Data before a real `rdrand` cannot
+bring about the first, and the second only if its last bytes are such a branch's opcode and the distance happens to fit. What remains is an operand that has not run, in about one page of 5,000 of those programs, and that costs only time.
+
+| Option | Why it lost |
+|---|---|
+| Guard with no exception | It could stop an honest Java server, to catch code that no compiler writes |
+| Guard doubtful pages for a budget | An `rdrand` behind data and a long loop would escape |
+| Mark the place | It would change the operand, if it is one |
+| Run a patched copy of the page | Not built. Each entry and each call would still trap |
+| Hardware breakpoints | Not built. They would be exact and free, but there are four, and Debian refuses `perf_event_open` to ordinary users |
+
+**Other processes, and `write`.** Each file or shared memory now knows which of its pages may be running. A change to that set goes into a list of the last 256, and each process catches up before it goes on: it
+write-protects its views of pages that have begun to run, and gives up running those that changed. One that is further behind goes through all of its mappings. Searching all running pages at each switch would have been shorter,
+but its cost would grow with the code, for servers whose workers share what they compile. Calling into every process at once would grow with their number.
+
+**What is left, and why.** Code that runs the same bytes both as an operand and as `rdrand` cannot be told from a hot loop with that operand. [The manual](../../docs/processor.md) lists that, and the two budgets.
+
+**Tests.** `Processor.RandomNumbers*` and their neighbours in `tests/syscalls/processor_test.cc` show the fix. Those for data, for the next page, for other processes and for `write` each diverged before it.
+`test_rdrand_that_has_run_as_an_operand_too_is_the_same_in_every_run` in `tests/cluster/test_processor_gaps.py` shows the rest, and is expected to fail. The tests that need a server which diverges use that gap too.
+
+**Cost.** One search at each `mprotect` that makes code executable. Two faults and a search whenever writable code is changed and run again. Replays in `understudy check`, in ms, alternately, at a load average of 30.
+"After" includes the [marks for `xsave`](xsave-header-depends-on-the-host.md):
+
+| | Before | After |
+|---|---|---|
+| Node compiles and runs 6,000 functions | 3,938, 3,344, 4,483 | 3,928, 2,960, 4,034 |
+| `node -e 0` | 207, 242, 227 | 332, 198, 253 |
+| Python sorts through `ctypes` callbacks, and encodes JSON | 704, 1,029, 714 | 1,077, 791, 806 |
+| `python3 -c 0` | 55, 65, 64 | 71, 56, 84 |
+
+Java's program takes about 3 s in most runs and 10 to 12 s in some: 2 of 20 before, and 9 of 49 after. I suspected a guard, but a slow run had no such bytes, and a profile showed the time in Java's own code, at full speed.

@@ -23,7 +23,7 @@ So XSAVEC is offered where all members have it, and every part that any processo
 
 `AT_MINSIGSTKSZ` had the same fault in small. It said 2,048, and a signal's frame with AVX-512's registers takes over 3,200, so the server died of SIGSEGV on a stack of the announced size. It now says 3,584.
 
-**Tests.** `CpuProfile.*` in `tests/runtime/cpu_profile_test.cc` feeds the decisions with the leaves of a Haswell, a Sapphire Rapids and a Zen 5. The sizes for Intel are from published dumps: the fix
+**Tests.** `CpuProfile.*` in `tests/runtime/cpu_profile_test.cc` feeds the decisions with the leaves of a Haswell, a Sapphire Rapids and a Zen 5. Leaf 13 of the Sapphire Rapids and most of the Haswell are from published dumps, and their other words are typical ones. The fix
 was not run on a processor with AMX. `Processor.AnnouncesRoomForAllThatXsaveWrites` and `Registers.ThoseOfAvx512FitOnTheSmallestStackForSignals` try the real instruction.
 
 **Cost.** A program that saves everything reserves 11 KB instead of 2.7, as it would on such a host.

@@ -19,7 +19,7 @@ def test_a_thread_may_wait_for_another_in_a_loop_that_counts(tmp_path):
 
 @needs_rdrand
 @pytest.mark.xfail(strict=True, raises=Gap, reason="journal/bugs/rdrand-in-generated-code.md")
-def test_rdrand_right_behind_data_in_generated_code_is_the_same_in_every_run(tmp_path):
+def test_rdrand_that_has_run_as_an_operand_too_is_the_same_in_every_run(tmp_path):
     code, output = check("--", *misbehaving_server(tmp_path, "send-rdrand"))
     if "a second run differs" in output:
         raise Gap(output)

@@ -2,6 +2,7 @@
 // What the cases write to files goes into the digests, which the second run must repeat.
 #include <cpuid.h>
 #include <sys/mman.h>
+#include <sys/shm.h>
 
 #include <csignal>
 #include <cstring>
@@ -278,6 +279,113 @@ TEST(Processor, RandomNumbersInAFileThatIsNoProgramComeFromTheLog) {
            std::to_string(run(map_code(PROT_READ | PROT_EXEC, MAP_PRIVATE, file.get()))));
 }
 
+void keep_draw(char* code) {
+  static std::string numbers;
+  if (!is_hosted()) return;
+  numbers += fmt::format("{} ", run(code));
+  put_file("numbers", numbers);
+}
+
+TEST(Processor, RandomNumbersRightBehindDataComeFromTheLog) {
+  for (int data = 0; data < 256; ++data) {
+    // jmp 1f; data; 1: rdrand %eax; ret
+    const std::string code = fmt::format("\xeb\x01{}\x0f\xc7\xf0\xc3", static_cast<char>(data));
+    keep_draw(generate_and_protect(code, 100));
+    char* const writable = map_code(kAllRights);
+    storing_at(writable)(code);
+    keep_draw(writable);
+  }
+}
+
+TEST(Processor, RandomNumbersAfterALongRunBehindDataComeFromTheLog) {
+  // mov $15000, %ecx; 1: dec %ecx; jnz 1b; jmp 2f; data; 2: rdrand %eax; ret
+  keep_draw(
+      generate_and_protect({"\xb9\x98\x3a\0\0\xff\xc9\x75\xfc\xeb\x01\xb8\x0f\xc7\xf0\xc3", 16}));
+}
+
+TEST(Processor, RandomNumbersThatAStoreToTheNextPageCompletesComeFromTheLog) {
+  char* const pages = static_cast<char*>(mmap(nullptr, 2 * kPage, kAllRights, kAnonymous, -1, 0));
+  char* const code = pages + kPage - 1;
+  storing_at(code)("\x0f\xb6\xc0\xc3");  // movzbl %al, %eax; ret
+  run(code);
+  storing_at(code + 1)("\xc7\xf0\xc3");
+  keep_draw(code);
+}
+
+TEST(Processor, RandomNumbersThatAnotherProcessStoresComeFromTheLog) {
+  const Fd file(open("code", O_RDWR | O_CREAT, 0700));
+  ASSERT_EQ(ftruncate(file.get(), kPage), 0);
+  for (char* const code : {map_code(kAllRights, MAP_SHARED | MAP_ANONYMOUS),
+                           map_code(kAllRights, MAP_SHARED, file.get())}) {
+    std::array<int, 2> requests{}, replies{};
+    ASSERT_EQ(pipe(requests.data()) | pipe(replies.data()), 0);
+    // It has its mapping from before the code first ran. It stores, and has a call store, in turn.
+    const pid_t writer = spawn([&] {
+      close(requests[1]);
+      std::array<char, 16> buffer{};
+      for (int round = 0;; ++round) {
+        char* const into = round % 4 == 3 ? code : buffer.data();
+        const ssize_t size = read(requests[0], into, buffer.size());
+        if (size <= 0) break;
+        std::memmove(code, into, into == code ? 0 : size);
+        EXPECT_EQ(write(replies[1], "", 1), 1);
+      }
+    });
+    draw_from_changing_code(code, [&](std::string_view bytes) {
+      char reply = 0;
+      EXPECT_EQ(write(requests[1], bytes.data(), bytes.size()), bytes.size());
+      EXPECT_EQ(read(replies[0], &reply, 1), 1);
+    });
+    close(requests[1]);
+    EXPECT_EQ(reap(writer), 0);
+  }
+}
+
+TEST(Processor, RandomNumbersThatAreStoredThroughANewAttachmentComeFromTheLog) {
+  const int segment = shmget(IPC_PRIVATE, kPage, 0700);
+  char* const code = static_cast<char*>(shmat(segment, nullptr, 0));
+  shmctl(segment, IPC_RMID, nullptr);
+  ASSERT_EQ(mprotect(code, kPage, PROT_READ | PROT_EXEC), 0);
+  draw_from_changing_code(
+      code, [&](auto bytes) { storing_at(static_cast<char*>(shmat(segment, nullptr, 0)))(bytes); });
+}
+
+TEST(Processor, RandomNumbersAmongManyChangesOfAnotherProcessComeFromTheLog) {
+  constexpr size_t kPages = 2400;
+  char* const pages = static_cast<char*>(
+      mmap(nullptr, kPages * kPage, kAllRights, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  const auto change_every_other = [&] {
+    for (size_t page = 0; page < kPages; page += 2) {
+      storing_at(pages + page * kPage)(kSeven);
+      EXPECT_EQ(run(pages + page * kPage), 7);
+    }
+  };
+  change_every_other();
+  char* const last = pages + (kPages - 2) * kPage;
+  EXPECT_EQ(reap(spawn([&] {
+              change_every_other();
+              storing_at(last)(kDraw);
+              for (int round = 0; round < 300; ++round) {
+                storing_at(pages)(kSeven);
+                run(pages);
+              }
+            })),
+            0);
+  keep_draw(last);
+}
+
+TEST(Processor, RandomNumbersThatAreWrittenToTheFileComeFromTheLog) {
+  const Fd file(open("code", O_RDWR | O_CREAT, 0700));
+  ASSERT_EQ(ftruncate(file.get(), kPage), 0);
+  for (const int sharing : {MAP_SHARED, MAP_PRIVATE}) {
+    char* const code = map_code(PROT_READ | PROT_EXEC, sharing, file.get());
+    draw_from_changing_code(code, [&](std::string_view bytes) {
+      EXPECT_EQ(pwrite(file.get(), bytes.data(), bytes.size(), 0), bytes.size());
+    });
+    draw_from_changing_code(code, storing_at(map_code(PROT_WRITE, MAP_SHARED, file.get())));
+  }
+}
+
 TEST(Processor, ACallMayWriteToCodeThatHasRun) {
   char* const code = map_code(kAllRights);
   draw_from_changing_code(code, [&](std::string_view bytes) {
@@ -316,6 +424,16 @@ TEST(Processor, AnOperandLikeRdrandDoesNotHoldProtectedCodeUp) {
   // mov $100000000, %ecx; 1: mov $0xf0c70f, %eax; dec %ecx; jnz 1b; ret
   OBSERVE(run(
       generate_and_protect({"\xb9\x00\xe1\xf5\x05\xb8\x0f\xc7\xf0\0\xff\xc9\x75\xf7\xc3", 15})));
+}
+
+TEST(Processor, AJumpLikeRdseedDoesNotHoldItsNeighboursUp) {
+  constexpr size_t kAt = 4 * kPage;
+  // mov $100000000, %ecx; 1: dec %ecx; jnz 1b; mov $7, %eax; ret; jmp .-14572
+  constexpr std::string_view kCode(
+      "\xb9\x00\xe1\xf5\x05\xff\xc9\x75\xfc\xb8\x07\0\0\0\xc3\xe9\x0f\xc7\xff\xff", 20);
+  char* const pages = static_cast<char*>(mmap(nullptr, kAt + kPage, kAllRights, kAnonymous, -1, 0));
+  storing_at(pages + kAt)(kCode);
+  OBSERVE(run(pages + kAt));
 }
 
 TEST(Processor, StoresItsX87StateWithoutPointers) {

@@ -11,10 +11,17 @@ namespace {
 constexpr size_t kRunUp = 64;
 constexpr int kFollowed = 16;
 
-// Runs may begin in padding or data, so each goes on behind whatever it cannot decode.
-bool is_opcode(ByteView page, size_t place) {
+struct Located {
+  size_t start = 0;
+  Instruction instruction;
+};
+
+// The one that holds the place, if all runs agree. They may begin in padding or data, so each goes
+// on behind whatever it cannot decode.
+std::optional<Located> instruction_around(ByteView page, size_t place) {
   const size_t first = place - std::min(place, kRunUp);
   const size_t starts = place < kRunUp ? 1 : kLongestInstruction;
+  std::optional<Located> agreed;
   for (size_t start = first; start < first + starts; ++start) {
     size_t at = start;
     std::optional<Instruction> instruction;
@@ -24,11 +31,13 @@ bool is_opcode(ByteView page, size_t place) {
       at += instruction ? instruction->size : 1;
       while (!instruction && page[at] == 0) ++at;
     }
-    if (!instruction || at + instruction->prefixes != place || !decode_unsteady(page.subspan(at))) {
-      return false;
+    if (!instruction) return {};
+    if (agreed && agreed->start + agreed->instruction.prefixes != at + instruction->prefixes) {
+      return {};
     }
+    agreed = {at, *instruction};
   }
-  return true;
+  return agreed;
 }
 
 bool goes_on_as_code(ByteView rest) {
@@ -43,20 +52,35 @@ bool goes_on_as_code(ByteView rest) {
 
 }  // namespace
 
-bool seems_to_hold_unsteady(ByteView page, bool cpuid_too) {
+bool seems_to_hold_cpuid(ByteView page) {
   const std::string_view text = text_of(page);
-  for (const char opcode : {'\xc7', '\xa2'}) {
-    if (opcode == '\xa2' && !cpuid_too) continue;
-    for (size_t at = 0; (at = text.find(opcode, at + 1)) != std::string_view::npos;) {
-      const ByteView rest = page.subspan(at - 1);
-      if (rest[0] == kEscape && decode_unsteady(rest) &&
-          decode_unsteady(rest)->kind != Unsteady::kXsavec && is_opcode(page, at - 1) &&
-          goes_on_as_code(rest)) {
-        return true;
-      }
+  for (size_t at = 0; (at = text.find('\xa2', at + 1)) != std::string_view::npos;) {
+    if (page[at - 1] != kEscape) continue;
+    const std::optional<Located> found = instruction_around(page, at - 1);
+    if (found && found->start + found->instruction.prefixes == at - 1 &&
+        decode_unsteady(page.subspan(found->start)) && goes_on_as_code(page.subspan(at - 1))) {
+      return true;
     }
   }
   return false;
+}
+
+std::vector<size_t> find_draws(ByteView bytes) {
+  std::vector<size_t> places;
+  const std::string_view text = text_of(bytes);
+  for (size_t at = 0; (at = text.find('\xc7', at + 1)) < bytes.size() - 1;) {
+    if (bytes[at - 1] == kEscape && bytes[at + 1] >= 0xf0) places.push_back(at - 1);
+  }
+  return places;
+}
+
+std::optional<int64_t> target_of_branch_around(ByteView bytes, size_t place) {
+  const std::optional<Located> found = instruction_around(bytes, place);
+  if (!found || !found->instruction.target) return {};
+  const size_t end = found->start + found->instruction.size;
+  // A short jump's one byte is too little to go by.
+  if (end < place + kDrawSize - 1) return {};
+  return static_cast<int64_t>(end) + *found->instruction.target;
 }
 
 }  // namespace understudy::runtime::code

@@ -1,12 +1,25 @@
 // Judges generated code, which has no tables to tell it from data, by its bytes alone.
 #pragma once
 
+#include <optional>
+#include <vector>
+
 #include "base/bytes.h"
 
 namespace understudy::runtime::code {
 
-// Whether the page very likely holds an rdrand, rdseed or rdpid or, if that is asked for, a cpuid.
-// Every way of decoding up to it must arrive at it, and what follows must be code too.
-bool seems_to_hold_unsteady(ByteView page, bool cpuid_too);
+// Whether the page very likely holds a cpuid. Every way of decoding up to it must arrive at it, and
+// what follows must be code too.
+bool seems_to_hold_cpuid(ByteView page);
+
+// A *draw* is an rdrand, an rdseed or an rdpid. This many bytes follow its prefixes.
+inline constexpr size_t kDrawSize = 3;
+
+// Every offset at which the bytes could be run as a draw, whatever surrounds them.
+std::vector<size_t> find_draws(ByteView bytes);
+
+// If every way of decoding up to the place makes it part of a direct call or jump: the offset that
+// this leads to.
+std::optional<int64_t> target_of_branch_around(ByteView bytes, size_t place);
 
 }  // namespace understudy::runtime::code

@@ -141,7 +141,7 @@ class AddressSpace {
   Pager pager_{carrier_};
   StoreBarrier barrier_{regions_};
   uint64_t last_storing_call_ = 0;  // The count of calls when a view was last checked for that.
-  LiveCode live_code_{regions_};
+  LiveCode live_code_{regions_, barrier_};
   uint64_t inherited_bytes_ = 0;
   uint64_t grown_bytes_ = 0;
   HostMappings host_mappings_;

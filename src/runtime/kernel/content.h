@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "runtime/carrier/layout.h"
+#include "runtime/carrier/address_set.h"
 #include "runtime/kernel/object.h"
 
 namespace understudy::runtime {
@@ -40,6 +40,7 @@ class Content : public Object {
   virtual uint64_t inode_number() const = 0;
 
   bool was_shared_as_code = false;  // On this host.
+  AddressSet running;  // The offsets that a process may be running here: see live_code.h.
 
  private:
   static inline uint64_t count_ = 0;

@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "runtime/carrier/page_map.h"
 #include "runtime/host/host.h"
+#include "runtime/kernel/live_code.h"
 
 namespace understudy::runtime {
 namespace {
@@ -229,6 +230,7 @@ void PagedContent::add_stores(uint64_t offset, MutableBytes bytes) const {
 // The change is no store, so it is kept out of the sum.
 void PagedContent::follow_bytes(uint64_t offset, ByteView bytes) {
   const AddressRange range{offset, offset + bytes.size()};
+  LiveCode::stop_running(*this, range);
   for_each_chunk(chunks_, range, [&](Chunk& chunk) {
     const Pages pages = chunk.loaded & chunk.overlapping(range);
     count_stores(rehash(chunk, pages & chunk.watched));
@@ -246,6 +248,7 @@ void PagedContent::follow_zeros(AddressRange range) {
   const AddressRange whole{first, std::max(page_floor(range.end), first)};
   follow_bytes(range.start, ByteView(kZeros).first(whole.start - range.start));
   follow_bytes(whole.end, ByteView(kZeros).first(range.end - whole.end));
+  LiveCode::stop_running(*this, whole);
   for_each_chunk(chunks_, whole, [&](Chunk& chunk) {
     const Pages pages = chunk.overlapping(whole);
     count_stores(rehash(chunk, pages & chunk.watched));

@@ -32,11 +32,13 @@ struct Region {
   Ref<Object> file;  // What mmap was given, whose locks last as long as the mapping.
 
   PagedContent* paged() const { return content ? content->paged() : nullptr; }
-  bool stores_to_file() const { return shared && (protection & PROT_WRITE) && paged(); }
+  bool changes_content() const { return shared && (protection & PROT_WRITE); }
+  bool stores_to_file() const { return changes_content() && paged(); }
   bool is_writable_code() const { return (protection & PROT_WRITE) && (protection & PROT_EXEC); }
   // See store_barrier.h.
   bool is_view() const { return shared && content && !paged(); }
   uint64_t offset_of(Address address) const { return offset + (address - range.start); }
+  AddressRange offsets() const { return {offset, offset_of(range.end)}; }
   // Counts against the memory limit. Stacks are mostly never touched, so they do not. Nor does a
   // shared file, whose pages can leave memory.
   bool is_charged() const {

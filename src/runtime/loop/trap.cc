@@ -44,7 +44,9 @@ constinit thread_local bool was_spinning = false;
 
 Registers* schedule() {
   Registers& registers = or_fail([] { return &next_thread(); })->registers;
-  current_space().pager().expect_stores();
+  AddressSpace& space = current_space();
+  space.pager().expect_stores();
+  if (space.live_code().is_behind()) or_fail([&] { space.live_code().catch_up(); });
   if (!processor.holds_x87) take_x87(registers);
   if (!registers.wide.empty()) {
     put_wide_registers(std::exchange(registers.wide, {}), processor.wide, kHostWideLayout);

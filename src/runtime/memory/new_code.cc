@@ -85,9 +85,7 @@ bool is_live(const Region& region) {
 }
 
 void prepare_code(AddressSpace& space, const Region& part) {
-  if (part.shared && (part.protection & PROT_WRITE)) {
-    space.live_code().forbid_running(*part.content);
-  }
+  if (part.changes_content()) LiveCode::stop_running(*part.content, part.offsets());
   if (!is_code(part)) return;
   const code::Findings found = unsteady_in(part);
   mark(space, part, found.certain);

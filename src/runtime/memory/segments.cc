@@ -11,6 +11,7 @@
 #include "runtime/kernel/kernel.h"
 #include "runtime/memory/allowance.h"
 #include "runtime/memory/calls.h"
+#include "runtime/memory/new_code.h"
 #include "runtime/memory/shared_memory.h"
 
 namespace understudy::runtime {
@@ -140,6 +141,7 @@ Result sys_shmat(Thread& thread, int32_t number, Address start, int flags) {
                       .content = Ref<Content>(&segment)};
   checked(allow_mapping(thread, region));
   space.map(region);
+  prepare_code(space, region);
   return static_cast<Result>(start);
 }
 

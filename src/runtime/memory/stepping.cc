@@ -13,6 +13,7 @@
 #include "runtime/code/generated.h"
 #include "runtime/code/unsteady.h"
 #include "runtime/kernel/address_space.h"
+#include "runtime/memory/draws.h"
 #include "runtime/memory/new_code.h"
 
 namespace understudy::runtime {
@@ -91,15 +92,17 @@ ByteView code_in(Address page) {
   return {pointer_to(page), kPageSize + (goes_on ? code::kLongestInstruction : 0)};
 }
 
-// It follows from the bytes alone, so a restored replica guards the same pages.
+bool needs_guard_for_cpuid(Address page) {
+  return !watch.host_traps && code::seems_to_hold_cpuid(code_in(page));
+}
+
 bool needs_guard(Address page) {
-  return code::seems_to_hold_unsteady(code_in(page), !watch.host_traps);
+  return may_hold_draw(page) || needs_guard_for_cpuid(page);
 }
 
 // Java keeps the code that asks cpuid in one page with some that runs all the time.
 bool needs_live_guard(Address page) {
-  if (!needs_guard(page)) return false;
-  return code::seems_to_hold_unsteady(code_in(page), false) || watch.visits.spend(kStepsPerVisit);
+  return may_hold_draw(page) || (needs_guard_for_cpuid(page) && watch.visits.spend(kStepsPerVisit));
 }
 
 bool is_watched(Address page) {
@@ -142,7 +145,10 @@ bool take_step(siginfo_t& signal, gregset_t& registers) {
     signal = {.si_signo = SIGSEGV, .si_code = SI_KERNEL};
     return false;
   }
-  if (inside && (watch.why >= Stepping::kGuarded || --watch.steps.left > 0)) {
+  // If so, the page is judged again as the instruction faults.
+  const bool clears =
+      inside && watch.why == Stepping::kGuarded && note_operands(next, code_at(next));
+  if (!clears && inside && (watch.why >= Stepping::kGuarded || --watch.steps.left > 0)) {
     watch.pushed_flags = starts_with(next, kPushFlags);
     registers[REG_EFL] |= kTrapFlag;
   } else {
@@ -163,6 +169,7 @@ bool enter_page(Address page, Stepping why, siginfo_t& signal, gregset_t& regist
     }
     stop_stepping(registers);
   }
+  if (protection & PROT_WRITE) current_space().live_code().let_store(range);
   protect_on_host(range, protection);
   if (registers[REG_EFL] & kTrapFlag) return true;  // The server is stepping by itself.
   watch.range = range;

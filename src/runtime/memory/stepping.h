@@ -7,9 +7,8 @@
 // server can see none of this, and the hosts need not agree on it. See journal/processor.md.
 //
 // Generated code is searched when it stops being writable or, if it is live, before each run that
-// follows a change. A page of it that seems to hold a
-// cpuid or an rdrand is *guarded*: it is stepped through however long that takes, and on every
-// host.
+// follows a change. A page of it that may hold an rdrand (draws.h), or seems to hold a cpuid that
+// the host cannot trap, is *guarded*: it is stepped through however long that takes.
 #pragma once
 
 #include <ucontext.h>

@@ -59,8 +59,9 @@ Thread& copy_thread(const Thread& parent, Process& process, Pid tid) {
 // Linux ignores a bad address here.
 void store_tid(Process& process, Address address, Pid tid) {
   AddressSpace& space = *process.memory;
-  if (!space.allows(address, sizeof(tid), PROT_WRITE)) return;
-  space.carrier().call([=] { guest::write(address, tid); });
+  space.carrier().call([&space, address, tid] {
+    if (space.allows(address, sizeof(tid), PROT_WRITE)) guest::write(address, tid);
+  });
 }
 
 Result wait_for_vfork(Thread& thread) {

@@ -19,19 +19,18 @@
 
 namespace {
 
-// The runtime would serve an rdrand in the program's own code. This one is generated, and lies
-// inside what seems to be another instruction.
+// The runtime serves any rdrand but one whose bytes have just run as another instruction's operand.
 uint64_t hardware_random() {
-  static void* const code = [] {
-    constexpr std::string_view kCode =
-        // jmp 1f; the opcode of a mov; 1: rdrand; jnc 1b; ret
-        "\xeb\x01\xb8\x48\x0f\xc7\xf0\x73\xfa\xc3";
-    void* page =
-        mmap(nullptr, kCode.size(), PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    kCode.copy(static_cast<char*>(page), kCode.size());
+  static char* const code = [] {
+    // movabs $operand, %rax; ret. The operand is 1: rdrand %rax; jnc 1b; ret; nop
+    constexpr std::string_view kCode = "\x48\xb8\x48\x0f\xc7\xf0\x73\xfa\xc3\x90\xc3";
+    auto* page = static_cast<char*>(
+        mmap(nullptr, kCode.size(), PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    kCode.copy(page, kCode.size());
     return page;
   }();
-  return reinterpret_cast<uint64_t (*)()>(code)();
+  reinterpret_cast<uint64_t (*)()>(code)();
+  return reinterpret_cast<uint64_t (*)()>(code + 2)();
 }
 
 int listen_on(uint16_t port) {

@@ -1,0 +1,44 @@
+#include "runtime/code/generated.h"
+
+#include <gmock/gmock.h>
+
+namespace understudy::runtime::code {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr size_t kRunUp = 100;
+
+Bytes behind_code(Bytes bytes) {
+  bytes.insert(bytes.begin(), kRunUp, 0x90);
+  return bytes;
+}
+
+TEST(Generated, FindsDrawsAtAnyOffsetAndAtBothEnds) {
+  EXPECT_THAT(find_draws(Bytes{0x0f, 0xc7, 0xf0, 0xb8, 0x0f, 0xc7, 0xff}), ElementsAre(0, 4));
+  EXPECT_THAT(find_draws(Bytes{0xc7, 0xf0, 0x0f, 0xc7, 0xef, 0x0f, 0xc7}), IsEmpty());
+  EXPECT_THAT(find_draws({}), IsEmpty());
+}
+
+TEST(Generated, KnowsWhereABranchAroundAPlaceLeads) {
+  EXPECT_EQ(target_of_branch_around(behind_code({0xe9, 0x0f, 0xc7, 0xff, 0xff}), kRunUp + 1),
+            int64_t{kRunUp + 5} - 0x38f1);
+  EXPECT_EQ(target_of_branch_around(behind_code({0xe8, 0x00, 0x0f, 0xc7, 0xff}), kRunUp + 2),
+            int64_t{kRunUp + 5} - 0x38f100);
+}
+
+TEST(Generated, TakesNothingElseForSuchABranch) {
+  for (const uint8_t before : {0x90, 0xb8, 0xeb, 0x74}) {
+    EXPECT_EQ(target_of_branch_around(behind_code({before, 0x0f, 0xc7, 0xf0, 0xc3}), kRunUp + 1),
+              std::nullopt);
+  }
+}
+
+TEST(Generated, TellsACpuidFromAnOperand) {
+  EXPECT_TRUE(seems_to_hold_cpuid(behind_code({0x0f, 0xa2, 0xc3})));
+  EXPECT_FALSE(seems_to_hold_cpuid(behind_code({0xb8, 0x0f, 0xa2, 0x00, 0x00, 0xc3})));
+}
+
+}  // namespace
+}  // namespace understudy::runtime::code

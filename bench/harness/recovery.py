@@ -7,16 +7,25 @@ from pathlib import Path
 
 from .lab import Json, Lab, wait_for
 
+SECTOR, SECTOR_CONTENT = 512, 500
+
 
 def replica(lab: Lab, name: str) -> Json:
     """Its part of `status --json`."""
     return dict({each["name"]: each for each in lab.group()["replicas"]}[name])
 
 
+def content_of(sectors: bytes) -> bytes:
+    """Of a log's file, without each sector's tag and checksum."""
+    return b"".join(sectors[at:at + SECTOR_CONTENT] for at in range(0, len(sectors), SECTOR))
+
+
 def holding(state: Path, text: bytes) -> list[tuple[Path, int]]:
     """Where the log has this, each as a file and an offset."""
-    return [(path, path.read_bytes().index(text)) for path in state.glob("log/*/*.segment")
-            if text in path.read_bytes()]
+    found = ((path, content_of(path.read_bytes()).find(text))
+             for path in state.glob("log/*/*.segment"))
+    return [(path, at // SECTOR_CONTENT * SECTOR + at % SECTOR_CONTENT)
+            for path, at in found if at >= 0]
 
 
 def copies_made_by(lab: Lab, name: str) -> list[tuple[int, int]]:

@@ -4,8 +4,10 @@ import struct
 from pathlib import Path
 from typing import NamedTuple
 
+from harness.recovery import SECTOR, SECTOR_CONTENT, content_of
+
 BLOCK = 4096
-HEADER = struct.Struct("<5Q4I")
+HEADER = struct.Struct("<6Q4I")
 
 
 class Frame(NamedTuple):
@@ -20,13 +22,18 @@ class Frame(NamedTuple):
             file.write(data)
 
 
+def frames_in(path):
+    """Also the old ones whose headers a reused file still has."""
+    sectors = path.read_bytes()
+    content = content_of(sectors)
+    for at in range(0, len(sectors) - HEADER.size, BLOCK):
+        _, salt, sequence, offset, *_, records, _ = HEADER.unpack_from(sectors, at)
+        if salt and offset == at:
+            start = at // SECTOR * SECTOR_CONTENT
+            yield Frame(sequence, at, path, content[start + HEADER.size:start + records])
+
+
 def frames(lab, name):
     """Oldest first. Only for a young log, whose files have not been reused."""
-    found = []
-    for path in (lab.machine(name).state_folder / "log/current").glob("*.segment"):
-        content = path.read_bytes()
-        for at in range(0, len(content) - HEADER.size, BLOCK):
-            _, salt, sequence, offset, _, _, _, records, _ = HEADER.unpack_from(content, at)
-            if salt and offset == at:
-                found.append(Frame(sequence, at, path, content[at + HEADER.size:at + records]))
-    return sorted(found)
+    paths = (lab.machine(name).state_folder / "log/current").glob("*.segment")
+    return sorted(frame for path in paths for frame in frames_in(path))

@@ -9,7 +9,6 @@ import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import BUILD
 from harness.servers import redis
-from log_frames import BLOCK, frames
 from test_gateway_paths import logs_of_a_load_that_fills_every_path_alike
 from test_limits import Machines
 from test_witnesses import go_back, serves_nobody_for_a_while
@@ -129,24 +128,6 @@ def test_clients_that_connect_first_and_then_fill_their_buffers_fit_in_memory(
                 if used := replica.get("memory_used"):
                     limit = replica["limits"]["memory"]
                     expect(used < limit, f"{used} bytes of {limit} are used")
-
-
-@still_open("damaged-last-write-passes-for-torn")
-def test_damage_to_a_long_last_write_is_noticed(start_lab):
-    lab = start_lab(EVALUATOR)
-    with lab.connect(7000, timeout=30) as client:
-        assert evaluate(client, "1 #" + "precious" * 100) == "1"
-    lab.wait_ready()
-    name = lab.primary()
-    lab.crash(name)
-    log = frames(lab, name)
-    last = max(at for at, each in enumerate(log) if b"precious" in each.payloads)
-    for later in log[last + 1:]:  # As if the power had gone before these.
-        later.overwrite(0, bytes(BLOCK))
-    log[last].overwrite(600, b"#")
-    lab.start(name)
-    lab.wait_ready()
-    expect("damaged" in lab.machine(name).log.read_text(), "the replica knows of its loss")
 
 
 @still_open("two-old-disks-serve-until-the-gateway-returns")

@@ -10,6 +10,7 @@ from harness.lab import wait_for
 from harness.load import Load
 from harness.recovery import copies_made_by, replica, wait_for_checkpoints, wait_until_trimmed
 from harness.servers import diod
+from log_frames import BLOCK, frames_in
 from recovery_scale import CONNECTIONS, SETTINGS, THOROUGH
 
 
@@ -175,9 +176,9 @@ def cut_in_half(path):
 
 
 def garble_the_end(path):
-    """As a torn write would. Segments are filled with zeros or old frames beyond their end."""
-    end = len(path.read_bytes().rstrip(b"\0"))
-    flip_bits(path, [end - 1] if end else [])
+    """The first block of the newest frame in the file."""
+    if last := max(frames_in(path), default=None):
+        flip_bits(path, [last.offset + BLOCK - 1])
 
 
 @pytest.mark.timed

@@ -6,7 +6,7 @@ import random
 import pytest
 from harness.lab import wait_for
 from harness.load import Load
-from harness.recovery import copies_made_by, replica, wait_for_checkpoints
+from harness.recovery import copies_made_by, holding, replica, wait_for_checkpoints
 from harness.servers import diod, redis
 from recovery_scale import CONNECTIONS, SETTINGS
 
@@ -141,10 +141,9 @@ def test_logs_that_rot_are_replaced_before_the_power_fails(start_lab, data, abse
     value = CONTENT[:32].hex().encode()
 
     def spoil_log(name):
-        for segment in (lab.machine(name).state_folder / "log/current").glob("*.segment"):
-            if (offset := segment.read_bytes().find(value)) >= 0:
-                with open(segment, "r+b") as file:
-                    return os.pwrite(file.fileno(), b"rot", offset)
+        for segment, offset in holding(lab.machine(name).state_folder, value):
+            with open(segment, "r+b") as file:
+                return os.pwrite(file.fileno(), b"rot", offset)
 
     with lab.connect(6379, timeout=30) as connection:
         connection.sendall(b"SET key " + value + b"\r\n")

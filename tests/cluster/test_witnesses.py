@@ -1,10 +1,12 @@
 """Whatever was confirmed is missed when disks lose it: the group stalls, and says why."""
 
+import os
 import shutil
 
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
+from harness.recovery import holding
 from log_frames import frames
 from operating import editing, hang_up, wait_carrying
 
@@ -277,8 +279,10 @@ def test_two_bad_logs_wait_for_the_third_that_has_a_command_s_write(start_lab, d
     lab.understudy("exec", "--", "sh", "-c", f"printf confirmed > {data}/note", input="")
     lab.crash("a", "b", "c")
     lab.wipe("a")
-    for segment in (lab.machine("b").state_folder / "log/current").glob("*.segment"):
-        segment.write_bytes(segment.read_bytes().replace(b"printf confirmed", b"printf CONFIRMED"))
+    while found := holding(lab.machine("b").state_folder, b"printf confirmed"):
+        segment, offset = found[0]
+        with open(segment, "r+b") as file:
+            os.pwrite(file.fileno(), b"P", offset)
     lab.heal()
     lab.start("a", "b")
     serves_nobody_for_a_while(lab)

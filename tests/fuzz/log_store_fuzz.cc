@@ -2,9 +2,8 @@
 // offers must be what was written, and anything short of that must be owned up to.
 #include <fcntl.h>
 
-#include <cstring>
-
 #include "log/disk/frame.h"
+#include "log/disk/segment_pool.h"
 #include "tests/log/scratch_store.h"
 
 namespace understudy::log {
@@ -53,14 +52,18 @@ std::vector<Base> write_log(ScratchStore& store, Input& input) {
 }
 
 // Gives a frame other records and the right checksum, which lets the input reach the decoder.
-void forge(Bytes& content, size_t offset, const Bytes& records) {
-  FrameHeader header = header_starting(ByteView(content).subspan(offset));
+void forge(Bytes& file, const Path& path, size_t offset, const Bytes& records) {
+  const ByteView rest = ByteView(file).subspan(offset);
+  FrameHeader header = header_starting(rest);
   header.records_start = std::max<uint32_t>(header.records_start, sizeof header);
   header.records_size = records.size();
-  if (offset + header.size() > content.size()) return;
+  if (header.size() > rest.size()) return;
   header.checksum = checksum_of(header, records);
-  std::memcpy(&content[offset], &header, sizeof header);
-  std::ranges::copy(records, content.data() + offset + header.records_start);
+  Bytes payloads(header.records_start - sizeof header);
+  copy_content(rest, sizeof header, payloads);
+  const std::array<ByteView, 3> pieces{header.bytes(), payloads, records};
+  const Address address{header.salt, segment_number(path).value(), offset};
+  std::ranges::copy(seal(pieces, address, header.tag()), &file[offset]);
 }
 
 enum class Harm : uint8_t { kFlip, kCut, kDelete, kCopy, kForge };
@@ -74,7 +77,7 @@ void spoil(const std::vector<Path>& files, Harm harm, Input& input) {
   if (harm == Harm::kCut) content.resize(at);
   if (harm == Harm::kCopy) content = read_file(any_file());
   if (harm == Harm::kForge) {
-    forge(content, at / kBlockSize * kBlockSize, input.rest());
+    forge(content, path, at / kBlockSize * kBlockSize, input.rest());
   }
   write_at(open_file(path, O_WRONLY | O_TRUNC).get(), content, 0);
   if (harm == Harm::kDelete) std::filesystem::remove(path);
@@ -94,8 +97,8 @@ void run(Input& input) {
   if (harm != Harm::kForge) {
     INVARIANT(last < written.size() && found.base == written[base]);
     INVARIANT(std::equal(found.entries.begin(), found.entries.end(), written.begin() + base + 1));
-    // Losing the end of the log looks like an old disk, which the restart rule deals with.
-    INVARIANT(harm != Harm::kFlip || !found.damage.empty() || last + 2 >= written.size());
+    // Losing the last file looks like an old disk, which the restart rule deals with.
+    INVARIANT(harm != Harm::kFlip || !found.damage.empty() || last + 1 == written.size());
     INVARIANT(found.damage.empty() || found.promise.incomplete || found.promise.group == 0);
   }
   INVARIANT(store.read(base + 1, last).size() == found.entries.size());

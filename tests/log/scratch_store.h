@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/temporary_folder.h"
+#include "log/disk/sectors.h"
 #include "log/disk/store.h"
 
 namespace understudy::log::testing {
@@ -51,6 +52,18 @@ class ScratchStore {
     }
     std::sort(paths.begin(), paths.end());
     return paths;
+  }
+
+  // The file and the offset at which these bytes start.
+  std::pair<Path, size_t> find(ByteView bytes) const {
+    for (const Path& path : segments()) {
+      const Bytes sectors = read_file(path);
+      Bytes content(content_before(sectors.size()));
+      copy_content(sectors, 0, content);
+      const size_t at = text_of(content).find(text_of(bytes));
+      if (at != std::string_view::npos) return {path, offset_of_content(at)};
+    }
+    throw Error("those bytes are in no file");
   }
 
  private:

@@ -28,11 +28,8 @@ class SetAside : public ::testing::Test {
 
   // Of the frame that holds the third entry.
   UnreadableSector lose_a_frame() {
-    for (const Path& path : store.segments()) {
-      const size_t offset = text_of(read_file(path)).find("entry 3");
-      if (offset != std::string_view::npos) return {path, offset};
-    }
-    throw Error("the entry is in no file");
+    const auto [path, offset] = store.find(bytes_of("entry 3"));
+    return {path, offset};
   }
 
   void expect_whole(Promise promise) {

@@ -6,11 +6,13 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <functional>
 #include <future>
 #include <thread>
 
 #include "base/hash.h"
 #include "log/disk/frame_builder.h"
+#include "log/disk/segment_pool.h"
 #include "tests/log/faulty_ring.h"
 #include "tests/log/scratch_store.h"
 #include "tests/log/unreadable_sector.h"
@@ -22,17 +24,12 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
-SharedBytes aligned(ByteView bytes) {
-  Buffer buffer(bytes.size());
-  buffer.append(bytes);
-  return buffer.share();
-}
-
 class StoreTest : public ::testing::TestWithParam<uint64_t> {
  protected:
   void SetUp() override {
     store.reopen();
     write({Promise{.group = 9, .epoch = 1}});
+    for (const auto& [path, content] : snapshot()) salt |= header_starting(content).salt;
   }
 
   void write(std::vector<Record> records) {
@@ -41,8 +38,7 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
   }
 
   Entry entry_at(Index index, size_t size) {
-    const Bytes bytes = random.bytes(size);
-    return {{model.promise.epoch, index}, random.one_in(2) ? SharedBytes(bytes) : aligned(bytes)};
+    return {{model.promise.epoch, index}, SharedBytes(random.bytes(size))};
   }
 
   void append(size_t size) { write({entry_at(model.last().index + 1, size)}); }
@@ -95,20 +91,98 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
   }
 
   std::pair<Path, size_t> find_payload(Index index) {
-    return find_bytes(model.entries[index - model.base.position.index - 1].payload);
-  }
-
-  std::pair<Path, size_t> find_bytes(ByteView bytes) {
-    for (const Path& path : store.segments()) {
-      const size_t offset = text_of(read_file(path)).find(text_of(bytes));
-      if (offset != std::string_view::npos) return {path, offset};
-    }
-    throw Error("those bytes are in no file");
+    return store.find(model.entries[index - model.base.position.index - 1].payload);
   }
 
   void damage_entry(Index index) {
     const auto [path, offset] = find_payload(index);
     write_at(open_file(path, O_WRONLY).get(), bytes_of("damage"), offset);
+  }
+
+  Bytes blank(const Path& path, uint64_t offset, uint64_t size) const {
+    return copy_of(
+        ByteView(blank_sectors(size, {salt, segment_number(path).value(), offset})).first(size));
+  }
+
+  // Only where the file was blank before.
+  void tear_entry(Index index) {
+    const auto [path, offset] = find_payload(index);
+    const uint64_t sector = offset / kSectorSize * kSectorSize;
+    write_at(open_file(path, O_WRONLY).get(), blank(path, sector, kSectorSize), sector);
+  }
+
+  std::map<Path, Bytes> snapshot() const {
+    std::map<Path, Bytes> files;
+    for (const Path& path : store.segments()) files[path] = read_file(path);
+    return files;
+  }
+
+  // What lay under the bytes that the file has now. A new one was blank before any frame came.
+  Bytes underneath(const std::map<Path, Bytes>& before, const Path& path) const {
+    const uint64_t size = std::filesystem::file_size(path);
+    Bytes old = before.contains(path) ? before.at(path) : blank(path, 0, size);
+    old.resize(size);
+    return old;
+  }
+
+  // Power fails with only some sectors of this write on the disk, in any order. Returns whether the
+  // write was lost.
+  bool write_torn(const Record& record, uint64_t lose_one_in) {
+    store.close();
+    const std::map<Path, Bytes> before = snapshot();
+    const simulation::DiskImage earlier = model;
+    store.reopen();
+    write({record});
+    store.close();
+    for (auto& [path, content] : snapshot()) {
+      const Bytes old = underneath(before, path);
+      for (size_t at = 0; at < content.size(); at += kSectorSize) {
+        if (random.one_in(lose_one_in)) std::copy_n(&old[at], kSectorSize, &content[at]);
+      }
+      write_at(open_file(path, O_WRONLY).get(), content, 0);
+    }
+    for (const auto& [path, content] : before) {
+      if (!std::filesystem::exists(path)) replace_file(path, content);
+    }
+    const Recovered found = store.reopen();
+    const bool is_lost = found.entries != model.recover().entries ||
+                         found.promise != model.promise || found.base != model.base ||
+                         found.note != model.note;
+    if (is_lost) model = earlier;
+    expect_intact(found);
+    return is_lost;
+  }
+
+  // Of the frame that holds just this entry.
+  std::pair<Path, FrameHeader> find_frame(Index index) {
+    const auto [path, offset] = find_payload(index);
+    return {path, header_starting(ByteView(read_file(path)).subspan(offset - sizeof(FrameHeader)))};
+  }
+
+  // Appends an entry, in files that were used before, and has `harm` change its frame.
+  void harm_a_last_frame(const std::function<bool(const FrameHeader&, MutableBytes)>& harm) {
+    model.promise.incomplete = false;
+    write({model.promise});
+    for (const uint64_t entries : {12, 0}) {
+      for (uint64_t left = entries + random.below(5); left > 0; --left) append(6000);
+      if (entries > 0) write({Trim{model.recover().entries.back()}});
+    }
+    append(random.spread(20, 80'000));
+    store.close();
+    const auto [path, header] = find_frame(model.last().index);
+    Bytes content = read_file(path);
+    if (!harm(header, MutableBytes(content).subspan(header.offset, header.size()))) {
+      return expect_intact(store.reopen());
+    }
+    write_at(open_file(path, O_WRONLY).get(), content, 0);
+    expect_salvaged(store.reopen(), model.entries.size() - 1);
+  }
+
+  // A sector, a block, or all of it.
+  MutableBytes any_part(MutableBytes frame) {
+    const uint64_t size =
+        std::array<uint64_t, 3>{kSectorSize, kBlockSize, frame.size()}.at(random.below(3));
+    return frame.subspan(random.one_in(2) ? 0 : random.below(frame.size() / size) * size, size);
   }
 
   // The second is begun before the first is known to be durable.
@@ -144,6 +218,7 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
   simulation::Random random{GetParam()};
   simulation::DiskImage model;
   ScratchStore store;
+  uint64_t salt = 0;  // Of the first log.
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StoreTest, ::testing::Values(1, 2));
@@ -156,51 +231,31 @@ TEST_P(StoreTest, KeepsAnyRunOfRecords) {
   }
 }
 
-// Power fails with only some sectors of the last write on the disk, in any order.
 TEST_P(StoreTest, CutsATornTail) {
-  constexpr size_t kSector = 512;
   int torn = 0;
   for (int round = 0; round < 40; ++round) {
     write_any();
-    store.close();
-    std::map<Path, Bytes> before;
-    for (const Path& path : store.segments()) before[path] = read_file(path);
-    const simulation::DiskImage earlier = model;
-    store.reopen();
-    write({any_record()});
-    store.close();
-    for (const Path& path : store.segments()) {
-      Bytes content = read_file(path);
-      before[path].resize(content.size());
-      for (size_t at = 0; at < content.size(); at += kSector) {
-        if (random.one_in(3)) std::copy_n(&before[path][at], kSector, &content[at]);
-      }
-      write_at(open_file(path, O_WRONLY).get(), content, 0);
-    }
-    for (const auto& [path, content] : before) {
-      if (!std::filesystem::exists(path)) replace_file(path, content);
-    }
-    const Recovered found = store.reopen();
-    if (found.entries != model.recover().entries || found.promise != model.promise ||
-        found.base != model.base || found.note != model.note) {
-      model = earlier;
-      ++torn;
-    }
-    expect_intact(found);
+    torn += write_torn(any_record(), 3) ? 1 : 0;
   }
   EXPECT_GT(torn, 10);
 }
 
+// Each attempt finds what the last ones left, and must not complete one of those.
+TEST_P(StoreTest, TearUponTearIsNotDamage) {
+  for (int round = 0; round < 100 && !HasFailure(); ++round) {
+    write_torn(entry_at(model.last().index + 1, random.spread(0, 40'000)), random.spread(2, 40));
+    if (model.entries.size() > 10) write({Trim{model.recover().entries.back()}});
+  }
+}
+
 // Each of two unfinished writes is whole, torn or lost.
 TEST_P(StoreTest, KeepsTheUnfinishedWritesUpToTheFirstThatIsNotWhole) {
-  constexpr size_t kSector = 512;
   int holes = 0;
   // Whether two writes overlap depends on when spare segments are ready, so it may take longer.
   for (int round = 0; round < 54 || (holes <= 3 && round < 540); ++round) {
     append(random.between(0, 9000));
     store.close();
-    std::map<Path, Bytes> before;
-    for (const Path& path : store.segments()) before[path] = read_file(path);
+    const std::map<Path, Bytes> before = snapshot();
     store.reopen();
     std::vector<simulation::DiskImage> models{model};
     uint64_t serial = 0;
@@ -216,8 +271,7 @@ TEST_P(StoreTest, KeepsTheUnfinishedWritesUpToTheFirstThatIsNotWhole) {
     std::array<bool, 2> whole{true, true};
     for (const Path& path : store.segments()) {
       Bytes content = read_file(path);
-      Bytes& old = before[path];
-      old.resize(content.size());
+      const Bytes old = underneath(before, path);
       const auto header_at = [&](size_t at) {
         return header_starting(ByteView(content).subspan(at));
       };
@@ -225,18 +279,18 @@ TEST_P(StoreTest, KeepsTheUnfinishedWritesUpToTheFirstThatIsNotWhole) {
           (std::ranges::mismatch(content, old).in1 - content.begin()) / kBlockSize * kBlockSize;
       if (content == old) continue;
       const FrameHeader first = header_at(at);
-      const FrameHeader second = header_at(at + round_up_to_block(first.size()));
+      const FrameHeader second = header_at(at + first.size());
       if (second.previous != first.checksum || second.overlap == 0) continue;
       for (const int which : {0, 1}) {
         const int fate = which == 0 ? round % 3 : round / 3 % 3;
         const size_t end = at + header_at(at).size();
         const Bytes written(&content[at], content.data() + end);
-        for (size_t sector = at; sector < end; sector += kSector) {
+        for (size_t sector = at; sector < end; sector += kSectorSize) {
           if (fate == 2 || (fate == 1 && random.one_in(2)))
-            std::copy_n(&old[sector], kSector, &content[sector]);
+            std::copy_n(&old[sector], kSectorSize, &content[sector]);
         }
         whole.at(which) = std::equal(written.begin(), written.end(), &content[at]);
-        at = round_up_to_block(end);
+        at = end;
       }
       write_at(open_file(path, O_WRONLY).get(), content, 0);
     }
@@ -251,7 +305,7 @@ TEST_P(StoreTest, AFrameThatFollowedATornOneNeverComesBack) {
   append_two_at_once();
   store.close();
   const Entry first = model.entries[0];
-  damage_entry(1);
+  tear_entry(1);
   model.entries.clear();
   expect_intact(store.reopen());
   write({first});
@@ -264,6 +318,90 @@ TEST_P(StoreTest, ALastFrameInOneSectorCannotBeTorn) {
   store.close();
   damage_entry(2);
   expect_salvaged(store.reopen(), 1);
+}
+
+TEST_P(StoreTest, AFlippedBitInTheLastFrameIsDamage) {
+  for (int round = 0; round < 20 && !HasFailure(); ++round) {
+    harm_a_last_frame([&](const FrameHeader&, MutableBytes frame) {
+      frame[random.spread(0, frame.size() - 1)] ^= 1U << random.below(8);
+      return true;
+    });
+  }
+}
+
+TEST_P(StoreTest, OtherBytesInTheLastFrameAreDamage) {
+  for (int round = 0; round < 20 && !HasFailure(); ++round) {
+    harm_a_last_frame([&](const FrameHeader&, MutableBytes frame) {
+      const MutableBytes part = any_part(frame);
+      if (random.one_in(3)) {
+        std::ranges::copy(frame.first(kSectorSize), frame.last(kSectorSize).begin());
+      } else {
+        std::ranges::copy(random.bytes(part.size()), part.begin());
+      }
+      return true;
+    });
+  }
+}
+
+TEST_P(StoreTest, ZerosInTheLastFrameAreDamageWhereTheFileWasWrittenBefore) {
+  int zeroed = 0;
+  for (int round = 0; zeroed < 20 && round < 400 && !HasFailure(); ++round) {
+    harm_a_last_frame([&](const FrameHeader& header, MutableBytes frame) {
+      if (header.sealed < header.offset + header.size()) return false;
+      std::ranges::fill(any_part(frame), 0);
+      ++zeroed;
+      return true;
+    });
+  }
+  EXPECT_EQ(zeroed, 20);
+}
+
+TEST_P(StoreTest, AFileThatHasLostItsEndIsDamage) {
+  append(1000);
+  append(1000);
+  store.close();
+  const auto [path, header] = find_frame(2);
+  std::filesystem::resize_file(path, header.offset);
+  expect_salvaged(store.reopen(), 1);
+}
+
+TEST_P(StoreTest, DamageToTheFirstOfTwoOverlappingFramesIsNoticed) {
+  append_two_at_once();
+  store.close();
+  damage_entry(1);
+  expect_salvaged(store.reopen(), 0);
+}
+
+// Its neighbours show that no frame was finished there.
+TEST_P(StoreTest, IgnoresABrokenSectorWhereTheNextFrameWouldGo) {
+  for (int i = 0; i < 30; ++i) append(1000);
+  write({Trim{model.recover().entries.back()}});
+  append(1000);
+  store.close();
+  const auto [newest, header] = find_frame(31);
+  for (const Path& path : store.segments()) {
+    const uint64_t next = path == newest ? header.offset + header.size() : 0;
+    if (next == std::filesystem::file_size(path) || next >= header.sealed) continue;
+    write_at(open_file(path, O_WRONLY).get(), bytes_of("damage"), next);
+  }
+  expect_intact(store.reopen());
+}
+
+TEST_P(StoreTest, AFileThatACrashLeftHalfMadeIsDeleted) {
+  store.close();
+  const Path draft = store.folder() / "current/draft";
+  replace_file(draft, Bytes(kBlockSize));
+  expect_intact(store.reopen());
+  store.close();
+  EXPECT_FALSE(exists(draft));
+}
+
+TEST_P(StoreTest, ALostSectorShowsOnceALaterFrameVouchesForIt) {
+  append_two_at_once();
+  append(1000);
+  store.close();
+  tear_entry(1);
+  expect_salvaged(store.reopen(), 0);
 }
 
 TEST_P(StoreTest, DamageToAnOverlappedFrameShowsOnceALaterOneVouchesForIt) {
@@ -307,7 +445,7 @@ TEST_P(StoreTest, AnUnreadableFrameThatHoldsOnlyANoteIsDamage) {
     append(1000);
     const simulation::DiskImage before = model;
     write({Note{random.bytes(40)}});
-    const auto [path, offset] = find_bytes(model.note);
+    const auto [path, offset] = store.find(model.note);
     for (int i = 0; i < entries_after; ++i) append(1000);
     store.close();
     const Bytes lost = std::exchange(model, before).note;
@@ -383,7 +521,7 @@ TEST_P(StoreTest, RefusesAnotherFormatVersion) {
   label.checksum = hash_of(encode(label));
   store.close();
   replace_file(store.folder() / "current/label", encode(label));
-  EXPECT_THAT([&] { store.reopen(); }, ThrowsMessage<Error>(HasSubstr("format version 3")));
+  EXPECT_THAT([&] { store.reopen(); }, ThrowsMessage<Error>(HasSubstr("format version 4")));
 }
 
 TEST_P(StoreTest, DamageFoundByAReadIsAFailure) {
@@ -527,7 +665,7 @@ TEST_P(StoreTest, SpareFilesGiveWayToFramesThatLengthenOthers) {
 }
 
 TEST_P(StoreTest, ALargePayloadIsReadBackAligned) {
-  write({entry_at(1, 100), entry_at(2, kLargePayload + 1), entry_at(3, kLargePayload + 1)});
+  write({entry_at(1, 100), entry_at(2, 64 * kKiB + 1), entry_at(3, 64 * kKiB + 1)});
   for (const Entry& entry : store.read(2, 3)) {
     EXPECT_TRUE(process_pool().offset_of(entry.payload).value_or(1) % kBlockSize == 0);
   }
@@ -541,13 +679,14 @@ TEST_P(StoreTest, RecoveryWaitsForTheWriteOfAKilledProcess) {
   EXPECT_NE(::flock(unfinished.get(), LOCK_EX | LOCK_NB), 0);
   store.close();
   ASSERT_EQ(::flock(unfinished.get(), LOCK_SH), 0);
-  damage_entry(1);
+  const Bytes content = read_file(path);
+  tear_entry(1);
   auto recovery = std::async(std::launch::async, [&] {
     EventLoop loop;
     return Store(store.folder(), loop).take_recovered();
   });
   EXPECT_EQ(recovery.wait_for(50ms), std::future_status::timeout);
-  write_at(unfinished.get(), model.entries[0].payload, offset);
+  write_at(unfinished.get(), content, 0);
   unfinished.reset();
   EXPECT_EQ(recovery.get().entries, model.recover().entries);
 }
@@ -579,24 +718,18 @@ TEST_P(StoreTest, WritesThatQueueShareBlocks) {
   EXPECT_EQ(store.reopen().entries.size(), 2000);
 }
 
-TEST(FrameBuilder, RefersToWholeBlocksOfALargePayloadAndWritesNothingThatLiesBesideIt) {
+TEST(FrameBuilder, WritesNothingThatLayInMemoryBefore) {
   constexpr uint8_t kStale = 0xee;
-  std::ranges::fill(Buffer(64 * kKiB).room(), kStale);
-  Buffer buffer(2 * kLargePayload);
-  std::ranges::fill(buffer.room(), kStale);
-  buffer.append(Bytes(kLargePayload + 100, 1));
-
+  std::ranges::fill(Buffer(2 * kBlockSize).room(), kStale);
+  const Bytes payload(kBlockSize, 1);
   FrameBuilder builder;
-  builder.add_payload(SharedBytes(Bytes(10, 2)));
-  EXPECT_EQ(builder.add_payload(buffer.share()), kBlockSize);
+  EXPECT_EQ(builder.add_payload(payload), sizeof(FrameHeader));
   FrameHeader header;
-  const std::vector<SharedBytes> pieces = std::move(builder).finish(header);
-  ASSERT_EQ(pieces.size(), 3);
-  EXPECT_EQ(pieces[1].data(), buffer.data());
-  EXPECT_EQ(pieces[1].size(), kLargePayload);
-  EXPECT_EQ(std::ranges::count(ByteView(pieces[0]).subspan(sizeof header + 10), 0),
-            kBlockSize - sizeof header - 10);
-  EXPECT_EQ(std::ranges::count(pieces[2], 0), kBlockSize - 100);
+  const SharedBytes sectors = std::move(builder).finish(header, 0);
+  ASSERT_EQ(sectors.size(), 2 * kBlockSize);
+  Bytes padding(content_before(sectors.size()) - header.content_size());
+  copy_content(sectors, header.content_size(), padding);
+  EXPECT_EQ(padding, Bytes(padding.size()));
 }
 
 // After a failed write, Linux's cache may hold what the disk does not.

@@ -17,7 +17,7 @@ struct Location {
 
 struct CatalogEntry {
   Base base;
-  Location payload;
+  Location payload;  // Its offset counts only the content of the file's sectors.
   uint64_t size = 0;
 };
 

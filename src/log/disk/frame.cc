@@ -9,34 +9,35 @@
 
 namespace understudy::log {
 
-static_assert(std::endian::native == std::endian::little && sizeof(FrameHeader) == 56);
+static_assert(std::endian::native == std::endian::little && sizeof(FrameHeader) == 64);
 
 uint64_t checksum_of(const FrameHeader& header, ByteView records) {
-  const ByteView bytes(reinterpret_cast<const uint8_t*>(&header), sizeof header);
-  return hash_of(records, hash_of(bytes.subspan(sizeof header.checksum)));
+  return hash_of(records, hash_of(header.bytes().subspan(sizeof header.checksum)));
 }
 
-std::optional<Frame> frame_at(ByteView file, uint64_t offset, uint64_t salt) {
-  return frame_starting(file.subspan(std::min(offset, file.size())), offset, salt);
-}
-
-std::optional<Frame> frame_starting(ByteView rest, uint64_t offset, uint64_t salt) {
+std::optional<Frame> frame_starting(ByteView rest, const Address& address) {
   Frame frame{header_starting(rest)};
   const FrameHeader& header = frame.header;
-  if (header.salt != salt || header.offset != offset || header.size() > rest.size()) return {};
-  const ByteView records = rest.subspan(header.records_start, header.records_size);
+  if (header.salt != address.salt || header.offset != address.offset) return {};
+  if (header.size() > rest.size() || header.records_start < sizeof header) return {};
+  for (uint64_t at = 0; at < header.size(); at += kSectorSize) {
+    if (tag_of(rest.subspan(at), address + at) != header.tag()) return {};
+  }
+  const Buffer buffer(header.content_size());
+  const MutableBytes content = buffer.room().first(header.content_size());
+  copy_content(rest, 0, content);
+  const ByteView records = content.subspan(header.records_start);
   if (checksum_of(header, records) != header.checksum) return {};
   uint64_t at = sizeof header;
   for (Reader reader(records); !reader.empty();) {
     Frame::Item& item = frame.items.emplace_back(Frame::Item{reader.read<StoredRecord>()});
     const auto* entry = std::get_if<StoredEntry>(&item.record);
     if (!entry) continue;
-    at = payload_start(at, entry->size);
-    if (at > header.records_start || entry->size > header.records_start - at) {
+    if (entry->size > header.records_start - at) {
       throw DecodeError("a payload lies outside its frame");
     }
-    if (hash_of(rest.subspan(at, entry->size)) != entry->hash) return {};
-    item.payload = offset + at;
+    if (hash_of(content.subspan(at, entry->size)) != entry->hash) return {};
+    item.payload = content_before(address.offset) + at;
     at += entry->size;
   }
   return frame;

@@ -1,32 +1,20 @@
 // The log's stored format. A segment file is a run of frames, each one write of whole blocks, so
 // that no write touches a block that holds an earlier one. A frame is a header, the payloads of its
-// entries, and its records. docs/formats.md has the layout.
+// entries, and its records, as the content of sealed sectors. docs/formats.md has the layout.
 #pragma once
 
 #include <optional>
 #include <variant>
 #include <vector>
 
-#include "base/buffer.h"
 #include "base/codec.h"
 #include "base/files.h"
+#include "log/disk/sectors.h"
 #include "log/requests.h"
 
 namespace understudy::log {
 
-inline constexpr uint32_t kFormatVersion = 2;
-inline constexpr uint64_t kBlockSize = Buffer::kBlockSize;
-// Such a payload starts on a block boundary, so that it is written and read with no copy.
-inline constexpr uint64_t kLargePayload = 64 * kKiB;
-
-inline uint64_t round_up_to_block(uint64_t size) {
-  return (size + kBlockSize - 1) / kBlockSize * kBlockSize;
-}
-
-// Where a payload of this size goes, if what comes before it ends at `offset`.
-inline uint64_t payload_start(uint64_t offset, uint64_t size) {
-  return size >= kLargePayload ? round_up_to_block(offset) : offset;
-}
+inline constexpr uint32_t kFormatVersion = 3;
 
 struct StoredEntry {
   Base base;
@@ -44,14 +32,23 @@ struct Opening {
 
 using StoredRecord = std::variant<Promise, StoredEntry, Reset, Trim, Opening, Note>;
 
+// What a frame's tag says of its place. Recovery knows that even if the frame's header is lost.
+inline uint32_t place_after(uint64_t previous_checksum) {
+  return static_cast<uint32_t>(previous_checksum) | 1;
+}
+
 struct FrameHeader {
-  uint64_t size() const { return uint64_t{records_start} + records_size; }
+  Tag tag() const { return {place_after(previous), life}; }
+  uint64_t content_size() const { return uint64_t{records_start} + records_size; }
+  uint64_t size() const { return stored_size(content_size()); }
+  ByteView bytes() const { return {reinterpret_cast<const uint8_t*>(this), sizeof *this}; }
 
   uint64_t checksum = 0;  // Of the rest of the header and the records.
   uint64_t salt = 0;      // Random for each log, so that no payload can pass for a frame.
   uint64_t sequence = 0;  // Of the segment. It tells a frame from what a recycled file held before.
   uint64_t offset = 0;    // Of the frame in its file.
   uint64_t previous = 0;  // The checksum of the frame before, in this segment or the last.
+  uint64_t sealed = 0;    // As in SegmentFile, when it was begun.
   uint32_t overlap = 0;   // How many bytes before it were still being written when it was begun.
   uint32_t life = 0;      // Random for each start, so that nothing left by a crash joins a new run.
   uint32_t records_start = 0;
@@ -63,19 +60,17 @@ uint64_t checksum_of(const FrameHeader& header, ByteView records);
 struct Frame {
   struct Item {
     StoredRecord record;
-    uint64_t payload = 0;  // For an entry, the offset in the file.
+    uint64_t payload = 0;  // For an entry, where it lies in the file's content.
   };
 
-  uint64_t end() const { return header.offset + round_up_to_block(header.size()); }
+  uint64_t end() const { return header.offset + header.size(); }
 
   FrameHeader header;
   std::vector<Item> items;
 };
 
-// The intact frame at `offset` in a file's content, if there is one.
-std::optional<Frame> frame_at(ByteView file, uint64_t offset, uint64_t salt);
-// The same, given the content from `offset` on.
-std::optional<Frame> frame_starting(ByteView rest, uint64_t offset, uint64_t salt);
+// The intact frame at the start of `rest`, which was read from that address, if there is one.
+std::optional<Frame> frame_starting(ByteView rest, const Address& address);
 // Unchecked, and all defaults if `rest` is too short.
 FrameHeader header_starting(ByteView rest);
 

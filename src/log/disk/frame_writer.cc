@@ -31,23 +31,11 @@ void FrameWriter::start(PlacedFrame frame) {
   submit_next();
 }
 
-void FrameWriter::prepare_rest(io_uring_sqe* request) {
-  rest_.clear();
-  uint64_t to_skip = written_;
-  for (const SharedBytes& piece : frame_->pieces) {
-    const uint64_t skipped = std::min(to_skip, piece.size());
-    to_skip -= skipped;
-    if (skipped == piece.size()) continue;
-    rest_.push_back({const_cast<uint8_t*>(piece.data()) + skipped, piece.size() - skipped});
-  }
-  io_uring_prep_writev(request, frame_->descriptor, rest_.data(), rest_.size(),
-                       frame_->start.offset + written_);
-}
-
 void FrameWriter::submit_next() {
   io_uring_sqe* request = io_uring_get_sqe(&ring_);
-  if (written_ < frame_->size) {
-    prepare_rest(request);
+  if (const ByteView rest = ByteView(frame_->sectors).subspan(written_); !rest.empty()) {
+    io_uring_prep_write(request, frame_->descriptor, rest.data(), rest.size(),
+                        frame_->start.offset + written_);
   } else {
     io_uring_prep_fsync(request, frame_->descriptor, IORING_FSYNC_DATASYNC);
   }
@@ -61,7 +49,7 @@ void FrameWriter::submit_next() {
 // Returns the error that a request's result stands for, or zero.
 int FrameWriter::count_result(int result) {
   if (result < 0) return -result;
-  if (written_ == frame_->size) {
+  if (is_written()) {
     needs_sync_ = false;
   } else if (result == 0) {
     return EIO;
@@ -75,7 +63,7 @@ std::optional<PlacedFrame> FrameWriter::take_durable() {
     error_ = count_result(done->res);
     io_uring_cqe_seen(&ring_, done);
     in_kernel_ = false;
-    if (written_ == frame_->size && !needs_sync_) return std::exchange(frame_, std::nullopt);
+    if (is_written() && !needs_sync_) return std::exchange(frame_, std::nullopt);
     if (error_ == 0) submit_next();
   }
   if (error_ != 0) throw SystemError(error_, "cannot write to disk");

@@ -26,7 +26,7 @@ class FrameWriter {
   std::optional<PlacedFrame> take_durable();
 
  private:
-  void prepare_rest(io_uring_sqe* request);
+  bool is_written() const { return written_ == frame_->sectors.size(); }
   void submit_next();
   int count_result(int result);
 
@@ -37,7 +37,6 @@ class FrameWriter {
   uint64_t written_ = 0;
   // Before Linux 6.1.64, ext4 stores a file's new size only after the sync that O_DSYNC asks for.
   bool needs_sync_ = false;
-  std::vector<iovec> rest_;
   bool in_kernel_ = false;
   int error_ = 0;
 };

@@ -3,11 +3,29 @@
 #include <fcntl.h>
 
 namespace understudy::log {
+namespace {
+
+// A large one goes into the pool, where the runtime can read it with no further copy.
+SharedBytes payload_at(ByteView sectors, uint64_t from, uint64_t size) {
+  if (size < 64 * kKiB) {
+    Bytes bytes(size);
+    copy_content(sectors, from, bytes);
+    return SharedBytes(std::move(bytes));
+  }
+  Buffer buffer(size);
+  copy_content(sectors, from, buffer.room().first(size));
+  buffer.fill(size);
+  return buffer.share();
+}
+
+}  // namespace
 
 void read_run(const Path& folder, const Run& run, std::vector<Entry>& into) {
   const Path path = segment_path(folder, run.file);
-  const uint64_t start = run.entries.front().payload.offset / kBlockSize * kBlockSize;
-  const uint64_t size = run.entries.back().payload.offset + run.entries.back().size - start;
+  const CatalogEntry& last = run.entries.back();
+  const uint64_t start =
+      offset_of_content(run.entries.front().payload.offset) / kBlockSize * kBlockSize;
+  const uint64_t size = stored_size(last.payload.offset + last.size) - start;
   SharedBytes blocks;
   try {
     blocks = read_blocks(open_segment(path, O_RDONLY), start, size);
@@ -17,11 +35,8 @@ void read_run(const Path& folder, const Run& run, std::vector<Entry>& into) {
   if (blocks.size() < size) throw Error("{} is cut short", path.string());
   Base previous = run.previous;
   for (const CatalogEntry& stored : run.entries) {
-    const ByteView payload = ByteView(blocks).subspan(stored.payload.offset - start, stored.size);
-    // A small payload would keep far more memory alive than it uses.
-    Entry entry{stored.base.position, payload.size() >= kLargePayload
-                                          ? blocks.share(payload)
-                                          : SharedBytes(copy_of(payload))};
+    Entry entry{stored.base.position,
+                payload_at(blocks, stored.payload.offset - content_before(start), stored.size)};
     previous = extend(previous, entry);
     if (previous != stored.base) {
       throw Error("entry {} in {} fails its checksum", entry.position.index, path.string());

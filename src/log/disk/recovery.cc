@@ -8,13 +8,13 @@
 
 #include "base/hash.h"
 #include "base/unreadable.h"
+#include "log/disk/remnant.h"
 
 namespace understudy::log {
 namespace {
 
 constexpr std::string_view kLabelFile = "label";
 constexpr std::string_view kLabelName = "understudy log";
-constexpr uint64_t kSectorSize = 512;  // A disk writes this much whole, or not at all.
 
 // Every format version keeps this as it is.
 struct Label {
@@ -71,12 +71,7 @@ class Surveyor {
       file.size = std::filesystem::file_size(segment_path(folder_, file.number));
       by_sequence.emplace(sequence, file);
     }
-    for (const auto& [sequence, file] : by_sequence) {
-      const ByteView content = load(file, file.size);
-      const uint64_t end = replay(file, sequence, content);
-      if (end == 0) survey_.spares.push_back(file);
-      note_strays(content, end);
-    }
+    for (const auto& [sequence, file] : by_sequence) replay(file, sequence, load(file, file.size));
     judge();
     if (!unreadable_.empty()) survey_.damage = unreadable_;
   }
@@ -112,10 +107,13 @@ class Surveyor {
     return header_starting(load(file, kBlockSize)).sequence;
   }
 
-  // Applies the segment's unbroken run of frames, and returns where that ends.
-  uint64_t replay(const SegmentFile& file, uint64_t sequence, ByteView content) {
+  Address start_of(const SegmentFile& file) const { return {survey_.salt, file.number, 0}; }
+
+  // Applies the segment's unbroken run of frames, and notes what lies behind it.
+  void replay(SegmentFile file, uint64_t sequence, ByteView content) {
     uint64_t end = 0;
-    while (const std::optional<Frame> frame = frame_at(content, end, survey_.salt)) {
+    uint64_t known_sealed = kBlockSize;
+    while (const auto frame = frame_starting(content.subspan(end), start_of(file) + end)) {
       if (frame->header.sequence != sequence) break;
       if (frame->header.previous != survey_.last_checksum) {
         if (end != 0) break;
@@ -123,18 +121,28 @@ class Surveyor {
       }
       apply(*frame);
       survey_.last_checksum = frame->header.checksum;
+      known_sealed = frame->header.sealed;
       end = frame->end();
     }
-    if (end != 0) survey_.segments[sequence] = {file, end};
-    if (cannot_be_torn(content, sequence, end)) vouched_ = std::max(vouched_, {sequence, end + 1});
-    return end;
+    file.sealed = end;
+    while (!looks_unwritten(content.subspan(file.sealed))) file.sealed += kSectorSize;
+    const Remnant next(content.subspan(end), start_of(file) + end, known_sealed);
+    if (end == 0) {
+      survey_.spares.push_back(file);
+      in_spares_.push_back(next);
+    } else {
+      survey_.segments[sequence] = {file, end};
+      after_newest_ = next;
+    }
+    note_strays(file, content, end);
   }
 
-  // Whether the bad frame there is the log's next, and lies in one sector.
-  bool cannot_be_torn(ByteView content, uint64_t sequence, uint64_t offset) const {
-    const FrameHeader header = header_starting(content.subspan(std::min(offset, content.size())));
-    return header.salt == survey_.salt && header.sequence == sequence &&
-           header.previous == survey_.last_checksum && header.size() <= kSectorSize;
+  // The log's next frame would follow its last, or start any other file.
+  bool next_frame_is_damaged() const {
+    const auto is_it = [this](const Remnant& remnant) {
+      return remnant.may_be_damaged_frame(place_after(survey_.last_checksum));
+    };
+    return (after_newest_ && is_it(*after_newest_)) || std::ranges::any_of(in_spares_, is_it);
   }
 
   // Segments before a break do not matter if they turn out to have been trimmed.
@@ -151,9 +159,9 @@ class Surveyor {
     }
   }
 
-  void note_strays(ByteView content, uint64_t offset) {
+  void note_strays(const SegmentFile& file, ByteView content, uint64_t offset) {
     while (offset < content.size()) {
-      const std::optional<Frame> frame = frame_at(content, offset, survey_.salt);
+      const auto frame = frame_starting(content.subspan(offset), start_of(file) + offset);
       if (frame)
         vouched_ = std::max(vouched_, {frame->header.sequence, offset - frame->header.overlap});
       offset = frame ? frame->end() : offset + kBlockSize;
@@ -163,8 +171,9 @@ class Surveyor {
   void judge() {
     Catalog& catalog = survey_.catalog;
     const auto newest = survey_.segments.rbegin();
-    if (vouched_ >
-        (survey_.segments.empty() ? Location() : Location{newest->first, newest->second.end})) {
+    const Location end =
+        survey_.segments.empty() ? Location() : Location{newest->first, newest->second.end};
+    if (vouched_ > end || next_frame_is_damaged()) {
       survey_.damage = "a record fails its checksum, and no loss of power explains that";
     }
     if (catalog.is_complete()) return;
@@ -181,6 +190,8 @@ class Surveyor {
   Buffer buffer_;
   Catalog before_break_;
   std::string unreadable_;
+  std::optional<Remnant> after_newest_;
+  std::vector<Remnant> in_spares_;
   Location vouched_;  // The most that was durable, by the intact frames that no run reaches.
 };
 

@@ -1,8 +1,8 @@
 // Reads a log's folder at start-up, and tells a torn tail from damage.
 //
-// Each frame says how much of the log was durable when it was begun. A bad frame that no intact one
-// vouches for was torn by a crash, and never acknowledged; any other hole in the live log is
-// damage. So is any sector that cannot be read.
+// The first bad frame was torn by a crash, and never acknowledged, if its sectors show that. It is
+// damage if they do not, or if an intact frame says that it was durable. So is any other hole in
+// the live log, and any sector that cannot be read.
 #pragma once
 
 #include <map>

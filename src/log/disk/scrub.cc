@@ -38,8 +38,8 @@ uint64_t Scrub::sound_bytes(const Segment& segment) const try {
   const uint64_t first_size = header_starting(content).size();
   if (first_size > content.size()) content = load(first_size);
   for (uint64_t sound = 0;;) {
-    const auto frame =
-        frame_starting(ByteView(content).subspan(sound), reached_.offset + sound, log_.salt());
+    const auto frame = frame_starting(ByteView(content).subspan(sound),
+                                      {log_.salt(), segment.file.number, reached_.offset + sound});
     if (!frame || frame->header.sequence != reached_.sequence) return sound;
     sound = frame->end() - reached_.offset;
   }

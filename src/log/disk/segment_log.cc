@@ -38,7 +38,7 @@ Run locate(const Catalog& catalog, const std::map<uint64_t, Segment>& segments, 
   for (Index index = first; index <= last; ++index) {
     const CatalogEntry* entry = catalog.find(index);
     if (!entry || entry->payload.sequence != start->payload.sequence ||
-        entry->payload.offset + entry->size > segment.end ||
+        entry->payload.offset + entry->size > content_before(segment.end) ||
         entry->payload.offset - start->payload.offset > kReadTarget) {
       break;
     }
@@ -55,7 +55,7 @@ SegmentLog::SegmentLog(const Path& folder, Survey survey, uint64_t smallest_segm
       last_checksum_(survey.last_checksum),
       catalog_(std::move(survey.catalog)),
       segments_(std::move(survey.segments)),
-      pool_(folder, smallest_segment, largest_segment, survey.spares, survey.next_number) {
+      pool_(folder, salt_, smallest_segment, largest_segment, survey.spares, survey.next_number) {
   if (segments_.empty()) {
     const std::optional<SegmentFile> spare = pool_.take();
     start_segment(spare ? *spare : pool_.create(smallest_segment));
@@ -90,7 +90,7 @@ uint64_t SegmentLog::overhead_bound() const {
 
 bool SegmentLog::has_room_for(uint64_t bytes) const {
   const auto& [sequence, segment] = *segments_.rbegin();
-  return sequence > condemned_ && segment.end + overlap_ + bytes <= segment.file.size;
+  return sequence > condemned_ && segment.end + overlap_ + stored_size(bytes) <= segment.file.size;
 }
 
 // A frame that is large for its segment runs over the end, or much of each file would stay unused.
@@ -129,7 +129,8 @@ PlacedFrame SegmentLog::place(std::span<const Record> records) {
     const StoredRecord stored = stored_form(record, catalog_);
     builder.add(stored);
     const auto* entry = std::get_if<Entry>(&record);
-    const Location payload{sequence, entry ? offset + builder.add_payload(entry->payload) : 0};
+    const Location payload{
+        sequence, entry ? content_before(offset) + builder.add_payload(entry->payload) : 0};
     const std::lock_guard lock(mutex_);
     catalog_.apply(stored, payload);
   }
@@ -137,34 +138,36 @@ PlacedFrame SegmentLog::place(std::span<const Record> records) {
                      .sequence = sequence,
                      .offset = offset,
                      .previous = last_checksum_,
+                     .sealed = segment.file.sealed,
                      .overlap = static_cast<uint32_t>(overlap_),
                      .life = life_};
-  std::vector<SharedBytes> pieces = std::move(builder).finish(header);
-  INVARIANT(header.size() <= bound);
-  const uint64_t size = round_up_to_block(header.size());
+  SharedBytes sectors = std::move(builder).finish(header, segment.file.number);
+  INVARIANT(header.content_size() <= bound);
+  const uint64_t size = sectors.size();
   last_checksum_ = header.checksum;
   overlap_ += size;
   const bool lengthens_file = offset + size > segment.file.size;
   if (lengthens_file) lengthen_newest(offset + size);
   return {pool_.descriptor_of(segment.file),
           {sequence, offset},
-          size,
-          std::move(pieces),
+          std::move(sectors),
           count,
           oldest_needed(),
           lengthens_file};
 }
 
 void SegmentLog::became_durable(const PlacedFrame& frame) {
+  const uint64_t size = frame.sectors.size();
   {
     const std::lock_guard lock(mutex_);
     Segment& segment = segments_.at(frame.start.sequence);
     INVARIANT(segment.end == frame.start.offset);
-    segment.end += frame.size;
+    segment.end += size;
+    segment.file.sealed = std::max(segment.file.sealed, segment.end);
   }
-  overlap_ -= frame.size;
-  used_bytes_ += frame.size;
-  written_bytes_ += frame.size;
+  overlap_ -= size;
+  used_bytes_ += size;
+  written_bytes_ += size;
   release_before(frame.oldest_needed);
   pool_.provide_for(used_bytes_);
 }

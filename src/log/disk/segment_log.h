@@ -14,8 +14,7 @@ namespace understudy::log {
 struct PlacedFrame {
   int descriptor = -1;
   Location start;
-  uint64_t size = 0;
-  std::vector<SharedBytes> pieces;
+  SharedBytes sectors;
   size_t records = 0;
   uint64_t oldest_needed = 0;  // The segments before this one are free once it is durable.
   bool lengthens_file = false;

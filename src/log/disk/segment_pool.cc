@@ -13,8 +13,10 @@ namespace understudy::log {
 namespace {
 
 constexpr std::string_view kExtension = ".segment";
+// A file is given its name once it is filled, so that a crash leaves none that looks damaged.
+constexpr std::string_view kDraft = "draft";
 // Small enough that a commit never waits long behind one step.
-constexpr uint64_t kZeroingStep = 256 * kKiB;
+constexpr uint64_t kFillingStep = 256 * kKiB;
 // Longer than any log goes between trims.
 constexpr Duration kLongestDisuse = 1h;
 // The oldest, the newest and a spare are partly unused, and must fit in the room too.
@@ -36,12 +38,14 @@ std::optional<uint64_t> segment_number(const Path& path) {
   return number;
 }
 
-SegmentPool::SegmentPool(Path folder, uint64_t smallest, uint64_t largest,
+SegmentPool::SegmentPool(Path folder, uint64_t salt, uint64_t smallest, uint64_t largest,
                          const std::vector<SegmentFile>& spares, uint64_t next_number)
     : folder_(std::move(folder)),
+      salt_(salt),
       smallest_(smallest),
       largest_(largest),
       next_number_(next_number) {
+  ::unlink((folder_ / kDraft).c_str());
   for (const SegmentFile& file : spares) {
     open(file);
     keep(file);
@@ -77,23 +81,27 @@ std::optional<SegmentFile> SegmentPool::take() {
 }
 
 SegmentFile SegmentPool::create(uint64_t size, bool in_haste) {
-  SegmentFile file{next_number_++, 0};
+  SegmentFile file{next_number_++};
+  const Path draft = folder_ / kDraft;
   const Path path = segment_path(folder_, file.number);
+  size = round_up_to_block(size);
   try {
-    const Fd fd = open_segment(path, O_WRONLY | O_CREAT | O_TRUNC);
-    if (in_haste && ::fallocate(fd.get(), 0, 0, static_cast<off_t>(size)) == 0) file.size = size;
-    const Buffer zeros(kZeroingStep);
-    std::ranges::fill(zeros.room(), 0);
-    while (file.size < size && !closing_) {
-      const ByteView step =
-          zeros.room().first(round_up_to_block(std::min(kZeroingStep, size - file.size)));
-      write_at(fd.get(), step, file.size);
-      file.size += step.size();
+    const Fd fd = open_segment(draft, O_WRONLY | O_CREAT | O_TRUNC);
+    const bool is_reserved = in_haste && ::fallocate(fd.get(), 0, 0, static_cast<off_t>(size)) == 0;
+    const uint64_t to_fill = is_reserved ? kBlockSize : size;
+    while (file.sealed == 0 || (file.sealed < to_fill && !closing_)) {
+      const SharedBytes step = blank_sectors(std::min(kFillingStep, to_fill - file.sealed),
+                                             {salt_, file.number, file.sealed});
+      write_at(fd.get(), step, file.sealed);
+      file.sealed += step.size();
     }
-    must(::fsync(fd.get()), "cannot sync {}", path.string());
+    file.size = is_reserved ? size : file.sealed;
+    must(::fsync(fd.get()), "cannot sync {}", draft.string());
+    must(::rename(draft.c_str(), path.c_str()), "cannot rename {}", draft.string());
     sync_directory(folder_);
     open(file);
   } catch (const Error&) {
+    ::unlink(draft.c_str());
     ::unlink(path.c_str());
     throw;
   }
@@ -109,8 +117,8 @@ void SegmentPool::provide_for(uint64_t log_bytes) {
   worker_.submit([this, size] { grow(size); });
 }
 
-// Zeros double what a growing log writes. When it grows fast, that costs its commits more than the
-// file system's journal does.
+// Filling doubles what a growing log writes. When it grows fast, that costs its commits more than
+// the file system's journal does.
 void SegmentPool::grow(uint64_t size) {
   std::optional<SegmentFile> file;
   try {

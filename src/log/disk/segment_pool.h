@@ -1,5 +1,5 @@
-// Segment files that are ready to be written: trimmed ones, and new ones filled with zeros in the
-// background. A write into allocated blocks needs no commit of the file system's journal.
+// Segment files that are ready to be written: trimmed ones, and new ones filled with blank sectors
+// in the background. A write into allocated blocks needs no commit of the file system's journal.
 #pragma once
 
 #include <atomic>
@@ -19,6 +19,8 @@ namespace understudy::log {
 struct SegmentFile {
   uint64_t number = 0;
   uint64_t size = 0;
+  // Sectors have been written up to here, for good, so zeros there are damage. At least one block.
+  uint64_t sealed = 0;
 };
 
 Path segment_path(const Path& folder, uint64_t number);
@@ -26,7 +28,7 @@ std::optional<uint64_t> segment_number(const Path& path);
 
 class SegmentPool {
  public:
-  SegmentPool(Path folder, uint64_t smallest, uint64_t largest,
+  SegmentPool(Path folder, uint64_t salt, uint64_t smallest, uint64_t largest,
               const std::vector<SegmentFile>& spares, uint64_t next_number);
   ~SegmentPool() { closing_ = true; }
 
@@ -37,7 +39,7 @@ class SegmentPool {
 
   // Never waits.
   std::optional<SegmentFile> take();
-  // Makes a file on the caller's thread. In haste it only reserves the blocks, if it can.
+  // Makes a file on the caller's thread. In haste it only reserves the later blocks, if it can.
   SegmentFile create(uint64_t size, bool in_haste = false);
   // Grows the pool, in proportion to the size of the log and to its room.
   void provide_for(uint64_t log_bytes);
@@ -59,6 +61,7 @@ class SegmentPool {
   void grow(uint64_t size);
 
   const Path folder_;
+  const uint64_t salt_;
   const uint64_t smallest_;
   const uint64_t largest_;
   std::atomic<uint64_t> next_number_;

@@ -104,6 +104,20 @@ TEST_F(SetAside, TakesBackNoPromiseThatWasMadeSince) {
   expect_whole(later);
 }
 
+TEST_F(SetAside, RemembersThatItsFloorIsBorrowed) {
+  const Promise borrowing{.group = 9, .epoch = 3, .floor = {4, 9}, .borrowed = true};
+  store.reopen();
+  store.write({borrowing});
+  store.close();
+  {
+    const UnreadableSector sector = lose_a_frame();
+    store.reopen();
+    store.write({Promise{.group = 9, .epoch = 3, .incomplete = true}});
+    store.close();
+  }
+  expect_whole(borrowing);
+}
+
 TEST_F(SetAside, DoesNotReplaceTheEntriesOfALaterEpoch) {
   {
     const UnreadableSector sector = lose_a_frame();

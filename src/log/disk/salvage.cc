@@ -44,6 +44,7 @@ Merged merge(const std::vector<Version>& versions) {
       } else {
         sum.floor = std::max(before.floor, promise.floor);
         sum.incomplete = before.incomplete;
+        sum.borrowed = before.borrowed || promise.borrowed;
         if (before.incomplete) merged.note_from = merged.entries_from;
       }
     }

@@ -609,6 +609,43 @@ TEST_P(StoreTest, ASizeThatCannotBeSyncedIsNeverAcknowledged) {
   EXPECT_THAT([&] { append(100 * kKiB); }, ThrowsMessage<Error>(HasSubstr("Input/output error")));
 }
 
+TEST_P(StoreTest, TriesAgainWhenTheKernelIsShortOfSomething) {
+  FaultyRing ring;
+  for (const int error : {EAGAIN, EINTR, EBUSY, ENOMEM}) {
+    ring.refusals = {error, error, 0, error};
+    append(200 * kKiB);
+    append(1000);
+    EXPECT_THAT(ring.refusals, ::testing::IsEmpty());
+  }
+  // A request is cancelled if no thread can be made for it.
+  for (const int error : {EAGAIN, EINTR, ECANCELED}) {
+    ring.failures = {error, error, 0, error};
+    append(400 * kKiB);
+    append(1000);
+    EXPECT_THAT(ring.failures, ::testing::IsEmpty());
+  }
+  store.close();
+  ring.drop_unsynced_sizes();
+  expect_intact(store.reopen());
+}
+
+TEST_P(StoreTest, ASecondWriteThatWasRefusedFollowsTheFirst) {
+  FaultyRing ring;
+  ring.refusals = {0, EAGAIN};
+  append_two_at_once();
+  expect_intact(store.reopen());
+}
+
+TEST_P(StoreTest, ADamagedLogIsCopiedThoughTheKernelRefusesAWrite) {
+  append(1000);
+  append(1000);
+  store.close();
+  damage_entry(2);
+  FaultyRing ring;
+  ring.refusals = {EAGAIN, 0, EAGAIN};
+  expect_salvaged(store.reopen(), 1);
+}
+
 TEST_P(StoreTest, ReusesItsFiles) {
   write({Note{random.bytes(40)}});
   for (int cycle = 0; cycle < 20; ++cycle) {
@@ -730,6 +767,16 @@ TEST(FrameBuilder, WritesNothingThatLayInMemoryBefore) {
   Bytes padding(content_before(sectors.size()) - header.content_size());
   copy_content(sectors, header.content_size(), padding);
   EXPECT_EQ(padding, Bytes(padding.size()));
+}
+
+TEST(Store, ARefusalThatLastsIsAFailure) {
+  ScratchStore store;
+  store.reopen();
+  FaultyRing ring;
+  ring.refusals.assign(1'000'000, EAGAIN);
+  EXPECT_THAT([&] { store.write({Promise{.group = 9}}); },
+              ThrowsMessage<Error>(HasSubstr("temporarily unavailable")));
+  EXPECT_LT(ring.refusals.size(), 999'999);
 }
 
 // After a failed write, Linux's cache may hold what the disk does not.

@@ -3,6 +3,19 @@
 #include <sys/epoll.h>
 
 namespace understudy::log {
+namespace {
+
+constexpr Duration kRetryGap = 1ms;
+// Meanwhile the disk counts as slow. After that the operator should hear why.
+constexpr Duration kPatience = 5s;
+
+// None of these says anything about the disk. The kernel cancels a request that it has no thread
+// for.
+bool may_pass(int error) {
+  return error == EAGAIN || error == EINTR || error == EBUSY || error == ECANCELED;
+}
+
+}  // namespace
 
 FrameWriter::FrameWriter(EventLoop& loop) : loop_(loop) {
   if (const int result = io_uring_queue_init(2, &ring_, IORING_SETUP_COOP_TASKRUN); result < 0) {
@@ -31,40 +44,53 @@ void FrameWriter::start(PlacedFrame frame) {
   submit_next();
 }
 
-void FrameWriter::submit_next() {
+void FrameWriter::prepare_next() {
   io_uring_sqe* request = io_uring_get_sqe(&ring_);
-  if (const ByteView rest = ByteView(frame_->sectors).subspan(written_); !rest.empty()) {
+  if (is_written()) {
+    io_uring_prep_fsync(request, frame_->descriptor, IORING_FSYNC_DATASYNC);
+  } else {
+    const ByteView rest = ByteView(frame_->sectors).subspan(written_);
     io_uring_prep_write(request, frame_->descriptor, rest.data(), rest.size(),
                         frame_->start.offset + written_);
-  } else {
-    io_uring_prep_fsync(request, frame_->descriptor, IORING_FSYNC_DATASYNC);
   }
   // Otherwise the kernel first tries on this thread, where it waits for the file system's journal.
   io_uring_sqe_set_flags(request, IOSQE_ASYNC);
-  const int result = io_uring_submit(&ring_);
-  if (result < 0) throw SystemError(-result, "cannot start a write to the log");
-  in_kernel_ = true;
 }
 
-// Returns the error that a request's result stands for, or zero.
-int FrameWriter::count_result(int result) {
-  if (result < 0) return -result;
-  if (is_written()) {
-    needs_sync_ = false;
-  } else if (result == 0) {
-    return EIO;
-  }
+void FrameWriter::submit_next() {
+  deadline_ = kNever;
+  // A request that was refused is still in the ring.
+  if (io_uring_sq_ready(&ring_) == 0) prepare_next();
+  const int result = io_uring_submit(&ring_);
+  in_kernel_ = result > 0;
+  if (!in_kernel_) note_error(result == 0 || result == -ENOMEM ? EAGAIN : -result);
+}
+
+void FrameWriter::note_error(int error) {
+  const Instant now = Clock::now();
+  refused_since_ = std::min(refused_since_, now);
+  if (!may_pass(error) || now - refused_since_ > kPatience) error_ = error;
+  deadline_ = now + kRetryGap;
+}
+
+void FrameWriter::note_result(int result) {
+  if (result < 0) return note_error(-result);
+  if (result == 0 && !is_written()) return note_error(EIO);
+  if (is_written()) needs_sync_ = false;
   written_ += result;
-  return 0;
+  refused_since_ = kNever;
+  if (!is_durable()) submit_next();
 }
 
 std::optional<PlacedFrame> FrameWriter::take_durable() {
   if (io_uring_cqe* done = nullptr; io_uring_peek_cqe(&ring_, &done) == 0) {
-    error_ = count_result(done->res);
+    const int result = done->res;
     io_uring_cqe_seen(&ring_, done);
     in_kernel_ = false;
-    if (is_written() && !needs_sync_) return std::exchange(frame_, std::nullopt);
-    if (error_ == 0) submit_next();
+    note_result(result);
+    if (is_durable()) return std::exchange(frame_, std::nullopt);
+  } else if (error_ == 0 && deadline_ != kNever && Clock::now() >= deadline_) {
+    submit_next();
   }
   if (error_ != 0) throw SystemError(error_, "cannot write to disk");
   return std::nullopt;

@@ -24,11 +24,16 @@ class FrameWriter {
   void start(PlacedFrame frame);
   // Throws if the write has failed, and then for ever after.
   std::optional<PlacedFrame> take_durable();
+  // Call take_durable() by then too, since a kernel that had no room for the write wakes nobody.
+  Instant deadline() const { return deadline_; }
 
  private:
   bool is_written() const { return written_ == frame_->sectors.size(); }
+  bool is_durable() const { return is_written() && !needs_sync_; }
+  void prepare_next();
   void submit_next();
-  int count_result(int result);
+  void note_error(int error);
+  void note_result(int result);
 
   EventLoop& loop_;
   io_uring ring_{};
@@ -38,6 +43,8 @@ class FrameWriter {
   // Before Linux 6.1.64, ext4 stores a file's new size only after the sync that O_DSYNC asks for.
   bool needs_sync_ = false;
   bool in_kernel_ = false;
+  Instant refused_since_ = kNever;
+  Instant deadline_ = kNever;
   int error_ = 0;
 };
 

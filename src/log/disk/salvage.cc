@@ -96,7 +96,7 @@ void copy_intact(const Surveyed& found, const Merged& merged, SegmentLog& into) 
     for (std::span rest(records); !rest.empty();) {
       writer.start(into.place(rest));
       std::optional<PlacedFrame> frame;
-      while (!(frame = writer.take_durable())) loop.wait(kNever);
+      while (!(frame = writer.take_durable())) loop.wait(writer.deadline());
       into.became_durable(*frame);
       rest = rest.subspan(frame->records);
     }

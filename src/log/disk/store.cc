@@ -73,6 +73,11 @@ struct Store::State {
     });
   }
 
+  Instant next_write() const {
+    const bool has_writer = (pacer.gap() > 0ns ? older : newer)->is_idle();
+    return has_writer && !queued.empty() && log->can_place(queued) ? pacer.next_start() : kNever;
+  }
+
   std::vector<DiskResult> take_results() {
     std::unique_lock lock(mutex);
     if (read_failure) throw Error("{}", *read_failure);
@@ -142,8 +147,8 @@ void Store::submit(DiskRequest request) {
 
 // Whatever has had to wait goes into one write together.
 void Store::flush() {
-  if (Clock::now() < deadline()) return;
   State& state = *state_;
+  if (Clock::now() < state.next_write()) return;
   PlacedFrame frame = state.log->place(state.queued);
   state.queued.erase(state.queued.begin(),
                      state.queued.begin() + static_cast<ptrdiff_t>(frame.records));
@@ -151,10 +156,7 @@ void Store::flush() {
 }
 
 Instant Store::deadline() const {
-  const State& state = *state_;
-  const bool has_writer = (state.pacer.gap() > 0ns ? state.older : state.newer)->is_idle();
-  const bool may_write = has_writer && !state.queued.empty() && state.log->can_place(state.queued);
-  return may_write ? state.pacer.next_start() : kNever;
+  return std::min(state_->next_write(), state_->older->deadline());
 }
 
 std::vector<DiskResult> Store::take_results() {

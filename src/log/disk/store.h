@@ -29,8 +29,8 @@ class Store {
   Recovered take_recovered();
 
   void submit(DiskRequest request);
-  // Starts to write what has been submitted, if it may. Call it before each wait of the loop, and
-  // again by the deadline.
+  // Starts to write what has been submitted, if it may. Call it before each wait of the loop.
+  // Call it and take_results() again by the deadline.
   void flush();
   Instant deadline() const;
   // Throws once the disk has failed, a stored entry is found damaged, or a log that was set aside

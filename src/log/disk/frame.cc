@@ -1,6 +1,7 @@
 #include "log/disk/frame.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <bit>
 #include <cstring>
@@ -49,13 +50,19 @@ FrameHeader header_starting(ByteView rest) {
   return header;
 }
 
+bool has_large_sectors(int file) {
+  struct statx found {};
+  must(::statx(file, "", AT_EMPTY_PATH, STATX_DIOALIGN, &found), "cannot inspect the log");
+  return std::max(found.stx_dio_offset_align, found.stx_dio_mem_align) > kBlockSize;
+}
+
 Fd open_segment(const Path& path, int flags) {
-  try {
-    return open_file(path, flags | O_DIRECT);
-  } catch (const SystemError& error) {
-    if (error.code() != EINVAL) throw;
+  Fd file = open_file(path, flags);
+  if (has_large_sectors(file.get()) || ::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
+    // Reads are to show what the disk holds.
+    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
-  return open_file(path, flags);
+  return file;
 }
 
 SharedBytes read_blocks(const Fd& file, uint64_t offset, uint64_t size) {

@@ -74,7 +74,9 @@ std::optional<Frame> frame_starting(ByteView rest, const Address& address);
 // Unchecked, and all defaults if `rest` is too short.
 FrameHeader header_starting(ByteView rest);
 
-// For direct I/O, or for cached I/O on a file system that has no other kind.
+// Whether its disk's own sectors are larger than a block.
+bool has_large_sectors(int file);
+// For direct I/O, or for cached I/O where single blocks cannot be reached directly.
 Fd open_segment(const Path& path, int flags);
 // The whole blocks that hold `size` bytes from a block boundary on, or what the file has of them.
 SharedBytes read_blocks(const Fd& file, uint64_t offset, uint64_t size);

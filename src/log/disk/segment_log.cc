@@ -59,15 +59,16 @@ SegmentLog::SegmentLog(const Path& folder, Survey survey, uint64_t smallest_segm
   if (segments_.empty()) {
     const std::optional<SegmentFile> spare = pool_.take();
     start_segment(spare ? *spare : pool_.create(smallest_segment));
-    return;
+  } else {
+    for (const auto& [sequence, segment] : segments_) {
+      pool_.open(segment.file);
+      used_bytes_ += segment.end;
+      taken_bytes_ += segment.file.size;
+    }
+    release_before(oldest_needed());
+    written_bytes_ = used_bytes_;
   }
-  for (const auto& [sequence, segment] : segments_) {
-    pool_.open(segment.file);
-    used_bytes_ += segment.end;
-    taken_bytes_ += segment.file.size;
-  }
-  release_before(oldest_needed());
-  written_bytes_ = used_bytes_;
+  may_overlap_ = !has_large_sectors(pool_.descriptor_of(segments_.rbegin()->second.file));
 }
 
 void SegmentLog::start_segment(const SegmentFile& file) {
@@ -102,6 +103,7 @@ bool SegmentLog::may_leave_newest() const {
 // A segment's first frame is written alone, so recovery finds all unfinished frames in one run.
 bool SegmentLog::can_place(std::span<const Record> records) const {
   if (overlap_ == 0) return true;
+  if (!may_overlap_) return false;
   uint64_t bound = overhead_bound();
   for (const Record& record : records) {
     bound += FrameBuilder::bound_of(record);

@@ -76,6 +76,9 @@ class SegmentLog {
   const Path folder_;
   const uint64_t salt_;
   const uint32_t life_;
+  // Not if frames share a sector, which the disk might then take while the second is half copied
+  // in.
+  bool may_overlap_ = true;
   uint64_t last_checksum_;
   uint64_t overlap_ = 0;      // Bytes that are placed and not durable, all in the newest segment.
   uint64_t used_bytes_ = 0;   // By durable frames.

@@ -89,7 +89,7 @@ because the device pays for each scattered page. Three writers, 2 MiB at a time,
 | Anonymous huge pages | 1,896–2,425 | 2.2–2.4 |
 | A memory file after `MADV_COLLAPSE` | 2,247–2,361 | 2.2–2.3 |
 
-The buffer pool therefore uses huge pages.
+The buffer pool therefore uses huge pages. Since log format 3, payloads [are copied again](sealed-sectors.md).
 
 ## Disks that count operations
 

@@ -31,7 +31,7 @@ Each write takes whole 4 KiB blocks. Packing small entries into the last block w
 a torn write could then destroy entries that were already acknowledged. It would also blur the one
 distinction that recovery needs. With one write in flight and none overlapping, a bad frame with
 nothing intact after it was torn, and any other is damage ([a second write](async-writes.md) came
-later). The cost is that 5,000 tiny commits a
+later, and [sealed sectors](sealed-sectors.md) after that). The cost is that 5,000 tiny commits a
 second take 20 MB/s, so checkpoints are scheduled by space on disk, not by payload.
 
 Recovery searches the rest of each file for intact frames, and those files hold clients' old

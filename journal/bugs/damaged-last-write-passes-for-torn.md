@@ -1,32 +1,25 @@
-# Damage to a log's last write passes for a torn write
+# Damage to a log's last write passed for a torn write
 
-Status: open
+Status: fixed, but for damage that restores a sector's earlier bytes exactly
 
-**Found by** an independent model tester. It is fixed for short writes, and for all but the last 20 ms before a power loss.
+**Found by** an independent model tester.
 
-**How it shows.** One replica is down. The other two answer a write, and lose power with the gateway. One byte of that write
+**How it showed.** One replica is down. The other two answer a write, and lose power with the gateway. One byte of that write
 goes bad on each disk. All three return, and serve without it. Nobody reports damage.
 
 **Cause.** A bad frame was damage only if a later one was intact. Otherwise it was cut off as torn, and the log still
-counted as whole. In an idle group a write stayed the last for up to a second.
+counted as whole. A tear leaves sectors as they were, which in a reused file was any bytes, so nothing told it from damage.
 
-**Built.**
+**First fix.** A bad frame in one sector cannot be torn, and entries that nothing has followed for 20 ms get one more write.
+That left longer writes, in the last 20 ms before a power loss.
 
-- A bad frame that is the log's next, and lies in one sector, is damage: a disk writes a sector whole or not at all.
-- Entries that nothing has followed for 20 ms get one more write, which shows that they were durable.
+**Fix.** In log format 3 [every sector is sealed](../sealed-sectors.md), in new files too. A tear leaves only sound sectors,
+and damage leaves a broken one. That page has the options that lost, and the cost.
 
-**What is left.** A longer write, with the power gone before the next. A tear leaves sectors as they were, which in a
-reused file is any bytes, so nothing on the disk tells it from damage. Two ways were weighed on paper.
+**What is left.** Damage that is byte for byte what a tear would leave: a write that the disk acknowledged and lost, or zeros
+in space that had never been written. The write after 20 ms stays, for those. A gateway that kept running still stops the group.
 
-| Way | Against it |
-|---|---|
-| Take every cut frame for damage | An ordinary power loss under load may tear all three logs, and would then need `trust`. |
-| Confirm only after a second write | It doubles each commit's time on disk, and damage to both frames looks like a tear again. |
-
-A gateway that kept running still stops the group.
-
-**Tests.** `StoreTest.ALastFrameInOneSectorCannotBeTorn`, and
-`test_an_entry_is_not_left_as_the_last_write_where_damage_would_pass_for_a_tear` in `tests/cluster/test_witnesses.py`.
-`test_damage_to_a_long_last_write_is_noticed` in `tests/cluster/test_known_issues.py` is an expected failure.
-
-**Cost.** Up to 50 more writes of 4 KiB a second, on a disk that is otherwise idle.
+**Tests.** `StoreTest.AFlippedBitInTheLastFrameIsDamage`, `OtherBytesInTheLastFrameAreDamage`,
+`ZerosInTheLastFrameAreDamageWhereTheFileWasWrittenBefore` and `AFileThatHasLostItsEndIsDamage`. `CutsATornTail` and
+`TearUponTearIsNotDamage` hold the other side. The fuzzer now allows no flipped byte to shorten a log unreported.
+`test_damage_to_a_long_last_write_is_noticed`, in `tests/cluster/test_log_last_write.py`, was an expected failure.

@@ -1,0 +1,63 @@
+# Telling a torn write from a damaged one
+
+**Problem.** After a power loss the log's last frame may fail its checksum. If it was torn, it was never acknowledged, and
+must be dropped quietly: all three logs may be torn at once. If it was written whole and harmed later, the replica must say
+that it has lost something. Format 2 [could not tell](bugs/damaged-last-write-passes-for-torn.md).
+
+A disk writes 512 bytes whole or not at all. So after a tear each sector is either new or exactly what it was, and any
+design must be able to recognise both.
+
+## Options
+
+Only the first was built.
+
+| Way | Against it |
+|---|---|
+| **A tag and a checksum in every sector, of frames and of blank files** | A copy of every payload, and 2.4% more bytes |
+| No copy: the header lists a checksum of each sector's new bytes, and one of its old | It still reads every byte. The writer must remember or read back what a reused file holds, and the header's own sector can be torn. It saves at most the copy, 42 of 142 µs below |
+| Gather payloads and trailers in one write | Each piece of a direct write must be whole sectors |
+| Wipe a file before it is reused | It doubles all that the log writes. Wiping by `fallocate` brings back a commit of the file system's journal for each write |
+| Acknowledge only after a second write | It doubles a commit's time on disk |
+| Take every cut frame for damage | An ordinary power loss would need `trust` |
+
+## The rule, and what shaped it
+
+A frame was acknowledged only if all its sectors were written. So one sound sector of another write proves a tear, and
+outweighs a broken one beside it. That keeps rot in unused space harmless, which matters since the scrub does not read
+it. It is damage only if nothing proves a tear, and some sector is broken. [The formats](../docs/formats.md#log) have the table.
+
+- **The header may be what is damaged.** Half of the tag therefore comes from the previous frame's checksum, which recovery has.
+- **The first tag had only that half,** in a trailer of 8 bytes. `TearUponTearIsNotDamage` failed within a second: after a
+  restart, the padding of a second torn attempt completed the first, and a frame that had been dropped came back. The tag
+  now also has the number drawn at each start.
+- **Padding counts.** A frame is intact only with all its blocks' sectors. Otherwise a torn one could leave zeros in a file that
+  later passes for filled.
+- **The next frame may start any spare file,** so each has a filled first block, and gets its name only after that is synced.
+- **A sector's checksum covers its log, file and offset,** so one that was written to the wrong place is broken.
+- **Zeros** are common damage, and also what a tear leaves in space that was only reserved, or beyond a file's old end. Each
+  frame records how far its file had been written. Zeros below that are damage, and so is a file that ends below it.
+
+Above it, zeros still count as a tear. No single write can do better, since the two cases leave the same bytes. Filling first
+would double what a fast-growing log writes, and a primary's grows for up to 16 GiB. A second write would slow each of its commits.
+Asking the file system which blocks are unwritten would take tears for damage, since ext4 may write zeros in place of splitting an extent.
+Other bytes there count as damage. A file system without a journal could show such after a tear.
+
+## Cost
+
+On one AMD EPYC core, with 2 MiB in its cache, sealing takes 142 µs. A plain copy takes 42, one hash 41, and checking the sectors 77.
+
+On 32 such cores that ran nothing else, before and after took turns seven times, with `bench/table ROW --no-bare --seconds 4
+--warm-up 2`. These are medians and ranges.
+
+| | Format 2 | Sealed on the main loop |
+|---|---|---|
+| `upload`, MB/s | 460 (416–479) | 450 (442–550) |
+| `upload-memory`, MB/s | 1,001 (951–1,021) | 836 (750–856) |
+| `latency`, p50 in ms | 1.49 (1.47–1.57) | 1.50 (1.42–1.62) |
+| `latency`, p99 in ms | 3.23 (2.69–3.65) | 3.17 (2.75–3.68) |
+
+We had expected to lose 7% in memory, from the 142 µs. It was 16%.
+
+An earlier set of three turns is of no use: the host took its processors away for up to 290 s a run, and both versions ranged from
+under 110 to about 600 MB/s. It included `log-bench`, whose store flat out made 1,170, 1,287 and 1,870 MB/s before, and 782,
+1,024 and 1,605 after. A second write in flight for full frames, to hide the copy, was in that set too, and so remains unmeasured.

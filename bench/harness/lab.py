@@ -139,12 +139,23 @@ class Lab:
     def group(self, index: int = 0) -> Json:
         return dict(self.status()["groups"][index])
 
+    def led_group(self, index: int = 0) -> Json:
+        """Waits until it has one primary, and no election is under way."""
+        def once_led() -> Json | None:
+            group = self.group(index)
+            leaders = [each["name"] for each in group["replicas"]
+                       if each["role"] in ("primary", "candidate")]
+            return group if leaders == [group["primary"]] else None
+
+        return wait_for(once_led, "a primary")
+
     def primary(self, group: int = 0) -> str:
         """Waits for the group to have one."""
         return str(wait_for(lambda: self.group(group).get("primary"), "a primary"))
 
     def backups(self, group: int = 0) -> list[str]:
-        return [each["name"] for each in self.group(group)["replicas"] if each["role"] == "backup"]
+        return [each["name"] for each in self.led_group(group)["replicas"]
+                if each["role"] == "backup"]
 
     def machines(self) -> list[Machine]:
         return [

@@ -18,6 +18,7 @@ namespace {
 // Only a folder with this file in it is ever deleted.
 constexpr const char* kMarker = ".understudy-lab";
 constexpr Duration kPollInterval = 20ms;
+constexpr Duration kLongestElection = 5s;
 
 void check_host(const Options& options) {
   for (const auto& [program, package] : {std::pair{"ip", "iproute2"}, {"nft", "nftables"}}) {
@@ -69,6 +70,14 @@ bool is_listening(pid_t process) {
 std::string primary_of(const Json& group) {
   const Json primary = group.value("primary", Json());
   return primary.is_string() ? primary.get<std::string>() : "";
+}
+
+// The first, if the name is empty.
+Json group_named(const Json& status, const std::string& name) {
+  for (const Json& group : status.at("groups")) {
+    if (name.empty() || group["name"] == name) return group;
+  }
+  throw Error("the lab has no group `{}`; `understudy lab status` lists them", name);
 }
 
 // The primary's latest notice quotes a server that has exited.
@@ -187,17 +196,19 @@ std::string Lab::status_text() const {
 
 std::string Lab::resolve(const std::string& target, const std::string& group_name) const {
   if (target != "primary" && target != "backup") return target;
-  const Json now = status();
-  for (const Json& group : now.at("groups")) {
-    if (!group_name.empty() && group["name"] != group_name) continue;
+  const Instant deadline = Clock::now() + kLongestElection;
+  while (true) {
+    const Json group = group_named(status(), group_name);
     std::string primary = primary_of(group);
     if (target == "primary" && !primary.empty()) return primary;
     for (const Json& replica : group["replicas"]) {
       if (target == "backup" && replica["role"] == "backup") return replica["name"];
     }
-    throw Error("{} has no {} now; name a machine", group["name"].get<std::string>(), target);
+    if (Clock::now() > deadline) {
+      throw Error("{} has no {} now; name a machine", group["name"].get<std::string>(), target);
+    }
+    std::this_thread::sleep_for(kPollInterval);
   }
-  throw Error("the lab has no group `{}`; `understudy lab status` lists them", group_name);
 }
 
 void Lab::check_none_stopped(const Words& running) {

@@ -107,7 +107,7 @@ def test_covers_follow_the_folders_that_the_server_has(start_host, data, tmp_pat
 
     configure(added, full)
     assert lab.understudy("restart", "--timeout", 2, check=False).returncode == 1
-    assert "has files that `init` did not import" in lab.logs(1000)
+    wait_for(lambda: "has files that `init` did not import" in lab.logs(1000), "the refusal")
     assert inside(lab, full / "note").read_text() == "host's"
     assert inside(lab, added / "note").read_text() == "new"
 

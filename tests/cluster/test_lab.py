@@ -118,6 +118,12 @@ def test_a_published_port_reaches_the_server_from_the_host(start_lab, data):
         assert connection.makefile("rb").read() == b"$%d\r\n%s\r\n+OK\r\n" % (len(value), value)
 
 
+def test_a_role_is_waited_for_through_an_election(start_lab, data):
+    lab = start_lab(redis(data))
+    [first] = lab.crash()
+    assert lab.crash() != [first]
+
+
 def test_down_leaves_nothing_behind(lab):
     stray = int(lab.run("sh", "-c", "setsid sleep 600 >/dev/null 2>&1 & echo $!").stdout)
     status = lab.status()["lab"]

@@ -22,7 +22,7 @@ def ask_redis(lab, *words):
 
 
 def server_of(lab):
-    group = lab.group()
+    group = lab.led_group()
     return next(each["server"] for each in group["replicas"] if each["name"] == group["primary"])
 
 

@@ -15,7 +15,7 @@ struct Promise {
   Epoch epoch = 0;
   Position floor;           // It votes for no candidate whose log ends before this.
   bool incomplete = false;  // The disk was empty or damaged, and no floor makes up for that yet.
-  bool borrowed = false;    // It was, and the log has yet to reach the floor that makes up for it.
+  bool borrowed = false;    // It lost or gave up entries, and has yet to reach the floor for that.
 
   // Whether the log holds all that it ever acknowledged, as far as the disk can tell.
   bool is_whole() const { return !incomplete && !borrowed; }

@@ -573,6 +573,68 @@ TEST_P(NodeLostLogs, OneGoesOnWithAnyWholePeer) {
   expect_nothing_lost();
 }
 
+// `c` has a checkpoint of entries that the other two went on without. It has had to start its log
+// again at the leader's first entry, which is before the command's, and has got no further.
+class NodeDroppedCheckpoint : public NodeLostLogs {
+ protected:
+  NodeDroppedCheckpoint() {
+    for (int i = 0; i < 10; ++i) a.disk.image.entries.pop_back();
+    answered = std::min(answered, a.disk.image.last());
+    damage(b);
+    for (Replica* replica : {&a, &b}) checkpoint_at(*replica, earlier.last().index);
+    checkpoint_at(c, answered.index + 5);
+    a.start();
+    b.start();
+    EXPECT_TRUE(world.run_until([&] { return a.node().counts() && b.node().counts(); }, 5s));
+    cluster.network.cut(a, gateway, kForEver);
+    world.run_for(1s);
+    EXPECT_TRUE(a.leads() && cluster.seen().position < answered);
+    cluster.network.narrow(a, c, 3s);
+    c.start();
+    EXPECT_TRUE(world.run_until([&] { return c.checkpoint == a.checkpoint; }, 2s));
+    world.run_for(100ms);
+    EXPECT_LT(c.disk.image.last(), answered);
+    cut_power(a);
+    cluster.network.heal();
+  }
+
+  static void checkpoint_at(Replica& replica, Index index) {
+    simulation::DiskImage& image = replica.disk.image;
+    replica.checkpoint = image.recover().entries.at(index - image.base.position.index - 1);
+    image.apply(Trim{*replica.checkpoint});
+  }
+
+  void expect_a_wait_for_a() {
+    cut_power(b);
+    b.wipe();
+    b.start();
+    EXPECT_FALSE(cluster.progresses(5s));
+    a.start();
+    ASSERT_TRUE(cluster.settles(10s));
+    EXPECT_FALSE(c.node().has_gone_on_without(answered));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeDroppedCheckpoint, ::testing::Range<uint64_t>(1, 6));
+
+TEST_P(NodeDroppedCheckpoint, LeavesALogThatCannotVouchForAnEmptyOne) {
+  expect_a_wait_for_a();
+}
+
+TEST_P(NodeDroppedCheckpoint, IsRememberedAfterAPowerLoss) {
+  restart(c);
+  expect_a_wait_for_a();
+}
+
+TEST_P(NodeDroppedCheckpoint, IsMadeUpForByAnyWholePeer) {
+  ASSERT_TRUE(cluster.settles(5s));
+  EXPECT_FALSE(c.node().has_gone_on_without(answered));
+  cut_power(b);
+  b.wipe();
+  b.start();
+  EXPECT_TRUE(cluster.settles(10s));
+}
+
 class NodeSeal : public NodeStory {
  protected:
   NodeSeal() : NodeStory(2) { start(); }

@@ -74,10 +74,22 @@ void Follower::receive(const Rebase& rebase, bool has_state) {
       checkpoint_awaited_ = index;
       return;
     }
-    history_.reset(rebase.base);
-    matched_ = 0;
+    start_again_from(rebase.base);
   }
   accept(index);
+}
+
+// A base from a history that was dropped may cover entries that the leader has too, and that this
+// replica acknowledged. The log is not whole until it has passed that base again.
+void Follower::start_again_from(const Base& base) {
+  if (const Position given_up = history_.base().position; base.position < given_up) {
+    Promise promise = history_.promise();
+    promise.floor = std::max(promise.floor, given_up);
+    promise.borrowed = true;
+    history_.set_promise(promise);
+  }
+  history_.reset(base);
+  matched_ = 0;
 }
 
 void Follower::accept(Index through) {

@@ -23,6 +23,7 @@ class Follower {
  private:
   bool passes_over_for_the_disk();
   std::optional<Index> where_to_retry(Index previous) const;
+  void start_again_from(const Base& base);
   void accept(Index through);
   void reject(std::optional<Index> retry_from);
 

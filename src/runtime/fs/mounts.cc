@@ -262,6 +262,17 @@ Ref<VolumeNode> Mounts::visible_directory(Inode inode) const {
   return nullptr;
 }
 
+Ref<VolumeNode> Mounts::folder_over(const Node& file) const {
+  if (file.key().device != Device::kHost) return nullptr;
+  for (auto mount = mounted_.rbegin(); mount != mounted_.rend(); ++mount) {
+    const bool lies_over_host = mount->kind == Kind::kScratch || mount->kind == Kind::kLogs;
+    if (lies_over_host && path_below(mount->path, file.path())) {
+      return Ref<VolumeNode>(VolumeNode::from(*mount->root));
+    }
+  }
+  return nullptr;
+}
+
 std::string Mounts::path_of(std::string_view volume_path) const {
   for (auto mount = mounted_.rbegin(); mount != mounted_.rend(); ++mount) {
     if (mount->volume_path.empty()) continue;

@@ -38,6 +38,8 @@ class Mounts {
   size_t still_planned() const { return planned_.size(); }
   // Null if no mount leads to it, or another hides it.
   Ref<VolumeNode> visible_directory(Inode inode) const;
+  // The scratch or logs folder that a host file shows through, or once did. Otherwise null.
+  Ref<VolumeNode> folder_over(const Node& file) const;
   // Where the server sees a directory of the volume.
   std::string path_of(std::string_view volume_path) const;
   const std::vector<Mount>& all() const { return mounted_; }

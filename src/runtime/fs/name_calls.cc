@@ -199,7 +199,8 @@ Result sys_linkat(Thread& thread, int from_directory, Address from, int to_direc
   const Place place = resolve_free_name(thread, to_directory, to, false);
   VolumeNode& directory = writable_directory(place);
   const bool needs_copying_up = !VolumeNode::from(*source.node) && is_writable(source);
-  require_same_file_system(needs_copying_up ? *source.directory : *source.node, directory);
+  require_same_file_system(needs_copying_up ? *mounts().folder_over(*source.node) : *source.node,
+                           directory);
   require_may_link(thread.credentials, *source.node);
   require_access(thread.credentials, directory, W_OK | X_OK);
   if (source.node->is_directory()) return -EPERM;

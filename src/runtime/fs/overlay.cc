@@ -226,7 +226,7 @@ Place Overlay::place_of(Thread& thread, const Ref<Node>& file) {
     if (found && found->key() == file->key()) return {found, directory, name};
     if (directory) break;
   }
-  return {file};
+  return {file, mounts().folder_over(*file)};
 }
 
 Ref<VolumeNode> Overlay::copy_up(Thread& thread, VolumeNode& directory, std::string_view name,
@@ -247,14 +247,16 @@ Ref<VolumeNode> Overlay::copy_up(Thread& thread, VolumeNode& directory, std::str
   const volume::NewInode what{
       .mode = facts.mode, .uid = facts.uid, .gid = facts.gid, .target = facts.target};
   const Growth growth(directory, facts.size, facts.uid);
-  const Inode inode = checked(store().create(directory.inode(), name, what, now));
+  const Inode inode = checked(name.empty() ? store().create_unnamed(what, now)
+                                           : store().create(directory.inode(), name, what, now));
+  const std::string path = file.path();
+  Ref<VolumeNode> copy = directory.named(inode, name.empty() ? last_name_of(path) : name);
   if (has_content && !copy_content(*original, inode)) {
-    store().unlink(directory.inode(), name, now);
+    if (!name.empty()) store().unlink(directory.inode(), name, now);
     fail(ENOSPC);
   }
   set_access_acl(inode, facts.access_acl, now);
   store().change(inode, {.modified = facts.modified}, now);
-  Ref<VolumeNode> copy = directory.named(inode, name);
   OpenFile::share_locks(*original, copy);
   if (copy->is_log()) return copy;  // Whoever reads the host's log keeps its content.
   OpenFile::move_to_copy(*original, copy);

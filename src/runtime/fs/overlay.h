@@ -34,9 +34,11 @@ class Overlay {
   // made it its own. A host that never had the directory removes nothing.
   bool remove_if_gone(const VolumeNode& directory);
 
-  // The name under which a host file that is open shows through, if it still does.
+  // The name under which a host file that is open shows through. If it no longer does, the name is
+  // empty, and the folder is the scratch or logs folder that it was in.
   Place place_of(Thread& thread, const Ref<Node>& file);
 
+  // Without a name, the copy lasts while it is open.
   Ref<VolumeNode> copy_up(Thread& thread, VolumeNode& directory, std::string_view name, Node& file);
   // Precedes the removal of a name, which would otherwise uncover the host's file.
   void hide_host_name(Thread& thread, VolumeNode& directory, std::string_view name);

@@ -154,9 +154,7 @@ Place resolve_existing(Thread& thread, int directory, Address path, const Lookup
 Place place_of_descriptor(Thread& thread, int descriptor) {
   File* file = find_file(thread, descriptor);
   if (!file) fail(EBADF);
-  const Ref<Node> node = node_of(*file);
-  const bool may_show_through = node->key().device == Device::kHost && !node->is_directory();
-  return may_show_through ? overlay().place_of(thread, node) : Place{node};
+  return {node_of(*file)};
 }
 
 Ref<Node> root_directory(Thread& thread, const Process& process) {
@@ -195,7 +193,9 @@ VolumeNode& writable_directory(const Place& place) {
 
 bool is_writable(const Place& place) {
   if (VolumeNode::from(*place.node)) return true;
-  return place.has_own_name() && !place.node->is_directory() && VolumeNode::from(*place.directory);
+  if (place.node->is_directory()) return false;
+  if (place.has_own_name()) return VolumeNode::from(*place.directory) != nullptr;
+  return static_cast<bool>(mounts().folder_over(*place.node));
 }
 
 void require_writable(const Place& place) {
@@ -205,7 +205,8 @@ void require_writable(const Place& place) {
 Ref<VolumeNode> writable_node(Thread& thread, const Place& place) {
   require_writable(place);
   if (VolumeNode* node = VolumeNode::from(*place.node)) return Ref<VolumeNode>(node);
-  return overlay().copy_up(thread, writable_directory(place), place.name, *place.node);
+  const Place found = place.has_own_name() ? place : overlay().place_of(thread, place.node);
+  return overlay().copy_up(thread, writable_directory(found), found.name, *place.node);
 }
 
 }  // namespace understudy::runtime::fs

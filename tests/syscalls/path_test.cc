@@ -163,6 +163,26 @@ TEST(Path, ChrootConfines) {
   OBSERVE(file_text("../../../etc/passwd"));
 }
 
+TEST(Path, TheOlderListingCallPutsEachTypeLast) {
+  constexpr size_t kLengthAt = 16;
+  constexpr size_t kNameAt = 18;
+  ASSERT_EQ(mkdir("folder", 0700), 0);
+  for (size_t length = 1; length <= 16; ++length) put_file(std::string(length, 'n').c_str());
+  const Fd directory(open(".", O_RDONLY));
+  std::array<char, 64> records{};
+  OBSERVE(syscall(SYS_getdents, directory.get(), records.data(), 8));
+  std::set<std::string> seen;
+  for (long size = 0; (size = syscall(SYS_getdents, directory.get(), records.data(), 64)) > 0;) {
+    for (long at = 0; at < size; at += records.at(at + kLengthAt)) {
+      const int length = static_cast<uint8_t>(records.at(at + kLengthAt));
+      seen.insert(fmt::format("{} {} {:d}", &records.at(at + kNameAt), length,
+                              records.at(at + length - 1)));
+    }
+  }
+  EXPECT_EQ(seen.size(), 19);
+  for (const std::string& entry : seen) OBSERVE(entry);
+}
+
 TEST(Path, ListingSeesEachLastingNameOnce) {
   constexpr int kFiles = 1500;
   for (int i = 0; i < kFiles; ++i) put_file(fmt::format("lasting{}", i).c_str());

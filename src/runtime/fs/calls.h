@@ -13,6 +13,7 @@ Result sys_creat(Thread& thread, Address path, uint32_t mode);
 Result sys_openat(Thread& thread, int directory, Address path, int flags, uint32_t mode);
 Result sys_openat2(Thread& thread, int directory, Address path, Address how, size_t size);
 Result sys_memfd_create(Thread& thread, Address name, uint32_t flags);
+Result sys_getdents(Thread& thread, int descriptor, Address buffer, uint32_t size);
 Result sys_getdents64(Thread& thread, int descriptor, Address buffer, uint32_t size);
 Result sys_getcwd(Thread& thread, Address buffer, size_t size);
 Result sys_chdir(Thread& thread, Address path);

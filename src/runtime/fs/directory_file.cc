@@ -9,7 +9,7 @@ namespace understudy::runtime::fs {
 namespace {
 
 // Returns the record's length, or zero if it does not fit.
-size_t put_record(const volume::Listed& entry, MutableBytes into) {
+size_t put_record(const volume::Listed& entry, DirectoryFile::Layout layout, MutableBytes into) {
   constexpr size_t kHeader = offsetof(dirent64, d_name);
   const size_t length = (kHeader + entry.name.size() + 1 + 7) & ~size_t{7};
   if (length > into.size()) return 0;
@@ -20,23 +20,26 @@ size_t put_record(const volume::Listed& entry, MutableBytes into) {
   header.d_type = entry.type;
   std::memset(into.data(), 0, length);
   std::memcpy(into.data(), &header, kHeader);
-  std::memcpy(into.data() + kHeader, entry.name.data(), entry.name.size());
+  const bool is_old = layout == DirectoryFile::Layout::kTypeLast;
+  const size_t name_at = is_old ? offsetof(dirent64, d_type) : kHeader;
+  std::memcpy(into.data() + name_at, entry.name.data(), entry.name.size());
+  if (is_old) into[length - 1] = entry.type;
   return length;
 }
 
 }  // namespace
 
-Result DirectoryFile::read_entries(Thread& thread, MutableBytes into) {
+Result DirectoryFile::read_entries(Thread& thread, Layout layout, MutableBytes into) {
   if (guest::is_paged(into)) {
     Bytes records(std::min(into.size(), kMiB));
-    const Result count = read_entries(thread, records);
+    const Result count = read_entries(thread, layout, records);
     std::copy_n(records.begin(), std::max<Result>(count, 0), into.begin());
     return count;
   }
   size_t used = 0;
   bool is_full = false;
   const Visitor visit = [&](const volume::Listed& entry) {
-    const size_t length = put_record(entry, into.subspan(used));
+    const size_t length = put_record(entry, layout, into.subspan(used));
     is_full = length == 0;
     if (!is_full) set_position(entry.next);
     used += length;

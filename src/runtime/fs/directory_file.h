@@ -13,9 +13,11 @@ class DirectoryFile : public Saved<DirectoryFile, OpenFile> {
   static constexpr std::string_view kKind = "directory";
   using Saved::Saved;
 
+  // Of getdents64's records, and of getdents's.
+  enum class Layout : uint8_t { kTypeFirst, kTypeLast };
+
   Result read(Thread&, Buffers&, Offset) override { return -EISDIR; }
-  // As getdents64.
-  Result read_entries(Thread& thread, MutableBytes into);
+  Result read_entries(Thread& thread, Layout layout, MutableBytes into);
 
   void fields(auto& archive) { archive(copy_); }
 

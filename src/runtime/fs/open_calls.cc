@@ -122,6 +122,14 @@ Ref<Node> enterable(const Thread& thread, Ref<Node> node) {
   return node;
 }
 
+Result list_directory(Thread& thread, int descriptor, DirectoryFile::Layout layout, Address buffer,
+                      uint32_t size) {
+  OpenFile& file = open_file_at(thread, descriptor, ENOTDIR);
+  if (!file.node().is_directory()) return -ENOTDIR;
+  return static_cast<DirectoryFile&>(file).read_entries(thread, layout,
+                                                        guest::writable(buffer, size));
+}
+
 }  // namespace
 
 Result sys_open(Thread& thread, Address path, int flags, uint32_t mode) {
@@ -162,10 +170,12 @@ Result sys_memfd_create(Thread& thread, Address name, uint32_t flags) {
   return install_file(thread, node->open(thread, status_flags(O_RDWR)), flags & MFD_CLOEXEC);
 }
 
+Result sys_getdents(Thread& thread, int descriptor, Address buffer, uint32_t size) {
+  return list_directory(thread, descriptor, DirectoryFile::Layout::kTypeLast, buffer, size);
+}
+
 Result sys_getdents64(Thread& thread, int descriptor, Address buffer, uint32_t size) {
-  OpenFile& file = open_file_at(thread, descriptor, ENOTDIR);
-  if (!file.node().is_directory()) return -ENOTDIR;
-  return static_cast<DirectoryFile&>(file).read_entries(thread, guest::writable(buffer, size));
+  return list_directory(thread, descriptor, DirectoryFile::Layout::kTypeFirst, buffer, size);
 }
 
 Result sys_getcwd(Thread& thread, Address buffer, size_t size) {

@@ -92,17 +92,19 @@ bool is_settled(const config::Member& member, const Path& state, const std::set<
   return has_files(state) && covered == std::set<Path>(configured.begin(), configured.end());
 }
 
+bool lead_to_same_files(const Path& one, const Path& other) {
+  const Path one_place = place_of(one);
+  const Path other_place = place_of(other);
+  return is_within(other_place, one_place) || is_within(one_place, other_place);
+}
+
 Groups rivals_for(const config::Config& config, const config::Member& member, const Path& folder) {
   const auto is_beside = [&](const config::Node& node) {
     const Ipv4 own = member.node().address.address;
     return node.address.address == own ||
            (gateway::is_local(own) && gateway::is_local(node.address.address));
   };
-  const auto overlaps = [&](const Path& other) {
-    const Path one_place = place_of(folder);
-    const Path other_place = place_of(other);
-    return is_within(other_place, one_place) || is_within(one_place, other_place);
-  };
+  const auto overlaps = [&](const Path& other) { return lead_to_same_files(folder, other); };
   Groups rivals;
   for (const config::Group& group : config.groups) {
     if (group.name != member.group.name && std::ranges::any_of(group.server.data, overlaps) &&

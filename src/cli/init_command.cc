@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/report.h"
 #include "cli/commands.h"
+#include "cli/init_stale.h"
 #include "cli/init_trusted.h"
 #include "cli/survey.h"
 #include "cli/table.h"
@@ -26,6 +27,7 @@ struct Options {
   std::string group;
   std::string image;
   bool accept_lost_attributes = false;
+  bool accept_stale_files = false;
   double timeout_s = 600;
 };
 
@@ -124,6 +126,7 @@ void form(const Cluster& cluster, const Groups& groups, const Options& options) 
   for (const config::Group* group : groups) {
     Json request = {{"op", "form"}};
     if (options.image.empty()) {
+      if (!options.accept_stale_files) require_current_files(cluster, options.config, *group);
       await_hosts_files(cluster, *group);
       request["trusted"] = supply_trusted_xattrs(cluster, *group, options.accept_lost_attributes);
     } else {
@@ -252,6 +255,8 @@ void add_init_command(CLI::App& app) {
       ->type_name("DIR");
   command.add_flag("--accept-lost-attributes", options->accept_lost_attributes,
                    "Go on even if nobody can read the files' trusted.* attributes");
+  command.add_flag("--accept-stale-files", options->accept_stale_files,
+                   "Import the host's files even if another group has changed its copy of them");
   add_timeout_option(command, options->timeout_s,
                      "How long to wait for replicas that make no progress");
   command.callback([options] { init(*options); });

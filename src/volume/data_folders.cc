@@ -83,6 +83,27 @@ int record_data_folders(FileSystem& files, DataFolders folders) {
                          files.attributes(kRootInode).changed);
 }
 
+// An import gives each inode one time for its birth and its last change. Making or removing a file
+// changes its directory.
+bool is_as_imported(FileSystem& files, const Path& folder) {
+  int64_t top = kRootInode;
+  for (const Path& name : folder.relative_path()) {
+    if ((top = files.lookup(top, name.native())) < 0) return true;
+  }
+  for (std::vector<Inode> waiting{static_cast<Inode>(top)}; !waiting.empty();) {
+    const Inode inode = waiting.back();
+    waiting.pop_back();
+    const Attributes facts = files.attributes(inode);
+    if (facts.changed != facts.born) return false;
+    if (!S_ISDIR(facts.mode)) continue;
+    files.list(inode, 0, [&](const Listed& entry) {
+      if (entry.name != "." && entry.name != "..") waiting.push_back(entry.inode);
+      return true;
+    });
+  }
+  return true;
+}
+
 bool lies_in(const DataFolders& folders, const std::string& path) {
   return std::ranges::any_of(folders, [&](const Path& folder) { return is_within(path, folder); });
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/files.h"
 #include "volume/file_system.h"
 
 namespace understudy::volume {
@@ -24,6 +25,9 @@ DataFolders former_data_folders(FileSystem& files);
 
 // Whether it seems to have been made only on the way to another folder, and so is open to all.
 bool looks_like_a_way(FileSystem& files, Inode directory);
+
+// Whether nothing in the folder has changed since it was made. True if there is no such folder.
+bool is_as_imported(FileSystem& files, const Path& folder);
 
 // Whether `path` is one of the folders, or lies in one.
 bool lies_in(const DataFolders& folders, const std::string& path);

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/originals.h"
+#include "base/paths.h"
 #include "base/set_aside.h"
 #include "runtime/driver/host_fetch.h"
 #include "volume/image.h"
@@ -23,6 +24,19 @@ ServerSpec server_with_folders(const Membership& membership) {
                 membership.name);
   }
   return server;
+}
+
+json covers_over(const std::vector<std::string>& folders) {
+  json found = json::array();
+  for (const Cover& cover : list_covers()) {
+    const auto overlaps = [&](const Path& folder) {
+      const Path place = beneath_covers(folder).name;
+      return is_within(place, cover.point) || is_within(cover.point, place);
+    };
+    if (std::ranges::none_of(folders, overlaps)) continue;
+    found.push_back({{"replica", cover.replica}, {"folder", cover.folder.string()}});
+  }
+  return found;
 }
 
 json outcome_of(const volume::Copied& copied) {
@@ -45,6 +59,7 @@ json FirstFiles::describe(const Membership& membership) {
     return has_files_aside(place.location) || is_part_of_an_original(place);
   };
   return {{"has_files_aside", std::ranges::any_of(server.data, is_aside)},
+          {"covers", covers_over(server.data)},
           {"reads_trusted", volume::can_read_trusted_xattrs()},
           {"is_empty", std::ranges::all_of(server.data, is_empty)},
           {"folders", volume::identify_folders(server.data)}};

@@ -1,0 +1,83 @@
+#include "cli/init_stale.h"
+
+#include "base/paths.h"
+#include "cli/coverage.h"
+#include "cli/group_reader.h"
+#include "volume/data_folders.h"
+
+namespace understudy::cli {
+namespace {
+
+constexpr Duration kCheckpointTimeout = 55s;
+
+constexpr std::string_view kAdvice =
+    "Save the current ones with `understudy export`, and put them in a folder of their own, or "
+    "use `init --image`. To import the old ones all the same, add --accept-stale-files";
+
+// Each group's own folders, among those that it shares with this one on the first replica's host.
+using Shared = std::map<std::string, std::set<std::string>>;
+
+// The configuration shows those that have no cover.
+void add_configured(const Cluster& cluster, const config::Member& first, Shared& shared) {
+  for (const std::string& folder : first.group.server.data) {
+    for (const config::Group* rival : rivals_for(cluster.config(), first, folder)) {
+      if (Rivals().are_formed(cluster, {rival}) != true) continue;
+      for (const std::string& theirs : rival->server.data) {
+        if (lead_to_same_files(folder, theirs)) shared[rival->name].insert(theirs);
+      }
+    }
+  }
+}
+
+void add_covered(const Cluster& cluster, const config::Member& first, Shared& shared) {
+  const Json answer = cluster.ask(first, {{"op", "folders"}});
+  for (const Json& cover : field<Json>(answer, "covers")) {
+    const std::string replica = text(cover, "replica");
+    const auto& groups = cluster.config().groups;
+    const auto owner = std::ranges::find_if(groups, [&](const config::Group& group) {
+      return std::ranges::count(group.replicas, replica, &config::Node::name) > 0;
+    });
+    if (owner == groups.end()) {
+      throw Error(
+          "{} is covered for replica \"{}\" of another cluster, so the host has only its files "
+          "from before that one's `init`. {}",
+          text(cover, "folder"), replica, kAdvice);
+    }
+    if (owner->name == first.group.name || Rivals().are_formed(cluster, {&*owner}) == false)
+      continue;
+    shared[owner->name].insert(text(cover, "folder"));
+  }
+}
+
+std::string why_stale(const std::string& config_file, const std::string& rival,
+                      const std::set<std::string>& folders) try {
+  GroupReader reader(config_file, rival);
+  const auto snapshot = reader.latest({.timeout = kCheckpointTimeout}).snapshot;
+  for (const std::string& folder : folders) {
+    if (volume::is_as_imported(snapshot->files(), tidy(folder))) continue;
+    return fmt::format("group \"{}\" has changed the files of {}", rival, folder);
+  }
+  return "";
+} catch (const Error& error) {
+  return fmt::format("group \"{}\" may have changed the files of {} ({})", rival,
+                     fmt::join(folders, ", "), error.what());
+}
+
+}  // namespace
+
+void require_current_files(const Cluster& cluster, const std::string& config_file,
+                           const config::Group& group) {
+  if (group.server.data.empty()) return;
+  const config::Member first = cluster.config().replica(group.replicas.front().name);
+  Shared shared;
+  add_configured(cluster, first, shared);
+  add_covered(cluster, first, shared);
+  for (const auto& [rival, folders] : shared) {
+    const std::string why = why_stale(config_file, rival, folders);
+    if (why.empty()) continue;
+    throw Error("cannot form group \"{}\": {}, and the host has only those from before. {}",
+                group.name, why, kAdvice);
+  }
+}
+
+}  // namespace understudy::cli

@@ -25,8 +25,7 @@ name. It cannot have the current ones, which are only in the state folder.
 **Rejected without a try.** Renaming the folder is atomic, but impossible when `data` is a mount. Letting `init`
 read through the aside folder would race with the move, and would silently restore stale files from a snapshot's backup.
 
-**Left.** Immutable files cannot be moved, and the service's log names them. Read-only mounts and network file systems
-are not touched.
+**Left.** Immutable files, read-only mounts and network file systems: see [the sequel](some-stale-files-stayed-in-place.md).
 
 **Test.** `tests/cluster/test_cover_aside.py`, which kills the service and `cover --remove` at every step.
 `test_the_disk_under_a_cover_has_no_stale_files` fails on 0.3.0.

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/paths.h"
 #include "gateway/routes.h"
+#include "view/aside.h"
 #include "view/covers.h"
 
 namespace understudy::cli {
@@ -159,7 +160,7 @@ std::string why_not_shown(const config::Config& config, const config::Member& me
           "`understudy mount --group`",
           folder.string(), cover.replica);
     }
-    if (view::is_served(cover)) return "";
+    if (view::is_served(cover)) return view::describe_unmovable(cover.point);
     return fmt::format("{} is covered, but shows nothing: start {}", folder.string(), service);
   }
   return fmt::format(

@@ -55,7 +55,7 @@ class Rivals {
 std::string describe_rivalry(const config::Config& config, const config::Member& member,
                              const Path& folder);
 
-// Empty if the folder shows the group's files.
+// Empty if the folder shows the group's files, and no others are left under its names.
 std::string why_not_shown(const config::Config& config, const config::Member& member,
                           const Path& folder);
 

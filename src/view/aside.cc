@@ -8,6 +8,7 @@
 #include "base/originals.h"
 #include "base/paths.h"
 #include "base/set_aside.h"
+#include "view/pins.h"
 #include "volume/host_tree.h"
 
 namespace understudy::view {
@@ -19,6 +20,9 @@ using Names = std::set<std::string>;
 
 constexpr const char* kFiles = "files";
 constexpr const char* kList = "names";
+// These are there only while the flags of a child, or of the folder itself, are lifted.
+constexpr const char* kChildPins = "child-flags";
+constexpr const char* kFolderPins = "folder-flags";
 constexpr const char* kNote = "README.txt";
 constexpr std::string_view kNoteText =
     R"(The folder above belongs to a server that runs under Understudy. Its current files are NOT on this
@@ -36,6 +40,30 @@ Path path_to(const Fd& fd) {
 
 Fd open_child(const Fd& folder, const std::string& name) {
   return Fd(openat(folder.get(), name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+}
+
+// Only such a file can have flags, and opening any other may act on a device.
+Fd open_plain(const Fd& folder, const std::string& name) {
+  const Fd found(openat(folder.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status {};
+  fstat(found.get(), &status);
+  if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return {};
+  return Fd(::open(path_to(found).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+}
+
+uint64_t inode_of(const Fd& file) {
+  struct stat status {};
+  return fstat(file.get(), &status) == 0 ? status.st_ino : 0;
+}
+
+struct Lifted {
+  std::string name;
+  uint64_t inode = 0;
+  uint32_t pins = 0;
+};
+
+Lifted decode_lifted(ByteView record) try { return decode<Lifted>(record); } catch (const Error&) {
+  return {};  // It was cut short, before anything was lifted.
 }
 
 void sync(const Fd& file) {
@@ -88,10 +116,25 @@ class Aside {
     } else if (errno != ENOENT) {
       throw SystemError(errno, "cannot open " + shown());
     }
+    for (const char* record : {kChildPins, kFolderPins}) pin_again(record);
   }
 
   void fill(const Names& staying) {
-    if (!files_ && !begin(staying)) return;
+    if (!files_) {
+      listed_ = children_of(folder_);
+      if (aside_) listed_.erase(kAsideFolder);
+      if (std::ranges::includes(staying, listed_)) return;
+    }
+    unpinned(folder_, ".", kFolderPins, [&] { move_in(staying); });
+  }
+
+  void empty() {
+    if (aside_) unpinned(folder_, ".", kFolderPins, [&] { move_out(); });
+  }
+
+ private:
+  void move_in(const Names& staying) {
+    if (!files_) begin();
     const Names aside = children_of(files_);
     Names moving;
     for (const std::string& name : children_of(folder_)) {
@@ -106,8 +149,7 @@ class Aside {
     }
   }
 
-  void empty() {
-    if (!aside_) return;
+  void move_out() {
     if (files_) {
       const Names aside = children_of(files_);
       if (const auto other = find_newcomer(); other && !aside.empty()) {
@@ -123,12 +165,11 @@ class Aside {
       must(unlinkat(aside_.get(), kFiles, AT_REMOVEDIR), "cannot remove {}", shown());
       sync(aside_);
     }
-    for (const char* name : {kList, kNote}) unlinkat(aside_.get(), name, 0);
+    for (const char* name : {kList, kNote, kFolderPins}) unlinkat(aside_.get(), name, 0);
     must(unlinkat(folder_.get(), kAsideFolder, AT_REMOVEDIR), "cannot remove {}", shown());
     finish();
   }
 
- private:
   std::string shown() const { return name_ / kAsideFolder; }
 
   // Whoever may write in the folder may exchange it at any time.
@@ -140,16 +181,14 @@ class Aside {
     }
   }
 
-  // Returns false if there is nothing to set aside.
-  bool begin(const Names& staying) {
-    listed_ = children_of(folder_);
-    if (aside_) listed_.erase(kAsideFolder);
-    if (std::ranges::includes(staying, listed_)) return false;
-    if (!aside_) {
-      must(mkdirat(folder_.get(), kAsideFolder, kAsideMode), "cannot create {}", shown());
-      if (!has_files_aside("", folder_.get())) unlinkat(folder_.get(), kAsideFolder, AT_REMOVEDIR);
-      open();
-    }
+  void create() {
+    must(mkdirat(folder_.get(), kAsideFolder, kAsideMode), "cannot create {}", shown());
+    if (!has_files_aside("", folder_.get())) unlinkat(folder_.get(), kAsideFolder, AT_REMOVEDIR);
+    open();
+  }
+
+  void begin() {
+    if (!aside_) create();
     write(kNote, bytes_of(kNoteText));
     write(kList, encode(listed_));
     sync(aside_);
@@ -157,7 +196,6 @@ class Aside {
     sync(aside_);
     sync(folder_);
     files_ = open_file(path_to(aside_) / kFiles, O_RDONLY | O_DIRECTORY);
-    return true;
   }
 
   void write(const char* name, ByteView content) const {
@@ -166,18 +204,58 @@ class Aside {
     sync(file);
   }
 
-  void move(const Names& names, const Fd& from, const Fd& to) const {
-    std::optional<SystemError> first;
-    for (const std::string& name : names) {
-      if (renameat2(from.get(), name.c_str(), to.get(), name.c_str(), RENAME_NOREPLACE) == 0) {
-        continue;
+  // The flags are on record meanwhile, so that they outlast a crash.
+  void unpinned(const Fd& file, const std::string& name, const char* record,
+                const std::function<void()>& work) {
+    const uint32_t pins = pins_of(file);
+    if (pins == 0) return work();
+    const Path whole = tidy(name_ / name);
+    std::exception_ptr failure;
+    try {
+      if (!aside_) {
+        set_pins(file, 0, whole);
+        create();
       }
-      const int code = errno;
-      if (!first) first.emplace(code, "cannot move " + (name_ / name).string());
+      write(record, encode(Lifted{name, inode_of(file), pins}));
+      sync(aside_);
+      set_pins(file, 0, whole);
+      work();
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+    }
+    set_pins(file, pins, whole);
+    unlinkat(aside_.get(), record, 0);
+    if (failure) std::rethrow_exception(failure);
+  }
+
+  void pin_again(const char* record) const {
+    const Path path = path_to(aside_) / record;
+    if (!exists(path)) return;
+    const Lifted lifted = decode_lifted(read_file(path));
+    for (const Fd* place : {&folder_, &files_}) {
+      const Fd file = open_plain(*place, lifted.name);
+      if (file && inode_of(file) == lifted.inode) set_pins(file, lifted.pins, name_ / lifted.name);
+    }
+    fs::remove(path);
+  }
+
+  void move(const Names& names, const Fd& from, const Fd& to) {
+    std::exception_ptr first;
+    for (const std::string& name : names) {
+      const auto rename = [&] {
+        return renameat2(from.get(), name.c_str(), to.get(), name.c_str(), RENAME_NOREPLACE);
+      };
+      if (rename() == 0) continue;
+      try {
+        unpinned(open_plain(from, name), name, kChildPins,
+                 [&] { must(rename(), "cannot move {}", (name_ / name).string()); });
+      } catch (const Error&) {
+        if (!first) first = std::current_exception();
+      }
     }
     sync(files_);
     finish();
-    if (first) throw SystemError(*first);
+    if (first) std::rethrow_exception(first);
   }
 
   void finish() const {
@@ -254,6 +332,21 @@ void set_aside(const Fd& folder, const Path& name) {
   Walk([](Aside& aside, const Names& staying, const Mount& mount) {
     if (!mount.is_read_only) aside.fill(staying);
   }).run(folder, name);
+}
+
+std::string describe_unmovable(const Path& name) {
+  std::vector<Mount> mounts = list_mounts();
+  std::erase_if(mounts, is_of_a_cover);
+  for (const Mount& mount : mounts) {
+    const Path place = is_within(mount.point, name) ? mount.point : name;
+    if (mount_holding(mounts, place) != &mount) continue;
+    if (!mount.is_read_only && !may_be_shared(mount.type)) continue;
+    return fmt::format(
+        "{} is on a {}, so its files from before `init` stay in place. A snapshot or a backup of "
+        "that file system shows them as current ones",
+        place.string(), mount.is_read_only ? "read-only mount" : "network file system");
+  }
+  return "";
 }
 
 void put_back(const Fd& folder, const Path& name) {

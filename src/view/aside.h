@@ -12,6 +12,8 @@ namespace understudy::view {
 
 // Leaves alone what is mounted read-only, and what other machines may share.
 void set_aside(const Fd& folder, const Path& name);
+// Names the first such place in the folder. Empty if there is none.
+std::string describe_unmovable(const Path& name);
 // Never mixes them with files that have been put in the folder meanwhile.
 void put_back(const Fd& folder, const Path& name);
 

@@ -236,6 +236,7 @@ std::string Covers::keep_aside(const Path& folder, bool is_wanted) {
   try {
     const Fd original = open_for_moving(place_for_original(cover->point));
     (is_wanted ? set_aside : put_back)(original, cover->point);
+    if (is_wanted) moved.problem = describe_unmovable(cover->point);
   } catch (const Error& error) {
     moved.problem = fmt::format(
         "{}{}", error.what(),

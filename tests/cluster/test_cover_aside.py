@@ -40,11 +40,11 @@ def wait_until_aside(folder, staying=()):
     wait_for(lambda: set(os.listdir(folder)) == {ASIDE, *staying}, "the files to be set aside")
 
 
-def form_and_cover(host, data, staying=()):
+def form_and_cover(host, data, staying=(), wrapper=()):
     host.start_replicas()
     host.lab.understudy("init")
     serve(host.lab, "open('note', 'w').write('current')")
-    cover = host.start_cover()
+    cover = host.start_cover("a", *wrapper)
     wait_until_aside(data, staying)
     wait_for_text(inside(host.lab, data / "note"), "current")
     # It ends between two reviews.
@@ -176,8 +176,8 @@ def test_a_file_that_cannot_be_moved_is_named(start_host, data):
         pytest.skip("needs immutable files")
     try:
         host = start_host(data=[data])
-        form_and_cover(host, data, [".hidden"])
-        assert f"cannot move {data}/.hidden" in host.lab.logs()
+        form_and_cover(host, data, [".hidden"], ("setpriv", "--bounding-set=-linux_immutable"))
+        assert f"cannot change the flags of {data}/.hidden" in host.lab.logs()
         assert remove(host).returncode == 0
     finally:
         subprocess.run(["chattr", "-i", data / ".hidden"], check=True)

@@ -1,0 +1,84 @@
+"""Files from before `init` do not pass for current ones, in a snapshot or in a second group."""
+
+import os
+import subprocess
+
+import pytest
+import test_cover_aside
+from covering import VIEW
+from harness.lab import UNDERSTUDY, wait_for
+from test_cover_aside import ASIDE, describe, fill, form_and_cover, remove, wait_until_aside
+from viewing import needs_fuse
+
+pytestmark = needs_fuse
+
+start_host = test_cover_aside.start_host
+
+
+def flags(data):
+    paths = [data, data / ".hidden", data / "inner"]
+    return subprocess.check_output(["lsattr", "-d", *paths], text=True)
+
+
+@pytest.fixture
+def pinned(data):
+    fill(data)
+    if subprocess.run(["chattr", "+i", data / ".hidden", data], check=False).returncode != 0:
+        pytest.skip("needs immutable files")
+    subprocess.run(["chattr", "+a", data / "inner"], check=True)
+    yield data
+    subprocess.run(["chattr", "-R", "-f", "-ia", data], check=False)
+
+
+def test_immutable_files_are_set_aside_and_keep_their_flags(start_host, pinned):
+    before = describe(pinned), flags(pinned)
+    host = start_host(data=[pinned])
+    form_and_cover(host, pinned)
+    with pytest.raises(PermissionError):
+        (pinned / ASIDE / "files/.hidden").write_text("changed")
+    options = ("--config", host.lab.config)
+    # Each rename is tried once with the flags on, and once without.
+    for step in range(1, 7):
+        host.lab.run("strace", "-o", "/dev/null", "-e", f"inject=renameat2:signal=KILL:when={step}",
+                     UNDERSTUDY, "cover", "--remove", check=False)
+        assert remove(host, *options).returncode == 0
+        assert flags(pinned) == before[1]
+        assert describe(pinned).keys() == before[0].keys()
+        cover = host.start_cover()
+        wait_until_aside(pinned)
+        cover.terminate()
+        cover.wait()
+
+
+def test_what_cannot_be_set_aside_is_named(start_host, data):
+    (data / "sealed").mkdir()
+    host = start_host(data=[data])
+    host.lab.run("mount", "-t", "tmpfs", "-o", "ro", "disk", data / "sealed")
+    host.start_replicas()
+    host.lab.understudy("init")
+    host.start_cover()
+    words = f"{data}/sealed is on a read-only mount"
+    wait_for(lambda: words in host.lab.logs(), "the warning")
+    assert words in host.doctor()
+
+
+def test_a_second_group_does_not_import_what_the_first_has_changed(start_host, data):
+    fill(data)
+    host = start_host(data=[data], groups=2)
+    lab = host.lab
+    host.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+    lab.understudy("init", "--group", "group1")
+    lab.understudy("exec", "--group", "group1", "--", "sh", "-c", "echo current > inner/deep")
+    cover = host.start_cover("a1")
+    host.wait_for_mounts(data, VIEW)
+    wait_until_aside(data)
+    cover.terminate()
+    cover.wait()
+    # As the service does once it learns of the second group.
+    for child in (data / ASIDE / "files").iterdir():
+        os.rename(child, data / child.name)
+    subprocess.run(["rm", "-r", data / ASIDE], check=True)
+    refused = lab.understudy("init", "--group", "group2", check=False)
+    assert refused.returncode == 1 and f"has changed the files of {data}" in refused.stderr
+    lab.understudy("init", "--group", "group2", "--accept-stale-files")
+    assert lab.understudy("exec", "--group", "group2", "--", "cat", "inner/deep").stdout == "imported"

@@ -28,6 +28,7 @@ struct Options {
   std::string image;
   bool accept_lost_attributes = false;
   bool accept_stale_files = false;
+  bool accept_full_volume = false;
   double timeout_s = 600;
 };
 
@@ -101,6 +102,14 @@ void await_hosts_files(const Cluster& cluster, const config::Group& group) {
   }
 }
 
+uint64_t room_for_files(const Cluster& cluster, const config::Group& group) {
+  uint64_t room = group.server.volume_limit;
+  for (const Answer& answer : cluster.ask_replicas({&group}, {{"op", "status"}})) {
+    room = std::min(room, field<uint64_t>(answer.reply, "volume_room", room));
+  }
+  return room;
+}
+
 // What the server will not find, though the operator may think that the image has brought it back.
 void account_for_image(const Json& reply, const std::string& image) {
   if (field<bool>(reply, "has_losses")) {
@@ -125,6 +134,7 @@ void form(const Cluster& cluster, const Groups& groups, const Options& options) 
   std::vector<Question> questions;
   for (const config::Group* group : groups) {
     Json request = {{"op", "form"}};
+    if (!options.accept_full_volume) request["room"] = room_for_files(cluster, *group);
     if (options.image.empty()) {
       if (!options.accept_stale_files) require_current_files(cluster, options.config, *group);
       await_hosts_files(cluster, *group);
@@ -257,6 +267,8 @@ void add_init_command(CLI::App& app) {
                    "Go on even if nobody can read the files' trusted.* attributes");
   command.add_flag("--accept-stale-files", options->accept_stale_files,
                    "Import the host's files even if another group has changed its copy of them");
+  command.add_flag("--accept-full-volume", options->accept_full_volume,
+                   "Go on even if the files leave the server no room");
   add_timeout_option(command, options->timeout_s,
                      "How long to wait for replicas that make no progress");
   command.callback([options] { init(*options); });

@@ -46,6 +46,22 @@ json outcome_of(const volume::Copied& copied) {
           {"first_flagged", copied.first_refused}};
 }
 
+// The volume is taken away again, so that the replica is empty, and has its room back.
+json unless_too_large(json outcome, const Path& folder, uint64_t room) {
+  const uint64_t stored = volume::CommittedFiles(folder).files().usage().bytes;
+  if (stored <= room) return outcome;
+  std::filesystem::remove(folder / "manifest");
+  sync_directory(folder);
+  for (const Path& file : std::vector<Path>(std::filesystem::directory_iterator(folder), {})) {
+    std::filesystem::remove(file);
+  }
+  throw Error(
+      "its files take {} MiB, and there is room for {} MiB, so the server could store nothing new. "
+      "That is the least of `volume_limit` and each replica's `volume_room` in `status --json`. "
+      "Make more room, or add --accept-full-volume",
+      (stored + kMiB - 1) / kMiB, room / kMiB);
+}
+
 }  // namespace
 
 json FirstFiles::describe(const Membership& membership) {
@@ -74,6 +90,7 @@ json FirstFiles::take_trusted(const json& request) {
 FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membership,
                                     const StateFolder& state) {
   const Path folder = state.volume();
+  const uint64_t room = request.value("room", UINT64_MAX);
   if (request.contains("image")) {
     const Path image = request.at("image").get<std::string>();
     if (!volume::is_image(image)) {
@@ -90,7 +107,7 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
       outcome["first_left_out"] =
           std::span(restored.left_out).first(std::min(restored.left_out.size(), kMostNamed));
       outcome["has_losses"] = exists(image / volume::kLossesFile);
-      return outcome;
+      return unless_too_large(std::move(outcome), folder, room);
     };
   }
   if (request.value("trusted", size_t{0}) != trusted_.size()) {
@@ -104,12 +121,13 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
         "a folder of their own",
         inner, membership.name);
   }
-  return [folder, trusted = std::exchange(trusted_, {}),
+  return [folder, room, trusted = std::exchange(trusted_, {}),
           imports = runtime::imports_for(server_with_folders(membership),
                                          host_policy(membership, state.path()))](
              const CheckpointNote& note) {
-    return outcome_of(
-        volume::create(folder, imports, note.base.position.index, encode(note), trusted));
+    const volume::Copied copied =
+        volume::create(folder, imports, note.base.position.index, encode(note), trusted);
+    return unless_too_large(outcome_of(copied), folder, room);
   };
 }
 

@@ -10,6 +10,7 @@
 #include "base/files.h"
 #include "base/hash.h"
 #include "base/report.h"
+#include "view/long_lists.h"
 
 namespace understudy::view {
 namespace {
@@ -51,12 +52,17 @@ void reply_xattr(fuse_req_t request, ByteView bytes, size_t size) {
   size == 0 ? void(fuse_reply_xattr(request, bytes.size())) : reply_bytes(request, bytes);
 }
 
-bool is_member(fuse_req_t request, gid_t group) {
-  if (fuse_req_ctx(request)->gid == group) return true;
+std::vector<gid_t> groups_of(fuse_req_t request) {
   std::vector<gid_t> groups(NGROUPS_MAX);
   const int count = fuse_req_getgroups(request, NGROUPS_MAX, groups.data());
   if (count < 0) throw Refusal{EACCES};
-  return std::count(groups.begin(), groups.begin() + count, group) > 0;
+  groups.resize(count);
+  groups.push_back(fuse_req_ctx(request)->gid);
+  return groups;
+}
+
+bool is_member(fuse_req_t request, gid_t group) {
+  return fuse_req_ctx(request)->gid == group || std::ranges::count(groups_of(request), group) > 0;
 }
 
 // Whoever has mounted the view has the key, and so may read everything.
@@ -313,7 +319,15 @@ void Calls::getxattr(fuse_req_t request, NodeId id, const char* name, size_t siz
   const volume::FileSystem::Xattrs all = version->xattrs(inode);
   const auto found = all.find(name);
   if (found == all.end()) throw Refusal{ENODATA};
-  reply_xattr(request, found->second, size);
+  const bool is_long_list =
+      found->first == "system.posix_acl_access" && size != 0 && size < found->second.size();
+  const fuse_ctx& caller = *fuse_req_ctx(request);
+  if (!is_long_list || may_be_reading_a_list(caller.pid)) {
+    return reply_xattr(request, found->second, size);
+  }
+  // The kernel does not remember a list that is withdrawn while it asks, so nobody else gets this.
+  or_refuse(fuse_lowlevel_notify_inval_inode(session_, id, -1, 0));
+  reply_xattr(request, entries_for(found->second, caller.uid, groups_of(request)), size);
 }
 
 void Calls::listxattr(fuse_req_t request, NodeId id, size_t size) {

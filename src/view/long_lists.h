@@ -1,0 +1,20 @@
+// Linux reads at most one page of an access list from FUSE, whether to apply it or to show it. To
+// apply a longer one, it needs only the entries that concern the caller.
+#pragma once
+
+#include <sys/types.h>
+
+#include <span>
+
+#include "base/bytes.h"
+
+namespace understudy::view {
+
+// It grants that user exactly what the whole list does.
+Bytes entries_for(ByteView list, uid_t user, std::span<const gid_t> groups);
+
+// Both requests look alike, so this goes by the call that the thread is in. If that is unknown, it
+// may be reading the list, and must not get a part of it.
+bool may_be_reading_a_list(pid_t thread);
+
+}  // namespace understudy::view

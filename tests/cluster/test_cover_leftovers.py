@@ -81,4 +81,5 @@ def test_a_second_group_does_not_import_what_the_first_has_changed(start_host, d
     refused = lab.understudy("init", "--group", "group2", check=False)
     assert refused.returncode == 1 and f"has changed the files of {data}" in refused.stderr
     lab.understudy("init", "--group", "group2", "--accept-stale-files")
-    assert lab.understudy("exec", "--group", "group2", "--", "cat", "inner/deep").stdout == "imported"
+    read = lab.understudy("exec", "--group", "group2", "--", "cat", "inner/deep")
+    assert read.stdout == "imported"

@@ -29,6 +29,7 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
   void SetUp() override {
     store.reopen();
     write({Promise{.group = 9, .epoch = 1}});
+    store->await_files();
     for (const auto& [path, content] : snapshot()) salt |= header_starting(content).salt;
   }
 
@@ -41,7 +42,12 @@ class StoreTest : public ::testing::TestWithParam<uint64_t> {
     return {{model.promise.epoch, index}, SharedBytes(random.bytes(size))};
   }
 
-  void append(size_t size) { write({entry_at(model.last().index + 1, size)}); }
+  // Where it goes does not depend on how soon another thread runs.
+  void append(size_t size) {
+    store->await_files();
+    write({entry_at(model.last().index + 1, size)});
+    store->await_files();
+  }
 
   Record any_record() {
     const Index base = model.base.position.index;
@@ -677,7 +683,8 @@ TEST_P(StoreTest, DeletesOnlySpareFilesToFitItsRoom) {
   write({Trim{model.recover().entries[179]}});
   ASSERT_GT(size_on_disk(), 3 * kMiB / 2);
   store->set_room(0);
-  while (size_on_disk() > kMiB) std::this_thread::yield();
+  store->await_files();
+  EXPECT_LE(size_on_disk(), kMiB);
   append(6000);
   expect_intact(store.reopen());
 }
@@ -690,13 +697,9 @@ TEST_P(StoreTest, SpareFilesGiveWayToFramesThatLengthenOthers) {
   while (size_on_disk() < kRoom) append(6000);
   write({Trim{model.recover().entries.back()}});
   for (int i = 0; i < 12; ++i) {
-    // Files are deleted in the background, so there must be room for a frame before it comes.
-    const Instant limit = Clock::now() + 60s;
-    while (size_on_disk() > kRoom - kPayload) {
-      ASSERT_LT(Clock::now(), limit) << size_on_disk() << " bytes after " << i << " frames";
-      std::this_thread::sleep_for(1ms);
-    }
     append(kPayload);
+    // Files are deleted in the background, so there must be room for a frame before it comes.
+    ASSERT_LE(size_on_disk(), kRoom - kPayload);
   }
   expect_intact(store.reopen());
 }

@@ -48,6 +48,7 @@ class SegmentLog {
   void became_durable(const PlacedFrame& frame);
   // As in Store.
   void set_room(uint64_t bytes) { pool_.set_room(bytes, taken_bytes_); }
+  void await_files() { pool_.await_files(); }
   uint64_t written_bytes() const { return written_bytes_; }
 
   // For any thread.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <future>
 
 #include "base/error.h"
 #include "log/disk/frame.h"
@@ -165,6 +166,13 @@ void SegmentPool::shed(uint64_t taken) {
     spare_bytes_ -= spares_.front().file.size;
     spares_.pop_front();
   }
+}
+
+void SegmentPool::await_files() {
+  const auto done = std::make_shared<std::promise<void>>();
+  const std::future<void> reached = done->get_future();
+  worker_.submit([done] { done->set_value(); });
+  reached.wait();
 }
 
 void SegmentPool::discard(const SegmentFile& file) {

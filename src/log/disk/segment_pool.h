@@ -49,6 +49,7 @@ class SegmentPool {
   void set_room(uint64_t bytes, uint64_t taken);
   void give_way_to(uint64_t taken);
   void discard(const SegmentFile& file);
+  void await_files();
 
  private:
   struct Spare {

@@ -181,6 +181,10 @@ void Store::set_room(uint64_t bytes) {
   state_->log->set_room(bytes);
 }
 
+void Store::await_files() {
+  state_->log->await_files();
+}
+
 uint64_t Store::scrub() {
   return state_->scrub.advance();
 }

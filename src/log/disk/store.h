@@ -41,6 +41,8 @@ class Store {
 
   // Files that the log has no use for at present are deleted so that it stays within this.
   void set_room(uint64_t bytes);
+  // Blocks until the files that are being made or deleted in the background have been.
+  void await_files();
 
   // These two are for one thread, which they block. Each scrub() checks the next piece of what a
   // restart would read, and returns its size, or zero at the end of a pass. Later writes avoid a

@@ -56,7 +56,12 @@ On 32 such cores that ran nothing else, before and after took turns seven times,
 | `latency`, p50 in ms | 1.49 (1.47–1.57) | 1.50 (1.42–1.62) |
 | `latency`, p99 in ms | 3.23 (2.69–3.65) | 3.17 (2.75–3.68) |
 
-We had expected to lose 7% in memory, from the 142 µs. It was 16%.
+We had expected to lose 7% in memory, from the 142 µs. It was 16%, which misses that row's target of 900. In the product the
+bytes are in other cores' caches, and sealing takes 0.16 s a GB, on a main loop that uploads already keep busy.
+
+A variant seals frames of 256 KiB or more on a thread of its own. On four cores of an overloaded machine, in two runs each, the
+primary's main loop then took 0.74 and 0.77 s a GB, against 0.87 and 0.80, and slept 40% more often. The rate there was 243 to 252
+MB/s either way, bound by the cores. It is not in use until it has been timed on a quiet machine.
 
 An earlier set of three turns is of no use: the host took its processors away for up to 290 s a run, and both versions ranged from
 under 110 to about 600 MB/s. It included `log-bench`, whose store flat out made 1,170, 1,287 and 1,870 MB/s before, and 782,

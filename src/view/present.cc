@@ -39,7 +39,7 @@ bool Present::catch_up() {
 }
 
 void Present::require() {
-  adopt(supply_());
+  adopt(fetch());
 }
 
 Duration Present::lease() {
@@ -66,9 +66,15 @@ bool Present::has_arrived() const {
   return next_.valid() && next_.wait_for(0s) == std::future_status::ready;
 }
 
+// A checkpoint that came too late is vouched for again at once, unless the files have changed.
+Vouched Present::fetch() const {
+  const Vouched first = supply_();
+  return is_young(first.as_of) ? first : supply_();
+}
+
 void Present::ask() {
   if (next_.valid() || (!failure_.empty() && Clock::now() < failed_at_ + kRestAfterFailure)) return;
-  next_ = std::async(std::launch::async, supply_);
+  next_ = std::async(std::launch::async, &Present::fetch, this);
 }
 
 void Present::adopt(const Vouched& vouched) {

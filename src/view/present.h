@@ -38,6 +38,7 @@ class Present {
  private:
   bool is_young(Instant as_of) const;
   bool has_arrived() const;
+  Vouched fetch() const;
   void ask();
   void adopt(const Vouched& vouched);
   void take_next();

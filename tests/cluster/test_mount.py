@@ -238,6 +238,22 @@ def test_calls_fail_rather_than_show_what_may_be_stale(start, work):
     wait_for_text(view / "note", "first")
 
 
+@needs_fuse
+def test_a_checkpoint_that_takes_longer_than_the_maximum_age_only_delays_a_view(start, work):
+    lab = start()
+
+    def write_beside_stopped_backups(text):
+        backups = lab.backups()
+        signal_runtimes(lab, backups, signal.SIGSTOP)
+        serve(lab, f"open('note', 'w').write('{text}')")
+        threading.Timer(3, signal_runtimes, [lab, backups, signal.SIGCONT]).start()
+
+    write_beside_stopped_backups("first")
+    mount(lab, work / "view", "--path", work / "data", "--max-age", 2)
+    write_beside_stopped_backups("second")
+    assert lab.run("cat", work / "view/note").stdout == "second"
+
+
 def test_export_of_one_file_fetches_little_more(start, work):
     (work / "data/note").write_text("wanted")
     (work / "data/large").write_bytes(random.Random(1).randbytes(32 * MIB))

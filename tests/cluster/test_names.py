@@ -1,10 +1,13 @@
 """The C library's resolver in the server, against a name server inside the lab."""
 
+import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from harness.lab import wait_for
 from test_files import COMMAND, Server
 
 CLIENT, ROUTER = "10.1.0.2", "10.1.0.1"
@@ -59,6 +62,18 @@ def test_a_query_without_a_reply_fails_and_the_next_one_works(names):
     names.look_up("silent")
     assert names.server.receive() == "gaierror"
     names.look_up("plain")
+    assert names.server.receive() == ADDRESS
+
+
+def test_a_query_outlasts_a_moment_in_which_the_primary_is_stopped(names):
+    names.use(CLIENT)
+    nodes = names.server.lab.nodes()
+    names.look_up("slow")
+    assert names.next_query() == "udp slow"
+    for node in nodes:
+        os.kill(node.pid, signal.SIGSTOP)
+        wait_for(lambda: ") T " in Path(f"/proc/{node.pid}/stat").read_text(), "the stop")
+        os.kill(node.pid, signal.SIGCONT)
     assert names.server.receive() == ADDRESS
 
 

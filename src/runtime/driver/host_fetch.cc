@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -37,7 +38,7 @@ constexpr uint64_t kLongestKeySpelling = 64;
 constexpr uint16_t kDnsPort = 53;
 constexpr Duration kUncoveringTime = 3s;
 constexpr Duration kUncoveringPoll = 20ms;
-constexpr timeval kDnsTimeout{.tv_sec = 2};
+constexpr Duration kDnsTimeout = 2s;
 
 // Names the very file that a descriptor holds, whatever has happened to its path.
 std::string path_to(const Fd& fd) {
@@ -335,33 +336,49 @@ Bytes answer_piece(const PieceQuestion& question, const HostPolicy& policy) {
   return encode(Piece{.error = error != 0 ? error : ENOENT});
 }
 
-Bytes receive(const Fd& socket, size_t size, int flags) {
-  Bytes bytes(size);
-  bytes.resize(must(recv(socket.get(), bytes.data(), size, flags), "recv"));
+// A socket's own timeouts would fail the call whenever this process is stopped and continued.
+void await(const Fd& socket, int16_t events) {
+  pollfd ready{socket.get(), events, 0};
+  if (must(poll(&ready, 1, kDnsTimeout / 1ms), "poll") == 0) throw SystemError(ETIMEDOUT, "poll");
+}
+
+Bytes receive(const Fd& socket, size_t most) {
+  await(socket, POLLIN);
+  Bytes bytes(most);
+  bytes.resize(must(recv(socket.get(), bytes.data(), most, 0), "recv"));
+  return bytes;
+}
+
+Bytes receive_all(const Fd& socket, size_t size) {
+  Bytes bytes;
+  while (bytes.size() < size) {
+    const Bytes piece = receive(socket, size - bytes.size());
+    if (piece.empty()) throw SystemError(ECONNRESET, "recv");
+    append(bytes, piece);
+  }
   return bytes;
 }
 
 Bytes exchange_dns(const DnsQuestion& question) {
   const int type = question.over_tcp ? SOCK_STREAM : SOCK_DGRAM;
-  const Fd server(must(socket(AF_INET, type | SOCK_CLOEXEC, 0), "socket"));
-  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-    must(setsockopt(server.get(), SOL_SOCKET, option, &kDnsTimeout, sizeof kDnsTimeout), "option");
-  }
+  const Fd server(must(socket(AF_INET, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
   const sockaddr_in address = to_sockaddr({question.server, kDnsPort});
-  must(connect(server.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "dial");
+  const int dialled =
+      connect(server.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  if (dialled < 0 && errno != EINPROGRESS) throw SystemError(errno, "dial");
 
   Bytes query;
   const size_t size = question.message.size();
   if (question.over_tcp) query = {static_cast<uint8_t>(size >> 8), static_cast<uint8_t>(size)};
   append(query, question.message);
-  must(send(server.get(), query.data(), query.size(), MSG_NOSIGNAL), "send");
-  if (!question.over_tcp) return receive(server, UINT16_MAX, 0);
+  for (ByteView left = query; !left.empty();) {
+    await(server, POLLOUT);
+    left = left.subspan(must(send(server.get(), left.data(), left.size(), MSG_NOSIGNAL), "send"));
+  }
+  if (!question.over_tcp) return receive(server, UINT16_MAX);
 
-  const Bytes prefix = receive(server, 2, MSG_WAITALL);
-  if (prefix.size() < 2) return {};
-  const size_t length = prefix[0] << 8 | prefix[1];
-  Bytes reply = receive(server, length, MSG_WAITALL);
-  return reply.size() == length ? reply : Bytes{};
+  const Bytes prefix = receive_all(server, 2);
+  return receive_all(server, prefix[0] << 8 | prefix[1]);
 }
 
 Bytes answer_dns(const DnsQuestion& question) {

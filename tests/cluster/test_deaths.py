@@ -185,7 +185,8 @@ def test_export_gets_past_a_deadly_entry(lab, data, tmp_path, decided):
             if decided:
                 wait_for_log(lab, "the group killed", 3)
             else:
-                wait_for(lambda: replica(lab, lab.primary())["server"]["stuck"], "the request")
+                wait_for(lambda: all(replica(lab, other)["server"]["stuck"]
+                                     for other in set("abc") - {name}), "the request")
         lab.crash("a", "b", "c")
     export = subprocess.Popen([UNDERSTUDY, "export", tmp_path / "out", "--path", data, "--state",
                                lab.machine(name).state_folder], stderr=subprocess.PIPE, text=True)

@@ -61,7 +61,11 @@ def test_a_full_volume_shows_and_can_grow_under_an_open_connection(start_lab, da
                                fetch(lab, "c", "/metrics")[1], re.M)[1])
 
     def status():
-        return lab.understudy("status", check=False).stdout
+        def once_led():
+            text = lab.understudy("status", check=False).stdout
+            return "it has no primary" not in text and text
+
+        return wait_for(once_led, "a primary")
 
     with lab.connect(7000) as connection:
         assert "full" not in status().lower()

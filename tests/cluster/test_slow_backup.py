@@ -65,6 +65,7 @@ def test_a_backup_is_not_ready_while_a_working_gateway_cannot_reach_it(start_lab
     assert lab.group()["state"] == "degraded"
 
 
+@pytest.mark.timed
 def test_status_says_when_a_backup_cannot_keep_up(start_lab):
     lab = start_lab(EVALUATOR)
     slow = lab.backups()[0]

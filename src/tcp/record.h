@@ -13,6 +13,8 @@ namespace understudy::tcp {
 // Either direction's buffer starts small and grows by what has passed through it.
 inline constexpr size_t kSmallestBuffer = 128 * kKiB;
 inline constexpr size_t kLargestBuffer = 4 * kMiB;
+// Output stays within one buffer of the logged acknowledgment.
+inline constexpr size_t kFarthestAhead = kLargestBuffer + 1;
 // For all connections together.
 inline constexpr size_t kLargestBudget = 256 * kMiB;
 // Input is reported as consumed, and the window is moved, in steps of at least this.

@@ -10,8 +10,6 @@ constexpr int kTimeoutsBeforeSmallerSegments = 2;
 constexpr int kResendsBeforeSmallerSegments = 8;
 // A client sends its window update once, and a gateway may crash with it.
 constexpr Duration kLongestWindowProbeInterval = 500ms;
-// Output stays within one buffer of the logged acknowledgment.
-constexpr size_t kFarthestAhead = kLargestBuffer + 1;
 
 // How far sending may run ahead of its pace: whichever is more.
 constexpr size_t kBurstBytes = 128 * kKiB;

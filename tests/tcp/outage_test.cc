@@ -172,6 +172,42 @@ TEST_F(Late, ANewLeaderStartsBeyondTheLastConnectionToo) {
   }
 }
 
+// Its server lags, so it learns of the end before it has seen the output that was in flight.
+TEST_F(Late, ANewLeaderStartsBeyondOutputThatItSawOnlyAfterTheEnd) {
+  syn.window_scale = 7;
+  // Returns where the output ends. The backup's server has yet to run that entry.
+  const auto send_a_flight = [&](size_t size) {
+    EXPECT_EQ(streams.write(id, bytes_of(filler(size))), size);
+    propose();
+    commit();
+    run();
+    leader_runs();
+    for (int i = 0; i < 10; ++i, now += 1ms) {
+      for_each_packet(transmit(), [&](ByteView packet) {
+        const Segment segment = parse_segment(packet).value();
+        acknowledged = from_wire(server_isn, segment.sequence + segment.length(), 0);
+      });
+    }
+    return acknowledged;
+  };
+  for (int i = 0; i < 20; ++i, ++syn.source.port) {
+    connect();
+    for (size_t size = kPiece; size <= 16 * kPiece; size *= 2) {
+      exchange({.ack = send_a_flight(size)});
+    }
+    ASSERT_EQ(send_a_flight(32 * kPiece), 63 * kPiece);
+    const uint32_t last = to_wire(server_isn, acknowledged);
+    exchange({.flags = kRst});
+    fail_over();
+    syn.sequence -= 5000;
+    connect();
+    download(40, 1ms, [&] { exchange({.data = "old", .ack = from_wire(server_isn, last, 0)}); });
+    const std::string input = read();
+    EXPECT_EQ(input, "");
+    exchange({.at = std::ssize(input), .flags = kRst});
+  }
+}
+
 TEST(InitialNumbers, WhereNothingIsRememberedTheyRiseAsFastAsOnLinux) {
   const InitialNumbers numbers(1);
   EXPECT_EQ(numbers.choose(7, Instant(1s)) - numbers.choose(7, Instant()), 15'625'000);

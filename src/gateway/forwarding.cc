@@ -28,7 +28,7 @@ Forwarding Forwarding::of_this_host() {
     const std::string name = entry->ifa_name;
     const bool is_link = entry->ifa_addr == nullptr || entry->ifa_addr->sa_family == AF_PACKET;
     if (!is_link || (entry->ifa_flags & (IFF_UP | IFF_LOOPBACK | IFF_SLAVE)) != IFF_UP ||
-        name.starts_with(Tun::kPrefix)) {
+        Tun::is_device_name(name)) {
       continue;
     }
     if (forwards_from(name)) {

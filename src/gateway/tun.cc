@@ -92,7 +92,12 @@ void Tun::restore_route(Ipv4 virtual_address) {
 }
 
 std::string Tun::device_name(Ipv4 virtual_address) {
-  return fmt::format("{}{:08x}", kPrefix, virtual_address);
+  return fmt::format("us-{:08x}", virtual_address);
+}
+
+bool Tun::is_device_name(const std::string& name) {
+  const std::string suffix = name.substr(name.find('-') + 1);
+  return name == device_name(std::strtoul(suffix.c_str(), nullptr, 16));
 }
 
 void Tun::probe() {

@@ -11,8 +11,6 @@ namespace understudy::gateway {
 
 class Tun {
  public:
-  static constexpr std::string_view kPrefix = "us-";  // Of every device's name.
-
   // Routes the address into a new device, above a blackhole route that outlives the process.
   // Throws if the address is one of this host's own.
   explicit Tun(Ipv4 virtual_address);
@@ -29,6 +27,8 @@ class Tun {
   // Brings the device up and adds its routes again. It changes nothing if all is well.
   static void restore_route(Ipv4 virtual_address);
   static std::string device_name(Ipv4 virtual_address);
+  // Whether it is any address's. A host's own interface may well be called "us-east".
+  static bool is_device_name(const std::string& name);
   // Throws the error that the constructor would, if this process cannot make such devices.
   static void probe();
 

@@ -60,3 +60,12 @@ def test_the_clients_interface_is_enough_and_the_others_are_named(start_lab, dat
     wait_for(lambda: (seen := status(lab)).returncode == 0 and cure in seen.stdout, "a note")
     verdict, words = doctor(lab)
     assert verdict == "warning" and cure in words
+
+
+def test_an_interface_is_not_the_gateways_own_for_starting_like_it(start_lab, data):
+    lab = start_lab(redis(data))
+    lab.run("sh", "-ec", "ip link add us-east type veth peer other; ip link set us-east up", on="g1")
+    set_forwarding(lab, "us-east", 1)
+    set_forwarding(lab, "eth0", 0)
+    assert doctor(lab)[0] == "warning"
+    wait_for(lambda: (seen := status(lab)).returncode == 0 and "on eth0:" in seen.stdout, "a note")

@@ -96,8 +96,7 @@ void check_reverse_path(Findings& findings) {
   std::vector<std::string> strict;
   for (const auto& entry : std::filesystem::directory_iterator(interfaces)) {
     const std::string name = entry.path().filename();
-    if (name == "all" || name == "default" || name == "lo" ||
-        gateway::Tun::is_device_name(name))
+    if (name == "all" || name == "default" || name == "lo" || gateway::Tun::is_device_name(name))
       continue;
     if (std::max(everywhere, setting(entry.path() / "rp_filter")) == "1") strict.push_back(name);
   }

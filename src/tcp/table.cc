@@ -70,8 +70,8 @@ void Table::tally(const Record& record, int step) {
 void Table::note_end(const Record& record) {
   if (!record.established) return;
   // Until the server is seen to close, some leader may have sent more than this replica has seen.
-  const Offset end = record.closer == Closer::kNotYet ? record.acknowledged + kFarthestAhead
-                                                      : record.output_end();
+  const Offset end =
+      record.closer == Closer::kNotYet ? record.acknowledged + kFarthestAhead : record.output_end();
   numbers_.note_end(flow_key(record.handshake), to_wire(record.handshake.local_isn, end));
 }
 

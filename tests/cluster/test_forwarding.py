@@ -64,7 +64,8 @@ def test_the_clients_interface_is_enough_and_the_others_are_named(start_lab, dat
 
 def test_an_interface_is_not_the_gateways_own_for_starting_like_it(start_lab, data):
     lab = start_lab(redis(data))
-    lab.run("sh", "-ec", "ip link add us-east type veth peer other; ip link set us-east up", on="g1")
+    lab.run("sh", "-ec", "ip link add us-east type veth peer other; ip link set us-east up",
+            on="g1")
     set_forwarding(lab, "us-east", 1)
     set_forwarding(lab, "eth0", 0)
     assert doctor(lab)[0] == "warning"

@@ -27,6 +27,7 @@ outweighs a broken one beside it. That keeps rot in unused space harmless, which
 it. It is damage only if nothing proves a tear, and some sector is broken. [The formats](../docs/formats.md#log) have the table.
 
 - **The header may be what is damaged.** Half of the tag therefore comes from the previous frame's checksum, which recovery has.
+  We took that to hold for a segment's first frame too, [wrongly](bugs/damaged-first-frame-passed-for-an-old-one.md).
 - **The first tag had only that half,** in a trailer of 8 bytes. `TearUponTearIsNotDamage` failed within a second: after a
   restart, the padding of a second torn attempt completed the first, and a frame that had been dropped came back. The tag
   now also has the number drawn at each start.

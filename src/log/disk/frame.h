@@ -37,8 +37,13 @@ inline uint32_t place_after(uint64_t previous_checksum) {
   return static_cast<uint32_t>(previous_checksum) | 1;
 }
 
+// A segment's first frame is placed by its sequence, since the frame before it may be deleted.
+inline uint32_t place_opening(uint64_t sequence) {
+  return static_cast<uint32_t>(sequence << 1) | 1;
+}
+
 struct FrameHeader {
-  Tag tag() const { return {place_after(previous), life}; }
+  Tag tag() const { return {offset == 0 ? place_opening(sequence) : place_after(previous), life}; }
   uint64_t content_size() const { return uint64_t{records_start} + records_size; }
   uint64_t size() const { return stored_size(content_size()); }
   ByteView bytes() const { return {reinterpret_cast<const uint8_t*>(this), sizeof *this}; }

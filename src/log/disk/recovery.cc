@@ -138,11 +138,12 @@ class Surveyor {
   }
 
   // The log's next frame would follow its last, or start any other file.
-  bool next_frame_is_damaged() const {
-    const auto is_it = [this](const Remnant& remnant) {
-      return remnant.may_be_damaged_frame(place_after(survey_.last_checksum));
-    };
-    return (after_newest_ && is_it(*after_newest_)) || std::ranges::any_of(in_spares_, is_it);
+  bool next_frame_is_damaged(uint64_t newest) const {
+    const uint32_t place = place_after(survey_.last_checksum);
+    return (after_newest_ && after_newest_->may_be_damaged_frame(place)) ||
+           std::ranges::any_of(in_spares_, [&](const Remnant& remnant) {
+             return remnant.may_be_damaged_opening_after(newest);
+           });
   }
 
   // Segments before a break do not matter if they turn out to have been trimmed.
@@ -173,7 +174,7 @@ class Surveyor {
     const auto newest = survey_.segments.rbegin();
     const Location end =
         survey_.segments.empty() ? Location() : Location{newest->first, newest->second.end};
-    if (vouched_ > end || next_frame_is_damaged()) {
+    if (vouched_ > end || next_frame_is_damaged(end.sequence)) {
       survey_.damage = "a record fails its checksum, and no loss of power explains that";
     }
     if (catalog.is_complete()) return;

@@ -22,4 +22,12 @@ Remnant::Remnant(ByteView rest, const Address& address, uint64_t sealed) {
   }
 }
 
+// Places wrap around, and a blank sector's is even.
+bool Remnant::may_be_damaged_opening_after(uint64_t sequence) const {
+  const auto is_later = [&](uint32_t place) {
+    return place % 2 == 1 && static_cast<int32_t>(place - place_opening(sequence)) > 0;
+  };
+  return may_be_damaged() && (!tag_ || is_later(tag_->place));
+}
+
 }  // namespace understudy::log

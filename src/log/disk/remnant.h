@@ -14,10 +14,14 @@ class Remnant {
   // never makes it so. Nor does harm to a frame that was torn, or to what an earlier one left
   // there.
   bool may_be_damaged_frame(uint32_t place) const {
-    return has_broken_sector_ && !is_torn_ && (!tag_ || tag_->place == place);
+    return may_be_damaged() && (!tag_ || tag_->place == place);
   }
+  // The same, for the first frame of any later segment than this.
+  bool may_be_damaged_opening_after(uint64_t sequence) const;
 
  private:
+  bool may_be_damaged() const { return has_broken_sector_ && !is_torn_; }
+
   std::optional<Tag> tag_;  // Of the sound sectors.
   bool is_torn_ = false;    // Their tags differ, or a sector may never have been written.
   bool has_broken_sector_ = false;

@@ -35,6 +35,19 @@ TEST(Generated, TakesNothingElseForSuchABranch) {
   }
 }
 
+TEST(Generated, TellsADrawBehindDataByTheWayThatLeadsToIt) {
+  const Bytes bytes = behind_code({0xc3,                          // ret
+                                   0xe8, 0xfa, 0xff, 0xff, 0xff,  // call that
+                                   0x74, 0x01,                    // jz into the next
+                                   0xb8, 0x48, 0x0f, 0xc7, 0xf0,  // mov, or data and rdrand
+                                   0xc3});
+  EXPECT_TRUE(seems_to_draw(bytes, kRunUp + 1));
+  for (const size_t start : {size_t{0}, kRunUp + 8, bytes.size()}) {
+    EXPECT_FALSE(seems_to_draw(bytes, start));
+  }
+  EXPECT_TRUE(seems_to_draw(behind_code({0xc3, 0x0f, 0xc7, 0xf0, 0xc3}), 0));
+}
+
 TEST(Generated, TellsACpuidFromAnOperand) {
   EXPECT_TRUE(seems_to_hold_cpuid(behind_code({0x0f, 0xa2, 0xc3})));
   EXPECT_FALSE(seems_to_hold_cpuid(behind_code({0xb8, 0x0f, 0xa2, 0x00, 0x00, 0xc3})));

@@ -436,6 +436,36 @@ TEST(Processor, AJumpLikeRdseedDoesNotHoldItsNeighboursUp) {
   OBSERVE(run(pages + kAt));
 }
 
+TEST(Processor, AConstantLikeRdrandThatNeverRunsDoesNotHoldItsPageUp) {
+  // mov $100000000, %ecx; 1: dec %ecx; jnz 1b; mov $7, %eax; ret
+  const std::string loop("\xb9\x00\xe1\xf5\x05\xff\xc9\x75\xfc\xb8\x07\0\0\0\xc3", 15);
+  // mov $0xf1c70f, %eax; ret
+  const std::string code = loop + std::string("\xb8\x0f\xc7\xf1\0\xc3", 6);
+  for (const int protection : {PROT_READ | PROT_EXEC, kAllRights}) {
+    char* const pages = static_cast<char*>(mmap(nullptr, 2 * kPage, kAllRights, kAnonymous, -1, 0));
+    for (char* const page : {pages, pages + kPage}) storing_at(page)(code);
+    ASSERT_EQ(mprotect(pages, 2 * kPage, protection), 0);
+    EXPECT_EQ(run(pages), 7);
+    // Nor may the two pages take turns at being guarded.
+    constexpr size_t kAfterLoop = 9;
+    for (int call = 0; call < 10'000'000; ++call) run(pages + call % 2 * kPage + kAfterLoop);
+  }
+}
+
+TEST(Processor, RandomNumbersComeFromTheLogAfterAConstantHasSpentTheBudget) {
+  // mov $15000, %ecx; 1: dec %ecx; jnz 1b; ret; mov $0xf1c70f, %eax; ret
+  constexpr std::string_view kSpend("\xb9\x98\x3a\0\0\xff\xc9\x75\xfc\xc3\xb8\x0f\xc7\xf1\0\xc3",
+                                    16);
+  run(generate_and_protect(kSpend));
+  // call 1f; jmp 2f; data; 2: rdrand %eax; ret; 1: as above
+  keep_draw(generate_and_protect(std::string("\xe8\x07\0\0\0\xeb\x01\xb8\x0f\xc7\xf0\xc3", 12) +
+                                 std::string(kSpend)));
+  // One that is plain to see stays guarded, whatever else runs in its page.
+  char* const code = generate_and_protect(std::string(kSpend) + std::string(kDraw));
+  run(code);
+  keep_draw(code + kSpend.size());
+}
+
 TEST(Processor, StoresItsX87StateWithoutPointers) {
   struct {
     std::array<uint32_t, 7> environment{};
@@ -532,6 +562,10 @@ TEST(Processor, SavingFaultsWhereTheRealInstructionWould) {
     sigaction(SIGSEGV, &action, nullptr);
     asm volatile("xsave (%0)" : : "r"(closed), "a"(7), "d"(0));
   })));
+  OBSERVE(signal_from([] {
+    char* const past_end = map_code(PROT_WRITE, MAP_SHARED, open("empty", O_RDWR | O_CREAT, 0600));
+    asm volatile("xsave (%0)" : : "r"(past_end), "a"(7), "d"(0));
+  }));
 }
 
 TEST(Processor, LacksWhatWouldShowTheHostsTiming) {

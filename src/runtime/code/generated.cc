@@ -50,17 +50,36 @@ bool goes_on_as_code(ByteView rest) {
   return true;
 }
 
+bool seems_to_be_unsteady(ByteView bytes, size_t place) {
+  const std::optional<Located> found = instruction_around(bytes, place);
+  return found && found->start + found->instruction.prefixes == place &&
+         decode_unsteady(bytes.subspan(found->start)) && goes_on_as_code(bytes.subspan(place));
+}
+
+// Along every path that stays within the bytes, into calls and past them.
+bool leads_to_any(ByteView bytes, size_t start, const std::vector<size_t>& opcodes) {
+  std::vector<bool> seen(bytes.size());
+  for (std::vector<size_t> open{start}; !open.empty();) {
+    const size_t at = open.back();
+    open.pop_back();
+    if (at >= bytes.size() || seen[at]) continue;
+    seen[at] = true;
+    const std::optional<Instruction> instruction = decode_instruction(bytes.subspan(at));
+    if (!instruction) continue;
+    if (std::ranges::binary_search(opcodes, at + instruction->prefixes)) return true;
+    const size_t end = at + instruction->size;
+    if (instruction->target) open.push_back(end + *instruction->target);
+    if (instruction->flow <= Instruction::kBranch) open.push_back(end);
+  }
+  return false;
+}
+
 }  // namespace
 
 bool seems_to_hold_cpuid(ByteView page) {
   const std::string_view text = text_of(page);
   for (size_t at = 0; (at = text.find('\xa2', at + 1)) != std::string_view::npos;) {
-    if (page[at - 1] != kEscape) continue;
-    const std::optional<Located> found = instruction_around(page, at - 1);
-    if (found && found->start + found->instruction.prefixes == at - 1 &&
-        decode_unsteady(page.subspan(found->start)) && goes_on_as_code(page.subspan(at - 1))) {
-      return true;
-    }
+    if (page[at - 1] == kEscape && seems_to_be_unsteady(page, at - 1)) return true;
   }
   return false;
 }
@@ -72,6 +91,13 @@ std::vector<size_t> find_draws(ByteView bytes) {
     if (bytes[at - 1] == kEscape && bytes[at + 1] >= 0xf0) places.push_back(at - 1);
   }
   return places;
+}
+
+bool seems_to_draw(ByteView bytes, size_t start) {
+  const std::vector<size_t> places = find_draws(bytes);
+  return leads_to_any(bytes, start, places) || std::ranges::any_of(places, [&](size_t place) {
+           return seems_to_be_unsteady(bytes, place);
+         });
 }
 
 std::optional<int64_t> target_of_branch_around(ByteView bytes, size_t place) {

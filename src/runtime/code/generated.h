@@ -18,6 +18,10 @@ inline constexpr size_t kDrawSize = 3;
 // Every offset at which the bytes could be run as a draw, whatever surrounds them.
 std::vector<size_t> find_draws(ByteView bytes);
 
+// Whether one of those is very likely real: direct branches lead to it from the instruction at
+// `start`, or it passes the test for a cpuid.
+bool seems_to_draw(ByteView bytes, size_t start);
+
 // If every way of decoding up to the place makes it part of a direct call or jump: the offset that
 // this leads to.
 std::optional<int64_t> target_of_branch_around(ByteView bytes, size_t place);

@@ -56,8 +56,12 @@ bool may_store(Address start, size_t size) {
   AddressSpace& space = current_space();
   if (space.allows(start, size, PROT_WRITE)) return true;
   const Address address = space.allows(start, 1, PROT_WRITE) ? start + size - 1 : start;
-  force_signal(*run_queue.running, SIGSEGV,
-               space.regions().find(address) ? SEGV_ACCERR : SEGV_MAPERR, address);
+  const Region* const region = space.regions().find(address);
+  if (region && (region->protection & PROT_WRITE)) {  // Its file has no room there.
+    force_signal(*run_queue.running, SIGBUS, BUS_ADRERR, address);
+  } else {
+    force_signal(*run_queue.running, SIGSEGV, region ? SEGV_ACCERR : SEGV_MAPERR, address);
+  }
   return false;
 }
 

@@ -9,8 +9,10 @@
 
 namespace understudy::runtime {
 
-// Both are for the current carrier. The page must be executable and readable.
+// All are for the current carrier. The page must be executable and readable.
 bool may_hold_draw(Address page);
+// Whether it very likely does, for a thread that enters it with the instruction at `next`.
+bool seems_to_draw(Address page, Address next);
 
 // For an instruction that is about to run, and is no draw. True if that clears bytes which counted.
 bool note_operands(Address address, ByteView code);

@@ -54,6 +54,7 @@ struct Budget {
 enum class Stepping : uint8_t {
   kForCpuid,      // While the budget lasts.
   kLiveForCpuid,  // Likewise, and the page is searched again afterwards.
+  kInDoubt,       // Guarded for bytes that may be no draw, while a budget of its own lasts.
   kGuarded,
   kOneStore,  // Of an instruction into its own page.
 };
@@ -64,6 +65,7 @@ constinit thread_local struct {
   Budget steps;
   Budget own_stores;
   Budget visits;
+  Budget doubts;
   std::array<Address, kMostPages> pages{};
   size_t page_count = 0;
   // The region or page that is being stepped through, if any.
@@ -100,9 +102,25 @@ bool needs_guard(Address page) {
   return may_hold_draw(page) || needs_guard_for_cpuid(page);
 }
 
-// Java keeps the code that asks cpuid in one page with some that runs all the time.
-bool needs_live_guard(Address page) {
-  return may_hold_draw(page) || (needs_guard_for_cpuid(page) && watch.visits.spend(kStepsPerVisit));
+// For a page that the instruction at `next` is about to enter.
+std::optional<Stepping> choose_guard(Address page, Address next, bool is_live) {
+  const bool may_draw = may_hold_draw(page);
+  if (may_draw && seems_to_draw(page, next)) return Stepping::kGuarded;
+  // Java keeps the code that asks cpuid in one page with some that runs all the time.
+  if (needs_guard_for_cpuid(page) && (!is_live || watch.visits.spend(kStepsPerVisit))) {
+    return Stepping::kGuarded;
+  }
+  if (may_draw && watch.doubts.spend(kStepsPerEntry)) return Stepping::kInDoubt;
+  return {};
+}
+
+bool is_guarding() {
+  return watch.why == Stepping::kGuarded || watch.why == Stepping::kInDoubt;
+}
+
+bool may_step_on() {
+  if (watch.why == Stepping::kInDoubt) return watch.doubts.spend(1);
+  return watch.why >= Stepping::kGuarded || --watch.steps.left > 0;
 }
 
 bool is_watched(Address page) {
@@ -129,7 +147,7 @@ void stop_stepping(gregset_t& registers) {
 
 bool is_caught(Address address) {
   if (starts_with(address, kCpuid)) return true;
-  if (watch.why != Stepping::kGuarded) return false;
+  if (!is_guarding()) return false;
   const auto found = code::decode_unsteady(code_at(address));
   return found && (found->kind == code::Unsteady::kRandom || found->kind == code::Unsteady::kRdpid);
 }
@@ -146,9 +164,8 @@ bool take_step(siginfo_t& signal, gregset_t& registers) {
     return false;
   }
   // If so, the page is judged again as the instruction faults.
-  const bool clears =
-      inside && watch.why == Stepping::kGuarded && note_operands(next, code_at(next));
-  if (!clears && inside && (watch.why >= Stepping::kGuarded || --watch.steps.left > 0)) {
+  const bool clears = inside && is_guarding() && note_operands(next, code_at(next));
+  if (!clears && inside && may_step_on()) {
     watch.pushed_flags = starts_with(next, kPushFlags);
     registers[REG_EFL] |= kTrapFlag;
   } else {
@@ -181,7 +198,9 @@ bool enter_page(Address page, Stepping why, siginfo_t& signal, gregset_t& regist
 bool enter_live_page(Address page, siginfo_t& signal, gregset_t& registers) {
   AddressSpace& space = current_space();
   if (space.allows(page, kPageSize, PROT_READ)) {  // Or it lies past the end of its file.
-    if (needs_live_guard(page)) return enter_page(page, Stepping::kGuarded, signal, registers);
+    if (const auto why = choose_guard(page, registers[REG_RIP], true)) {
+      return enter_page(page, *why, signal, registers);
+    }
     watch.steps.top_up();
     if (!watch.host_traps && watch.steps.left > 0 && !(registers[REG_EFL] & kTrapFlag) &&
         text_of(code_in(page)).find(kCpuid) != std::string_view::npos) {
@@ -292,7 +311,11 @@ bool step_watched_code(siginfo_t& signal, ucontext_t& context) {
   if (const Region* region = withheld_region(signal, registers)) {
     if (is_live(*region)) return enter_live_page(page, signal, registers);
     if (is_sealed(*region) && needs_guard(page)) {
-      return enter_page(page, Stepping::kGuarded, signal, registers);
+      if (const auto why = choose_guard(page, registers[REG_RIP], false)) {
+        return enter_page(page, *why, signal, registers);
+      }
+      protect_on_host({page, page + kPageSize}, region->protection);
+      return true;
     }
     const AddressRange range =
         is_watched(page) ? AddressRange{page, page + kPageSize} : region->range;

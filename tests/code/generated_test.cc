@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace understudy::runtime::code {
 namespace {
 
@@ -46,6 +48,22 @@ TEST(Generated, TellsADrawBehindDataByTheWayThatLeadsToIt) {
     EXPECT_FALSE(seems_to_draw(bytes, start));
   }
   EXPECT_TRUE(seems_to_draw(behind_code({0xc3, 0x0f, 0xc7, 0xf0, 0xc3}), 0));
+}
+
+// Java keeps constants and notes for its debugger among its code.
+TEST(Generated, TakesHardlyAnyDataForADraw) {
+  constexpr int kRounds = 20'000;
+  std::mt19937 chance(1);
+  int taken = 0;
+  for (int round = 0; round < kRounds; ++round) {
+    Bytes bytes(2 * kRunUp);
+    for (uint8_t& byte : bytes) byte = chance();
+    bytes[kRunUp] = 0x0f;
+    bytes[kRunUp + 1] = 0xc7;
+    bytes[kRunUp + 2] |= 0xf0;
+    taken += seems_to_draw(bytes, bytes.size());
+  }
+  EXPECT_LT(taken, kRounds / 500);
 }
 
 TEST(Generated, TellsACpuidFromAnOperand) {

@@ -1,6 +1,7 @@
 #include "runtime/code/generated.h"
 
 #include <algorithm>
+#include <array>
 
 #include "runtime/code/decoder.h"
 #include "runtime/code/unsteady.h"
@@ -50,10 +51,41 @@ bool goes_on_as_code(ByteView rest) {
   return true;
 }
 
-bool seems_to_be_unsteady(ByteView bytes, size_t place) {
+bool is_opcode(ByteView bytes, size_t place) {
   const std::optional<Located> found = instruction_around(bytes, place);
   return found && found->start + found->instruction.prefixes == place &&
-         decode_unsteady(bytes.subspan(found->start)) && goes_on_as_code(bytes.subspan(place));
+         decode_unsteady(bytes.subspan(found->start));
+}
+
+// Some run arrives at it over nothing but instructions and padding.
+bool follows_code(ByteView bytes, size_t place) {
+  const size_t first = place - std::min(place, kRunUp);
+  for (size_t start = first; start < first + kLongestInstruction && start <= place; ++start) {
+    for (size_t at = start; at <= place;) {
+      const std::optional<Instruction> instruction = decode_instruction(bytes.subspan(at));
+      if (!instruction && bytes[at] != 0) break;
+      if (instruction && at + instruction->prefixes == place) return true;
+      at += instruction ? instruction->size : 1;
+    }
+  }
+  return false;
+}
+
+// Code asks whether its draw succeeded, or returns the number as it is.
+bool goes_on_as_after_draw(ByteView rest) {
+  // ret, and then jc, jnc, setc, setnc, cmovc and cmovnc.
+  constexpr std::array<std::string_view, 9> kUses{"\xc3",     "\x72",     "\x73",
+                                                  "\x0f\x82", "\x0f\x83", "\x0f\x92",
+                                                  "\x0f\x93", "\x0f\x42", "\x0f\x43"};
+  for (int count = 0; count < kFollowed; ++count) {
+    const std::optional<Instruction> instruction = decode_instruction(rest);
+    if (!instruction) break;
+    const std::string_view opcode = text_of(rest.subspan(instruction->prefixes));
+    if (std::ranges::any_of(kUses, [&](auto use) { return opcode.starts_with(use); })) return true;
+    if (instruction->flow != Instruction::kNext) break;
+    rest = rest.subspan(instruction->size);
+  }
+  return false;
 }
 
 // Along every path that stays within the bytes, into calls and past them.
@@ -79,7 +111,8 @@ bool leads_to_any(ByteView bytes, size_t start, const std::vector<size_t>& opcod
 bool seems_to_hold_cpuid(ByteView page) {
   const std::string_view text = text_of(page);
   for (size_t at = 0; (at = text.find('\xa2', at + 1)) != std::string_view::npos;) {
-    if (page[at - 1] == kEscape && seems_to_be_unsteady(page, at - 1)) return true;
+    if (page[at - 1] == kEscape && is_opcode(page, at - 1) && goes_on_as_code(page.subspan(at - 1)))
+      return true;
   }
   return false;
 }
@@ -96,7 +129,8 @@ std::vector<size_t> find_draws(ByteView bytes) {
 bool seems_to_draw(ByteView bytes, size_t start) {
   const std::vector<size_t> places = find_draws(bytes);
   return leads_to_any(bytes, start, places) || std::ranges::any_of(places, [&](size_t place) {
-           return seems_to_be_unsteady(bytes, place);
+           return is_opcode(bytes, place) && follows_code(bytes, place) &&
+                  goes_on_as_after_draw(bytes.subspan(place));
          });
 }
 

@@ -19,7 +19,7 @@ inline constexpr size_t kDrawSize = 3;
 std::vector<size_t> find_draws(ByteView bytes);
 
 // Whether one of those is very likely real: direct branches lead to it from the instruction at
-// `start`, or it passes the test for a cpuid.
+// `start`, or it lies among code that treats it as one.
 bool seems_to_draw(ByteView bytes, size_t start);
 
 // If every way of decoding up to the place makes it part of a direct call or jump: the offset that

@@ -2,7 +2,7 @@
 
 Status: open
 
-It is fixed for generated code of every kind, except code that is written so that the same bytes are an operand too, and a page that keeps storing into itself.
+It is fixed for generated code of every kind, except code that is written so that the same bytes are an operand too, a page that keeps storing into itself, and [an instruction that looks like data beside a busy loop](constant-like-rdrand-stops-the-server.md).
 
 **Found** in the project's own notes; an independent model tester showed that a crash of the primary then leaves the group down.
 
@@ -53,7 +53,7 @@ And the bytes are not random: a jump back by 14,577 has them, as does any call f
 | LLVM 14's, with its tables | 24,929 | 22 | 7 |
 
 So a place stops counting in two cases. Either an instruction that holds it as an operand has run, or every decoding makes it the distance of a direct call or jump whose target is executable. Data before a real `rdrand` cannot
-bring about the first, and the second only if its last bytes are such a branch's opcode and the distance happens to fit. What remains is an operand that has not run, in about one page of 5,000 of those programs, and that costs only time.
+bring about the first, and the second only if its last bytes are such a branch's opcode and the distance happens to fit. What remains is an operand that has not run, in about one page of 5,000 of those programs, and I took that to cost only time. It [stopped stock servers](constant-like-rdrand-stops-the-server.md), so such places now have a budget.
 
 | Option | Why it lost |
 |---|---|
@@ -67,7 +67,7 @@ bring about the first, and the second only if its last bytes are such a branch's
 write-protects its views of pages that have begun to run, and gives up running those that changed. One that is further behind goes through all of its mappings. Searching all running pages at each switch would have been shorter,
 but its cost would grow with the code, for servers whose workers share what they compile. Calling into every process at once would grow with their number.
 
-**What is left, and why.** Code that runs the same bytes both as an operand and as `rdrand` cannot be told from a hot loop with that operand. [The manual](../../docs/processor.md) lists that, and the two budgets.
+**What is left, and why.** Code that runs the same bytes both as an operand and as `rdrand` cannot be told from a hot loop with that operand. [The manual](../../docs/processor.md) lists that, and the budgets.
 
 **Tests.** `Processor.RandomNumbers*` and their neighbours in `tests/syscalls/processor_test.cc` show the fix. Those for data, for the next page, for other processes and for `write` each diverged before it.
 `test_rdrand_that_has_run_as_an_operand_too_is_the_same_in_every_run` in `tests/cluster/test_processor_gaps.py` shows the rest, and is expected to fail. The tests that need a server which diverges use that gap too.

@@ -66,6 +66,14 @@ TEST(Generated, TakesHardlyAnyDataForADraw) {
   EXPECT_LT(taken, kRounds / 500);
 }
 
+TEST(Generated, TellsACpuidFromDataByWhatComesBefore) {
+  const Bytes real = behind_code({0x0f, 0xa2, 0xc3});
+  EXPECT_TRUE(holds_cpuid_behind_code(real) && leads_to_cpuid(real, 0));
+  const Bytes data = behind_code({0xc3, 0x06, 0x0f, 0xa2, 0xc3});
+  EXPECT_TRUE(seems_to_hold_cpuid(data));
+  EXPECT_FALSE(holds_cpuid_behind_code(data) || leads_to_cpuid(data, 0));
+}
+
 TEST(Generated, TellsACpuidFromAnOperand) {
   EXPECT_TRUE(seems_to_hold_cpuid(behind_code({0x0f, 0xa2, 0xc3})));
   EXPECT_FALSE(seems_to_hold_cpuid(behind_code({0xb8, 0x0f, 0xa2, 0x00, 0x00, 0xc3})));

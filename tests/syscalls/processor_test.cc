@@ -436,11 +436,10 @@ TEST(Processor, AJumpLikeRdseedDoesNotHoldItsNeighboursUp) {
   OBSERVE(run(pages + kAt));
 }
 
-TEST(Processor, AConstantLikeRdrandThatNeverRunsDoesNotHoldItsPageUp) {
+void expect_not_held_up_beside(const std::string& unused) {
   // mov $100000000, %ecx; 1: dec %ecx; jnz 1b; mov $7, %eax; ret
   const std::string loop("\xb9\x00\xe1\xf5\x05\xff\xc9\x75\xfc\xb8\x07\0\0\0\xc3", 15);
-  // mov $0xf1c70f, %eax; ret
-  const std::string code = loop + std::string("\xb8\x0f\xc7\xf1\0\xc3", 6);
+  const std::string code = loop + unused;
   for (const int protection : {PROT_READ | PROT_EXEC, kAllRights}) {
     char* const pages = static_cast<char*>(mmap(nullptr, 2 * kPage, kAllRights, kAnonymous, -1, 0));
     for (char* const page : {pages, pages + kPage}) storing_at(page)(code);
@@ -450,6 +449,19 @@ TEST(Processor, AConstantLikeRdrandThatNeverRunsDoesNotHoldItsPageUp) {
     constexpr size_t kAfterLoop = 9;
     for (int call = 0; call < 10'000'000; ++call) run(pages + call % 2 * kPage + kAfterLoop);
   }
+}
+
+TEST(Processor, AConstantLikeRdrandThatNeverRunsDoesNotHoldItsPageUp) {
+  expect_not_held_up_beside({"\xb8\x0f\xc7\xf1\0\xc3", 6});  // mov $0xf1c70f, %eax; ret
+}
+
+// Java's notes for its debugger had such bytes, with `hlt` for padding.
+TEST(Processor, DataLikeRdrandDoesNotHoldItsPageUp) {
+  expect_not_held_up_beside(std::string(20, '\x06') + "\x0f\xc7\xf5\x3c\xd9\x10\x40\xf4\xf4");
+}
+
+TEST(Processor, DataLikeCpuidDoesNotHoldItsPageUp) {
+  expect_not_held_up_beside(std::string(20, '\x06') + "\x0f\xa2\xf4");
 }
 
 TEST(Processor, RandomNumbersComeFromTheLogAfterAConstantHasSpentTheBudget) {

@@ -106,15 +106,33 @@ bool leads_to_any(ByteView bytes, size_t start, const std::vector<size_t>& opcod
   return false;
 }
 
+// Every offset that has its bytes.
+std::vector<size_t> find_cpuids(ByteView bytes) {
+  std::vector<size_t> places;
+  const std::string_view text = text_of(bytes);
+  for (size_t at = 0; (at = text.find('\xa2', at + 1)) != std::string_view::npos;) {
+    if (bytes[at - 1] == kEscape) places.push_back(at - 1);
+  }
+  return places;
+}
+
 }  // namespace
 
 bool seems_to_hold_cpuid(ByteView page) {
-  const std::string_view text = text_of(page);
-  for (size_t at = 0; (at = text.find('\xa2', at + 1)) != std::string_view::npos;) {
-    if (page[at - 1] == kEscape && is_opcode(page, at - 1) && goes_on_as_code(page.subspan(at - 1)))
-      return true;
-  }
-  return false;
+  return std::ranges::any_of(find_cpuids(page), [&](size_t place) {
+    return is_opcode(page, place) && goes_on_as_code(page.subspan(place));
+  });
+}
+
+bool holds_cpuid_behind_code(ByteView page) {
+  return std::ranges::any_of(find_cpuids(page), [&](size_t place) {
+    return is_opcode(page, place) && follows_code(page, place) &&
+           goes_on_as_code(page.subspan(place));
+  });
+}
+
+bool leads_to_cpuid(ByteView bytes, size_t start) {
+  return leads_to_any(bytes, start, find_cpuids(bytes));
 }
 
 std::vector<size_t> find_draws(ByteView bytes) {

@@ -8,9 +8,13 @@
 
 namespace understudy::runtime::code {
 
-// Whether the page very likely holds a cpuid. Every way of decoding up to it must arrive at it, and
+// Whether the page likely holds a cpuid. Every way of decoding up to it must arrive at it, and
 // what follows must be code too.
 bool seems_to_hold_cpuid(ByteView page);
+// The same, and what comes before it is code as well. Far less data passes this.
+bool holds_cpuid_behind_code(ByteView page);
+// Whether direct branches lead to one from the instruction at `start`.
+bool leads_to_cpuid(ByteView bytes, size_t start);
 
 // A *draw* is an rdrand, an rdseed or an rdpid. This many bytes follow its prefixes.
 inline constexpr size_t kDrawSize = 3;

@@ -10,8 +10,6 @@
 namespace understudy::runtime {
 namespace {
 
-constexpr size_t kContext = 128;  // Of each neighbouring page, to decode by.
-
 // An instruction that has run, and in whose operand a draw's bytes begin.
 struct Witness {
   bool covers(Address place) const {
@@ -47,12 +45,18 @@ ByteView bytes_in(AddressRange range) {
 }
 
 bool is_distance_to_code(Address page, Address place) {
-  const AddressRange around = with_margins(page, kContext);
-  const auto target = code::target_of_branch_around(bytes_in(around), place - around.start);
+  const CodeAround around = code_around(page);
+  const auto target = code::target_of_branch_around(around.bytes, place - around.start);
   return target && is_code(around.start + *target);
 }
 
 }  // namespace
+
+CodeAround code_around(Address page) {
+  constexpr size_t kContext = 128;
+  const AddressRange range = with_margins(page, kContext);
+  return {range.start, bytes_in(range)};
+}
 
 bool may_hold_draw(Address page) {
   const AddressRange range = with_margins(page, code::kDrawSize - 1);
@@ -60,11 +64,6 @@ bool may_hold_draw(Address page) {
     const Address place = range.start + offset;
     return !has_run_as_operand(place) && !is_distance_to_code(page, place);
   });
-}
-
-bool seems_to_draw(Address page, Address next) {
-  const AddressRange around = with_margins(page, kContext);
-  return code::seems_to_draw(bytes_in(around), next - around.start);
 }
 
 bool note_operands(Address address, ByteView code) {

@@ -54,7 +54,7 @@ struct Budget {
 enum class Stepping : uint8_t {
   kForCpuid,      // While the budget lasts.
   kLiveForCpuid,  // Likewise, and the page is searched again afterwards.
-  kInDoubt,       // Guarded for bytes that may be no draw, while a budget of its own lasts.
+  kInDoubt,       // Guarded for bytes that may be data, while a budget of its own lasts.
   kGuarded,
   kOneStore,  // Of an instruction into its own page.
 };
@@ -104,13 +104,17 @@ bool needs_guard(Address page) {
 
 // For a page that the instruction at `next` is about to enter.
 std::optional<Stepping> choose_guard(Address page, Address next, bool is_live) {
+  const CodeAround around = code_around(page);
   const bool may_draw = may_hold_draw(page);
-  if (may_draw && seems_to_draw(page, next)) return Stepping::kGuarded;
+  if (may_draw && code::seems_to_draw(around.bytes, next - around.start)) return Stepping::kGuarded;
   // Java keeps the code that asks cpuid in one page with some that runs all the time.
-  if (needs_guard_for_cpuid(page) && (!is_live || watch.visits.spend(kStepsPerVisit))) {
+  const bool may_ask =
+      needs_guard_for_cpuid(page) && (!is_live || watch.visits.spend(kStepsPerVisit));
+  if (may_ask && (code::leads_to_cpuid(around.bytes, next - around.start) ||
+                  (!is_live && code::holds_cpuid_behind_code(code_in(page))))) {
     return Stepping::kGuarded;
   }
-  if (may_draw && watch.doubts.spend(kStepsPerEntry)) return Stepping::kInDoubt;
+  if ((may_draw || may_ask) && watch.doubts.spend(kStepsPerEntry)) return Stepping::kInDoubt;
   return {};
 }
 

@@ -9,7 +9,7 @@
 // Generated code is searched when it stops being writable or, if it is live, before each run that
 // follows a change. A page of it that may hold an rdrand (draws.h), or seems to hold a cpuid that
 // the host cannot trap, is *guarded*: it is stepped through however long that takes. But any
-// constant can have an rdrand's bytes, so those that seem to be none are guarded within a budget.
+// constant can have such bytes, so a page with only doubtful ones is guarded within a budget.
 #pragma once
 
 #include <ucontext.h>

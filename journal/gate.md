@@ -22,8 +22,7 @@ one failure in 15,000. No arrangement of workers gives that: each rare failure h
 | Pauses and hand-overs in three tests of the data path and gateways | They ran at a load of over 30 on 16 cores. Now they have cores of their own |
 | Node's sessions, with a hand-over that nobody asked for | Unexplained. It did not recur in 60 runs, and its logs were gone. Logs are now kept |
 
-[unsteady-tests.md](unsteady-tests.md) has the details. At least one was a real bug, which a retry
-would have hidden. So nothing is retried.
+At least one was a real bug, which a retry would have hidden. So nothing is retried.
 
 ## Choices
 
@@ -73,6 +72,12 @@ selected, and by default it shares a module's fixtures: the audit would judge on
 
 **A list of long tests, and not the last run's durations.** Then the order is the same on every
 machine, and the list gains only a tenth anyway.
+
+## Result
+
+Two runs of the whole, on different commits, passed. Each took about 16 minutes, while other work
+shared the machine and clang-tidy had 586 and 291 files to check. The timed stage took 287 s in both.
+With every cache warm we expect 10 minutes, but have not measured that, nor a run on a new machine.
 
 ## What went wrong on the way
 

@@ -34,6 +34,12 @@ class PowerLoss : public ::testing::TestWithParam<uint64_t> {
     log.emplace(folder.path(), std::move(survey), kSmallest, kLargest);
   }
 
+  void add_spare(bool in_haste) const {
+    const Survey survey = survey_log(folder.path());
+    SegmentPool(folder.path(), survey.salt, kSmallest, kLargest, {}, survey.next_number)
+        .create(kSmallest, in_haste);
+  }
+
   Record any_record(const simulation::DiskImage& image) {
     if (image.entries.size() > random.between(2, 30)) {
       const std::vector<Base> bases = image.recover().entries;
@@ -142,6 +148,7 @@ TEST_P(PowerLoss, KeepsEveryFinishedWriteAndIsNeverDamage) {
       is_unbroken &= store_part_of(write);
       if (is_unbroken) durable = write.result;
     }
+    if (random.one_in(8)) add_spare(true);
     start();
   }
 }
@@ -159,9 +166,7 @@ TEST_P(PowerLoss, HidesNoFlippedBitInTheLastFinishedWrite) {
 TEST_P(PowerLoss, HidesNoFlippedBitInAFirstFrameWhosePredecessorIsDeleted) {
   const auto begin_with_a_spare_at_hand = [&](const Record& record) {
     finish_and_stop();
-    const Survey survey = survey_log(folder.path());
-    SegmentPool(folder.path(), survey.salt, kSmallest, kLargest, {}, survey.next_number)
-        .create(kSmallest);
+    add_spare(false);
     start();
     begin(record);
   };

@@ -56,6 +56,7 @@ class Disks:
     def __init__(self, lab, folder, volatile=False):
         self._lab, self._folder, self.volatile = lab, folder, volatile
         self._chance = random.Random(1)
+        self._refusing = set()
         self._root = Path(f"/proc/{lab.status()['lab']['supervisor']}/root")
         folder.mkdir()
         self._run("mount", "-t", "tmpfs", "disks", folder)
@@ -73,14 +74,18 @@ class Disks:
 
     def refuse_writes(self, name):
         """Also those that are stuck or unsynced, until `lose_unsynced_writes`."""
+        if name in self._refusing:
+            return
+        self._refusing.add(name)
+        if self.volatile:  # Now, since the image cannot be opened afterwards.
+            write_back_some(self._inside(self._image(name)), self._chance)
         for layer in reversed(self._layers(name)):
             with self._open(layer.name) as disk:
                 fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
 
     def lose_unsynced_writes(self, name):
-        if self.volatile:
-            write_back_some(self._inside(self._image(name)), self._chance)
         self.refuse_writes(name)
+        self._refusing.remove(name)
         # The killed processes may take a moment to let go of their files.
         for layer in self._layers(name):
             self._run("sh", "-c", 'for _ in $(seq 100); do umount "$1" && exit; sleep 0.05; done; '

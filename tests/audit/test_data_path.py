@@ -34,9 +34,10 @@ def test_nothing_is_lost_with_the_disks_caches(tmp_path):
 
 
 @pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="needs disks of its own")
-@pytest.mark.parametrize("volatile, flags, kept", [
-    (False, "direct", "all"), (True, "direct", "some"), (True, "direct,dsync", "all")])
-def test_a_volatile_disk_tears_what_was_not_synced(tmp_path, volatile, flags, kept):
+@pytest.mark.parametrize("volatile, flags, fails_first, kept", [
+    (False, "direct", False, "all"), (True, "direct", False, "some"),
+    (True, "direct", True, "some"), (True, "direct,dsync", False, "all")])
+def test_a_volatile_disk_tears_what_was_not_synced(tmp_path, volatile, flags, fails_first, kept):
     with Lab(tmp_path / "lab") as lab:
         lab.up(["/usr/bin/redis-server", "--save", ""])
         lab.crash("a")
@@ -46,6 +47,8 @@ def test_a_volatile_disk_tears_what_was_not_synced(tmp_path, volatile, flags, ke
         write = ["dd", f"of={file}", "bs=16M", "count=1", "iflag=fullblock", "conv=notrunc"]
         lab.run(*write, "if=/dev/zero", "oflag=direct,sync", on="router")
         lab.run(*write, f"oflag={flags}", input="x" * 2**24, on="router")
+        if fails_first:
+            disks.refuse_writes("a")
         disks.lose_unsynced_writes("a")
         count = lab.run("cat", file, on="router").stdout.count("x")
         assert {0: "none", 2**24: "all"}.get(count, "some") == kept

@@ -8,8 +8,11 @@ constexpr int kReviewsPerCondition = 2;
 }  // namespace
 
 Health Announcer::health() const {
-  // Until then, the checkpoint may be from a history that the group has dropped.
-  const bool current = replica_.node.has_state() && replica_.node.epoch_is_committed();
+  // Until its epoch commits, a follower's checkpoint may be from a history that has been dropped.
+  // A leader's is not, and that commit may wait for a laggard to copy it.
+  const log::Node& node = replica_.node;
+  const bool current =
+      node.has_state() && (node.epoch_is_committed() || node.role() == log::Role::kLeader);
   Health health = replica_.server.health();
   health.draining = replica_.review.draining();
   health.handing_over = replica_.review.handing_over();

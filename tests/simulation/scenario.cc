@@ -51,7 +51,7 @@ class Scenario {
          &Scenario::depose_the_primary, &Scenario::lose_majority, &Scenario::lose_power,
          &Scenario::run_on_two, &Scenario::narrow_the_primarys_paths,
          &Scenario::crash_beside_a_laggard, &Scenario::hold_one_back, &Scenario::stand_still,
-         &Scenario::lose_two_logs});
+         &Scenario::lose_two_logs, &Scenario::restart_beside_a_laggard});
     if (random_.one_in(24)) flood(port);
     (this->*finale)(port);
     finish_clients();
@@ -489,6 +489,29 @@ class Scenario {
     nemesis_.wait_out();
     expect_progress("promise 6: two replicas recover unaided", port, kTimeToRecover);
     world_.count("restart beside a dead replica tested");
+  }
+
+  // The one that restarts has trimmed what the laggard lacks, and knows nothing of the dead one.
+  void restart_beside_a_laggard(uint16_t port) {
+    constexpr Duration kLong = 1h;
+    const ReplicaMachine& laggard = any_replica();
+    const uint64_t step = random_.between(1, 2);
+    ReplicaMachine& survivor = cluster_.after(laggard, step);
+    for (const ReplicaMachine& peer : cluster_.replicas) {
+      cluster_.network.cut(peer, laggard, kLong);
+      cluster_.network.cut(laggard, peer, kLong);
+    }
+    const auto is_out_of_reach = [&] {
+      return survivor.disk.image.base.position.index > laggard.disk.image.last().index;
+    };
+    for (int left = 10; left > 0 && !is_out_of_reach(); --left) send_bulk(4, 500ms);
+    if (is_out_of_reach()) world_.count("restart beside a laggard that needs a checkpoint");
+    cluster_.after(laggard, kReplicas - step).crash();
+    survivor.crash();
+    cluster_.network.heal();
+    survivor.start();
+    expect_progress("promise 6: a laggard and a replica that restarted recover unaided", port,
+                    kTimeToRecover);
   }
 
   void answer_a_job_unknown_to_the_gateways() {

@@ -18,6 +18,8 @@ import sys
 from pathlib import Path
 
 LOOP_MAJOR = 7
+# Zeroing the inode tables in the background would flush the disk's cache at any moment.
+MOUNT = "loop,noinit_itable"
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587d, 2
 WRITE_AND_WAIT, PAGE, STRIPE = 7, 4096, 2 << 20
 
@@ -66,9 +68,9 @@ class Disks:
         state, disk, image = self._lab.folder / name, self._folder / name, self._image(name)
         if self.volatile and not self._inside(image.parent).exists():
             self._run("sh", "-ec", 'mkdir "$1"; mkfs.ext4 -q "$1.image" 16G; '
-                      'mount -o loop,noinit_itable "$1.image" "$1"', "sh", image.parent)
+                      f'mount -o {MOUNT} "$1.image" "$1"', "sh", image.parent)
         self._run("sh", "-ec", 'if mountpoint -q "$1"; then umount "$1"; fi; mkdir -p "$1" "$3"; '
-                  'rm -f "$2"; mkfs.ext4 -q "$2" 12G; mount -o loop "$2" "$1"; '
+                  f'rm -f "$2"; mkfs.ext4 -q "$2" 12G; mount -o {MOUNT} "$2" "$1"; '
                   'mv "$3" "$1/state"; ln -s "$1/state" "$3"; sync -f "$1"',
                   "sh", disk, image, state)
 
@@ -92,8 +94,8 @@ class Disks:
                       'exit 1', "sh", layer)
         if self.volatile:
             cache = self._image(name).parent
-            self._run("mount", "-o", "loop,noinit_itable", f"{cache}.image", cache)
-        self._run("mount", "-o", "loop", self._image(name), self._folder / name)
+            self._run("mount", "-o", MOUNT, f"{cache}.image", cache)
+        self._run("mount", "-o", MOUNT, self._image(name), self._folder / name)
 
     @contextlib.contextmanager
     def stuck(self, *names):

@@ -5,7 +5,7 @@ Status: fixed
 **Found by** an independent model tester's audit of bulk uploads: `drop_entries_that_ran`, with seed 5126.
 
 **How it showed.** `c` was cut off for a second, and `b` trimmed its log past `c`'s end. `a` went away, and `b` restarted. `b` and
-`c` both counted, and `b` was elected. Nothing was committed until `a` returned, 90 s later, which broke promise 6. `c` said that it was waiting for a checkpoint.
+`c` both counted, and `b` was elected. Nothing was committed for as long as the audit waited, over a minute, which broke promise 6. `c` said that it was waiting for a checkpoint.
 
 **Cause.** A leader that does not know the third replica to have state lets a laggard keep its own until it has copied a newer checkpoint.
 So the epoch's first commit waited for the copy. But [no replica offered its checkpoint](../simulator.md) before that commit, in case

@@ -81,6 +81,19 @@ void note_spelling(Spellings& spellings, Spelling latest) {
   spellings.insert(spellings.begin(), {std::move(latest.folder), std::move(places)});
 }
 
+void note_served(Spellings& spellings, const Spellings& served) {
+  for (const Spelling& each : served) {
+    note_spelling(spellings, each);
+    std::erase_if(spellings.front().places, [&](const std::string& place) {
+      const auto has_it = [&](const Spelling& other) {
+        return other.folder != each.folder &&
+               (overlap(place, other.folder) || overlap(place, other.places.front()));
+      };
+      return place != each.places.front() && std::ranges::any_of(served, has_it);
+    });
+  }
+}
+
 std::vector<Respelling> plan_respellings(const Spellings& spellings,
                                          const std::vector<Newcomer>& newcomers,
                                          const std::vector<std::string>& data) {

@@ -25,6 +25,9 @@ Spellings recorded_spellings(FileSystem& files);
 int record_spellings(FileSystem& files, Spellings spellings);
 // Puts it first, and its places before those that the folder had.
 void note_spelling(Spellings& spellings, Spelling latest);
+// Folders that are served together are different ones, whatever either was once called. So none of
+// `served` keeps an earlier place that another now has.
+void note_served(Spellings& spellings, const Spellings& served);
 
 struct Newcomer {
   std::string folder;  // As in `data`.

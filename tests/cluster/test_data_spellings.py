@@ -43,3 +43,21 @@ def test_a_renamed_folder_does_not_start_empty(start, tmp_path):
     old.symlink_to(new)
     serve_with(server, new)
     assert server.read(new / "file") == "saved"
+
+
+def test_folders_that_were_served_side_by_side_keep_their_own_files(start, tmp_path):
+    """The name `old` was once that of the other folder."""
+    old, new = tmp_path / "old", tmp_path / "new"
+    old.mkdir()
+    server = start(data=[old], set=['directory="/"'])
+    server.write(old / "file", "first")
+    old.rename(new)
+    old.symlink_to(new)
+    serve_with(server, new)
+    old.unlink()
+    old.mkdir()
+    serve_with(server, new, old)
+    server.write(old / "file", "second")
+    for folder, text in ((new, "first"), (old, "second"), (new, "first")):
+        serve_with(server, folder)
+        assert server.read(folder / "file") == text

@@ -48,6 +48,14 @@ TEST(Spellings, TheFolderThatWasServedLastWins) {
   EXPECT_THAT(moves(known, {{"/disk", "/disk"}}), ElementsAre("/link > /disk", "/in > /disk/in"));
 }
 
+TEST(Spellings, FoldersThatWereServedTogetherStayApart) {
+  Spellings known{{"/link", {"/first", "/earliest"}}};
+  note_served(known, {{"/first", {"/first"}}, {"/link", {"/second"}}});
+  note_served(known, {{"/link", {"/second"}}});
+  EXPECT_THAT(moves(known, {{"/first", "/first"}}), ElementsAre("/first > /first"));
+  EXPECT_THAT(moves(known, {{"/earliest", "/earliest"}}), ElementsAre("/link > /earliest"));
+}
+
 TEST(Spellings, NothingIsTakenFromAFolderInData) {
   const Spellings known{{"/link", {"/disk"}}};
   EXPECT_THAT(moves(known, {{"/disk", "/disk"}}, {"/link/"}), IsEmpty());

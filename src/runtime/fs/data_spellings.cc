@@ -166,11 +166,12 @@ void follow_new_spellings(const std::vector<Mount>& planned, const Resolve& reso
 }
 
 void record_served_folders(const std::vector<Mount>& mounted) {
-  Spellings spellings = volume::recorded_spellings(store());
+  Spellings served;
   for (const Mount& mount : mounted) {
-    if (mount.kind != Mounts::Kind::kData) continue;
-    volume::note_spelling(spellings, {mount.volume_path, {mount.leads_to}});
+    if (mount.kind == Mounts::Kind::kData) served.push_back({mount.volume_path, {mount.leads_to}});
   }
+  Spellings spellings = volume::recorded_spellings(store());
+  volume::note_served(spellings, served);
   record(host.server.data, std::move(spellings));
 }
 

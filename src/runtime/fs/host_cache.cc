@@ -89,7 +89,7 @@ const HostCache::Known* HostCache::look_up(const std::string& path) const {
   const auto parent = known_.find(directory_of(path));
   if (parent == known_.end() || !parent->second.node) return nullptr;
   const HostNode& folder = *parent->second.node;
-  return folder.listing() && !folder.lists(last_name_of(path)) ? &missing : nullptr;
+  return folder.listing() && !folder.listed_type(last_name_of(path)) ? &missing : nullptr;
 }
 
 const HostCache::Known& HostCache::look_up_or_ask(Thread& thread, const std::string& path,

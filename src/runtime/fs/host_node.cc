@@ -137,9 +137,11 @@ std::vector<DirectoryEntry> HostNode::entries(Thread& thread) {
   return entries;
 }
 
-bool HostNode::lists(std::string_view name) const {
-  return std::ranges::binary_search(
+std::optional<uint8_t> HostNode::listed_type(std::string_view name) const {
+  const auto found = std::ranges::lower_bound(
       listing_, name, {}, [](const HostName& listed) { return std::string_view(listed.name); });
+  if (found == listing_.end() || found->name != name) return std::nullopt;
+  return found->type;
 }
 
 Ref<Node> HostNode::with_content(Thread& thread) {

@@ -40,7 +40,8 @@ class HostNode : public Saved<HostNode, Node> {
   bool is_made_up() const { return facts_.identity == 0; }
   // Sorted by name. Null until it has been fetched.
   const std::vector<HostName>* listing() const { return complete_ ? &listing_ : nullptr; }
-  bool lists(std::string_view name) const;
+  // As DT_*, if the listing has the name.
+  std::optional<uint8_t> listed_type(std::string_view name) const;
 
   // Of all regular files that are open, remembered or being fetched.
   static uint64_t stored_bytes();

@@ -207,7 +207,7 @@ void Overlay::remove_gone_children(Thread& thread, VolumeNode& directory, const 
   store().list(directory.inode(), 0, [&](const volume::Listed& item) {
     const auto lower = beneath_.find(item.inode);
     if (item.name != "." && item.name != ".." && lower != beneath_.end() &&
-        lower->second.machine != 0 && !listed.lists(item.name)) {
+        lower->second.machine != 0 && listed.listed_type(item.name) != DT_DIR) {
       names.emplace_back(item.name);
     }
     return true;

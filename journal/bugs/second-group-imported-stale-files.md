@@ -1,6 +1,6 @@
 # A second group on the same folder imported the files from before the first
 
-Status: fixed
+Status: fixed, unless the first group is stopped and has no cover
 
 **Found by** a review, and then reproduced.
 
@@ -18,6 +18,10 @@ the same time of birth and of change, so no record is needed, and older volumes 
 | Refuse every second group | Forming groups one by one from an untouched folder is harmless, and the manual describes it |
 | Import the first group's current files | It would hand one group's new data to another's users, unasked |
 | Compare the two trees | It would read every byte twice |
+
+**Left.** An independent model tester stopped a first group that had no cover, and `init` again imported the old files in silence. It now warns
+(`test_a_group_that_is_stopped_and_has_no_cover_is_named`). It does not refuse, since such a group looks like one whose replicas have never been started,
+and 0.4.0 allowed groups to be set up one by one. The packaged services always leave a cover.
 
 **Test.** `test_a_second_group_does_not_import_what_the_first_has_changed` in `tests/cluster/test_cover_leftovers.py`, which failed before the fix.
 

@@ -13,6 +13,7 @@ users on the list. So a backup lacked the file. `getfacl` failed likewise.
 kernel does not keep that answer for anyone else. It tells a check from `getxattr` by the call that the thread is in, as `/proc` shows it. In doubt it gives E2BIG as before.
 
 **Left.** `getfacl` and `tar --acls` still get E2BIG for that list. No answer of a FUSE server can hold it. `export` has it whole.
+Below a folder with such a list, reading any extended attribute by path fails likewise, since the check of the folder happens within `getxattr`.
 
 | Rejected without a try | Why |
 |---|---|

@@ -1,6 +1,7 @@
 #include "cli/init_stale.h"
 
 #include "base/paths.h"
+#include "base/report.h"
 #include "cli/coverage.h"
 #include "cli/group_reader.h"
 #include "volume/data_folders.h"
@@ -21,7 +22,15 @@ using Shared = std::map<std::string, std::set<std::string>>;
 void add_configured(const Cluster& cluster, const config::Member& first, Shared& shared) {
   for (const std::string& folder : first.group.server.data) {
     for (const config::Group* rival : rivals_for(cluster.config(), first, folder)) {
-      if (Rivals().are_formed(cluster, {rival}) != true) continue;
+      const std::optional<bool> is_formed = Rivals().are_formed(cluster, {rival});
+      // It may never have been started, as when groups are set up one by one.
+      if (!is_formed.has_value()) {
+        report_warning(
+            "group \"{}\" does not answer, and has {} too. If it has ever been formed, the host "
+            "has only the files from before that",
+            rival->name, folder);
+      }
+      if (is_formed != true) continue;
       for (const std::string& theirs : rival->server.data) {
         if (lead_to_same_files(folder, theirs)) shared[rival->name].insert(theirs);
       }

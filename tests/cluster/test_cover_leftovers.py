@@ -7,6 +7,7 @@ import pytest
 import test_cover_aside
 from covering import VIEW
 from harness.lab import UNDERSTUDY, wait_for
+from operating import editing
 from test_cover_aside import ASIDE, describe, fill, form_and_cover, remove, wait_until_aside
 from viewing import needs_fuse
 
@@ -83,3 +84,15 @@ def test_a_second_group_does_not_import_what_the_first_has_changed(start_host, d
     lab.understudy("init", "--group", "group2", "--accept-stale-files")
     read = lab.understudy("exec", "--group", "group2", "--", "cat", "inner/deep")
     assert read.stdout == "imported"
+
+
+def test_a_group_that_is_stopped_and_has_no_cover_is_named(start_host, data):
+    """Nothing tells it from one that has never been started."""
+    host = start_host(data=[data], groups=2)
+    lab = host.lab
+    with editing(lab) as config:
+        first, second = (group["replicas"][0] for group in config["group"])
+        address, port = second["address"].split(":")
+        first["address"] = f"{address}:{int(port) + 1}"
+    host.start_replicas(["a2", "b2", "c2"])
+    assert 'group "group1" does not answer' in lab.understudy("init", "--group", "group2").stderr

@@ -80,9 +80,9 @@ def test_mistakes_are_refused_and_change_nothing(fixture, tmp_path, release):
                     ["export", "--config", lab.config, tmp_path / "out"]):
         refused = lab.run(UNDERSTUDY, *command, "--state", folder, on="a", check=False)
         assert refused.returncode == 1 and "run `understudy upgrade" in refused.stderr
-    other = RELEASES[RELEASES.index(release) - 1]
-    for programs, complaint in ((tmp_path, "are not in"), (BUILD, f"of release {release[:3]}"),
-                                (old_programs(other), f"of release {release[:3]}")):
+    others = [BUILD, *(old_programs(other) for other in RELEASES if other != release)]
+    for programs, complaint in ((tmp_path, "are not in"),
+                                *((other, f"of release {release[:3]}") for other in others)):
         assert complaint in upgrade(lab, names="a", code=1, programs=programs)[0]
     assert contents(folder) == before
 

@@ -60,10 +60,33 @@ On 32 such cores that ran nothing else, before and after took turns seven times,
 We had expected to lose 7% in memory, from the 142 µs. It was 16%, which misses that row's target of 900. In the product the
 bytes are in other cores' caches, and sealing takes 0.16 s a GB, on a main loop that uploads already keep busy.
 
-A variant seals frames of 256 KiB or more on a thread of its own. On four cores of an overloaded machine, in two runs each, the
-primary's main loop then took 0.74 and 0.77 s a GB, against 0.87 and 0.80, and slept 40% more often. The rate there was 243 to 252
-MB/s either way, bound by the cores. It is not in use until it has been timed on a quiet machine.
-
 An earlier set of three turns is of no use: the host took its processors away for up to 290 s a run, and both versions ranged from
 under 110 to about 600 MB/s. It included `log-bench`, whose store flat out made 1,170, 1,287 and 1,870 MB/s before, and 782,
 1,024 and 1,605 after. A second write in flight for full frames, to hide the copy, was in that set too, and so remains unmeasured.
+
+## Trying to win it back
+
+Nothing below is in use. Each table is from one such machine, with the same command, in turns.
+
+**A thread that seals frames of 256 KiB or more** is commit 310e544. On four overloaded cores it had cut the primary's main loop from
+0.87 and 0.80 s a GB to 0.74 and 0.77, so we expected a gain. Six turns showed none, for 3% more CPU:
+
+| | On the main loop (8c32750) | On a thread |
+|---|---|---|
+| `upload-memory`, MB/s | 863 (852–887) | 860 (855–881) |
+| Its CPU on all nodes, s a GB | 13.4 (13.1–13.4) | 13.8 (13.6–13.9) |
+| `upload`, MB/s | 632 (513–675) | 627 (514–649) |
+| `latency`, p50 in ms | 1.50 (1.49–1.60) | 1.49 (1.44–1.68) |
+| `latency`, p99 in ms | 3.11 (2.94–3.97) | 3.28 (2.62–4.35) |
+
+**A faster copy.** GCC turns the copy of 500 bytes into `rep movsq`. In a loop of its own, with everything in the cache, the C library's copy cut
+sealing from 60 to 48 ms a GB. From memory both took 88, where a plain copy took 70. Hashing in a second pass took 97 to 144. In the product, over five turns:
+
+| | Commit | `upload-memory`, MB/s |
+|---|---|---|
+| Format 2 | 1ce3be7 | 1,029 (1,006–1,045) |
+| Format 3 | 8c32750 | 890 (862–910) |
+| The library's copy, with source and target fetched 2 KiB ahead | d28693e | 884 (871–911) |
+| Each sector sealed on the stack, and stored past the cache | 9885eb5 | 895 (714–920) |
+
+The host took processors away for 7 s in the turn that gave 714.

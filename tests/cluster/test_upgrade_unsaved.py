@@ -70,9 +70,18 @@ def short_of_memory(upgrades, times=None):
     return OomKiller([each.pid for each in upgrades], 150 * MIB, times)
 
 
+def first_refusals(upgrades, count):
+    """What those that ended have said. One that was slower to see why would wait for them."""
+    wait_for(lambda: sum(each.poll() is not None for each in upgrades) >= count, "a refusal", 120)
+    ended = [each for each in upgrades if each.poll() is not None]
+    for each in upgrades:
+        each.kill()
+        each.wait()
+    return finish(ended, 1)
+
+
 @since_0_3
 def test_an_upgrade_stops_before_the_old_release_kills_the_server(start_lab, data, release):
-    """Each runtime dies once. The third upgrade may be left waiting for the other two."""
     lab = start_old_group(start_lab, test_files.COMMAND, release, data=[data])
     server = test_files.Server(lab)
     server("signal.signal(15, lambda *_: [os.mkdir('saved'), os._exit(0)])")
@@ -80,12 +89,7 @@ def test_an_upgrade_stops_before_the_old_release_kills_the_server(start_lab, dat
     end_old_group(lab)
     running = [spawn_upgrade(lab, name) for name in REPLICAS]
     with short_of_memory(running, times=1):
-        wait_for(lambda: sum(each.poll() is not None for each in running) >= 2, "two to end", 120)
-    ended = [each for each in running if each.poll() is not None]
-    for each in running:
-        each.kill()
-        each.wait()
-    assert all("would kill the server" in said for said in finish(ended, 1))
+        assert all("would kill the server" in said for said in first_refusals(running, 2))
     upgrade(lab)
     serve(lab)
     assert test_files.Server(lab).names(data) == ["saved"]
@@ -100,7 +104,7 @@ def test_writes_that_no_replica_can_repeat_are_dropped_only_by_name(start_lab, d
     running = [spawn_upgrade(lab, name, "--force") for name in REPLICAS]
     with short_of_memory(running):
         [entry] = {re.search(r"add --force --accept-data-loss-from (\d+)", said)[1]
-                   for said in finish(running, 1)}
+                   for said in first_refusals(running, 1)}
     running = [spawn_upgrade(lab, name, "--force", "--accept-data-loss-from", entry)
                for name in REPLICAS]
     with short_of_memory(running):

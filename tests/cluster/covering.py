@@ -44,6 +44,10 @@ class Host:
             replica.kill()
             replica.wait()
 
+    def lose_state(self):
+        """In one step, or a running cover could write its record again halfway."""
+        self.folder.rename(self.folder.with_suffix(".lost"))
+
     def start_cover(self, name="a", *wrapper):
         return self.run_unit("cover", name, *wrapper, options=["--max-age", 2])
 

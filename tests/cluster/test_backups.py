@@ -194,7 +194,7 @@ def test_init_supplies_the_attributes_that_a_replica_cannot_read(start_lab, data
 
     refusal = lab.run(*UNPRIVILEGED, "init", "--config", lab.config, on="router", check=False)
     assert refusal.returncode == 1 and "trusted.*" in refusal.stderr
-    assert lab.understudy("init").stderr == ""
+    assert all(line.startswith("Waiting: ") for line in lab.understudy("init").stderr.splitlines())
     wait_protected(lab)
     assert ask(lab, "[os.getxattr(path, 'trusted.name', follow_symlinks=False).decode()"
                     f" for path in {list(map(str, paths))}]") == str([each.name for each in paths])

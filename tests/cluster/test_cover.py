@@ -2,7 +2,6 @@
 replica has a mount namespace of its own, which follows the host's."""
 
 import os
-import shutil
 import signal
 import time
 
@@ -64,7 +63,7 @@ def test_the_stale_files_never_show_until_a_restore(start_host, data):
     wait_for_text(note, "current")
 
     host.stop_replicas()
-    shutil.rmtree(host.folder)
+    host.lose_state()
     host.wait_for_mounts(data, [])
     lab.run("sh", "-ec", f"rm -r {data}; mkdir {data}; printf restored > {data}/note")
     host.start_replicas()
@@ -160,7 +159,7 @@ def test_a_disk_that_comes_late_is_covered_and_then_imported(start_host, tmp_pat
     wait_for_text(note, "current")
     assert (share / "note").read_text() == "under the disk"
     host.stop_replicas()
-    shutil.rmtree(host.folder)
+    host.lose_state()
     wait_for_text(note, "saved")
     host.start_replicas()
     lab.understudy("init")

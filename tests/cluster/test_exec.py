@@ -227,6 +227,7 @@ def test_a_slow_end_holds_up_only_its_own_stream(start):
     assert b"No space left" in lost.communicate()[1] and lost.returncode == 125
 
 
+@pytest.mark.timed
 def test_no_process_outlives_its_caller(start):
     lab = start()
     vanished = spawn_until_ready(lab, "echo ready; cat > part && mv part whole")

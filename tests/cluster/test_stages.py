@@ -81,8 +81,9 @@ def test_a_stalled_disk_is_named_by_its_replica_and_by_the_primary(lab, data):
 def test_a_gateway_names_the_lack_of_a_primary(lab, data):
     with Load(lab, redis(data), connections=200):
         pauses = PauseLog(lab.machine("g1"))
-        lab.stop(*lab.backups())
-        lab.stop()
+        backups = lab.backups()
+        lab.stop(*backups)
+        lab.stop(*set("abc") - set(backups))
         pauses.wait_for("total", meanwhile="no primary was in reach")
 
 

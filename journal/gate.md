@@ -23,6 +23,7 @@ one failure in 15,000. No arrangement of workers gives that: each rare failure h
 | Node's sessions, with a hand-over that nobody asked for | Unexplained. It did not recur in 60 runs, and its logs were gone. Logs are now kept |
 
 At least one was a real bug, which a retry would have hidden. So nothing is retried.
+[The hunt for others](unsteady-tests.md) has its own entry.
 
 ## Choices
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** running the tests [on an overloaded machine](../unsteady-tests.md), once in 709 runs.
+**Found by** running the tests [on an overloaded machine whose nodes were stopped at random](../unsteady-tests.md).
 
 **How it showed.** With `--max-age 2`, a backup took over 1.5 s to write the checkpoint that a view had asked for. `mount` exited with "the group took too long to write a checkpoint".
 A view that was already mounted gave EIO for 2 s. Every test of covers uses that age, so each had a deadline that nobody had meant.

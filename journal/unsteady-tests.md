@@ -1,0 +1,57 @@
+# Finding the tests that fail now and then
+
+## Problem
+
+One failure refuses a whole commit, and [each test may fail about once in 15,000 runs](gate.md). Repeating the suite cannot show so low a rate.
+
+## Which tests run alone
+
+Of 758 Python tests we marked 278 as `timed`, by reading each and its helpers: those that bound a pause at 3 s or less, count hand-overs, need a role to
+stay, or must catch a passing state. A limit of 15 s or more was taken for a deadline. A backup suspects a busy primary after 60 ms, so on a crowded machine
+any test may meet a takeover at any moment. Three more were marked later.
+
+## Ways to hunt
+
+Each test ran in its own process, on four cores of a machine whose load was 25 to 165.
+
+| Way | Tests | Side by side | Runs | Failed |
+|-|-|--:|--:|--:|
+| Overload | Untimed, but for upgrades and the package | 9 | 417 | 0 |
+| Overload | Timed, likewise | 3 | 200 | 0 |
+| Overload | Ten suspects: Node, bad gateway paths, the audit's data path, loss | 5 | 235 | 0 |
+| Overload | The ctest programs that use a clock | 3 or 4 | 226 | 0 |
+| A node stopped for 80 to 350 ms, every 1.5 s | Untimed, with a group | 9 | 351 | 3 |
+| The same, every 0.7 s | The same | 10 | 358 | 5 |
+| The same, every second | The same, with upgrades | 10 | 444 | 3 |
+| The same, after the fixes | The same | 10 | 499 | 2 |
+
+Overload alone found nothing in over 1,000 runs. Stopping nodes found a fault in every hundred, so it is kept, as `tests/cluster/stalls.py`. It is in no stage, since it
+is random. Its first version in the repository asked the lab a question while a node was stopped, and hung seven tests that were waiting for that node.
+
+## Causes
+
+| Test | How often | Cause | Cure |
+|-|-|-|-|
+| Three full disks | 4 of 28 in an earlier trial | One disk filled while the next was waited for. Use outgrew the size just measured | Mount all first, and measure again if refused. 0 of 40 since |
+| Deleted files give their space back | 0 of 43 beside a changing `/tmp` | Probably [a late write](bugs/late-write-held-deleted-space.md), which unit tests show every time | The product |
+| A new primary asks for a name again | 1 of 2 with stops | [EINTR from a socket's timeout](bugs/brief-stop-failed-a-name-lookup.md) | The product |
+| A slow reader of a view | 1 of 2 with stops | [One slow checkpoint](bugs/slow-checkpoint-failed-a-view.md) | The product |
+| A save outlasts a first process | 2 of 2 with stops | It polled for the primary's figures during an election | The harness waits for a primary |
+| Any `lab crash` or `stop` of a role | 2 of 3 just after a crash | Nobody has the role during an election | The lab waits up to 5 s |
+| A gateway names the lack of a primary | 1 of 3 with stops | With both backups stopped, the primary resigns after 240 ms, and then had to be found by its role | It is named beforehand |
+| Stale files never show | 1 of 3 with stops | The running cover wrote its record again into the folder that the test was deleting | The folder is renamed |
+| A full volume shows | 1 of 2 with stops | One reading of `status` fell in an election | It reads again until there is a primary |
+| An export gets past a deadly entry | 1 of 2 with stops | A server that spins for ever lets no successor serve, and the test asked the primary | It asks both running copies |
+| Status names a slow backup | 2 of 2 with stops | The verdict needs one primary for 20 s | `timed` |
+| No process outlives its caller | 1 of 3 with stops | The kill came over 2 s late, amid five takeovers, and the caller had left | `timed` |
+| `init` supplies attributes | 1 of 4 with stops | It required silence, and a slow start makes `init` say what it waits for | Only those lines are allowed |
+| The audit's promise 5 | 1% of windows exceeded 6 ms | A window that was meant to be empty | One reading of the clock |
+| Two expected failures | Never seen | A laggard keeps up on a busy machine, and one reading can miss a primary. Either would pass, which fails the run | `timed`, and reading for 3 s |
+
+## Not explained
+
+Node's sessions once ended with the drained replica leading. That did not recur in 26 more runs. `Succession::last_resort` was suspected, but it acts only if the leader has
+no copy and no peer is sound, or its runtime keeps dying. An election is likelier. If one of the two remaining replicas stalls for 240 ms, the leader resigns. A drained replica and one that
+lags by 100 ms are equally reluctant, so either may win, and a drained one hands back only to a peer that is level with it. That costs no answer, and the test now has cores of its own.
+
+The missed bounds in the data path's and the gateways' tests did not recur in 186 runs at five labs on four cores.

@@ -7,14 +7,20 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
-- [Damage to a log's last write passes for a torn write](damaged-last-write-passes-for-torn.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
+- [The kill after deadly cuts overlooks shared memory](kill-after-deadly-cuts-overlooks-shared-memory.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
 - [A backup that is a little slow never caught up](slow-backup-never-catches-up.md)
 - [Thousands of clients that send and never read can get the server killed](small-buffers-outgrow-a-small-machine.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
+
+## Fixed in part
+
+- [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
+- [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
+- [A view could not read a file with a long access list](view-refused-long-access-lists.md)
 
 ## Fixed
 
@@ -25,6 +31,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A block of unchanged memory that was bad on all disks was never written again](bad-memory-block-never-rewritten.md)
 - [The server read stale files through a bind mount of its own `data`](bind-mount-of-data-was-stale.md)
 - [After a boot with a mistake in the configuration, the stale files showed](boot-with-bad-configuration-uncovers.md)
+- [A brief stop of the primary failed the server's name lookups](brief-stop-failed-a-name-lookup.md)
+- [A kernel that was short of memory or threads failed the log](busy-kernel-fails-the-log.md)
 - [A busy server reset clients that answered every keepalive](busy-server-reset-live-clients.md)
 - [A bad index block that was good in the page cache was never mended](cached-bad-block-never-mended.md)
 - [A checkpoint doubled half-used memory, and the server was killed within its limit](checkpoint-fills-half-used-memory.md)
@@ -33,17 +41,20 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Clients that never read got the server killed for memory, and it could not start again](clients-that-never-read-get-the-server-killed.md)
 - [The stack took clients with loopback addresses](clients-with-loopback-addresses.md)
 - [The unread output of closed connections kept a restarted server down](closed-connections-keep-the-server-down.md)
+- [A constant with the bytes of `rdrand` or `cpuid` stopped Node, Java and PHP](constant-like-rdrand-stops-the-server.md)
 - [A cover locked out a server that is not root](cover-locks-out-the-server.md)
 - [A server read another group's files by the cover's other name](cover-reached-by-another-name.md)
 - [`cover --remove` unmounted the operator's disk](cover-remove-unmounts-the-disk.md)
 - [A neighbour that used up two backups' tasks got the healthy server killed](crowded-backups-got-the-server-killed.md)
 - [A gateway that is cut off resets a resent SYN](cut-off-gateway-resets-a-resent-syn.md)
 - [A checkpoint of shared memory paused PostgreSQL for seconds](cut-waits-for-shared-memory.md)
+- [Damage to a segment's first frame passed for rot in a spare](damaged-first-frame-passed-for-an-old-one.md)
 - [A damaged log was kept for good, and filled the disk](damaged-log-fills-the-disk.md)
 - [Damaged logs piled up](damaged-logs-piled-up.md)
 - [A client that died with its gateway kept its locks for ever](dead-client-behind-a-dead-gateway.md)
 - [A host file 40 folders deep gave ENOENT](deep-host-file-gave-enoent.md)
 - [A deposed primary's last entries hid a loss from a gateway's stamp](deposed-tail-hid-a-loss.md)
+- [A host file in a scratch folder could not always be changed through its descriptor](descriptor-of-a-scratch-file-gave-erofs.md)
 - [`MADV_DONTNEED` in a forked worker took memory instead of freeing it](discarding-inherited-memory-copies-it.md)
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
 - [An empty replica joined the group from before a restore](empty-replica-joined-the-old-group.md)
@@ -56,6 +67,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An export opened the closed folder above `data`](export-opens-the-folder-above-data.md)
 - [An export to a disk that filled up looked whole](export-to-a-full-disk-looks-whole.md)
 - [Exports and views waited for a replica that was cut off](export-waits-for-a-cut-off-replica.md)
+- [An upgrade that gave up could leave an hour's stop behind](failed-upgrade-left-its-stop.md)
 - [A failed `FALLOC_FL_ZERO_RANGE` erased the range and freed its blocks](failed-zero-range-freed-the-blocks.md)
 - [A failover forgot which addresses had connected before](failover-forgot-known-addresses.md)
 - [Six file calls differed from Linux or from the manual](file-calls-differed-from-linux.md)
@@ -65,6 +77,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`restart --force` killed a server that it had never signalled](forced-restart-killed-without-a-signal.md)
 - [`restart --force` left robust mutexes locked for ever](forced-restart-leaves-robust-mutexes-locked.md)
 - [A pre-forking server at a third of its limit could not be restored after a power cut](forked-workers-cannot-be-restored.md)
+- [Nobody was served, and `status` and `doctor` were content](forwarding-off-on-one-interface.md)
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
 - [A gateway that had been frozen put an old connection's bytes into a new one](frozen-gateway-vouched-for-old-bytes.md)
 - [A full volume could lock everyone out](full-volume-locked-everyone-out.md)
@@ -83,34 +96,46 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An incremental backup of a view missed a change for good](incremental-backup-misses-a-change.md)
 - [`init` dropped `trusted.*` attributes with only a warning](init-drops-trusted-attributes.md)
 - [`init` imported what lay under a late disk, or under another group's cover](init-imported-from-under-a-cover.md)
+- [`init` accepted more files than the group had room for](init-overfilled-the-volume.md)
 - [`init` overwrote the last copies of files whose logs were lost](init-overwrote-files-without-logs.md)
 - [`init` was quadratic in a file's attributes, and gave up on peers that were still copying](init-quadratic-in-attributes.md)
 - [The input of 64 commands aborted the primary](input-of-many-commands-aborted-the-primary.md)
 - [Installing another release under running replicas got a healthy server killed](installed-release-got-the-server-killed.md)
+- [A working gateway gave up, because its clients' interface was called `us-east`](interface-called-us-east-was-taken-for-ours.md)
 - [Rotating the key, or replacing a machine, ended a running `exec` or `export`](key-rotation-ends-commands.md)
 - [Rotating the key dropped its access list, and opened it to its group](keygen-drops-the-keys-access-list.md)
+- [The kill after deadly cuts took the process that had mapped most](kill-after-deadly-cuts-took-the-wrong-process.md)
 - [A kill for memory took the server, not the child that had filled shared memory](kill-for-memory-takes-the-wrong-process.md)
 - [One lagging backup halved the server's speed](lagging-backup-halved-the-servers-speed.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
+- [A late packet could pass for the next connection's, where on Linux it could not](late-packet-fitted-the-next-connection.md)
+- [One write during a checkpoint kept a deleted file's space](late-write-held-deleted-space.md)
+- [Lengthened segments took the log over its allowance](lengthened-segments-outgrow-the-allowance.md)
 - [The TCP tests crashed when they were linked with `-O1 -flto`](link-at-a-lower-level-broke-tcp.md)
 - [A `data` folder that was a link into another was backed up as it was at `init`](linked-data-folder-was-backed-up-stale.md)
 - [Writes to a `data` folder were dropped if a link led it under `logs`](linked-data-folder-was-hidden-by-logs.md)
+- [The log could not be written on a disk with 16 KiB sectors](log-fails-on-large-sectors.md)
+- [A log that had started again passed for whole, and a command's write was lost](log-that-started-again-passed-for-whole.md)
 - [Log writes were dropped on an idle disk, some with no mark](log-writes-were-dropped-on-an-idle-disk.md)
 - [During a long rebuild the new replica's log grew until its disk was full](long-rebuild-fills-the-disk.md)
 - [systemd would kill a replica that took over 90 s to read its log](long-start-was-killed-by-systemd.md)
+- [On an old ext4, a power loss could cut acknowledged writes off a segment](longer-segment-lost-on-old-ext4.md)
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)
 - [A primary on a narrow path stayed if one backup was an entry behind](narrow-primary-stayed-beside-a-laggard.md)
 - [A neighbour that filled two machines' memory got the server killed](neighbour-got-the-server-killed.md)
+- [A new primary began a connection just short of the last one's end](new-primary-began-just-short-of-the-last-end.md)
 - [A primary whose entries reached nobody stayed while a backup was drained or rebuilding](no-resignation-beside-an-unfit-backup.md)
 - [One old and one empty disk lost confirmed writes silently](old-and-empty-disk-lost-writes.md)
 - [Bytes of an old connection replaced acknowledged bytes of a new one](old-connections-bytes-in-a-new-one.md)
 - [After a failover the server kept the old primary's host files](old-primarys-host-files-outlived-a-failover.md)
+- [`getdents` listed nothing](older-listing-call-found-nothing.md)
 - [One failed `opendir`, `readdir` or `getxattr` on the host was believed for good](one-host-error-was-remembered.md)
 - [With one replica down, one wrong clock dragged the server's](one-wrong-clock-of-two.md)
 - [A descriptor of a host file turned into the file that replaced it, or killed the runtimes](open-host-file-turned-into-another.md)
 - [Time with a frozen primary, or with no gateway, counted against clients](outages-counted-against-clients.md)
 - [Output fell back to a gateway that could not reach the client](output-to-a-gateway-without-a-path.md)
+- [Behind a router that fragments, clients got other packets' bytes](packets-shared-one-identification.md)
 - [Three seconds of read errors at a start unformed the group](passing-read-error-unforms-the-group.md)
 - [A change of `data` that the server had not taken up emptied views and uncovered the folder](pending-data-change-uncovered-a-folder.md)
 - [`flock` and `lockf` failed on a pipe](pipes-cannot-be-locked.md)
@@ -124,6 +149,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The servers' shared test failed now and then, when the rebuilt copy handed over](rebuilt-copy-handed-over-in-a-test.md)
 - [A gateway's refused reload closed `/health`](refused-reload-closed-health.md)
 - [`reload` killed a start script, or reached nobody](reload-hit-the-start-script.md)
+- [`systemctl reload` succeeded though the node refused the file](reload-succeeded-though-refused.md)
 - [Removing a gateway lost an answered write](removed-gateway-took-its-knowledge.md)
 - [An outage reset the quiet clients of a gateway that had been removed](removed-gateways-clients-were-not-excused.md)
 - [A replaced machine that booted again took over its successor's links](replaced-machine-takes-over-links.md)
@@ -133,22 +159,28 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A replica that `trust` had left out returned, and overwrote later writes](replica-left-out-of-trust-came-back.md)
 - [A request that took down whole replicas kept the group down](request-that-kills-whole-replicas.md)
 - [The advised rescue export made the last disk unusable](rescue-export-disables-the-last-disk.md)
+- [A `data` folder started empty if it was respelled after its link was gone](respelled-after-its-link-was-gone.md)
 - [A linked `data` folder was empty once it was named by its real path](respelled-data-folder-was-empty.md)
 - [`restart` and `reload` reported what a fault could still undo](restart-and-reload-could-be-undone.md)
 - [Restarting every node hid a loss that had been detected](restart-hid-a-known-loss.md)
 - [`restart` without `--force` got a saving process killed](restart-killed-a-late-save.md)
 - [Once a group had logged 1 GiB, a restarted gateway dropped all that it held](restarted-gateway-dropped-what-it-held.md)
 - [After the machines' memory was lowered, no replica could restore the server](restore-does-not-fit-smaller-machines.md)
+- [`init --image` dropped a rescued image's `lost+found` in silence](restore-dropped-rescued-files.md)
 - [A restore filled sparse heaps with huge pages, and never ended](restore-fills-sparse-heaps.md)
 - [A restore imported the folder that had been replaced](restore-imports-the-replaced-folder.md)
+- [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
+- [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [A second salvage deleted the only copy of the log](second-salvage-deletes-the-log.md)
 - [A forking server that exited with 0 was not started again](session-taken-for-a-daemon.md)
 - [A folder that two groups shared showed one group's files](shared-folder-shows-one-group.md)
+- [The server was shown a model whose instructions an Intel host lacks](shown-model-lacks-its-instructions.md)
 - [Shrinking windows lose closed uploads, or hang them for a minute](shrinking-windows-hang-uploads.md)
 - [`export --skip-damaged` dropped a folder's sound files](skip-damaged-drops-sound-files.md)
 - [A slow backup's log grew without bound](slow-backups-log-grew-without-bound.md)
+- [One slow checkpoint failed a view](slow-checkpoint-failed-a-view.md)
 - [One slow host file held up all others, and `exec`](slow-host-file-blocked-all-others.md)
 - [A small log outgrew its allowance](small-log-outgrows-its-allowance.md)
 - [Small writes to a Unix stream socket were torn](small-writes-to-a-unix-socket-are-torn.md)
@@ -169,12 +201,14 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [With two disks stuck, new connections hung and sessions expired](stuck-majority-was-no-outage.md)
 - [A timer's signal was lost, a periodic timer lost its phase, and `read` gave a false EFAULT](timers-and-reads-differ-from-linux.md)
 - [POSIX timers that shared a standard signal lost their expiries](timers-that-share-a-signal-are-lost.md)
+- [Many POSIX timers took quadratic time](timers-took-quadratic-time.md)
 - [`check`, `lab up` and `doctor` passed servers that did not serve, and a power loss erased `history`](tools-pass-what-does-not-serve.md)
 - [A checkpoint and a restart hid a loss from a gateway that was heard late](trimmed-log-hid-a-loss.md)
 - [Bringing back the disks that had the lost entry did not help](true-disks-did-not-end-the-stall.md)
 - [`trust` made another group's state folder the primary](trust-made-a-foreign-folder-primary.md)
 - [A command's write on three disks was lost with a damaged and an empty one](two-bad-logs-lost-a-commands-write.md)
 - [Two bad logs waited for the third, and then outvoted it](two-bad-logs-outvoted-the-third.md)
+- [Two bad logs went on without a command's write, once they had seen the third](two-bad-logs-went-on-once-they-had-seen-the-third.md)
 - [Two old disks lost an answered write silently, though a gateway knew of it](two-old-disks-lost-a-write.md)
 - [Two `restart` commands at once ended the server's save](two-restarts-signalled-twice.md)
 - [A laggard dropped one of the last two copies of the state](unheard-peer-was-taken-to-have-state.md)
@@ -185,9 +219,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`upgrade` killed a wrapper's child before it had saved](upgrade-killed-a-wrappers-child.md)
 - [`upgrade` could not take a folder of 0.3.0, and a replica advised emptying it](upgrade-knew-only-one-release.md)
 - [After going back to 0.3.0, a crashed server was not started again](upgrade-left-a-stop-of-a-year.md)
+- [An upgrade let the old release kill the server, unsaved](upgrade-let-the-replay-kill-the-server.md)
 - [An upgrade gave a scratch folder back to the host's owner and mode](upgrade-reopened-a-scratch-folder.md)
 - [Running `upgrade` again signalled a server in the middle of its save](upgrade-run-again-signalled-twice.md)
+- [A linked folder that left `data` around an upgrade showed its stale copy](upgrade-served-a-linked-folders-stale-copy.md)
+- [An upgrade undid the server's removals and renames of the host's names](upgrade-undid-removals-in-scratch.md)
 - [`upgrade` withheld the stop signal because of a `restart` long past](upgrade-withheld-its-signal.md)
+- [An urgent byte could be read after a reset](urgent-byte-after-a-reset.md)
 - [A view applied a renamed folder's old access list](view-keeps-renamed-folders-access-list.md)
 - [A view of one path opened what a closed folder above it guarded](view-of-one-path-drops-closed-folder.md)
 - [Changing `data` could hide files or bring old ones back, and `export` could omit a folder](volume-did-not-know-its-data-folders.md)
@@ -195,9 +233,12 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Widening `data` made a closed folder root's, with mode 0755](widening-data-opened-a-folder.md)
 - [A write that `exec` had confirmed was lost with one disk](write-confirmed-by-exec-was-lost.md)
 - [A server that reads the x87 unit's instruction pointer could diverge](x87-instruction-pointer.md)
+- [What `xsave` stored depended on the host's signals, and nothing compared a group's processors](xsave-header-depends-on-the-host.md)
+- [On Intel with AMX, `xsave` overwrote 8 KB of the server's memory](xsave-overruns-its-area.md)
 - [A gateway dropped young packets together with old ones](young-packets-expired-with-old-ones.md)
 
 ## Not reproduced, or not a fault of the system
 
+- [The audit flagged promise 5 in a window that was meant to be empty](audit-judged-a-window-that-was-meant-to-be-empty.md)
 - [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
 - [The load generator reported a wrong reply from diod at `memory_limit`](wrong-reply-at-the-memory-limit.md)

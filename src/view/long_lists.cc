@@ -18,24 +18,37 @@ namespace understudy::view {
 namespace {
 
 constexpr Duration kLongestFallAsleep = 1s;
-// Then getxattrat, and the first three as a 32-bit program numbers them.
-constexpr std::array kReadingCalls{SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, 464, 229, 230, 231};
+// The fourth is getxattrat, and the next three are the first as a 32-bit program numbers them. A
+// ring's request may be anything, and so may that of a kernel thread, which shows call 0.
+constexpr std::array kReadingCalls{SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr,      464, 229,
+                                   230,          231,           SYS_io_uring_enter, 0};
+
+using Entry = posix_acl_xattr_entry;
+
+uint16_t permissions_of(std::span<const Entry> entries, uint16_t tag) {
+  const auto found = std::ranges::find(entries, tag, &Entry::e_tag);
+  return found == entries.end() ? 0 : found->e_perm;
+}
 
 }  // namespace
 
 Bytes entries_for(ByteView list, uid_t user, std::span<const gid_t> groups) {
   Bytes kept(list.begin(), list.begin() + sizeof(posix_acl_xattr_header));
+  std::vector<Entry> entries((list.size() - kept.size()) / sizeof(Entry));
+  std::memcpy(entries.data(), list.data() + kept.size(), entries.size() * sizeof(Entry));
+  const uint16_t mask = permissions_of(entries, ACL_MASK);
+  const uint16_t of_others = permissions_of(entries, ACL_OTHER);
   std::set<uint16_t> granted_by_groups;
-  posix_acl_xattr_entry entry{};
-  for (list = list.subspan(kept.size()); list.size() >= sizeof entry;
-       list = list.subspan(sizeof entry)) {
-    std::memcpy(&entry, list.data(), sizeof entry);
+  for (const Entry& entry : entries) {
     if (entry.e_tag == ACL_USER && entry.e_id != user) continue;
-    if (entry.e_tag == ACL_GROUP && (std::ranges::count(groups, entry.e_id) == 0 ||
-                                     !granted_by_groups.insert(entry.e_perm).second)) {
+    const bool denies = (of_others & ~(entry.e_perm & mask)) != 0;
+    if (entry.e_tag == ACL_GROUP && !denies &&
+        (std::ranges::count(groups, entry.e_id) == 0 ||
+         !granted_by_groups.insert(entry.e_perm).second)) {
       continue;
     }
-    kept.insert(kept.end(), list.begin(), list.begin() + sizeof entry);
+    const auto* bytes = reinterpret_cast<const uint8_t*>(&entry);
+    kept.insert(kept.end(), bytes, bytes + sizeof entry);
   }
   return kept;
 }

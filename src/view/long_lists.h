@@ -10,7 +10,8 @@
 
 namespace understudy::view {
 
-// It grants that user exactly what the whole list does.
+// It grants that user exactly what the whole list does, and no more if the groups are wrong, as
+// they are when an NFS server's thread asks for a client.
 Bytes entries_for(ByteView list, uid_t user, std::span<const gid_t> groups);
 
 // Both requests look alike, so this goes by the call that the thread is in. If that is unknown, it

@@ -1,0 +1,1 @@
+add_part_test(view us_view)

@@ -9,6 +9,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [replication-scheme](replication-scheme.md) | What is copied to the backups, and when may the server run? |
 | [own-log](own-log.md) | Why not a Raft library? |
 | [log-on-disk](log-on-disk.md) | How is a commit written? |
+| [sealed-sectors](sealed-sectors.md) | How is a torn write told from a damaged one? |
 | [async-writes](async-writes.md) | Who submits the log's writes, how many at once, and how often? |
 | [restart-rule](restart-rule.md) | When may a replica whose disk may be old vote again? |
 | [failure-detector](failure-detector.md) | How soon is the primary suspected? |
@@ -80,6 +81,9 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | **Checking** | |
 | [simulator](simulator.md) | What did the simulator and the models find? |
 | [audits](audits.md) | What did clients' own records show, and what did they miss? |
+| [testing-the-log-fixes](testing-the-log-fixes.md), [network and restart](testing-the-network-and-restart-fixes.md), [processor](testing-the-processor-fixes.md), [files and upgrade](testing-the-file-and-upgrade-fixes.md) | What did independent model testers find in 0.5.0's fixes? |
+| [gate](gate.md) | Why did the tests refuse sound work, and how did they become quick? |
+| [unsteady-tests](unsteady-tests.md) | Which tests failed now and then, and why? |
 | [old-kernel](old-kernel.md) | How is the kernel that users have tested? |
 | [sources](sources.md) | Where did the code depart from the RFCs and its libraries' manuals? |
 | [manual-pages](manual-pages.md) | Where did the served calls differ from Linux's? |

@@ -5,20 +5,14 @@ Unless it says otherwise, each comes from reading the code.
 
 ## May lose data or answer wrongly
 
-- A command is answered by all three disks, and two are lost. If the third returns and dies again before they have copied
-  its log, the gateways' word lowers their floor, and they go on without the write.
-- A packet without a timestamp that is delayed before it reaches a gateway's host may pass for a later connection's.
-- Taking the inner of two linked `data` folders out before the first start after `upgrade` may serve the stale copy.
-- `upgrade` does not ask when the old release kills the server in the replay, as under the lower limits of an operator's shell.
-- An image written with `--skip-damaged` has `lost+found` outside `data`, where neither `init --image` nor an export of it looks.
-- A `data` folder that is respelled after its old path has stopped leading there starts empty. Its files stay in the volume.
-- A kill after deadly cuts picks its victim by mapped size, not by use.
-- `recv(MSG_OOB)` after a reset differed from Linux, and one `fchmod` gave EROFS.
-- Under a cover, immutable files, read-only mounts and network file systems are not moved aside, so a snapshot still shows them.
-  A second group on the very same folder imports the originals.
-- An upgrade undoes renames and removals of the host's names in scratch folders.
-- One audit of PostgreSQL, at a load average of 79, flagged promise 5: a wiped replica and a whole one served while the
-  third was down. The restart rule allows that with the gateways' word, so the audit's window is the likelier fault.
+- An offline export refuses a log that is incomplete, but not one whose floor is borrowed, which also lacks entries.
+- `upgrade` stops the old replica between a runtime's first death and its second by polling. If it loses that race, the server's
+  unsaved state is lost, though it says so.
+- A `data` folder below a scratch folder that is renamed, with a link left behind, may start empty if the server has changed that
+  scratch folder, or just after an upgrade. `export --path` has its files.
+- `xsave` and `xbegin` in generated code, and `sgdt` and `sidt` anywhere, still give the host's answer.
+- When overlayfs copies a file up from a view, it may take a part of a long access list for the whole.
+- Linux 7.3 drops the pending signal of a POSIX timer that is deleted, disarmed or set again. We deliver it.
 
 ## May stall or grow
 
@@ -26,7 +20,16 @@ Unless it says otherwise, each comes from reading the code.
   passes, with a note, a server that only hangs up on its probe. `restart` exits with 0 while the gateways have the old `ports`.
 - Each new program that reads a busy view waits for a checkpoint, so `find -exec` is slow.
 - Where no large frame passes between replicas, and a primary is deposed before it resigns, `status` says "protected" for
-  the first half second of its successor. One simulator seed in 8,000 showed it.
+  the first half second of its successor. Up to one simulator seed in 2,000 shows it. Commit bb4460e has such a primary stand back, and
+  the three seeds that we had pass with it. It is not merged: it adds a rule to hand-over, and has no test that fails without it.
+- If some interface forwards but not the clients', `status` and `doctor` name it, but exit with 0.
+- A `reread` whose SIGHUP merges with one that is pending gets no verdict, and fails after a minute although the node reloaded.
+- A large `fallocate` writes zeros on the server's thread, and may make a takeover late.
+- A Java thread that makes no calls keeps the compiler's threads from their turn, and runs slower code meanwhile. `-Xbatch` halved one program's time.
+- Data that passes for `rdrand` (1 in 1,300 places that have its bytes), or for `cpuid` in unwritable generated code on a host that cannot
+  trap it, is stepped through without limit, and would stop a server that is busy in that page. A server that is ended then is
+  reported "at address 0x0".
+- Shown a Haswell, glibc uses `rep movsb` up to 12 MiB instead of 512 KiB. That cost nothing on a Zen 5, and was not tried on a Zen 3 or 4.
 - A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. So could
   protecting tens of GiB of shared memory. Shared memory that has been executable is still written inside the cut.
 - On machines that have shrunk, shared pages and whatever the replay writes must still fit.
@@ -45,4 +48,4 @@ Unless it says otherwise, each comes from reading the code.
 ## Never tried by a tester
 
 The packaged units under systemd, cgroup v2, views of users other than root, groups that share machines, and the clients'
-timers under CUBIC.
+timers under CUBIC. None of the fixes for Intel has run on Intel, and no group has really mixed processors.

@@ -18,9 +18,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Fixed in part
 
+- [The audit could not crash a volatile disk that had already failed](audit-could-not-crash-a-volatile-disk-that-had-failed.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
+- [A `data` folder was served another's files, if that had once had its name](folder-got-the-files-of-its-namesake.md)
+- [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
+- [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)
 
 ## Fixed
 
@@ -72,6 +76,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A failover forgot which addresses had connected before](failover-forgot-known-addresses.md)
 - [Six file calls differed from Linux or from the manual](file-calls-differed-from-linux.md)
 - [A host folder that was moved from `/tmp` into `data` was never stored](folder-moved-from-scratch-was-never-stored.md)
+- [A `data` folder below `/tmp` started empty after it was renamed and linked](folder-that-became-a-link-in-scratch.md)
 - [After lowered limits, `restart --force` dropped confirmed writes without saying so](forced-restart-dropped-confirmed-writes.md)
 - [`restart --force` during a replayed computation lost confirmed writes](forced-restart-in-a-replayed-computation.md)
 - [`restart --force` killed a server that it had never signalled](forced-restart-killed-without-a-signal.md)
@@ -106,6 +111,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Rotating the key dropped its access list, and opened it to its group](keygen-drops-the-keys-access-list.md)
 - [The kill after deadly cuts took the process that had mapped most](kill-after-deadly-cuts-took-the-wrong-process.md)
 - [A kill for memory took the server, not the child that had filled shared memory](kill-for-memory-takes-the-wrong-process.md)
+- [A laggard and a leader that had restarted waited for each other](laggard-and-restarted-leader-waited-for-each-other.md)
 - [One lagging backup halved the server's speed](lagging-backup-halved-the-servers-speed.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
 - [A late packet could pass for the next connection's, where on Linux it could not](late-packet-fitted-the-next-connection.md)
@@ -172,7 +178,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
-- [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [A second salvage deleted the only copy of the log](second-salvage-deletes-the-log.md)
 - [A forking server that exited with 0 was not started again](session-taken-for-a-daemon.md)
 - [A folder that two groups shared showed one group's files](shared-folder-shows-one-group.md)

@@ -696,6 +696,8 @@ TEST_P(StoreTest, SpareFilesGiveWayToFramesThatLengthenOthers) {
   store->set_room(kRoom);
   while (size_on_disk() < kRoom) append(6000);
   write({Trim{model.recover().entries.back()}});
+  store->await_files();
+  ASSERT_LE(size_on_disk(), kRoom - kPayload);
   for (int i = 0; i < 12; ++i) {
     append(kPayload);
     // Files are deleted in the background, so there must be room for a frame before it comes.

@@ -8,7 +8,7 @@ One failure refuses a whole commit, and [each test may fail about once in 15,000
 
 Of 758 Python tests we marked 278 as `timed`, by reading each and its helpers: those that bound a pause at 3 s or less, count hand-overs, need a role to
 stay, or must catch a passing state. A limit of 15 s or more was taken for a deadline. A backup suspects a busy primary after 60 ms, so on a crowded machine
-any test may meet a takeover at any moment. Three more were marked later.
+any test may meet a takeover at any moment. Five more were marked later.
 
 ## Ways to hunt
 
@@ -45,6 +45,7 @@ is random. Its first version in the repository asked the lab a question while a 
 | Status names a slow backup | 2 of 2 with stops | The verdict needs one primary for 20 s | `timed` |
 | No process outlives its caller | 1 of 3 with stops | The kill came over 2 s late, amid five takeovers, and the caller had left | `timed` |
 | `init` supplies attributes | 1 of 4 with stops | It required silence, and a slow start makes `init` say what it waits for | Only those lines are allowed |
+| Two of three gateways cannot send | 1 of 4 with stops, 0 of 40 without | A takeover came every few seconds for 30 s. Probably each new primary starts the search for a way out again | `timed` |
 | The audit's promise 5 | 1% of windows exceeded 6 ms | A window that was meant to be empty | One reading of the clock |
 | Two expected failures | Never seen | A laggard keeps up on a busy machine, and one reading can miss a primary. Either would pass, which fails the run | `timed`, and reading for 3 s |
 

@@ -122,6 +122,7 @@ def test_a_primary_that_receives_no_large_frame_hands_over(start_lab, data):
         echo(client, 5000)
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("gateways", [2, 3])
 def test_a_gateway_that_cannot_send_to_its_clients_is_got_round(start_lab, data, gateways):
     lab = start_lab(redis(data), gateways=gateways)

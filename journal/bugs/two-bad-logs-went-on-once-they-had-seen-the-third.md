@@ -21,3 +21,6 @@ found nothing while the job's entry was small enough to pass the narrow path. `L
 
 **Cost.** If all three logs are empty or damaged, the group always waits for `trust`. The flag shares a stored number with
 `incomplete`, so earlier logs read as they are.
+
+**Offline exports.** Two readers of the fix noticed that `export --state` refused an incomplete log, but took one with a borrowed floor that it had not
+reached, which lacks entries just as much. It now refuses both. That was read, not reproduced, and has no test of its own.

@@ -28,13 +28,15 @@ class LogTail {
     log::Recovered found = store_.take_recovered();
     if (!found.damage.empty()) throw Error("the log is damaged: {}", found.damage);
     if (found.promise.group != checkpoint.group) throw Error("the group's log is missing");
-    if (found.promise.incomplete) throw Error("the replica had lost entries, and not caught up");
     if (found.base.position.index >= first_) throw Error("the log does not reach back to it");
     // A checkpoint just copied from a peer may supersede the whole log.
     const bool continues = found.base == checkpoint.base ||
                            std::count(found.entries.begin(), found.entries.end(), checkpoint.base);
     if (continues) last_ = found.base.position.index + found.entries.size();
     if (last_ >= first_) end_ = found.entries.back().position;
+    if (found.promise.incomplete || (found.promise.borrowed && end_ < found.promise.floor)) {
+      throw Error("the replica had lost entries, and not caught up");
+    }
     claims_ = replica::stored_note(found).claims;
     std::erase_if(claims_, [&](replica::Claim claim) {
       return std::ranges::none_of(found.entries,

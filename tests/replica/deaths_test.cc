@@ -74,6 +74,26 @@ TEST(Deaths, DeadlyCutsAreCountedAnewAfterALaterCheckpointIsCopied) {
   EXPECT_EQ(deaths.cannot_cut().value().since, 30);
 }
 
+TEST(Deaths, ACountThatStartsAgainWaitsAsLittleAsTheFirst) {
+  for (const bool copied : {true, false}) {
+    Deaths deaths;
+    Instant now;
+    Index index = 0;
+    const auto die_in_the_next_cut = [&] {
+      while (!deaths.may_cut(++index, true, now)) now += 1s;
+      deaths.died_while_cutting({.at = {index}, .since = index}, now);
+    };
+    for (int i = 0; i < 10; ++i) {
+      die_in_the_next_cut();
+      die_in_the_next_cut();
+      copied ? deaths.copied_checkpoint(++index) : deaths.checkpoint_committed();
+    }
+    const Instant began = now;
+    while (!deaths.cannot_cut()) die_in_the_next_cut();
+    EXPECT_EQ((now - began) / 1s, 1);
+  }
+}
+
 TEST(Deaths, ACutIsBlamedOnlyIfTheReplayGetsFurther) {
   Deaths deaths;
   const auto die_in_a_cut = [&](Index entry) {

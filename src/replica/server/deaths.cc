@@ -57,6 +57,7 @@ void Deaths::checkpoint_committed() {
   in_cut_.reset();
   deadly_cuts_ = 0;
   blames_a_cut_ = false;
+  cuts_.forgive();
 }
 
 // It may follow a Kill that cured the cuts. If not, a peer can cut, so the log does not grow for
@@ -64,9 +65,10 @@ void Deaths::checkpoint_committed() {
 void Deaths::copied_checkpoint(Index index) {
   copied_ = index;
   if (!in_cut_ || index <= in_cut_->since) return;
-  const bool may_be_cured = kill_ > in_cut_->since || deadly_cuts_ < kDeadlyCuts;
-  checkpoint_committed();
-  if (!may_be_cured) deadly_cuts_ = kDeadlyCuts - 1;
+  if (kill_ > in_cut_->since || deadly_cuts_ < kDeadlyCuts) return checkpoint_committed();
+  in_cut_.reset();
+  deadly_cuts_ = kDeadlyCuts - 1;
+  blames_a_cut_ = false;
 }
 
 // One more death shows that it was no cure. A checkpoint from before it is no better than it was.

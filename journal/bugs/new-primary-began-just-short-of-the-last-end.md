@@ -12,6 +12,7 @@ could be a window too early. Where its clock's number lay behind that end, which
 last flight. A start at random fits once in 500 at worst, so the first fix had made this case worse.
 
 **Fix.** Unless the server was seen to close, the end is the last logged acknowledgment and the largest buffer, which no primary can have passed.
+A close [proved too little](next-connection-began-inside-undone-output.md).
 
 | Option that lost, on paper | Why |
 |---|---|

@@ -304,7 +304,7 @@ void Leader::end(Connection& connection, Ending how, Instant now) {
   context_.events.add({record.id, event::Ended{how}},
                       awaited ? now : now + EventQueue::kLongestDelay);
   file(connection, Kind::kNone, now);
-  table_.note_end(record);
+  table_.note_end(record, how);
   flows_.erase(flow_key(record.handshake));
   table_.find(record.id)->control.reset();
 }

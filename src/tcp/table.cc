@@ -67,16 +67,18 @@ void Table::tally(const Record& record, int step) {
   if (record.delivered() && record.input.complete()) in_time_wait_ += step;
 }
 
-void Table::note_end(const Record& record) {
+void Table::note_end(const Record& record, Ending how) {
   if (!record.established) return;
-  // Until the server is seen to close, some leader may have sent more than this replica has seen.
-  const Offset end =
-      record.closer == Closer::kNotYet ? record.acknowledged + kFarthestAhead : record.output_end();
+  // Some leader may have sent more than this copy of the server has: it may lag, or have been set
+  // back by a forced restart. Only a close that the client agreed with rules that out.
+  const bool is_known = how == Ending::kClosed && record.closer != Closer::kNotYet &&
+                        record.acknowledged <= record.output_end();
+  const Offset end = is_known ? record.output_end() : record.acknowledged + kFarthestAhead;
   numbers_.note_end(flow_key(record.handshake), to_wire(record.handshake.local_isn, end));
 }
 
 void Table::erase(const Record& record, Ending how) {
-  note_end(record);
+  note_end(record, how);
   const Handshake& handshake = record.handshake;
   // A half-open connection's SYN may rightly come again.
   if (record.established) ended_.add(flow_key(handshake), kSynMark | handshake.peer_isn);

@@ -70,7 +70,7 @@ class Table {
   bool knows(Ipv4 address) const { return known_.contains(address, 0); }
   uint32_t initial_number(FlowKey flow, Instant now) const { return numbers_.choose(flow, now); }
   // A leader says so at once, since the next SYN may come before the end is committed.
-  void note_end(const Record& record);
+  void note_end(const Record& record, Ending how);
 
  private:
   template <class Message>

@@ -1,5 +1,6 @@
 // What a gateway held, and the time in which it carried nothing, must not harm a connection.
 #include "tcp/initial_numbers.h"
+#include "tcp/table.h"
 #include "tests/tcp/story.h"
 
 namespace understudy::tcp {
@@ -72,6 +73,37 @@ TEST_F(Held, ALaterTimestampProvesNothingIfItEchoesAnotherConnection) {
               .horizon = 1});
   }
   EXPECT_EQ(read(), "");
+}
+
+TEST_F(Held, HoursOfSilenceCostOneResendOnlyAtAGatewayThatHasNotHeardOfIt) {
+  syn.timestamps = {100};
+  reconnect();
+  Line line{.data = "a", .ack = 1, .timestamps = Timestamps{200, own_timestamp()}, .horizon = 1};
+  exchange(line);
+  ASSERT_EQ(read(), "a");
+  for (const Instant end = now + 3h; now < end; now += 4s) {
+    receive(ByteView());  // The clock moves only while there is traffic.
+    settle();
+  }
+  fail_over();
+  line.at = 1;
+  line.route = 1;
+  exchange(line);
+  EXPECT_EQ(read(), "");
+  line.horizon = 2;
+  exchange(line);
+  EXPECT_EQ(read(), "a");
+}
+
+TEST_F(Held, DaysWithoutALeaderAgeNoEcho) {
+  syn.timestamps = {100};
+  reconnect();
+  const Timestamps stamps{200, own_timestamp()};
+  now += 72h;
+  fail_over();
+  fail_over();
+  exchange({.data = "a", .timestamps = stamps, .route = 1, .redelivered = true, .horizon = 0});
+  EXPECT_EQ(read(), "a");
 }
 
 TEST_F(Held, ATimestampFromBeforeTheSynsOutweighsTheHorizon) {
@@ -205,6 +237,33 @@ TEST_F(Late, ANewLeaderStartsBeyondOutputThatItSawOnlyAfterTheEnd) {
     const std::string input = read();
     EXPECT_EQ(input, "");
     exchange({.at = std::ssize(input), .flags = kRst});
+  }
+}
+
+// After a forced restart, or on a copy that has diverged, the server closes sooner than it did.
+TEST(InitialNumbers, LieBeyondOutputThatTheServerHasUndone) {
+  constexpr Offset kAcknowledged = 300'000;
+  constexpr uint32_t kSent = 600'000;
+  const Handshake handshake{.local = kServer, .peer = kClient};
+  const std::pair<Ending, size_t> cases[] = {{Ending::kClosed, 1000},
+                                             {Ending::kAbandoned, 1000},
+                                             {Ending::kAbandoned, kAcknowledged + 1000},
+                                             {Ending::kTimedOut, kAcknowledged + 1000},
+                                             {Ending::kReset, kAcknowledged + 1000}};
+  for (const auto& [how, repeated] : cases) {
+    Table table({}, 1);
+    const Bytes output(repeated);
+    table.apply(Event{1, event::Opened{handshake}}, {});
+    table.apply(Event{1, event::Established{}}, {});
+    table.apply(Event{1, event::Acknowledged{kAcknowledged}}, {});
+    table.apply(Action{1, action::Output{output}}, {});
+    table.apply(Action{1, action::Shutdown{}}, {});
+    table.apply(Event{1, event::Ended{how}}, {});
+    int too_early = 0;
+    for (Instant now; now < Instant(275s); now += 1s) {
+      too_early += kSent - table.initial_number(flow_key(handshake), now) < kSent ? 1 : 0;
+    }
+    EXPECT_EQ(too_early, 0) << "of 275, with " << repeated << " bytes repeated";
   }
 }
 

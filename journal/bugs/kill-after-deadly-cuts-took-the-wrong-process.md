@@ -17,4 +17,4 @@ Logging each process's use all the time would let the runtimes choose, but costs
 **Test.** `test_a_process_whose_checkpoints_are_deadly_is_killed` in `tests/cluster/test_deaths.py`, whose bystander now reserves
 2 GiB, and `NextKillForCheckpoints.*`.
 
-**Cost.** The kill may come up to a second later. Shared memory counts for its users only while the server is over its limit.
+**Cost.** The kill may come up to a second later. Shared memory was [overlooked](kill-after-deadly-cuts-overlooks-shared-memory.md).

@@ -2,17 +2,13 @@
 account. Only Missed counts as the expected failure, so a broken set-up still fails."""
 
 import contextlib
-import re
 import socket
 import time
-from pathlib import Path
 
-import deadly
 import pytest
 from evaluator import EVALUATOR, evaluate
-from harness.lab import BUILD, wait_for
+from harness.lab import BUILD
 from harness.servers import redis
-from test_deaths import FORKING, OOM_LIMIT
 from test_gateway_paths import logs_of_a_load_that_fills_every_path_alike
 from test_limits import Machines
 from test_witnesses import go_back, serves_nobody_for_a_while
@@ -76,30 +72,6 @@ def test_a_crash_beside_a_backup_whose_disk_is_far_behind_keeps_the_bound(start_
         client.sendall(b"PING\r\n")
         with missed_by(TimeoutError):
             assert client.recv(7) == b"+PONG\r\n"
-
-
-@still_open("kill-after-deadly-cuts-overlooks-shared-memory")
-def test_shared_memory_counts_when_deadly_cuts_cost_a_process(start_lab, data, monkeypatch):
-    def unless_reserving(pid, memory_of=deadly.memory_of):
-        """So that only the cuts of `large` are deadly, though the bystander is over the limit."""
-        memory = memory_of(pid)
-        with contextlib.suppress(OSError):
-            mapped = re.search(r"VmData:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
-            return memory if mapped and int(mapped[1]) * 1024 < 2048 * MIB else 0
-        return 0
-
-    monkeypatch.setattr(deadly, "memory_of", unless_reserving)
-    lab = start_lab(FORKING, data=data, set=['log_size="16MiB"'])
-    with lab.connect(7000, timeout=60) as bystander, lab.connect(7000, timeout=60) as large:
-        evaluate(bystander, "len(untouched := reserve()), len(own := os.urandom(1 << 20) * 150)")
-        evaluate(large, "len(own := os.urandom(1 << 20) * 90)")
-        evaluate(large, "(kept := mmap.mmap(-1, 180 << 20)).write(own), kept.write(own)")
-        pid = evaluate(large, "os.getpid()")
-        with deadly.OomKiller(deadly.replica_processes(lab), OOM_LIMIT, room=1, takes=-1):
-            with contextlib.suppress(ConnectionError):
-                bystander.sendall(24 * (b"len('%b')\n" % (MIB * b"x")))
-            kill = wait_for(lambda: re.search(r"killed process (\d+)", lab.logs(1000)), "one", 120)
-    expect(kill[1] == pid, "it took the process with more private memory, and less in all")
 
 
 @still_open("restart-with-a-gateway-down-stalls")

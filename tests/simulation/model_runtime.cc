@@ -34,6 +34,7 @@ void ModelRuntime::start(bool with_memory) {
   lacks_memory_ = !with_memory;
   busy_until_ = writing_until_ = {};
   work_per_rest_ = 0;
+  seeks_largest_ = false;
   then(world_.random.spread(1ms, 100ms) + disk_.in_background(costs.image_bytes), [this] {
     if (committed_->damaged) return on_outcome_(runtime::Failed{Cause::kDamaged, "bad checksum"});
     server_ = decode<ModelServer>(committed_->server);
@@ -69,9 +70,10 @@ void ModelRuntime::lose_power() {
 runtime::ServerUse ModelRuntime::use() const {
   if (!running_) return {};
   const uint64_t memory = server_.processes() * 16 * kMiB;
+  const int32_t largest = seeks_largest_ ? server_.largest_process() : 0;
   return {.entry = server_.digest().index,
           .memory = {memory, memory},
-          .largest_process = swelling_ ? swelling_->process : server_.largest_process(),
+          .largest_process = swelling_ ? swelling_->process : largest,
           .processes = server_.processes(),
           .swelling = swelling_ ? std::optional(swelling_->moment) : std::nullopt};
 }

@@ -36,6 +36,7 @@ class ModelRuntime {
   void lose_power();
   bool lingers() const { return lingers_; }
   void set_work_per_rest(uint32_t ratio) { work_per_rest_ = ratio; }
+  void set_seeks_largest(bool seeks) { seeks_largest_ = seeks; }
   void command(const runtime::Command& command);
 
   // It has run every entry that it was given, although its outcomes take time to arrive.
@@ -83,6 +84,7 @@ class ModelRuntime {
   std::optional<uint64_t> spinning_since_;
   std::optional<Poisoned> swelling_;
   uint32_t work_per_rest_ = 0;
+  bool seeks_largest_ = false;
   Duration writing_until_{};
   bool lacks_memory_ = false;
   uint64_t life_ = 0;

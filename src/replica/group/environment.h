@@ -97,6 +97,8 @@ class Runtime {
   virtual void abandon(uint64_t after_calls) = 0;
   // Has the server rest between entries, for one moment after that many of work. Zero ends it.
   virtual void set_work_per_rest(uint32_t ratio) = 0;
+  // Has server_use() count shared memory for its users, which is slow, from the next entry on.
+  virtual void set_seeks_largest(bool seeks) = 0;
   virtual uint64_t server_calls() const = 0;
   // If a job's process is running its own code: since which moment of the entry, and which process.
   virtual std::optional<std::pair<uint64_t, int32_t>> running_job() const = 0;

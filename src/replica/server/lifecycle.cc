@@ -182,6 +182,7 @@ void ServerLifecycle::start(Instant now) {
   started_from_ = {stored->base.position.index, stored->base.bytes};
   lag_.assume_behind(node_.commit().index, now);
   runtime_.start_runtime(survey().needs_memory());
+  runtime_.set_seeks_largest(deaths_.cannot_cut().has_value());
 }
 
 void ServerLifecycle::stop() {
@@ -221,6 +222,7 @@ void ServerLifecycle::runtime_said(const runtime::Outcome& outcome, Instant now)
                  [&](const runtime::CheckpointCommitted& said) {
                    set_checkpoint(checkpointer_.committed(now));
                    deaths_.checkpoint_committed();
+                   runtime_.set_seeks_largest(false);
                    node_.discard_through(said.index);
                  },
                  [&](const runtime::Failed& said) { failed(said, now); },

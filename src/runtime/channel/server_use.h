@@ -20,6 +20,7 @@ constexpr bool is_beyond_grant(uint64_t bytes, uint64_t granted) {
 struct ServerUse {
   Index entry = 0;  // It was measured after this one had run. Zero if it has not been.
   MeasuredMemory memory;
+  // Shared memory counts only beyond the limit, or after Vitals::seeks_largest.
   int32_t largest_process = 0;
   uint64_t processes = 0;
   HostLimits limits;  // In force, like the next.

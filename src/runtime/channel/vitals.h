@@ -37,6 +37,8 @@ struct Vitals {
   alignas(64) std::atomic<uint64_t> abandon_after = kNoAbandon;
   // Written by the replica: how long the server may work for each moment of rest, or zero.
   std::atomic<uint32_t> work_per_rest = 0;
+  // Written by the replica while it may kill the largest process of a server within its limit.
+  std::atomic<bool> seeks_largest = false;
   bool restores_memory = true;  // Set before the runtime starts.
 
   // For the replica.

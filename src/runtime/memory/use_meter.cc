@@ -210,7 +210,8 @@ ServerUse measure(Brief known, Sharing& sharing) {
     files = measure_memory_files();
   }
   used += sum(files);
-  if (used > limit && known.has_shared_memory && known.subjects.size() > 1) {
+  const bool may_kill = used > limit || vitals().seeks_largest;
+  if (may_kill && known.has_shared_memory && known.subjects.size() > 1) {
     charge_shared_memory(known.subjects, std::move(files));
   }
 

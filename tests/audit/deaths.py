@@ -4,10 +4,8 @@ A machine that has rebooted has the memory, so the request may succeed after all
 """
 
 import contextlib
-import os
 import re
 import resource
-import select
 from pathlib import Path
 
 from .jobs import Ledger, Scribe
@@ -19,18 +17,6 @@ from .scene import fatal_fault
 HOSTS_ALLOW, RESERVED = 12 << 30, 13 << 30
 KILLED_AT, TOUCHED = 500 * MIB, 900 * MIB
 CROWD = 800
-
-
-class Survivors:
-    """The replicas' processes that still run. A dead one's number may be a stranger's by now."""
-
-    def __init__(self, scene, stack):
-        pids = [scene.lab.machine(name).pid for name in scene.replicas]
-        self._handles = {pid: stack.enter_context(open(os.pidfd_open(pid), "rb")) for pid in pids}
-
-    def __iter__(self):
-        return (pid for pid, handle in self._handles.items()
-                if not select.select([handle], [], [], 0)[0])
 
 
 @contextlib.contextmanager
@@ -70,8 +56,7 @@ def refuse_memory(scene, strike):
 
 @with_each_mishap
 def run_out_of_memory(scene, strike):
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(OomKiller(Survivors(scene, stack), KILLED_AT))
+    with OomKiller([scene.lab.machine(name).pid for name in scene.replicas], KILLED_AT):
         ask_for_too_much(scene, strike, "touch", TOUCHED)
 
 

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import os
 import resource
+import select
 import signal
 import threading
 from pathlib import Path
@@ -30,7 +31,8 @@ class OomKiller:
     """
 
     def __init__(self, parents, limit, times=None, room=0, takes=0):
-        self.parents = parents
+        self._handles = contextlib.ExitStack()
+        self.watch(parents)
         self.victims = collections.defaultdict(set)
         self._rule = limit, times, room, takes
         self._done = threading.Event()
@@ -43,11 +45,21 @@ class OomKiller:
     def __exit__(self, *_):
         self._done.set()
         self._thread.join()
+        self._handles.close()
+
+    def watch(self, parents):
+        self._parents = {pid: self._handles.enter_context(open(os.pidfd_open(pid), "rb"))
+                         for pid in parents}
+
+    def _survivors(self):
+        """A dead parent's number may be a stranger's by now."""
+        return (pid for pid, handle in self._parents.items()
+                if not select.select([handle], [], [], 0)[0])
 
     def _watch(self):
         limit, times, room, takes = self._rule
         while not self._done.wait(0.005):
-            for parent in self.parents:
+            for parent in self._survivors():
                 large = [pid for pid in family_of(parent)[1:] if memory_of(pid) > limit]
                 if len(large) > room and len(self.victims[parent]) != times:
                     self.victims[parent].add(large[takes])

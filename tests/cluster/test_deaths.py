@@ -168,7 +168,7 @@ def test_a_crash_in_the_middle_of_the_decision(lab, crashing, when):
         if crashing == "primary":
             assert has_ended(guilty)
         lab.start(*victims)
-        killer.parents = replica_processes(lab)
+        killer.watch(replica_processes(lab))
         assert has_ended(guilty)
         assert_only_it_was_killed(lab, pid, bystander)
         assert evaluate(bystander, "open('answered').read()") == "answered"

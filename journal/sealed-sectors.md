@@ -62,7 +62,7 @@ bytes are in other cores' caches, and sealing takes 0.16 s a GB, on a main loop 
 
 An earlier set of three turns is of no use: the host took its processors away for up to 290 s a run, and both versions ranged from
 under 110 to about 600 MB/s. It included `log-bench`, whose store flat out made 1,170, 1,287 and 1,870 MB/s before, and 782,
-1,024 and 1,605 after. A second write in flight for full frames, to hide the copy, was in that set too, and so remains unmeasured.
+1,024 and 1,605 after. A second write in flight for full frames, to hide the copy, was in that set too.
 
 ## Trying to win it back
 
@@ -85,8 +85,23 @@ sealing from 60 to 48 ms a GB. From memory both took 88, where a plain copy took
 | | Commit | `upload-memory`, MB/s |
 |---|---|---|
 | Format 2 | 1ce3be7 | 1,029 (1,006–1,045) |
-| Format 3 | 8c32750 | 890 (862–910) |
+| Format 3 | 12bcad9 | 890 (862–910) |
 | The library's copy, with source and target fetched 2 KiB ahead | d28693e | 884 (871–911) |
 | Each sector sealed on the stack, and stored past the cache | 9885eb5 | 895 (714–920) |
 
-The host took processors away for 7 s in the turn that gave 714.
+The host took processors away for 7 s in the turn that gave 714. Other fixes lie between the first two commits too.
+
+**A second write in flight.** Large frames are written one at a time, so sealing and writing take turns whichever thread seals.
+We raised `kLargestOverlapping` to 8 MiB, and also left the sector's hash out, to see what that costs. Five turns:
+
+| | `upload-memory`, MB/s | CPU, s a GB |
+|---|---|---|
+| As it is (8c32750) | 858 (820–882) | 13.6 (13.1–13.9) |
+| The copy with no hash, which is unsafe | 879 (802–906) | 13.7 (12.9–14.0) |
+| A second write | 858 (832–905) | 13.9 (13.1–14.2) |
+| A second write and the thread (bb0ab6a) | 907 (865–928) | 14.4 (14.1–14.7) |
+
+So the hash is at most a small part of the loss. Only the thread and the second write together gained: 4 to 7% in each of the five turns, for 6% more
+CPU, and about a third of what was lost. That is the way to go on. It has not been timed on a disk or for latency, and recovery from two
+large torn frames has not been tested. What is left may be the copy's traffic between caches, which only the second option above
+avoids. No profile has confirmed that.

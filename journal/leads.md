@@ -23,6 +23,8 @@ Unless it says otherwise, each comes from reading the code.
   the three seeds that we had pass with it. It is not merged: it adds a rule to hand-over, and has no test that fails without it.
 - If one machine's `upgrade` is over 3 s slower than the others to see a refusal, it waits for them until `--timeout`, and names the
   wrong reason. That showed in 3 runs of 25 on an overloaded machine, so the test of dropped writes now asks for only one refusal.
+- Uploads with state in memory miss their 900 MB/s since log format 3. A sealing thread with a second large write in flight
+  [wins back a third](sealed-sectors.md#trying-to-win-it-back), but is untested, and untimed on a disk.
 - A drained replica is no more reluctant to stand than one that lags by 100 ms, so it can win an election and keep the role. This may be the
   unexplained hand-over in Node's test.
 - `status` says DOWN if its one reading falls in an election of a few milliseconds.

@@ -8,7 +8,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
-- [The kill after deadly cuts overlooks shared memory](kill-after-deadly-cuts-overlooks-shared-memory.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
@@ -18,16 +17,14 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Fixed in part
 
-- [The audit could not crash a volatile disk that had already failed](audit-could-not-crash-a-volatile-disk-that-had-failed.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
-- [A `data` folder was served another's files, if that had once had its name](folder-got-the-files-of-its-namesake.md)
 - [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
-- [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)
 
 ## Fixed
 
+- [One test's stand-in for the OOM killer could kill another test's runtimes](a-tests-killer-could-hit-another-test.md)
 - [The alignment-check flag, or the trap flag, ended the server](alignment-check-flag-ends-the-server.md)
 - [All three replicas cut a checkpoint at once](all-replicas-cut-at-once.md)
 - [One bad block on the last disk blocked every rebuild and export](bad-block-blocks-every-copy.md)
@@ -56,6 +53,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A damaged log was kept for good, and filled the disk](damaged-log-fills-the-disk.md)
 - [Damaged logs piled up](damaged-logs-piled-up.md)
 - [A client that died with its gateway kept its locks for ever](dead-client-behind-a-dead-gateway.md)
+- [Replicas whose cuts were deadly went minutes without a checkpoint](deadly-cuts-kept-their-back-off.md)
 - [A host file 40 folders deep gave ENOENT](deep-host-file-gave-enoent.md)
 - [A deposed primary's last entries hid a loss from a gateway's stamp](deposed-tail-hid-a-loss.md)
 - [A host file in a scratch folder could not always be changed through its descriptor](descriptor-of-a-scratch-file-gave-erofs.md)
@@ -75,6 +73,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A failed `FALLOC_FL_ZERO_RANGE` erased the range and freed its blocks](failed-zero-range-freed-the-blocks.md)
 - [A failover forgot which addresses had connected before](failover-forgot-known-addresses.md)
 - [Six file calls differed from Linux or from the manual](file-calls-differed-from-linux.md)
+- [A `data` folder was served another's files, if that had once had its name](folder-got-the-files-of-its-namesake.md)
 - [A host folder that was moved from `/tmp` into `data` was never stored](folder-moved-from-scratch-was-never-stored.md)
 - [A `data` folder below `/tmp` started empty after it was renamed and linked](folder-that-became-a-link-in-scratch.md)
 - [After lowered limits, `restart --force` dropped confirmed writes without saying so](forced-restart-dropped-confirmed-writes.md)
@@ -109,6 +108,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A working gateway gave up, because its clients' interface was called `us-east`](interface-called-us-east-was-taken-for-ours.md)
 - [Rotating the key, or replacing a machine, ended a running `exec` or `export`](key-rotation-ends-commands.md)
 - [Rotating the key dropped its access list, and opened it to its group](keygen-drops-the-keys-access-list.md)
+- [The kill after deadly cuts overlooked shared memory](kill-after-deadly-cuts-overlooks-shared-memory.md)
 - [The kill after deadly cuts took the process that had mapped most](kill-after-deadly-cuts-took-the-wrong-process.md)
 - [A kill for memory took the server, not the child that had filled shared memory](kill-for-memory-takes-the-wrong-process.md)
 - [A laggard and a leader that had restarted waited for each other](laggard-and-restarted-leader-waited-for-each-other.md)
@@ -131,6 +131,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A primary on a narrow path stayed if one backup was an entry behind](narrow-primary-stayed-beside-a-laggard.md)
 - [A neighbour that filled two machines' memory got the server killed](neighbour-got-the-server-killed.md)
 - [A new primary began a connection just short of the last one's end](new-primary-began-just-short-of-the-last-end.md)
+- [After a forced restart, a connection could begin inside the last one's output](next-connection-began-inside-undone-output.md)
 - [A primary whose entries reached nobody stayed while a backup was drained or rebuilding](no-resignation-beside-an-unfit-backup.md)
 - [One old and one empty disk lost confirmed writes silently](old-and-empty-disk-lost-writes.md)
 - [Bytes of an old connection replaced acknowledged bytes of a new one](old-connections-bytes-in-a-new-one.md)
@@ -244,6 +245,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Not reproduced, or not a fault of the system
 
+- [The audit could not crash a volatile disk that had already failed](audit-could-not-crash-a-volatile-disk-that-had-failed.md)
 - [The audit flagged promise 5 in a window that was meant to be empty](audit-judged-a-window-that-was-meant-to-be-empty.md)
 - [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
+- [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)
 - [The load generator reported a wrong reply from diod at `memory_limit`](wrong-reply-at-the-memory-limit.md)

@@ -412,9 +412,10 @@ void Sender::pace(size_t bytes, Instant now) {
   const auto time_for = [this](size_t size) {
     return round_trip_.smoothed() * claimed(size) / (2 * claimed(cubic_.window()));
   };
-  pace_clock_ = std::max(pace_clock_, now) + time_for(bytes);
-  if (pace_clock_ <= now + kBurstTime) return;
-  const Instant resume = pace_clock_ - std::max(kBurstTime, time_for(kBurstBytes));
+  const Duration lead = std::max(kBurstTime, time_for(kBurstBytes));
+  // What was sent at a slower pace counts for no more than a burst at this one.
+  pace_clock_ = std::clamp(pace_clock_, now, now + lead) + time_for(bytes);
+  const Instant resume = pace_clock_ - lead;
   if (resume > now) paced_until_ = resume;
 }
 

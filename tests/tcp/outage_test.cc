@@ -320,6 +320,27 @@ TEST_F(Outage, AKeepaliveProbeThatItSwallowedIsSentAgain) {
   EXPECT_TRUE(is_reset_within(1s));
 }
 
+TEST_F(Outage, ThePaceThatItsLongRoundTripSetDoesNotOutlastIt) {
+  connect(2s);
+  Claimed end = 0;
+  Instant heard_at = now;
+  Duration longest_silence{};
+  for (const Instant limit = now + 60s; end < claimed(kMiB) && now < limit; now += 1ms) {
+    streams.write(id, bytes_of(filler(60'000)));
+    settle();
+    const Claimed before = end;
+    for_each_packet(transmit(), [&](ByteView packet) {
+      const Segment segment = peek_segment(packet).value();
+      end = std::max(end, from_wire(server_isn, segment.sequence, end) + segment.length());
+    });
+    longest_silence = std::max(longest_silence, now - heard_at);
+    if (end == before) continue;
+    heard_at = now;
+    send({.ack = end});
+  }
+  EXPECT_LT(longest_silence / 1ms, 1000);
+}
+
 TEST_F(Outage, AnotherGatewaysIsNoExcuse) {
   connect();
   streams.set_patience(id, {.user_timeout_ms = 8000});

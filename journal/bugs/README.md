@@ -142,6 +142,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A descriptor of a host file turned into the file that replaced it, or killed the runtimes](open-host-file-turned-into-another.md)
 - [Time with a frozen primary, or with no gateway, counted against clients](outages-counted-against-clients.md)
 - [Output fell back to a gateway that could not reach the client](output-to-a-gateway-without-a-path.md)
+- [A connection kept silent for tens of seconds, to pay for a pace that no longer held](pace-outlasted-a-long-round-trip.md)
 - [Behind a router that fragments, clients got other packets' bytes](packets-shared-one-identification.md)
 - [Three seconds of read errors at a start unformed the group](passing-read-error-unforms-the-group.md)
 - [A change of `data` that the server had not taken up emptied views and uncovered the folder](pending-data-change-uncovered-a-folder.md)

@@ -91,3 +91,4 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | **Bugs** | |
 | [bugs](bugs/README.md) | What went wrong after 0.3.0, one file for each? |
 | [leads](leads.md) | What is suspected, or left over from a fix, and untried? |
+| [unmerged](unmerged.md) | Which work is in the history, but not in the tree? |

@@ -78,6 +78,7 @@ machine, and the list gains only a tenth anyway.
 
 Two runs of the whole, on different commits, passed. Each took about 16 minutes, while other work
 shared the machine and clang-tidy had 586 and 291 files to check. The timed stage took 287 s in both.
+A third, with less beside it and few files to check, passed in about 12 minutes.
 With every cache warm we expect 10 minutes, but have not measured that, nor a run on a new machine.
 
 ## What went wrong on the way

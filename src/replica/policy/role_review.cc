@@ -82,18 +82,22 @@ Duration RoleReview::commit_distance() const {
 void RoleReview::leave_a_standstill(const Succession::Leader& own, Instant now) {
   const bool leads = node_.role() == log::Role::kLeader;
   patience_.look(!leads && node_.leader() && node_.epoch_is_committed(), now);
+  // Being deposed in such a standstill says as much of its paths as resigning would.
+  if (std::exchange(is_overdue_, false) && !leads) patience_.gave_up(now);
   if (!leads || !succession_.backups_could_go_on(now)) successors_since_ = now;
   const Duration could_have_left = now - successors_since_;
   if (const Index commit = node_.commit().index; commit < node_.last().index) {
     const uint64_t bytes = node_.base_at(commit + 1).bytes - node_.base_at(commit).bytes;
+    const Duration bearable = patience_.length() + time_to_carry(bytes);
     // A hand-over would wait for the successor to hold the whole log.
-    if (std::min(own.without_commit, could_have_left) > patience_.length() + time_to_carry(bytes)) {
+    if (std::min(own.without_commit, could_have_left) > bearable) {
       host_.report(Severity::kWarning,
                    "resigning: its log entries reach neither backup, though both answer. Check the "
                    "network, and its MTU");
       patience_.gave_up(now);
       return node_.resign(now);
     }
+    is_overdue_ = leads && own.without_commit > bearable;
   }
   const auto [cause, wait] = own.standstill;
   const bool is_output = (cause == HoldUp::Cause::kRelease || cause == HoldUp::Cause::kLink) &&

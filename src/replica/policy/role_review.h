@@ -45,6 +45,7 @@ class RoleReview {
   Succession succession_;
   Patience patience_;
   Instant successors_since_;  // Since when the backups could have done without this leader.
+  bool is_overdue_ = false;   // At the last review it led, and had borne too long without a commit.
   log::Hints hints_;
   bool draining_ = false;
   std::string handing_over_;

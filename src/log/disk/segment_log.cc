@@ -11,8 +11,8 @@ namespace {
 constexpr uint64_t kFrameTarget = 2 * kMiB;
 // And a commit would wait too long behind a longer read.
 constexpr uint64_t kReadTarget = 1 * kMiB;
-// Bulk is bound by bandwidth, and gains nothing from a second write.
-constexpr uint64_t kLargestOverlapping = 256 * kKiB;
+// The next frame is sealed while one is being written.
+constexpr uint64_t kLargestOverlapping = 8 * kMiB;
 
 StoredRecord stored_form(const Record& record, const Catalog& catalog) {
   return std::visit(Overloaded{

@@ -29,6 +29,14 @@ void store(auto value, uint8_t* to) {
   std::memcpy(to, &value, sizeof value);
 }
 
+// Other cores had these bytes last, and the processor fetches too little ahead by itself.
+void prefetch(ByteView rest) {
+  constexpr size_t kAhead = 4 * kSectorSize;
+  constexpr size_t kCacheLine = 64;
+  if (rest.size() < kAhead + kSectorSize) return;
+  for (size_t at = 0; at < kSectorSize; at += kCacheLine) __builtin_prefetch(&rest[kAhead + at]);
+}
+
 // Takes the next sector's content from the pieces, and zeros once they have run out.
 class Gatherer {
  public:
@@ -36,7 +44,8 @@ class Gatherer {
 
   void fill(uint8_t* sector) {
     if (piece_.size() < kSectorContent) return fill_from_several({sector, kSectorContent});
-    std::memcpy(sector, piece_.data(), kSectorContent);
+    prefetch(piece_);
+    std::copy_n(piece_.data(), kSectorContent, sector);  // GCC makes memcpy a slow `rep movsq`.
     piece_ = piece_.subspan(kSectorContent);
   }
 
@@ -61,6 +70,7 @@ SharedBytes sectors_of(Gatherer content, uint64_t size, const Address& start, Ta
   buffer.fill(size);
   for (uint64_t at = 0; at < size; at += kSectorSize) {
     uint8_t* const sector = buffer.data() + at;
+    prefetch({sector, size - at});
     content.fill(sector);
     store(tag, sector + kSectorContent);
     store(checksum_of(sector, start + at), sector + kChecked);

@@ -1,5 +1,7 @@
 #include "log/disk/sectors.h"
 
+#include <emmintrin.h>
+
 #include <array>
 #include <cstring>
 
@@ -68,13 +70,18 @@ class Gatherer {
 SharedBytes sectors_of(Gatherer content, uint64_t size, const Address& start, Tag tag) {
   Buffer buffer(size);
   buffer.fill(size);
+  alignas(64) uint8_t sector[kSectorSize];
   for (uint64_t at = 0; at < size; at += kSectorSize) {
-    uint8_t* const sector = buffer.data() + at;
-    prefetch({sector, size - at});
     content.fill(sector);
     store(tag, sector + kSectorContent);
     store(checksum_of(sector, start + at), sector + kChecked);
+    // Only the disk reads it, so it bypasses the cache.
+    for (size_t part = 0; part < kSectorSize; part += sizeof(__m128i)) {
+      _mm_stream_si128(reinterpret_cast<__m128i*>(buffer.data() + at + part),
+                       load<__m128i>(sector + part));
+    }
   }
+  _mm_sfence();
   return buffer.share();
 }
 

@@ -4,7 +4,7 @@
 once two replicas hold it in memory, both share one write. But the rules for digests had all assumed
 that whatever ran was committed. We modelled the change before building it.
 
-**Answer.** The log needs no new rule. Within the bounds in [the manual](../docs/simulation.md#models),
+**Answer.** The log needs no new rule. Within the bounds in [the manual](../tests/simulation/README.md#models),
 an entry that has run is replaced only if some replica restarted after it was logged, so no election,
 partition or deposed primary causes a rebuild. The digests needed four changes.
 

@@ -55,7 +55,7 @@ endif()
 if(LOWDOWN)
   add_page_from_docs(understudy.toml 5 configuration "the configuration of Understudy")
   add_page_from_docs(understudy-tutorial 7 tutorial "protect a file server on three machines")
-  add_page_from_docs(understudy-operations 7 operations "watch, maintain and repair a cluster")
+  add_page_from_docs(understudy-operations 7 operating "watch, maintain and repair a cluster")
 endif()
 
 # Only the package writes to /etc, since dpkg keeps an operator's changes.

@@ -10,7 +10,7 @@ under "protected". So they did behind a gateway that shared a processor with 16 
 **Cause.** A gateway counted as reached, and as healthy, while its small messages arrived.
 
 **Fix.** Each end of the data link asks its kernel whether bytes wait for the network. If they keep waiting, the
-backups [race the link](../../docs/gateway.md#a-bad-path), and the primary hands over to one that is four times as quick.
+backups [race the link](../../src/gateway/README.md#a-bad-path), and the primary hands over to one that is four times as quick.
 A gateway times its own timer, and gives up its clients if it is starved and another is not. The example
 `keepalived.conf` asks for `/health` ten times a second, for a gateway that is frozen.
 

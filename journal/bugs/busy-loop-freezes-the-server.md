@@ -22,7 +22,7 @@ A server's only thread, with no timer set, is left to spin, so that `status` sti
 
 **What is left, and why.** A loop that counts has another state at every turn, so the point must be logged. Counting branches, as rr does, needs performance counters that many virtual machines lack. Without them a backup would have to
 start again from its checkpoint, and trap each turn until the count matched: about 3 µs for each nanosecond that the primary had spun. That was not built.
-A loop in a [guarded page](../../docs/processor.md) is not followed either.
+A loop in a [guarded page](../../src/runtime/code/README.md) is not followed either.
 
 **Tests.** `Edges.*BareLoop*` and `Edges.ALoopThatCountsInMemoryIsNotTakenForASpin` in `tests/syscalls/edges_test.cc`, and `test_python_threads_may_wait_for_each_other_in_a_bare_loop` in `tests/cluster/test_check.py`.
 `test_a_thread_that_spins_for_ever_holds_nobody_up` in `tests/cluster/test_waiting_workers.py` takes one through a failover.

@@ -67,7 +67,7 @@ bring about the first, and the second only if its last bytes are such a branch's
 write-protects its views of pages that have begun to run, and gives up running those that changed. One that is further behind goes through all of its mappings. Searching all running pages at each switch would have been shorter,
 but its cost would grow with the code, for servers whose workers share what they compile. Calling into every process at once would grow with their number.
 
-**What is left, and why.** Code that runs the same bytes both as an operand and as `rdrand` cannot be told from a hot loop with that operand. [The manual](../../docs/processor.md) lists that, and the budgets.
+**What is left, and why.** Code that runs the same bytes both as an operand and as `rdrand` cannot be told from a hot loop with that operand. [The manual](../../src/runtime/code/README.md) lists that, and the budgets.
 
 **Tests.** `Processor.RandomNumbers*` and their neighbours in `tests/syscalls/processor_test.cc` show the fix. Those for data, for the next page, for other processes and for `write` each diverged before it.
 `test_rdrand_that_has_run_as_an_operand_too_is_the_same_in_every_run` in `tests/cluster/test_processor_gaps.py` shows the rest, and is expected to fail. The tests that need a server which diverges use that gap too.

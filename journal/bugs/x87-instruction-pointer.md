@@ -11,7 +11,7 @@ A server that only restores the environment from them is not affected, except th
 read as zero after a sleep or a signal in 300 of 300 tries, and after a loop with no call in 63 of 300. The processor does not save them, unless an exception is pending. So the host's
 scheduler decides what the server reads.
 
-**Fix.** Clearing the pointers at each call cannot help with a preemption between two instructions. So `fnstenv` and `fnsave` are [marked](../../docs/processor.md). The runtime runs the real instruction on the
+**Fix.** Clearing the pointers at each call cannot help with a preemption between two instructions. So `fnstenv` and `fnsave` are [marked](../../src/runtime/code/README.md). The runtime runs the real instruction on the
 thread's registers, and stores the result with both pointers zero, on every processor.
 
 Their bytes are far more common in other code than those of `cpuid`. They are therefore searched last, so that they cannot use up the search's bounds, and only in functions with unwind information.

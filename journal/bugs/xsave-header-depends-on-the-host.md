@@ -10,7 +10,7 @@ Status: fixed
 The area also shows the host in other ways: the mask of MXCSR's bits is 0x2ffff on AMD and 0xffff on Intel, and XSAVEC records which parts the host has. So a checkpoint that was taken
 while glibc bound a function could not have gone on where AVX-512 is missing.
 
-**Fix.** `fxsave`, `xsave`, `xsaveopt` and `xsavec` are [marked](../../docs/processor.md), and the runtime stores what follows from the thread's registers. `xrstor` stays the processor's own.
+**Fix.** `fxsave`, `xsave`, `xsaveopt` and `xsavec` are [marked](../../src/runtime/code/README.md), and the runtime stores what follows from the thread's registers. `xrstor` stays the processor's own.
 
 | Option | Why it lost |
 |---|---|

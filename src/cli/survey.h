@@ -1,5 +1,5 @@
 // What the nodes say of themselves, merged into the document that `status --json` prints.
-// docs/operations.md describes its members.
+// docs/operating.md describes its members.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-"""Gateways, groups and builds come and go, as docs/operations.md says, with crashes between."""
+"""Gateways, groups and builds come and go, as docs/operating.md says, with crashes between."""
 
 import contextlib
 import shutil

@@ -1,4 +1,4 @@
-"""Routine work, done as docs/operations.md says, while checked traffic flows."""
+"""Routine work, done as docs/operating.md says, while checked traffic flows."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-# The stages of `./dev test`, which reads this file. docs/testing.md describes them.
+# The stages of `./dev test`, which reads this file. tests/README.md describes them.
 # shellcheck shell=bash
 
 # The parts that run in ordinary processes. The runtime leaves no room for a sanitizer.

@@ -1,7 +1,7 @@
 // One replica's part in the replicated log. It does no I/O and reads no clock.
 //
 // Each turn of the owner's loop feeds in what has arrived, proposes, calls tick(), and then drains
-// take_messages(), take_reads() and take_write(). docs/log.md explains the protocol.
+// take_messages(), take_reads() and take_write(). src/log/README.md explains the protocol.
 #pragma once
 
 #include <memory>

@@ -71,6 +71,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [lab](lab.md) | How does one machine fake a cluster's faults? |
 | [load-generator](load-generator.md) | What counts as a pause, and as a right reply? |
 | [baseline](baseline.md) | What did the first working build do? |
+| [earlier-figures](earlier-figures.md) | What did earlier releases measure: crashes, the hot load, recovery, other servers and many groups? |
 | [prefetching](prefetching.md) | How does a busy server wait less for its memory? |
 | [stage-timing](stage-timing.md) | How does a node know where a request waited? |
 | [data-path-steps](data-path-steps.md) | What did each step of the rebuild gain, on the whole product? |

@@ -471,3 +471,66 @@ With `O_DSYNC` taken out of `SegmentPool::open`, four power losses on such disks
 **Wrong guesses.** I expected the old disks to miss that planted bug, and they caught it too. Probably that is because a segment made in haste is only allocated, so that its writes
 need the file system's journal. So a test now shows the difference directly, with `dd`. That test showed that my first version dropped nothing of a large write: the kernel writes back whole
 folios of up to 2 MiB, and each had been touched.
+
+## The full audit of 0.2.0, in summary
+
+No connection was lost, no byte was wrong or repeated, no old primary got through, and every stalled
+connection resumed. **But the audit is not clean:**
+
+- Promise 4 was missed in three of fifteen runs in the lab, and in two of three layouts on separate machines.
+- A gateway that was cut off once sent a reset against promise 2, which its client ignored.
+
+The final build is b86d0cc. Five of the lab's runs, and those on separate machines, are from aea128c. It
+differs only in that it restores a sparsely used server with huge pages, which is slower.
+
+### Its runs in the lab
+
+The lab had 8 to 16 CPUs of a 32-core AMD EPYC virtual machine, shared by up to three light runs, at a load
+average of 4 to 81. A pause of about a second is usually a SYN that was lost with a gateway. `HOT` stands for
+`--load 9400 --preset hot --log-size 1GiB`. [The journal](audits.md) lists every run.
+
+On b86d0cc, with 304 faults and 3.3 million checked replies:
+
+| `python3 -m tests.audit run ...` | Worst pause with a majority | Verdict |
+|---|--:|---|
+| `diod DIR --seed 533 --faults 57 --load 3125` | 1,033 ms | Held |
+| `diod DIR --seed 721 --faults 57 --plain-clients --neighbour` | 1,056 ms | Held |
+| `redis DIR --seed 722 --faults 57 --plain-clients --neighbour --forking` | 1,115 ms | Held |
+| `postgres DIR --seed 723 --faults 61 --kinds first ending --load 0` | 1,025 ms | Held |
+| `diod DIR --seed 724 --faults 23 --kinds second third --load 1000 --neighbour` | 1,038 ms | Held |
+| `redis DIR --seed 725 --faults 23 --kinds second third --plain-clients --neighbour --forking` | 3,554 ms | **Promise 4 missed** at one fault, a gateway lost after an outage, by quiet clients without timestamps that [waited for their own timers](../docs/promises.md#conditions). With timestamps, 1,038 ms |
+| `diod DIR --seed 726 --faults 8 --kinds ending --load 0 --plain-clients` | 47 ms | Held. The restarts' own pauses are not counted |
+| `diod DIR --seed 524 --faults 6 HOT --kinds crash_primary freeze_primary switch_over kill_server crash_gateway_and_primary crash_all_three` | 1,049 ms | Held |
+| `diod DIR --seed 525 --faults 2 HOT --kinds crash_all_three` | 788 ms | Held |
+| `diod DIR --seed 729 --faults 10 HOT --kinds crash_primary switch_over crash_with_backlog lose_power_with_backlog crash_gateway_and_primary` | 1,132 ms | Held |
+
+Once a majority was back, all clients were served within 8.5 s, or 13.2 s under the hot load.
+
+On aea128c:
+
+| `python3 -m tests.audit run ...` | Worst pause with a majority | Verdict |
+|---|--:|---|
+| `postgres DIR --seed 727 --faults 23 --kinds second third --load 0` | 1,031 ms | Held. A first attempt stopped at a mistake in the audit |
+| `diod DIR --seed 728 --faults 9 --kinds third --load 3125` | 1,139 ms | Held |
+| `diod DIR --seed 608 --kinds starve_primary throttle_primary --faults 6 --load 1500` | 933 ms | Held |
+| `redis DIR --seed 611 --kinds lose_gateway_after_outage crash_after_outage lose_gateway_after_outage --faults 18 --load 1000 --plain-clients` | 11,351 ms | **Promise 4 missed** at three faults, as in seed 725. With timestamps, 1,033 ms |
+| `diod DIR --seed 709 --faults 12 HOT --kinds stick_disk fill_disk freeze_server crash_while_backup_lags crash_once_protected crash_during_rebuild restart_every_node crash_while_drained lose_gateway_after_outage crash_each_new_primary crash_during_syn_flood rot_disk` | 1,677 ms | **Promise 4 missed** at one fault: a crash 1.9 s after a backup's delay leapt to 100 ms. That backup was probably not `ready` |
+
+### Its runs on separate machines
+
+Three machines of 4 cores held the replicas. A fourth held the clients, which ran `record` and `check`
+beside `understudy-load --preset mean`. Their network runs in tunnels on the same cores, and machines
+differ by a factor of two or more. Each layout took the same 14 faults: power losses, partitions, a freeze
+and wiped disks. Five took the majority away, among them all three losing power at full load, and again
+while one was being rebuilt.
+
+| Layout | Worst pause with a majority | All served after an outage | Verdict |
+|---|--:|--:|---|
+| Two groups, and the gateway on the clients' machine: diod, 3,125 connections; Redis, 200 | 693; 244 ms | 10.7 s | Held |
+| The [tutorial](../docs/tutorial.md)'s, with keepalived over VXLAN: diod, 1,000 connections | 1,057 ms | 14.1 s | **Promise 4 missed** by three refusals, while two machines held the next hop |
+| The two groups, with the tutorial's gateways and keepalived | 3,693; 3,395 ms | 19.8 s | **Promise 4 missed** then too, and by waits of up to 2,768 ms around six other faults for diod and two for Redis. **Promise 2 failed** once, by the refused copy of a SYN. diod's capture dropped 14 packets |
+
+Three more runs of the last layout, on other machines and with 8 or 9 of the faults, all missed promise 4.
+Their worst pauses were 1.4, 2.0 and 8.6 s, and up to 9.2 s while two machines held the next hop. Its
+clients also waited up to 1.8 s with no fault, and a bare diod's up to 1.3 s over the same path. So do not
+put gateways beside replicas on machines as loaded as these.

@@ -122,4 +122,4 @@ machine. Both were slow in the same stretch of time, and both recovered together
 The first four runs were stopped after 200 s, before their final check. The last two passed. A group
 that is slow also writes less, so this does not prove that the disk was the cause. But with its state
 in memory, aea128c rejoined in 6 to 12 s ten times running. On disk it had
-[the same slow stretches](../docs/performance.md#the-hot-load).
+[the same slow stretches](earlier-figures.md#the-hot-load).

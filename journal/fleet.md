@@ -249,7 +249,7 @@ at once, the worst pause was 127 ms. The 616 ms came at the end, when every grou
 ## One cell again
 
 Commit aea128c ran one cell of 16 groups, laid out as each of those eight, and passed at its first try.
-[The manual](../docs/fleet.md#one-cell) has the figures. Three groups had run for 15 s beforehand, on
+[The manual](earlier-figures.md#one-cell) has the figures. Three groups had run for 15 s beforehand, on
 f762d35, to try the scripts; their worst pause was 52 ms.
 
 On 52 machines a cut arrives everywhere at once: the nine takeovers came within 40 ms of each other, and

@@ -45,7 +45,7 @@ The hot load took 7.6 cores on the three replicas and the gateway together, agai
 
 This load takes most of the server's one thread. On one machine, its three replicas also write about
 1.1 GB/s, which is nearly all that the one disk can take. A returning replica needs some of both, so
-requests [wait in the log](../docs/design.md#overload) until it has caught up.
+requests [wait in the log](../src/replica/README.md#overload) until it has caught up.
 
 **A group that is this close to its limits may pause its clients for longer than the 1.5 s of promise
 4, even with no fault.** Each row here is one run of `bench/table crash-hot`:

@@ -24,7 +24,7 @@ Only the first was built.
 
 A frame was acknowledged only if all its sectors were written. So one sound sector of another write proves a tear, and
 outweighs a broken one beside it. That keeps rot in unused space harmless, which matters since the scrub does not read
-it. It is damage only if nothing proves a tear, and some sector is broken. [The formats](../docs/formats.md#log) have the table.
+it. It is damage only if nothing proves a tear, and some sector is broken. [The formats](../src/log/README.md#format) have the table.
 
 - **The header may be what is damaged.** Half of the tag therefore comes from the previous frame's checksum, which recovery has.
   We took that to hold for a segment's first frame too, [wrongly](bugs/damaged-first-frame-passed-for-an-old-one.md).

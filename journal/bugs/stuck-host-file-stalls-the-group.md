@@ -12,7 +12,7 @@ a list of symptoms, none of which asked whether requests got anywhere.
 
 **Fix.** Every replica knows the server's open questions. A backup tries one that is 200 ms old on its own host, and the
 primary hands over after 700 ms to a backup that got an answer. So a path that hangs on every host moves nothing.
-The wait is part of [one judgement](../../docs/design.md#health), together with the server, the disk and
+The wait is part of [one judgement](../../src/replica/README.md#health), together with the server, the disk and
 whether commits and output advance. `ServiceWatch` replaces the watch on replication alone.
 
 **Not built.** Handing over on the wait alone, with a back-off: it would pause clients again and again for a dead mount.

@@ -1,4 +1,4 @@
-"""The writes in a replica's log, as docs/formats.md lays them out."""
+"""The writes in a replica's log, as src/log/README.md lays them out."""
 
 import struct
 from pathlib import Path

@@ -1,6 +1,6 @@
 // The log's stored format. A segment file is a run of frames, each one write of whole blocks, so
 // that no write touches a block that holds an earlier one. A frame is a header, the payloads of its
-// entries, and its records, as the content of sealed sectors. docs/formats.md has the layout.
+// entries, and its records, as the content of sealed sectors. src/log/README.md has the layout.
 #pragma once
 
 #include <optional>

@@ -265,6 +265,6 @@ Cells are the remedy for all three.
 
 ## Disk operations
 
-On [separate machines](../docs/fleet.md), the mean load makes 1,600 to 2,900 disk operations a second on each
+On [separate machines](../docs/operating.md#many-groups), the mean load makes 1,600 to 2,900 disk operations a second on each
 replica, and a cap of 3,000 did not change its p99. That p99 was 86 to 172 ms either way, from stalls
 between the gateway and the primary ([three runs each](data-path-steps.md#disks-that-allow-3000-operations-a-second)).

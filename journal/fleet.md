@@ -1,7 +1,7 @@
 # The fleet on separate machines
 
 **Problem.** Every figure so far came from one machine, where replicas share CPUs and a crash keeps
-the page cache. The aim was 128 groups on 384 replica machines. [The manual](../docs/fleet.md) has
+the page cache. The aim was 128 groups on 384 replica machines. [The manual](../docs/operating.md#many-groups) has
 the current figures; this is the order in which things got in the way. Steps 1 to 7 all ran the same
 early build, and steps 8 to 12 the code of 0.2.0, whose [figures](#the-run-of-128-groups) follow them.
 No step is a change to the programs.

@@ -73,6 +73,21 @@ whole, but the third run failed for its pause. It was not profiled.
 | 2 | 0 | 11, 91 | 453 | 1,100-1,180 |
 | 3 | 0 | 12, 340 | **2,375** | 1,130-1,170, but 840-960 for 150 s |
 
+## Why the misses miss
+
+| Row | Where the time goes | What would help |
+|---|---|---|
+| Mean load | Ten threads wake in turn, at about 50 µs each on a virtual machine, around one durable write. No thread is saturated. The journal has [the account](one-wait.md#what-is-left). | Machines that wake threads faster, and a disk for each replica. |
+| Hot load's p99 | The server's, the primary's and the gateway's threads are nearly full, and requests queue at each. Once the server falls behind, small requests wait as long as large ones. Its checkpoint slows it for about a second in each minute. | Splitting the share over two groups. |
+| Hot load's crashes | The new primary runs all the log that it lags by before it answers. Then the only backup cuts a checkpoint for the returning machine, and the primary's server rests so that it can catch up. | Splitting the share, and a machine for each replica. |
+| One bad backup | Every commit then waits for the one sound backup, instead of the quicker of two. This is inferred, and the difference is about as large as that between runs. | |
+| Redis | The server's one thread is full, at 2.8 µs a request where twice bare needs 2.3. The primary's and the gateway's threads are close behind. | More groups. |
+
+The journal has [the profiles](bottlenecks.md), and
+[the same rows for earlier builds](baseline.md). [Recovery](#recovery),
+[other servers](#other-servers), [many groups](../docs/operating.md#many-groups), [the gateway](../src/gateway/README.md#figures),
+[the runtime](../src/runtime/README.md#cost), [files](../src/runtime/fs/README.md#figures) and [TCP](../src/tcp/README.md#cost) have their own figures.
+
 ## Recovery
 
 Three times each, under the mean load, on the [shared machine](#machines).

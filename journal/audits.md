@@ -182,7 +182,7 @@ Its own mistakes, both mended in 8b68515:
 - **It stopped** when one of PostgreSQL's processes ended just before it was signalled.
 
 The lab had 8 to 16 CPUs, at load averages of 4 to 81. The rows that
-[the manual](../docs/promises.md#the-last-audit) lists have their commands there.
+[the summary](#its-runs-in-the-lab) lists have their commands there.
 
 | Build | Server, seed | Faults | Worst, ms | Verdict |
 |---|---|---|--:|---|

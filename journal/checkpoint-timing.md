@@ -91,7 +91,7 @@ to a minute of log to read, and to run if no peer is ahead of it.
 
 ## Long runs on a quiet machine
 
-The runs above were short, and flattered the change. [The manual](earlier-figures.md#the-hot-load)
+The runs above were short, and flattered the change. [A longer account](earlier-figures.md#the-hot-load)
 has the later ones, at 5445768 and 063fd94. Over ten minutes p99 was 101 to 381 ms, against 22 to 37
 over five seconds. With crash after crash, the first rejoin took 8 to 15 s as above, but some later
 ones took two minutes, with pauses of 4 s; the disk averaged 810 to 920 MB/s in those runs.

@@ -85,7 +85,7 @@ whole, but the third run failed for its pause. It was not profiled.
 
 The journal has [the profiles](bottlenecks.md), and
 [the same rows for earlier builds](baseline.md). [Recovery](#recovery),
-[other servers](#other-servers), [many groups](../docs/operating.md#many-groups), [the gateway](../src/gateway/README.md#figures),
+[other servers](#other-servers), [many groups](#many-groups), [the gateway](../src/gateway/README.md#figures),
 [the runtime](../src/runtime/README.md#cost), [files](../src/runtime/fs/README.md#figures) and [TCP](../src/tcp/README.md#cost) have their own figures.
 
 ## Recovery
@@ -280,6 +280,6 @@ Cells are the remedy for all three.
 
 ## Disk operations
 
-On [separate machines](../docs/operating.md#many-groups), the mean load makes 1,600 to 2,900 disk operations a second on each
+On [separate machines](#one-cell), the mean load makes 1,600 to 2,900 disk operations a second on each
 replica, and a cap of 3,000 did not change its p99. That p99 was 86 to 172 ms either way, from stalls
 between the gateway and the primary ([three runs each](data-path-steps.md#disks-that-allow-3000-operations-a-second)).

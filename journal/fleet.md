@@ -1,8 +1,8 @@
 # The fleet on separate machines
 
 **Problem.** Every figure so far came from one machine, where replicas share CPUs and a crash keeps
-the page cache. The aim was 128 groups on 384 replica machines. [The manual](../docs/operating.md#many-groups) has
-the current figures; this is the order in which things got in the way. Steps 1 to 7 all ran the same
+the page cache. The aim was 128 groups on 384 replica machines. [Another file](earlier-figures.md#many-groups) has
+the last figures; this is the order in which things got in the way. Steps 1 to 7 all ran the same
 early build, and steps 8 to 12 the code of 0.2.0, whose [figures](#the-run-of-128-groups) follow them.
 No step is a change to the programs.
 
@@ -249,7 +249,7 @@ at once, the worst pause was 127 ms. The 616 ms came at the end, when every grou
 ## One cell again
 
 Commit aea128c ran one cell of 16 groups, laid out as each of those eight, and passed at its first try.
-[The manual](earlier-figures.md#one-cell) has the figures. Three groups had run for 15 s beforehand, on
+[Another file](earlier-figures.md#one-cell) has the figures. Three groups had run for 15 s beforehand, on
 f762d35, to try the scripts; their worst pause was 52 ms.
 
 On 52 machines a cut arrives everywhere at once: the nine takeovers came within 40 ms of each other, and

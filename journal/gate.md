@@ -3,7 +3,7 @@
 ## Problem
 
 Three of five repeat runs of a passing commit failed, each in one test, and a run took 35 to 45
-minutes. Finished fixes stayed off the main branch for days. [docs/testing.md](../tests/README.md)
+minutes. Finished fixes stayed off the main branch for days. [tests/README.md](../tests/README.md)
 describes what we have now.
 
 Slowness and refusals have different causes. With 770 tests, passing 19 runs in 20 allows each test

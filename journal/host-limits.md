@@ -3,7 +3,7 @@
 **Problem.** Whatever a call exhausts on one host, it exhausts on all three, and again at each replay. One
 request that mapped 70,000 pages kept a group down for good. So did 32,700 idle connections to diod on
 Linux 6.1, where each thread takes two of `vm.max_map_count`'s 65,530. Memory was bounded for each process
-alone, without regard to cgroups, other groups or the runtime's own buffers. [limits.md](../docs/your-server.md#limits)
+alone, without regard to cgroups, other groups or the runtime's own buffers. [The manual](../docs/your-server.md#limits)
 has what was built.
 
 ## Counting mappings

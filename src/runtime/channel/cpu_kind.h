@@ -1,5 +1,6 @@
 // What a server can tell of its host's processor although no instruction asks: see
-// src/runtime/code/README.md. Few servers depend on it, so members may differ, and operators are told.
+// src/runtime/code/README.md. Few servers depend on it, so members may differ, and operators are
+// told.
 #pragma once
 
 #include <map>

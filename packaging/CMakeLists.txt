@@ -28,6 +28,12 @@ install(FILES completion/understudy.bash DESTINATION share/bash-completion/compl
         RENAME understudy)
 install(FILES completion/_understudy DESTINATION share/zsh/vendor-completions)
 install(DIRECTORY examples ../docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+# The manual links to these.
+file(GLOB_RECURSE part_pages RELATIVE ${PROJECT_SOURCE_DIR} ../src/README.md ../tests/README.md)
+foreach(page IN LISTS part_pages)
+  get_filename_component(folder ${page} DIRECTORY)
+  install(FILES ../${page} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${folder})
+endforeach()
 install(FILES ../README.md ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 install(FILES ../LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 

@@ -16,44 +16,63 @@ Health Announcer::health() const {
   Health health = replica_.server.health();
   health.draining = replica_.review.draining();
   health.handing_over = replica_.review.handing_over();
-  if (!current) health.checkpoint.reset();
+  if (!current) health.checkpoints.latest.reset();
   return health;
 }
 
-Condition Announcer::condition(Instant now) const {
-  const Execution* execution = replica_.server.execution();
-  const log::Node& node = replica_.node;
+Fitness Announcer::fitness(Instant now) const {
   uint32_t working_peers = 0;
   replica_.peers.for_each(now, [&](Slot slot, const Condition&) {
-    const log::PeerView peer = node.peer(slot);
+    const log::PeerView peer = replica_.node.peer(slot);
     working_peers += peer.takes_entries && peer.counts ? 1 : 0;
   });
-  return {.epoch = node.epoch(),
-          .health = health(),
-          .committed = node.commit().index,
-          .kept = node.has_state() ? std::min(node.commit().index, node.durable()) : 0,
-          .executed = execution ? execution->executed() : 0,
-          .run = replica_.server.run(),
-          .lag = replica_.server.lag(now),
-          .disk_wait = replica_.disk_wait(now),
-          .answerable = replica_.questions.answerable(),
+  return {.answerable = replica_.questions.answerable(),
           .stands_back =
               replica_.review.gave_up_lately(now) || replica_.questions.wait(now) >= kReadyLag,
           .slowness = replica_.review.slowness(),
-          .machine = replica_.settings.machine,
-          .gateways_reached = replica_.gateways.reached(now),
-          .released = replica_.claims.last_released(),
-          .claims = replica_.claims.all(),
-          .cpu = replica_.settings.cpu,
-          .volume_room = replica_.settings.volume_room,
-          .host_room = host_.host_room(),
-          .real_time = host_.real_time(),
-          .group = node.group(),
           .working_peers = working_peers,
-          .serving = replica_.takes_clients(),
+          .serving = replica_.takes_clients()};
+}
+
+Load Announcer::load(Instant now) const {
+  const Execution* execution = replica_.server.execution();
+  return {.committed = replica_.node.commit().index,
+          .executed = execution ? execution->executed() : 0,
+          .lag = replica_.server.lag(now),
+          .disk_wait = replica_.disk_wait(now)};
+}
+
+CatchUp Announcer::catch_up() const {
+  const log::Node& node = replica_.node;
+  return {.kept = node.has_state() ? std::min(node.commit().index, node.durable()) : 0,
+          .run = replica_.server.run()};
+}
+
+GatewayReach Announcer::gateway_reach(Instant now) const {
+  return {.reached = replica_.gateways.reached(now),
           .roster = replica_.gateways.roster(),
           .stored_roster = replica_.reporter.stored_roster(),
           .paths = replica_.paths.paths()};
+}
+
+HostFacts Announcer::host_facts() const {
+  return {.machine = replica_.settings.machine,
+          .cpu = replica_.settings.cpu,
+          .volume_room = replica_.settings.volume_room,
+          .room = host_.host_room(),
+          .real_time = host_.real_time()};
+}
+
+Condition Announcer::condition(Instant now) const {
+  return {.group = replica_.node.group(),
+          .epoch = replica_.node.epoch(),
+          .health = health(),
+          .fitness = fitness(now),
+          .load = load(now),
+          .catch_up = catch_up(),
+          .output = {.released = replica_.claims.last_released(), .claims = replica_.claims.all()},
+          .gateways = gateway_reach(now),
+          .host = host_facts()};
 }
 
 link::Grant Announcer::grant(uint64_t serial, Instant now) const {
@@ -69,7 +88,7 @@ link::Grant Announcer::grant(uint64_t serial, Instant now) const {
           .serving = serves,
           .log_bytes = serves ? node.base_at(node.commit().index).bytes : 0,
           .leads = node.role() == log::Role::kLeader,
-          .served = leader && leader->serving};
+          .served = leader && leader->fitness.serving};
 }
 
 void Announcer::greet(Slot peer, Instant now) {

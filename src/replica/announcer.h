@@ -27,6 +27,11 @@ class Announcer {
   using RosterNews = std::tuple<RosterVersion, bool, RosterVersion>;
 
   Health health() const;
+  Fitness fitness(Instant now) const;
+  Load load(Instant now) const;
+  CatchUp catch_up() const;
+  GatewayReach gateway_reach(Instant now) const;
+  HostFacts host_facts() const;
   link::Grant grant(uint64_t serial, Instant now) const;
 
   ReplicaView replica_;

@@ -96,10 +96,10 @@ void Core::hear(Slot peer, const Condition& condition, Instant now) {
   claims_.peer_said(peer, condition, node_.counts());
   if (peer != node_.leader() || condition.epoch != node_.epoch()) return;
   leadership_.leader_said(condition);
-  if (hearsay_.heard(condition.committed)) {
-    lag_.logged(condition.committed, now);
+  if (hearsay_.heard(condition.load.committed)) {
+    lag_.logged(condition.load.committed, now);
   } else {
-    lag_.assume_behind(condition.committed, now);
+    lag_.assume_behind(condition.load.committed, now);
   }
 }
 
@@ -240,7 +240,7 @@ void Core::turn(Instant now) {
 void Core::follow_roster(Instant now) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Condition* peer = peers_.find(slot, now, Duration::max());
-    if (peer && peer->group == node_.group()) gateways_.learn(peer->roster);
+    if (peer && peer->group == node_.group()) gateways_.learn(peer->gateways.roster);
   }
   // The gateways' reports were weighed against the roster before.
   const RosterVersion version = gateways_.roster().version;
@@ -257,7 +257,7 @@ void Core::lead_roster(Instant now) {
   if (reporter_.stored_roster() != roster.version) return;
   int disks = 1;
   peers_.for_each(now, [&](Slot, const Condition& peer) {
-    disks += peer.epoch == node_.epoch() && peer.stored_roster == roster.version ? 1 : 0;
+    disks += peer.epoch == node_.epoch() && peer.gateways.stored_roster == roster.version ? 1 : 0;
   });
   gateways_.weigh(disks);
 }

@@ -19,7 +19,7 @@ Leadership::Leadership(const GroupView& group, log::Node& node, ServerLifecycle&
       takeovers_(group) {}
 
 void Leadership::leader_said(const Condition& leader) {
-  if (leader.released.epoch == leader.epoch) connections_are_void_ = false;
+  if (leader.output.released.epoch == leader.epoch) connections_are_void_ = false;
   takeovers_.leader_said(leader.health);
 }
 

@@ -105,7 +105,7 @@ void Primary::make_headroom(Instant now) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Condition* peer = group_.peers.find(slot, now);
     std::optional<Headroom::Copy> backup;
-    if (serving() && peer && peer->health.sound) backup = {peer->executed, peer->lag};
+    if (serving() && peer && peer->health.sound) backup = {peer->load.executed, peer->load.lag};
     headroom_.at(slot).look({execution_.executed(), server_.lag(now)}, backup, now);
   }
   environment_.runtime.set_work_per_rest(rests() ? kWorkPerRest : 0);
@@ -134,7 +134,7 @@ Instant Primary::allowed_at(Instant now) const {
   if (execution_.is_backed_up()) return kNever;
   Duration backup_lag = Duration::max();
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    if (peer.health.sound) backup_lag = std::min(backup_lag, peer.lag);
+    if (peer.health.sound) backup_lag = std::min(backup_lag, peer.load.lag);
   });
   const bool full = execution_.stack().pending_event_bytes() >= kFullEntry;
   const bool gathers = !full && node_.last() > node_.commit();

@@ -84,12 +84,12 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   const Condition* leader = replica.peers.find(*node.leader(), now);
   // After the primary's crash, a gateway needs both backups for its lease.
   if (const uint32_t reached = replica.gateways.reached(now);
-      leader && reached < leader->gateways_reached) {
+      leader && reached < leader->gateways.reached) {
     return reached == 0 ? "it reaches no gateway" : "it reaches fewer gateways than the primary";
   }
   // Nor could the two elect one of them.
   const Slot other = kReplicas - replica.settings.slot - *node.leader();
-  if (leader && leader->working_peers == kReplicas - 1 && !node.peer(other).takes_entries) {
+  if (leader && leader->fitness.working_peers == kReplicas - 1 && !node.peer(other).takes_entries) {
     return fmt::format("it cannot reach {}, the other backup", replica.settings.names.at(other));
   }
   const Primary* primary = replica.leadership.primary();

@@ -135,8 +135,9 @@ TEST(BothPeersAwaitACut, OnlyIfNeitherHasAnotherWay) {
   Trio trio;
   auto& own = trio.leader();
   const auto with_second = [&](std::optional<CheckpointWish> wish) {
-    own.peers.heard(trio.backup(1).slot(), {.health = {.wish = {{own.slot(), 11}}}}, trio.now);
-    own.peers.heard(trio.backup(2).slot(), {.health = {.wish = wish}}, trio.now);
+    own.peers.heard(trio.backup(1).slot(),
+                    {.health = {.checkpoints = {.wish = {{own.slot(), 11}}}}}, trio.now);
+    own.peers.heard(trio.backup(2).slot(), {.health = {.checkpoints = {.wish = wish}}}, trio.now);
     return both_peers_await_a_cut(own.view(), 10, trio.now);
   };
   EXPECT_TRUE(with_second({{own.slot(), 11}}));

@@ -31,10 +31,11 @@ class LogBoundTest : public testing::Test, public Trio {
       run_for(20ms);
       for (const Member* peer : {&primary, &other}) {
         if (peer->is_cut_off) continue;
-        own.peers.heard(
-            peer->slot(),
-            {.epoch = peer->node.epoch(), .health = {.sound = true}, .kept = peer->node.durable()},
-            now);
+        own.peers.heard(peer->slot(),
+                        {.epoch = peer->node.epoch(),
+                         .health = {.sound = true},
+                         .catch_up = {.kept = peer->node.durable()}},
+                        now);
       }
       bound.turn({.transferring = true}, now);
       own.hints.full = bound.is_full();

@@ -195,7 +195,7 @@ TEST_F(OutputGateTest, AnExitWaitsForAPeerThatWantsACheckpointOnlyAsAShortcut) {
   leader().peers.lost(c.member.slot());
   for (const bool is_shortcut : {true, false}) {
     const CheckpointWish wish{leader().slot(), index, is_shortcut};
-    leader().peers.heard(b.member.slot(), {.health = {.wish = wish}}, now);
+    leader().peers.heard(b.member.slot(), {.health = {.checkpoints = {.wish = wish}}}, now);
     gate->turn({.sound = true, .exited = index}, now);
     EXPECT_EQ(gate->vouch_at(now) == kNever, is_shortcut);
   }
@@ -208,7 +208,8 @@ TEST_F(OutputGateTest, ACopyThatWasSettledForReplaysItsExitOnlyFromACheckpointOf
   const Index exit = propose();
   const CheckpointWish wish{leader().slot(), exit};
   leader().peers.lost(c.member.slot());
-  leader().peers.heard(b.member.slot(), {.health = {.wish = wish, .stuck = Death{}}}, now);
+  leader().peers.heard(b.member.slot(),
+                       {.health = {.checkpoints = {.wish = wish}, .stuck = Death{}}}, now);
   for (const Index checkpoint : {settled - 1, settled}) {
     gate->turn({.sound = true, .exited = exit, .checkpoint = checkpoint}, now);
     EXPECT_EQ(gate->needs_replay(now), checkpoint == settled);
@@ -348,12 +349,12 @@ TEST(Claims, ALifesReportsOutliveItUnlessTheLogShowedThemWrong) {
 TEST(Claims, AReplicaThatMayNotVoteYetTakesOverThoseOfItsPeersAndGateways) {
   const Claim reported{1, {5, 105}};
   Claims claims;
-  claims.peer_said(1, {.claims = {reported}}, true);
+  claims.peer_said(1, {.output = {.claims = {reported}}}, true);
   claims.gateway_said({{1, 4}, {4, 104}}, true);
   EXPECT_FALSE(claims.take_news());
   EXPECT_EQ(claims.last_released(), (Claim{1, {4, 104}}));
 
-  claims.peer_said(1, {.claims = {reported}}, false);
+  claims.peer_said(1, {.output = {.claims = {reported}}}, false);
   claims.gateway_said({{1, 3}, {3, 103}}, false);
   EXPECT_TRUE(claims.take_news());
   EXPECT_THAT(claims.all(), ElementsAre(Claim{1, {3, 103}}, reported, Claim{1, {4, 104}}));
@@ -362,7 +363,7 @@ TEST(Claims, AReplicaThatMayNotVoteYetTakesOverThoseOfItsPeersAndGateways) {
 TEST(Claims, APeersLatestWordReplacesItsEarlierOnesOnlyOnTheSameLink) {
   Claims claims;
   for (Index index = 1; index <= 100; ++index) {
-    claims.peer_said(1, {.claims = {{1, {index, 100 + index}}}}, false);
+    claims.peer_said(1, {.output = {.claims = {{1, {index, 100 + index}}}}}, false);
   }
   const auto kept = ElementsAre(Claim{1, {100, 200}}, Claim{});
   EXPECT_THAT(claims.all(), kept);

@@ -9,7 +9,7 @@ namespace understudy::replica {
 namespace {
 
 Condition healthy(uint64_t machine) {
-  return {.health = {.sound = true}, .executed = 10, .machine = machine};
+  return {.health = {.sound = true}, .load = {.executed = 10}, .host = {.machine = machine}};
 }
 
 class SuccessionTest : public testing::Test, public Trio {
@@ -52,29 +52,29 @@ TEST_F(SuccessionTest, AHealthyLeaderStays) {
 }
 
 TEST_F(SuccessionTest, ALeaderWithAStuckDiskLeavesForTheFitBackupThatLagsLeast) {
-  of_own.disk_wait = 1s;
-  of_b.lag = 20ms;
+  of_own.load.disk_wait = 1s;
+  of_b.load.lag = 20ms;
   EXPECT_EQ(successor(), c);
   of_c.health.draining = true;
   EXPECT_EQ(successor(), b);
-  of_b.disk_wait = 1s;
+  of_b.load.disk_wait = 1s;
   EXPECT_FALSE(successor());
 }
 
 TEST_F(SuccessionTest, LagIsAReasonOnlyIfABackupHasNone) {
-  of_own.executed = 5;
-  of_own.lag = 1s;
-  of_b.lag = of_c.lag = 300ms;
+  of_own.load.executed = 5;
+  of_own.load.lag = 1s;
+  of_b.load.lag = of_c.load.lag = 300ms;
   EXPECT_FALSE(successor());
   run_for(700ms);
   EXPECT_FALSE(successor());
-  of_c.lag = 0ms;
+  of_c.load.lag = 0ms;
   EXPECT_EQ(successor(), c);
 }
 
 TEST_F(SuccessionTest, ABackupThatFinishesABurstALittleSoonerIsNoBetter) {
-  of_own.executed = 9;
-  of_own.lag = 800ms;
+  of_own.load.executed = 9;
+  of_own.load.lag = 800ms;
   EXPECT_FALSE(successor());
   run_for(400ms);
   EXPECT_FALSE(successor());
@@ -84,9 +84,9 @@ TEST_F(SuccessionTest, ABackupThatFinishesABurstALittleSoonerIsNoBetter) {
 
 TEST_F(SuccessionTest, TheOperatorsChoiceIsWaitedForButNotForEver) {
   succession.request(c, now);
-  of_c.lag = 100ms;
+  of_c.load.lag = 100ms;
   EXPECT_FALSE(successor());
-  of_c.lag = 0ms;
+  of_c.load.lag = 0ms;
   EXPECT_EQ(successor(), c);
   run_for(Succession::kRequestLife);
   EXPECT_FALSE(successor());
@@ -102,14 +102,14 @@ TEST_F(SuccessionTest, DoesNotGoByTheLastWordsOfASilentBackup) {
 TEST_F(SlownessTest, AStarvedLeaderLeavesWithinASecondUnlessItsPeerIsAsSlow) {
   EXPECT_EQ(after_delays(40ms, 200ms), Slowness::Verdict::kStay);
   EXPECT_EQ(after_delays(40ms, 700ms), Slowness::Verdict::kStarved);
-  of_b.slowness = 30ms;
+  of_b.fitness.slowness = 30ms;
   EXPECT_EQ(after_delays(40ms, 1s), Slowness::Verdict::kStay);
 }
 
 TEST_F(SlownessTest, ASluggishLeaderHesitatesAndLeavesOnlyForAnotherMachine) {
   EXPECT_EQ(after_delays(8ms, 3s), Slowness::Verdict::kStay);
   EXPECT_EQ(after_delays(8ms, 3s), Slowness::Verdict::kSluggish);
-  of_b.machine = own.settings.machine;
+  of_b.host.machine = own.settings.machine;
   EXPECT_EQ(after_delays(8ms, 1s), Slowness::Verdict::kStay);
 }
 

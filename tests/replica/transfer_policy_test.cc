@@ -13,10 +13,10 @@ class TransferPolicyTest : public testing::Test, public Trio {
  protected:
   Condition current() const {
     return {.epoch = own.node.epoch(),
-            .health = {.sound = true, .checkpoint = 10},
-            .executed = 100,
-            .run = {100, 0},
-            .released = {own.node.epoch()}};
+            .health = {.sound = true, .checkpoints = {.latest = 10}},
+            .load = {.executed = 100},
+            .catch_up = {.run = {100, 0}},
+            .output = {.released = {own.node.epoch()}}};
   }
 
   void hear_peers() {
@@ -44,7 +44,7 @@ using BackupChoice = TransferPolicyTest;
 TEST_F(BackupChoice, ABackupWhoseDiskIsStuckIsNoSource) {
   hear_peers();
   EXPECT_EQ(ready_backup(own.view(), now), other);
-  of_other.disk_wait = 1s;
+  of_other.load.disk_wait = 1s;
   hear_peers();
   EXPECT_FALSE(ready_backup(own.view(), now));
   copy.stuck = Death{};
@@ -56,7 +56,7 @@ TEST_F(TransferPolicyTest, ADivergedCopyRunsOnUntilThePrimaryHasANewerCheckpoint
   copy.diverged_at = 15;
   EXPECT_EQ(wish(), (CheckpointWish{primary, 15}));
   EXPECT_FALSE(policy.should_fetch(copy, now));
-  of_primary.health.checkpoint = 15;
+  of_primary.health.checkpoints.latest = 15;
   wish();
   EXPECT_TRUE(policy.should_fetch(copy, now));
 }
@@ -64,14 +64,14 @@ TEST_F(TransferPolicyTest, ADivergedCopyRunsOnUntilThePrimaryHasANewerCheckpoint
 TEST_F(TransferPolicyTest, AStuckCopyAsksAPeerThatGotPastAndPrefersTheBackup) {
   copy.stuck = Death{.at = {50}};
   EXPECT_EQ(wish(), (CheckpointWish{other, 50}));
-  of_other.executed = 49;
+  of_other.load.executed = 49;
   EXPECT_EQ(wish(), (CheckpointWish{primary, 50}));
 }
 
 TEST_F(TransferPolicyTest, TheGapThatACopyLeavesBringsNoOtherUntilTheCopyHasCaughtUp) {
   copy.lag = 1s;
   EXPECT_FALSE(wish());
-  of_other.run.bytes = own.settings.log_size / 2;
+  of_other.catch_up.run.bytes = own.settings.log_size / 2;
   EXPECT_EQ(wish(), (CheckpointWish{.from = other, .at_least = 100, .is_shortcut = true}));
   policy.ended(true, now);
   EXPECT_FALSE(wish());
@@ -83,10 +83,10 @@ TEST_F(TransferPolicyTest, ACopyThatKeepsFallingBehindNeverHoldsMuchOfTheLog) {
   copy.lag = 1s;
   for (int copies = 0; copies < 10; ++copies) {
     EXPECT_FALSE(wish());
-    of_other.run.bytes += own.settings.log_size * 3 / 4;
+    of_other.catch_up.run.bytes += own.settings.log_size * 3 / 4;
     EXPECT_TRUE(wish());
     policy.ended(true, now);
-    copy.run.bytes = of_other.run.bytes;
+    copy.run.bytes = of_other.catch_up.run.bytes;
   }
 }
 
@@ -118,7 +118,7 @@ TEST_F(TransferPolicyTest, EveryKindOfCopyTurnsToTheOtherPeerAfterAFailure) {
     policy.caught_up();
   };
   copy.lag = 1s;
-  of_other.run.bytes = of_primary.run.bytes = own.settings.log_size;
+  of_other.catch_up.run.bytes = of_primary.catch_up.run.bytes = own.settings.log_size;
   expect_turns(other, primary);
   copy.lag = 0s;
   copy.diverged_at = 15;
@@ -131,10 +131,10 @@ TEST_F(TransferPolicyTest, EveryKindOfCopyTurnsToTheOtherPeerAfterAFailure) {
 
 TEST_F(TransferPolicyTest, NeverSkipsBackToAPeerThatHasOnlyBegunItsReplay) {
   copy.lag = 1s;
-  of_other.run.bytes = own.settings.log_size;
-  of_other.executed = 10;
+  of_other.catch_up.run.bytes = own.settings.log_size;
+  of_other.load.executed = 10;
   EXPECT_FALSE(wish());
-  of_other.executed = 21;
+  of_other.load.executed = 21;
   EXPECT_EQ(wish().value().at_least, 21);
 }
 
@@ -152,7 +152,7 @@ TEST_F(BackupChoice, OnlyTheBackupWithTheOlderCheckpointPausesAndOnlyIfBothAreIn
   EXPECT_TRUE(may_pause(own.view(), 9, 0ms, now));
   EXPECT_FALSE(may_pause(own.view(), 11, 0ms, now));
   EXPECT_FALSE(may_pause(own.view(), 9, kInStep, now));
-  of_other.lag = kInStep;
+  of_other.load.lag = kInStep;
   hear_peers();
   EXPECT_FALSE(may_pause(own.view(), 9, 0ms, now));
 }

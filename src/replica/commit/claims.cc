@@ -30,9 +30,9 @@ void Claims::verified(Index index) {
 }
 
 void Claims::peer_said(Slot slot, const Condition& peer, bool counts) {
-  released(peer.released);
+  released(peer.output.released);
   if (counts) return keep_borrowed(slot);
-  has_news_ |= std::exchange(borrowed_.at(slot), peer.claims) != peer.claims;
+  has_news_ |= std::exchange(borrowed_.at(slot), peer.output.claims) != peer.output.claims;
 }
 
 void Claims::keep_borrowed(Slot slot) {

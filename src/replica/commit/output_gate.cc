@@ -147,7 +147,8 @@ OutputGate::Witness OutputGate::awaited_witness(Instant now) const {
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     const std::optional<Death>& stuck = peer.health.stuck;
     const bool keeps_failing = stuck || peer.health.unfit;
-    all_need_this_copy &= keeps_failing || (peer.health.wish && !peer.health.wish->is_shortcut);
+    all_need_this_copy &= keeps_failing || (peer.health.checkpoints.wish &&
+                                            !peer.health.checkpoints.wish->is_shortcut);
     alone = false;
     one_is_stuck |= keeps_failing;
     restores_are_deadly |= stuck && stuck->restoring;
@@ -170,7 +171,7 @@ Duration OutputGate::patience(Instant now) const {
     if (agreement_.dissent(slot)) {
       disputed |= peer.health.sound;
     } else {
-      expected |= peer.health.sound && peer.lag < copy_.lag + kUsefulLag;
+      expected |= peer.health.sound && peer.load.lag < copy_.lag + kUsefulLag;
     }
   });
   if (!expected) return 0ns;

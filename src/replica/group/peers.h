@@ -13,12 +13,12 @@ namespace understudy::replica {
 class Peers {
  public:
   void heard(Slot slot, Condition condition, Instant now) {
-    rooms_.at(slot) = condition.host_room;
+    rooms_.at(slot) = condition.host.room;
     peers_.at(slot) = Peer{std::move(condition), now};
   }
 
   void heard_lag(Slot slot, Duration lag) {
-    if (auto& peer = peers_.at(slot)) peer->condition.lag = lag;
+    if (auto& peer = peers_.at(slot)) peer->condition.load.lag = lag;
   }
 
   void lost(Slot slot) { peers_.at(slot).reset(); }
@@ -36,8 +36,8 @@ class Peers {
   }
 
   // The least of this replica's own figure and those of the peers that are up.
-  uint64_t least(uint64_t Condition::*figure, uint64_t own, Instant now) const {
-    for_each(now, [&](Slot, const Condition& peer) { own = std::min(own, peer.*figure); });
+  uint64_t least(uint64_t HostFacts::*figure, uint64_t own, Instant now) const {
+    for_each(now, [&](Slot, const Condition& peer) { own = std::min(own, peer.host.*figure); });
     return own;
   }
 
@@ -48,7 +48,7 @@ class Peers {
   std::vector<Duration> real_times(Instant now) const {
     std::vector<Duration> times;
     for_each(now, [&](Slot slot, const Condition& peer) {
-      times.push_back(peer.real_time + (now - peers_.at(slot)->heard));
+      times.push_back(peer.host.real_time + (now - peers_.at(slot)->heard));
     });
     return times;
   }

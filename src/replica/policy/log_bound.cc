@@ -23,7 +23,7 @@ std::optional<Index> LogBound::safe_on_both_peers(Instant now) const {
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     const bool can_cut = can_be_source(peer) && !peer.health.cannot_cut;
     holders += can_cut && peer.epoch == node_.epoch() ? 1 : 0;
-    safe = std::min(safe, peer.kept);
+    safe = std::min(safe, peer.catch_up.kept);
   });
   if (holders < kReplicas - 1 || weight_after(safe) > group_.settings.log_size / 2) {
     return std::nullopt;

@@ -34,7 +34,7 @@ void PathReview::look(Instant now) {
             .poor = now < poor_until_};
   outdone_.clear();
   const Chokes chokes =
-      with_reported(leader && leader->epoch == epoch_ ? leader->paths : paths_, now);
+      with_reported(leader && leader->epoch == epoch_ ? leader->gateways.paths : paths_, now);
   if (chokes.empty()) {
     if (now > choked_at_ + kEpisodeGap) races_.clear();
     return;
@@ -99,7 +99,7 @@ Chokes PathReview::with_reported(const Paths& leaders, Instant now) const {
 void PathReview::lead(const Chokes& chokes, Instant now) {
   bool beaten = false;
   group_.peers.for_each(
-      now, [&](Slot, const Condition& peer) { beaten |= peer.paths.better_in == epoch_; });
+      now, [&](Slot, const Condition& peer) { beaten |= peer.gateways.paths.better_in == epoch_; });
   if (beaten) {
     was_beaten_ = true;
     beaten_ = chokes;

@@ -111,9 +111,10 @@ void RoleReview::leave_a_standstill(const Succession::Leader& own, Instant now) 
 void RoleReview::decide(const Succession::Leader& own, Instant now) {
   const Condition& condition = own.condition;
   leave_a_standstill(own, now);
-  hints_.reluctant = condition.stands_back || !condition.health.sound || draining_ ||
-                     condition.lag > kReluctantLag || condition.disk_wait > kReluctantLag ||
-                     condition.gateways_reached == 0 || condition.paths.poor;
+  hints_.reluctant = condition.fitness.stands_back || !condition.health.sound || draining_ ||
+                     condition.load.lag > kReluctantLag ||
+                     condition.load.disk_wait > kReluctantLag || condition.gateways.reached == 0 ||
+                     condition.gateways.paths.poor;
   if (node_.handing_over()) {
     if (succession_.should_resign(now)) node_.resign(now);
   } else if (node_.role() == log::Role::kLeader && now >= next_hand_over_) {

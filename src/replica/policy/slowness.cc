@@ -87,9 +87,9 @@ void Slowness::measure(Duration late, bool idle, Instant now) {
 
 Slowness::Verdict Slowness::compared_with(const Condition& peer, Instant now) const {
   const Duration own = delays_.mean();
-  if (sluggish_since_ == kNever || own < kSluggish || kQuickerBy * peer.slowness >= own)
+  if (sluggish_since_ == kNever || own < kSluggish || kQuickerBy * peer.fitness.slowness >= own)
     return Verdict::kStay;
-  const bool elsewhere = peer.machine != group_.settings.machine;
+  const bool elsewhere = peer.host.machine != group_.settings.machine;
   if (own >= (elsewhere ? kStarved : kStarvedOnOneMachine) && latest_ >= kStarved) {
     return Verdict::kStarved;
   }

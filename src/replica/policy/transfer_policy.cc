@@ -63,13 +63,13 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   const std::optional<Slot> leader = node.leader();
   const Condition* primary = leader ? group_.peers.find(*leader, now) : nullptr;
   // Until the primary has released output, the group may yet need this copy of the server.
-  if (!primary || primary->released.epoch != node.epoch()) return std::nullopt;
+  if (!primary || primary->output.released.epoch != node.epoch()) return std::nullopt;
   const Slot from = backup_or(*leader, now);
   const Condition& source = *group_.peers.find(from, now);
-  const LogPlace ahead = source.run;
+  const LogPlace ahead = source.catch_up.run;
   const LogPlace own = copy.run;
   if (!can_be_source(source) || source.epoch != node.epoch() || copy.lag < kReadyLag ||
-      source.executed <= own.index || ahead.bytes < own.bytes) {
+      source.load.executed <= own.index || ahead.bytes < own.bytes) {
     return std::nullopt;
   }
   const uint64_t gap = log_weight(ahead.index - own.index, ahead.bytes - own.bytes);
@@ -79,7 +79,7 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   if (!is_wide && !gains_too_slowly(own.index, gap, now)) return std::nullopt;
   // A wish that moved on with the log would never be met.
   const bool stands = wish_ && wish_->from == from && wish_->at_least > own.index;
-  return CheckpointWish{from, stands ? wish_->at_least : source.executed};
+  return CheckpointWish{from, stands ? wish_->at_least : source.load.executed};
 }
 
 // Few entries can be much work. One copy is worth trying before the server has next caught up.
@@ -101,7 +101,8 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_get_past(const Death& deat
   std::optional<CheckpointWish> wish;
   std::tuple<bool, bool, bool> best;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const bool is_past = can_be_source(peer) && !peer.health.stuck && peer.executed >= at_least;
+    const bool is_past =
+        can_be_source(peer) && !peer.health.stuck && peer.load.executed >= at_least;
     // The other backup's cuts may be deadly too, and tried only once a minute.
     const std::tuple merit(slot != failed_source_, !peer.health.cannot_cut,
                            (slot == group_.node.leader()) == in_cut);
@@ -138,7 +139,7 @@ std::optional<CheckpointWish> TransferPolicy::should_fetch(const Copy& copy, Ins
   if (!wish_ || now < transfers_.next_attempt()) return std::nullopt;
   const Condition* source = group_.peers.find(wish_->from, now);
   if (source == nullptr || source->epoch != group_.node.epoch()) return std::nullopt;
-  if (source->health.checkpoint < std::optional(wish_->at_least)) return std::nullopt;
+  if (source->health.checkpoints.latest < std::optional(wish_->at_least)) return std::nullopt;
   if (copy.diverged_at || copy.stuck) rebuilds_.failed(now);
   return wish_;
 }

@@ -18,7 +18,7 @@ runtime::VolumeRoom VolumeWatch::measure(Instant now) const {
   std::array<uint64_t, kReplicas> rooms{};
   rooms.at(group_.settings.slot) = group_.settings.volume_room;
   group_.peers.for_each(
-      now, [&](Slot slot, const Condition& peer) { rooms.at(slot) = peer.volume_room; });
+      now, [&](Slot slot, const Condition& peer) { rooms.at(slot) = peer.host.volume_room; });
   std::ranges::sort(rooms);
   return {.configured = group_.settings.volume_limit,
           .on_every_disk = rooms.front(),
@@ -29,7 +29,7 @@ runtime::VolumeRoom VolumeWatch::measure(Instant now) const {
 runtime::VolumeRoom VolumeWatch::at_start(Instant now) {
   logged_ = measure(now);
   logged_->on_every_disk =
-      group_.peers.least(&Condition::volume_room, group_.settings.volume_room, now);
+      group_.peers.least(&HostFacts::volume_room, group_.settings.volume_room, now);
   if (logged_->on_every_disk < logged_->configured) {
     host_.report(
         Severity::kInfo,

@@ -77,8 +77,8 @@ std::vector<std::string> Stages::circumstances(Instant now) const {
       note(" was silent");
       continue;
     }
-    if (peer->disk_wait > kLate) note("'s disk was slow");
-    if (!peer->health.sound || peer->lag > kLate) note("'s server was behind");
+    if (peer->load.disk_wait > kLate) note("'s disk was slow");
+    if (!peer->health.sound || peer->load.lag > kLate) note("'s server was behind");
   }
   return found;
 }

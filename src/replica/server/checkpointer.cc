@@ -12,8 +12,8 @@ void Checkpointer::turn(const Execution& execution, Index committed, const Death
   bool being_copied = false;
   bool peer_is_cutting = false;
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    peer_is_cutting |= peer.health.cutting;
-    const std::optional<CheckpointWish>& wish = peer.health.wish;
+    peer_is_cutting |= peer.health.checkpoints.cutting;
+    const std::optional<CheckpointWish>& wish = peer.health.checkpoints.wish;
     if (!wish || wish->from != group_.settings.slot) return;
     schedule_.wanted_at(wish->at_least);
     being_copied |= wish->at_least <= committed;

@@ -80,7 +80,7 @@ std::optional<runtime::CpuProfile> ServerControl::choose_cpu(Instant now) const 
   runtime::CpuProfile cpu = group_.settings.cpu;
   int members = 1;
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    cpu = runtime::common_cpu_profile(cpu, peer.cpu);
+    cpu = runtime::common_cpu_profile(cpu, peer.host.cpu);
     ++members;
   });
   if (members == kReplicas) return cpu;

@@ -60,7 +60,7 @@ std::optional<Kill> next_kill_for_checkpoints(const runtime::ServerUse& use, Ind
 bool both_peers_await_a_cut(const GroupView& group, Index checkpoint, Instant now) {
   size_t waiting = 0;
   group.peers.for_each(now, [&](Slot, const Condition& peer) {
-    const std::optional<CheckpointWish>& wish = peer.health.wish;
+    const std::optional<CheckpointWish>& wish = peer.health.checkpoints.wish;
     if (!wish || wish->is_shortcut || wish->from != group.settings.slot) return;
     if (wish->at_least > checkpoint) ++waiting;
   });
@@ -91,7 +91,7 @@ void Coroner::for_each_health(Instant now, const auto& visit) const {
   const Execution* execution = server_.execution();
   visit(group_.settings.slot, server_.health(), execution ? execution->executed() : 0);
   group_.peers.for_each(
-      now, [&](Slot slot, const Condition& peer) { visit(slot, peer.health, peer.executed); });
+      now, [&](Slot slot, const Condition& peer) { visit(slot, peer.health, peer.load.executed); });
 }
 
 Coroner::Inquest Coroner::hold_inquest(Instant now) const {
@@ -107,7 +107,7 @@ Coroner::Inquest Coroner::hold_inquest(Instant now) const {
       if (is_fresh(health.last_death)) inquest.other = health.last_death;
       if (health.sound) inquest.passed = std::max(inquest.passed, executed);
       const bool has_state = slot == group_.settings.slot || group_.node.peer(slot).has_state;
-      inquest.hope |= has_state && !health.wish;
+      inquest.hope |= has_state && !health.checkpoints.wish;
     }
   });
   std::ranges::stable_sort(inquest.stuck, {}, [](const Witness& one) { return one.death.at; });
@@ -195,8 +195,8 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
     const std::optional<Death>& death = health.cannot_cut;
     if (!death || death->blameless || death->at.entry < survey.last_kill()) {
       // One that needs a later checkpoint than this has can cut none before that is written.
-      const bool awaits_a_cut =
-          health.wish && !health.wish->is_shortcut && health.wish->at_least > server_.checkpoint();
+      const bool awaits_a_cut = health.checkpoints.wish && !health.checkpoints.wish->is_shortcut &&
+                                health.checkpoints.wish->at_least > server_.checkpoint();
       hope |= !health.stuck && (health.sound || (health.last_death && !awaits_a_cut));
       return;
     }

@@ -46,9 +46,9 @@ void ServerLifecycle::inherit_deaths(Instant now) {
 
 Health ServerLifecycle::health() const {
   return {.sound = sound(),
-          .checkpoint = checkpoint(),
-          .cutting = execution_ && checkpointer_.in_progress(),
-          .wish = transfers_.wish(),
+          .checkpoints = {.latest = checkpoint(),
+                          .cutting = execution_ && checkpointer_.in_progress(),
+                          .wish = transfers_.wish()},
           .stuck = deaths_.stuck(),
           .last_death = deaths_.last(),
           .cannot_cut = deaths_.cannot_cut(),

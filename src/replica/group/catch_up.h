@@ -1,0 +1,37 @@
+// What a replica says of its checkpoints and its log, by which its peers trim, cut and copy.
+#pragma once
+
+#include <optional>
+
+#include "log/protocol/message.h"
+
+namespace understudy::replica {
+
+struct CheckpointWish {
+  Slot from = 0;
+  Index at_least = 0;
+  bool is_shortcut = false;  // The replica goes on through the log meanwhile.
+
+  bool operator==(const CheckpointWish&) const = default;
+};
+
+struct LogPlace {
+  Index index = 0;
+  uint64_t bytes = 0;  // As in log::Base.
+};
+
+// Peers hear of a change at once: see Health.
+struct CheckpointNews {
+  std::optional<Index> latest;
+  bool cutting = false;  // Or writing the next.
+  std::optional<CheckpointWish> wish;
+
+  bool operator==(const CheckpointNews&) const = default;
+};
+
+struct CatchUp {
+  Index kept = 0;  // Its checkpoint and its disk's log hold all that is committed up to here.
+  LogPlace run;
+};
+
+}  // namespace understudy::replica

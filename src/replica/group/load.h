@@ -1,0 +1,16 @@
+// What a replica says of how it keeps up with the log, by which the primary paces it.
+#pragma once
+
+#include "base/time.h"
+#include "log/protocol/message.h"
+
+namespace understudy::replica {
+
+struct Load {
+  Index committed = 0;
+  Index executed = 0;
+  Duration lag{};
+  Duration disk_wait{};
+};
+
+}  // namespace understudy::replica

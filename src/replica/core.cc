@@ -6,8 +6,6 @@
 namespace understudy::replica {
 namespace {
 
-constexpr Duration kFollowUp = 20ms;
-
 // A checkpoint without the log that went with it may belong to a group that was formed before.
 std::optional<log::Base> base_of(const std::optional<CheckpointNote>& note, GroupId group) {
   return note && note->group == group ? std::optional(note->base) : std::nullopt;
@@ -60,10 +58,6 @@ ServerLifecycle::Handlers Core::server_handlers() {
           .diverged = [this](Divergence divergence) { claims_.diverged(divergence); }};
 }
 
-size_t Core::gateway_number(Route route) const {
-  return std::distance(gateways_.all().begin(), gateways_.all().find(route));
-}
-
 void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant now) {
   if (Primary* primary = leadership_.primary()) primary->peer_link_changed(peer);
   if (peer == node_.leader()) reporter_.report_again();
@@ -113,47 +107,9 @@ void Core::disk_finished(const log::DiskResult& result) {
   reporter_.disk_finished();
 }
 
-void Core::gateway_control_lost(Route route) {
-  if (gateways_.find(route)) node_.gateway_lost(gateway_number(route));
-}
-
-void Core::gateway_data_changed(Route route, bool up) {
-  GatewayRoster::Gateway* gateway = gateways_.find(route);
-  if (!gateway) return;
-  gateway->data_link = up;
-  if (serving()) leadership_.primary()->gateway_link_changed(route);
-}
-
 void Core::gateway_said(Route route, const link::ToReplica& message, Instant now) {
   now_ = now;
-  GatewayRoster::Gateway* gateway = gateways_.find(route);
-  if (!gateway) return;
-  if (const auto* report = std::get_if<link::Report>(&message)) {
-    return hear(route, *gateway, *report, now);
-  }
-  if (const auto* trial = std::get_if<link::Trial>(&message))
-    return paths_.echoed(route, *trial, now);
-  const auto& inbound = std::get<link::Inbound>(message);
-  if (!serving() || inbound.epoch != leadership_.primary()->epoch()) return;
-  gateway->carried_packets = now;
-  review_.saw_traffic(now);
-  leadership_.primary()->receive(route, inbound, now);
-}
-
-void Core::hear(Route route, GatewayRoster::Gateway& gateway, const link::Report& report,
-                Instant now) {
-  gateway.note_report(now);
-  if (report.group == node_.group()) {
-    gateway.report = report;
-    gateways_.learn(report.stamp);
-    follow_roster(now);
-    claims_.gateway_said(report.stamp, node_.leader().has_value());
-  }
-  node_.gateway_reported(gateway_number(route),
-                         {report.group, report.epoch, report.stamp.committed,
-                          gateways_.is_witness(report), report.stamp.chain},
-                         now);
-  announcer_.answer(route, report, now);
+  desk_.said(route, message, now);
 }
 
 void Core::runtime_said(const runtime::Outcome& outcome, Instant now) {
@@ -205,7 +161,7 @@ void Core::reconfigure(Settings settings, Instant now) {
 void Core::turn(Instant now) {
   now_ = now;
   log_bound_.turn({server_.checkpoint(), server_.transferring()}, now);
-  follow_roster(now);
+  desk_.follow_roster(now);
   node_.tick(now, hints_);
   leadership_.end_if_deposed(now);
   if (std::exchange(epoch_, node_.epoch()) != epoch_) epoch_changed(now);
@@ -221,10 +177,10 @@ void Core::turn(Instant now) {
     review_.became_primary(now);
     hearsay_.became_primary();
   }
-  if (leadership_.primary()) lead_roster(now);
+  if (leadership_.primary()) desk_.lead_roster(now);
   leadership_.turn(reporter_.stored(), now);
   ask_host(now);
-  if (now >= review_.deadline() || announcer_.health_has_changed()) review_role(now);
+  supervisor_.turn(now);
 
   hints_ = choose_hints(now);
   node_.tick(now, hints_);
@@ -233,38 +189,11 @@ void Core::turn(Instant now) {
   for (log::Outgoing& outgoing : node_.take_messages()) {
     environment_.links.send_to_peer(outgoing.to, outgoing.channel, std::move(outgoing.message));
   }
-  store_and_report(now);
-}
-
-// An empty replica hears its peers' conditions before it joins their group.
-void Core::follow_roster(Instant now) {
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    const Condition* peer = peers_.find(slot, now, Duration::max());
-    if (peer && peer->group == node_.group()) gateways_.learn(peer->gateways.roster);
-  }
-  // The gateways' reports were weighed against the roster before.
-  const RosterVersion version = gateways_.roster().version;
-  if (std::exchange(roster_version_, version) != version) {
-    node_.set_gateways(settings_.gateways.size());
-  }
-}
-
-// A peer that is in a later epoch may have voted before it had the roster.
-void Core::lead_roster(Instant now) {
-  gateways_.propose(node_.epoch());
-  const Roster& roster = gateways_.roster();
-  if (roster.settled || roster.version.epoch != node_.epoch()) return;
-  if (reporter_.stored_roster() != roster.version) return;
-  int disks = 1;
-  peers_.for_each(now, [&](Slot, const Condition& peer) {
-    disks += peer.epoch == node_.epoch() && peer.gateways.stored_roster == roster.version ? 1 : 0;
-  });
-  gateways_.weigh(disks);
+  keeper_.turn(now);
 }
 
 log::Hints Core::choose_hints(Instant now) const {
-  log::Hints hints = review_.hints();
-  hints.skipping = laggards_.skipping();
+  log::Hints hints = supervisor_.hints();
   hints.full = log_bound_.is_full();
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;
@@ -285,35 +214,6 @@ void Core::ask_host(Instant now) {
                   logs ? std::optional(primary->epoch()) : std::nullopt, now);
 }
 
-void Core::watch_service(Instant now) {
-  service_.look(progress(now), review_.commit_distance(), now);
-  if (Primary* primary = leadership_.primary()) primary->set_outage(service_.is_outage());
-  const std::optional<Slot> laggard =
-      laggards_.look(service_.without_commit(), server_.sound(), now);
-  if (!laggard) return;
-  environment_.host.report(
-      Severity::kWarning,
-      fmt::format(
-          "commits need {}, which is far behind: it skips its backlog, and copies a checkpoint",
-          settings_.names.at(*laggard)));
-  environment_.links.clear_data_link(*laggard);
-}
-
-void Core::review_role(Instant now) {
-  const Primary* primary = leadership_.primary();
-  review_.measure(primary && primary->rests(), now);
-  watch_service(now);
-  paths_.look(now);
-  review_.decide({.condition = announcer_.condition(now),
-                  .tenure = leadership_.tenure(),
-                  .vouched = server_.survey().vouched(),
-                  .transferring = server_.transferring(),
-                  .standstill = service_.standstill(),
-                  .without_commit = service_.without_commit(),
-                  .overdue_questions = questions_.overdue(now)},
-                 now);
-}
-
 void Core::assert_order() const {
   INVARIANT(node_.commit().index <= node_.replicated() && node_.replicated() <= node_.last().index);
   const Execution* execution = server_.execution();
@@ -327,54 +227,10 @@ void Core::assert_order() const {
   INVARIANT(!primary || primary->gate().released().index <= done);
 }
 
-void Core::store_and_report(Instant now) {
-  reporter_.remember(gateways_.roster());
-  reporter_.turn(server_.sound() ? &server_.execution()->effects() : nullptr);
-  if (std::optional<Digests> report = reporter_.take_report()) {
-    report->lag = server_.lag(now);
-    environment_.links.send_to_peer(*node_.leader(), log::Channel::kData, *std::move(report));
-  }
-  for (const log::Read& read : node_.take_reads()) environment_.storage.ask_disk(read);
-  if (now >= follow_up_at()) reporter_.repeat_note();
-  std::optional<WriteTiming::Server> server;
-  if (server_.sound() && node_.counts())
-    server = {server_.execution()->executed(), server_.lag(now)};
-  if (write_timing_.is_due(node_.unwritten(), server, now) || reporter_.wants_write()) write_log();
-}
-
-void Core::write_log() {
-  reporter_.add_note();
-  const bool is_alone = !node_.oldest_unfinished_write();
-  log::Write write = node_.take_write().value();
-  const auto is_entry = [](const log::Record& each) {
-    return std::holds_alternative<log::Entry>(each);
-  };
-  if (std::ranges::any_of(write.records, is_entry)) {
-    entries_written_at_ = now_;
-  } else if (is_alone) {
-    entries_written_at_ = kNever;
-  }
-  environment_.storage.ask_disk(std::move(write));
-  write_timing_.written();
-}
-
-// Damage to the log's last write can pass for a tear, so entries do not stay last for long.
-Instant Core::follow_up_at() const {
-  if (entries_written_at_ == kNever || node_.unwritten() || node_.oldest_unfinished_write())
-    return kNever;
-  return entries_written_at_ + kFollowUp;
-}
-
-void Core::seal() {
-  node_.seal();
-  reporter_.turn(nullptr);
-  if (reporter_.wants_write()) write_log();
-}
-
 Instant Core::deadline(Instant now) const {
   if (server_.has_more_to_deliver()) return now;
   const Primary* primary = leadership_.primary();
-  return std::min({node_.deadline(), write_timing_.deadline(), follow_up_at(), review_.deadline(),
+  return std::min({node_.deadline(), keeper_.deadline(), review_.deadline(),
                    primary ? primary->deadline(now) : kNever});
 }
 

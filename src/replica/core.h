@@ -5,12 +5,13 @@
 
 #include "replica/announcer.h"
 #include "replica/commit/reporter.h"
+#include "replica/gateway_desk.h"
+#include "replica/log_keeper.h"
 #include "replica/operator_requests.h"
-#include "replica/policy/laggard_watch.h"
 #include "replica/policy/log_bound.h"
-#include "replica/policy/write_timing.h"
 #include "replica/progress.h"
 #include "replica/status.h"
+#include "replica/supervisor.h"
 
 namespace understudy::replica {
 
@@ -23,8 +24,8 @@ class Core {
   // Links. Nothing from one may be passed in after anything from the link that replaced it.
   void peer_link_changed(Slot peer, log::Channel channel, bool up, Instant now);
   void peer_said(Slot peer, const PeerMessage& message, Instant now);
-  void gateway_control_lost(Route route);
-  void gateway_data_changed(Route route, bool up);
+  void gateway_control_lost(Route route) { desk_.control_lost(route); }
+  void gateway_data_changed(Route route, bool up) { desk_.data_changed(route, up); }
   void gateway_said(Route route, const link::ToReplica& message, Instant now);
 
   // Results of what was asked of the Environment.
@@ -46,7 +47,7 @@ class Core {
   void turn(Instant now);
   Instant deadline(Instant now) const;
   // For a clean stop, after the last turn. The owner should wait until the disk has finished.
-  void seal();
+  void seal() { keeper_.seal(now_); }
 
   Status status(Instant now) const { return status_of(view_, now); }
   Progress progress(Instant now) const { return progress_of(view_, now); }
@@ -60,30 +61,19 @@ class Core {
   GroupView group() const { return {settings_, node_, gateways_, peers_}; }
   log::Options log_options(const log::Memo& memo);
   ServerLifecycle::Handlers server_handlers();
-  size_t gateway_number(Route route) const;
 
   void hear(Slot peer, const Condition& condition, Instant now);
   void hear(Slot peer, const Digests& report);
-  void hear(Route route, GatewayRoster::Gateway& gateway, const link::Report& report, Instant now);
-  void follow_roster(Instant now);
-  void lead_roster(Instant now);
   void epoch_changed(Instant now);
   void ask_host(Instant now);
-  void watch_service(Instant now);
-  void review_role(Instant now);
   log::Hints choose_hints(Instant now) const;
   void assert_order() const;
-  void store_and_report(Instant now);
-  void write_log();
-  Instant follow_up_at() const;
 
   Settings settings_;
   Environment environment_;
   Instant now_;
   // As of the last turn.
   Epoch epoch_ = 0;
-  RosterVersion roster_version_;
-  Instant entries_written_at_ = kNever;  // Unless a later write shows that they were whole.
   log::Hints hints_;
 
   GatewayRoster gateways_;
@@ -92,13 +82,11 @@ class Core {
   log::Node node_;
   Claims claims_;
   Reporter reporter_{node_, claims_};
-  WriteTiming write_timing_;
   LagMeter lag_;
   ServerLifecycle server_;
   LogBound log_bound_{group(), node_, environment_.storage};
   HostQuestions questions_{environment_.host};
   ServiceWatch service_;
-  LaggardWatch laggards_{group()};
   Coroner coroner_;
   Leadership leadership_;
   RoleReview review_;
@@ -106,6 +94,9 @@ class Core {
   ReplicaView view_{group(),  claims_,  reporter_,   hearsay_, server_, questions_,
                     service_, coroner_, leadership_, review_,  paths_};
   Announcer announcer_;
+  GatewayDesk desk_{view_, gateways_, node_, claims_, leadership_, review_, paths_, announcer_};
+  Supervisor supervisor_{view_, service_, leadership_, review_, paths_, announcer_, environment_};
+  LogKeeper keeper_{node_, reporter_, gateways_, server_, environment_};
   OperatorRequests requests_{view_, node_, server_, leadership_, review_};
 };
 

@@ -1,4 +1,4 @@
-// What a replica knows of its group. Its parts read this, and only Core changes what it shows.
+// What a replica knows of its group. Its parts read this. To change it, one needs more from Core.
 #pragma once
 
 #include "log/protocol/node.h"

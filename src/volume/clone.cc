@@ -5,6 +5,7 @@
 
 #include "volume/builder.h"
 #include "volume/data_folders.h"
+#include "volume/handle_key.h"
 #include "volume/spellings.h"
 #include "volume/tree_copy.h"
 #include "volume/ways.h"
@@ -20,9 +21,11 @@ class Cloner : public TreeCopy {
   Copied write_to(const Folder& folder, const std::optional<DataFolders>& data, Index index,
                   Bytes note) {
     builder_.emplace(folder);
+    to().continue_numbers_of(files_);
     despite_damage([&] {
       expect(record_ways(to(), recorded_ways(files_)));
       expect(record_spellings(to(), recorded_spellings(files_)));
+      if (const auto key = recorded_handle_key(files_)) expect(record_handle_key(to(), *key));
     });
     Copied copied = run();
     if (data) expect(record_data_folders(to(), *data));
@@ -70,8 +73,8 @@ class Cloner : public TreeCopy {
   Inode make(const Item& item) {
     const Attributes& original = item.attributes;
     const std::string target = S_ISLNK(original.mode) ? files_.read_link(item.inode) : "";
-    const NewInode what{original.mode & S_IFMT, original.uid, original.gid, original.device,
-                        target};
+    const NewInode what{original.mode & S_IFMT, original.uid, original.gid,
+                        original.device,        target,       item.inode};
     return expect(to().create(directories_.back(), item.name, what, original.born));
   }
 

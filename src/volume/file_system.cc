@@ -98,7 +98,7 @@ int64_t FileSystem::create_unnamed(const NewInode& what, FileTime now) {
 
 Inode FileSystem::add_inode(const NewInode& what, Inode parent, FileTime now) {
   INVARIANT((what.mode & S_IFMT) != 0);
-  const Inode inode = header_.next_inode++;
+  const Inode inode = what.number != 0 && !exists(what.number) ? what.number : header_.next_inode++;
   Attributes attributes{.mode = what.mode & (S_IFMT | ALLPERMS),
                         .uid = what.uid,
                         .gid = what.gid,
@@ -274,6 +274,14 @@ std::optional<std::string> FileSystem::path_of(Inode directory) {
     directory = parent;
   }
   return path.empty() ? "/" : path;
+}
+
+void FileSystem::continue_numbers_of(const FileSystem& original) {
+  header_.next_inode = original.header_.next_inode;
+}
+
+bool FileSystem::exists(Inode inode) {
+  return inode < header_.next_inode && has_inode(store_, inode);
 }
 
 Attributes FileSystem::attributes(Inode inode) {

@@ -29,6 +29,7 @@ struct NewInode {
   uint32_t gid = 0;
   uint64_t device = 0;
   std::string_view target;  // Of a symbolic link.
+  Inode number = 0;         // In a copy, the original's. See continue_numbers_of().
 };
 
 struct Change {
@@ -84,6 +85,10 @@ class FileSystem {
   std::vector<Inode> find_nameless();
   // A directory's absolute path, or nothing once it has been removed.
   std::optional<std::string> path_of(Inode directory);
+
+  // For an empty file system: leaves the numbers that `original` has used to copies of its inodes.
+  void continue_numbers_of(const FileSystem& original);
+  bool exists(Inode inode);  // Takes any number.
 
   Attributes attributes(Inode inode);
   void change(Inode inode, const Change& change, FileTime now);

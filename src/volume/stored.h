@@ -85,7 +85,7 @@ Copied export_tree(FileSystem& files, const std::vector<std::string>& paths, con
 Copied export_tree(const Folder& folder, const std::vector<std::string>& paths, const Path& target,
                    OnDamage on_damage = OnDamage::kThrow);
 
-// As create(), from `paths` of another volume. Only their inode numbers change.
+// As create(), from `paths` of another volume. Inode numbers and file handles stay valid.
 Copied clone(FileSystem& files, const std::vector<std::string>& paths, const Folder& to,
              Index index, Bytes note, OnDamage on_damage = OnDamage::kThrow,
              const Expect& expect = {});

@@ -49,10 +49,10 @@ def test_a_server_that_listens_need_not_serve(work, verdict, words):
     assert code == verdict and words in output and "served" not in output
 
 
-def test_it_names_the_call_that_nfs_servers_need():
+def test_it_names_a_folder_that_an_nfs_server_cannot_export():
     code, output = check("--until-exit", "--", "/usr/bin/python3", "-c",
-                         "import ctypes; ctypes.CDLL(None).name_to_handle_at(-100, b'/', 0, 0, 0)")
-    assert code == 0 and "system call name_to_handle_at" in output
+                         "import ctypes; ctypes.CDLL(None).name_to_handle_at(-100, b'/usr', 0, 0, 0)")
+    assert code == 0 and "refused a file handle for /usr," in output and "`data`" in output
 
 
 def test_it_names_the_call_that_stands_in_the_way():

@@ -12,6 +12,7 @@ Result sys_open(Thread& thread, Address path, int flags, uint32_t mode);
 Result sys_creat(Thread& thread, Address path, uint32_t mode);
 Result sys_openat(Thread& thread, int directory, Address path, int flags, uint32_t mode);
 Result sys_openat2(Thread& thread, int directory, Address path, Address how, size_t size);
+Result sys_open_by_handle_at(Thread& thread, int mount, Address handle, int flags);
 Result sys_memfd_create(Thread& thread, Address name, uint32_t flags);
 Result sys_getdents(Thread& thread, int descriptor, Address buffer, uint32_t size);
 Result sys_getdents64(Thread& thread, int descriptor, Address buffer, uint32_t size);
@@ -20,6 +21,10 @@ Result sys_chdir(Thread& thread, Address path);
 Result sys_fchdir(Thread& thread, int descriptor);
 Result sys_chroot(Thread& thread, Address path);
 Result sys_umask(Thread& thread, uint32_t mask);
+
+// handles.cc
+Result sys_name_to_handle_at(Thread& thread, int directory, Address path, Address handle,
+                             Address mount_id, int flags);
 
 // name_calls.cc
 Result sys_mkdir(Thread& thread, Address path, uint32_t mode);
@@ -96,7 +101,6 @@ Result sys_syncfs(Thread& thread, int descriptor);
 Result sys_sync_file_range(Thread& thread, int descriptor, int64_t offset, int64_t length,
                            uint32_t flags);
 Result sys_fadvise64(Thread& thread, int descriptor, int64_t offset, int64_t length, int advice);
-Result sys_name_to_handle_at(Thread& thread);
 Result sys_readahead(Thread& thread, int descriptor);
 
 // lock_calls.cc

@@ -135,10 +135,6 @@ Result sys_fadvise64(Thread& thread, int descriptor, int64_t, int64_t length, in
   return length < 0 || advice < POSIX_FADV_NORMAL || advice > POSIX_FADV_NOREUSE ? -EINVAL : 0;
 }
 
-Result sys_name_to_handle_at(Thread&) {
-  return unsupported(EOPNOTSUPP, "system call name_to_handle_at");
-}
-
 Result sys_readahead(Thread& thread, int descriptor) {
   const OpenFile& file = open_file_at(thread, descriptor, EINVAL);
   if (!file.may_read()) return -EBADF;

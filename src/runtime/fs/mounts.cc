@@ -251,15 +251,25 @@ bool Mounts::is_at_or_above_mount(const Node& directory) const {
   return is_mount(directory) || std::any_of(mounted_.begin(), mounted_.end(), lies_below);
 }
 
-Ref<VolumeNode> Mounts::visible_directory(Inode inode) const {
+const Mounts::Mount* Mounts::holder_of(Inode directory) const {
   const auto holds = [&](const Ref<Node>& top) {
-    return VolumeNode::from(*top) && is_within(inode, top->key().inode);
+    return VolumeNode::from(*top) && is_within(directory, top->key().inode);
   };
   for (auto mount = mounted_.rbegin(); mount != mounted_.rend(); ++mount) {
-    if (holds(mount->root)) return VolumeNode::of(inode, mount->kind == Kind::kLogs);
+    if (holds(mount->root)) return &*mount;
     if (holds(mount->covered)) break;
   }
   return nullptr;
+}
+
+Ref<VolumeNode> Mounts::visible_directory(Inode inode) const {
+  const Mount* mount = holder_of(inode);
+  return mount ? VolumeNode::of(inode, mount->kind == Kind::kLogs) : nullptr;
+}
+
+int Mounts::id_of_holder(Inode directory) const {
+  const Mount* mount = holder_of(directory);
+  return mount ? id_of(*mount) : 0;
 }
 
 Ref<VolumeNode> Mounts::folder_over(const Node& file) const {

@@ -38,6 +38,10 @@ class Mounts {
   size_t still_planned() const { return planned_.size(); }
   // Null if no mount leads to it, or another hides it.
   Ref<VolumeNode> visible_directory(Inode inode) const;
+  // As in /proc/self/mountinfo, where the host's tree is 1.
+  int id_of(const Mount& mount) const { return 2 + static_cast<int>(&mount - mounted_.data()); }
+  // Of the innermost mount that holds the directory. Zero if none does.
+  int id_of_holder(Inode directory) const;
   // The scratch or logs folder that a host file shows through, or once did. Otherwise null.
   Ref<VolumeNode> folder_over(const Node& file) const;
   // Where the server sees a directory of the volume.
@@ -49,6 +53,7 @@ class Mounts {
  private:
   using Step = std::function<Ref<Node>(Node& directory, std::string_view name)>;
 
+  const Mount* holder_of(Inode directory) const;
   void order(Thread& thread);
   void mount(Thread& thread, Mount mount);
   Ref<Node> make_way(Thread& thread, std::string path) const;

@@ -192,10 +192,8 @@ Result sys_link(Thread& thread, Address from, Address to) {
 
 Result sys_linkat(Thread& thread, int from_directory, Address from, int to_directory, Address to,
                   int flags) {
-  if (flags & ~(AT_SYMLINK_FOLLOW | AT_EMPTY_PATH)) return -EINVAL;
-  const Lookup lookup{.last = flags & AT_SYMLINK_FOLLOW ? LastLink::kFollow : LastLink::kKeep,
-                      .may_be_empty = (flags & AT_EMPTY_PATH) != 0};
-  const Place source = resolve_existing(thread, from_directory, from, lookup);
+  const Place source =
+      resolve_existing(thread, from_directory, from, lookup_without_following(flags));
   const Place place = resolve_free_name(thread, to_directory, to, false);
   VolumeNode& directory = writable_directory(place);
   const bool needs_copying_up = !VolumeNode::from(*source.node) && is_writable(source);

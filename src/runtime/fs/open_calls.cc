@@ -5,6 +5,7 @@
 #include "runtime/fs/calls.h"
 #include "runtime/fs/directory_file.h"
 #include "runtime/fs/growth.h"
+#include "runtime/fs/handles.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
@@ -85,8 +86,8 @@ Ref<File> open_existing(Thread& thread, const Place& place, int flags) {
   return node->open(thread, status_flags(flags));
 }
 
-Result open_at(Thread& thread, int directory, Address path, int flags, uint32_t mode,
-               Lookup lookup) {
+// `find` takes a Lookup, and returns the Place.
+Result open_found(Thread& thread, int flags, uint32_t mode, Lookup lookup, const auto& find) {
   // A wait at a named pipe goes on with that pipe, whatever has become of its name.
   if (thread.call.file) {
     return install_file(thread, open_named_pipe(thread, {}, flags), (flags & O_CLOEXEC) != 0);
@@ -103,7 +104,7 @@ Result open_at(Thread& thread, int directory, Address path, int flags, uint32_t 
   lookup.creates_file = (flags & O_CREAT) != 0;
   lookup.wants_content = !(flags & O_PATH) && access_for(flags) == R_OK;
 
-  const Place place = resolve(thread, directory, path, lookup);
+  const Place place = find(lookup);
   if (!place.node && !(flags & O_CREAT)) return -ENOENT;
   if (place.node && is_exclusive) return -EEXIST;
   if ((flags & O_DIRECTORY) && !place.node->is_directory()) return -ENOTDIR;
@@ -114,6 +115,12 @@ Result open_at(Thread& thread, int directory, Address path, int flags, uint32_t 
   auto* regular = file->may_write() ? dynamic_cast<RegularFile*>(file.get()) : nullptr;
   if (regular) regular->count_as_writer();
   return install_file(thread, std::move(file), (flags & O_CLOEXEC) != 0);
+}
+
+Result open_at(Thread& thread, int directory, Address path, int flags, uint32_t mode,
+               const Lookup& lookup) {
+  return open_found(thread, flags, mode, lookup,
+                    [&](const Lookup& how) { return resolve(thread, directory, path, how); });
 }
 
 Ref<Node> enterable(const Thread& thread, Ref<Node> node) {
@@ -156,6 +163,14 @@ Result sys_openat2(Thread& thread, int directory, Address path, Address how, siz
   return open_at(thread, directory, path, flags, mode,
                  {.refuses_links = (restrictions & RESOLVE_NO_SYMLINKS) != 0,
                   .refuses_direct_links = (restrictions & RESOLVE_NO_MAGICLINKS) != 0});
+}
+
+Result sys_open_by_handle_at(Thread& thread, int mount, Address handle, int flags) {
+  return open_found(thread, flags, 0, {}, [&](const Lookup&) {
+    Place place{resolve_handle(thread, mount, handle)};
+    if (place.node->is_link() && !(flags & O_PATH)) fail(ELOOP);  // Before any other complaint.
+    return place;
+  });
 }
 
 Result sys_memfd_create(Thread& thread, Address name, uint32_t flags) {

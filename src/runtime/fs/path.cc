@@ -126,6 +126,12 @@ Lookup lookup_for(int flags, int also) {
           .may_be_empty = (flags & AT_EMPTY_PATH) != 0};
 }
 
+Lookup lookup_without_following(int flags) {
+  if (flags & ~(AT_SYMLINK_FOLLOW | AT_EMPTY_PATH)) fail(EINVAL);
+  return {.last = flags & AT_SYMLINK_FOLLOW ? LastLink::kFollow : LastLink::kKeep,
+          .may_be_empty = (flags & AT_EMPTY_PATH) != 0};
+}
+
 std::string Place::path() const {
   return node ? node->path() : join_path(directory->path(), name);
 }

@@ -30,6 +30,8 @@ struct Lookup {
 
 // From AT_SYMLINK_NOFOLLOW and AT_EMPTY_PATH. Flags other than these and `also` are EINVAL.
 Lookup lookup_for(int flags, int also = 0);
+// Likewise, from AT_SYMLINK_FOLLOW and AT_EMPTY_PATH.
+Lookup lookup_without_following(int flags);
 
 struct Place {
   Ref<Node> node;       // Null if only the last name is missing.

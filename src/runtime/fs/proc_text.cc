@@ -102,9 +102,8 @@ std::string describe_mounts(const Viewing&) {
 std::string describe_mounts_fully(const Viewing&) {
   std::string text = fmt::format("1 1 0:{} / / ro,nosuid,nodev - understudy host ro\n",
                                  static_cast<int>(Device::kHost));
-  int number = 1;
   for (const Mounts::Mount& mount : mounts().all()) {
-    text += fmt::format("{0} 1 0:{1} / {2} rw,nosuid,noatime - {3} {3} rw\n", ++number,
+    text += fmt::format("{0} 1 0:{1} / {2} rw,nosuid,noatime - {3} {3} rw\n", mounts().id_of(mount),
                         static_cast<int>(mount.root->key().device), escaped(mount.path),
                         type_of(mount));
   }

@@ -50,14 +50,18 @@ void VolumeNode::set_name(Ref<VolumeNode> directory, std::string_view name) {
   name_ = name;
 }
 
+void VolumeNode::assume_directory(Ref<VolumeNode> directory) {
+  if (name_.empty()) directory_ = std::move(directory);
+}
+
 Inode VolumeNode::directory() const {
   if (is_directory()) return inode_;
   return directory_ ? directory_->inode() : volume::kRootInode;
 }
 
 std::string VolumeNode::path() const {
-  if (!is_directory()) return join_path(directory_ ? directory_->path() : "/", name_);
-  return mounts().path_of(store().path_of(inode_).value_or(""));
+  if (is_directory()) return mounts().path_of(store().path_of(inode_).value_or(""));
+  return join_path(directory_ && !name_.empty() ? directory_->path() : "/", name_);
 }
 
 Ref<Node> VolumeNode::child(Thread& thread, std::string_view name, const Ahead& ahead) {

@@ -45,6 +45,9 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   Ref<VolumeNode> named(Inode inode, std::string_view name);
   // For path(). The volume itself knows only the paths of directories.
   void set_name(Ref<VolumeNode> directory, std::string_view name);
+  // For a file that was reached by its handle. Until it is found by a name, it counts as lying in
+  // `directory`, and its path is "/", as on Linux.
+  void assume_directory(Ref<VolumeNode> directory);
 
   // Only such a file, from O_TMPFILE, may be linked when it has no links.
   bool awaits_name() const { return awaits_name_; }

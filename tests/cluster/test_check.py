@@ -51,7 +51,8 @@ def test_a_server_that_listens_need_not_serve(work, verdict, words):
 
 def test_it_names_a_folder_that_an_nfs_server_cannot_export():
     code, output = check("--until-exit", "--", "/usr/bin/python3", "-c",
-                         "import ctypes; ctypes.CDLL(None).name_to_handle_at(-100, b'/usr', 0, 0, 0)")
+                         "from ctypes import CDLL\n"
+                         "CDLL(None).name_to_handle_at(-100, b'/usr', 0, 0, 0)")
     assert code == 0 and "refused a file handle for /usr," in output and "`data`" in output
 
 

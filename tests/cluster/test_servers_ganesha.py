@@ -60,7 +60,7 @@ def test_an_open_file_and_its_lock_survive(lab):
         earlier = chance.randrange(len(sent))
         assert holder.read(mine, earlier * BLOCK, BLOCK) == sent[earlier]
 
-    # After a refusal the library repeats its sequence number, and is sent the same answer for ever.
+    # A session that has been refused once stays refused, also by a bare server.
     def lock_as_another():
         rival = client()
         rival.lock(rival.open("/moved/file"))

@@ -90,3 +90,13 @@ The first cluster test had one rival that tried the lock over and over, and was 
 the holder had let go, and bare Ganesha did the same. Once refused, a libnfs 4.0 session stays refused, which fits a sequence
 number that is not advanced and a reply from Ganesha's cache. So the loop would have passed with the lock lost. Each attempt
 now comes from a new session, and the test ends by taking the freed lock.
+
+## What the tests catch
+
+| Removed | Fails |
+|---|---|
+| Keeping numbers in a copy | `Handles.OutlastAnImage`, and the image test in `test_file_handles.py` |
+| The time of birth and the key's randomness, together | That image test, and the test of a group that imports the same files again |
+
+The Ganesha test and those three passed 50 times in a row. That an upgrade keeps handles is shown only for the volume,
+since no earlier release can make one.

@@ -4,7 +4,7 @@
 // and the elements. An optional is a flag and the value; a variant is an index and the value.
 // A plain struct is its members in order. Any other class lists its state in
 //   void fields(auto& archive) { archive(first_, second_); }
-// A decoded ByteView borrows from the input.
+// A decoded ByteView borrows from the input. A member that its format gained later is a Since.
 //
 // SharedBytes and Pieces encode alike. Where there is a list for attachments, a large one leaves
 // only its count in the bytes, and travels in that list without being copied.
@@ -32,6 +32,21 @@ class DecodeError : public Error {
 };
 
 inline constexpr size_t kLeastAttachment = 4 * kKiB;
+
+// A coder that is given no version of its format takes every member.
+inline constexpr uint32_t kLatestVersion = UINT32_MAX;
+
+// A member that a format has from version N on. In an earlier one it takes no bytes and is read as
+// T{}, which must therefore mean what that version did.
+template <uint32_t N, class T>
+struct Since {
+  T value{};
+
+  void fields(auto& archive) {
+    if (archive.version() >= N) archive(value);
+  }
+  bool operator==(const Since&) const = default;
+};
 
 namespace codec_detail {
 
@@ -69,14 +84,17 @@ class CodingProgress {
 // Appends to a buffer.
 class Writer {
  public:
-  explicit Writer(Bytes& out, std::vector<Pieces>* attachments = nullptr)
-      : out_(out), attachments_(attachments) {}
+  explicit Writer(Bytes& out, std::vector<Pieces>* attachments = nullptr,
+                  uint32_t version = kLatestVersion)
+      : out_(out), attachments_(attachments), version_(version) {}
   Writer(Bytes& out, CodingProgress& progress) : out_(out), progress_(&progress) {}
 
   template <class... Values>
   void operator()(const Values&... values) {
     (put(values), ...);
   }
+
+  uint32_t version() const { return version_; }
 
  private:
   void put_number(uint64_t number) {
@@ -136,13 +154,15 @@ class Writer {
   Bytes& out_;
   std::vector<Pieces>* attachments_ = nullptr;
   CodingProgress* progress_ = nullptr;
+  uint32_t version_ = kLatestVersion;
 };
 
 // Throws DecodeError on malformed input, and allocates no more elements than the input has bytes.
 class Reader {
  public:
-  explicit Reader(ByteView in, std::span<const SharedBytes> attachments = {})
-      : in_(in), attachments_(attachments) {}
+  explicit Reader(ByteView in, std::span<const SharedBytes> attachments = {},
+                  uint32_t version = kLatestVersion)
+      : in_(in), attachments_(attachments), version_(version) {}
   Reader(ByteView in, CodingProgress& progress) : in_(in), progress_(&progress) {}
 
   template <class... Values>
@@ -159,6 +179,7 @@ class Reader {
 
   bool empty() const { return in_.empty() && attachments_.empty(); }
   ByteView rest() const { return in_; }
+  uint32_t version() const { return version_; }
 
  private:
   // Most numbers take one byte.
@@ -271,12 +292,13 @@ class Reader {
   ByteView in_;
   std::span<const SharedBytes> attachments_;
   CodingProgress* progress_ = nullptr;
+  uint32_t version_ = kLatestVersion;
 };
 
 template <class T>
-Bytes encode(const T& value) {
+Bytes encode(const T& value, uint32_t version = kLatestVersion) {
   Bytes out;
-  Writer{out}(value);
+  Writer{out, nullptr, version}(value);
   return out;
 }
 
@@ -289,8 +311,9 @@ inline void announce_last_field(Bytes& encoded, size_t size) {
 }
 
 template <class T>
-T decode(ByteView in, std::span<const SharedBytes> attachments = {}) {
-  Reader reader(in, attachments);
+T decode(ByteView in, std::span<const SharedBytes> attachments = {},
+         uint32_t version = kLatestVersion) {
+  Reader reader(in, attachments, version);
   T value = reader.read<T>();
   if (!reader.empty()) throw DecodeError("bytes are left over");
   return value;

@@ -189,8 +189,8 @@ class Replay {
 Position replay_log(const Path& state, const Path& scratch) {
   replica::refuse_old_state(state);
   volume::copy_as_stored(state / "volume", scratch / "volume");
-  const auto note =
-      decode<replica::CheckpointNote>(volume::read_committed(scratch / "volume")->note);
+  const auto note = replica::decode_note<replica::CheckpointNote>(
+      volume::read_committed(scratch / "volume")->note);
   std::filesystem::copy(state / "log", scratch / "log", std::filesystem::copy_options::recursive);
   try {
     LogTail tail(scratch / "log", note);

@@ -74,7 +74,7 @@ void JobCaller::dial(Slot slot) {
   const config::Node& node = group_.replicas.at(slot);
   links_.at(slot) =
       link::Dialer(hub_, node.address, {link::Purpose::kJob, group_.name, "exec", node.name},
-                   {.message = [slot, this](ByteView message) { hear(slot, message); },
+                   {.message = [slot, this](const link::Message& message) { hear(slot, message); },
                     .down = [slot, this](const std::string&) { follow(slot, std::nullopt); }});
 }
 
@@ -127,8 +127,8 @@ void JobCaller::take_signal() {
   give_up_at_ = send_at_ + kFarewell + (kills || status_ ? 0s : runtime::kJobGrace);
 }
 
-void JobCaller::hear(Slot slot, ByteView message) {
-  const auto said = decode<runtime::ToCaller>(message);
+void JobCaller::hear(Slot slot, const link::Message& message) {
+  const auto said = message.as<runtime::ToCaller>();
   if (const auto* serving = std::get_if<runtime::Serving>(&said))
     return follow(slot, serving->epoch);
   if (const auto& reply = std::get<runtime::FromJob>(said); reply.job == job_) take(reply);

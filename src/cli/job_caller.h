@@ -31,7 +31,7 @@ class JobCaller {
   void dial(Slot slot);
   void reread_configuration(Instant now);
   void take_signal();
-  void hear(Slot slot, ByteView message);
+  void hear(Slot slot, const link::Message& message);
   void follow(Slot slot, std::optional<Epoch> epoch);
   void take(const runtime::FromJob& reply);
   void read_input();

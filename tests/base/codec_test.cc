@@ -83,5 +83,26 @@ TEST(Codec, LargeRunsTravelAsAttachmentsWhereThereIsAList) {
   EXPECT_THROW(decode<Received>(bytes, arrived), DecodeError);
 }
 
+TEST(Codec, ALaterMemberIsUnknownToEarlierVersions) {
+  struct Before {
+    uint32_t first = 0;
+    std::string last;
+  };
+  struct After {
+    uint32_t first = 0;
+    Since<6, uint64_t> added;
+    std::string last;
+  };
+  const std::vector<After> sent = {{1, {300}, "z"}};
+  EXPECT_EQ(encode(sent, 5), encode(std::vector<Before>{{1, "z"}}));
+  EXPECT_EQ(encode(sent, 6), encode(sent));
+  for (const uint32_t version : {5, 6, 7}) {
+    const After heard = decode<std::vector<After>>(encode(sent, version), {}, version).at(0);
+    EXPECT_EQ(heard.added.value, version == 5 ? 0 : 300);
+    EXPECT_EQ(heard.last, "z");
+  }
+  EXPECT_THROW(decode<After>(encode(sent[0], 6), {}, 5), DecodeError);
+}
+
 }  // namespace
 }  // namespace understudy

@@ -9,7 +9,7 @@
 namespace understudy {
 
 template <class T>
-std::string layout_of();
+std::string layout_of(uint32_t version = kLatestVersion);
 
 namespace layout_detail {
 
@@ -22,9 +22,19 @@ concept HasFields = requires(T& object, Writer& writer) {
 struct Archive {
   template <class... Values>
   void operator()(const Values&...) {
-    (members.push_back(layout_of<Values>()), ...);
+    (add(std::type_identity<Values>()), ...);
   }
 
+  template <class T>
+  void add(std::type_identity<T>) {
+    members.push_back(layout_of<T>(version));
+  }
+  template <uint32_t N, class T>
+  void add(std::type_identity<Since<N, T>>) {
+    if (version >= N) add(std::type_identity<T>());
+  }
+
+  uint32_t version;
   std::vector<std::string> members;
 };
 
@@ -37,8 +47,8 @@ union Blank {
 };
 
 template <class T>
-std::string members_of() {
-  Archive archive;
+std::string members_of(uint32_t version) {
+  Archive archive{.version = version, .members = {}};
   Blank<T> blank;
   if constexpr (requires { blank.value.fields(archive); }) {
     blank.value.fields(archive);
@@ -51,17 +61,17 @@ std::string members_of() {
 }
 
 template <class... Choices>
-std::string choices_of(std::type_identity<std::variant<Choices...>>) {
-  return fmt::format("({})", fmt::join(std::array{layout_of<Choices>()...}, " | "));
+std::string choices_of(std::type_identity<std::variant<Choices...>>, uint32_t version) {
+  return fmt::format("({})", fmt::join(std::array{layout_of<Choices>(version)...}, " | "));
 }
 
 }  // namespace layout_detail
 
 template <class T>
-std::string layout_of() {
+std::string layout_of(uint32_t version) {
   using namespace codec_detail;
   if constexpr (std::is_enum_v<T>) {
-    return layout_of<std::underlying_type_t<T>>();
+    return layout_of<std::underlying_type_t<T>>(version);
   } else if constexpr (std::is_integral_v<T>) {
     return fmt::format("{}{}", std::is_signed_v<T> ? 'i' : 'u',
                        std::numeric_limits<T>::digits + std::is_signed_v<T>);
@@ -73,18 +83,18 @@ std::string layout_of() {
                        std::is_same_v<T, Pieces>) {
     return "bytes";
   } else if constexpr (kIsA<T, std::optional>) {
-    return layout_of<typename T::value_type>() + "?";
+    return layout_of<typename T::value_type>(version) + "?";
   } else if constexpr (kIsA<T, std::variant>) {
-    return layout_detail::choices_of(std::type_identity<T>());
+    return layout_detail::choices_of(std::type_identity<T>(), version);
   } else if constexpr (kIsA<T, std::pair>) {
-    return fmt::format("{{{} {}}}", layout_of<std::remove_const_t<typename T::first_type>>(),
-                       layout_of<typename T::second_type>());
+    return fmt::format("{{{} {}}}", layout_of<std::remove_const_t<typename T::first_type>>(version),
+                       layout_of<typename T::second_type>(version));
   } else if constexpr (kIsArray<T>) {
-    return fmt::format("{}*{}", layout_of<typename T::value_type>(), std::tuple_size_v<T>);
+    return fmt::format("{}*{}", layout_of<typename T::value_type>(version), std::tuple_size_v<T>);
   } else if constexpr (Container<T> && !layout_detail::HasFields<T>) {
-    return fmt::format("[{}]", layout_of<typename T::value_type>());
+    return fmt::format("[{}]", layout_of<typename T::value_type>(version));
   } else {
-    return layout_detail::members_of<T>();
+    return layout_detail::members_of<T>(version);
   }
 }
 

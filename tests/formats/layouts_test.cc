@@ -39,20 +39,26 @@ struct Format {
 
 using Formats = std::map<std::string, Format>;
 
+// As this build speaks it to a node of that version. Vote notes and transfers reach their link
+// already encoded, in the latest.
+Format link_format(uint32_t version) {
+  using namespace runtime;
+  return {version,
+          {{"hello", layout_of<link::Hello>(version)},
+           {"to-peer", layout_of<replica::PeerMessage>(version)},
+           {"vote-note", layout_of<replica::VoteNote>()},
+           {"to-replica", layout_of<link::ToReplica>(version)},
+           {"to-gateway", layout_of<link::ToGateway>(version)},
+           {"to-job", layout_of<ToJob>(version)},
+           {"to-caller", layout_of<ToCaller>(version)},
+           {"transfer-request", layout_of<volume::Request>()},
+           {"transfer-answer", layout_of<volume::Answer>()}}};
+}
+
 // All that these contain is covered too.
 Formats present_formats() {
   using namespace runtime;
-  return {{"link",
-           {link::kProtocolVersion,
-            {{"hello", layout_of<link::Hello>()},
-             {"to-peer", layout_of<replica::PeerMessage>()},
-             {"vote-note", layout_of<replica::VoteNote>()},
-             {"to-replica", layout_of<link::ToReplica>()},
-             {"to-gateway", layout_of<link::ToGateway>()},
-             {"to-job", layout_of<ToJob>()},
-             {"to-caller", layout_of<ToCaller>()},
-             {"transfer-request", layout_of<volume::Request>()},
-             {"transfer-answer", layout_of<volume::Answer>()}}}},
+  return {{"link", link_format(link::kProtocolVersion)},
           {"runtime",
            {kRuntimeVersion,
             {{"entry", layout_of<runtime::Entry>()},
@@ -131,6 +137,11 @@ TEST(Layouts, ThoseOfReleasedVersionsAreUnchanged) {
     EXPECT_THAT(find_breaks(released, read_listing(listing)), testing::IsEmpty())
         << "Raise the version of each of these formats. To see the changes: diff " << release << " "
         << listing;
+    if (const Format& old = released.at("link"); old.version >= link::kOldestProtocolVersion) {
+      EXPECT_THAT(find_breaks({{"link", old}}, {{"link", link_format(old.version)}}),
+                  testing::IsEmpty())
+          << "Links still speak the protocol of " << release << ". Make each new member a Since.";
+    }
     ++releases;
   }
   EXPECT_GT(releases, 0);
@@ -152,6 +163,16 @@ TEST(Layouts, FollowTheCodec) {
     std::variant<Position, FileTime> choice;
   };
   EXPECT_EQ(layout_of<Listed>(), "{i16 ns? [{bytes u1*2}] ({u64 u64} | {i64 u32})}");
+}
+
+TEST(Layouts, HaveOnlyTheMembersOfTheirVersion) {
+  struct Grown {
+    uint8_t first;
+    Since<6, std::string> later;
+  };
+  using Nested = std::vector<std::variant<bool, std::optional<Grown>>>;
+  EXPECT_EQ(layout_of<Nested>(5), "[(u1 | {u8}?)]");
+  EXPECT_EQ(layout_of<Nested>(6), "[(u1 | {u8 bytes}?)]");
 }
 
 }  // namespace

@@ -224,7 +224,7 @@ TEST_F(Links, APausedReaderHoldsTheSenderBackAndStaysUp) {
 TEST_F(Links, RefusalsSayWhy) {
   EXPECT_THAT(failure_of({Purpose::kPeerData, "group", "stranger", "b"}), HasSubstr("who are you"));
   EXPECT_THAT(failure_of({Purpose::kPeerData, "group", "a", "c"}), HasSubstr("is replica \"b\""));
-  EXPECT_THAT(failure_of({Purpose::kPeerData, "group", "a", "b", 99}), HasSubstr("and not 99"));
+  EXPECT_THAT(failure_of({Purpose::kPeerData, "group", "a", "b", 4}), HasSubstr("so not 4"));
   EXPECT_TRUE(accepted.empty());
   EXPECT_EQ(failure_of({Purpose::kAdmin, "group", "", "b", 99}), "");
 }

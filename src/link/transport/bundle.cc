@@ -25,9 +25,9 @@ size_t charge_for(const Draft& draft) {
 }  // namespace
 
 Bundle::Bundle(Hub& hub, Handlers handlers)
-    : hub_(hub),
-      handlers_(std::move(handlers)),
-      reassembly_(handlers_.message ? handlers_.message : [](const Message&) {}) {}
+    : hub_(hub), handlers_(std::move(handlers)), reassembly_([this](const Message& message) {
+        if (handlers_.message) handlers_.message(message.in_version(link_.version()));
+      }) {}
 
 Bundle::~Bundle() {
   hub_.switchboard().stop_dealing(*this);

@@ -67,7 +67,7 @@ class Bundle {
   void send(const Value& message) {
     if (!up()) return;
     if (!must_hold()) return note_sent(in_turn().write({}, {}, whole_header(), message));
-    held_.emplace_back().add(message);
+    held_.emplace_back().add(link_.version(), message);
     note_held();
   }
 

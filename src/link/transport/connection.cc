@@ -43,21 +43,23 @@ std::shared_ptr<Connection> Connection::dial(Switchboard& board, Endpoint addres
   return connection;
 }
 
-void Connection::answer(Switchboard& board, Endpoint caller, const Hello& hello, Wire::Handle wire,
+void Connection::answer(Switchboard& board, Endpoint caller, const Hello& hello,
+                        uint32_t newest_version, Wire::Handle wire,
                         const Listener::Accept& accept) {
   const auto connection = std::make_shared<Connection>(board, caller, hello.purpose);
-  const auto say = [&](const std::string& verdict) {
+  const auto say = [&](const auto&... verdict) {
     if (!connection->wire_) return;
-    connection->wire_->frames() = {};
-    connection->wire_->frames().write({}, {}, verdict);
+    connection->wire_->frames().frames().clear();
+    connection->wire_->frames().write({}, {}, verdict...);
     connection->wire_->queued();
   };
+  wire->frames().set_version(std::min(hello.version, newest_version));
   connection->attach(std::move(wire));
-  say("");
+  newest_version < hello.version ? say(std::string(), newest_version) : say(std::string());
   try {
     accept(hello, Link(connection));
   } catch (const Error& refusal) {
-    say(refusal.what());
+    say(std::string(refusal.what()));
   }
 }
 
@@ -67,6 +69,7 @@ void Connection::set_handlers(Handlers handlers) {
 
 void Connection::attach(Wire::Handle wire) {
   wire_ = std::move(wire);
+  version_ = wire_->frames().version();
   wire_->set_owner(*this);
   wire_->pause_reading(paused_);
   patience_ = patience_for(purpose_) + 2 * round_trip_of(wire_->fd());
@@ -94,7 +97,7 @@ void Connection::keys_changed() {
 void Connection::hear(const Message& message) {
   delivered_ = true;
   const std::shared_ptr<const Handlers> handlers = handlers_;
-  if (handlers->message) handlers->message(message);
+  if (handlers->message) handlers->message(message.in_version(version_));
 }
 
 void Connection::wire_ended(const std::string& reason) {

@@ -11,8 +11,8 @@ class Connection final : private Wire::Owner {
  public:
   static std::shared_ptr<Connection> dial(Switchboard& board, Endpoint address, Hello hello);
   // Offers the caller to `accept`, and tells it the verdict.
-  static void answer(Switchboard& board, Endpoint caller, const Hello& hello, Wire::Handle wire,
-                     const Listener::Accept& accept);
+  static void answer(Switchboard& board, Endpoint caller, const Hello& hello,
+                     uint32_t newest_version, Wire::Handle wire, const Listener::Accept& accept);
 
   Connection(Switchboard& board, Endpoint peer, Purpose purpose);
   ~Connection();
@@ -21,6 +21,7 @@ class Connection final : private Wire::Owner {
   // Null unless it is up.
   Wire* wire() const { return wire_.get(); }
   Endpoint peer() const { return peer_; }
+  uint32_t version() const { return version_; }
   const std::string& failure() const { return caller_ ? caller_->failure() : failure_; }
   bool refused() const { return caller_ && caller_->refused(); }
   void pause_reading(bool paused);
@@ -40,6 +41,7 @@ class Connection final : private Wire::Owner {
   std::shared_ptr<const Handlers> handlers_;
   std::optional<Caller> caller_;
   Wire::Handle wire_;
+  uint32_t version_ = kOldestProtocolVersion;  // Of the last wire.
   Alarm alarm_;
   std::string failure_;
 

@@ -24,8 +24,8 @@ struct Draft {
   std::vector<Pieces> attachments;
 
   template <class... Parts>
-  void add(const Parts&... parts) {
-    Writer{bytes, &attachments}(parts...);
+  void add(uint32_t version, const Parts&... parts) {
+    Writer{bytes, &attachments, version}(parts...);
   }
   size_t size() const;
 };
@@ -36,7 +36,7 @@ class FrameWriter {
   // Returns the size of the message.
   template <class... Parts>
   size_t write(ByteView rest, std::span<const Pieces> attachments, const Parts&... parts) {
-    draft_.add(parts...);
+    draft_.add(version_, parts...);
     return finish(rest, attachments);
   }
   void ping() { put_length(frame::kPing); }
@@ -45,6 +45,10 @@ class FrameWriter {
   Pieces& frames() { return frames_; }
   size_t size() const { return frames_.size(); }
 
+  // Of the protocol, for the parts that are written from now on.
+  void set_version(uint32_t version) { version_ = version; }
+  uint32_t version() const { return version_; }
+
  private:
   size_t finish(ByteView rest, std::span<const Pieces> attachments);
   void put_attachments(std::span<const Pieces> attachments);
@@ -52,6 +56,7 @@ class FrameWriter {
 
   Pieces frames_;
   Draft draft_;
+  uint32_t version_ = kLatestVersion;
 };
 
 // A message that owns its bytes.

@@ -6,7 +6,7 @@ namespace {
 constexpr size_t kMostBytes = 8 * kKiB;
 
 bool has_two_sessions(const Hello& hello) {
-  return hello.version == kProtocolVersion && carries_bulk(hello.purpose);
+  return hello.version >= kOldestProtocolVersion && carries_bulk(hello.purpose);
 }
 
 }  // namespace
@@ -44,7 +44,7 @@ void Greeting::hear(ByteView wire) {
   while (const size_t count = first_->decrypt(wire, frames_.room())) {
     frames_.filled(count);
     while (const std::optional<Message> message = frames_.next()) {
-      // A dialer of another version may go on, and must still hear why it is refused.
+      // A dialer that is too old may go on, and must still hear why it is refused.
       if (done_) return;
       dials_ ? hear_listener(*message) : hear_dialer(*message);
     }

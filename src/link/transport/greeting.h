@@ -3,7 +3,7 @@
 // They make a TLS session, and in it the dialer sends its Hello. OpenSSL does not let one thread
 // read a session while another writes it, so a link for bulk then makes a second session, for what
 // the dialer will send. That handshake travels in messages of the first session, which binds the
-// two. The listener's part of it follows an empty refusal, where another version puts a real one.
+// two. The listener's part of it follows an empty refusal, where an old version puts a real one.
 #pragma once
 
 #include "link/transport/frames.h"

@@ -79,8 +79,19 @@ void Handshake::check(Instant now) {
 }
 
 void Handshake::hear(const Message& message) {
-  const auto refusal = message.as<std::string>();
-  refusal.empty() ? succeed() : fail({Kind::kRefusal, Refused(refusal).what()});
+  Reader verdict(message);
+  const auto refusal = verdict.read<std::string>();
+  if (!refusal.empty()) return fail({Kind::kRefusal, Refused(refusal).what()});
+  const Hello& hello = greeting_.hello();
+  const uint32_t version = verdict.empty() ? hello.version : decode<uint32_t>(verdict.rest());
+  if (version > hello.version) throw DecodeError("it chose a protocol that was not offered");
+  if (!can_speak(version, hello.purpose)) {
+    return fail({Kind::kRefusal,
+                 fmt::format("it speaks protocol {}, and this node none before {}: upgrade it",
+                             version, kOldestProtocolVersion)});
+  }
+  wire_->frames().set_version(version);
+  succeed();
 }
 
 void Handshake::wire_ended(const std::string& reason) {

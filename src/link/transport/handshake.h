@@ -1,5 +1,6 @@
 // Takes a connected socket through its Greeting, within a time limit. A dialer then waits for the
-// listener's verdict: a reason for refusal, empty if there is none.
+// listener's verdict: a reason for refusal, empty if there is none. The version that the link will
+// speak follows it, if that is lower than the dialer's.
 #pragma once
 
 #include "link/transport/wire.h"

@@ -8,9 +8,11 @@
 
 namespace understudy::link {
 
-// Raise it with any change to a message that crosses a link. Administration is JSON and is let
-// through between versions, so that `status` and `switchover` work during an upgrade.
+// Raise it with any change to a message that crosses a link, and make the new member a Since.
 inline constexpr uint32_t kProtocolVersion = 5;
+// A link speaks the lower of its ends' versions, down to this one. Administration is JSON and is
+// let through below it too, so that `status` and `switchover` work during any upgrade.
+inline constexpr uint32_t kOldestProtocolVersion = 5;
 
 enum class Purpose : uint8_t {
   kPeerControl,
@@ -26,6 +28,10 @@ enum class Purpose : uint8_t {
 
 inline bool is_control(Purpose purpose) {
   return purpose == Purpose::kPeerControl || purpose == Purpose::kGatewayControl;
+}
+
+inline bool can_speak(uint32_t version, Purpose purpose) {
+  return version >= kOldestProtocolVersion || purpose == Purpose::kAdmin;
 }
 
 // Only these may use lanes.
@@ -46,7 +52,7 @@ struct Hello {
   std::string group;  // Empty when the receiver is a gateway.
   std::string sender;
   std::string receiver;
-  uint32_t version = kProtocolVersion;
+  uint32_t version = kProtocolVersion;  // The newest that the sender speaks.
 };
 
 }  // namespace understudy::link

@@ -40,6 +40,10 @@ Endpoint Link::peer() const {
   return connection_ ? connection_->peer() : Endpoint();
 }
 
+uint32_t Link::version() const {
+  return connection_ ? connection_->version() : kOldestProtocolVersion;
+}
+
 std::string Link::failure() const {
   return connection_ ? connection_->failure() : "";
 }

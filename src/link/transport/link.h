@@ -71,6 +71,8 @@ class Link {
   void set_handlers(Handlers handlers);
   bool up() const;
   Endpoint peer() const;
+  // The version of the protocol that both ends speak. It may differ each time the link is up.
+  uint32_t version() const;
   // Why it is not up, in words. Empty until it, or an attempt to dial, has failed.
   std::string failure() const;
 
@@ -128,13 +130,15 @@ class Dialer : public Link {
   bool refused() const;
 };
 
-// Only callers that hold the key, speak this version and ask for this `group` and `name` reach
-// `accept`. It sets the link's handlers and keeps it, or throws an Error that the caller is shown.
+// Only callers that hold the key, share a version with it and ask for this `group` and `name`
+// reach `accept`. It sets the link's handlers and keeps it, or throws an Error that the caller is
+// shown.
 class Listener {
  public:
   using Accept = std::function<void(const Hello& hello, Link link)>;
 
-  Listener(Hub& hub, Endpoint address, std::string group, std::string name, Accept accept);
+  Listener(Hub& hub, Endpoint address, std::string group, std::string name, Accept accept,
+           uint32_t newest_version = kProtocolVersion);
   ~Listener();
 
   // With the chosen port, if port 0 was asked for.

@@ -42,11 +42,13 @@ Fd listen_on(Endpoint endpoint) {
 
 class Listener::Door {
  public:
-  Door(Switchboard& board, Endpoint address, std::string group, std::string name, Accept accept)
+  Door(Switchboard& board, Endpoint address, std::string group, std::string name, Accept accept,
+       uint32_t newest_version)
       : board_(board),
         group_(std::move(group)),
         name_(std::move(name)),
         accept_(std::move(accept)),
+        newest_version_(newest_version),
         socket_(listen_on(address)),
         spare_(open_file("/dev/null", O_RDONLY)) {
     board_.loop().watch(socket_.get(), EPOLLIN, [this](uint32_t) {
@@ -84,8 +86,8 @@ class Listener::Door {
     stranger->handshake.emplace(
         board_, std::move(socket), kHandshakePatience,
         Handshake::Ends{[this, stranger](const Hello& hello, Wire::Handle wire) {
-                          Connection::answer(board_, dismiss(stranger), hello, std::move(wire),
-                                             std::bind_front(&Door::admit, this));
+                          Connection::answer(board_, dismiss(stranger), hello, newest_version_,
+                                             std::move(wire), std::bind_front(&Door::admit, this));
                         },
                         [this, stranger](const Handshake::Failure& failure) {
                           const Ipv4 address = dismiss(stranger).address;
@@ -120,11 +122,11 @@ class Listener::Door {
   }
 
   void admit(const Hello& hello, Link link) {
-    if (hello.version != kProtocolVersion && hello.purpose != Purpose::kAdmin) {
+    if (!can_speak(hello.version, hello.purpose)) {
       throw Error(
-          "it runs Understudy {}, which speaks protocol {} and not {}: run releases with "
-          "one protocol on all nodes",
-          UNDERSTUDY_VERSION, kProtocolVersion, hello.version);
+          "it runs Understudy {}, which speaks no protocol before {}, so not {}: upgrade the "
+          "node that calls",
+          UNDERSTUDY_VERSION, kOldestProtocolVersion, hello.version);
     }
     if (hello.group != group_ || hello.receiver != name_) {
       throw Error("it is {} \"{}\"{}: use the same configuration on all nodes",
@@ -146,15 +148,17 @@ class Listener::Door {
   const std::string group_;
   const std::string name_;
   const Accept accept_;
+  const uint32_t newest_version_;
   const Fd socket_;
   Fd spare_;
   std::list<Stranger> strangers_;  // Oldest first.
   std::set<Ipv4> named_;
 };
 
-Listener::Listener(Hub& hub, Endpoint address, std::string group, std::string name, Accept accept)
+Listener::Listener(Hub& hub, Endpoint address, std::string group, std::string name, Accept accept,
+                   uint32_t newest_version)
     : door_(std::make_unique<Door>(hub.switchboard(), address, std::move(group), std::move(name),
-                                   std::move(accept))) {}
+                                   std::move(accept), newest_version)) {}
 
 Listener::~Listener() = default;
 

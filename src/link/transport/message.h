@@ -13,11 +13,14 @@ struct Message {
   ByteView bytes;
   // The large SharedBytes and Pieces that were sent. Each is the front of a Buffer of its own.
   std::span<const SharedBytes> attachments;
+  uint32_t version = kLatestVersion;  // Its link's.
 
   template <class T>
   T as() const {
-    return decode<T>(bytes, attachments);
+    return decode<T>(bytes, attachments, version);
   }
+
+  Message in_version(uint32_t spoken) const { return {bytes, attachments, spoken}; }
 
   size_t size() const {
     size_t size = bytes.size();

@@ -91,7 +91,7 @@ bool may_have_released(const GroupView& group, const LogSurvey& survey, Claim cl
 std::vector<DigestAt> unlogged_output(const GroupView& group, const LogSurvey& survey,
                                       const Claims& own) {
   const log::Node& node = group.node;
-  std::vector<Claim> claims = decode<VoteNote>(node.vote_note()).claims;
+  std::vector<Claim> claims = decode_note<VoteNote>(node.vote_note()).claims;
   std::ranges::copy(own.all(), std::back_inserter(claims));
   std::vector<DigestAt> digests;
   for (const Claim claim : claims) {

@@ -29,7 +29,7 @@ OutputGate::OutputGate(const GroupView& group, const LogSurvey& survey, Effects&
       epoch_(group.node.epoch()),
       must_confirm_(group.node.last().index),
       logged_at_(now) {
-  for (const VoteNote& note : {own, decode<VoteNote>(group.node.vote_note())}) {
+  for (const VoteNote& note : {own, decode_note<VoteNote>(group.node.vote_note())}) {
     fence_.add(note.leases, now);
     claims_.insert(claims_.end(), note.claims.begin(), note.claims.end());
   }

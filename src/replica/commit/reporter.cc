@@ -14,7 +14,7 @@ constexpr Index kMostUncommitted = 64;
 
 StoredNote stored_note(const log::Recovered& recovered) {
   if (recovered.note.empty()) return {};
-  auto stored = decode<StoredNote>(recovered.note);
+  auto stored = decode_note<StoredNote>(recovered.note);
   return stored.group == recovered.promise.group ? std::move(stored) : StoredNote();
 }
 

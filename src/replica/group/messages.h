@@ -54,6 +54,13 @@ struct CheckpointNote {
   }
 };
 
+// Notes pass between releases whole, as bytes. A later one may add members at the end, whose
+// absence must be safe, and this one skips them.
+template <class Note>
+Note decode_note(ByteView bytes) {
+  return Reader(bytes).read<Note>();
+}
+
 // Of a group's first checkpoint, which holds only files.
 inline CheckpointNote founding_note(GroupId group) {
   return {.group = group, .base = {.position = {0, 1}, .chain = group}};

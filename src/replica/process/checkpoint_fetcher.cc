@@ -56,7 +56,7 @@ void CheckpointFetcher::start(std::string purpose, Job job) {
           } else {
             sink_ = std::make_unique<volume::Sink>(volume_);
           }
-          note = decode<CheckpointNote>(job(stop).note);
+          note = decode_note<CheckpointNote>(job(stop).note);
         } catch (const std::exception& error) {
           report_error("cannot {}: {}", purpose, error.what());
           if (dynamic_cast<const SystemError*>(&error) != nullptr) sink_.reset();

@@ -9,8 +9,8 @@ void JobLinks::accept(link::Link link) {
   const uint64_t number = ++next_caller_;
   link.set_handlers({
       .message =
-          [number, this](ByteView bytes) {
-            auto message = decode<runtime::ToJob>(bytes);
+          [number, this](const link::Message& received) {
+            auto message = received.as<runtime::ToJob>();
             callers_.at(number).job = message.job;
             core_.requests().tell_job(std::move(message));
           },

@@ -60,7 +60,7 @@ void StateFolder::claim_for(const std::string& group) const {
 std::optional<CheckpointNote> StateFolder::checkpoint() const {
   try {
     const std::optional<volume::Committed> committed = volume::read_committed(volume());
-    if (committed) return decode<CheckpointNote>(committed->note);
+    if (committed) return decode_note<CheckpointNote>(committed->note);
   } catch (const volume::Damaged& damage) {
     report_error("{}", damage.what());
   }

@@ -28,6 +28,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [link-security](link-security.md) | Who may talk to a node? |
 | [logged-deaths](logged-deaths.md) | How does the group get past an entry that kills every runtime? |
 | [versions](versions.md) | How is everything encoded, and what does an upgrade take? |
+| [pinned-runtime](pinned-runtime.md) | How could an upgrade keep connections? |
 | **TCP and the gateway** | |
 | [own-tcp-stack](own-tcp-stack.md) | Why not the kernel's TCP, or lwIP? |
 | [tcp-takeover](tcp-takeover.md) | What is logged, so that a takeover waits for no timer? |

@@ -68,6 +68,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [views](views.md) | How are a running group's files shown, and what hides the host's copy? |
 | [whole-backups](whole-backups.md) | How does whatever the volume accepts come back whole? |
 | [upgrade](upgrade.md) | How do 0.2.0's folders open whole, with none of its log or links in our code? |
+| [file-handles](file-handles.md) | What names a file for an NFS server, through renames and restores? |
+| [pinned-runtime](pinned-runtime.md) | How does a running server outlive an upgrade? |
 | **Measuring** | |
 | [lab](lab.md) | How does one machine fake a cluster's faults? |
 | [load-generator](load-generator.md) | What counts as a pause, and as a right reply? |
@@ -90,6 +92,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [sources](sources.md) | Where did the code depart from the RFCs and its libraries' manuals? |
 | [manual-pages](manual-pages.md) | Where did the served calls differ from Linux's? |
 | [structure](structure.md) | How are the folders layered, and what was written twice? |
+| [seams](seams.md) | Where does work on overload, checkpoints, health and gateways go? |
 | **Bugs** | |
 | [bugs](bugs/README.md) | What went wrong after 0.3.0, one file for each? |
 | [leads](leads.md) | What is suspected, or left over from a fix, and untried? |

@@ -49,11 +49,12 @@ class Load:
         self._result = Path(self._folder.name) / "result.json"
         # A bare diod's backlog is 5.
         window = 4 if lab.bare and server.protocol == "9p" else 64
-        options = {"seconds": 0, "interval": 0.2, "connect_window": window, **options}
+        options = {"seconds": 0, "interval": 0.2, "connect_window": window,
+                   "export": server.data, **server.access, **options}
         command: list[Word] = [
             GENERATOR, server.protocol,
             *(targets or [f"{address}:{server.port}" for address in lab.addresses]),
-            *flags(export=server.data, result=self._result, json_progress=True, **options)]
+            *flags(result=self._result, json_progress=True, **options)]
         self.process = lab.spawn(*command, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                                  text=True, start_new_session=True)
         self._reader = threading.Thread(target=self._read_progress, daemon=True)

@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import random
-import shutil
-import subprocess
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -13,39 +11,14 @@ from impacket import nmb, nt_errors, smb3, smb3structs  # type: ignore[import]
 from impacket.smbconnection import SMBConnection  # type: ignore[import]
 
 from .lab import Lab, wait_for
+from .shares import PASSWORD, USER, samba
 
 BLOCK = 4096
-USER, PASSWORD = "www-data", "understudy"
-CONFIGURATION = """
-[global]
-server role = standalone server
-server min protocol = SMB3_00
-smb ports = 445
-log file = /var/log/samba/log.%m
-logging = file
-load printers = no
-disable spoolss = yes
-private dir = {folder}/state
-state directory = {folder}/state
-cache directory = {folder}/state
-[share]
-path = {folder}/share
-read only = no
-"""
 
 
 def prepare(folder: Path) -> dict[str, Any]:
     """Sets up a share and its user in an empty folder. Returns the arguments for Lab.up."""
-    folder.chmod(0o755)
-    state, share, configuration = folder / "state", folder / "share", folder / "smb.conf"
-    state.mkdir()
-    share.mkdir()
-    shutil.chown(share, USER)
-    configuration.write_text(CONFIGURATION.format(folder=folder))
-    subprocess.run(["smbpasswd", "-c", str(configuration), "-s", "-a", USER], check=True,
-                   input=f"{PASSWORD}\n{PASSWORD}\n", text=True, capture_output=True)
-    return {"server": ["/usr/sbin/smbd", "--foreground", "--no-process-group", "-s", configuration],
-            "data": [share, state]}
+    return {"server": samba(folder, "").command, "data": [folder / "share", folder / "state"]}
 
 
 def smbclient(script: str) -> list[str]:

@@ -26,6 +26,7 @@ def temporary_lab(make_server: Callable[[Path], Server], program: Path = UNDERST
     """
     parent = "/dev/shm" if in_memory else os.environ.get("TMPDIR", "/var/tmp")
     with tempfile.TemporaryDirectory(prefix="understudy-", dir=parent) as folder:
+        os.chmod(folder, 0o711)
         server = make_server(Path(folder) / "data")
         server.data.mkdir(exist_ok=True)
         with Lab(Path(folder) / "lab", program) as lab:

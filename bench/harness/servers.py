@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 
@@ -13,6 +13,7 @@ class Server:
     port: int
     protocol: str  # What the load generator speaks to it.
     data: Path
+    access: dict[str, str] = field(default_factory=dict)  # More options for the generator.
 
 
 def diod(data: Path, program: str = "diod") -> Server:

@@ -30,7 +30,14 @@ void Cell::on_accepted() {
 void Cell::on_opened() {
   ++tally_.connected;
   if (std::exchange(prepared_, true)) return;
-  for (size_t i = 0; i < plan_.connect_window; ++i) connect_next();
+  if (workload_.arrival_time == 0ns) {
+    for (size_t i = 0; i < plan_.connect_window; ++i) connect_next();
+    return;
+  }
+  const Duration gap = workload_.arrival_time / std::ssize(clients_);
+  for (Instant due = Clock::now(); next_to_connect_ < clients_.size(); due += gap) {
+    shift_.wake_at(due, *clients_[next_to_connect_++]);
+  }
 }
 
 void Cell::begin_traffic() {

@@ -31,6 +31,10 @@ const Workload& Client::workload() const {
   return cell_.workload();
 }
 
+uint64_t Client::identity() const {
+  return key_of({std::hash<std::string>()(cell_.plan().name), index_});
+}
+
 void Client::connect() {
   stage_ = Stage::kOpening;
   socket_.reset(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -90,6 +94,7 @@ void Client::schedule_arrival() {
 
 void Client::on_timer() {
   if (lost()) return;
+  if (stage_ == Stage::kNew) return connect();
   if (std::exchange(resting_, false)) {
     reading_since_ = Clock::now();
     update_interest();
@@ -194,6 +199,7 @@ void Client::rest_after_reading(Instant now) {
 size_t Client::deliver_replies(ByteView input, Instant now) {
   size_t used = 0;
   for (Frame frame; (frame = find_frame(input.subspan(used))).size != 0; used += frame.size) {
+    if (!frame.awaited) continue;
     reply_ = input.subspan(used, frame.size);
     const auto found = std::find_if(waiters_.begin(), waiters_.end(),
                                     [&](const Waiter& waiter) { return waiter.tag == frame.tag; });

@@ -31,6 +31,21 @@ class Client {
  public:
   enum class Stage : uint8_t { kNew, kOpening, kOpen, kVerifying, kVerified, kLost };
 
+  struct Frame {
+    size_t size = 0;  // Zero while incomplete.
+    uint16_t tag = 0;
+    bool awaited = true;  // If not, the protocol has dealt with it.
+  };
+
+  // The reply is valid until the coroutine next waits.
+  struct NextReply : std::suspend_always {
+    Client* client;
+    uint16_t tag;
+
+    void await_suspend(std::coroutine_handle<> waiter) const { client->enqueue(tag, waiter); }
+    ByteView await_resume() const { return client->reply_; }
+  };
+
   Client(Cell& cell, size_t index);
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
@@ -52,30 +67,7 @@ class Client {
   void note_stall();
   void forget_pauses() { record_.worst_pause = {}; }
   ClientRecord record() const;
-
- protected:
-  struct Frame {
-    size_t size = 0;  // Zero while incomplete.
-    uint16_t tag = 0;
-  };
-
-  // The reply is valid until the coroutine next waits.
-  struct NextReply : std::suspend_always {
-    Client* client;
-    uint16_t tag;
-
-    void await_suspend(std::coroutine_handle<> waiter) const { client->enqueue(tag, waiter); }
-    ByteView await_resume() const { return client->reply_; }
-  };
-
-  virtual Frame find_frame(ByteView input) const = 0;
-  // Sets up the state that must outlive a crash. The cell's first client finishes this before any
-  // other starts.
-  virtual Task open() = 0;
-  virtual bool may_operate() const { return true; }
-  virtual Task operate() = 0;
-  // Shows, once the traffic has ended, that the connection and its state are still there.
-  virtual Task verify() = 0;
+  virtual void keep_alive(Instant /*now*/) {}
 
   // Append requests here.
   Bytes& output();
@@ -87,6 +79,19 @@ class Client {
   const Workload& workload() const;
   const ClientPlan& plan() const { return plan_; }
   size_t index() const { return index_; }
+  // Differs from that of every other client, also of another run.
+  uint64_t identity() const;
+
+ protected:
+  virtual Frame find_frame(ByteView input) = 0;
+  // Sets up the state that must outlive a crash. The cell's first client finishes this before any
+  // other starts.
+  virtual Task open() = 0;
+  virtual bool may_operate() const { return true; }
+  virtual Task operate() = 0;
+  // Shows, once the traffic has ended, that the connection and its state are still there.
+  virtual Task verify() = 0;
+
   Random& random() { return random_; }
 
  private:

@@ -1,4 +1,4 @@
-// understudy-load: seeded, uneven traffic for diod or Redis, with every reply checked.
+// understudy-load: seeded, uneven traffic for a file server or Redis, with every reply checked.
 #include <fcntl.h>
 
 #include <CLI/CLI.hpp>
@@ -15,6 +15,19 @@ namespace {
 constexpr int kFailedChecks = 1;
 constexpr int kCouldNotRun = 2;
 
+struct Protocol {
+  uint16_t port;
+  CellMaker make_cell;
+};
+
+const std::map<std::string, Protocol>& protocols() {
+  static const std::map<std::string, Protocol> kProtocols{{"9p", {564, make_ninep_cell}},
+                                                          {"smb", {445, make_smb_cell}},
+                                                          {"nfs", {2049, make_nfs_cell}},
+                                                          {"redis", {6379, make_redis_cell}}};
+  return kProtocols;
+}
+
 struct Options {
   std::string protocol;
   std::vector<std::string> targets;
@@ -25,6 +38,7 @@ struct Options {
   std::optional<double> download_mb;
   std::optional<double> read_back;
   std::optional<int> depth;
+  double arrive_over = 0;
   double seconds = 10;
   double warm_up = 1;
   double interval = 1;
@@ -39,10 +53,14 @@ void add_options(CLI::App& app, Options& options, Workload& workload) {
   const CLI::Range count(1, 10'000'000);
   const CLI::Range amount(0., 1e9);
   app.option_defaults()->always_capture_default();
-  app.add_option("protocol", options.protocol)->required()->check(CLI::IsMember({"9p", "redis"}));
+  app.add_option("protocol", options.protocol)->required()->check(CLI::IsMember(protocols()));
   app.add_option("target", options.targets,
                  "ADDRESS[:PORT][=WEIGHT] (default: $UNDERSTUDY_ADDRESSES, as in `lab exec`)");
-  app.add_option("--export", workload.export_path, "The folder that diod exports");
+  app.add_option("--export", workload.export_path,
+                 "The exported folder, or the name of the SMB share");
+  app.add_option("--user", workload.user, "For SMB");
+  app.add_option("--password", workload.password, "For SMB");
+  app.add_flag("--sign", workload.sign, "Sign each SMB request, and check each reply's signature");
   app.add_option("--preset", options.preset, "The traffic for each target")
       ->check(CLI::IsMember(presets()));
   app.add_option("--connections", options.connections, "In all; the preset's rates scale with it")
@@ -62,6 +80,9 @@ void add_options(CLI::App& app, Options& options, Workload& workload) {
   app.add_option("--threads", workload.threads)->check(CLI::Range(1, 256));
   app.add_option("--connect-window", workload.connect_window, "Connects under way to each target")
       ->check(count);
+  app.add_option("--arrive-over", options.arrive_over,
+                 "Seconds in which to connect, with no window")
+      ->check(amount);
   app.add_option("--seconds", options.seconds, "To measure; 0 is until SIGINT or SIGTERM")
       ->check(amount);
   app.add_option("--warm-up", options.warm_up, "Seconds of traffic before that")->check(amount);
@@ -97,7 +118,7 @@ std::vector<Target> choose_targets(const Options& options) {
   std::vector<Target> targets;
   targets.reserve(texts.size());
   for (const std::string& text : texts) {
-    targets.push_back(parse_target(text, options.protocol == "9p" ? 564 : 6379));
+    targets.push_back(parse_target(text, protocols().at(options.protocol).port));
   }
   return targets;
 }
@@ -132,12 +153,13 @@ Duration from_seconds(double seconds) {
 }
 
 int generate(const Options& options, Workload& workload) {
-  if (options.protocol == "9p" && workload.export_path.empty()) {
-    throw Error("9p needs --export, with the absolute path that diod exports");
+  if (options.protocol != "redis" && workload.export_path.empty()) {
+    throw Error("{} needs --export, with the folder or the share to use", options.protocol);
   }
   workload.targets = choose_targets(options);
   workload.traffic = choose_traffic(options, workload.targets.size());
   workload.source = parse_address(options.source);
+  workload.arrival_time = from_seconds(options.arrive_over);
   workload.run_name = fmt::format("load-{:08x}", std::random_device()());
   reserve_descriptors(workload);
   const Fd result_file = options.result_file.empty()
@@ -151,7 +173,7 @@ int generate(const Options& options, Workload& workload) {
     fmt::print("{}", options.json_progress ? row.dump() + "\n" : describe_interval(row));
     fflush(stdout);
   };
-  const CellMaker make_cell = options.protocol == "9p" ? make_ninep_cell : make_redis_cell;
+  const CellMaker make_cell = protocols().at(options.protocol).make_cell;
   const Json result = Run(workload, make_cell, schedule, show).execute();
 
   if (result_file) {
@@ -167,7 +189,7 @@ int generate(const Options& options, Workload& workload) {
 
 int main(int argc, char** argv) {
   using namespace understudy;
-  CLI::App app("Seeded, uneven traffic for diod or Redis, with every reply checked.",
+  CLI::App app("Seeded, uneven traffic for a file server or Redis, with every reply checked.",
                "understudy-load");
   load::Options options;
   load::Workload workload;

@@ -1,9 +1,7 @@
 // The part of 9P2000.L's encoding that the generator needs.
 #pragma once
 
-#include <cstring>
-
-#include "load/model.h"
+#include "load/wire.h"
 
 namespace understudy::load::ninep {
 
@@ -17,7 +15,9 @@ enum class Type : uint8_t {
   kError = 6,
   kOpen = 12,
   kCreate = 14,
+  kRename = 20,
   kGetAttributes = 24,
+  kList = 40,
   kLock = 52,
   kMakeFolder = 72,
   kVersion = 100,
@@ -32,62 +32,34 @@ enum class Type : uint8_t {
 enum class LockType : uint8_t { kExclusive = 1, kUnlock = 2 };
 enum class LockStatus : uint8_t { kGranted = 0, kBlocked = 1 };
 
-template <class Number>
-requires std::is_integral_v<Number> || std::is_enum_v<Number>
-void put(Bytes& out, Number number) {
-  append(out, {reinterpret_cast<const uint8_t*>(&number), sizeof number});
-}
+using load::put;
 
 inline void put(Bytes& out, std::string_view text) {
   put(out, static_cast<uint16_t>(text.size()));
   append(out, bytes_of(text));
 }
 
-inline void put(Bytes& out, const Content& content) {
-  content.append_to(out);
-}
-
-template <class... Fields>
-void put_request(Bytes& out, Type type, uint16_t tag, const Fields&... fields) {
+template <class... Values>
+void put_request(Bytes& out, Type type, uint16_t tag, const Values&... values) {
   const size_t start = out.size();
   put(out, uint32_t{0});
   put(out, type);
   put(out, tag);
-  (put(out, fields), ...);
+  (put(out, values), ...);
   const auto size = static_cast<uint32_t>(out.size() - start);
   std::memcpy(out.data() + start, &size, sizeof size);
 }
 
-class Fields {
- public:
-  explicit Fields(ByteView bytes) : bytes_(bytes) {}
+// Takes a qid.
+inline uint64_t take_inode(Fields& fields) {
+  fields.take_bytes(5);
+  return fields.take<uint64_t>();
+}
 
-  ByteView take_bytes(size_t size) {
-    expect(size <= bytes_.size(), "a reply is too short");
-    return std::exchange(bytes_, bytes_.subspan(size)).first(size);
-  }
-
-  template <class Number>
-  Number take() {
-    Number number;
-    std::memcpy(&number, take_bytes(sizeof number).data(), sizeof number);
-    return number;
-  }
-
-  // Takes a qid.
-  uint64_t take_inode() {
-    take_bytes(5);
-    return take<uint64_t>();
-  }
-
-  uint64_t take_nanoseconds() {
-    const auto seconds = take<uint64_t>();
-    return seconds * 1'000'000'000 + take<uint64_t>();
-  }
-
- private:
-  ByteView bytes_;
-};
+inline uint64_t take_nanoseconds(Fields& fields) {
+  const auto seconds = fields.take<uint64_t>();
+  return seconds * 1'000'000'000 + fields.take<uint64_t>();
+}
 
 // The fields after the header, unless it is an error or answers another kind of request.
 inline Fields open_reply(ByteView reply, Type request) {

@@ -40,7 +40,7 @@ class Session : public Client {
   Task deliver(std::string_view verb, std::string key, Content value, int64_t expected);
 
  private:
-  Frame find_frame(ByteView input) const override { return {reply_size(input)}; }
+  Frame find_frame(ByteView input) override { return {reply_size(input)}; }
 
   const std::string& prefix_;
 };

@@ -47,7 +47,9 @@ void Run::collect(Phase phase) {
   busy_clients_ = 0;
   for_each_cell([&](Cell& cell) {
     size_t busy = 0;
+    const Instant now = Clock::now();
     for (const auto& client : cell.clients()) {
+      if (phase < Phase::kDraining) client->keep_alive(now);
       if (!client->busy()) continue;
       client->note_stall();
       ++busy;

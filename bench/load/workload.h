@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/endpoint.h"
+#include "base/time.h"
 
 namespace understudy::load {
 
@@ -46,9 +47,13 @@ struct Workload {
   uint64_t seed = 1;
   int threads = 2;
   int connect_window = 4;
-  Ipv4 source = 0;  // Zero leaves it to the kernel.
+  Duration arrival_time{};  // If set, clients connect evenly over this time, with no window.
+  Ipv4 source = 0;          // Zero leaves it to the kernel.
   int wait_replicas = 0;
   std::string export_path;
+  std::string user;  // For SMB, as are the next two.
+  std::string password;
+  bool sign = false;
   std::string run_name;  // Keeps this run's files and keys apart from any other's.
 };
 

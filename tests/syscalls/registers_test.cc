@@ -320,6 +320,23 @@ TEST(Registers, AJumpIntoAPatchedSiteStillWorks) {
   }
 }
 
+// As Go reads the clock. `site` is set to where the call's instruction lies.
+[[gnu::noinline]] int64_t ask_pid_after_long_move(const uint8_t*& site) {
+  int64_t result = 0;
+  asm volatile("lea 1f(%%rip), %1; movq $39, %%rax; 1: syscall"
+               : "=&a"(result), "=&r"(site)
+               :
+               : "rcx", "r11", "memory");
+  return result;
+}
+
+TEST(Registers, ASiteWithALongMoveIsPatched) {
+  constexpr uint8_t kJump = 0xe9;
+  const uint8_t* site = nullptr;
+  for (int i = 0; i < 4; ++i) EXPECT_EQ(ask_pid_after_long_move(site), getpid());
+  EXPECT_EQ(site[-5] == kJump, is_hosted());
+}
+
 TEST(Registers, TheTimeStampCounterAdvances) {
   const uint64_t first = __builtin_ia32_rdtsc();
   let_others_block();

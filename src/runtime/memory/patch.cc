@@ -16,6 +16,7 @@ constexpr uint8_t kCompareWithEax = 0x3d;
 constexpr uint8_t kWidePrefix = 0x48;
 constexpr uint8_t kHighRegisterPrefix = 0x41;
 constexpr uint8_t kInt3 = 0xcc;
+constexpr uint8_t kNop = 0x90;
 constexpr size_t kJumpSize = 5;
 constexpr size_t kCallSize = 2;
 
@@ -107,19 +108,32 @@ std::optional<Address> free_slot(AddressSpace& space, Address site, Fits fits) {
   return {};
 }
 
-bool patch_move(AddressSpace& space, Address site, uint64_t number) {
-  const Address move = site - kJumpSize;
-  if (*pointer_to(move) != kMoveToEax || static_cast<uint32_t>(int32_at(move + 1)) != number ||
-      *pointer_to(move - 1) == kHighRegisterPrefix) {
-    return false;
+// The size of the mov that puts the number into %eax just before the site, or zero. It leaves out
+// the long form's prefix, which might instead be the end of another instruction.
+size_t size_of_move(Address site, uint64_t number) {
+  constexpr std::array<uint8_t, 3> kMoveToRax{kWidePrefix, 0xc7, 0xc0};
+  const Address operand = site - sizeof(int32_t);
+  if (static_cast<uint32_t>(int32_at(operand)) != number || number > INT32_MAX) return 0;
+  if (*pointer_to(operand - 1) == kMoveToEax) {
+    return *pointer_to(operand - 2) == kHighRegisterPrefix ? 0 : kJumpSize;
   }
+  const bool is_long =
+      std::equal(kMoveToRax.begin(), kMoveToRax.end(), pointer_to(operand - kMoveToRax.size()));
+  return is_long ? kJumpSize + 1 : 0;
+}
+
+bool patch_move(AddressSpace& space, Address site, uint64_t number) {
+  const size_t size = size_of_move(site, number);
+  if (size == 0) return false;
   const std::optional<Address> slot = free_slot(space, site, [](Address) { return true; });
   if (!slot) return false;
   Code trampoline(*slot);
-  trampoline.copy(move, kJumpSize);
+  trampoline.add({kMoveToEax});
+  trampoline.copy(site - sizeof(int32_t), sizeof(int32_t));
   trampoline.enter_runtime(site + kCallSize);
   trampoline.install(space);
-  Code patch(move);
+  Code patch(site - size);
+  if (size > kJumpSize) patch.add({kNop});
   patch.jump(*slot);
   patch.install(space);
   return true;

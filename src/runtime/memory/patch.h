@@ -4,7 +4,7 @@
 // replica and saved in checkpoints. There are two shapes, and both stay correct if other code
 // jumps to any instruction that they replace:
 //
-//   mov $n, %eax; syscall    The mov becomes a jump. The syscall is left as it is.
+//   mov $n, %eax; syscall    The mov, which may be to %rax, becomes a jump. The syscall stays.
 //   syscall; cmp $n, %rax    Both become a jump, aimed so that the byte where the cmp began is
 //   int3.
 #pragma once

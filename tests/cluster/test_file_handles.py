@@ -94,3 +94,21 @@ def test_a_group_that_imports_the_same_files_knows_no_old_handle(lab):
     assert set(ask(lab, "opened", *handles)) == {"ESTALE"}
     assert not set(ask(lab, "handle", *NAMES)) & set(handles)
     assert set(ask(lab, "opened", *handles)) == {"ESTALE"}
+
+
+def test_scratch_folders_of_one_age_do_not_share_handles_after_a_restore(lab, tmp_path):
+    """The server's copy of a host's folder is made when it first looks."""
+    def folders(name):
+        paths = [tmp_path / f"unpacked/{name}{number}" for number in range(500)]
+        for path in paths:
+            path.mkdir(parents=True)
+            os.utime(path, (1, 1))
+        return map(str, paths)
+
+    first, second = folders("first"), folders("second")
+    ask(lab, "handle", ".")
+    lab.understudy("export", tmp_path / "image", "--image")
+    lab.understudy("restart")
+    lost = ask(lab, "handle", *first)
+    form_again(lab, "--image", tmp_path / "image")
+    assert not set(ask(lab, "handle", *second)) & set(lost)

@@ -127,10 +127,12 @@ Ref<VolumeNode> Overlay::copy_directory(Thread& thread, VolumeNode& parent, std:
                                         const HostNode& original) {
   const Attributes before = parent.attributes();
   int64_t inode = 0;
-  without_limit([&] {
-    inode = store().create(parent.inode(), name, {.mode = S_IFDIR}, original.facts().modified);
-  });
+  without_limit(
+      [&] { inode = store().create(parent.inode(), name, {.mode = S_IFDIR}, host.clocks.real()); });
   Ref<VolumeNode> copy = parent.named(checked(inode), name);
+  // Only its time of birth is its own, since a file handle depends on that.
+  const FileTime modified = original.facts().modified;
+  store().change(inode, {.accessed = modified, .modified = modified}, modified);
   store().change(parent.inode(), {.modified = before.modified}, before.changed);
   lay_over(*copy, original.path());
   beneath(*copy)->machine = original.facts().machine;

@@ -12,7 +12,7 @@ but not if the name had become a link or a file. The start asks a listing where 
 
 **Fix.** A listing looks again at each copy that the host does not list as a folder.
 
-**Left.** A copy that the server has changed, or that has come through an upgrade, stays a folder. The two paths then count as different folders, and `export --path` has the files.
+**Left.** A copy that the server has changed, or that has come through an upgrade, stays a folder. That was [fixed later](scratch-copy-hid-a-rename.md).
 
 **Test.** The first restart of `test_folders_that_were_served_side_by_side_keep_their_own_files` in `tests/cluster/test_data_spellings.py`, which failed there before the fix.
 

@@ -61,3 +61,16 @@ def test_folders_that_were_served_side_by_side_keep_their_own_files(start, tmp_p
     for folder, text in ((new, "first"), (old, "second"), (new, "first")):
         serve_with(server, folder)
         assert server.read(folder / "file") == text
+
+
+def test_a_rename_is_seen_through_a_scratch_folder_that_the_server_changed(start, tmp_path):
+    """Its copies of the host's folders then stay, whatever becomes of those."""
+    old, new = tmp_path / "old", tmp_path / "new"
+    (old / "db").mkdir(parents=True)
+    server = start(data=[old / "db"], set=['directory="/"'])
+    server.write(old / "db/file", "saved")
+    server.write(old / "pid", "1")
+    old.rename(new)
+    old.symlink_to(new)
+    serve_with(server, new / "db")
+    assert server.read(new / "db/file") == "saved"

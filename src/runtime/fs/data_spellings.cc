@@ -31,7 +31,9 @@ void record(const volume::DataFolders& held, Spellings spellings) {
 
 // Notes where it leads now. Returns whether it could have been renamed to anything.
 bool follow_leaver(Spellings& spellings, const std::string& folder, const Resolve& resolve) try {
-  volume::note_spelling(spellings, {folder, {resolve(folder)}});
+  const std::string place = resolve.for_server(folder);
+  volume::note_spelling(spellings, {folder, {place}});
+  volume::note_spelling(spellings, {folder, {resolve.on_host(place)}});
   return false;
 } catch (const CallEnded& ended) {
   constexpr std::array kGone{ENOENT, ENOTDIR, ELOOP};

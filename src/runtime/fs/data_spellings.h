@@ -5,8 +5,12 @@
 
 namespace understudy::runtime::fs {
 
-// Gives the path without links, or ends the call.
-using Resolve = std::function<std::string(const std::string&)>;
+// Each gives the path without links, or ends the call. They differ below a scratch folder, which
+// has the server's own links, and may have kept its copy of a folder that the host has renamed.
+struct Resolve {
+  std::function<std::string(const std::string&)> for_server;
+  std::function<std::string(const std::string&)> on_host;
+};
 
 // Moves the files of folders that have left `data` into the new ones that lead where they do, or
 // once did. Ends the call with an error and a notice if a new one may be an old one, renamed.

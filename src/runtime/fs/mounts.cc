@@ -152,10 +152,14 @@ void Mounts::order(Thread& thread) {
   std::ranges::stable_sort(planned_, {}, [](const Mount& mount) {
     return std::pair(mount.leads_to.size(), mount.kind);
   });
-  const Resolve on_host = [&](const std::string& path) { return resolve(thread, path); };
-  keep_latest_copies(planned_, on_host);
+  Mounts bare;
+  bare.root_ = root_;
+  const Resolve without_links{
+      .for_server = [&](const std::string& path) { return resolve(thread, path); },
+      .on_host = [&](const std::string& path) { return bare.resolve(thread, path); }};
+  keep_latest_copies(planned_, without_links);
   require_separate_data_folders(planned_);
-  follow_new_spellings(planned_, on_host);
+  follow_new_spellings(planned_, without_links);
   // The covers of the folders that have left are about to go.
   host_cache().forget_covered();
   is_ordered_ = true;

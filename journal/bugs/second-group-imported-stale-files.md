@@ -24,5 +24,6 @@ the same time of birth and of change, so no record is needed, and older volumes 
 and 0.4.0 allowed groups to be set up one by one. The packaged services always leave a cover.
 
 **Test.** `test_a_second_group_does_not_import_what_the_first_has_changed` in `tests/cluster/test_cover_leftovers.py`, which failed before the fix.
+`test_a_second_group_does_not_import_what_a_stopped_one_has_changed` shows what is left, and is expected to fail.
 
 **Cost.** One walk over the other group's inodes, up to the first that has changed. A group that came from an image usually counts as changed.

@@ -9,6 +9,7 @@ from covering import VIEW
 from harness.lab import UNDERSTUDY, wait_for
 from operating import editing
 from test_cover_aside import ASIDE, describe, fill, form_and_cover, remove, wait_until_aside
+from test_known_issues import expect, still_open
 from viewing import needs_fuse
 
 pytestmark = needs_fuse
@@ -86,13 +87,46 @@ def test_a_second_group_does_not_import_what_the_first_has_changed(start_host, d
     assert read.stdout == "imported"
 
 
-def test_a_group_that_is_stopped_and_has_no_cover_is_named(start_host, data):
-    """Nothing tells it from one that has never been started."""
-    host = start_host(data=[data], groups=2)
-    lab = host.lab
+def put_both_groups_on_one_host(lab):
     with editing(lab) as config:
         first, second = (group["replicas"][0] for group in config["group"])
         address, port = second["address"].split(":")
         first["address"] = f"{address}:{int(port) + 1}"
+
+
+def test_a_group_that_is_stopped_and_has_no_cover_is_named(start_host, data):
+    """Nothing tells it from one that has never been started."""
+    host = start_host(data=[data], groups=2)
+    lab = host.lab
+    put_both_groups_on_one_host(lab)
     host.start_replicas(["a2", "b2", "c2"])
     assert 'group "group1" does not answer' in lab.understudy("init", "--group", "group2").stderr
+
+
+@still_open("second-group-imported-stale-files")
+def test_a_second_group_does_not_import_what_a_stopped_one_has_changed(start_host, data):
+    fill(data)
+    host = start_host(data=[data], groups=2)
+    lab = host.lab
+    host.start_replicas(["a1", "b1", "c1"])
+    lab.understudy("init", "--group", "group1")
+    lab.understudy("exec", "--group", "group1", "--", "sh", "-c", "printf current > note")
+    host.stop_replicas()
+    put_both_groups_on_one_host(lab)
+    host.start_replicas(["a2", "b2", "c2"])
+    formed = lab.understudy("init", "--group", "group2", check=False)
+    assert "group1" in formed.stderr
+    if formed.returncode == 0:
+        read = lab.understudy("exec", "--group", "group2", "--", "cat", "note")
+        expect(read.stdout == "current", "the second group has the stale file")
+
+
+@still_open("some-stale-files-stayed-in-place")
+def test_a_read_only_mount_under_a_cover_has_no_stale_files(start_host, data):
+    fill(data)
+    host = start_host(data=[data])
+    lab = host.lab
+    lab.run("mount", "--bind", "-o", "ro", data / "inner", data / "inner")
+    form_and_cover(host, data, staying=["inner"])
+    lab.understudy("exec", "--", "sh", "-c", "printf current > inner/deep")
+    expect(not (data / "inner/deep").exists(), "a snapshot would have the stale file")

@@ -142,6 +142,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A descriptor of a host file turned into the file that replaced it, or killed the runtimes](open-host-file-turned-into-another.md)
 - [Time with a frozen primary, or with no gateway, counted against clients](outages-counted-against-clients.md)
 - [Output fell back to a gateway that could not reach the client](output-to-a-gateway-without-a-path.md)
+- [An overlay on a view lost a long access list, and let in users whom it denied](overlay-took-part-of-a-list-for-the-whole.md)
 - [A connection kept silent for tens of seconds, to pay for a pace that no longer held](pace-outlasted-a-long-round-trip.md)
 - [Behind a router that fragments, clients got other packets' bytes](packets-shared-one-identification.md)
 - [Three seconds of read errors at a start unformed the group](passing-read-error-unforms-the-group.md)
@@ -179,7 +180,9 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A restore imported the folder that had been replaced](restore-imports-the-replaced-folder.md)
 - [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
+- [A renamed `data` folder started empty if the server had written beside it in `/tmp`](scratch-copy-hid-a-rename.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
+- [After a restore, the handle of one scratch folder opened another](scratch-folders-shared-a-handle.md)
 - [A second salvage deleted the only copy of the log](second-salvage-deletes-the-log.md)
 - [A forking server that exited with 0 was not started again](session-taken-for-a-daemon.md)
 - [A folder that two groups shared showed one group's files](shared-folder-shows-one-group.md)

@@ -6,6 +6,7 @@
 
 #include <boost/algorithm/string/split.hpp>
 #include <climits>
+#include <utility>
 
 #include "base/files.h"
 #include "base/hash.h"
@@ -15,6 +16,7 @@
 namespace understudy::view {
 namespace {
 
+constexpr std::string_view kAccessList = "system.posix_acl_access";
 constexpr int kAttempts = 3;
 constexpr double kForEver = 1e9;  // Seconds.
 constexpr Duration kLongestJobPause = 1min;
@@ -319,8 +321,7 @@ void Calls::getxattr(fuse_req_t request, NodeId id, const char* name, size_t siz
   const volume::FileSystem::Xattrs all = version->xattrs(inode);
   const auto found = all.find(name);
   if (found == all.end()) throw Refusal{ENODATA};
-  const bool is_long_list =
-      found->first == "system.posix_acl_access" && size != 0 && size < found->second.size();
+  const bool is_long_list = found->first == kAccessList && size != 0 && size < found->second.size();
   const fuse_ctx& caller = *fuse_req_ctx(request);
   if (!is_long_list || may_be_reading_a_list(caller.pid)) {
     return reply_xattr(request, found->second, size);
@@ -334,6 +335,10 @@ void Calls::listxattr(fuse_req_t request, NodeId id, size_t size) {
   const auto [version, inode] = as_it_was_opened(id);
   std::string names;
   for (const auto& [name, value] : version->xattrs(inode)) {
+    if (name == kAccessList && std::cmp_greater(value.size(), getpagesize()) &&
+        is_copying_attributes(fuse_req_ctx(request)->pid)) {
+      throw Refusal{E2BIG};
+    }
     // The kernel guards their values, and leaves their names to us.
     if (!name.starts_with("trusted.") || fuse_req_ctx(request)->uid == 0) names += name + '\0';
   }

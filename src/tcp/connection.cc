@@ -421,8 +421,8 @@ bool Connection::is_bulk() const {
 
 Segment Connection::header() const {
   const Handshake& handshake = record_.handshake;
-  Segment segment{.source = handshake.local,
-                  .destination = handshake.peer,
+  Segment segment{.source = handshake.local.v4(),
+                  .destination = handshake.peer.v4(),
                   .sequence = to_wire(handshake.local_isn, sender_.position())};
   if (handshake.timestamp) segment.timestamps = {context_.clock.value(handshake)};
   receiver_.describe(segment);

@@ -119,7 +119,7 @@ void Leader::announce_some(Instant now) {
 void Leader::announce_end(const Table::Abandoned& abandoned) {
   const Handshake& handshake = abandoned.handshake;
   if (flows_.contains(flow_key(handshake))) return;
-  Segment segment{handshake.local, handshake.peer,
+  Segment segment{handshake.local.v4(), handshake.peer.v4(),
                   to_wire(handshake.local_isn, abandoned.acknowledged),
                   to_wire(handshake.peer_isn, abandoned.received), kRst | kAck};
   send_loose(segment, abandoned.route);

@@ -16,8 +16,8 @@ namespace understudy::tcp {
 
 // What the two SYNs settle for a connection's life.
 struct Handshake {
-  Endpoint local;
-  Endpoint peer;
+  IpEndpoint local;
+  IpEndpoint peer;
   uint32_t local_isn = 0;
   uint32_t peer_isn = 0;
   uint16_t mss = 0;

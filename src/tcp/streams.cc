@@ -398,11 +398,11 @@ StreamHandle Streams::set_owner(StreamId id, void* owner) {
   return {id, &stream};
 }
 
-Endpoint Streams::local(StreamHandle id) const {
+IpEndpoint Streams::local(StreamHandle id) const {
   return state_->at(id).record.handshake.local;
 }
 
-Endpoint Streams::peer(StreamHandle id) const {
+IpEndpoint Streams::peer(StreamHandle id) const {
   return state_->at(id).record.handshake.peer;
 }
 

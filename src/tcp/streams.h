@@ -11,7 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/codec.h"
-#include "base/endpoint.h"
+#include "base/ip_address.h"
 #include "base/time.h"
 #include "tcp/batches.h"
 
@@ -102,8 +102,8 @@ class Streams {
   // Changes carry the owner, which saves looking it up. Neither it nor the result is saved.
   StreamHandle set_owner(StreamId id, void* owner);
 
-  Endpoint local(StreamHandle id) const;
-  Endpoint peer(StreamHandle id) const;
+  IpEndpoint local(StreamHandle id) const;
+  IpEndpoint peer(StreamHandle id) const;
   uint16_t segment_size(StreamHandle id) const;
   Status status(StreamHandle id) const;
   int take_error(StreamHandle id);

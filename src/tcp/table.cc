@@ -21,7 +21,7 @@ Table::Table(ByteView description, uint64_t seed)
     auto row = std::make_unique<Row>();
     reader(row->record);
     tally(row->record, 1);
-    if (row->record.established) known_.add(row->record.handshake.peer.address, 0);
+    if (row->record.established) known_.add(row->record.handshake.peer.address.v4(), 0);
     const StreamId id = row->record.id;
     rows_[id] = std::move(row);
   }
@@ -42,7 +42,7 @@ Table::Row* Table::apply(const Event& event, Instant now) {
     return nullptr;
   }
   if (std::holds_alternative<event::Established>(event.what)) {
-    known_.add(row->record.handshake.peer.address, 0);
+    known_.add(row->record.handshake.peer.address.v4(), 0);
   }
   return update(*row, event, now);
 }

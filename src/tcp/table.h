@@ -19,7 +19,7 @@ inline FlowKey flow_key(Endpoint peer, uint16_t local_port) {
 }
 
 inline FlowKey flow_key(const Handshake& handshake) {
-  return flow_key(handshake.peer, handshake.local.port);
+  return flow_key(handshake.peer.v4(), handshake.local.port);
 }
 
 inline FlowKey flow_key(const Segment& inbound) {

@@ -4,11 +4,10 @@
 
 #include <netinet/in.h>
 
-#include <array>
 #include <cstring>
 
 #include "base/bytes.h"
-#include "base/endpoint.h"
+#include "base/ip_address.h"
 #include "runtime/kernel/call.h"
 
 namespace understudy::runtime {
@@ -33,30 +32,24 @@ T value_in(ByteView bytes, size_t least = sizeof(T)) {
 // Fails with EINVAL if it is too short to have one.
 int family_of(ByteView name);
 
-// An IPv6 address and a port. IPv4 addresses are held in their mapped form.
-struct InetAddress {
-  static InetAddress from(Endpoint endpoint);
+// An endpoint as the server's machine sees it.
+struct InetAddress : IpEndpoint {
+  using IpEndpoint::IpEndpoint;
+  InetAddress(const IpEndpoint& endpoint) : IpEndpoint(endpoint) {}
+
   static InetAddress any(int family);
   // Fails as bind does if `name` is malformed or of another family.
   static InetAddress parse(int family, ByteView name);
 
-  bool is_v4() const;
-  Ipv4 v4() const;
+  bool is_v4() const { return address.is_v4(); }
   bool is_any() const;
   bool is_loopback() const;
   bool is_local() const;
   // Where a connection to this address goes, and comes from.
   InetAddress as_destination() const;
-  InetAddress source_for_destination() const;
+  IpAddress source_for_destination() const;
 
   SocketName name(int family) const;
-  std::string text() const;
-
-  bool operator==(const InetAddress&) const = default;
-  void fields(auto& archive) { archive(ip, port); }
-
-  std::array<uint8_t, 16> ip{};
-  uint16_t port = 0;
 };
 
 }  // namespace understudy::runtime

@@ -142,11 +142,11 @@ Result ClientSocket::shutdown(bool input, bool output) {
 }
 
 SocketName ClientSocket::local_name() const {
-  return InetAddress::from(network.streams.local(stream_)).name(family());
+  return InetAddress(network.streams.local(stream_)).name(family());
 }
 
 std::optional<SocketName> ClientSocket::peer_name() const {
-  return InetAddress::from(network.streams.peer(stream_)).name(family());
+  return InetAddress(network.streams.peer(stream_)).name(family());
 }
 
 Result ClientSocket::set_option(int level, int name, ByteView value) {

@@ -63,7 +63,7 @@ std::vector<InetSocket*> InetSocket::holders_of(uint16_t port) const {
 }
 
 bool InetSocket::covers(const InetAddress& destination) const {
-  if (!local_.is_any()) return local_.ip == destination.ip;
+  if (!local_.is_any()) return local_.address == destination.address;
   if (local_.is_v4()) return destination.is_v4();
   return !destination.is_v4() || options_.number(SOL_IPV6, IPV6_V6ONLY) == 0;
 }
@@ -83,7 +83,7 @@ bool InetSocket::conflicts() const {
 
 Result InetSocket::address_to(const InetAddress& destination) {
   if (ensure_port() < 0) return -EADDRNOTAVAIL;
-  if (local_.is_any()) local_.ip = destination.source_for_destination().ip;
+  if (local_.is_any()) local_.address = destination.source_for_destination();
   remote_ = destination;
   return 0;
 }
@@ -99,8 +99,8 @@ bool InetSocket::is_name_server(const InetAddress& address) {
 
 bool InetSocket::ask_name_server(const InetAddress& server, Bytes message) {
   if (network.dns_questions.size() >= kMostDnsQuestions) return false;
-  const uint64_t request =
-      host.requests.ask(DnsQuestion{server.v4(), type() == SOCK_STREAM, std::move(message)});
+  const uint64_t request = host.requests.ask(
+      DnsQuestion{server.address.v4(), type() == SOCK_STREAM, std::move(message)});
   network.dns_questions[request] = {Weak(*this), server};
   return true;
 }

@@ -11,7 +11,7 @@ Result TcpSocket::listen(Thread&, uint32_t) {
   if (state_ != State::kIdle) return state_ == State::kListening ? 0 : -EINVAL;
   if (ensure_port() < 0 || conflicts()) return -EADDRINUSE;
   start_listening(UINT32_MAX);
-  is_published_ = covers(InetAddress::from({host.server.virtual_address}));
+  is_published_ = covers({host.server.virtual_address, 0});
   if (is_published_) network.publish(local_.port, *this);
   return 0;
 }

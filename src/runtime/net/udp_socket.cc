@@ -21,7 +21,7 @@ InetAddress UdpSocket::destination_in(ByteView name) const {
 // Connecting sends nothing. Resolvers do it to learn which source address a destination would get.
 Result UdpSocket::connect(Thread&, ByteView name) {
   state_ = State::kIdle;
-  local_.ip = bound_to_.ip;
+  local_.address = bound_to_.address;
   if (family_of(name) == AF_UNSPEC) return 0;
   const InetAddress destination = destination_in(name);
   if (!destination.is_v4() && !destination.is_local()) return -ENETUNREACH;
@@ -40,7 +40,7 @@ Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
   checked(ensure_port());
 
   InetAddress source = local_;
-  if (source.is_any()) source.ip = destination.source_for_destination().ip;
+  if (source.is_any()) source.address = destination.source_for_destination();
   Bytes datagram;
   const size_t size = from.append_to(datagram);
   if (UdpSocket* const receiver = find_receiver(source, destination)) {

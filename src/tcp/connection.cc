@@ -51,7 +51,7 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
       route_(record.path.route),
       established_(record.established),
       inherited_(inherited),
-      prompt_due_(!inherited),
+      prompt_due_(!inherited && !established_),
       heard_at_(now),
       progress_at_(now),
       prompted_at_(now),
@@ -318,11 +318,12 @@ void Connection::check_finished(Instant now) {
 bool Connection::on_committed(const Event& event, Instant now) {
   if (const auto* data = std::get_if<event::Data>(&event.what)) {
     receiver_.on_data_committed({data->at, data->at + data->bytes.size()}, sender_.mss(), now);
-  } else if (std::holds_alternative<event::Fin>(event.what)) {
+  } else if (std::holds_alternative<event::Fin>(event.what) ||
+             std::holds_alternative<event::Connected>(event.what)) {
     receiver_.owe_acknowledgment();
   } else if (std::holds_alternative<event::Granted>(event.what)) {
     receiver_.offer_window();
-  } else if (!std::holds_alternative<event::Opened>(event.what)) {
+  } else if (!event.opens()) {
     return false;
   }
   check_finished(now);

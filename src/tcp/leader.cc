@@ -2,6 +2,7 @@
 #include "tcp/leader.h"
 
 #include "base/overloaded.h"
+#include "tcp/negotiation.h"
 
 namespace understudy::tcp {
 namespace {
@@ -28,21 +29,6 @@ Segment without_payload(Segment segment) {
   if (!segment.has(kSyn)) segment.sequence += segment.payload.size();
   segment.payload = {};
   return segment;
-}
-
-Handshake negotiate(const Segment& syn, uint32_t isn, uint16_t own_mss) {
-  constexpr uint8_t kLargestScale = 14;  // RFC 7323, 2.3.
-  Handshake handshake{
-      .local = syn.destination,
-      .peer = syn.source,
-      .local_isn = isn,
-      .peer_isn = syn.sequence,
-      .mss = std::clamp(syn.mss.value_or(SegmentSize::kDefault), SegmentSize::kSmallest, own_mss),
-      .sack = syn.sack_permitted,
-  };
-  if (syn.window_scale) handshake.peer_scale = std::min(*syn.window_scale, kLargestScale);
-  if (syn.timestamps) handshake.timestamp = syn.timestamps->value;
-  return handshake;
 }
 
 }  // namespace
@@ -136,7 +122,7 @@ Connection* Leader::find(StreamId id) const {
 
 void Leader::on_committed(const Event& event, Table::Row* row, Instant now) {
   if (row == nullptr) return;
-  if (std::holds_alternative<event::Opened>(event.what)) {
+  if (event.opens()) {
     --opening_;
     adopt(*row, false, now);
   }
@@ -144,8 +130,16 @@ void Leader::on_committed(const Event& event, Table::Row* row, Instant now) {
 }
 
 void Leader::on_action(const Action& action, Table::Row* row, Instant now) {
-  if (const auto* passed = std::get_if<action::Passed>(&action.what))
-    on_passed(passed->serial, now);
+  if (action.id == 0) {
+    return std::visit(
+        Overloaded{
+            [&](const action::Passed& passed) { on_passed(passed.serial, now); },
+            [&](const action::Dial& wanted) { dial(wanted, now); },
+            [&](const action::DialOver& over) { dialer_.remove(flow_key(over.flow)); },
+            [](const auto&) {},
+        },
+        action.what);
+  }
   if (row == nullptr || !row->control) return;
   row->control->on_action(action, now);
   settle(*row->control, now);
@@ -173,23 +167,33 @@ bool Leader::receive_packet(const Packet& packet, Delivery delivery, Instant now
   const auto is_ours = [this](Ipv4 local, Ipv4 peer) {
     return local == options_.address && peer != local && is_unicast(peer);
   };
-  return std::visit(Overloaded{
-                        [&](const Segment& segment) {
-                          return is_ours(segment.destination.address, segment.source.address) &&
-                                 context_.events.size() < kMaxPendingEventBytes &&
-                                 receive_segment(segment, delivery, now);
-                        },
-                        [&](const EchoRequest& request) {
-                          return is_ours(request.destination, request.source) &&
-                                 receive_echo(request, delivery.route);
-                        },
-                        [&](const TooBig& report) {
-                          return is_ours(report.source.address, report.destination.address) &&
-                                 receive_too_big(report, now);
-                        },
-                        [](std::monostate) { return false; },
-                    },
-                    packet);
+  return std::visit(
+      Overloaded{
+          [&](const Segment& segment) {
+            return is_ours(segment.destination.address, segment.source.address) &&
+                   context_.events.size() < kMaxPendingEventBytes &&
+                   receive_segment(segment, delivery, now);
+          },
+          [&](const EchoRequest& request) {
+            return is_ours(request.destination, request.source) &&
+                   receive_echo(request, delivery.route);
+          },
+          [&](const TooBig& report) {
+            return is_ours(report.source.address, report.destination.address) &&
+                   receive_too_big(report, now);
+          },
+          [&](const Datagram& datagram) {
+            return is_ours(datagram.destination.address, datagram.source.address) &&
+                   courier_.receive(datagram, now);
+          },
+          [&](const Unreachable& report) {
+            return is_ours(report.source.address, report.destination.address) &&
+                   !delivery.redelivered &&
+                   (report.sequence ? dialer_.receive(report, now) : courier_.receive(report, now));
+          },
+          [](std::monostate) { return false; },
+      },
+      packet);
 }
 
 bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant now) {
@@ -199,6 +203,11 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
   // A gateway may hold a SYN for longer than its connection lasted.
   if (redelivered && segment.opens() && table_.recalls(segment)) return false;
   const auto found = flows_.find(flow_key(segment));
+  if (found == flows_.end() && dialer_.contains(flow_key(segment))) {
+    const auto connected = dialer_.receive(segment, delivery, now);
+    if (connected) log_opening(flow_key(segment), {.what = *connected}, now);
+    return true;
+  }
   if (found == flows_.end()) return receive_stray(segment, route, redelivered, now);
   if (found->second == nullptr) return false;
 
@@ -251,10 +260,23 @@ bool Leader::open(const Segment& syn, Route route, Instant now) {
   }
   if (!admission_.admits(syn, table_, half_open.size + opening_, flows_.size())) return false;
   const uint32_t isn = table_.initial_number(flow_key(syn), now);
-  flows_.try_emplace(flow_key(syn));
-  ++opening_;
-  context_.events.add({++last_id_, event::Opened{negotiate(syn, isn, context_.mss), route}}, now);
+  log_opening(flow_key(syn), {.what = event::Opened{negotiate(syn, isn, context_.mss), route}},
+              now);
   return true;
+}
+
+void Leader::log_opening(FlowKey flow, Event event, Instant now) {
+  flows_.try_emplace(flow);
+  ++opening_;
+  event.id = ++last_id_;
+  context_.events.add(event, now);
+}
+
+// Until this leader has caught up, it cannot tell which dials the last one saw to their end.
+void Leader::dial(const action::Dial& dial, Instant now) {
+  if (context_.catching_up) return;
+  if (!flows_.contains(flow_key(dial.flow))) return dialer_.add(dial, now);
+  context_.events.add({0, event::DialFailed{dial.flow, dial.isn, Failure::kPortsInUse}}, now);
 }
 
 void Leader::settle(Connection& connection, Instant now) {
@@ -330,6 +352,7 @@ uint64_t Leader::barrier(Instant now) {
 void Leader::on_passed(uint64_t serial, Instant now) {
   if (serial == first_barrier_) {
     context_.catching_up = false;
+    for (const auto& [flow, wanted] : context_.commons.dials) dial(wanted, now);
     for (const StreamId id : std::exchange(context_.acknowledged_early, {})) {
       if (Connection* connection = find(id)) {
         connection->on_caught_up(now);
@@ -346,6 +369,7 @@ void Leader::release(const Held& held, Instant now) {
   Segment reset = held.segment;
   if (!reset.has(kRst)) {
     const Segment& stray = held.segment;
+    if (dialer_.contains(flow_key(stray))) return;
     const auto found = flows_.find(flow_key(stray));
     if (found != flows_.end() && !(found->second && found->second->control->disowns(stray))) return;
     if (stray.opens() &&
@@ -399,6 +423,8 @@ void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
     if (connection.run_timers(now)) seek_client(connection, now);
     settle(connection, now);
   }
+  dialer_.run_timers(now);
+  courier_.run_timers(now);
   if (announce_at_ <= now) announce_some(now);
   trim_pools(now);
 }
@@ -412,10 +438,12 @@ Events Leader::take_events() {
   to_log_.clear_and_dispose([](Connection* connection) { connection->log_progress(); });
   to_log_size_ = 0;
   barrier_is_pending_ = false;
+  courier_.on_events_taken();
   return context_.events.take();
 }
 
 void Leader::transmit(const Stack::Outlet& outlet, Instant now) {
+  courier_.transmit(outlet, now);
   const size_t loose = scheduler_.run(outlet, [&](Connection& connection, Pieces& batch) {
     context_.clock.advance(context_.events, now);
     connection.send(batch, now);
@@ -427,7 +455,7 @@ void Leader::transmit(const Stack::Outlet& outlet, Instant now) {
 
 Instant Leader::deadline() const {
   if (scheduler_.ready()) return Instant();
-  Instant deadline = timers_.deadline();
+  Instant deadline = std::min({timers_.deadline(), dialer_.deadline(), courier_.deadline()});
   if (!unannounced_.empty() || !abandoned_.empty()) deadline = std::min(deadline, announce_at_);
   // Events that are overdue wait for the log to take them, not for a time.
   const Instant events_due = context_.events.due();

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "tcp/admission.h"
+#include "tcp/outbound.h"
 #include "tcp/scheduler.h"
 #include "tcp/table.h"
 
@@ -67,6 +68,8 @@ class Leader {
   bool receive_too_big(const TooBig& report, Instant now);
   bool receive_echo(const EchoRequest& request, Route route);
   bool open(const Segment& syn, Route route, Instant now);
+  void log_opening(FlowKey flow, Event event, Instant now);
+  void dial(const action::Dial& dial, Instant now);
 
   void settle(Connection& connection, Instant now);
   void file(Connection& connection, Connection::Pool kind, Instant now);
@@ -104,6 +107,9 @@ class Leader {
   std::vector<Table::Abandoned> abandoned_;  // Whose clients are yet to be told.
   Instant announce_at_;
   std::vector<Route> open_routes_;
+  Ways ways_{open_routes_};
+  Dialer dialer_{context_, ways_, std::bind_front(&Leader::send_loose, this)};
+  Courier courier_{context_, ways_};
   Instant timers_run_at_ = Instant::min();
 };
 

@@ -24,6 +24,8 @@ struct Handshake {
   std::optional<uint8_t> peer_scale;
   bool sack = false;
   std::optional<uint32_t> timestamp;  // The SYN's: Linux resets a SYN-ACK that does not echo it.
+
+  Flow flow() const { return {local, peer}; }
 };
 
 // What a leader has learnt about the way to the client, so that the next need not start afresh.
@@ -42,6 +44,9 @@ enum class Ending : uint8_t {
   kTimedOut,
   kAbandoned,  // While nobody led, so the next leader must tell the client.
 };
+
+// Why a peer was not reached.
+enum class Failure : uint8_t { kRefused, kTimedOut, kNoNetwork, kNoHost, kPortsInUse };
 
 namespace event {
 
@@ -95,13 +100,49 @@ struct Urgent {
   Offset at = 0;
 };
 
+// A peer has answered a dial. It takes the place of both Opened and Established.
+struct Connected {
+  Handshake handshake;
+  Path path;
+  uint32_t window = 0;
+};
+
+struct DialFailed {
+  Flow flow;
+  uint32_t isn = 0;
+  Failure why = Failure::kRefused;
+};
+
+struct Datagram {
+  Flow flow;
+  ByteView bytes;
+};
+
+struct DatagramFailed {
+  Flow flow;
+  Failure why = Failure::kRefused;
+};
+
+// No later leader need send those up to this one.
+struct DatagramsSent {
+  uint64_t serial = 0;
+};
+
 }  // namespace event
 
 struct Event {
   StreamId id = 0;  // Zero for those that concern no connection.
   std::variant<event::Opened, event::Established, event::Data, event::Fin, event::Acknowledged,
-               event::Granted, Path, event::Ended, event::Ceiling, event::Barrier, event::Urgent>
+               event::Granted, Path, event::Ended, event::Ceiling, event::Barrier, event::Urgent,
+               event::Connected, event::DialFailed, event::Datagram, event::DatagramFailed,
+               event::DatagramsSent>
       what;
+
+  // Whether it is a connection's first.
+  bool opens() const {
+    return std::holds_alternative<event::Opened>(what) ||
+           std::holds_alternative<event::Connected>(what);
+  }
 };
 
 // Whoever sends the first FIN must wait in TIME-WAIT.
@@ -153,13 +194,36 @@ struct Passed {
 // The client is to be reset, though the server still holds the connection.
 struct Refused {};
 
+// The server chooses the initial number, so every leader sends the same SYN and none need log it.
+struct Dial {
+  Flow flow;
+  uint32_t isn = 0;
+  uint32_t user_timeout_ms = 0;  // As in Patience.
+};
+
+// The server has given the dial up, or has learnt how it ended.
+struct DialOver {
+  Flow flow;
+};
+
+struct Datagram {
+  uint64_t serial = 0;
+  Flow flow;
+  Bytes bytes;
+};
+
+struct ForgetPeers {
+  IpEndpoint local;
+};
+
 }  // namespace action
 
 struct Action {
   StreamId id = 0;  // As in Event.
   std::variant<action::Output, action::Consumed, action::Shutdown, action::Released, Patience,
                action::Listening, action::InputBudget, action::Passed, action::Refused,
-               action::LargeOutput>
+               action::LargeOutput, action::Dial, action::DialOver, action::Datagram,
+               action::ForgetPeers>
       what;
 };
 

@@ -1,4 +1,4 @@
-// The wire formats of RFC 791, 792, 9293, 7323 and 2018, and the virtio_net_hdr before them.
+// The wire formats of RFC 768, 791, 792, 9293, 7323 and 2018, and the virtio_net_hdr before them.
 #include "tcp/packet.h"
 
 #include <algorithm>
@@ -26,6 +26,7 @@ constexpr uint8_t kSegmentTcpV4 = 1;
 constexpr size_t kIpHeaderSize = 20;
 constexpr size_t kTcpHeaderSize = 20;
 constexpr size_t kTcpChecksumAt = 16;
+constexpr size_t kUdpHeaderSize = 8;
 constexpr size_t kIcmpHeaderSize = 8;
 constexpr size_t kQuotedSize = 8;  // How much of a TCP header an ICMP error must quote.
 constexpr uint16_t kDontFragment = 0x4000;
@@ -42,7 +43,8 @@ enum Option : uint8_t {
   kTimestamps = 8,
 };
 
-enum Icmp : uint8_t { kEchoReply = 0, kUnreachable = 3, kFragmentationNeeded = 4, kEcho = 8 };
+enum IcmpType : uint8_t { kEchoReply = 0, kUnreachable = 3, kEcho = 8, kTimeExceeded = 11 };
+enum IcmpCode : uint8_t { kNoNetwork = 0, kNoHost = 1, kNoPort = 3, kFragmentationNeeded = 4 };
 
 uint16_t fold(uint64_t sum) {
   while (sum > 0xffff) sum = (sum & 0xffff) + (sum >> 16);
@@ -58,11 +60,12 @@ uint16_t sum_of(ByteView bytes) {
   return boost::endian::endian_reverse(fold(sum));
 }
 
-uint64_t pseudo_header_sum(Ipv4 source, Ipv4 destination, size_t tcp_size) {
-  return uint64_t{source} + destination + IPPROTO_TCP + tcp_size;
+uint64_t pseudo_header_sum(Ipv4 source, Ipv4 destination, size_t size,
+                           uint8_t protocol = IPPROTO_TCP) {
+  return uint64_t{source} + destination + protocol + size;
 }
 
-struct Datagram {
+struct IpPacket {
   Ipv4 source = 0;
   Ipv4 destination = 0;
   uint8_t protocol = 0;
@@ -75,15 +78,15 @@ struct Datagram {
 };
 
 // The body is whatever follows the header, because ICMP errors quote only part of a packet.
-std::optional<Datagram> parse_ip_header(ByteView ip) {
+std::optional<IpPacket> parse_ip_header(ByteView ip) {
   if (ip.size() < kIpHeaderSize || ip[0] >> 4 != 4) return {};
   const size_t size = (ip[0] & 0xf) * 4;
   if (size < kIpHeaderSize || size > ip.size()) return {};
-  return Datagram{load_big_u32(&ip[12]), load_big_u32(&ip[16]), ip[9], ip.first(size),
+  return IpPacket{load_big_u32(&ip[12]), load_big_u32(&ip[16]), ip[9], ip.first(size),
                   ip.subspan(size)};
 }
 
-std::optional<Datagram> parse_datagram_or_fragment(ByteView packet) {
+std::optional<IpPacket> parse_datagram_or_fragment(ByteView packet) {
   if (packet.size() < kOffloadHeaderSize) return {};
   const ByteView ip = packet.subspan(kOffloadHeaderSize);
   auto datagram = parse_ip_header(ip);
@@ -94,7 +97,7 @@ std::optional<Datagram> parse_datagram_or_fragment(ByteView packet) {
   return datagram;
 }
 
-std::optional<Datagram> parse_datagram(ByteView packet) {
+std::optional<IpPacket> parse_datagram(ByteView packet) {
   const auto datagram = parse_datagram_or_fragment(packet);
   return datagram && datagram->fragment_bits() == 0 ? datagram : std::nullopt;
 }
@@ -130,7 +133,7 @@ bool parse_options(ByteView options, Segment& segment) {
   return true;
 }
 
-bool parse_tcp(ByteView packet, const Datagram& datagram, Segment& segment) {
+bool parse_tcp(ByteView packet, const IpPacket& datagram, Segment& segment) {
   const ByteView tcp = datagram.body;
   if (datagram.protocol != IPPROTO_TCP || tcp.size() < kTcpHeaderSize) return false;
   const size_t header_size = (tcp[12] >> 4) * 4;
@@ -149,23 +152,44 @@ bool parse_tcp(ByteView packet, const Datagram& datagram, Segment& segment) {
   return parse_options(tcp.first(header_size).subspan(kTcpHeaderSize), segment);
 }
 
-bool tcp_checksum_holds(ByteView packet, const Datagram& datagram) {
+bool checksum_holds(ByteView packet, const IpPacket& datagram) {
   if ((packet[0] & (kNeedsChecksum | kChecksumValid)) != 0) return true;
-  return fold(pseudo_header_sum(datagram.source, datagram.destination, datagram.body.size()) +
+  return fold(pseudo_header_sum(datagram.source, datagram.destination, datagram.body.size(),
+                                datagram.protocol) +
               sum_of(datagram.body)) == 0xffff;
 }
 
-Packet parse_icmp(const Datagram& datagram) {
+Packet parse_udp(ByteView packet, const IpPacket& datagram) {
+  const ByteView udp = datagram.body;
+  if (udp.size() < kUdpHeaderSize || load_big_u16(&udp[4]) != udp.size()) return {};
+  if (load_big_u16(&udp[6]) != 0 && !checksum_holds(packet, datagram)) return {};
+  return Datagram{{datagram.source, load_big_u16(&udp[0])},
+                  {datagram.destination, load_big_u16(&udp[2])},
+                  udp.subspan(kUdpHeaderSize)};
+}
+
+Unreachable::What what_is_unreachable(uint8_t type, uint8_t code) {
+  if (type == kUnreachable && code == kNoNetwork) return Unreachable::What::kNetwork;
+  if (type == kUnreachable && code == kNoPort) return Unreachable::What::kPort;
+  return Unreachable::What::kHost;
+}
+
+Packet parse_icmp(const IpPacket& datagram) {
   const ByteView icmp = datagram.body;
   if (icmp.size() < kIcmpHeaderSize || sum_of(icmp) != 0xffff) return {};
   if (icmp[0] == kEcho) return EchoRequest{datagram.source, datagram.destination, icmp.subspan(4)};
-  if (icmp[0] != kUnreachable || icmp[1] != kFragmentationNeeded) return {};
+  if (icmp[0] != kUnreachable && icmp[0] != kTimeExceeded) return {};
   const auto quoted = parse_ip_header(icmp.subspan(kIcmpHeaderSize));
-  if (!quoted || quoted->protocol != IPPROTO_TCP || quoted->body.size() < kQuotedSize) return {};
-  return TooBig{{quoted->source, load_big_u16(&quoted->body[0])},
-                {quoted->destination, load_big_u16(&quoted->body[2])},
-                load_big_u32(&quoted->body[4]),
-                load_big_u16(&icmp[6])};
+  if (!quoted || quoted->body.size() < kQuotedSize) return {};
+  Unreachable report{.source = {quoted->source, load_big_u16(&quoted->body[0])},
+                     .destination = {quoted->destination, load_big_u16(&quoted->body[2])},
+                     .what = what_is_unreachable(icmp[0], icmp[1])};
+  const bool is_too_big = icmp[0] == kUnreachable && icmp[1] == kFragmentationNeeded;
+  if (quoted->protocol == IPPROTO_UDP && !is_too_big) return report;
+  if (quoted->protocol != IPPROTO_TCP) return {};
+  report.sequence = load_big_u32(&quoted->body[4]);
+  if (!is_too_big) return report;
+  return TooBig{report.source, report.destination, *report.sequence, load_big_u16(&icmp[6])};
 }
 
 // The writers below fill in bytes that start as zeros.
@@ -238,8 +262,9 @@ Packet parse_packet(ByteView packet) {
   const auto datagram = parse_datagram(packet);
   if (!datagram || sum_of(datagram->header) != 0xffff) return {};
   if (datagram->protocol == IPPROTO_ICMP) return parse_icmp(*datagram);
+  if (datagram->protocol == IPPROTO_UDP) return parse_udp(packet, *datagram);
   Segment segment;
-  if (!parse_tcp(packet, *datagram, segment) || !tcp_checksum_holds(packet, *datagram)) return {};
+  if (!parse_tcp(packet, *datagram, segment) || !checksum_holds(packet, *datagram)) return {};
   return segment;
 }
 
@@ -333,6 +358,39 @@ void append_too_big(Bytes& batch, Ipv4 router, const TooBig& report) {
                            report.sequence);
   append_icmp(batch, {router, report.source.address, IPPROTO_ICMP}, kUnreachable,
               kFragmentationNeeded, rest);
+}
+
+void append_unreachable(Bytes& batch, const Unreachable& report) {
+  constexpr std::array kCodes{kNoNetwork, kNoHost, kNoPort};
+  const uint8_t protocol = report.sequence ? IPPROTO_TCP : IPPROTO_UDP;
+  std::array<uint8_t, 4 + kIpHeaderSize + kQuotedSize> rest{};
+  write_ip_header(&rest[4], {report.source.address, report.destination.address, protocol},
+                  kQuotedSize);
+  write_ports_and_sequence(&rest[4 + kIpHeaderSize], report.source, report.destination,
+                           report.sequence.value_or(0));
+  append_icmp(batch, {report.destination.address, report.source.address, IPPROTO_ICMP},
+              kUnreachable, kCodes.at(static_cast<size_t>(report.what)), rest);
+}
+
+void append_datagram(Bytes& batch, const Datagram& datagram, uint16_t identification) {
+  const auto& [source, destination, payload] = datagram;
+  const size_t size = kUdpHeaderSize + payload.size();
+  INVARIANT(kIpHeaderSize + size <= UINT16_MAX);
+  std::array<uint8_t, kOffloadHeaderSize + kIpHeaderSize + kUdpHeaderSize> headers{};
+  uint8_t* ip = &headers[kOffloadHeaderSize];
+  write_ip_header(ip, {source.address, destination.address, IPPROTO_UDP, identification}, size,
+                  true);
+  uint8_t* udp = ip + kIpHeaderSize;
+  store_big_u16(udp, source.port);
+  store_big_u16(udp + 2, destination.port);
+  store_big_u16(udp + 4, size);
+  const uint16_t sum =
+      fold(pseudo_header_sum(source.address, destination.address, size, IPPROTO_UDP) +
+           sum_of({udp, kUdpHeaderSize}) + sum_of(payload));
+  store_big_u16(udp + 6, sum == 0xffff ? sum : ~sum);  // Zero would mean none.
+  begin_packet(batch, headers.size() + payload.size());
+  append(batch, headers);
+  append(batch, payload);
 }
 
 Segment reset_for(const Segment& segment) {

@@ -1,5 +1,5 @@
-// Parses and builds IPv4 packets that carry TCP or ICMP, behind the TUN device's offload header.
-// See base/packet_batch.h for the framing.
+// Parses and builds IPv4 packets that carry TCP, UDP or ICMP, behind the TUN device's offload
+// header. See base/packet_batch.h for the framing.
 #pragma once
 
 #include <array>
@@ -77,6 +77,23 @@ struct TooBig {
   uint16_t mtu = 0;
 };
 
+// Any other "destination unreachable", or "time exceeded", about what we sent from `source`.
+struct Unreachable {
+  enum class What : uint8_t { kNetwork, kHost, kPort };
+
+  Endpoint source;
+  Endpoint destination;
+  std::optional<uint32_t> sequence;  // Unless it was a datagram.
+  What what = What::kHost;
+};
+
+// UDP.
+struct Datagram {
+  Endpoint source;
+  Endpoint destination;
+  ByteView payload;
+};
+
 // A piece of an IP packet.
 struct Fragment {
   // What the pieces of one packet have in common.
@@ -96,7 +113,7 @@ struct Fragment {
 };
 
 // Empty for anything malformed, corrupt, fragmented or of another kind. Views borrow the input.
-using Packet = std::variant<std::monostate, Segment, EchoRequest, TooBig>;
+using Packet = std::variant<std::monostate, Segment, EchoRequest, TooBig, Unreachable, Datagram>;
 
 // Verifies every checksum that the offload header does not vouch for.
 Packet parse_packet(ByteView packet);
@@ -114,6 +131,9 @@ void append_segment(Bytes& batch, const Segment& segment);
 void append_headers(Bytes& batch, const Segment& segment, size_t payload_size);
 void append_echo_reply(Bytes& batch, const EchoRequest& request, uint16_t identification);
 void append_too_big(Bytes& batch, Ipv4 router, const TooBig& report);
+void append_unreachable(Bytes& batch, const Unreachable& report);
+// Whole, whatever its size: the gateway's kernel cuts it up.
+void append_datagram(Bytes& batch, const Datagram& datagram, uint16_t identification);
 
 // The answer to a segment, itself no reset, that belongs to no connection (RFC 9293, 3.10.7.1).
 Segment reset_for(const Segment& segment);

@@ -22,7 +22,12 @@ Receiver::Receiver(const Record& record)
       granted_(record.edge),
       acknowledged_(record.input.acknowledgment()),
       advertised_edge_(record.edge),
-      had_islands_(!record.input.islands().empty()) {}
+      had_islands_(!record.input.islands().empty()) {
+  // Linux takes a handshake's last segment only if it echoes the SYN-ACK.
+  if (record.outbound && record.acknowledged == 0 && acknowledged_ == 0) {
+    timestamp_ = record.handshake.timestamp;
+  }
+}
 
 Claimed Receiver::offset_of(uint32_t sequence) const {
   return from_wire(record_.handshake.peer_isn, sequence, acknowledged_);

@@ -4,6 +4,11 @@
 #include "base/overloaded.h"
 
 namespace understudy::tcp {
+namespace {
+
+constexpr size_t kDatagramOverhead = 128;
+
+}  // namespace
 
 void Record::apply(const Event& event) {
   std::visit(Overloaded{
@@ -15,6 +20,13 @@ void Record::apply(const Event& event) {
                  [&](const event::Established& completed) {
                    established = true;
                    peer_window = completed.window;
+                 },
+                 [&](const event::Connected& connected) {
+                   id = event.id;
+                   handshake = connected.handshake;
+                   path = connected.path;
+                   established = outbound = true;
+                   peer_window = connected.window;
                  },
                  [&](const event::Data& data) {
                    input.add({data.at, data.at + data.bytes.size()});
@@ -55,14 +67,35 @@ void Record::apply(const Action& action) {
              action.what);
 }
 
+// A Stack may learn that one was sent before it learns of the datagram.
+void Datagrams::add(const action::Datagram& datagram) {
+  flows.insert(datagram.flow);
+  if (datagram.serial <= last_sent) return;
+  unsent.push_back(datagram);
+  unsent_size += kDatagramOverhead + datagram.bytes.size();
+}
+
+void Datagrams::note_sent(uint64_t serial) {
+  last_sent = serial;
+  for (; !unsent.empty() && unsent.front().serial <= serial; unsent.pop_front()) {
+    unsent_size -= kDatagramOverhead + unsent.front().bytes.size();
+  }
+}
+
+void Datagrams::forget_peers(const IpEndpoint& local) {
+  auto flow = flows.lower_bound({local, {}});
+  while (flow != flows.end() && flow->local == local) flow = flows.erase(flow);
+}
+
 PortState Commons::port_state(uint16_t port) const {
   const auto found = ports.find(port);
   return found == ports.end() ? PortState::kClosed : found->second;
 }
 
 void Commons::apply(const Event& event) {
+  if (event.opens()) last_id = event.id;
   std::visit(Overloaded{
-                 [&](const event::Opened&) { last_id = event.id; },
+                 [&](const event::DatagramsSent& sent) { datagrams.note_sent(sent.serial); },
                  [&](const event::Ceiling& ceiling) { timestamp_ceiling = ceiling.milliseconds; },
                  [&](const event::Barrier& barrier) { last_barrier = barrier.serial; },
                  [](const auto&) {},
@@ -77,6 +110,10 @@ void Commons::apply(const Action& action) {
                    if (listening.state == PortState::kClosed) ports.erase(listening.port);
                  },
                  [&](const action::InputBudget& news) { input_budget = news.bytes; },
+                 [&](const action::Dial& dial) { dials[dial.flow] = dial; },
+                 [&](const action::DialOver& over) { dials.erase(over.flow); },
+                 [&](const action::Datagram& datagram) { datagrams.add(datagram); },
+                 [&](const action::ForgetPeers& gone) { datagrams.forget_peers(gone.local); },
                  [](const auto&) {},
              },
              action.what);

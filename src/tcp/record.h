@@ -3,6 +3,9 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <deque>
+#include <map>
+#include <set>
 
 #include "tcp/arrivals.h"
 #include "tcp/messages.h"
@@ -30,6 +33,7 @@ struct Record {
   Handshake handshake;
   Path path;
   bool established = false;
+  bool outbound = false;
 
   Arrivals input;
   Offset consumed = 0;
@@ -52,6 +56,19 @@ struct Record {
   void apply(const Action& action);
 };
 
+// The server's UDP.
+struct Datagrams {
+  std::set<Flow> flows;                 // Those whose peers may answer.
+  std::deque<action::Datagram> unsent;  // Or not known to have been sent.
+  size_t unsent_size = 0;
+  uint64_t last_sent = 0;
+
+  uint64_t next_serial() const { return (unsent.empty() ? last_sent : unsent.back().serial) + 1; }
+  void add(const action::Datagram& datagram);
+  void note_sent(uint64_t serial);
+  void forget_peers(const IpEndpoint& local);
+};
+
 // What belongs to no one connection.
 struct Commons {
   StreamId last_id = 0;
@@ -59,6 +76,8 @@ struct Commons {
   uint64_t last_barrier = 0;
   boost::container::flat_map<uint16_t, PortState> ports;  // None is closed.
   size_t input_budget = kLargestBudget;
+  std::map<Flow, action::Dial> dials;
+  Datagrams datagrams;
 
   PortState port_state(uint16_t port) const;
 

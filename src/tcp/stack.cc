@@ -115,7 +115,9 @@ Horizon Stack::horizon() const {
 Stack::Counters Stack::counters() const {
   const Table& table = state_->table;
   Counters counters = state_->counters;
-  counters.connections = table.rows().size() - table.half_open() - table.in_time_wait();
+  counters.connections =
+      table.rows().size() - table.half_open() - table.in_time_wait() - table.outbound();
+  counters.outbound = table.outbound();
   counters.half_open = table.half_open();
   counters.listeners = table.commons().ports.size();
   return counters;

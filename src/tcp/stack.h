@@ -36,7 +36,8 @@ class Stack {
   };
 
   struct Counters {
-    uint64_t connections = 0;  // Neither half-open nor in TIME-WAIT.
+    uint64_t connections = 0;  // Clients', neither half-open nor in TIME-WAIT.
+    uint64_t outbound = 0;     // The same, of the server's own.
     uint64_t half_open = 0;
     uint64_t listeners = 0;
     uint64_t packets_in = 0;

@@ -27,6 +27,9 @@ constexpr size_t kFullAcceptQueue = 16384;
 // Each of them may hold a buffer of input. A port may have this many even if memory is short.
 constexpr size_t kShortAcceptQueue = 64;
 
+constexpr size_t kMostUnsentDatagrams = 8 * kMiB;
+constexpr size_t kMostDatagramFlows = 65536;
+
 // As on Linux, a writer is woken when a third of its buffer is free.
 bool worth_writing(size_t held, size_t buffer) {
   return held <= buffer - buffer / 3;
@@ -36,6 +39,11 @@ int error_for(Ending how, const Record& record) {
   if (how == Ending::kClosed) return 0;
   if (how == Ending::kTimedOut) return ETIMEDOUT;
   return record.input.complete() && record.closer == Closer::kNotYet ? EPIPE : ECONNRESET;
+}
+
+int error_for(Failure why) {
+  constexpr std::array kErrors{ECONNREFUSED, ETIMEDOUT, ENETUNREACH, EHOSTUNREACH, EADDRNOTAVAIL};
+  return kErrors.at(static_cast<size_t>(why));
 }
 
 }  // namespace
@@ -100,6 +108,7 @@ struct Streams::State {
   Commons commons;
   boost::unordered_flat_map<StreamId, std::unique_ptr<Stream>> streams;
   std::map<uint16_t, std::deque<StreamId>> accept_queues;
+  std::set<Flow> outbound;  // Of the connections that have not ended.
   size_t input_held = 0;
   size_t input_left_over = 0;  // Unread, of connections that have ended.
   size_t output_held = 0;
@@ -227,6 +236,27 @@ struct Streams::State {
     }
   }
 
+  // False if the server has given that dial up.
+  bool end_dial(const Changes::Dial& outcome, uint32_t isn) {
+    const auto dial = commons.dials.find(outcome.flow);
+    if (dial == commons.dials.end() || dial->second.isn != isn) return false;
+    announce({0, action::DialOver{outcome.flow}});
+    changes.dials.push_back(outcome);
+    return true;
+  }
+
+  void on_connected(Stream& stream) {
+    const Record& record = stream.record;
+    outbound.insert(record.handshake.flow());
+    if (!end_dial({record.handshake.flow(), record.id}, record.handshake.local_isn)) {
+      release(stream, true);
+    }
+  }
+
+  void on_datagram(const Changes::Datagram& datagram) {
+    if (commons.datagrams.flows.contains(datagram.flow)) changes.datagrams.push_back(datagram);
+  }
+
   void hold_input(Stream& stream, const event::Data& data, const SharedBytes& events) {
     StreamBuffer& input = stream.input;
     const bool in_order = data.at == input.back() && stream.record.input.islands().empty();
@@ -297,19 +327,36 @@ struct Streams::State {
     output_held -= record.output.span();
     record.output.drop_before(record.output.back());
     stream.ended = true;
+    if (record.outbound) outbound.erase(record.handshake.flow());
     input_left_over += stream.input.span();
     stream.error = error_for(how, record);
     notify(stream, true, true);
     if (record.released || !record.established) release(stream, false);
   }
 
+  void apply_to_no_stream(const Event& event) {
+    std::visit(Overloaded{
+                   [&](const event::Barrier& barrier) {
+                     announce({0, action::Passed{barrier.serial}});
+                   },
+                   [&](const event::DialFailed& dial) {
+                     end_dial({dial.flow, 0, error_for(dial.why)}, dial.isn);
+                   },
+                   [&](const event::Datagram& datagram) {
+                     on_datagram({datagram.flow, datagram.bytes});
+                   },
+                   [&](const event::DatagramFailed& failed) {
+                     on_datagram({failed.flow, {}, error_for(failed.why)});
+                   },
+                   [](const auto&) {},
+               },
+               event.what);
+  }
+
   void apply(const Event& event, const SharedBytes& events) {
     commons.apply(event);
-    if (const auto* barrier = std::get_if<event::Barrier>(&event.what)) {
-      announce({0, action::Passed{barrier->serial}});
-    }
-    if (event.id == 0) return;
-    if (std::holds_alternative<event::Opened>(event.what)) {
+    if (event.id == 0) return apply_to_no_stream(event);
+    if (event.opens()) {
       streams[event.id] = std::make_unique<Stream>();
     }
     Stream& stream = at(event.id);
@@ -318,6 +365,7 @@ struct Streams::State {
     std::visit(
         Overloaded{
             [&](const event::Established&) { on_established(stream); },
+            [&](const event::Connected&) { on_connected(stream); },
             [&](const event::Data& data) { on_data(stream, data, events); },
             [&](const event::Urgent& urgent) { on_urgent(stream, urgent.at); },
             [&](const event::Fin&) { notify(stream, stream.record.input.complete(), false); },
@@ -341,9 +389,15 @@ const Streams::Changes& Streams::apply(const SharedBytes& events) {
   state_->pinned_events += events.size() + Buffer::kBlockSize;
   state_->changes.streams.clear();
   state_->changes.ports.clear();
+  state_->changes.dials.clear();
+  state_->changes.datagrams.clear();
   for_each_message<Event>(
       events, [this](StreamId id) { prefetch(state_->find(id)); },
       [&](const Event& event) { state_->apply(event, events); });
+  // Only now, since `changes` must not list a stream that has no owner yet.
+  for (const Changes::Dial& dial : state_->changes.dials) {
+    if (dial.id != 0) state_->at(dial.id).accepted = true;
+  }
   state_->announce_input_budget();
   for (const auto& [port, queue] : state_->accept_queues) state_->open_or_fill(port);
   return state_->changes;
@@ -396,6 +450,34 @@ StreamHandle Streams::set_owner(StreamId id, void* owner) {
   Stream& stream = state_->at(id);
   stream.owner = owner;
   return {id, &stream};
+}
+
+void Streams::dial(const Flow& flow, uint32_t isn, uint32_t user_timeout_ms) {
+  INVARIANT(is_free(flow));
+  state_->announce({0, action::Dial{flow, isn, user_timeout_ms}});
+}
+
+bool Streams::is_free(const Flow& flow) const {
+  return !state_->commons.dials.contains(flow) && !state_->outbound.contains(flow);
+}
+
+void Streams::hang_up(const Flow& flow) {
+  state_->announce({0, action::DialOver{flow}});
+}
+
+bool Streams::send_datagram(const Flow& flow, Bytes bytes) {
+  const Datagrams& datagrams = state_->commons.datagrams;
+  if (datagrams.unsent_size >= kMostUnsentDatagrams) return false;
+  if (datagrams.flows.size() >= kMostDatagramFlows && !datagrams.flows.contains(flow)) return false;
+  state_->announce({0, action::Datagram{datagrams.next_serial(), flow, std::move(bytes)}});
+  return true;
+}
+
+void Streams::forget_peers(const IpEndpoint& local) {
+  const std::set<Flow>& flows = state_->commons.datagrams.flows;
+  const auto first = flows.lower_bound({local, {}});
+  if (first != flows.end() && first->local == local)
+    state_->announce({0, action::ForgetPeers{local}});
 }
 
 IpEndpoint Streams::local(StreamHandle id) const {
@@ -533,6 +615,9 @@ void Streams::fields(Reader& archive) {
     state_->input_held += stream->input.span();
     if (stream->ended) state_->input_left_over += stream->input.span();
     state_->output_held += stream->record.output.span();
+    if (stream->record.outbound && !stream->ended) {
+      state_->outbound.insert(stream->record.handshake.flow());
+    }
     const StreamId id = stream->record.id;
     state_->streams[id] = std::move(stream);
   }

@@ -42,6 +42,14 @@ struct Patience {
   uint32_t user_timeout_ms = 0;  // Zero for the default.
 };
 
+// The two ends of what the server itself begins: a connection, or an exchange of datagrams.
+struct Flow {
+  IpEndpoint local;
+  IpEndpoint peer;
+
+  auto operator<=>(const Flow&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
 class Streams {
  public:
   // What one apply() changed, each named once, in the order of the events.
@@ -54,8 +62,22 @@ class Streams {
       bool marked = false;  // The client announced a new urgent byte.
       bool input_ended = false;  // As in Status.
     };
+    // How a dial() has ended: with a stream, which counts as accepted, or with an errno.
+    struct Dial {
+      Flow flow;
+      StreamId id = 0;
+      int error = 0;
+    };
+    // With an error, one that the server sent has come back.
+    struct Datagram {
+      Flow flow;
+      ByteView bytes;  // Within the events.
+      int error = 0;
+    };
     std::vector<Stream> streams;  // Accepted and not yet closed.
     std::vector<uint16_t> ports;  // Those with something new to accept.
+    std::vector<Dial> dials;
+    std::vector<Datagram> datagrams;
   };
 
   struct Status {
@@ -101,6 +123,16 @@ class Streams {
   std::optional<StreamId> accept(uint16_t port, bool urgent_inline = false);
   // Changes carry the owner, which saves looking it up. Neither it nor the result is saved.
   StreamHandle set_owner(StreamId id, void* owner);
+
+  // Begins an outbound connection, on a flow that is free. One in TIME-WAIT is not.
+  void dial(const Flow& flow, uint32_t isn, uint32_t user_timeout_ms = 0);
+  bool is_free(const Flow& flow) const;
+  // For a dial that Changes has not yet named.
+  void hang_up(const Flow& flow);
+
+  // The peer may answer until forget_peers(). False if there are too many peers or unsent bytes.
+  bool send_datagram(const Flow& flow, Bytes bytes);
+  void forget_peers(const IpEndpoint& local);
 
   IpEndpoint local(StreamHandle id) const;
   IpEndpoint peer(StreamHandle id) const;

@@ -31,7 +31,7 @@ Table::Row* Table::apply(const Event& event, Instant now) {
   commons_.apply(event);
   if (std::holds_alternative<event::Barrier>(event.what)) abandoned_ = std::vector<Abandoned>();
   if (event.id == 0) return nullptr;
-  if (std::holds_alternative<event::Opened>(event.what)) {
+  if (event.opens()) {
     tally((rows_[event.id] = std::make_unique<Row>())->record, 1);
   }
   Row* row = find(event.id);
@@ -64,7 +64,11 @@ Table::Row* Table::update(Row& row, const Message& message, Instant now) {
 
 void Table::tally(const Record& record, int step) {
   if (!record.established) half_open_ += step;
-  if (record.delivered() && record.input.complete()) in_time_wait_ += step;
+  if (record.delivered() && record.input.complete()) {
+    in_time_wait_ += step;
+  } else if (record.outbound) {
+    outbound_ += step;
+  }
 }
 
 void Table::note_end(const Record& record, Ending how) {

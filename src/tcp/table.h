@@ -18,8 +18,12 @@ inline FlowKey flow_key(Endpoint peer, uint16_t local_port) {
   return FlowKey{peer.address} << 32 | FlowKey{peer.port} << 16 | local_port;
 }
 
+inline FlowKey flow_key(const Flow& flow) {
+  return flow_key(flow.peer.v4(), flow.local.port);
+}
+
 inline FlowKey flow_key(const Handshake& handshake) {
-  return flow_key(handshake.peer.v4(), handshake.local.port);
+  return flow_key(handshake.flow());
 }
 
 inline FlowKey flow_key(const Segment& inbound) {
@@ -51,6 +55,7 @@ class Table {
   const Rows& rows() const { return rows_; }
   size_t half_open() const { return half_open_; }
   size_t in_time_wait() const { return in_time_wait_; }
+  size_t outbound() const { return outbound_; }  // Without those in TIME-WAIT.
   Instant active_at() const { return active_at_; }
   // Those since the last barrier, which every leader logs first.
   const std::vector<Abandoned>& abandoned() const { return abandoned_; }
@@ -86,6 +91,7 @@ class Table {
   std::vector<Abandoned> abandoned_;
   size_t half_open_ = 0;
   size_t in_time_wait_ = 0;
+  size_t outbound_ = 0;
   Instant active_at_;
 };
 

@@ -1,0 +1,301 @@
+// The connections and datagrams that the server itself begins.
+#include "tests/tcp/story.h"
+
+namespace understudy::tcp {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Endpoint kOwn{kServer.address, 50000};
+constexpr Endpoint kPeer{0x0a000005, 389};
+constexpr uint32_t kIsn = UINT32_MAX - 1;
+const Flow kFlow{kOwn, kPeer};
+
+class Outbound : public Story {
+ protected:
+  Outbound() {
+    syn = {kPeer, kOwn, 77, kIsn + 1, kSyn | kAck, 60000, kMss};
+    syn.timestamps = {4242};
+    server_isn = kIsn;
+    server = [this](Streams&, const Streams::Changes& changes) {
+      for (const Streams::Changes::Dial& dial : changes.dials) {
+        id = dial.id;
+        outcomes.push_back(dial.error);
+      }
+      for (const Streams::Changes::Datagram& datagram : changes.datagrams) {
+        if (datagram.error != 0) outcomes.push_back(datagram.error);
+        if (datagram.error == 0) answers.emplace_back(text_of(datagram.bytes));
+      }
+    };
+  }
+
+  size_t syns(Route route = 0) {
+    hear(route);
+    for (const Segment& segment : heard) EXPECT_TRUE(segment.opens() && segment.sequence == kIsn);
+    return heard.size();
+  }
+
+  void dial(uint32_t user_timeout_ms = 0) {
+    streams.dial(kFlow, kIsn, user_timeout_ms);
+    settle();
+    ASSERT_EQ(syns(), 1);
+  }
+
+  void dial_and_connect() {
+    dial();
+    receive(syn);
+    ASSERT_EQ(settle_and_hear(), "ack 0");
+  }
+
+  void report(Unreachable::What what, std::optional<uint32_t> sequence = kIsn) {
+    Bytes batch;
+    append_unreachable(batch, {kOwn, kPeer, sequence, what});
+    receive(batch);
+    settle();
+  }
+
+  // With three gateways.
+  std::vector<Route> routes_used() {
+    std::vector<Route> used;
+    Pieces batch;
+    stack().run_timers(now, std::array<Route, 3>{1, 2, 3});
+    stack().transmit([&](Route route) { return used.push_back(route), &batch; }, now);
+    return used;
+  }
+
+  void post(const std::string& text) {
+    EXPECT_TRUE(streams.send_datagram(kFlow, copy_of(bytes_of(text))));
+    settle();
+  }
+
+  std::vector<std::string> datagrams() {
+    std::vector<std::string> texts;
+    for_each_packet(transmit(), [&](ByteView packet) {
+      const auto datagram = std::get<Datagram>(parse_packet(packet));
+      EXPECT_TRUE(datagram.source == kOwn && datagram.destination == kPeer);
+      texts.emplace_back(text_of(datagram.payload));
+    });
+    return texts;
+  }
+
+  void answer(const std::string& text, Endpoint from = kPeer) {
+    Bytes batch;
+    append_datagram(batch, {from, kOwn, bytes_of(text)}, 0);
+    receive(batch);
+  }
+
+  std::vector<int> outcomes;
+  std::vector<std::string> answers;
+};
+
+TEST_F(Outbound, TheAnswerIsAcknowledgedOnlyOnceCommitted) {
+  dial();
+  receive(syn);
+  propose();
+  EXPECT_EQ(hear(), "");
+  commit();
+  EXPECT_EQ(hear(), "ack 0");
+  EXPECT_EQ(heard[0].timestamps.value().echo, 4242);
+  settle();
+  EXPECT_THAT(outcomes, ElementsAre(0));
+  EXPECT_EQ(say("bind"), "0..4 ack 0");
+  exchange({0, "ok", 4});
+  EXPECT_EQ(read(), "ok");
+  EXPECT_EQ(stack().counters().connections, 0);
+  EXPECT_EQ(stack().counters().outbound, 1);
+}
+
+TEST_F(Outbound, ANewLeaderSendsTheSameSynAndResetsNoEarlyAnswer) {
+  dial();
+  receive(syn);
+  propose();
+  fail_over();
+  receive(syn);
+  settle();
+  EXPECT_EQ(syns(), 1);
+  receive(syn);
+  EXPECT_EQ(settle_and_hear(), "ack 0");
+  EXPECT_THAT(outcomes, ElementsAre(0));
+}
+
+TEST_F(Outbound, ALeaderThatLearnsOfTheAnswerBeforeTheDialSendsNoSyn) {
+  streams.dial(kFlow, kIsn);
+  propose(), commit(), run(), leader_runs();
+  EXPECT_EQ(syns(), 1);
+  receive(syn);
+  propose(), commit();
+  fail_over(Old::kFollows);
+  leader_runs();
+  EXPECT_EQ(hear(), "ack 0");
+  EXPECT_EQ(heard[0].timestamps.value().echo, 4242);
+  settle();
+  EXPECT_EQ(after(5s), "");
+  EXPECT_THAT(outcomes, ElementsAre(0));
+}
+
+TEST_F(Outbound, AnAnswerThatAGatewayHeldIsAskedForAgain) {
+  dial();
+  now += 500ms;
+  receive(syn, 0, true);
+  settle();
+  EXPECT_EQ(syns(), 1);
+  EXPECT_THAT(outcomes, IsEmpty());
+}
+
+TEST_F(Outbound, ARepeatedAnswerIsAcknowledgedAgain) {
+  dial_and_connect();
+  receive(syn);
+  EXPECT_EQ(settle_and_hear(), "ack 0");
+  EXPECT_THAT(outcomes, ElementsAre(0));
+}
+
+TEST_F(Outbound, OnlyAResetThatAcknowledgesTheSynRefuses) {
+  dial();
+  exchange({.flags = kRst});
+  exchange({.ack = 1, .flags = kRst | kAck});
+  report(Unreachable::What::kPort, kIsn + 1);
+  EXPECT_THAT(outcomes, IsEmpty());
+  exchange({.flags = kRst | kAck});
+  EXPECT_THAT(outcomes, ElementsAre(ECONNREFUSED));
+  fail_over();
+  EXPECT_EQ(after(5s), "");
+  EXPECT_TRUE(streams.is_free(kFlow));
+}
+
+TEST_F(Outbound, APeersEarlierConnectionIsReset) {
+  dial();
+  EXPECT_EQ(exchange({.ack = 900}), "rst");
+  now += 1s;
+  EXPECT_EQ(syns(), 1);
+}
+
+TEST_F(Outbound, SilenceTimesOutButAnOutageDoesNotCount) {
+  dial();
+  now += 1h;
+  stack().excuse({}, 1h);
+  for (int seconds = 0; seconds < 126; ++seconds) after(1s);
+  EXPECT_THAT(outcomes, IsEmpty());
+  after(1s);
+  EXPECT_THAT(outcomes, ElementsAre(ETIMEDOUT));
+  dial(300);
+  after(300ms);
+  EXPECT_THAT(outcomes, ElementsAre(ETIMEDOUT, ETIMEDOUT));
+}
+
+TEST_F(Outbound, AnAnswerToADialThatWasGivenUpIsReset) {
+  dial();
+  streams.hang_up(kFlow);
+  settle();
+  EXPECT_EQ(after(5s), "");
+  receive(syn);
+  EXPECT_EQ(settle_and_hear(), "rst");
+
+  dial();
+  receive(syn);
+  streams.hang_up(kFlow);
+  EXPECT_EQ(settle_and_hear(), "rst");
+  settle();
+  EXPECT_THAT(outcomes, IsEmpty());
+  EXPECT_TRUE(streams.is_free(kFlow));
+}
+
+TEST_F(Outbound, ADialThatMeetsTheLastOnesConnectionFails) {
+  dial();
+  receive(syn);
+  streams.hang_up(kFlow);
+  streams.dial(kFlow, 5);
+  EXPECT_EQ(settle_and_hear(), "rst");
+  EXPECT_THAT(outcomes, ElementsAre(EADDRNOTAVAIL));
+}
+
+TEST_F(Outbound, ThePortsStayTakenThroughTimeWaitAndARestore) {
+  dial_and_connect();
+  streams.close(id);
+  EXPECT_EQ(settle_and_hear(), "fin ack 0");
+  exchange({.ack = 1, .flags = kAck | kFin});
+  fail_over();
+  EXPECT_FALSE(streams.is_free(kFlow));
+  after(61s);
+  EXPECT_TRUE(streams.is_free(kFlow));
+}
+
+TEST_F(Outbound, SynsTryTheGatewaysInTurnAndTheNextDialTakesTheOneThatWorked) {
+  streams.dial(kFlow, kIsn);
+  settle();
+  EXPECT_THAT(routes_used(), ElementsAre(1));
+  now += 1s;
+  EXPECT_THAT(routes_used(), ElementsAre(2));
+  send({.flags = kRst | kAck, .route = 1});
+  settle();
+  now += 1h;
+  streams.dial(kFlow, kIsn);
+  settle();
+  EXPECT_THAT(routes_used(), ElementsAre(2));
+}
+
+TEST_F(Outbound, APeerIsUnreachableOnlyIfEveryGatewayFindsItSo) {
+  streams.dial(kFlow, kIsn);
+  settle();
+  for (const Route route : {1, 2, 3}) {
+    EXPECT_THAT(outcomes, IsEmpty());
+    EXPECT_THAT(routes_used(), ElementsAre(route));
+    report(Unreachable::What::kHost);
+  }
+  EXPECT_THAT(outcomes, ElementsAre(EHOSTUNREACH));
+}
+
+TEST_F(Outbound, ANewLeaderRepeatsOnlyTheDatagramsThatMayNotHaveLeft) {
+  post("old");
+  EXPECT_THAT(datagrams(), ElementsAre("old"));
+  now += 100ms;
+  post("recent");
+  EXPECT_THAT(datagrams(), ElementsAre("recent"));
+  post("unsent");
+  fail_over();
+  EXPECT_EQ(stack().deadline(), Instant());
+  EXPECT_THAT(datagrams(), ElementsAre("recent", "unsent"));
+  EXPECT_THAT(datagrams(), IsEmpty());
+}
+
+TEST_F(Outbound, OnlyAPeerThatWasWrittenToIsHeard) {
+  post("question");
+  answer("stranger", {kPeer.address, 390});
+  EXPECT_EQ(stack().pending_event_bytes(), 0);
+  answer("first");
+  settle();
+  fail_over();
+  answer("stranger", {kPeer.address, 390});
+  answer("");
+  settle();
+  streams.forget_peers(kOwn);
+  answer("late");
+  settle();
+  EXPECT_THAT(answers, ElementsAre("first", ""));
+}
+
+TEST_F(Outbound, ADamagedDatagramIsDroppedAndOneThatCameBackIsReported) {
+  post("question");
+  Bytes batch;
+  append_datagram(batch, {kPeer, kOwn, bytes_of("odd")}, 0);
+  batch.back() ^= 1;
+  receive(batch);
+  report(Unreachable::What::kPort, {});
+  EXPECT_THAT(answers, IsEmpty());
+  EXPECT_THAT(outcomes, ElementsAre(ECONNREFUSED));
+}
+
+TEST_F(Outbound, DatagramsAreBoundedBothWays) {
+  size_t taken = 0;
+  while (taken < 1000 && streams.send_datagram(kFlow, Bytes(60 * kKiB))) ++taken;
+  EXPECT_LT(taken, 200);
+  settle();
+  EXPECT_EQ(datagrams().size(), taken);
+  after(100ms);
+  post("again");
+  for (int i = 0; i < 1000; ++i) answer(filler(1000));
+  EXPECT_LT(stack().pending_event_bytes(), 300 * kKiB);
+}
+
+}  // namespace
+}  // namespace understudy::tcp

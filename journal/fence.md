@@ -16,21 +16,44 @@ None but the last was built. The others fail on paper or in `models/lease.pml`.
 | **The same, and gateways forward only under a lease** | A new primary waits for each gateway's acknowledgment, or for its lease to end. |
 
 With every gateway up, the fence costs one round trip to them, which overlaps the new primary's first
-commit. With one down it costs what is left of that gateway's lease: a crash that took a gateway along
-paused clients for 614 to 690 ms, against about 100 without.
+commit. With one down it costs what is left of that gateway's lease.
 
 ## The lease's length
 
-It is 600 ms, renewed every 150. It must outlast the renewal interval and a round trip to a backup,
-which may be 200 ms away, and it must leave room for an election within the promised 1.5 s. Making it
-follow the distance was considered and dropped: a replica that restarts has to assume the longest
-lease that it could have granted. Leases for 128 groups cost a gateway a quarter of a core.
+At first it was 600 ms for every gateway, renewed every 150, to outlast a round trip to a backup 200 ms away. So a
+crash that took a gateway along paused clients for 586 to 690 ms, even if that gateway had no clients. On three
+machines every crash is of that kind. We had dropped a term that follows the distance, because a replica that restarts
+must assume the longest. That was a wrong reason: it matters only in the 640 ms after that restart.
+
+| Option | Verdict |
+|---|---|
+| A short term for all | Not built. Idle groups would renew 17 times a second, a far backup could not grant in time, and a standby's death would still cost 190 ms |
+| The primary logs which gateways have clients | Not built. The old primary can send through any gateway that holds a lease, logged or not |
+| **Each report names its own term:** zero with nothing to pass, else 180 ms plus two round trips | Chosen. The grant overlaps the commit of the client's first packet |
+
+| The primary dies with (`bench/table crash-standby crash-active`, mean load) | Before | After |
+|---|---|---|
+| A standby gateway | 648 ms | 69 to 79 |
+| The active gateway | 586 ms | 221 to 291, on a busy machine |
+
+The new primary serves after 140 to 172 ms in the second case. The rest is the clients' own least timeout of 200 ms, for
+packets that died with the gateway, so a shorter term would gain nothing. Our first measurement gave 287 to 395 ms:
+the benchmark moved the route only after the lab had killed the processes. `lab route --standby` moves it at once.
+
+Three things had to change with it.
+
+- **A short lease lapses on a busy machine.** Dropped output would cost a 200 ms timeout each time. So output now waits for
+  the renewal, also what the writing threads held, and the term grows while grants are late.
+- **Without a lease a gateway must still witness, refuse and give up as before.** Those now follow *contact*: two
+  answers within 600 ms. No safety argument rests on its length.
+- **The new primary went on sending to the dead gateway** until it had been silent for 400 ms. Now another stands in
+  as soon as a lease has run out unrenewed.
 
 ## What we got wrong
 
 Each detail below has a broken variant in the model, which spin must catch. A lease counts from the
 asking and not from the grant. It takes two grants. A vote carries the voter's grants. A restarted
-replica assumes that it has just granted one. Replicas allow a sixteenth for drift.
+replica assumes that it has just granted the longest. A short term does not cancel a longer one. Replicas allow a sixteenth for drift.
 
 The one that we had really missed: a gateway could acknowledge a *candidate's* epoch, restart, and
 get a new lease on the old one. See [the simulator's findings](simulator.md).

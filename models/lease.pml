@@ -6,6 +6,7 @@
  *
  * Replica 0 leads epoch 0 and never learns better, and grants every lease. Replica 1 stands for
  * epoch 1, and replica 2 votes. Every message takes any time or is lost. Times are ticks left.
+ * Each report asks for a term of the gateway's choosing: none, a short one or the longest.
  *
  * Broken variants:
  *   NO_WAIT             the new primary transmits as soon as it is elected
@@ -14,14 +15,18 @@
  *   NO_VOTE_NOTE        the winner allows only for the leases that it granted itself
  *   NO_DRIFT_MARGIN     replicas assume that the gateway's clock keeps time
  *   FORGETFUL_RESTART   a restarted replica assumes that it has granted nothing
+ *   SHORT_AT_RESTART    or only a short term
+ *   LATEST_TERM         a replica allows only for the term that it granted last
+ *   ANY_TERM            a grant is good for the longest term, whichever was asked for
  *   ANY_MESSENGER       the gateway acknowledges an epoch that it heard of from anyone, not from
  *                       its winner
  */
-#define LEASE 2
+#define SHORT 1
+#define LONGEST 2
 #ifdef NO_DRIFT_MARGIN
-#define BOUND LEASE
+#define bound(term) (term)
 #else
-#define BOUND (LEASE + 1)
+#define bound(term) ((term) > 0 -> (term) + 1 : 0)
 #endif
 #define WINNER 1
 #define VOTER 2
@@ -39,7 +44,7 @@ byte gateway_epoch; /* The highest grant. */
 byte lease[3];
 bool has_slipped, has_restarted;
 /* One report, and then its grant, may be on the way between the gateway and each replica. */
-byte report[3] = NONE, grant[3] = NONE, lease_if_granted[3];
+byte report[3] = NONE, grant[3] = NONE, term[3], lease_if_granted[3];
 bool stale[3]; /* The report is from the gateway's earlier life. */
 /* The replicas. */
 bit epoch[3];
@@ -59,18 +64,35 @@ hidden byte i;
 #define acknowledges (gateway_epoch == LEADS)
 #endif
 
+#define may_ask (report[r] == NONE && grant[r] == NONE)
+
+inline ask(ticks) {
+  report[r] = acknowledges;
+  term[r] = ticks;
+#ifdef ANY_TERM
+  lease_if_granted[r] = LONGEST
+#else
+  lease_if_granted[r] = ticks
+#endif
+}
+
 active [2] proctype link() {
   byte r = _pid + 1;
 end:
   do
-  :: d_step {
-      report[r] == NONE && grant[r] == NONE ->
-      report[r] = acknowledges;
-      lease_if_granted[r] = LEASE
-    }
+  :: d_step { may_ask -> ask(0) }
+  :: d_step { may_ask -> ask(SHORT) }
+  :: d_step { may_ask -> ask(LONGEST) }
   :: d_step {
       report[r] != NONE ->
-      granted[r] = BOUND;
+#ifdef LATEST_TERM
+      granted[r] = bound(term[r]);
+#else
+      granted[r] = max(granted[r], bound(term[r]));
+#endif
+#ifndef FROM_GRANT
+      term[r] = 0;
+#endif
       acknowledged = (r == WINNER -> report[r] == 1 : acknowledged);
       grant[r] = (stale[r] -> NONE : news_from(r));
       report[r] = NONE;
@@ -80,14 +102,16 @@ end:
       grant[r] != NONE ->
       gateway_epoch = max(gateway_epoch, grant[r]);
 #ifdef FROM_GRANT
-      lease[r] = LEASE;
+      lease[r] = term[r];
 #else
       lease[r] = max(lease[r], lease_if_granted[r]);
 #endif
       grant[r] = NONE;
       lease_if_granted[r] = 0
     }
-  :: d_step { report[r] = NONE; grant[r] = NONE; stale[r] = false; lease_if_granted[r] = 0 }
+  :: d_step {
+      report[r] = NONE; grant[r] = NONE; stale[r] = false; term[r] = 0; lease_if_granted[r] = 0
+    }
   :: d_step { news_from(r) > gateway_epoch -> gateway_epoch = news_from(r) }
   od
 }
@@ -115,10 +139,12 @@ end:
   :: d_step {
       !voter_restarted ->
       voter_restarted = true;
-#ifdef FORGETFUL_RESTART
+#if defined(FORGETFUL_RESTART)
       granted[VOTER] = 0
+#elif defined(SHORT_AT_RESTART)
+      granted[VOTER] = bound(SHORT)
 #else
-      granted[VOTER] = BOUND
+      granted[VOTER] = bound(LONGEST)
 #endif
     }
   :: d_step { epoch[WINNER] == 0 -> epoch[WINNER] = 1 }

@@ -214,8 +214,8 @@ class Lab:
     def heal(self, *machines: str, source: str | None = None, to: str | None = None) -> list[str]:
         return self._act("heal", *machines, *flags(**{"from": source, "to": to}))
 
-    def route(self, *gateways: str) -> list[str]:
-        return self._act("route", *gateways)
+    def route(self, *gateways: str, standby: str | None = None) -> list[str]:
+        return self._act("route", *gateways, *flags(standby=standby))
 
     def run(self, *command: Word, on: str = "client", check: bool = True, timeout: float = 60,
             text: bool = True, **options: Any) -> subprocess.CompletedProcess[Any]:

@@ -44,8 +44,9 @@ class Bench:
 
     @contextmanager
     def lab(self, make_server: Callable[[Path], Server],
-            bare: bool = False) -> Iterator[tuple[Lab, Server]]:
-        with temporary_lab(make_server, self.program, self.in_memory, bare=bare) as started:
+            bare: bool = False, **options: Any) -> Iterator[tuple[Lab, Server]]:
+        with temporary_lab(make_server, self.program, self.in_memory, bare=bare,
+                           **options) as started:
             if self.show_stages and not bare:
                 turn_on_metrics(started[0])
             yield started

@@ -63,6 +63,30 @@ def crash_far(bench: Bench) -> Iterator[Line]:
     return crashes(bench, "mean group, clients 30 ms away", 300, "mean", delay_ms=15)
 
 
+def crashes_with(bench: Bench, gateway: str, which: str, target_ms: int) -> Iterator[Line]:
+    """Of three gateways, g1 has all the clients. One of them dies with each primary."""
+    moments = random.Random(bench.seed)
+    pauses = []
+    with bench.lab(diod, gateways=3) as (lab, server):
+        lab.route("g1", standby="g2")
+        with bench.load(lab, server, threads=4) as load:
+            for _ in range(bench.crashes):
+                time.sleep(moments.uniform(2, 3))
+                pauses.append(pause_caused_by(load, lambda: lab.crash("primary", gateway)))
+                print(f"crash {pauses[-1]:.0f} ms", file=sys.stderr)
+                rejoin(lab)
+            load.finish().check()
+    yield pause_line(f"Pause when the primary dies with {which}, mean group", pauses, target_ms)
+
+
+def crash_standby(bench: Bench) -> Iterator[Line]:
+    return crashes_with(bench, "g3", "a standby gateway", 150)
+
+
+def crash_active(bench: Bench) -> Iterator[Line]:
+    return crashes_with(bench, "g1", "the active gateway", 250)
+
+
 def plot(bench: Bench) -> Iterator[Line]:
     file = bench.out / "pauses.png"
     with bench.lab(diod) as (lab, server), bench.load(lab, server) as load:

@@ -240,9 +240,11 @@ void add_link_faults(CLI::App& app) {
   auto gateways = std::make_shared<Words>();
   CLI::App& route = *app.add_subcommand("route", "Move clients' flows to these gateways");
   route.add_option("gateway", *gateways, "Their names")->required();
-  route.callback([gateways] {
+  auto standby = std::make_shared<Words>();
+  route.add_option("--standby", *standby, "Gateways that take over once all of those are lost");
+  route.callback([gateways, standby] {
     Lab lab(lab::chosen_folder());
-    act_on_machines(lab, {{"op", "route"}}, *gateways, "routed through");
+    act_on_machines(lab, {{"op", "route"}, {"standby", *standby}}, *gateways, "routed through");
   });
 }
 

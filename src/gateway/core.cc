@@ -9,6 +9,9 @@ namespace understudy::gateway {
 namespace {
 
 constexpr Ipv4 kLoopbackNetwork = 127;
+// A lease is kept for so long after the last packet. The next request has one before its reply.
+constexpr Duration kLeaseLinger = 500ms;
+constexpr size_t kMostWaitingBytes = 32 * kMiB;
 
 bool is_useful_icmp(ByteView packet, Ipv4 virtual_address) {
   const tcp::Packet parsed = tcp::parse_packet(packet);
@@ -40,7 +43,7 @@ void Core::set_data_link(Slot slot, bool up) {
 void Core::receive(Slot slot, const link::Grant& grant, Instant now) {
   const GroupId group_before = fence_.group();
   const Epoch epoch_before = epoch();
-  const bool had_lease = fence_.has_lease(now);
+  const bool had_contact = has_contact(now);
   measure_distance(slot, grant, now);
   refusal_.hear_replica(slot, grant.serving || grant.epoch > epoch_before, now);
   if (grant.serving) refusal_.note_service_elsewhere(now);
@@ -51,17 +54,25 @@ void Core::receive(Slot slot, const link::Grant& grant, Instant now) {
 
   const bool new_group = fence_.group() != group_before;
   if (new_group && group_before != 0) backlog_.start_over();
-  if (new_group || epoch() != epoch_before) primary_.reset();
+  if (new_group || epoch() != epoch_before) {
+    primary_.reset();
+    drop_waiting();
+  }
   backlog_.note_log_bytes(fence_.log_bytes());
   choose_primary();
-  if (primary_ == slot || (primary_ && !had_lease)) note_service(now);
+  if (primary_ == slot || (primary_ && !had_contact)) note_service(now);
+  pass_waiting(now);
 }
 
 void Core::measure_distance(Slot slot, const link::Grant& grant, Instant now) {
   const std::optional<Instant> asked = fence_.lease().asked_at(grant.serial);
   if (!asked) return;
   replicas_.at(slot).distance.add(now - *asked);
-  refusal_.set_distance(std::max({distance_to(0), distance_to(1), distance_to(2)}));
+  refusal_.set_distance(longest_distance());
+}
+
+Duration Core::longest_distance() const {
+  return std::max({distance_to(0), distance_to(1), distance_to(2)});
 }
 
 void Core::choose_primary() {
@@ -76,14 +87,16 @@ void Core::choose_primary() {
 }
 
 void Core::note_service(Instant now) {
-  if (!fence_.has_lease(now)) return;
+  if (!has_contact(now)) return;
   refusal_.note_service(now);
   service_.note(now);
   if (std::exchange(stalled_, false)) fence_.report_soon();
 }
 
 void Core::receive(Slot slot, const link::Outbound& outbound, Instant now) {
+  const Epoch epoch_before = epoch();
   const Fence::Verdict verdict = fence_.judge(slot, outbound, now);
+  if (epoch() != epoch_before) drop_waiting();
   choose_primary();
   if (verdict != Fence::Verdict::kStale) {
     backlog_.note_log_bytes(outbound.log_bytes);
@@ -97,11 +110,34 @@ void Core::receive(Slot slot, const link::Outbound& outbound, Instant now) {
     counters_.bytes_fenced += outbound.packets.size();
     return;
   }
-  INVARIANT(outbound.epoch == epoch() && now < lease_end());
+  INVARIANT(outbound.epoch == epoch() && has_contact(now));
   if (primary_ == slot) note_service(now);
   if (outbound.packets.empty()) return;
-  counters_.bytes_out += outbound.packets.size();
-  ports_.pass_to_clients(outbound.packets.joined());
+  heard_output_ = now;
+  if (waiting_bytes_ >= kMostWaitingBytes) drop_waiting();
+  waiting_bytes_ += waiting_.emplace_back(outbound.packets.joined()).size();
+  pass_waiting(now);
+}
+
+void Core::take_back(SharedBytes packets) {
+  waiting_bytes_ += packets.size();
+  waiting_.insert(waiting_.begin(), std::move(packets));
+}
+
+void Core::pass_waiting(Instant now) {
+  if (!fence_.has_lease(now)) return;
+  counters_.bytes_out += std::exchange(waiting_bytes_, 0);
+  for (const SharedBytes& packets : waiting_) ports_.pass_to_clients(packets);
+  waiting_.clear();
+}
+
+void Core::drop_waiting() {
+  counters_.bytes_fenced += std::exchange(waiting_bytes_, 0);
+  waiting_.clear();
+}
+
+bool Core::needs_lease(Instant now) const {
+  return now < std::max(heard_client_, heard_output_) + kLeaseLinger || !waiting_.empty();
 }
 
 void Core::receive(Slot slot, const link::Trial& trial, Instant) {
@@ -164,11 +200,13 @@ void Core::refuse(ByteView packet, uint64_t& count) {
 
 void Core::run(Instant now) {
   meter_link(now);
+  has_contact(now) ? pass_waiting(now) : drop_waiting();
+  if (fence_.term() == 0ns && needs_lease(now)) fence_.report_soon();
   if (now >= fence_.next_report()) send_reports(now);
   if (std::exchange(check_ages_, false)) backlog_.expire(now);
   run_refusal(now);
-  // Without a lease the replies would be dropped, and clients would have to wait for a timeout.
-  if (primary_ && fence_.has_lease(now)) send_batches();
+  // Without contact the replies would be dropped, and clients would have to wait for a timeout.
+  if (primary_ && has_contact(now)) send_batches();
 }
 
 void Core::meter_link(Instant now) {
@@ -194,7 +232,8 @@ void Core::run_refusal(Instant now) {
 void Core::send_reports(Instant now) {
   check_ages_ = true;
   stalled_ |= now - refusal_.last_served() >= link::kLongStall;
-  link::Report report = fence_.make_report(now);
+  const Duration term = needs_lease(now) ? fence_.lease().term_for(longest_distance()) : 0ns;
+  link::Report report = fence_.make_report(term, now);
   report.stalled = stalled_;
   if (held_bytes() > 0) report.choke = choke_.rate();  // Otherwise it is only returning a Trial.
   for (Slot slot = 0; slot < kReplicas; ++slot) {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "base/distance.h"
 #include "base/endpoint.h"
@@ -66,6 +67,8 @@ class Core {
   MutableBytes room_for_packet() { return backlog_.room(); }
   // One packet, as in base/packet_batch.h.
   void receive_from_client(ByteView packet, Instant now);
+  // Packets of the present epoch that were passed, and whose lease ended before they could leave.
+  void take_back(SharedBytes packets);
   // The operator has given up entries that clients may have seen. Their numbers will be used
   // again, and the old digest would make a sound replica look diverged.
   void forget_what_clients_saw() { fence_.forget_what_clients_saw(); }
@@ -83,6 +86,9 @@ class Core {
   Instant heard_client() const { return heard_client_; }
   Epoch epoch() const { return fence_.epoch(); }
   Instant lease_end() const { return fence_.lease().end(); }
+  bool has_contact(Instant now) const { return fence_.has_contact(now); }
+  // The primary's packets that wait for a lease.
+  size_t waiting_bytes() const { return waiting_bytes_; }
   // The replica that packets go to.
   std::optional<Slot> primary() const { return primary_; }
   // The round trip that the path to a replica takes by itself, without the waits of busy machines.
@@ -103,12 +109,16 @@ class Core {
   };
 
   void measure_distance(Slot slot, const link::Grant& grant, Instant now);
+  Duration longest_distance() const;
   void choose_primary();
   void note_service(Instant now);
   void take_fragment(const tcp::Fragment& fragment, Instant now);
   void take_syn(ByteView packet, const tcp::Segment& syn, Instant now);
   void hold(ByteView packet, const std::optional<tcp::Segment>& segment, Instant now);
   void refuse(ByteView packet, uint64_t& count);
+  bool needs_lease(Instant now) const;
+  void pass_waiting(Instant now);
+  void drop_waiting();
   void meter_link(Instant now);
   void run_refusal(Instant now);
   void send_reports(Instant now);
@@ -128,6 +138,9 @@ class Core {
 
   std::optional<Slot> primary_;
   Instant heard_client_ = Instant::min();
+  Instant heard_output_ = Instant::min();
+  std::vector<SharedBytes> waiting_;  // All of the present epoch.
+  size_t waiting_bytes_ = 0;
   bool check_ages_ = false;
   bool stalled_ = true;  // Clients may have waited since before this process started.
   Bytes resets_;

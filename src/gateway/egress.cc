@@ -61,12 +61,27 @@ void Egress::set_fence(Epoch epoch, Instant lease_end) {
   if (epoch_ != epoch) {
     epoch_ = epoch;
     const std::lock_guard wait_for_writers(writing_);
+    take_lapsed();
   }
   if (lease_end_.load() != lease_end) lease_end_ = lease_end;
 }
 
 void Egress::write_fenced(Epoch epoch, ByteView packet) {
-  if (epoch == epoch_ && Clock::now() < lease_end_.load()) tun_.write(packet);
+  if (epoch != epoch_) return;
+  if (!has_lapsed_ && Clock::now() < lease_end_.load()) {
+    tun_.write(packet);
+    return;
+  }
+  const std::lock_guard lock(lapsing_);
+  append_packet(lapsed_, packet);
+  if (!has_lapsed_.exchange(true)) drained_();
+}
+
+Bytes Egress::take_lapsed() {
+  if (!has_lapsed_) return {};
+  const std::lock_guard lock(lapsing_);
+  has_lapsed_ = false;
+  return std::exchange(lapsed_, {});
 }
 
 bool Egress::pass(const SharedBytes& packets, bool caller_has_time) {
@@ -106,8 +121,8 @@ void Egress::hand_to_pool(const SharedBytes& packets) {
   pool_.submit(std::move(jobs));
 }
 
-bool Egress::full() const {
-  return queued_bytes_ >= kMostQueuedBytes;
+bool Egress::full(size_t elsewhere) const {
+  return std::max<size_t>(queued_bytes_, elsewhere) >= kMostQueuedBytes;
 }
 
 }  // namespace understudy::gateway

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <shared_mutex>
 
 #include "base/position.h"
@@ -18,7 +19,8 @@ namespace understudy::gateway {
 // One thread owns it, through a shared_ptr.
 class Egress : public std::enable_shared_from_this<Egress> {
  public:
-  // `drained` is called from another thread, when full() may have become false.
+  // `drained` is called from another thread, when full() may have become false or a packet has
+  // missed its lease.
   Egress(Tun tun, WriterPool& pool, std::function<void()> drained);
 
   const Tun& tun() const { return tun_; }
@@ -28,7 +30,10 @@ class Egress : public std::enable_shared_from_this<Egress> {
   // Each packet is written only if, at that moment, the epoch is the same and the lease holds.
   // Returns whether the caller's thread did it.
   bool pass(const SharedBytes& packets, bool caller_has_time);
-  bool full() const;
+  // Those of the present epoch that were not written, because the lease had ended.
+  Bytes take_lapsed();
+  // Whether too much is queued here, or `elsewhere` on its way here.
+  bool full(size_t elsewhere = 0) const;
   // Once this returns, nothing is written and `drained` is not called.
   void close() { set_fence(0, Instant::min()); }
 
@@ -47,6 +52,9 @@ class Egress : public std::enable_shared_from_this<Egress> {
   std::atomic<Instant> lease_end_ = Instant::min();
   std::shared_mutex writing_;  // Shared by each of the pool's threads between check and write.
   std::atomic<size_t> queued_bytes_ = 0;
+  std::atomic<bool> has_lapsed_ = false;
+  std::mutex lapsing_;
+  Bytes lapsed_;
 };
 
 }  // namespace understudy::gateway

@@ -9,16 +9,16 @@ namespace understudy::gateway {
 
 void Fence::hear(Slot slot, const link::Grant& grant, Instant now) {
   grants_.at(slot) = grant;
-  follow_group_id();
+  follow_group_id(now);
   if (!is_member(slot)) return;
-  heed_grant(slot);
+  heed_grant(slot, now);
   // It may be that a replica has just begun to count.
-  if (grant.serial == 0 && !has_lease(now)) report_soon();
+  if (grant.serial == 0 && !has_contact(now)) report_soon();
 }
 
 // An empty replica may have joined one whose disk is from an abandoned group. Those two do not
 // count.
-void Fence::follow_group_id() {
+void Fence::follow_group_id(Instant now) {
   const auto id = [this](Slot slot) {
     const link::Grant& grant = grants_.at(slot);
     return group_ == 0 || grant.counts ? grant.group : 0;
@@ -30,18 +30,18 @@ void Fence::follow_group_id() {
   forget_what_clients_saw();
   lease_.revoke();
   for (Slot slot = 0; slot < kReplicas; ++slot) {
-    if (is_member(slot)) heed_grant(slot);
+    if (is_member(slot)) heed_grant(slot, now);
   }
 }
 
-void Fence::heed_grant(Slot slot) {
+void Fence::heed_grant(Slot slot, Instant now) {
   const link::Grant& grant = grants_.at(slot);
   raise_epoch(grant.epoch);
   if (grant.leads && grant.epoch > acknowledged_) {
     acknowledged_ = grant.epoch;
     report_soon();
   }
-  if (grant.counts) lease_.grant(slot, grant.serial);
+  if (grant.counts) lease_.grant(slot, grant.serial, now);
 }
 
 void Fence::raise_epoch(Epoch epoch) {
@@ -56,7 +56,7 @@ Fence::Verdict Fence::judge(Slot slot, const link::Outbound& outbound, Instant n
   if (!is_member(slot) || outbound.epoch % kReplicas != slot) return Verdict::kStale;
   raise_epoch(outbound.epoch);
   if (outbound.epoch < epoch_) return Verdict::kStale;
-  if (!has_lease(now)) return Verdict::kNoLease;
+  if (!has_contact(now)) return Verdict::kNoContact;
   if (outbound.stamp.committed >= stamp_.committed) {
     stamp_.committed = outbound.stamp.committed;
     stamp_.chain = outbound.stamp.chain;
@@ -80,15 +80,18 @@ void Fence::forget_what_clients_saw() {
   report_soon();
 }
 
-link::Report Fence::make_report(Instant now) {
+link::Report Fence::make_report(Duration term, Instant now) {
   INVARIANT(acknowledged_ <= epoch_);
   INVARIANT(witness_ || stamp_ == Stamp());
   // A lease that has been granted must not let pass what a grant has since fenced out.
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     INVARIANT(!is_member(slot) || grants_.at(slot).epoch <= epoch_);
   }
-  next_report_ = now + link::kLeaseRenewal;
-  return {lease_.ask(now), group_, epoch_, stamp_, witness_, acknowledged_};
+  term_ = term;
+  next_report_ = now + (term > 0ns ? std::min(term / 3, link::kLeaseRenewal) : link::kLeaseRenewal);
+  link::Report report{lease_.ask(term, now), group_, epoch_, stamp_, witness_, acknowledged_};
+  report.term = term;
+  return report;
 }
 
 std::optional<Slot> Fence::primary() const {

@@ -9,8 +9,8 @@ namespace understudy::gateway {
 class Fence {
  public:
   enum class Verdict {
-    kPass,
-    kNoLease,  // From the present epoch's primary, so all but its packets may be believed.
+    kPass,  // As soon as there is a lease.
+    kNoContact,  // From the present epoch's primary, so all but its packets may be believed.
     kStale,
   };
 
@@ -23,14 +23,15 @@ class Fence {
 
   void report_soon() { next_report_ = Instant::min(); }
   Instant next_report() const { return next_report_; }
-  // Asks for a new lease.
-  link::Report make_report(Instant now);
+  link::Report make_report(Duration term, Instant now);
+  Duration term() const { return term_; }
 
   // Zero until two replicas have named one. If it is formed anew, its epochs start over.
   GroupId group() const { return group_; }
   Epoch epoch() const { return epoch_; }
   const Lease& lease() const { return lease_; }
   bool has_lease(Instant now) const { return now < lease_.end(); }
+  bool has_contact(Instant now) const { return now < lease_.contact_end(); }
   // The replica that says it serves the present epoch.
   std::optional<Slot> primary() const;
   // The most that a serving replica's latest grant names.
@@ -38,8 +39,8 @@ class Fence {
 
  private:
   bool is_member(Slot slot) const { return group_ != 0 && grants_.at(slot).group == group_; }
-  void follow_group_id();
-  void heed_grant(Slot slot);
+  void follow_group_id(Instant now);
+  void heed_grant(Slot slot, Instant now);
   void raise_epoch(Epoch epoch);
 
   std::array<link::Grant, kReplicas> grants_;  // The latest of each.
@@ -49,6 +50,7 @@ class Fence {
   Epoch acknowledged_ = 0;
   Stamp stamp_;
   bool witness_ = false;
+  Duration term_{};  // As last asked for.
   Instant next_report_ = Instant::min();
 };
 

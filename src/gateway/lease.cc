@@ -1,35 +1,46 @@
 #include "gateway/lease.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 #include "link/gateway/protocol.h"
 
 namespace understudy::gateway {
 
-uint64_t Lease::ask(Instant now) {
-  asked_[++serial_ % asked_.size()] = now;
+bool Lease::Majority::raise(Slot slot, Instant to) {
+  each.at(slot) = std::max(each.at(slot), to);
+  std::array sorted = each;
+  std::ranges::sort(sorted);
+  return std::exchange(by_two, sorted[1]) < sorted[1];
+}
+
+Duration Lease::term_for(Duration distance) const {
+  return std::min(link::kShortestLease + 2 * std::max(distance, delay_), link::kLease);
+}
+
+uint64_t Lease::ask(Duration term, Instant now) {
+  INVARIANT(term <= link::kLease);
+  asked_[++serial_ % asked_.size()] = {now, term};
   return serial_;
 }
 
 std::optional<Instant> Lease::asked_at(uint64_t serial) const {
   if (serial == 0 || serial > serial_ || serial_ - serial >= asked_.size()) return std::nullopt;
-  return asked_[serial % asked_.size()];
+  return asked_[serial % asked_.size()].at;
 }
 
-void Lease::grant(Slot slot, uint64_t serial) {
-  const std::optional<Instant> asked = asked_at(serial);
-  if (!asked) return;
-  granted_until_.at(slot) = std::max(granted_until_.at(slot), *asked + link::kLease);
-  std::array ends = granted_until_;
-  std::sort(ends.begin(), ends.end());
-  INVARIANT(ends[1] >= end_);
-  end_ = ends[1];
+void Lease::grant(Slot slot, uint64_t serial, Instant now) {
+  if (!asked_at(serial)) return;
+  const auto [asked, term] = asked_[serial % asked_.size()];
+  granted_.raise(slot, asked + term);
+  if (answered_.raise(slot, asked)) {
+    delay_ = std::max(delay_ - delay_ / 4, std::min(now - asked, link::kLease));
+  }
 }
 
-void Lease::revoke() {
-  end_ = Instant::min();
-  granted_until_.fill(end_);
+Instant Lease::contact_end() const {
+  return answered_.by_two + link::kLease;
 }
 
 }  // namespace understudy::gateway

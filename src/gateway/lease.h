@@ -1,5 +1,5 @@
-// A gateway's right to pass packets. Each request has a serial, and a grant that names it runs from
-// the moment of that request, however late it arrives.
+// A gateway's right to pass packets. Each request has a serial and a term, and a grant that names
+// it runs from the moment of that request, however late it arrives.
 #pragma once
 
 #include <array>
@@ -12,23 +12,39 @@ namespace understudy::gateway {
 
 class Lease {
  public:
-  Lease() { revoke(); }
-
+  // Long enough to be renewed in time by replicas that are up to `distance` away, there and back.
+  Duration term_for(Duration distance) const;
   // Returns the request's serial.
-  uint64_t ask(Instant now);
+  uint64_t ask(Duration term, Instant now);
   // Empty for a serial that is not one of the latest.
   std::optional<Instant> asked_at(uint64_t serial) const;
-  void grant(Slot slot, uint64_t serial);
-  void revoke();
+  void grant(Slot slot, uint64_t serial, Instant now);
+  void revoke() { granted_ = answered_ = {}; }
 
   // It lasts while the grants of two replicas do.
-  Instant end() const { return end_; }
+  Instant end() const { return granted_.by_two; }
+  // Until then two replicas have answered lately, so a lease can be had for the asking.
+  Instant contact_end() const;
 
  private:
+  struct Request {
+    Instant at;
+    Duration term;
+  };
+
+  struct Majority {
+    std::array<Instant, kReplicas> each{Instant::min(), Instant::min(), Instant::min()};
+    Instant by_two = Instant::min();
+
+    // Returns whether `by_two` rose.
+    bool raise(Slot slot, Instant to);
+  };
+
   uint64_t serial_ = 0;
-  std::array<Instant, 32> asked_{};
-  std::array<Instant, kReplicas> granted_until_;
-  Instant end_;
+  std::array<Request, 128> asked_{};
+  Majority granted_;
+  Majority answered_;
+  Duration delay_{};  // The longest that two answers have lately taken.
 };
 
 }  // namespace understudy::gateway

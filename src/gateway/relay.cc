@@ -84,9 +84,12 @@ void Relay::run(Instant now) {
   if (now - std::exchange(ran_at_, now) > link::kLongStall) core_.note_freeze(now);
   allowance_.turn(now);
   exchange_news();
+  if (Bytes lapsed = egress_->take_lapsed(); !lapsed.empty()) {
+    core_.take_back(SharedBytes(std::move(lapsed)));
+  }
   core_.run(now);
   stages_.turn(now);
-  if (paused_ != egress_->full()) {
+  if (paused_ != egress_->full(core_.waiting_bytes())) {
     paused_ = !paused_;
     for (Replica& replica : replicas_) replica.data->pause_reading(paused_);
   }
@@ -160,7 +163,7 @@ RelayStatus Relay::status() const {
                      .published = core_.published(),
                      .has_clients = Clock::now() < core_.heard_client() + 1s,
                      .epoch = core_.epoch(),
-                     .has_lease = Clock::now() < core_.lease_end(),
+                     .has_lease = core_.has_contact(Clock::now()),
                      .refusing = core_.refusing(),
                      .held_bytes = core_.held_bytes(),
                      .counters = core_.counters(),

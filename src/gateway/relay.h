@@ -20,7 +20,7 @@ struct RelayStatus {
   bool has_clients = false;  // One was heard in the last second.
   Epoch epoch = 0;
   std::optional<std::string> primary;
-  bool has_lease = false;
+  bool has_lease = false;  // Or can have one for the asking.
   bool refusing = false;
   size_t held_bytes = 0;
   std::vector<std::string> unreachable;  // Each replica that is, and why.

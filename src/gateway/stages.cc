@@ -32,7 +32,7 @@ void Stages::turn(Instant now) {
 
 std::vector<std::string> Stages::circumstances(Instant now) const {
   if (!core_.primary()) return {"no primary was in reach"};
-  if (now >= core_.lease_end()) return {"it had no lease"};
+  if (!core_.has_contact(now)) return {"it had no lease"};
   return {};
 }
 

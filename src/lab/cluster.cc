@@ -216,25 +216,33 @@ void Cluster::heal(const std::vector<Link>& links) {
   update_route();
 }
 
-void Cluster::route_through(const Words& gateways) {
-  for (const std::string& name : gateways) {
-    if (plan_.machine(name).kind != Kind::kGateway) throw Error("{} is not a gateway", name);
+void Cluster::route_through(const Words& gateways, const Words& standby) {
+  for (const Words& names : {gateways, standby}) {
+    for (const std::string& name : names) {
+      if (plan_.machine(name).kind != Kind::kGateway) throw Error("{} is not a gateway", name);
+    }
   }
   chosen_gateways_ = gateways;
+  standby_gateways_ = standby;
   update_route();
 }
 
 // The router withdraws a gateway that it has lost, unless no other is left.
-void Cluster::update_route() {
-  Words usable;
-  for (const std::string& name : chosen_gateways_) {
+Words Cluster::next_hops(const Words& chosen, const Words& standby) const {
+  const auto is_lost = [this](const std::string& name) {
     const auto fault = faults_.links.find({name, ""});
     const bool cut_off = fault != faults_.links.end() && fault->second.cut;
-    if (running_.contains(name) && !faults_.crashed.contains(name) && !cut_off) {
-      usable.push_back(name);
-    }
+    return !running_.contains(name) || faults_.crashed.contains(name) || cut_off;
+  };
+  for (Words usable : {chosen, standby}) {
+    std::erase_if(usable, is_lost);
+    if (!usable.empty()) return usable;
   }
-  network_.route_through(usable.empty() ? chosen_gateways_ : usable);
+  return chosen;
+}
+
+void Cluster::update_route() {
+  network_.route_through(next_hops(chosen_gateways_, standby_gateways_));
 }
 
 }  // namespace understudy::lab

@@ -28,7 +28,7 @@ class Cluster {
   void shape(const std::vector<Link>& links, Duration delay, double loss_percent);
   // With no links, heals all.
   void heal(const std::vector<Link>& links);
-  void route_through(const Words& gateways);
+  void route_through(const Words& gateways, const Words& standby);
 
   void reap_children();
 
@@ -37,6 +37,7 @@ class Cluster {
   void await_gateway(const std::string& name);
   std::vector<int> namespaces_of(const Words& names) const;
   std::string_view state_of(const Machine& machine) const;
+  Words next_hops(const Words& chosen, const Words& standby) const;
   void update_route();
 
   const Plan& plan_;
@@ -44,6 +45,7 @@ class Cluster {
   Faults faults_;
   std::map<std::string, pid_t> running_;
   Words chosen_gateways_;
+  Words standby_gateways_;
 };
 
 }  // namespace understudy::lab

@@ -34,7 +34,7 @@ void GatewayDesk::said(Route route, const link::ToReplica& message, Instant now)
 
 void GatewayDesk::hear(Route route, GatewayRoster::Gateway& gateway, const link::Report& report,
                        Instant now) {
-  gateway.note_report(now);
+  gateway.note_report(report.term, now);
   if (report.group == node_.group()) {
     gateway.report = report;
     gateways_.learn(report.stamp);

@@ -101,7 +101,7 @@ std::optional<Route> GatewayTraffic::stand_in(Instant now) {
   if (stand_in_) return stand_in_;
   std::vector<Route> others;
   for (const auto& [route, gateway] : group_.gateways.all()) {
-    if (carries(route, now)) others.push_back(route);
+    if (carries(route, now) && !gateway.is_overdue(now)) others.push_back(route);
   }
   if (!others.empty()) stand_in_ = others[stand_ins_++ % others.size()];
   return stand_in_;
@@ -116,6 +116,8 @@ Pieces* GatewayTraffic::outlet(Route route, Instant now) {
     const std::optional<Route> other = stand_in(now);
     if (!other) return nullptr;
     route = *other;
+  } else if (group_.gateways.all().at(route).is_overdue(now)) {
+    route = stand_in(now).value_or(route);
   }
   Exchange& exchange = exchanges_[route];
   Pieces& packets = exchange.packets;

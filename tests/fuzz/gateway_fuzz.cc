@@ -1,4 +1,7 @@
 // Any sequence of messages, packets and link changes, against a gateway's core and its promises.
+#include <set>
+
+#include "base/hash.h"
 #include "base/overloaded.h"
 #include "gateway/core.h"
 #include "tests/gateway/packets.h"
@@ -34,7 +37,7 @@ class Run : Core::Ports {
     now_ += std::chrono::milliseconds(step.wait_ms);
     std::visit(Overloaded{[&](const link::Grant& grant) { core_.receive(slot, grant, now_); },
                           [&](const link::Outbound& outbound) {
-                            arriving_ = outbound.epoch;
+                            sent_.emplace(outbound.epoch, hash_of(outbound.packets.joined()));
                             core_.receive(slot, outbound, now_);
                           },
                           [&](LinkChange change) {
@@ -60,14 +63,14 @@ class Run : Core::Ports {
     INVARIANT(inbound.epoch % kReplicas == slot);
     for_each_packet(inbound.packets, [](ByteView) {});
   }
-  void pass_to_clients(const SharedBytes&) override {
-    INVARIANT(arriving_ == core_.epoch() && now_ < core_.lease_end());
+  void pass_to_clients(const SharedBytes& packets) override {
+    INVARIANT(sent_.contains({core_.epoch(), hash_of(packets)}) && now_ < core_.lease_end());
     INVARIANT(core_.lease_end() <= now_ + link::kLease);
   }
   void refuse_clients(ByteView) override { INVARIANT(core_.refusing()); }
 
   Instant now_;
-  Epoch arriving_ = 0;
+  std::set<std::pair<Epoch, uint64_t>> sent_;
   Core core_{kVirtual, *this, now_};
 };
 

@@ -24,7 +24,10 @@ class GatewayCore : public testing::Test, Core::Ports {
       core.set_control_link(slot, true);
       core.set_data_link(slot, true);
     }
-    pass(0ms);
+    core.publish({});
+    client_sends(packet(1, 0, 0, tcp::kSyn));
+    core.publish(PortSet::all());
+    resets.clear();
     grant(0, 3, true);
     grant(1, 3);
     pass(0ms);
@@ -99,10 +102,11 @@ TEST_F(GatewayCore, AcknowledgesAnEpochOnlyOnItsWinnersWord) {
 TEST_F(GatewayCore, ALeaseRunsFromTheAskingAndNeedsTwoReplicasThatCount) {
   const Instant asked = now;
   const uint64_t serial = report.serial;
-  pass(link::kLease - 1ms);
+  const Duration term = report.term;
+  pass(term - 1ms);
   for (const Slot slot : {0, 1})
     core.receive(slot, link::Grant{serial, kGroup, 3, true, slot == 0}, now);
-  EXPECT_EQ(core.lease_end(), asked + link::kLease);
+  EXPECT_EQ(core.lease_end(), asked + term);
   EXPECT_TRUE(primary_sends(3));
   pass(1ms);
   grant(0, 3, true);
@@ -112,6 +116,50 @@ TEST_F(GatewayCore, ALeaseRunsFromTheAskingAndNeedsTwoReplicasThatCount) {
   EXPECT_FALSE(primary_sends(3));
   grant(1, 3);
   EXPECT_TRUE(primary_sends(3));
+}
+
+TEST_F(GatewayCore, HoldsNoLeaseWhileItHasNothingToPass) {
+  for (int i = 0; i < 5; ++i) {
+    pass(link::kLeaseRenewal);
+    take_over(3);
+  }
+  EXPECT_EQ(report.term, 0ns);
+  EXPECT_LE(core.lease_end(), now);
+  EXPECT_TRUE(core.service().goes_on(now));
+  client_sends(packet(1, 7));
+  EXPECT_THAT(delivered[0], ElementsAre(7)) << "a request does not wait for the lease";
+  EXPECT_EQ(report.term, link::kShortestLease);
+}
+
+TEST_F(GatewayCore, OutputWaitsForALeaseButNotIntoAnotherEpochOrAnOutage) {
+  pass(link::kShortestLease);
+  EXPECT_FALSE(primary_sends(3));
+  take_over(3);
+  EXPECT_THAT(numbers_in(std::exchange(passed, {})), ElementsAre(1));
+
+  pass(link::kShortestLease);
+  EXPECT_FALSE(primary_sends(3));
+  take_over(4);
+  EXPECT_THAT(passed, IsEmpty());
+
+  pass(link::kShortestLease);
+  EXPECT_FALSE(primary_sends(4));
+  pass(link::kLease);
+  take_over(4);
+  EXPECT_THAT(passed, IsEmpty());
+}
+
+TEST_F(GatewayCore, AsksForALongerTermWhileGrantsComeLate) {
+  pass(link::kLeaseRenewal);
+  now += 100ms;
+  take_over(3);
+  EXPECT_EQ(report.term, link::kShortestLease + 200ms);
+  for (int i = 0; i < 20; ++i) {
+    take_over(3);
+    EXPECT_TRUE(primary_sends(3));
+    pass(link::kLeaseRenewal);
+  }
+  EXPECT_LT(report.term, link::kShortestLease + 1ms);
 }
 
 TEST_F(GatewayCore, ReportsWhatClientsMayHaveSeen) {

@@ -110,6 +110,19 @@ TEST_F(Egresses, CheckTheLeaseWhenWritingAndNotWhenQueueing) {
   EXPECT_THAT(finish(), testing::ElementsAre(testing::Pair(1, 1)));
 }
 
+TEST_F(Egresses, GiveBackWhatMissedItsLeaseUnlessTheEpochHasRisen) {
+  egress->set_fence(1, Clock::now());
+  pass(1, [] { return packet(1, 1); });
+  egress->set_fence(1, kNever);
+  pass(1, [] { return packet(1, 2); });
+  EXPECT_THAT(numbers_in(egress->take_lapsed()), testing::ElementsAre(1, 2));
+  egress->set_fence(1, Clock::now());
+  pass(1, [] { return packet(1, 3); });
+  egress->set_fence(2, kNever);
+  EXPECT_THAT(egress->take_lapsed(), testing::IsEmpty());
+  EXPECT_THAT(finish(), testing::IsEmpty());
+}
+
 TEST_F(Egresses, DropWhatWaitedInALaneWhenTheEpochRose) {
   occupy_pool();
   pass(100, [] { return packet(1, 1); });

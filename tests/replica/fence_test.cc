@@ -16,10 +16,10 @@ GatewayRoster two_gateways() {
 TEST(GatewayRoster, AStallShowsInAReportOrInAGapBetweenReports) {
   GatewayRoster::Gateway gateway;
   Instant now = kStart;
-  gateway.note_report(now);
+  gateway.note_report(0ns, now);
   EXPECT_FALSE(gateway.has_stalled(now += link::kLeaseBound));
   EXPECT_TRUE(gateway.has_stalled(now += link::kLongStall));
-  for (int i = 0; i < 2; ++i) gateway.note_report(now);
+  for (int i = 0; i < 2; ++i) gateway.note_report(0ns, now);
   EXPECT_TRUE(gateway.has_stalled(now));
   EXPECT_FALSE(gateway.has_stalled(now += link::kLeaseRenewal));
   gateway.report.stalled = true;
@@ -30,6 +30,19 @@ TEST(Fence, ANewProcessAssumesThatItsPredecessorGrantedLeases) {
   const GatewayRoster roster = two_gateways();
   EXPECT_EQ(roster.leases(kStart).at(2), link::kLeaseBound);
   EXPECT_TRUE(roster.leases(kStart + link::kLeaseBound).empty());
+}
+
+TEST(Fence, AllowsForTheLongestTermThatMayStillRun) {
+  GatewayRoster roster = two_gateways();
+  roster.find(1)->note_report(0ns, kStart);
+  EXPECT_EQ(roster.leases(kStart).at(1), link::kLeaseBound);
+  const Instant now = kStart + 1s;
+  roster.find(1)->note_report(0ns, now);
+  roster.find(2)->note_report(160ms, now);
+  EXPECT_FALSE(roster.find(1)->is_overdue(now + 160ms));
+  EXPECT_TRUE(roster.find(2)->is_overdue(now + 160ms));
+  roster.find(2)->note_report(0ns, now);
+  EXPECT_EQ(roster.leases(now), (Leases{{2, 170ms}}));
 }
 
 TEST(Fence, WaitsOnlyForGatewaysThatHaveNotAcknowledged) {

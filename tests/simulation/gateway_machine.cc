@@ -1,5 +1,6 @@
 #include "tests/simulation/gateway_machine.h"
 
+#include "base/hash.h"
 #include "base/packet_batch.h"
 
 namespace understudy::simulation {
@@ -49,10 +50,11 @@ void GatewayMachine::receive(Slot slot, ByteView bytes) {
     return core_->receive(slot, *trial, now());
   const auto& outbound = std::get<link::Outbound>(message);
   const uint64_t fenced = core_->counters().bytes_fenced;
-  sender_epoch_ = outbound.epoch;
-  sender_released_ = outbound.stamp.released.index;
+  if (core_->waiting_bytes() == 0) senders_.clear();
+  senders_[hash_of(outbound.packets.joined())] = {outbound.epoch, outbound.stamp.released.index};
   core_->receive(slot, outbound, now());
   if (core_->counters().bytes_fenced != fenced) world().count("batch fenced");
+  if (core_->waiting_bytes() > 0) world().count("batch waited for a lease");
 }
 
 void GatewayMachine::send_to_client(ByteView packet) {
@@ -89,9 +91,10 @@ void GatewayMachine::send_inbound(Slot slot, const link::Inbound& inbound) {
 }
 
 void GatewayMachine::pass_to_clients(const SharedBytes& packets) {
-  if (!packets.empty()) auditor_.output_passes(sender_epoch_, sender_released_);
+  const Sender sender = senders_.at(hash_of(packets));
+  auditor_.output_passes(sender.epoch, sender.released);
   for_each_packet(packets, [&](ByteView packet) {
-    auditor_.gateway_passes(sender_epoch_, tcp::peek_segment(packet).value());
+    auditor_.gateway_passes(sender.epoch, tcp::peek_segment(packet).value());
     send_to_client(packet);
   });
 }

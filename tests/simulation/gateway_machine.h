@@ -22,6 +22,11 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
   bool is_carrying() const { return is_witness() && core_->primary() && !core_->refusing(); }
 
  private:
+  struct Sender {
+    Epoch epoch = 0;
+    Index released = 0;
+  };
+
   void on_start() override;
   void on_crash() override { core_.reset(); }
   Instant turn() override;
@@ -41,8 +46,7 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
   std::function<void(Bytes)> to_clients_;
   std::array<std::array<Link*, 2>, kReplicas> links_{};
   std::optional<gateway::Core> core_;
-  Index sender_released_ = 0;
-  Epoch sender_epoch_ = 0;  // Of the batch in hand.
+  std::map<uint64_t, Sender> senders_;  // By the hash of each batch that may yet pass.
   Duration deaf_until_{};
   Duration mute_until_{};
   bool witness_ = false;

@@ -11,17 +11,24 @@
 
 namespace understudy::link {
 
-// A lease runs from the moment the gateway asked, and needs grants from two replicas.
-inline constexpr Duration kLease = 600ms;
+// A lease runs from the moment the gateway asked, for the term that it asked for, and needs grants
+// from two replicas. A new primary may have to wait for its end, so terms are as short as they can
+// be, and zero on a gateway that has nothing to pass.
+inline constexpr Duration kShortestLease = 180ms;
+inline constexpr Duration kLease = 600ms;  // The longest.
 inline constexpr Duration kLeaseRenewal = 150ms;
 // How long a replica assumes that a lease which it granted may last, allowing for clock drift.
-inline constexpr Duration kLeaseBound = kLease + kLease / 16;
+constexpr Duration lease_bound(Duration term) {
+  return term + term / 16;
+}
+inline constexpr Duration kLeaseBound = lease_bound(kLease);
 // Longer than a failover, even one that waits for a lease to run out.
 inline constexpr Duration kLongStall = 1s;
 inline constexpr Duration kOldestHearsay = 400ms;
 
 // Asks for a lease, and promises to pass no more packets of an epoch below `epoch`. Sent to all
-// three replicas every kLeaseRenewal, when a link comes up, and at once when `epoch` rises.
+// three replicas three times in a term and at least every kLeaseRenewal, when a link comes up, and
+// at once when `epoch` rises.
 struct Report {
   uint64_t serial = 0;  // From 1.
   GroupId group = 0;
@@ -38,6 +45,7 @@ struct Report {
   bool stalled = false;
   // While its data link to the primary of `epoch` is choked: the bytes a second that it carries.
   std::optional<uint64_t> choke;
+  Duration term{};  // At most kLease.
 };
 
 // Answers a Report. With serial 0 it is news that the replica's epoch or role changed.

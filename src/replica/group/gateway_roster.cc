@@ -14,9 +14,12 @@ constexpr Duration kRecentTraffic = 5s;
 }  // namespace
 
 // A gap between reports shows a stall of the gateway, of the path or of this replica.
-void GatewayRoster::Gateway::note_report(Instant now) {
+void GatewayRoster::Gateway::note_report(Duration term, Instant now) {
   if (reported && now - *reported >= link::kLongStall) gap_ended = now;
   reported = now;
+  term = std::clamp<Duration>(term, 0ns, link::kLease);
+  lease_end = std::max(lease_end, now + link::lease_bound(term));
+  renewal_due = term > 0ns ? now + term : kNever;
 }
 
 bool GatewayRoster::Gateway::has_stalled(Instant now) const {
@@ -28,7 +31,9 @@ void GatewayRoster::configure(const std::vector<GatewaySetting>& settings, Insta
   std::map<Route, Gateway> next;
   for (const GatewaySetting& setting : settings) {
     const Gateway* known = find(setting.route);
-    Gateway& gateway = next[setting.route] = known ? *known : Gateway{.known_since = now};
+    // An earlier process may have granted a lease just before this one started.
+    const Gateway unknown{.lease_end = now + link::kLeaseBound, .known_since = now};
+    Gateway& gateway = next[setting.route] = known ? *known : unknown;
     gateway.beside = setting.beside;
   }
   gateways_ = std::move(next);
@@ -60,9 +65,7 @@ GatewayRoster::Gateway* GatewayRoster::find(Route route) {
 Leases GatewayRoster::leases(Instant now) const {
   Leases leases;
   for (const auto& [route, gateway] : gateways_) {
-    // An earlier process may have granted one just before this one started.
-    const Instant end = gateway.reported.value_or(gateway.known_since) + link::kLeaseBound;
-    if (end > now) leases[route] = end - now;
+    if (gateway.lease_end > now) leases[route] = gateway.lease_end - now;
   }
   return leases;
 }

@@ -26,12 +26,16 @@ class GatewayRoster {
     std::optional<Slot> beside;
     bool data_link = false;
     link::Report report;
-    std::optional<Instant> reported;  // Also when this replica last granted it a lease.
+    std::optional<Instant> reported;
+    Instant lease_end;  // None that this replica has granted lasts longer.
+    Instant renewal_due = kNever;
     std::optional<Instant> carried_packets;
     Instant known_since;
     Instant gap_ended = Instant::min();
 
-    void note_report(Instant now);
+    void note_report(Duration term, Instant now);
+    // It was passing packets, and has let its lease run out without a word.
+    bool is_overdue(Instant now) const { return now >= renewal_due; }
     // Whether its clients have long been without service, or were until a moment ago.
     bool has_stalled(Instant now) const;
   };

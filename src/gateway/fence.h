@@ -9,7 +9,7 @@ namespace understudy::gateway {
 class Fence {
  public:
   enum class Verdict {
-    kPass,  // As soon as there is a lease.
+    kPass,       // As soon as there is a lease.
     kNoContact,  // From the present epoch's primary, so all but its packets may be believed.
     kStale,
   };

@@ -105,7 +105,8 @@ class Supervisor {
     if (operation == "wipe") return cluster.wipe(names);
     if (operation == "pause") return cluster.pause(names);
     if (operation == "resume") return cluster.resume(names);
-    if (operation == "route") return cluster.route_through(names, request.value("standby", Words()));
+    if (operation == "route")
+      return cluster.route_through(names, request.value("standby", Words()));
     if (operation == "cut") return cluster.cut(links_in(request));
     if (operation == "heal") return cluster.heal(links_in(request));
     if (operation == "start") {

@@ -69,10 +69,10 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [whole-backups](whole-backups.md) | How does whatever the volume accepts come back whole? |
 | [upgrade](upgrade.md) | How do 0.2.0's folders open whole, with none of its log or links in our code? |
 | [file-handles](file-handles.md) | What names a file for an NFS server, through renames and restores? |
-| [pinned-runtime](pinned-runtime.md) | How does a running server outlive an upgrade? |
 | **Measuring** | |
 | [lab](lab.md) | How does one machine fake a cluster's faults? |
 | [load-generator](load-generator.md) | What counts as a pause, and as a right reply? |
+| [office-load](office-load.md) | How are thousands of SMB and NFS clients played and checked, and what does CTDB do at the same crash? |
 | [baseline](baseline.md) | What did the first working build do? |
 | [earlier-figures](earlier-figures.md) | What did earlier releases measure: crashes, the hot load, recovery, other servers and many groups? |
 | [prefetching](prefetching.md) | How does a busy server wait less for its memory? |

@@ -34,7 +34,7 @@ def copies_made_by(lab: Lab, name: str) -> list[tuple[int, int]]:
     return [(int(fetched), int(whole)) for fetched, whole in found]
 
 
-def wait_for_checkpoints(lab: Lab, absent: str | None = None) -> None:
+def wait_for_checkpoints(lab: Lab, absent: str | None = None, timeout: float = 90) -> None:
     """Until every replica that answers has one newer than this call."""
     def present() -> list[Json]:
         return [each for each in lab.group()["replicas"]
@@ -42,7 +42,7 @@ def wait_for_checkpoints(lab: Lab, absent: str | None = None) -> None:
 
     now = max(each["committed"] for each in present())
     wait_for(lambda: all(each["checkpoint"]["index"] > now for each in present()),
-             "checkpoints", timeout=90)
+             "checkpoints", timeout)
 
 
 def wait_until_trimmed(lab: Lab, absent: str | None = None) -> None:

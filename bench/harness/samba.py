@@ -11,14 +11,14 @@ from impacket import nmb, nt_errors, smb3, smb3structs  # type: ignore[import]
 from impacket.smbconnection import SMBConnection  # type: ignore[import]
 
 from .lab import Lab, wait_for
-from .shares import PASSWORD, USER, samba
+from .shares import PASSWORD, USER, set_up_samba
 
 BLOCK = 4096
 
 
 def prepare(folder: Path) -> dict[str, Any]:
     """Sets up a share and its user in an empty folder. Returns the arguments for Lab.up."""
-    return {"server": samba(folder, "").command, "data": [folder / "share", folder / "state"]}
+    return {"server": set_up_samba(folder), "data": [folder / "share", folder / "state"]}
 
 
 def smbclient(script: str) -> list[str]:

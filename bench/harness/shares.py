@@ -43,15 +43,22 @@ def make_folders(data: Path) -> None:
     data.chmod(0o755)
 
 
-def samba(data: Path, settings: str = NO_IO_THREADS) -> Server:
-    """Its user must be able to reach `data`."""
+def set_up_samba(data: Path, settings: str = "") -> list[str]:
+    """Returns its command. Its user must be able to reach `data`."""
     make_folders(data)
     shutil.chown(data / "share", USER)
     file = data / "smb.conf"
     file.write_text(SMB_CONF.format(folder=data, settings=settings))
     subprocess.run(["smbpasswd", "-c", str(file), "-s", "-a", USER], check=True,
                    input=f"{PASSWORD}\n{PASSWORD}\n", text=True, capture_output=True)
-    command = ["/usr/sbin/smbd", "--foreground", "--no-process-group", "-s", str(file)]
+    return ["/usr/sbin/smbd", "--foreground", "--no-process-group", "-s", str(file)]
+
+
+def samba(data: Path, settings: str = NO_IO_THREADS) -> Server:
+    # Bare servers would share these with the host, and with each other.
+    private = [f"{name} = {data}/state/{name.split()[0]}"
+               for name in ("lock directory", "pid directory", "ncalrpc dir")]
+    command = set_up_samba(data, "\n".join([*private, settings]))
     return Server(command, 445, "smb", data,
                   {"export": "share", "user": USER, "password": PASSWORD})
 

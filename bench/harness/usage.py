@@ -69,6 +69,14 @@ def machine_cpu_seconds() -> float:
 
 def memory_bytes(pids: Iterable[int]) -> int:
     """Resident memory, with shared pages divided among those who share them."""
+    return _total(pids, "smaps_rollup", "Pss:")
+
+
+def page_table_bytes(pids: Iterable[int]) -> int:
+    return _total(pids, "status", "VmPTE:")
+
+
+def _total(pids: Iterable[int], file: str, field: str) -> int:
     return sum(int(line.split()[1]) * 1024 for pid in pids
-               for line in _read(Path(f"/proc/{pid}/smaps_rollup")).splitlines()
-               if line.startswith("Pss:"))
+               for line in _read(Path(f"/proc/{pid}/{file}")).splitlines()
+               if line.startswith(field))

@@ -1,0 +1,128 @@
+"""The rows of bench/table about thousands of SMB and NFS sessions."""
+
+from __future__ import annotations
+
+import os
+import sys
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from .lab import Lab
+from .measure import Bench, Line, cpu_line
+from .pause_rows import rejoin
+from .recovery import copies_made_by, wait_for_checkpoints
+from .samba import smbclient
+from .scenario import pause_caused_by
+from .servers import Server
+from .shares import ganesha, samba
+from .usage import memory_bytes, page_table_bytes
+
+
+def traffic(bench: Bench, sessions: int, **more: Any) -> dict[str, Any]:
+    """The mean load's rates, over this many sessions."""
+    return {"connections": round(sessions * bench.scale), "requests": 6000 * bench.scale,
+            "upload_mb": 16 * bench.scale, "download_mb": 25 * bench.scale, **more}
+
+
+def latency(bench: Bench, name: str, make_server: Callable[[Path], Server],
+            options: dict[str, Any]) -> Iterator[Line]:
+    bare, ours = bench.compare(make_server, **options)
+    figures = ("{requests_per_second:,.0f} requests/s, p50 {p50_ms:.2f} ms, p99 {p99_ms:.1f}, "
+               "worst {worst_pause_ms:.0f}").format_map
+    measure = bench.titled(f"{options['connections']:,} sessions of {name}")
+    if bare:
+        yield Line(measure, f"{figures(ours)}; bare {figures(bare)}", "p50 at most 2 ms over bare",
+                   ours["p50_ms"] <= bare["p50_ms"] + 2)
+    else:
+        yield Line(measure, figures(ours))
+    yield cpu_line(name, bare, ours)
+
+
+def faults(bench: Bench, name: str, make_server: Callable[[Path], Server],
+           options: dict[str, Any], target_ms: int) -> Iterator[Line]:
+    with bench.lab(make_server) as (lab, server), bench.load(lab, server, **options) as load:
+        pauses, seconds = {}, {}
+
+        def through(what: str, disturb: Callable[[], object]) -> None:
+            start = time.monotonic()
+            pauses[what] = pause_caused_by(load, disturb)
+            seconds[what] = time.monotonic() - start
+            print(f"{what}: {pauses[what]:.0f} ms, in {seconds[what]:.1f} s", file=sys.stderr)
+
+        through("checkpoints", lambda: wait_for_checkpoints(lab, timeout=600))
+        victim = lab.primary()
+        memory = sum(count(lab.machine(victim).processes())
+                     for count in (memory_bytes, page_table_bytes))
+        through("a crash", lambda: lab.crash(victim))
+        lab.wipe(victim)
+        through("a rebuild", lambda: rejoin(lab))
+        through("a second crash", lab.crash)
+        load.finish().check(max_pause_ms=float("inf"))
+        yield Line(bench.titled(f"Worst pauses of {options['connections']:,} sessions of {name}"),
+                   ", ".join(f"{pause:.0f} ms through {what}" for what, pause in pauses.items()),
+                   f"{target_ms} ms", max(pauses.values()) <= target_ms)
+        yield Line("… a replica's memory, its checkpoint with the files, and its rebuild",
+                   f"{memory / 1e9:.2f} GB, {copied_bytes(lab, victim) / 1e9:.2f} GB, "
+                   f"{seconds['a rebuild']:.1f} s")
+
+
+def copied_bytes(lab: Lab, name: str) -> int:
+    return max((whole for _, whole in copies_made_by(lab, name)), default=0)
+
+
+def samba_latency(bench: Bench) -> Iterator[Line]:
+    return latency(bench, "Samba", samba, traffic(bench, 3125))
+
+
+def samba_defaults(bench: Bench) -> Iterator[Line]:
+    return latency(bench, "Samba with I/O threads", partial(samba, settings=""),
+                   traffic(bench, 3125))
+
+
+def samba_signed(bench: Bench) -> Iterator[Line]:
+    return latency(bench, "Samba, signed", samba, traffic(bench, 3125, sign=True))
+
+
+def samba_faults(bench: Bench) -> Iterator[Line]:
+    return faults(bench, "Samba", samba, traffic(bench, 3125), 150)
+
+
+def samba_logons(bench: Bench) -> Iterator[Line]:
+    with (bench.lab(samba) as (lab, server),
+          bench.load(lab, server, connections=round(2125 * bench.scale)) as load):
+        start = time.time()
+        rush = bench.load(lab, server, connections=round(1000 * bench.scale), arrive_over=10)
+        time.sleep(5)
+        lab.crash()
+        rush.wait_until_connected()
+        took = time.time() - start
+        with rush:
+            newcomers = rush.finish().check(max_pause_ms=float("inf"))
+        pause = load.finish().check(max_pause_ms=float("inf"))["worst_pause_ms"]
+    yield Line(f"{newcomers['connections']:,} Samba logons in 10 s, with a crash inside",
+               f"none refused, all at work after {took:.1f} s; the others waited {pause:.0f} ms",
+               "1,000 ms", pause < 1000)
+
+
+def samba_transfers(bench: Bench) -> Iterator[Line]:
+    for bare in [False, True][:1 + bench.with_bare]:
+        with bench.lab(samba, bare) as (lab, server):
+            source = server.data.with_name("source")
+            source.write_bytes(os.urandom(512 << 20))
+            rates = []
+            for script in (f"put {source} big", "get big /dev/null"):
+                start = time.monotonic()
+                lab.run(*smbclient(script), timeout=600)
+                rates.append(source.stat().st_size / (time.monotonic() - start) / 1e6)
+        yield Line(f"One smbclient{', bare' * bare}", "{:.0f} MB/s up, {:.0f} down".format(*rates))
+
+
+def ganesha_latency(bench: Bench) -> Iterator[Line]:
+    return latency(bench, "Ganesha", ganesha, traffic(bench, 4000))
+
+
+def ganesha_faults(bench: Bench) -> Iterator[Line]:
+    return faults(bench, "Ganesha", ganesha, traffic(bench, 4000), 100)

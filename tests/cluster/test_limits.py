@@ -162,8 +162,8 @@ def test_the_replicas_own_limits_become_the_servers(start_lab, tmp_path):
     ask = session(lab)
     error, count = fill(ask, "reserve(1, mmap.MAP_SHARED)", 1000)
     assert error == "ENFILE" and 250 < count < 320
-    assert ask("until_refused(lambda: in_child(int), 100)") == ("EAGAIN", 39)
-    assert "allows the server 40 processes" in lab.understudy("doctor", check=False).stdout
+    assert ask("until_refused(lambda: in_child(int), 200)") == ("EAGAIN", 159)
+    assert "allows the server 160 processes" in lab.understudy("doctor", check=False).stdout
     assert_no_runtime_died(lab)
 
 

@@ -60,6 +60,16 @@ TEST_F(Arenas, ABurstsPagesGoBackAtTheSecondSweep) {
   EXPECT_LE(resident(used), kHugePageSize);
 }
 
+TEST_F(Arenas, ASweepCanLeaveHugePagesWhole) {
+  const AddressRange used = burst();
+  take(15 * kKiB);
+  arena_.sweep(Arena::Pages::kHuge);
+  arena_.sweep(Arena::Pages::kHuge);
+  EXPECT_LE(resident(used), 2 * kHugePageSize);
+  const AddressRange first{used.start, (used.start + kHugePageSize) & -kHugePageSize};
+  EXPECT_EQ(resident(first), first.size());
+}
+
 TEST_F(Arenas, WhatSmallBlocksLeftServesALargeOne) {
   const AddressRange used = burst();
   arena_.sweep();

@@ -11,8 +11,9 @@ namespace {
 constexpr uint64_t kOwnTasks = 256;
 // During a checkpoint each process has a frozen copy, and may have a helper.
 constexpr uint64_t kTasksPerProcess = 3;
-// Each process takes up to five, and those of the volume and the logs need room too.
-constexpr uint64_t kDescriptorsPerProcess = 16;
+// A process takes one, and one in sixteen may take four more for a checkpoint. Half are for mapped
+// objects, and the volume and the logs need some too.
+constexpr uint64_t kDescriptorsPerProcess = 4;
 // A server cannot touch this much between being measured and being killed.
 constexpr uint64_t kMostMemoryMargin = kGiB;
 

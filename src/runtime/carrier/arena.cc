@@ -17,11 +17,16 @@ static_assert(size_of_class(class_for(128)) == 128 && size_of_class(class_for(40
 // Emptying a gap splits the huge pages at its ends, which a smaller one is not worth.
 constexpr size_t kLeastGapToEmpty = 64 * kKiB;
 
+constexpr size_t kShareAhead = 16;
+constexpr size_t kMostAhead = 16 * kMiB;
+
+constexpr Address huge_page_ceiling(Address address) {
+  return (address + kHugePageSize - 1) & -kHugePageSize;
+}
+
 // Shared memory seldom gets huge pages by itself, but may be collapsed into them once touched.
-void use_huge_page_if_new(Address block, size_t size) {
-  const Address page = (block + size - 1) & -kHugePageSize;
-  if (page < block) return;
-  *static_cast<volatile uint8_t*>(pointer_to(page)) = 0;
+void make_huge(Address page) {
+  madvise(pointer_to(page), kPageSize, MADV_POPULATE_WRITE);
   madvise(pointer_to(page), kHugePageSize, kMadviseCollapse);
 }
 
@@ -63,9 +68,14 @@ void* Arena::take(uint32_t size_class) {
   if (stale_[size_class]) return pop(stale_[size_class]);
   const size_t size = size_of_class(size_class);
   Address block = cut_from_gap(size_class);
+  const bool is_prepared = block == 0 && used_ + size <= grown_;
   if (block == 0) block = cut_from_end(size);
   guard.unlock();
-  if (block != 0 && pages_ == Pages::kHuge) use_huge_page_if_new(block, size);
+  const Address last_page = (block + size - 1) & -kHugePageSize;
+  if (block != 0 && pages_ == Pages::kHuge && last_page >= block) {
+    if (!is_prepared) make_huge(last_page);
+    if (has_grown_.exchange(1) == 0) wake_waiters(has_grown_);
+  }
   return pointer_to(block);
 }
 
@@ -118,9 +128,25 @@ std::vector<AddressRange> Arena::take_unused() {
   return ranges;
 }
 
-void Arena::sweep() {
+void Arena::grow_ahead() {
+  while (has_grown_.exchange(0) == 0) wait_while_equal(has_grown_, 0);
+  for (std::unique_lock guard(lock_);;) {
+    const size_t next = std::max(grown_, huge_page_ceiling(used_));
+    if (next + kHugePageSize > used_ + std::min(used_ / kShareAhead, kMostAhead)) return;
+    guard.unlock();
+    make_huge(start_ + next);
+    guard.lock();
+    grown_ = next + kHugePageSize;
+  }
+}
+
+void Arena::sweep(Pages smallest) {
   for (const AddressRange gap : merge_neighbours(take_unused())) {
-    if (gap.size() >= kLeastGapToEmpty) {
+    if (smallest == Pages::kHuge) {
+      const AddressRange whole{huge_page_ceiling(gap.start + sizeof(Free)),
+                               gap.end & -kHugePageSize};
+      if (whole.start < whole.end) madvise(pointer_to(whole.start), whole.size(), MADV_REMOVE);
+    } else if (gap.size() >= kLeastGapToEmpty) {
       const Address first = page_ceiling(gap.start + sizeof(Free));
       madvise(pointer_to(first), page_floor(gap.end) - first, MADV_REMOVE);
     }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "runtime/carrier/layout.h"
+#include "runtime/carrier/shared_futex.h"
 
 namespace understudy::runtime {
 
@@ -38,7 +39,12 @@ class Arena {
   // Null if there is no room.
   void* take(uint32_t size_class);
   void give_back(void* block, uint32_t size_class);
-  void sweep();
+  // Splitting a huge page, and joining it again, visits every process that shares the arena for
+  // each small page. So where those are many, only whole ones should go back.
+  void sweep(Pages smallest = Pages::kSmall);
+  // Waits for the arena to grow, and makes the huge pages that it will need next, so that no taker
+  // has to. For one thread.
+  void grow_ahead();
 
  private:
   // The first bytes of a free block or a gap.
@@ -70,9 +76,11 @@ class Arena {
   Pages pages_;
   int file_ = -1;  // A memfd, which is how the use meter finds its size.
   size_t used_ = 0;
-  Lists recent_{};  // Freed since the last sweep.
-  Lists stale_{};   // Freed before it.
-  Lists gaps_{};    // Each under the largest class that fits into it.
+  FutexWord has_grown_ = 0;
+  size_t grown_ = 0;  // What lies between those two is on huge pages.
+  Lists recent_{};    // Freed since the last sweep.
+  Lists stale_{};     // Freed before it.
+  Lists gaps_{};      // Each under the largest class that fits into it.
 };
 
 }  // namespace understudy::runtime

@@ -6,10 +6,12 @@
 
 #include <csignal>
 #include <mutex>
+#include <thread>
 #include <vector>
 
 #include "runtime/carrier/blame.h"
 #include "runtime/carrier/processor.h"
+#include "runtime/carrier/shared_heap.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/replica.h"
 
@@ -58,14 +60,15 @@ void Carrier::become_supervisor(Program program) {
   sched_getaffinity(0, sizeof allowed_cores, &allowed_cores);
   self_ = supervisor_ = new Carrier;
   self_->pid_ = getpid();
-  set_runtime_stack(self_->stack_);
+  set_runtime_stack(self_->stacks_->main);
+  std::thread(grow_heap_ahead).detach();
 }
 
 Carrier::Handle Carrier::fork() {
   free_ended();
-  std::unique_ptr<Carrier> child(new Carrier);  // Not make_unique, which would touch the stacks.
+  auto child = std::make_unique<Carrier>();
   const int flags = CLONE_FILES | SIGCHLD | (self_ == supervisor_ ? 0 : CLONE_PARENT);
-  child->pid_ = clone(run_child, child->stack_.end(), flags, child.get());
+  child->pid_ = clone(run_child, child->stacks_->main.end(), flags, child.get());
   if (child->pid_ < 0) {
     throw LocalFailure(errno == EAGAIN ? Failed::Cause::kCrowded : Failed::Cause::kCrashed,
                        fmt::format("cannot fork: {}; this machine needs more memory or a higher "
@@ -85,8 +88,8 @@ int Carrier::run_child(void* carrier) {
   self_ = static_cast<Carrier*>(carrier);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != supervisor_->pid_) _exit(EXIT_FAILURE);
-  set_runtime_stack(self_->stack_);
-  or_fail([] { child_program.prepare(self_->signal_stack_); });
+  set_runtime_stack(self_->stacks_->main);
+  or_fail([] { child_program.prepare(self_->stacks_->for_signals); });
   self_->wait_for_turn();
   child_program.run();
   __builtin_unreachable();

@@ -77,6 +77,12 @@ class Carrier {
   enum Mail : uint32_t { kNone = 0, kTurn = 1, kJob = 2, kHurry = 4, kEnd = 8, kEnded = 16 };
   enum ErrandState : uint32_t { kNoErrand, kErrandLeft, kErrandDone };
 
+  // Apart from the rest, or each carrier would need a page table for every other's mail.
+  struct Stacks {
+    alignas(16) std::array<uint8_t, 128 * kKiB> for_signals;
+    alignas(16) std::array<uint8_t, 1024 * kKiB> main;
+  };
+
   static int run_child(void* carrier);
   static void free_ended();
   void post(Mail mail);
@@ -96,8 +102,7 @@ class Carrier {
   std::exception_ptr job_error_;
   FutexWord errand_state_ = kNoErrand;
   std::function<void()> errand_;
-  alignas(16) std::array<uint8_t, 128 * kKiB> signal_stack_;
-  alignas(16) std::array<uint8_t, 1024 * kKiB> stack_;
+  std::unique_ptr<Stacks> stacks_ = std::make_unique_for_overwrite<Stacks>();
 };
 
 // For a thread of the supervisor. Ends the runtime as soon as a carrier dies unasked.

@@ -68,8 +68,14 @@ void give_back_pages(ByteView unwanted) {
   if (pages.start < pages.end) madvise(pointer_to(pages.start), pages.size(), MADV_REMOVE);
 }
 
-void sweep_heap() {
-  dense.sweep();
+void grow_heap_ahead() {
+  for (;;) dense.grow_ahead();
+}
+
+void sweep_heap(size_t processes) {
+  // With so many, joining a huge page again takes 3 ms.
+  constexpr size_t kMostForSplitting = 40;
+  dense.sweep(processes > kMostForSplitting ? Arena::Pages::kHuge : Arena::Pages::kSmall);
   sparse.sweep();
 }
 

@@ -9,6 +9,8 @@ namespace understudy::runtime {
 // Of vm.max_map_count, for the runtime's own mappings and for its room to manoeuvre.
 inline constexpr uint64_t kReservedMappings = 8192;
 inline constexpr uint64_t kMostProcesses = 16384;
+// One in so many of the processes that are allowed may take four descriptors for a checkpoint.
+inline constexpr uint64_t kProcessesPerFavoured = 16;
 
 // The defaults hold until a log says otherwise.
 struct HostLimits {

@@ -12,11 +12,22 @@
 #include "runtime/checkpoint/state_image.h"
 #include "runtime/fs/fs.h"
 #include "runtime/host/failure.h"
+#include "runtime/host/host.h"
 #include "runtime/host/replica.h"
+#include "runtime/kernel/kernel.h"
+#include "runtime/memory/use_meter.h"
 #include "runtime/process/lifecycle.h"
 
 namespace understudy::runtime {
 namespace {
+
+// Those are the largest, and as many as the host has descriptors for. Returns their number.
+size_t put_favoured_first(std::vector<AddressSpace*>& spaces) {
+  const size_t count = std::min(spaces.size(), host.limits.processes / kProcessesPerFavoured + 1);
+  std::ranges::nth_element(spaces, spaces.begin() + static_cast<ptrdiff_t>(count), std::greater(),
+                           [](const AddressSpace* space) { return space->regions().data_bytes(); });
+  return count;
+}
 
 class Checkpoints {
  public:
@@ -28,7 +39,8 @@ class Checkpoints {
     INVARIANT(images_.empty());
     index_ = index;
     fs::prepare_cut();
-    const std::vector<AddressSpace*> spaces = all_address_spaces();
+    std::vector<AddressSpace*> spaces = all_address_spaces();
+    const size_t favoured = put_favoured_first(spaces);
     for (AddressSpace* space : spaces) space->regions().snapshot();
     draft_.reset();
     for (size_t part = 0; part < kStateParts; ++part) {
@@ -45,7 +57,7 @@ class Checkpoints {
       draft_made_.notify_all();
     });
     for (const auto& [number, memory] : SharedMemory::all()) memory->freeze();
-    for (AddressSpace* space : spaces) images_.emplace_back(*space);
+    for (AddressSpace* space : spaces) images_.emplace_back(*space, images_.size() < favoured);
     Carrier::supervisor().finish_call();
     for (StateEncoder& encoder : encoders_) encoder.finish();
     in_background([this] {
@@ -98,6 +110,7 @@ void restore_checkpoint(volume::Volume& volume, const Path& state) {
   restore_state(volume);
   check_processor();
   vitals().restores_memory ? restore_memory(volume, state) : restore_memory_for_kill(volume);
+  for (const auto& [pid, process] : kernel.processes) tell_use_meter_of(*process);
 }
 
 void cut_checkpoint(Index index, Bytes note, bool rewrite_memory) {

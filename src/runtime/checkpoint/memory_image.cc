@@ -12,15 +12,16 @@ constexpr uint64_t kLeastToHurry = 64 * kMiB;
 
 }  // namespace
 
-MemoryImage::MemoryImage(AddressSpace& space)
+MemoryImage::MemoryImage(AddressSpace& space, bool is_favoured)
     : carrier_(space.carrier()),
       id_(attachment_of(space)),
       regions_(space.regions().snapshot()),
-      stacks_(space.park_stacks()),
+      stacks_(space.park_stacks(is_favoured)),
       has_folded_stacks_(space.has_folded_stacks()),
       on_disk_(space.on_disk()) {
   // Joining up pages that relatives share would give each of them a copy.
-  const bool repairs = space.regions().charged_bytes() >= kLeastToRepair && !space.has_relatives();
+  const bool repairs =
+      is_favoured && space.regions().charged_bytes() >= kLeastToRepair && !space.has_relatives();
   StoreBarrier::Closing closing = space.barrier().close_views();
   carrier_.leave_errand([this, repairs, close_views = std::move(closing.errand)] {
     close_views();

@@ -13,7 +13,8 @@ class MemoryImage {
  public:
   // The space is frozen by a fork: at once if it is the caller's, and otherwise just before it is
   // next used or attached. So the server's other processes do not lengthen the cut.
-  explicit MemoryImage(AddressSpace& space);
+  // Parking stacks and repairing huge pages take descriptors, which only a favoured space gets.
+  MemoryImage(AddressSpace& space, bool is_favoured);
 
   // On a background thread. Attaches the frozen pages, and then lets them go. The
   // destructor may have to wait, so it belongs there too.

@@ -19,7 +19,7 @@ using Spaces = std::map<uint32_t, std::shared_ptr<AddressSpace>>;
 
 void archive_kernel(auto& archive) {
   archive(kernel.first_process, kernel.last_pid, kernel.last_space, kernel.cpu, kernel.stop,
-          kernel.exit_status);
+          kernel.exit_status, kernel.stopped, kernel.unreported);
 }
 
 void archive_host(auto& archive) {
@@ -51,6 +51,8 @@ void load_process(Reader& reader, const Spaces& spaces) {
   reader(*process);
   if (const auto space = reader.read<uint32_t>()) process->memory = spaces.at(space);
   for (auto left = reader.read<size_t>(); left > 0; --left) load_thread(reader, *process);
+  join_group(*process, std::exchange(process->group, 0), process->session);
+  if (process->fs.program) static_cast<Content&>(*process->fs.program).has_been_run = true;
   kernel.processes[process->pid] = std::move(process);
 }
 
@@ -76,13 +78,9 @@ void check_versions(Reader& reader) {
 }  // namespace
 
 std::vector<AddressSpace*> all_address_spaces() {
-  std::map<uint32_t, AddressSpace*> by_id;
-  for (const auto& [pid, process] : kernel.processes) {
-    if (process->memory) by_id[process->memory->id()] = process->memory.get();
-  }
   std::vector<AddressSpace*> spaces;
-  spaces.reserve(by_id.size());
-  for (const auto& [id, space] : by_id) spaces.push_back(space);
+  spaces.reserve(AddressSpace::all().size());
+  for (const auto& [id, space] : AddressSpace::all()) spaces.push_back(space);
   return spaces;
 }
 

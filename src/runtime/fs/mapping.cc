@@ -192,7 +192,7 @@ void Mapping::follow_copy(Ref<Node> copy) {
 }
 
 void require_not_running(const Node& node) {
-  if (node.mapping() == nullptr) return;
+  if (node.mapping() == nullptr || !node.mapping()->has_been_run) return;
   for (const auto& [pid, process] : kernel.processes) {
     if (process->memory && process->fs.program.get() == node.mapping()) fail(ETXTBSY);
   }

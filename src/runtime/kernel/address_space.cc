@@ -16,6 +16,8 @@ constexpr uint64_t kEnds = 2;
 
 bool host_marks_guards = true;              // Until it refuses.
 std::atomic<uint64_t> all_grown_bytes = 0;  // Other threads measure beside it.
+// Never destroyed, because globals may hold spaces until the very end.
+auto& by_id = *new boost::container::flat_map<uint32_t, AddressSpace*>;
 
 bool may_be_marked(const Region& region) {
   return region.kind == Region::kStack && region.untouched;
@@ -101,6 +103,11 @@ Address usable_end(const Region& region) {
 AddressSpace::AddressSpace(uint32_t id, Carrier::Handle carrier)
     : id_(id), carrier_(std::move(carrier)) {
   carrier_->space = this;
+  if (id_ != 0) by_id[id_] = this;
+}
+
+const boost::container::flat_map<uint32_t, AddressSpace*>& AddressSpace::all() {
+  return by_id;
 }
 
 std::shared_ptr<AddressSpace> AddressSpace::create(uint32_t id) {
@@ -113,6 +120,7 @@ uint64_t AddressSpace::grown_bytes_of_all() {
 
 AddressSpace::~AddressSpace() {
   or_fail([this] { pager_.detach(kAllOfGuest); });
+  by_id.erase(id_);
   all_grown_bytes -= grown_bytes_;
   if (family_) family_->leave(id_);
   if (parked_) or_fail([this] { parked_->copy_all(); });
@@ -369,8 +377,9 @@ void AddressSpace::overwrite_code(Address address, ByteView code) {
 // Where each guard is a mapping of its own, moving the stacks would take longer than the fork. And
 // bringing one back costs ten times what forking it does, which only a server with time to spare
 // can spread out unnoticed.
-std::shared_ptr<ParkedStacks> AddressSpace::park_stacks() {
-  const size_t spans = regions_.snapshot()->stack_spans.size();
+std::shared_ptr<ParkedStacks> AddressSpace::park_stacks(bool allowed) {
+  const bool may_have_spans = allowed && regions_.mapped_bytes() >= kShortestStackSpan;
+  const size_t spans = may_have_spans ? regions_.snapshot()->stack_spans.size() : 0;
   const bool worthwhile = host_marks_guards && load_.mostly_idle() && spans != 0;
   if (!worthwhile && !parked_) return nullptr;
   carrier_->call([&] {

@@ -1,6 +1,7 @@
 // A process's memory: its list of mappings, and the carrier that holds them.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <boost/container/static_vector.hpp>
 #include <memory>
 #include <set>
@@ -29,6 +30,9 @@ class AddressSpace {
   static std::shared_ptr<AddressSpace> create(uint32_t id);
   std::shared_ptr<AddressSpace> fork(uint32_t id);
   ~AddressSpace();
+
+  // By id. Moulds are left out.
+  static const boost::container::flat_map<uint32_t, AddressSpace*>& all();
 
   // No two living spaces have the same id. It names the memory in checkpoints.
   uint32_t id() const { return id_; }
@@ -66,7 +70,7 @@ class AddressSpace {
 
   // For a checkpoint, from any carrier. Null if there is nothing to gain. The methods above bring
   // back what they concern, so the server cannot tell.
-  std::shared_ptr<ParkedStacks> park_stacks();
+  std::shared_ptr<ParkedStacks> park_stacks(bool allowed);
   // After a fault. If a stack had been parked or folded there, it is back, and this returns true.
   bool bring_back_stack(Address address);
   // After a fault. If the barrier caused it, a store may now go on, and this returns true.

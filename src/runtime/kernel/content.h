@@ -39,6 +39,7 @@ class Content : public Object {
   virtual std::string path() const = 0;
   virtual uint64_t inode_number() const = 0;
 
+  bool has_been_run = false;        // Otherwise it is no process's program.
   bool was_shared_as_code = false;  // On this host.
   AddressSet running;  // The offsets that a process may be running here: see live_code.h.
 

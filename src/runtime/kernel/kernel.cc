@@ -1,6 +1,30 @@
 #include "runtime/kernel/kernel.h"
 
 namespace understudy::runtime {
+namespace {
+
+void leave_group(const Process& process) {
+  if (process.group == 0) return;
+  if (--kernel.groups.at(process.group).members == 0) kernel.groups.erase(process.group);
+  if (--kernel.session_sizes.at(process.session) == 0) kernel.session_sizes.erase(process.session);
+}
+
+}  // namespace
+
+void join_group(Process& process, Pid group, Pid session) {
+  leave_group(process);
+  process.group = group;
+  process.session = kernel.groups[group].session = session;
+  ++kernel.groups[group].members;
+  ++kernel.session_sizes[session];
+}
+
+void forget_process(Process& process) {
+  const Pid pid = process.pid;
+  leave_group(process);
+  kernel.unreported.erase(pid);
+  kernel.processes.erase(pid);
+}
 
 Process* find_process(Pid pid) {
   const auto found = kernel.processes.find(pid);

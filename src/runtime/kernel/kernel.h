@@ -31,9 +31,19 @@ struct ServerStop {
   std::optional<int32_t> status;  // Of the first process, once it has ended.
 };
 
+struct ProcessGroup {
+  Pid session = 0;
+  uint32_t members = 0;
+};
+
 struct Kernel {
   std::map<Pid, std::unique_ptr<Process>> processes;  // Zombies too.
   boost::unordered_flat_map<Pid, Thread*> threads;    // For look-up only.
+  // These spare the calls a search through all processes.
+  boost::unordered_flat_map<Pid, ProcessGroup> groups;
+  boost::unordered_flat_map<Pid, uint32_t> session_sizes;
+  std::set<Pid> stopped;     // Of those that live.
+  std::set<Pid> unreported;  // Those of which wait(2) has something to tell.
   Pid first_process = 0;
   Pid last_pid = kInitPid;
   uint32_t last_space = 0;
@@ -47,6 +57,11 @@ inline Kernel kernel;
 // Null if there is none.
 Process* find_process(Pid pid);
 Thread* find_thread(Pid tid);
+
+// It leaves the one that it was in, if any.
+void join_group(Process& process, Pid group, Pid session);
+// Takes a zombie out of the tables, and destroys it.
+void forget_process(Process& process);
 
 inline bool server_alive() {
   return kernel.first_process != 0;

@@ -28,10 +28,8 @@ bool is_stack_or_guard(const Region& region) {
                           : region.protection == (PROT_READ | PROT_WRITE);
 }
 
-// A fork copies a shorter run's page tables in less than 0.3 ms.
 void add_if_long(std::vector<AddressRange>& spans, AddressRange run) {
-  constexpr uint64_t kShortest = 512 * kMiB;
-  if (run.size() < kShortest) return;
+  if (run.size() < kShortestStackSpan) return;
   spans.push_back({(run.start + kHugePageSize - 1) & -kHugePageSize, run.end & -kHugePageSize});
 }
 

@@ -14,6 +14,8 @@
 namespace understudy::runtime {
 
 inline constexpr uint64_t kLargestGuard = 64 * kKiB;
+// A fork copies the page tables of a shorter run of stacks in less than 0.3 ms.
+inline constexpr uint64_t kShortestStackSpan = 512 * kMiB;
 
 struct Region {
   enum Kind : uint8_t { kPlain, kStack, kTrampolines };

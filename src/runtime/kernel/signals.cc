@@ -177,6 +177,11 @@ bool is_orphaned(Pid group) {
 // a futex's wake-up, which another process may need.
 void set_stopped(Process& process, bool stopped) {
   if (std::exchange(process.stopped, stopped) == stopped) return;
+  if (stopped) {
+    kernel.stopped.insert(process.pid);
+  } else {
+    kernel.stopped.erase(process.pid);
+  }
   for (const auto& [tid, thread] : process.threads) {
     if (stopped) thread->futex_hook.unlink();
     wake(*thread);
@@ -207,6 +212,7 @@ SignalInfo describe_child(const Process& child, int32_t status) {
 
 void report_to_parent(Process& process, int32_t status) {
   process.unreported_change = status;
+  kernel.unreported.insert(process.pid);
   Process* parent = find_process(process.parent);
   if (!parent) return;
   parent->child_changed.wake_all();

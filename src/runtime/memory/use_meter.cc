@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <thread>
 
@@ -34,6 +35,8 @@ constexpr uint64_t kLastFreeMemory = 256 * kMiB;
 struct Subject {
   Pid pid = 0;
   pid_t carrier = 0;
+  uint64_t family = 0;
+  bool borrows = false;  // Its memory, between vfork and exec.
   bool has_relatives = false;
   uint64_t pages = 0;  // In bytes, of its anonymous memory.
   uint64_t bytes = 0;  // All that it answers for.
@@ -54,19 +57,20 @@ std::condition_variable changed;
 Brief brief;
 bool is_news = false;
 std::atomic<Index> last_entry = 0;
-uint32_t last_listed_space = 0;
+boost::unordered_flat_map<Pid, Subject> census;  // Of the processes that have memory.
 
-void list_subjects() {
-  const std::lock_guard lock(mutex);
-  brief.has_shared_memory = !SharedMemory::all().empty();
-  brief.subjects.clear();
-  for (const auto& [pid, process] : kernel.processes) {
-    const AddressSpace* space = process->memory.get();
-    if (space && !(process->holds_parent && process->memory.use_count() > 1)) {
-      brief.subjects.push_back({pid, space->carrier().pid(), space->has_relatives()});
-    }
-  }
-  last_listed_space = kernel.last_space;
+// Leaves one for each address space, in the order of their pids.
+void sort_out(std::vector<Subject>& subjects) {
+  std::ranges::sort(subjects, {},
+                    [](const Subject& one) { return std::pair(one.carrier, one.borrows); });
+  const auto are_alike = [](const Subject& one, const Subject& other) {
+    return one.carrier == other.carrier;
+  };
+  subjects.erase(std::unique(subjects.begin(), subjects.end(), are_alike), subjects.end());
+  std::ranges::sort(subjects, {}, &Subject::pid);
+  std::map<uint64_t, size_t> sizes;
+  for (const Subject& subject : subjects) sizes[subject.family] += subject.family != 0 ? 1 : 0;
+  for (Subject& subject : subjects) subject.has_relatives = sizes[subject.family] > 1;
 }
 
 std::string describe(const Subject& subject, std::string_view file) {
@@ -185,8 +189,8 @@ void charge_shared_memory(std::vector<Subject>& subjects, SizesByInode sizes) {
   }
 }
 
-void sweep() {
-  sweep_heap();
+void sweep(size_t processes) {
+  sweep_heap(processes);
   process_pool().sweep();
 }
 
@@ -206,7 +210,7 @@ ServerUse measure(Brief known, Sharing& sharing) {
   uint64_t used = sum(known.subjects);
   SizesByInode files = measure_memory_files();
   if (used + sum(files) > limit && sum(files) > limit / 4) {
-    for (int sweeps = 2; sweeps > 0; --sweeps) sweep();
+    for (int sweeps = 2; sweeps > 0; --sweeps) sweep(known.subjects.size());
     files = measure_memory_files();
   }
   used += sum(files);
@@ -262,24 +266,26 @@ Brief await_brief(Instant earliest, Instant latest) {
   lock.lock();
   is_news = false;
   brief.entry = last_entry;
-  return brief;
+  Brief known = brief;
+  known.subjects.reserve(census.size());
+  for (const auto& [pid, subject] : census) known.subjects.push_back(subject);
+  lock.unlock();
+  sort_out(known.subjects);
+  return known;
 }
 
 }  // namespace
 
 void tell_use_meter() {
-  static std::tuple<uint32_t, Pid, size_t, bool> listed;
-  const std::tuple population{kernel.last_space, kernel.last_pid, kernel.threads.size(),
-                              !SharedMemory::all().empty()};
+  const bool has_shared_memory = !SharedMemory::all().empty();
   const uint64_t mapped = AddressSpace::grown_bytes_of_all();
   const bool urgent = last_entry == 0 || host.limits != brief.limits ||
                       host.granted_memory != brief.granted ||
                       std::max(mapped, brief.mapped) - std::min(mapped, brief.mapped) >
                           std::min(host.limits.memory / kNoticedShare, kMostUnnoticed);
-  if (urgent || population != listed) {
-    listed = population;
-    list_subjects();
+  if (urgent || has_shared_memory != brief.has_shared_memory) {
     const std::lock_guard lock(mutex);
+    brief.has_shared_memory = has_shared_memory;
     last_entry = host.entry;
     if (!urgent) return;
     brief.limits = host.limits;
@@ -291,8 +297,16 @@ void tell_use_meter() {
   last_entry.store(host.entry, std::memory_order_release);
 }
 
-void tell_use_meter_of_new_processes() {
-  if (kernel.last_space != last_listed_space) list_subjects();
+void tell_use_meter_of(const Process& process) {
+  const std::lock_guard lock(mutex);
+  if (const AddressSpace* space = process.memory.get()) {
+    census[process.pid] = {.pid = process.pid,
+                           .carrier = space->carrier().pid(),
+                           .family = space->family() ? space->family()->id() : 0,
+                           .borrows = process.holds_parent};
+  } else {
+    census.erase(process.pid);
+  }
 }
 
 void run_use_meter() {
@@ -316,7 +330,7 @@ void run_use_meter() {
     latest = earliest + interval_after(use);
     if (start < swept + kSweepInterval) continue;
     swept = start;
-    or_fail(sweep);
+    or_fail([&] { sweep(use.processes); });
   }
 }
 

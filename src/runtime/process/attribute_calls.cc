@@ -24,10 +24,8 @@ Process& named_process(Thread& thread, Pid pid) {
 }
 
 bool group_exists(Pid group, std::optional<Pid> session) {
-  return std::any_of(kernel.processes.begin(), kernel.processes.end(), [&](const auto& entry) {
-    return entry.second->group == group &&
-           entry.second->session == session.value_or(entry.second->session);
-  });
+  const auto found = kernel.groups.find(group);
+  return found != kernel.groups.end() && (!session || found->second.session == *session);
 }
 
 // The server starts as a session's leader, as under systemd. One that was written to be started by
@@ -119,14 +117,15 @@ Result sys_setpgid(Thread& thread, Pid pid, Pid group) {
       (group != process.pid && !group_exists(group, process.session))) {
     return -EPERM;
   }
-  process.group = group;
+  join_group(process, group, process.session);
   return 0;
 }
 
 Result sys_setsid(Thread& thread) {
   Process& process = *thread.process;
   if (group_exists(process.pid, {}) && !was_started_as_leader(process)) return -EPERM;
-  return process.session = process.group = process.pid;
+  join_group(process, process.pid, process.pid);
+  return process.pid;
 }
 
 Result sys_prlimit64(Thread& thread, Pid pid, uint32_t resource, Address wanted, Address old) {

@@ -7,6 +7,7 @@
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "runtime/memory/use_meter.h"
 #include "runtime/process/calls.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/resource_limits.h"
@@ -24,8 +25,7 @@ Process& copy_process(Process& parent, Pid pid, uint64_t flags) {
   Process& child = *(kernel.processes[pid] = std::make_unique<Process>());
   child.pid = pid;
   child.parent = parent.pid;
-  child.group = parent.group;
-  child.session = parent.session;
+  join_group(child, parent.group, parent.session);
   child.job = parent.job;
   child.started = host.clocks.monotonic();
   child.image = parent.image;
@@ -40,6 +40,8 @@ Process& copy_process(Process& parent, Pid pid, uint64_t flags) {
   child.exit_signal = static_cast<int32_t>(flags & CSIGNAL);
   child.holds_parent = flags & CLONE_VFORK;
   parent.children.insert(pid);
+  tell_use_meter_of(parent);
+  tell_use_meter_of(child);
   charge_work(kProcessWork);
   return child;
 }

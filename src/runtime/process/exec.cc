@@ -18,6 +18,7 @@
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "runtime/memory/use_meter.h"
 #include "runtime/process/calls.h"
 #include "runtime/process/elf.h"
 #include "runtime/process/futex.h"
@@ -242,6 +243,8 @@ Result exec(Thread& thread, Invocation call) {
   thread.process->memory = std::move(space);
   thread.process->image = std::move(image);
   thread.process->fs.program = content;
+  content->has_been_run = true;
+  tell_use_meter_of(*thread.process);
   charge_work(kProcessWork);
   return 0;
 }

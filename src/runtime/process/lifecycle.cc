@@ -10,6 +10,7 @@
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "runtime/memory/use_meter.h"
 #include "runtime/process/calls.h"
 #include "runtime/process/futex.h"
 #include "runtime/process/jobs.h"
@@ -38,13 +39,15 @@ void release_resources(Process& process) {
   process.descriptors = {};
   process.fs = {};
   process.memory.reset();
+  tell_use_meter_of(process);
+  kernel.stopped.erase(process.pid);
   process.signals = {};
   delete_timers(process.pid);
 }
 
 void reap(Process& process) {
   if (Process* parent = find_process(process.parent)) parent->children.erase(process.pid);
-  kernel.processes.erase(Pid{process.pid});
+  forget_process(process);
 }
 
 void orphan_children(Process& process) {
@@ -62,9 +65,7 @@ void orphan_children(Process& process) {
 
 std::set<Pid> stopped_groups_with_a_parent() {
   std::set<Pid> groups;
-  for (const auto& [pid, process] : kernel.processes) {
-    if (process->stopped && !process->exit_status) groups.insert(process->group);
-  }
+  for (const Pid pid : kernel.stopped) groups.insert(find_process(pid)->group);
   std::erase_if(groups, is_orphaned);
   return groups;
 }
@@ -82,9 +83,8 @@ void hang_up_if_orphaned(const std::set<Pid>& groups) {
 
 // A group or session keeps its number after its leader has gone.
 bool is_in_use(Pid pid) {
-  return find_thread(pid) || std::ranges::any_of(kernel.processes, [pid](const auto& entry) {
-           return entry.first == pid || entry.second->group == pid || entry.second->session == pid;
-         });
+  return find_thread(pid) || find_process(pid) || kernel.groups.contains(pid) ||
+         kernel.session_sizes.contains(pid);
 }
 
 void report_exit(Process& process) {
@@ -118,21 +118,27 @@ struct Report {
 Result wait_for_child(Thread& thread, idtype_t type, int64_t id, int options, Report& report) {
   Process& process = *thread.process;
   if (type == P_PGID && id == 0) id = process.group;
-  bool any = false;
-  for (const Pid pid : process.children) {
-    if (type == P_PID && pid != id) continue;
+  const auto is_meant = [&](Pid pid) {
+    if ((type == P_PID && pid != id) || !process.children.contains(pid)) return false;
+    const Process& child = *find_process(pid);
+    return (type != P_PGID || child.group == id) &&
+           ((options & __WALL) || (child.exit_signal != SIGCHLD) == bool(options & __WCLONE));
+  };
+  const bool has_few_children = process.children.size() < kernel.unreported.size();
+  for (const Pid pid : has_few_children ? process.children : kernel.unreported) {
+    if (!is_meant(pid)) continue;
     Process& child = *find_process(pid);
-    if (type == P_PGID && child.group != id) continue;
-    if (!(options & __WALL) && (child.exit_signal != SIGCHLD) != bool(options & __WCLONE)) continue;
-    any = true;
     const std::optional<int32_t> change = wanted_change(child, options);
     if (!change) continue;
     report = {*change, describe_child(child, *change)};
     if (options & WNOWAIT) return pid;
     child.unreported_change.reset();
+    kernel.unreported.erase(pid);
     if (child.exit_status) reap(child);
     return pid;
   }
+  const bool any = type == P_PID ? is_meant(static_cast<Pid>(id))
+                                 : std::ranges::any_of(process.children, is_meant);
   if (!any) return -ECHILD;
   return options & WNOHANG ? 0 : block_on(thread, process.child_changed);
 }
@@ -156,12 +162,9 @@ Pid new_pid() {
 }
 
 uint32_t new_space_id() {
-  const auto has_it = [](const auto& entry) {
-    return entry.second->memory && entry.second->memory->id() == kernel.last_space;
-  };
   do {
     kernel.last_space = kernel.last_space % AddressSpace::kLastId + 1;
-  } while (std::any_of(kernel.processes.begin(), kernel.processes.end(), has_it));
+  } while (AddressSpace::all().contains(kernel.last_space));
   return kernel.last_space;
 }
 
@@ -195,7 +198,7 @@ void start_process(Pid pid, JobId job, const ServerSpec& spec,
   Process& process = *(kernel.processes[pid] = std::make_unique<Process>());
   process.pid = pid;
   process.parent = kInitPid;
-  process.group = process.session = pid;
+  join_group(process, pid, pid);
   process.job = job;
   process.fs.first_directory = spec.directory;
   process.started = host.clocks.monotonic();
@@ -212,6 +215,7 @@ void start_process(Pid pid, JobId job, const ServerSpec& spec,
 }
 
 void remove_processes(JobId job) {
+  std::vector<Process*> removed;
   for (const auto& [pid, process] : kernel.processes) {
     if (process->job != job) continue;
     if (process->memory) {
@@ -220,8 +224,9 @@ void remove_processes(JobId job) {
       });
     }
     release_resources(*process);
+    removed.push_back(process.get());
   }
-  std::erase_if(kernel.processes, [job](const auto& entry) { return entry.second->job == job; });
+  for (Process* process : removed) forget_process(*process);
 }
 
 void end_server(int32_t status) {
@@ -247,6 +252,7 @@ void exit_process(Process& process, int32_t status) {
   release_parent(process);
   orphan_children(process);
   process.exit_status = status;
+  kernel.unreported.insert(process.pid);
   hang_up_if_orphaned(stopped_groups);
   const Pid pid = process.pid;
   const JobId job = process.job;

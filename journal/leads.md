@@ -6,12 +6,7 @@ Unless it says otherwise, each comes from reading the code.
 ## May lose data or answer wrongly
 
 - `upgrade` stops the old replica between a runtime's first death and its second by polling. If it loses that race, the server's
-  unsaved state is lost, though it says so.
-- A `data` folder below a scratch folder that is renamed, with a link left behind, may start empty if the server has changed that
-  scratch folder, or just after an upgrade. `export --path` has its files.
-- `xsave` and `xbegin` in generated code, and `sgdt` and `sidt` anywhere, still give the host's answer.
-- When overlayfs copies a file up from a view, it may take a part of a long access list for the whole.
-- Linux 7.3 drops the pending signal of a POSIX timer that is deleted, disarmed or set again. We deliver it.
+  unsaved state is lost, though it says so. This has been [reproduced, and a fix waits](testing-handles-and-leads.md#the-upgrades-race).
 
 ## May stall or grow
 
@@ -56,4 +51,4 @@ Unless it says otherwise, each comes from reading the code.
 
 The packaged units under systemd, cgroup v2, views of users other than root, groups that share machines, and the clients'
 timers under CUBIC. None of the fixes for Intel has run on Intel, and no group has really mixed processors.
-Nor has anyone lost disks while a laggard copies the checkpoint that a new leader offers before its first commit.
+Only the simulator has lost a disk, and never two, while a laggard copies the checkpoint that a new leader offers before its first commit.

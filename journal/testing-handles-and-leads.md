@@ -1,0 +1,39 @@
+# What did a tester find in file handles, the late fixes and the leads?
+
+An independent model tester had 40 minutes. It read the changes that nobody else had tried, and ran the likeliest faults on the real programs.
+
+## The leads
+
+| Lead | Outcome |
+|---|---|
+| A renamed `data` folder below a changed scratch folder | Reproduced, and [fixed](bugs/scratch-copy-hid-a-rename.md) |
+| overlayfs and long access lists | Reproduced, with a second fault that let denied users in. [Both are fixed](bugs/overlay-took-part-of-a-list-for-the-whole.md) |
+| `upgrade` races the second death | Reproduced for 0.3.0, by holding up the old `status` for 2 s. A fix waits: see below |
+| A deleted timer's pending signal | No bug. Linux 7.3 dropped it and the runtime delivered it, but POSIX's `timer_delete` leaves that unspecified. Disarming was not tried |
+| `xsave`, `xbegin`, `sgdt`, `sidt` | A limit, and [listed as one](../src/runtime/README.md#what-it-cannot-control). Generated `xsave` stored the host's mask, and `sgdt` gave Linux's constant. `xbegin` was not run. Where answers differ, replicas diverge and digests keep that from clients. No host traps them all, and their few bytes would have much honest code stepped |
+
+### The upgrade's race
+
+Commit ef915c1 has a seccomp filter hold the old replica's next runtime until `upgrade` has looked at its peers. Its test failed before it, and passed 13 rounds of 13 that ended.
+It is not merged. The test lacks its 50 passes, and with that commit `test_any_machines_may_be_interrupted_again_and_again[0.2.0]`, which takes 20 s, once had not ended after 114 s.
+One more round with both tests did not end in time. Four cores ran seven labs. That may be the known wait of an `upgrade` that is slow to see a refusal, but nobody has run it as often without the commit.
+
+## The changes
+
+| Change | Tried | Found |
+|---|---|---|
+| File handles | Read every place that makes an inode, since the seal needs a fresh time of birth. Read for removed folders, `O_CREAT`, logs and listing positions after a restore | [Two scratch folders could share a handle](bugs/scratch-folders-shared-a-handle.md) |
+| Images keep inode numbers | Read for hard links, damaged files, and views that outlive a restore | Nothing |
+| Negotiation | Read each place that encodes or decodes outside a link, and what a bundle holds when its link drops | Nothing today. A checkpoint's transfer and the trusted attributes of `init` travel as finished bytes, so a `Since` in them would ignore the link's version |
+| 688ded6, a leader's early checkpoint | 400 simulator seeds from 2001, all made to end in `restart_beside_a_laggard`, with one disk wiped or damaged 20 ms to 4 s after the restart. In 110 the laggard was still out of reach: 33 lost its disk, 38 the leader's and 39 the third's | No seed failed. Two lost disks, and the real programs, were not tried |
+| c014943, the reclaimer | Read for a punch that meets a block taken since the cut | Nothing |
+| 6f06c6a, the floor | Read for a new base of a later epoch and a lower index | Nothing |
+| c80bd6f, spellings | Read, and tried as above | Only that lead |
+| 72d995d, 9d5c5dc, 96e933a, 70cd6ad | Only their diffs were read | Nothing |
+
+## Two replaced tests
+
+`test_it_names_a_folder_that_an_nfs_server_cannot_export` is as strict as the one before it. It asks for the same status and the same kind of notice, now with the folder and the remedy.
+
+`Links.RefusalsSayWhy` is as strict about the refusal. Its last line, administration with protocol 99, no longer shows that administration is exempt, since any newer caller passes.
+`Versions.AdministrationIsLetThroughFromAnOlderOne` shows that now, so nothing is lost.

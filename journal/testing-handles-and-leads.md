@@ -16,7 +16,8 @@ An independent model tester had 40 minutes. It read the changes that nobody else
 
 Commit ef915c1 has a seccomp filter hold the old replica's next runtime until `upgrade` has looked at its peers. Its test failed before it, and passed 13 rounds of 13 that ended.
 It is not merged. The test lacks its 50 passes, and with that commit `test_any_machines_may_be_interrupted_again_and_again[0.2.0]`, which takes 20 s, once had not ended after 114 s.
-One more round with both tests did not end in time. Four cores ran seven labs. That may be the known wait of an `upgrade` that is slow to see a refusal, but nobody has run it as often without the commit.
+In 14 more rounds it timed out once, in its run with `--signal-again`. Four cores ran seven labs. Without the commit it passed 30 of 30, but with five labs.
+So the cause is unknown: the commit, or the known wait of an `upgrade` that is slower than its peers.
 
 ## The changes
 

@@ -43,6 +43,7 @@ class Recorder {
     for (;; runner_.wait(deadline())) {
       const Instant now = Clock::now();
       if (const std::optional<runtime::Ran> ran = runner_.poll()) take(*ran, now);
+      if (auto loaded = runner_.take_loaded()) controls_.emplace_back(std::move(*loaded));
       wire_.exchange(now);
       const bool goes_on = visit(now);
       wire_.exchange(now);

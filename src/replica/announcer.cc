@@ -39,7 +39,8 @@ Load Announcer::load(Instant now) const {
   return {.committed = replica_.node.commit().index,
           .executed = execution ? execution->executed() : 0,
           .lag = replica_.server.lag(now),
-          .disk_wait = replica_.disk_wait(now)};
+          .disk_wait = replica_.disk_wait(now),
+          .eras = execution ? execution->loads().eras() : runtime::Eras{}};
 }
 
 CatchUp Announcer::catch_up() const {

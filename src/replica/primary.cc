@@ -30,9 +30,12 @@ Primary::Primary(const GroupView& group, log::Node& node, ServerLifecycle& serve
       gate_(group, server.survey(), execution_.effects(), own, now),
       control_(group, server, environment.runtime, environment.host, now),
       clock_(now),
-      last_proposal_(now - kGathering) {}
+      last_proposal_(now - kGathering) {
+  execution_.loads().set_logging(true);
+}
 
 Primary::~Primary() {
+  execution_.loads().set_logging(false);
   environment_.runtime.set_work_per_rest(0);
 }
 
@@ -121,6 +124,7 @@ Instant Primary::wanted_at(Instant now) const {
   if (!traffic_) return wanted;
   const Index ahead = node_.last().index - execution_.executed();
   if (execution_.stack().events_are_urgent(now) || gate_.callers_wait()) return now;
+  if (execution_.loads().is_awaited()) return now;
   if (execution_.runnable() && ahead < kEntriesAhead) return now;
   if (ahead > 0) return wanted;
   if (const std::optional<Duration>& timer = execution_.next_timer(); timer && time_passes(now)) {
@@ -158,6 +162,9 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
   if (const auto digest = gate_.take_digest_to_log(now)) {
     entry.controls.emplace_back(runtime::LoggedDigest{*digest});
   }
+  Loads& loads = execution_.loads();
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) { loads.ask_for(peer.load.eras); });
+  if (auto loaded = loads.take_news()) entry.controls.emplace_back(std::move(*loaded));
   last_proposal_ = now;
   return node_.propose(runtime::encode_entry(std::move(entry), events));
 }

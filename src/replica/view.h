@@ -27,7 +27,7 @@ struct ReplicaView : GroupView {
   // The furthest that this replica knows the log to be committed.
   Index known_commit() const { return std::max(hearsay.committed(), node.commit().index); }
   Duration disk_wait(Instant now) const {
-    return now - node.oldest_unfinished_write().value_or(now);
+    return std::max(now - node.oldest_unfinished_write().value_or(now), server.read_wait(now));
   }
   // What gateways are told. If not, they hold their clients' packets, and soon refuse newcomers.
   bool takes_clients() const { return leadership.serving() && !service.commits_have_stopped(); }

@@ -31,6 +31,20 @@ BlockFile::BlockFile(Folder folder, Part part, Access access)
       access_(access),
       file_(folder_->open(kFileNames[part], access)) {}
 
+std::unique_ptr<DiskFile> BlockFile::open_again(Access access) const {
+  return folder_->open(kFileNames[part_], access);
+}
+
+void BlockFile::read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) {
+  const Address address = run.front().address;
+  if (watch_ == nullptr) return read(address, into);
+  const Cached cached = file_->read_cached(into, address * kBlockSize);
+  if (cached == Cached::kYes) return;
+  watch_->may_wait(first, run.size(), cached);
+  read(address, into);
+  watch_->has_read();
+}
+
 void BlockFile::read(Address first, MutableBytes into) {
   size_t count = 0;
   try {

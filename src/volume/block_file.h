@@ -20,6 +20,15 @@ class Overtaken : public Error {
 
 std::string describe_bad_block(const Folder& folder, Part part, Address address);
 
+// Hears of each run that is not known to come from the page cache, before and after it.
+class ReadWatch {
+ public:
+  virtual ~ReadWatch() = default;
+
+  virtual void may_wait(const Place& first, size_t blocks, Cached cached) = 0;
+  virtual void has_read() = 0;
+};
+
 class BlockFile final : public BlockSource {
  public:
   BlockFile(Folder folder, Part part, Access access);
@@ -27,10 +36,10 @@ class BlockFile final : public BlockSource {
   // Whole blocks, unchecked. What lies beyond the end of the file, or on a bad sector, reads as
   // zeros.
   void read(Address first, MutableBytes into);
-  void read_run(const Place&, std::span<const Pointer> run, MutableBytes into) override {
-    read(run.front().address, into);
-  }
+  void read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) override;
   void write(Address first, ByteView blocks);
+  void watch_reads(ReadWatch& watch) { watch_ = &watch; }
+  std::unique_ptr<DiskFile> open_again(Access access) const;
 
   // Returns how many steps it took.
   size_t write_back();
@@ -61,6 +70,7 @@ class BlockFile final : public BlockSource {
   Access access_;
   std::unique_ptr<DiskFile> file_;
   std::optional<uint64_t> identity_;
+  ReadWatch* watch_ = nullptr;
   // Zero if the step is clean. A write makes it one, and write_back_settled() counts it up.
   std::array<std::atomic<uint8_t>, kAges> ages_{};
   std::atomic<uint64_t> last_step_ = 0;

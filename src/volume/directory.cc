@@ -1,6 +1,7 @@
 #include "volume/directory.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/codec.h"
 #include "base/hash.h"
@@ -10,6 +11,8 @@ namespace {
 
 constexpr int kPositionBits = 62;
 constexpr int kDeepest = 48;
+// A unit of a Portion has fewer names than this, and in a large directory at least half as many.
+constexpr uint64_t kNamesPerUnit = 512;
 
 }  // namespace
 
@@ -77,6 +80,14 @@ void Directory::list(uint64_t position, const Visit& visit,
 
 uint64_t Directory::position_of(ByteView name) {
   return hash_of(name, store_.tree().seed()) >> (64 - kPositionBits);
+}
+
+Portion Directory::portion_at(uint64_t position, uint64_t names, uint64_t entries) const {
+  if (entries == 0 || position >> kPositionBits != 0) return {};
+  const int depth = std::bit_width(entries / kNamesPerUnit);
+  const uint64_t first = uint64_t{1} << depth | position >> (kPositionBits - depth);
+  const uint64_t count = names <= 1 ? 1 : 2 + 2 * names / kNamesPerUnit;
+  return {Portion::Kind::kNames, inode_, first, std::min(count, (uint64_t{2} << depth) - first)};
 }
 
 Directory::Bucket Directory::bucket_of(uint64_t position) {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string_view>
 
+#include "volume/portion.h"
 #include "volume/store.h"
 
 namespace understudy::volume {
@@ -35,6 +36,11 @@ class Directory {
   void list(uint64_t position, const Visit& visit,
             const std::function<void(const Damaged&)>& skip = {});
 
+  // These two do not read. The second gives about so many names from that position on, if the
+  // directory has `entries`.
+  uint64_t position_of(ByteView name);
+  Portion portion_at(uint64_t position, uint64_t names, uint64_t entries) const;
+
  private:
   struct Bucket {
     int depth = 0;
@@ -43,7 +49,6 @@ class Directory {
     uint64_t block() const { return (uint64_t{1} << depth | prefix) - 1; }
   };
 
-  uint64_t position_of(ByteView name);
   Bucket bucket_of(uint64_t position);
   // The entries borrow their names from `copy`.
   std::vector<DirectoryEntry> load(const Bucket& bucket, Bytes& copy);

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
+#include <atomic>
 #include <thread>
 
 #include "base/time.h"
@@ -15,12 +17,15 @@ namespace {
 
 // A killed runtime keeps its lock until the last of its processes has gone.
 constexpr auto kLockPatience = 10s;
+// Linux takes only so much advice in one call. Most devices allow more than this.
+constexpr uint64_t kLeastAdvice = 128 * kKiB;
 
 class LocalFile : public DiskFile {
  public:
   LocalFile(Path path, int flags) : path_(std::move(path)), fd_(open_file(path_, flags)) {}
 
   void prepare_to_write() { write_back_fd_ = open_file(path_, O_WRONLY); }
+  void read_exactly() { ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_RANDOM); }
 
   void lock() {
     const Instant deadline = Clock::now() + kLockPatience;
@@ -38,6 +43,22 @@ class LocalFile : public DiskFile {
       return read_at(fd_.get(), into, offset);
     } catch (const SystemError& error) {
       fail("read", error.code());
+    }
+  }
+
+  Cached read_cached(MutableBytes into, uint64_t offset) override {
+    if (!can_tell_) return Cached::kUnknown;
+    const iovec piece{into.data(), into.size()};
+    const ssize_t count = ::preadv2(fd_.get(), &piece, 1, offset, RWF_NOWAIT);
+    if (count == std::ssize(into)) return Cached::kYes;
+    if (count >= 0 || errno != EOPNOTSUPP) return Cached::kNo;
+    can_tell_ = false;
+    return Cached::kUnknown;
+  }
+
+  void start_reading(uint64_t offset, uint64_t length) override {
+    for (uint64_t done = 0; done < length; done += kLeastAdvice) {
+      ::posix_fadvise(fd_.get(), offset + done, length - done, POSIX_FADV_WILLNEED);
     }
   }
 
@@ -94,6 +115,7 @@ class LocalFile : public DiskFile {
   // Linux reports a failed write once to each open file. If write_back() shared fd_, it could take
   // the report from a concurrent sync(), which would then claim success.
   Fd write_back_fd_;
+  std::atomic<bool> can_tell_ = true;  // What is cached.
 };
 
 class DirectFile : public LocalFile {
@@ -134,7 +156,11 @@ class LocalDisk : public Disk {
     } else if (is_missing(file)) {
       throw Damaged("{} is missing", (path_ / file).string());
     }
-    if (access == Access::kRead) return std::make_unique<LocalFile>(path_ / file, O_RDONLY);
+    if (access == Access::kRead || access == Access::kReadExactly) {
+      auto opened = std::make_unique<LocalFile>(path_ / file, O_RDONLY);
+      if (access == Access::kReadExactly) opened->read_exactly();
+      return opened;
+    }
     if (access == Access::kReadDevice) return std::make_unique<DirectFile>(path_ / file);
     auto opened = std::make_unique<LocalFile>(path_ / file, O_RDWR | O_CREAT);
     opened->prepare_to_write();

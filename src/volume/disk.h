@@ -20,12 +20,19 @@ class Damaged : public Error {
   using Error::Error;
 };
 
+// Some file systems cannot tell, and one that lives in memory does not.
+enum class Cached : uint8_t { kYes, kNo, kUnknown };
+
 class DiskFile {
  public:
   virtual ~DiskFile() = default;
 
   // Returns the count, which is short only at the end of the file.
   virtual size_t read(MutableBytes into, uint64_t offset) = 0;
+  // Reads all of it if that takes no wait for the device.
+  virtual Cached read_cached(MutableBytes into, uint64_t offset) = 0;
+  // Into the page cache, without waiting for it.
+  virtual void start_reading(uint64_t offset, uint64_t length) = 0;
   virtual void write(ByteView bytes, uint64_t offset) = 0;
   // Sends a range to the device and waits. It promises nothing, but leaves sync() less to do.
   virtual void write_back(uint64_t offset, uint64_t length) = 0;
@@ -43,7 +50,8 @@ class DiskFile {
 
 enum class Access : uint8_t {
   kRead,
-  kReadDevice,  // Whole blocks, past the page cache, which would hide rot and lose what it holds.
+  kReadExactly,  // With no reading ahead by the kernel.
+  kReadDevice,   // Whole blocks, past the page cache, which would hide rot and lose what it holds.
   kWrite,
   kMend,  // Writes beside the writer.
 };

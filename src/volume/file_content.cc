@@ -197,6 +197,7 @@ int FileSystem::store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now) {
   store_.write(object, 0, bytes);
   InodeRecord record = load_inode(store_, inode);
   record.xattr_bytes = bytes.size();
+  forget_brief(inode);
   record.attributes.changed = now;
   save_inode(store_, inode, record);
   return 0;

@@ -53,6 +53,28 @@ FileSystem::Found& FileSystem::slot_for(Inode directory, std::string_view name) 
   return found_[hash_of(bytes_of(name), directory) % found_.size()];
 }
 
+const FileSystem::Brief& FileSystem::brief_of(Inode inode) {
+  Brief& brief = briefs_[inode % briefs_.size()];
+  if (brief.inode == inode) return brief;
+  const InodeRecord record = load_inode(store_, inode);
+  return brief = {inode, record.entries, record.xattr_bytes, record.attributes.mode & S_IFMT};
+}
+
+Portion FileSystem::portion_to_look_up(Inode directory, std::string_view name) {
+  Directory names(store_, directory);
+  return names.portion_at(names.position_of(bytes_of(name)), 1, brief_of(directory).entries);
+}
+
+Portion FileSystem::portion_to_list(Inode directory, uint64_t offset, uint64_t names) {
+  return Directory(store_, directory)
+      .portion_at(std::max(offset, kFirstEntryOffset) - kFirstEntryOffset, names,
+                  brief_of(directory).entries);
+}
+
+Portion FileSystem::portion_of_xattrs(Inode inode) {
+  return Portion::of_content(xattr_object(inode), 0, brief_of(inode).xattr_bytes);
+}
+
 int64_t FileSystem::lookup(Inode directory, std::string_view name) {
   Found& found = slot_for(directory, name);
   if (found.directory == directory && found.name == name) return found.inode;
@@ -131,6 +153,7 @@ void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, F
 
   InodeRecord parent = load_inode(store_, directory);
   ++parent.entries;
+  forget_brief(directory);
   if (is_directory) ++parent.attributes.links;
   parent.attributes.modified = parent.attributes.changed = now;
   save_inode(store_, directory, parent);
@@ -148,6 +171,7 @@ void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode
 
   InodeRecord parent = load_inode(store_, directory);
   --parent.entries;
+  forget_brief(directory);
   if (is_directory) --parent.attributes.links;
   parent.attributes.modified = parent.attributes.changed = now;
   save_inode(store_, directory, parent);
@@ -281,7 +305,7 @@ void FileSystem::continue_numbers_of(const FileSystem& original) {
 }
 
 bool FileSystem::exists(Inode inode) {
-  return inode < header_.next_inode && has_inode(store_, inode);
+  return was_ever_used(inode) && has_inode(store_, inode);
 }
 
 Attributes FileSystem::attributes(Inode inode) {
@@ -324,6 +348,7 @@ void FileSystem::free_if_unused(Inode inode) {
   }
   header_.orphans.erase(inode);
   erase_inode(store_, inode);
+  forget_brief(inode);
   --header_.inodes;
 }
 

@@ -6,6 +6,7 @@
 // or held. Nothing here waits for the disk to sync.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <optional>
@@ -17,6 +18,7 @@
 
 #include "base/bytes.h"
 #include "volume/inode.h"
+#include "volume/portion.h"
 
 namespace understudy::volume {
 
@@ -88,9 +90,12 @@ class FileSystem {
 
   // For an empty file system: leaves the numbers that `original` has used to copies of its inodes.
   void continue_numbers_of(const FileSystem& original);
-  bool exists(Inode inode);  // Takes any number.
+  // These take any number. The second does not read.
+  bool exists(Inode inode);
+  bool was_ever_used(Inode inode) const { return inode < header_.next_inode; }
 
   Attributes attributes(Inode inode);
+  uint32_t type_of(Inode inode) { return brief_of(inode).type; }  // As in S_IFMT.
   void change(Inode inode, const Change& change, FileTime now);
   std::string read_link(Inode link);
 
@@ -119,6 +124,11 @@ class FileSystem {
   int remove_xattr(Inode inode, std::string_view name, FileTime now);
   // Replaces them all. Each of the calls above costs as much as this one.
   int store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now);
+
+  // What a call would read, for a Loader. These read only the inode itself.
+  Portion portion_to_look_up(Inode directory, std::string_view name);
+  Portion portion_to_list(Inode directory, uint64_t offset, uint64_t names);
+  Portion portion_of_xattrs(Inode inode);
 
   // An inode outlives its last link until every hold is released. Holds are not in checkpoints:
   // whoever restores an open file holds it again.
@@ -163,11 +173,22 @@ class FileSystem {
   };
   Found& slot_for(Inode directory, std::string_view name);
 
+  // Likewise, what a walk needs of each inode on its way.
+  struct Brief {
+    Inode inode = 0;
+    uint64_t entries = 0;
+    uint32_t xattr_bytes = 0;
+    uint32_t type = 0;
+  };
+  const Brief& brief_of(Inode inode);
+  void forget_brief(Inode inode) { briefs_[inode % briefs_.size()] = {}; }
+
   Store& store_;
   Header header_;
   uint64_t last_write_hash_ = 0;
   std::unordered_map<Inode, uint64_t> holds_;
   std::vector<Found> found_ = std::vector<Found>(1 << 14);
+  std::array<Brief, 1 << 12> briefs_{};
 };
 
 }  // namespace understudy::volume

@@ -53,6 +53,7 @@ class Store {
   uint64_t edits() const { return edits_; }
 
   bool has(Object object, uint64_t block) { return tree_->find({object, block}) != nullptr; }
+  bool is_in_memory(const Pointer& content) { return !find_in_memory(content).empty(); }
   // Whether a stored block of that hash is there.
   bool matches(const Place& place, uint64_t hash);
   // The first hole at or after `from`, or `end` if that comes first.

@@ -74,9 +74,9 @@ Slot* Tree::descend(Slot* slot, int levels, int wanted_levels, const Place& targ
 
 Slot& Tree::open(Object object, uint64_t block) {
   INVARIANT(object < span_of(kTableLevels) && block < kObjectBlocks);
-  Slot& root = open_path(root_, kTableLevels, kTallestObject, object);
+  Slot& root = open_path(root_, kTableLevels, kTallestObject, {object});
   grow(root, block);
-  return open_path(root, root.pointer.height, 0, block);
+  return open_path(root, root.pointer.height, 0, {object, block});
 }
 
 std::span<Slot> Tree::open_run(Object object, uint64_t first, size_t count) {
@@ -84,9 +84,11 @@ std::span<Slot> Tree::open_run(Object object, uint64_t first, size_t count) {
   return {&open(object, first + siblings - 1) - (siblings - 1), siblings};
 }
 
-Slot& Tree::open_path(Slot& top, int levels, uint8_t leaf_height, uint64_t key) {
+Slot& Tree::open_path(Slot& top, int levels, uint8_t leaf_height, const Place& target) {
+  const uint64_t key = &top == &root_ ? target.object : target.block;
   Slot* slot = &top;
   for (; levels > 0; --levels) {
+    if (slot->is_stored()) load(*slot, target);
     Node& node = slot->is_dirty() ? *slot->node : edit(*slot, leaf_height + levels);
     const size_t index = child_index(key, levels);
     if (index >= node.children.size()) {

@@ -51,6 +51,7 @@ class Tree {
   uint64_t seed() const { return seed_; }
   uint64_t blocks() const { return space_.live_blocks() + dirty_blocks_; }
   const Pointer& root() const { return root_.pointer; }  // Once sealed.
+  const Slot& top() const { return root_; }
 
   // Null if nothing is there. A slot is valid until the next call that changes the tree.
   Slot* find(const Place& place);
@@ -92,7 +93,7 @@ class Tree {
   using LeafAction = std::function<void(Slot&)>;
 
   Slot* descend(Slot* slot, int levels, int wanted_levels, const Place& target);
-  Slot& open_path(Slot& top, int levels, uint8_t leaf_height, uint64_t key);
+  Slot& open_path(Slot& top, int levels, uint8_t leaf_height, const Place& target);
   void grow(Slot& root, uint64_t block);
   void shrink(Slot& root);
   std::optional<uint64_t> next_leaf(Slot& slot, int levels, const Place& place, uint64_t from);

@@ -156,6 +156,10 @@ FileSystem& Volume::files() {
   return *state_->files;
 }
 
+Store& Volume::store_of_files() {
+  return state_->stores[kFiles];
+}
+
 Index Volume::index() const {
   return state_->opened.index;
 }

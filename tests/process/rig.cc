@@ -54,7 +54,14 @@ void Rig::resend() {
 std::optional<Outcome> Rig::receive(Duration patience) {
   const Instant deadline = Clock::now() + patience;
   std::optional<Outcome> outcome;
-  while (!(outcome = launcher_->receive()) && Clock::now() < deadline) {
+  for (;;) {
+    outcome = launcher_->receive();
+    if (const Loaded* news = outcome ? std::get_if<Loaded>(&*outcome) : nullptr) {
+      loaded.portions.insert(loaded.portions.end(), news->portions.begin(), news->portions.end());
+      raise_eras(loaded.eras, news->eras);
+      continue;
+    }
+    if (outcome || Clock::now() >= deadline) break;
     loop_.wait(launcher_->may_sleep() ? deadline : Clock::now());
   }
   const Ran* ran = outcome ? std::get_if<Ran>(&*outcome) : nullptr;
@@ -62,6 +69,8 @@ std::optional<Outcome> Rig::receive(Duration patience) {
   for (const HostRequest& request : ran->requests) {
     answers_.emplace_back(HostAnswer{request.id, answer_host_request(request.request, {})});
   }
+  if (!ran->wanted.empty() && !holds_loads) answers_.emplace_back(Loaded{ran->wanted});
+  wanted.insert(wanted.end(), ran->wanted.begin(), ran->wanted.end());
   notices.insert(notices.end(), ran->notices.begin(), ran->notices.end());
   if (ran->next_timer && *ran->next_timer < now_ + 1min) now_ = *ran->next_timer;
   return outcome;

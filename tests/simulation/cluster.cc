@@ -86,7 +86,7 @@ void Cluster::set_speeds(ReplicaMachine& replica, Duration disk_latency,
   replica.disk.latency = disk_latency;
   replica.disk.bytes_per_second = strain.disk_bytes_per_second;
   replica.runtime.costs = {time_per_entry, strain.time_per_kib, 100us + strain.cut,
-                           strain.image_bytes};
+                           strain.image_bytes, 4 * disk_latency};
 }
 
 void Cluster::make_rough() {

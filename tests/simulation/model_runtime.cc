@@ -32,7 +32,8 @@ void ModelRuntime::start(bool with_memory) {
   const uint64_t luck = poisons.empty() ? 0 : world_.random.between(0, poisons.front().jitter);
   for (Poison& poison : poisons) poison.luck = std::min(luck, poison.jitter);
   lacks_memory_ = !with_memory;
-  busy_until_ = writing_until_ = {};
+  busy_until_ = writing_until_ = reads_until_ = {};
+  load_ends_.clear();
   work_per_rest_ = 0;
   seeks_largest_ = false;
   then(world_.random.spread(1ms, 100ms) + disk_.in_background(costs.image_bytes), [this] {
@@ -44,7 +45,9 @@ void ModelRuntime::start(bool with_memory) {
       return die(poisoned);
     }
     restored = committed_->note.base.position.index;
-    on_outcome_(runtime::Restored{server_.restored()});
+    const runtime::Ran state = server_.restored();
+    for (const volume::Portion& portion : state.wanted) load(portion, world_.now());
+    on_outcome_(runtime::Restored{state});
   });
 }
 
@@ -136,11 +139,48 @@ void ModelRuntime::run(const runtime::Run& run) {
     work += work / work_per_rest_;
     world_.count("entry run with a rest");
   }
+  await_loads(run);
+  for (const volume::Portion& portion : ran.wanted) {
+    load(portion, std::max(busy_until_, world_.now()));
+  }
   then(work, [this, ran] {
     ++calls_;
     furthest = std::max(furthest, ran.digest.index);
     on_outcome_(ran);
   });
+}
+
+Duration ModelRuntime::draw_end_of_load(Duration start) {
+  return std::max(start, loads_stuck_until_) + world_.random.spread(5us, costs.longest_load);
+}
+
+// It may end before the entry that began it has.
+void ModelRuntime::load(const volume::Portion& portion, Duration start) {
+  world_.count("read parked");
+  const Duration end = load_ends_[portion] = draw_end_of_load(start);
+  meanwhile(end - world_.now(), [this, portion] { on_outcome_(runtime::Loaded{{portion}}); });
+}
+
+// A replica that is behind starts the load when it is given the entry that ends it.
+void ModelRuntime::await_loads(const runtime::Run& run) {
+  if (load_ends_.empty() || run.payload.empty()) return;
+  for (const runtime::Control& control : decode<runtime::Entry>(run.payload).controls) {
+    const auto* loaded = std::get_if<runtime::Loaded>(&control);
+    if (!loaded) continue;
+    for (const volume::Portion& portion : loaded->portions) {
+      const auto own = load_ends_.extract(portion);
+      if (!own) continue;
+      const Duration end = std::min(own.mapped(), draw_end_of_load(world_.now()));
+      if (end <= std::max(busy_until_, world_.now())) continue;
+      busy_until_ = reads_until_ = end;
+      world_.count("server held up by a slower disk than the primary's");
+    }
+  }
+}
+
+void ModelRuntime::stick_loads(Duration span) {
+  world_.trace("{}'s reads stick for {} ms", machine_.name(), to_milliseconds(span));
+  loads_stuck_until_ = world_.now() + span;
 }
 
 void ModelRuntime::cut(const runtime::CutCheckpoint& cut) {

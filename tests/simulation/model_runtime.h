@@ -24,6 +24,7 @@ class ModelRuntime {
     Duration per_kib{};  // Of input and output.
     Duration cut = 100us;
     uint64_t image_bytes = 0;  // Written for a checkpoint, read for a restore and sent for a copy.
+    Duration longest_load = 1ms;
   };
 
   // `committed` is the checkpoint on the machine's disk.
@@ -48,9 +49,11 @@ class ModelRuntime {
   Position written() const { return written_.note.base.position; }
   runtime::ServerUse use() const;
   uint64_t calls() const { return calls_; }
+  bool reads_disk() const { return world_.now() < reads_until_; }
 
   void kill();
   void stall(Duration span);
+  void stick_loads(Duration span);
   void diverge();
   void crash_server();
 
@@ -65,6 +68,9 @@ class ModelRuntime {
   void run(const runtime::Run& run);
   void cut(const runtime::CutCheckpoint& cut);
   void commit();
+  Duration draw_end_of_load(Duration start);
+  void load(const volume::Portion& portion, Duration start);
+  void await_loads(const runtime::Run& run);
   void spin(const Spinning& spinning);
   void die(const Poisoned& poisoned);
   void take_replica_down(const Poisoned& poisoned);
@@ -92,6 +98,9 @@ class ModelRuntime {
   Checkpoint written_;
   Duration busy_until_{};
   uint64_t calls_ = 0;
+  std::map<volume::Portion, Duration> load_ends_;
+  Duration loads_stuck_until_{};
+  Duration reads_until_{};
 };
 
 }  // namespace understudy::simulation

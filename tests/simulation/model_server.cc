@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kTimerInterval = 250ms;
 constexpr uint16_t kOneHostRequestIn = 4;
+constexpr uint64_t kBytesPerLoad = 64;
 
 }  // namespace
 
@@ -47,6 +48,7 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
     next_timer_ = entry.monotonic_time + kTimerInterval;
     busy_ = stir(entry.real_time.count()) % 3;
   }
+  ran.wanted = std::exchange(wanted_, {});
   ran.actions = streams_.take_actions();
   digest_ = {index, hash_of(ran.actions.encoded, digest_.digest ^ state_)};
   for (const ByteView output : ran.actions.outputs)
@@ -71,6 +73,7 @@ void ModelServer::apply(const runtime::Control& control, runtime::Ran& ran) {
                    reply(request.mapped(), session, Bytes{kGreetingByte});
                    serve(request.mapped());
                  },
+                 [&](const runtime::Loaded& loaded) { take_loaded(loaded); },
                  [&](const runtime::Signal&) { doomed_ = true; },
                  [&](const runtime::Stop&) { doomed_ = alive_; },
                  [&](const runtime::ToJob& message) { run_job(message, ran); },
@@ -150,7 +153,7 @@ void ModelServer::serve(tcp::StreamId id) {
   if (found == sessions_.end()) return;
   Session& session = found->second;
   tcp::Streams::Status status = streams_.status(id);
-  if (!session.greeted) return;
+  if (!session.greeted || (status.unread > 0 && parks(id, session))) return;
   Bytes request(std::min(status.unread, status.room / kReplyBytesPerByte));
   for (Poison& poison : *poisons_) {
     if (poison.spend(Poison::Strikes::kRequest, session.client_port, session.consumed,
@@ -166,6 +169,24 @@ void ModelServer::serve(tcp::StreamId id) {
   writes_.push_back({session.client_port, session.written});
   streams_.close(id);
   sessions_.erase(found);
+}
+
+bool ModelServer::parks(tcp::StreamId id, const Session& session) {
+  if (!is_cold_session(session.client_port) || session.consumed < session.loaded_to) {
+    return false;
+  }
+  const volume::Portion portion{.object = id, .first = session.consumed, .count = kBytesPerLoad};
+  if (parked_.emplace(portion, id).second) wanted_.push_back(portion);
+  return true;
+}
+
+void ModelServer::take_loaded(const runtime::Loaded& loaded) {
+  for (const volume::Portion& portion : loaded.portions) {
+    const auto parked = parked_.extract(portion);
+    if (!parked || !sessions_.contains(parked.mapped())) continue;
+    sessions_.at(parked.mapped()).loaded_to = portion.end();
+    serve(parked.mapped());
+  }
 }
 
 void ModelServer::reply(tcp::StreamId id, Session& session, ByteView request) {
@@ -195,6 +216,7 @@ runtime::Ran ModelServer::restored() const {
   describe(ran);
   for (const auto& [request, id] : requests_)
     ran.requests.push_back({request, encode(digest_.index)});
+  for (const auto& [portion, id] : parked_) ran.wanted.push_back(portion);
   return ran;
 }
 

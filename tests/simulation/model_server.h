@@ -30,6 +30,11 @@ inline uint8_t next_check(uint8_t check, uint8_t noise) {
 // host holds that index too. This job instead makes no more calls, until a Kill names it.
 inline constexpr runtime::JobId kSpinningJob = 7;
 
+// Such a session now and then parks, until the log says that a read has ended.
+inline bool is_cold_session(uint16_t client_port) {
+  return client_port % 3 == 0;
+}
+
 struct Spinning {
   uint64_t moment = 0;
 };
@@ -62,7 +67,7 @@ class ModelServer {
 
   void fields(auto& archive) {
     archive(streams_, sessions_, requests_, next_request_, state_, digest_, alive_, next_timer_,
-            busy_, doomed_, moment_);
+            busy_, doomed_, moment_, parked_);
   }
 
  private:
@@ -72,6 +77,7 @@ class ModelServer {
     uint64_t written = 0;
     uint8_t check = 0;
     bool greeted = false;
+    uint64_t loaded_to = 0;  // Some sessions need the disk for the input beyond this.
   };
 
   uint8_t stir(uint64_t value);
@@ -81,12 +87,15 @@ class ModelServer {
   void carry_out_kills(uint64_t moment);
   void accept(tcp::StreamId id, runtime::Ran& ran);
   void serve(tcp::StreamId id);
+  bool parks(tcp::StreamId id, const Session& session);
+  void take_loaded(const runtime::Loaded& loaded);
   void reply(tcp::StreamId id, Session& session, ByteView request);
   void describe(runtime::Ran& ran) const;
 
   tcp::Streams streams_;
   std::map<tcp::StreamId, Session> sessions_;
   std::map<uint64_t, tcp::StreamId> requests_;  // Some greetings wait for the host.
+  std::map<volume::Portion, tcp::StreamId> parked_;
   uint64_t next_request_ = 1;
   uint64_t state_ = 0;
   DigestAt digest_{1, 0};
@@ -101,6 +110,7 @@ class ModelServer {
   std::vector<Poison>* poisons_ = nullptr;
   bool was_killed_ = false;
   std::vector<Write> writes_;
+  std::vector<volume::Portion> wanted_;
 };
 
 }  // namespace understudy::simulation

@@ -40,6 +40,7 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
       },
       [&](ReplicaMachine& replica) { replica.disk.stick(any_span()); },
       [&](ReplicaMachine& replica) { replica.runtime.stall(any_span()); },
+      [&](ReplicaMachine& replica) { replica.runtime.stick_loads(any_span()); },
       [&](ReplicaMachine& replica) {
         // Two copies that die twice in the job's entry would rightly have the server killed.
         if (!job_spins_) replica.runtime.kill();

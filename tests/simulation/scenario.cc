@@ -53,6 +53,7 @@ class Scenario {
          &Scenario::crash_beside_a_laggard, &Scenario::hold_one_back, &Scenario::stand_still,
          &Scenario::lose_two_logs, &Scenario::restart_beside_a_laggard});
     if (random_.one_in(24)) flood(port);
+    if (is_cold_session(port) && random_.one_in(4)) stick_loads(port);
     (this->*finale)(port);
     finish_clients();
     if (random_.one_in(8)) return replay_differently();
@@ -414,6 +415,22 @@ class Scenario {
     }
     expect("a replica that was held back rejoins", [&] { return cluster_.is_healthy(); });
     world_.count("bounds beside a stuck disk or rebuild tested");
+  }
+
+  void stick_loads(uint16_t port) {
+    constexpr Duration kSpan = 3 * kPromisedPause;
+    ReplicaMachine* primary = cluster_.primary();
+    ReplicaMachine& victim = primary && !random_.one_in(4) ? *primary : any_replica();
+    expect_resumption("stuck read", victim, port, [&] { victim.runtime.stick_loads(kSpan); });
+    world_.run_for(kPromisedPause);
+    const replica::Status status = victim.status();
+    if (status.why_not_ready.empty() || status.server_silence >= replica::kSpinning) {
+      throw Violation("{} does not say that its disk is stuck{}", victim.name(),
+                      cluster_.describe());
+    }
+    world_.run_for(kSpan);
+    expect("a replica whose reads were stuck rejoins", [&] { return cluster_.is_healthy(); });
+    world_.count("stuck read tested");
   }
 
   // No other primary would do better, so all that the group can do is say so.

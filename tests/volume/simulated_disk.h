@@ -133,6 +133,9 @@ class SimulatedDisk : public Disk {
       return count;
     }
 
+    Cached read_cached(MutableBytes, uint64_t) override { return Cached::kUnknown; }
+    void start_reading(uint64_t, uint64_t) override {}
+
     void drop_cache() override {
       for (const uint64_t offset : std::exchange(content_->hidden_rot, {})) {
         content_->current[offset] ^= 1;

@@ -100,6 +100,8 @@ class Runtime {
   // Has server_use() count shared memory for its users, which is slow, from the next entry on.
   virtual void set_seeks_largest(bool seeks) = 0;
   virtual uint64_t server_calls() const = 0;
+  // Whether all of the server waits for a read of its files.
+  virtual bool server_reads_disk() const = 0;
   // If a job's process is running its own code: since which moment of the entry, and which process.
   virtual std::optional<std::pair<uint64_t, int32_t>> running_job() const = 0;
   virtual runtime::ServerUse server_use() const = 0;

@@ -3,6 +3,7 @@
 
 #include "base/time.h"
 #include "log/protocol/message.h"
+#include "runtime/channel/loaded.h"
 
 namespace understudy::replica {
 
@@ -11,6 +12,8 @@ struct Load {
   Index executed = 0;
   Duration lag{};
   Duration disk_wait{};
+  runtime::Eras
+      eras;  // Until these are logged, the server takes blocks to be cached that are not here.
 };
 
 }  // namespace understudy::replica

@@ -37,6 +37,7 @@ class LocalRuntime final : public Runtime {
   uint64_t server_calls() const override { return launcher_->calls(); }
   std::optional<std::pair<uint64_t, int32_t>> running_job() const override;
   runtime::ServerUse server_use() const override;
+  bool server_reads_disk() const override { return launcher_ && launcher_->vitals().reads_disk; }
   void leave_testament(const Testament& testament) override { testament_.write_soon(testament); }
   Testament inherited_testament() const override { return testament_.found(); }
 

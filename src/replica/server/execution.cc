@@ -3,13 +3,13 @@
 namespace understudy::replica {
 
 Execution::Execution(Runtime& runtime, const tcp::Stack::Options& options,
-                     const CheckpointNote& checkpoint, const runtime::Ran& restored)
+                     const CheckpointNote& checkpoint, const runtime::Ran& restored, Instant now)
     : runtime_(runtime),
       note_(checkpoint),
       effects_(options, checkpoint.base.position.index, restored) {
   // A group's first checkpoint holds only files, and no runtime has counted entries yet.
   INVARIANT(restored.digest.index == 0 || restored.digest.index == executed());
-  absorb(restored);
+  absorb(restored, now);
 }
 
 void Execution::deliver(const log::Entry& entry, const runtime::Entry& content,
@@ -24,6 +24,8 @@ void Execution::deliver(const log::Entry& entry, const runtime::Entry& content,
       started_at_ = index;
     } else if (const auto* abandon = std::get_if<runtime::Abandon>(&control)) {
       runtime_.abandon(abandon->after_calls);
+    } else if (const auto* loaded = std::get_if<runtime::Loaded>(&control)) {
+      loads_.delivered(index, *loaded);
     }
   }
   if (content.real_time != 0ns) note_.times = {content.real_time, content.monotonic_time};
@@ -37,13 +39,14 @@ void Execution::ran(const runtime::Ran& ran, Instant now) {
   bytes_run_ += waiting_.front() - kBytesPerEntry;
   waiting_.pop_front();
   const bool had_exited = has_exited();
-  absorb(ran);
+  absorb(ran, now);
   const bool exits = ran.exit_status || (has_exited() && !had_exited);
   if (exits) exited_at_ = ran.digest.index;
   effects_.ran(ran, exits, now);
 }
 
-void Execution::absorb(const runtime::Ran& ran) {
+void Execution::absorb(const runtime::Ran& ran, Instant now) {
+  loads_.ran(ran, now);
   server_alive_ = ran.server_alive;
   stopping_ = ran.stopping;
   volume_ = ran.volume;

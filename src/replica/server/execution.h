@@ -8,13 +8,14 @@
 #include "replica/commit/effects.h"
 #include "replica/group/environment.h"
 #include "replica/policy/backlog_limit.h"
+#include "replica/server/loads.h"
 
 namespace understudy::replica {
 
 class Execution {
  public:
   Execution(Runtime& runtime, const tcp::Stack::Options& options, const CheckpointNote& checkpoint,
-            const runtime::Ran& restored);
+            const runtime::Ran& restored, Instant now);
 
   // Whether the runtime may be given more. The table runs ahead of the server by this much.
   bool has_room() const { return waiting_bytes_ < kMostWaitingBytes; }
@@ -35,6 +36,8 @@ class Execution {
   const tcp::Stack& stack() const { return effects_.stack(); }
   DigestBook& digests() { return effects_.digests(); }
   const DigestBook& digests() const { return effects_.digests(); }
+  Loads& loads() { return loads_; }
+  const Loads& loads() const { return loads_; }
 
   Index delivered() const { return effects_.delivered(); }
   Index executed() const { return effects_.executed(); }
@@ -62,11 +65,12 @@ class Execution {
 
   static constexpr uint64_t kMostWaitingBytes = 128 * kMiB;
 
-  void absorb(const runtime::Ran& ran);
+  void absorb(const runtime::Ran& ran, Instant now);
 
   Runtime& runtime_;
   CheckpointNote note_;
   Effects effects_;
+  Loads loads_;
   std::deque<uint64_t> waiting_;  // The size of each entry that has yet to run.
   uint64_t waiting_bytes_ = 0;
   uint64_t bytes_run_ = 0;

@@ -70,6 +70,15 @@ std::optional<Index> ServerLifecycle::diverged_at() const {
   return execution_ ? execution_->digests().diverged_at() : std::nullopt;
 }
 
+Duration ServerLifecycle::server_silence(Instant now) const {
+  return execution_ && !runtime_.server_reads_disk() ? spin_.silence(now) : 0ns;
+}
+
+Duration ServerLifecycle::read_wait(Instant now) const {
+  if (!execution_) return {};
+  return execution_->loads().overdue(runtime_.server_reads_disk() ? spin_.silence(now) : 0ns, now);
+}
+
 void ServerLifecycle::turn(Instant now) {
   if (feed_.is_void()) forget_dropped_entries();
   if (!node_.has_state()) stop();
@@ -225,6 +234,7 @@ void ServerLifecycle::runtime_said(const runtime::Outcome& outcome, Instant now)
                    runtime_.set_seeks_largest(false);
                    node_.discard_through(said.index);
                  },
+                 [&](const runtime::Loaded& said) { execution_->loads().loaded(said, now); },
                  [&](const runtime::Failed& said) { failed(said, now); },
              },
              outcome);
@@ -237,7 +247,7 @@ void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
   node_.rewind();
   for (const auto& [index, abandon] : survey().abandons()) runtime_.abandon(abandon.after_calls);
   const tcp::Stack::Options stack{.address = settings_.virtual_address, .seed = host_.random()};
-  execution_ = std::make_unique<Execution>(runtime_, stack, *checkpoint_, state);
+  execution_ = std::make_unique<Execution>(runtime_, stack, *checkpoint_, state, now);
   restored_ = execution_->executed();
   deaths_.ran(restored_);
   checkpointer_.runtime_restored(now);

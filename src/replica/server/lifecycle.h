@@ -50,7 +50,9 @@ class ServerLifecycle {
   bool sound() const { return execution_ && !diverged_at(); }
   bool transferring() const { return phase_ == Phase::kTransferring; }
   Duration lag(Instant now) const { return lag_.lag(now); }
-  Duration server_silence(Instant now) const { return execution_ ? spin_.silence(now) : 0ns; }
+  Duration server_silence(Instant now) const;
+  // By how much a read of the server's files is overdue. Waiting for one is not silence.
+  Duration read_wait(Instant now) const;
   // How far the server has come.
   LogPlace run() const;
   std::optional<Index> checkpoint() const;

@@ -60,6 +60,7 @@ class RuntimeEnd {
 
   // For one thread.
   Command receive();
+  bool has_command() { return !commands_.empty(); }
   // For any thread.
   void send(const Outcome& outcome);
   // Has the replica look at the vitals.

@@ -13,6 +13,7 @@
 #include "runtime/channel/host_limits.h"
 #include "runtime/channel/job_protocol.h"
 #include "runtime/channel/kill.h"
+#include "runtime/channel/loaded.h"
 #include "tcp/batches.h"
 
 namespace understudy::runtime {
@@ -88,9 +89,9 @@ struct Filler {
   Bytes zeros;
 };
 
-using Control =
-    std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed, VolumeRoom,
-                 MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs, OutOfMemory, Filler>;
+using Control = std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed,
+                             VolumeRoom, MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs,
+                             OutOfMemory, Filler, Loaded>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "runtime/channel/job_protocol.h"
 #include "runtime/channel/kill.h"
+#include "runtime/channel/loaded.h"
 #include "runtime/channel/volume_use.h"
 #include "tcp/batches.h"
 
@@ -62,8 +63,9 @@ struct Ran {
   std::optional<Stopping> stopping;
   std::vector<FromJob> job_replies;
   VolumeUse volume;
-  std::vector<HostRequest> requests;  // New ones.
-  std::vector<std::string> notices;   // For the operator, each once: an unsupported call, say.
+  std::vector<HostRequest> requests;    // New ones.
+  std::vector<volume::Portion> wanted;  // What threads have begun to wait for a Loaded to name.
+  std::vector<std::string> notices;     // For the operator, each once: an unsupported call, say.
   // These two alone are neither identical nor covered. The folders are there if they have changed.
   bool files_changed = false;
   std::optional<std::vector<std::string>> data_folders;
@@ -72,7 +74,8 @@ struct Ran {
 
 // The first message: the state restored from the last checkpoint.
 struct Restored {
-  Ran state;  // `requests` lists the open ones; `actions.encoded` is tcp::Streams' description.
+  // `requests` and `wanted` list the open ones; `actions.encoded` is tcp::Streams' description.
+  Ran state;
 };
 
 struct CheckpointWritten {
@@ -106,6 +109,7 @@ struct Failed {
   bool is_death() const { return cause == Cause::kKilled || cause == Cause::kCrashed; }
 };
 
-using Outcome = std::variant<Restored, Ran, CheckpointWritten, CheckpointCommitted, Failed>;
+// A Loaded may come at any time after Restored.
+using Outcome = std::variant<Restored, Ran, CheckpointWritten, CheckpointCommitted, Failed, Loaded>;
 
 }  // namespace understudy::runtime

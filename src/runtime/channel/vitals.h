@@ -29,8 +29,9 @@ struct Vitals {
   std::atomic<uint64_t> moment = 0;
   std::atomic<int32_t> running_process = 0;
   std::atomic<int32_t> dead_process = 0;
-  std::atomic<bool> in_job = false;    // `running_process` belongs to a job, and runs its own code.
-  std::array<char, 16> thread_name{};  // Filled in with `address`, and before it.
+  std::atomic<bool> in_job = false;  // `running_process` belongs to a job, and runs its own code.
+  std::atomic<bool> reads_disk = false;  // All of the server waits for that.
+  std::array<char, 16> thread_name{};    // Filled in with `address`, and before it.
   ServerUseGauge use;
 
   // The earliest announced Abandon that may concern the running server.

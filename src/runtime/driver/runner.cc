@@ -31,6 +31,7 @@ Runner::Runner(EventLoop& loop, const Path& state, Duration patience, bool with_
 }
 
 void Runner::run(Index index, ByteView entry, std::vector<Kill> kills) {
+  loaded_.reset();
   launcher_.send(Run{index, SharedBytes(copy_of(entry)), std::move(kills)});
   launcher_.flush();
   if (running_++ == 0) last_progress_ = Clock::now();
@@ -38,6 +39,10 @@ void Runner::run(Index index, ByteView entry, std::vector<Kill> kills) {
 
 std::optional<Outcome> Runner::receive() {
   std::optional<Outcome> outcome = launcher_.receive();
+  for (; outcome && std::holds_alternative<Loaded>(*outcome); outcome = launcher_.receive()) {
+    if (!loaded_) loaded_.emplace();
+    std::ranges::copy(std::get<Loaded>(*outcome).portions, std::back_inserter(loaded_->portions));
+  }
   if (!outcome) return std::nullopt;
   if (const auto* failed = std::get_if<Failed>(&*outcome)) {
     throw RuntimeFailed(*failed);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/error.h"
 #include "runtime/driver/launcher.h"
@@ -31,6 +32,8 @@ class Runner {
   Ran await();
   // Sleeps until the runtime has news, or anything else in the loop has.
   void wait(Instant deadline);
+  // What the runtime has loaded since the last call. Threads may wait until it is in an entry.
+  std::optional<Loaded> take_loaded() { return std::exchange(loaded_, std::nullopt); }
 
   // Cuts, writes and commits one. No entry may be running.
   void checkpoint();
@@ -47,7 +50,8 @@ class Runner {
   Launcher launcher_;
   Duration patience_;
   DigestAt restored_;
-  size_t running_ = 0;  // Entries.
+  std::optional<Loaded> loaded_;  // Since the last entry was sent.
+  size_t running_ = 0;            // Entries.
   uint64_t calls_seen_ = 0;
   Instant last_progress_;
 };

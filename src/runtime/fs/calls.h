@@ -101,7 +101,7 @@ Result sys_syncfs(Thread& thread, int descriptor);
 Result sys_sync_file_range(Thread& thread, int descriptor, int64_t offset, int64_t length,
                            uint32_t flags);
 Result sys_fadvise64(Thread& thread, int descriptor, int64_t offset, int64_t length, int advice);
-Result sys_readahead(Thread& thread, int descriptor);
+Result sys_readahead(Thread& thread, int descriptor, int64_t offset, size_t length);
 
 // lock_calls.cc
 

@@ -27,6 +27,16 @@ OpenFile& regular_file_at(Thread& thread, int descriptor) {
   return file;
 }
 
+// A length of zero reaches to the end.
+void will_need(const OpenFile& file, uint64_t offset, uint64_t length) {
+  const VolumeNode* node = VolumeNode::from(file.node());
+  if (!node || !node->is_regular()) return;
+  const uint64_t size = node->attributes().size;
+  if (offset >= size) return;
+  read_content_ahead(node->inode(), offset,
+                     length == 0 ? size : offset + std::min(length, size - offset));
+}
+
 // Where copy_file_range starts in one of its files.
 uint64_t start_of_copy(const OpenFile& file, Address offset) {
   if (offset == 0) return file.position();
@@ -130,14 +140,17 @@ Result sys_sync_file_range(Thread& thread, int descriptor, int64_t offset, int64
   return offset < 0 || length < 0 || (flags & ~kKnown) ? -EINVAL : 0;
 }
 
-Result sys_fadvise64(Thread& thread, int descriptor, int64_t, int64_t length, int advice) {
-  open_file_at(thread, descriptor, ESPIPE);
-  return length < 0 || advice < POSIX_FADV_NORMAL || advice > POSIX_FADV_NOREUSE ? -EINVAL : 0;
+Result sys_fadvise64(Thread& thread, int descriptor, int64_t offset, int64_t length, int advice) {
+  const OpenFile& file = open_file_at(thread, descriptor, ESPIPE);
+  if (length < 0 || advice < POSIX_FADV_NORMAL || advice > POSIX_FADV_NOREUSE) return -EINVAL;
+  if (advice == POSIX_FADV_WILLNEED) will_need(file, offset, length);
+  return 0;
 }
 
-Result sys_readahead(Thread& thread, int descriptor) {
+Result sys_readahead(Thread& thread, int descriptor, int64_t offset, size_t length) {
   const OpenFile& file = open_file_at(thread, descriptor, EINVAL);
   if (!file.may_read()) return -EBADF;
+  will_need(file, offset, length);
   return file.node().is_regular() ? 0 : -EINVAL;
 }
 

@@ -3,10 +3,14 @@
 #include <dirent.h>
 
 #include "runtime/fs/overlay.h"
+#include "runtime/fs/parking.h"
+#include "runtime/fs/read_ahead.h"
 #include "runtime/kernel/guest.h"
 
 namespace understudy::runtime::fs {
 namespace {
+
+constexpr size_t kShortestRecord = 24;
 
 // Returns the record's length, or zero if it does not fit.
 size_t put_record(const volume::Listed& entry, DirectoryFile::Layout layout, MutableBytes into) {
@@ -47,7 +51,14 @@ Result DirectoryFile::read_entries(Thread& thread, Layout layout, MutableBytes i
   };
   const VolumeNode* directory = VolumeNode::from(node());
   if (directory && !overlay().lies_over_host(*directory)) {
-    checked(store().list(directory->inode(), position(), visit));
+    const Inode inode = directory->inode();
+    checked(directory->await_attributes(thread));
+    const size_t names = into.size() / kShortestRecord;
+    checked(await_portion(thread, store().portion_to_list(inode, position(), names)));
+    checked(store().list(inode, position(), [&](const volume::Listed& entry) {
+      read_entry_ahead(entry);
+      return visit(entry);
+    }));
   } else {
     list_copy(thread, visit);
   }

@@ -2,11 +2,13 @@
 
 #include "runtime/fs/growth.h"
 #include "runtime/fs/host_cache.h"
+#include "runtime/fs/loads.h"
 #include "runtime/fs/local_logs.h"
 #include "runtime/fs/made_up_node.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/overlay.h"
+#include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
@@ -33,6 +35,7 @@ Result result_of(const std::function<Result()>& work) {
 void attach(volume::Volume& volume, const Path& local_logs) {
   attached = &volume;
   attach_store(volume.files());
+  start_loads(volume.store_of_files());
   start_local_logs(local_logs);
 }
 
@@ -76,12 +79,14 @@ void prepare_cut() {
 void save(Writer& writer) {
   writer(host_cache(), overlay(), mounts(), console_tail());
   save_store(writer);
+  save_parking(writer);
   OpenFile::save_outside_files(writer);
 }
 
 void load(Reader& reader) {
   reader(host_cache(), overlay(), mounts(), console_tail());
   load_store(reader);
+  load_parking(reader);
   OpenFile::load_outside_files(reader);
 }
 

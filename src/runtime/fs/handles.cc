@@ -5,6 +5,7 @@
 
 #include "runtime/fs/calls.h"
 #include "runtime/fs/mounts.h"
+#include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -78,7 +79,10 @@ Ref<VolumeNode> resolve_handle(Thread& thread, int mount, Address handle) {
   const VolumeNode* beside = with_handles(*anchor);
   if (!beside || header != kHeader) fail(ESTALE);
   const auto given = guest::read<Handle>(handle + sizeof(Header));
+  if (!store().was_ever_used(given.inode)) fail(ESTALE);
+  checked(await_portion(thread, Portion::of_inode(given.inode)));
   if (!is_current(given)) fail(ESTALE);
+  VolumeNode::await_inode(thread, given.inode);
 
   Ref<VolumeNode> node = VolumeNode::of(given.inode, false);
   if (!node->is_directory()) {

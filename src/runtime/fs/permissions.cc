@@ -1,6 +1,7 @@
 #include "runtime/fs/permissions.h"
 
 #include "runtime/fs/growth.h"
+#include "runtime/fs/parking.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/process.h"
 
@@ -142,6 +143,9 @@ Ref<VolumeNode> create_node(Thread& thread, VolumeNode& directory, std::string_v
   Ref<VolumeNode> node = name.empty() ? directory.named(inode, fmt::format("#{}", inode))
                                       : directory.named(inode, name);
   if (inherited) inherit_lists(inode, what.mode, *inherited);
+  note_written(Portion::of_inode(inode));
+  note_written(store().portion_of_xattrs(inode));
+  note_written(Portion::of_content(inode, 0, what.target.size()));
   directory.digest_change({}, name);
   node->digest_change({what.mode, what.uid, what.gid, what.device}, what.target);
   return node;

@@ -3,6 +3,7 @@
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 
+#include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
@@ -27,8 +28,21 @@ void RegularFile::count_as_writer() {
   VolumeNode::from(node())->add_writers(1);
 }
 
-Result RegularFile::read(Thread&, Buffers& into, Offset offset) {
+Result RegularFile::await_content(Thread& thread, uint64_t start, uint64_t length) {
+  const VolumeNode* file = VolumeNode::from(node());
+  if (!file) return 0;
+  if (const Result parked = file->await_attributes(thread)) return parked;
+  const uint64_t size = file->attributes().size;
+  const uint64_t end = std::min(start + length, size);
+  if (start >= end) return 0;
+  const Result parked = await_portion(thread, Portion::of_content(file->inode(), start, end));
+  read_ahead_.notice(file->inode(), start, end, size);
+  return parked;
+}
+
+Result RegularFile::read(Thread& thread, Buffers& into, Offset offset) {
   const uint64_t start = offset.value_or(position());
+  if (const Result parked = await_content(thread, start, into.size())) return parked;
   uint64_t total = 0;
   while (!into.empty()) {
     const bool is_paged = guest::is_paged(into.front());
@@ -46,8 +60,11 @@ Result RegularFile::read(Thread&, Buffers& into, Offset offset) {
 Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
   if (from.empty()) return 0;
   auto& file = static_cast<VolumeNode&>(node());  // No other kind is opened for writing.
+  if (const Result parked = file.await_attributes(thread)) return parked;
   const uint64_t start = flags() & O_APPEND ? file.attributes().size : offset.value_or(position());
   const uint64_t room = require_size_within_limit(thread, start + 1) - start;
+  const uint64_t end = start + std::min(from.size(), room);
+  if (const Result parked = file.await_change(thread, start, end)) return parked;
   drop_privileges_for_write(thread.credentials, file);
 
   uint64_t total = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/fs/open_file.h"
+#include "runtime/fs/read_ahead.h"
 #include "runtime/fs/volume_node.h"
 
 namespace understudy::runtime::fs {
@@ -23,7 +24,10 @@ class RegularFile : public Saved<RegularFile, OpenFile> {
   void fields(auto& archive) { archive(is_writer_); }
 
  private:
+  Result await_content(Thread& thread, uint64_t start, uint64_t length);
+
   bool is_writer_ = false;
+  ReadAhead read_ahead_;
 };
 
 // The largest size that the thread may give a file. Ends the call with EFBIG, and raises SIGXFSZ

@@ -6,6 +6,7 @@
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/overlay.h"
+#include "runtime/fs/parking.h"
 #include "runtime/fs/special_files.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
@@ -35,7 +36,36 @@ VolumeNode::~VolumeNode() {
 Ref<VolumeNode> VolumeNode::of(Inode inode, bool is_log) {
   const auto live = live_nodes.find(inode);
   if (live != live_nodes.end()) return Ref<VolumeNode>(live->second);
-  return make<VolumeNode>(inode, store().attributes(inode).mode, is_log);
+  return make<VolumeNode>(inode, store().type_of(inode), is_log);
+}
+
+void VolumeNode::await_inode(Thread& thread, Inode inode) {
+  checked(await_portion(thread, Portion::of_inode(inode)));
+  checked(await_portion(thread, store().portion_of_xattrs(inode)));
+}
+
+Result VolumeNode::await_attributes(Thread& thread) const {
+  return await_portion(thread, Portion::of_inode(inode_));
+}
+
+Result VolumeNode::await_change(Thread& thread, uint64_t start, uint64_t end) const {
+  const uint64_t size = attributes().size;
+  if (size == 0) return 0;
+  // Loading a block brings its index too, so these come first.
+  for (const uint64_t edge : {start, end}) {
+    const uint64_t within = edge % volume::kBlockSize;
+    if (within == 0 || edge - within >= size) continue;
+    const Portion block = Portion::of_content(inode_, edge, edge + 1);
+    if (const Result parked = await_portion(thread, block)) return parked;
+  }
+  // The way to the file's last block is the way to those that are added.
+  return await_portion(thread,
+                       Portion::of_index(inode_, std::min(start, size - 1), std::min(end, size)));
+}
+
+std::string VolumeNode::target(Thread& thread) {
+  checked(await_portion(thread, Portion::of_content(inode_, 0, 1)));
+  return store().read_link(inode_);
 }
 
 Ref<VolumeNode> VolumeNode::named(Inode inode, std::string_view name) {
@@ -65,9 +95,14 @@ std::string VolumeNode::path() const {
 }
 
 Ref<Node> VolumeNode::child(Thread& thread, std::string_view name, const Ahead& ahead) {
+  const Portion names = store().portion_to_look_up(inode_, name);
+  // Whatever an empty directory comes to hold starts in memory.
+  if (names.count == 0) note_written(Portion::of_small_directory(inode_));
+  checked(await_portion(thread, names));
   const int64_t found = store().lookup(inode_, name);
   if (found == -ENOENT) return overlay().child_from_host(thread, *this, name, ahead);
-  const Ref<VolumeNode> node = named(checked(found), name);
+  await_inode(thread, checked(found));
+  const Ref<VolumeNode> node = named(found, name);
   if (!node->is_directory()) return node;
   overlay().follow_host(thread, *node);
   if (overlay().remove_if_gone(*node)) return overlay().child_from_host(thread, *this, name, ahead);
@@ -111,6 +146,7 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) {
   if (count > 0) {
     host.digest.add(inode_ ^ (offset << 16));
     host.digest.add(store().last_write_hash());
+    note_written(Portion::of_content(inode_, offset, offset + count));
   }
   if (mapping()) mapping()->follow_write(offset, bytes.first(std::max<int64_t>(count, 0)));
   return count;

@@ -19,6 +19,8 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   ~VolumeNode() override;
 
   static Ref<VolumeNode> of(Inode inode, bool is_log);
+  // Ends the call, parked, unless the inode and its extended attributes are warm.
+  static void await_inode(Thread& thread, Inode inode);
   // Null if the node is of another kind.
   static VolumeNode* from(Node& node) {
     return typeid(node) == typeid(VolumeNode) ? static_cast<VolumeNode*>(&node) : nullptr;
@@ -37,7 +39,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   Ref<Node> child(Thread& thread, std::string_view name, const Ahead& ahead) override;
   Ref<Node> parent(Thread& thread) override;
   std::vector<DirectoryEntry> entries(Thread& thread) override;
-  std::string target(Thread&) override { return store().read_link(inode_); }
+  std::string target(Thread& thread) override;
   size_t read(uint64_t offset, MutableBytes into) const override;
   Ref<File> open(Thread& thread, int flags) override;
 
@@ -56,6 +58,10 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   // Counts the descriptions that are open for writing.
   void add_writers(int count) { writers_ += count; }
   bool has_writers() const { return writers_ > 0; }
+
+  // As await_portion(), for the inode, or for all that changing the bytes [start, end) will read.
+  [[nodiscard]] Result await_attributes(Thread& thread) const;
+  [[nodiscard]] Result await_change(Thread& thread, uint64_t start, uint64_t end) const;
 
   Result write(uint64_t offset, ByteView bytes);
   Result truncate(uint64_t size);

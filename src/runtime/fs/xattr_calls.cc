@@ -3,6 +3,7 @@
 
 #include "runtime/fs/calls.h"
 #include "runtime/fs/growth.h"
+#include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/host/host.h"
@@ -114,8 +115,11 @@ Result set(Thread& thread, const Place& place, Address name_address, Address val
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({hash_of(bytes)}, name);
   const Growth growth(*node, size);
-  if (is_acl(name)) return set_acl(thread.credentials, *node, name, bytes);
-  return store().set_xattr(node->inode(), name, bytes, flags, host.clocks.real());
+  const Result result =
+      is_acl(name) ? set_acl(thread.credentials, *node, name, bytes)
+                   : store().set_xattr(node->inode(), name, bytes, flags, host.clocks.real());
+  if (result == 0) note_written(store().portion_of_xattrs(node->inode()));
+  return result;
 }
 
 Result remove(Thread& thread, const Place& place, Address name_address) {

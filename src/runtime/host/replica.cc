@@ -1,5 +1,6 @@
 #include "runtime/host/replica.h"
 
+#include <deque>
 #include <thread>
 
 #include "base/error.h"
@@ -9,8 +10,18 @@
 namespace understudy::runtime {
 namespace {
 
+constexpr size_t kMostPreviewed = 64;
+
 RuntimeEnd* channel = nullptr;
 Duty duty;
+auto& previewed = *new std::deque<Command>;
+
+Command next_command() {
+  if (previewed.empty()) return channel->receive();
+  Command command = std::move(previewed.front());
+  previewed.pop_front();
+  return command;
+}
 
 }  // namespace
 
@@ -27,12 +38,19 @@ Command receive_command() {
   const uint32_t work_per_rest = vitals().work_per_rest;
   if (work_per_rest == 0) {
     duty = {};
-    return channel->receive();
+    return next_command();
   }
   std::this_thread::sleep_for(duty.stop_work(work_per_rest, Clock::now()));
-  Command command = channel->receive();
+  Command command = next_command();
   duty.start_work(Clock::now());
   return command;
+}
+
+size_t preview_commands(void (*visit)(const Command&)) {
+  while (previewed.size() < kMostPreviewed && channel->has_command()) {
+    visit(previewed.emplace_back(channel->receive()));
+  }
+  return previewed.size();
 }
 
 void send_outcome(const Outcome& outcome) {

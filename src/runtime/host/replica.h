@@ -17,6 +17,8 @@ inline Vitals& vitals() {
 
 // Waits for one.
 Command receive_command();
+// Shows `visit` the commands that are waiting, each only once, and returns how many there are.
+size_t preview_commands(void (*visit)(const Command&));
 
 // Any thread may send.
 void send_outcome(const Outcome& outcome);

@@ -64,7 +64,9 @@ Result send_piece(Thread& thread, File& out, File& in, uint64_t offset, size_t m
   const Result count = in.read(thread, space, offset);
   if (count <= 0) return count;
   Buffers piece(MutableBytes(scratch).first(count));
-  return out.write(thread, piece, std::nullopt);
+  const Result sent = out.write(thread, piece, std::nullopt);
+  if (sent > 0) thread.call.parks = 0;
+  return sent;
 }
 
 }  // namespace

@@ -5,7 +5,9 @@
 #include "runtime/channel/entry.h"
 #include "runtime/checkpoint/checkpoint.h"
 #include "runtime/fs/fs.h"
+#include "runtime/fs/loads.h"
 #include "runtime/fs/news.h"
+#include "runtime/fs/parking.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
@@ -24,6 +26,9 @@
 
 namespace understudy::runtime {
 namespace {
+
+// With this many entries waiting, a replica is behind.
+constexpr size_t kBehind = 16;
 
 bool entry_is_open = false;
 
@@ -54,6 +59,7 @@ void report_ran() {
   ran.exit_status = std::exchange(kernel.exit_status, std::nullopt);
   if (ran.exit_status) fs::flush_logs();
   ran.requests = host.requests.take_new();
+  ran.wanted = fs::take_wanted();
   ran.notices = host.notices.take_new();
   static Bytes encoded;
   encoded.clear();
@@ -105,6 +111,7 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const DropJobs&) { drop_jobs(); },
                  [](const Reload&) { fs::reload(); },
                  [](const HostAnswer& answer) { take_answer(answer); },
+                 [](const Loaded& loaded) { fs::take_loaded(loaded); },
                  [](const VolumeRoom& room) { fs::set_room(room); },
                  [](const MeasuredMemory& memory) { host.measured = memory; },
                  [](const OutOfMemory& memory) { kill_for_memory(memory.process); },
@@ -118,6 +125,17 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const Filler&) {},
              },
              control);
+}
+
+// Otherwise a replica that is behind would wait for each read in turn, and fall further behind.
+void start_loads_of(const Command& command) {
+  const Run* run = std::get_if<Run>(&command);
+  if (!run || run->payload.empty()) return;
+  for (const Control& control : decode<Entry>(run->payload).controls) {
+    const Loaded* loaded = std::get_if<Loaded>(&control);
+    if (!loaded) continue;
+    for (const volume::Portion& portion : loaded->portions) fs::loads().will_be_logged(portion);
+  }
 }
 
 void open_entry(const Run& run) {
@@ -141,13 +159,16 @@ void report_restored() {
   tell_use_meter();
   Ran state = describe_server();
   state.requests = host.requests.all_open();
+  state.wanted = fs::all_wanted();
   state.actions.encoded = SharedBytes(network.streams.describe());
   state.data_folders = fs::take_data_folders();
   send_outcome(Restored{std::move(state)});
+  for (const volume::Portion& portion : fs::all_wanted()) fs::loads().load(portion);
 }
 
 void step() {
   if (std::exchange(entry_is_open, false)) report_ran();
+  if (preview_commands(start_loads_of) >= kBehind) fs::loads().warm_up();
   while (!entry_is_open) {
     std::visit(
         Overloaded{

@@ -1,0 +1,26 @@
+// News of what is in the page cache. A runtime tells its replica, and the primary logs its own: so
+// every copy of the server goes on from a cold read at the same point. See runtime/fs/parking.h.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "volume/portion.h"
+
+namespace understudy::runtime {
+
+// What is taken to be cached is divided into lots, and each lot is forgotten when its era ends.
+// This gives some lots' new eras.
+using Eras = std::map<uint8_t, uint32_t>;
+
+inline void raise_eras(Eras& eras, const Eras& others) {
+  for (const auto& [lot, era] : others) eras[lot] = std::max(eras[lot], era);
+}
+
+struct Loaded {
+  std::vector<volume::Portion> portions;
+  Eras eras;  // Some replica has missed a block in each of the eras before these.
+};
+
+}  // namespace understudy::runtime

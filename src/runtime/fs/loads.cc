@@ -1,0 +1,98 @@
+#include "runtime/fs/loads.h"
+
+#include "runtime/fs/parking.h"
+#include "runtime/host/failure.h"
+#include "runtime/host/replica.h"
+
+namespace understudy::runtime::fs {
+namespace {
+
+// Reads that threads wait for queue behind these.
+constexpr uint64_t kMostUnitsAhead = 32 * kMiB / volume::kBlockSize;
+constexpr uint64_t kMostUnitsToWarmUp = kMostUnitsAhead / 4;
+constexpr size_t kMostPlacesInAnEntry = 4096;
+
+Loads* instance = nullptr;
+
+}  // namespace
+
+Loads::Loads(volume::Store& store)
+    : loader_(store, [](std::vector<Portion> portions) {
+        or_fail([&] { send_outcome(Loaded{std::move(portions)}); });
+      }) {
+  store.file().watch_reads(*this);
+}
+
+Portion& Loads::slot_for(const Portion& portion) {
+  const uint64_t sum = portion.object * 8191 + portion.first + static_cast<uint64_t>(portion.kind);
+  return begun_[(sum * 0x9e3779b97f4a7c15 >> 40) % begun_.size()];
+}
+
+void Loads::load(const Portion& portion) {
+  slot_for(portion) = portion;
+  loader_.load(portion);
+}
+
+void Loads::read_ahead(const Portion& portion) {
+  if (warm_set().cold_part(portion).count == 0 || loader_.backlog() >= kMostUnitsAhead) return;
+  will_be_logged(portion);
+}
+
+void Loads::will_be_logged(const Portion& portion) {
+  if (slot_for(portion) != portion) load(portion);
+}
+
+void Loads::was_logged(const Portion& portion) {
+  will_be_logged(portion);
+  slot_for(portion) = {};
+}
+
+void Loads::warm_up() {
+  const WarmSet& warm = warm_set();
+  for (size_t steps = std::min(left_to_warm_, kMostPlacesInAnEntry);
+       steps > 0 && loader_.backlog() < kMostUnitsToWarmUp; --steps, --left_to_warm_) {
+    const Portion portion = warm.at(next_to_warm_++ % warm.places());
+    if (portion.count != 0 && is_doubted(portion)) loader_.load(portion);
+  }
+}
+
+void Loads::may_wait(const volume::Place& first, size_t blocks, volume::Cached cached) {
+  vitals().reads_disk.store(true, std::memory_order_relaxed);
+  if (cached != volume::Cached::kNo) return;
+  const std::vector<Portion> portions = volume::portions_with(first, blocks);
+  for (const Portion& portion : portions) doubt(portion);
+  if (!portions.empty() && portions.front().overlaps(reading_) && reading_.count > blocks) {
+    loader_.load(std::exchange(reading_, {}));
+  }
+}
+
+bool Loads::is_doubted(const Portion& portion) const {
+  const uint8_t lot = WarmSet::lot_of(portion);
+  return asked_eras_[lot] > warm_set().era_of(lot);
+}
+
+// The page cache drops its oldest blocks first, so one wrong guess stands for many.
+void Loads::doubt(const Portion& missing) {
+  if (warm_set().cold_part(missing).count != 0 || is_doubted(missing) ||
+      loader_.is_loading_any_of(missing)) {
+    return;
+  }
+  const uint8_t lot = WarmSet::lot_of(missing);
+  asked_eras_[lot] = warm_set().era_of(lot) + 1;
+  left_to_warm_ = warm_set().places();
+  send_outcome(Loaded{.eras = {{lot, asked_eras_[lot]}}});
+}
+
+void Loads::has_read() {
+  vitals().reads_disk.store(false, std::memory_order_relaxed);
+}
+
+void start_loads(volume::Store& store) {
+  instance = new Loads(store);
+}
+
+Loads& loads() {
+  return *instance;
+}
+
+}  // namespace understudy::runtime::fs

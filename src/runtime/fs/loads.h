@@ -1,0 +1,47 @@
+// What this replica alone does to have blocks in its page cache before the server reads them. None
+// of it is replicated or saved, and the server learns of it only through the log. See parking.h.
+#pragma once
+
+#include <memory>
+
+#include "runtime/fs/warm_set.h"
+#include "volume/loader.h"
+
+namespace understudy::runtime::fs {
+
+class Loads final : private volume::ReadWatch {
+ public:
+  explicit Loads(volume::Store& store);
+
+  // A thread waits for it.
+  void load(const Portion& portion);
+  // One may soon. Nothing is done if it is warm or on its way, or if the disk is far behind.
+  void read_ahead(const Portion& portion);
+  // The primary has loaded it, and an entry that has yet to run says so.
+  void will_be_logged(const Portion& portion);
+  void was_logged(const Portion& portion);
+  // For a replica that is behind, and has found that it lacks what the group takes to be warm.
+  void warm_up();
+
+  // If a part of it turns out to be missing, all of it is asked for at once.
+  void will_read(const Portion& content) { reading_ = content; }
+
+ private:
+  void may_wait(const volume::Place& first, size_t blocks, volume::Cached cached) override;
+  void has_read() override;
+  bool is_doubted(const Portion& portion) const;
+  void doubt(const Portion& missing);
+  Portion& slot_for(const Portion& portion);
+
+  volume::Loader loader_;
+  std::vector<Portion> begun_{4096};  // Some of those that have not been logged since, by hash.
+  Portion reading_;
+  std::array<uint32_t, WarmSet::kLots> asked_eras_{};
+  size_t next_to_warm_ = 0;
+  size_t left_to_warm_ = 0;
+};
+
+void start_loads(volume::Store& store);
+Loads& loads();
+
+}  // namespace understudy::runtime::fs

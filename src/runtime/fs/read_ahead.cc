@@ -1,0 +1,49 @@
+#include "runtime/fs/read_ahead.h"
+
+#include <dirent.h>
+
+#include "runtime/fs/loads.h"
+
+namespace understudy::runtime::fs {
+namespace {
+
+constexpr uint64_t kPiece = 256 * kKiB;
+constexpr uint64_t kWidestWindow = 4 * kMiB;
+// The window is this many times what has been read in order.
+constexpr uint64_t kBoldness = 4;
+// Several threads may serve one client's reads, a little out of order.
+constexpr uint64_t kDisorder = 8;
+
+}  // namespace
+
+void ReadAhead::notice(volume::Inode file, uint64_t start, uint64_t end, uint64_t size) {
+  loads().will_read(Portion::of_content(file, start, end));
+  if (end == next_) return;  // A call that was parked.
+  const uint64_t distance = std::max(start, next_) - std::min(start, next_);
+  next_ = end;
+  if (distance > kDisorder * (end - start)) {
+    streamed_ = asked_to_ = 0;
+    if (start != 0) return;
+  }
+  streamed_ += end - start;
+  const uint64_t window = std::min(kBoldness * streamed_, kWidestWindow);
+  if (end + window / 2 <= asked_to_) return;
+  const uint64_t to = window < kPiece ? end + window : (end + window) / kPiece * kPiece;
+  read_content_ahead(file, std::max(end, std::exchange(asked_to_, to)), std::min(to, size));
+}
+
+void read_content_ahead(volume::Inode file, uint64_t start, uint64_t end) {
+  for (end = std::min(end, start + 2 * kWidestWindow); start < end;) {
+    const uint64_t next = std::min(end, start - start % kPiece + kPiece);
+    loads().read_ahead(Portion::of_content(file, std::exchange(start, next), next));
+  }
+}
+
+void read_entry_ahead(const volume::Listed& entry) {
+  loads().read_ahead(Portion::of_inode(entry.inode));
+  if (entry.type == DT_DIR && entry.name != "." && entry.name != "..") {
+    loads().read_ahead(Portion::of_small_directory(entry.inode));
+  }
+}
+
+}  // namespace understudy::runtime::fs

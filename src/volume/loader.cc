@@ -1,0 +1,144 @@
+#include "volume/loader.h"
+
+#include <algorithm>
+
+namespace understudy::volume {
+namespace {
+
+constexpr size_t kLongestRun = 64;
+constexpr size_t kMostJobsInARow = 16;
+
+}  // namespace
+
+Loader::Loader(Store& store, Done done)
+    : store_(store),
+      seed_(store.tree().seed()),
+      file_(store.file().open_again(Access::kReadExactly)),
+      done_(std::move(done)) {
+  for (size_t i = 0; i <= kWaiters; ++i) {
+    Queue& queue = i == 0 ? fresh_ : started_;
+    threads_.emplace_back([this, &queue](const std::stop_token& stop) { serve(queue, stop); });
+  }
+}
+
+void Loader::load(const Portion& portion) {
+  Job job{portion, reaches_of(portion)};
+  for (uint32_t reach = 0; reach < job.reaches.size(); ++reach) {
+    find_leads(job, reach, store_.tree().top(), {.height = kRootHeight});
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    if (!loading_.insert(portion).second) return;
+    backlog_ += portion.count;
+    fresh_.jobs.push_back(std::move(job));
+  }
+  fresh_.filled.notify_one();
+}
+
+bool Loader::is_loading_any_of(const Portion& portion) const {
+  const std::lock_guard lock(mutex_);
+  return std::any_of(loading_.lower_bound({portion.kind, portion.object}),
+                     loading_.lower_bound({portion.kind, portion.object, portion.end()}),
+                     [&](const Portion& other) { return other.overlaps(portion); });
+}
+
+// Goes as far as the tree is in memory. What lies below is stored, and does not change.
+void Loader::find_leads(Job& job, uint32_t reach, const Slot& slot, const Place& place) {
+  if (slot.is_empty() || place.height < job.reaches[reach].lowest) return;
+  if (!slot.node) {
+    if (place.height > 0 || !store_.is_in_memory(slot.pointer)) {
+      job.leads.push_back({place, slot.pointer, reach});
+    }
+  } else if (place.height > job.reaches[reach].lowest) {
+    const std::vector<Slot>& children = slot.node->children;
+    job.reaches[reach].for_each_branch(place, children.size(), [&](size_t branch) {
+      const Slot& child = children[branch];
+      find_leads(job, reach, child, child_of(place, branch, child.pointer.height));
+    });
+  }
+}
+
+void Loader::serve(Queue& queue, const std::stop_token& stop) {
+  std::array<uint8_t, kLongestRun * kBlockSize> buffer;
+  while (!stop.stop_requested()) {
+    std::vector<Portion> finished;
+    for (Job& job : take(queue, stop)) {
+      advance(job, &queue == &started_, buffer);
+      std::unique_lock lock(mutex_);
+      if (job.leads.empty()) {
+        loading_.erase(job.portion);
+        backlog_ -= job.portion.count;
+        finished.push_back(job.portion);
+        continue;
+      }
+      started_.jobs.push_back(std::move(job));
+      lock.unlock();
+      started_.filled.notify_one();
+    }
+    if (!finished.empty()) done_(std::move(finished));
+  }
+}
+
+std::deque<Loader::Job> Loader::take(Queue& queue, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  queue.filled.wait(lock, stop, [&] { return !queue.jobs.empty(); });
+  const size_t most = &queue == &fresh_ ? kMostJobsInARow : 1;
+  std::deque<Job> taken;
+  for (; !queue.jobs.empty() && taken.size() < most; queue.jobs.pop_front()) {
+    taken.push_back(std::move(queue.jobs.front()));
+  }
+  return taken;
+}
+
+// Waits at most for the reads that have been started, and starts all that they lead to.
+void Loader::advance(Job& job, bool may_wait, MutableBytes buffer) {
+  for (std::vector<Lead> found = std::exchange(job.leads, {}); !found.empty(); may_wait = false) {
+    std::vector<Lead> leads = std::exchange(found, {});
+    std::ranges::sort(leads, {}, [](const Lead& lead) { return lead.pointer.address; });
+    for (std::span<const Lead> rest = leads; !rest.empty();) {
+      const Address first = rest.front().pointer.address;
+      size_t count = 1;
+      while (count < std::min(rest.size(), kLongestRun) &&
+             rest[count].pointer.address == first + count) {
+        ++count;
+      }
+      if (read(first, blocks_of(buffer, 0, count), may_wait)) {
+        for (size_t i = 0; i < count; ++i) follow(job, rest[i], block_of(buffer, i), found);
+      } else {
+        job.leads.insert(job.leads.end(), rest.begin(), rest.begin() + count);
+      }
+      rest = rest.subspan(count);
+    }
+  }
+}
+
+// False if it has only started to.
+bool Loader::read(Address first, MutableBytes into, bool may_wait) {
+  const uint64_t offset = first * kBlockSize;
+  if (!may_wait) {
+    if (file_->read_cached(into, offset) == Cached::kYes) return true;
+    file_->start_reading(offset, into.size());
+    return false;
+  }
+  try {
+    file_->read(into, offset);
+  } catch (const SystemError&) {
+    // Whoever needs the blocks meets it again.
+  }
+  return true;
+}
+
+void Loader::follow(const Job& job, const Lead& lead, ByteView block,
+                    std::vector<Lead>& into) const {
+  const Reach& reach = job.reaches[lead.reach];
+  if (lead.place.height <= reach.lowest) return;
+  const std::optional<std::vector<Pointer>> children = decode_index(block, lead.pointer, seed_);
+  if (!children) return;
+  reach.for_each_branch(lead.place, children->size(), [&](size_t branch) {
+    const Pointer& child = (*children)[branch];
+    if (child.address == 0 || child.height < reach.lowest) return;
+    into.push_back({child_of(lead.place, branch, child.height), child, lead.reach});
+  });
+}
+
+}  // namespace understudy::volume

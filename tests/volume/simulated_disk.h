@@ -3,10 +3,12 @@
 
 #include <algorithm>
 #include <map>
+#include <mutex>
 #include <random>
 #include <set>
 
 #include "volume/disk.h"
+#include "volume/inode.h"
 
 namespace understudy::volume {
 
@@ -57,6 +59,9 @@ class SimulatedDisk : public Disk {
   void rot_behind_cache(const std::string& file, uint64_t offset) {
     names_.at(file)->hidden_rot.insert(offset);
   }
+  // From now on it has a page cache, which holds what is read, and several threads may read.
+  void empty_cache() { cached_.emplace(); }
+  uint64_t cached_blocks() const { return cached_.value().size(); }
   uint64_t syncs() const { return syncs_; }
   uint64_t bytes_read() const { return bytes_read_; }
 
@@ -121,6 +126,7 @@ class SimulatedDisk : public Disk {
         : disk_(disk), content_(std::move(content)) {}
 
     size_t read(MutableBytes into, uint64_t offset) override {
+      const std::lock_guard lock(disk_.reading_);
       const Bytes& bytes = content_->current;
       if (offset >= bytes.size()) return 0;
       const auto bad = content_->unreadable.lower_bound(offset / kSector);
@@ -130,10 +136,22 @@ class SimulatedDisk : public Disk {
       const size_t count = std::min(into.size(), bytes.size() - offset);
       std::copy_n(&bytes[offset], count, into.begin());
       disk_.bytes_read_ += count;
+      for (size_t at = 0; disk_.cached_ && at < count; at += kBlockSize) {
+        disk_.cached_->emplace(content_.get(), offset + at);
+      }
       return count;
     }
 
-    Cached read_cached(MutableBytes, uint64_t) override { return Cached::kUnknown; }
+    Cached read_cached(MutableBytes into, uint64_t offset) override {
+      if (!disk_.cached_) return Cached::kUnknown;
+      for (size_t at = 0; at < into.size(); at += kBlockSize) {
+        const std::lock_guard lock(disk_.reading_);
+        if (!disk_.cached_->contains({content_.get(), offset + at})) return Cached::kNo;
+      }
+      read(into, offset);
+      return Cached::kYes;
+    }
+
     void start_reading(uint64_t, uint64_t) override {}
 
     void drop_cache() override {
@@ -194,6 +212,8 @@ class SimulatedDisk : public Disk {
   int failure_ = EIO;
   uint64_t syncs_ = 0;
   uint64_t bytes_read_ = 0;
+  std::mutex reading_;
+  std::optional<std::set<std::pair<const Content*, uint64_t>>> cached_;
 };
 
 }  // namespace understudy::volume

@@ -1,0 +1,88 @@
+// Calls that need the disk wait for the log, and hold up no other thread.
+#include <gmock/gmock.h>
+
+#include "tests/process/stepper.h"
+
+namespace understudy::runtime {
+namespace {
+
+using Kind = volume::Portion::Kind;
+
+// Each job runs in a thread of its own, and prints what it gives.
+constexpr const char* kSetUp = R"(
+data = bytes(range(251)) * 9000
+os.makedirs('/tmp/cold/deep')
+with open('/tmp/cold/deep/file', 'wb') as file:
+    file.write(data)
+os.setxattr('/tmp/cold/deep/file', 'user.a', b'b')
+os.symlink('deep', '/tmp/cold/link')
+fd, folder = os.open('/tmp/cold/deep/file', os.O_RDWR), os.open('/tmp/cold/deep', os.O_RDONLY)
+copy = os.open('/tmp/cold/copy', os.O_RDWR | os.O_CREAT)
+def job(work):
+    threading.Thread(target=lambda: print(work(), end=' ', flush=True)).start()
+)";
+
+Loaded all_cold() {
+  Loaded news;
+  for (int lot = 0; lot <= UINT8_MAX; ++lot) news.eras[lot] = 1;
+  return news;
+}
+
+struct Case {
+  const char* work;
+  std::set<Kind> kinds;
+};
+
+class Parking : public testing::TestWithParam<Case> {};
+
+TEST_P(Parking, HoldsUpOnlyItsOwnThreadAndSurvivesARestore) {
+  Rig rig;
+  rig.settle({stepper({kSetUp, fmt::format("job(lambda: {})", GetParam().work), "pass"})});
+  take_steps(rig, 1);
+  rig.wanted.clear();
+  rig.holds_loads = true;
+  rig.run({all_cold()});
+  take_steps(rig, 2);
+  rig.checkpoint();
+
+  rig.holds_loads = false;
+  const DigestAt end = rig.settle({Loaded{rig.wanted}}).digest;
+  std::set<Kind> kinds;
+  for (const volume::Portion& portion : rig.wanted) kinds.insert(portion.kind);
+  EXPECT_EQ(kinds, GetParam().kinds);
+  EXPECT_EQ(results(rig), "ok ok ok True ");
+
+  rig.restart();
+  DigestAt replayed;
+  while (replayed.index < end.index) {
+    rig.resend();
+    replayed = std::get<Ran>(rig.receive().value()).digest;
+  }
+  EXPECT_EQ(replayed, end);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Calls, Parking,
+    testing::Values(
+        Case{"os.read(fd, 5000) + os.read(fd, 1 << 22) == data", {Kind::kInodes, Kind::kContent}},
+        Case{"os.sendfile(copy, fd, None, 1 << 22) and os.pread(copy, 1 << 22, 0) == data",
+             {Kind::kInodes, Kind::kContent}},
+        Case{"os.pwrite(fd, bytes(4096), 1 << 20) + os.pwrite(fd, b'x', 1) == 4097",
+             {Kind::kInodes, Kind::kIndex, Kind::kContent}},
+        Case{"os.listdir(folder) == ['file']", {Kind::kInodes, Kind::kNames}},
+        Case{"os.getxattr('/tmp/cold/link/file', 'user.a') == b'b'",
+             {Kind::kInodes, Kind::kNames, Kind::kContent}}),
+    [](const auto& info) { return std::to_string(info.index); });
+
+TEST(LoneThread, NeverParks) {
+  Rig rig;
+  rig.settle({stepper({kSetUp, "assert open('/tmp/cold/link/file', 'rb').read() == data"})});
+  take_steps(rig, 1);
+  rig.run({all_cold()});
+  take_steps(rig, 1);
+  EXPECT_EQ(results(rig), "ok ok ");
+  EXPECT_THAT(rig.wanted, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace understudy::runtime

@@ -1,0 +1,86 @@
+#include "replica/server/loads.h"
+
+#include <gmock/gmock.h>
+
+namespace understudy::replica {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr volume::Portion kOne{.object = 5, .count = 1};
+constexpr volume::Portion kOther{.object = 6, .count = 1};
+constexpr Instant kStart = Instant() + 1h;
+
+runtime::Ran ran(Index index, std::vector<volume::Portion> wanted = {}) {
+  return {.digest = {index}, .wanted = std::move(wanted)};
+}
+
+TEST(Loads, ReadingAheadAsksForNoEntry) {
+  Loads loads;
+  loads.set_logging(true);
+  loads.ran(ran(1, {kOne}), kStart);
+  loads.loaded({{kOther}}, kStart);
+  EXPECT_FALSE(loads.is_awaited());
+  loads.loaded({{kOne}}, kStart);
+  EXPECT_TRUE(loads.is_awaited());
+  EXPECT_THAT(loads.take_news().value().portions, ElementsAre(kOne, kOther));
+  EXPECT_FALSE(loads.is_awaited() || loads.take_news());
+}
+
+TEST(Loads, ALoadMayEndBeforeItsEntryDoes) {
+  Loads loads;
+  loads.set_logging(true);
+  loads.loaded({{kOne}}, kStart);
+  loads.ran(ran(1, {kOne}), kStart);
+  EXPECT_TRUE(loads.is_awaited());
+  EXPECT_EQ(loads.overdue(0s, kStart + 1min), 0s);
+}
+
+TEST(Loads, EachNewPrimaryLogsWhatTheLogStillLacks) {
+  Loads loads;
+  loads.ran(ran(1, {kOne, kOther}), kStart);
+  loads.loaded({{kOne, kOther}}, kStart);
+  loads.delivered(2, {{kOther}});
+  loads.ran(ran(2), kStart);
+  for (int tenure = 0; tenure < 2; ++tenure) {
+    loads.set_logging(true);
+    EXPECT_TRUE(loads.is_awaited());
+    EXPECT_THAT(loads.take_news().value().portions, ElementsAre(kOne));
+    loads.set_logging(false);
+  }
+}
+
+TEST(Loads, WhatIsWantedAgainAtOnceIsLoggedAgain) {
+  Loads loads;
+  loads.set_logging(true);
+  loads.ran(ran(1, {kOne}), kStart);
+  loads.loaded({{kOne}}, kStart);
+  loads.delivered(2, loads.take_news().value());
+  loads.ran(ran(2, {kOne}), kStart);
+  loads.loaded({{kOne}}, kStart);
+  EXPECT_TRUE(loads.is_awaited());
+}
+
+TEST(Loads, AnEraIsAskedForUntilTheLogHasIt) {
+  Loads loads;
+  loads.loaded({.eras = {{3, 1}}}, kStart);
+  loads.ask_for({{4, 2}});
+  loads.delivered(1, {.eras = {{3, 1}, {4, 1}}});
+  loads.ask_for({{3, 1}});
+  EXPECT_EQ(loads.eras(), (runtime::Eras{{4, 2}}));
+}
+
+TEST(Loads, AQueueIsGivenLongerThanADiskThatHasStopped) {
+  Loads loads;
+  EXPECT_GT(loads.overdue(1s, kStart), 0s);
+  loads.ran(ran(1, {kOne}), kStart);
+  EXPECT_EQ(loads.overdue(0s, kStart + 300ms), 0s);
+  EXPECT_GT(loads.overdue(0s, kStart + 1s), 0s);
+  loads.loaded({{kOther}}, kStart + 3s);
+  EXPECT_EQ(loads.overdue(0s, kStart + 3s), 0s);
+  loads.loaded({{kOther}}, kStart + 6s);
+  EXPECT_GT(loads.overdue(0s, kStart + 6s), 0s);
+}
+
+}  // namespace
+}  // namespace understudy::replica

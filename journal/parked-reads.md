@@ -1,0 +1,46 @@
+# How does a read wait for the disk without stopping the server?
+
+## The problem
+
+The server's threads take turns, and the volume read synchronously. So one cache miss stopped the whole server, on
+all three replicas. In an earlier trial on a disk with 1 ms reads, 64 random readers got 833 reads a second, against
+16,100 from bare diod, and everyone else's median rose from 3 to 68 ms. Letting another thread run is easy. The trouble
+is that the replicas' caches differ, and the server must not be able to tell.
+
+## Who decides that a call waits
+
+| Option | Verdict |
+|---|---|
+| The primary logs that this read blocks | Not built. Backups run an entry beside the primary, so each reply would wait for two runs in turn |
+| Park at each miss in the runtime's own cache | Not built. That cache goes by local addresses, and a restore empties it |
+| **A replicated guess parks the call, and the primary logs that it has the blocks** | Chosen. A wrong "cold" costs one entry, and a wrong "warm" costs the old stall |
+
+## Where the loader runs
+
+The first plan put it in the replica's process, reading the committed checkpoint. But a file that has been overwritten since
+lies elsewhere, and every read of it would stall. So it runs in the runtime. The server's thread walks the live tree as far as that is in
+memory, and hands over the stored pointers below, which never change. Blocks that are freed meanwhile fail their hashes, and end the walk.
+
+It fills the disk's queue with `posix_fadvise`, and four threads notice the ends. io_uring would need one thread, but containers often forbid it.
+
+`Loaded` names portions, not numbered requests. A backup whose reads take other times than the primary's is always a little behind, and would
+then start each load late and fall further behind. With portions it starts the loads of the entries that wait for it.
+
+## How the guess is corrected
+
+The first plan sized the table by the machine's memory. That cannot know of neighbours, or of a backup that has just booted. Instead, each
+synchronous read first tries `RWF_NOWAIT`. A replica that misses a "warm" block asks for a new era, the primary logs it, and all forget the old one's slots.
+
+| What one miss forgets | 64 cold readers beside the mean load, on an overloaded host | |
+|---|--:|--:|
+| | Reads a second | Others' median |
+| No parking | 713 | 81 ms |
+| All metadata, all that was read, or all that was written | 636 | 85 ms |
+| **A 128th of the files** | 1,405 | 38 ms |
+
+I had taken a wrong "cold" to be nearly free. It is not, for a server with a pool: diod has 16 threads, and each park takes one of them for an entry or two.
+With 128 lots, the other clients' 6,000 requests a second park about 50 times.
+
+## A stuck read
+
+It counts towards the replica's wait for its disk, and no longer as a server that spins. In 22 simulated cases the next primary served after 0.72 s at the median, and 0.84 s at worst.

@@ -44,3 +44,8 @@ With 128 lots, the other clients' 6,000 requests a second park about 50 times.
 ## A stuck read
 
 It counts towards the replica's wait for its disk, and no longer as a server that spins. In 22 simulated cases the next primary served after 0.72 s at the median, and 0.84 s at worst.
+
+## A mistake
+
+A replica loads what the log names, unless a small table says that it has. At first it reported those loads too. Two portions in one slot of that
+table then had the primary log each other for ever. All tests passed, but one cold reader raised the others' median from 1 to 20 ms. Such loads are now silent.

@@ -21,14 +21,16 @@ Loader::Loader(Store& store, Done done)
   }
 }
 
-void Loader::load(const Portion& portion) {
+void Loader::begin(const Portion& portion, bool tells) {
   Job job{portion, reaches_of(portion)};
   for (uint32_t reach = 0; reach < job.reaches.size(); ++reach) {
     find_leads(job, reach, store_.tree().top(), {.height = kRootHeight});
   }
   {
     const std::lock_guard lock(mutex_);
-    if (!loading_.insert(portion).second) return;
+    const auto [loading, is_new] = loading_.try_emplace(portion);
+    loading->second |= tells;
+    if (!is_new) return;
     backlog_ += portion.count;
     fresh_.jobs.push_back(std::move(job));
   }
@@ -39,7 +41,7 @@ bool Loader::is_loading_any_of(const Portion& portion) const {
   const std::lock_guard lock(mutex_);
   return std::any_of(loading_.lower_bound({portion.kind, portion.object}),
                      loading_.lower_bound({portion.kind, portion.object, portion.end()}),
-                     [&](const Portion& other) { return other.overlaps(portion); });
+                     [&](const auto& other) { return other.first.overlaps(portion); });
 }
 
 // Goes as far as the tree is in memory. What lies below is stored, and does not change.
@@ -66,9 +68,8 @@ void Loader::serve(Queue& queue, const std::stop_token& stop) {
       advance(job, &queue == &started_, buffer);
       std::unique_lock lock(mutex_);
       if (job.leads.empty()) {
-        loading_.erase(job.portion);
         backlog_ -= job.portion.count;
-        finished.push_back(job.portion);
+        if (loading_.extract(job.portion).mapped()) finished.push_back(job.portion);
         continue;
       }
       started_.jobs.push_back(std::move(job));

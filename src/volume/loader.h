@@ -7,7 +7,7 @@
 
 #include <condition_variable>
 #include <deque>
-#include <set>
+#include <map>
 #include <thread>
 
 #include "volume/reach.h"
@@ -24,7 +24,8 @@ class Loader {
   Loader(Store& store, Done done);
 
   // These are for the thread that uses the store. None of them reads.
-  void load(const Portion& portion);
+  void load(const Portion& portion) { begin(portion, true); }
+  void load_quietly(const Portion& portion) { begin(portion, false); }
   bool is_loading_any_of(const Portion& portion) const;
   // The portions under way, as a sum of their units.
   uint64_t backlog() const { return backlog_; }
@@ -51,6 +52,7 @@ class Loader {
     std::condition_variable_any filled;
   };
 
+  void begin(const Portion& portion, bool tells);
   void find_leads(Job& job, uint32_t reach, const Slot& slot, const Place& place);
   void serve(Queue& queue, const std::stop_token& stop);
   std::deque<Job> take(Queue& queue, const std::stop_token& stop);
@@ -64,7 +66,7 @@ class Loader {
   const Done done_;
   std::atomic<uint64_t> backlog_ = 0;
   mutable std::mutex mutex_;
-  std::set<Portion> loading_;
+  std::map<Portion, bool> loading_;  // And whether to tell of its end.
   Queue fresh_;
   Queue started_;
   std::vector<std::jthread> threads_;

@@ -74,6 +74,18 @@ INSTANTIATE_TEST_SUITE_P(
              {Kind::kInodes, Kind::kNames, Kind::kContent}}),
     [](const auto& info) { return std::to_string(info.index); });
 
+TEST(Loading, WhatTheLogNamesIsNotReportedAgain) {
+  Rig rig;
+  rig.settle({stepper({kSetUp, "os.posix_fadvise(fd, 0, 1, os.POSIX_FADV_WILLNEED)"})});
+  take_steps(rig, 1);
+  const volume::Portion logged{.object = 1'000'000, .count = 1};
+  rig.run({all_cold(), Loaded{{logged}}});
+  const size_t before = rig.loaded.portions.size();
+  take_steps(rig, 1);
+  while (rig.loaded.portions.size() == before) rig.receive(1ms);
+  EXPECT_THAT(rig.loaded.portions, testing::Not(testing::Contains(logged)));
+}
+
 TEST(LoneThread, NeverParks) {
   Rig rig;
   rig.settle({stepper({kSetUp, "assert open('/tmp/cold/link/file', 'rb').read() == data"})});

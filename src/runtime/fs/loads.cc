@@ -10,6 +10,8 @@ namespace {
 // Reads that threads wait for queue behind these.
 constexpr uint64_t kMostUnitsAhead = 32 * kMiB / volume::kBlockSize;
 constexpr uint64_t kMostUnitsToWarmUp = kMostUnitsAhead / 4;
+// A replica that is in step has its new era by then.
+constexpr Duration kTimeForAnEra = 250ms;
 constexpr size_t kMostPlacesInAnEntry = 4096;
 
 Loads* instance = nullptr;
@@ -35,11 +37,12 @@ void Loads::load(const Portion& portion) {
 
 void Loads::read_ahead(const Portion& portion) {
   if (warm_set().cold_part(portion).count == 0 || loader_.backlog() >= kMostUnitsAhead) return;
-  will_be_logged(portion);
+  if (slot_for(portion) != portion) load(portion);
 }
 
+// Were this told, the primary would log it again, without end.
 void Loads::will_be_logged(const Portion& portion) {
-  if (slot_for(portion) != portion) load(portion);
+  if (std::exchange(slot_for(portion), portion) != portion) loader_.load_quietly(portion);
 }
 
 void Loads::was_logged(const Portion& portion) {
@@ -47,12 +50,14 @@ void Loads::was_logged(const Portion& portion) {
   slot_for(portion) = {};
 }
 
-void Loads::warm_up() {
+void Loads::warm_up(bool is_behind) {
+  if (!is_behind) left_to_warm_ = 0;
+  if (left_to_warm_ == 0 || Clock::now() < warm_up_from_) return;
   const WarmSet& warm = warm_set();
   for (size_t steps = std::min(left_to_warm_, kMostPlacesInAnEntry);
        steps > 0 && loader_.backlog() < kMostUnitsToWarmUp; --steps, --left_to_warm_) {
     const Portion portion = warm.at(next_to_warm_++ % warm.places());
-    if (portion.count != 0 && is_doubted(portion)) loader_.load(portion);
+    if (portion.count != 0 && is_doubted(portion)) loader_.load_quietly(portion);
   }
 }
 
@@ -62,7 +67,7 @@ void Loads::may_wait(const volume::Place& first, size_t blocks, volume::Cached c
   const std::vector<Portion> portions = volume::portions_with(first, blocks);
   for (const Portion& portion : portions) doubt(portion);
   if (!portions.empty() && portions.front().overlaps(reading_) && reading_.count > blocks) {
-    loader_.load(std::exchange(reading_, {}));
+    loader_.load_quietly(std::exchange(reading_, {}));
   }
 }
 
@@ -79,6 +84,7 @@ void Loads::doubt(const Portion& missing) {
   }
   const uint8_t lot = WarmSet::lot_of(missing);
   asked_eras_[lot] = warm_set().era_of(lot) + 1;
+  if (left_to_warm_ == 0) warm_up_from_ = Clock::now() + kTimeForAnEra;
   left_to_warm_ = warm_set().places();
   send_outcome(Loaded{.eras = {{lot, asked_eras_[lot]}}});
 }

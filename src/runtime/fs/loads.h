@@ -21,7 +21,7 @@ class Loads final : private volume::ReadWatch {
   void will_be_logged(const Portion& portion);
   void was_logged(const Portion& portion);
   // For a replica that is behind, and has found that it lacks what the group takes to be warm.
-  void warm_up();
+  void warm_up(bool is_behind);
 
   // If a part of it turns out to be missing, all of it is asked for at once.
   void will_read(const Portion& content) { reading_ = content; }
@@ -39,6 +39,7 @@ class Loads final : private volume::ReadWatch {
   std::array<uint32_t, WarmSet::kLots> asked_eras_{};
   size_t next_to_warm_ = 0;
   size_t left_to_warm_ = 0;
+  Instant warm_up_from_;
 };
 
 void start_loads(volume::Store& store);

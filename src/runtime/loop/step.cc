@@ -168,7 +168,7 @@ void report_restored() {
 
 void step() {
   if (std::exchange(entry_is_open, false)) report_ran();
-  if (preview_commands(start_loads_of) >= kBehind) fs::loads().warm_up();
+  fs::loads().warm_up(preview_commands(start_loads_of) >= kBehind);
   while (!entry_is_open) {
     std::visit(
         Overloaded{

@@ -17,6 +17,10 @@
  * at any time. With GATEWAY_VISITS, a second one is added and then removed, and a replica may
  * return with a file that lacks it at any time.
  *
+ * With POOL_LEFT and POOL_JOINED, the group moves to a pool that shares no gateway with its first,
+ * by way of a file that lists both or at once. A restarted replica's file names the pool that was
+ * left, or the one that was joined. The other pool is never fenced.
+ *
  * With CLEAN_STOP, the first restart is of a replica that seals its disk and names one peer as its
  * keeper. Its disk may go back to that seal at any later restart.
  *
@@ -32,7 +36,8 @@
  *   ANY_WITNESS      it takes the end of the log of a peer whose own floor is borrowed
  *   ALL_PRESENT      or of any peer, if both are present
  *   REPLY_AT_COMMIT  a command's reply leaves as soon as it is committed
- *   NO_ROSTER        the first gateway testifies though its stamp is from before the removal
+ *   NO_ROSTER        the first gateway testifies though its stamp is from before the removal, or a
+ *                    pool does though the roster has changed since
  *   NO_ADMISSION     a gateway that is added passes output at once
  *   ANY_KEEPER       either peer can vouch for a seal
  *   ANY_ERA          a seal holds though the gateway has been in a later era
@@ -71,6 +76,13 @@
 #endif
 #ifndef GATEWAY_RESTARTS
 #define GATEWAY_RESTARTS 0
+#endif
+
+#if defined(POOL_LEFT) || defined(POOL_JOINED)
+#define POOLS
+#endif
+#if defined(GATEWAY_VISITS) || defined(POOLS)
+#define ROSTERS
 #endif
 
 #define ERA 15 /* A multiple of three, with room for every election. */
@@ -137,7 +149,38 @@ byte roster, stamped_roster, known_roster[3]; /* The second gateway is in roster
   (roster == 1 && (stamped_roster == 1 || known_roster[0] + known_roster[1] + known_roster[2] == 3))
 #endif
 #endif
-#if defined(GATEWAY_LEAVES) && !defined(NO_ROSTER)
+#ifdef POOLS
+#define BOTH 1
+#define MOVED 2
+byte roster, stamped_roster, known_roster[3];
+bool settled, old_pool_knows; /* By a stamp that names both. */
+#ifdef NO_ADMISSION
+#define is_admitted true
+#else
+#define is_admitted settled
+#endif
+#define has_stored(r, p) (epoch[(p) % 3] == epoch[r] && known_roster[(p) % 3] == known_roster[r])
+#define uses_old(r) (known_roster[r] < MOVED)
+#define uses_new(r) (known_roster[r] >= BOTH && is_admitted)
+#endif
+#if defined(POOL_LEFT)
+#define uses_gateway(r) uses_old(r)
+#define uses_other(r) uses_new(r)
+#elif defined(POOL_JOINED)
+#define uses_gateway(r) uses_new(r)
+#define uses_other(r) uses_old(r)
+#else
+#define uses_gateway(r) true
+#endif
+#if defined(POOL_LEFT) && defined(NO_ROSTER)
+#define gateway_testifies (gateway_witness && stamped_roster == 0)
+#elif defined(POOL_LEFT)
+#define gateway_testifies (gateway_witness && stamped_roster == 0 && known_roster[r] == 0)
+#elif defined(POOL_JOINED) && defined(NO_ROSTER)
+#define gateway_testifies (gateway_witness && stamped_roster >= BOTH)
+#elif defined(POOL_JOINED)
+#define gateway_testifies (gateway_witness && stamped_roster == MOVED)
+#elif defined(GATEWAY_LEAVES) && !defined(NO_ROSTER)
 #define gateway_testifies (gateway_witness && !stamp_names_second)
 #elif defined(GATEWAY_LEAVES)
 #define gateway_testifies (gateway_witness && !second_gateway)
@@ -309,7 +352,7 @@ inline recover_in_new_era(r, reported) {
 inline testify(r, p) {
   adopt(r, epoch[p]);
   acked(p, r) = 0;
-#ifdef GATEWAY_VISITS
+#ifdef ROSTERS
   known_roster[r] = max(known_roster[r], known_roster[p]);
 #endif
 #ifdef CLEAN_STOP
@@ -361,7 +404,7 @@ inline crash(r) {
 inline age_disk(r) {
   lost_disks++;
   epoch[r] = 0;
-#ifdef GATEWAY_VISITS
+#ifdef ROSTERS
   known_roster[r] = 0;
 #endif
   if
@@ -441,7 +484,8 @@ end:
       fi
     }
   :: d_step { /* Commits, and sends acknowledgments and output through the gateway. */
-      has_committed(r) && epoch[r] >= gateway_epoch && gateway_grants == 7 && may_serve(r) ->
+      has_committed(r) && epoch[r] >= gateway_epoch && gateway_grants == 7 && may_serve(r) &&
+      uses_gateway(r) ->
       assert(extends(log[r], shown));
 #ifdef binds
       assert(epoch[r] < claim_epoch || size(claim) > size(log[r]) || !binds(r) ||
@@ -455,11 +499,32 @@ end:
 #ifdef GATEWAY_LEAVES
       stamp_names_second = second_gateway;
 #endif
-#ifdef GATEWAY_VISITS
+#ifdef ROSTERS
       stamped_roster = known_roster[r];
+#endif
+#ifdef POOL_LEFT
+      old_pool_knows = old_pool_knows || known_roster[r] == BOTH;
 #endif
       gateway_witness = true
     }
+#ifdef POOLS
+  :: d_step { /* Is given the next file, or the one after. */
+      role[r] == LEADER && known_roster[r] == roster && roster < MOVED ->
+      roster++;
+      known_roster[r] = roster
+    }
+  :: d_step { /* Admits the new pool. */
+      role[r] == LEADER && known_roster[r] >= BOTH && !settled &&
+      has_stored(r, r + 1) + has_stored(r, r + 2) + old_pool_knows >= 2 ->
+      settled = true
+    }
+  :: d_step { /* Sends output through the other pool. */
+      has_committed(r) && uses_other(r) && on_two_disks(r) > size(shown) -> confirm(r)
+    }
+#endif
+#ifdef POOL_JOINED
+  :: d_step { has_committed(r) && known_roster[r] == BOTH -> old_pool_knows = true }
+#endif
 #ifdef GATEWAY_VISITS
   :: d_step { /* Is given the next file. */
       role[r] == LEADER && known_roster[r] == roster && roster < 2 ->
@@ -571,6 +636,9 @@ end:
       role[p] == CANDIDATE && epoch[p] >= epoch[r] && recovered[r] && last(p) >= threshold(r) &&
       (counts(r) && era_of(epoch[p]) == era_of(epoch[r])) ->
       adopt(r, epoch[p]);
+#ifdef POOLS
+      known_roster[p] = max(known_roster[p], known_roster[r]);
+#endif
       role[p] = VOTED_FOR
     }
   :: d_step { /* Takes the leader's next entry, whether it counts or not. */
@@ -612,7 +680,7 @@ end:
       recover_in_new_era(r, value)
     }
 #endif
-#ifdef GATEWAY_VISITS
+#ifdef ROSTERS
   :: d_step { known_roster[p] > known_roster[r] -> known_roster[r] = known_roster[p] }
 #endif
 #ifdef CLEAN_STOP

@@ -22,18 +22,31 @@ tcp::Segment reflect(tcp::Segment segment) {
 
 }  // namespace
 
-Mirror::Mirror(const link::Keys& keys, const std::vector<const config::Group*>& groups)
-    : hub_(loop_, keys) {
+Mirror::Mirror(const link::Keys& keys, const std::vector<const config::Group*>& groups,
+               const std::vector<const config::Gateway*>& gateways, Answers answers)
+    : answers_(std::move(answers)), hub_(loop_, keys) {
+  for (const config::Gateway* node : gateways) {
+    listeners_.emplace_back(hub_, node->address, "", node->name,
+                            [this, node](const link::Hello& hello, link::Link link) {
+                              if (hello.purpose != link::Purpose::kAdmin)
+                                throw Error("it is only a stand-in");
+                              admit_operator(node->name, std::move(link));
+                            });
+  }
   for (const config::Group* group : groups) {
     for (Slot slot = 0; slot < kReplicas; ++slot) {
       const config::Node& node = group->replicas.at(slot);
       link::Bundle& data = add_data_link();
-      listeners_.emplace_back(hub_, node.address, group->name, node.name,
-                              [this, slot, &data](const link::Hello& hello, link::Link link) {
-                                hello.purpose == link::Purpose::kGatewayControl
-                                    ? admit_control(slot, std::move(link))
-                                    : data.accept(hello.purpose, std::move(link));
-                              });
+      listeners_.emplace_back(
+          hub_, node.address, group->name, node.name,
+          [this, slot, &node, &data](const link::Hello& hello, link::Link link) {
+            if (hello.purpose == link::Purpose::kAdmin) {
+              return admit_operator(node.name, std::move(link));
+            }
+            hello.purpose == link::Purpose::kGatewayControl
+                ? admit_control(slot, std::move(link))
+                : data.accept(hello.purpose, std::move(link));
+          });
     }
   }
   thread_ = std::jthread([this] {
@@ -46,6 +59,13 @@ Mirror::Mirror(const link::Keys& keys, const std::vector<const config::Group*>& 
 
 Mirror::~Mirror() {
   loop_.post([this] { stopping_ = true; });
+}
+
+void Mirror::admit_operator(const std::string& node, link::Link link) {
+  link::Link& kept = control_links_.emplace_back(std::move(link));
+  kept.set_handlers({.message = [&answer = answers_.at(node), &kept](ByteView) {
+    kept.send_bytes(bytes_of(answer));
+  }});
 }
 
 void Mirror::admit_control(Slot slot, link::Link link) {

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 #include <thread>
 
 #include "config/config.h"
@@ -14,16 +15,22 @@ namespace understudy::bench {
 
 class Mirror {
  public:
-  Mirror(const link::Keys& keys, const std::vector<const config::Group*>& groups);
+  using Answers = std::map<std::string, std::string>;  // By node, to any request of an operator.
+
+  // The gateways only answer operators.
+  Mirror(const link::Keys& keys, const std::vector<const config::Group*>& groups,
+         const std::vector<const config::Gateway*>& gateways = {}, Answers answers = {});
   ~Mirror();
 
   uint64_t packets_echoed() const { return packets_echoed_; }
 
  private:
+  void admit_operator(const std::string& node, link::Link link);
   void admit_control(Slot slot, link::Link link);
   link::Bundle& add_data_link();
   void echo(link::Bundle& link, const link::Inbound& inbound);
 
+  const Answers answers_;
   EventLoop loop_;
   link::Hub hub_;
   std::list<link::Listener> listeners_;

@@ -43,4 +43,10 @@ uint64_t identify_machine() {
   return hash_of(bytes_of(boot));
 }
 
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace understudy

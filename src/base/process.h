@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/time.h"
+
 namespace understudy {
 
 // `status` is as from wait(2). The words follow a subject: "exited with status 1".
@@ -17,5 +19,8 @@ uint64_t raise_open_file_limit();
 
 // The same for all processes under one running kernel.
 uint64_t identify_machine();
+
+// That the calling thread has used.
+Duration thread_cpu_time();
 
 }  // namespace understudy

@@ -1,17 +1,25 @@
 #include "cli/cluster.h"
 
 #include <algorithm>
-#include <ctime>
+#include <future>
+#include <list>
 
 #include "base/process.h"
 #include "cli/commands.h"
+#include "link/transport/lanes.h"
 #include "link/transport/link.h"
 
 namespace understudy::cli {
 namespace {
 
-Duration cpu_time() {
-  return std::chrono::microseconds(std::clock());
+constexpr size_t kQuestionsPerThread = 128;
+// So many calls of one thread may be young at once. Dead nodes must not hold up the rest.
+constexpr size_t kMostYoungCalls = 64;
+constexpr Duration kYouth = 10ms;
+
+// The time that our own handshakes take is not the nodes' fault.
+Instant time_less_work() {
+  return Clock::now() - thread_cpu_time();
 }
 
 Answer read_answer(ByteView message) {
@@ -42,7 +50,9 @@ class Call {
     return answer_.has_value();
   }
 
-  Answer answer() const { return answer_.value_or(Answer{{}, "it does not answer", false}); }
+  Answer take_answer() {
+    return std::move(answer_).value_or(Answer{{}, "it does not answer", false});
+  }
 
  private:
   void finish(Answer answer) {
@@ -53,6 +63,39 @@ class Call {
   link::Dialer dialer_;
   std::optional<Answer> answer_;
 };
+
+void ask_share(const link::Keys& keys, std::span<const Question> questions,
+               std::span<Answer> answers, Duration patience) {
+  struct Open {
+    size_t number = 0;
+    Instant began;
+    Call call;
+  };
+  EventLoop loop;
+  link::Hub hub(loop, keys);
+  std::list<Open> open;
+  for (size_t next = 0;;) {
+    hub.flush(Clock::now());
+    const Instant now = time_less_work();
+    size_t young = 0;
+    for (auto each = open.begin(); each != open.end();) {
+      if (each->call.done() || now >= each->began + patience) {
+        answers[each->number] = each->call.take_answer();
+        each = open.erase(each);
+      } else {
+        young += now < (each++)->began + kYouth ? 1 : 0;
+      }
+    }
+    Duration wait = kYouth;
+    for (; next < questions.size() && young < kMostYoungCalls; ++next, ++young) {
+      open.emplace_back(Open{next, now}).call.start(hub, questions[next]);
+      wait = 0ns;
+    }
+    if (open.empty()) return;
+    if (wait > 0ns && next == questions.size()) wait = open.front().began + patience - now;
+    loop.wait(std::min(Clock::now() + wait, hub.deadline()));
+  }
+}
 
 }  // namespace
 
@@ -81,22 +124,18 @@ const config::Group& Cluster::one_group(const std::string& name, const std::stri
 
 std::vector<Answer> Cluster::ask_all(const std::vector<Question>& questions,
                                      Duration patience) const {
-  // The time that our own handshakes take is not the nodes' fault.
-  const Instant deadline_less_work = Clock::now() + patience - cpu_time();
-  EventLoop loop;
-  link::Hub hub(loop, keys_);
-  std::vector<Call> calls(questions.size());
-  for (size_t i = 0; i < calls.size(); ++i) calls[i].start(hub, questions[i]);
-  while (true) {
-    hub.flush(Clock::now());
-    const size_t done = std::count_if(calls.begin(), calls.end(), std::mem_fn(&Call::done));
-    const Instant deadline = deadline_less_work + cpu_time();
-    if (done == calls.size() || Clock::now() >= deadline) break;
-    loop.wait(std::min(deadline, hub.deadline()));
+  const size_t threads =
+      std::clamp<size_t>(questions.size() / kQuestionsPerThread, 1, link::usable_cores());
+  std::vector<Answer> answers(questions.size());
+  std::vector<std::future<void>> shares;
+  for (size_t i = 0; i < threads; ++i) {
+    const size_t first = questions.size() * i / threads;
+    const size_t count = questions.size() * (i + 1) / threads - first;
+    shares.push_back(std::async(i == 0 ? std::launch::deferred : std::launch::async, ask_share,
+                                std::cref(keys_), std::span(questions).subspan(first, count),
+                                std::span(answers).subspan(first, count), patience));
   }
-  std::vector<Answer> answers;
-  answers.reserve(calls.size());
-  for (const Call& call : calls) answers.push_back(call.answer());
+  for (std::future<void>& share : shares) share.get();
   return answers;
 }
 

@@ -40,7 +40,7 @@ class Cluster {
   // The name may be left out if there is only one group, or if `replica` names one of its own.
   const config::Group& one_group(const std::string& name, const std::string& replica = "") const;
 
-  // Asks all at once.
+  // Asks side by side. Each node has `patience` from when it is dialled.
   std::vector<Answer> ask_all(const std::vector<Question>& questions, Duration patience) const;
   // Three answers for each group, in order.
   std::vector<Answer> ask_replicas(const Groups& groups, const Json& request,
@@ -57,11 +57,20 @@ class Cluster {
 // another version.
 template <class Value>
 Value field(const Json& object, const char* key, Value otherwise = {}) {
+  const auto found = object.find(key);
+  if (found == object.end() || (found->is_null() && !std::is_same_v<Value, Json>)) return otherwise;
   try {
-    return object.at(key).get<Value>();
+    return found->get<Value>();
   } catch (const Json::exception&) {
     return otherwise;
   }
+}
+
+// Like field<Json>(), without the copy.
+inline const Json& member(const Json& object, const std::string& key) {
+  static const Json kNull;
+  const auto found = object.find(key);
+  return found == object.end() ? kNull : *found;
 }
 
 inline std::string text(const Json& object, const char* key) {

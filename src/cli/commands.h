@@ -36,6 +36,7 @@ void add_replica_command(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_targets_command(CLI::App& app);
 void add_history_command(CLI::App& app);
 void add_handover_command(CLI::App& app);
 void add_server_command(CLI::App& app);

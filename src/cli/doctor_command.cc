@@ -268,8 +268,17 @@ void check_layout(Findings& findings, const config::Config& config) {
                                          "it: move one",
                                          group.name));
   }
-  if (config.gateways.size() > 1) return;
-  findings.doubt("layout", "there is one gateway, and clients stall while it is down: add another");
+  std::set<std::string> lone_pools;
+  for (const config::Group& group : config.groups) {
+    const std::vector gateways = config.gateways_of(group);
+    if (gateways.size() == 1) lone_pools.insert(gateways.front()->pool);
+  }
+  for (const std::string& pool : lone_pools) {
+    findings.doubt(
+        "layout",
+        fmt::format("there is one gateway{}, and clients stall while it is down: add another",
+                    pool.empty() ? "" : " in the pool " + pool));
+  }
 }
 
 bool serves(const Json& group) {
@@ -298,6 +307,7 @@ bool awaits_new_gateways(const Json& group, const Json& gateways) {
   if (primary == replicas.end() || text(group, "why") != kNoGateway) return false;
   return std::ranges::all_of(gateways, [&](const Json& gateway) {
     const std::vector name{text(gateway, "name")};
+    if (!is_in_pool_of(gateway, group)) return true;
     return !field<bool>(gateway, "reachable") &&
            std::ranges::count(field(*primary, "gateway_names", name), name.front()) == 0;
   });

@@ -91,6 +91,9 @@ void add_cluster_options(CLI::App& command, lab::Options& options) {
       ->check(CLI::Range(1, lab::kMaxGroups));
   command.add_option("--gateways", options.gateways, "Gateways, which share the flows by ECMP")
       ->check(CLI::Range(1, lab::kMaxGateways));
+  command
+      .add_option("--pools", options.pools, "Pools, which take the gateways and the groups in turn")
+      ->check(CLI::Range(1, lab::kMaxGateways));
   command.add_option("--spares", options.spares, "Machines that run nothing yet")
       ->check(CLI::Range(0, lab::kMaxSpares));
   repeatable("--data", options.data, "A folder to replicate; the server starts in the first");

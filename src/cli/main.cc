@@ -56,6 +56,7 @@ int run(int argc, char** argv) {
   add_gateway_command(app);
   add_init_command(app);
   add_status_command(app);
+  add_targets_command(app);
   add_history_command(app);
   add_handover_command(app);
   add_server_command(app);

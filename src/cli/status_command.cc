@@ -5,6 +5,7 @@
 
 #include "base/report.h"
 #include "cli/commands.h"
+#include "cli/fleet_summary.h"
 #include "cli/survey.h"
 #include "cli/table.h"
 
@@ -15,11 +16,14 @@ constexpr int kDegraded = 2;
 constexpr int kDown = 3;
 // With more groups than this, the healthy ones get a line each.
 constexpr size_t kMostInFull = 4;
+// With more than this, only the worst are shown.
+constexpr size_t kMostListed = 16;
 
 struct Options {
   std::string config;
   std::string group;
   bool json = false;
+  bool all = false;
   bool watch = false;
   double timeout_s = 1;
 };
@@ -85,7 +89,7 @@ std::string damage_note(const Json& replica) {
                      text(replica, "name"), mended + damaged, mended);
 }
 
-std::string notes(const Json& group) {
+std::vector<std::string> notes_on(const Json& group) {
   std::vector<std::string> all;
   const auto add = [&](const std::string& note) {
     if (!note.empty() && std::find(all.begin(), all.end(), note) == all.end()) all.push_back(note);
@@ -114,21 +118,29 @@ std::string notes(const Json& group) {
   }
   for (const auto& problem : field<std::vector<std::string>>(group, "gateway_problems"))
     add(problem);
+  return all;
+}
+
+std::string notes(const Json& group) {
   std::string lines;
-  for (const std::string& note : all) lines += fmt::format("  note: {}\n", printable(note));
+  for (const std::string& note : notes_on(group))
+    lines += fmt::format("  note: {}\n", printable(note));
   return lines;
 }
 
-Row gateway_row(const Json& gateway, const Json& groups) {
+GatewayLine gateway_line(const Json& gateway, const Json& groups) {
   Row row = {text(gateway, "name"), text(gateway, "address"),
              "unreachable: " + text(gateway, "why")};
-  if (!field<bool>(gateway, "reachable")) return row;
-  const auto known = field<Json>(gateway, "groups");
+  if (!field<bool>(gateway, "reachable")) return {row, groups.size() + 1};
+  const Json& known = member(gateway, "groups");
+  size_t own = 0;
   size_t carried = 0;
   std::string problem;
   for (const Json& group : groups) {
+    if (!is_in_pool_of(gateway, group)) continue;
+    ++own;
     const std::string name = text(group, "name");
-    const auto relay = field<Json>(known, name.c_str());
+    const Json& relay = member(known, name);
     const auto unreachable = field<std::vector<std::string>>(relay, "unreachable");
     if (!text(relay, "primary").empty() && field<bool>(relay, "lease")) {
       ++carried;
@@ -145,19 +157,26 @@ Row gateway_row(const Json& gateway, const Json& groups) {
              !gap.empty()) {
     problem += "; " + gap;
   }
-  row.back() = fmt::format("carries {} of {} group(s){}", carried, groups.size(), problem);
-  return row;
+  const std::string pool = text(gateway, "pool");
+  row.back() = fmt::format("carries {} of {} group(s){}{}", carried, own,
+                           pool.empty() ? "" : " in the pool " + pool, problem);
+  return {row, std::max<size_t>(own - carried, problem.empty() ? 0 : 1)};
 }
 
-std::string format_status(const Json& document) {
+std::string format_status(const Json& document, bool all) {
   const Json& groups = document["groups"];
+  std::vector<GatewayLine> gateways;
+  for (const Json& gateway : document["gateways"])
+    gateways.push_back(gateway_line(gateway, groups));
+  if (groups.size() > kMostListed && !all)
+    return sum_up_fleet(groups, std::move(gateways), notes_on);
   std::string page;
   if (groups.size() > kMostInFull) {
     const auto is_safe = [](const Json& group) { return field<bool>(group, "survives_crash"); };
     page += fmt::format("{} of {} groups would survive a crash now\n\n",
                         std::count_if(groups.begin(), groups.end(), is_safe), groups.size());
   }
-  for (const Json& group : groups) {
+  for (const Json& group : worst_first(groups)) {
     if (groups.size() > kMostInFull && field<bool>(group, "survives_crash")) {
       page +=
           fmt::format("{}; primary {}, {} connections\n{}", headline(group), text(group, "primary"),
@@ -168,7 +187,7 @@ std::string format_status(const Json& document) {
     }
   }
   std::vector<Row> rows = {{"GATEWAY", "ADDRESS", "STATE"}};
-  for (const Json& gateway : document["gateways"]) rows.push_back(gateway_row(gateway, groups));
+  for (const GatewayLine& gateway : gateways) rows.push_back(gateway.row);
   return page + "\n" + format_table(rows);
 }
 
@@ -182,7 +201,7 @@ void show_status(const Options& options) {
       fmt::print("{}\n", document.dump(options.watch ? -1 : 2));
     } else {
       const char* before = !options.watch ? "" : isatty(STDOUT_FILENO) ? "\x1b[H\x1b[2J" : "\n";
-      fmt::print("{}{}", before, format_status(document));
+      fmt::print("{}{}", before, format_status(document, options.all));
     }
     if (!options.watch) return exit_with(exit_code(document));
     std::fflush(stdout);
@@ -199,6 +218,7 @@ void add_status_command(CLI::App& app) {
   command.footer("Exits with 0 if all would, 2 if one is degraded, and 3 if one is down.");
   add_config_option(command, options->config);
   add_group_option(command, options->group, "Only this group");
+  command.add_flag("--all", options->all, "List every group, even of more than 16");
   command.add_flag("--json", options->json, "Print JSON");
   command.add_flag("--watch", options->watch, "Repeat every second");
   add_timeout_option(command, options->timeout_s, "How long a node may take to answer");

@@ -106,7 +106,8 @@ std::optional<std::set<uint16_t>> passed_ports(const Json& relay, const Json& pr
 }
 
 // Only gateways enforce `ports`, and only they know where clients are routed.
-void consult_gateways(Json& group, const Json& gateways) {
+void consult_gateways(Json& group,
+                      const std::vector<std::reference_wrapper<const Json>>& gateways) {
   const std::string state = text(group, "state");
   if (state != "protected" && state != "degraded") return;
   const Json& replicas = group["replicas"];
@@ -119,7 +120,7 @@ void consult_gateways(Json& group, const Json& gateways) {
   std::vector<std::string> problems;
   bool one_may_pass = false;
   for (const Json& gateway : gateways) {
-    const auto relay = field<Json>(field<Json>(gateway, "groups"), text(group, "name").c_str());
+    const Json& relay = member(member(gateway, "groups"), text(group, "name"));
     if (relay.is_null()) continue;
     const auto passed = passed_ports(relay, primary);
     const auto forwarding = field<Json>(gateway, "forwarding");
@@ -178,21 +179,32 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
   std::map<std::string, std::string> kinds;
   for (const Json& replica : replicas) kinds[text(replica, "name")] = text(replica, "processor");
   const std::string unlike = runtime::describe_unlike_cpus(kinds);
-  return {{"name", group.name},
-          {"virtual_address", format_address(group.virtual_address)},
-          {"state", state},
-          {"why", why},
-          {"survives_crash", state == "protected"},
-          {"epoch", primary != nullptr ? field<Epoch>(*primary, "epoch") : epoch},
-          {"primary", primary != nullptr ? primary->at("name") : Json()},
-          {"connections", primary != nullptr ? field<uint64_t>(*primary, "connections") : 0},
-          {"volume", primary != nullptr ? field<Json>(*primary, "volume") : Json()},
-          {"unlike_processors", unlike.empty() ? Json() : Json(unlike)},
-          {"replicas", replicas}};
+  Json judged = {{"name", group.name},
+                 {"pools", group.pools},
+                 {"virtual_address", format_address(group.virtual_address)},
+                 {"state", state},
+                 {"why", why},
+                 {"survives_crash", state == "protected"},
+                 {"epoch", primary != nullptr ? field<Epoch>(*primary, "epoch") : epoch},
+                 {"primary", primary != nullptr ? primary->at("name") : Json()},
+                 {"connections", primary != nullptr ? field<uint64_t>(*primary, "connections") : 0},
+                 {"volume", primary != nullptr ? field<Json>(*primary, "volume") : Json()},
+                 {"unlike_processors", unlike.empty() ? Json() : Json(unlike)}};
+  judged["replicas"] = std::move(replicas);
+  return judged;
+}
+
+bool is_in_pool_of(const Json& gateway, const Json& group) {
+  return std::ranges::count(group["pools"], gateway["pool"]) > 0;
 }
 
 Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
-  const std::vector<config::Gateway>& gateways = cluster.config().gateways;
+  std::vector<config::Gateway> gateways = cluster.config().gateways;
+  if (groups.size() < cluster.config().groups.size()) {
+    std::erase_if(gateways, [&](const config::Gateway& gateway) {
+      return std::ranges::none_of(groups, [&](const auto* group) { return group->uses(gateway); });
+    });
+  }
   std::vector<Question> questions;
   for (const config::Group* group : groups) {
     for (const config::Node& node : group->replicas) {
@@ -210,8 +222,15 @@ Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
   }
   for (const config::Gateway& node : gateways) {
     document["gateways"].push_back(describe_node(node, *next++));
+    document["gateways"].back()["pool"] = node.pool;
   }
-  for (Json& group : document["groups"]) consult_gateways(group, document["gateways"]);
+  for (size_t group = 0; group < groups.size(); ++group) {
+    std::vector<std::reference_wrapper<const Json>> own;
+    for (size_t i = 0; i < gateways.size(); ++i) {
+      if (groups[group]->uses(gateways[i])) own.emplace_back(document["gateways"][i]);
+    }
+    consult_gateways(document["groups"][group], own);
+  }
   return document;
 }
 

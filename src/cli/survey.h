@@ -16,6 +16,10 @@ bool are_of_different_groups(const Json& replicas);
 // One element of "groups", from its three replicas' answers.
 Json judge_group(const config::Group& group, std::span<const Answer> answers);
 
+// Of two elements of a survey.
+bool is_in_pool_of(const Json& gateway, const Json& group);
+
+// Asks those groups' replicas, and the gateways of their pools.
 Json survey(const Cluster& cluster, const Groups& groups,
             Duration patience = Cluster::kAnswerTimeout);
 // Leaves out the gateways.

@@ -83,8 +83,8 @@ void confirm(const std::string& group) {
 // Gateways remember digests of entries that may now be lost.
 void tell_gateways(const Cluster& cluster, const config::Group& group) {
   std::vector<Question> questions;
-  for (const config::Gateway& gateway : cluster.config().gateways) {
-    questions.push_back({&gateway, "", {{"op", "trust"}, {"group", group.name}}});
+  for (const config::Gateway* gateway : cluster.config().gateways_of(group)) {
+    questions.push_back({gateway, "", {{"op", "trust"}, {"group", group.name}}});
   }
   const std::vector<Answer> answers = cluster.ask_all(questions, Cluster::kAnswerTimeout);
   for (size_t i = 0; i < answers.size(); ++i) {

@@ -1,6 +1,7 @@
 #include "config/config.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 
 #include "base/paths.h"
@@ -20,7 +21,7 @@ constexpr size_t kMostFolderBytes = 63 * kKiB;  // The volume records their name
 const std::vector<std::string_view> kSharedKeys = {
     "command",     "directory",    "data",           "logs",         "user",     "environment",
     "host_name",   "open_files",   "memory_limit",   "volume_limit", "log_size", "scrub_interval",
-    "stop_signal", "stop_timeout", "ignore_sigpipe", "ports"};
+    "stop_signal", "stop_timeout", "ignore_sigpipe", "ports",        "pool"};
 
 std::vector<std::string> read_command(const Setting& setting) {
   std::vector<std::string> command;
@@ -98,10 +99,11 @@ class Parser {
   }
 
   Gateway read_gateway(const Setting& table) {
-    table.allow_only({"name", "address", "metrics", "threads"});
+    table.allow_only({"name", "address", "metrics", "threads", "pool"});
+    const std::optional<Setting> pool = table.find("pool");
     const std::optional<Setting> threads = table.find("threads");
-    return {read_node(table),
-            threads ? static_cast<unsigned>(threads->number(1, kMostThreads)) : 0};
+    return {read_node(table), threads ? static_cast<unsigned>(threads->number(1, kMostThreads)) : 0,
+            pool ? pool->name() : ""};
   }
 
   Group read_group(const Setting& table) {
@@ -116,6 +118,11 @@ class Parser {
     if (defaults_) read_shared(defaults_->for_group(group.name), group);
     read_shared(table, group);
     if (group.server.command.empty()) table.require("command", "command = [\"/usr/bin/...\"]");
+
+    if (std::ranges::none_of(config_.gateways, std::bind_front(&Group::uses, &group))) {
+      table.require("pool", fmt::format("pool = \"{}\", since every gateway is in a named pool",
+                                        config_.gateways.front().pool));
+    }
 
     const Setting replicas = table.require("replicas", "three, each with a name and an address");
     const std::vector<Setting> members = replicas.list();
@@ -133,6 +140,7 @@ class Parser {
   void read_shared(const Setting& table, Group& group) const {
     Server& server = group.server;
     if (const auto value = table.find("ports")) group.ports = read_ports(*value);
+    if (const auto value = table.find("pool")) group.pools = read_pools(*value);
     if (const auto value = table.find("command")) server.command = read_command(*value);
     if (const auto value = table.find("directory")) server.directory = value->path();
     if (const auto value = table.find("data")) server.data = read_folders(*value);
@@ -154,6 +162,17 @@ class Parser {
       group.log_may_grow = false;
     }
     if (const auto value = table.find("scrub_interval")) group.scrub_interval = value->duration();
+  }
+
+  std::vector<std::string> read_pools(const Setting& setting) const {
+    std::vector<std::string> pools;
+    for (const Setting& item : setting.is_list() ? setting.list() : std::vector{setting}) {
+      const std::string& pool = pools.emplace_back(item.name());
+      if (std::ranges::count(config_.gateways, pool, &Gateway::pool) > 0) continue;
+      item.fail("no gateway is in the pool \"{0}\": add pool = \"{0}\" to a [[gateway]]", pool);
+    }
+    if (pools.empty()) setting.fail("\"pool\" names no pool");
+    return pools;
   }
 
   std::vector<std::string> read_folders(const Setting& setting) const {
@@ -239,6 +258,33 @@ Member Config::replica(std::string_view name) const {
     }
   }
   throw Error("{} has no replica named \"{}\"; {}", file.string(), name, suggest(name, names));
+}
+
+bool Group::uses(const Gateway& gateway) const {
+  return std::ranges::count(pools, gateway.pool) > 0;
+}
+
+std::vector<const Gateway*> Config::gateways_of(const Group& group) const {
+  std::vector<const Gateway*> used;
+  for (const Gateway& gateway : gateways) {
+    if (group.uses(gateway)) used.push_back(&gateway);
+  }
+  return used;
+}
+
+Config part_for(const Config& config, const Gateway& gateway) {
+  Config part{config.file, config.key_file};
+  std::ranges::copy_if(config.gateways, std::back_inserter(part.gateways),
+                       [&](const Gateway& other) { return other.pool == gateway.pool; });
+  std::ranges::copy_if(config.groups, std::back_inserter(part.groups),
+                       [&](const Group& group) { return group.uses(gateway); });
+  return part;
+}
+
+Config part_for(const Config& config, const Group& group) {
+  Config part{config.file, config.key_file, {}, {group}};
+  for (const Gateway* gateway : config.gateways_of(group)) part.gateways.push_back(*gateway);
+  return part;
 }
 
 void Config::require_ports() const {

@@ -26,6 +26,7 @@ struct Node {
 
 struct Gateway : Node {
   unsigned threads = 0;  // Zero: chosen from the number of cores.
+  std::string pool;      // Those that name none are a pool too.
 
   bool operator==(const Gateway&) const = default;
 };
@@ -59,7 +60,9 @@ struct Group {
   bool log_may_grow = true;  // Into free disk space, because no size was given.
   Duration scrub_interval = 24h;
   std::array<Node, kReplicas> replicas;
+  std::vector<std::string> pools = {""};  // More than one while it moves.
 
+  bool uses(const Gateway& gateway) const;
   bool operator==(const Group&) const = default;
 };
 
@@ -81,9 +84,15 @@ struct Config {
   const Gateway& gateway(std::string_view name) const;
   const Group& group(std::string_view name) const;
   Member replica(std::string_view name) const;
+  std::vector<const Gateway*> gateways_of(const Group& group) const;
   // Throws unless every group has `ports`. Commands that publish nothing can do without.
   void require_ports() const;
 };
+
+// All that one node needs to know, so that its cost does not grow with the fleet: a gateway's pool
+// and that pool's groups, or one group and its gateways.
+Config part_for(const Config& config, const Gateway& gateway);
+Config part_for(const Config& config, const Group& group);
 
 // Throws an Error that names the line, the cause and the fix.
 Config load_config(const Path& file);

@@ -1,15 +1,11 @@
 #include "gateway/relay_thread.h"
 
+#include "base/process.h"
+
 namespace understudy::gateway {
 namespace {
 
 constexpr Duration kIdleAfter = 1s;
-
-Duration processor_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 }  // namespace
 
@@ -86,7 +82,7 @@ void RelayThread::run() {
 Instant RelayThread::watch_for_starvation(Instant now) {
   if (now > home_.carried_at + kIdleAfter) return ticked_at_ = kNever;
   if (ticked_at_ == kNever || now >= ticked_at_ + Starvation::kTick) {
-    const Duration worked = processor_time();
+    const Duration worked = thread_cpu_time();
     if (ticked_at_ != kNever && starvation_.tick(now - ticked_at_, worked - worked_)) {
       home_.starved_at = now;
     }

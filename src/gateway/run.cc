@@ -115,9 +115,10 @@ class Gateway {
     report_info("reread {}: {} group(s), {} key(s)", file_.string(), placed_.size(), keys_.size());
   }
 
-  void apply(const config::Config& config) {
-    config.require_ports();
-    const config::Gateway& self = config.gateway(name_);
+  void apply(const config::Config& whole) {
+    whole.require_ports();
+    const config::Gateway& self = whole.gateway(name_);
+    const config::Config config = config::part_for(whole, self);
     keys_ = link::load_keys(config.key_file);
     hub_.set_keys(keys_);
     for (RelayThread& thread : relay_threads_) thread.set_keys(keys_);
@@ -125,9 +126,9 @@ class Gateway {
     listen(self);
     peers_.configure(config.gateways);
     remove_groups_not_in(config);
-    const size_t held_bytes = std::clamp(kHeldBytesForAll / config.groups.size(), kLeastHeldBytes,
-                                         Core::kDefaultHeldBytes);
     for (const config::Group& group : config.groups) {
+      const size_t held_bytes = std::clamp(kHeldBytesForAll / config.groups.size(), kLeastHeldBytes,
+                                           Core::kDefaultHeldBytes);
       if (!placed_.contains(group.name)) add_group(group);
       RelayThread& thread = *placed_.at(group.name).thread;
       thread.greet_as(link::name_at(name_, addresses_));
@@ -256,7 +257,8 @@ class Gateway {
 }  // namespace
 
 void run(const Path& config_file, const std::string& name) {
-  Gateway(config::load_config(config_file), name).run();
+  Gateway gateway(config::load_config(config_file), name);
+  gateway.run();
 }
 
 }  // namespace understudy::gateway

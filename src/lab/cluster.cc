@@ -241,8 +241,21 @@ Words Cluster::next_hops(const Words& chosen, const Words& standby) const {
   return chosen;
 }
 
+// A group's flows go to its first pool, unless none of that pool's gateways is chosen.
 void Cluster::update_route() {
-  network_.route_through(next_hops(chosen_gateways_, standby_gateways_));
+  const Words any = next_hops(chosen_gateways_, standby_gateways_);
+  std::map<std::string, Words> routes{{kVirtualNetwork, any}};
+  for (const Group& group : plan_.groups()) {
+    if (group.pool.empty()) continue;
+    const auto own = [&](Words names) {
+      std::erase_if(names,
+                    [&](const auto& name) { return plan_.machine(name).pool != group.pool; });
+      return names;
+    };
+    const Words hops = next_hops(own(chosen_gateways_), own(standby_gateways_));
+    routes[group.virtual_address] = hops.empty() ? any : hops;
+  }
+  network_.route_through(routes);
 }
 
 }  // namespace understudy::lab

@@ -101,14 +101,18 @@ void Network::configure(const Machine& machine) const {
   run_ip(commands);
 }
 
-void Network::route_through(const Words& gateways) {
-  if (gateways.empty()) return;
-  std::string command = fmt::format("route replace {}", kVirtualNetwork);
-  for (const std::string& name : gateways) {
-    command +=
-        fmt::format(" nexthop via {} dev {} onlink", plan_.machine(name).address, port_of(name));
+void Network::route_through(const std::map<std::string, Words>& gateways) {
+  std::string commands;
+  for (const auto& [destination, names] : gateways) {
+    if (names.empty()) continue;
+    commands += "route replace " + destination;
+    for (const std::string& name : names) {
+      commands +=
+          fmt::format(" nexthop via {} dev {} onlink", plan_.machine(name).address, port_of(name));
+    }
+    commands += "\n";
   }
-  run_ip(command + "\n");
+  if (!commands.empty()) run_ip(commands);
 }
 
 // A delayed packet crosses the router twice, and each match must hold exactly once. A gateway is

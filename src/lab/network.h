@@ -51,7 +51,8 @@ class Network {
   void apply(const Faults& faults);
 
   // Spreads clients' flows over these gateways.
-  void route_through(const Words& gateways);
+  // For each address or network.
+  void route_through(const std::map<std::string, Words>& gateways);
 
  private:
   void attach(const std::vector<Machine>& machines);

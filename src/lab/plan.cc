@@ -29,6 +29,11 @@ toml::table node_table(const Machine& machine) {
                      {"address", fmt::format("{}:{}", machine.address, kNodePort)}};
 }
 
+toml::table in_pool(const std::string& pool, toml::table table) {
+  if (!pool.empty()) table.insert("pool", pool);
+  return table;
+}
+
 template <class Texts>
 toml::array array_of(const Texts& texts) {
   toml::array array;
@@ -53,9 +58,13 @@ Plan::Plan(Path folder, Options options)
   }
   working_directory_ = options_.data.empty() ? std::filesystem::current_path() : options_.data[0];
 
+  if (options_.pools > options_.gateways) {
+    throw Error("each pool needs a gateway: add --gateways {}", options_.pools);
+  }
   machines_.push_back({kClient, Kind::kClient, "10.1.0.2"});
   for (int i = 1; i <= options_.gateways && !options_.bare; ++i) {
-    machines_.push_back({fmt::format("g{}", i), Kind::kGateway, fmt::format("10.1.1.{}", i)});
+    machines_.push_back(
+        {fmt::format("g{}", i), Kind::kGateway, fmt::format("10.1.1.{}", i), "", pool_of(i)});
   }
   for (int i = 1; i <= options_.groups; ++i) add_group(i);
   for (int i = 1; i <= options_.spares; ++i) {
@@ -63,8 +72,13 @@ Plan::Plan(Path folder, Options options)
   }
 }
 
+std::string Plan::pool_of(int number) const {
+  return options_.pools == 1 ? "" : fmt::format("pool{}", (number - 1) % options_.pools + 1);
+}
+
 void Plan::add_group(int number) {
-  const Group group{fmt::format("group{}", number), fmt::format("198.18.0.{}", number)};
+  const Group group{fmt::format("group{}", number), fmt::format("198.18.0.{}", number),
+                    pool_of(number)};
   const std::string suffix = options_.groups == 1 ? "" : std::to_string(number);
   groups_.push_back(group);
   if (options_.bare) {
@@ -88,7 +102,8 @@ std::string Plan::config_text() const {
   toml::array gateways;
   for (const Machine& machine : machines_) {
     if (machine.kind != Kind::kGateway) continue;
-    gateways.push_back(with_settings(node_table(machine), options_.gateway_settings));
+    gateways.push_back(
+        with_settings(in_pool(machine.pool, node_table(machine)), options_.gateway_settings));
   }
   toml::array groups;
   for (const Group& group : groups_) {
@@ -96,14 +111,15 @@ std::string Plan::config_text() const {
     for (const Machine& machine : machines_) {
       if (machine.group == group.name) replicas.push_back(node_table(machine));
     }
-    groups.push_back(with_settings(toml::table{{"name", group.name},
-                                               {"virtual_address", group.virtual_address},
-                                               {"ports", "all"},
-                                               {"command", array_of(options_.server)},
-                                               {"directory", working_directory_.string()},
-                                               {"data", array_of(options_.data)},
-                                               {"replicas", replicas}},
-                                   options_.group_settings));
+    groups.push_back(
+        with_settings(in_pool(group.pool, toml::table{{"name", group.name},
+                                                      {"virtual_address", group.virtual_address},
+                                                      {"ports", "all"},
+                                                      {"command", array_of(options_.server)},
+                                                      {"directory", working_directory_.string()},
+                                                      {"data", array_of(options_.data)},
+                                                      {"replicas", replicas}}),
+                      options_.group_settings));
   }
   const toml::table file = with_settings(
       toml::table{{"key_file", key_file().string()}, {"gateway", gateways}, {"group", groups}},

@@ -23,6 +23,7 @@ struct Options {
   Words server;
   int groups = 1;
   int gateways = 1;
+  int pools = 1;
   int spares = 0;
   std::vector<Path> data;
   Words group_settings;  // Lines of TOML, as are the next two.
@@ -46,11 +47,13 @@ struct Machine {
   Kind kind = Kind::kClient;
   std::string address;
   std::string group;
+  std::string pool;  // Of a gateway. Empty if there is only one.
 };
 
 struct Group {
   std::string name;
   std::string virtual_address;
+  std::string pool;
 };
 
 class Plan {
@@ -76,6 +79,7 @@ class Plan {
   Words command(const Machine& machine, const Path& program) const;
 
  private:
+  std::string pool_of(int number) const;
   void add_group(int number);
 
   Path folder_;

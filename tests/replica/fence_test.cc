@@ -45,6 +45,15 @@ TEST(Fence, AllowsForTheLongestTermThatMayStillRun) {
   EXPECT_EQ(roster.leases(now), (Leases{{2, 170ms}}));
 }
 
+TEST(Fence, AGatewayThatIsRemovedKeepsItsLease) {
+  GatewayRoster roster = two_gateways();
+  const Instant now = kStart + 1s;
+  roster.find(2)->note_report(160ms, now);
+  roster.configure({{1}}, now);
+  EXPECT_EQ(roster.leases(now), (Leases{{2, 170ms}}));
+  EXPECT_TRUE(roster.leases(now + 170ms).empty());
+}
+
 TEST(Fence, WaitsOnlyForGatewaysThatHaveNotAcknowledged) {
   GatewayRoster roster = two_gateways();
   Fence fence;

@@ -36,6 +36,10 @@ void GatewayRoster::configure(const std::vector<GatewaySetting>& settings, Insta
     Gateway& gateway = next[setting.route] = known ? *known : unknown;
     gateway.beside = setting.beside;
   }
+  std::erase_if(removed_, [&](const auto& lease) { return lease.second <= now; });
+  for (const auto& [route, gateway] : gateways_) {
+    if (!next.contains(route)) removed_[route] = gateway.lease_end;
+  }
   gateways_ = std::move(next);
   routes_.clear();
   for (const auto& [route, gateway] : gateways_) routes_.push_back(route);
@@ -64,6 +68,9 @@ GatewayRoster::Gateway* GatewayRoster::find(Route route) {
 
 Leases GatewayRoster::leases(Instant now) const {
   Leases leases;
+  for (const auto& [route, end] : removed_) {
+    if (end > now) leases[route] = end - now;
+  }
   for (const auto& [route, gateway] : gateways_) {
     if (gateway.lease_end > now) leases[route] = gateway.lease_end - now;
   }

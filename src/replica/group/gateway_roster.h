@@ -76,6 +76,7 @@ class GatewayRoster {
 
  private:
   std::map<Route, Gateway> gateways_;
+  std::map<Route, Instant> removed_;  // When the leases of those that were removed end.
   std::vector<Route> routes_;
   uint64_t identity_ = 0;  // Equal on replicas that have the same gateways.
   Admission admission_;

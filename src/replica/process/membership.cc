@@ -5,29 +5,12 @@
 #include "base/hash.h"
 #include "base/originals.h"
 #include "base/process.h"
+#include "config/placement.h"
 #include "link/transport/sender_name.h"
 #include "runtime/channel/cpu_profile.h"
 
 namespace understudy::replica {
 namespace {
-
-// Each group in turn takes the machine that has the fewest primaries so far.
-Slot first_primary_of(const config::Config& config, const config::Group& wanted) {
-  std::map<Ipv4, int> primaries;
-  Slot choice = 0;
-  for (const config::Group& group : config.groups) {
-    const auto count = [&](Slot slot) -> int& {
-      return primaries[group.replicas.at(slot).address.address];
-    };
-    choice = 0;
-    for (Slot slot = 1; slot < kReplicas; ++slot) {
-      if (count(slot) < count(choice)) choice = slot;
-    }
-    if (&group == &wanted) break;
-    ++count(choice);
-  }
-  return choice;
-}
 
 std::optional<Slot> only_replica_at(const config::Group& group, Ipv4 machine) {
   std::optional<Slot> found;
@@ -46,9 +29,12 @@ Route route_of(std::string_view gateway_name) {
 }
 
 Membership Membership::load(const Path& config_file, const std::string& name) {
-  Membership membership{config::load_config(config_file), name};
-  membership.config.require_ports();
-  membership.slot = membership.config.replica(name).slot;
+  const config::Config whole = config::load_config(config_file);
+  whole.require_ports();
+  const config::Member member = whole.replica(name);
+  Membership membership{config::part_for(whole, member.group), name, member.slot};
+  membership.first_primary =
+      config::spread_primaries(whole).at(&member.group - whole.groups.data());
   membership.keys = link::load_keys(membership.config.key_file);
   std::map<Route, std::string> names;
   for (const config::Gateway& gateway : membership.config.gateways) {
@@ -77,7 +63,7 @@ Settings Membership::settings() const {
                     .virtual_address = group().virtual_address,
                     .log_size = group().log_size,
                     .volume_limit = group().server.volume_limit,
-                    .first_primary = first_primary_of(config, group()),
+                    .first_primary = first_primary,
                     .cpu = runtime::host_cpu_profile(),
                     .machine = identify_machine()};
   for (Slot other = 0; other < kReplicas; ++other) settings.names.at(other) = node(other).name;

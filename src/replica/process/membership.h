@@ -16,16 +16,17 @@ struct Membership {
   // Throws if the file or the key is bad, or does not name this replica.
   static Membership load(const Path& config_file, const std::string& name);
 
-  const config::Group& group() const { return config.replica(name).group; }
+  const config::Group& group() const { return config.groups.front(); }
   const config::Node& node(Slot of) const { return group().replicas.at(of); }
   std::optional<Slot> slot_of(std::string_view replica) const;
   link::Hello hello(link::Purpose purpose, Slot to) const;
   Settings settings() const;
 
-  config::Config config;
+  config::Config config;  // Only its own group, and that group's gateways.
   std::string name;
   Slot slot = 0;
   link::Keys keys;
+  Slot first_primary = 0;
 };
 
 Route route_of(std::string_view gateway_name);

@@ -50,6 +50,15 @@ class LogTail {
   // Those that are about entries which the log still has.
   const std::vector<replica::Claim>& claims() const { return claims_; }
 
+  // The entries behind a Switch are for the next program. They are left out until go_on().
+  void stop_at(Index index) { last_ = index; }
+  // Returns that program.
+  runtime::ProgramId go_on(uint32_t version) {
+    const log::Entry entry = read(last_, last_).front();
+    first_ = std::exchange(last_, end_.index) + 1;
+    return replica::content_of(entry, version).find<runtime::Switch>()->to;
+  }
+
   void for_each_batch(const std::function<void(const std::vector<log::Entry>&)>& visit) {
     for (Index index = first_; index <= last_;) {
       const std::vector<log::Entry> entries = read(index, index + kEntriesPerRead - 1);
@@ -76,8 +85,10 @@ class LogTail {
 replica::LogSurvey survey_of(LogTail& tail, const replica::CheckpointNote& checkpoint) {
   replica::LogSurvey survey(checkpoint);
   tail.for_each_batch([&](const std::vector<log::Entry>& entries) {
-    for (const log::Entry& entry : entries)
-      survey.read({entry.position}, replica::content_of(entry));
+    for (const log::Entry& entry : entries) {
+      survey.read({entry.position}, replica::content_of(entry, checkpoint.program.version));
+      if (survey.switch_at()) return tail.stop_at(*survey.switch_at());
+    }
   });
   return survey;
 }
@@ -93,6 +104,8 @@ class Replay {
     std::erase_if(claims_,
                   [this](replica::Claim claim) { return is_rewritten(claim.digest.index); });
   }
+
+  bool ends_at_switch() const { return survey_.switch_at().has_value(); }
 
   // If the runtime keeps dying, it kills the server as the group would have.
   void run() {
@@ -137,7 +150,8 @@ class Replay {
     survey.read({{0, after_log}}, {.controls = {own_kills_.begin(), own_kills_.end()}});
     executed_ = tail_.first() - 1;
     EventLoop loop;
-    runtime::Runner runner(loop, state_, kEntryTimeout, survey.needs_memory());
+    runtime::Runner runner(loop, state_, kEntryTimeout, survey.needs_memory(),
+                           program_.load(state_ / "volume", survey_.program()));
     for (const auto& [index, abandon] : survey.abandons()) runner.abandon(abandon.after_calls);
     replica::DigestBook digests({executed_, runner.restored().digest});
     tail_.for_each_batch([&](const std::vector<log::Entry>& entries) {
@@ -159,7 +173,8 @@ class Replay {
   }
 
   void check_logged_digests(const log::Entry& entry, replica::DigestBook& digests) const {
-    for (const runtime::Control& control : replica::content_of(entry).controls) {
+    for (const runtime::Control& control :
+         replica::content_of(entry, survey_.program().version).controls) {
       const auto* logged = std::get_if<runtime::LoggedDigest>(&control);
       if (logged && !is_rewritten(logged->value.index)) digests.add_logged(logged->value);
     }
@@ -180,6 +195,7 @@ class Replay {
   replica::LogSurvey survey_;
   std::vector<replica::Claim> claims_;
   Path state_;
+  runtime::PinnedProgram program_;
   std::vector<runtime::Kill> own_kills_;
   Index executed_ = 0;
 };
@@ -194,7 +210,14 @@ Position replay_log(const Path& state, const Path& scratch) {
   std::filesystem::copy(state / "log", scratch / "log", std::filesystem::copy_options::recursive);
   try {
     LogTail tail(scratch / "log", note);
-    if (tail.last() > note.base.position.index) Replay(tail, note, scratch).run();
+    for (replica::CheckpointNote from = note; tail.last() >= tail.first();) {
+      runtime::require_runnable(from.program);
+      Replay replay(tail, from, scratch);
+      replay.run();
+      if (!replay.ends_at_switch()) break;
+      from.base.position.index = tail.last();
+      from.program = tail.go_on(from.program.version);
+    }
     return tail.end();
   } catch (const Error& error) {
     throw Error(

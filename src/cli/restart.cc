@@ -55,7 +55,9 @@ class Restart {
   void run() {
     insist([] { return Json{{"op", "reread"}}; });
     reread_everywhere(cluster_, leader_.group);
-    starts_ = starts_of(insist([] { return Json{{"op", "status"}}; }));
+    const Json before = insist([] { return Json{{"op", "status"}}; });
+    starts_ = starts_of(before);
+    earlier_runtime_ = field<Json>(before, "runtime");
     take(insist([this] {
       Json request = request_;
       request_["after_starts"] = starts_;
@@ -67,9 +69,24 @@ class Restart {
     wait_until_clear(
         [this] {
           const Json seen = look();
+          latest_ = seen;
           return seen.is_null() ? kNoPrimary : text(seen, "why");
         },
         limit_);
+  }
+
+  // After run(). Empty if no other runtime was at hand.
+  std::string news_of_runtime() const {
+    const auto runtime = field<Json>(latest_, "runtime");
+    if (text(runtime, "hash") != text(earlier_runtime_, "hash")) {
+      return fmt::format("it has moved from runtime {} to {}", name_of_runtime(earlier_runtime_),
+                         name_of_runtime(runtime));
+    }
+    const std::string waiting = describe_waiting_runtime(Json::array({latest_}));
+    if (waiting.empty()) return "";
+    return fmt::format(
+        "it keeps runtime {}{}; {}", name_of_runtime(runtime),
+        text(runtime, "obstacle").empty() ? ", since no backup was ready to move" : "", waiting);
   }
 
  private:
@@ -167,6 +184,8 @@ class Restart {
   Duration limit_;
   uint64_t starts_ = 0;
   Json request_;
+  Json earlier_runtime_;
+  Json latest_;  // The primary's status.
   std::optional<Duration> stop_timeout_;
   std::optional<Instant> signalled_at_;
   Json last_signal_;     // When the primary says that the server had it.
@@ -181,8 +200,11 @@ void restart_server(const Cluster& cluster, const config::Group& group, bool for
                     std::optional<Index> may_lose_from) {
   const std::optional<Slot> slot = find_leader(cluster, group);
   const config::Member leader = slot ? config::Member{group, *slot} : find_primary(cluster, group);
-  Restart(cluster, leader, force, limit, may_lose_from).run();
+  Restart restart(cluster, leader, force, limit, may_lose_from);
+  restart.run();
   fmt::print("{}: the server was restarted, and listens again\n", group.name);
+  if (const std::string news = restart.news_of_runtime(); !news.empty())
+    fmt::print("{}: {}\n", group.name, printable(news));
 }
 
 }  // namespace understudy::cli

@@ -56,6 +56,11 @@ std::string volume_line(const Json& volume) {
                      size("free"));
 }
 
+std::string runtime_line(const Json& runtime) {
+  return runtime.is_null() ? ""
+                           : fmt::format("  runtime: {}\n", printable(name_of_runtime(runtime)));
+}
+
 std::string remark(const Json& replica) {
   std::string words = field<bool>(replica, "ready") ? "ready" : text(replica, "why");
   if (const auto transfer = field<Json>(replica, "transfer"); transfer.is_object()) {
@@ -95,6 +100,8 @@ std::vector<std::string> notes_on(const Json& group) {
     if (!note.empty() && std::find(all.begin(), all.end(), note) == all.end()) all.push_back(note);
   };
   add(text(group, "unlike_processors"));
+  if (const std::string waiting = describe_waiting_runtime(group["replicas"]); !waiting.empty())
+    add("runtime " + waiting);
   for (const Json& replica : group["replicas"]) {
     add(text(replica, "nondeterministic"));
     add(damage_note(replica));
@@ -182,8 +189,9 @@ std::string format_status(const Json& document, bool all) {
           fmt::format("{}; primary {}, {} connections\n{}", headline(group), text(group, "primary"),
                       field<uint64_t>(group, "connections"), notes(group));
     } else {
-      page += fmt::format("{}\n{}{}{}", headline(group), replica_table(group),
-                          volume_line(group["volume"]), notes(group));
+      page +=
+          fmt::format("{}\n{}{}{}{}", headline(group), replica_table(group),
+                      volume_line(group["volume"]), runtime_line(group["runtime"]), notes(group));
     }
   }
   std::vector<Row> rows = {{"GATEWAY", "ADDRESS", "STATE"}};

@@ -157,6 +157,23 @@ bool are_of_different_groups(const Json& replicas) {
   return ids.size() > 1;
 }
 
+std::string name_of_runtime(const Json& runtime) {
+  return fmt::format("{} ({:.8})", text(runtime, "release"), text(runtime, "hash"));
+}
+
+std::string describe_waiting_runtime(const Json& replicas) {
+  for (const Json& replica : replicas) {
+    const auto runtime = field<Json>(replica, "runtime");
+    const auto waiting = field<Json>(runtime, "waiting");
+    if (waiting.is_null()) continue;
+    const std::string obstacle = text(runtime, "obstacle");
+    return fmt::format("{} waits for {}", name_of_runtime(waiting),
+                       obstacle.empty() ? "the next `understudy restart`"
+                                        : "every replica to have it: " + obstacle);
+  }
+  return "";
+}
+
 Json judge_group(const config::Group& group, std::span<const Answer> answers) {
   Json replicas = Json::array();
   for (Slot slot = 0; slot < kReplicas; ++slot) {
@@ -189,6 +206,7 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
                  {"primary", primary != nullptr ? primary->at("name") : Json()},
                  {"connections", primary != nullptr ? field<uint64_t>(*primary, "connections") : 0},
                  {"volume", primary != nullptr ? field<Json>(*primary, "volume") : Json()},
+                 {"runtime", primary != nullptr ? field<Json>(*primary, "runtime") : Json()},
                  {"unlike_processors", unlike.empty() ? Json() : Json(unlike)}};
   judged["replicas"] = std::move(replicas);
   return judged;

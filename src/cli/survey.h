@@ -13,6 +13,10 @@ inline constexpr const char* kNoGateway = "no gateway reaches the primary";
 
 // As when one of them has a disk from before a restore.
 bool are_of_different_groups(const Json& replicas);
+
+std::string name_of_runtime(const Json& runtime);
+// Empty unless some replica has another runtime installed than the server runs under.
+std::string describe_waiting_runtime(const Json& replicas);
 // One element of "groups", from its three replicas' answers.
 Json judge_group(const config::Group& group, std::span<const Answer> answers);
 

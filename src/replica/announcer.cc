@@ -61,7 +61,8 @@ HostFacts Announcer::host_facts() const {
           .cpu = replica_.settings.cpu,
           .volume_room = replica_.settings.volume_room,
           .room = host_.host_room(),
-          .real_time = host_.real_time()};
+          .real_time = host_.real_time(),
+          .installed = replica_.settings.installed};
 }
 
 Condition Announcer::condition(Instant now) const {

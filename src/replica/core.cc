@@ -160,7 +160,8 @@ void Core::reconfigure(Settings settings, Instant now) {
 
 void Core::turn(Instant now) {
   now_ = now;
-  log_bound_.turn({server_.checkpoint(), server_.transferring()}, now);
+  log_bound_.turn({server_.checkpoint(), server_.transferring() || server_.deaths().is_unfit()},
+                  now);
   desk_.follow_roster(now);
   node_.tick(now, hints_);
   leadership_.end_if_deposed(now);

@@ -30,7 +30,7 @@ void Leadership::end_if_deposed(Instant now) {
 
 void Leadership::end(Instant now) {
   if (!primary_) return;
-  if (serving()) {
+  if (serving() && !server_.execution()->is_switching()) {
     environment_.host.report(
         Severity::kInfo, fmt::format("no longer the primary, after epoch {}", primary_->epoch()));
   }
@@ -58,7 +58,8 @@ void Leadership::turn(Index stored, Instant now) {
   const OutputGate& gate = primary_->gate();
   if (gate.open()) claims_.released({primary_->epoch(), gate.released()});
   Host& host = environment_.host;
-  if (serving() && !was_serving) {
+  const bool goes_on = server_.follows_switch() && takeovers_.latest().epoch == primary_->epoch();
+  if (serving() && !was_serving && !goes_on) {
     const Takeover& takeover = takeovers_.add(host.real_time(), now);
     host.report(Severity::kInfo,
                 fmt::format("serving as the primary in epoch {} after {:.1f} ms; {}",

@@ -48,12 +48,12 @@ std::optional<Duration> OperatorRequests::restart_server(const Restart& restart,
   Primary& primary = primary_or_throw();
   ServerControl& control = primary.control();
   const bool disputed = server_.diverged_at() || !primary.gate().obstacle().empty();
-  if (!disputed && !restart.kill) return control.request_stop(restart.request);
+  if (!disputed && !restart.kill) return control.request_stop(restart.request, now);
   if (!restart.force) throw Error("{}", why_not_ready(replica_, now));
   if (disputed ? !primary.can_overrule() : !primary.serving() && replica_.coroner.is_replaying()) {
     throw Error("this replica has not yet run the whole log; try again in a moment");
   }
-  control.request_kill();
+  control.request_kill(disputed, now);
   if (disputed) primary.overrule(now);
   return std::nullopt;
 }

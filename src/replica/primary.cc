@@ -15,6 +15,9 @@ constexpr Duration kGathering = 400us;
 constexpr size_t kFullEntry = 256 * kKiB;
 // Entries logged ahead of a server that has work of its own.
 constexpr Index kEntriesAhead = 3;
+// On the way to a Switch, each entry waits for a backup to agree with the one before.
+constexpr Duration kMovingPace = 5ms;
+constexpr Duration kMovingPatience = 3s;
 
 }  // namespace
 
@@ -54,6 +57,7 @@ void Primary::turn(Index stored, Instant now) {
   }
   control_.turn(is_confirmed(), now);
   if (traffic_) traffic_->run_timers(now);
+  if (control_.is_moving() && may_propose() && all_is_agreed()) propose_switch(now);
   if (may_propose() && now >= wanted_at(now) && now >= allowed_at(now)) {
     propose(traffic_ ? stack.take_events() : tcp::Events{}, now);
   }
@@ -115,10 +119,14 @@ void Primary::make_headroom(Instant now) {
 }
 
 bool Primary::may_propose() const {
-  return node_.can_propose() && execution_.delivered() >= inherited_;
+  return node_.can_propose() && execution_.delivered() >= inherited_ && !control_.has_switched();
 }
 
 Instant Primary::wanted_at(Instant now) const {
+  if (control_.is_moving()) {
+    return std::min(gate_.vouch_at(now),
+                    last_proposal_ + (all_is_agreed() ? kMovingPace : kMovingPatience));
+  }
   if (control_.has_controls()) return now;
   Instant wanted = gate_.vouch_at(now);
   if (!traffic_) return wanted;
@@ -167,6 +175,21 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
   if (auto loaded = loads.take_news()) entry.controls.emplace_back(std::move(*loaded));
   last_proposal_ = now;
   return node_.propose(runtime::encode_entry(std::move(entry), events));
+}
+
+bool Primary::all_is_agreed() const {
+  return serving() && gate_.released().index == node_.last().index;
+}
+
+// It leaves the digest as it is, so it can vouch for itself. The old program gets no later entry.
+void Primary::propose_switch(Instant now) {
+  std::optional<runtime::Switch> next = control_.take_switch(now);
+  if (!next) return;
+  runtime::Entry entry;
+  entry.controls.emplace_back(
+      runtime::LoggedDigest{{node_.last().index + 1, gate_.released().digest}});
+  entry.controls.emplace_back(std::move(*next));
+  node_.propose(SharedBytes(encode(entry, execution_.note().program.version)));
 }
 
 bool Primary::can_overrule() const {

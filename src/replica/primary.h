@@ -66,6 +66,8 @@ class Primary {
   bool may_propose() const;
   Instant wanted_at(Instant now) const;
   Instant allowed_at(Instant now) const;
+  bool all_is_agreed() const;
+  void propose_switch(Instant now);
   Index propose(const tcp::Events& events, Instant now);
 
   GroupView group_;

@@ -104,6 +104,8 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
            "replica that is away, "
            "if need be with an empty state folder";
   }
+  if (execution->note().retired_at != 0 || execution->is_switching())
+    return "the group is moving to another runtime";
   if (execution->starting()) return "the server is starting";
   if (execution->stack().counters().listeners == 0) {
     if (execution->stopping()) return describe_stopping(*execution->stopping());
@@ -138,6 +140,7 @@ Status status_of(const ReplicaView& replica, Instant now) {
   if (const HoldUp still = replica.service.standstill(); primary && still.wait >= kLongestPause) {
     status.standstill = describe(still.cause, replica);
   }
+  if (server.checkpoint()) status.program = choose_runtime(replica, server.survey().program());
   if (const Execution* execution = server.execution()) {
     status.executed = execution->executed();
     status.server_alive = execution->server_alive();

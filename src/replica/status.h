@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/process.h"
+#include "replica/server/runtime_choice.h"
 #include "replica/view.h"
 #include "tcp/stack.h"
 
@@ -32,6 +33,7 @@ struct Status {
   uint64_t server_starts = 0;
   Duration server_silence{};
   uint64_t takeovers = 0;
+  std::optional<RuntimeChoice> program;  // Nothing without a checkpoint.
   Incidents::Record record;
   std::string nondeterminism;  // Empty unless copies of the server keep differing.
   tcp::Stack::Counters tcp;

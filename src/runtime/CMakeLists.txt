@@ -21,6 +21,13 @@ foreach(function pthread_mutex_lock pthread_mutex_trylock pthread_mutex_unlock p
   target_link_options(understudy-runtime PRIVATE LINKER:--wrap=${function}) # library_overrides.cc
 endforeach()
 
+# Every group stores and sends the program, and four fifths of it would be for debuggers. They follow
+# the link.
+add_custom_command(TARGET understudy-runtime POST_BUILD WORKING_DIRECTORY ${PROJECT_BINARY_DIR}
+  COMMAND ${CMAKE_OBJCOPY} --only-keep-debug understudy-runtime understudy-runtime.debug
+  COMMAND ${CMAKE_OBJCOPY} --strip-debug --add-gnu-debuglink=understudy-runtime.debug
+          understudy-runtime)
+
 # The optimiser cannot see that the linker will call for these.
 set_source_files_properties(carrier/library_overrides.cc carrier/shared_heap.cc
                             PROPERTIES COMPILE_OPTIONS -fno-lto)

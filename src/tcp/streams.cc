@@ -600,6 +600,23 @@ Bytes Streams::describe() const {
   return description;
 }
 
+Streams Streams::without_server(Reader description) {
+  Streams streams;
+  State& state = *streams.state_;
+  description(state.commons);
+  for (const auto& [port, was] : Commons(state.commons).ports)
+    state.set_port_state(port, PortState::kClosed);
+  while (!description.empty()) {
+    auto record = description.read<Record>();
+    Stream& stream = *(state.streams[record.id] = std::make_unique<Stream>());
+    stream.input = StreamBuffer(record.input.next());
+    state.output_held += record.output.span();
+    stream.record = std::move(record);
+    if (stream.record.established && !stream.record.released) state.release(stream, true);
+  }
+  return streams;
+}
+
 void Streams::fields(Writer& archive) const {
   archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs,
           state_->streams.size());

@@ -164,6 +164,8 @@ class Streams {
 
   // What starts a Stack. The actions must have been taken.
   Bytes describe() const;
+  // From that description, once the server has gone. Whatever it had not closed is reset.
+  static Streams without_server(Reader description);
   // The whole state, for a checkpoint.
   void fields(Writer& archive) const;
   void fields(Reader& archive);

@@ -58,7 +58,7 @@ class Volume {
   ~Volume();
 
   FileSystem& files();
-  Store& store_of_files();  // For a Loader.
+  Store& store_of_files();  // For a Loader, and write_program().
 
   // The checkpoint that was opened. Its attachments can be read until the first cut.
   Index index() const;

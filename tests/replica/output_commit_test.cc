@@ -24,7 +24,7 @@ struct Copy {
     while (const log::Entry* next = is_stopped ? nullptr : node.next_entry()) {
       const log::Entry entry = *next;
       const Index index = entry.position.index;
-      const runtime::Entry content = content_of(entry);
+      const runtime::Entry content = content_of(entry, runtime::kRuntimeVersion);
       node.mark_delivered();
       survey.read(node.base_at(index), content);
       effects.delivered(entry.payload, content);

@@ -11,6 +11,11 @@ void advance(std::optional<uint32_t>& furthest, uint32_t value) {
 
 }  // namespace
 
+void Auditor::program_runs(Position entry, const Bytes& program) {
+  if (programs_.emplace(entry, program).first->second == program) return;
+  throw Violation("two runtime programs have run entry {}", entry.index);
+}
+
 // A later epoch may have gone on without the Kill, and with other entries in those places.
 void Auditor::kill_is_run(Epoch logged_in, const runtime::Kill& kill) const {
   for (auto next = released_.lower_bound({kill.from.entry, 0});

@@ -15,6 +15,8 @@ class Auditor {
 
   // A Kill must not reach back to an entry on whose digest output has passed a gateway.
   void output_passes(Epoch epoch, Index released) { released_.emplace(released, epoch); }
+  // Each entry has one program, on every replica and in every replay.
+  void program_runs(Position entry, const Bytes& program);
   void kill_is_run(Epoch logged_in, const runtime::Kill& kill) const;
 
   // Promise 3, and what promise 2 needs of a successor: the same initial sequence number, no
@@ -48,6 +50,7 @@ class Auditor {
   static void check_succession(Connection& connection, Epoch epoch, const tcp::Segment& segment);
 
   std::map<uint16_t, Connection> connections_;
+  std::map<Position, Bytes> programs_;
   Epoch latest_epoch_ = 0;
   std::set<std::pair<Index, Epoch>> released_;
 };

@@ -78,6 +78,13 @@ bool EntryLedger::agree(Position one, Position other) const {
 
 void DigestLedger::add(uint64_t previous, DigestAt digest) {
   digests_.try_emplace({digest.index, digest.digest}, Digest{previous});
+  if (logged_ahead_.erase({digest.index, digest.digest}) != 0) mark(digest, kLogged);
+}
+
+void DigestLedger::is_in_a_committed_entry(DigestAt digest) {
+  if (!digests_.contains({digest.index, digest.digest}))
+    logged_ahead_.emplace(digest.index, digest.digest);
+  mark(digest, kLogged);
 }
 
 void DigestLedger::mark(DigestAt digest, uint8_t mark) {

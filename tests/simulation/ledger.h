@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "log/entry.h"
 #include "tests/simulation/world/world.h"
@@ -55,7 +56,7 @@ class DigestLedger {
  public:
   void add(uint64_t previous, DigestAt digest);
   void is_on_disk(Slot slot, DigestAt digest) { mark(digest, 1 << slot); }
-  void is_in_a_committed_entry(DigestAt digest) { mark(digest, kLogged); }
+  void is_in_a_committed_entry(DigestAt digest);
 
   bool is_logged(DigestAt digest) const;
   bool is_on_two_disks(DigestAt digest) const;
@@ -72,6 +73,7 @@ class DigestLedger {
   uint8_t marks_of(DigestAt digest) const;
 
   std::map<std::pair<Index, uint64_t>, Digest> digests_;
+  std::set<std::pair<Index, uint64_t>> logged_ahead_;  // A Switch holds its own.
 };
 
 }  // namespace understudy::simulation

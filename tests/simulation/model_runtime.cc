@@ -29,6 +29,7 @@ void ModelRuntime::start(bool with_memory) {
   INVARIANT(!running_ && !lingers_ && committed_);
   running_ = true;
   halted_ = false;
+  next_program_.reset();
   const uint64_t luck = poisons.empty() ? 0 : world_.random.between(0, poisons.front().jitter);
   for (Poison& poison : poisons) poison.luck = std::min(luck, poison.jitter);
   lacks_memory_ = !with_memory;
@@ -126,6 +127,10 @@ void ModelRuntime::take_replica_down(const Poisoned& poisoned) {
 }
 
 void ModelRuntime::run(const runtime::Run& run) {
+  if (next_program_)
+    throw Violation("{}'s old program runs entry {}, behind a Switch", machine_.name(), run.index);
+  const auto entry = run.payload.empty() ? runtime::Entry{} : decode<runtime::Entry>(run.payload);
+  if (const auto* next = entry.find<runtime::Switch>()) next_program_ = next->program;
   if (world_.random.one_in(divergence_odds)) diverge();
   if (run.index == differs_at) server_.diverge(run.index);
   runtime::Ran ran = server_.run(run, poisons);
@@ -185,7 +190,9 @@ void ModelRuntime::stick_loads(Duration span) {
 
 void ModelRuntime::cut(const runtime::CutCheckpoint& cut) {
   server_.expose(Poison::Strikes::kCut, poisons);
-  written_ = {decode<replica::CheckpointNote>(cut.note), encode(server_)};
+  written_ = {decode<replica::CheckpointNote>(cut.note), encode(server_), false,
+              next_program_.value_or(committed_->program)};
+  if (next_program_) written_.server = encode(server_.carried_over());
   then(costs.cut, [this] {
     const Duration writing = disk_.in_background(costs.image_bytes);
     writing_until_ = world_.now() + writing;

@@ -11,6 +11,7 @@ struct Checkpoint {
   replica::CheckpointNote note;
   Bytes server;
   bool damaged = false;
+  Bytes program;  // A model program is the name of its release.
 
   Index index() const { return note.base.position.index; }
 };
@@ -95,6 +96,7 @@ class ModelRuntime {
   bool lacks_memory_ = false;
   uint64_t life_ = 0;
   ModelServer server_;
+  std::optional<Bytes> next_program_;  // Once it has run a Switch.
   Checkpoint written_;
   Duration busy_until_{};
   uint64_t calls_ = 0;

@@ -28,6 +28,11 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
   kills_ = kills;
   poisons_ = &poisons;
   writes_.clear();
+  if (entry.find<runtime::Switch>()) {
+    digest_.index = index;
+    describe(ran);
+    return ran;
+  }
   carry_out_kills(0);
   for (const runtime::Control& control : entry.controls) apply(control, ran);
   const tcp::Streams::Changes changes = streams_.apply(payload.share(entry.network));
@@ -76,6 +81,10 @@ void ModelServer::apply(const runtime::Control& control, runtime::Ran& ran) {
                  [&](const runtime::Loaded& loaded) { take_loaded(loaded); },
                  [&](const runtime::Signal&) { doomed_ = true; },
                  [&](const runtime::Stop&) { doomed_ = alive_; },
+                 [&](const runtime::Retire&) {
+                   was_killed_ |= alive_;
+                   end();
+                 },
                  [&](const runtime::ToJob& message) { run_job(message, ran); },
                  [](const auto&) {},
              },
@@ -209,6 +218,13 @@ void ModelServer::describe(runtime::Ran& ran) const {
   ran.runnable = busy_ > 0;
   ran.server_alive = alive_;
   if (alive_) ran.next_timer = next_timer_;
+}
+
+ModelServer ModelServer::carried_over() const {
+  ModelServer next;
+  next.streams_ = tcp::Streams::without_server(Reader(streams_.describe()));
+  next.digest_ = digest_;
+  return next;
 }
 
 runtime::Ran ModelServer::restored() const {

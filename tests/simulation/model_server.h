@@ -53,6 +53,8 @@ class ModelServer {
   void expose(Poison::Strikes when, std::vector<Poison>& poisons) const;
   // What Restored reports.
   runtime::Ran restored() const;
+  // All that the next program is handed at a Switch.
+  ModelServer carried_over() const;
   // As a stray rdrand would.
   void diverge(uint64_t by) { state_ ^= by | 1; }
   // As memory that went bad on one machine would make it.

@@ -16,6 +16,8 @@ class Nemesis {
   void wait_out();
   void restart(Machine& machine);
   void restart_cleanly(ReplicaMachine& replica);
+  // Does nothing if the promises would not cover it.
+  void lose_disk(ReplicaMachine& replica);
   void tell_job(runtime::JobId job, size_t bytes = 0);
   // Only the first call has any effect.
   void flood();
@@ -55,7 +57,6 @@ class Nemesis {
   void isolate(const Machine& machine, bool gateways_too);
   void lose_a_side(GatewayMachine& gateway);
   bool may_lose_disk(ReplicaMachine& replica);
-  void lose_disk(ReplicaMachine& replica);
   void leave_a_laggard_and_a_lost_disk(ReplicaMachine& absent);
   void forget_unseen_commits(ReplicaMachine& absent);
   void lose_an_entry_that_has_run();

@@ -97,6 +97,7 @@ void ReplicaMachine::stop() {
 
 void ReplicaMachine::on_start() {
   stopped_ = false;
+  settings_.installed.release = package;
   Random& random = world().random;
   spare_log_room_ = random.one_in(4) ? random.below(2 * settings_.log_size) : 0;
   host_room_ = {.memory = random.between(4 * kGiB, 64 * kGiB)};
@@ -213,7 +214,10 @@ std::optional<replica::CheckpointNote> ReplicaMachine::stored_checkpoint() {
   return checkpoint ? std::optional(checkpoint->note) : std::nullopt;
 }
 
-void ReplicaMachine::start_runtime(bool with_memory) {
+void ReplicaMachine::start_runtime(const runtime::ProgramId& program, bool with_memory) {
+  if (program.release != text_of(checkpoint->program)) {
+    throw Violation("{} starts a program that its checkpoint does not hold", name());
+  }
   ++runtime_starts_;
   world().count("runtime started");
   runtime.start(with_memory);
@@ -241,6 +245,7 @@ void ReplicaMachine::run(const runtime::Run& run) {
   const log::Node& node = core_->node();
   auditor_.order.look_at(slot(), node);
   auditor_.order.entry_is_given(slot(), node.base_at(run.index).position, run.payload);
+  auditor_.program_runs(node.base_at(run.index).position, checkpoint->program);
   for (const runtime::Kill& kill : run.kills) {
     auditor_.kill_is_run(node.base_at(kill.until).position.epoch, kill);
   }

@@ -35,6 +35,7 @@ class ReplicaMachine : public Machine,
   // Throws if its log, up to that entry, takes more of the disk than the manual allows.
   void check_log_through(Index index) const;
 
+  std::string package;  // The release that its next start runs.
   Duration copies_fail_until{};
   Disk disk;
   std::optional<Checkpoint> checkpoint;
@@ -74,7 +75,7 @@ class ReplicaMachine : public Machine,
   uint64_t spare_log_room() const override { return spare_log_room_; }
   uint64_t utmost_log_room() const override { return kGiB; }
   std::optional<replica::CheckpointNote> stored_checkpoint() override;
-  void start_runtime(bool with_memory) override;
+  void start_runtime(const runtime::ProgramId& program, bool with_memory) override;
   void stop_runtime() override;
   bool runtime_lingers() const override { return runtime.lingers(); }
   void command(const runtime::Command& command) override;
@@ -99,13 +100,14 @@ class ReplicaMachine : public Machine,
   bool mend_checkpoint() override;
   std::optional<Index> checkpoint_being_copied() const override;
   ServerSpec describe_server() override { return {.command = {"/model"}}; }
+  Bytes installed_program() override { return copy_of(bytes_of(settings_.installed.release)); }
   uint64_t random() override { return world().random.next(); }
   Duration real_time() const override { return now().time_since_epoch(); }
   void report(replica::Severity severity, const std::string& message) override;
 
   Network& network_;
   Auditor& auditor_;
-  const replica::Settings settings_;
+  replica::Settings settings_;
   std::array<PeerLinks, kReplicas> peers_;
   std::map<tcp::Route, std::array<Link*, 2>> gateways_;
   std::optional<replica::Core> core_;

@@ -1,6 +1,6 @@
 #include "tests/simulation/scenario.h"
 
-#include "tests/simulation/nemesis.h"
+#include "tests/simulation/upgrader.h"
 
 namespace understudy::simulation {
 namespace {
@@ -57,7 +57,8 @@ class Scenario {
     (this->*finale)(port);
     finish_clients();
     if (random_.one_in(8)) return replay_differently();
-    if (random_.one_in(8)) poison_the_past();
+    if (random_.one_in(8)) return poison_the_past();
+    if (!nemesis_.has_poisoned() && random_.one_in(2)) upgrade();
   }
 
  private:
@@ -611,6 +612,37 @@ class Scenario {
     return port;
   }
 
+  void roll_to(const std::string& release, uint16_t port, Slot replicas = kReplicas) {
+    for (Slot slot = 0; slot < replicas; ++slot) {
+      upgrader_.roll(cluster_.replicas[slot], release);
+      expect("a replica rejoins with another release", [&] { return cluster_.is_healthy(); });
+    }
+    expect_progress("a connection outlives a roll", port, kTimeToRecover);
+  }
+
+  // The replicas roll, and a restart moves the group to their runtime while faults strike.
+  void upgrade() {
+    const uint16_t port = open_on_a_whole_group();
+    upgrader_.keep_restarting();
+    if (random_.one_in(4)) roll_to("withdrawn", port, kReplicas - 1);
+    roll_to("next", port, kReplicas - 1);
+    if (!upgrader_.all_run("")) throw Violation("a group moved before all had the release");
+    clients_.forgive_resets();
+    if (random_.one_in(2)) cluster_.make_rough();
+    upgrader_.roll(cluster_.replicas.back(), "next");
+    for (uint64_t left = random_.below(4); left > 0; --left) upgrader_.strike_at_some_step();
+    if (random_.one_in(2)) nemesis_.run();
+    nemesis_.wait_out();
+    cluster_.make_calm();
+    nemesis_.relent();
+    if (!recovers() || nemesis_.has_poisoned() || nemesis_.has_caused_divergence()) return;
+    expect("the group moves to the installed runtime", [&] { return upgrader_.all_run("next"); });
+    outlast_the_exits();
+    expect_progress("the new runtime serves", clients_.open_eager(), kTimeToRecover);
+    finish_clients();
+    world_.count("move to another runtime tested");
+  }
+
   // Every machine loses power, and afterwards none can do again what a client has had replies to.
   // That client must not be reset unless the operator says so.
   void poison_the_past() {
@@ -652,6 +684,7 @@ class Scenario {
   Cluster cluster_{world_};
   Clients& clients_ = cluster_.clients;
   Nemesis nemesis_{cluster_};
+  Upgrader upgrader_{cluster_, nemesis_};
 };
 
 }  // namespace

@@ -13,8 +13,10 @@
 #include "replica/process/state_folder.h"
 #include "replica/process/state_version.h"
 #include "runtime/channel/entry.h"
+#include "runtime/driver/program.h"
 #include "volume/files_only.h"
 #include "volume/manifest.h"
+#include "volume/program.h"
 
 namespace understudy::cli {
 namespace {
@@ -25,7 +27,7 @@ using replica::WrittenBy;
 constexpr GroupId kAncestry = 0xffff'ffff'0000'0000;
 
 // It differs from what another release's upgrade makes of the same group.
-GroupId ancestry_of(GroupId old_group, uint32_t runtime_version = runtime::kRuntimeVersion) {
+GroupId ancestry_of(GroupId old_group, uint32_t runtime_version = runtime::kOldestRuntimeVersion) {
   return hash_of(encode(old_group), runtime_version) & kAncestry;
 }
 
@@ -46,6 +48,7 @@ bool descends_from(GroupId proposal, GroupId old_group) {
 }
 
 OldFolder::OldFolder(Path state) : state_(std::move(state)) {
+  runtime::installed_program().try_out();
   lock();
   create_durable_folder(work_folder(state_));
   upgrade_lock_ = open_file(work_folder(state_), O_RDONLY | O_DIRECTORY);
@@ -70,7 +73,7 @@ OldFolder::OldFolder(Path state) : state_(std::move(state)) {
   }
   if (record_.new_group != 0 && writer == WrittenBy::kThisRelease) return;
   const std::optional<volume::Manifest> manifest = volume::load_manifest(state_ / "volume");
-  if (manifest && manifest->checkpoint.note == first_note()) {
+  if (manifest && is_first_note(manifest->checkpoint.note)) {
     finish_switch();
   } else if (record_.fingerprint != fingerprint()) {
     record_ = {};
@@ -110,7 +113,9 @@ void OldFolder::hand_to_old_replica() {
 
 void OldFolder::prepare(GroupId old_group) {
   lock();
-  const uint64_t files = volume::files_identity(state_ / "volume", read_old_mirrors(state_));
+  const uint64_t files =
+      hash_of(encode(runtime::installed_program().id()),
+              volume::files_identity(state_ / "volume", read_old_mirrors(state_)));
   record_ = {old_group, ancestry_of(old_group) | (files & ~kAncestry) | 1, fingerprint()};
   replace_file(record_file(state_), encode(record_));
 }
@@ -128,10 +133,15 @@ uint64_t OldFolder::fingerprint() const {
 }
 
 // A checkpoint of no group is not run, but its blocks spare the transfer that replaces it.
-Bytes OldFolder::first_note() const {
-  replica::CheckpointNote note = replica::founding_note(record_.new_group);
+Bytes OldFolder::first_note(const runtime::ProgramId& program) const {
+  replica::CheckpointNote note = replica::founding_note(record_.new_group, program);
   if (record_.new_group != record_.proposal) note.group = 0;
   return encode(note);
+}
+
+// Another build may have been installed since it was written.
+bool OldFolder::is_first_note(const Bytes& note) const {
+  return note == first_note(replica::decode_note<replica::CheckpointNote>(note).program);
 }
 
 // The point of no return is what the old release refuses: the stamp, or for 0.2 the manifest.
@@ -140,11 +150,13 @@ void OldFolder::switch_to(GroupId group) {
   replace_file(record_file(state_), encode(record_));
   replica::shut_out_old_release(state_);
   volume::keep_files_only(state_ / "volume", read_old_mirrors(state_),
-                          replica::founding_note(group).base.position.index, first_note());
+                          replica::founding_note(group).base.position.index, first_note({}));
   finish_switch();
 }
 
 void OldFolder::finish_switch() {
+  const runtime::Program& program = runtime::installed_program();
+  volume::commit_program(state_ / "volume", program.content(), first_note(program.id()));
   for (const char* name : {"log", "claims.0", "claims.1"}) fs::remove_all(state_ / name);
   start_log(state_ / "log", record_.new_group);
   replica::stamp_state(state_);

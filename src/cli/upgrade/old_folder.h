@@ -11,6 +11,7 @@
 
 #include "base/files.h"
 #include "base/position.h"
+#include "runtime/channel/program_id.h"
 
 namespace understudy::cli {
 
@@ -51,7 +52,8 @@ class OldFolder {
 
   void lock();
   static Path record_file(const Path& state) { return work_folder(state) / "prepared"; }
-  Bytes first_note() const;
+  Bytes first_note(const runtime::ProgramId& program) const;
+  bool is_first_note(const Bytes& note) const;
   uint64_t fingerprint() const;
   void finish_switch();
 

@@ -14,7 +14,7 @@ Effects::Effects(const tcp::Stack::Options& options, Index checkpoint, const run
 
 void Effects::delivered(const SharedBytes& payload, const runtime::Entry& content) {
   Input& input = uncommitted_.emplace_back(Input{.events = payload.share(content.network)});
-  if (payload.empty()) opened_epoch_ = delivered();
+  if (payload.empty() || content.find<runtime::Retire>()) needs_digest_ = delivered();
   for (const runtime::Control& control : content.controls) {
     if (const auto* logged = std::get_if<runtime::LoggedDigest>(&control)) {
       input.logged.push_back(logged->value);
@@ -30,7 +30,7 @@ void Effects::ran(const runtime::Ran& ran, bool exits, Instant now) {
   digests_.add_own(ran.digest);
   for (const runtime::HostRequest& request : ran.requests) asked_.emplace_back(index, request);
   const bool shows = !ran.actions.empty() || exits || !ran.job_replies.empty();
-  if (shows || index == opened_epoch_) awaited_ = index;
+  if (shows || index == needs_digest_) awaited_ = index;
   if (holding_ && index > inherited_) {
     for (const auto& reply : ran.job_replies) job_replies_.emplace_back(index, reply);
   }

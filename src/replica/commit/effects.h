@@ -71,7 +71,7 @@ class Effects {
   DigestBook digests_;
   Index committed_;
   std::deque<Input> uncommitted_;
-  Index opened_epoch_ = 0;  // The last entry delivered that did.
+  Index needs_digest_ = 0;  // The last entry delivered that a primary awaits even without output.
   Index awaited_ = 0;
   bool holding_ = false;
   Index inherited_ = 0;

@@ -30,6 +30,7 @@ struct Settings {
   runtime::CpuProfile cpu;
   uint64_t volume_room = UINT64_MAX;  // How many bytes of files this replica's disk can take.
   uint64_t machine = 0;               // Equal on replicas that run on one kernel.
+  runtime::ProgramId installed;       // The runtime that came with this replica.
 };
 
 enum class Severity : uint8_t { kInfo, kWarning, kError };
@@ -89,7 +90,7 @@ class Runtime {
 
   // Starts from the committed checkpoint. Outcomes go to Core::runtime_said(), and none follows
   // stop_runtime(). The server's memory is not needed if the first entry kills it.
-  virtual void start_runtime(bool with_memory) = 0;
+  virtual void start_runtime(const runtime::ProgramId& program, bool with_memory) = 0;
   virtual void stop_runtime() = 0;
   // Whether the stopped runtime may still write. Nothing else may use the checkpoint until then.
   virtual bool runtime_lingers() const = 0;
@@ -123,6 +124,8 @@ class Host {
   virtual bool waits_for_network(const runtime::HostRequest& request) const = 0;
   // Throws an Error if the server cannot be run as configured.
   virtual ServerSpec describe_server() = 0;
+  // That of Settings::installed. Throws an Error if it can no longer be read.
+  virtual Bytes installed_program() = 0;
   virtual uint64_t random() = 0;
   virtual Duration real_time() const = 0;
   virtual void report(Severity severity, const std::string& message) = 0;

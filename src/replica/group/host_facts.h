@@ -13,6 +13,7 @@ struct HostFacts {
   uint64_t volume_room = UINT64_MAX;
   HostRoom room;
   Duration real_time{};
+  runtime::ProgramId installed;
 };
 
 }  // namespace understudy::replica

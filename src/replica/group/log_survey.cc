@@ -12,15 +12,14 @@ constexpr size_t kKillsRemembered = 16;
 
 }  // namespace
 
-runtime::Entry content_of(const log::Entry& entry) {
-  return entry.payload.empty() ? runtime::Entry{} : decode<runtime::Entry>(entry.payload);
+runtime::Entry content_of(const log::Entry& entry, uint32_t version) {
+  return entry.payload.empty() ? runtime::Entry{}
+                               : decode<runtime::Entry>(entry.payload, {}, version);
 }
 
-bool reaches_back(const runtime::Entry& entry) {
-  return std::ranges::any_of(entry.controls, [](const runtime::Control& control) {
-    return std::holds_alternative<runtime::Kill>(control) ||
-           std::holds_alternative<runtime::Abandon>(control);
-  });
+bool awaits_commit(const runtime::Entry& entry) {
+  return entry.find<runtime::Kill>() || entry.find<runtime::Abandon>() ||
+         entry.find<runtime::Switch>();
 }
 
 std::string describe_kill(const runtime::Kill& kill) {
@@ -36,7 +35,8 @@ LogSurvey::LogSurvey(const CheckpointNote& checkpoint)
     : checkpoint_(checkpoint.base.position.index),
       end_(checkpoint.base),
       vouched_(checkpoint_),
-      starts_(checkpoint.starts) {}
+      starts_(checkpoint.starts),
+      program_(checkpoint.program) {}
 
 const runtime::Kill* LogSurvey::read(const log::Base& base, const runtime::Entry& entry) {
   const Index index = base.position.index;
@@ -48,6 +48,7 @@ const runtime::Kill* LogSurvey::read(const log::Base& base, const runtime::Entry
                    [&](const runtime::Start&) { ++starts_; },
                    [&](const runtime::Abandon& abandon) { abandons_[index] = abandon; },
                    [&](const runtime::Kill& kill) { add(kill); },
+                   [&](const runtime::Switch&) { switch_at_ = index; },
                    [&](const runtime::LoggedDigest& logged) {
                      vouched_ = std::max(vouched_, logged.value.index);
                    },
@@ -68,6 +69,8 @@ void LogSurvey::start_from(const CheckpointNote& checkpoint) {
   const Index index = checkpoint.base.position.index;
   if (index < checkpoint_ || index > end_.position.index) *this = LogSurvey(checkpoint);
   checkpoint_ = index;
+  program_ = checkpoint.program;
+  if (switch_at_ <= index) switch_at_.reset();
   vouched_ = std::max(vouched_, index);
   abandons_.erase(abandons_.begin(), abandons_.upper_bound(index));
   while (kills_.size() > kKillsRemembered && kills_.front().until <= index) {

@@ -25,6 +25,10 @@ class LogSurvey {
   // The last entry that the checkpoint or a logged digest covers.
   Index vouched() const { return vouched_; }
   uint64_t starts() const { return starts_; }
+  // The checkpoint's, in whose version the entries are.
+  const runtime::ProgramId& program() const { return program_; }
+  // A Switch that the checkpoint has yet to pass. Nothing behind it is read until then.
+  std::optional<Index> switch_at() const { return switch_at_; }
 
   const std::map<Index, runtime::Abandon>& abandons() const { return abandons_; }
   // The latest few, and all after the checkpoint, in the log's order.
@@ -48,6 +52,8 @@ class LogSurvey {
   log::Base end_;
   Index vouched_ = 0;
   uint64_t starts_ = 0;
+  runtime::ProgramId program_;
+  std::optional<Index> switch_at_;
   std::map<Index, runtime::Abandon> abandons_;
   std::vector<runtime::Kill> kills_;
   Duration time_{};  // Monotonic.
@@ -56,10 +62,11 @@ class LogSurvey {
 };
 
 // An entry that opens an epoch has an empty payload.
-runtime::Entry content_of(const log::Entry& entry);
+runtime::Entry content_of(const log::Entry& entry, uint32_t version);
 
-// Whether it changes what earlier entries did. It must then be committed before anyone acts on it.
-bool reaches_back(const runtime::Entry& entry);
+// Whether nobody may act on it before it is committed: it changes what earlier entries did, or it
+// is a Switch.
+bool awaits_commit(const runtime::Entry& entry);
 
 std::string describe_kill(const runtime::Kill& kill);
 

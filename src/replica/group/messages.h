@@ -46,11 +46,18 @@ struct CheckpointNote {
   runtime::CpuProfile cpu;  // From the last Start; empty before the first.
   uint64_t starts = 0;
   std::vector<Position> epochs;  // See log::Node::epochs_through(). Since state format 3.
+  // The rest is there since state format 4.
+  runtime::ProgramId program;  // The checkpoint holds it, and it runs the entries that follow.
+  bool moves = false;          // Since the last Start, a restart has asked for another runtime.
+  Index retired_at = 0;        // The first Retire since then.
 
-  void fields(Writer& archive) const { archive(group, base, times, cpu, starts, epochs); }
+  void fields(Writer& archive) const {
+    archive(group, base, times, cpu, starts, epochs, program, moves, retired_at);
+  }
   void fields(Reader& archive) {
     archive(group, base, times, cpu, starts);
     if (!archive.empty()) archive(epochs);
+    if (!archive.empty()) archive(program, moves, retired_at);
   }
 };
 
@@ -62,8 +69,9 @@ Note decode_note(ByteView bytes) {
 }
 
 // Of a group's first checkpoint, which holds only files.
-inline CheckpointNote founding_note(GroupId group) {
-  return {.group = group, .base = {.position = {0, 1}, .chain = group}};
+inline CheckpointNote founding_note(GroupId group, runtime::ProgramId program = {}) {
+  return {
+      .group = group, .base = {.position = {0, 1}, .chain = group}, .program = std::move(program)};
 }
 
 }  // namespace understudy::replica

@@ -14,6 +14,7 @@ class Peers {
  public:
   void heard(Slot slot, Condition condition, Instant now) {
     rooms_.at(slot) = condition.host.room;
+    installed_.at(slot) = condition.host.installed;
     peers_.at(slot) = Peer{std::move(condition), now};
   }
 
@@ -43,6 +44,9 @@ class Peers {
 
   // Also of a peer that is down.
   const HostRooms& last_rooms() const { return rooms_; }
+  const std::optional<runtime::ProgramId>& last_installed(Slot slot) const {
+    return installed_.at(slot);
+  }
 
   // What the peers' wall clocks say now.
   std::vector<Duration> real_times(Instant now) const {
@@ -66,6 +70,7 @@ class Peers {
 
   std::array<std::optional<Peer>, kReplicas> peers_;
   HostRooms rooms_;
+  std::array<std::optional<runtime::ProgramId>, kReplicas> installed_;
   AgreedTime agreed_;
 };
 

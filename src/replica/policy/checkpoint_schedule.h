@@ -48,6 +48,7 @@ class CheckpointSchedule {
     const bool busy = phase_ == Phase::kWriting || phase_ == Phase::kCommitting;
     return busy ? std::optional(note_.base.position.index) : std::nullopt;
   }
+  bool is_idle() const { return phase_ == Phase::kIdle; }
   const Figures& figures() const { return figures_; }
 
  private:

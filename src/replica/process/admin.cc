@@ -7,6 +7,7 @@
 #include "base/report.h"
 #include "replica/process/observation.h"
 #include "replica/process/process.h"
+#include "volume/program.h"
 
 namespace understudy::replica {
 namespace {
@@ -152,11 +153,13 @@ void Admin::form(uint64_t caller, const json& request) {
   }
   std::random_device entropy;
   const GroupId group = std::uniform_int_distribution<GroupId>(1)(entropy);
-  const CheckpointNote note = founding_note(group);
+  const CheckpointNote note = founding_note(group, runtime::installed_program().id());
   importer_.submit([=, this, job = first_files_.job_for(request, process_.membership(), state)] {
     json outcome;
     try {
+      const Bytes program = runtime::installed_program().content();
       outcome = job(note);
+      volume::commit_program(process_.state().volume(), program, encode(note));
     } catch (const std::exception& error) {
       outcome = {{"error", error.what()}};
     }

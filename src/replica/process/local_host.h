@@ -22,6 +22,7 @@ class LocalHost final : public Host {
   void ask_host(const runtime::HostRequest& request) override;
   bool waits_for_network(const runtime::HostRequest& request) const override;
   ServerSpec describe_server() override;
+  Bytes installed_program() override { return runtime::installed_program().content(); }
   uint64_t random() override;
   Duration real_time() const override;
   void report(Severity severity, const std::string& message) override;

@@ -11,6 +11,8 @@ constexpr Duration kLongestTurn = 1ms;
 Instant LocalRuntime::hand_in_outcomes() {
   if (killed_ && killed_->has_ended()) killed_.reset();
   Instant now = Clock::now();
+  if (const auto failure = std::exchange(unlaunched_, std::nullopt))
+    core_.runtime_said(*failure, now);
   for (const Instant limit = now + kLongestTurn; launcher_ && now < limit;) {
     const std::optional<runtime::Outcome> outcome = launcher_->receive();
     if (!outcome) break;
@@ -25,15 +27,24 @@ void LocalRuntime::flush() {
   if (launcher_) launcher_->flush();
 }
 
-void LocalRuntime::start_runtime(bool with_memory) {
+void LocalRuntime::start_runtime(const runtime::ProgramId& program, bool with_memory) {
+  using enum runtime::Failed::Cause;
   ++life_;
   is_checkpointing_ = false;
-  launcher_ = std::make_unique<runtime::Launcher>(loop_, state_, runtime::default_runtime_program(),
-                                                  with_memory);
+  const runtime::Program* loaded = nullptr;
+  try {
+    loaded = &program_.load(state_ / "volume", program);
+  } catch (const volume::Damaged& damage) {
+    unlaunched_ = {kDamaged, damage.what()};
+  } catch (const Error& error) {
+    unlaunched_ = {kUnfit, error.what()};
+  }
+  if (loaded) launcher_ = std::make_unique<runtime::Launcher>(loop_, state_, *loaded, with_memory);
 }
 
 void LocalRuntime::stop_runtime() {
-  launcher_->kill_all();
+  unlaunched_.reset();
+  if (launcher_) launcher_->kill_all();
   killed_ = std::move(launcher_);
   storage_.hang_up_on_readers();
 }

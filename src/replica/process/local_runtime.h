@@ -18,7 +18,7 @@ class LocalRuntime final : public Runtime {
   // Before the core's turn. Returns the time after it.
   Instant hand_in_outcomes();
   void flush();
-  bool may_sleep() { return !launcher_ || launcher_->may_sleep(); }
+  bool may_sleep() { return launcher_ ? launcher_->may_sleep() : !unlaunched_; }
 
   // Null unless one runs.
   runtime::Launcher* launcher() { return launcher_.get(); }
@@ -27,13 +27,15 @@ class LocalRuntime final : public Runtime {
   bool is_checkpointing() const { return is_checkpointing_; }
   const FileReport& files() const { return files_; }
 
-  void start_runtime(bool with_memory) override;
+  void start_runtime(const runtime::ProgramId& program, bool with_memory) override;
   void stop_runtime() override;
   bool runtime_lingers() const override { return killed_ != nullptr; }
   void command(const runtime::Command& command) override;
   void abandon(uint64_t after_calls) override { launcher_->abandon(after_calls); }
   void set_work_per_rest(uint32_t ratio) override;
-  void set_seeks_largest(bool seeks) override { launcher_->set_seeks_largest(seeks); }
+  void set_seeks_largest(bool seeks) override {
+    if (launcher_) launcher_->set_seeks_largest(seeks);
+  }
   uint64_t server_calls() const override { return launcher_->calls(); }
   std::optional<std::pair<uint64_t, int32_t>> running_job() const override;
   runtime::ServerUse server_use() const override;
@@ -47,6 +49,8 @@ class LocalRuntime final : public Runtime {
   LocalStorage& storage_;
   Path state_;
   TestamentFile testament_{state_ / "testament"};
+  runtime::PinnedProgram program_;
+  std::optional<runtime::Failed> unlaunched_;  // Why, until the core has heard.
   std::unique_ptr<runtime::Launcher> launcher_;
   std::unique_ptr<runtime::Launcher> killed_;
   uint64_t life_ = 0;

@@ -73,6 +73,18 @@ json scrub_json(const Scrubber::Figures& scrub) {
           {"damaged_blocks", scrub.blocks_damaged}};
 }
 
+json program_json(const runtime::ProgramId& program) {
+  return {{"release", program.release}, {"hash", program.hash_in_hex()}};
+}
+
+json runtime_json(const RuntimeChoice& choice) {
+  json described = program_json(choice.running);
+  described["waiting"] =
+      choice.another_waits ? program_json(runtime::installed_program().id()) : json();
+  described["obstacle"] = or_null(choice.obstacle);
+  return described;
+}
+
 json gateway_names(const Membership& membership) {
   json names = json::array();
   for (const config::Gateway& gateway : membership.config.gateways) names.push_back(gateway.name);
@@ -93,6 +105,7 @@ json status_json(Process& process) {
       {"name", membership.name},
       {"slot", membership.slot},
       {"version", UNDERSTUDY_VERSION},
+      {"runtime", or_null(status.program, runtime_json)},
       {"pid", getpid()},
       {"runtime_pid", runtime ? json(runtime->pid()) : json()},
       {"formed", status.group != 0},
@@ -202,6 +215,14 @@ service::Observation observe(Process& process) {
     metrics.gauge("volume_used_bytes", "What the server's files take.", labels, volume.used);
     metrics.gauge("volume_limit_bytes", "What they may take.", labels, volume.limit);
     metrics.gauge("volume_free_bytes", "What is left, without the reserves.", labels, volume.free);
+  }
+  if (const std::optional<RuntimeChoice>& choice = status.program) {
+    const std::string hash = choice->running.hash_in_hex();
+    service::Metrics::Labels named = labels;
+    named.insert(named.end(), {{"release", choice->running.release}, {"hash", hash}});
+    metrics.gauge("runtime_info", "1, with the runtime that the server runs under.", named, 1);
+    metrics.gauge("runtime_waiting", "1 if another is installed, and waits for a restart.", labels,
+                  choice->another_waits);
   }
   metrics.gauge("server_alive", "1 while the server runs.", labels, status.server_alive);
   if (const runtime::ServerUse use = process.runtime().server_use();

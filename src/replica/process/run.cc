@@ -15,7 +15,7 @@ constexpr timespec kDiskRetry{2, 0};
 
 void check_host(const Membership& membership, const StateFolder& state) {
   for (const std::string& missing : runtime::missing_host_features()) throw Error("{}", missing);
-  runtime::default_runtime_program();
+  runtime::installed_program().try_out();
   try {
     config::resolve_server(membership.group());
   } catch (const Error& error) {

@@ -27,8 +27,12 @@ void Checkpointer::turn(const Execution& execution, Index committed, const Death
     runtime_.command(runtime::CommitCheckpoint{storage_.checkpoint_being_copied()});
   }
   const Index delivered = execution.delivered();
-  if (deaths.may_cut(delivered, lag < kReadyLag, now) &&
-      schedule_.cut_is_due(committed, delivered, !may_pause(group_, committed, lag, now), now)) {
+  schedule_.wanted_at(execution.is_switching() ? delivered : execution.note().retired_at);
+  if (execution.is_switching()
+          ? schedule_.is_idle()
+          : deaths.may_cut(delivered, lag < kReadyLag, now) &&
+                schedule_.cut_is_due(committed, delivered, !may_pause(group_, committed, lag, now),
+                                     now)) {
     CheckpointNote note = execution.note();
     note.base = group_.node.base_at(delivered);
     note.epochs = group_.node.epochs_through(delivered);

@@ -4,15 +4,17 @@
 
 #include "base/process.h"
 #include "replica/policy/control_budget.h"
+#include "replica/server/runtime_choice.h"
 #include "runtime/channel/cpu_profile.h"
 
 namespace understudy::replica {
 namespace {
 
-constexpr Index kUnproposed = UINT64_MAX;
 constexpr Duration kWaitForPeers = 5s;
 constexpr Duration kReseedInterval = 60s;
 constexpr Duration kResponsive = 20ms;
+// The server is down meanwhile. After this it is started under the runtime that it had.
+constexpr Duration kLongestMove = 30s;
 
 }  // namespace
 
@@ -27,22 +29,26 @@ ServerControl::ServerControl(const GroupView& group, const ServerLifecycle& serv
       last_start_(group.node.last().index),
       reseeded_(now) {}
 
-Duration ServerControl::request_stop(uint64_t request) {
+Duration ServerControl::request_stop(uint64_t request, Instant now) {
   if (!stops_.contains(request)) {
     const ServerSpec server = host_.describe_server();
     stops_[request] = server.stop_timeout;
-    controls_.emplace_back(runtime::Stop{request, server.stop_signal, server.stop_timeout});
+    move_is_wanted_ = should_move(now);
+    controls_.emplace_back(
+        runtime::Stop{request, server.stop_signal, server.stop_timeout, move_is_wanted_});
     host_.report(Severity::kInfo, "stopping the server on request");
   }
   return stops_.at(request);
 }
 
-void ServerControl::request_kill() {
+void ServerControl::request_kill(bool disputed, Instant now) {
   restart_ = host_.describe_server();
+  move_is_wanted_ = !disputed && should_move(now);
 }
 
 bool ServerControl::rests_at(uint64_t starts) const {
-  return !restart_ && execution_.delivered() >= last_start_ && execution_.note().starts == starts;
+  return !restart_ && !moving_since_ && !has_switched() && execution_.delivered() >= last_start_ &&
+         execution_.note().starts == starts;
 }
 
 void ServerControl::request_reload(int32_t signal) {
@@ -51,6 +57,7 @@ void ServerControl::request_reload(int32_t signal) {
 }
 
 void ServerControl::turn(bool confirmed, Instant now) {
+  if (has_switched()) return;
   if (restart_) kill_and_start(now);
   kill_if_out_of_memory();
   if (!confirmed) return;
@@ -60,6 +67,7 @@ void ServerControl::turn(bool confirmed, Instant now) {
 }
 
 std::vector<runtime::Control> ServerControl::take_controls(Index index, Instant now) {
+  if (is_moving()) controls_.emplace_back(runtime::Retire{});
   if (last_start_ == kUnproposed) last_start_ = index;
   rationing_.add_controls(host_rooms(), runtime_.server_use(), index, controls_);
   if (now - reseeded_ >= kReseedInterval) {
@@ -114,13 +122,15 @@ void ServerControl::start(ServerSpec server, runtime::CpuProfile cpu, Instant no
       runtime::Start{.server = std::move(server), .cpu = std::move(cpu), .seed = draw_seed()});
   controls_.emplace_back(volume_.at_start(now));
   last_start_ = kUnproposed;
-  exit_noted_ = false;
+  exit_noted_ = move_is_wanted_ = move_has_failed_ = false;
+  moving_since_.reset();
   stops_.clear();
   obstacle_.clear();
 }
 
 void ServerControl::start_if_down(Instant now) {
   if (execution_.server_alive() || execution_.executed() < last_start_) return;
+  if (goes_on_moving(now)) return;
   const std::optional<int32_t>& exit = server_.record().last_exit;
   if (exit && stops_.empty() && !std::exchange(exit_noted_, true)) {
     starts_.failed(now);
@@ -150,7 +160,57 @@ void ServerControl::kill_and_start(Instant now) {
   if (spinning) controls_.emplace_back(runtime::Abandon{runtime_.server_calls()});
   host_.report(Severity::kWarning, spinning ? "killing the server, which is spinning"
                                             : "killing the server on request");
-  start(*std::exchange(restart_, std::nullopt), std::move(*cpu), now);
+  ServerSpec server = *std::exchange(restart_, std::nullopt);
+  move_is_wanted_ ? begin_move(now) : start(std::move(server), std::move(*cpu), now);
+}
+
+bool ServerControl::should_move(Instant now) const {
+  return choose_runtime(group_, execution_.note().program).moves() &&
+         a_backup_has_checkpoint(group_, 0, now);
+}
+
+void ServerControl::begin_move(Instant now) {
+  host_.report(Severity::kInfo,
+               fmt::format("moving the group to runtime {}", group_.settings.installed.name()));
+  controls_.emplace_back(runtime::Retire{});
+  last_start_ = kUnproposed;
+  moving_since_ = now;
+}
+
+bool ServerControl::goes_on_moving(Instant now) {
+  const CheckpointNote& note = execution_.note();
+  if (move_has_failed_ || !(move_is_wanted_ || note.moves || note.retired_at != 0)) return false;
+  exit_noted_ = true;
+  if (const RuntimeChoice choice = choose_runtime(group_, note.program); !choice.moves()) {
+    give_up_move(choice.another_waits ? choice.obstacle : "no other is installed");
+  } else if (!moving_since_) {
+    begin_move(now);
+  } else if (now - *moving_since_ > kLongestMove) {
+    give_up_move("two replicas did not both write a checkpoint in time");
+  }
+  return !move_has_failed_;
+}
+
+void ServerControl::give_up_move(const std::string& why) {
+  host_.report(Severity::kWarning, "the group keeps its runtime: " + why);
+  move_has_failed_ = true;
+  moving_since_.reset();
+}
+
+std::optional<runtime::Switch> ServerControl::take_switch(Instant now) {
+  const CheckpointNote& note = execution_.note();
+  if (!is_moving() || note.retired_at == 0 || server_.checkpoint() < note.retired_at ||
+      !a_backup_has_checkpoint(group_, note.retired_at, now)) {
+    return std::nullopt;
+  }
+  try {
+    runtime::Switch next{group_.settings.installed, host_.installed_program()};
+    has_switched_ = true;
+    return next;
+  } catch (const Error& error) {
+    give_up_move(error.what());
+    return std::nullopt;
+  }
 }
 
 }  // namespace understudy::replica

@@ -1,5 +1,5 @@
 // The primary's care of the server: starts it, and starts it again after an exit or on request.
-// All of it takes effect through the log.
+// In between it may move the group to another runtime. All of it takes effect through the log.
 #pragma once
 
 #include <map>
@@ -21,8 +21,9 @@ class ServerControl {
   // Both throw if the server cannot be run as configured, and then leave it running. The first
   // logs a Stop, once for each `request`, and returns how long it should be given.
   // Like any other that ends, it is then started again. The second does not wait for that.
-  Duration request_stop(uint64_t request);
-  void request_kill();
+  Duration request_stop(uint64_t request, Instant now);
+  // Either moves the group to a runtime that waits, unless the copy is `disputed`.
+  void request_kill(bool disputed, Instant now);
   // Whether the log shows just that many starts of the server, and no other is on its way.
   bool rests_at(uint64_t starts) const;
   void request_reload(int32_t signal);
@@ -35,11 +36,25 @@ class ServerControl {
   // For the entry that will have this index.
   std::vector<runtime::Control> take_controls(Index index, Instant now);
 
+  // From the first Retire until the Switch, or until that is given up.
+  bool is_moving() const { return moving_since_ && last_start_ != kUnproposed; }
+  // Once two checkpoints follow the server's end, no replay on the way to it can fail by the
+  // server's doing. It must be logged at once.
+  std::optional<runtime::Switch> take_switch(Instant now);
+  // Whether the log has a Switch, so that further entries are the next program's.
+  bool has_switched() const { return has_switched_ || server_.survey().switch_at(); }
+
   // Whether this primary was the first to start the server.
   bool founded() const { return founded_; }
   const std::string& obstacle() const { return obstacle_; }
 
  private:
+  static constexpr Index kUnproposed = UINT64_MAX;
+
+  bool should_move(Instant now) const;
+  void begin_move(Instant now);
+  bool goes_on_moving(Instant now);
+  void give_up_move(const std::string& why);
   std::array<uint64_t, 4> draw_seed();
   std::optional<runtime::CpuProfile> choose_cpu(Instant now) const;
   HostRooms host_rooms() const;
@@ -62,6 +77,10 @@ class ServerControl {
   Backoff starts_{100ms, 5s};
   std::optional<ServerSpec> restart_;   // To start in place of the one that is to be killed.
   std::map<uint64_t, Duration> stops_;  // Each request since the last start, and its timeout.
+  bool move_is_wanted_ = false;         // Before the log says so.
+  bool move_has_failed_ = false;
+  bool has_switched_ = false;
+  std::optional<Instant> moving_since_;
   Instant reseeded_;
   VolumeWatch volume_{group_, host_};
   Rationing rationing_;

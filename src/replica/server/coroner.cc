@@ -84,7 +84,7 @@ bool Coroner::may_judge() const {
   const log::Node& node = group_.node;
   return node.can_propose() && node.has_state() && !server_.transferring() &&
          node.epoch_is_committed() && node.commit() == node.last() &&
-         server_.survey().end().position == node.last();
+         server_.survey().end().position == node.last() && !server_.survey().switch_at();
 }
 
 void Coroner::for_each_health(Instant now, const auto& visit) const {
@@ -326,7 +326,7 @@ std::variant<Coroner::Verdict, Slot> Coroner::force(std::optional<Index> may_los
 // A copy that has not heard of the Kill yet must release nothing.
 void carry_out(const Coroner::Verdict& verdict, ServerLifecycle& server, log::Node& node) {
   if (verdict.rewrites) server.start_over();
-  node.propose(SharedBytes(encode(verdict.entry)));
+  node.propose(SharedBytes(encode(verdict.entry, server.survey().program().version)));
 }
 
 }  // namespace understudy::replica

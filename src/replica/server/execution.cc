@@ -22,6 +22,17 @@ void Execution::deliver(const log::Entry& entry, const runtime::Entry& content,
       note_.cpu = start->cpu;
       ++note_.starts;
       started_at_ = index;
+      note_.moves = false;
+      note_.retired_at = 0;
+    } else if (const auto* stop = std::get_if<runtime::Stop>(&control)) {
+      note_.moves = stop->moves;
+    } else if (std::holds_alternative<runtime::Retire>(control)) {
+      if (note_.retired_at == 0) note_.retired_at = index;
+    } else if (const auto* next = std::get_if<runtime::Switch>(&control)) {
+      note_.program = next->to;
+      note_.moves = false;
+      note_.retired_at = 0;
+      is_switching_ = true;
     } else if (const auto* abandon = std::get_if<runtime::Abandon>(&control)) {
       runtime_.abandon(abandon->after_calls);
     } else if (const auto* loaded = std::get_if<runtime::Loaded>(&control)) {

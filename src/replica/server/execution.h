@@ -43,6 +43,8 @@ class Execution {
   Index executed() const { return effects_.executed(); }
   // The state after the last entry delivered, but for its Base.
   const CheckpointNote& note() const { return note_; }
+  // Whether that entry is a Switch, so that only its checkpoint is left to do.
+  bool is_switching() const { return is_switching_; }
 
   // The server, after the last entry executed.
   bool server_alive() const { return server_alive_; }
@@ -75,6 +77,7 @@ class Execution {
   uint64_t waiting_bytes_ = 0;
   uint64_t bytes_run_ = 0;
   BacklogLimit backlog_limit_;
+  bool is_switching_ = false;
   bool server_alive_ = false;
   std::optional<runtime::Stopping> stopping_;
   Index started_at_ = 0;

@@ -39,6 +39,12 @@ void Incidents::killed(const runtime::Kill& kill) {
   host_.report(Severity::kError, describe_kill(kill));
 }
 
+void Incidents::switched(const runtime::ProgramId& program) {
+  record_.last_exit.reset();
+  record_.notices.clear();
+  host_.report(Severity::kInfo, fmt::format("moved to runtime {}", program.name()));
+}
+
 void Incidents::diverged(Index index) {
   ++record_.divergences;
   record_.last_divergence = index;

@@ -30,6 +30,7 @@ class Incidents {
   void checkpoint_is_damaged(const std::string& message);
   // One that is read again counts once.
   void killed(const runtime::Kill& kill);
+  void switched(const runtime::ProgramId& program);
   void diverged(Index index);
 
   const Record& record() const { return record_; }

@@ -44,8 +44,9 @@ void ServerLifecycle::inherit_deaths(Instant now) {
   if (deaths_.stuck()) testifies_until_ = now + kTestimony;
 }
 
+// All three change programs at about the same time, which is no reason to hand over.
 Health ServerLifecycle::health() const {
-  return {.sound = sound(),
+  return {.sound = sound() || (follows_switch_ && !execution_),
           .checkpoints = {.latest = checkpoint(),
                           .cutting = execution_ && checkpointer_.in_progress(),
                           .wish = transfers_.wish()},
@@ -103,6 +104,9 @@ void ServerLifecycle::turn(Instant now) {
     take(*item);
   }
   if (!execution_) return;
+  if (!feed_.obstacle().empty() && execution_->executed() == execution_->delivered()) {
+    return failed({runtime::Failed::Cause::kUnfit, feed_.obstacle()}, now);
+  }
   execution_->effects().commit_through(node_.commit().index, now);
   lag_.ran(execution_->executed());
   if (lag(now) < kInStep && node_.commit().index > *checkpoint()) transfers_.caught_up();
@@ -190,11 +194,12 @@ void ServerLifecycle::start(Instant now) {
   phase_ = Phase::kRestoring;
   started_from_ = {stored->base.position.index, stored->base.bytes};
   lag_.assume_behind(node_.commit().index, now);
-  runtime_.start_runtime(survey().needs_memory());
+  runtime_.start_runtime(stored->program, survey().needs_memory());
   runtime_.set_seeks_largest(deaths_.cannot_cut().has_value());
 }
 
 void ServerLifecycle::stop() {
+  follows_switch_ = false;
   if (phase_ != Phase::kRestoring && phase_ != Phase::kRunning) return;
   handlers_.stopping();
   execution_.reset();
@@ -228,12 +233,7 @@ void ServerLifecycle::runtime_said(const runtime::Outcome& outcome, Instant now)
                  [&](const runtime::Restored& said) { restored(said.state, now); },
                  [&](const runtime::Ran& said) { ran(said, now); },
                  [&](const runtime::CheckpointWritten& said) { checkpointer_.written(said, now); },
-                 [&](const runtime::CheckpointCommitted& said) {
-                   set_checkpoint(checkpointer_.committed(now));
-                   deaths_.checkpoint_committed();
-                   runtime_.set_seeks_largest(false);
-                   node_.discard_through(said.index);
-                 },
+                 [&](const runtime::CheckpointCommitted& said) { committed(said.index, now); },
                  [&](const runtime::Loaded& said) { execution_->loads().loaded(said, now); },
                  [&](const runtime::Failed& said) { failed(said, now); },
              },
@@ -244,6 +244,7 @@ void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
   phase_ = Phase::kRunning;
   incidents_.restored();
   feed_.stop_reading_ahead();
+  feed_.retry();
   node_.rewind();
   for (const auto& [index, abandon] : survey().abandons()) runtime_.abandon(abandon.after_calls);
   const tcp::Stack::Options stack{.address = settings_.virtual_address, .seed = host_.random()};
@@ -258,6 +259,19 @@ void ServerLifecycle::ran(const runtime::Ran& ran, Instant now) {
   deaths_.ran(ran.digest.index);
   spin_.ran(now);
   incidents_.ran(ran);
+}
+
+void ServerLifecycle::committed(Index index, Instant now) {
+  const bool has_switched = index == survey().switch_at();
+  set_checkpoint(checkpointer_.committed(now));
+  deaths_.checkpoint_committed();
+  runtime_.set_seeks_largest(false);
+  node_.discard_through(index);
+  if (!has_switched) return;
+  stop();
+  follows_switch_ = true;
+  restarts_.forgive();
+  incidents_.switched(checkpoint_->program);
 }
 
 void ServerLifecycle::failed(const runtime::Failed& failure, Instant now) {

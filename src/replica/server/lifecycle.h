@@ -48,6 +48,8 @@ class ServerLifecycle {
   Execution* execution() const { return execution_.get(); }
   std::optional<Index> diverged_at() const;
   bool sound() const { return execution_ && !diverged_at(); }
+  // Whether it ended the last runtime at a Switch, and nothing has gone wrong since.
+  bool follows_switch() const { return follows_switch_; }
   bool transferring() const { return phase_ == Phase::kTransferring; }
   Duration lag(Instant now) const { return lag_.lag(now); }
   Duration server_silence(Instant now) const;
@@ -84,6 +86,7 @@ class ServerLifecycle {
   void adopt(const CheckpointNote& checkpoint, Instant now);
   void restored(const runtime::Ran& state, Instant now);
   void ran(const runtime::Ran& ran, Instant now);
+  void committed(Index index, Instant now);
   void failed(const runtime::Failed& failure, Instant now);
   Death describe_death(const runtime::Failed& failure) const;
   void note_death(const runtime::Failed& failure);
@@ -107,6 +110,7 @@ class ServerLifecycle {
   LogPlace started_from_;
   Index restored_ = 0;
   Index replayed_exit_ = 0;
+  bool follows_switch_ = false;
   std::optional<CheckpointWish> granted_;  // A transfer that waits for the runtime to end.
   Backoff restarts_{100ms, 5s};
   Instant testifies_until_ = Instant::min();

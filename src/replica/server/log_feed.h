@@ -39,14 +39,22 @@ class LogFeed {
   std::optional<Item> next();
   bool was_cut_short() const { return cut_short_; }
 
+  // Set once an entry could not be decoded. Nothing more is read until retry().
+  const std::string& obstacle() const { return obstacle_; }
+  void retry() { obstacle_.clear(); }
+
   const LogSurvey& survey() const { return survey_; }
 
  private:
+  // How far the present program could be given the log.
+  Index readable() const;
+
   log::Node& node_;
   LogSurvey survey_;
   std::optional<Index> read_ahead_to_;
   uint64_t bytes_ = 0;  // In this turn.
   bool cut_short_ = false;
+  std::string obstacle_;
 };
 
 }  // namespace understudy::replica

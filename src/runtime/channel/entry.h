@@ -14,12 +14,11 @@
 #include "runtime/channel/job_protocol.h"
 #include "runtime/channel/kill.h"
 #include "runtime/channel/loaded.h"
+#include "runtime/channel/program_id.h"
 #include "tcp/batches.h"
 
 namespace understudy::runtime {
 
-// Changes whenever the same log could make a server behave differently.
-inline constexpr uint32_t kRuntimeVersion = 5;
 // Of the runtime's own state in a checkpoint.
 inline constexpr uint32_t kStateFormat = 4;
 
@@ -29,7 +28,6 @@ using CpuProfile = std::vector<uint32_t>;
 
 // Ends the server if one is running, as SIGKILL would, forgets cached host files, and starts it.
 struct Start {
-  uint32_t runtime_version = kRuntimeVersion;
   ServerSpec server;
   CpuProfile cpu;
   std::array<uint64_t, 4> seed{};
@@ -51,6 +49,17 @@ struct Stop {
   uint64_t request = 0;
   int32_t signal = 0;
   Duration timeout{};  // If the first process ends later than this, it has done so by itself.
+  bool moves = false;  // For replicas: whoever leads once the server has ended logs a Retire.
+};
+
+// Prepares for a Switch: kills every process, and admits no job until the next Start.
+struct Retire {};
+
+// The last entry that this program runs. It does nothing else in it, and leaves the digest as it
+// is. Its next checkpoint holds `program`, the files and the connections, and that program goes on.
+struct Switch {
+  ProgramId to;
+  Bytes program;
 };
 
 // Forgets cached host files, so that the server's next use fetches them again.
@@ -91,7 +100,7 @@ struct Filler {
 
 using Control = std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed,
                              VolumeRoom, MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs,
-                             OutOfMemory, Filler, Loaded>;
+                             OutOfMemory, Filler, Loaded, Retire, Switch>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.
@@ -100,6 +109,15 @@ struct Entry {
   Duration monotonic_time{};      // Stands still while the group is down.
   std::vector<Control> controls;  // Applied before `network`.
   ByteView network;               // tcp::Stack's events, for tcp::Streams.
+
+  // Null if it has no control of that kind.
+  template <class Kind>
+  const Kind* find() const {
+    for (const Control& control : controls) {
+      if (const Kind* found = std::get_if<Kind>(&control)) return found;
+    }
+    return nullptr;
+  }
 };
 
 // `entry`, with these events for its network. They are copied only if their head room is too small.

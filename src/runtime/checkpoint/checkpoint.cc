@@ -10,6 +10,7 @@
 #include "runtime/checkpoint/shared_image.h"
 #include "runtime/checkpoint/state.h"
 #include "runtime/checkpoint/state_image.h"
+#include "runtime/checkpoint/switch.h"
 #include "runtime/fs/fs.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
@@ -106,7 +107,7 @@ Checkpoints* checkpoints = nullptr;
 
 void restore_checkpoint(volume::Volume& volume, const Path& state) {
   checkpoints = new Checkpoints(volume);
-  if (volume.attachments().empty()) return;
+  if (take_over_after_switch(volume) || volume.attachments().empty()) return;
   restore_state(volume);
   check_processor();
   vitals().restores_memory ? restore_memory(volume, state) : restore_memory_for_kill(volume);

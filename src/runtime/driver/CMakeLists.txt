@@ -1,1 +1,1 @@
-add_part(runtime us_channel)
+add_part(runtime us_channel us_volume sodium)

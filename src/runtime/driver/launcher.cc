@@ -54,22 +54,14 @@ bool is_ready(const Fd& fd) {
   return poll(&asked, 1, 0) == 1;
 }
 
+std::string text_in(const std::array<char, 16>& field) {
+  return {field.data(), strnlen(field.data(), field.size())};
+}
+
 }  // namespace
 
-Program::Program(Path path)
-    : path_(std::move(path)), file_(open(path_.c_str(), O_PATH | O_CLOEXEC)) {
-  must(file_ ? access(path_.c_str(), X_OK) : -1,
-       "cannot run {}, which must be installed beside understudy", path_.string());
-}
-
-const Program& default_runtime_program() {
-  static const Program program(
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("understudy-runtime"));
-  return program;
-}
-
 Launcher::Launcher(EventLoop& loop, const Path& state, const Program& program, bool with_memory)
-    : loop_(loop) {
+    : loop_(loop), program_(program.id()) {
   channel_.vitals().restores_memory = with_memory;
   spawn(program, state);
   loop_.watch(channel_.bell_fd(), EPOLLIN | EPOLLET, [](uint32_t) {});
@@ -142,12 +134,13 @@ std::optional<Outcome> Launcher::receive() {
     outcome = Failed{Failed::Cause::kKilled,
                      fmt::format("the runtime's channel was overwritten: {}", error.what())};
   }
-  if (outcome && !std::exchange(has_spoken_, true) && channel_.vitals().release != kRelease) {
+  if (outcome && !std::exchange(has_spoken_, true) &&
+      text_in(channel_.vitals().release) != program_.release) {
     kill_all();
     const Failed* failure = std::get_if<Failed>(&*outcome);
     outcome = Failed{Failed::Cause::kUnfit,
                      fmt::format("understudy-runtime did not start, or is not of release {}{}",
-                                 UNDERSTUDY_VERSION, failure ? ": " + failure->message : "")};
+                                 program_.release, failure ? ": " + failure->message : "")};
   }
   if (Failed* failure = outcome ? std::get_if<Failed>(&*outcome) : nullptr) {
     const Vitals& vitals = channel_.vitals();
@@ -196,8 +189,7 @@ void Launcher::send_probe() const {
 Launcher::Whereabouts Launcher::whereabouts() const {
   const Vitals& vitals = channel_.vitals();
   const uint64_t address = vitals.address;
-  const auto& name = vitals.thread_name;
-  return {std::string(name.data(), strnlen(name.data(), name.size())), vitals.thread_id, address};
+  return {text_in(vitals.thread_name), vitals.thread_id, address};
 }
 
 }  // namespace understudy::runtime

@@ -14,24 +14,9 @@
 #include "base/event_loop.h"
 #include "base/files.h"
 #include "runtime/channel/channel.h"
+#include "runtime/driver/program.h"
 
 namespace understudy::runtime {
-
-// It is held open, so that installing another release changes nothing for a replica that runs.
-class Program {
- public:
-  explicit Program(Path path);
-
-  const Path& path() const { return path_; }
-  int fd() const { return file_.get(); }
-
- private:
-  Path path_;
-  Fd file_;
-};
-
-// The one that was beside the running program at the first call.
-const Program& default_runtime_program();
 
 class Launcher {
  public:
@@ -45,7 +30,7 @@ class Launcher {
   // Starts the runtime from the checkpoint in `state`. Its first outcome is Restored or Failed.
   // It dies with the calling thread, and wakes `loop` when it has something to say.
   // Without its memory, the server must be killed as the first entry opens.
-  Launcher(EventLoop& loop, const Path& state, const Program& program = default_runtime_program(),
+  Launcher(EventLoop& loop, const Path& state, const Program& program = installed_program(),
            bool with_memory = true);
   // Kills all the runtime's processes and waits until they have let go of the state folder.
   ~Launcher();
@@ -87,6 +72,7 @@ class Launcher {
   Failed describe_death() const;
 
   EventLoop& loop_;
+  ProgramId program_;
   ReplicaEnd channel_;
   pid_t pid_ = 0;
   Fd first_exited_;  // A pidfd.

@@ -12,20 +12,21 @@ namespace {
 constexpr Duration kLongestSleep = 20ms;
 
 // The runtime's heap is a huge, sparse file in memory.
-const Program& program_within_limits() {
+const Program& within_limits(const Program& program) {
   rlimit files{};
   getrlimit(RLIMIT_FSIZE, &files);
   if (files.rlim_cur != RLIM_INFINITY) {
     throw Error("the server cannot be run under RLIMIT_FSIZE: use `ulimit -f unlimited`");
   }
-  return default_runtime_program();
+  return program;
 }
 
 }  // namespace
 
-Runner::Runner(EventLoop& loop, const Path& state, Duration patience, bool with_memory)
+Runner::Runner(EventLoop& loop, const Path& state, Duration patience, bool with_memory,
+               const Program& program)
     : loop_(loop),
-      launcher_(loop, state, program_within_limits(), with_memory),
+      launcher_(loop, state, within_limits(program), with_memory),
       patience_(patience) {
   restored_ = await_outcome<Restored>().state.digest;
 }

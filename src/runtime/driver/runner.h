@@ -21,7 +21,8 @@ class Runner {
  public:
   // Waits until the runtime has restored the folder's checkpoint. A server that makes no call for
   // `patience` is taken to spin.
-  Runner(EventLoop& loop, const Path& state, Duration patience = 10s, bool with_memory = true);
+  Runner(EventLoop& loop, const Path& state, Duration patience = 10s, bool with_memory = true,
+         const Program& program = installed_program());
 
   const DigestAt& restored() const { return restored_; }
 

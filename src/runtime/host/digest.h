@@ -7,6 +7,9 @@ namespace understudy::runtime {
 
 class Digest {
  public:
+  Digest() = default;
+  explicit Digest(uint64_t value) : value_(value) {}
+
   // Cheap enough for every call. Each step is a bijection, so a difference never fades by itself.
   void add(uint64_t number) {
     value_ = (value_ ^ number) * 0x9e3779b97f4a7c15;

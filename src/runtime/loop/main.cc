@@ -133,6 +133,7 @@ void start(const Path& state) {
 int run(int count, char** arguments) {
   const std::string_view argument = count == 2 ? arguments[1] : "";
   if (argument == "--system-calls") return std::fputs(describe_calls().c_str(), stdout) < 0;
+  if (argument == "--version") return std::fputs(describe_own_release().c_str(), stdout) < 0;
   if (!argument.starts_with('/')) {
     throw Error("understudy-runtime is started by `understudy replica`, not by hand");
   }

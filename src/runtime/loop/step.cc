@@ -4,6 +4,7 @@
 #include "base/overloaded.h"
 #include "runtime/channel/entry.h"
 #include "runtime/checkpoint/checkpoint.h"
+#include "runtime/checkpoint/switch.h"
 #include "runtime/fs/fs.h"
 #include "runtime/fs/loads.h"
 #include "runtime/fs/news.h"
@@ -75,12 +76,6 @@ void report_ran() {
 }
 
 void restart(const Start& start, Duration real_time) {
-  if (start.runtime_version != kRuntimeVersion) {
-    throw LocalFailure(Failed::Cause::kUnfit,
-                       fmt::format("the server was started under version {} of the runtime, and "
-                                   "this is version {}: install the same release on all replicas",
-                                   start.runtime_version, kRuntimeVersion));
-  }
   end_server();
   kernel.exit_status.reset();
   const bool beside_jobs = carry_jobs_over(start);
@@ -92,6 +87,11 @@ void restart(const Start& start, Duration real_time) {
   host.notices.forget();
   fs::start(beside_jobs);
   start_server(start);
+}
+
+void retire() {
+  end_server();
+  kill_jobs("the group is moving to another runtime", true);
 }
 
 void take_answer(const HostAnswer& answer) {
@@ -123,12 +123,14 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const LoggedDigest&) {},
                  [](const Kill&) {},
                  [](const Filler&) {},
+                 [](const Retire&) { retire(); },
+                 [](const Switch&) {},
              },
              control);
 }
 
 // Otherwise a replica that is behind would wait for each read in turn, and fall further behind.
-void start_loads_of(const Command& command) {
+void start_loads_of(const Command& command) try {
   const Run* run = std::get_if<Run>(&command);
   if (!run || run->payload.empty()) return;
   for (const Control& control : decode<Entry>(run->payload).controls) {
@@ -136,13 +138,19 @@ void start_loads_of(const Command& command) {
     if (!loaded) continue;
     for (const volume::Portion& portion : loaded->portions) fs::loads().will_be_logged(portion);
   }
+} catch (const DecodeError&) {
+  // It is reported in its turn.
 }
 
-void open_entry(const Run& run) {
+void open_entry(const Run& run) try {
   const Entry entry = run.payload.empty() ? Entry{} : decode<Entry>(run.payload);
   host.entry = run.index;
   entry_is_open = true;
   host.clocks.advance_to(entry.real_time, entry.monotonic_time);
+  if (const Switch* next = entry.find<Switch>()) {
+    send_outcome(describe_server());
+    hand_over(*next);
+  }
   begin_kills(run.kills);
   for (const Control& control : entry.controls) apply_control(control, entry.real_time);
   host.granted_memory =
@@ -151,6 +159,10 @@ void open_entry(const Run& run) {
   expire_deadlines();
   expire_timer_files();
   kill_server_if_due();
+} catch (const DecodeError& error) {
+  throw LocalFailure(
+      Failed::Cause::kUnfit,
+      fmt::format("the runtime cannot decode log entry {}: {}", run.index, error.what()));
 }
 
 }  // namespace

@@ -1,0 +1,103 @@
+"""A server keeps the runtime program that it started under, until a restart moves its group."""
+
+import hashlib
+import shutil
+import subprocess
+
+import pytest
+from evaluator import EVALUATOR, evaluate
+from harness.lab import UNDERSTUDY, wait_for
+from operating import fetch, wait_protected
+
+RUNTIME = UNDERSTUDY.with_name("understudy-runtime")
+
+
+def hash_beside(program):
+    content = program.with_name(RUNTIME.name).read_bytes()
+    return hashlib.blake2b(content, digest_size=32).hexdigest()
+
+
+@pytest.fixture
+def other_build(tmp_path):
+    """This release, with a runtime that has another hash."""
+    with open(shutil.copy(RUNTIME, tmp_path), "ab") as runtime:
+        runtime.write(b"another build")
+    shutil.copy(UNDERSTUDY, tmp_path)
+    return tmp_path / UNDERSTUDY.name
+
+
+def install(lab, program, names="abc"):
+    for name in names:
+        lab.stop(name)
+        lab.start(name, program=program)
+        wait_protected(lab)
+
+
+def wait_until_all_run(lab, program):
+    def hashes():
+        return [(each.get("runtime") or {}).get("hash") for each in lab.group()["replicas"]]
+
+    wait_for(lambda: hashes() == [hash_beside(program)] * 3, "one runtime on all three", 60)
+
+
+def test_a_machine_that_lacks_the_runtime_gets_it_from_a_peer(start_lab, other_build):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=60) as connection:
+        evaluate(connection, "(secret := 42)")
+        for name in "abc":
+            lab.stop(name)
+            lab.wipe(name)
+            lab.start(name, program=other_build)
+            wait_protected(lab)
+        assert evaluate(connection, "secret") == "42"
+    wait_until_all_run(lab, UNDERSTUDY)
+    note = f"({hash_beside(other_build):.8}) waits for the next `understudy restart`"
+    wait_for(lambda: note in lab.understudy("status", check=False).stdout, "the note")
+    metrics = fetch(lab, "a", "/metrics")[1]
+    assert f'hash="{hash_beside(UNDERSTUDY)}"}} 1' in metrics
+    assert any(line.startswith("understudy_runtime_waiting{") and line.endswith(" 1")
+               for line in metrics.splitlines())
+
+
+def test_a_restart_moves_the_group_once_every_replica_has_the_runtime(start_lab, data, other_build):
+    lab = start_lab(EVALUATOR, data=data)
+    install(lab, other_build, "ab")
+    assert "moved" not in lab.understudy("restart").stdout
+    wait_until_all_run(lab, UNDERSTUDY)
+
+    install(lab, other_build, "c")
+    job = lab.spawn(UNDERSTUDY, "exec", "--config", lab.config, "--", "sh", "-c", "echo; sleep 999",
+                    on="router", stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+    job.stdout.readline()
+    with lab.connect(7000, timeout=60) as connection:
+        evaluate(connection, "open('kept', 'w').write('yes'), open('/tmp/kept', 'w').write('too')")
+        # The client takes the last of this only from the next runtime.
+        connection.sendall(b"client.sendall(b'x' * 180_000), open('sent', 'w').close()\n")
+        connection.shutdown(1)
+        with lab.connect(7000, timeout=60) as later:
+            assert evaluate(later, "os.path.exists('sent')") == "True"
+        assert "has moved from runtime" in lab.understudy("restart").stdout
+        assert connection.makefile().read() == "x" * 180_000 + "(None, None)\n"
+    assert job.wait(60) != 0
+    wait_until_all_run(lab, other_build)
+
+    lab.crash("a", "b", "c")
+    lab.start("a", "b", "c", program=UNDERSTUDY)
+    wait_protected(lab)
+    wait_until_all_run(lab, other_build)
+    with lab.connect(7000, timeout=60) as connection:
+        assert evaluate(connection, "open('kept').read() + open('/tmp/kept').read()") == "yestoo"
+
+
+def test_a_disk_from_before_the_move_replays_across_it(start_lab, data, other_build):
+    lab = start_lab(EVALUATOR, data=data)
+    install(lab, other_build)
+    late = lab.stop("backup")[0]
+    assert "has moved from runtime" in lab.understudy("restart").stdout
+    with lab.connect(7000, timeout=60) as connection:
+        evaluate(connection, "(secret := 42)")
+        lab.start(late, program=UNDERSTUDY)
+        wait_protected(lab)
+        lab.understudy("switchover", "--to", late)
+        assert evaluate(connection, "secret") == "42"
+    wait_until_all_run(lab, other_build)

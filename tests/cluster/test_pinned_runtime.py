@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
-from operating import fetch, wait_protected
+from operating import editing, fetch, wait_protected
 
 RUNTIME = UNDERSTUDY.with_name("understudy-runtime")
 
@@ -42,6 +42,8 @@ def wait_until_all_run(lab, program):
 
 def test_a_machine_that_lacks_the_runtime_gets_it_from_a_peer(start_lab, other_build):
     lab = start_lab(EVALUATOR)
+    with editing(lab) as config:
+        config["group"][0]["replicas"][0]["metrics"] = 9740
     with lab.connect(7000, timeout=60) as connection:
         evaluate(connection, "(secret := 42)")
         for name in "abc":

@@ -604,13 +604,16 @@ Streams Streams::without_server(Reader description) {
   Streams streams;
   State& state = *streams.state_;
   description(state.commons);
-  for (const auto& [port, was] : Commons(state.commons).ports)
-    state.set_port_state(port, PortState::kClosed);
+  const Commons left = state.commons;
+  for (const auto& [port, was] : left.ports) state.set_port_state(port, PortState::kClosed);
+  for (const auto& [flow, dial] : left.dials) streams.hang_up(flow);
+  for (const Flow& flow : left.datagrams.flows) streams.forget_peers(flow.local);
   while (!description.empty()) {
     auto record = description.read<Record>();
     Stream& stream = *(state.streams[record.id] = std::make_unique<Stream>());
     stream.input = StreamBuffer(record.input.next());
     state.output_held += record.output.span();
+    if (record.outbound) state.outbound.insert(record.handshake.flow());
     stream.record = std::move(record);
     if (stream.record.established && !stream.record.released) state.release(stream, true);
   }

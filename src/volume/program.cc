@@ -31,8 +31,11 @@ Bytes read_program(const Folder& folder) {
 }
 
 void commit_program(const Folder& folder, ByteView program, Bytes note) {
-  Stores stores(folder, Access::kWrite);
   Manifest manifest = require_manifest(folder);
+  if (manifest.checkpoint.note == note && std::ranges::equal(read_program(folder), program)) {
+    return refresh_manifest(folder);
+  }
+  Stores stores(folder, Access::kWrite);
   stores.load(manifest);
   write_program(stores[kFiles], program);
   manifest.checkpoint.note = std::move(note);

@@ -14,6 +14,7 @@ void write_program(Store& files, ByteView program);
 // Of the committed checkpoint. It is empty if that has none.
 Bytes read_program(const Folder& folder);
 // Commits the checkpoint again with that program and note. No runtime may be using the folder.
+// Repeating it changes nothing.
 void commit_program(const Folder& folder, ByteView program, Bytes note);
 
 }  // namespace understudy::volume

@@ -48,6 +48,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [sockets](sockets.md) | Why are sockets, pipes and epoll served inside? |
 | [channel](channel.md) | Should the runtime spin or sleep between entries? |
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |
+| [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
 | [checkpoint-timing](checkpoint-timing.md) | Who cuts a checkpoint when, so that clients do not notice? |
 | [memory-after-bursts](memory-after-bursts.md) | How does memory come back after a stall, and what does its limit count? |
 | [volume](volume.md) | How are the server's files stored? |

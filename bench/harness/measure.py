@@ -41,6 +41,7 @@ class Bench:
     show_threads: bool = False
     show_stages: bool = False
     scale: float = 1
+    long_seconds: float = 300
     in_memory: bool = False
 
     @contextmanager

@@ -14,6 +14,8 @@ struct Checkpoint {
   Bytes program;  // A model program is the name of its release.
 
   Index index() const { return note.base.position.index; }
+  // The least that real files could tell apart.
+  uint64_t files_hash() const { return index(); }
 };
 
 class ModelRuntime {
@@ -68,10 +70,10 @@ class ModelRuntime {
  private:
   void run(const runtime::Run& run);
   void cut(const runtime::CutCheckpoint& cut);
-  void commit();
   Duration draw_end_of_load(Duration start);
   void load(const volume::Portion& portion, Duration start);
   void await_loads(const runtime::Run& run);
+  void commit(const Bytes& image);
   void spin(const Spinning& spinning);
   void die(const Poisoned& poisoned);
   void take_replica_down(const Poisoned& poisoned);

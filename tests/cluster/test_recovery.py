@@ -81,7 +81,7 @@ def test_a_long_absence_moves_only_what_changed(start_lab, server):
 
 
 @pytest.mark.timed
-def test_a_primary_puts_its_cut_off_and_a_returning_backup_skips_its_long_log(start_lab, data):
+def test_a_primary_cuts_no_memory_and_a_returning_backup_skips_its_long_log(start_lab, data):
     if shutil.disk_usage(data).free < 10 * 2**30:
         pytest.skip("the log borrows only from a disk with room to spare")
     server = diod(data)
@@ -94,7 +94,8 @@ def test_a_primary_puts_its_cut_off_and_a_returning_backup_skips_its_long_log(st
         # More than the default `log_size`, in rows that are 0.2 s apart.
         wait_for(lambda: sum(row["upload_mb_per_second"] for row in load.rows[absence:]) / 5 > 1100,
                  "a long log", timeout=45)
-        assert replica(lab, primary)["checkpoint"]["count"] == 0
+        made = replica(lab, primary)["checkpoint"]
+        assert made["count"] == made["borrowed"]
         load.finish().check(max_pause_ms=float("inf"))
     rejoin(lab, victim)
     assert len(copies_made_by(lab, victim)) > copies

@@ -5,85 +5,36 @@
 namespace understudy::replica {
 namespace {
 
+using enum CheckpointSchedule::Need;
+
 constexpr Instant kStart = Instant() + 1h;
 
-class Schedule : public testing::Test {
- protected:
-  Schedule() { schedule_.restart(kGiB, 0, kStart); }
-
-  void write_checkpoint(Index index, Duration takes) {
-    schedule_.cut({.base = {.position = {1, index}}}, 0, kStart);
-    schedule_.written({index}, kStart + takes);
-  }
-
-  CheckpointSchedule schedule_;
-};
-
-TEST_F(Schedule, CommitsOnlyWhatALoggedDigestConfirms) {
-  write_checkpoint(50, 1ms);
-  EXPECT_FALSE(schedule_.commit_is_due(10, 49, false));
-  EXPECT_TRUE(schedule_.commit_is_due(10, 50, false));
+TEST(Schedule, ALeaderIsDueLongBeforeAnyLogIsFull) {
+  CheckpointSchedule schedule(kStart, 0s);
+  EXPECT_EQ(schedule.need(kGiB / 8 - 1, kGiB, kStart), kNone);
+  EXPECT_EQ(schedule.need(kGiB / 8, kGiB, kStart), kDue);
+  EXPECT_EQ(schedule.need(kGiB / 2, kGiB, kStart), kDue);
+  EXPECT_EQ(schedule.need(kGiB / 4 * 3, kGiB, kStart), kOverdue);
 }
 
-TEST_F(Schedule, APeerThatIsCopyingDelaysACommitOnlyWhileTheLogHasRoom) {
-  write_checkpoint(50, 1ms);
-  EXPECT_FALSE(schedule_.commit_is_due(10, 50, true));
-  schedule_.count_entry(kGiB / 2);
-  EXPECT_TRUE(schedule_.commit_is_due(10, 50, true));
+TEST(Schedule, LightTrafficBringsACheckpointInTime) {
+  CheckpointSchedule schedule(kStart, 0s);
+  EXPECT_EQ(schedule.need(2 * kMiB, kGiB, kStart + 19s), kNone);
+  EXPECT_EQ(schedule.need(2 * kMiB, kGiB, kStart + 20s), kDue);
+  EXPECT_EQ(schedule.need(2 * kMiB, kGiB, kStart + 60s), kOverdue);
 }
 
-TEST_F(Schedule, APeerThatIsCopyingDoesNotDelayACommitThatSomeoneWants) {
-  write_checkpoint(50, 1ms);
-  schedule_.wanted_at(40);
-  EXPECT_TRUE(schedule_.commit_is_due(10, 50, true));
+TEST(Schedule, ABurstAfterAnIdleHourLeavesTimeToBorrow) {
+  CheckpointSchedule schedule(kStart, 0s);
+  EXPECT_EQ(schedule.need(kMiB, kGiB, kStart + 1h), kNone);
+  EXPECT_EQ(schedule.need(100 * kMiB, kGiB, kStart + 1h), kDue);
 }
 
-TEST_F(Schedule, RestsAfterASlowCheckpointUnlessTheLogIsFull) {
-  write_checkpoint(50, 2s);
-  schedule_.commit();
-  schedule_.committed(kStart + 2s);
-  schedule_.count_entry(kGiB / 4);
-  EXPECT_FALSE(schedule_.cut_is_due(50, 60, false, kStart + 3s));
-  EXPECT_TRUE(schedule_.cut_is_due(50, 60, false, kStart + 10s));
-  schedule_.count_entry(kGiB / 2);
-  EXPECT_TRUE(schedule_.cut_is_due(50, 60, false, kStart + 3s));
-}
-
-TEST_F(Schedule, AReplicaThatIsAwaitedCutsOnlyWhenItsLogIsFull) {
-  schedule_.count_entry(kGiB / 4);
-  EXPECT_TRUE(schedule_.cut_is_due(50, 60, false, kStart));
-  EXPECT_FALSE(schedule_.cut_is_due(50, 60, true, kStart));
-  schedule_.count_entry(kGiB / 2);
-  EXPECT_TRUE(schedule_.cut_is_due(50, 60, true, kStart));
-}
-
-TEST_F(Schedule, SpareRoomPutsACutOffUntilItIsUsedOrGoneOrAMinuteHasPassed) {
-  schedule_.set_spare_room(8 * kGiB);
-  schedule_.count_entry(8 * kGiB);
-  EXPECT_FALSE(schedule_.cut_is_due(50, 60, true, kStart + 59s));
-  EXPECT_TRUE(schedule_.cut_is_due(50, 60, true, kStart + 60s));
-  EXPECT_TRUE(schedule_.cut_is_due(50, 60, false, kStart));
-  schedule_.set_spare_room(4 * kGiB);
-  EXPECT_TRUE(schedule_.cut_is_due(50, 60, true, kStart));
-}
-
-TEST_F(Schedule, ReplicasThatStartedTogetherDoNotCutTogetherByTheClock) {
-  CheckpointSchedule other;
-  other.restart(kGiB, 0x9e3779b97f4a7c15, kStart);
-  for (CheckpointSchedule* each : {&schedule_, &other}) each->count_entry(4 * kMiB);
-  Instant now = kStart;
-  while (!other.cut_is_due(50, 60, true, now)) now += 100ms;
-  EXPECT_FALSE(schedule_.cut_is_due(50, 60, true, now));
-  schedule_.set_peer_is_cutting(true);
-  EXPECT_FALSE(schedule_.cut_is_due(50, 60, true, kStart + 89s));
-  EXPECT_TRUE(schedule_.cut_is_due(50, 60, true, kStart + 90s));
-}
-
-TEST_F(Schedule, CutsForAPeerOnceItHasRunFarEnough) {
-  schedule_.wanted_at(70);
-  EXPECT_FALSE(schedule_.cut_is_due(50, 69, false, kStart));
-  EXPECT_TRUE(schedule_.cut_is_due(50, 70, false, kStart));
-  EXPECT_FALSE(schedule_.cut_is_due(70, 80, false, kStart));
+TEST(Schedule, RestsAfterASlowCheckpointUnlessTheLogGrows) {
+  CheckpointSchedule schedule(kStart, 30s);
+  EXPECT_EQ(schedule.need(100 * kMiB, kGiB, kStart + 59s), kNone);
+  EXPECT_EQ(schedule.need(200 * kMiB, kGiB, kStart + 59s), kDue);
+  EXPECT_EQ(schedule.need(200 * kMiB, kGiB, kStart + 170s), kDue);
 }
 
 }  // namespace

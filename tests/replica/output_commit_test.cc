@@ -189,6 +189,18 @@ TEST_F(OutputGateTest, WithoutABackupsDigestOutputWaitsForTheCommitOfALoggedOne)
   EXPECT_EQ(released(), index);
 }
 
+TEST_F(OutputGateTest, OutputDoesNotWaitForABackupThatIsCuttingOrLate) {
+  copy_of(backup(1)).is_stopped = copy_of(backup(2)).is_stopped = true;
+  propose();
+  const auto waits_for = [&](const Condition& peer) {
+    leader().peers.heard(backup(1).slot(), peer, now);
+    return gate->vouch_at(now) > now;
+  };
+  EXPECT_TRUE(waits_for({.health = {.sound = true}}));
+  EXPECT_FALSE(waits_for({.health = {.sound = true, .checkpoints = {.cutting = 1}}}));
+  EXPECT_FALSE(waits_for({.health = {.sound = true}, .load = {.lag = 20ms}}));
+}
+
 TEST_F(OutputGateTest, AnExitWaitsForAPeerThatWantsACheckpointOnlyAsAShortcut) {
   b.is_stopped = c.is_stopped = true;
   const Index index = propose();

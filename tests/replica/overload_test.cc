@@ -71,7 +71,7 @@ struct Race {
 
 TEST(Headroom, ABackupCatchesUpWithAServerThatIsNeverIdle) {
   Race race{.backup_lag = 5s};
-  race.run(21s, 0ms);
+  race.run(24s, 0ms);
   EXPECT_LE(race.backup_lag, 25ms);
   race.run(60s, 0ms);
   EXPECT_LE(race.rested, 5100ms);
@@ -88,6 +88,13 @@ TEST(Headroom, AServerWithTimeToSpareNeverRests) {
   Race race{.backup_lag = 1h};
   race.run(10s, 400us);
   EXPECT_EQ(race.rested, 0ms);
+}
+
+TEST(Headroom, ABusyServerDoesNotRestForABackupThatGainsByItself) {
+  Race race{.backup_lag = 3s};
+  race.run(40s, 100us);
+  EXPECT_EQ(race.rested, 0ms);
+  EXPECT_LE(race.backup_lag, 25ms);
 }
 
 TEST(Headroom, ASlowerBackupCatchesUpUnderOverload) {

@@ -147,14 +147,37 @@ TEST_F(TransferPolicyTest, MendsOnlyAfterWaitingForAnOffer) {
   EXPECT_TRUE(policy.should_mend(true, now));
 }
 
-TEST_F(BackupChoice, OnlyTheBackupWithTheOlderCheckpointPausesAndOnlyIfBothAreInStep) {
-  hear_peers();
-  EXPECT_TRUE(may_pause(own.view(), 9, 0ms, now));
-  EXPECT_FALSE(may_pause(own.view(), 11, 0ms, now));
-  EXPECT_FALSE(may_pause(own.view(), 9, kInStep, now));
-  of_other.load.lag = kInStep;
-  hear_peers();
-  EXPECT_FALSE(may_pause(own.view(), 9, 0ms, now));
+TEST_F(TransferPolicyTest, ALongRestoreIsNotThrownAwayWhileTheDiskHasRoomForItsLog) {
+  copy.lag = 1s;
+  copy.log_room = 4 * own.settings.log_size;
+  copy.is_restoring = true;
+  wish();
+  run_for(10s);
+  of_other.catch_up.run.bytes = 2 * own.settings.log_size;
+  EXPECT_FALSE(wish());
+  copy.is_restoring = false;
+  copy.lag = 11s;
+  EXPECT_FALSE(wish());
+  of_other.catch_up.run.bytes = 3 * own.settings.log_size;
+  EXPECT_TRUE(wish());
+}
+
+TEST_F(BackupChoice, TheImageComesFromTheFitBackupWithTheOlderCheckpoint) {
+  const auto maker = [&](std::optional<Slot> failed = {}) {
+    leader().peers.heard(own.slot(), current(), now);
+    leader().peers.heard(other, of_other, now);
+    return image_maker(leader().view(), 0ms, failed, now);
+  };
+  of_other.health.checkpoints.latest = 11;
+  EXPECT_EQ(maker(), own.slot());
+  of_other.health.checkpoints.latest = 9;
+  EXPECT_EQ(maker(), other);
+  EXPECT_EQ(maker(other), own.slot());
+  of_other.load.lag = kReadyLag;
+  EXPECT_EQ(maker(), own.slot());
+  of_other.load.lag = 0ms;
+  of_other.health.last_divergence = 5;
+  EXPECT_EQ(maker(own.slot()), own.slot());
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ def undisturbed(bench: Bench, measure: str, traffic: dict[str, Any],
             after = lab.group()
             rows = [row for row in load.rows if row["time"] > start]
             result = load.finish().check(max_pause_ms=float("inf"))
-    worst = sorted(rows, key=lambda row: -row["pause_ms"])[:6]
+    worst = sorted(rows, key=lambda row: -float(row["pause_ms"]))[:6]
     print("longest pauses:", ", ".join(f"{row['pause_ms']:.0f} ms at {row['time'] - start:.1f} s"
                                        for row in worst), file=sys.stderr)
     made = next(each["checkpoint"] for each in after["replicas"]

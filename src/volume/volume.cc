@@ -200,6 +200,10 @@ const Bytes& Volume::note() const {
   return state_->opened.note;
 }
 
+uint64_t Volume::seed() const {
+  return state_->opened.seed;
+}
+
 std::vector<AttachmentId> Volume::attachments() const {
   std::vector<AttachmentId> ids;
   for (const auto& [id, size] : state_->opened.attachment_sizes) ids.push_back(id);
@@ -221,6 +225,19 @@ std::vector<Extent> Volume::attachment_extents(AttachmentId id) {
 void Volume::read_attachment(AttachmentId id, uint64_t offset, MutableBytes into) {
   INVARIANT(state_->cuts == 0);
   state_->stores[kAttachments].read(id, offset, into);
+}
+
+Pointer Volume::find_attached(AttachmentId id, uint64_t offset) {
+  INVARIANT(state_->cuts == 0);
+  Pointer block;
+  state_->stores[kAttachments].tree().find_run(id, offset / kBlockSize, {&block, 1});
+  return block;
+}
+
+void Volume::read_attached(const Pointer& block, MutableBytes into) {
+  BlockFile& file = state_->stores[kAttachments].file();
+  file.read(block.address, into);
+  if (!is_sound(into, block, state_->opened.seed)) file.fail(block.address);
 }
 
 Bytes Volume::read_attachment(AttachmentId id) {

@@ -68,10 +68,15 @@ class Volume {
   // The checkpoint that was opened. Its attachments can be read until the first cut.
   Index index() const;
   const Bytes& note() const;
+  uint64_t seed() const;  // For hashes. All replicas have the same, and no client knows it.
   std::vector<AttachmentId> attachments() const;  // None in the checkpoint that `init` makes.
   std::vector<Extent> attachment_extents(AttachmentId id);  // What was attached, merged.
   void read_attachment(AttachmentId id, uint64_t offset, MutableBytes into);  // Gaps are zeros.
   Bytes read_attachment(AttachmentId id);  // All of one that has no gaps.
+  // The same in two steps, for one block. A gap has no address. Any threads may read side by side,
+  // and the disk is quickest in the order of the addresses.
+  Pointer find_attached(AttachmentId id, uint64_t offset);
+  void read_attached(const Pointer& block, MutableBytes into);
 
   // Freezes the files, without I/O. The previous draft must have been written; if it was not
   // committed, it never can be.

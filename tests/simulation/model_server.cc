@@ -28,6 +28,8 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
   kills_ = kills;
   poisons_ = &poisons;
   writes_.clear();
+  ++turn_;
+  turn_bytes_ = {0};
   if (entry.find<runtime::Switch>()) {
     digest_.index = index;
     describe(ran);
@@ -39,6 +41,11 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
   for (const auto& change : changes.streams) serve(change.id);
   while (const auto id = alive_ ? streams_.accept(kServerEndpoint.port) : std::nullopt) {
     accept(*id, ran);
+  }
+  while (const tcp::Streams::Changes* revealed = streams_.begin_turn(turn_ + 1)) {
+    ++turn_;
+    turn_bytes_.push_back(0);
+    for (const auto& change : revealed->streams) serve(change.id);
   }
   if (std::exchange(doomed_, false) && alive_) {
     ran.exit_status = SIGSEGV;
@@ -86,6 +93,7 @@ void ModelServer::apply(const runtime::Control& control, runtime::Ran& ran) {
                    end();
                  },
                  [&](const runtime::ToJob& message) { run_job(message, ran); },
+                 [&](const tcp::Round& round) { streams_.begin_round(round); },
                  [](const auto&) {},
              },
              control);
@@ -210,12 +218,14 @@ void ModelServer::reply(tcp::StreamId id, Session& session, ByteView request) {
   if (answer.empty()) return;
   writes_.push_back({session.client_port, session.written});
   session.written += answer.size();
+  turn_bytes_.back() += std::ssize(request) + std::ssize(answer);
   streams_.write(id, answer);
 }
 
 void ModelServer::describe(runtime::Ran& ran) const {
   ran.digest = digest_;
-  ran.runnable = busy_ > 0;
+  ran.runnable = busy_ > 0 || streams_.awaits_round();
+  ran.last_turn = turn_;
   ran.server_alive = alive_;
   if (alive_) ran.next_timer = next_timer_;
 }

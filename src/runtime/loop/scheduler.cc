@@ -13,7 +13,6 @@
 #include "runtime/loop/rounds.h"
 #include "runtime/loop/step.h"
 #include "runtime/memory/patch.h"
-#include "runtime/memory/use_meter.h"
 #include "runtime/process/jobs.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/signal_delivery.h"
@@ -117,7 +116,6 @@ void switch_to(Thread* thread) {
   if (!thread) return;
   const uint64_t round = run_queue.rounds.number;
   if (std::exchange(thread->round, round) != round) thread->work = 0;
-  tell_use_meter_of_new_processes();
   if (&carrier_for(thread) == &Carrier::self()) blame.note_running(thread->process->pid);
 }
 

@@ -89,8 +89,8 @@ def row(bench: Bench, measure: str, target: str, is_met: Callable[[Seen], bool],
 def greedy_client(bench: Bench) -> Iterator[Line]:
     @contextmanager
     def sorter(lab: Lab, _: Server) -> Iterator[Callable[[], str]]:
-        yield lambda: lab.run(sys.executable, "-c", SORTING_CLIENT, bench.seconds,
-                              timeout=bench.seconds + 120).stdout.strip()
+        yield lambda: str(lab.run(sys.executable, "-c", SORTING_CLIENT, bench.seconds,
+                                  timeout=bench.seconds + 120).stdout).strip()
 
     return row(bench, "1,000 light Redis clients beside a greedy one", "p99 15 ms, worst 150",
                lambda seen: seen.p99 <= 15 and seen.worst <= 150, redis, sorter,

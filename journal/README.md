@@ -48,6 +48,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [process-model](process-model.md) | How do threads and processes run in one order everywhere? |
 | [sockets](sockets.md) | Why are sockets, pipes and epoll served inside? |
 | [channel](channel.md) | Should the runtime spin or sleep between entries? |
+| [many-processes](many-processes.md) | How does a server with thousands of processes fit, and why on one core? |
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |
 | [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
 | [checkpoint-timing](checkpoint-timing.md) | Who cuts a checkpoint when, so that clients do not notice? |

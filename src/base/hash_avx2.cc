@@ -8,4 +8,8 @@ uint64_t hash_with_avx2(const void* bytes, size_t size, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes, size, seed);
 }
 
+XXH128_hash_t wide_hash_with_avx2(const void* bytes, size_t size, uint64_t seed) {
+  return XXH3_128bits_withSeed(bytes, size, seed);
+}
+
 }  // namespace understudy

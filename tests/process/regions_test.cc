@@ -62,8 +62,7 @@ TEST(Regions, AgreeWithAPageByPageModelAlsoAfterLoading) {
     std::fill(pages.begin(), pages.end(), protection);
     expect_same(regions, model);
     Regions loaded;
-    const Bytes stored = encode(regions);
-    Reader{stored}(loaded);
+    loaded.load(regions.snapshot()->encoded);
     expect_same(loaded, model);
   }
 }

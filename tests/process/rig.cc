@@ -78,6 +78,14 @@ std::optional<Outcome> Rig::receive(Duration patience) {
 
 Ran Rig::run(std::vector<Control> controls) {
   send(std::move(controls));
+  return await_ran();
+}
+
+void Rig::follow(const Rig& leader) {
+  for (log_ = leader.log_; !has_caught_up(); await_ran()) resend();
+}
+
+Ran Rig::await_ran() {
   Outcome outcome = receive().value();
   if (std::holds_alternative<CheckpointWritten>(outcome)) {
     written_ = true;

@@ -27,6 +27,8 @@ class Rig {
   void send(std::vector<Control> controls = {});
   // Sends the next entry of the log again.
   void resend();
+  // Runs the rest of a log that begins with its own.
+  void follow(const Rig& leader);
   bool has_caught_up() const { return next_ == log_.size(); }
 
   // Nothing if the runtime has been silent for that long.
@@ -58,6 +60,8 @@ class Rig {
   Loaded loaded;  // All that the runtime has reported.
 
  private:
+  Ran await_ran();
+
   const TemporaryFolder state_;
   EventLoop loop_;
   std::unique_ptr<Launcher> launcher_;

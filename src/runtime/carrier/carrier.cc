@@ -136,13 +136,13 @@ void Carrier::run_errand() {
   wake_waiters(errand_state_);
 }
 
-void Carrier::hurry_errand() {
+void Carrier::await_errand() {
   if (errand_state_ == kErrandLeft) post(kHurry);
+  while (errand_state_ == kErrandLeft) wait_while_equal(errand_state_, kErrandLeft);
 }
 
 void Carrier::finish_errand() {
-  hurry_errand();
-  while (errand_state_ == kErrandLeft) wait_while_equal(errand_state_, kErrandLeft);
+  await_errand();
   errand_state_ = kNoErrand;
 }
 
@@ -150,6 +150,7 @@ void Carrier::hand_over() {
   // Once the turn has gone, another carrier may retire this one, and will then post to it.
   const bool retired = self_->retired_;
   vitals().host_pid.store(pid_, std::memory_order_relaxed);
+  last_turn_ = self_->last_turn_ + 1;
   bring_to_this_core(pid_);
   post(kTurn);
   if (retired) self_->end();

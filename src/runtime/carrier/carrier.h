@@ -59,8 +59,9 @@ class Carrier {
   // it now. Any thread must later call finish_errand(), which hurries it if need be. The carrier
   // stays valid until then.
   void leave_errand(std::function<void()> errand);
-  void hurry_errand();
   void finish_errand();
+  // Hurries it and waits likewise, but does not count as that call.
+  void await_errand();
 
   // Gives this carrier the turn, and returns when the caller next has it.
   void hand_over();
@@ -69,6 +70,8 @@ class Carrier {
   [[noreturn]] static void exit_after_storing(FutexWord& word, uint32_t value);
 
   bool is_retired() const { return retired_; }
+  // It is larger for a carrier that had the turn more lately.
+  uint64_t last_turn() const { return last_turn_; }
   pid_t pid() const { return pid_; }
 
   AddressSpace* space = nullptr;
@@ -95,6 +98,7 @@ class Carrier {
   static Carrier* supervisor_;
 
   pid_t pid_ = 0;
+  uint64_t last_turn_ = 0;
   bool retired_ = false;
   FutexWord mail_ = kNone;
   FutexWord job_running_ = 0;

@@ -16,6 +16,10 @@ constexpr uint64_t kSwapped = uint64_t{1} << 62;
 constexpr uint64_t kOfFile = uint64_t{1} << 61;
 constexpr uint64_t kUnshared = uint64_t{1} << 56;
 
+bool is_unshared(uint64_t entry) {
+  return (entry & (kPresent | kOfFile | kUnshared)) == (kPresent | kUnshared);
+}
+
 }  // namespace
 
 PageMap::PageMap(AddressSet also_own)
@@ -30,27 +34,27 @@ bool PageMap::read(AddressRange range, Entries& entries) const {
 size_t PageMap::count_unshared(Address huge_page) const {
   Entries entries{};
   if (!read({huge_page, huge_page + kHugePageSize}, entries)) return 0;
-  return std::ranges::count_if(entries, [](uint64_t entry) {
-    return (entry & (kPresent | kOfFile | kUnshared)) == (kPresent | kUnshared);
-  });
+  return std::ranges::count_if(entries, is_unshared);
 }
 
-PageMap::Pages PageMap::own_pages(AddressRange range) const {
+PageMap::Census PageMap::census(AddressRange range) const {
   Entries entries{};
   const size_t count = range.size() / kPageSize;
   INVARIANT(count <= entries.size());
   if (!read(range, entries)) fail_to_read_memory();
   Pages own;
+  size_t unshared = 0;
   for (size_t page = 0; page < count; ++page) {
     if ((entries[page] & (kPresent | kSwapped)) && !(entries[page] & kOfFile)) own.set(page);
+    unshared += is_unshared(entries[page]) ? 1 : 0;
   }
-  if (also_own_.empty()) return own;
+  if (also_own_.empty()) return {own, unshared};
   for (const auto& run : also_own_& interval_of(range)) {
     for (Address at = run.lower(); at < run.upper(); at += kPageSize) {
       own.set((at - range.start) / kPageSize);
     }
   }
-  return own;
+  return {own, unshared};
 }
 
 void fail_to_read_memory() {

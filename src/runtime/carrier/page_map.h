@@ -14,12 +14,18 @@ class PageMap {
  public:
   using Pages = std::bitset<kHugePageSize / kPageSize>;
 
+  struct Census {
+    Pages own;
+    size_t unshared = 0;  // As count_unshared() has it.
+  };
+
   // Those pages count as its own wherever they are.
   explicit PageMap(AddressSet also_own = {});
 
   // The range lies within one huge page, and the first bit stands for its start. Throws if the
   // process has ended.
-  Pages own_pages(AddressRange range) const;
+  Census census(AddressRange range) const;
+  Pages own_pages(AddressRange range) const { return census(range).own; }
   // How many pages of a huge page take memory for this process alone. One that was only read takes
   // none. It neither throws nor sets errno.
   size_t count_unshared(Address huge_page) const;

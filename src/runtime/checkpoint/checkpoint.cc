@@ -1,11 +1,10 @@
 #include "runtime/checkpoint/checkpoint.h"
 
 #include <condition_variable>
-#include <list>
 #include <mutex>
 
 #include "base/worker.h"
-#include "runtime/checkpoint/memory_image.h"
+#include "runtime/checkpoint/image_set.h"
 #include "runtime/checkpoint/memory_restore.h"
 #include "runtime/checkpoint/shared_image.h"
 #include "runtime/checkpoint/state.h"
@@ -13,7 +12,6 @@
 #include "runtime/checkpoint/switch.h"
 #include "runtime/fs/fs.h"
 #include "runtime/host/failure.h"
-#include "runtime/host/host.h"
 #include "runtime/host/replica.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/memory/use_meter.h"
@@ -22,27 +20,18 @@
 namespace understudy::runtime {
 namespace {
 
-// Those are the largest, and as many as the host has descriptors for. Returns their number.
-size_t put_favoured_first(std::vector<AddressSpace*>& spaces) {
-  const size_t count = std::min(spaces.size(), host.limits.processes / kProcessesPerFavoured + 1);
-  std::ranges::nth_element(spaces, spaces.begin() + static_cast<ptrdiff_t>(count), std::greater(),
-                           [](const AddressSpace* space) { return space->regions().data_bytes(); });
-  return count;
-}
-
 class Checkpoints {
  public:
-  explicit Checkpoints(volume::Volume& volume) : volume_(volume) {}
+  Checkpoints(volume::Volume& volume, const Path& state) : volume_(volume) {
+    if (!exists(state / kFullImagesMarker)) pool_seed_ = volume.seed();
+  }
 
-  // The supervisor's threads encode the state while this carrier forks.
+  // The supervisor's threads encode the state while this carrier captures its memory.
   void cut(Index index, Bytes note, bool rewrite_memory) {
     const Instant start = Clock::now();
-    INVARIANT(images_.empty());
+    INVARIANT(!images_);
     index_ = index;
     fs::prepare_cut();
-    std::vector<AddressSpace*> spaces = all_address_spaces();
-    const size_t favoured = put_favoured_first(spaces);
-    for (AddressSpace* space : spaces) space->regions().snapshot();
     draft_.reset();
     for (size_t part = 0; part < kStateParts; ++part) {
       encoders_[part].begin(part, [this, part](uint64_t offset, ByteView bytes) {
@@ -58,9 +47,12 @@ class Checkpoints {
       draft_made_.notify_all();
     });
     for (const auto& [number, memory] : SharedMemory::all()) memory->freeze();
-    for (AddressSpace* space : spaces) images_.emplace_back(*space, images_.size() < favoured);
+    images_ = std::make_unique<ImageSet>(pool_seed_, encoders_.size());
     Carrier::supervisor().finish_call();
     for (StateEncoder& encoder : encoders_) encoder.finish();
+    for (StateEncoder& encoder : encoders_) {
+      encoder.worker().submit([images = images_.get()] { images->help(); });
+    }
     in_background([this] {
       while (const auto piece = frozen_pages().next()) attach_shared_piece(*piece, *draft_);
     });
@@ -91,7 +83,7 @@ class Checkpoints {
  private:
   void write(Duration pause) {
     for (StateEncoder& encoder : encoders_) encoder.attach_rest();
-    for (MemoryImage& image : images_) image.attach_to(*draft_);
+    images_->attach_to(*draft_);
     const uint64_t bytes = draft_->write();
     finishing_ = std::exchange(images_, {});
     send_outcome(CheckpointWritten{index_, bytes, pause});
@@ -102,10 +94,11 @@ class Checkpoints {
   }
 
   volume::Volume& volume_;
+  std::optional<uint64_t> pool_seed_;
   Index index_ = 0;
   std::array<StateEncoder, kStateParts> encoders_;
-  std::list<MemoryImage> images_;
-  std::list<MemoryImage> finishing_;  // The last checkpoint's, whose repairs may still run.
+  std::unique_ptr<ImageSet> images_;
+  std::unique_ptr<ImageSet> finishing_;  // The last checkpoint's, whose repairs may still run.
   std::shared_ptr<volume::Draft> draft_;
   std::mutex draft_mutex_;  // During the cut, several threads attach.
   std::condition_variable draft_made_;
@@ -117,7 +110,7 @@ Checkpoints* checkpoints = nullptr;
 }  // namespace
 
 void restore_checkpoint(volume::Volume& volume, const Path& state) {
-  checkpoints = new Checkpoints(volume);
+  checkpoints = new Checkpoints(volume, state);
   if (take_over_after_switch(volume) || volume.attachments().empty()) return;
   restore_state(volume);
   check_processor();

@@ -1,7 +1,7 @@
 // Checkpoints of the whole runtime: its own state, the server's memory and the volume.
 //
-// The state is encoded while the server waits. Memory is frozen by forking each carrier, and is
-// written from those copies in the background. So is shared memory: see memory/frozen_pages.h.
+// The state is encoded while the server waits. Memory is written in the background: see image_set.h
+// for the private kind, and memory/frozen_pages.h for the shared.
 #pragma once
 
 #include <optional>

@@ -1,38 +1,49 @@
-// The private pages of one address space, as a checkpoint's attachment whose offsets are addresses.
+// One address space's mappings and private pages, on their way into a checkpoint.
+//
+// A small space copies the pages that the pool lacks, which is quicker than a fork. Any other is
+// frozen by a fork, and is written from that copy to an attachment whose offsets are addresses.
 #pragma once
 
 #include <vector>
 
 #include "runtime/checkpoint/huge_page_repair.h"
+#include "runtime/checkpoint/page_pool.h"
 #include "runtime/kernel/address_space.h"
-#include "volume/volume.h"
 
 namespace understudy::runtime {
 
 class MemoryImage {
  public:
-  // The space is frozen by a fork: at once if it is the caller's, and otherwise just before it is
-  // next used or attached. So the server's other processes do not lengthen the cut.
-  // Parking stacks and repairing huge pages take descriptors, which only a favoured space gets.
+  // In the cut. Parking stacks and repairing huge pages take descriptors, which only a favoured
+  // space gets.
   MemoryImage(AddressSpace& space, bool is_favoured);
 
-  // On a background thread. Attaches the frozen pages, and then lets them go. The
-  // destructor may have to wait, so it belongs there too.
+  // In the space's carrier, before that does anything else. Other carriers may be running.
+  void capture(AddressSpace& space, PagePool* pool);
+  bool is_forked() const { return frozen_ != nullptr; }
+  uint64_t copied_bytes() const { return layout_.size() + fresh_.parcel.size; }
+
+  // On a background thread. Attaches what was captured, and then lets it go. The destructor may
+  // have to wait, so it belongs there too.
   void attach_to(volume::Draft& draft);
 
  private:
+  std::optional<std::vector<AddressRange>> list_pages_if_few() const;
   void attach_frozen(volume::Draft& draft);
   void attach_own(volume::Draft& draft, AddressRange piece, PageMap::Pages pages, bool over_file);
 
-  Carrier& carrier_;
-  volume::AttachmentId id_;
-  std::shared_ptr<const RegionsSnapshot> regions_;
+  uint32_t space_;
   std::shared_ptr<ParkedStacks> stacks_;  // What the fork leaves out.
-  bool has_folded_stacks_;
+  bool repairs_;
+  Bytes layout_;
+  PagePool::NewPages fresh_;
+
+  std::shared_ptr<const RegionsSnapshot> regions_;
+  bool has_folded_stacks_ = false;
   AddressSet on_disk_;
   Carrier::Handle frozen_;
   std::vector<Address> maybe_dense_;  // Starts of huge pages.
-  std::optional<HugePageRepair> repair_;
+  std::unique_ptr<HugePageRepair> repair_;
 };
 
 }  // namespace understudy::runtime

@@ -20,6 +20,15 @@ bool Overflow::is_needed_for(uint64_t bytes) {
   return bytes + std::min(host.memory / 8, kMostKeptFree) > host.free_memory + host.free_swap;
 }
 
+bool Overflow::has_plenty_for(uint64_t bytes) {
+  constexpr uint64_t kBetweenQuestions = 64 * kMiB;
+  if (plenty_ < bytes)
+    plenty_ = is_needed_for(kMostKeptFree + kBetweenQuestions) ? 0 : kBetweenQuestions;
+  if (plenty_ < bytes) return false;
+  plenty_ -= bytes;
+  return true;
+}
+
 void Overflow::take(AddressSpace& space, Address start, ByteView pages) {
   if (!file_) {
     report_warning(

@@ -16,6 +16,8 @@ class Overflow {
 
   // Whether that many more bytes would leave this machine too little.
   static bool is_needed_for(uint64_t bytes);
+  // Whether that is far from so, even for several small processes at once. It seldom asks the host.
+  bool has_plenty_for(uint64_t bytes);
 
   // In the space's carrier, while it is being filled.
   void take(AddressSpace& space, Address start, ByteView pages);
@@ -24,6 +26,7 @@ class Overflow {
   Path folder_;
   Fd file_;
   uint64_t size_ = 0;
+  uint64_t plenty_ = 0;
 };
 
 }  // namespace understudy::runtime

@@ -4,7 +4,7 @@
 
 #include "base/files.h"
 #include "runtime/carrier/page_map.h"
-#include "runtime/checkpoint/attachments.h"
+#include "runtime/channel/attachments.h"
 
 namespace understudy::runtime {
 
@@ -29,7 +29,8 @@ void attach_shared_piece(const FrozenPages::Piece& piece, volume::Draft& draft) 
 }
 
 void restore_shared_memory(SharedMemory& memory, volume::Volume& volume) {
-  for (const volume::Extent extent : volume.attachment_extents(attachment_of(memory))) {
+  for (const volume::Extent extent :
+       volume.attachment_extents(attachment_of_shared(memory.number()))) {
     restore_shared_memory(memory, volume, extent);
   }
 }
@@ -38,7 +39,7 @@ void restore_shared_memory(SharedMemory& memory, volume::Volume& volume, volume:
   Bytes buffer(std::min(part.length, 256 * kKiB));
   for (uint64_t done = 0; done < part.length; done += buffer.size()) {
     const auto piece = MutableBytes(buffer).first(std::min(buffer.size(), part.length - done));
-    volume.read_attachment(attachment_of(memory), part.offset + done, piece);
+    volume.read_attachment(attachment_of_shared(memory.number()), part.offset + done, piece);
     write_at(memory.descriptor(), piece, part.offset + done);
   }
 }

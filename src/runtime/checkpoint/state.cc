@@ -60,7 +60,7 @@ void load_processes(Reader& reader) {
   Spaces spaces;
   for (auto left = reader.read<size_t>(); left > 0; --left) {
     const auto id = reader.read<uint32_t>();
-    reader(*(spaces[id] = AddressSpace::create(id)));
+    reader(*(spaces[id] = AddressSpace::create_for_loading(id)));
   }
   for (auto left = reader.read<size_t>(); left > 0; --left) load_process(reader, spaces);
 }
@@ -125,7 +125,6 @@ void load_state_part(size_t part, Reader& reader) {
         fs::load(reader);
         load_lock_waits(reader);
         archive_host(reader);
-        finish_loading_objects();
       },
   };
   kParts.at(part)(reader);

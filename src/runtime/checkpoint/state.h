@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "runtime/channel/attachments.h"
 
 namespace understudy::runtime {
 
@@ -12,10 +13,9 @@ class AddressSpace;
 // Each once, in the order of their ids.
 std::vector<AddressSpace*> all_address_spaces();
 
-// The parts can be saved side by side, once the mappings' snapshots are made.
-inline constexpr size_t kStateParts = 3;
+// The parts can be saved side by side. They leave out the lists of mappings.
 void save_state_part(size_t part, Writer& writer);
-// In order. The last leaves each address space with its list of mappings and an empty carrier.
+// In order, and then finish_loading_objects(). The address spaces have no carriers yet.
 void load_state_part(size_t part, Reader& reader);
 
 }  // namespace understudy::runtime

@@ -4,6 +4,7 @@
 #include "runtime/carrier/shared_heap.h"
 #include "runtime/checkpoint/state.h"
 #include "runtime/host/failure.h"
+#include "runtime/kernel/address_space.h"
 
 namespace understudy::runtime {
 namespace {
@@ -84,6 +85,11 @@ void restore_state(volume::Volume& volume) {
     Reader reader(encoded, consumer);
     load_state_part(part, reader);
   }
+  for (const auto& [id, space] : AddressSpace::all()) {
+    const Bytes layout = volume.read_attachment(attachment_of_layout(id));
+    space->load_regions(decode<SpaceLayout>(layout).regions);
+  }
+  finish_loading_objects();
 }
 
 }  // namespace understudy::runtime

@@ -22,6 +22,8 @@ class StateEncoder : private CodingProgress {
   void finish();
   // Afterwards, in the background.
   void attach_rest();
+  // Then its thread has time for other work.
+  Worker& worker() { return worker_; }
 
  private:
   void reached(const uint8_t* position) override;

@@ -42,6 +42,18 @@ bool are_backed_alike(const Region& of_mould, const Region& other) {
          (!other.content || of_mould.offset_of(0) == other.offset_of(0));
 }
 
+bool is_read_only_file(const Region& region) {
+  return region.content && !region.shared && !region.paged() && region.protection != PROT_NONE &&
+         !(region.protection & PROT_WRITE);
+}
+
+// Stacks and their guards are filled as one mapping, so that they can merge again.
+int while_filling(const Region& region) {
+  if (region.may_fold()) return kReadWrite;
+  return region.shared || region.untouched || is_read_only_file(region) ? region.protection
+                                                                        : kReadWrite;
+}
+
 AddressRange run_of_stacks(const Regions& regions, AddressRange run) {
   const Region* next = nullptr;
   while ((next = regions.find(run.start - 1)) && next->may_fold()) run.start = next->range.start;
@@ -102,7 +114,7 @@ Address usable_end(const Region& region) {
 
 AddressSpace::AddressSpace(uint32_t id, Carrier::Handle carrier)
     : id_(id), carrier_(std::move(carrier)) {
-  carrier_->space = this;
+  if (carrier_) carrier_->space = this;
   if (id_ != 0) by_id[id_] = this;
 }
 
@@ -114,11 +126,16 @@ std::shared_ptr<AddressSpace> AddressSpace::create(uint32_t id) {
   return std::shared_ptr<AddressSpace>(new AddressSpace(id, Carrier::spawn()));
 }
 
+std::shared_ptr<AddressSpace> AddressSpace::create_for_loading(uint32_t id) {
+  return std::shared_ptr<AddressSpace>(new AddressSpace(id, nullptr));
+}
+
 uint64_t AddressSpace::grown_bytes_of_all() {
   return all_grown_bytes;
 }
 
 AddressSpace::~AddressSpace() {
+  if (carrier_) carrier_->await_errand();
   or_fail([this] { pager_.detach(kAllOfGuest); });
   by_id.erase(id_);
   all_grown_bytes -= grown_bytes_;
@@ -400,9 +417,16 @@ void AddressSpace::between_entries() {
   if (parked_ && parked_->bring_back_some()) parked_.reset();
 }
 
-std::shared_ptr<AddressSpace> AddressSpace::create_mould() {
+std::shared_ptr<AddressSpace> AddressSpace::create_mould(const Regions& model) {
   std::shared_ptr<AddressSpace> mould = create(0);
   mould->regions_.put({.range = {kGuestStart, kGuestEnd}, .untouched = true});
+  mould->carrier_->call([&] {
+    for (const auto& [start, region] : model.all()) {
+      if (!is_read_only_file(region)) continue;
+      mould->map_afresh(region, region.protection);
+      mould->regions_.put(region);
+    }
+  });
   return mould;
 }
 
@@ -426,8 +450,8 @@ void AddressSpace::mould_like(const Regions& model, AddressRange part) {
   }
 }
 
-void AddressSpace::cast_from(AddressSpace& mould) {
-  carrier_ = mould.carrier_->fork_there();
+void AddressSpace::cast_from(AddressSpace* mould) {
+  carrier_ = mould ? mould->carrier_->fork_there() : Carrier::spawn();
   carrier_->space = this;
 }
 
@@ -435,10 +459,12 @@ void AddressSpace::map_over(const AddressSpace& mould, const Region& region) {
   for (const Region& held : mould.regions_.within(region.range)) {
     const Region part = region.part(held.range);
     if (!are_backed_alike(held, part)) {
-      map_afresh(part, kReadWrite);
-    } else if (part.paged()) {
-      pager_.attach(part);
+      map_afresh(part, while_filling(part));
+      continue;
     }
+    if (part.paged()) pager_.attach(part);
+    if (while_filling(held) != while_filling(part))
+      protect_on_host(part.range, while_filling(part));
   }
 }
 
@@ -455,12 +481,7 @@ void AddressSpace::restore_part(const Region& part) {
   map_afresh(part, part.shared ? part.protection : kReadWrite);
 }
 
-// Stacks and their guards are filled as one mapping, so that they can merge again.
-void AddressSpace::restore(const AddressSpace* mould, const std::function<void()>& fill) {
-  const auto while_filling = [](const Region& region) -> int {
-    if (region.may_fold()) return kReadWrite;
-    return region.shared || region.untouched ? region.protection : kReadWrite;
-  };
+void AddressSpace::begin_restore(const AddressSpace* mould) {
   regions_changed();
   Address mapped = kGuestStart;
   const auto unmap_mould_until = [&](Address next) {
@@ -471,7 +492,7 @@ void AddressSpace::restore(const AddressSpace* mould, const std::function<void()
     unmap_mould_until(start);
     mapped = region.range.end;
     barrier_.cover(region);
-    if (mould && !region.shared && while_filling(region) == kReadWrite) {
+    if (mould && !region.shared && while_filling(region) != PROT_NONE) {
       map_over(*mould, region);
     } else {
       map_afresh(region, while_filling(region));
@@ -479,7 +500,17 @@ void AddressSpace::restore(const AddressSpace* mould, const std::function<void()
   }
   unmap_mould_until(kGuestEnd);
   if (mould) host_mappings_.expect_more(mould->regions_.all().size());
-  fill();
+}
+
+void AddressSpace::fill(Address address, const std::function<void()>& write) const {
+  const Region& region = *regions_.find(address);
+  if (!is_read_only_file(region)) return write();
+  protect_on_host(region.range, kReadWrite);
+  write();
+  protect_on_host(region.range, region.protection);
+}
+
+void AddressSpace::end_restore() {
   for (const auto& [start, region] : regions_.all()) {
     if (!region.may_fold() && region.protection != while_filling(region)) {
       protect_on_host(region.range, region.protection);

@@ -24,10 +24,10 @@ namespace understudy::runtime {
 // check the logged limits (memory/allowance.h).
 class AddressSpace {
  public:
-  static constexpr uint32_t kLastId = 1 << 30;
-
   // Empty, in a new carrier.
   static std::shared_ptr<AddressSpace> create(uint32_t id);
+  // Without a carrier, until cast_from().
+  static std::shared_ptr<AddressSpace> create_for_loading(uint32_t id);
   std::shared_ptr<AddressSpace> fork(uint32_t id);
   ~AddressSpace();
 
@@ -78,29 +78,34 @@ class AddressSpace {
   bool has_folded_stacks() const { return host_mappings_.has_folded(); }
   void between_entries();
 
-  // A mould holds pages that restored spaces are to share. It is no part of the server, and
-  // whatever it maps is writable.
-  static std::shared_ptr<AddressSpace> create_mould();
+  // A mould holds pages that restored spaces are to share. It is no part of the server. It begins
+  // with the model's read-only files, which are quicker inherited than mapped.
+  static std::shared_ptr<AddressSpace> create_mould(const Regions& model);
   std::shared_ptr<AddressSpace> copy_mould();
   // In a mould's carrier, for a part of one of the model's regions. Afterwards it is backed alike.
   void mould_like(const Regions& model, AddressRange part);
 
-  // After loading. The space gets a new carrier, with the mould's pages wherever both are backed
-  // alike.
-  void cast_from(AddressSpace& mould);
-  // Then, in the carrier: maps the rest, has `fill` write the saved pages, and protects them.
-  void restore(const AddressSpace* mould, const std::function<void()>& fill);
-  // For `fill`, on a host that is short of memory. The file holds this range of anonymous memory,
-  // whose pages the host may then drop until they are written. The server cannot tell.
+  void load_regions(ByteView encoded) { regions_.load(encoded); }
+  // After loading. The space gets a carrier, with the mould's pages wherever both are backed alike.
+  void cast_from(AddressSpace* mould);
+  // Then, in the carrier: the first maps the rest, the saved pages are written, and the second
+  // protects them.
+  void begin_restore(const AddressSpace* mould);
+  void end_restore();
+  // Between those, and in a mould: the region at that address is writable while `write` runs. It
+  // may run beside other carriers.
+  void fill(Address address, const std::function<void()>& write) const;
+  // Likewise between them, on a host that is short of memory. The file holds this range of
+  // anonymous memory, whose pages the host may then drop until they are written. The server cannot
+  // tell.
   void keep_on_disk(AddressRange range, int file, uint64_t offset);
   const AddressSet& on_disk() const { return on_disk_; }
-  // Instead of cast_from() and restore(), for a space that will never run: maps a part of one
+  // Instead of those two, for a space that will never run: maps a part of one
   // region, writable if it is private.
   void restore_part(const Region& part);
 
   void fields(auto& archive) {
-    archive(regions_, family_, inherited_bytes_, heap, trampoline_areas, trapped_sites,
-            locks_new_mappings);
+    archive(family_, inherited_bytes_, heap, trampoline_areas, trapped_sites, locks_new_mappings);
   }
 
   AddressRange heap;  // What brk has given.

@@ -184,6 +184,9 @@ void Regions::put(Region region) {
 const std::shared_ptr<const RegionsSnapshot>& Regions::snapshot() const {
   if (snapshot_) return snapshot_;
   RegionsSnapshot made;
+  constexpr size_t kUsualEncoding = 32;
+  made.encoded.reserve(regions_.size() * kUsualEncoding);
+  made.private_memory.reserve(regions_.size());
   Writer writer(made.encoded);
   AddressRange stacks;
   for (const auto& [start, region] : regions_) {
@@ -201,8 +204,8 @@ const std::shared_ptr<const RegionsSnapshot>& Regions::snapshot() const {
   return snapshot_ = std::make_shared<const RegionsSnapshot>(std::move(made));
 }
 
-void Regions::fields(Reader& reader) {
-  for (Reader list(reader.read<ByteView>()); !list.empty();) {
+void Regions::load(ByteView encoded) {
+  for (Reader list(encoded); !list.empty();) {
     auto region = list.read<Region>();
     const AddressRange range = region.range;
     if (range.start >= range.end || !is_guest_range(range.start, range.size()) || !is_free(range)) {

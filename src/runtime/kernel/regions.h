@@ -105,11 +105,10 @@ class Regions {
   void put(Region region);
   void remove(AddressRange range);
 
-  // It is kept until the regions change, so that idle processes add little to a cut.
+  // It is kept until the regions change, so that thousands of stacks add little to a cut.
   const std::shared_ptr<const RegionsSnapshot>& snapshot() const;
-
-  void fields(Writer& writer) const { writer(snapshot()->encoded); }
-  void fields(Reader& reader);
+  void forget_snapshot() const { snapshot_.reset(); }
+  void load(ByteView encoded);
 
  private:
   Map::const_iterator first_ending_after(Address address) const;

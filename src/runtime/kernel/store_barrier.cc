@@ -27,23 +27,17 @@ void StoreBarrier::inherit(const StoreBarrier& parent) {
   opened_ = parent.opened_;
 }
 
-StoreBarrier::Closing StoreBarrier::close_views() {
+void StoreBarrier::close_views() {
   AddressSet present;
-  uint64_t bytes = 0;
-  std::vector<std::pair<AddressRange, int>> changes;
   for (const AddressRange range : regions_.snapshot()->views) {
     present += interval_of(range);
     const Region& view = *regions_.find(range.start);
     if (!needs_closing(view)) continue;
     closed_ += interval_of(range);
-    bytes += range.size();
-    changes.emplace_back(range, without_stores(view));
+    protect_on_host(range, without_stores(view));
   }
   closed_ &= present;
   opened_.clear();
-  return {bytes, [changes = std::move(changes)] {
-            for (const auto& [range, protection] : changes) protect_on_host(range, protection);
-          }};
 }
 
 void StoreBarrier::open(const Region& view, AddressRange part) {

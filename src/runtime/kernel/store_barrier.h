@@ -5,8 +5,6 @@
 // executable is thawed whole instead, since live_code.h has its own use for the host's protection.
 #pragma once
 
-#include <functional>
-
 #include "runtime/carrier/address_set.h"
 #include "runtime/kernel/regions.h"
 
@@ -17,14 +15,8 @@ class StoreBarrier {
   explicit StoreBarrier(const Regions& regions) : regions_(regions) {}
   void inherit(const StoreBarrier& parent);
 
-  struct Closing {
-    uint64_t bytes = 0;
-    std::function<void()> errand;  // The carrier must run it before anything else.
-  };
-  // In a cut, from any carrier.
-  Closing close_views();
-
-  // The rest is for the carrier that holds the regions.
+  // All the rest is for the carrier that holds the regions. This comes first after a cut.
+  void close_views();
   bool is_closed(const Region& region, AddressRange part) const {
     return region.is_view() && (region.protection & PROT_WRITE) &&
            intersects(closed_, interval_of(part));

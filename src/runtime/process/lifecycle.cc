@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include "runtime/channel/attachments.h"
 #include "runtime/channel/cpu_profile.h"
 #include "runtime/fs/fs.h"
 #include "runtime/host/failure.h"
@@ -163,7 +164,7 @@ Pid new_pid() {
 
 uint32_t new_space_id() {
   do {
-    kernel.last_space = kernel.last_space % AddressSpace::kLastId + 1;
+    kernel.last_space = kernel.last_space % kLastSpaceId + 1;
   } while (AddressSpace::all().contains(kernel.last_space));
   return kernel.last_space;
 }

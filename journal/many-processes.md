@@ -1,0 +1,39 @@
+# Thousands of processes
+
+**Problem.** smbd forks for each client, and an office has 3,125 of them. An earlier trial put a replica of that size at 28 GB and
+its checkpoint at 11 GB, and saw pauses of 940 ms at 1,000 sessions. It named seven costs that grow with the number of
+processes, or with its square.
+
+Unless stated, figures are of Samba 4.17 without I/O threads, with all three replicas on eight cores of a busy machine.
+
+## Costs that grew
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| A carrier's mailbox lay beside its 1.1 MB of stacks, so each needed a page table for every other | The stacks lie apart | Page tables at 1,000 sessions, after 15 s: 1,343 MiB, and now 231 |
+| New pids, exits, `wait`, `setsid`, opening a mapped file and the use meter visited every process | Counts and small sets | Not measured apart. The earlier trial saw 15-30 µs a request with I/O threads |
+| Joining a split huge page of the heap visits every carrier for each small page | A thread makes them ahead. With over 40 processes only whole ones go back | The earlier trial saw 370 ms for each, at 3,125 |
+| Each process was budgeted 16 descriptors | Four. Only the largest sixteenth of those allowed may park stacks or repair huge pages | 5,000 processes under a limit of 20,000, for 1,250 |
+
+## The pool of pages
+
+| At 1,000 sessions | A fork and a full image each | The pool |
+|---|--:|--:|
+| First checkpoint, with 70 MB of files | 3,929 MB | 550-600 MB |
+| The next one writes | | 245 MB |
+| The cut | 354 ms | 17-37 ms |
+| A rebuild | 27 s | 9 s |
+
+The earlier trial's prototype skipped a page that was still shared with a relative, as unchanged. That is false after a fork, a
+move or a patch, and under KSM, and a miss is a wrong answer. But the shared pages are the ones that the processor's cache
+holds, so hashing them is cheap. **So every page is hashed every time, and the pool remembers nothing.** That also lets a
+replica take a peer's image, or write a damaged one afresh, with nothing to tell the pool.
+
+A slot follows from the page's hash, of 128 bits and under the volume's secret seed. Two guesses were wrong:
+
+- I staged the copies in the runtime's heap, which kept them for 30 s. Tests of small machines saw 27 MiB more than the
+  running server. They now lie in memory files, and go back as they are written.
+- One table of 2²⁰ slots cost a server of seven processes 19 MiB, for the volume's index. Up to 150 processes get 2¹⁷.
+
+`understudy check` saves its first run in full and its second through the pool, and compares them page by page. So does
+`tests/process/pool_test.cc`, through forks, exec, moves, discards, patches and restores.

@@ -8,7 +8,7 @@
 namespace understudy::runtime {
 
 // The parts of the runtime's state come first, under their own numbers.
-inline constexpr uint32_t kStateParts = 3;
+inline constexpr uint32_t kStateParts = 8;
 inline constexpr uint32_t kPoolAttachment = kStateParts;
 inline constexpr uint32_t kLastSpaceId = 1 << 29;
 

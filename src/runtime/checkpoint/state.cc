@@ -27,20 +27,34 @@ void archive_host(auto& archive) {
           host.random, host.digest, host.notices, host.requests, network);
 }
 
-void save_processes(Writer& writer) {
-  const std::vector<AddressSpace*> spaces = all_address_spaces();
-  writer(spaces.size());
-  for (const AddressSpace* space : spaces) writer(space->id(), *space);
-  writer(kernel.processes.size());
-  for (const auto& [pid, process] : kernel.processes) {
-    writer(*process, process->memory ? process->memory->id() : 0, process->threads.size());
-    for (const auto& [tid, thread] : process->threads) writer(*thread);
+constexpr size_t kShares = kStateParts - kFirstShare;
+
+// Those entries of the table that belong to the share, in the order of their keys.
+void save_share_of(const auto& table, size_t share, Writer& writer, const auto& save) {
+  std::vector<std::pair<size_t, decltype(&*table.begin()->second)>> entries;
+  for (const auto& [key, value] : table) {
+    if (key % kShares == share) entries.emplace_back(key, &*value);
   }
+  std::sort(entries.begin(), entries.end());
+  writer(entries.size());
+  for (const auto& [key, value] : entries) save(*value);
 }
 
-void load_thread(Reader& reader, Process& process) {
+void save_share(size_t share, Writer& writer) {
+  save_objects(writer, share, kShares);
+  save_share_of(AddressSpace::all(), share, writer,
+                [&](const AddressSpace& space) { writer(space.id(), space); });
+  save_share_of(kernel.processes, share, writer, [&](const Process& process) {
+    writer(process, process.memory ? process.memory->id() : 0);
+  });
+  save_share_of(kernel.threads, share, writer,
+                [&](const Thread& thread) { writer(thread, thread.process->pid); });
+}
+
+void load_thread(Reader& reader) {
   auto thread = std::make_unique<Thread>();
   reader(*thread);
+  Process& process = *kernel.processes.at(reader.read<Pid>());
   thread->process = &process;
   kernel.threads[thread->tid] = thread.get();
   process.threads[thread->tid] = std::move(thread);
@@ -50,20 +64,28 @@ void load_process(Reader& reader, const Spaces& spaces) {
   auto process = std::make_unique<Process>();
   reader(*process);
   if (const auto space = reader.read<uint32_t>()) process->memory = spaces.at(space);
-  for (auto left = reader.read<size_t>(); left > 0; --left) load_thread(reader, *process);
   join_group(*process, std::exchange(process->group, 0), process->session);
   if (process->fs.program) static_cast<Content&>(*process->fs.program).has_been_run = true;
   kernel.processes[process->pid] = std::move(process);
 }
 
-void load_processes(Reader& reader) {
+void load_shares(std::span<Reader> shares) {
+  const auto load_each = [shares](const auto& load) {
+    for (Reader& reader : shares) {
+      for (auto left = reader.read<size_t>(); left > 0; --left) load(reader);
+    }
+  };
+  load_objects(shares);
   Spaces spaces;
-  for (auto left = reader.read<size_t>(); left > 0; --left) {
+  load_each([&](Reader& reader) {
     const auto id = reader.read<uint32_t>();
     reader(*(spaces[id] = AddressSpace::create_for_loading(id)));
-  }
-  for (auto left = reader.read<size_t>(); left > 0; --left) load_process(reader, spaces);
+  });
+  load_each([&](Reader& reader) { load_process(reader, spaces); });
+  load_each(load_thread);
 }
+
+}  // namespace
 
 void check_versions(Reader& reader) {
   const auto format = reader.read<uint32_t>();
@@ -75,60 +97,34 @@ void check_versions(Reader& reader) {
                                  format, version, kStateFormat, kRuntimeVersion));
 }
 
-}  // namespace
-
-std::vector<AddressSpace*> all_address_spaces() {
-  std::vector<AddressSpace*> spaces;
-  spaces.reserve(AddressSpace::all().size());
-  for (const auto& [id, space] : AddressSpace::all()) spaces.push_back(space);
-  return spaces;
-}
-
 void save_state_part(size_t part, Writer& writer) {
-  constexpr std::array<void (*)(Writer&), kStateParts> kParts{
-      [](Writer& writer) {
-        writer(kStateFormat, kRuntimeVersion);
-        save_objects(writer);
-      },
-      [](Writer& writer) {
-        archive_kernel(writer);
-        save_processes(writer);
-        save_scheduler(writer);
-        save_futexes(writer);
-        save_timers(writer);
-        save_jobs(writer);
-      },
-      [](Writer& writer) {
-        fs::save(writer);
-        save_lock_waits(writer);
-        archive_host(writer);
-      },
-  };
-  kParts.at(part)(writer);
+  if (part == kSchedulerPart) {
+    writer(kStateFormat, kRuntimeVersion);
+    archive_kernel(writer);
+    save_scheduler(writer);
+    save_futexes(writer);
+    save_timers(writer);
+    save_jobs(writer);
+  } else if (part == kHostPart) {
+    fs::save(writer);
+    save_lock_waits(writer);
+    archive_host(writer);
+  } else {
+    save_share(part - kFirstShare, writer);
+  }
 }
 
-void load_state_part(size_t part, Reader& reader) {
-  constexpr std::array<void (*)(Reader&), kStateParts> kParts{
-      [](Reader& reader) {
-        check_versions(reader);
-        load_objects(reader);
-      },
-      [](Reader& reader) {
-        archive_kernel(reader);
-        load_processes(reader);
-        load_scheduler(reader);
-        load_futexes(reader);
-        load_timers(reader);
-        load_jobs(reader);
-      },
-      [](Reader& reader) {
-        fs::load(reader);
-        load_lock_waits(reader);
-        archive_host(reader);
-      },
-  };
-  kParts.at(part)(reader);
-  if (!reader.empty()) throw DecodeError("bytes are left over");
+void load_state(std::span<Reader> parts) {
+  load_shares(parts.subspan(kFirstShare));
+  archive_kernel(parts[kSchedulerPart]);
+  load_scheduler(parts[kSchedulerPart]);
+  load_futexes(parts[kSchedulerPart]);
+  load_timers(parts[kSchedulerPart]);
+  load_jobs(parts[kSchedulerPart]);
+  fs::load(parts[kHostPart]);
+  load_lock_waits(parts[kHostPart]);
+  archive_host(parts[kHostPart]);
+  if (!std::ranges::all_of(parts, &Reader::empty)) throw DecodeError("bytes are left over");
 }
 
 }  // namespace understudy::runtime

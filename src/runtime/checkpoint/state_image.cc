@@ -1,5 +1,7 @@
 #include "runtime/checkpoint/state_image.h"
 
+#include <deque>
+
 #include "runtime/carrier/layout.h"
 #include "runtime/carrier/shared_heap.h"
 #include "runtime/checkpoint/state.h"
@@ -9,8 +11,10 @@
 namespace understudy::runtime {
 namespace {
 
-constexpr size_t kLeastRoom = kMiB;
-constexpr size_t kMostRoom = 8 * kMiB;
+constexpr size_t kLeastRoom = 384 * kKiB;
+// They come to 24 MiB.
+constexpr size_t kMostRoom = 2340 * kKiB;
+constexpr size_t kMostRoomForHost = 8 * kMiB;
 // They cost nothing until they are touched, and spare a part that has grown from being moved.
 constexpr size_t kAddresses = kGiB;
 
@@ -33,7 +37,7 @@ class Consumer : public CodingProgress {
 
 }  // namespace
 
-StateEncoder::StateEncoder() {
+StateEncoder::StateEncoder() : most_room_(kMostRoom) {
   bytes_.reserve(kAddresses);
   make_room(0);
 }
@@ -41,6 +45,7 @@ StateEncoder::StateEncoder() {
 void StateEncoder::begin(size_t part, Attach attach) {
   attach_ = std::move(attach);
   attached_ = 0;
+  most_room_ = part == kHostPart ? kMostRoomForHost : kMostRoom;
   busy_ = 1;
   worker_.submit([this, part] {
     or_fail([&] {
@@ -57,7 +62,7 @@ void StateEncoder::finish() {
 }
 
 void StateEncoder::reached(const uint8_t*) {
-  if (bytes_.size() < kMostRoom) return;
+  if (bytes_.size() < most_room_) return;
   touched_ = std::max(touched_, bytes_.size());
   const size_t whole = bytes_.size() - bytes_.size() % volume::kBlockSize;
   attach_(std::exchange(attached_, attached_ + whole), ByteView(bytes_).first(whole));
@@ -71,7 +76,7 @@ void StateEncoder::attach_rest() {
 
 // Touching new pages during the cut would triple the time to encode.
 void StateEncoder::make_room(size_t wanted) {
-  const size_t room = std::clamp(wanted, kLeastRoom, kMostRoom);
+  const size_t room = std::clamp(wanted, kLeastRoom, most_room_);
   const size_t touched = std::max({touched_, bytes_.size(), room});
   bytes_.resize(touched_ = room);
   give_back_pages({bytes_.data() + room, touched - room});
@@ -79,12 +84,15 @@ void StateEncoder::make_room(size_t wanted) {
 }
 
 void restore_state(volume::Volume& volume) {
+  std::array<Bytes, kStateParts> encoded;
+  std::deque<Consumer> consumers;
+  std::vector<Reader> readers;
   for (size_t part = 0; part < kStateParts; ++part) {
-    const Bytes encoded = volume.read_attachment(part);
-    Consumer consumer(encoded);
-    Reader reader(encoded, consumer);
-    load_state_part(part, reader);
+    encoded[part] = volume.read_attachment(part);
+    readers.emplace_back(encoded[part], consumers.emplace_back(encoded[part]));
+    if (part == kSchedulerPart) check_versions(readers.back());
   }
+  load_state(readers);
   for (const auto& [id, space] : AddressSpace::all()) {
     const Bytes layout = volume.read_attachment(attachment_of_layout(id));
     space->load_regions(decode<SpaceLayout>(layout).regions);

@@ -32,6 +32,7 @@ class StateEncoder : private CodingProgress {
   Attach attach_;
   uint64_t attached_ = 0;
   Bytes bytes_;
+  size_t most_room_;
   size_t touched_ = 0;
   FutexWord busy_ = 0;
   Worker worker_;

@@ -49,22 +49,28 @@ Object* find_object(uint64_t id) {
   return found == registry().end() ? nullptr : found->second;
 }
 
-void save_objects(Writer& writer) {
-  std::vector<std::pair<uint64_t, Object*>> objects(registry().begin(), registry().end());
+void save_objects(Writer& writer, size_t share, size_t shares) {
+  std::vector<std::pair<uint64_t, Object*>> objects;
+  for (const auto& [id, object] : registry()) {
+    if (id % shares == share) objects.emplace_back(id, object);
+  }
   std::sort(objects.begin(), objects.end());
   writer(next_id, objects.size());
   for (const auto& [id, object] : objects) writer(id, bytes_of(object->kind()));
   for (const auto& [id, object] : objects) object->save(writer);
 }
 
-void load_objects(Reader& reader) {
-  const auto saved_next_id = reader.read<uint64_t>();
-  for (auto left = reader.read<size_t>(); left > 0; --left) {
-    next_id = reader.read<uint64_t>();
-    loading.emplace_back(create_object(text_of(reader.read<ByteView>())));
+void load_objects(std::span<Reader> shares) {
+  for (Reader& reader : shares) {
+    const auto saved_next_id = reader.read<uint64_t>();
+    for (auto left = reader.read<size_t>(); left > 0; --left) {
+      next_id = reader.read<uint64_t>();
+      loading.emplace_back(create_object(text_of(reader.read<ByteView>())));
+    }
+    next_id = saved_next_id;
   }
-  next_id = saved_next_id;
-  for (const Ref<Object>& object : loading) object->load(reader);
+  std::ranges::sort(loading, {}, &Object::id);
+  for (const Ref<Object>& object : loading) object->load(shares[object->id() % shares.size()]);
 }
 
 void finish_loading_objects() {

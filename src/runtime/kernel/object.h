@@ -50,8 +50,9 @@ class Object {
 Object* find_object(uint64_t id);
 
 // Objects are loaded before anything that holds a Ref, and finished after everything.
-void save_objects(Writer& writer);
-void load_objects(Reader& reader);
+// They are divided by their ids into shares, which can be saved side by side.
+void save_objects(Writer& writer, size_t share, size_t shares);
+void load_objects(std::span<Reader> shares);
 void finish_loading_objects();
 
 template <class T>

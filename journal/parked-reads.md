@@ -45,7 +45,10 @@ With 128 lots, the other clients' 6,000 requests a second park about 50 times.
 
 It counts towards the replica's wait for its disk, and no longer as a server that spins. In 22 simulated cases the next primary served after 0.72 s at the median, and 0.84 s at worst.
 
-## A mistake
+## Mistakes
 
 A replica loads what the log names, unless a small table says that it has. At first it reported those loads too. Two portions in one slot of that
 table then had the primary log each other for ever. All tests passed, but one cold reader raised the others' median from 1 to 20 ms. Such loads are now silent.
+
+The audit found another, by losing power under the cold preset: all three replicas crashed as they started. The restore had missed a "warm" block,
+and reported that before the runtime's first message. Misses are now watched only from then on, and the test of parking restores from an emptied cache.

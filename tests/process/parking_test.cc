@@ -1,4 +1,5 @@
 // Calls that need the disk wait for the log, and hold up no other thread.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "tests/process/stepper.h"
@@ -52,6 +53,8 @@ TEST_P(Parking, HoldsUpOnlyItsOwnThreadAndSurvivesARestore) {
   EXPECT_EQ(kinds, GetParam().kinds);
   EXPECT_EQ(results(rig), "ok ok ok True ");
 
+  rig.stop();
+  posix_fadvise(open_file(rig.state() / "volume/files", O_RDONLY).get(), 0, 0, POSIX_FADV_DONTNEED);
   rig.restart();
   DigestAt replayed;
   while (replayed.index < end.index) {

@@ -33,7 +33,9 @@ void Rig::restart(bool with_memory) {
   launcher_.reset();
   launcher_ = std::make_unique<Launcher>(loop_, state(), Program(RUNTIME_PROGRAM), with_memory);
   next_ = checkpointed_;
+  loaded = {};
   const Outcome first = receive().value();
+  INVARIANT(loaded.portions.empty() && loaded.eras.empty());
   if (const auto* failed = std::get_if<Failed>(&first)) throw Error("{}", failed->message);
 }
 

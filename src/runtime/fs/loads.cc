@@ -19,11 +19,9 @@ Loads* instance = nullptr;
 }  // namespace
 
 Loads::Loads(volume::Store& store)
-    : loader_(store, [](std::vector<Portion> portions) {
+    : file_(store.file()), loader_(store, [](std::vector<Portion> portions) {
         or_fail([&] { send_outcome(Loaded{std::move(portions)}); });
-      }) {
-  store.file().watch_reads(*this);
-}
+      }) {}
 
 Portion& Loads::slot_for(const Portion& portion) {
   const uint64_t sum = portion.object * 8191 + portion.first + static_cast<uint64_t>(portion.kind);

@@ -12,6 +12,8 @@ namespace understudy::runtime::fs {
 class Loads final : private volume::ReadWatch {
  public:
   explicit Loads(volume::Store& store);
+  // From now on it notices misses, and tells the replica, which must have heard Restored.
+  void watch_reads() { file_.watch_reads(*this); }
 
   // A thread waits for it.
   void load(const Portion& portion);
@@ -33,6 +35,7 @@ class Loads final : private volume::ReadWatch {
   void doubt(const Portion& missing);
   Portion& slot_for(const Portion& portion);
 
+  volume::BlockFile& file_;
   volume::Loader loader_;
   std::vector<Portion> begun_{4096};  // Some of those that have not been logged since, by hash.
   Portion reading_;

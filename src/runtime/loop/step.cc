@@ -181,6 +181,7 @@ void report_restored() {
   state.actions.encoded = SharedBytes(network.streams.describe());
   state.data_folders = fs::take_data_folders();
   send_outcome(Restored{std::move(state)});
+  fs::loads().watch_reads();
   for (const volume::Portion& portion : fs::all_wanted()) fs::loads().load(portion);
 }
 

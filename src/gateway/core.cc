@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/overloaded.h"
 #include "base/packet_batch.h"
 
 namespace understudy::gateway {
@@ -13,12 +14,16 @@ constexpr Ipv4 kLoopbackNetwork = 127;
 constexpr Duration kLeaseLinger = 500ms;
 constexpr size_t kMostWaitingBytes = 32 * kMiB;
 
-bool is_useful_icmp(ByteView packet, Ipv4 virtual_address) {
-  const tcp::Packet parsed = tcp::parse_packet(packet);
-  const auto* echo = std::get_if<tcp::EchoRequest>(&parsed);
-  const auto* too_big = std::get_if<tcp::TooBig>(&parsed);
-  return (echo != nullptr && echo->destination == virtual_address) ||
-         (too_big != nullptr && too_big->source.address == virtual_address);
+bool is_useful_beside_tcp(ByteView packet, Ipv4 virtual_address) {
+  return virtual_address ==
+         std::visit(Overloaded{
+                        [](const tcp::EchoRequest& echo) { return echo.destination; },
+                        [](const tcp::TooBig& report) { return report.source.address; },
+                        [](const tcp::Unreachable& report) { return report.source.address; },
+                        [](const tcp::Datagram& datagram) { return datagram.destination.address; },
+                        [](const auto&) { return Ipv4{}; },
+                    },
+                    tcp::parse_packet(packet));
 }
 
 }  // namespace
@@ -151,7 +156,7 @@ void Core::receive_from_client(ByteView packet, Instant now) {
     if (const auto fragment = tcp::parse_fragment(packet)) return take_fragment(*fragment, now);
   }
   const bool wanted = segment ? segment->destination.address == virtual_address_
-                              : is_useful_icmp(packet, virtual_address_);
+                              : is_useful_beside_tcp(packet, virtual_address_);
   // The server would take it for a local client.
   if (!wanted || (segment && segment->source.address >> 24 == kLoopbackNetwork)) return;
   ++counters_.packets_in;

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/destinations.h"
 #include "base/error.h"
 #include "link/gateway/protocol.h"
 #include "link/transport/delivery.h"
@@ -22,6 +23,7 @@ struct Settings {
   Slot slot = 0;
   std::array<std::string, kReplicas> names;
   Ipv4 virtual_address = 0;
+  Destinations outbound;
   std::vector<GatewaySetting> gateways;
   uint64_t log_size = kGiB;
   uint64_t log_window = log::Options().window_bytes;

@@ -207,6 +207,7 @@ service::Observation observe(Process& process) {
   counter("sent_bytes", "Bytes to clients.", status.tcp.bytes_out);
   counter("retransmissions", "Segments sent again.", status.tcp.retransmissions);
   counter("retransmission_timeouts", "Retransmission timers that expired.", status.tcp.timeouts);
+  gauge("outbound_connections", "Connections that the server has made.", status.tcp.outbound);
   gauge("half_open_connections", "Handshakes under way.", status.tcp.half_open);
   counter("sent_resets", "Resets sent to clients.", status.tcp.resets_sent);
   service::Metrics& metrics = observation.metrics;

@@ -63,6 +63,9 @@ void ServerControl::turn(bool confirmed, Instant now) {
   if (!confirmed) return;
   if (const auto room = volume_.follow(now)) controls_.emplace_back(*room);
   volume_.report(execution_.volume());
+  if (outbound_ != group_.settings.outbound) {
+    controls_.emplace_back(runtime::Outbound{outbound_.emplace(group_.settings.outbound)});
+  }
   if (!restart_) start_if_down(now);
 }
 
@@ -127,6 +130,7 @@ void ServerControl::start(ServerSpec server, runtime::CpuProfile cpu, Instant no
   controls_.emplace_back(
       runtime::Start{.server = std::move(server), .cpu = std::move(cpu), .seed = draw_seed()});
   controls_.emplace_back(volume_.at_start(now));
+  controls_.emplace_back(runtime::Outbound{group_.settings.outbound});
   last_start_ = kUnproposed;
   exit_noted_ = move_is_wanted_ = move_has_failed_ = false;
   moving_since_.reset();

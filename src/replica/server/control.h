@@ -86,6 +86,7 @@ class ServerControl {
   Instant reseeded_;
   VolumeWatch volume_{group_, host_};
   Rationing rationing_;
+  std::optional<Destinations> outbound_;  // As this primary last logged it.
   std::string obstacle_;
 };
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/destinations.h"
 #include "base/position.h"
 #include "base/server_spec.h"
 #include "base/time.h"
@@ -99,9 +100,14 @@ struct Filler {
   Bytes zeros;
 };
 
+// Replaces the list of where the server may go. Connections that it has already stay open.
+struct Outbound {
+  Destinations allowed;
+};
+
 using Control = std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed,
                              VolumeRoom, MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs,
-                             OutOfMemory, Filler, Loaded, Retire, Switch, tcp::Round>;
+                             OutOfMemory, Filler, Loaded, Retire, Switch, tcp::Round, Outbound>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.

@@ -123,6 +123,7 @@ void apply_control(const Control& control, Duration real_time) {
                    host.limits = limits;
                    HostMappings::reread_host_limit();
                  },
+                 [](const Outbound& outbound) { network.outbound = outbound.allowed; },
                  [](const Reseed& reseed) { host.random.mix(reseed.seed); },
                  [](const LoggedDigest&) {},
                  [](const Kill&) {},

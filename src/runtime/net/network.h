@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/destinations.h"
 #include "runtime/kernel/file.h"
 #include "runtime/net/address.h"
 #include "tcp/streams.h"
@@ -35,7 +36,7 @@ struct Network {
 
   void fields(auto& archive) {
     archive(streams, published, withdrawn_at, accepted_at, heard_at, ports, ports_drawn, unix_names,
-            carriers, dns_questions);
+            carriers, dns_questions, outbound);
   }
 
   tcp::Streams streams;
@@ -50,6 +51,7 @@ struct Network {
   std::map<std::string, Weak<UnixSocket>> unix_names;
   std::set<Weak<LocalSocket>> carriers;  // Those in which files may be waiting to be received.
   std::map<uint64_t, DnsAsker> dns_questions;
+  Destinations outbound;
 };
 
 inline Network network;

@@ -32,6 +32,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [pinned-runtime](pinned-runtime.md) | How could an upgrade keep connections? |
 | **TCP and the gateway** | |
 | [own-tcp-stack](own-tcp-stack.md) | Why not the kernel's TCP, or lwIP? |
+| [outbound](outbound.md) | How does the server reach other machines, through a failover? |
 | [tcp-takeover](tcp-takeover.md) | What is logged, so that a takeover waits for no timer? |
 | [client-timers](client-timers.md) | How is a stall kept out of clients' timers and windows? |
 | [tcp-cost-per-request](tcp-cost-per-request.md) | How does TCP's cost stay flat as connections grow? |

@@ -10,9 +10,17 @@ constexpr uint16_t kSegmentSize = 1460;
 
 }  // namespace
 
+Caller::Caller(const tcp::Segment& syn)
+    : local_(syn.destination),
+      server_(syn.source),
+      next_expected_(syn.sequence + 1),
+      server_scale_(syn.window_scale.value_or(0)),
+      answers_(true) {}
+
 void Caller::receive(const tcp::Segment& segment) {
   was_reset_ |= segment.has(tcp::kRst);
-  if (was_reset_) return;
+  if (was_reset_ || segment.opens()) return;
+  established_ |= answers_;
   if (segment.has(tcp::kSyn)) {
     if (!established_) next_expected_ = segment.sequence + 1;
     established_ = owes_ack_ = true;
@@ -32,7 +40,7 @@ void Caller::receive(const tcp::Segment& segment) {
 
 void Caller::transmit(Bytes& batch) {
   if (was_reset_) return;
-  if (!std::exchange(sent_syn_, true)) send(batch, tcp::kSyn);
+  if (!std::exchange(sent_syn_, true)) send(batch, answers_ ? tcp::kSyn | tcp::kAck : tcp::kSyn);
   if (!established_) return;
 
   ByteView unsent = output;
@@ -44,6 +52,10 @@ void Caller::transmit(Bytes& batch) {
   }
   output.erase(output.begin(), output.end() - static_cast<ptrdiff_t>(unsent.size()));
 
+  if (resetting && output.empty()) {
+    was_reset_ = true;
+    return send(batch, tcp::kAck | tcp::kRst);
+  }
   if (closing && output.empty() && !std::exchange(sent_fin_, true)) {
     send(batch, tcp::kAck | tcp::kFin);
   }
@@ -62,7 +74,7 @@ void Caller::send(Bytes& batch, uint8_t flags, ByteView payload) {
                        .flags = flags,
                        .window = advertised_ = window(),
                        .payload = payload};
-  if (segment.opens()) {
+  if (segment.has(tcp::kSyn)) {
     segment.mss = kSegmentSize;
     segment.window_scale = kWindowScale;
   }

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/loopback.h"
+#include "check/relay.h"
 #include "check/visitors.h"
 
 namespace understudy::check {
@@ -38,7 +39,6 @@ class Client : public Visitors {
 
   ~Client() override {
     loop_.forget(listener_.get());
-    for (const auto& [number, relay] : relays_) loop_.forget(relay.socket.get());
     if (ended_) return;
     kill(pid_, SIGKILL);
     kill(-pid_, SIGKILL);
@@ -59,22 +59,12 @@ class Client : public Visitors {
   }
 
  private:
-  struct Relay {
-    Fd socket;
-    bool readable = false;
-    bool sent_end = false;
-  };
-
   void accept_all() {
     for (;;) {
       Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket) return;
       const uint32_t number = wire_.dial(server_port_);
-      loop_.watch(socket.get(), EPOLLIN | EPOLLOUT | EPOLLET, [this, number](uint32_t) {
-        if (relays_.contains(number)) relays_[number].readable = true;
-        move_bytes(number);
-      });
-      relays_[number].socket = std::move(socket);
+      relays_.try_emplace(number, loop_, std::move(socket), [this, number] { move_bytes(number); });
       ++traffic_.connections;
     }
   }
@@ -83,40 +73,12 @@ class Client : public Visitors {
     const auto found = relays_.find(number);
     if (found == relays_.end()) return;
     Caller& caller = wire_.use(number);
-    read_from_client(found->second, caller);
-    write_to_client(found->second, caller);
+    traffic_.bytes_sent += found->second.read_for(caller);
+    traffic_.bytes_received += found->second.write_from(caller);
+    found->second.pass_end(caller);
     if (!caller.is_done() || !caller.input.empty()) return;
-    loop_.forget(found->second.socket.get());
     relays_.erase(found);
     wire_.hang_up(number);
-  }
-
-  void read_from_client(Relay& relay, Caller& caller) {
-    std::array<uint8_t, 64 * kKiB> buffer;
-    while (relay.readable && !caller.closing && caller.output.size() < Caller::kBuffer) {
-      const ssize_t count = read(relay.socket.get(), buffer.data(), buffer.size());
-      if (count <= 0) {
-        relay.readable = false;
-        caller.closing = count == 0 || errno != EAGAIN;
-        return;
-      }
-      append(caller.output, ByteView(buffer).first(count));
-      traffic_.bytes_sent += count;
-    }
-  }
-
-  void write_to_client(Relay& relay, Caller& caller) {
-    Bytes& bytes = caller.input;
-    while (!bytes.empty()) {
-      ssize_t count = send(relay.socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-      if (count < 0 && errno == EAGAIN) return;
-      if (count < 0) count = static_cast<ssize_t>(bytes.size());
-      bytes.erase(bytes.begin(), bytes.begin() + count);
-      traffic_.bytes_received += count;
-    }
-    if (caller.input_ended() && !std::exchange(relay.sent_end, true)) {
-      shutdown(relay.socket.get(), SHUT_WR);
-    }
   }
 
   EventLoop& loop_;

@@ -34,7 +34,8 @@ class Recorder {
         policy_(trial.policy),
         runner_(loop_, state),
         wire_(trial.server.virtual_address, start_),
-        controls_{start_of(trial.server)} {
+        peers_(loop_, wire_, trial.stand_ins),
+        controls_{start_of(trial.server), runtime::Outbound{trial.outbound}} {
     policy_.hidden.push_back(state);
     policy_.data = trial.server.data;
   }
@@ -46,11 +47,13 @@ class Recorder {
       if (auto loaded = runner_.take_loaded()) controls_.emplace_back(std::move(*loaded));
       wire_.exchange(now);
       const bool goes_on = visit(now);
+      peers_.advance();
       wire_.exchange(now);
       if (entry_is_running_) continue;
       if (!goes_on) break;
       if (needs_entry(now)) send_entry(now);
     }
+    recording_.peers = peers_.tried();
     recording_.calls = runner_.calls();
     runner_.checkpoint();
     std::this_thread::sleep_for(kLogDelay);
@@ -128,6 +131,7 @@ class Recorder {
   const Instant start_ = Clock::now();
   const Instant boot_ = start_ - 1h;  // When the server's monotonic clock read zero.
   Wire wire_;
+  Peers peers_;
   std::unique_ptr<Visitors> visitors_;
   std::vector<runtime::Control> controls_;
   bool entry_is_running_ = false;

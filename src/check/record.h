@@ -6,9 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "base/destinations.h"
 #include "base/files.h"
 #include "base/position.h"
 #include "base/server_spec.h"
+#include "check/peers.h"
 #include "check/visitors.h"
 #include "runtime/driver/host_fetch.h"
 
@@ -20,6 +22,8 @@ inline constexpr Index kFirstIndex = 1;
 struct Trial {
   ServerSpec server;
   runtime::HostPolicy policy;
+  Destinations outbound;
+  StandIns stand_ins;
   std::string client;       // A shell command. Empty for probes.
   uint16_t port = 0;        // For the client. Zero for the lowest that the server listens on.
   bool until_exit = false;  // The program needs no visitors, and ends by itself.
@@ -37,6 +41,7 @@ struct Recording {
   std::set<uint16_t> ports;
   Duration time_to_listen{};
   Traffic traffic;
+  std::set<Endpoint> peers;
   std::vector<std::string> notices;
   std::optional<int32_t> exit_status;
   bool timed_out = false;

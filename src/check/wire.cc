@@ -38,7 +38,7 @@ Caller& Wire::use(uint32_t number) {
 
 void Wire::exchange(Instant now) {
   stack_.run_timers(now);
-  Bytes batch;
+  Bytes batch = std::exchange(inbound_, {});
   do {
     for (const uint32_t number : std::exchange(due_, {})) {
       if (const auto caller = callers_.find(number); caller != callers_.end()) {
@@ -55,7 +55,10 @@ void Wire::exchange(Instant now) {
 
 void Wire::deliver(ByteView packet) {
   const std::optional<tcp::Segment> segment = tcp::peek_segment(packet);
-  if (!segment) return;
+  if (!segment || segment->destination.address >> 24 != IN_LOOPBACKNET) {
+    begin_packet(outbound_, packet.size());
+    return append(outbound_, packet);
+  }
   const uint32_t number = number_of(segment->destination);
   if (!callers_.contains(number)) return;
   use(number).receive(*segment);

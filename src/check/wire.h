@@ -24,9 +24,15 @@ class Wire {
   void hang_up(uint32_t number) { callers_.erase(number); }
   std::vector<uint32_t> take_changed() { return std::exchange(changed_, {}); }
 
+  // A batch of the server's packets for other hosts, and the one to append their answers to.
+  Bytes take_outbound() { return std::exchange(outbound_, {}); }
+  Bytes& inbound() { return inbound_; }
+
   // Moves packets both ways until neither side has any.
   void exchange(Instant now);
-  Instant deadline() const { return due_.empty() ? stack_.deadline() : Instant(); }
+  Instant deadline() const {
+    return due_.empty() && outbound_.empty() ? stack_.deadline() : Instant();
+  }
 
   // The events count as committed at once.
   bool has_urgent_events(Instant now) const { return stack_.events_are_urgent(now); }
@@ -43,6 +49,8 @@ class Wire {
   uint32_t dialled_ = 0;
   std::vector<uint32_t> due_;
   std::vector<uint32_t> changed_;
+  Bytes outbound_;
+  Bytes inbound_;
 };
 
 }  // namespace understudy::check

@@ -16,6 +16,7 @@ struct Request {
   config::Server server{.host_name = "check"};
   std::string config_file;
   std::string group;
+  std::vector<std::string> outbound;
   unsigned seconds = 30;
 };
 
@@ -54,7 +55,25 @@ void choose_server(const Request& request, check::Trial& trial) {
   }
   const config::Config config = config::load_config(request.config_file);
   trial.server = config::resolve_server(config.group(request.group));
+  trial.outbound = config.group(request.group).outbound;
   trial.policy = policy_hiding(config.key_file);
+}
+
+void choose_peers(const std::vector<std::string>& peers, check::Trial& trial) {
+  if (!peers.empty()) trial.outbound = {};
+  for (const std::string& text : peers) {
+    const size_t equals = text.find('=');
+    const Endpoint peer = parse_endpoint(text.substr(0, equals));
+    if (peer.address >> 24 == IN_LOOPBACKNET) {
+      throw Error(
+          "--outbound: the server's loopback is its own. Have it use another address, as in "
+          "--outbound 192.0.2.1:{}={}",
+          peer.port, format_endpoint(peer));
+    }
+    trial.outbound.ranges.push_back({peer.address, peer.address, {peer.port, peer.port}});
+    if (equals != std::string::npos)
+      trial.stand_ins[peer] = parse_endpoint(text.substr(equals + 1));
+  }
 }
 
 }  // namespace
@@ -80,6 +99,11 @@ void add_check_command(CLI::App& app) {
   add_config_option(command, request->config_file);
   command.add_option("--group", request->group, "Check this group's server, as it is configured")
       ->excludes(server);
+  command
+      .add_option("--outbound", request->outbound,
+                  "Let the server reach this peer, or its stand-in, and none that the group lists")
+      ->type_name("ADDRESS:PORT[=ADDRESS:PORT]")
+      ->allow_extra_args(false);
 
   CLI::Option* const client = command.add_option(
       "--client", options.trial.client, "A shell command that uses the server at 127.0.0.1:$PORT");
@@ -106,6 +130,7 @@ void add_check_command(CLI::App& app) {
   command.callback([request] {
     raise_open_file_limit();
     choose_server(*request, request->options.trial);
+    choose_peers(request->outbound, request->options.trial);
     request->options.trial.time_limit = std::chrono::seconds(request->seconds);
     exit_with(check::run(request->options) ? 0 : 1);
   });

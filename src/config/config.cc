@@ -21,7 +21,7 @@ constexpr size_t kMostFolderBytes = 63 * kKiB;  // The volume records their name
 const std::vector<std::string_view> kSharedKeys = {
     "command",     "directory",    "data",           "logs",         "user",     "environment",
     "host_name",   "open_files",   "memory_limit",   "volume_limit", "log_size", "scrub_interval",
-    "stop_signal", "stop_timeout", "ignore_sigpipe", "ports",        "pool"};
+    "stop_signal", "stop_timeout", "ignore_sigpipe", "ports",        "pool",     "outbound"};
 
 std::vector<std::string> read_command(const Setting& setting) {
   std::vector<std::string> command;
@@ -141,6 +141,7 @@ class Parser {
     Server& server = group.server;
     if (const auto value = table.find("ports")) group.ports = read_ports(*value);
     if (const auto value = table.find("pool")) group.pools = read_pools(*value);
+    if (const auto value = table.find("outbound")) group.outbound = read_destinations(*value);
     if (const auto value = table.find("command")) server.command = read_command(*value);
     if (const auto value = table.find("directory")) server.directory = value->path();
     if (const auto value = table.find("data")) server.data = read_folders(*value);

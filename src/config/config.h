@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/destinations.h"
 #include "base/endpoint.h"
 #include "base/files.h"
 #include "base/port_set.h"
@@ -55,6 +56,7 @@ struct Group {
   std::string name;
   Ipv4 virtual_address = 0;
   PortSet ports;  // What the gateways publish. Empty if the file does not say.
+  Destinations outbound;
   Server server;
   uint64_t log_size = kGiB;  // Bytes of log that each replica keeps.
   bool log_may_grow = true;  // Into free disk space, because no size was given.

@@ -119,6 +119,26 @@ TEST(Config, ReadsPorts) {
   }
 }
 
+TEST(Config, ReadsOutbound) {
+  const auto outbound = [](const std::string& value) {
+    return parse(kExample + "outbound = " + value).groups[0].outbound;
+  };
+  const Destinations listed = outbound("['10.0.0.5:389', '10.0.1.0/24:49152-65535']");
+  for (const char* peer : {"10.0.0.5:389", "10.0.1.0:49152", "10.0.1.255:65535"}) {
+    EXPECT_TRUE(listed.contains(parse_endpoint(peer))) << peer;
+  }
+  for (const char* peer : {"10.0.0.5:390", "10.0.0.6:389", "10.0.1.1:49151", "10.0.2.0:50000"}) {
+    EXPECT_FALSE(listed.contains(parse_endpoint(peer))) << peer;
+  }
+  EXPECT_TRUE(outbound("'0.0.0.0/0:all'").contains(parse_endpoint("192.0.2.1:1")));
+  EXPECT_EQ(outbound("[]"), parse(kExample).groups[0].outbound);
+  for (const char* bad : {"'10.0.0.5'", "'10.0.0.5:0'", "'10.0.0.5:9-8'", "'ldap:389'", "[389]",
+                          "'10.0.0.5/24:1'", "'10.0.0.0/33:1'", "'10.0.0.0/:1'", "'127.0.0.1:1'",
+                          "'0.0.0.0:1'", "'224.0.0.1:1'", "'[2001:db8::1]:1'", "true"}) {
+    EXPECT_THAT(error_of([&] { outbound(bad); }), HasSubstr("u.toml:18:")) << bad;
+  }
+}
+
 TEST(Config, PortsAreRequiredOnlyWhereAsked) {
   EXPECT_THAT(error_of([] { parse(kExample).require_ports(); }), HasSubstr("ports = [445"));
   EXPECT_NO_THROW(parse(kExample + "[defaults]\nports = [22]").require_ports());

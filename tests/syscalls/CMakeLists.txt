@@ -10,6 +10,9 @@ target_include_directories(syscalls_test PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(syscalls_test PRIVATE us_base GTest::gmock)
 add_timed_test(syscalls /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/compare.py
                --build ${PROJECT_BINARY_DIR})
+# A restore after every entry, and so at every stage of a connection.
+add_test(NAME outbound_calls COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/compare.py
+                                     --build ${PROJECT_BINARY_DIR} --restores 1000 Outbound.)
 # With so little, pages leave memory all the time, and stores into holes find no room.
 add_test(NAME random_mappings
          COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/compare.py --build ${PROJECT_BINARY_DIR}

@@ -14,6 +14,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+from stand_ins import StandIns
+
 
 def cases_in(output):
     parts = re.split(r"^case (.*)\n", output, flags=re.MULTILINE)
@@ -45,14 +47,15 @@ def configuration(command, data, settings):
         f'directory = "{data}"', f"environment = {{{environment}}}", *settings])
 
 
-def run_hosted(command, scratch, arguments):
+def run_hosted(command, scratch, arguments, stand_ins):
+    os.environ.update(stand_ins.hosted())
     os.environ["SUITE_IS_HOSTED"] = "1"
     file = scratch / "understudy.toml"
     file.write_text(configuration(command, new_folder(scratch, "hosted"), arguments.set))
     check = subprocess.run(
         [arguments.build / "understudy", "check", "--until-exit", "--seconds=600",
          f"--restores={arguments.restores}", "--keep", scratch / "state", "--config", file,
-         "--group=suite"])
+         "--group=suite", *stand_ins.options()])
     output = scratch / "state/first/logs/output.log"
     cases = cases_in(output.read_text(errors="replace")) if output.exists() else {}
     return check.returncode == 0, cases
@@ -75,8 +78,10 @@ def main():
     with tempfile.TemporaryDirectory(prefix="syscalls-") as name:
         scratch = Path(name)
         scratch.chmod(0o755)
+        stand_ins = StandIns()
+        os.environ.update(stand_ins.native())
         native = run_native(command, scratch)
-        replayed, hosted = run_hosted(command, scratch, arguments)
+        replayed, hosted = run_hosted(command, scratch, arguments, stand_ins)
 
     wrong = [name for name, seen in native.items()
              if seen != hosted.get(name) or seen[-1:] != ["passed"]]

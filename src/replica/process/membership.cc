@@ -61,6 +61,7 @@ link::Hello Membership::hello(link::Purpose purpose, Slot to) const {
 Settings Membership::settings() const {
   Settings settings{.slot = slot,
                     .virtual_address = group().virtual_address,
+                    .outbound = group().outbound,
                     .log_size = group().log_size,
                     .volume_limit = group().server.volume_limit,
                     .first_primary = first_primary,

@@ -40,6 +40,11 @@ bool InetAddress::is_local() const {
   return is_any() || is_loopback() || address == host.server.virtual_address;
 }
 
+bool InetAddress::is_unicast() const {
+  if (!is_v4()) return address.octets()[0] != 0xff;
+  return address.v4() >> 24 != 0 && address.v4() < INADDR_UNSPEC_GROUP;
+}
+
 InetAddress InetAddress::as_destination() const {
   if (!is_any()) return *this;
   return {is_v4() ? INADDR_LOOPBACK : kLoopbackV6, port};

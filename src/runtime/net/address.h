@@ -45,6 +45,7 @@ struct InetAddress : IpEndpoint {
   bool is_any() const;
   bool is_loopback() const;
   bool is_local() const;
+  bool is_unicast() const;
   // Where a connection to this address goes, and comes from.
   InetAddress as_destination() const;
   IpAddress source_for_destination() const;

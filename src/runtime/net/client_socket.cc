@@ -36,8 +36,9 @@ size_t move_pieces(Buffers& buffers, Move&& move) {
 
 }  // namespace
 
-ClientSocket::ClientSocket(int family, const SocketOptions& inherited, tcp::StreamId stream)
-    : Saved(family, SOCK_STREAM, IPPROTO_TCP), stream_(stream) {
+ClientSocket::ClientSocket(int family, const SocketOptions& inherited, tcp::StreamId stream,
+                           Weak<Socket> front)
+    : Saved(family, SOCK_STREAM, IPPROTO_TCP), stream_(stream), front_(front) {
   options_ = inherited;
   own_stream();
   if (options_.number(SOL_SOCKET, SO_KEEPALIVE) != 0 ||
@@ -59,7 +60,8 @@ void ClientSocket::restored() {
 }
 
 void ClientSocket::own_stream() {
-  stream_ = network.streams.set_owner(stream_.id, this);
+  Socket* const front = front_.get();
+  stream_ = network.streams.set_owner(stream_.id, front != nullptr ? front : this);
 }
 
 Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {

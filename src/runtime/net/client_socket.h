@@ -1,4 +1,5 @@
-// A connection from a client outside: the server's view of one of tcp::Streams.
+// The server's view of one of tcp::Streams. A descriptor names it only if it is a client's: an
+// outbound connection's lies behind the TcpSocket that dialled.
 #pragma once
 
 #include "runtime/kernel/prefetcher.h"
@@ -12,7 +13,8 @@ class ClientSocket : public Saved<ClientSocket, Socket> {
   static constexpr std::string_view kKind = "connection";
 
   ClientSocket() = default;
-  ClientSocket(int family, const SocketOptions& inherited, tcp::StreamId stream);
+  ClientSocket(int family, const SocketOptions& inherited, tcp::StreamId stream,
+               Weak<Socket> front = {});
   ~ClientSocket() override;
 
   Result shutdown(bool input, bool output) override;
@@ -25,14 +27,14 @@ class ClientSocket : public Saved<ClientSocket, Socket> {
   uint32_t ready(const Thread& thread) const override;
   size_t room() const override;
   void plan_prefetching() const override;
-
-  void fields(auto& archive) { archive(stream_.id); }
-  void restored() override;
-
- private:
   Result send(Thread& thread, Buffers& from, Envelope& envelope) override;
   Condition condition() const override;
   int take_error() override;
+
+  void fields(auto& archive) { archive(stream_.id, front_); }
+  void restored() override;
+
+ private:
   void own_stream();
   void update_patience();
 
@@ -40,6 +42,7 @@ class ClientSocket : public Saved<ClientSocket, Socket> {
   // Servers tend to give each connection buffers of its own. These are only ever prefetched.
   Stretch last_read_into_{};
   Stretch last_written_from_{};
+  Weak<Socket> front_;  // Is notified in place of this.
 };
 
 }  // namespace understudy::runtime

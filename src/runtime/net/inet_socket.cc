@@ -41,23 +41,24 @@ void InetSocket::take_port() {
   holds_port_ = true;
 }
 
-Result InetSocket::ensure_port() {
+Result InetSocket::ensure_port(const InetAddress& peer) {
   for (int tries = 0; local_.port == 0; ++tries) {
     if (tries == kEphemeralPorts) return -EADDRINUSE;
     const uint16_t port = kFirstEphemeralPort + network.ports_drawn++ % kEphemeralPorts;
-    if (!holders_of(port).empty()) continue;
+    if (!holders_of(type(), port).empty()) continue;
+    if (is_tcp() && !network.streams.is_free({{host.server.virtual_address, port}, peer})) continue;
     local_.port = port;
     take_port();
   }
   return 0;
 }
 
-std::vector<InetSocket*> InetSocket::holders_of(uint16_t port) const {
+std::vector<InetSocket*> InetSocket::holders_of(int type, uint16_t port) {
   std::vector<InetSocket*> holders;
   for (auto held = network.ports.lower_bound({port, {}});
        held != network.ports.end() && held->first == port; ++held) {
     InetSocket* const holder = held->second.get();
-    if (holder != nullptr && holder->type() == type()) holders.push_back(holder);
+    if (holder != nullptr && holder->type() == type) holders.push_back(holder);
   }
   return holders;
 }
@@ -69,7 +70,7 @@ bool InetSocket::covers(const InetAddress& destination) const {
 }
 
 bool InetSocket::conflicts() const {
-  const std::vector<InetSocket*> holders = holders_of(local_.port);
+  const std::vector<InetSocket*> holders = holders_of(type(), local_.port);
   return std::any_of(holders.begin(), holders.end(), [&](const InetSocket* other) {
     const auto both_have = [&](int option) {
       return options_.number(SOL_SOCKET, option) != 0 &&
@@ -82,7 +83,7 @@ bool InetSocket::conflicts() const {
 }
 
 Result InetSocket::address_to(const InetAddress& destination) {
-  if (ensure_port() < 0) return -EADDRNOTAVAIL;
+  if (ensure_port(destination) < 0) return -EADDRNOTAVAIL;
   if (local_.is_any()) local_.address = destination.source_for_destination();
   remote_ = destination;
   return 0;
@@ -91,6 +92,24 @@ Result InetSocket::address_to(const InetAddress& destination) {
 std::optional<SocketName> InetSocket::peer_name() const {
   if (state_ != State::kConnected) return std::nullopt;
   return remote_.name(family());
+}
+
+bool InetSocket::is_outbound(const InetAddress& destination) {
+  return !destination.is_local() && destination.is_unicast() &&
+         network.outbound.contains(destination);
+}
+
+Result InetSocket::refuse(int error, std::string_view doing, const InetAddress& destination) {
+  const std::string where = destination.text();
+  if (destination.is_local()) {
+    return unsupported(ECONNREFUSED, "{} to {}, where none of the server's own processes listens",
+                       doing, where);
+  }
+  if (!destination.is_v4() || !destination.is_unicast()) {
+    return unsupported(error, "{} to {}: \"outbound\" can list only IPv4 hosts", doing, where);
+  }
+  return unsupported(error, "{} to {}, which the group's \"outbound\" setting does not list", doing,
+                     where);
 }
 
 bool InetSocket::is_name_server(const InetAddress& address) {

@@ -1,4 +1,4 @@
-// What TCP and UDP sockets share: ports, and questions for name servers.
+// What TCP and UDP sockets share: ports, the way out, and questions for name servers.
 #pragma once
 
 #include "runtime/net/local_socket.h"
@@ -26,13 +26,17 @@ class InetSocket : public LocalSocket {
  protected:
   // Whether this socket's address takes in `destination`.
   bool covers(const InetAddress& destination) const;
-  // The sockets of this protocol that hold a port, oldest first.
-  std::vector<InetSocket*> holders_of(uint16_t port) const;
+  // The sockets of one type that hold a port, oldest first.
+  static std::vector<InetSocket*> holders_of(int type, uint16_t port);
   bool conflicts() const;
-  // Takes an unused port unless it has one.
-  Result ensure_port();
+  // Takes an unused port unless it has one. It shuns those that `peer` may still remember.
+  Result ensure_port(const InetAddress& peer = {});
   // Settles both ends' addresses.
   Result address_to(const InetAddress& destination);
+
+  static bool is_outbound(const InetAddress& destination);
+  // Says why a destination is out of reach, and returns the error.
+  static Result refuse(int error, std::string_view doing, const InetAddress& destination);
 
   static bool is_name_server(const InetAddress& address);
   // Returns false if too many questions are open already.

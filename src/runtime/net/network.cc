@@ -1,9 +1,12 @@
 #include "runtime/net/network.h"
 
+#include "base/hash.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/net/client_socket.h"
 #include "runtime/net/tcp_socket.h"
+#include "runtime/net/udp_socket.h"
+#include "tcp/keyed_hash.h"
 #include "tcp/stages.h"
 
 namespace understudy::runtime {
@@ -11,12 +14,12 @@ namespace {
 
 void notify_sockets(const tcp::Streams::Changes& changes) {
   using Change = tcp::Streams::Changes::Stream;
-  const auto socket = [](const Change& change) { return static_cast<ClientSocket*>(change.owner); };
+  const auto socket = [](const Change& change) { return static_cast<Socket*>(change.owner); };
   tcp::in_stages<Change>(
       [&](const auto& emit) {
         for (const Change& change : changes.streams) emit([&](Change& next) { next = change; });
       },
-      [&](const Change& change) { tcp::prefetch(socket(change)); },
+      [&](const Change& change) { tcp::prefetch_bytes(socket(change), sizeof(ClientSocket)); },
       [&](const Change& change) { socket(change)->prefetch_interest(); },
       [&](const Change& change) {
         uint32_t events = change.output ? kWritable : 0;
@@ -36,6 +39,8 @@ void Network::apply(const SharedBytes& events) {
   const tcp::Streams::Changes& changes = streams.apply(events);
   notify_sockets(changes);
   for (const uint16_t port : changes.ports) offer_clients(port);
+  for (const auto& dial : changes.dials) dialling.extract(dial.flow).mapped().get()->end_dial(dial);
+  for (const auto& datagram : changes.datagrams) UdpSocket::take_from_outside(datagram);
   if (!carriers.empty()) LocalSocket::free_circles();
 }
 
@@ -60,6 +65,18 @@ void Network::offer_clients(uint16_t port) {
   for (size_t left = streams.acceptable(port); left > 0 && std::exchange(woke, false); --left) {
     for (const Weak<TcpSocket>& listener : listeners) woke |= listener.get()->notify(kReadable);
   }
+}
+
+// RFC 6528, so that a peer in TIME-WAIT takes the next connection on the same ports for a new one.
+void Network::dial(const tcp::Flow& flow, const TcpSocket& socket, uint32_t user_timeout_ms) {
+  if (dial_secret == 0) dial_secret = host.random.next();
+  const uint64_t start = tcp::keyed_hash(dial_secret, 0, hash_of(encode(flow)), 0);
+  streams.dial(flow, start + host.clocks.monotonic() / 64ns, user_timeout_ms);
+  dialling.emplace(flow, socket);
+}
+
+void Network::hang_up(const tcp::Flow& flow) {
+  if (dialling.erase(flow) > 0) streams.hang_up(flow);
 }
 
 bool Network::take_dns_answer(uint64_t request, ByteView answer) {

@@ -34,9 +34,12 @@ struct Network {
   void withdraw(uint16_t port, const TcpSocket& listener);
   void offer_clients(uint16_t port);
 
+  void dial(const tcp::Flow& flow, const TcpSocket& socket, uint32_t user_timeout_ms);
+  void hang_up(const tcp::Flow& flow);
+
   void fields(auto& archive) {
     archive(streams, published, withdrawn_at, accepted_at, heard_at, ports, ports_drawn, unix_names,
-            carriers, dns_questions, outbound);
+            carriers, dns_questions, outbound, dialling, dial_secret);
   }
 
   tcp::Streams streams;
@@ -52,6 +55,8 @@ struct Network {
   std::set<Weak<LocalSocket>> carriers;  // Those in which files may be waiting to be received.
   std::map<uint64_t, DnsAsker> dns_questions;
   Destinations outbound;
+  std::map<tcp::Flow, Weak<TcpSocket>> dialling;
+  uint64_t dial_secret = 0;
 };
 
 inline Network network;

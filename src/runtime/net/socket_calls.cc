@@ -109,7 +109,14 @@ Result sys_accept4(Thread& thread, int fd, Address address, Address size, int fl
 Result sys_connect(Thread& thread, int fd, Address address, int size) {
   Socket& socket = socket_for_call(thread, fd);
   const Result result = socket.connect(thread, name_at(address, size));
-  return wait_if_blocking(thread, socket, Direction::kOut, result);
+  if (result != -EINPROGRESS && result != -EALREADY) {
+    return wait_if_blocking(thread, socket, Direction::kOut, result);
+  }
+  uint64_t& dials_begun = thread.call.messages;
+  if (result == -EINPROGRESS) ++dials_begun;
+  const Result waited = wait_if_blocking(thread, socket, Direction::kOut, -EAGAIN);
+  if (waited != -EAGAIN) return waited;
+  return dials_begun > 0 ? -EINPROGRESS : -EALREADY;
 }
 
 Result sys_shutdown(Thread& thread, int fd, int how) {

@@ -1,13 +1,20 @@
 #include "runtime/net/tcp_socket.h"
 
+#include <netinet/tcp.h>
+
 #include "runtime/host/host.h"
-#include "runtime/net/client_socket.h"
 #include "runtime/net/network.h"
 
 namespace understudy::runtime {
 
+TcpSocket::~TcpSocket() {
+  withdraw();
+  if (dial_ == Dial::kUnderWay) network.hang_up({local_, remote_});
+}
+
 // A short backlog would only make a caller inside the server try again later.
 Result TcpSocket::listen(Thread&, uint32_t) {
+  if (dial_ != Dial::kNone) return -EINVAL;
   if (state_ != State::kIdle) return state_ == State::kListening ? 0 : -EINVAL;
   if (ensure_port() < 0 || conflicts()) return -EADDRINUSE;
   start_listening(UINT32_MAX);
@@ -41,11 +48,41 @@ void TcpSocket::claim_client() {
 }
 
 uint32_t TcpSocket::ready(const Thread& thread) const {
+  if (outbound_) return outbound_->ready(thread);
+  if (dial_ == Dial::kUnderWay) return 0;
   const bool has_client = is_published_ && network.streams.acceptable(local_.port) > 0;
   return LocalSocket::ready(thread) | (has_client ? kReadable : 0);
 }
 
+size_t TcpSocket::room() const {
+  return outbound_ ? outbound_->room() : LocalSocket::room();
+}
+
+Socket::Condition TcpSocket::condition() const {
+  if (dial_ == Dial::kUnderWay) return {.tcp_state = TCP_SYN_SENT};
+  return outbound_ ? outbound_->condition() : LocalSocket::condition();
+}
+
+int TcpSocket::take_error() {
+  return outbound_ ? outbound_->take_error() : LocalSocket::take_error();
+}
+
+Result TcpSocket::set_option(int level, int name, ByteView value) {
+  const Result result = LocalSocket::set_option(level, name, value);
+  return result == 0 && outbound_ ? outbound_->set_option(level, name, value) : result;
+}
+
 Result TcpSocket::shutdown(bool input, bool output) {
+  if (outbound_) {
+    notify(POLLHUP);
+    return outbound_->shutdown(input, output);
+  }
+  if (dial_ == Dial::kUnderWay) {
+    network.hang_up({local_, remote_});
+    forget_dial();
+    raise_error(ECONNRESET);
+    return 0;
+  }
   if (is_closed_tcp()) return -ENOTCONN;
   if (state_ == State::kConnected) return LocalSocket::shutdown(input, output);
   if (input) {
@@ -57,11 +94,13 @@ Result TcpSocket::shutdown(bool input, bool output) {
 }
 
 Result TcpSocket::connect(Thread&, ByteView name) {
+  if (dial_ != Dial::kNone) return report_dial();
   const InetAddress destination = InetAddress::parse(family(), name).as_destination();
   if (state_ != State::kIdle) return -EISCONN;
   if (TcpSocket* const listener = find_listener(destination)) {
     return connect_to_listener(*listener, destination);
   }
+  if (is_outbound(destination)) return dial(destination);
   if (is_name_server(destination)) {
     checked(address_to(destination));
     state_ = State::kConnected;
@@ -69,13 +108,51 @@ Result TcpSocket::connect(Thread&, ByteView name) {
     notify(kWritable);
     return 0;
   }
-  return unsupported(ECONNREFUSED, "connecting to {}, which is outside the server",
-                     destination.text());
+  return refuse(ECONNREFUSED, "connecting", destination);
+}
+
+Result TcpSocket::dial(const InetAddress& destination) {
+  if (local_.is_loopback()) return -EINVAL;
+  if (!covers({host.server.virtual_address, 0})) return -ENETUNREACH;
+  checked(address_to(destination));
+  if (!network.streams.is_free({local_, remote_})) return -EADDRNOTAVAIL;
+  network.dial({local_, remote_}, *this, options_.number(SOL_TCP, TCP_USER_TIMEOUT));
+  take_error();
+  dial_ = Dial::kUnderWay;
+  return -EINPROGRESS;
+}
+
+void TcpSocket::end_dial(const tcp::Streams::Changes::Dial& outcome) {
+  dial_ = Dial::kToReport;
+  if (outcome.error != 0) {
+    input_ended_ = output_ended_ = true;
+    return raise_error(outcome.error);
+  }
+  state_ = State::kConnected;
+  outbound_ = make<ClientSocket>(family(), options_, outcome.id, Weak<Socket>(*this));
+  network.streams.keep_urgent_inline(outcome.id, keeps_urgent_inline());
+  notify(kWritable);
+}
+
+Result TcpSocket::report_dial() {
+  if (dial_ == Dial::kUnderWay) return -EALREADY;
+  dial_ = Dial::kNone;
+  if (!is_closed_tcp()) return 0;
+  const int error = take_error();
+  forget_dial();
+  return error != 0 ? -error : -ECONNABORTED;
+}
+
+void TcpSocket::forget_dial() {
+  dial_ = Dial::kNone;
+  state_ = State::kIdle;
+  outbound_ = nullptr;
+  input_ended_ = output_ended_ = false;
 }
 
 TcpSocket* TcpSocket::find_listener(const InetAddress& destination) const {
   if (!destination.is_local()) return nullptr;
-  for (InetSocket* const holder : holders_of(destination.port)) {
+  for (InetSocket* const holder : holders_of(SOCK_STREAM, destination.port)) {
     auto* const socket = static_cast<TcpSocket*>(holder);
     if (socket->state_ == State::kListening && socket->covers(destination)) return socket;
   }
@@ -94,7 +171,23 @@ Result TcpSocket::connect_to_listener(TcpSocket& listener, const InetAddress& de
   return 0;
 }
 
+Result TcpSocket::receive(Buffers& into, int flags, Envelope& envelope) {
+  if (outbound_) return outbound_->receive(into, flags, envelope);
+  if (dial_ == Dial::kNone) return LocalSocket::receive(into, flags, envelope);
+  return dial_ == Dial::kUnderWay ? -EAGAIN : -take_error();
+}
+
+Result TcpSocket::receive_urgent(Buffers& into, int flags, Envelope& envelope) {
+  return outbound_ ? outbound_->receive_urgent(into, flags, envelope) : -EINVAL;
+}
+
+std::optional<size_t> TcpSocket::distance_to_mark() const {
+  return outbound_ ? outbound_->distance_to_mark() : std::nullopt;
+}
+
 Result TcpSocket::send(Thread& thread, Buffers& from, Envelope& envelope) {
+  if (outbound_) return outbound_->send(thread, from, envelope);
+  if (dial_ == Dial::kUnderWay) return -EAGAIN;
   return dns_query_ ? send_dns_query(from) : LocalSocket::send(thread, from, envelope);
 }
 

@@ -1,7 +1,9 @@
-// A TCP socket that the server made: a listener, or a connection to itself or to a name server.
-// A listener that covers the virtual address is published, and also accepts ClientSockets.
+// A TCP socket that the server made: a listener, or a connection to itself, to a name server or to
+// what `outbound` lists. A listener that covers the virtual address is published, and also accepts
+// ClientSockets.
 #pragma once
 
+#include "runtime/net/client_socket.h"
 #include "runtime/net/inet_socket.h"
 
 namespace understudy::runtime {
@@ -11,23 +13,37 @@ class TcpSocket : public Saved<TcpSocket, InetSocket> {
   static constexpr std::string_view kKind = "TCP socket";
 
   explicit TcpSocket(int family = AF_INET) : Saved(family, SOCK_STREAM, IPPROTO_TCP) {}
-  ~TcpSocket() override { withdraw(); }
+  ~TcpSocket() override;
 
   Result listen(Thread& thread, uint32_t backlog) override;
   Result accept(Ref<Socket>& accepted) override;
   Result connect(Thread& thread, ByteView name) override;
   Result shutdown(bool input, bool output) override;
+  Result receive(Buffers& into, int flags, Envelope& envelope) override;
+  Result receive_urgent(Buffers& into, int flags, Envelope& envelope) override;
+  std::optional<size_t> distance_to_mark() const override;
+  Result set_option(int level, int name, ByteView value) override;
   uint32_t ready(const Thread& thread) const override;
+  size_t room() const override;
   void take_dns_reply(const InetAddress& server, ByteView reply) override;
 
   // Moves one waiting client into this listener's own backlog, if there is one and it has room.
   void claim_client();
+  void end_dial(const tcp::Streams::Changes::Dial& outcome);
 
   bool is_published() const { return is_published_; }
 
-  void fields(auto& archive) { archive(is_published_, dns_query_); }
+  void fields(auto& archive) { archive(is_published_, dns_query_, dial_, outbound_); }
 
  private:
+  // Like Linux, connect() reports a dial's end once, even if poll() or SO_ERROR already has.
+  enum class Dial : uint8_t { kNone, kUnderWay, kToReport };
+
+  Condition condition() const override;
+  int take_error() override;
+  Result dial(const InetAddress& destination);
+  Result report_dial();
+  void forget_dial();
   Result send(Thread& thread, Buffers& from, Envelope& envelope) override;
   Result send_dns_query(Buffers& from);
   TcpSocket* find_listener(const InetAddress& destination) const;
@@ -36,6 +52,8 @@ class TcpSocket : public Saved<TcpSocket, InetSocket> {
 
   bool is_published_ = false;
   std::optional<ByteQueue> dns_query_;  // Set when connected to a name server outside.
+  Dial dial_ = Dial::kNone;
+  Ref<ClientSocket> outbound_;  // Once a dial has been answered.
 };
 
 }  // namespace understudy::runtime

@@ -1,8 +1,15 @@
 #include "runtime/net/udp_socket.h"
 
 #include "runtime/host/host.h"
+#include "runtime/net/network.h"
 
 namespace understudy::runtime {
+
+UdpSocket::~UdpSocket() {
+  if (local_.port != 0 && holders_of(SOCK_DGRAM, local_.port).empty()) {
+    network.streams.forget_peers({host.server.virtual_address, local_.port});
+  }
+}
 
 Result UdpSocket::bind(Thread& thread, ByteView name) {
   checked(InetSocket::bind(thread, name));
@@ -45,24 +52,39 @@ Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
   const size_t size = from.append_to(datagram);
   if (UdpSocket* const receiver = find_receiver(source, destination)) {
     receiver->arrive(source, std::move(datagram));
+  } else if (is_outbound(destination)) {
+    if (source.is_loopback()) return -EINVAL;
+    // As on Linux, one that finds the way out full is lost without an error.
+    if (!network.streams.send_datagram({source, destination}, std::move(datagram))) {
+      notice("the server sends UDP faster than it can leave, or to too many peers: some is lost");
+    }
   } else if (is_name_server(destination)) {
     ask_name_server(destination, std::move(datagram));
   } else {
-    return unsupported(destination.is_local() ? ECONNREFUSED : ENETUNREACH,
-                       "sending UDP to {}, which is outside the server", destination.text());
+    return refuse(ENETUNREACH, "sending UDP", destination);
   }
   return static_cast<Result>(size);
 }
 
-UdpSocket* UdpSocket::find_receiver(const InetAddress& source,
-                                    const InetAddress& destination) const {
+UdpSocket* UdpSocket::find_receiver(const InetAddress& source, const InetAddress& destination) {
   if (!destination.is_local()) return nullptr;
-  for (InetSocket* const holder : holders_of(destination.port)) {
+  for (InetSocket* const holder : holders_of(SOCK_DGRAM, destination.port)) {
     auto* const socket = static_cast<UdpSocket*>(holder);
     const bool hears = socket->state_ != State::kConnected || socket->remote_ == source;
     if (hears && socket->covers(destination)) return socket;
   }
   return nullptr;
+}
+
+// As on Linux, only a connected socket hears of an error, and only of a closed port.
+void UdpSocket::take_from_outside(const tcp::Streams::Changes::Datagram& datagram) {
+  UdpSocket* const socket = find_receiver(datagram.flow.peer, datagram.flow.local);
+  if (socket == nullptr) return;
+  if (datagram.error == 0) {
+    socket->arrive(datagram.flow.peer, copy_of(datagram.bytes));
+  } else if (datagram.error == ECONNREFUSED && socket->state_ == State::kConnected) {
+    socket->raise_error(datagram.error);
+  }
 }
 
 void UdpSocket::arrive(const InetAddress& source, Bytes datagram) {

@@ -1,7 +1,8 @@
-// UDP, which reaches name servers and the server's own sockets, and nothing else.
+// UDP, which reaches the server's own sockets, name servers and what `outbound` lists.
 #pragma once
 
 #include "runtime/net/inet_socket.h"
+#include "tcp/streams.h"
 
 namespace understudy::runtime {
 
@@ -10,6 +11,9 @@ class UdpSocket : public Saved<UdpSocket, InetSocket> {
   static constexpr std::string_view kKind = "UDP socket";
 
   explicit UdpSocket(int family = AF_INET) : Saved(family, SOCK_DGRAM, IPPROTO_UDP) {}
+  ~UdpSocket() override;
+
+  static void take_from_outside(const tcp::Streams::Changes::Datagram& datagram);
 
   Result bind(Thread& thread, ByteView name) override;
   Result listen(Thread&, uint32_t) override { return -EOPNOTSUPP; }
@@ -21,7 +25,7 @@ class UdpSocket : public Saved<UdpSocket, InetSocket> {
  private:
   Result send(Thread& thread, Buffers& from, Envelope& envelope) override;
   InetAddress destination_in(ByteView name) const;
-  UdpSocket* find_receiver(const InetAddress& source, const InetAddress& destination) const;
+  static UdpSocket* find_receiver(const InetAddress& source, const InetAddress& destination);
   void arrive(const InetAddress& source, Bytes datagram);
 
   InetAddress bound_to_ = local_;  // What to go back to on disconnecting.

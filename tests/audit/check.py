@@ -14,10 +14,9 @@ from .exports import export_faults
 from .packets import read_packets
 from .record import DIALECTS
 from .records import CLIENTS, FAULTS, LOAD, PACKETS, Recording, read_lines, read_sessions
-from .service_checks import CHECKS
+from .service_checks import CHECKS, PAUSE_SECONDS
 from .wire import flows_by_port
 
-PAUSE_SECONDS = 1.5
 # By what an outage left running: when refusals must have begun, and how long most and all may take.
 # A lone primary serves until it steps down. A gateway that has had no client for a while dials for
 # 0.3 s before it refuses. Two unfit replicas may hold elections, for which a SYN waits 0.8 s.
@@ -47,6 +46,7 @@ PROMISES = {
     "death": "A deadly request costs only its process",
     "full": "A full volume refuses, says so, and can grow",
     "ports": "Only published ports are reached",
+    "outbound": "An outbound connection keeps promises 1 to 4",
 }
 
 
@@ -387,6 +387,9 @@ class Verdict:
                 "versions" in each for each in fault.get("readings", {}).get("readings", []))
             self.evidence["logged deaths"] += bool(fault.get("death", {}).get("status"))
             self.evidence["fragmented packets"] += fault.get("fragmented", 0)
+            if "outbound" in fault:
+                self.evidence["outbound connections"] += len(fault["outbound"]["connections"])
+                self.evidence["takeovers of those"] += fault["outbound"]["takeovers"]
 
     def _check_background(self, result):
         """The generator checks its own replies, and gives the longest pause that each row ended."""

@@ -28,6 +28,7 @@ class Packet:
     echo: int | None
     data: bytes
     size: int  # Of its data, even if the capture cut that short.
+    server_port: int = 0
 
 
 def filter_program(address):
@@ -108,5 +109,6 @@ def read_packets(path, address, wanted=lambda second: True):
             packets.append(Packet(seconds + micros / 1e6, from_server,
                                   target if from_server else source, sequence, acknowledged, flags,
                                   window, *read_options(segment[20:start]), segment[start:],
-                                  len(segment) - start + whole - length))
+                                  len(segment) - start + whole - length,
+                                  source if from_server else target))
     return packets

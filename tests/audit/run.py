@@ -14,7 +14,7 @@ from pathlib import Path
 # These fill KINDS, in an order on which the seeds depend.
 from . import disk_faults, faults, operations  # noqa: F401
 from . import aftermath, backlogs, membership, pressure, restarts, services  # noqa: F401
-from . import data_path, deaths, mapped_server  # noqa: F401
+from . import data_path, deaths, mapped_server, outbound  # noqa: F401
 from .check import RETURN_SECONDS
 from .disks import Disks
 from .postgres_server import postgres

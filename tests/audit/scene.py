@@ -16,7 +16,7 @@ GATEWAYS = ["g1", "g2"]
 KINDS = {}
 # A seed shuffles a set, so a new member would change what each published seed does.
 SETS = {"first": [], "second": [], "third": [], "fourth": [], "fifth": [], "ending": [],
-        "fatal": []}
+        "fatal": [], "outbound": []}
 
 
 def member_of(name):
@@ -28,8 +28,8 @@ def member_of(name):
     return add
 
 
-fault, second_fault, third_fault, fourth_fault, fifth_fault, ending_fault, fatal_fault = map(
-    member_of, SETS)
+(fault, second_fault, third_fault, fourth_fault, fifth_fault, ending_fault, fatal_fault,
+ outbound_fault) = map(member_of, SETS)
 
 
 def replicas_of(lab):

@@ -3,6 +3,8 @@
 import bisect
 import signal
 
+PAUSE_SECONDS = 1.5
+
 
 def stream_faults(fault):
     stream = fault["stream"]
@@ -72,6 +74,23 @@ def fragment_faults(fault):
         yield "the router fragmented nothing"
 
 
+def outbound_faults(fault):
+    seen = fault["outbound"]
+    if any(sent != echoed for sent, echoed in seen["connections"]):
+        yield "a connection got back other bytes than it sent"
+    if sorted(sent for sent, _ in seen["connections"]) != sorted(seen["received"]):
+        yield "the peer did not receive each connection's bytes exactly once"
+    if seen["stale"]:
+        yield f"an old primary sent {seen['stale']} packets"
+    if seen["resets"]:
+        yield f"the peer got {seen['resets']} resets"
+    yield from seen["contradictions"]
+    if not seen["datagrams"] or not set(seen["datagrams"]) <= set(range(seen["datagrams_sent"])):
+        yield "the peer got no datagram, or one that was never sent"
+    if seen["pause"] > PAUSE_SECONDS and "lost" not in fault:
+        yield f"the peer waited {seen['pause']:.2f} s"
+
+
 def divergence_faults(fault):
     yield from fault["divergences"]
 
@@ -80,4 +99,5 @@ def divergence_faults(fault):
 CHECKS = {"stream": ("exec", stream_faults), "readings": ("fresh", reading_faults),
           "ledger": ("files", ledger_faults), "death": ("death", death_faults),
           "filling": ("full", filling_faults), "knocks": ("ports", knock_faults),
+          "outbound": ("outbound", outbound_faults),
           "fragmented": ("records", fragment_faults), "divergences": ("alike", divergence_faults)}

@@ -1,6 +1,5 @@
 """The server's own connections and datagrams, to a peer on the client's machine."""
 
-import socket
 import subprocess
 import sys
 

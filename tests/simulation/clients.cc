@@ -5,7 +5,6 @@
 namespace understudy::simulation {
 namespace {
 
-constexpr Ipv4 kClientAddress = 0x0a000001;
 constexpr uint16_t kFirstPort = 1000;
 constexpr Duration kEagerThought = 20ms;
 
@@ -39,7 +38,7 @@ void Clients::forgive_no_more() {
   live_.clear();
 }
 
-Clients::Connection& Clients::open(bool uploads) {
+Clients::Connection& Clients::open(bool uploads, bool listens) {
   const auto port = static_cast<uint16_t>(kFirstPort + connections_.size());
   const bool reads_slowly = !uploads && random_.one_in(5);
   const tcp::ModelClient::Options options{
@@ -52,7 +51,8 @@ Clients::Connection& Clients::open(bool uploads) {
       .scaling = !random_.one_in(4),
       .mss = uploads ? uint16_t{8960} : random_.one_of<uint16_t>({536, 1460, 8960}),
       .buffer = reads_slowly ? 20 * kKiB : 256 * kKiB,
-      .max_flight = uploads ? 1 * kMiB : 64 * kKiB};
+      .max_flight = uploads ? 1 * kMiB : 64 * kKiB,
+      .listens = listens};
   if (!forgiving_) auditor_.connection_opens(port);
   live_.insert(port);
   return connections_
@@ -80,6 +80,15 @@ void Clients::open_upload(uint64_t bytes, Duration delay) {
   connection.requests_left = 1;
   connection.next_request = now() + delay;
   post([] {});
+}
+
+uint16_t Clients::await_dial() {
+  Connection& connection = open(false, true);
+  connection.eager = true;
+  connection.reads_slowly = false;
+  connection.request_size = kEagerRequest;
+  connection.requests_left = 3;
+  return connection.tcp.options().local.port;
 }
 
 bool Clients::are_uploading() const {

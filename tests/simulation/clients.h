@@ -40,6 +40,8 @@ class Clients : public Machine {
   uint16_t open_eager(std::optional<size_t> gateway = {});
   // Opens a connection that sends one large request, that long from now.
   void open_upload(uint64_t bytes, Duration delay);
+  // Waits for the server to connect, and then asks a few times. Returns its port.
+  uint16_t await_dial();
   // For a run in which the server itself is made to exit. Until forgive_no_more(), a connection may
   // be reset, or be left waiting for a reset that was lost.
   void forgive_resets();
@@ -52,6 +54,7 @@ class Clients : public Machine {
   bool are_uploading() const;
   bool was_refused(uint16_t port) const;
   size_t received(uint16_t port) const { return connections_.at(port).tcp.received().size(); }
+  const tcp::ModelClient& tcp_of(uint16_t port) const { return connections_.at(port).tcp; }
   std::string describe_unfinished() const;
 
   Habits habits;
@@ -79,7 +82,7 @@ class Clients : public Machine {
   void on_crash() override {}
   Instant turn() override;
 
-  Connection& open(bool uploads = false);
+  Connection& open(bool uploads = false, bool listens = false);
   void receive(ByteView packet);
   void check(Connection& connection);
   Instant act(Connection& connection);

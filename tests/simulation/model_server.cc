@@ -39,6 +39,9 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
   for (const runtime::Control& control : entry.controls) apply(control, ran);
   const tcp::Streams::Changes changes = streams_.apply(payload.share(entry.network));
   for (const auto& change : changes.streams) serve(change.id);
+  for (const auto& dial : changes.dials) {
+    if (dial.error == 0) accept(dial.id, ran);
+  }
   while (const auto id = alive_ ? streams_.accept(kServerEndpoint.port) : std::nullopt) {
     accept(*id, ran);
   }
@@ -105,6 +108,11 @@ void ModelServer::run_job(const runtime::ToJob& message, runtime::Ran& ran) {
     throw Spinning{moment_};
   }
   stir(message.job);
+  if (message.job > kDiallingJob + last_dialled_) {
+    last_dialled_ = message.job - kDiallingJob;
+    streams_.dial({{kServerEndpoint.address, 50000}, {kClientAddress, last_dialled_}},
+                  state_ >> 32);
+  }
   ran.job_replies.push_back({.job = message.job, .input_taken = digest_.index + 1});
 }
 

@@ -29,6 +29,9 @@ inline uint8_t next_check(uint8_t check, uint8_t noise) {
 // A job answers each message with the index of its entry, in `input_taken`, and a request to the
 // host holds that index too. This job instead makes no more calls, until a Kill names it.
 inline constexpr runtime::JobId kSpinningJob = 7;
+// Added to a port, it makes the server connect there, once, and serve that peer as a client.
+inline constexpr runtime::JobId kDiallingJob = 1 << 16;
+inline constexpr Ipv4 kClientAddress = 0x0a000001;
 
 // Such a session now and then parks, until the log says that a read has ended.
 inline bool is_cold_session(uint16_t client_port) {
@@ -72,7 +75,7 @@ class ModelServer {
 
   void fields(auto& archive) {
     archive(streams_, sessions_, requests_, next_request_, state_, digest_, alive_, next_timer_,
-            busy_, doomed_, moment_, parked_, turn_);
+            busy_, doomed_, moment_, parked_, turn_, last_dialled_);
   }
 
  private:
@@ -101,6 +104,7 @@ class ModelServer {
   std::map<tcp::StreamId, Session> sessions_;
   std::map<uint64_t, tcp::StreamId> requests_;  // Some greetings wait for the host.
   std::map<volume::Portion, tcp::StreamId> parked_;
+  uint16_t last_dialled_ = 0;
   uint64_t next_request_ = 1;
   uint64_t state_ = 0;
   DigestAt digest_{1, 0};

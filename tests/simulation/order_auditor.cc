@@ -58,13 +58,14 @@ void OrderAuditor::note_input(Position position, ByteView events) {
     const auto arrivals = [&]() -> auto& {
       return inputs_.at(port_of(event.id, position)).arrivals;
     };
+    const auto open = [&](const tcp::Handshake& handshake) {
+      ports_[event.id][position] = handshake.peer.port;
+      server_isns_[handshake.peer.port][position] = handshake.local_isn;
+      inputs_[handshake.peer.port].client_isn = handshake.peer_isn;
+    };
     std::visit(Overloaded{
-                   [&](const tcp::event::Opened& opened) {
-                     ports_[event.id][position] = opened.handshake.peer.port;
-                     server_isns_[opened.handshake.peer.port][position] =
-                         opened.handshake.local_isn;
-                     inputs_[opened.handshake.peer.port].client_isn = opened.handshake.peer_isn;
-                   },
+                   [&](const tcp::event::Opened& opened) { open(opened.handshake); },
+                   [&](const tcp::event::Connected& connected) { open(connected.handshake); },
                    [&](const tcp::event::Data& data) {
                      const tcp::Range range{data.at, data.at + data.bytes.size()};
                      while (const auto gap = arrivals().first_gap_in(range)) arrivals().add(*gap);

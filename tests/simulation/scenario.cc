@@ -1,5 +1,6 @@
 #include "tests/simulation/scenario.h"
 
+#include "tests/simulation/outbound.h"
 #include "tests/simulation/upgrader.h"
 
 namespace understudy::simulation {
@@ -58,7 +59,8 @@ class Scenario {
     finish_clients();
     if (random_.one_in(8)) return replay_differently();
     if (random_.one_in(8)) return poison_the_past();
-    if (!nemesis_.has_poisoned() && random_.one_in(2)) upgrade();
+    if (!nemesis_.has_poisoned() && random_.one_in(2)) return upgrade();
+    if (random_.one_in(2)) connect_outwards();
   }
 
  private:
@@ -642,6 +644,15 @@ class Scenario {
     expect_progress("the new runtime serves", clients_.open_eager(), kTimeToRecover);
     finish_clients();
     world_.count("move to another runtime tested");
+  }
+
+  void connect_outwards() {
+    open_on_a_whole_group();
+    const uint16_t port = strike_an_outbound_connection(cluster_, nemesis_);
+    expect("an outbound connection runs to its end", [&] {
+      if (!clients_.tcp_of(port).was_dialled()) order_dial(nemesis_, port);
+      return clients_.tcp_of(port).closed();
+    });
   }
 
   // Every machine loses power, and afterwards none can do again what a client has had replies to.

@@ -25,6 +25,7 @@ class ModelClient {
     uint16_t mss = 1460;
     size_t buffer = 256 * kKiB;     // For unread input.
     size_t max_flight = 64 * kKiB;  // In place of a congestion window.
+    bool listens = false;           // For the server's SYN.
   };
 
   // What a network that keeps packets in order should never cause.
@@ -38,6 +39,7 @@ class ModelClient {
 
   const Options& options() const { return options_; }
   bool connected() const { return connected_; }
+  bool was_dialled() const { return was_dialled_; }
   // Refused, if it never connected.
   bool was_reset() const { return was_reset_; }
   bool input_ended() const { return input_.complete(); }
@@ -64,7 +66,8 @@ class ModelClient {
 
   void receive(const Segment& segment, Instant now) {
     if (was_reset_) return;
-    if (!connected_) return receive_handshake(segment);
+    if (!connected_ && !options_.listens) return receive_handshake(segment);
+    if (!connected_ && !accept(segment)) return;
     const Claimed at = from_wire(server_isn_, segment.sequence, input_.next());
     if (segment.has(kRst)) {
       was_reset_ = at == claimed(input_.acknowledgment());
@@ -88,7 +91,7 @@ class ModelClient {
   Instant deadline() const { return was_reset_ ? kNever : timer_; }
 
   void transmit(Bytes& batch, Instant now) {
-    if (was_reset_) return;
+    if (was_reset_ || (options_.listens && !was_dialled_)) return;
     const bool expired = timer_ <= now;
     if (expired) {
       ++timeouts_;
@@ -122,8 +125,26 @@ class ModelClient {
     was_reset_ = segment.has(kRst);
     if (was_reset_ || !segment.has(kSyn)) return;
     connected_ = owes_ack_ = true;
+    take_syn(segment);
+  }
+
+  // Returns whether the handshake is complete.
+  bool accept(const Segment& segment) {
+    if (segment.opens()) {
+      was_dialled_ = true;
+      options_.server = segment.source;
+      take_syn(segment);
+      return false;
+    }
+    if (segment.has(kRst)) violate("a reset in the handshake");
+    if (segment.acknowledgment != to_wire(options_.isn, 0)) violate("a wrong end to the handshake");
+    timer_ = kNever;
+    return connected_ = true;
+  }
+
+  void take_syn(const Segment& segment) {
     server_isn_ = segment.sequence;
-    server_scale_ = segment.window_scale.value_or(0);
+    server_scale_ = options_.scaling ? segment.window_scale.value_or(0) : 0;
     mss_ = std::min(options_.mss, segment.mss.value_or(536));
     edge_ = std::min<Offset>(segment.window, UINT16_MAX - (1 << server_scale_));
     if (segment.timestamps) timestamp_ = segment.timestamps->value;
@@ -184,6 +205,10 @@ class ModelClient {
 
   Segment syn(Instant now) const {
     Segment segment{options_.local, options_.server, options_.isn, 0, kSyn};
+    if (options_.listens) {
+      segment.flags |= kAck;
+      segment.acknowledgment = to_wire(server_isn_, 0);
+    }
     segment.window = std::min<size_t>(options_.buffer, UINT16_MAX);
     segment.mss = options_.mss;
     if (options_.scaling) segment.window_scale = kScale;
@@ -235,6 +260,7 @@ class ModelClient {
 
   Options options_;
   bool connected_ = false;
+  bool was_dialled_ = false;
   bool was_reset_ = false;
   bool shut_ = false;
   bool owes_ack_ = false;

@@ -7,6 +7,7 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/special_files.h"
+#include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
@@ -34,7 +35,9 @@ Result change_mode(Thread& thread, const Place& place, uint32_t mode) {
   if (place.node->is_link()) return -EOPNOTSUPP;
   if (!acts_as_owner(thread.credentials, file)) return -EPERM;
   if (!may_set_group_id(thread.credentials, file.gid)) mode &= ~S_ISGID;
-  set_permissions(*writable_node(thread, place), mode);
+  const Ref<VolumeNode> node = writable_node(thread, place);
+  set_permissions(*node, mode);
+  announce(*node, IN_ATTRIB);
   return 0;
 }
 
@@ -59,6 +62,7 @@ Result change_owner(Thread& thread, const Place& place, uint32_t uid, uint32_t g
   node->digest_change({uid, gid});
   store().change(node->inode(), change, host.clocks.real());
   if (!node->is_directory()) drop_capabilities(*node);
+  if (uid != kUnchanged || gid != kUnchanged) announce(*node, IN_ATTRIB);
   return 0;
 }
 
@@ -86,6 +90,7 @@ Result change_times(Thread& thread, int directory, Address path, const Times& ti
   node->digest_change({}, text_of(encode(change)));
   store().change(node->inode(), change, host.clocks.real());
   if (change.modified && node->mapping()) node->mapping()->follow_time();
+  announce(*node, !change.accessed ? IN_MODIFY : !change.modified ? IN_ACCESS : IN_ATTRIB);
   return 0;
 }
 

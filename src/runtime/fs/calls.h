@@ -103,6 +103,10 @@ Result sys_sync_file_range(Thread& thread, int descriptor, int64_t offset, int64
 Result sys_fadvise64(Thread& thread, int descriptor, int64_t offset, int64_t length, int advice);
 Result sys_readahead(Thread& thread, int descriptor, int64_t offset, size_t length);
 
-// lock_calls.cc
+// watches.cc
+Result sys_inotify_init(Thread& thread);
+Result sys_inotify_init1(Thread& thread, int flags);
+Result sys_inotify_add_watch(Thread& thread, int descriptor, Address path, uint32_t mask);
+Result sys_inotify_rm_watch(Thread& thread, int descriptor, int32_t watch);
 
 }  // namespace understudy::runtime::fs

@@ -4,6 +4,7 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
+#include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
@@ -90,9 +91,10 @@ Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, i
 
   drop_privileges_for_write(thread.credentials, *node);
   node->digest_change({static_cast<uint64_t>(mode), static_cast<uint64_t>(offset), end});
-  if (punches) return node->punch_hole(offset, length);
-  return action == 0 ? node->allocate(offset, length, keep_size)
-                     : node->zero_range(offset, length, keep_size);
+  const Result result = punches       ? node->punch_hole(offset, length)
+                        : action == 0 ? node->allocate(offset, length, keep_size)
+                                      : node->zero_range(offset, length, keep_size);
+  return announce_unless_failed(result, *node, IN_MODIFY);
 }
 
 Result sys_copy_file_range(Thread& thread, int from, Address from_offset, int to, Address to_offset,

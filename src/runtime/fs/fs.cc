@@ -12,6 +12,7 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
+#include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/process.h"
 #include "volume/volume.h"
@@ -81,6 +82,7 @@ void save(Writer& writer) {
   save_store(writer);
   save_parking(writer);
   OpenFile::save_outside_files(writer);
+  save_watches(writer);
 }
 
 void load(Reader& reader) {
@@ -88,6 +90,7 @@ void load(Reader& reader) {
   load_store(reader);
   load_parking(reader);
   OpenFile::load_outside_files(reader);
+  load_watches(reader);
 }
 
 void flush_logs() {

@@ -5,6 +5,7 @@
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/proc_text.h"
+#include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/summary.h"
@@ -113,6 +114,12 @@ constexpr MadeUpFile kFiles[] = {
     folder("/proc/sys"),
     folder("/proc/sys/fs"),
     file("/proc/sys/fs/file-max", open_files_limit),
+    folder("/proc/sys/fs/inotify"),
+    file("/proc/sys/fs/inotify/max_queued_events",
+         [](const Viewing&) { return fmt::format("{}\n", kMostQueuedEvents); }),
+    file("/proc/sys/fs/inotify/max_user_instances", open_files_limit),
+    file("/proc/sys/fs/inotify/max_user_watches",
+         [](const Viewing&) { return fmt::format("{}\n", kMostWatches); }),
     file("/proc/sys/fs/nr_open", open_files_limit),
     folder("/proc/sys/kernel"),
     file("/proc/sys/kernel/cap_last_cap",

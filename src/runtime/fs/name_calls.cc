@@ -7,6 +7,7 @@
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/thread.h"
@@ -47,8 +48,11 @@ Result remove_file(Thread& thread, const Place& place) {
   if (place.node->is_directory()) return -EISDIR;
   overlay().hide_host_name(thread, directory, place.name);
   directory.digest_change({}, place.name);
-  if (!VolumeNode::from(*place.node)) return 0;
-  return store().unlink(directory.inode(), place.name, host.clocks.real());
+  if (VolumeNode::from(*place.node))
+    checked(store().unlink(directory.inode(), place.name, host.clocks.real()));
+  announce_to_own_watchers(*place.node, IN_ATTRIB);
+  announce_name(directory, place.name, *place.node, IN_DELETE);
+  return 0;
 }
 
 Result remove_directory(Thread& thread, const Place& place) {
@@ -64,6 +68,7 @@ Result remove_directory(Thread& thread, const Place& place) {
   directory.digest_change({}, place.name);
   checked(store().remove_directory(directory.inode(), place.name, host.clocks.real()));
   overlay().directory_removed(*VolumeNode::from(*place.node));
+  announce_name(directory, place.name, *place.node, IN_DELETE);
   return 0;
 }
 
@@ -125,6 +130,14 @@ VolumeNode* leaving_scratch(const Place& from, const Place& to, uint32_t flags) 
   return (flags & RENAME_EXCHANGE) && leaves(to, from) ? VolumeNode::from(*to.node) : nullptr;
 }
 
+void announce_move(const Node& file, const Node& source, std::string_view old_name,
+                   const Node& destination, std::string_view new_name) {
+  const uint32_t cookie = new_cookie();
+  announce_name(source, old_name, file, IN_MOVED_FROM, cookie);
+  announce_name(destination, new_name, file, IN_MOVED_TO, cookie);
+  announce_to_own_watchers(file, IN_MOVE_SELF);
+}
+
 Result rename(Thread& thread, const Place& from, const Place& to, uint32_t flags) {
   if (!from.has_own_name()) return -EBUSY;
   if (!to.has_own_name()) return flags & RENAME_NOREPLACE ? -EEXIST : -EBUSY;
@@ -145,7 +158,10 @@ Result rename(Thread& thread, const Place& from, const Place& to, uint32_t flags
                          host.clocks.real()));
   if (leaving) overlay().take_off_host(*leaving);
   moved->set_name(Ref<VolumeNode>(&destination), to.name);
+  announce_move(*moved, source, from.name, destination, to.name);
+  if (to.node && !swapped) announce_to_own_watchers(*to.node, IN_ATTRIB);
   if (swapped) {
+    announce_move(*swapped, destination, to.name, source, from.name);
     swapped->set_name(Ref<VolumeNode>(&source), from.name);
   } else if (to.node && to.node->is_directory()) {
     overlay().directory_removed(*VolumeNode::from(*to.node));
@@ -208,6 +224,8 @@ Result sys_linkat(Thread& thread, int from_directory, Address from, int to_direc
   const Growth growth(directory, 0, file->attributes().uid);
   checked(store().link(file->inode(), directory.inode(), place.name, host.clocks.real()));
   file->set_awaits_name(false);
+  announce_to_own_watchers(*file, IN_ATTRIB);
+  announce_name(directory, place.name, *file, IN_CREATE);
   return 0;
 }
 

@@ -29,7 +29,8 @@ struct NodeKey {
   Device device{};
   uint64_t inode = 0;
 
-  bool operator==(const NodeKey&) const = default;
+  auto operator<=>(const NodeKey&) const = default;  // NOLINT(modernize-use-nullptr)
+  void fields(auto& archive) { archive(device, inode); }
 };
 
 // What a lookup will need next, so that one question to the host can cover it all.

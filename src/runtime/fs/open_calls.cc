@@ -10,6 +10,7 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
+#include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/io/pipe.h"
 #include "runtime/kernel/guest.h"
@@ -133,8 +134,9 @@ Result list_directory(Thread& thread, int descriptor, DirectoryFile::Layout layo
                       uint32_t size) {
   OpenFile& file = open_file_at(thread, descriptor, ENOTDIR);
   if (!file.node().is_directory()) return -ENOTDIR;
-  return static_cast<DirectoryFile&>(file).read_entries(thread, layout,
-                                                        guest::writable(buffer, size));
+  const Result count =
+      static_cast<DirectoryFile&>(file).read_entries(thread, layout, guest::writable(buffer, size));
+  return announce_unless_failed(count, file.node(), IN_ACCESS);
 }
 
 }  // namespace

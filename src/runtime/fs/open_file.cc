@@ -4,6 +4,8 @@
 
 #include "runtime/fs/host_node.h"
 #include "runtime/fs/volume_node.h"
+#include "runtime/fs/watches.h"
+#include "runtime/host/failure.h"
 #include "runtime/host/host.h"
 #include "runtime/io/pipe.h"
 #include "runtime/kernel/descriptors.h"
@@ -71,11 +73,15 @@ std::vector<OpenFile*> openings_of(const HostNode& original) {
 
 OpenFile::OpenFile(Ref<Node> node, int flags) : File(flags), node_(std::move(node)) {
   if (is_outside(*node_)) outside_files[node_->key().inode].openings.emplace(*this);
+  if (!(flags & O_PATH)) announce(*node_, IN_OPEN);
 }
 
 OpenFile::~OpenFile() {
   if (!node_) return;
   OpenFile::locks().file_closed(id());
+  if (!(flags() & O_PATH)) {
+    or_fail([this] { announce(*node_, may_write() ? IN_CLOSE_WRITE : IN_CLOSE_NOWRITE); });
+  }
   if (!is_outside(*node_)) return;
   const auto file = outside_files.find(node_->key().inode);
   file->second.openings.erase(Weak(*this));

@@ -2,6 +2,7 @@
 
 #include "runtime/fs/growth.h"
 #include "runtime/fs/parking.h"
+#include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/process.h"
 
@@ -148,6 +149,7 @@ Ref<VolumeNode> create_node(Thread& thread, VolumeNode& directory, std::string_v
   note_written(Portion::of_content(inode, 0, what.target.size()));
   directory.digest_change({}, name);
   node->digest_change({what.mode, what.uid, what.gid, what.device}, what.target);
+  if (!name.empty()) announce_name(directory, name, *node, IN_CREATE);
   return node;
 }
 

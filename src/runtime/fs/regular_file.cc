@@ -5,6 +5,7 @@
 
 #include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/fs/watches.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
 
@@ -54,6 +55,7 @@ Result RegularFile::read(Thread& thread, Buffers& into, Offset offset) {
     if (count < piece.size()) break;
   }
   if (!offset) set_position(start + total);
+  if (total > 0) announce(node(), IN_ACCESS);
   return total;
 }
 
@@ -82,6 +84,7 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
     if (static_cast<size_t>(count) < piece.size()) break;
   }
   if (!offset) set_position(start + total);
+  announce(file, IN_MODIFY);
   return total;
 }
 

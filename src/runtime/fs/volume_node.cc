@@ -8,6 +8,7 @@
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/special_files.h"
+#include "runtime/fs/watches.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
 #include "runtime/io/pipe.h"
@@ -30,7 +31,11 @@ void VolumeNode::enter() {
 }
 
 VolumeNode::~VolumeNode() {
-  if (live_nodes.erase(inode_) > 0) or_fail([this] { release_file(*this); });
+  if (live_nodes.erase(inode_) == 0) return;
+  or_fail([this] {
+    end_watches_if_gone(*this);
+    release_file(*this);
+  });
 }
 
 Ref<VolumeNode> VolumeNode::of(Inode inode, bool is_log) {
@@ -158,7 +163,7 @@ Result VolumeNode::truncate(uint64_t size) {
   const Result result = store().truncate(inode_, size, host.clocks.real());
   host.digest.add(size);
   if (mapping()) mapping()->follow_size();
-  return result;
+  return announce_unless_failed(result, *this, IN_MODIFY);
 }
 
 Result VolumeNode::allocate(uint64_t offset, uint64_t length, bool keep_size) {

@@ -29,6 +29,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   Inode inode() const { return inode_; }
   // Itself, or the one that it was last found in. The volume's root if there is none.
   Inode directory() const;
+  const std::string& name() const { return name_; }  // There. Empty for a directory.
   // In a logs folder, regular files stay empty: what is written to them goes to the local disk.
   bool is_log() const { return is_log_; }
 

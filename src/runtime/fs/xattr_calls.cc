@@ -6,6 +6,7 @@
 #include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/thread.h"
@@ -119,7 +120,7 @@ Result set(Thread& thread, const Place& place, Address name_address, Address val
       is_acl(name) ? set_acl(thread.credentials, *node, name, bytes)
                    : store().set_xattr(node->inode(), name, bytes, flags, host.clocks.real());
   if (result == 0) note_written(store().portion_of_xattrs(node->inode()));
-  return result;
+  return announce_unless_failed(result, *node, IN_ATTRIB);
 }
 
 Result remove(Thread& thread, const Place& place, Address name_address) {
@@ -127,8 +128,10 @@ Result remove(Thread& thread, const Place& place, Address name_address) {
   require_may_change(thread.credentials, place, name);
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({}, name);
-  if (is_acl(name)) return set_acl(thread.credentials, *node, name, {});
-  return store().remove_xattr(node->inode(), name, host.clocks.real());
+  const Result result = is_acl(name)
+                            ? set_acl(thread.credentials, *node, name, {})
+                            : store().remove_xattr(node->inode(), name, host.clocks.real());
+  return announce_unless_failed(result, *node, IN_ATTRIB);
 }
 
 }  // namespace

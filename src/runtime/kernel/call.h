@@ -23,9 +23,10 @@ struct Thread;
 struct Process;
 
 // They differ in what a signal that has a handler does to the call.
-inline constexpr Result kBlocked = -5001;           // EINTR, or a restart under SA_RESTART.
-inline constexpr Result kBlockedNoRestart = -5002;  // EINTR always, as for poll and sleeps.
-inline constexpr Result kBlockedNoSignals = -5003;  // Nothing, as for a disk or a host file.
+inline constexpr Result kBlocked = -5001;               // EINTR, or a restart under SA_RESTART.
+inline constexpr Result kBlockedNoRestart = -5002;      // EINTR always, as for poll and sleeps.
+inline constexpr Result kBlockedAlwaysRestart = -5003;  // A restart always.
+inline constexpr Result kBlockedNoSignals = -5004;      // Nothing, as for a disk or a host file.
 
 inline bool is_blocked(Result result) {
   return result <= kBlocked && result >= kBlockedNoSignals;

@@ -71,7 +71,8 @@ void serve_call(Thread& thread) {
   thread.call.has_blocked = true;
   const SignalAction* action = result == kBlockedNoSignals ? nullptr : next_signal_handler(thread);
   if (action) {
-    interrupt_call(thread, result == kBlocked && (action->flags & SA_RESTART));
+    interrupt_call(thread, result == kBlockedAlwaysRestart ||
+                               (result == kBlocked && (action->flags & SA_RESTART)));
   } else if (thread.process) {
     block(thread);
   }

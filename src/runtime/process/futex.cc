@@ -30,6 +30,10 @@ intrusive::multiset<
 
 constexpr uint64_t kWoken = 1;  // In CallState::progress.
 
+// A waiter for a priority-inheriting lock has no bits, so that only the lock's owner can wake it.
+constexpr uint32_t kAwaitsLock = 0;
+WaitQueue owner_ended;
+
 FutexKey key_at(Address address, bool may_be_shared) {
   if (address % sizeof(uint32_t) != 0) fail(EINVAL);
   const AddressSpace& space = current_space();
@@ -43,14 +47,18 @@ FutexKey key_at(Address address, bool may_be_shared) {
   return {false, space.id(), address};
 }
 
+void end_wait(Thread& waiter) {
+  waiter.futex_hook.unlink();
+  waiter.call.progress = kWoken;
+  wake(waiter);
+}
+
 int wake_waiters_of(const FutexKey& key, int most, uint32_t bits = FUTEX_BITSET_MATCH_ANY) {
   int count = 0;
   for (auto at = waiters.lower_bound(key); at != waiters.end() && at->futex.key == key;) {
     Thread& waiter = *at++;
     if (!(waiter.futex.bits & bits)) continue;
-    waiter.futex_hook.unlink();
-    waiter.call.progress = kWoken;
-    wake(waiter);
+    end_wait(waiter);
     if (++count >= most) break;
   }
   return count;
@@ -61,7 +69,9 @@ std::optional<Duration> read_timeout(Thread& thread, int operation, Address time
   const Duration time = to_duration(guest::read<timespec>(timeout));
   if ((operation & FUTEX_CMD_MASK) == FUTEX_WAIT) return time;
   thread.call.deadline.reset();  // The time of day may have fallen behind since the wait began.
-  return time - read_clock(operation & FUTEX_CLOCK_REALTIME ? CLOCK_REALTIME : CLOCK_MONOTONIC);
+  const bool is_real =
+      (operation & FUTEX_CLOCK_REALTIME) || (operation & FUTEX_CMD_MASK) == FUTEX_LOCK_PI;
+  return time - read_clock(is_real ? CLOCK_REALTIME : CLOCK_MONOTONIC);
 }
 
 // The thread stays among the waiters until it is woken or stopped, or its call ends.
@@ -75,6 +85,51 @@ Result wait(Thread& thread, const FutexWait& wait, Address address, uint32_t exp
   }
   if (timed_out(thread, timeout)) return -ETIMEDOUT;
   return timeout ? kBlockedNoRestart : kBlocked;
+}
+
+Thread* next_owner(const FutexKey& key) {
+  const auto [first, end] = waiters.equal_range(key);
+  const auto found =
+      std::find_if(first, end, [](const Thread& each) { return each.futex.bits == kAwaitsLock; });
+  return found == end ? nullptr : &*found;
+}
+
+Pid owner_in(uint32_t word) {
+  return static_cast<Pid>(word & FUTEX_TID_MASK);
+}
+
+// Threads have no priorities here, so all that such a lock adds is an owner, who hands it on.
+Result try_lock(Thread& thread, const FutexKey& key, Address address) {
+  const auto word = guest::read<uint32_t>(address);
+  const Pid owner = owner_in(word);
+  if (owner == thread.tid) return thread.call.progress == kWoken ? 0 : -EDEADLK;
+  if (find_thread(owner)) {
+    guest::write<uint32_t>(address, word | FUTEX_WAITERS);
+    return -EAGAIN;
+  }
+  if (owner != 0 && !thread.call.has_blocked) return -ESRCH;
+  thread.futex_hook.unlink();
+  const uint32_t died = owner != 0 ? FUTEX_OWNER_DIED : word & FUTEX_OWNER_DIED;
+  guest::write<uint32_t>(address, thread.tid | died | (next_owner(key) ? FUTEX_WAITERS : 0));
+  return 0;
+}
+
+Result lock(Thread& thread, const FutexKey& key, Address address, std::optional<Duration> timeout) {
+  if (const Result result = try_lock(thread, key, address); result != -EAGAIN) return result;
+  if (timed_out(thread, timeout)) return -ETIMEDOUT;
+  if (!thread.futex_hook.is_linked()) {
+    thread.futex = {key, kAwaitsLock};
+    waiters.insert(thread);
+  }
+  return block_on(thread, owner_ended, kBlockedAlwaysRestart);
+}
+
+Result unlock(const Thread& thread, const FutexKey& key, Address address) {
+  if (owner_in(guest::read<uint32_t>(address)) != thread.tid) return -EPERM;
+  Thread* next = next_owner(key);
+  guest::write<uint32_t>(address, next ? FUTEX_WAITERS | next->tid : 0);
+  if (next) end_wait(*next);
+  return 0;
 }
 
 Result requeue(const FutexKey& from, const FutexKey& to, int most_woken, int most_moved) {
@@ -172,6 +227,13 @@ Result sys_futex(Thread& thread, Address address, int operation, uint32_t value,
       const int woken = wake_waiters_of(key, count);
       return woken + (both ? wake_waiters_of(other, static_cast<int>(fourth)) : 0);
     }
+    case FUTEX_LOCK_PI:
+    case FUTEX_LOCK_PI2:
+      return lock(thread, key, address, read_timeout(thread, operation, fourth));
+    case FUTEX_TRYLOCK_PI:
+      return try_lock(thread, key, address);
+    case FUTEX_UNLOCK_PI:
+      return unlock(thread, key, address);
     default:
       return unsupported(ENOSYS, "futex operation {}", command);
   }
@@ -212,6 +274,7 @@ void release_futexes(Thread& thread) {
     });
   }
   thread.robust_list = thread.clear_tid = 0;
+  owner_ended.wake_all();
 }
 
 void reach_futexes(const Thread& thread, const Reach& reach) {
@@ -224,11 +287,12 @@ void reach_futexes(const Thread& thread, const Reach& reach) {
 void save_futexes(Writer& writer) {
   std::vector<Pid> order;
   for (const Thread& thread : waiters) order.push_back(thread.tid);
-  writer(order);
+  writer(order, owner_ended);
 }
 
 void load_futexes(Reader& reader) {
   for (const Pid tid : reader.read<std::vector<Pid>>()) waiters.insert(*kernel.threads.at(tid));
+  reader(owner_ended);
 }
 
 }  // namespace understudy::runtime

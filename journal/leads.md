@@ -22,6 +22,8 @@ Unless it says otherwise, each comes from reading the code.
   [wins back a third](sealed-sectors.md#trying-to-win-it-back), but is untested, and untimed on a disk.
 - A drained replica is no more reluctant to stand than one that lags by 100 ms, so it can win an election and keep the role. This may be the
   unexplained hand-over in Node's test.
+- If no large frame leaves the primary, and a backup restarts just then, it takes the primary's unsent entry for its floor. It then votes only
+  for that primary, and the group waits until the path is mended or the primary is stopped. A test met this once, by not waiting for the backup to count.
 - `status` says DOWN if its one reading falls in an election of a few milliseconds.
 - `exec` leaves 12 s after passing on a signal. Amid repeated takeovers the group's kill once came later than that.
 - If some interface forwards but not the clients', `status` and `doctor` name it, but exit with 0.

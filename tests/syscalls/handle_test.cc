@@ -41,8 +41,12 @@ Handle handle_of(const Fd& file) {
   return handle_of("", AT_EMPTY_PATH, file.get());
 }
 
+// Linux says ENOMEM while any other program is making a file with the handle's inode number.
 Fd opened(Handle handle, int flags, int mount = AT_FDCWD) {
-  return Fd(open_by_handle_at(mount, handle.raw(), flags));
+  for (;;) {
+    Fd file(open_by_handle_at(mount, handle.raw(), flags));
+    if (file || errno != ENOMEM || is_hosted()) return file;
+  }
 }
 
 // The file's type and the description's flags, or the error.

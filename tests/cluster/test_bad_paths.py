@@ -53,8 +53,8 @@ def test_it_resigns_too_while_a_backup_could_not_take_over(start_lab, state):
 def test_a_primary_that_commits_nothing_is_down_whoever_asks(start_lab):
     lab = start_lab(EVALUATOR)
     with editing(lab) as config:
-        for replica in config["group"][0]["replicas"]:
-            replica["metrics"] = 9740
+        for member in config["group"][0]["replicas"]:
+            member["metrics"] = 9740
     lab.stop("a", "b", "c")
     lab.start()
     lab.wait_ready()

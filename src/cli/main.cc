@@ -59,6 +59,7 @@ int run(int argc, char** argv) {
   add_targets_command(app);
   add_history_command(app);
   add_handover_command(app);
+  add_roll_command(app);
   add_server_command(app);
   add_exec_command(app);
   add_export_command(app);

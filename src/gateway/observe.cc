@@ -1,5 +1,7 @@
 #include "gateway/observe.h"
 
+#include "service/instance.h"
+
 #include <algorithm>
 
 namespace understudy::gateway {
@@ -40,6 +42,7 @@ nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& 
                         const Forwarding& forwarding, const link::Keys& keys) {
   nlohmann::json reply{
       {"version", UNDERSTUDY_VERSION},
+      {"instance", service::instance()},
       {"gives_up", standing.gives_up()},
       {"forwarding", {{"gap", forwarding.gap()}, {"blocked", forwarding.is_blocked()}}},
       {"groups", nlohmann::json::object()}};

@@ -83,6 +83,7 @@ class Gateway {
     const std::string gap = forwarding_.gap();
     if (gap != before && !gap.empty()) report_warning("{}", gap);
     standing_.set_obstacle(forwarding_.is_blocked() ? gap : "");
+    if (Clock::now() < steps_aside_until_) standing_.set_obstacle("it is about to be restarted");
   }
 
   void restore_device(Ipv4 address) const {
@@ -223,6 +224,11 @@ class Gateway {
   nlohmann::json answer(const nlohmann::json& request) {
     const std::string operation = request.at("op");
     if (operation == "status") return describe(status(), standing_, forwarding_, keys_);
+    if (operation == "step_aside") {
+      steps_aside_until_ = Clock::now() + 1s * request.at("seconds").get<uint16_t>();
+      check_forwarding();
+      return nlohmann::json::object();
+    }
     if (operation != "trust") throw Error("a gateway has no operation \"{}\"", operation);
     const std::string group = request.at("group");
     if (placed_.contains(group)) placed_.at(group).thread->forget_what_clients_saw(group);
@@ -243,6 +249,7 @@ class Gateway {
   bool dormant_ = false;
   EventLoop loop_;
   service::ServiceSignals signals_{loop_, [this] { stopping_ = true; }, [this] { reload(); }};
+  Instant steps_aside_until_;
   link::Hub hub_;
   PeerLinks peers_{hub_, name_, standing_};
   WriterPool writers_;

@@ -2,6 +2,7 @@
 
 #include "replica/process/process.h"
 #include "runtime/channel/cpu_kind.h"
+#include "service/instance.h"
 
 namespace understudy::replica {
 namespace {
@@ -106,6 +107,7 @@ json status_json(Process& process) {
       {"slot", membership.slot},
       {"version", UNDERSTUDY_VERSION},
       {"runtime", or_null(status.program, runtime_json)},
+      {"instance", service::instance()},
       {"pid", getpid()},
       {"runtime_pid", runtime ? json(runtime->pid()) : json()},
       {"formed", status.group != 0},

@@ -182,7 +182,8 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
         tcp::Round{pacer_.begin_round(index, now), execution_.take_turn_times()});
   }
   last_proposal_ = now;
-  return node_.propose(runtime::encode_entry(std::move(entry), events));
+  return node_.propose(
+      runtime::encode_entry(std::move(entry), events, execution_.note().program.version));
 }
 
 bool Primary::all_is_agreed() const {

@@ -12,8 +12,10 @@ class EventQueue {
   // How long an event that nobody is waiting for may wait for company.
   static constexpr Duration kLongestDelay = 10ms;
 
+  explicit EventQueue(uint32_t version = kLatestVersion) : version_(version) {}
+
   void add(const Event& event, Instant due) {
-    Writer{latest_}(event);
+    Writer{latest_, nullptr, version_}(event);
     hasten(due);
   }
   void add_data(StreamId id, event::Data data, Instant due);
@@ -30,6 +32,7 @@ class EventQueue {
 
   void move_to_slab(ByteView more);
 
+  uint32_t version_;
   // The head room and the events are the slab's last `in_slab_` bytes, and then `latest_`.
   Buffer slab_;  // Holds one entry after another, each from a block boundary.
   size_t in_slab_ = 0;

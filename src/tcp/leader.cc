@@ -39,7 +39,7 @@ Leader::Leader(const Stack::Options& options, Table& table, Stack::Counters& cou
       context_{table.commons(),
                counters,
                static_cast<uint16_t>(options.mtu - kBareHeadersSize),
-               EventQueue(),
+               EventQueue(options.version),
                TimestampClock(table.commons(), now),
                Identifications(options.seed, now)},
       timers_(now),

@@ -230,9 +230,11 @@ struct Action {
 // Decodes messages for `visit`, which may change them. `fetch` is told of each connection a little
 // earlier.
 template <class Message>
-void for_each_message(ByteView encoded, auto&& fetch, auto&& visit) {
-  const auto decode_all = [encoded](const auto& emit) {
-    for (Reader reader(encoded); !reader.empty();) emit([&](Message& next) { reader(next); });
+void for_each_message(ByteView encoded, auto&& fetch, auto&& visit,
+                      uint32_t version = kLatestVersion) {
+  const auto decode_all = [encoded, version](const auto& emit) {
+    for (Reader reader(encoded, {}, version); !reader.empty();)
+      emit([&](Message& next) { reader(next); });
   };
   StreamId last = 0;
   const auto fetch_new = [&](const Message& message) {

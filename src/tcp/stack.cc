@@ -18,7 +18,7 @@ struct Stack::State {
       if (leader) return prefetch(row);
       if (row != nullptr) prefetch(&row->record);
     };
-    for_each_message<Message>(encoded, fetch, visit);
+    for_each_message<Message>(encoded, fetch, visit, options.version);
   }
 
   Leader& leading() const {
@@ -28,7 +28,7 @@ struct Stack::State {
 };
 
 Stack::Stack(const Options& options, ByteView description)
-    : state_(new State{options, Table(description, options.seed)}) {
+    : state_(new State{options, Table(Reader(description, {}, options.version), options.seed)}) {
   INVARIANT(options.mtu >= SegmentSize::kDefault + kBareHeadersSize);
 }
 
@@ -79,7 +79,7 @@ Events Stack::abandon_all() const {
   INVARIANT(!state_->leader);
   Bytes events;
   for (const auto& [id, row] : state_->table.rows()) {
-    Writer{events}(Event{id, event::Ended{Ending::kAbandoned}});
+    Writer{events, nullptr, state_->options.version}(Event{id, event::Ended{Ending::kAbandoned}});
   }
   return {SharedBytes(std::move(events))};
 }

@@ -33,6 +33,7 @@ class Stack {
     Ipv4 address = 0;
     uint64_t seed = 0;    // Secret and local: for initial sequence numbers and hashing.
     uint16_t mtu = 1500;  // Of the gateways' networks. It bounds the size of segments both ways.
+    uint32_t version = UINT32_MAX;  // Of what passes to and from the Streams.
   };
 
   struct Counters {

@@ -13,13 +13,12 @@ constexpr uint64_t kSynMark = uint64_t{1} << 32;
 
 }  // namespace
 
-Table::Table(ByteView description, uint64_t seed)
+Table::Table(Reader description, uint64_t seed)
     : ended_(seed, kEndingsRecalled), known_(seed, kAddressesRecalled), numbers_(seed) {
-  Reader reader(description);
-  if (!reader.empty()) reader(commons_);
-  while (!reader.empty()) {
+  if (!description.empty()) description(commons_);
+  while (!description.empty()) {
     auto row = std::make_unique<Row>();
-    reader(row->record);
+    description(row->record);
     tally(row->record, 1);
     if (row->record.established) known_.add(row->record.handshake.peer.address.v4(), 0);
     const StreamId id = row->record.id;

@@ -49,7 +49,7 @@ class Table {
     Offset received = 0;
   };
 
-  Table(ByteView description, uint64_t seed);
+  Table(Reader description, uint64_t seed);
 
   const Commons& commons() const { return commons_; }
   const Rows& rows() const { return rows_; }

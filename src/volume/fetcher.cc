@@ -11,7 +11,7 @@ constexpr size_t kMostAwaited = 8 * kMiB / kBlockSize;
 
 template <class Expected>
 Expected expect(ByteView bytes) {
-  auto answer = decode<Answer>(bytes);
+  auto answer = decode_transfer<Answer>(bytes);
   auto* expected = std::get_if<Expected>(&answer);
   if (expected == nullptr) throw DecodeError("a replica's answer is of the wrong kind");
   return std::move(*expected);

@@ -9,7 +9,7 @@ namespace {
 std::vector<Loan> ask(const Lender& lender, const Borrow& request) {
   try {
     const Bytes bytes = lender(encode(Request(request)));
-    auto answer = decode<Answer>(bytes);
+    auto answer = decode_transfer<Answer>(bytes);
     auto* loans = std::get_if<Loans>(&answer);
     if (loans != nullptr && loans->each.size() == request.blocks.size()) {
       return std::move(loans->each);

@@ -278,7 +278,7 @@ std::optional<Bytes> Sink::next_request() {
 void Sink::receive(ByteView answer) {
   INVARIANT(!state_->disk_failed);
   try {
-    state_->receive(decode<Answer>(answer));
+    state_->receive(decode_transfer<Answer>(answer));
   } catch (const SystemError&) {
     state_->disk_failed = true;
     throw;

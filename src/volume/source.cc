@@ -147,7 +147,7 @@ Bytes Source::answer(ByteView request) {
                                [this](const Borrow& borrow) { return state_->lend_blocks(borrow); },
                                [this](const Hold& hold) { return state_->hold(hold); },
                                [this](const Find& find) { return state_->find(find); }},
-                    decode<Request>(request));
+                    decode_transfer<Request>(request));
 }
 
 }  // namespace understudy::volume

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/codec.h"
 #include "volume/reader.h"
 
 namespace understudy::volume {
@@ -72,5 +73,12 @@ struct OtherVersion {
 };
 
 using Answer = std::variant<OtherVersion, Offer, Blocks, Loans, Found>;
+
+// Replicas, exports and views of any two releases exchange these. A later one may add members at
+// the end of each, whose absence must be safe, and this one skips them.
+template <class Message>
+Message decode_transfer(ByteView bytes) {
+  return Reader(bytes).read<Message>();
+}
 
 }  // namespace understudy::volume

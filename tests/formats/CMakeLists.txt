@@ -1,6 +1,4 @@
 add_part_test(formats us_replica)
-# The runtime's headers register their classes with it.
-target_sources(formats_test PRIVATE ${PROJECT_SOURCE_DIR}/src/runtime/kernel/object.cc)
 
 file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/state-0.1.0.tar.xz
      DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/state-0.1.0)

@@ -60,9 +60,20 @@ std::string members_of(uint32_t version) {
   return fmt::format("{{{}}}", fmt::join(archive.members, " "));
 }
 
+// A later alternative has a `kSince`, and is sent to no earlier version.
+template <class Choice>
+void add_choice(std::vector<std::string>& choices, uint32_t version) {
+  if constexpr (requires { Choice::kSince; }) {
+    if (version < Choice::kSince) return;
+  }
+  choices.push_back(layout_of<Choice>(version));
+}
+
 template <class... Choices>
 std::string choices_of(std::type_identity<std::variant<Choices...>>, uint32_t version) {
-  return fmt::format("({})", fmt::join(std::array{layout_of<Choices>(version)...}, " | "));
+  std::vector<std::string> choices;
+  (add_choice<Choices>(choices, version), ...);
+  return fmt::format("({})", fmt::join(choices, " | "));
 }
 
 }  // namespace layout_detail

@@ -1,8 +1,6 @@
 """Saves a group's three state folders twice: after a power loss, and after a clean stop.
 
-Each release's archives were made with its own build, and are never made again. As root:
-
-    UNDERSTUDY_BUILD=THAT/build unshare --mount /usr/bin/python3 tests/formats/make_states.py
+record-release runs this. A release's archives are made with its own build, and never again.
 
 Each holds the folders a, b and c, the configuration, and acknowledged.json: the tree as the server
 last showed it to a client, and the notes that it held only in memory.

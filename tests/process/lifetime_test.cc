@@ -69,6 +69,12 @@ TEST(Lifetime, AProcessorThatLacksAFeatureIsUnfit) {
   EXPECT_EQ(cause_of(rig.receive()), Failed::Cause::kUnfit);
 }
 
+TEST(Lifetime, AnEntryThatCannotBeDecodedIsNoDeath) {
+  Rig rig({Bytes{0xff}});
+  rig.resend();
+  EXPECT_EQ(cause_of(rig.receive()), Failed::Cause::kUnfit);
+}
+
 TEST(Lifetime, AnyProcessKilledFromOutsideIsThisMachinesFailure) {
   for (const int signal : {SIGKILL, SIGTERM, SIGSEGV}) {
     Rig rig;

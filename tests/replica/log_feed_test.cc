@@ -52,6 +52,28 @@ TEST_F(LogFeedTest, RunsAheadOfTheCommitButNotIntoAnEntryThatReachesBack) {
   EXPECT_EQ(read(), abandon);
 }
 
+TEST_F(LogFeedTest, GivesASwitchOnceCommittedAndNoMoreUntilItsCheckpoint) {
+  stick_backups_disks(true);
+  const Index moved = propose({runtime::Switch{}});
+  const Index next = propose();
+  EXPECT_EQ(read(), moved - 1);
+  stick_backups_disks(false);
+  feed.read_ahead();
+  EXPECT_EQ(read(), moved);
+  EXPECT_TRUE(feed.has_read_ahead());
+  feed.start_from({.base = leader().node.base_at(moved)});
+  EXPECT_EQ(read(), next);
+}
+
+TEST_F(LogFeedTest, StopsAtAnEntryThatItCannotDecode) {
+  const Index garbled = leader().node.propose(SharedBytes(Bytes{0xff}));
+  propose();
+  feed.read_ahead();
+  EXPECT_EQ(read(), garbled - 1);
+  EXPECT_NE(feed.obstacle(), "");
+  EXPECT_TRUE(feed.has_read_ahead());
+}
+
 TEST_F(LogFeedTest, EndsATurnAfterItsShareOfBytes) {
   const Index large = propose({runtime::HostAnswer{1, Bytes(LogFeed::kBytesPerTurn)}});
   const Index next = propose();

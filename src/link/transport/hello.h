@@ -9,7 +9,7 @@
 namespace understudy::link {
 
 // Raise it with any change to a message that crosses a link, and make the new member a Since.
-inline constexpr uint32_t kProtocolVersion = 5;
+extern const uint32_t kProtocolVersion;
 // A link speaks the lower of its ends' versions, down to this one. Administration is JSON and is
 // let through below it too, so that `status` and `switchover` work during any upgrade.
 inline constexpr uint32_t kOldestProtocolVersion = 5;

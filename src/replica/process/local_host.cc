@@ -39,7 +39,8 @@ uint64_t LocalHost::free_memory() const {
 }
 
 void LocalHost::ask_host(const runtime::HostRequest& request) {
-  const runtime::HostPolicy policy = host_policy(membership_, state_);
+  runtime::HostPolicy policy = host_policy(membership_, state_);
+  policy.version = runtime_.version();
   Fetcher* fetcher = waits_for_network(request) ? &least_busy(resolvers_) : &least_busy(readers_);
   ++fetcher->open_requests;
   fetcher->worker->submit([=, this, life = runtime_.life()] {
@@ -53,7 +54,7 @@ void LocalHost::ask_host(const runtime::HostRequest& request) {
 }
 
 bool LocalHost::waits_for_network(const runtime::HostRequest& request) const {
-  return runtime::waits_for_network(request.request);
+  return runtime::waits_for_network(request.request, runtime_.version());
 }
 
 ServerSpec LocalHost::describe_server() {

@@ -30,6 +30,7 @@ void LocalRuntime::flush() {
 void LocalRuntime::start_runtime(const runtime::ProgramId& program, bool with_memory) {
   using enum runtime::Failed::Cause;
   ++life_;
+  version_ = program.version;
   is_checkpointing_ = false;
   const runtime::Program* loaded = nullptr;
   try {

@@ -24,6 +24,8 @@ class LocalRuntime final : public Runtime {
   runtime::Launcher* launcher() { return launcher_.get(); }
   // Changes with each start.
   uint64_t life() const { return life_; }
+  // Of the last one started.
+  uint32_t version() const { return version_; }
   bool is_checkpointing() const { return is_checkpointing_; }
   const FileReport& files() const { return files_; }
 
@@ -53,6 +55,7 @@ class LocalRuntime final : public Runtime {
   std::unique_ptr<runtime::Launcher> launcher_;
   std::unique_ptr<runtime::Launcher> killed_;
   uint64_t life_ = 0;
+  uint32_t version_ = runtime::kRuntimeVersion;
   bool is_checkpointing_ = false;
   FileReport files_;
 };

@@ -20,11 +20,12 @@ constexpr const char* kFormatsOf04 = "state 3\nvolume 2\nlog 2\n";
 
 // It is empty. Its name tells this release from 0.4 when neither stamp can be read.
 Path marker_in(const Path& state) {
-  return state / fmt::format("runtime.{}", runtime::kRuntimeVersion);
+  return state / fmt::format("runtime.{}", runtime::kOldestRuntimeVersion);
 }
 
+// A folder holds its own runtime, so every release that can run that of 0.5.0 stamps it alike.
 std::string own_version() {
-  return fmt::format("runtime {}\n", runtime::kRuntimeVersion);
+  return fmt::format("runtime {}\n", runtime::kOldestRuntimeVersion);
 }
 
 std::string own_formats() {

@@ -254,7 +254,9 @@ void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
   feed_.retry();
   node_.rewind();
   for (const auto& [index, abandon] : survey().abandons()) runtime_.abandon(abandon.after_calls);
-  const tcp::Stack::Options stack{.address = settings_.virtual_address, .seed = host_.random()};
+  const tcp::Stack::Options stack{.address = settings_.virtual_address,
+                                  .seed = host_.random(),
+                                  .version = checkpoint_->program.version};
   execution_ = std::make_unique<Execution>(runtime_, stack, *checkpoint_, state, now);
   restored_ = execution_->executed();
   deaths_.ran(restored_);

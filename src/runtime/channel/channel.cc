@@ -15,15 +15,15 @@ namespace understudy::runtime {
 struct ChannelMemory {
   alignas(64) std::atomic<uint32_t> runtime_sleeps = 0;  // A futex.
   alignas(64) std::atomic<uint32_t> replica_sleeps = 0;
-  alignas(64) Vitals vitals;
 
-  std::atomic<bool> failing = false;
+  alignas(64) std::atomic<bool> failing = false;
   std::atomic<bool> failed = false;
   Failed::Cause cause{};
   std::array<char, 2048> message{};
 
   Conduit commands;
   Conduit outcomes;
+  alignas(64) Vitals vitals;  // Last, so that it can grow.
 };
 
 namespace {
@@ -48,8 +48,9 @@ std::shared_ptr<ChannelMemory> create_channel(int fd) {
 
 std::shared_ptr<ChannelMemory> attach_channel(int fd) {
   struct stat status {};
-  if (fstat(fd, &status) != 0 || status.st_size != sizeof(ChannelMemory)) {
-    throw Error("this program is started by `understudy` of the same version, and not by hand");
+  if (fstat(fd, &status) != 0 || std::cmp_less(status.st_size, sizeof(ChannelMemory))) {
+    throw Error(
+        "this program is started by `understudy` of this release or a later one, and not by hand");
   }
   return map_channel(fd);
 }
@@ -60,8 +61,9 @@ bool claim_wake_up(std::atomic<uint32_t>& sleeps) {
 
 }  // namespace
 
-ReplicaEnd::ReplicaEnd(Fd runtime_pool)
-    : memory_fd_(must(memfd_create("understudy-channel", MFD_CLOEXEC), "memfd_create")),
+ReplicaEnd::ReplicaEnd(Fd runtime_pool, uint32_t version)
+    : version_(version),
+      memory_fd_(must(memfd_create("understudy-channel", MFD_CLOEXEC), "memfd_create")),
       bell_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       memory_(create_channel(memory_fd_.get())),
       runtime_pool_(std::make_shared<PeerPool>(std::move(runtime_pool))),
@@ -77,7 +79,7 @@ std::optional<Outcome> ReplicaEnd::receive() {
   if (memory_->replica_sleeps != 0) memory_->replica_sleeps = 0;
   if (outcomes_.empty()) return std::nullopt;
   commands_.collect_returns();
-  return outcomes_.read<Outcome>();
+  return outcomes_.read<Outcome>(version_);
 }
 
 bool ReplicaEnd::may_sleep() {

@@ -25,14 +25,15 @@ struct ChannelMemory;
 // Never blocks. It must outlive the runtime's processes, which read what it has lent them.
 class ReplicaEnd {
  public:
-  explicit ReplicaEnd(Fd runtime_pool = BufferPool::create_file());
+  explicit ReplicaEnd(Fd runtime_pool = BufferPool::create_file(),
+                      uint32_t version = kLatestVersion);
 
   int memory_fd() const { return memory_fd_.get(); }
   // An eventfd that the runtime writes to after may_sleep(). Watch its edges, and never read it.
   int bell_fd() const { return bell_.get(); }
   int runtime_pool_fd() const { return runtime_pool_->fd(); }
 
-  void send(const Command& command) { commands_.write(command); }
+  void send(const Command& command) { commands_.write(command, version_); }
   void flush();
 
   // Throws DecodeError if the server has overwritten the channel.
@@ -44,6 +45,7 @@ class ReplicaEnd {
   std::optional<Failed> last_words() const;
 
  private:
+  uint32_t version_;  // The runtime's.
   Fd memory_fd_;
   Fd bell_;
   std::shared_ptr<ChannelMemory> memory_;

@@ -21,7 +21,8 @@
 
 namespace understudy::runtime {
 
-// Of the runtime's own state in a checkpoint.
+// Of the runtime's own state in a checkpoint. Only its writer reads that, so it need not rise
+// again.
 inline constexpr uint32_t kStateFormat = 4;
 
 // The processor as the server sees it: the features that all members have. Opaque outside the
@@ -128,6 +129,7 @@ struct Entry {
 };
 
 // `entry`, with these events for its network. They are copied only if their head room is too small.
-SharedBytes encode_entry(Entry entry, const tcp::Events& events);
+SharedBytes encode_entry(Entry entry, const tcp::Events& events,
+                         uint32_t version = kRuntimeVersion);
 
 }  // namespace understudy::runtime

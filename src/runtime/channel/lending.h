@@ -22,9 +22,9 @@ class Lender {
       : conduit_(conduit), messages_(conduit.messages), returns_(conduit.returns, peer) {}
 
   template <class Message>
-  void write(const Message& message) {
+  void write(const Message& message, uint32_t version = kLatestVersion) {
     encoded_.clear();
-    Writer{encoded_, &attachments_}(message);
+    Writer{encoded_, &attachments_, version}(message);
     write_encoded();
   }
   // Returns whether the receiver has been given anything new.
@@ -54,10 +54,10 @@ class Borrower {
 
   bool empty() const { return messages_.empty(); }
   template <class Message>
-  Message read() {
+  Message read(uint32_t version = kLatestVersion) {
     std::vector<SharedBytes> attachments;
     const ByteView encoded = read_encoded(attachments);
-    return decode<Message>(encoded, attachments);
+    return decode<Message>(encoded, attachments, version);
   }
 
  private:

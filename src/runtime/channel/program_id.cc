@@ -6,6 +6,8 @@
 
 namespace understudy::runtime {
 
+const uint32_t kRuntimeVersion = 5;
+
 std::string ProgramId::hash_in_hex() const {
   return fmt::format("{:02x}", fmt::join(std::bit_cast<std::array<uint8_t, 32>>(hash), ""));
 }

@@ -7,9 +7,9 @@
 
 namespace understudy::runtime {
 
-// Of all that a runtime and its replica both read: see journal/pinned-runtime.md. A replica speaks
+// Of all that a runtime and its replica both read: see tests/formats/README.md. A replica speaks
 // every version from the oldest on, and a runtime only its own.
-inline constexpr uint32_t kRuntimeVersion = 5;
+extern const uint32_t kRuntimeVersion;
 inline constexpr uint32_t kOldestRuntimeVersion = 5;
 
 // The same in every version.

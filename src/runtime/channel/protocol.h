@@ -56,7 +56,7 @@ struct Stopping {
 };
 
 // One for each Run, once the server has done all that it will before the next entry. Identical on
-// every replica, and `digest` covers the rest.
+// every replica, and `digest` covers the rest, but for its wordings.
 struct Ran {
   DigestAt digest;
   bool runnable = false;  // The server has more to do and wants another round.

@@ -16,8 +16,8 @@ inline constexpr int kProbeSignal = SIGURG;
 
 inline constexpr uint64_t kNoAbandon = UINT64_MAX;
 
-inline constexpr std::array<char, 16> kRelease{UNDERSTUDY_VERSION};
-
+// Later replicas share this with earlier runtimes. So it grows only at its end, where zero must
+// mean what an earlier runtime does, and what it embeds cannot grow at all.
 struct Vitals {
   // Written by the runtime.
   std::array<char, 16> release{};  // Before it says anything. It must stay the first field.

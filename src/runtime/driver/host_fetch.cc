@@ -326,14 +326,15 @@ Bytes answer_walk(const WalkQuestion& question, const HostPolicy& policy) {
     answer.content = read_piece(walker, 0, policy);
   }
   answer.steps = std::move(walker.steps());
-  return encode(answer);
+  return encode(answer, policy.version);
 }
 
 Bytes answer_piece(const PieceQuestion& question, const HostPolicy& policy) {
   Walker walker(policy, question.path.size());
-  if (walker.walk(question.path)) return encode(read_piece(walker, question.offset, policy));
+  if (walker.walk(question.path))
+    return encode(read_piece(walker, question.offset, policy), policy.version);
   const int error = walker.steps().back().error;
-  return encode(Piece{.error = error != 0 ? error : ENOENT});
+  return encode(Piece{.error = error != 0 ? error : ENOENT}, policy.version);
 }
 
 // A socket's own timeouts would fail the call whenever this process is stopped and continued.
@@ -392,13 +393,14 @@ Bytes answer_dns(const DnsQuestion& question) {
 }  // namespace
 
 Bytes answer_host_request(ByteView request, const HostPolicy& policy) {
-  return std::visit(Overloaded{
-                        [&](const WalkQuestion& walk) { return answer_walk(walk, policy); },
-                        [&](const PieceQuestion& piece) { return answer_piece(piece, policy); },
-                        [](const DnsQuestion& dns) { return answer_dns(dns); },
-                        [](const RecheckQuestion& names) { return encode(recheck(names)); },
-                    },
-                    decode<HostQuestion>(request));
+  return std::visit(
+      Overloaded{
+          [&](const WalkQuestion& walk) { return answer_walk(walk, policy); },
+          [&](const PieceQuestion& piece) { return answer_piece(piece, policy); },
+          [](const DnsQuestion& dns) { return answer_dns(dns); },
+          [&](const RecheckQuestion& names) { return encode(recheck(names), policy.version); },
+      },
+      decode<HostQuestion>(request, {}, policy.version));
 }
 
 std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPolicy& policy) {
@@ -433,8 +435,8 @@ std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPoli
   return imports;
 }
 
-bool waits_for_network(ByteView request) {
-  const auto question = decode<HostQuestion>(request);
+bool waits_for_network(ByteView request, uint32_t version) {
+  const auto question = decode<HostQuestion>(request, {}, version);
   // A remembered file may lie on a network file system that has since hung.
   return std::holds_alternative<DnsQuestion>(question) ||
          std::holds_alternative<RecheckQuestion>(question);

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/files.h"
 #include "base/server_spec.h"
+#include "runtime/channel/program_id.h"
 #include "volume/stored.h"
 
 namespace understudy::runtime {
@@ -27,6 +28,7 @@ struct HostPolicy {
   // runtime inspects before it puts the volume's in their place.
   std::vector<std::string> data;
   std::string replica;  // Whose covers are about to go if they are not of those folders.
+  uint32_t version = kRuntimeVersion;  // Of the runtime that asks.
 };
 
 // Blocks, and may be called from several threads at once. Failures are part of the answer, so it
@@ -37,6 +39,6 @@ Bytes answer_host_request(ByteView request, const HostPolicy& policy);
 std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPolicy& policy);
 
 // True if answering may take seconds (DNS), so that files should not queue behind it.
-bool waits_for_network(ByteView request);
+bool waits_for_network(ByteView request, uint32_t version = kRuntimeVersion);
 
 }  // namespace understudy::runtime

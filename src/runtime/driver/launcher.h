@@ -72,7 +72,7 @@ class Launcher {
 
   EventLoop& loop_;
   ProgramId program_;
-  ReplicaEnd channel_;
+  ReplicaEnd channel_{BufferPool::create_file(), program_.version};
   pid_t pid_ = 0;
   Fd first_exited_;  // A pidfd.
   Fd all_exited_;    // A pipe that every process of the runtime holds open.

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include "base/error.h"
+#include "volume/manifest.h"
 #include "volume/program.h"
 
 namespace understudy::runtime {
@@ -82,7 +83,7 @@ const Program& installed_program() {
   return program;
 }
 
-const Program& PinnedProgram::load(const Path& volume, const ProgramId& id) {
+const Program& PinnedProgram::load(const Path& volume, const ProgramId& id) try {
   require_runnable(id);
   if (installed_program().id() == id && installed_program().is_intact()) {
     loaded_.reset();
@@ -94,6 +95,8 @@ const Program& PinnedProgram::load(const Path& volume, const ProgramId& id) {
     throw volume::Damaged("{} lacks its runtime program, {}", volume.string(), id.name());
   }
   return loaded_.emplace(id, content);
+} catch (const volume::Damaged& damage) {
+  volume::report_damage(volume, damage.what());
 }
 
 void require_runnable(const ProgramId& id) {

@@ -19,7 +19,7 @@ Path connect_to_replica(int argc, char** argv) {
   channel = new RuntimeEnd(kChannelMemoryFd, kChannelBellFd, Fd(kReplicaPoolFd));
   place_process_pool(Fd(kRuntimePoolFd));
   channel_vitals = &channel->vitals();
-  channel_vitals->release = kRelease;
+  channel_vitals->release = std::array<char, 16>{UNDERSTUDY_VERSION};
   INVARIANT(argc == 2);
   return argv[1];
 }

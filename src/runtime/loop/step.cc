@@ -54,6 +54,19 @@ Ran describe_server() {
           .volume = fs::server_use()};
 }
 
+// What the replica or a caller acts on, and nothing that is only worded for the operator.
+void add_to_digest(const Ran& ran) {
+  static Bytes encoded;
+  encoded.clear();
+  Writer write(encoded);
+  write(ran.digest.index, ran.runnable, ran.next_timer, ran.server_alive, ran.exit_status,
+        ran.stopping.has_value(), ran.volume, ran.requests, ran.wanted, ran.notices.size());
+  if (ran.stopping) write(ran.stopping->first_has_ended, ran.stopping->signalled_at);
+  for (const FromJob& reply : ran.job_replies)
+    write(reply.job, reply.gone, reply.input_taken, reply.output, reply.status);
+  host.digest.add(encoded);
+}
+
 void report_ran() {
   fs::end_entry();
   tell_use_meter();
@@ -65,10 +78,7 @@ void report_ran() {
   ran.requests = host.requests.take_new();
   ran.wanted = fs::take_wanted();
   ran.notices = host.notices.take_new();
-  static Bytes encoded;
-  encoded.clear();
-  Writer{encoded}(ran);
-  host.digest.add(encoded);
+  add_to_digest(ran);
   ran.actions = network.streams.take_actions();
   host.digest.add(ran.actions.encoded);
   for (const SharedBytes& output : ran.actions.outputs) host.digest.add(output);

@@ -1,0 +1,7 @@
+#include "link/transport/hello.h"
+
+namespace understudy::link {
+
+const uint32_t kProtocolVersion = 5;
+
+}  // namespace understudy::link

@@ -14,6 +14,7 @@ from .lab import BUILD, Lab
 from .load import Result
 from .measure import Bench, Line
 from .plot import plot_pauses
+from .rolling import next_release, roll
 from .scenario import pause_caused_by
 from .servers import Server, diod
 
@@ -117,6 +118,24 @@ def hand_over(bench: Bench) -> Iterator[Line]:
                 load, lambda: lab.understudy("switchover", "--group", "group1")))
         load.finish().check()
     yield pause_line("Pause at a planned hand-over, mean group", pauses, 20)
+
+
+def rolling_upgrade(bench: Bench) -> Iterator[Line]:
+    """All five nodes go to the next release and back, again and again."""
+    programs, names = (next_release(), bench.program), ["a", "b", "c", "g1", "g2"]
+    order = random.Random(bench.seed)
+    at_replica: list[float] = []
+    at_gateway: list[float] = []
+    with bench.lab(diod, gateways=2) as (lab, server), bench.load(lab, server) as load:
+        for turn in range(max(1, bench.crashes // len(names))):
+            for name in order.sample(names, len(names)):
+                pause = pause_caused_by(load, lambda: roll(lab, programs[turn % 2], name))
+                (at_gateway if name.startswith("g") else at_replica).append(pause)
+                print(f"{name}: {pause:.0f} ms", file=sys.stderr)
+        load.finish().check()
+    yield pause_line(bench.titled("Pause at a replica's turn in an upgrade, mean group"),
+                     at_replica, 50)
+    yield pause_line("… and at the turn of one of two gateways", at_gateway, 300)
 
 
 def unprovoked(bench: Bench) -> Iterator[Line]:

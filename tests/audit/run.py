@@ -14,7 +14,7 @@ from pathlib import Path
 # These fill KINDS, in an order on which the seeds depend.
 from . import disk_faults, faults, operations  # noqa: F401
 from . import aftermath, backlogs, membership, pressure, restarts, services  # noqa: F401
-from . import data_path, deaths, mapped_server, outbound  # noqa: F401
+from . import data_path, deaths, mapped_server, outbound, upgrades  # noqa: F401
 from .check import RETURN_SECONDS
 from .disks import Disks
 from .postgres_server import postgres
@@ -53,7 +53,7 @@ class Plan:
 
     @property
     def ends_connections(self):
-        return bool(set(self.named_kinds) & {*SETS["ending"], *SETS["fatal"]})
+        return bool(set(self.named_kinds) & {*SETS["ending"], *SETS["fatal"], *SETS["moving"]})
 
 
 class Clients:
@@ -115,7 +115,7 @@ def possible_kinds(plan):
     if not faults.FAKETIME:
         lacking["jump_clock"] = "libfaketime"
     if not plan.other_build:
-        lacking["upgrade_and_back"] = "--other-build"
+        lacking |= dict.fromkeys(["upgrade_and_back", *SETS["moving"]], "--other-build")
     for kind in lacking.keys() & plan.named_kinds:
         print(f"Leaving out {kind}, which needs {lacking[kind]}")
     return [kind for kind in plan.named_kinds if kind not in lacking]

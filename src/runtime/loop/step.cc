@@ -59,8 +59,9 @@ void add_to_digest(const Ran& ran) {
   static Bytes encoded;
   encoded.clear();
   Writer write(encoded);
-  write(ran.digest.index, ran.runnable, ran.next_timer, ran.server_alive, ran.exit_status,
-        ran.stopping.has_value(), ran.volume, ran.requests, ran.wanted, ran.notices.size());
+  write(ran.digest.index, ran.runnable, ran.last_turn, ran.next_timer, ran.server_alive,
+        ran.exit_status, ran.stopping.has_value(), ran.volume, ran.requests, ran.wanted,
+        ran.notices.size());
   if (ran.stopping) write(ran.stopping->first_has_ended, ran.stopping->signalled_at);
   for (const FromJob& reply : ran.job_replies)
     write(reply.job, reply.gone, reply.input_taken, reply.output, reply.status);

@@ -121,12 +121,13 @@ void Cluster::start(const Words& names, const Path& program, const Words& enviro
   update_route();
 }
 
-// As with a routing protocol, a gateway draws traffic only once it has a route of its own.
+// As with a routing protocol, a gateway draws traffic only once it has a route of its own. The
+// blackhole route that its last process left is none.
 void Cluster::await_gateway(const std::string& name) {
   const pid_t pid = running_.at(name);
   const Fd process = open_process(pid);
-  const std::string route =
-      fmt::format("\t{:08X}\t", htonl(parse_address(plan_.groups().back().virtual_address)));
+  const Ipv4 address = parse_address(plan_.groups().back().virtual_address);
+  const std::string route = fmt::format("us-{:08x}\t{:08X}\t", address, htonl(address));
   const Instant deadline = Clock::now() + 5s;
   while (!await_exit(process, Clock::now() + 20ms) && Clock::now() < deadline) {
     if (text_of(read_file(fmt::format("/proc/{}/net/route", pid))).find(route) !=

@@ -63,7 +63,7 @@ Checkpointer::Wishes Checkpointer::wishes(Index checkpoint, Instant now) const {
 void Checkpointer::turn(const Copy& copy, Instant now) {
   const Storage& storage = environment_.storage;
   const Index delivered = copy.execution.delivered();
-  want(copy.execution.is_switching() ? delivered : copy.execution.note().retired_at);
+  want(copy.execution.note().retired_at);
   const auto can_meet = [&](Index wish) { return wish > copy.checkpoint && wish <= delivered; };
   const Need need = schedule_.need(log_weight(group_.node, copy.checkpoint, delivered),
                                    group_.settings.log_size + storage.spare_log_room(), now);
@@ -73,8 +73,8 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   // A fetch knows only the committed checkpoint's blocks, and could overwrite one that is kept.
   const bool may_borrow = leads && !storage.checkpoint_being_copied();
   const auto maker = may_borrow ? image_maker(group_, copy.lag, failed_maker_, now) : std::nullopt;
-  const bool must_cut =
-      need == Need::kOverdue || can_meet(wanted_) || (is_wished && (!maker || failed_maker_));
+  const bool must_cut = need == Need::kOverdue || copy.execution.is_switching() ||
+                        can_meet(wanted_) || (is_wished && (!maker || failed_maker_));
 
   if (loan_) follow_loan(must_cut || !leads, now);
   if (phase_ == Phase::kWritten && (!loan_ || loan_->image)) {

@@ -1,6 +1,6 @@
 # A pinned runtime, and its way out
 
-**State.** The switch is modelled and not built. Links agree on a version, and notes may grow.
+**State.** Built. [Rolling](rolling.md) has the command, the stand-in for the next release, and the pauses.
 
 **Problem.** Every release so far has had users stop all nodes together, which ends the connections
 that Understudy exists to keep. Agreeing on a version for each link is the easy part. Two runtimes that
@@ -12,7 +12,7 @@ With **levels**, each runtime can imitate earlier ones, and the log says which. 
 server keeps the very program that it started under. That program is part of the group's state, named
 by its hash, until the operator's next `restart`.
 
-Neither was built. An earlier trial read the 100 commits to `src/` that followed 0.3.0, and asked what
+Before either was built, an earlier trial read the 100 commits to `src/` that followed 0.3.0, and asked what
 each way would have cost them. "About" marks its estimates.
 
 | | Pinning | Levels |
@@ -77,12 +77,59 @@ These came up while writing the model. Spin then confirmed that each first versi
 - **It was also too weak.** It must bind each later primary, until its own rename, and all that propose, the coroner
   included. A `Kill` behind the `Switch` has the wrong format, and would reach back into a checkpoint that is already committed.
 
-### What it leaves open
+## What was built
 
-- **A `Switch` that nobody can reach.** In the model a replay can always arrive at the confirmed digest. If all
-  copies die before a rename, and every replay then differs or crashes, step 6 forbids the `Kill` that would get out.
-  Committing an ordinary checkpoint on two replicas before step 2 would leave nothing to replay. That is not modelled.
-- A package too old for the new program, a damaged program, a second switch, and what the checkpoint carries of TCP.
+### Where the program lives
+
+| | A folder of programs, by hash | In the checkpoint and the entry (chosen) |
+|---|---|---|
+| A machine that lacks it | A new kind of fetch, with its own retries and choice of source | Copies a checkpoint, as it does anyway |
+| The model's three rules about programs | Three orders to keep: store before the acknowledgment, fetch before the commit, prune by the whole log | They cannot be broken. The entry holds the bytes, and one rename commits program and files |
+| Rot | A third scrub | The volume's scrub, which mends it from a peer |
+| Cost | 5.5 MB a replica | The same, and one entry of that size at a move |
+
+Only the second was written. Within the checkpoint, an attachment would have to be written again by every cut, and a
+file would count against the server's limit and end up in images. So it is an object of the files' store that no inode has.
+
+The build's runtime was 20.5 MB, of which 4.3 are loaded. Its debugging information is now a file beside it, which leaves
+5.5 MB. A backup copies that in 25 to 110 ms on a busy machine when a group is formed, and 128 groups take 0.7 GB of a
+disk. A replica launches the installed file if it has the right hash, so groups share its pages as before. Only between
+an upgrade and the restart does each run a copy from sealed memory. A hard link would cost nothing, but a `cp` over the
+installed file would then change every group's runtime at once.
+
+### A `Switch` that nobody can reach
+
+The model left this open. If all copies die before a rename, and every replay then differs or crashes, step 6 forbids the
+`Kill` that would get out. So the primary first logs `Retire`, which ends every process, and waits until it and a backup
+have committed an ordinary checkpoint behind that. No replay from there runs any of the server's code. It also logs the
+`Switch` only on a digest that a backup has matched, and never on its own word. The files had to be flushed anyway.
+If this takes 30 s, the server starts under the old runtime, and `restart` says so.
+
+The `Switch` leaves the digest as it is, so it can hold its own as an ordinary logged digest. The rules for commits,
+divergence and kills then needed no new case.
+
+### When a restart moves a group
+
+| Rule | Verdict |
+|---|---|
+| Whenever the primary has another program | Half way through a roll it would shut the third replica out, and end the way back |
+| When all three are up, and have the same hash | A dead machine would keep a fix away, and machines that each build the release would never agree |
+| When each replica last said that it has this release, and none has the running program (chosen) | One that was never heard is not waited for. If it is too old, it is unfit until it is upgraded |
+
+The wish is in the `Stop`, so it survives a failover, and a crash of the server alone moves nothing.
+
+### Wrong guesses
+
+- A primary whose runtime is not running hands over at once. At a switch all three are between two runtimes, so they now count as sound then.
+- An unfit replica had a checkpoint, and so kept its whole log for ever. It is now bounded like one that is being rebuilt.
+- The simulator reported output under a digest that was on no disk. Its ledger dropped a logged digest that no copy had yet
+  computed, which before the `Switch` could not happen.
+- [Damage in the stored program was never mended](bugs/damaged-runtime-was-copied-for-ever.md).
+
+### Left open
+
+The model has neither `Retire` nor a second switch; the simulator has the first, and the audit both. The volume's and the log's
+formats can no longer change under a group that rolls.
 
 ## Versions on links
 
@@ -96,5 +143,5 @@ The test of layouts lists today's messages as they are spoken at each released v
 compares them with that release's listing.
 
 Notes pass through logs and checkpoints as bytes, with no link to give them a version. They grow at the
-end, and a reader skips what it does not know. The messages of a transfer are still encoded without their link's
-version, so the test of layouts refuses any change to them.
+end, and a reader skips what it does not know. So do a transfer's messages. Giving them their link's version would
+have passed it through the sink, the source, the lenders and the readers of views, for ten small messages.

@@ -64,6 +64,13 @@ TEST(Memory, ForkedWorkersShareAgainAfterARestore) {
   expect_to_fit("reserve(32); fill(1); [worker() for _ in range(6)]", 6);
 }
 
+TEST(Memory, ACrowdOfWorkersSharesAgainAfterARestore) {
+  expect_to_fit(
+      "reserve(2); fill(1)\n"
+      "for n in range(70): kept[-1][n << 14:(n + 1) << 14] = os.urandom(1 << 14); worker()",
+      70);
+}
+
 TEST(Memory, WorkersShareWhatTheirParentHasSinceChangedOrUnmapped) {
   expect_to_fit(
       "reserve(24)\n"

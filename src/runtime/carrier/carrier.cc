@@ -23,22 +23,10 @@ std::mutex retired_mutex;
 std::vector<Carrier*> retired_carriers;
 
 Carrier::Program child_program;
-cpu_set_t allowed_cores;
 
-// The core that is about to be free has the runtime's state in its cache. Left alone, the host
-// would wake another one, or queue the turn behind other work.
-void bring_to_this_core(pid_t pid) {
-  unsigned core = 0;
-  if (syscall(SYS_getcpu, &core, nullptr, nullptr) != 0) return;
-  cpu_set_t only;
-  CPU_ZERO(&only);
-  CPU_SET(core, &only);
-  sched_setaffinity(pid, sizeof only, &only);
-}
-
-void allow_all_cores() {
-  sched_setaffinity(0, sizeof allowed_cores, &allowed_cores);
-}
+// With fewer, a switch is cheap, and the freedom to wake on any idle core is worth more.
+constexpr size_t kLeastToStayOnCore = 40;
+std::atomic<size_t> living = 0;
 
 // The dead carrier may hold any lock, the heap's included, so this can only die in the same way
 // and leave the replica to describe it.
@@ -57,7 +45,7 @@ Carrier* Carrier::supervisor_ = nullptr;
 
 void Carrier::become_supervisor(Program program) {
   child_program = program;
-  sched_getaffinity(0, sizeof allowed_cores, &allowed_cores);
+  CoreBinding::start();
   self_ = supervisor_ = new Carrier;
   self_->pid_ = getpid();
   set_runtime_stack(self_->stacks_->main);
@@ -75,6 +63,7 @@ Carrier::Handle Carrier::fork() {
                                    "limit on processes",
                                    std::strerror(errno)));
   }
+  ++living;
   return Handle(child.release());
 }
 
@@ -90,6 +79,7 @@ int Carrier::run_child(void* carrier) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != supervisor_->pid_) _exit(EXIT_FAILURE);
   set_runtime_stack(self_->stacks_->main);
+  self_->core_.release_unless_staying();
   or_fail([] { child_program.prepare(self_->stacks_->for_signals); });
   self_->wait_for_turn();
   child_program.run();
@@ -138,7 +128,9 @@ void Carrier::run_errand() {
 }
 
 void Carrier::await_errand() {
-  if (errand_state_ == kErrandLeft) post(kHurry);
+  if (errand_state_ != kErrandLeft) return;
+  core_.release(pid_);
+  post(kHurry);
   while (errand_state_ == kErrandLeft) wait_while_equal(errand_state_, kErrandLeft);
 }
 
@@ -152,7 +144,7 @@ void Carrier::hand_over() {
   const bool retired = self_->retired_;
   vitals().host_pid.store(pid_, std::memory_order_relaxed);
   last_turn_ = self_->last_turn_ + 1;
-  bring_to_this_core(pid_);
+  core_.bring_here(pid_, living >= kLeastToStayOnCore && this != supervisor_);
   post(kTurn);
   if (retired) self_->end();
   self_->wait_for_turn();
@@ -166,7 +158,7 @@ void Carrier::post(Mail mail) {
 void Carrier::wait_for_turn() {
   for (;;) {
     const uint32_t mail = mail_.exchange(kNone);
-    if (mail & kTurn) allow_all_cores();  // Before the errand, whose fork would inherit the core.
+    if (mail & kTurn) core_.release_unless_staying();
     if (mail != kNone) run_errand();
     if (mail & kTurn) return;
     if (mail & kEnd) end();
@@ -189,6 +181,7 @@ void Carrier::end() {
 }
 
 void Carrier::Retire::operator()(Carrier* carrier) const {
+  --living;
   carrier->retired_ = true;
   carrier->space = nullptr;
   if (carrier != self_) carrier->post(kEnd);

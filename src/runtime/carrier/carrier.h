@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "runtime/carrier/cores.h"
 #include "runtime/carrier/shared_futex.h"
 
 namespace understudy::runtime {
@@ -103,6 +104,7 @@ class Carrier {
 
   pid_t pid_ = 0;
   uint64_t last_turn_ = 0;
+  CoreBinding core_;
   bool retired_ = false;
   FutexWord mail_ = kNone;
   FutexWord job_running_ = 0;

@@ -1,0 +1,34 @@
+// Which core a carrier runs on.
+//
+// The core that is about to be free has the runtime's state in its cache. Left alone, the host
+// would wake another one, or queue the turn behind other work. So a carrier is bound to that core
+// as it gets the turn. Among many it stays bound, which saves two calls at its next turn. But the
+// host must be able to move the turn off a busy core, so for a tenth of the time none stays bound.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+
+namespace understudy::runtime {
+
+// A race between these costs a move to another core, at worst.
+class CoreBinding {
+ public:
+  // Once, in the supervisor.
+  static void start();
+
+  // By the carrier that passes the turn on.
+  void bring_here(pid_t carrier, bool may_stay);
+  // By the carrier itself, when it is new or has got the turn.
+  void release_unless_staying() const;
+  // By anyone, for work beside the turn.
+  void release(pid_t carrier);
+
+ private:
+  static constexpr int kNone = -1;
+
+  std::atomic<int> stays_on_ = kNone;
+};
+
+}  // namespace understudy::runtime

@@ -13,6 +13,7 @@ Unless stated, figures are of Samba 4.17 without I/O threads, with all three rep
 | A carrier's mailbox lay beside its 1.1 MB of stacks, so each needed a page table for every other | The stacks lie apart | Page tables at 1,000 sessions, after 15 s: 1,343 MiB, and now 231 |
 | New pids, exits, `wait`, `setsid`, opening a mapped file and the use meter visited every process | Counts and small sets | Not measured apart. The earlier trial saw 15-30 µs a request with I/O threads |
 | Joining a split huge page of the heap visits every carrier for each small page | A thread makes them ahead. With over 40 processes only whole ones go back | The earlier trial saw 370 ms for each, at 3,125 |
+| The same for both pools of buffers, whenever the load rose | With over 40 processes only empty extents are joined | Stalls of 90 ms at 1,000 sessions |
 | Each process was budgeted 16 descriptors | Four. Only the largest sixteenth of those allowed may park stacks or repair huge pages | 5,000 processes under a limit of 20,000, for 1,250 |
 
 ## The pool of pages
@@ -37,3 +38,31 @@ A slot follows from the page's hash, of 128 bits and under the volume's secret s
 
 `understudy check` saves its first run in full and its second through the pool, and compares them page by page. So does
 `tests/process/pool_test.cc`, through forks, exec, moves, discards, patches and restores.
+
+## Switches
+
+A request of the office mix takes about as much CPU bare (185 µs, on four cores) as on the primary. Of ours, a third is smbd's code, a
+third the runtime's, and a third the kernel's: 15% to notice stores to mapped files, 5% for the futex, and 5% to change
+affinity. No function of the runtime has over 4%; most of the time is cold misses.
+
+| 800 sessions at 4,000 requests/s, switched every 2 s | µs a request: median of five, and range |
+|---|---|
+| Bind to the core and release, at each turn | 175 (133-228) |
+| **Stay bound** | 133 (123-208) |
+| And `SCHED_BATCH` | 139 (121-196) |
+| Mapped pages stay open from their first store | 142 (132-229) |
+| And for 32 turns, not 8 | 187 (147-259) |
+| The runtime's code on huge pages, on one backup of two | Within 2% of the other in most of 25 samples |
+
+The noise is larger than the gains, so I kept only the one that the profile supports too. The rest is in c743575. The earlier
+trial gained 7% from huge pages and `SCHED_BATCH`, on Intel. A bound turn could be stuck on a busy core, so it is
+free for 5 ms in every 50, and always with under 40 processes.
+
+## Why a server keeps one core
+
+The earlier trial designed lanes, in which processes run side by side and a protection key orders their use of shared memory. It is
+exactly deterministic. But smbd touches shared pages in two of a request's twelve stretches between calls, and PostgreSQL in seven of
+eleven, so a third and a half of their time stays serial. Replaying real traces gave Samba 2.2 times the speed on four cores and 2.6 on eight, and
+PostgreSQL 1.5 and 1.65. The hot load would need nearly 5. It would take 3,000 to 4,000 lines, make most of the runtime
+concurrent, and one lane without a CPU stops them all: its model ran 20 to 360 times slower on contended cores. More groups scale
+without any of that.

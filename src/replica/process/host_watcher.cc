@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 
+#include "base/buffer_pool.h"
 #include "base/time.h"
 
 namespace understudy::replica {
@@ -32,6 +33,7 @@ HostWatcher::HostWatcher(std::function<void(HostResources)> measured)
 
 void HostWatcher::update(const HostResources& host, const runtime::ServerUse& use,
                          bool is_checkpointing) {
+  process_pool().set_sharers(use.processes);
   const HostRoom earlier = std::exchange(room_, HostRoom::of(host, use));
   if (is_checkpointing || use.entry == 0) room_.keep_at_least(earlier);
 }

@@ -2,7 +2,6 @@
 
 #include <sys/random.h>
 
-#include "base/buffer_pool.h"
 #include "base/report.h"
 #include "runtime/driver/host_fetch.h"
 
@@ -17,7 +16,6 @@ LocalHost::LocalHost(EventLoop& loop, Core& core, const LocalRuntime& runtime,
       state_(std::move(state)),
       watcher_([this](HostResources host) {
         loop_.post([=, this] {
-          process_pool().set_sharers(runtime_.server_use().processes);
           watcher_.update(host, runtime_.server_use(), runtime_.is_checkpointing());
         });
       }) {

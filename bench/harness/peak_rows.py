@@ -28,18 +28,20 @@ def undisturbed(bench: Bench, measure: str, traffic: dict[str, Any],
             after = lab.group()
             rows = [row for row in load.rows if row["time"] > start]
             result = load.finish().check(max_pause_ms=float("inf"))
-    worst = sorted(rows, key=lambda row: -float(row["pause_ms"]))[:6]
-    print("longest pauses:", ", ".join(f"{row['pause_ms']:.0f} ms at {row['time'] - start:.1f} s"
-                                       for row in worst), file=sys.stderr)
+    pauses = sorted(((row["unprobed_pause_ms"], row["time"] - start) for row in rows), reverse=True)
+    print("longest pauses:", ", ".join("{:.0f} ms at {:.1f} s".format(*at) for at in pauses[:6]),
+          file=sys.stderr)
+    worst, probed = pauses[0][0], max(row["pause_ms"] for row in rows)
     made = next(each["checkpoint"] for each in after["replicas"]
                 if each["name"] == before["primary"])
     yield Line(bench.titled(f"{measure} for {bench.long_seconds:g} s"),
                "{requests_per_second:,.0f}/s, p50 {p50_ms:.1f} ms, p99 {p99_ms:.1f}, "
-               .format_map(result) + f"worst pause {worst[0]['pause_ms']:.0f}; the primary "
+               .format_map(result) + f"worst pause {worst:.0f}, or {probed:.0f} with clients' own "
+               "BBR probes; the primary "
                f"borrowed {made.get('borrowed', 0)} of {made['count']} memory images, and stood "
                f"for {made['pause_ms']:.0f} ms at most"
                + "; it changed" * (after["epoch"] != before["epoch"]),
-               "10; 75 ms", result["p99_ms"] <= 10 and worst[0]["pause_ms"] <= 75)
+               "10; 75 ms", result["p99_ms"] <= 10 and worst <= 75)
 
 
 def hot(bench: Bench) -> Iterator[Line]:

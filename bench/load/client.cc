@@ -1,5 +1,6 @@
 #include "load/client.h"
 
+#include <linux/inet_diag.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -16,6 +17,17 @@ constexpr size_t kSlowBite = 4 * kKiB;
 constexpr Duration kSlowRest = 100ms;
 // A client that has fallen behind makes up for this much at most.
 constexpr double kBacklogSeconds = 2;
+constexpr Duration kLeastProbePause = 10ms;
+
+// Every 10 s BBR measures the path: for 200 ms it keeps four segments in flight, and both its gains
+// are one. That slows the sender whatever the server does.
+bool is_probing(int socket) {
+  constexpr uint32_t kOne = 256;
+  tcp_bbr_info info{};
+  socklen_t size = sizeof info;
+  return getsockopt(socket, IPPROTO_TCP, TCP_CC_INFO, &info, &size) == 0 && size == sizeof info &&
+         info.bbr_pacing_gain == kOne && info.bbr_cwnd_gain == kOne;
+}
 
 }  // namespace
 
@@ -228,6 +240,10 @@ void Client::reap_operations() {
 void Client::note_pause(Instant since, Instant now) {
   since = std::max(since, reading_since_);
   cell_.tally().worst_pause = std::max(cell_.tally().worst_pause, now - since);
+  if (now - since >= kLeastProbePause && is_probing(socket_.get())) probed_at_ = now;
+  if (probed_at_ + kLeastProbePause < since) {
+    cell_.tally().unprobed_pause = std::max(cell_.tally().unprobed_pause, now - since);
+  }
   if (now - since <= record_.worst_pause) return;
   record_.worst_pause = now - since;
   record_.pause_start = since;

@@ -67,6 +67,7 @@ Json Report::end_interval(Phase phase) {
            {"phase", kNames.at(static_cast<size_t>(phase))},
            {"connections", total().connected - std::min(total().connected, total().lost())},
            {"pause_ms", milliseconds(total_.interval.worst_pause)},
+           {"unprobed_pause_ms", milliseconds(total_.interval.unprobed_pause)},
            {"stall_ms", milliseconds(total_.interval.stall)},
            {"own_lag_ms", milliseconds(total_.interval.own_lag)},
            {"resets", total().resets},

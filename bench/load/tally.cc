@@ -64,6 +64,7 @@ void Tally::merge(const Tally& other) {
   bytes_received += other.bytes_received;
   latencies.merge(other.latencies);
   worst_pause = std::max(worst_pause, other.worst_pause);
+  unprobed_pause = std::max(unprobed_pause, other.unprobed_pause);
   stall = std::max(stall, other.stall);
   own_lag = std::max(own_lag, other.own_lag);
   refused += other.refused;

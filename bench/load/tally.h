@@ -34,9 +34,10 @@ struct Tally {
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
   Histogram latencies;
-  Duration worst_pause{};  // Those still under way included.
-  Duration stall{};        // The longest of those under way.
-  Duration own_lag{};      // How late the generator was for its own timers.
+  Duration worst_pause{};     // Those still under way included.
+  Duration unprobed_pause{};  // Without those in which the client's own TCP held back.
+  Duration stall{};           // The longest of those under way.
+  Duration own_lag{};         // How late the generator was for its own timers.
 
   uint64_t refused = 0;
   uint64_t resets = 0;

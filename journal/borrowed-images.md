@@ -14,7 +14,8 @@ Each disk must still hold the whole state, so the primary cannot simply trim its
 files, copies the backup's memory image by hash, and commits the two together. It takes the image only if both have files
 of the same hash, so the result is exactly what a rebuild from that backup would give.
 
-**Handing over.** A primary that is due hands over to the backup that cut last, and then cuts as a backup. That is commit 813001e.
+**Handing over.** A primary that is due hands over to the backup that cut last, and then cuts as a backup. That is commit 813001e,
+and a86e37f on top of [fair rounds](fair-rounds.md).
 
 | Simulator, seeds 1 to 1,000 | Before | Borrowing | Handing over |
 |---|--:|--:|--:|
@@ -23,7 +24,15 @@ of the same hash, so the result is exactly what a rebuild from that backup would
 | Seeds that missed 1.5 s, beside a distant backup | 0 | 0 | 2 |
 | Seeds in which slow primaries kept taking turns | 0 | 0 | 51 |
 
-Handing over is far less code, and moves no image. But it undoes an operator's `switchover` and the move off a slow machine,
+Each of these is one run of 45 s on 32 quiet AMD cores, with the state in memory and every connection verified.
+
+| p50 / p99 / worst pause, ms | Borrowing | Handing over |
+|---|---|---|
+| The hot load | 2.9 / 7.2 / 85 | 2.9 / 21.5 / 89 |
+| The same with one replica down, 30 s | 3.1 / 6.4 / 110 | |
+| Redis with 1 GB, an append-only file and forked saves | 1.8 / 51 / 99 | 1.9 / 47 / 105 |
+
+Handing over is far less code, and moves no image. But it trebled the hot load's p99, it undoes an operator's `switchover` and the move off a slow machine,
 and it fills `history`. Borrowing was chosen.
 
 ## What it costs
@@ -44,4 +53,28 @@ and it fills `history`. Borrowing was chosen.
   in the log would have been obeyed again by every replay.
 - **A returning replica** often asks the primary for a checkpoint before it has heard the backup. The earlier trial saw
   a needless cut in 10 of 17 rejoins. The primary now borrows for that too.
+- **That was not enough on a starved machine.** The only backup lagged by over 500 ms after its cut, so the returning replica turned to the
+  primary, which saw no ready backup and cut. A backup now stays the source up to a lag of 3 s.
+- **The primary now trims its log every few seconds,** and in the same run the returning replica had to copy twice. So the log keeps all that it
+  has room for while a peer is being rebuilt. Likewise, a long restore is not given up for a newer copy while the disk has room for its backlog.
 - **The runtime gives free space back** by punching holes, and must not while the replica's process writes the image into it.
+
+## Around it
+
+These were not measured one by one, except the last. With all of them, six crashes in a row under the hot load paused clients for 71 to 138 ms, of which 61 were
+suspicion, and their rejoins for 13 to 74.
+
+- No reply waits for the digest of a backup that is cutting, lags by 10 ms, or has stored nothing of this epoch.
+- A backup that is cutting or lags stands last in an election.
+- The primary rests only for a backup that has gained nothing by itself in 3 s. Resting a quarter of the time had overloaded any server that was more than 75% busy.
+- After each MiB of write-back the disk is left alone for twice as long as that took.
+
+| The hot load, all three replicas on one virtual disk, one run of 40 s each | MB/s written | p50 / p99 / worst pause, ms |
+|---|--:|---|
+| A disk that kept up, paced | 843 | 2.5 / 8.2 / 104 |
+| One that did not, at full speed | 642 | 114 / 344 / 3,793 |
+| The same, paced | 690 | 5.6 / 203 / 1,487 |
+
+Three logs take 500 MB/s and three volumes up to 450 more, so no pace makes that fit. A checkpoint's final `fdatasync` also takes whatever
+was written since the cut, so write-back must outrun the server first, and rests less until it does. Syncing one block after `sync_file_range` would avoid
+that on ext4 and XFS. It was not built: nothing promises it, and where that call does nothing it would lose data.

@@ -64,6 +64,24 @@ TEST_F(LogBoundTest, DropsWhatBothPeersHoldAndGivesEachLateCopyTwiceTheRoom) {
   EXPECT_EQ(own.node.last(), primary.node.last());
 }
 
+TEST_F(LogBoundTest, ALeaderKeepsAllThatItHasRoomForWhileAPeerIsBeingRebuilt) {
+  primary.settings.log_size = 8 * kMiB;
+  LogBound leaders(primary.view(), primary.node, disk);
+  const Index needed = own.node.commit().index;
+  own.is_cut_off = true;
+  log_mebibytes(6);
+  while (primary.node.next_entry()) primary.node.mark_delivered();
+  const Index checkpoint = primary.node.delivered();
+  primary.peers.heard(own.slot(), {.health = {.checkpoints = {.wish = CheckpointWish{}}}}, now);
+  leaders.turn({checkpoint}, now);
+  primary.node.discard_through(checkpoint);
+  EXPECT_LE(primary.node.first_index(), needed);
+  primary.peers.lost(own.slot());
+  leaders.turn({checkpoint}, now);
+  primary.node.discard_through(checkpoint);
+  EXPECT_GT(primary.node.first_index(), needed);
+}
+
 TEST_F(LogBoundTest, StallsRatherThanDropTheSecondCopyOfAnEntry) {
   const Index first = own.node.first_index();
   other.is_cut_off = true;

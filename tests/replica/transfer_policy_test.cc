@@ -162,6 +162,16 @@ TEST_F(TransferPolicyTest, ALongRestoreIsNotThrownAwayWhileTheDiskHasRoomForItsL
   EXPECT_TRUE(wish());
 }
 
+TEST_F(BackupChoice, ABackupThatLagsAfterItsCutStillSparesThePrimary) {
+  own.node.forget_checkpoint();
+  of_other.load.lag = 1s;
+  EXPECT_EQ(wish().value().from, other);
+  leader().peers.heard(other, of_other, now);
+  EXPECT_EQ(image_maker(leader().view(), 0ms, {}, now), other);
+  of_other.load.lag = 10s;
+  EXPECT_EQ(wish().value().from, primary);
+}
+
 TEST_F(BackupChoice, TheImageComesFromTheFitBackupWithTheOlderCheckpoint) {
   const auto maker = [&](std::optional<Slot> failed = {}) {
     leader().peers.heard(own.slot(), current(), now);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <tuple>
 
 #include "replica/group/view.h"
 #include "replica/policy/lag_meter.h"
@@ -14,11 +15,14 @@ inline bool can_be_source(const Condition& peer) {
   return peer.health.sound && peer.load.disk_wait < kReadyLag;
 }
 
-// A peer that is a backup, and ready.
+// A busy backup's own cut can put it this far behind, which is no reason to stop the primary.
+inline constexpr Duration kLagAfterCut = 3s;
+
+// A peer that is a backup, and ready to be copied.
 inline std::optional<Slot> ready_backup(const GroupView& group, Instant now) {
   std::optional<Slot> found;
   group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const bool ready = can_be_source(peer) && peer.load.lag < kReadyLag;
+    const bool ready = can_be_source(peer) && peer.load.lag < kLagAfterCut;
     if (group.node.leader() && slot != group.node.leader() && ready) found = slot;
   });
   return found;
@@ -29,11 +33,12 @@ inline std::optional<Slot> ready_backup(const GroupView& group, Instant now) {
 inline std::optional<Slot> image_maker(const GroupView& group, Duration lag,
                                        std::optional<Slot> failed, Instant now) {
   std::optional<Slot> found;
-  std::pair<bool, std::optional<Index>> best;
+  std::tuple<bool, bool, std::optional<Index>> best;
   group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const Health& health = peer.health;
-    const std::pair rank(slot == failed, health.checkpoints.latest);
-    if (!can_be_source(peer) || peer.load.lag >= lag + kReadyLag || health.checkpoints.wish ||
+    const std::tuple rank(slot == failed, peer.load.lag >= lag + kReadyLag,
+                          health.checkpoints.latest);
+    if (!can_be_source(peer) || peer.load.lag >= lag + kLagAfterCut || health.checkpoints.wish ||
         health.cannot_cut || health.last_divergence || (found && best <= rank)) {
       return;
     }

@@ -30,7 +30,12 @@ void LogBound::turn(const Copy& copy, Instant now) {
   const uint64_t size = group_.settings.log_size;
   const uint64_t room = size + storage_.spare_log_room();
   const uint64_t own = weight_after(copy.checkpoint.value_or(0));
-  node_.set_retain_bytes(std::min(size / 2, room - std::min(room, own)));
+  // A peer's copy of a checkpoint is of no use without the log that follows it.
+  bool peer_rejoins = false;
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    peer_rejoins |= peer.health.checkpoints.wish || peer.load.lag >= kReadyLag;
+  });
+  node_.set_retain_bytes(std::min(peer_rejoins ? room : size / 2, room - std::min(room, own)));
 
   is_full_ = false;
   if ((node_.has_state() && !copy.transferring) || node_.role() == log::Role::kLeader) return;

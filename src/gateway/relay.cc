@@ -134,7 +134,7 @@ void Relay::send_report(Slot slot, const link::Report& report) {
 
 bool Relay::data_link_has_room(Slot slot) {
   const link::Bundle& data = *replicas_.at(slot).data;
-  return data.up() && data.queued_bytes() < allowance_.bytes();
+  return data.up() && allowance_.has_room(data.queued_bytes(), ran_at_);
 }
 
 void Relay::send_trial(Slot slot, const link::Trial& trial) {

@@ -121,7 +121,7 @@ Pieces* GatewayTraffic::outlet(Route route, Instant now) {
   }
   Exchange& exchange = exchanges_[route];
   Pieces& packets = exchange.packets;
-  if (links_.queued_for(route) + packets.size() < exchange.allowance.bytes()) return &packets;
+  if (exchange.allowance.has_room(links_.queued_for(route) + packets.size(), now)) return &packets;
   filled_a_batch_ |= !packets.empty();
   lacked_room_ = true;
   return nullptr;

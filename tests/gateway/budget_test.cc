@@ -25,6 +25,19 @@ TEST(WriteBudgets, ForgiveAThreadThatWasNotRunning) {
   EXPECT_TRUE(budget.allows(kStart + 1s));
 }
 
+TEST(LinkAllowances, GrowForASchedulingDelayButNotForASlowPath) {
+  for (const size_t found_queued : {0 * kKiB, 100 * kKiB}) {
+    link::Allowance allowance;
+    allowance.turn(kStart);
+    allowance.note_sent(kMiB);
+    EXPECT_FALSE(allowance.has_room(link::Allowance::kLeast, kStart));
+    EXPECT_TRUE(allowance.has_room(found_queued, kStart + 5ms));
+    EXPECT_EQ(allowance.has_room(512 * kKiB, kStart + 5ms), found_queued == 0);
+    allowance.turn(kStart + 1s);
+    EXPECT_EQ(allowance.bytes(), link::Allowance::kLeast);
+  }
+}
+
 TEST(LinkAllowances, FollowWhatTheLinkCarries) {
   link::Allowance allowance;
   Instant now = kStart;

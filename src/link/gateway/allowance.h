@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -14,13 +15,32 @@ class Allowance {
   static constexpr size_t kLeast = 128 * kKiB;
   static constexpr size_t kMost = kMiB;
 
-  // About as much as the link has lately taken in 2 ms.
-  size_t bytes() const { return std::clamp(last_period_ / (kPeriod / 2ms), kLeast, kMost); }
+  // About as much as the link has lately taken in 2 ms, and in its threads' scheduling delay.
+  size_t bytes() const {
+    return std::clamp(last_period_ / (kPeriod / 2ms), kLeast, kMost) + spare_;
+  }
+
+  // A slow path frees room little by little. A link that is full, and next found empty, has had a
+  // thread at one end of its queue kept from running.
+  bool has_room(size_t queued, Instant now) {
+    if (queued >= bytes()) {
+      full_since_ = std::min(full_since_, now);
+      return false;
+    }
+    if (const Instant since = std::exchange(full_since_, kNever);
+        queued == 0 && since < now - 2ms) {
+      const size_t missed =
+          std::max(last_period_, this_period_) * std::min(now - since, kPeriod) / kPeriod;
+      spare_ = std::clamp(missed, spare_, kMost);
+    }
+    return true;
+  }
 
   void note_sent(size_t bytes) { this_period_ += bytes; }
   void turn(Instant now) {
     if (now < period_end_) return;
     last_period_ = now < period_end_ + kPeriod ? this_period_ : 0;
+    spare_ = last_period_ == 0 ? 0 : spare_ * 15 / 16;
     this_period_ = 0;
     period_end_ = now + kPeriod;
   }
@@ -30,7 +50,9 @@ class Allowance {
 
   size_t this_period_ = 0;
   size_t last_period_ = 0;
+  size_t spare_ = 0;
   Instant period_end_;
+  Instant full_since_ = kNever;
 };
 
 }  // namespace understudy::link

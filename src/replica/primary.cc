@@ -125,6 +125,7 @@ void Primary::pace(Instant now) {
   const double rest = std::max(rest_for_best_backup(backup_lag - server_.lag(now)),
                                rests() ? 1. / kWorkPerRest : 0);
   const Duration worked = execution_.worked() - std::exchange(worked_, execution_.worked());
+  pacer_.watch_idling(execution_.runnable() && rest == 0, worked, now);
   pacer_.look(execution_.delivered(), execution_.executed(), worked, rest, now);
 }
 

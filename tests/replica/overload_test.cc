@@ -34,6 +34,18 @@ TEST(Pacer, LogsNoMoreThanTwoRoundsAhead) {
   EXPECT_LE(pacer.next_round_at(), now + 1s);
 }
 
+TEST(Pacer, RoundsGrowOnlyWhileTheServerIdlesWithWorkToDo) {
+  Pacer pacer;
+  Instant now = Instant() + 1h;
+  const auto length_after = [&](bool has_work, Duration idle) {
+    for (int round = 0; round < 1000; ++round) pacer.watch_idling(has_work, 1ms, now += 1ms + idle);
+    return pacer.begin_round(1, now);
+  };
+  EXPECT_EQ(length_after(false, 3ms), Pacer::kShortestRound);
+  EXPECT_GT(length_after(true, 3ms), 4ms);
+  EXPECT_EQ(length_after(true, 20us), Pacer::kShortestRound);
+}
+
 TEST(Pacer, ARoundOutlastsTheNextOnesWayToTheServer) {
   Pacer pacer;
   Instant now = Instant() + 1h;

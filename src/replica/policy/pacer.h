@@ -12,6 +12,7 @@ namespace understudy::replica {
 class Pacer {
  public:
   static constexpr Duration kShortestRound = 1ms;
+  static constexpr Duration kMostStretch = 20ms;
   static constexpr Duration kLongestWait = 200ms;
 
   // The server has `worked` since the last call, and is to rest for `rest` times as long.
@@ -26,6 +27,16 @@ class Pacer {
     rested_at_ = std::min(rested_at, rest > 0 ? now + kLongestWait : now);
   }
 
+  // On a busy machine threads wake late, and prices run high. So rounds grow
+  // while the server idles for over a sixteenth of the time although it `has_work`.
+  void watch_idling(bool has_work, Duration worked, Instant now) {
+    if (worked == 0ns) return;
+    const Duration elapsed = now - std::exchange(ran_at_, now);
+    const Duration idle = std::exchange(had_work_, has_work) ? elapsed - worked : 0ns;
+    stretch_ = std::clamp<Duration>(stretch_ + std::min(idle, length()) / 2 - elapsed / 32, 0ns,
+                                    kMostStretch);
+  }
+
   Instant next_round_at() const { return rounds_.size() < 2 ? rested_at_ : kNever; }
 
   Duration begin_round(Index index, Instant now) {
@@ -35,12 +46,15 @@ class Pacer {
   }
 
  private:
-  Duration length() const { return kShortestRound + transit_; }
+  Duration length() const { return kShortestRound + transit_ + stretch_; }
 
   std::deque<Index> rounds_;  // Logged, and not yet run.
   Index travelling_ = 0;
   Instant sent_at_;
   Duration transit_{};  // From logging an entry until the server may run it.
+  Duration stretch_{};
+  bool had_work_ = false;
+  Instant ran_at_;
   Instant rested_at_;
 };
 

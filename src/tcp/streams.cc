@@ -140,7 +140,7 @@ struct Streams::State final : Turns::Accounts {
 
   Account* account_of(StreamId id) const override {
     Stream* stream = find(id);
-    return stream == nullptr || stream->record.released ? nullptr : &stream->account;
+    return stream == nullptr ? nullptr : &stream->account;
   }
 
   // An error, an urgent byte and shutdown_input() all say something of the input before them.
@@ -150,7 +150,9 @@ struct Streams::State final : Turns::Accounts {
     account.arrived = stream.record.input.acknowledgment();
     account.is_complete = stream.record.input.complete();
     account.read = stream.input.front();
-    if (stream.ended || stream.input_shut || stream.has_mark()) stream.reveal_all();
+    if (stream.ended || stream.input_shut || stream.has_mark() || stream.record.released) {
+      stream.reveal_all();
+    }
     turns.review(stream.record.id, account);
     return account.revealed == account.arrived;
   }
@@ -249,6 +251,7 @@ struct Streams::State final : Turns::Accounts {
   void release(Stream& stream, bool reset) {
     drop_input(stream, stream.input.back());
     act(stream, action::Released{reset});
+    stream.reveal_all();
     if (stream.ended) streams.erase(StreamId{stream.record.id});
   }
 
@@ -455,7 +458,11 @@ const Streams::Changes* Streams::begin_turn(uint64_t number) {
   if (chosen.empty()) return nullptr;
   state_->changes.streams.clear();
   state_->changes.ports.clear();
-  for (const StreamId id : chosen) state_->notify(state_->at(id), true, false);
+  in_stages<Stream*>(
+      [&](const auto& emit) {
+        for (const StreamId id : chosen) emit([&](Stream*& next) { next = &state_->at(id); });
+      },
+      prefetch<Stream>, [&](Stream* stream) { state_->notify(*stream, true, false); });
   return &state_->changes;
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "tcp/stages.h"
+
 namespace understudy::tcp {
 namespace {
 
@@ -33,6 +35,9 @@ constexpr Duration kVisit = 1ms;
 // A price forgets in so many turns, or so many rounds' worth of the server's time.
 constexpr int kTurnsRemembered = 16;
 constexpr int kRoundsRemembered = 4;
+
+// Of thousands of accounts, few are in the processor's caches.
+constexpr size_t kLookAhead = 8;
 
 Offset trusted_through(const Account& account) {
   return account.priced + std::max<uint64_t>(kLeastTrust, account.bytes);
@@ -98,6 +103,7 @@ void Turns::begin_round(const Round& round) {
       estimate += part->estimate;
     }
     while (!untimed_.empty() && untimed_.front().turn == turn) {
+      if (untimed_.size() > kLookAhead) prefetch(accounts_.account_of(untimed_[kLookAhead].id));
       const Part part = untimed_.front();
       untimed_.pop_front();
       learn(part, took ? std::min(*took, kLongest) * part.estimate.count() / estimate.count()
@@ -159,6 +165,7 @@ const std::vector<Turns::Id>& Turns::begin_turn(uint64_t number) {
 void Turns::serve(Line line, uint64_t turn) {
   std::deque<Id>& waiting = lines_[line];
   while (!waiting.empty() && has_time_for(line)) {
+    if (waiting.size() > kLookAhead) prefetch(accounts_.account_of(waiting[kLookAhead]));
     Account* account = accounts_.account_of(waiting.front());
     if (account == nullptr || account->revealed >= account->arrived) {
       if (account != nullptr) account->is_in_line = false;

@@ -70,7 +70,7 @@ struct Stream {
 
   Offset revealed() const { return std::min(account.revealed, record.input.next()); }
   bool shows_its_end() const { return account.revealed > record.input.next(); }
-  void reveal_all() { account.revealed = record.input.acknowledgment(); }
+  void reveal_all() { account.revealed = account.arrived; }
   bool input_ended() const { return ended || input_shut || shows_its_end(); }
   bool has_mark() const { return urgency != Urgency::kNone; }
   bool has_urgent_byte() const {
@@ -147,12 +147,13 @@ struct Streams::State final : Turns::Accounts {
   // Returns true if nothing is hidden.
   bool review(Stream& stream) {
     Account& account = stream.account;
-    account.arrived = stream.record.input.acknowledgment();
-    account.is_complete = stream.record.input.complete();
+    const Arrivals& input = stream.record.input;
+    // A reset shows at once to a server that looks, but wakes it only in its turn.
+    account.is_complete = input.complete() || stream.ended;
+    account.arrived = input.next() + (account.is_complete ? 1 : 0);
     account.read = stream.input.front();
-    if (stream.ended || stream.input_shut || stream.has_mark() || stream.record.released) {
-      stream.reveal_all();
-    }
+    if (stream.ended) account.revealed = std::max(account.revealed, input.next());
+    if (stream.input_shut || stream.has_mark() || stream.record.released) stream.reveal_all();
     turns.review(stream.record.id, account);
     return account.revealed == account.arrived;
   }
@@ -368,10 +369,9 @@ struct Streams::State final : Turns::Accounts {
     record.output.drop_before(record.output.back());
     stream.ended = true;
     if (record.outbound) outbound.erase(record.handshake.flow());
-    review(stream);
     input_left_over += stream.input.span();
     stream.error = error_for(how, record);
-    notify(stream, true, true);
+    if (review(stream)) notify(stream, true, true);
     if (record.released || !record.established) release(stream, false);
   }
 
@@ -462,7 +462,7 @@ const Streams::Changes* Streams::begin_turn(uint64_t number) {
       [&](const auto& emit) {
         for (const StreamId id : chosen) emit([&](Stream*& next) { next = &state_->at(id); });
       },
-      prefetch<Stream>, [&](Stream* stream) { state_->notify(*stream, true, false); });
+      prefetch<Stream>, [&](Stream* stream) { state_->notify(*stream, true, stream->ended); });
   return &state_->changes;
 }
 
@@ -570,7 +570,7 @@ Streams::Status Streams::status(StreamHandle id) const {
       .writable = room > 0 && worth_writing(record.output.span(), state_->output_buffer(stream)),
       .input_ended = stream.input_ended(),
       .peer_finished = stream.ended || stream.shows_its_end(),
-      .input_is_whole = stream.shows_its_end(),
+      .input_is_whole = record.input.complete() && (stream.ended || stream.shows_its_end()),
       .output_ended = stream.ended || record.closer != Closer::kNotYet,
       .delivered = stream.ended || record.delivered(),
       .urgent = stream.urgency == Urgency::kMarked && stream.has_urgent_byte(),

@@ -55,6 +55,27 @@ clients' p50 and the uploaders' worst, in the crowd's first 2 s and from 6 s on.
 | That, and a burst of 250 µs in place of 500 | 63; 658 | 20; 184 |
 | Half a length again, and the fair share stands still while light connections wait | 0.1; 358 | 0.1; 172 |
 
+## On a busy machine
+
+The first version sized a round by the next one's way through the log alone. On 8 CPUs that a test run also filled, Redis
+then did 65,000 requests/s against 170,000, with its thread 29% busy: threads woke later than a round lasts. Rounds now grow while the server
+idles with work to do. Two later pairs of runs there showed no such gap with or without that rule, so its gain is not measured.
+
+Pricing touches each connection's account twice more. Under Redis with 3,000 connections those cache misses were 5% of the
+server's thread, so accounts are now loaded eight places ahead.
+
+## Clients that leave together
+
+In an earlier trial, when 15,000 of diod's 30,000 clients left at once, the rest waited 3 to 4 s. Closing is costly for diod
+itself: bare, 4,500 who stayed waited 521 ms while as many left. Our part was to run all the closes before any later request. Ends of input and
+resets now have a line of their own, with one price for all. Those 4,500 wait 53 ms (`bench/table mass-leave`), and the 15,000 wait 65.
+
+## The gateway link's allowance
+
+Only 2 ms of traffic may queue between a gateway and the primary, so the link runs dry when a thread waits longer for a processor.
+In an earlier trial on seven CPUs, a fixed 2 MiB took the hot load from 27 / 92 ms to 19 / 44, but that is too much for a slow path.
+A link that is full and next found empty now gets what it would have carried meanwhile, up to 1 MiB more. Its gain has not been measured by itself.
+
 ## What is left
 
 - A connection that wants more than its fair share waits for the whole rotation. Beside the crowd that share is about 130

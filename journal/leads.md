@@ -13,15 +13,10 @@ Unless it says otherwise, each comes from reading the code.
 - `doctor` exits with 0, and a warning, if all the gateways in its file are new and have yet to start. Without `--client`, `check`
   passes, with a note, a server that only hangs up on its probe. `restart` exits with 0 while the gateways have the old `ports`.
 - Each new program that reads a busy view waits for a checkpoint, so `find -exec` is slow.
-- Where no large frame passes between replicas, and a primary is deposed before it resigns, `status` says "protected" for
-  the first half second of its successor. Up to one simulator seed in 2,000 shows it. Commit bb4460e has such a primary stand back, and
-  the three seeds that we had pass with it. It is not merged: it adds a rule to hand-over, and has no test that fails without it.
 - If one machine's `upgrade` is over 3 s slower than the others to see a refusal, it waits for them until `--timeout`, and names the
   wrong reason. That showed in 3 runs of 25 on an overloaded machine, so the test of dropped writes now asks for only one refusal.
 - Uploads with state in memory miss their 900 MB/s since log format 3. A sealing thread with a second large write in flight
   [wins back a third](sealed-sectors.md#trying-to-win-it-back), but is untested, and untimed on a disk.
-- A drained replica is no more reluctant to stand than one that lags by 100 ms, so it can win an election and keep the role. This may be the
-  unexplained hand-over in Node's test.
 - If no large frame leaves the primary, and a backup restarts just then, it takes the primary's unsent entry for its floor. It then votes only
   for that primary, and the group waits until the path is mended or the primary is stopped. A test met this once, by not waiting for the backup to count.
 - `status` says DOWN if its one reading falls in an election of a few milliseconds.

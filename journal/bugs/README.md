@@ -252,5 +252,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The audit could not crash a volatile disk that had already failed](audit-could-not-crash-a-volatile-disk-that-had-failed.md)
 - [The audit flagged promise 5 in a window that was meant to be empty](audit-judged-a-window-that-was-meant-to-be-empty.md)
 - [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
+- ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
+- [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
 - [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)
 - [The load generator reported a wrong reply from diod at `memory_limit`](wrong-reply-at-the-memory-limit.md)

@@ -29,7 +29,7 @@ ready in 22 of 111 readings, in 43 of 106, and in 40 of 115: there each burst of
 been measured on a quiet machine.
 
 **Test.** `Headroom.*` and `Duty.*` in `tests/replica/overload_test.cc`,
-`SuccessionTest.ABackupThatFinishesABurstALittleSoonerIsNoBetter`,
+`VerdictTest.LagIsAReasonOnlyIfABackupHasMuchLess`,
 `TransferPolicyTest.ACopyThatGainsSlowlyOnLittleLogSkipsAheadOnce`, and `test_status_says_when_a_backup_cannot_keep_up` in
 `tests/cluster/test_slow_backup.py`.
 

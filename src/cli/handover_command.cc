@@ -4,12 +4,12 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/survey.h"
-#include "replica/policy/succession.h"
+#include "replica/policy/role_review.h"
 
 namespace understudy::cli {
 namespace {
 
-constexpr Duration kLongestHandOver = replica::Succession::kRequestLife + 2s;
+constexpr Duration kLongestHandOver = replica::RoleReview::kRequestLife + 2s;
 
 struct Options {
   std::string config;

@@ -21,17 +21,15 @@ Health Announcer::health() const {
 }
 
 Fitness Announcer::fitness(Instant now) const {
-  uint32_t working_peers = 0;
+  Fitness fitness = replica_.fitness(now);
   replica_.peers.for_each(now, [&](Slot slot, const Condition&) {
     const log::PeerView peer = replica_.node.peer(slot);
-    working_peers += peer.takes_entries && peer.counts ? 1 : 0;
+    fitness.working_peers += peer.takes_entries && peer.counts ? 1 : 0;
   });
-  return {.answerable = replica_.questions.answerable(),
-          .stands_back =
-              replica_.review.gave_up_lately(now) || replica_.questions.wait(now) >= kReadyLag,
-          .slowness = replica_.review.slowness(),
-          .working_peers = working_peers,
-          .serving = replica_.takes_clients()};
+  const bool leads = replica_.node.role() == log::Role::kLeader;
+  fitness.questions = leads ? replica_.questions.overdue(now) : replica_.questions.answerable();
+  fitness.serving = replica_.takes_clients();
+  return fitness;
 }
 
 Load Announcer::load(Instant now) const {
@@ -39,7 +37,6 @@ Load Announcer::load(Instant now) const {
   return {.committed = replica_.node.commit().index,
           .executed = execution ? execution->executed() : 0,
           .lag = replica_.server.lag(now),
-          .disk_wait = replica_.disk_wait(now),
           .eras = execution ? execution->loads().eras() : runtime::Eras{}};
 }
 
@@ -50,7 +47,11 @@ CatchUp Announcer::catch_up() const {
 }
 
 GatewayReach Announcer::gateway_reach(Instant now) const {
-  return {.reached = replica_.gateways.reached(now),
+  std::map<Route, bool> reached;
+  for (const auto& [route, gateway] : replica_.gateways.all()) {
+    if (replica_.gateways.is_reached(route, now)) reached[route] = gateway.carries_clients(now);
+  }
+  return {.reached = std::move(reached),
           .roster = replica_.gateways.roster(),
           .stored_roster = replica_.reporter.stored_roster(),
           .paths = replica_.paths.paths()};

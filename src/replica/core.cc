@@ -23,7 +23,7 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
       server_(group(), node_, lag_, environment, server_handlers()),
       coroner_(group(), server_, claims_, environment.runtime),
       leadership_(group(), node_, server_, claims_, environment),
-      review_(group(), node_, lag_, environment.host, now),
+      review_(group(), node_, environment.host, now),
       announcer_(view_, environment.links, environment.host, now) {
   if (base_of(checkpoint, recovered.promise.group)) {
     server_.set_checkpoint(*checkpoint);
@@ -173,7 +173,6 @@ void Core::turn(Instant now) {
   }
   if (const auto verdict = coroner_.judge(serving(), now)) carry_out(*verdict, server_, node_);
 
-  review_.forget_ended_hand_over();
   if (leadership_.begin_if_elected(now)) {
     review_.became_primary(now);
     hearsay_.became_primary();
@@ -196,8 +195,6 @@ void Core::turn(Instant now) {
 log::Hints Core::choose_hints(Instant now) const {
   log::Hints hints = supervisor_.hints();
   hints.full = log_bound_.is_full();
-  // The other backup would serve sooner.
-  hints.reluctant |= server_.checkpointer().cutting() || server_.lag(now) > kInStep;
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;
 }
@@ -206,7 +203,7 @@ void Core::epoch_changed(Instant now) {
   reporter_.report_again();
   hearsay_.epoch_changed();
   lag_.limit(node_.replicated());
-  review_.epoch_changed(now);
+  review_.epoch_changed();
 }
 
 void Core::ask_host(Instant now) {

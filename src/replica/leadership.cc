@@ -81,9 +81,10 @@ std::optional<Index> Leadership::where_both_backups_diverged(Instant now) const 
   return found.size() == 2 && found[0] == found[1] ? std::optional(found[0]) : std::nullopt;
 }
 
-Succession::Tenure Leadership::tenure() const {
-  using enum Succession::Tenure;
+RoleReview::Tenure Leadership::tenure() const {
+  using enum RoleReview::Tenure;
   if (!serving()) return takeovers_.was_handed_over() ? kSettled : kElected;
+  if (takeovers_.latest().cause.ends_with(RoleReview::kAsked)) return kChosen;
   if (!primary_->control().founded()) return kSettled;
   const tcp::Stack::Counters tcp = server_.execution()->stack().counters();
   return tcp.listeners > 0 && tcp.connections == 0 ? kFounder : kSettled;

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "replica/group/takeovers.h"
-#include "replica/policy/succession.h"
+#include "replica/policy/role_review.h"
 #include "replica/primary.h"
 
 namespace understudy::replica {
@@ -30,7 +30,7 @@ class Leadership {
   Primary* primary() { return primary_.get(); }
   const Primary* primary() const { return primary_.get(); }
   bool serving() const { return primary_ && primary_->serving(); }
-  Succession::Tenure tenure() const;
+  RoleReview::Tenure tenure() const;
   const Takeovers& takeovers() const { return takeovers_; }
   // Where no backup could reproduce this copy of the server, in any epoch that it led.
   std::optional<Index> unmatched_at() const { return unmatched_at_; }

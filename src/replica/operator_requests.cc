@@ -35,7 +35,8 @@ void OperatorRequests::restart_stranded_server(const Restart& restart, Instant n
   const std::variant<Coroner::Verdict, Slot> outcome =
       replica_.coroner.force(restart.may_lose_from, now);
   if (const Slot* other = std::get_if<Slot>(&outcome)) {
-    return review_.hand_over({*other, "its copy of the server gets further"}, now);
+    review_.hand_over(*other, "its copy of the server gets further", now);
+    return;
   }
   carry_out(std::get<Coroner::Verdict>(outcome), server_, node_);
 }

@@ -5,21 +5,19 @@
 namespace understudy::replica {
 namespace {
 
-// A freeze of this machine says nothing of any stage.
-constexpr Duration kLongestLook = 150ms;
 constexpr Duration kOutage = 1s;
 
-std::optional<uint64_t> place_of(HoldUp::Cause stage, const Progress& progress) {
+std::optional<uint64_t> place_of(Cause stage, const Progress& progress) {
   const auto if_it_has_work = [](bool has_work, uint64_t place) {
     return has_work ? std::optional(place) : std::nullopt;
   };
   if (!progress.leads) return std::nullopt;
   switch (stage) {
-    case HoldUp::Cause::kCommit:
+    case Cause::kCommit:
       return if_it_has_work(progress.committed < progress.appended, progress.committed);
-    case HoldUp::Cause::kServer:
+    case Cause::kServer:
       return if_it_has_work(progress.executed < progress.delivered, progress.executed);
-    case HoldUp::Cause::kRelease:
+    case Cause::kRelease:
       return if_it_has_work(progress.first_held != 0 && progress.first_held <= progress.committed,
                             progress.first_held);
     default:
@@ -29,13 +27,12 @@ std::optional<uint64_t> place_of(HoldUp::Cause stage, const Progress& progress) 
 
 }  // namespace
 
-void ServiceWatch::look(const Progress& progress, Duration distance, Instant now) {
-  const Duration step = std::min(now - std::exchange(looked_at_, now), kLongestLook);
+void ServiceWatch::look(const Progress& progress, Duration distance, Duration awake) {
   next_bytes_ = progress.next_bytes;
   for (Stage& stage : stages_) {
     const std::optional<uint64_t> place = place_of(stage.still.cause, progress);
     const bool stands = std::exchange(stage.at, place) == place && place;
-    stage.waited = stands ? stage.waited + step : 0ns;
+    stage.waited = stands ? stage.waited + awake : 0ns;
     stage.still.wait = std::max(stage.waited - distance, 0ns);
   }
 }
@@ -46,6 +43,12 @@ bool ServiceWatch::has_stopped(const Stage& stage) const {
 
 bool ServiceWatch::is_outage() const {
   return std::ranges::any_of(stages_, [this](const Stage& stage) { return has_stopped(stage); });
+}
+
+Waits ServiceWatch::waits() const {
+  Waits waits;
+  for (const Stage& stage : stages_) waits[stage.still.cause] = stage.still.wait;
+  return waits;
 }
 
 HoldUp ServiceWatch::standstill() const {

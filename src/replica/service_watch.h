@@ -5,19 +5,25 @@
 #include <optional>
 
 #include "base/position.h"
-#include "replica/policy/hold_up.h"
+#include "replica/policy/verdict.h"
 
 namespace understudy::replica {
 
 struct Progress;
 
+struct HoldUp {
+  Cause cause = Cause::kServer;
+  Duration wait{};
+};
+
 class ServiceWatch {
  public:
   // `distance` is the shortest round trip in which an entry could be committed.
-  void look(const Progress& progress, Duration distance, Instant now);
+  void look(const Progress& progress, Duration distance, Duration awake);
 
   // The stage that has stood still for longest.
   HoldUp standstill() const;
+  Waits waits() const;
   Duration without_commit() const { return stages_.front().still.wait; }
   // The group is then as good as without a majority, though its replicas may hear each other.
   bool commits_have_stopped() const { return has_stopped(stages_.front()); }
@@ -33,11 +39,8 @@ class ServiceWatch {
 
   bool has_stopped(const Stage& stage) const;
 
-  std::array<Stage, 4> stages_{{{{HoldUp::Cause::kCommit}},
-                                {{HoldUp::Cause::kServer}},
-                                {{HoldUp::Cause::kRelease}},
-                                {{HoldUp::Cause::kLink}}}};
-  Instant looked_at_;
+  std::array<Stage, 4> stages_{
+      {{{Cause::kCommit}}, {{Cause::kServer}}, {{Cause::kRelease}}, {{Cause::kLink}}}};
   uint64_t next_bytes_ = 0;
 };
 

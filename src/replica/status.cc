@@ -19,27 +19,12 @@ std::string describe_role(const log::Node& node, const ServerLifecycle& server) 
                                                                              : "rebuilding";
 }
 
-std::string describe(HoldUp::Cause cause, const ReplicaView& replica) {
-  using enum HoldUp::Cause;
-  switch (cause) {
-    case kServer: {
-      const Execution& execution = *replica.server.execution();
-      return fmt::format(
-          "its server is {} log entries behind",
-          std::max(replica.known_commit(), execution.delivered()) - execution.executed());
-    }
-    case kDisk:
-      return "its disk is stuck";
-    case kHost:
-      return "a file on its host does not answer";
-    case kCommit:
-      return "its log entries are not being committed";
-    case kRelease:
-      return "its server's output waits to be confirmed";
-    case kLink:
-      return "its link to a gateway takes no output";
-  }
-  return "";
+std::string describe(Cause cause, const ReplicaView& replica) {
+  if (cause != Cause::kServer) return std::string(rule_for(cause).words);
+  const Execution& execution = *replica.server.execution();
+  return fmt::format(
+      "its server is {} log entries behind",
+      std::max(replica.known_commit(), execution.delivered()) - execution.executed());
 }
 
 bool is_recomputing(const ReplicaView& replica, Instant now) {
@@ -75,19 +60,19 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   if (is_recomputing(replica, now)) {
     return "its server is repeating a long computation that it finished before: wait for it";
   }
-  if (const HoldUp hold_up = replica.hold_up(now); hold_up.wait >= kReadyLag) {
-    return describe(hold_up.cause, replica);
-  }
-  if (replica.review.gave_up_lately(now)) {
-    return "it gave up leading a moment ago, since its clients were not being served";
-  }
+  if (const auto cause = hold_up(replica.waits(now))) return describe(*cause, replica);
   const Condition* leader = replica.peers.find(*node.leader(), now);
   // After the primary's crash, a gateway needs both backups for its lease.
   if (const uint32_t reached = replica.gateways.reached(now);
-      leader && reached < leader->gateways.reached) {
+      leader && reached < leader->gateways.reached.size()) {
     return reached == 0 ? "it reaches no gateway" : "it reaches fewer gateways than the primary";
   }
-  // Nor could the two elect one of them.
+  if (const auto cause = hold_up(replica.fitness(now).waits)) {
+    return cause == Cause::kGateway
+               ? describe(*cause, replica)
+               : "it gave up leading a moment ago, since its clients were not being served";
+  }
+  // The two could not elect one of them.
   const Slot other = kReplicas - replica.settings.slot - *node.leader();
   if (leader && leader->fitness.working_peers == kReplicas - 1 && !node.peer(other).takes_entries) {
     return fmt::format("it cannot reach {}, the other backup", replica.settings.names.at(other));

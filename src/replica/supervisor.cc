@@ -3,6 +3,22 @@
 #include "replica/progress.h"
 
 namespace understudy::replica {
+namespace {
+
+// The meters' clock goes no further between two reviews. The rest was a freeze, which the peers
+// have dealt with, and which says nothing of any part. No lease may go by this clock.
+constexpr Duration kLongestTick = 150ms;
+
+Duration commit_distance(const GroupView& group) {
+  std::optional<Duration> nearest;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (slot == group.settings.slot || !group.node.peer(slot).connected) continue;
+    nearest = std::min(nearest.value_or(Duration::max()), group.node.distance_to(slot));
+  }
+  return nearest.value_or(0ns);
+}
+
+}  // namespace
 
 void Supervisor::turn(Instant now) {
   if (now >= review_.deadline() || announcer_.health_has_changed()) review_role(now);
@@ -14,8 +30,8 @@ log::Hints Supervisor::hints() const {
   return hints;
 }
 
-void Supervisor::watch_service(Instant now) {
-  service_.look(progress_of(replica_, now), review_.commit_distance(), now);
+void Supervisor::watch_service(Duration awake, Instant now) {
+  service_.look(progress_of(replica_, now), commit_distance(replica_), awake);
   if (Primary* primary = leadership_.primary()) primary->set_outage(service_.is_outage());
   const std::optional<Slot> laggard =
       laggards_.look(service_.without_commit(), replica_.server.sound(), now);
@@ -29,17 +45,15 @@ void Supervisor::watch_service(Instant now) {
 }
 
 void Supervisor::review_role(Instant now) {
-  const Primary* primary = leadership_.primary();
-  review_.measure(primary && primary->rests(), now);
-  watch_service(now);
-  paths_.look(now);
-  review_.decide({.condition = announcer_.condition(now),
+  const Duration awake = std::min(now - std::exchange(reviewed_at_, now), kLongestTick);
+  const Duration worked_before = std::exchange(worked_, environment_.host.time_worked());
+  watch_service(awake, now);
+  paths_.look(!review_.meter().has_relapsed(now), now);
+  review_.review({.waits = replica_.waits(now), .awake = awake, .worked = worked_ - worked_before},
+                 {.condition = announcer_.condition(now),
                   .tenure = leadership_.tenure(),
                   .vouched = replica_.server.survey().vouched(),
-                  .transferring = replica_.server.transferring(),
-                  .standstill = service_.standstill(),
-                  .without_commit = service_.without_commit(),
-                  .overdue_questions = replica_.questions.overdue(now)},
+                  .transferring = replica_.server.transferring()},
                  now);
 }
 

@@ -25,7 +25,7 @@ class Supervisor {
   log::Hints hints() const;
 
  private:
-  void watch_service(Instant now);
+  void watch_service(Duration awake, Instant now);
   void review_role(Instant now);
 
   ReplicaView replica_;
@@ -36,6 +36,8 @@ class Supervisor {
   const Announcer& announcer_;
   Environment environment_;
   LaggardWatch laggards_;
+  Instant reviewed_at_;
+  Duration worked_{};
 };
 
 }  // namespace understudy::replica

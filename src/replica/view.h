@@ -31,13 +31,18 @@ struct ReplicaView : GroupView {
   }
   // What gateways are told. If not, they hold their clients' packets, and soon refuse newcomers.
   bool takes_clients() const { return leadership.serving() && !service.commits_have_stopped(); }
-  // The one judgement of its health: whatever has waited longest.
-  HoldUp hold_up(Instant now) const {
-    using enum HoldUp::Cause;
-    return std::max({HoldUp{kServer, server.lag(now)}, HoldUp{kDisk, disk_wait(now)},
-                     HoldUp{kHost, questions.wait(now)}, service.standstill()},
-                    [](const HoldUp& a, const HoldUp& b) { return a.wait < b.wait; });
+  // As its parts measure them. FitnessMeter adds the rest.
+  Waits waits(Instant now) const {
+    using enum Cause;
+    Waits waits = service.waits();
+    waits[kServer] = std::max(waits[kServer], server.lag(now));
+    waits[kDisk] = disk_wait(now);
+    waits[kHost] = questions.wait(now);
+    waits[kDrained] = review.draining() ? kPenalty : 0ns;
+    waits[kPath] = paths.is_beaten() ? kPenalty : 0ns;
+    return waits;
   }
+  Fitness fitness(Instant now) const { return review.meter().fitness(waits(now), now); }
 };
 
 }  // namespace understudy::replica

@@ -123,7 +123,7 @@ TEST_P(NodeStory, ADistantLaggardDelaysAFailoverOnlyByItsRoundTrips) {
   start();
   for (Machine* from : cluster.machines()) cluster.network.between(*from, b).delay = 100ms;
   for (Replica* backup : {&b, &c}) {
-    backup->hint({.reluctant = true});
+    backup->hint({.reluctance = 1});
   }
   world.run_for(2s);
   a.crash();
@@ -163,7 +163,7 @@ TEST_P(NodeStory, RoundTripsOfSecondsCostOnlyTime) {
 TEST_P(NodeStory, AReluctantReplicaLetsTheOtherWin) {
   cluster.workload.interval = 300ms;
   start();
-  b.hint({.reluctant = true});
+  b.hint({.reluctance = 1});
   ASSERT_TRUE(cluster.settles(1s));
   a.crash();
   time_to_new_epoch();
@@ -514,7 +514,7 @@ TEST_P(NodeLostLogs, TwoKeepWhatOnlyTheThirdKnows) {
   a.wipe();
   damage(b);
   start_all();
-  c.hint({.reluctant = true});
+  c.hint({.reluctance = 1});
   c.disk.latency = 100ms;
   expect_nothing_lost();
 }

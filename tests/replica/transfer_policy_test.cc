@@ -44,7 +44,7 @@ using BackupChoice = TransferPolicyTest;
 TEST_F(BackupChoice, ABackupWhoseDiskIsStuckIsNoSource) {
   hear_peers();
   EXPECT_EQ(ready_backup(own.view(), now), other);
-  of_other.load.disk_wait = 1s;
+  of_other.fitness.waits[Cause::kDisk] = 1s;
   hear_peers();
   EXPECT_FALSE(ready_backup(own.view(), now));
   copy.stuck = Death{};

@@ -360,6 +360,9 @@ void ReplicaMachine::report(replica::Severity, const std::string& message) {
                             "killed the server's process", "killed the server's largest"}) {
     if (message.find(event) != std::string::npos) world().count(event);
   }
+  if (message.starts_with("handing over")) {
+    world().count("handing over" + message.substr(message.find(':')));
+  }
 }
 
 }  // namespace understudy::simulation

@@ -105,6 +105,7 @@ class ReplicaMachine : public Machine,
   ServerSpec describe_server() override { return {.command = {"/model"}}; }
   Bytes installed_program() override { return copy_of(bytes_of(settings_.installed.release)); }
   uint64_t random() override { return world().random.next(); }
+  Duration time_worked() const override { return 0ns; }
   Duration real_time() const override { return now().time_since_epoch(); }
   void report(replica::Severity severity, const std::string& message) override;
 

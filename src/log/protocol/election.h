@@ -19,7 +19,7 @@ class Election {
   Role role() const { return role_; }
   std::optional<Slot> leader() const { return leader_; }
   const Bytes& vote_note() const { return vote_note_; }
-  void set_reluctant(bool reluctant) { reluctant_ = reluctant; }
+  void set_reluctance(int reluctance) { reluctance_ = reluctance; }
 
   // Does nothing unless `epoch` is higher than the present one.
   void adopt(Epoch epoch, Instant now);
@@ -67,7 +67,7 @@ class Election {
   Instant suspected_at_;
   int suspects_ = 0;  // Leaders that fell silent one soon after another, up to that one.
   bool trial_open_ = false;
-  bool reluctant_ = false;
+  int reluctance_ = 0;
   // A peer may miss the leader a moment before this replica does.
   std::optional<std::pair<Slot, VoteRequest>> early_trial_;
   Bytes vote_note_;

@@ -238,7 +238,7 @@ void Node::tick(Instant now, const Hints& hints) {
   State& state = *state_;
   state.set_time(now);
   state.idle = hints.idle;
-  state.election.set_reluctant(hints.reluctant);
+  state.election.set_reluctance(hints.reluctance);
   if (state.leader) state.leader->set_hints(hints);
   if (state.hung_up) state.election.lost(*std::exchange(state.hung_up, {}), state.now);
   state.adopt(state.standing.required_epoch(leader().has_value()));

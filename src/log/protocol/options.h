@@ -34,10 +34,10 @@ struct Options {
 
 // The owner's policy at one tick. It changes when a Node acts, and never what is safe.
 struct Hints {
-  bool reluctant = false;  // It stands for election late, so that it wins only if it must.
-  bool strained = false;   // Its clients are kept waiting, so a laggard's backlog goes more slowly.
-  bool idle = false;       // As a leader it beats slowly, and takes longer to be missed.
-  bool full = false;       // As a follower it takes no entries.
+  int reluctance = 0;     // It stands for election after any peer that has less.
+  bool strained = false;  // Its clients are kept waiting, so a laggard's backlog goes more slowly.
+  bool idle = false;      // As a leader it beats slowly, and takes longer to be missed.
+  bool full = false;      // As a follower it takes no entries.
   // As a leader it has this follower go on from what the other holds, and give up its state.
   std::optional<Slot> skipping;
 };

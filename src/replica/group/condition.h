@@ -3,6 +3,7 @@
 
 #include "replica/group/catch_up.h"
 #include "replica/group/claim.h"
+#include "replica/group/fitness.h"
 #include "replica/group/gateway_reach.h"
 #include "replica/group/health.h"
 #include "replica/group/host_facts.h"

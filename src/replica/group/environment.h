@@ -132,6 +132,8 @@ class Host {
   virtual Bytes installed_program() = 0;
   virtual uint64_t random() = 0;
   virtual Duration real_time() const = 0;
+  // The processor time that the replica's own thread has had.
+  virtual Duration time_worked() const = 0;
   virtual void report(Severity severity, const std::string& message) = 0;
 };
 

@@ -16,11 +16,10 @@ struct Paths {
   Chokes chokes;                   // A leader's own.
   uint64_t log_rate = 0;           // If its entries wait for the paths to both backups too.
   std::optional<Epoch> better_in;  // Its path to such a gateway is much better than that leader's.
-  bool poor = false;               // It lately gave up leading for a better one.
 };
 
 struct GatewayReach {
-  uint32_t reached = 0;
+  std::map<Route, bool> reached;  // And whether each carries clients.
   Roster roster;
   RosterVersion stored_roster;
   Paths paths;

@@ -20,6 +20,11 @@ void GatewayRoster::Gateway::note_report(Duration term, Instant now) {
   term = std::clamp<Duration>(term, 0ns, link::kLease);
   lease_end = std::max(lease_end, now + link::lease_bound(term));
   renewal_due = term > 0ns ? now + term : kNever;
+  if (term > 0ns) wanted_lease = now;
+}
+
+bool GatewayRoster::Gateway::carries_clients(Instant now) const {
+  return now < std::max(wanted_lease, carried_packets.value_or(Instant::min())) + kRecentTraffic;
 }
 
 bool GatewayRoster::Gateway::has_stalled(Instant now) const {

@@ -30,12 +30,15 @@ class GatewayRoster {
     Instant lease_end;  // None that this replica has granted lasts longer.
     Instant renewal_due = kNever;
     std::optional<Instant> carried_packets;
+    Instant wanted_lease = Instant::min();
     Instant known_since;
     Instant gap_ended = Instant::min();
 
     void note_report(Duration term, Instant now);
     // It was passing packets, and has let its lease run out without a word.
     bool is_overdue(Instant now) const { return now >= renewal_due; }
+    // Only a primary sees the packets, but every replica is asked for a lease to pass them.
+    bool carries_clients(Instant now) const;
     // Whether its clients have long been without service, or were until a moment ago.
     bool has_stalled(Instant now) const;
   };

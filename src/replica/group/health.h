@@ -1,9 +1,8 @@
-// What a replica says of whether it works, and of how well it would lead.
+// What a replica says of whether it works.
 #pragma once
 
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "replica/group/catch_up.h"
 #include "replica/group/death.h"
@@ -23,14 +22,6 @@ struct Health {
   std::optional<Index> last_divergence;
 
   bool operator==(const Health&) const = default;
-};
-
-struct Fitness {
-  std::vector<uint64_t> answerable;  // Open questions of the server's that its host has answered.
-  bool stands_back = false;  // It would serve worse than it looks, so it leads only if it must.
-  Duration slowness{};  // How long its machine would keep clients waiting, were it the primary.
-  uint32_t working_peers = 0;  // Those that it has links to, and that count.
-  bool serving = false;
 };
 
 }  // namespace understudy::replica

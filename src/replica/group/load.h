@@ -11,7 +11,6 @@ struct Load {
   Index committed = 0;
   Index executed = 0;
   Duration lag{};
-  Duration disk_wait{};
   runtime::Eras
       eras;  // Until these are logged, the server takes blocks to be cached that are not here.
 };

@@ -4,16 +4,9 @@
 #include <optional>
 #include <tuple>
 
-#include "replica/group/view.h"
-#include "replica/policy/lag_meter.h"
+#include "replica/policy/verdict.h"
 
 namespace understudy::replica {
-
-// Whether it could write a checkpoint and hand it out. A replica runs entries from memory, so its
-// server's lag says nothing of its disk.
-inline bool can_be_source(const Condition& peer) {
-  return peer.health.sound && peer.load.disk_wait < kReadyLag;
-}
 
 // A busy backup's own cut can put it this far behind, which is no reason to stop the primary.
 inline constexpr Duration kLagAfterCut = 3s;

@@ -20,7 +20,8 @@ std::optional<Slot> LaggardWatch::find_laggard(Instant now) const {
   std::optional<Slot> found;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const log::PeerView view = group_.node.peer(slot);
-    const bool would_count = view.takes_entries && view.counts && peer.load.disk_wait < kReadyLag;
+    const bool would_count =
+        view.takes_entries && view.counts && peer.fitness.waits[Cause::kDisk] < kReadyLag;
     if (would_count && view.skippable >= kLeastBacklog) found = slot;
   });
   return found;

@@ -19,19 +19,20 @@ constexpr Duration kLongestRest = 16s;
 constexpr Duration kEpisodeGap = 5s;
 // A gateway that was away gave up by itself, and TCP takes a while to see that it is back.
 constexpr Duration kBackFor = 1s;
-constexpr Duration kRecentTraffic = 5s;
-constexpr Duration kPoorFor = 60s;
 
 }  // namespace
 
-void PathReview::look(Instant now) {
+void PathReview::look(bool may_race, Instant now) {
   const log::Node& node = group_.node;
-  if (std::exchange(epoch_, node.epoch()) != epoch_) leave_epoch(now);
+  if (std::exchange(epoch_, node.epoch()) != epoch_) {
+    meters_.clear();
+    log_meter_ = {};
+    races_.clear();
+  }
   const bool leads = node.role() == log::Role::kLeader;
   const Condition* leader = node.leader() ? group_.peers.find(*node.leader(), now) : nullptr;
-  paths_ = {.chokes = leads ? measure(now) : Chokes(),
-            .log_rate = leads ? measure_log(now) : 0,
-            .poor = now < poor_until_};
+  paths_ = {.chokes = leads ? measure(now) : Chokes(), .log_rate = leads ? measure_log(now) : 0};
+  is_beaten_ = false;
   outdone_.clear();
   const Chokes chokes =
       with_reported(leader && leader->epoch == epoch_ ? leader->gateways.paths : paths_, now);
@@ -40,31 +41,22 @@ void PathReview::look(Instant now) {
     return;
   }
   choked_at_ = now;
-  leads ? lead(chokes, now) : follow(chokes, now);
-}
-
-void PathReview::leave_epoch(Instant now) {
-  meters_.clear();
-  log_meter_ = {};
-  races_.clear();
-  if (!std::exchange(was_beaten_, false)) return;
-  poor_until_ = now + kPoorFor;
-  comeback_.failed(now);
+  if (leads) return lead(chokes, now);
+  for (const auto& [route, rate] : chokes) {
+    if (may_race && beats(route, rate, now)) paths_.better_in = epoch_;
+  }
 }
 
 // An idle gateway's few bytes may be lost again and again beside a busy one's.
 Chokes PathReview::measure(Instant now) {
-  const auto is_busy = [now](const GatewayRoster::Gateway& gateway) {
-    return gateway.carried_packets && now < *gateway.carried_packets + kRecentTraffic;
-  };
   const bool one_is_busy = std::ranges::any_of(
-      group_.gateways.all(), [&](const auto& entry) { return is_busy(entry.second); });
+      group_.gateways.all(), [&](const auto& entry) { return entry.second.carries_clients(now); });
   Chokes chokes;
   for (const auto& [route, gateway] : group_.gateways.all()) {
     link::ChokeMeter& meter = meters_[route];
     if (!group_.gateways.is_reached(route, now)) missed_at_[route] = now;
     if (now >= meter.next_sample()) meter.sample(links_.delivery_to(route), now);
-    if (meter.rate() && gateway.data_link && (is_busy(gateway) || !one_is_busy)) {
+    if (meter.rate() && gateway.data_link && (gateway.carries_clients(now) || !one_is_busy)) {
       chokes[route] = *meter.rate();
     }
   }
@@ -97,14 +89,10 @@ Chokes PathReview::with_reported(const Paths& leaders, Instant now) const {
 }
 
 void PathReview::lead(const Chokes& chokes, Instant now) {
-  bool beaten = false;
-  group_.peers.for_each(
-      now, [&](Slot, const Condition& peer) { beaten |= peer.gateways.paths.better_in == epoch_; });
-  if (beaten) {
-    was_beaten_ = true;
-    beaten_ = chokes;
-    return;
-  }
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    is_beaten_ |= peer.gateways.paths.better_in == epoch_;
+  });
+  if (is_beaten_) return;
   for (const auto& [other, gateway] : group_.gateways.all()) {
     const bool is_rival = group_.gateways.is_reached(other, now) && !chokes.contains(other) &&
                           gateway.beside != group_.settings.slot;
@@ -116,19 +104,6 @@ void PathReview::lead(const Chokes& chokes, Instant now) {
     }
     return;
   }
-}
-
-// It must not merely move the trouble back to a gateway whose path it left for the same reason.
-void PathReview::follow(const Chokes& chokes, Instant now) {
-  if (now < comeback_.next_attempt()) return;
-  bool better = false;
-  for (const auto& [route, rate] : chokes) better |= beats(route, rate, now);
-  for (const auto& [route, rate] : beaten_) {
-    if (paths_.poor && !chokes.contains(route) && group_.gateways.is_reached(route, now)) {
-      better &= beats(route, rate, now);
-    }
-  }
-  if (better) paths_.better_in = epoch_;
 }
 
 // By the last trial. Trials take from the clients, so they become rare unless things get worse.

@@ -8,7 +8,6 @@
 
 #include "link/gateway/choke.h"
 #include "replica/group/view.h"
-#include "replica/policy/backoff.h"
 
 namespace understudy::replica {
 
@@ -17,11 +16,13 @@ class PathReview {
   PathReview(const GroupView& group, Links& links) : group_(group), links_(links) {}
 
   // Call it at each review of the replica's role.
-  void look(Instant now);
+  void look(bool may_race, Instant now);
   void echoed(Route route, const link::Trial& trial, Instant now);
 
   // What peers are told.
   const Paths& paths() const { return paths_; }
+  // Whether a backup has won a race against this primary.
+  bool is_beaten() const { return is_beaten_; }
   // Whether this primary has a much better path to another gateway, and no backup to that one.
   bool is_outdone(Route route) const { return outdone_.contains(route); }
 
@@ -35,12 +36,10 @@ class PathReview {
     bool won_before = false;
   };
 
-  void leave_epoch(Instant now);
   Chokes measure(Instant now);
   uint64_t measure_log(Instant now);
   Chokes with_reported(const Paths& leaders, Instant now) const;
   void lead(const Chokes& chokes, Instant now);
-  void follow(const Chokes& chokes, Instant now);
   bool beats(Route route, uint64_t rate, Instant now);
 
   GroupView group_;
@@ -55,11 +54,7 @@ class PathReview {
   Instant choked_at_ = Instant::min();
   std::set<Route> outdone_;
   std::map<Route, Instant> missed_at_;
-
-  Chokes beaten_;            // Its own, when a backup last beat them.
-  bool was_beaten_ = false;  // In this epoch.
-  Instant poor_until_ = Instant::min();
-  Backoff comeback_{5s, 2min};  // For paths that are all as bad, each at times.
+  bool is_beaten_ = false;
 };
 
 }  // namespace understudy::replica

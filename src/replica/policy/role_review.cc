@@ -3,123 +3,194 @@
 namespace understudy::replica {
 namespace {
 
+using enum Cause;
+
 constexpr Duration kIdleAfter = 5s;
 constexpr Duration kReviewInterval = 25ms;
 constexpr Duration kIdleReviewInterval = 100ms;
-constexpr Duration kHandOverRetry = 200ms;
-constexpr Duration kReluctantLag = 100ms;
+// Intake stops during a hand-over, so it must not go by the last words of a dead backup. One that
+// lives speaks four times in this long.
+constexpr Duration kFresh = 200ms;
+// A busy primary leaves a backup no time to draw level, so an operator waits only this long for it.
+constexpr Duration kWaitUntilLevel = 2s;
+
+bool works(const Condition& peer) {
+  return peer.health.sound && peer.fitness.waits[kDisk] <= kWorkingDisk;
+}
 
 }  // namespace
-
-RoleReview::RoleReview(const GroupView& group, log::Node& node, const LagMeter& lag, Host& host,
-                       Instant now)
-    : group_(group),
-      node_(node),
-      host_(host),
-      succession_(group, lag, host.random()),
-      next_hand_over_(now),
-      next_review_(now),
-      last_traffic_(now) {}
-
-void RoleReview::epoch_changed(Instant now) {
-  succession_.forget_request();
-  next_hand_over_ = now;
-}
 
 void RoleReview::saw_traffic(Instant now) {
   if (now - std::exchange(last_traffic_, now) >= kIdleAfter) next_review_ = now;
 }
 
+std::string_view RoleReview::refusal(Slot slot, Instant now) const {
+  const Condition* peer = group_.peers.find(slot, now, kFresh);
+  if (!peer || !node_.peer(slot).connected) return "it is not reachable";
+  if (peer->health.draining) return "it is draining";
+  const bool is_cut_off = peer->gateways.reached.empty() && group_.gateways.reached(now) > 0;
+  return is_cut_off ? "it reaches no gateway" : "";
+}
+
+const Condition* RoleReview::voter(Slot slot, Instant now) const {
+  const Condition* peer = group_.peers.find(slot, now, kFresh);
+  return peer && node_.peer(slot).connected && node_.peer(slot).counts ? peer : nullptr;
+}
+
+std::vector<Candidate> RoleReview::candidates(Instant now) const {
+  const Duration most_lag = kReadyLag + std::min(meter_.present()[kServer], kLongestLag);
+  std::vector<Candidate> found;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const Condition* peer = voter(slot, now);
+    if (peer && refusal(slot, now).empty() && works(*peer) && peer->load.lag <= most_lag) {
+      Fitness& fitness = found.emplace_back(Candidate{slot, *peer}).condition.fitness;
+      // Only the leader sees where packets come from.
+      fitness.waits[kBesideGateway] = fitness.lately[kBesideGateway] =
+          group_.gateways.busy_beside(slot, now) ? kPenalty : 0ns;
+    }
+  }
+  std::ranges::sort(found, is_fitter);
+  return found;
+}
+
+// One that is drained or being rebuilt can still vote, and store the other's entries.
+bool RoleReview::backups_could_go_on(Instant now) const {
+  bool one_works = false;
+  for (const int step : {1, 2}) {
+    const Condition* peer = voter((group_.settings.slot + step) % kReplicas, now);
+    if (!peer) return false;
+    one_works |=
+        works(*peer) && (!peer->gateways.reached.empty() || group_.gateways.reached(now) == 0);
+  }
+  return one_works;
+}
+
 Slot RoleReview::switch_over(std::optional<Slot> successor, Instant now) {
   const Slot own = group_.settings.slot;
   if (successor == own) return own;
-  if (!successor) successor = succession_.best(now);
+  if (const auto fit = candidates(now); !successor && !fit.empty()) successor = fit.front().slot;
   if (!successor) throw Error("no backup is ready to take over; `understudy status` says why");
-  const std::string& name = group_.settings.names.at(*successor);
-  if (const std::string refusal = succession_.refusal(*successor, now); !refusal.empty()) {
-    throw Error("{} cannot take over: {}", name, refusal);
+  std::string_view obstacle = refusal(*successor, now);
+  if (obstacle.empty() && group_.gateways.busy_beside(*successor, now) &&
+      !group_.gateways.busy_beside(own, now)) {
+    obstacle = "its machine runs the active gateway, so it would hand back";
   }
-  if (group_.gateways.busy_beside(*successor, now) && !group_.gateways.busy_beside(own, now)) {
-    throw Error("{} cannot take over: its machine runs the active gateway, so it would hand back",
-                name);
+  if (!obstacle.empty()) {
+    throw Error("{} cannot take over: {}", group_.settings.names.at(*successor), obstacle);
   }
-  succession_.request(*successor, now);
-  next_review_ = now;
+  term_.requested = successor;
+  term_.asked_at = next_review_ = now;
   return *successor;
 }
 
-void RoleReview::hand_over(Succession::Choice choice, Instant now) {
-  next_hand_over_ = now + kHandOverRetry;
-  if (!node_.hand_over(choice.successor, now)) return;
+bool RoleReview::hand_over(Slot successor, std::string_view reason, Instant now) {
+  term_.handed_at = now;
+  if (!node_.hand_over(successor, now)) return false;
+  term_.reason = reason;
   host_.report(Severity::kInfo,
-               fmt::format("handing over to {}: {}", group_.settings.names.at(choice.successor),
-                           choice.reason));
-  handing_over_ = std::move(choice.reason);
+               fmt::format("handing over to {}: {}", group_.settings.names.at(successor), reason));
+  return true;
 }
 
-void RoleReview::forget_ended_hand_over() {
-  if (!node_.handing_over()) handing_over_.clear();
-}
-
-void RoleReview::measure(bool rests, Instant now) {
-  hints_.idle = node_.role() == log::Role::kLeader && now - last_traffic_ >= kIdleAfter;
-  if (rests) succession_.slowness().excuse_lag(now);
-  if (now >= next_review_) succession_.slowness().measure(now - next_review_, hints_.idle, now);
-  next_review_ = now + (hints_.idle ? kIdleReviewInterval : kReviewInterval);
-}
-
-Duration RoleReview::commit_distance() const {
-  std::optional<Duration> nearest;
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    if (slot == group_.settings.slot || !node_.peer(slot).connected) continue;
-    nearest = std::min(nearest.value_or(Duration::max()), node_.distance_to(slot));
-  }
-  return nearest.value_or(0ns);
-}
-
-// Beats go over another link than entries, and are small, so they may well arrive while nothing
-// else does. A server that stands still is left to Succession, since every copy may.
-void RoleReview::leave_a_standstill(const Succession::Leader& own, Instant now) {
+void RoleReview::review(FitnessMeter::Reading reading, Own own, Instant now) {
   const bool leads = node_.role() == log::Role::kLeader;
-  patience_.look(!leads && node_.leader() && node_.epoch_is_committed(), now);
-  if (!leads || !succession_.backups_could_go_on(now)) successors_since_ = now;
-  const Duration could_have_left = now - successors_since_;
-  if (const Index commit = node_.commit().index; commit < node_.last().index) {
-    const uint64_t bytes = node_.base_at(commit + 1).bytes - node_.base_at(commit).bytes;
-    // A hand-over would wait for the successor to hold the whole log.
-    if (std::min(own.without_commit, could_have_left) > patience_.length() + time_to_carry(bytes)) {
-      host_.report(Severity::kWarning,
-                   "resigning: its log entries reach neither backup, though both answer. Check the "
-                   "network, and its MTU");
-      patience_.gave_up(now);
-      return node_.resign(now);
-    }
+  hints_.idle = reading.idle = leads && now - last_traffic_ >= kIdleAfter;
+  hints_.reluctance = reluctance_of(own.condition);
+  reading.late = std::max(now - next_review_, 0ns);
+  next_review_ = now + (hints_.idle ? kIdleReviewInterval : kReviewInterval);
+  meter_.measure(reading, now);
+  dispensable_for_ = leads && backups_could_go_on(now) ? dispensable_for_ + reading.awake : 0ns;
+  if (!leads) return;
+  own.condition.fitness.waits = own_fault(now);
+  lead(own, reading.awake, now);
+}
+
+// A standstill may be the backups' doing. And if things are as bad from every replica, some leader
+// must stay long enough to get through, so one that is back bears it for longer than last time.
+Waits RoleReview::own_fault(Instant now) const {
+  Waits waits = meter_.present();
+  const Waits remembered = meter_.fitness({}, now).waits;
+  for (const Cause stage : {kLink, kRelease, kCommit}) {
+    if (stage != kCommit && waits[kCommit] >= waits[stage] / 2) waits[stage] = 0ns;
+    waits[stage] = std::min(waits[stage], dispensable_for_) - remembered[stage];
   }
-  const auto [cause, wait] = own.standstill;
-  const bool is_output = (cause == HoldUp::Cause::kRelease || cause == HoldUp::Cause::kLink) &&
-                         own.without_commit < wait / 2;
-  if (!is_output || std::min(wait, could_have_left) <= patience_.length() ||
-      now < next_hand_over_) {
+  if (const Index commit = node_.commit().index; commit < node_.last().index) {
+    waits[kCommit] -= time_to_carry(node_.base_at(commit + 1).bytes - node_.base_at(commit).bytes);
+  }
+  return waits;
+}
+
+void RoleReview::lead(const Own& own, Duration awake, Instant now) {
+  const Condition& condition = own.condition;
+  // Beats may well arrive while nothing else does. A hand-over would wait for the whole log.
+  if (condition.fitness.waits[kCommit] >= rule_for(kCommit).bearable) {
+    host_.report(Severity::kWarning,
+                 "resigning: its log entries reach neither backup, though both answer. Check the "
+                 "network, and its MTU");
+    return node_.resign(now);
+  }
+  if (term_.asked_at && now - *term_.asked_at >= kRequestLife) term_.requested.reset();
+  if (!draining_ && !term_.requested) term_.asked_at.reset();
+  if (draining_ && !term_.asked_at) term_.asked_at = now;
+  const Duration slack =
+      now - term_.asked_at.value_or(now) < kWaitUntilLevel ? kInStep : kFarBehind;
+  const std::vector<Candidate> fit = candidates(now);
+  const std::optional<Verdict> verdict =
+      judge(condition, fit, own.tenure == Tenure::kElected, slack);
+  if (node_.handing_over()) {
+    // It is too starved to finish, and is not needed to.
+    const bool is_starved = verdict && verdict->cause == kStarved && fit.size() == kReplicas - 1;
+    if (is_starved && now >= term_.handed_at + 2 * kReviewInterval) node_.resign(now);
     return;
   }
-  if (const std::optional<Slot> successor = succession_.best(now)) {
-    patience_.gave_up(now);
-    hand_over({*successor, "its output does not leave"}, now);
+  if (now < term_.handed_at + kFresh) return;
+  if (fit.empty()) return last_resort(own, now);
+  const auto asked = std::ranges::find(fit, term_.requested.value_or(kReplicas), &Candidate::slot);
+  if (!condition.health.sound) {
+    hand_over(fit.front().slot, "its copy of the server is not running, or has diverged", now);
+  } else if (asked != fit.end() && asked->condition.load.lag < condition.load.lag + slack) {
+    hand_over(asked->slot, kAsked, now);
+  } else if (has_hesitated(verdict, own.tenure, awake) &&
+             hand_over(verdict->successor, rule_for(verdict->cause).words, now)) {
+    meter_.remember(verdict->cause, now);
   }
 }
 
-void RoleReview::decide(const Succession::Leader& own, Instant now) {
-  const Condition& condition = own.condition;
-  leave_a_standstill(own, now);
-  hints_.reluctant = condition.fitness.stands_back || !condition.health.sound || draining_ ||
-                     condition.load.lag > kReluctantLag ||
-                     condition.load.disk_wait > kReluctantLag || condition.gateways.reached == 0 ||
-                     condition.gateways.paths.poor;
-  if (node_.handing_over()) {
-    if (succession_.should_resign(now)) node_.resign(now);
-  } else if (node_.role() == log::Role::kLeader && now >= next_hand_over_) {
-    if (auto choice = succession_.consider(own, now)) hand_over(std::move(*choice), now);
+// Leaders that slow each other wait for different times, so that the last one can stay. A verdict
+// that wavers does not begin the wait anew.
+bool RoleReview::has_hesitated(const std::optional<Verdict>& verdict, Tenure tenure,
+                               Duration awake) {
+  for (auto& [cause, borne] : term_.borne) {
+    borne = std::max(borne + (verdict && verdict->cause == cause ? awake : -awake), 0ns);
   }
+  if (!verdict) return false;
+  if (verdict->cause == kPlacement && tenure != Tenure::kSettled) return tenure == Tenure::kFounder;
+  const Duration least = rule_for(verdict->cause).hesitation;
+  return term_.borne[verdict->cause] >= least + least * luck_ / UINT8_MAX;
+}
+
+// A diverged copy cannot rebuild this one. But the operator can settle for it, if it leads. And a
+// copy that is unfit to lead is better than one that cannot get as far. Even that one is better
+// than no copy: it cuts no checkpoint to rebuild from, and only a leader with state can log a Kill.
+void RoleReview::last_resort(const Own& own, Instant now) {
+  const std::optional<Death>& death = own.condition.health.stuck;
+  if (!death && (!node_.needs_checkpoint() || own.transferring)) return;
+  std::optional<Slot> choice;
+  bool hope = false;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const log::PeerView view = node_.peer(slot);
+    bool would_do = false;
+    if (death) {
+      would_do = !peer.health.stuck && (!choice || peer.health.sound) &&
+                 peer.load.executed >= std::max(death->at.entry, own.vouched);
+    } else if (view.matched >= node_.epoch_start()) {  // An older copy cannot catch up from here.
+      hope |= peer.health.sound;
+      would_do = peer.load.executed > 0 || (!choice && peer.health.stuck && view.has_state);
+    }
+    if (would_do && view.counts) choice = slot;
+  });
+  if (!choice || hope) return;
+  hand_over(*choice, death ? "its runtime keeps dying" : "it has no copy of the server", now);
 }
 
 }  // namespace understudy::replica

@@ -1,54 +1,82 @@
-// Looks at a replica's fitness to lead, on a timer and whenever its health changes. It makes an
-// unfit one reluctant to stand, and has a leader hand over when Succession finds a better one.
+// Carries out the verdict, on a timer and whenever a replica's health changes. A leader also goes
+// when it is asked to or has no server, and resigns when nothing commits.
 #pragma once
 
 #include <string>
 
-#include "replica/policy/patience.h"
-#include "replica/policy/succession.h"
+#include "replica/policy/fitness_meter.h"
 
 namespace understudy::replica {
 
 class RoleReview {
  public:
-  RoleReview(const GroupView& group, log::Node& node, const LagMeter& lag, Host& host, Instant now);
+  enum class Tenure : uint8_t {
+    kElected,  // It does not serve yet, and nobody chose it for its health.
+    kSettled,  // It serves, or its predecessor chose it.
+    kChosen,   // By the operator.
+    kFounder,  // It started the group's server for the first time, and has no clients.
+  };
 
-  void epoch_changed(Instant now);
+  struct Own {
+    Condition condition;
+    Tenure tenure = Tenure::kSettled;
+    Index vouched = 0;  // As in LogSurvey.
+    bool transferring = false;
+  };
+
+  // How long an operator's wish waits for its successor to catch up.
+  static constexpr Duration kRequestLife = 15s;
+  static constexpr std::string_view kAsked = "the operator asked";
+
+  RoleReview(const GroupView& group, log::Node& node, Host& host, Instant now)
+      : group_(group), node_(node), host_(host), next_review_(now), last_traffic_(now) {}
+
+  void epoch_changed() { term_ = {}; }
   void became_primary(Instant now) { last_traffic_ = now; }
   void saw_traffic(Instant now);
   void drain(bool draining) { draining_ = draining; }
   // The operator's wish. Returns who will take over, or throws if nobody can.
   Slot switch_over(std::optional<Slot> successor, Instant now);
-  void hand_over(Succession::Choice choice, Instant now);
+  bool hand_over(Slot successor, std::string_view reason, Instant now);
 
-  // Call it on every turn.
-  void forget_ended_hand_over();
-  // A review is these two. `rests`: the server is being held back for a backup's sake.
-  void measure(bool rests, Instant now);
-  void decide(const Succession::Leader& own, Instant now);
+  void review(FitnessMeter::Reading reading, Own own, Instant now);
   Instant deadline() const { return next_review_; }
 
   const log::Hints& hints() const { return hints_; }
+  const FitnessMeter& meter() const { return meter_; }
   bool draining() const { return draining_; }
-  bool gave_up_lately(Instant now) const { return patience_.should_stand_back(now); }
-  Duration commit_distance() const;
   // Why, if it is.
-  const std::string& handing_over() const { return handing_over_; }
-  Duration slowness() const { return succession_.slowness().reported(); }
+  std::string_view handing_over() const { return node_.handing_over() ? term_.reason : ""; }
 
  private:
-  void leave_a_standstill(const Succession::Leader& own, Instant now);
+  struct Term {
+    std::optional<Slot> requested;
+    std::optional<Instant> asked_at;  // To switch over, or to drain.
+    std::map<Cause, Duration> borne;  // While the verdict was to leave, less the time since.
+    std::string_view reason;
+    Instant handed_at = Instant::min();
+  };
+
+  // Why it is no use waiting for that peer to take over. Empty if it may be.
+  std::string_view refusal(Slot slot, Instant now) const;
+  const Condition* voter(Slot slot, Instant now) const;
+  // The peers that could take over at once, fittest first.
+  std::vector<Candidate> candidates(Instant now) const;
+  bool backups_could_go_on(Instant now) const;
+  Waits own_fault(Instant now) const;
+  void lead(const Own& own, Duration awake, Instant now);
+  bool has_hesitated(const std::optional<Verdict>& verdict, Tenure tenure, Duration awake);
+  void last_resort(const Own& own, Instant now);
 
   GroupView group_;
   log::Node& node_;
   Host& host_;
-  Succession succession_;
-  Patience patience_;
-  Instant successors_since_;  // Since when the backups could have done without this leader.
+  FitnessMeter meter_{group_};
+  uint8_t luck_ = static_cast<uint8_t>(host_.random());
+  Term term_;
+  Duration dispensable_for_{};  // For how long the backups could have done without this leader.
   log::Hints hints_;
   bool draining_ = false;
-  std::string handing_over_;
-  Instant next_hand_over_;
   Instant next_review_;
   Instant last_traffic_;
 };

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "base/process.h"
 #include "base/worker.h"
 #include "replica/process/host_watcher.h"
 #include "replica/process/local_runtime.h"
@@ -25,6 +26,7 @@ class LocalHost final : public Host {
   Bytes installed_program() override { return runtime::installed_program().content(); }
   uint64_t random() override;
   Duration real_time() const override;
+  Duration time_worked() const override { return thread_cpu_time(); }
   void report(Severity severity, const std::string& message) override;
 
  private:

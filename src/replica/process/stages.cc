@@ -77,7 +77,7 @@ std::vector<std::string> Stages::circumstances(Instant now) const {
       note(" was silent");
       continue;
     }
-    if (peer->load.disk_wait > kLate) note("'s disk was slow");
+    if (peer->fitness.waits[Cause::kDisk] > kLate) note("'s disk was slow");
     if (!peer->health.sound || peer->load.lag > kLate) note("'s server was behind");
   }
   return found;

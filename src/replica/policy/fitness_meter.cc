@@ -1,0 +1,110 @@
+#include "replica/policy/fitness_meter.h"
+
+#include <numeric>
+
+namespace understudy::replica {
+namespace {
+
+using enum Cause;
+
+constexpr Duration kStep = 25ms;
+// So that one stall weighs by how long it lasted, and not by the waits that it caused.
+constexpr Duration kLongestDelay = 40ms;
+constexpr int kLagPerDelay = 4;
+constexpr Duration kLately = 700ms;
+
+}  // namespace
+
+void FitnessMeter::measure(const Reading& reading, Instant now) {
+  // Being deposed in a standstill says as much as giving up would.
+  const bool leads = group_.node.role() == log::Role::kLeader;
+  if (std::exchange(led_, leads) && !leads && present_[kCommit] >= kReadyLag)
+    remember(kCommit, now);
+  present_ = reading.waits;
+  const Settings& settings = group_.settings;
+  if (group_.gateways.busy_beside(settings.slot, now)) present_[kBesideGateway] = kPenalty;
+  if (settings.slot != settings.first_primary) present_[kPlacement] = kPenalty;
+  measure_machine(reading, now);
+  measure_gateways(reading.awake, now);
+  for (const Cause cause : {kServer, kDisk, kStarved}) {
+    Held& peak = peaks_[cause];
+    if (present_[cause] >= peak.wait || now >= peak.until) peak = {present_[cause], now + kLately};
+  }
+}
+
+// What queues on the paths to both peers is this machine's, but their length is not. Nor is the
+// delay of a thread that is busy with its own work. A healthy machine's server lags too, so
+// lag counts only as far as the replica itself is held up.
+Duration FitnessMeter::delay(const Reading& reading, Instant now) const {
+  if (reading.idle || 2 * reading.worked > reading.awake) return 0ns;
+  Duration queueing = now < settled_at_ ? 0ns : Duration::max();
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (slot == group_.settings.slot) continue;
+    const Duration extra = group_.node.peer(slot).round_trip - group_.node.distance_to(slot);
+    queueing = std::min(queueing, group_.peers.find(slot, now) ? extra : 0ns);
+  }
+  const Duration own = std::max(reading.late, queueing);
+  return own + std::min(reading.waits[kServer], kLagPerDelay * own);
+}
+
+// A sample stands for all the time since the one before, because a starved process takes few.
+void FitnessMeter::measure_machine(const Reading& reading, Instant now) {
+  if (reading.late > reading.awake) settled_at_ = now + kSteps * kStep;
+  const Duration latest = std::min(delay(reading, now), kLongestDelay);
+  int64_t step = awake_ / kStep;
+  for (awake_ += reading.awake; step < awake_ / kStep; ++step) delays_.at(step % kSteps) = latest;
+  present_[kSluggish] = std::reduce(delays_.begin(), delays_.end()) / kSteps;
+  present_[kStarved] = std::min(present_[kSluggish], latest);
+}
+
+// A gateway that a peer misses too is itself at fault. One without clients matters only as the
+// last.
+void FitnessMeter::measure_gateways(Duration awake, Instant now) {
+  const bool reaches_none = group_.gateways.reached(now) == 0;
+  for (const auto& gateway : group_.gateways.all()) {
+    const Route route = gateway.first;
+    bool only_here = !group_.gateways.is_reached(route, now);
+    bool matters = false;
+    group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+      const auto found = peer.gateways.reached.find(route);
+      only_here &= found != peer.gateways.reached.end();
+      matters |= only_here && (found->second || reaches_none);
+    });
+    Duration& missed = missed_for_[route];
+    missed = only_here && matters ? missed + awake : 0ns;
+    present_[kGateway] = std::max(present_[kGateway], missed);
+  }
+}
+
+// A backup has less to do, so it must not look better just for having left.
+void FitnessMeter::remember(Cause cause, Instant now) {
+  const Duration memory = rule_for(cause).memory;
+  if (memory == 0ns) return;
+  if (cause < kDrained) {
+    memories_[cause] = {std::min(present_[cause], memory / 4), now + memory};
+    return;
+  }
+  relapses_.failed(now);
+  const Instant until = relapses_.next_attempt() + memory;
+  if (cause == kPath) {
+    memories_[kPath] = {kPenalty, until};
+  } else {
+    memories_[kStarved] = memories_[kSluggish] = {present_[kSluggish], until};
+  }
+}
+
+Fitness FitnessMeter::fitness(Waits fresh, Instant now) const {
+  for (const Cause cause : {kGateway, kStarved, kBesideGateway, kSluggish, kPlacement}) {
+    fresh[cause] = present_[cause];
+  }
+  const auto with = [now](Waits waits, const std::map<Cause, Held>& all) {
+    for (const auto& [cause, held] : all) {
+      if (now < held.until) waits[cause] = std::max(waits[cause], held.wait);
+    }
+    return waits;
+  };
+  const Waits waits = with(fresh, memories_);
+  return {.waits = waits, .lately = with(waits, peaks_)};
+}
+
+}  // namespace understudy::replica

@@ -1,0 +1,97 @@
+#include "replica/policy/verdict.h"
+
+namespace understudy::replica {
+namespace {
+
+using enum Cause;
+
+constexpr int kBetterBy = 3;
+// Long enough for TCP to resend twice, and short enough to leave time for a failover.
+constexpr Duration kStandstill = 800ms;
+
+constexpr std::array<Rule, kCauses> kRules{{
+    {"its copy of the server fell behind", 700ms},
+    {"its disk is stuck", 300ms},
+    {"it lost its path to a gateway", 300ms},
+    {"its log entries are not being committed", kStandstill, 0s, 10s},
+    {"its server's output waits to be confirmed", kStandstill, 0s, 10s},
+    {"its link to a gateway takes no output", kStandstill, 0s, 10s},
+    {"a file on its host does not answer", 700ms},
+    {"it is draining or stopping"},
+    {"its path to a gateway is lossy or slow", kPenalty, 0s, 1min},
+    {"its machine is slow", 20ms, 0s, 1min},
+    {"its machine runs the active gateway"},
+    {"its machine is slow", 5ms, 2s, 1min},
+    {"the group belongs on another machine", kPenalty, 5min},
+}};
+
+// The gravest cause that is unbearable in `own`, and much better in `other`. Or else kCauses.
+size_t worse_in(const Waits& own, const Waits& other) {
+  for (size_t cause = 0; cause < kCauses; ++cause) {
+    const Duration wait = own.by_cause.at(cause);
+    if (wait >= kRules.at(cause).bearable && wait > kBetterBy * other.by_cause.at(cause)) {
+      return cause;
+    }
+  }
+  return kCauses;
+}
+
+// Those of the leader's waits that this peer has shown that it could shorten.
+Waits curable(const Condition& leader, const Condition& peer, bool untried) {
+  Waits waits = leader.fitness.waits;
+  if (untried && leader.load.lag > peer.load.lag + 2 * kInStep) waits[kServer] = kPenalty;
+  if (peer.load.executed <= leader.load.executed) waits[kServer] = 0ns;
+  const auto& open = leader.fitness.questions;
+  if (std::ranges::find_first_of(open, peer.fitness.questions) == open.end()) waits[kHost] = 0ns;
+  if (peer.gateways.paths.better_in != leader.epoch) waits[kPath] = 0ns;
+  if (peer.host.machine == leader.host.machine) {
+    waits[kStarved] -= rule_for(kSluggish).bearable;
+    waits[kSluggish] = 0ns;
+  }
+  return waits;
+}
+
+}  // namespace
+
+const Rule& rule_for(Cause cause) {
+  return kRules.at(static_cast<size_t>(cause));
+}
+
+std::optional<Cause> hold_up(const Waits& waits) {
+  const auto grave = std::span(waits.by_cause).first(static_cast<size_t>(kDrained));
+  const auto longest = std::ranges::max_element(grave);
+  if (*longest < kReadyLag) return std::nullopt;
+  return static_cast<Cause>(longest - grave.begin());
+}
+
+int reluctance_of(const Condition& own) {
+  const Waits& waits = own.fitness.waits;
+  if (!own.health.sound || own.health.draining || own.gateways.reached.empty() || hold_up(waits)) {
+    return 2;
+  }
+  return own.health.checkpoints.cutting || own.load.lag > kInStep || waits[kPath] > 0ns ||
+         waits[kDisk] > kWorkingDisk;
+}
+
+bool is_fitter(const Candidate& a, const Candidate& b) {
+  const auto rank = [](const Condition& own, const Condition& other) {
+    return std::pair(worse_in(other.fitness.waits, own.fitness.waits), own.load.lag);
+  };
+  return rank(a.condition, b.condition) < rank(b.condition, a.condition);
+}
+
+std::optional<Verdict> judge(const Condition& leader, std::span<const Candidate> fittest_first,
+                             bool untried, Duration slack) {
+  for (const auto& [slot, peer] : fittest_first) {
+    Fitness other = peer.fitness;
+    if (peer.gateways.paths.better_in == leader.epoch) other.lately[kPath] = 0ns;
+    const size_t gain = worse_in(curable(leader, peer, untried), other.lately);
+    if (gain == kCauses || worse_in(other.waits, leader.fitness.waits) < gain) continue;
+    const auto cause = static_cast<Cause>(gain);
+    const bool is_urgent = cause < kDrained || cause == kPath;
+    if (is_urgent || peer.load.lag < leader.load.lag + slack) return Verdict{slot, cause};
+  }
+  return std::nullopt;
+}
+
+}  // namespace understudy::replica

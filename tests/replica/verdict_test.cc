@@ -1,0 +1,252 @@
+#include <gtest/gtest.h>
+
+#include "replica/group/takeovers.h"
+#include "replica/policy/role_review.h"
+#include "tests/replica/trio.h"
+
+namespace understudy::replica {
+namespace {
+
+using enum Cause;
+
+Condition healthy(uint64_t machine) {
+  Condition condition{
+      .health = {.sound = true}, .load = {.executed = 10}, .host = {.machine = machine}};
+  condition.fitness.lately[kPlacement] = condition.fitness.waits[kPlacement] = kPenalty;
+  return condition;
+}
+
+void set(Condition& condition, Cause cause, Duration wait) {
+  condition.fitness.waits[cause] = condition.fitness.lately[cause] = wait;
+  if (cause == kServer) condition.load.lag = wait;
+}
+
+class VerdictTest : public testing::Test, public Trio, public Host {
+ protected:
+  HostRoom host_room() const override { return {}; }
+  uint64_t free_memory() const override { return 0; }
+  void ask_host(const runtime::HostRequest&) override {}
+  bool waits_for_network(const runtime::HostRequest&) const override { return false; }
+  ServerSpec describe_server() override { return {}; }
+  Bytes installed_program() override { return {}; }
+  uint64_t random() override { return 128; }
+  Duration real_time() const override { return {}; }
+  Duration time_worked() const override { return {}; }
+  void report(Severity, const std::string& message) override { said = message; }
+
+  // What the leader decides within that long, if anything. A hand-over is then left to time out.
+  std::string within(Duration span) {
+    said.clear();
+    of_own.epoch = own.node.epoch();
+    for (const Instant end = now + span; now < end && said.empty();) {
+      run_for(25ms);
+      own.peers.heard(b, of_b, now);
+      own.peers.heard(c, of_c, now);
+      for (const auto& [route, carries] : of_own.gateways.reached) {
+        own.gateways.find(route)->data_link = true;
+        own.gateways.find(route)->note_report(0ns, now);
+      }
+      review.saw_traffic(now);
+      run_for(late);
+      const Duration awake = std::min<Duration>(25ms + late, 150ms);
+      review.review({of_own.fitness.waits, awake, is_busy ? awake : 0ns}, {of_own, tenure}, now);
+    }
+    while (own.node.handing_over()) {
+      own.node.tick(now, {});
+      own.node.take_messages();
+      run_for(600ms);
+    }
+    return said;
+  }
+
+  std::string leaves_for(Slot slot, Cause cause) const {
+    return fmt::format("handing over to {}: {}", own.settings.names.at(slot),
+                       rule_for(cause).words);
+  }
+
+  Member& own = leader();
+  const Slot b = backup(1).slot();
+  const Slot c = backup(2).slot();
+  Condition of_own = {.health = {.sound = true}, .load = {.executed = 5}};
+  Condition of_b = healthy(b);
+  Condition of_c = healthy(c);
+  Duration late{};
+  bool is_busy = false;
+  RoleReview::Tenure tenure = RoleReview::Tenure::kSettled;
+  std::string said;
+  RoleReview review{own.view(), own.node, *this, now};
+};
+
+using TakeoversTest = VerdictTest;
+
+TEST_F(VerdictTest, AHealthyLeaderStays) {
+  EXPECT_EQ(within(10s), "");
+}
+
+TEST_F(VerdictTest, ALeaderWithAStuckDiskLeavesForTheFitBackupThatLagsLeast) {
+  set(of_own, kDisk, 1s);
+  set(of_b, kServer, 20ms);
+  EXPECT_EQ(within(25ms), leaves_for(c, kDisk));
+  of_c.health.draining = true;
+  EXPECT_EQ(within(25ms), leaves_for(b, kDisk));
+  set(of_b, kDisk, 1s);
+  EXPECT_EQ(within(1s), "");
+}
+
+TEST_F(VerdictTest, ADiskThatIsAsSlowIsNoBetterForHavingJustFinishedAWrite) {
+  set(of_own, kDisk, 400ms);
+  of_b.fitness.lately[kDisk] = of_c.fitness.lately[kDisk] = 350ms;
+  EXPECT_EQ(within(1s), "");
+  set(of_own, kDisk, 0ms);
+  within(500ms);
+  EXPECT_EQ(review.meter().fitness({}, now).lately[kDisk], 400ms);
+  within(500ms);
+  EXPECT_EQ(review.meter().fitness({}, now).lately[kDisk], 0ms);
+}
+
+TEST_F(VerdictTest, LagIsAReasonOnlyIfABackupHasMuchLess) {
+  set(of_own, kServer, 1s);
+  set(of_b, kServer, 400ms);
+  set(of_c, kServer, 400ms);
+  EXPECT_EQ(within(500ms), "");
+  of_c.load.lag = of_c.fitness.waits[kServer] = 0ms;
+  EXPECT_EQ(within(100ms), "") << "it has only finished the same burst a little sooner";
+  set(of_c, kServer, 0ms);
+  EXPECT_EQ(within(25ms), leaves_for(c, kServer));
+}
+
+TEST_F(VerdictTest, ALeaderThatWasJustElectedLeavesForLessLag) {
+  set(of_own, kServer, 100ms);
+  EXPECT_EQ(within(25ms), "");
+  tenure = RoleReview::Tenure::kElected;
+  EXPECT_EQ(within(25ms), leaves_for(b, kServer));
+}
+
+TEST_F(VerdictTest, AFaultThatAllShareHidesNoOther) {
+  for (Condition* each : {&of_own, &of_b, &of_c}) set(*each, kHost, 1min);
+  EXPECT_EQ(within(1s), "");
+  set(of_own, kDrained, kPenalty);
+  EXPECT_EQ(within(25ms), leaves_for(b, kDrained));
+}
+
+TEST_F(VerdictTest, NobodyLeavesForAGraverFault) {
+  set(of_own, kDrained, kPenalty);
+  set(of_b, kHost, 1s);
+  set(of_c, kGateway, 1s);
+  EXPECT_EQ(within(1s), "");
+  set(of_own, kDisk, 1s);
+  EXPECT_EQ(within(25ms), leaves_for(b, kDisk));
+}
+
+TEST_F(VerdictTest, AGatewayCountsIfItHasClientsAndBothBackupsReachIt) {
+  own.gateways.configure({{1}, {2}}, now);
+  of_own.gateways.reached = {{1, true}};
+  of_b.gateways.reached = of_c.gateways.reached = {{1, true}, {2, false}};
+  EXPECT_EQ(within(2s), "");
+  of_b.gateways.reached[2] = true;
+  of_c.gateways.reached.erase(2);
+  EXPECT_EQ(within(2s), "");
+  of_c.gateways.reached[2] = true;
+  EXPECT_EQ(within(250ms), "");
+  EXPECT_EQ(within(100ms), leaves_for(b, kGateway));
+}
+
+TEST_F(VerdictTest, TheOperatorsChoiceIsWaitedForButNotForEver) {
+  set(of_c, kServer, 100ms);
+  within(25ms);
+  review.switch_over(c, now);
+  EXPECT_EQ(within(1s), "");
+  set(of_c, kServer, 0ms);
+  EXPECT_EQ(within(25ms), "handing over to c: the operator asked");
+  run_for(RoleReview::kRequestLife);
+  EXPECT_EQ(within(25ms), "");
+}
+
+TEST_F(VerdictTest, ADrainedReplicaStandsAfterOneThatLagsALittleAndSoonLeavesForIt) {
+  of_b.gateways.reached = of_c.gateways.reached = {{1, true}};
+  of_b.health.draining = true;
+  set(of_c, kServer, 150ms);
+  EXPECT_GT(reluctance_of(of_b), reluctance_of(of_c));
+  review.drain(true);
+  set(of_own, kDrained, kPenalty);
+  EXPECT_EQ(within(1s), "");
+  EXPECT_EQ(within(2s), leaves_for(c, kDrained));
+}
+
+TEST_F(VerdictTest, DoesNotGoByTheLastWordsOfASilentBackup) {
+  within(25ms);
+  EXPECT_EQ(review.switch_over(b, now), b);
+  run_for(300ms);
+  EXPECT_THROW(review.switch_over(b, now), Error);
+}
+
+TEST_F(VerdictTest, AStarvedLeaderLeavesWithinASecondUnlessItsPeerIsAsSlow) {
+  late = 40ms;
+  EXPECT_EQ(within(200ms), "");
+  EXPECT_EQ(within(700ms), leaves_for(b, kStarved));
+  for (const Cause cause : {kStarved, kSluggish}) {
+    set(of_b, cause, 30ms);
+    set(of_c, cause, 30ms);
+  }
+  EXPECT_EQ(within(10s), "");
+}
+
+TEST_F(VerdictTest, ASluggishLeaderHesitatesAndLeavesOnlyForAnotherMachine) {
+  late = 8ms;
+  EXPECT_EQ(within(3s), "");
+  EXPECT_EQ(within(3s), leaves_for(b, kSluggish));
+  of_b.host.machine = of_c.host.machine = own.settings.machine;
+  EXPECT_EQ(within(10s), "");
+}
+
+TEST_F(VerdictTest, ALeaderThatIsLateThroughItsOwnWorkStays) {
+  late = 40ms;
+  is_busy = true;
+  EXPECT_EQ(within(10s), "");
+}
+
+TEST_F(VerdictTest, AFreezeSaysNothingOfTheMachine) {
+  late = 2s;
+  EXPECT_EQ(within(25ms), "");
+  late = 40ms;
+  EXPECT_EQ(within(400ms), "");
+  late = 0ms;
+  EXPECT_EQ(within(10s), "");
+}
+
+TEST_F(VerdictTest, ALeaderThatIsDeposedInAStandstillIsNotReadyForAWhile) {
+  set(of_own, kCommit, 600ms);
+  EXPECT_EQ(within(25ms), "");
+  own.is_cut_off = true;
+  run_for(500ms);
+  set(of_own, kCommit, 0ms);
+  within(5s);
+  EXPECT_EQ(hold_up(review.meter().fitness({}, now).waits), kCommit);
+  within(6s);
+  EXPECT_FALSE(hold_up(review.meter().fitness({}, now).waits));
+}
+
+TEST_F(VerdictTest, AGroupGoesHomeAfterMinutesUnlessTheOperatorMovedIt) {
+  own.settings.first_primary = c;
+  set(of_c, kPlacement, 0ns);
+  EXPECT_EQ(within(5min), "");
+  EXPECT_EQ(within(5min), leaves_for(c, kPlacement));
+  tenure = RoleReview::Tenure::kChosen;
+  EXPECT_EQ(within(1s), "");
+}
+
+TEST_F(TakeoversTest, NameThePredecessorAndWhyItWent) {
+  Takeovers takeovers(members.at(b).view());
+  const std::string& name = own.settings.names.at(own.slot());
+  EXPECT_EQ(takeovers.add(0s, now).cause, "the group had no primary");
+  takeovers.watch_leader(now);
+  EXPECT_EQ(takeovers.add(0s, now).cause, name + " fell silent");
+  takeovers.watch_leader(now);
+  takeovers.leader_said({.handing_over = "the operator asked"});
+  EXPECT_TRUE(takeovers.was_handed_over());
+  EXPECT_EQ(takeovers.add(0s, now).cause, name + " handed over: the operator asked");
+  EXPECT_EQ(takeovers.count(), 3U);
+}
+
+}  // namespace
+}  // namespace understudy::replica

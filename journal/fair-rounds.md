@@ -64,6 +64,12 @@ idles with work to do. Two later pairs of runs there showed no such gap with or 
 Pricing touches each connection's account twice more. Under Redis with 3,000 connections those cache misses were 5% of the
 server's thread, so accounts are now loaded eight places ahead.
 
+## Beside a distant backup
+
+A new primary first began with rounds of 1 ms, and lengthened them by a quarter for each round trip. With its only backup 140 ms
+away, a crash then paused clients for 1,639 to 1,939 ms, which `test_the_idle_link_to_a_distant_backup_fills_in_time` caught. The
+epoch's first entry now gives the first length, and two long samples in a row are believed at once. What is revealed untimed grows with the length too.
+
 ## Clients that leave together
 
 In an earlier trial, when 15,000 of diod's 30,000 clients left at once, the rest waited 3 to 4 s. Closing is costly for diod

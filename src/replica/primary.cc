@@ -30,6 +30,7 @@ Primary::Primary(const GroupView& group, log::Node& node, ServerLifecycle& serve
       gate_(group, server.survey(), execution_.effects(), own, now),
       control_(group, server, environment.runtime, environment.host, now),
       clock_(now),
+      pacer_(inherited_, now),
       worked_(execution_.worked()),
       last_proposal_(now - kGathering) {
   execution_.loads().set_logging(true);

@@ -14,6 +14,8 @@ constexpr uint64_t kFirstBytes = 64;
 // No more is revealed before its cost is known, unless the connection has lately had more. It is
 // about a client's first window, and doubles as that does.
 constexpr uint64_t kLeastTrust = 16 * kKiB;
+// Between distant replicas rounds are long, and each doubling would take a round trip.
+constexpr Duration kLengthPerTrustedByte = 250ns;
 // Some servers take for granted that one read gets all of a small message.
 constexpr uint64_t kNeverSplit = 1460;
 constexpr uint64_t kLeastPart = 128;
@@ -39,8 +41,10 @@ constexpr int kRoundsRemembered = 4;
 // Of thousands of accounts, few are in the processor's caches.
 constexpr size_t kLookAhead = 8;
 
-Offset trusted_through(const Account& account) {
-  return account.priced + std::max<uint64_t>(kLeastTrust, account.bytes);
+Offset trusted_through(const Account& account, Duration length) {
+  return account.priced +
+         std::max<uint64_t>(
+             {kLeastTrust, account.bytes, static_cast<uint64_t>(length / kLengthPerTrustedByte)});
 }
 
 uint64_t hidden_bytes(const Account& account) {
@@ -72,7 +76,7 @@ void Turns::line_up(Id id, Account& account) {
   }
   const bool closes = hidden_bytes(account) == 0;
   const bool is_trusted =
-      account.revealed < trusted_through(account) && account.untimed_turns < UINT8_MAX;
+      account.revealed < trusted_through(account, length_) && account.untimed_turns < UINT8_MAX;
   if (!closes && !is_trusted) {
     if (account.untimed_turns > 0) awaited_turn_ = untimed_.back().turn;
     return;
@@ -147,7 +151,7 @@ Turns::Part Turns::plan(uint64_t turn, Id id, const Account& account) const {
   if (size > kNeverSplit) {
     const Duration slice = length_ / std::clamp<int64_t>(std::ssize(lines_[kCostly]), 2, 8);
     const uint64_t trusted =
-        std::max(trusted_through(account), account.revealed) - account.revealed;
+        std::max(trusted_through(account, length_), account.revealed) - account.revealed;
     const uint64_t affordable = (account.bytes + kFirstBytes) * slice / (account.cost + kFirstCost);
     size = std::clamp(std::min(trusted, affordable), kLeastPart, size);
   }

@@ -46,6 +46,13 @@ TEST(Pacer, RoundsGrowOnlyWhileTheServerIdlesWithWorkToDo) {
   EXPECT_EQ(length_after(true, 20us), Pacer::kShortestRound);
 }
 
+TEST(Pacer, ANewPrimarysFirstRoundAlreadySuitsADistantBackup) {
+  const Instant now = Instant() + 1h;
+  Pacer pacer(7, now);
+  pacer.look(7, 7, 0ns, 0, now + 140ms);
+  EXPECT_GT(pacer.begin_round(8, now + 140ms), 140ms);
+}
+
 TEST(Pacer, ARoundOutlastsTheNextOnesWayToTheServer) {
   Pacer pacer;
   Instant now = Instant() + 1h;

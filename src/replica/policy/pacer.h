@@ -15,11 +15,15 @@ class Pacer {
   static constexpr Duration kMostStretch = 20ms;
   static constexpr Duration kLongestWait = 200ms;
 
+  // `opening` is the epoch's first entry, whose way gives the first round its length.
+  explicit Pacer(Index opening = 0, Instant now = {}) : travelling_(opening), sent_at_(now) {}
+
   // The server has `worked` since the last call, and is to rest for `rest` times as long.
   void look(Index delivered, Index executed, Duration worked, double rest, Instant now) {
     if (travelling_ != 0 && delivered >= travelling_) {
       travelling_ = 0;
-      transit_ += (std::min({now - sent_at_, 2 * length(), kLongestWait}) - transit_) / 4;
+      const Duration sample = std::min(now - sent_at_, kLongestWait);
+      transit_ = std::min(sample, std::exchange(last_sample_, sample));
     }
     while (!rounds_.empty() && rounds_.front() <= executed) rounds_.pop_front();
     const auto owed = std::chrono::duration_cast<Duration>(worked * rest);
@@ -51,7 +55,8 @@ class Pacer {
   std::deque<Index> rounds_;  // Logged, and not yet run.
   Index travelling_ = 0;
   Instant sent_at_;
-  Duration transit_{};  // From logging an entry until the server may run it.
+  Duration transit_{};  // From logging an entry until the server may run it, the less of two.
+  Duration last_sample_ = kLongestWait;
   Duration stretch_{};
   bool had_work_ = false;
   Instant ran_at_;

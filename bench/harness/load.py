@@ -19,6 +19,12 @@ GENERATOR = BUILD / "understudy-load"
 PROMISED_PAUSE_MS = 1500
 
 
+def plant(folder: Path, preset: str, **options: Any) -> None:
+    """Writes the files that the preset expects to find."""
+    subprocess.run([GENERATOR, "9p", *flags(plant=True, export=folder, preset=preset, **options)],
+                   check=True)
+
+
 class Result(dict[str, Any]):
     """The generator's JSON result; bench/README.md lists the fields."""
 
@@ -79,6 +85,11 @@ class Load:
         self._wait_for_row(
             lambda row: row["time"] - row["stall_ms"] / 1000 > start and row["requests_per_second"],
             "the traffic to flow", timeout)
+
+    def wait_until_idle(self, timeout: float = 3600) -> None:
+        """For a preset whose work has an end."""
+        self._wait_for_row(lambda row: row["phase"] == "measuring" and not (
+            row["stall_ms"] or row["requests_per_second"]), "the work to end", timeout)
 
     def worst_pause_since(self, start: float) -> float:
         """In milliseconds, from a time.time() until the latest line of progress."""

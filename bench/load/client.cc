@@ -220,6 +220,8 @@ size_t Client::deliver_replies(ByteView input, Instant now) {
     expect(waiter.since <= disputed_since_, "{}", dispute_);
     waiters_.erase(found);
     ++cell_.tally().replies;
+    cell_.tally().first_request = std::min(cell_.tally().first_request, waiter.since);
+    cell_.tally().last_reply = now;
     if (plan_.role != Role::kSlowReader && waiter.since <= now) {
       cell_.tally().latencies.add(now - waiter.since);
     }

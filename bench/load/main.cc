@@ -7,6 +7,7 @@
 #include "base/files.h"
 #include "base/process.h"
 #include "base/report.h"
+#include "load/archive.h"
 #include "load/run.h"
 
 namespace understudy::load {
@@ -38,6 +39,8 @@ struct Options {
   std::optional<double> download_mb;
   std::optional<double> read_back;
   std::optional<int> depth;
+  std::optional<size_t> archive_files;
+  bool plants = false;
   double arrive_over = 0;
   double seconds = 10;
   double warm_up = 1;
@@ -73,6 +76,9 @@ void add_options(CLI::App& app, Options& options, Workload& workload) {
       ->check(CLI::Range(0., 1.));
   app.add_option("--depth", options.depth, "The most operations in flight on one connection")
       ->check(CLI::Range(1, 1000));
+  app.add_option("--archive-files", options.archive_files, "That are there before the run")
+      ->check(count);
+  app.add_flag("--plant", options.plants, "Only write those files, into --export on this machine");
   app.add_option("--wait-replicas", workload.wait_replicas, "Follow each Redis SET with WAIT")
       ->check(CLI::Range(0, 100));
   app.add_option("--source", options.source, "The local address to connect from");
@@ -136,6 +142,7 @@ Traffic choose_traffic(const Options& options, size_t targets) {
   traffic.upload_mb = options.upload_mb.value_or(traffic.upload_mb * scale);
   traffic.download_mb = options.download_mb.value_or(traffic.download_mb * scale);
   traffic.read_back = options.read_back.value_or(traffic.read_back);
+  traffic.archive_files = options.archive_files.value_or(traffic.archive_files);
   traffic.depth = options.depth.value_or(traffic.depth);
   return traffic;
 }
@@ -156,8 +163,16 @@ int generate(const Options& options, Workload& workload) {
   if (options.protocol != "redis" && workload.export_path.empty()) {
     throw Error("{} needs --export, with the folder or the share to use", options.protocol);
   }
+  if (options.plants) {
+    workload.traffic = choose_traffic(options, 1);
+    plant_archive(workload);
+    return 0;
+  }
   workload.targets = choose_targets(options);
   workload.traffic = choose_traffic(options, workload.targets.size());
+  if (options.protocol == "redis" && workload.traffic.archive) {
+    throw Error("the preset `{}` is for file servers", options.preset);
+  }
   workload.source = parse_address(options.source);
   workload.arrival_time = from_seconds(options.arrive_over);
   workload.run_name = fmt::format("load-{:08x}", std::random_device()());

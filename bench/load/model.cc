@@ -20,6 +20,10 @@ uint64_t key_of(std::initializer_list<uint64_t> parts) {
   return key;
 }
 
+Content Content::part(uint64_t offset, size_t most) const {
+  return {key + offset / sizeof key * kGoldenRatio, std::min(most, size - offset)};
+}
+
 void Content::append_to(Bytes& out) const {
   const size_t start = out.size();
   out.resize(start + size + sizeof key);

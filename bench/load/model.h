@@ -49,6 +49,8 @@ struct Content {
   uint64_t key = 0;
   size_t size = 0;
 
+  // `offset` is a multiple of eight.
+  Content part(uint64_t offset, size_t most) const;
   void append_to(Bytes& out) const;
   // Throws a WrongReply that counts the bytes which differ.
   void check(ByteView received, std::string_view what) const;

@@ -112,15 +112,18 @@ Json Report::result(const std::vector<ClientRecord>& clients, Duration pause_lim
               {"connections", clients.size()},
               {"unanswered", unanswered}};
   result.update(summarize(total_));
-  result.update(Json{{"seconds", seconds(measured_)},
-                     {"connect_seconds", seconds(connecting_)},
-                     {"own_lag_ms", milliseconds(total_.measured.own_lag)},
-                     {"own_cpu_seconds", own_cpu_seconds()},
-                     {"most_bytes_each_way", most_each_way},
-                     {"errors", total().errors()},
-                     {"latencies", Json::array()},
-                     {"timeline", timeline_},
-                     {"pauses", pauses}});
+  result.update(Json{
+      {"seconds", seconds(measured_)},
+      {"busy_seconds", seconds(total_.measured.last_reply - std::min(total_.measured.first_request,
+                                                                     total_.measured.last_reply))},
+      {"connect_seconds", seconds(connecting_)},
+      {"own_lag_ms", milliseconds(total_.measured.own_lag)},
+      {"own_cpu_seconds", own_cpu_seconds()},
+      {"most_bytes_each_way", most_each_way},
+      {"errors", total().errors()},
+      {"latencies", Json::array()},
+      {"timeline", timeline_},
+      {"pauses", pauses}});
   for (const auto& [bound, count] : total_.measured.latencies.buckets()) {
     result["latencies"].push_back({milliseconds(bound), count});
   }

@@ -87,7 +87,7 @@ bool Run::spend(Phase phase, const std::function<bool()>& finished) {
 void Run::offer_traffic() {
   for_each_cell([](Cell& cell) { cell.begin_traffic(); });
   const Instant warm = Clock::now() + schedule_.warm_up;
-  if (spend(Phase::kWarmingUp, [&] { return Clock::now() >= warm; })) {
+  if (schedule_.warm_up == 0ns || spend(Phase::kWarmingUp, [&] { return Clock::now() >= warm; })) {
     for_each_cell([](Cell& cell) {
       for (const auto& client : cell.clients()) client->forget_pauses();
     });

@@ -1,13 +1,15 @@
 // The users of a file share. Each keeps one file open for the whole run, or one upload.
 #include <deque>
 
+#include "load/archive.h"
 #include "load/editors.h"
 #include "load/protocols.h"
 
 namespace understudy::load {
 namespace {
 
-// Uploads one file after another under one name, by turns over the old one and in its place.
+// Uploads one file after another. Unless they stay, each goes by turns over the old one and in its
+// place.
 class Uploader final : public User {
  public:
   using User::User;
@@ -46,7 +48,12 @@ class Uploader final : public User {
   Task begin_next_file() {
     co_await verify();
     file_.key = random().next();
-    if (++files_ % 2 == 0) {
+    ++files_;
+    if (workload().traffic.archive) {
+      co_await close(fid_);
+      file_.path.name = fmt::format("upload{}-{}", index(), files_);
+      co_await create(fid_, file_);
+    } else if (files_ % 2 == 0) {
       co_await remove(fid_, file_);
       co_await create(fid_, file_);
     }
@@ -134,6 +141,11 @@ class ShareCell final : public Cell {
  private:
   std::unique_ptr<Client> make_client(size_t index) override {
     const Role role = plan().clients[index].role;
+    // The first client makes the folder that the other roles need.
+    if (role == Role::kChatty && workload().traffic.archive &&
+        (index > 0 || workload().traffic.flat_out)) {
+      return make_archive_user(*this, index, share_.make_dialect);
+    }
     if (role == Role::kChatty) return std::make_unique<Chatty>(*this, index, share_);
     if (role == Role::kUploader) return std::make_unique<Uploader>(*this, index, share_);
     if (role == Role::kIdle) return std::make_unique<Sleeper>(*this, index, share_);

@@ -63,6 +63,8 @@ void Tally::merge(const Tally& other) {
   bytes_sent += other.bytes_sent;
   bytes_received += other.bytes_received;
   latencies.merge(other.latencies);
+  first_request = std::min(first_request, other.first_request);
+  last_reply = std::max(last_reply, other.last_reply);
   worst_pause = std::max(worst_pause, other.worst_pause);
   unprobed_pause = std::max(unprobed_pause, other.unprobed_pause);
   stall = std::max(stall, other.stall);

@@ -34,6 +34,8 @@ struct Tally {
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
   Histogram latencies;
+  Instant first_request = kNever;  // Of those that were answered.
+  Instant last_reply;
   Duration worst_pause{};     // Those still under way included.
   Duration unprobed_pause{};  // Without those in which the client's own TCP held back.
   Duration stall{};           // The longest of those under way.

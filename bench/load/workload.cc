@@ -55,6 +55,14 @@ std::vector<ClientPlan> plan_clients(const Traffic& traffic, int connections, do
   return clients;
 }
 
+Traffic flat_out(ArchiveUse use, size_t files, int connections, int depth) {
+  return {.connections = connections,
+          .depth = depth,
+          .flat_out = Role::kChatty,
+          .archive = use,
+          .archive_files = files};
+}
+
 }  // namespace
 
 std::string_view name_of(Role role) {
@@ -66,6 +74,18 @@ const std::map<std::string, Traffic>& presets() {
   static const std::map<std::string, Traffic> kPresets{
       {"mean", {.connections = 3125, .requests = 6000, .upload_mb = 16, .download_mb = 25}},
       {"hot", {.connections = 9400, .requests = 25000, .upload_mb = 156, .download_mb = 250}},
+      {"cold",
+       {.connections = 3125,
+        .requests = 6000,
+        .upload_mb = 16,
+        .download_mb = 0,
+        .read_back = .25,
+        .archive = ArchiveUse::kBrowse,
+        .archive_files = 50'000}},
+      {"walk", flat_out(ArchiveUse::kWalk, 1'000'000, 64, 1)},
+      {"probe", flat_out(ArchiveUse::kProbe, 8, 64, 1)},
+      {"patch", flat_out(ArchiveUse::kPatch, 1, 4, 64)},
+      {"stream", flat_out(ArchiveUse::kStream, 1, 16, 8)},
       {"requests", {.connections = 3000, .flat_out = Role::kChatty}},
       {"upload", {.connections = 32, .read_back = .05, .depth = 4, .flat_out = Role::kUploader}},
       {"download", {.connections = 32, .depth = 4, .flat_out = Role::kDownloader}},

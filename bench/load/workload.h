@@ -22,6 +22,9 @@ enum class Role : uint8_t { kChatty, kUploader, kDownloader, kSlowReader, kIdle 
 
 std::string_view name_of(Role role);
 
+// What chatty clients do with the files that were there before. See archive.cc.
+enum class ArchiveUse : uint8_t { kBrowse, kWalk, kProbe, kPatch, kStream };
+
 struct Target {
   Endpoint endpoint;
   double weight = 1;
@@ -36,6 +39,8 @@ struct Traffic {
   int depth = 0;         // Operations in flight on one connection; zero leaves it to the role.
   // Set for a closed loop, in which all connections have this role and go as fast as they can.
   std::optional<Role> flat_out;
+  std::optional<ArchiveUse> archive;  // Uploads then stay, too.
+  size_t archive_files = 0;
 };
 
 // For one server.

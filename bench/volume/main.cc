@@ -21,6 +21,10 @@ int main(int argc, char** argv) {
   uint64_t files = 10'000;
   auto* checkpoint = app.add_subcommand("checkpoint", "Checkpoint cost against what changed");
   checkpoint->add_option("--files", files, "Stored, of 4 KiB each")->check(CLI::PositiveNumber);
+  uint64_t gibibytes = 1;
+  auto* growth = app.add_subcommand("growth", "Pauses and memory against what is stored");
+  growth->add_option("--files", files, "Mostly empty")->check(CLI::PositiveNumber);
+  growth->add_option("--gib", gibibytes, "Marked as used besides")->check(CLI::Range(0, 15'000));
   uint64_t mebibytes = 2048;
   auto* transfer = app.add_subcommand("transfer", "Transfer time against bytes, with no network");
   transfer->add_option("--largest", mebibytes, "In MiB");
@@ -32,6 +36,7 @@ int main(int argc, char** argv) {
     std::filesystem::create_directories(folder);
     if (*hot) volume::measure_hot_load(folder, load);
     if (*checkpoint) volume::measure_checkpoints(folder, files);
+    if (*growth) volume::measure_growth(folder, files, gibibytes);
     if (*transfer) volume::measure_transfers(folder, mebibytes);
   } catch (const std::exception& error) {
     report_error("{}", error.what());

@@ -40,6 +40,11 @@ ByteView BlockCache::find(const Pointer& pointer) {
   return block_at(last_found_, pointer);
 }
 
+ByteView BlockCache::find_metadata(Address address) const {
+  const auto found = positions_.find(address);
+  return found != positions_.end() ? block_at(found->second, {.address = address}) : ByteView();
+}
+
 // The address alone proves nothing: it may have been written again since, even as metadata.
 ByteView BlockCache::block_at(uint64_t position, const Pointer& pointer) const {
   const Chunk* const chunk = ring_[position / kChunkBlocks % ring_.size()].get();

@@ -35,6 +35,12 @@ class BlockCache {
   // Notes a run that is not here, and says whether keeping it last time would have spared this.
   bool is_worth_keeping(std::span<const Pointer> run);
 
+  // For blocks that leave the tree's own cache. Their hashes do not tell them apart, so these go by
+  // the address alone, and must hear when a block is written there in any other way.
+  void write_metadata(Address address, ByteView block) { put({.address = address}, block, true); }
+  ByteView find_metadata(Address address) const;
+  void forget(Address address) { positions_.erase(address); }
+
   // Empties the ring, and frees its memory, once it has not been used for a while.
   void tend(Duration now);
 

@@ -8,6 +8,7 @@
 #include "base/report.h"
 #include "base/time.h"
 #include "base/unreadable.h"
+#include "volume/bad_block.h"
 
 namespace understudy::volume {
 namespace {
@@ -41,6 +42,7 @@ std::unique_ptr<DiskFile> BlockFile::open_again(Access access) const {
 
 void BlockFile::read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) {
   const Address address = run.front().address;
+  if (part_ == kFiles) last_run_ = {first, address};
   if (watch_ == nullptr) return read(address, into);
   const Cached cached = file_->read_cached(into, address * kBlockSize);
   if (cached == Cached::kYes) return;
@@ -141,6 +143,11 @@ void BlockFile::fail(Address address) const {
     throw Overtaken("{} changed while it was being read; stop its replica first", folder_->name());
   }
   const std::string what = describe_bad_block(folder_, part_, address);
+  if (access_ == Access::kWrite && part_ == kFiles) {
+    auto [place, first] = last_run_;
+    place.block += address - first;
+    note_bad_block(folder_, what, place, address);
+  }
   if (access_ == Access::kWrite) report_damage(folder_, what);
   throw Damaged("{}", what);
 }

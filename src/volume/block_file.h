@@ -75,6 +75,7 @@ class BlockFile final : public BlockSource {
   Access access_;
   std::unique_ptr<DiskFile> file_;
   std::optional<uint64_t> identity_;
+  std::pair<Place, Address> last_run_;  // Where it began.
   ReadWatch* watch_ = nullptr;
   // Zero if the step is clean. A write makes it one, and write_back_settled() counts it up.
   std::array<std::atomic<uint8_t>, kAges> ages_{};

@@ -136,6 +136,8 @@ class DirectFile : public LocalFile {
     return count;
   }
 
+  Cached read_cached(MutableBytes, uint64_t) override { return Cached::kUnknown; }
+
  private:
   struct alignas(kBlockSize) Block {
     std::array<uint8_t, kBlockSize> bytes;

@@ -47,7 +47,7 @@ int64_t FileSystem::read(Inode file, uint64_t offset, MutableBytes into) {
 
 int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
                           std::optional<FileTime> now) {
-  InodeRecord record = load_inode(store_, file);
+  InodeRecord record = record_of(file);
   if (const int error = check_regular(record.attributes)) return error;
   if (bytes.empty()) return 0;
   if (offset >= kLargestFile) return -EFBIG;
@@ -58,7 +58,7 @@ int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
   record.attributes.blocks += written.blocks_added;
   record.attributes.size = std::max(record.attributes.size, offset + bytes.size());
   touch(record.attributes, now);
-  save_inode(store_, file, record);
+  save_record(file, record);
   return bytes.size();
 }
 
@@ -76,24 +76,42 @@ uint64_t FileSystem::room_for(Inode file, uint64_t offset, uint64_t length) {
 }
 
 int FileSystem::truncate(Inode file, uint64_t size, FileTime now) {
-  InodeRecord record = load_inode(store_, file);
+  InodeRecord record = record_of(file);
   if (const int error = check_regular(record.attributes)) return error;
   if (size > kLargestFile) return -EFBIG;
   if (size <= record.attributes.size)
     record.attributes.blocks -= store_.zero(file, size, kEndOfFile);
   record.attributes.size = size;
   touch(record.attributes, now);
-  save_inode(store_, file, record);
+  save_record(file, record);
   return 0;
 }
 
+Inode FileSystem::set_content_aside(Inode file, FileTime now) {
+  const Inode aside = add_inode({.mode = S_IFREG}, 0, now);
+  header_.orphans.insert(aside);
+  InodeRecord from = record_of(file);
+  InodeRecord to = record_of(aside);
+  store_.tree().move_object(file, aside);
+  std::swap(from.attributes.size, to.attributes.size);
+  std::swap(from.attributes.blocks, to.attributes.blocks);
+  save_record(file, from);
+  save_record(aside, to);
+  return aside;
+}
+
+std::optional<uint64_t> FileSystem::next_block(Inode file, uint64_t offset) {
+  const std::optional<uint64_t> block = store_.tree().next_block(file, offset / kBlockSize);
+  return block ? std::optional(*block * kBlockSize) : std::nullopt;
+}
+
 int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now) {
-  InodeRecord record = load_inode(store_, file);
+  InodeRecord record = record_of(file);
   if (const int error = check_regular(record.attributes)) return error;
   if (is_too_large(offset, length)) return -EFBIG;
   record.attributes.blocks -= store_.zero(file, offset, offset + length);
   touch(record.attributes, now);
-  save_inode(store_, file, record);
+  save_record(file, record);
   return 0;
 }
 
@@ -123,7 +141,7 @@ int FileSystem::check_allocation(Inode file, uint64_t offset, uint64_t length) {
 
 void FileSystem::fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                             std::optional<FileTime> now) {
-  InodeRecord record = load_inode(store_, file);
+  InodeRecord record = record_of(file);
   const Bytes zeros(std::min(blocks_for(length) + 1, kFanout) * kBlockSize);
   const uint64_t end = blocks_for(offset + length);
   for (uint64_t block = offset / kBlockSize; (block = store_.next_hole(file, block, end)) < end;) {
@@ -135,7 +153,7 @@ void FileSystem::fill_holes(Inode file, uint64_t offset, uint64_t length, bool k
   }
   if (!keep_size) record.attributes.size = std::max(record.attributes.size, offset + length);
   touch(record.attributes, now);
-  save_inode(store_, file, record);
+  save_record(file, record);
 }
 
 int64_t FileSystem::seek_data(Inode file, uint64_t offset) {
@@ -164,7 +182,7 @@ std::vector<Extent> FileSystem::reserved_past_end(Inode file) {
 }
 
 FileSystem::Xattrs FileSystem::xattrs(Inode inode) {
-  Bytes bytes(std::min<size_t>(load_inode(store_, inode).xattr_bytes, kMostXattrBytes));
+  Bytes bytes(std::min<size_t>(record_of(inode).xattr_bytes, kMostXattrBytes));
   if (bytes.empty()) return {};
   store_.read(xattr_object(inode), 0, bytes);
   return decode<Xattrs>(bytes);
@@ -195,11 +213,10 @@ int FileSystem::store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now) {
   }
   store_.tree().erase_objects(object, object + 1);
   store_.write(object, 0, bytes);
-  InodeRecord record = load_inode(store_, inode);
+  InodeRecord record = record_of(inode);
   record.xattr_bytes = bytes.size();
-  forget_brief(inode);
   record.attributes.changed = now;
-  save_inode(store_, inode, record);
+  save_record(inode, record);
   return 0;
 }
 

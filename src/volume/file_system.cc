@@ -36,9 +36,9 @@ FileSystem::FileSystem(Store& store, ByteView header) : store_(store) {
     return;
   }
   add_inode({.mode = S_IFDIR | 0755}, kRootInode, {});
-  InodeRecord root = load_inode(store_, kRootInode);
+  InodeRecord root = record_of(kRootInode);
   root.attributes.links = 2;
-  save_inode(store_, kRootInode, root);
+  save_record(kRootInode, root);
 }
 
 uint64_t FileSystem::changes() const {
@@ -53,26 +53,30 @@ FileSystem::Found& FileSystem::slot_for(Inode directory, std::string_view name) 
   return found_[hash_of(bytes_of(name), directory) % found_.size()];
 }
 
-const FileSystem::Brief& FileSystem::brief_of(Inode inode) {
-  Brief& brief = briefs_[inode % briefs_.size()];
-  if (brief.inode == inode) return brief;
-  const InodeRecord record = load_inode(store_, inode);
-  return brief = {inode, record.entries, record.xattr_bytes, record.attributes.mode & S_IFMT};
+const InodeRecord& FileSystem::record_of(Inode inode) {
+  Decoded& decoded = slot_for(inode);
+  if (decoded.inode != inode) decoded = {inode, load_inode(store_, inode)};
+  return decoded.record;
+}
+
+void FileSystem::save_record(Inode inode, const InodeRecord& record) {
+  save_inode(store_, inode, record);
+  slot_for(inode) = {inode, record};
 }
 
 Portion FileSystem::portion_to_look_up(Inode directory, std::string_view name) {
   Directory names(store_, directory);
-  return names.portion_at(names.position_of(bytes_of(name)), 1, brief_of(directory).entries);
+  return names.portion_at(names.position_of(bytes_of(name)), 1, record_of(directory).entries);
 }
 
 Portion FileSystem::portion_to_list(Inode directory, uint64_t offset, uint64_t names) {
   return Directory(store_, directory)
       .portion_at(std::max(offset, kFirstEntryOffset) - kFirstEntryOffset, names,
-                  brief_of(directory).entries);
+                  record_of(directory).entries);
 }
 
 Portion FileSystem::portion_of_xattrs(Inode inode) {
-  return Portion::of_content(xattr_object(inode), 0, brief_of(inode).xattr_bytes);
+  return Portion::of_content(xattr_object(inode), 0, record_of(inode).xattr_bytes);
 }
 
 int64_t FileSystem::lookup(Inode directory, std::string_view name) {
@@ -137,44 +141,42 @@ Inode FileSystem::add_inode(const NewInode& what, Inode parent, FileTime now) {
     attributes.size = what.target.size();
     attributes.blocks = store_.write(inode, 0, bytes_of(what.target)).blocks_added;
   }
-  save_inode(store_, inode, {.attributes = attributes});
+  save_record(inode, {.attributes = attributes});
   ++header_.inodes;
   return inode;
 }
 
 // A directory's links are its name, its "." and each subdirectory's "..".
 void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, FileTime now) {
-  InodeRecord child = load_inode(store_, inode);
+  InodeRecord child = record_of(inode);
   const bool is_directory = S_ISDIR(child.attributes.mode);
   child.attributes.links += is_directory ? 2 : 1;
   child.attributes.changed = now;
   if (is_directory) child.attributes.parent = directory;
-  save_inode(store_, inode, child);
+  save_record(inode, child);
 
-  InodeRecord parent = load_inode(store_, directory);
+  InodeRecord parent = record_of(directory);
   ++parent.entries;
-  forget_brief(directory);
   if (is_directory) ++parent.attributes.links;
   parent.attributes.modified = parent.attributes.changed = now;
-  save_inode(store_, directory, parent);
+  save_record(directory, parent);
   const auto type = static_cast<uint8_t>(IFTODT(child.attributes.mode));
   Directory(store_, directory).insert({bytes_of(name), inode, type});
 }
 
 void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode, FileTime now) {
   slot_for(directory, name).directory = 0;
-  InodeRecord child = load_inode(store_, inode);
+  InodeRecord child = record_of(inode);
   const bool is_directory = S_ISDIR(child.attributes.mode);
   child.attributes.links -= is_directory ? 2 : 1;
   child.attributes.changed = now;
-  save_inode(store_, inode, child);
+  save_record(inode, child);
 
-  InodeRecord parent = load_inode(store_, directory);
+  InodeRecord parent = record_of(directory);
   --parent.entries;
-  forget_brief(directory);
   if (is_directory) --parent.attributes.links;
   parent.attributes.modified = parent.attributes.changed = now;
-  save_inode(store_, directory, parent);
+  save_record(directory, parent);
   if (parent.entries == 0) {
     Directory(store_, directory).clear();
   } else {
@@ -210,7 +212,7 @@ int FileSystem::remove(Inode directory, std::string_view name, bool as_directory
 }
 
 int FileSystem::check_removal(Inode inode, bool as_directory) {
-  const InodeRecord record = load_inode(store_, inode);
+  const InodeRecord record = record_of(inode);
   if (S_ISDIR(record.attributes.mode) != as_directory) return as_directory ? -ENOTDIR : -EISDIR;
   return record.entries == 0 ? 0 : -ENOTEMPTY;
 }
@@ -309,11 +311,11 @@ bool FileSystem::exists(Inode inode) {
 }
 
 Attributes FileSystem::attributes(Inode inode) {
-  return load_inode(store_, inode).attributes;
+  return record_of(inode).attributes;
 }
 
 void FileSystem::change(Inode inode, const Change& change, FileTime now) {
-  InodeRecord record = load_inode(store_, inode);
+  InodeRecord record = record_of(inode);
   Attributes& changed = record.attributes;
   changed.mode = (changed.mode & S_IFMT) | (change.permissions.value_or(changed.mode) & ALLPERMS);
   changed.uid = change.uid.value_or(changed.uid);
@@ -321,7 +323,7 @@ void FileSystem::change(Inode inode, const Change& change, FileTime now) {
   changed.accessed = change.accessed.value_or(changed.accessed);
   changed.modified = change.modified.value_or(changed.modified);
   changed.changed = now;
-  save_inode(store_, inode, record);
+  save_record(inode, record);
 }
 
 void FileSystem::hold(Inode inode) {
@@ -348,7 +350,7 @@ void FileSystem::free_if_unused(Inode inode) {
   }
   header_.orphans.erase(inode);
   erase_inode(store_, inode);
-  forget_brief(inode);
+  slot_for(inode) = {};
   --header_.inodes;
 }
 

@@ -6,7 +6,6 @@
 // or held. Nothing here waits for the disk to sync.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <optional>
@@ -17,7 +16,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "volume/inode.h"
+#include "volume/inode_record.h"
 #include "volume/portion.h"
 
 namespace understudy::volume {
@@ -95,7 +94,7 @@ class FileSystem {
   bool was_ever_used(Inode inode) const { return inode < header_.next_inode; }
 
   Attributes attributes(Inode inode);
-  uint32_t type_of(Inode inode) { return brief_of(inode).type; }  // As in S_IFMT.
+  uint32_t mode_of(Inode inode) { return record_of(inode).attributes.mode; }
   void change(Inode inode, const Change& change, FileTime now);
   std::string read_link(Inode link);
 
@@ -106,6 +105,11 @@ class FileSystem {
   // Of the bytes that the last successful write() took. It is the same on every replica.
   uint64_t last_write_hash() const { return last_write_hash_; }
   int truncate(Inode file, uint64_t size, FileTime now);
+  // Empties the file without reading its index. Its blocks go to the unnamed file that is returned,
+  // which must be held at once.
+  Inode set_content_aside(Inode file, FileTime now);
+  // The offset of the first block at or after that one, also beyond the file's end.
+  std::optional<uint64_t> next_block(Inode file, uint64_t offset);
   int punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now);  // Keeps the size.
   // As fallocate(2): fills the range's holes, so that writing there cannot meet ENOSPC.
   int allocate(Inode file, uint64_t offset, uint64_t length, bool keep_size,
@@ -134,6 +138,7 @@ class FileSystem {
   // whoever restores an open file holds it again.
   void hold(Inode inode);
   void release(Inode inode);
+  bool is_orphan(Inode inode) const { return header_.orphans.contains(inode); }
   // Frees unlinked inodes that nobody holds again, because the server was not restored.
   void free_orphans();
 
@@ -173,22 +178,23 @@ class FileSystem {
   };
   Found& slot_for(Inode directory, std::string_view name);
 
-  // Likewise, what a walk needs of each inode on its way.
-  struct Brief {
-    Inode inode = 0;
-    uint64_t entries = 0;
-    uint32_t xattr_bytes = 0;
-    uint32_t type = 0;
+  // Likewise an inode, which most calls need several times.
+  struct Decoded {
+    Inode inode = UINT64_MAX;
+    InodeRecord record;
   };
-  const Brief& brief_of(Inode inode);
-  void forget_brief(Inode inode) { briefs_[inode % briefs_.size()] = {}; }
+  Decoded& slot_for(Inode inode) { return decoded_[inode % kDecoded]; }
+  const InodeRecord& record_of(Inode inode);  // Valid until the next call.
+  void save_record(Inode inode, const InodeRecord& record);
+
+  static constexpr size_t kDecoded = 1024;
 
   Store& store_;
   Header header_;
   uint64_t last_write_hash_ = 0;
   std::unordered_map<Inode, uint64_t> holds_;
   std::vector<Found> found_ = std::vector<Found>(1 << 14);
-  std::array<Brief, 1 << 12> briefs_{};
+  std::vector<Decoded> decoded_ = std::vector<Decoded>(kDecoded);
 };
 
 }  // namespace understudy::volume

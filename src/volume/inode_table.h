@@ -1,15 +1,10 @@
 // Where inodes live in a store. An inode's content is the object of the same number.
 #pragma once
 
+#include "volume/inode_record.h"
 #include "volume/store.h"
 
 namespace understudy::volume {
-
-struct InodeRecord {
-  Attributes attributes;
-  uint64_t entries = 0;  // Of a directory.
-  uint32_t xattr_bytes = 0;
-};
 
 constexpr Object xattr_object(Inode inode) {
   return inode | uint64_t{1} << 47;

@@ -7,6 +7,11 @@ namespace {
 
 constexpr size_t kLongestRun = 64;
 constexpr size_t kMostJobsInARow = 16;
+constexpr size_t kManyReads = 12;
+
+// A sweep reads stretches of kLongestRun, if it wants at least this much of each.
+constexpr size_t kLeastWantedOfAStretch = kLongestRun / 4;
+constexpr size_t kStretchesInFlight = 32;
 
 }  // namespace
 
@@ -21,20 +26,24 @@ Loader::Loader(Store& store, Done done)
   }
 }
 
-void Loader::begin(const Portion& portion, bool tells) {
-  Job job{portion, reaches_of(portion)};
+void Loader::begin(const Portion& portion, Manner manner) {
+  Job job{portion, reaches_of(portion), manner};
   for (uint32_t reach = 0; reach < job.reaches.size(); ++reach) {
     find_leads(job, reach, store_.tree().top(), {.height = kRootHeight});
   }
-  {
-    const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  if (manner == Manner::kSweep) {
+    is_sweeping_ = true;
+  } else {
     const auto [loading, is_new] = loading_.try_emplace(portion);
-    loading->second |= tells;
+    loading->second |= manner == Manner::kTelling;
     if (!is_new) return;
     backlog_ += portion.count;
-    fresh_.jobs.push_back(std::move(job));
   }
-  fresh_.filled.notify_one();
+  Queue& queue = manner == Manner::kSweep ? started_ : fresh_;
+  queue.jobs.push_back(std::move(job));
+  lock.unlock();
+  queue.filled.notify_one();
 }
 
 bool Loader::is_loading_any_of(const Portion& portion) const {
@@ -65,6 +74,10 @@ void Loader::serve(Queue& queue, const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     std::vector<Portion> finished;
     for (Job& job : take(queue, stop)) {
+      if (job.manner == Manner::kSweep) {
+        sweep(job, buffer);
+        continue;
+      }
       advance(job, &queue == &started_, buffer);
       std::unique_lock lock(mutex_);
       if (job.leads.empty()) {
@@ -96,6 +109,7 @@ void Loader::advance(Job& job, bool may_wait, MutableBytes buffer) {
   for (std::vector<Lead> found = std::exchange(job.leads, {}); !found.empty(); may_wait = false) {
     std::vector<Lead> leads = std::exchange(found, {});
     std::ranges::sort(leads, {}, [](const Lead& lead) { return lead.pointer.address; });
+    size_t started = 0;
     for (std::span<const Lead> rest = leads; !rest.empty();) {
       const Address first = rest.front().pointer.address;
       size_t count = 1;
@@ -107,10 +121,43 @@ void Loader::advance(Job& job, bool may_wait, MutableBytes buffer) {
         for (size_t i = 0; i < count; ++i) follow(job, rest[i], block_of(buffer, i), found);
       } else {
         job.leads.insert(job.leads.end(), rest.begin(), rest.begin() + count);
+        if (++started == kManyReads && job.portion.kind == Portion::Kind::kContent) {
+          scattered_ = job.portion.object;
+        }
       }
       rest = rest.subspan(count);
     }
   }
+}
+
+void Loader::sweep(Job& job, MutableBytes buffer) {
+  const MutableBytes block = block_of(buffer, 0);
+  std::map<Address, size_t> wanted;  // By stretch.
+  while (!job.leads.empty()) {
+    std::vector<Lead> index;
+    for (const Lead& lead : std::exchange(job.leads, {})) {
+      if (lead.place.height == 0) {
+        ++wanted[lead.pointer.address / kLongestRun * kLongestRun];
+      } else {
+        file_->start_reading(index.emplace_back(lead).pointer.address * kBlockSize, kBlockSize);
+      }
+    }
+    for (const Lead& lead : index) {
+      read(lead.pointer.address, block, true);
+      follow(job, lead, block, job.leads);
+    }
+  }
+  std::deque<Address> in_flight;
+  for (const auto [first, count] : wanted) {
+    if (count < kLeastWantedOfAStretch) continue;
+    file_->start_reading(first * kBlockSize, kLongestRun * kBlockSize);
+    in_flight.push_back(first + kLongestRun - 1);
+    if (in_flight.size() < kStretchesInFlight) continue;
+    read(in_flight.front(), block, true);
+    in_flight.pop_front();
+  }
+  scattered_ = 0;
+  is_sweeping_ = false;
 }
 
 // False if it has only started to.

@@ -24,8 +24,14 @@ class Loader {
   Loader(Store& store, Done done);
 
   // These are for the thread that uses the store. None of them reads.
-  void load(const Portion& portion) { begin(portion, true); }
-  void load_quietly(const Portion& portion) { begin(portion, false); }
+  void load(const Portion& portion) { begin(portion, Manner::kTelling); }
+  void load_quietly(const Portion& portion) { begin(portion, Manner::kQuiet); }
+  // For a wide range of content that lies in no order: quietly reads, in the disk's own order, the
+  // stretches that it fills much of. Only one may run at a time.
+  void sweep(const Portion& portion) { begin(portion, Manner::kSweep); }
+  bool is_sweeping() const { return is_sweeping_; }
+  // The last object of which a load has taken many reads, since the last sweep.
+  Object scattered() const { return scattered_; }
   bool is_loading_any_of(const Portion& portion) const;
   // The portions under way, as a sum of their units.
   uint64_t backlog() const { return backlog_; }
@@ -34,6 +40,8 @@ class Loader {
   // The device's queue is filled without waiting, so these only notice that reads have ended. There
   // are several so that a slow read does not hide the end of others.
   static constexpr size_t kWaiters = 4;
+
+  enum class Manner : uint8_t { kTelling, kQuiet, kSweep };
 
   struct Lead {
     Place place;
@@ -44,6 +52,7 @@ class Loader {
   struct Job {
     Portion portion;
     Reaches reaches;
+    Manner manner{};
     std::vector<Lead> leads;  // Not yet seen in the page cache.
   };
 
@@ -52,7 +61,8 @@ class Loader {
     std::condition_variable_any filled;
   };
 
-  void begin(const Portion& portion, bool tells);
+  void begin(const Portion& portion, Manner manner);
+  void sweep(Job& job, MutableBytes buffer);
   void find_leads(Job& job, uint32_t reach, const Slot& slot, const Place& place);
   void serve(Queue& queue, const std::stop_token& stop);
   std::deque<Job> take(Queue& queue, const std::stop_token& stop);
@@ -65,6 +75,8 @@ class Loader {
   const std::unique_ptr<DiskFile> file_;
   const Done done_;
   std::atomic<uint64_t> backlog_ = 0;
+  std::atomic<bool> is_sweeping_ = false;
+  std::atomic<Object> scattered_ = 0;
   mutable std::mutex mutex_;
   std::map<Portion, bool> loading_;  // And whether to tell of its end.
   Queue fresh_;

@@ -5,6 +5,20 @@
 #include "base/hash.h"
 
 namespace understudy::volume {
+namespace {
+
+// Calls `visit(first, end)` for each run of consecutive addresses.
+void for_each_run(std::span<const Located> blocks, const auto& visit) {
+  for (size_t first = 0, end = 0; first < blocks.size(); first = end) {
+    const auto& [part, place, pointer] = blocks[first];
+    for (end = first + 1; end < blocks.size() && blocks[end].part == part; ++end) {
+      if (blocks[end].pointer.address != pointer.address + (end - first)) break;
+    }
+    visit(first, end);
+  }
+}
+
+}  // namespace
 
 CheckpointReader::CheckpointReader(const Folder& folder, Access access)
     : folder_(folder), manifest_(require_manifest(folder)) {
@@ -21,13 +35,16 @@ bool CheckpointReader::is_replaced() const {
 
 MutableBytes CheckpointReader::read(std::span<const Located> blocks) {
   buffer_.resize(blocks.size() * kBlockSize);
-  for (size_t first = 0, end = 0; first < blocks.size(); first = end) {
-    const auto& [part, place, pointer] = blocks[first];
-    for (end = first + 1; end < blocks.size() && blocks[end].part == part; ++end) {
-      if (blocks[end].pointer.address != pointer.address + (end - first)) break;
-    }
-    files_[part]->read(pointer.address, blocks_of(MutableBytes(buffer_), first, end));
-  }
+  std::vector<std::pair<const Located*, MutableBytes>> missing;
+  for_each_run(blocks, [&](size_t first, size_t end) {
+    DiskFile& file = files_[blocks[first].part]->disk_file();
+    const uint64_t offset = blocks[first].pointer.address * kBlockSize;
+    const MutableBytes into = blocks_of(MutableBytes(buffer_), first, end);
+    const Cached cached = file.read_cached(into, offset);
+    if (cached == Cached::kNo) file.start_reading(offset, into.size());
+    if (cached != Cached::kYes) missing.emplace_back(&blocks[first], into);
+  });
+  for (const auto& [first, into] : missing) files_[first->part]->read(first->pointer.address, into);
   return buffer_;
 }
 

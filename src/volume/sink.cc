@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "volume/bad_block.h"
 #include "volume/store.h"
 #include "volume/transfer.h"
 #include "volume/transfer_protocol.h"
@@ -44,7 +45,9 @@ struct InFlight {
 struct Sink::State {
   explicit State(const Folder& target) : folder(target), stores(target, Access::kWrite) {
     stores.load(manifest_or_blank(folder));
-    if (known_damage(folder)) prune();
+    if (!known_damage(folder)) return;
+    pruned = erase_bad_block(folder, stores[kFiles]);
+    if (!pruned) prune();
   }
 
   State(const Folder& target, uint64_t files)

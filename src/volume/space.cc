@@ -15,58 +15,13 @@ constexpr uint64_t kLeastGrowth = 256;
 // The file grows until this share of it is free. With less, free runs are short and every write is
 // scattered.
 constexpr uint64_t kFreeShare = 8;
+// Likewise, the search passes over a stretch that has less than this share free.
+constexpr uint64_t kCrowdedShare = 32;
 // Likewise, shorter runs are left to the search.
 constexpr Address kShortestFreedRun = 8;
 constexpr size_t kMostFreedRuns = 65536;
 
 }  // namespace
-
-Bitmap::Bitmap(const Runs& runs) {
-  uint64_t position = 0;
-  for (size_t i = 0; i < runs.size(); ++i) {
-    const uint64_t end = position + runs[i];
-    INVARIANT(end <= kMostBlocks + 63);
-    words_.resize((end + 63) / 64);
-    while (i % 2 == 1 && position < end) {
-      const uint64_t length = std::min(end - position, 64 - position % 64);
-      words_[position / 64] |= (UINT64_MAX >> (64 - length)) << (position % 64);
-      position += length;
-    }
-    position = end;
-  }
-}
-
-Bitmap::Runs Bitmap::runs() const {
-  Runs runs;
-  uint64_t run_start = 0;
-  uint64_t carry = 0;
-  for (size_t index = 0; index <= words_.size(); ++index) {
-    const uint64_t bits = word(index);
-    for (uint64_t edges = bits ^ (bits << 1 | carry); edges != 0; edges &= edges - 1) {
-      const uint64_t edge = index * 64 + std::countr_zero(edges);
-      runs.push_back(edge - run_start);
-      run_start = edge;
-    }
-    carry = bits >> 63;
-  }
-  return runs;
-}
-
-void Bitmap::set(Address address) {
-  if (address / 64 >= words_.size()) words_.resize(address / 64 + 1);
-  words_[address / 64] |= uint64_t{1} << (address % 64);
-}
-
-void Bitmap::add(const Bitmap& other) {
-  words_.resize(std::max(words(), other.words()));
-  for (size_t i = 0; i < other.words(); ++i) words_[i] |= other.words_[i];
-}
-
-uint64_t Bitmap::count() const {
-  uint64_t count = 0;
-  for (const uint64_t bits : words_) count += std::popcount(bits);
-  return count;
-}
 
 bool Space::Cut::is_touched(uint32_t stretch) const {
   if (is_abandoned_) return true;
@@ -94,6 +49,10 @@ Address Space::allocate() {
   if (const std::optional<Address> address = take_freed()) return *address;
   for (;;) {
     if (cursor_ == end_) wrap_or_grow();
+    if (cursor_ % kStretchBlocks == 0 && is_crowded(cursor_ / kStretchBlocks)) {
+      cursor_ = std::min(cursor_ + kStretchBlocks, end_);
+      continue;
+    }
     const uint64_t free = free_in(cursor_ / 64) >> (cursor_ % 64);
     if (free == 0 || !enter_stretch()) {
       cursor_ += 64 - cursor_ % 64;
@@ -123,6 +82,11 @@ std::optional<Address> Space::take_freed() {
   INVARIANT((free_in(address / 64) >> (address % 64) & 1) != 0);
   claim(address);
   return address;
+}
+
+bool Space::is_crowded(uint64_t stretch) const {
+  const uint64_t most = kStretchBlocks - (end_ < kMostBlocks ? kStretchBlocks / kCrowdedShare : 1);
+  return live_.count_in(stretch) > most || committed_->reserved().count_in(stretch) > most;
 }
 
 // Each side says what it wants before it looks at the other, so at least one of them gives way.
@@ -184,7 +148,7 @@ std::shared_ptr<const Bitmap> Space::cut() {
 }
 
 void Space::commit_cut(const Kept& kept) {
-  if (!kept.empty()) cut_->with_kept = cut_->used;
+  if (!kept.empty()) cut_->with_kept.emplace(cut_->used);
   for (const auto& blocks : kept) cut_->with_kept->add(*blocks);
   const std::lock_guard lock(last_committed_mutex_);
   last_committed_ = cut_;
@@ -205,13 +169,17 @@ void Space::notice_commit() {
 }
 
 void Space::wrap_or_grow() {
+  const bool can_grow = end_ < kMostBlocks;
+  const uint64_t enough = can_grow ? end_ / kFreeShare : 0;
   uint64_t free = 0;
   const uint32_t borrowed = borrowed_stretch_;
-  for (size_t word = 0; word < end_ / 64; ++word) {
-    if (word * 64 / kStretchBlocks != borrowed) free += std::popcount(free_in(word));
+  for (uint64_t start = 0; start < end_ && free <= enough; start += kStretchBlocks) {
+    if (start / kStretchBlocks == borrowed || is_crowded(start / kStretchBlocks)) continue;
+    for (uint64_t at = start; at < std::min(start + kStretchBlocks, end_); at += 64) {
+      free += std::popcount(free_in(at / 64));
+    }
   }
-  const bool can_grow = end_ < kMostBlocks;
-  if (free > (can_grow ? end_ / kFreeShare : 0)) {
+  if (free > enough) {
     cursor_ = 0;
     return;
   }

@@ -10,39 +10,16 @@
 #include <optional>
 #include <vector>
 
-#include "volume/block.h"
+#include "volume/bitmap.h"
 
 namespace understudy::volume {
-
-class Bitmap {
- public:
-  using Runs = std::vector<uint32_t>;  // Lengths of clear and set runs in turn.
-
-  static constexpr size_t kWordBlocks = 64;
-
-  Bitmap() = default;
-  explicit Bitmap(const Runs& runs);
-  Runs runs() const;
-
-  bool test(Address address) const { return (word(address / 64) >> (address % 64) & 1) != 0; }
-  void set(Address address);
-  void clear(Address address) { words_[address / 64] &= ~(uint64_t{1} << (address % 64)); }
-  void add(const Bitmap& other);
-  uint64_t count() const;
-
-  size_t words() const { return words_.size(); }
-  uint64_t word(size_t index) const { return index < words_.size() ? words_[index] : 0; }
-
- private:
-  std::vector<uint64_t> words_;
-};
 
 // The blocks of the replaced checkpoints that a commit leaves readable.
 using Kept = std::vector<std::shared_ptr<const Bitmap>>;
 
 class Space {
  public:
-  static constexpr uint64_t kStretchBlocks = 1024;
+  static constexpr uint64_t kStretchBlocks = Bitmap::kStretchBlocks;
 
   class Cut {
    public:
@@ -108,6 +85,7 @@ class Space {
 
   void remember_freed(Address address);
   std::optional<Address> take_freed();
+  bool is_crowded(uint64_t stretch) const;
   bool enter_stretch();
   uint64_t free_in(size_t word) const;
   void notice_commit();

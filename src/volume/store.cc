@@ -12,9 +12,8 @@ namespace {
 // The most blocks in one system call: few enough to be hashed while still in the processor's cache.
 constexpr size_t kLongestRun = 64;
 
-// Writing dirty metadata holds the caller up, so it is left to a checkpoint until there is this
-// many times the cache's limit.
-constexpr size_t kSpillFactor = 2;
+// A cut holds the server up while it seals them, for about 3 µs each.
+constexpr uint64_t kMostDirtyBlocks = 2048;
 
 using Block = std::array<uint8_t, kBlockSize>;
 using Pointers = boost::container::static_vector<Pointer, kLongestRun>;
@@ -60,17 +59,20 @@ Store::Store(const Folder& folder, Part part, Access access)
 
 Store::Store(BlockSource& source, const Checkpoint& checkpoint)
     : part_(kFiles), source_(source), space_(std::in_place, Bitmap()) {
-  tree_.emplace(source_, *space_, checkpoint.seed, checkpoint.roots[part_]);
+  tree_.emplace(static_cast<BlockSource&>(*this), *space_, checkpoint.seed,
+                checkpoint.roots[part_]);
 }
 
 void Store::load(const Manifest& manifest) {
   tree_.reset();
   space_.emplace(Bitmap(manifest.used[part_]));
-  tree_.emplace(source_, *space_, manifest.checkpoint.seed, manifest.checkpoint.roots[part_]);
+  tree_.emplace(static_cast<BlockSource&>(*this), *space_, manifest.checkpoint.seed,
+                manifest.checkpoint.roots[part_]);
 }
 
 void Store::cache_content(size_t bytes, Helper helper) {
   content_.emplace(*file_, *space_, bytes, std::move(helper));
+  limits_.dirty_blocks = kMostDirtyBlocks;
 }
 
 void Store::read(Object object, uint64_t offset, MutableBytes into) {
@@ -223,14 +225,30 @@ uint64_t Store::next_hole(Object object, uint64_t from, uint64_t end) {
   return from;
 }
 
-void Store::limit_cache() {
-  if (tree_->cached_bytes() <= unevictable_ + cache_limit_ || has_unwritten_) return;
-  tree_->evict();
-  if (tree_->cached_bytes() > kSpillFactor * cache_limit_) {
-    spill();
-    tree_->evict();
+void Store::trim() {
+  tree_->trim(limits_, sealed_);
+  if (!content_) return write_sealed();
+  ByteView rest = sealed_.bytes;
+  for (const auto& [address, size] : sealed_.blocks) {
+    Block block{};
+    std::ranges::copy(rest.first(size), block.begin());
+    rest = rest.subspan(size);
+    content_->write_metadata(address, block);
   }
-  unevictable_ = tree_->cached_bytes();
+  sealed_.blocks.clear();
+  sealed_.bytes.clear();
+}
+
+// The tree's own blocks, one at a time.
+void Store::read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) {
+  const ByteView block = content_ ? content_->find_metadata(run.front().address) : ByteView();
+  if (block.empty()) return source_.read_run(first, run, into);
+  copy_content(block, into);
+}
+
+void Store::fail(Address address) const {
+  source_.fail(address);
+  std::abort();
 }
 
 void Store::spill() {
@@ -241,6 +259,8 @@ void Store::spill() {
 void Store::seal() {
   if (content_) content_->close();
   tree_->seal(sealed_);
+  if (!content_) return;
+  for (const Sealed::Block& block : sealed_.blocks) content_->forget(block.address);
 }
 
 void Store::write_sealed() {
@@ -266,7 +286,6 @@ void Store::write_sealed() {
 Frozen Store::freeze() {
   INVARIANT(!has_unwritten_);
   has_unwritten_ = true;
-  unevictable_ = 0;
   seal();
   return {.root = tree_->root(), .used = space_->cut()};
 }

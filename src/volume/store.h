@@ -24,7 +24,7 @@ struct Written {
   uint64_t hash = 0;  // A function of the bytes, their offset within a block, and the seed alone.
 };
 
-class Store {
+class Store : private BlockSource {
  public:
   static constexpr size_t kDefaultCacheBytes = 64 * kMiB;
 
@@ -33,7 +33,7 @@ class Store {
   void load(const Manifest& manifest);
   // The files of a checkpoint that is stored elsewhere. It is only read, and needs no load().
   Store(BlockSource& source, const Checkpoint& checkpoint);
-  void set_cache_limit(size_t bytes) { cache_limit_ = bytes; }
+  void set_cache_limit(size_t bytes) { limits_.cached_bytes = bytes; }
   // From now on content passes through a BlockCache, rather than straight to and from the file.
   void cache_content(size_t bytes, Helper helper);
 
@@ -80,6 +80,8 @@ class Store {
   Space& space() { return *space_; }
 
  private:
+  void read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) override;
+  [[noreturn]] void fail(Address address) const override;
   void read_blocks(Object object, uint64_t first, MutableBytes into);
   ByteView read_block(const Place& place, MutableBytes spare);
   ByteView find_in_memory(const Pointer& pointer);
@@ -88,7 +90,10 @@ class Store {
   void seal();
   void write_sealed();
   void zero_within_block(Object object, uint64_t first, uint64_t end);
-  void limit_cache();
+  void limit_cache() {
+    if (tree_->exceeds(limits_) && !has_unwritten_) trim();
+  }
+  void trim();
 
   Part part_;
   std::optional<BlockFile> file_;
@@ -96,10 +101,9 @@ class Store {
   std::optional<Space> space_;
   std::optional<Tree> tree_;
   std::optional<BlockCache> content_;
-  size_t cache_limit_ = kDefaultCacheBytes;
+  Tree::Limits limits_{kDefaultCacheBytes};
   Bytes scratch_;
   uint64_t edits_ = 0;
-  size_t unevictable_ = 0;  // The cache's dirty bytes at the last eviction.
   // Its memory is kept between cuts, because touching new pages would lengthen the pause.
   Sealed sealed_;
   std::atomic<bool> has_unwritten_ = false;  // While set, `sealed_` belongs to make_durable().

@@ -12,6 +12,7 @@ namespace {
 
 // Charged for every cached node, which also bounds how many there are.
 constexpr size_t kNodeOverhead = 512;
+constexpr size_t kStepsPerTrim = 1024;
 
 size_t weight_of(const Node& node) {
   return kNodeOverhead + node.children.capacity() * sizeof(Slot) + node.content.size();
@@ -64,7 +65,9 @@ Slot* Tree::descend(Slot* slot, int levels, int wanted_levels, const Place& targ
   const uint64_t key = slot == &root_ ? target.object : target.block;
   for (; !slot->is_empty(); --levels) {
     if (levels == wanted_levels) return slot;
-    std::vector<Slot>& children = (slot->node ? *slot->node : load(*slot, target)).children;
+    Node& node = slot->node ? *slot->node : load(*slot, target);
+    node.was_used = true;
+    std::vector<Slot>& children = node.children;
     const size_t index = child_index(key, levels);
     if (index >= children.size()) break;
     slot = &children[index];
@@ -90,6 +93,7 @@ Slot& Tree::open_path(Slot& top, int levels, uint8_t leaf_height, const Place& t
   for (; levels > 0; --levels) {
     if (slot->is_stored()) load(*slot, target);
     Node& node = slot->is_dirty() ? *slot->node : edit(*slot, leaf_height + levels);
+    node.was_used = true;
     const size_t index = child_index(key, levels);
     if (index >= node.children.size()) {
       cached_bytes_ -= weight_of(node);
@@ -124,6 +128,7 @@ void Tree::shrink(Slot& root) {
 
 Node& Tree::load(Slot& slot, const Place& within) {
   if (!slot.node && !try_load(slot, within)) source_.fail(slot.pointer.address);
+  slot.node->was_used = true;
   return *slot.node;
 }
 
@@ -157,6 +162,7 @@ Node& Tree::edit(Slot& slot, uint8_t height) {
     ++dirty_blocks_;
   }
   slot.pointer = {.height = height};
+  slot.node->was_used = true;
   return *slot.node;
 }
 
@@ -195,6 +201,15 @@ void Tree::erase_objects(Object first, Object end) {
   erase_leaves(root_, kTableLevels, {first, end}, [this](Slot& root) {
     erase_in_object(root, {0, kObjectBlocks});
   });
+}
+
+void Tree::move_object(Object from, Object to) {
+  if (find_root(from) == nullptr) return;
+  Slot moved;
+  erase_leaves(root_, kTableLevels, {from, from + 1}, [&](Slot& root) { std::swap(root, moved); });
+  Slot& root = open_path(root_, kTableLevels, kTallestObject, {to});
+  INVARIANT(root.is_empty());
+  root = std::move(moved);
 }
 
 uint64_t Tree::erase_in_object(Slot& root, Range range) {
@@ -266,6 +281,36 @@ void Tree::seal(Slot& slot, Sealed& into) {
   slot.pointer.address = space_.allocate();
   --dirty_blocks_;
   into.blocks.push_back({slot.pointer.address, static_cast<uint32_t>(into.bytes.size() - start)});
+}
+
+void Tree::trim(const Limits& limits, Sealed& into) {
+  Trimming trimming{limits, into, kStepsPerTrim};
+  while (root_.node && trim(root_, 0, trimming)) {
+  }
+}
+
+// A clock's hand, which passes children before their parent. Returns whether it has passed the
+// slot.
+bool Tree::trim(Slot& slot, size_t depth, Trimming& trimming) {
+  const auto is_too_large = [&] { return cached_bytes_ > trimming.limits.cached_bytes; };
+  std::vector<Slot>& children = slot.node->children;
+  for (size_t& branch = hand_[depth]; branch < children.size(); ++branch) {
+    if (!exceeds(trimming.limits)) return false;
+    Slot& child = children[branch];
+    if (!child.node || (child.is_stored() && !is_too_large())) continue;
+    if (!trim(child, depth + 1, trimming)) return false;
+  }
+  if (!exceeds(trimming.limits) || trimming.steps_left-- == 0) return false;
+  hand_[depth] = 0;
+  if (std::exchange(slot.node->was_used, false)) return true;
+  if (slot.is_dirty() && std::ranges::none_of(children, &Slot::is_dirty))
+    seal(slot, trimming.sealed);
+  const auto is_cached = [](const Slot& child) { return child.node != nullptr; };
+  if (slot.is_stored() && is_too_large() && std::ranges::none_of(children, is_cached)) {
+    cached_bytes_ -= weight_of(*slot.node);
+    slot.node.reset();
+  }
+  return true;
 }
 
 void Tree::evict() {

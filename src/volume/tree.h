@@ -31,6 +31,7 @@ struct Slot {
 struct Node {
   std::vector<Slot> children;  // Of an index block. The last is never empty.
   Bytes content;               // Of a block at height zero.
+  bool was_used = true;        // Since trim() last passed it.
 };
 
 // Blocks that have their addresses but are not yet written.
@@ -46,6 +47,11 @@ struct Sealed {
 
 class Tree {
  public:
+  struct Limits {
+    size_t cached_bytes = 0;
+    uint64_t dirty_blocks = UINT64_MAX;
+  };
+
   Tree(BlockSource& source, Space& space, uint64_t seed, const Pointer& root);
 
   uint64_t seed() const { return seed_; }
@@ -73,13 +79,20 @@ class Tree {
   // Returns how many content blocks there were.
   uint64_t erase_blocks(Object object, uint64_t first, uint64_t end);
   void erase_objects(Object first, Object end);
+  // Gives all of one object's blocks to another, which has none. It reads none of them.
+  void move_object(Object from, Object to);
   void clear(uint64_t seed);
 
   // Gives every dirty block its hash and address.
   void seal(Sealed& into);
   size_t cached_bytes() const { return cached_bytes_; }
-  // Drops the cached copies of stored blocks, which must all have been written.
-  void evict();
+  bool exceeds(const Limits& limits) const {
+    return cached_bytes_ > limits.cached_bytes || dirty_blocks_ > limits.dirty_blocks;
+  }
+  // Seals and drops the blocks that have not been used lately, until it is within the limits. It
+  // takes only a few steps, and the next call goes on from there. All that was sealed earlier must
+  // be readable, and so must `into` before the tree is next used.
+  void trim(const Limits& limits, Sealed& into);
 
   // Reads all of a sealed tree, and erases what is unsound. Returns the first such address.
   std::optional<Address> prune();
@@ -89,6 +102,11 @@ class Tree {
   struct Range {
     uint64_t first;
     uint64_t end;
+  };
+  struct Trimming {
+    const Limits& limits;
+    Sealed& sealed;
+    size_t steps_left;
   };
   using LeafAction = std::function<void(Slot&)>;
 
@@ -103,7 +121,9 @@ class Tree {
   void discard(Slot& slot);
   bool try_load(Slot& slot, const Place& within = {});
   void seal(Slot& slot, Sealed& into);
+  void evict();
   void evict(Slot& slot);
+  bool trim(Slot& slot, size_t depth, Trimming& trimming);
   bool prune(Slot& slot, std::optional<Address>& first_unsound);
 
   BlockSource& source_;
@@ -111,7 +131,8 @@ class Tree {
   uint64_t seed_;
   Slot root_;
   uint64_t dirty_blocks_ = 0;
-  size_t cached_bytes_ = 0;  // An upper bound, exact after evict().
+  size_t cached_bytes_ = 0;
+  std::array<size_t, kRootHeight + 1> hand_{};  // The branch at each depth that trim() has reached.
 };
 
 }  // namespace understudy::volume

@@ -9,7 +9,10 @@
 namespace understudy::volume {
 namespace {
 
-constexpr size_t kEntriesAtOnce = 64;
+// They are taken in the order of their inodes, in which their blocks lie. In the order of their
+// names, each file of a large directory would need blocks that have just left the cache.
+constexpr size_t kEntriesAtOnce = 1 << 20;
+constexpr size_t kExpectedAtOnce = 128;
 constexpr Inode kLostAndFound = 0;  // The volume has no such inode.
 
 }  // namespace
@@ -53,12 +56,13 @@ Copied TreeCopy::run() {
   for (;;) {
     Level& level = levels_.back();
     if (!level.waiting.empty()) {
-      Item item = std::move(level.waiting.back());
+      expect_next(level);
+      auto [name, inode, is_above] = std::move(level.waiting.back());
       level.waiting.pop_back();
-      visit(std::move(item));
+      visit({std::move(name), inode, {}, is_above});
     } else if (level.offset) {
       despite_damage([&] { list_more(level); });
-      std::ranges::reverse(level.waiting);
+      std::ranges::stable_sort(level.waiting, std::greater(), &Entry::inode);
     } else if (levels_.size() > 1) {
       despite_damage([&] { leave(level.directory); });
       levels_.pop_back();
@@ -76,25 +80,34 @@ void TreeCopy::list_more(Level& level) {
   const uint64_t offset = *std::exchange(level.offset, std::nullopt);
   if (level.directory.is_above) {
     for (const auto& [name, inode] : above_.at(directory)) {
-      level.waiting.push_back({name, inode, {}, above_.contains(inode)});
+      level.waiting.push_back({name, inode, above_.contains(inode)});
     }
     return;
   }
-  std::vector<Inode> inodes;
   const auto take = [&](const Listed& entry) {
     if (entry.name == "." || entry.name == "..") return true;
     if (entry.name.empty() || entry.name.find('/') != std::string_view::npos) {
       throw Error("directory {} of the volume is malformed", directory);
     }
     level.waiting.push_back({std::string(entry.name), entry.inode});
-    inodes.push_back(entry.inode);
-    if (inodes.size() == kEntriesAtOnce) level.offset = entry.next;
+    if (level.waiting.size() == kEntriesAtOnce) level.offset = entry.next;
     return !level.offset;
   };
   std::function<void(const Damaged&)> skip;
   if (on_damage_ == OnDamage::kSkip) skip = std::bind_front(&TreeCopy::report_damage, this);
   files_.list(directory, offset, take, skip);
-  if (expect_ && !inodes.empty()) expect_(inodes);
+}
+
+void TreeCopy::expect_next(Level& level) {
+  if (!expect_ || level.directory.is_above) return;
+  if (level.expected == 0) {
+    level.expected = std::min(level.waiting.size(), kExpectedAtOnce);
+    std::vector<Inode> inodes(level.expected);
+    std::ranges::transform(std::span(level.waiting).last(inodes.size()), inodes.rbegin(),
+                           &Entry::inode);
+    despite_damage([&] { expect_(inodes); });
+  }
+  --level.expected;
 }
 
 void TreeCopy::visit(Item item) {

@@ -48,14 +48,22 @@ class TreeCopy {
   Copied copied_;
 
  private:
+  struct Entry {
+    std::string name;
+    Inode inode = 0;
+    bool is_above = false;
+  };
+
   struct Level {
     Item directory;
-    std::vector<Item> waiting;           // The next comes last.
+    std::vector<Entry> waiting;          // The next comes last.
+    size_t expected = 0;                 // How many of those `expect_` has been told of.
     std::optional<uint64_t> offset = 0;  // Of what is still to be listed.
   };
 
   std::vector<Item> resolve(const Path& path);
   void list_more(Level& level);
+  void expect_next(Level& level);
   void visit(Item item);
   void gather_nameless();
   void report_damage(const Damaged& damage);

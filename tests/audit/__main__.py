@@ -21,10 +21,11 @@ def parse_options():
     run.add_argument("--seed", type=int, default=1)
     run.add_argument("--faults", type=int, default=50)
     run.add_argument("--kinds", nargs="+", help="kinds of fault, or sets of them: first (the "
-                     "default), second, third, fourth, fifth, or with --load 0, ending, fatal or "
-                     "moving")
+                     "default), second, third, fourth, fifth, cold, or with --load 0, ending, "
+                     "fatal or moving")
     run.add_argument("--load", type=int, default=200, help="connections of background load")
-    run.add_argument("--preset", default="mean", help="of the background load, such as hot")
+    run.add_argument("--preset", default="mean",
+                     help="of the background load, such as hot; cold also slows the disks' reads")
     run.add_argument("--read-back", type=float, metavar="SHARE",
                      help="of the background load's uploads, to fetch and compare")
     run.add_argument("--log-size", default="64MiB",

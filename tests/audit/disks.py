@@ -17,6 +17,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+from .repository import SlowDisk, drop_from_cache
+
 LOOP_MAJOR = 7
 # Zeroing the inode tables in the background would flush the disk's cache at any moment.
 MOUNT = "loop,noinit_itable"
@@ -55,10 +57,11 @@ def write_back_some(image, chance):
 
 
 class Disks:
-    def __init__(self, lab, folder, volatile=False):
+    def __init__(self, lab, folder, volatile=False, slow=False):
         self._lab, self._folder, self.volatile = lab, folder, volatile
         self._chance = random.Random(1)
         self._refusing = set()
+        self._is_slow, self._slow = slow, {}
         self._root = Path(f"/proc/{lab.status()['lab']['supervisor']}/root")
         folder.mkdir()
         self._run("mount", "-t", "tmpfs", "disks", folder)
@@ -70,9 +73,11 @@ class Disks:
             self._run("sh", "-ec", 'mkdir "$1"; mkfs.ext4 -q "$1.image" 16G; '
                       f'mount -o {MOUNT} "$1.image" "$1"', "sh", image.parent)
         self._run("sh", "-ec", 'if mountpoint -q "$1"; then umount "$1"; fi; mkdir -p "$1" "$3"; '
-                  f'rm -f "$2"; mkfs.ext4 -q "$2" 12G; mount -o {MOUNT} "$2" "$1"; '
-                  'mv "$3" "$1/state"; ln -s "$1/state" "$3"; sync -f "$1"',
-                  "sh", disk, image, state)
+                  'rm -f "$2"; mkfs.ext4 -q "$2" 12G', "sh", disk, image, state)
+        self._release_image(name)
+        self._mount(name)
+        self._run("sh", "-ec", 'mv "$2" "$1/state"; ln -s "$1/state" "$2"; sync -f "$1"',
+                  "sh", disk, state)
 
     def refuse_writes(self, name):
         """Also those that are stuck or unsynced, until `lose_unsynced_writes`."""
@@ -92,10 +97,34 @@ class Disks:
         for layer in self._layers(name):
             self._run("sh", "-c", 'for _ in $(seq 100); do umount "$1" && exit; sleep 0.05; done; '
                       'exit 1', "sh", layer)
+            self._release_image(name)
         if self.volatile:
             cache = self._image(name).parent
             self._run("mount", "-o", MOUNT, f"{cache}.image", cache)
-        self._run("mount", "-o", MOUNT, self._image(name), self._folder / name)
+        self._mount(name)
+
+    def drop_cache(self, name):
+        drop_from_cache(self._inside(self._folder / name / "state/volume/files"))
+
+    @contextlib.contextmanager
+    def reads_stuck(self, *names):
+        with contextlib.ExitStack() as stack:
+            for name in names:
+                stack.callback(self._slow[name].set_delay)
+                self._slow[name].set_delay(60)
+                self.drop_cache(name)
+            yield
+
+    def _mount(self, name):
+        if not self._is_slow:
+            return self._run("mount", "-o", MOUNT, self._image(name), self._folder / name)
+        self._slow[name] = SlowDisk(self._lab, self._image(name), self._folder / name)
+        self._slow[name].mount()
+        self._slow[name].set_delay()
+
+    def _release_image(self, name):
+        if name in self._slow:
+            self._slow.pop(name).release_image()
 
     @contextlib.contextmanager
     def stuck(self, *names):

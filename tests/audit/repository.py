@@ -8,12 +8,13 @@ sys.path += [str(ROOT / "bench"), str(ROOT / "tests/cluster")]
 
 from deadly import MIB, OomKiller, limit_data  # noqa: E402
 from harness.lab import UNDERSTUDY, Lab, LabError, flags, wait_for  # noqa: E402
-from harness.load import GENERATOR  # noqa: E402
+from harness.load import GENERATOR, plant  # noqa: E402
 from harness.servers import SERVERS, Server  # noqa: E402
+from harness.slow_disk import SlowDisk, drop_from_cache  # noqa: E402
 from operating import editing, hang_up, spawn_node, wait_carrying  # noqa: E402
 
 FORGER = ROOT / "tests/cluster/forged_packets.py"
 
 __all__ = ["FORGER", "GENERATOR", "MIB", "ROOT", "SERVERS", "UNDERSTUDY", "Lab", "LabError",
-           "OomKiller", "Server", "editing", "flags", "hang_up", "limit_data", "spawn_node",
-           "wait_carrying", "wait_for"]
+           "OomKiller", "Server", "SlowDisk", "drop_from_cache", "editing", "flags", "hang_up",
+           "limit_data", "plant", "spawn_node", "wait_carrying", "wait_for"]

@@ -14,16 +14,17 @@ from pathlib import Path
 # These fill KINDS, in an order on which the seeds depend.
 from . import disk_faults, faults, operations  # noqa: F401
 from . import aftermath, backlogs, membership, pressure, restarts, services  # noqa: F401
-from . import data_path, deaths, mapped_server, outbound, upgrades  # noqa: F401
+from . import cold, data_path, deaths, mapped_server, outbound, upgrades  # noqa: F401
 from .check import RETURN_SECONDS
 from .disks import Disks
 from .postgres_server import postgres
 from .records import FAULTS, LOAD, LOAD_PACKETS, Journal
-from .repository import GENERATOR, ROOT, SERVERS, Lab, LabError, Server, flags, wait_for
+from .repository import GENERATOR, ROOT, SERVERS, Lab, LabError, Server, flags, plant, wait_for
 from .scene import KINDS, SETS, Scene, replicas_of
 
 LOAD_MACHINE, PLAIN_MACHINE, NEIGHBOUR_MACHINE = "spare1", "spare2", "spare3"
 PLAIN_TCP = [f"net.ipv4.tcp_{option}=0" for option in ("timestamps", "sack", "window_scaling")]
+ARCHIVE_FILES = 10_000  # 370 MB.
 FORKING = ["--save", "1 1", "--appendonly", "yes", "--auto-aof-rewrite-min-size", "8mb"]
 
 
@@ -114,6 +115,8 @@ def possible_kinds(plan):
                             "disks of its own")
     if not faults.FAKETIME:
         lacking["jump_clock"] = "libfaketime"
+    if plan.preset != "cold" or plan.host_disks:
+        lacking.update(dict.fromkeys(SETS["cold"], "--preset cold, and disks of its own"))
     if not plan.other_build:
         lacking |= dict.fromkeys(["upgrade_and_back", *SETS["moving"]], "--other-build")
     for kind in lacking.keys() & plan.named_kinds:
@@ -122,7 +125,8 @@ def possible_kinds(plan):
 
 
 def move_to_own_disks(lab, plan, folder):
-    disks, names = Disks(lab, folder, plan.volatile_disks), replicas_of(lab)
+    disks = Disks(lab, folder, plan.volatile_disks, slow=plan.preset == "cold")
+    names = replicas_of(lab)
     lab.crash(*names)
     for name in [*names, operations.REPLACEMENT]:
         disks.adopt(name)
@@ -137,6 +141,7 @@ def start_load(lab, plan, server, folder):
         process = lab.spawn(
             GENERATOR, server.protocol, f"{lab.address}:{server.port}",
             *flags(export=server.data, preset=plan.preset, connections=plan.load, seconds=0,
+                   archive_files=ARCHIVE_FILES if plan.preset == "cold" else None,
                    read_back=plan.read_back, seed=plan.seed, interval=0.1, result=folder / LOAD),
             on=LOAD_MACHINE, stdout=output, stderr=output)
     wait_for(lambda: "measuring" in log.read_text(), "the background load to connect", 120)
@@ -198,6 +203,8 @@ def run(plan, folder):
         raise SystemExit("add --load 0: that load speaks only to diod and Redis, and only once")
     (folder / "data").mkdir(parents=True)
     server = {**SERVERS, "postgres": postgres, "mapped": mapped}[plan.protocol](folder / "data")
+    if plan.preset == "cold":
+        plant(server.data, plan.preset, archive_files=ARCHIVE_FILES)
     with Lab(folder / "lab") as lab:
         lab.up(server.command + FORKING * plan.forking, data=[server.data], gateways=2, spares=6,
                groups=1 + plan.neighbour,

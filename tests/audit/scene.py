@@ -16,7 +16,7 @@ GATEWAYS = ["g1", "g2"]
 KINDS = {}
 # A seed shuffles a set, so a new member would change what each published seed does.
 SETS = {"first": [], "second": [], "third": [], "fourth": [], "fifth": [], "ending": [],
-        "fatal": [], "outbound": [], "moving": []}
+        "fatal": [], "outbound": [], "moving": [], "cold": []}
 
 
 def member_of(name):
@@ -29,7 +29,7 @@ def member_of(name):
 
 
 (fault, second_fault, third_fault, fourth_fault, fifth_fault, ending_fault, fatal_fault,
- outbound_fault, moving_fault) = map(member_of, SETS)
+ outbound_fault, moving_fault, cold_fault) = map(member_of, SETS)
 
 
 def replicas_of(lab):

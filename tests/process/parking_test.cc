@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/process/stepper.h"
+#include "volume/stored.h"
 
 namespace understudy::runtime {
 namespace {
@@ -88,6 +89,49 @@ TEST(Loading, WhatTheLogNamesIsNotReportedAgain) {
   while (rig.loaded.portions.size() == before) rig.receive(1ms);
   EXPECT_THAT(rig.loaded.portions, testing::Not(testing::Contains(logged)));
 }
+
+class Reaping : public testing::TestWithParam<const char*> {};
+
+// The file takes most of the volume, and has a block far beyond the rest.
+TEST_P(Reaping, GivesTheRoomAtOnceAndFreesTheBlocksAsTheirIndexComes) {
+  Rig rig;
+  Start start = stepper({R"(
+def free(): return os.statvfs('/tmp').f_bfree
+def fill(name): os.posix_fallocate(fd := os.open(name, os.O_RDWR | os.O_CREAT), 0, 70 << 20); return fd
+os.mknod('/tmp/large'), os.mknod('/tmp/next')
+empty = free()
+os.pwrite(fd := fill('/tmp/large'), b'x', 1 << 40), os.close(fd)
+)",
+                         fmt::format("{}; assert empty - 10 < free() <= empty; "
+                                     "os.close(fill('/tmp/next')); os.truncate('/tmp/next', 0)",
+                                     GetParam()),
+                         "assert free() == empty"});
+  start.server.volume_limit = 100 * kMiB;
+  rig.settle({start});
+  take_steps(rig, 1);
+  rig.wanted.clear();
+  rig.holds_loads = true;
+  rig.run({all_cold()});
+  take_steps(rig, 1);
+  EXPECT_THAT(rig.wanted, testing::Contains(testing::Field(&volume::Portion::kind, Kind::kIndex)));
+  rig.checkpoint();
+  const auto stored = [&] {
+    return volume::CommittedFiles(rig.state() / "volume").files().usage().bytes;
+  };
+  const uint64_t before = stored();
+
+  rig.restart();
+  rig.holds_loads = false;
+  rig.settle({Loaded{rig.wanted}});
+  take_steps(rig, 1);
+  rig.checkpoint();
+  EXPECT_GE(before, stored() + 140 * kMiB);
+  EXPECT_TRUE(rig.run().server_alive);
+}
+
+INSTANTIATE_TEST_SUITE_P(Calls, Reaping,
+                         testing::Values("os.unlink('/tmp/large')",
+                                         "os.truncate('/tmp/large', 0)"));
 
 TEST(LoneThread, NeverParks) {
   Rig rig;

@@ -62,6 +62,7 @@ class SimulatedDisk : public Disk {
   // From now on it has a page cache, which holds what is read, and several threads may read.
   void empty_cache() { cached_.emplace(); }
   uint64_t cached_blocks() const { return cached_.value().size(); }
+  uint64_t unannounced_reads() const { return unannounced_reads_; }
   uint64_t syncs() const { return syncs_; }
   uint64_t bytes_read() const { return bytes_read_; }
 
@@ -136,6 +137,8 @@ class SimulatedDisk : public Disk {
       const size_t count = std::min(into.size(), bytes.size() - offset);
       std::copy_n(&bytes[offset], count, into.begin());
       disk_.bytes_read_ += count;
+      const bool is_missing = disk_.cached_ && !disk_.cached_->contains({content_.get(), offset});
+      if (is_missing && started_.erase(offset) == 0) ++disk_.unannounced_reads_;
       for (size_t at = 0; disk_.cached_ && at < count; at += kBlockSize) {
         disk_.cached_->emplace(content_.get(), offset + at);
       }
@@ -152,7 +155,10 @@ class SimulatedDisk : public Disk {
       return Cached::kYes;
     }
 
-    void start_reading(uint64_t, uint64_t) override {}
+    void start_reading(uint64_t offset, uint64_t) override {
+      const std::lock_guard lock(disk_.reading_);
+      started_.insert(offset);
+    }
 
     void drop_cache() override {
       for (const uint64_t offset : std::exchange(content_->hidden_rot, {})) {
@@ -194,6 +200,7 @@ class SimulatedDisk : public Disk {
    private:
     SimulatedDisk& disk_;
     std::shared_ptr<Content> content_;
+    std::set<uint64_t> started_;
   };
 
   void put(const std::string& file, const Bytes& bytes) {
@@ -212,6 +219,7 @@ class SimulatedDisk : public Disk {
   int failure_ = EIO;
   uint64_t syncs_ = 0;
   uint64_t bytes_read_ = 0;
+  uint64_t unannounced_reads_ = 0;
   std::mutex reading_;
   std::optional<std::set<std::pair<const Content*, uint64_t>>> cached_;
 };

@@ -17,6 +17,7 @@ constexpr size_t kMostCopiedAtOnce = kMiB;
 
 Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   if (size > file.attributes().size) require_size_within_limit(thread, size);
+  if (size > 0 && size < file.attributes().size) file.await_erasure(thread, size, UINT64_MAX);
   drop_privileges_for_write(thread.credentials, file);
   file.digest_change({size});
   return file.truncate(size);
@@ -88,6 +89,7 @@ Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, i
   const uint64_t end = static_cast<uint64_t>(offset) + length;
   if (end > volume::kLargestFile) return -EFBIG;
   if (!keep_size && end > node->attributes().size) require_size_within_limit(thread, end);
+  node->await_erasure(thread, offset, end);
 
   drop_privileges_for_write(thread.credentials, *node);
   node->digest_change({static_cast<uint64_t>(mode), static_cast<uint64_t>(offset), end});

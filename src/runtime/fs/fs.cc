@@ -11,6 +11,7 @@
 #include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/fs/reaper.h"
 #include "runtime/fs/regular_file.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
@@ -70,6 +71,7 @@ void end_entry() {
   host_cache().recheck();
   Mapping::settle_all();
   expire_cuts();
+  reaper().end_entry();
   attached->tend(host.clocks.monotonic());
 }
 

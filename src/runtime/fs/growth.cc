@@ -1,6 +1,7 @@
 #include "runtime/fs/growth.h"
 
 #include "runtime/fs/mounts.h"
+#include "runtime/fs/reaper.h"
 #include "runtime/host/host.h"
 
 namespace understudy::runtime::fs {
@@ -25,6 +26,13 @@ Reserves::Account account_of(const VolumeNode& place, uint32_t owner) {
     below = std::exchange(directory, facts.parent);
   }
   return {.folder = volume::kRootInode, .is_roots = owner == 0};
+}
+
+void release(const VolumeNode& file) {
+  if (file.is_regular() && store().is_orphan(file.inode()) && reaper().wants(file.inode())) {
+    reaper().take(file.inode());
+  }
+  store().release(file.inode());
 }
 
 }  // namespace
@@ -61,12 +69,12 @@ Cut::~Cut() {
 // A file may have been made under another account, and then renamed or given away. So its removal
 // counts for its present account only if that has drawn.
 void release_file(const VolumeNode& file) {
-  if (!reserves().has_claims() || !file.is_regular()) return store().release(file.inode());
+  if (!reserves().has_claims() || !file.is_regular()) return release(file);
   const uint64_t before = server_blocks();
   reserves().closed(file.inode(), before);
   const Attributes facts = file.attributes();
   const auto account = facts.links == 0 ? std::optional(account_of(file, facts.uid)) : std::nullopt;
-  store().release(file.inode());
+  release(file);
   if (account && reserves().has_drawn(*account))
     reserves().shrank(*account, before, server_blocks());
   allow_common_room();

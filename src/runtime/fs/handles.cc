@@ -7,6 +7,7 @@
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
+#include "runtime/fs/reaper.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
@@ -58,7 +59,8 @@ Handle handle_of(Inode inode) {
 
 bool is_current(const Handle& handle) {
   const std::optional<volume::HandleKey> key = volume::recorded_handle_key(store());
-  return key && store().exists(handle.inode) && seal_of(handle.inode, *key) == handle.seal;
+  return key && store().exists(handle.inode) && !reaper().has(handle.inode) &&
+         seal_of(handle.inode, *key) == handle.seal;
 }
 
 // Null if the node's file system has no handles. A logs folder counts as one of its own.

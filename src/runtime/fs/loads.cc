@@ -14,6 +14,9 @@ constexpr uint64_t kMostUnitsToWarmUp = kMostUnitsAhead / 4;
 constexpr Duration kTimeForAnEra = 250ms;
 constexpr size_t kMostPlacesInAnEntry = 4096;
 
+constexpr uint64_t kSweptBlocks = 256 * kMiB / volume::kBlockSize;
+constexpr Duration kTimeBetweenSweeps = 5s;  // Of one range.
+
 Loads* instance = nullptr;
 
 }  // namespace
@@ -36,6 +39,18 @@ void Loads::load(const Portion& portion) {
 void Loads::read_ahead(const Portion& portion) {
   if (warm_set().cold_part(portion).count == 0 || loader_.backlog() >= kMostUnitsAhead) return;
   if (slot_for(portion) != portion) load(portion);
+}
+
+bool Loads::sweeps(volume::Inode file, uint64_t block) {
+  if (loader_.scattered() != file) return false;
+  const Portion range{Portion::Kind::kContent, file, block - block % kSweptBlocks, kSweptBlocks};
+  if (loader_.is_sweeping()) return swept_.back().first == range;
+  const Instant now = Clock::now();
+  while (!swept_.empty() && now - swept_.front().second > kTimeBetweenSweeps) swept_.pop_front();
+  if (std::ranges::count(swept_, range, &std::pair<Portion, Instant>::first) != 0) return false;
+  swept_.emplace_back(range, now);
+  loader_.sweep(range);
+  return true;
 }
 
 // Were this told, the primary would log it again, without end.

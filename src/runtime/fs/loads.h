@@ -19,6 +19,9 @@ class Loads final : private volume::ReadWatch {
   void load(const Portion& portion);
   // One may soon. Nothing is done if it is warm or on its way, or if the disk is far behind.
   void read_ahead(const Portion& portion);
+  // The file is being read in order at that block. If it was written in no order, a wide range
+  // around it is read as it lies. Returns whether that is under way.
+  bool sweeps(volume::Inode file, uint64_t block);
   // The primary has loaded it, and an entry that has yet to run says so.
   void will_be_logged(const Portion& portion);
   void was_logged(const Portion& portion);
@@ -39,6 +42,7 @@ class Loads final : private volume::ReadWatch {
   volume::Loader loader_;
   std::vector<Portion> begun_{4096};  // Some of those that have not been logged since, by hash.
   Portion reading_;
+  std::deque<std::pair<Portion, Instant>> swept_;  // Lately, and when.
   std::array<uint32_t, WarmSet::kLots> asked_eras_{};
   size_t next_to_warm_ = 0;
   size_t left_to_warm_ = 0;

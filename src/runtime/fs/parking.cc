@@ -25,12 +25,14 @@ Result await_portion(Thread& thread, const Portion& portion) {
   if (cold.count == 0 || kernel.threads.size() == 1 || thread.call.parks == kMostParks) return 0;
   ++thread.call.parks;
   cold.count = std::min(cold.count, kMostUnitsAwaited);
-  const auto [waiting, is_new] = waiters.try_emplace(cold);
-  if (is_new) {
-    newly_wanted.push_back(cold);
-    loads().load(cold);
-  }
-  return block_on(thread, waiting->second, kBlockedNoSignals);
+  want_portion(cold);
+  return block_on(thread, waiters.at(cold), kBlockedNoSignals);
+}
+
+void want_portion(const Portion& portion) {
+  if (!waiters.try_emplace(portion).second) return;
+  newly_wanted.push_back(portion);
+  loads().load(portion);
 }
 
 void note_written(const Portion& portion) {

@@ -13,6 +13,8 @@ namespace understudy::runtime::fs {
 
 // Zero if the call may go on to read the portion. Otherwise it must return this, which parks it.
 [[nodiscard]] Result await_portion(Thread& thread, const Portion& portion);
+// Has it loaded and logged, though no thread waits.
+void want_portion(const Portion& portion);
 // It is in memory, as it has just been written.
 void note_written(const Portion& portion);
 

@@ -9,6 +9,7 @@
 #include "runtime/fs/open_file.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/fs/reaper.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/thread.h"
@@ -63,7 +64,7 @@ Result write_file_system_status(const Thread& thread, Node& node, Address into) 
     status.f_bfree = std::max(use.limit - std::min(use.limit, use.used), room) / volume::kBlockSize;
     status.f_bavail = room / volume::kBlockSize;
     status.f_ffree = room / kBytesPerInode;
-    status.f_files = status.f_ffree + store().usage().inodes;
+    status.f_files = status.f_ffree + store().usage().inodes - reaper().files();
   }
   guest::write(into, status);
   return 0;

@@ -5,6 +5,7 @@
 
 #include "runtime/fs/acl.h"
 #include "runtime/fs/node.h"
+#include "runtime/fs/reaper.h"
 #include "runtime/host/host.h"
 
 namespace understudy::runtime::fs {
@@ -32,7 +33,7 @@ uint64_t server_limit() {
 }
 
 uint64_t allowance() {
-  return std::max<int64_t>(own_bytes, 0);
+  return std::max<int64_t>(own_bytes, 0) + reaper().blocks() * volume::kBlockSize;
 }
 
 void apply_limit() {
@@ -199,11 +200,11 @@ void set_ownership(Inode inode, const volume::Ownership& ownership) {
 }
 
 void save_store(Writer& writer) {
-  writer(own_bytes, on_every_disk, on_two_disks, reserves());
+  writer(own_bytes, on_every_disk, on_two_disks, reserves(), reaper());
 }
 
 void load_store(Reader& reader) {
-  reader(own_bytes, on_every_disk, on_two_disks, reserves());
+  reader(own_bytes, on_every_disk, on_two_disks, reserves(), reaper());
 }
 
 }  // namespace understudy::runtime::fs

@@ -7,6 +7,7 @@
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
+#include "runtime/fs/reaper.h"
 #include "runtime/fs/special_files.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/failure.h"
@@ -41,7 +42,7 @@ VolumeNode::~VolumeNode() {
 Ref<VolumeNode> VolumeNode::of(Inode inode, bool is_log) {
   const auto live = live_nodes.find(inode);
   if (live != live_nodes.end()) return Ref<VolumeNode>(live->second);
-  return make<VolumeNode>(inode, store().type_of(inode), is_log);
+  return make<VolumeNode>(inode, store().mode_of(inode), is_log);
 }
 
 void VolumeNode::await_inode(Thread& thread, Inode inode) {
@@ -66,6 +67,11 @@ Result VolumeNode::await_change(Thread& thread, uint64_t start, uint64_t end) co
   // The way to the file's last block is the way to those that are added.
   return await_portion(thread,
                        Portion::of_index(inode_, std::min(start, size - 1), std::min(end, size)));
+}
+
+void VolumeNode::await_erasure(Thread& thread, uint64_t start, uint64_t end) const {
+  checked(await_attributes(thread));
+  checked(await_change(thread, start, std::min(end, attributes().size)));
 }
 
 std::string VolumeNode::target(Thread& thread) {
@@ -160,6 +166,9 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) {
 Result VolumeNode::truncate(uint64_t size) {
   if (is_log_) return 0;
   const Cut cut(*this);
+  if (size == 0 && reaper().wants(inode_)) {
+    reaper().take(store().set_content_aside(inode_, host.clocks.real()));
+  }
   const Result result = store().truncate(inode_, size, host.clocks.real());
   host.digest.add(size);
   if (mapping()) mapping()->follow_size();

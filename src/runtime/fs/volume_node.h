@@ -63,6 +63,8 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   // As await_portion(), for the inode, or for all that changing the bytes [start, end) will read.
   [[nodiscard]] Result await_attributes(Thread& thread) const;
   [[nodiscard]] Result await_change(Thread& thread, uint64_t start, uint64_t end) const;
+  // Both, ending the call.
+  void await_erasure(Thread& thread, uint64_t start, uint64_t end) const;
 
   Result write(uint64_t offset, ByteView bytes);
   Result truncate(uint64_t size);

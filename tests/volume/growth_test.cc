@@ -1,0 +1,139 @@
+// What must not take longer, or all at once, as more is stored.
+#include <gtest/gtest.h>
+
+#include "tests/volume/support.h"
+
+namespace understudy::volume {
+namespace {
+
+TEST(Bitmap, CopiesStayAsTheyWere) {
+  std::mt19937 random(1);
+  Bitmap bitmap;
+  std::set<Address> model;
+  std::vector<std::pair<Bitmap, std::set<Address>>> copies;
+  for (int step = 0; step < 3000; ++step) {
+    const Address address = (random() % 4 << 18) + (1 << 18) - 100 + random() % 200;
+    if (model.insert(address).second) {
+      bitmap.set(address);
+    } else {
+      bitmap.clear(address);
+      model.erase(address);
+    }
+    if (step % 100 == 0) copies.emplace_back(bitmap, model);
+    if (step % 1000 != 999) continue;
+    bitmap.add(copies[3].first);
+    model.insert(copies[3].second.begin(), copies[3].second.end());
+  }
+  for (const auto& [copy, expected] : copies) {
+    const Bitmap decoded(copy.runs());
+    EXPECT_EQ(copy.count(), expected.size());
+    EXPECT_EQ(decoded.count(), expected.size());
+    for (const Address address : expected) ASSERT_TRUE(copy.test(address) && decoded.test(address));
+  }
+}
+
+TEST(Space, NewBlocksAreNotScatteredOverTheGapsOfOldOnes) {
+  Bitmap::Runs runs;
+  for (int i = 0; i < 1000; ++i) runs.insert(runs.end(), {1, 127});
+  Space space{Bitmap(runs)};
+  const Address first = space.allocate();
+  for (Address next = first + 1; next < first + 1000; ++next) ASSERT_EQ(space.allocate(), next);
+}
+
+class SmallCache : public testing::Test {
+ protected:
+  SmallCache() { store.load(require_manifest(disk)); }
+
+  std::shared_ptr<SimulatedDisk> disk = blank_disk(7);
+  Store store{disk, kFiles, Access::kWrite};
+};
+
+TEST_F(SmallCache, KeepsWhatIsInUseWhileMuchPassesThrough) {
+  for (uint64_t block = 0; block < 3000; ++block) store.edit(5, block)[0] = 1;
+  store.spill();
+  store.set_cache_limit(kMiB);
+  for (uint64_t block = 10; block < 3000; ++block) {
+    store.view(5, block);
+    const uint64_t before = disk->bytes_read();
+    store.view(5, block % 10);
+    ASSERT_TRUE(block < 500 || disk->bytes_read() == before) << block;
+  }
+  EXPECT_LT(store.tree().cached_bytes(), kMiB + 64 * kKiB);
+}
+
+TEST_F(SmallCache, LeavesACutLittleToSeal) {
+  store.cache_content(kMiB, {});
+  for (uint64_t block = 0; block < 8000; ++block) store.edit(5, block)[0] = block;
+  EXPECT_FALSE(store.tree().exceeds({.cached_bytes = SIZE_MAX, .dirty_blocks = 2200}));
+}
+
+// Blocks that leave the tree wait in the ring, and their addresses are soon used again.
+TEST_F(SmallCache, MetadataThatPassesThroughTheRingIsInvisible) {
+  store.cache_content(2 * kMiB, {});
+  store.set_cache_limit(8 * kKiB);
+  Replica plain(7);
+  FileSystem files(store, require_manifest(disk).checkpoint.file_system);
+  Model model(7, files);
+  for (int round = 0; round < 100; ++round) {
+    model.change(files, 1 + round % 20);
+    plain.model.change(plain.volume->files(), 1 + round % 20);
+    ASSERT_EQ(files.usage().bytes, plain.volume->files().usage().bytes);
+    store.freeze();
+    store.make_durable();
+    store.committed({});
+  }
+  model.expect_equal(files);
+  EXPECT_EQ(store.tree().root().hash, plain.volume->store_of_files().freeze().root.hash);
+  EXPECT_EQ(store.tree().prune(), std::nullopt);
+}
+
+TEST(LargeFile, IsEmptiedWithoutReadingItsIndex) {
+  Replica replica(1);
+  const uint64_t empty = replica.volume->files().usage().bytes;
+  const Inode file = add_random_file(replica, 3 * kMiB);
+  FileSystem& files = replica.volume.emplace(replica.disk).files();
+  files.attributes(file);
+  const uint64_t before = replica.disk->bytes_read();
+  const Inode aside = files.set_content_aside(file, {});
+  files.hold(aside);
+  EXPECT_EQ(replica.disk->bytes_read(), before);
+  EXPECT_EQ(files.attributes(file).blocks, 0);
+  EXPECT_EQ(files.next_block(file, 0), std::nullopt);
+  EXPECT_EQ(files.attributes(aside).blocks * kBlockSize, 3 * kMiB);
+  files.release(aside);
+  files.unlink(kRootInode, "file", {});
+  EXPECT_EQ(files.usage().bytes, empty);
+}
+
+TEST(LargeStore, OneBadBlockCostsLittleReading) {
+  Replica peer(1);
+  const Inode file = add_random_file(peer, 4 * kMiB);
+  const auto disk = peer.disk->clone();
+  Manifest manifest = require_manifest(disk);
+  manifest.used[kFiles].insert(manifest.used[kFiles].end(), {10'000, 2'000'000});
+  save_manifest(disk, manifest);
+  const Slot* slot = peer.volume->store_of_files().tree().find({file, 300});
+  disk->content("files")[slot->pointer.address * kBlockSize] ^= 1;
+
+  Bytes content(4 * kMiB);
+  EXPECT_THROW(Volume(disk).files().read(file, 0, content), Damaged);
+  const uint64_t before = disk->bytes_read();
+  transfer(peer.disk, disk);
+  EXPECT_LT(disk->bytes_read() - before, 20 * kBlockSize);
+  EXPECT_EQ(Volume(disk).files().read(file, 0, content), content.size());
+}
+
+TEST(ColdSource, AsksTheDiskForAllOfARequestAtOnce) {
+  Replica replica(1);
+  const Inode file = add_random_file(replica, 4 * kMiB);
+  for (uint64_t i = 0; i < 1024; ++i) {
+    replica.volume->files().write(file, i * 331 % 1024 * kBlockSize, Bytes(kBlockSize, 2), {});
+  }
+  replica.advance(0);
+  replica.disk->empty_cache();
+  transfer(replica.disk, std::make_shared<SimulatedDisk>());
+  EXPECT_EQ(replica.disk->unannounced_reads(), 0);
+}
+
+}  // namespace
+}  // namespace understudy::volume

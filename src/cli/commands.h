@@ -44,6 +44,7 @@ void add_server_command(CLI::App& app);
 void add_exec_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
+void add_prefill_command(CLI::App& app);
 void add_trust_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 void add_lab_command(CLI::App& app);

@@ -2,14 +2,14 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <condition_variable>
-
 #include "base/error.h"
+#include "base/estimate.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/export_replay.h"
 #include "cli/export_target.h"
 #include "cli/group_reader.h"
+#include "cli/progress.h"
 #include "volume/image.h"
 
 namespace understudy::cli {
@@ -18,7 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kAttempts = 5;
-constexpr Duration kProgressInterval = 5s;
 
 struct Options {
   std::string config;
@@ -76,18 +75,6 @@ void report_export(const Options& options, const volume::Copied& copied,
   report_losses(copied, options.form);
 }
 
-void tell_progress(const GroupReader& reader, const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any never;
-  while (!never.wait_for(lock, stop, kProgressInterval, [&] { return stop.stop_requested(); })) {
-    const uint64_t bytes = reader.bytes_fetched();
-    fmt::print(
-        stderr, "{}\n",
-        bytes == 0 ? "Waiting for a checkpoint" : fmt::format("Copied {} MiB", bytes / kMiB));
-  }
-}
-
 // If its source is lost, other replicas have whatever has not changed since. For anything else it
 // must begin again, since the export is of one moment.
 void export_running(const Options& options) {
@@ -95,7 +82,13 @@ void export_running(const Options& options) {
   const config::Group& group = cluster.one_group(options.group, options.replica);
   GroupReader reader(options.config, group.name);
   Workplace workplace(options.target);
-  const std::jthread teller([&](const std::stop_token& stop) { tell_progress(reader, stop); });
+  std::atomic<uint64_t> whole = 0;  // Unknown for a part of the files.
+  const std::jthread teller = tell_progress([&, estimate = Estimate()]() -> std::string {
+    const uint64_t bytes = reader.bytes_fetched();
+    if (bytes == 0) return "Waiting for a checkpoint";
+    return fmt::format("Copied {} MiB{}", bytes / kMiB,
+                       whole > bytes ? time_left(estimate.left(bytes, whole)) : "");
+  });
   for (int attempt = 1;; ++attempt) {
     const std::shared_ptr<volume::Snapshot> snapshot =
         reader
@@ -103,6 +96,7 @@ void export_running(const Options& options) {
                      .checkpoint_only = options.checkpoint_only,
                      .timeout = seconds(options.timeout_s)})
             .snapshot;
+    if (options.paths.empty()) whole = reader.bytes_fetched() + snapshot->origin().bytes;
     try {
       const volume::Copied copied = workplace.write(
           snapshot->files(), paths_to_export(options, snapshot->files(), group.server.data),

@@ -1,12 +1,15 @@
 // understudy init
 #include <algorithm>
+#include <list>
 #include <thread>
 
 #include "base/error.h"
 #include "base/report.h"
 #include "cli/commands.h"
+#include "cli/init_progress.h"
 #include "cli/init_stale.h"
 #include "cli/init_trusted.h"
+#include "cli/progress.h"
 #include "cli/survey.h"
 #include "cli/table.h"
 #include "volume/image.h"
@@ -132,12 +135,14 @@ void account_for_image(const Json& reply, const std::string& image) {
 
 void form(const Cluster& cluster, const Groups& groups, const Options& options) {
   std::vector<Question> questions;
+  std::list<ImportProgress> imports;
   for (const config::Group* group : groups) {
     Json request = {{"op", "form"}};
     if (!options.accept_full_volume) request["room"] = room_for_files(cluster, *group);
     if (options.image.empty()) {
       if (!options.accept_stale_files) require_current_files(cluster, options.config, *group);
       await_hosts_files(cluster, *group);
+      if (!group->server.data.empty()) imports.emplace_back(cluster, *group);
       request["trusted"] = supply_trusted_xattrs(cluster, *group, options.accept_lost_attributes);
     } else {
       request["image"] = std::filesystem::absolute(options.image);
@@ -151,7 +156,14 @@ void form(const Cluster& cluster, const Groups& groups, const Options& options) 
                options.image.empty() ? "" : "the image on ", group->replicas[0].name);
   }
   std::fflush(stdout);
+  std::jthread teller = tell_progress([&] {
+    std::vector<std::string> lines;
+    std::ranges::transform(imports, std::back_inserter(lines), &ImportProgress::describe);
+    std::erase(lines, "");
+    return fmt::format("{}", fmt::join(lines, "\n"));
+  });
   const std::vector<Answer> answers = cluster.ask_all(questions, kLongestImport);
+  teller = {};
   for (size_t i = 0; i < groups.size(); ++i) {
     if (!answers[i]) {
       throw Error("cannot form group \"{}\" on replica \"{}\": {}", groups[i]->name,

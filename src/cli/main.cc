@@ -64,6 +64,7 @@ int run(int argc, char** argv) {
   add_exec_command(app);
   add_export_command(app);
   add_mount_command(app);
+  add_prefill_command(app);
   add_trust_command(app);
   add_upgrade_command(app);
   add_lab_command(app);

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "base/estimate.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/fleet_summary.h"
@@ -47,6 +48,16 @@ std::string headline(const Json& group) {
   return fmt::format("{} ({}): {}{}", text(group, "name"), text(group, "virtual_address"),
                      printable(verdict),
                      field<bool>(group["volume"], "full") ? "; VOLUME FULL" : "");
+}
+
+std::string rebuild_line(const Json& group) {
+  double longest = 0;
+  for (const Json& replica : group["replicas"]) {
+    longest = std::max(longest, field<double>(field<Json>(replica, "transfer"), "seconds_left"));
+  }
+  return longest == 0
+             ? ""
+             : fmt::format("  copying: at this pace it ends within {}\n", roughly(longest));
 }
 
 std::string volume_line(const Json& volume) {
@@ -189,9 +200,9 @@ std::string format_status(const Json& document, bool all) {
           fmt::format("{}; primary {}, {} connections\n{}", headline(group), text(group, "primary"),
                       field<uint64_t>(group, "connections"), notes(group));
     } else {
-      page +=
-          fmt::format("{}\n{}{}{}{}", headline(group), replica_table(group),
-                      volume_line(group["volume"]), runtime_line(group["runtime"]), notes(group));
+      page += fmt::format("{}\n{}{}{}{}", headline(group), replica_table(group),
+                          volume_line(group["volume"]) + rebuild_line(group),
+                          runtime_line(group["runtime"]), notes(group));
     }
   }
   std::vector<Row> rows = {{"GATEWAY", "ADDRESS", "STATE"}};

@@ -297,6 +297,10 @@ void Sink::insist_on(Index at_least) {
   state_->at_least = at_least;
 }
 
+bool Sink::can_go_on() const {
+  return !state_->disk_failed;
+}
+
 bool Sink::done() const {
   return state_->committed.has_value();
 }

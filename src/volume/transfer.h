@@ -64,6 +64,7 @@ class Sink {
   // From now on, an offer of an earlier checkpoint is a bad answer.
   void insist_on(Index at_least);
 
+  bool can_go_on() const;  // Not once its own disk has failed.
   bool done() const;
   const Committed& committed() const;  // Once done. Destroy the sink before starting a runtime.
   const Bytes& attachments() const;    // Once done, for Draft::take_attachments().

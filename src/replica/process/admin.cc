@@ -93,6 +93,7 @@ json Admin::answer(const std::string& operation, const json& request) {
   }
   if (operation == "history") return {{"events", process_.history().events()}};
   if (operation == "folders") return first_files_.describe(process_.membership());
+  if (operation == "import") return first_files_.progress();
   if (operation == "trusted") return first_files_.take_trusted(request);
   if (operation == "switchover") return switch_over(request);
   if (operation == "restart") return restart(requests, request);

@@ -1,5 +1,6 @@
 #include "replica/process/checkpoint_fetcher.h"
 
+#include "base/estimate.h"
 #include "base/report.h"
 #include "link/transport/client.h"
 #include "replica/process/lenders.h"
@@ -101,14 +102,17 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
   const config::Node& source = membership.node(peer);
   const Instant began = Clock::now();
   link::Client client = dial(membership, peer, stop);
+  const Estimate estimate(sink_->progress().fetched);
   for (Instant reported = began; !sink_->done();) {
     while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
     sink_->receive(client.receive(kAnswerTimeout));
     const volume::TransferProgress progress = sink_->progress();
-    set_progress(Progress{source.name, progress});
+    const std::optional<double> left = estimate.left(progress.fetched, progress.whole);
+    set_progress(Progress{source.name, progress, left});
     if (Clock::now() - reported < kProgressInterval) continue;
     reported = Clock::now();
-    report_info("copied {} of at most {} MiB", progress.fetched / kMiB, progress.whole / kMiB);
+    report_info("copied {} of at most {} MiB{}", progress.fetched / kMiB, progress.whole / kMiB,
+                time_left(left));
   }
   report_info("copied the checkpoint at entry {} from {}: {} of its {} bytes, in {:.0f} ms",
               sink_->committed().index, source.name, sink_->progress().fetched,

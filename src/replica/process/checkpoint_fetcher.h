@@ -16,6 +16,7 @@ class CheckpointFetcher {
   struct Progress {
     std::string from;
     volume::TransferProgress transfer;
+    std::optional<double> seconds_left;
   };
 
   CheckpointFetcher(EventLoop& loop, Core& core, Path volume)

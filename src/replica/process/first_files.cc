@@ -87,6 +87,23 @@ json FirstFiles::take_trusted(const json& request) {
   return json::object();
 }
 
+json FirstFiles::progress() const {
+  return {{"files", progress_->files.load()}, {"bytes", progress_->bytes.load()}};
+}
+
+std::vector<volume::Import> FirstFiles::followed(std::vector<volume::Import> imports) {
+  progress_ = std::make_shared<Progress>();
+  for (volume::Import& import : imports) {
+    import.inspect =
+        [ progress = progress_, inspect = import.inspect ](const Path& path, ByteView piece) {
+          inspect(path, piece);
+    progress->files += piece.empty() ? 1 : 0;
+    progress->bytes += piece.size();
+  };
+}
+return imports;
+}  // namespace understudy::replica
+
 FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membership,
                                     const StateFolder& state) {
   const Path folder = state.volume();
@@ -122,8 +139,8 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
         inner, membership.name);
   }
   return [folder, room, trusted = std::exchange(trusted_, {}),
-          imports = runtime::imports_for(server_with_folders(membership),
-                                         host_policy(membership, state.path()))](
+          imports = followed(runtime::imports_for(server_with_folders(membership),
+                                                  host_policy(membership, state.path())))](
              const CheckpointNote& note) {
     const volume::Copied copied =
         volume::create(folder, imports, note.base.position.index, encode(note), trusted);

@@ -1,6 +1,7 @@
 // Where a new group's files come from: this host's data folders, or an image.
 #pragma once
 
+#include <atomic>
 #include <nlohmann/json.hpp>
 
 #include "replica/process/membership.h"
@@ -19,8 +20,17 @@ class FirstFiles {
   nlohmann::json take_trusted(const nlohmann::json& request);
   Job job_for(const nlohmann::json& request, const Membership& membership,
               const StateFolder& state);
+  nlohmann::json progress() const;  // Of the last job, if it imports the host's files.
 
  private:
+  struct Progress {
+    std::atomic<uint64_t> files = 0;
+    std::atomic<uint64_t> bytes = 0;
+  };
+
+  std::vector<volume::Import> followed(std::vector<volume::Import> imports);
+
+  std::shared_ptr<Progress> progress_ = std::make_shared<Progress>();
   volume::TrustedXattrs trusted_;
 };
 

@@ -141,9 +141,11 @@ json status_json(Process& process) {
         {"pause_ms", to_milliseconds(status.checkpoints.pause)}}},
       {"transfer", or_null(process.storage().transfer(),
                            [](const CheckpointFetcher::Progress& progress) {
-                             return json{{"from", progress.from},
-                                         {"fetched", progress.transfer.fetched},
-                                         {"whole", progress.transfer.whole}};
+                             return json{
+                                 {"from", progress.from},
+                                 {"fetched", progress.transfer.fetched},
+                                 {"whole", progress.transfer.whole},
+                                 {"seconds_left", or_null(progress.seconds_left, std::identity())}};
                            })},
       {"scrub", scrub_json(process.storage().scrub_figures())},
       {"volume", volume_json(status.volume, membership.group())},

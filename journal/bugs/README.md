@@ -181,6 +181,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
 - [A renamed `data` folder started empty if the server had written beside it in `/tmp`](scratch-copy-hid-a-rename.md)
+- [An export of a large folder fetched the volume many times](export-fetched-the-volume-many-times.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
 - [After a restore, the handle of one scratch folder opened another](scratch-folders-shared-a-handle.md)
 - [A second salvage deleted the only copy of the log](second-salvage-deletes-the-log.md)

@@ -123,6 +123,22 @@ TEST(LargeStore, OneBadBlockCostsLittleReading) {
   EXPECT_EQ(Volume(disk).files().read(file, 0, content), content.size());
 }
 
+TEST(LargeFolder, IsCopiedWithOneReadOfEachBlock) {
+  Replica replica(1);
+  for (int i = 0; i < 5000; ++i) {
+    replica.volume->files().create(kRootInode, std::to_string(i), {.mode = S_IFREG}, {});
+  }
+  replica.advance(0);
+  Store store(replica.disk, kFiles, Access::kRead);
+  const Manifest manifest = require_manifest(replica.disk);
+  store.load(manifest);
+  store.set_cache_limit(64 * kKiB);
+  FileSystem files(store, manifest.checkpoint.file_system);
+  const uint64_t before = replica.disk->bytes_read();
+  EXPECT_EQ(clone(files, {"/"}, std::make_shared<SimulatedDisk>(), 1, {}).files, 5000);
+  EXPECT_LT(replica.disk->bytes_read() - before, files.usage().bytes * 5 / 4);
+}
+
 TEST(ColdSource, AsksTheDiskForAllOfARequestAtOnce) {
   Replica replica(1);
   const Inode file = add_random_file(replica, 4 * kMiB);

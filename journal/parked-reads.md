@@ -45,6 +45,29 @@ With 128 lots, the other clients' 6,000 requests a second park about 50 times.
 
 It counts towards the replica's wait for its disk, and no longer as a server that spins. In 22 simulated cases the next primary served after 0.72 s at the median, and 0.84 s at worst.
 
+## What it gives, and what is left
+
+One run each, on an idle machine with 32 cores, beside the mean load (`bench/table cold-reads cold-rewritten --seconds 4`). The first column is an earlier trial's.
+
+| | Before | Now | Bare diod | Target |
+|---|--:|--:|--:|--:|
+| 64 random readers, reads a second | 833 | 6,890 | 12,840 | 0.8× bare |
+| The others' median, ms | 68 | 7.0 | 3.9 | bare + 2 |
+| 16 downloads of a file overwritten in 4 KiB pieces, MB/s | 3.8 | 527 | 1,973 | 600 |
+| The others' worst pause, ms | 3,200 | 155 | | 100 |
+
+All four miss. diod's 16 threads bound the first: a read keeps one for 1.25 ms bare, and for 2.3 ms here. The difference is the entry that ends the
+park. On the primary it gathers input for 0.28 ms, is replicated in 0.20, waits 0.26 for the server and runs for 0.38. The others queue for the same threads.
+
+Logging `Loaded` before the read ends would hide that entry, but only on a disk whose reads all take equally long, like the lab's. On a real one,
+each slow read would stop the server. I did not build it.
+
+A file that was written in no order would take 150,000 reads a second for 600 MB/s. So when a stream meets such blocks, the loader sorts the
+addresses of the surrounding 256 MiB, and reads the stretches that they fill a quarter of. I did not measure that by itself.
+
+Warm, in three runs in turns, the mean load's median was 1.58 to 1.62 ms before and 1.57 to 1.65 after, for 2% more processor time. Other changes lie between the two builds.
+The table's look-ups first made `stat` 20% slower. A cache of decoded inodes was added to pay for them.
+
 ## Mistakes
 
 A replica loads what the log names, unless a small table says that it has. At first it reported those loads too. Two portions in one slot of that

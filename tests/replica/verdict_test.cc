@@ -226,6 +226,13 @@ TEST_F(VerdictTest, ALeaderThatIsDeposedInAStandstillIsNotReadyForAWhile) {
   EXPECT_FALSE(hold_up(review.meter().fitness({}, now).waits));
 }
 
+TEST_F(VerdictTest, ANewGroupGoesHomeAtOnceEvenIfThatReplicaLags) {
+  own.settings.first_primary = c;
+  set(of_c, kServer, 100ms);
+  tenure = RoleReview::Tenure::kFounder;
+  EXPECT_EQ(within(25ms), "handing over to c: the group is new");
+}
+
 TEST_F(VerdictTest, AGroupGoesHomeAfterMinutesUnlessTheOperatorMovedIt) {
   own.settings.first_primary = c;
   set(of_c, kPlacement, 0ns);

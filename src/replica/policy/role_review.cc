@@ -146,10 +146,13 @@ void RoleReview::lead(const Own& own, Duration awake, Instant now) {
   if (now < term_.handed_at + kFresh) return;
   if (fit.empty()) return last_resort(own, now);
   const auto asked = std::ranges::find(fit, term_.requested.value_or(kReplicas), &Candidate::slot);
+  const auto home = std::ranges::find(fit, group_.settings.first_primary, &Candidate::slot);
   if (!condition.health.sound) {
     hand_over(fit.front().slot, "its copy of the server is not running, or has diverged", now);
   } else if (asked != fit.end() && asked->condition.load.lag < condition.load.lag + slack) {
     hand_over(asked->slot, kAsked, now);
+  } else if (home != fit.end() && own.tenure == Tenure::kFounder) {
+    hand_over(home->slot, "the group is new", now);
   } else if (has_hesitated(verdict, own.tenure, awake) &&
              hand_over(verdict->successor, rule_for(verdict->cause).words, now)) {
     meter_.remember(verdict->cause, now);
@@ -163,8 +166,7 @@ bool RoleReview::has_hesitated(const std::optional<Verdict>& verdict, Tenure ten
   for (auto& [cause, borne] : term_.borne) {
     borne = std::max(borne + (verdict && verdict->cause == cause ? awake : -awake), 0ns);
   }
-  if (!verdict) return false;
-  if (verdict->cause == kPlacement && tenure != Tenure::kSettled) return tenure == Tenure::kFounder;
+  if (!verdict || (verdict->cause == kPlacement && tenure == Tenure::kChosen)) return false;
   const Duration least = rule_for(verdict->cause).hesitation;
   return term_.borne[verdict->cause] >= least + least * luck_ / UINT8_MAX;
 }

@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from pathlib import Path
 from typing import Any
 
 from .lab import BUILD, Lab
@@ -120,22 +121,35 @@ def hand_over(bench: Bench) -> Iterator[Line]:
     yield pause_line("Pause at a planned hand-over, mean group", pauses, 20)
 
 
-def rolling_upgrade(bench: Bench) -> Iterator[Line]:
-    """All five nodes go to the next release and back, again and again."""
-    programs, names = (next_release(), bench.program), ["a", "b", "c", "g1", "g2"]
-    order = random.Random(bench.seed)
+def rolling_upgrade(bench: Bench, routes_follow: bool = False) -> Iterator[Line]:
+    """All five nodes go to the next release and back, again and again. The lab's router notices
+    only a gateway's exit. With `routes_follow` it acts like one that checks their health."""
+    programs, gateways = (next_release(), bench.program), ["g1", "g2"]
+    names, order = ["a", "b", "c", *gateways], random.Random(bench.seed)
     at_replica: list[float] = []
     at_gateway: list[float] = []
+
+    def take_turn(name: str, program: Path) -> None:
+        if routes_follow:
+            lab.route(*(each for each in gateways if each != name))
+        roll(lab, program, name)
+        lab.route(*gateways)
+
     with bench.lab(diod, gateways=2) as (lab, server), bench.load(lab, server) as load:
         for turn in range(max(1, bench.crashes // len(names))):
             for name in order.sample(names, len(names)):
-                pause = pause_caused_by(load, lambda: roll(lab, programs[turn % 2], name))
-                (at_gateway if name.startswith("g") else at_replica).append(pause)
+                pause = pause_caused_by(load, lambda: take_turn(name, programs[turn % 2]))
+                (at_gateway if name in gateways else at_replica).append(pause)
                 print(f"{name}: {pause:.0f} ms", file=sys.stderr)
         load.finish().check()
     yield pause_line(bench.titled("Pause at a replica's turn in an upgrade, mean group"),
                      at_replica, 50)
-    yield pause_line("… and at the turn of one of two gateways", at_gateway, 300)
+    when = "before" if routes_follow else "only after"
+    yield pause_line(f"… and at a gateway's, whose route goes {when} it exits", at_gateway, 300)
+
+
+def rolling_upgrade_rerouted(bench: Bench) -> Iterator[Line]:
+    return rolling_upgrade(bench, routes_follow=True)
 
 
 def unprovoked(bench: Bench) -> Iterator[Line]:

@@ -12,9 +12,8 @@ PINNED = sorted({listing.stem for listing in FORMATS.glob("layouts/*.txt")} - se
 def test_a_released_runtime_carries_on_and_then_moves(start_lab, tmp_path, release, ending):
     fixture = Fixture(start_lab, tmp_path, ending, release)
     lab = fixture.lab
-    lab.run(UNDERSTUDY, "export", "--state", state(lab, "a"), "--path", "/mnt/share",
-            tmp_path / "out")
-    assert (tmp_path / "out/mnt/share/after the checkpoint/inherits").exists()
+    lab.run(UNDERSTUDY, "export", "--image", "--state", state(lab, "a"), tmp_path / "image")
+    assert b"private to after the checkpoint" in (tmp_path / "image/volume/files").read_bytes()
     lab.start(*REPLICAS, "g1")
     lab.wait_ready()
     assert "has moved from runtime" in lab.understudy("restart").stdout

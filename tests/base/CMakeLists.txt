@@ -1,1 +1,1 @@
-add_part_test(base us_base)
+add_part_test(base us_base us_channel)

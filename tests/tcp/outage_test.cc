@@ -251,7 +251,7 @@ TEST(InitialNumbers, LieBeyondOutputThatTheServerHasUndone) {
                                              {Ending::kTimedOut, kAcknowledged + 1000},
                                              {Ending::kReset, kAcknowledged + 1000}};
   for (const auto& [how, repeated] : cases) {
-    Table table({}, 1);
+    Table table(Reader(ByteView()), 1);
     const Bytes output(repeated);
     table.apply(Event{1, event::Opened{handshake}}, {});
     table.apply(Event{1, event::Established{}}, {});

@@ -6,6 +6,7 @@ from contextlib import suppress
 import pytest
 from harness.servers import redis
 
+SORT = b"SORT list LIMIT 0 1\r\nINCR done\r\n"
 SLOW_SCRIPT = b"""EVAL "for i = 1, 2e6 do end return redis.call('incr', 'done')" 0\r\n"""
 
 WAITS_FOR_ALL = """
@@ -25,27 +26,32 @@ time.sleep(1000)
 """
 
 
-def test_a_light_client_overtakes_a_long_pipeline_also_under_a_new_primary(start_lab, data):
+# The script shows journal/bugs/busy-reader-hides-what-input-costs.md about one time in ten.
+@pytest.mark.parametrize("command, count", [
+    pytest.param(SORT, 200_000, id="sorts"),
+    pytest.param(SLOW_SCRIPT, 20_000, id="scripts", marks=pytest.mark.slow)])
+def test_a_light_client_overtakes_a_long_pipeline_also_under_a_new_primary(
+        start_lab, data, command, count):
     lab = start_lab(redis(data))
-    scripts = 20_000
+    lab.run("redis-cli", "-h", "server", "rpush", "list", *(n * 37 % 900 for n in range(1000)))
     with lab.connect(6379, timeout=300) as greedy, lab.connect(6379, timeout=300) as light:
         def send():
             with suppress(OSError):
-                greedy.sendall(SLOW_SCRIPT * scripts)
+                greedy.sendall(command * count)
 
         def overtake():
             for _ in range(30):
                 light.sendall(b"INCRBY done 0\r\n")
-                assert int(light.recv(100)[1:]) < scripts / 2
+                assert int(light.recv(100)[1:]) < count / 2
 
         threading.Thread(target=send, daemon=True).start()
-        replies = greedy.makefile("rb")
-        assert replies.readline() == b":1\r\n"
+        replies = (line for line in greedy.makefile("rb") if line.startswith(b":"))
+        assert next(replies) == b":1\r\n"
         overtake()
         lab.crash()
         overtake()
         for number in range(2, 100):
-            assert replies.readline() == b":%d\r\n" % number
+            assert next(replies) == b":%d\r\n" % number
 
 
 @pytest.mark.parametrize("way", ["peek", "size", "end"])

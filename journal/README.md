@@ -34,6 +34,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | **TCP and the gateway** | |
 | [own-tcp-stack](own-tcp-stack.md) | Why not the kernel's TCP, or lwIP? |
 | [outbound](outbound.md) | How does the server reach other machines, through a failover? |
+| [daemons-and-runaways](daemons-and-runaways.md) | What happens when one of several programs dies, never stops, or is replaced? |
 | [tcp-takeover](tcp-takeover.md) | What is logged, so that a takeover waits for no timer? |
 | [client-timers](client-timers.md) | How is a stall kept out of clients' timers and windows? |
 | [tcp-cost-per-request](tcp-cost-per-request.md) | How does TCP's cost stay flat as connections grow? |

@@ -27,6 +27,7 @@ struct ServerSpec {
   int32_t stop_signal = SIGTERM;
   Duration stop_timeout = 90s;
   bool ignore_sigpipe = true;
+  std::vector<std::vector<std::string>> daemons;  // Each is like `command`.
 
   bool operator==(const ServerSpec&) const = default;
 };

@@ -29,6 +29,7 @@ constexpr size_t kProbeBlock = 4 * kKiB;
 constexpr size_t kProbeWrites = 100;
 constexpr Duration kSlowDisk = 10ms;
 constexpr Duration kSurveyInterval = 200ms;
+constexpr Duration kProbeTime = 5s;
 constexpr int kNobodyServed = 3;  // As for `status`.
 constexpr uint64_t kAmpleMappings = 262144;
 constexpr uint64_t kAmpleProcesses = 4096;
@@ -334,6 +335,69 @@ void check_service(Findings& findings, const Json& seen) {
   }
 }
 
+// What came of the primary's SYN to each peer.
+Json probe(const Cluster& cluster, const config::Member& primary,
+           const std::set<std::string>& peers) {
+  Json request{{"op", "probe"}, {"peers", peers}, {"begin", true}};
+  for (const Instant deadline = Clock::now() + kProbeTime;;
+       std::this_thread::sleep_for(kSurveyInterval)) {
+    Json reach = cluster.ask(primary, request);
+    if (std::count(reach.begin(), reach.end(), "silent") == 0 || Clock::now() > deadline)
+      return reach;
+    request.erase("begin");
+  }
+}
+
+// Any answer shows the way back. A range's first port need not be open.
+void check_outbound(Findings& findings, const Cluster& cluster, const config::Member& primary) {
+  const config::Group& group = primary.group;
+  std::set<std::string> peers;
+  for (const Destinations::Range& range : group.outbound.ranges) {
+    if (range.first != range.last) continue;
+    peers.insert(IpEndpoint(range.first, std::max<uint16_t>(range.ports.first, 1)).text());
+  }
+  if (peers.empty() && !group.outbound.ranges.empty()) {
+    findings.doubt(
+        "outbound",
+        group.name + " lists only networks: to have the way back checked, also list one host");
+  }
+  if (peers.empty()) return;
+  const Json answers = probe(cluster, primary, peers);
+  for (const auto& [peer, reach] : answers.items()) {
+    const std::string who = fmt::format("{}: {} ", group.name, peer);
+    if (reach == "open" || reach == "closed") {
+      findings.good("outbound",
+                    who + "answers the virtual address; the port is " + reach.get<std::string>());
+    } else if (reach == "unlisted") {
+      findings.doubt("outbound", who + "is not on the primary's list: send it SIGHUP");
+    } else if (reach == "unreachable") {
+      findings.bad("outbound",
+                   who + "is unreachable: start it, or give the gateways a route to it");
+    } else {
+      findings.bad("outbound", fmt::format("{}does not answer: it must route {} to a gateway, and "
+                                           "firewalls must pass that address",
+                                           who, format_address(group.virtual_address)));
+    }
+  }
+}
+
+void check_servers(Findings& findings, const Cluster& cluster, const Json& seen) {
+  for (const Json& group : seen["groups"]) {
+    for (const Json& replica : group["replicas"]) {
+      if (replica["name"] != group["primary"]) continue;
+      for (const std::string& note : notes_on_programs(member(replica, "server"))) {
+        findings.doubt("server", fmt::format("{}: {}", text(group, "name"), note));
+      }
+      if (field<int>(replica, "gateways_reached") == 0) continue;
+      try {
+        check_outbound(findings, cluster, cluster.config().replica(text(replica, "name")));
+      } catch (const Error& error) {
+        findings.doubt("outbound", fmt::format("not checked: {}", error.what()));
+      }
+    }
+  }
+}
+
 void check_peers(Findings& findings, const Cluster& cluster, const Json& seen) {
   std::vector<Json> nodes = seen["gateways"];
   for (const Json& group : seen["groups"]) {
@@ -390,6 +454,7 @@ void examine(const Options& options) {
     const Cluster cluster(options.config);
     const Json seen = survey_past_failovers(cluster);
     check_peers(findings, cluster, seen);
+    check_servers(findings, cluster, seen);
     check_service(findings, seen);
   }
   exit_with(findings.exit_code());

@@ -123,6 +123,7 @@ std::vector<std::string> notes_on(const Json& group) {
     if (replica["name"] != group["primary"]) continue;
     const auto server = field<Json>(replica, "server");
     add(text(server, "stuck"));
+    std::ranges::for_each(notes_on_programs(server), add);
     add(text(group["volume"], "warning"));
     if (const auto ports = field<std::vector<int>>(replica, "unpublished_ports"); !ports.empty()) {
       add(fmt::format("the server listens on {}, which `ports` does not publish",

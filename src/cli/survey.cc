@@ -92,6 +92,15 @@ std::pair<std::string, std::string> verdict(const config::Group& group, const Js
   return {problems.empty() ? "protected" : "degraded", why};
 }
 
+void consult_daemons(Json& group, const Json& daemons) {
+  for (const Json& daemon : daemons) {
+    if (field<bool>(daemon, "running") || text(group, "state") != "protected") continue;
+    group["state"] = "degraded";
+    group["survives_crash"] = false;
+    group["why"] = fmt::format("the daemon {} is down", text(daemon, "name"));
+  }
+}
+
 // Of the ports that the server listens on. Nodes of older releases do not say.
 std::optional<std::set<uint16_t>> passed_ports(const Json& relay, const Json& primary) {
   if (!relay.contains("ports") || !primary.contains("listening_ports")) return std::nullopt;
@@ -161,6 +170,25 @@ std::string name_of_runtime(const Json& runtime) {
   return fmt::format("{} ({:.8})", text(runtime, "release"), text(runtime, "hash"));
 }
 
+std::vector<std::string> notes_on_programs(const Json& server) {
+  std::vector<std::string> notes;
+  for (const Json& daemon : member(server, "daemons")) {
+    if (text(daemon, "last_exit").empty()) continue;
+    notes.push_back(fmt::format("the daemon {} has been started {} times, and last {}{}",
+                                text(daemon, "name"), field<uint64_t>(daemon, "starts"),
+                                text(daemon, "last_exit"),
+                                field<bool>(daemon, "running") ? "" : ". It is down"));
+  }
+  if (const auto files = field<std::vector<std::string>>(server, "replaced_files");
+      !files.empty()) {
+    notes.push_back(
+        fmt::format("the server still runs code that has been replaced on the primary's host: {}. "
+                    "`understudy restart` starts the new",
+                    fmt::join(files, ", ")));
+  }
+  return notes;
+}
+
 std::string describe_waiting_runtime(const Json& replicas) {
   for (const Json& replica : replicas) {
     const auto runtime = field<Json>(replica, "runtime");
@@ -208,6 +236,7 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
                  {"volume", primary != nullptr ? field<Json>(*primary, "volume") : Json()},
                  {"runtime", primary != nullptr ? field<Json>(*primary, "runtime") : Json()},
                  {"unlike_processors", unlike.empty() ? Json() : Json(unlike)}};
+  if (primary != nullptr) consult_daemons(judged, member(member(*primary, "server"), "daemons"));
   judged["replicas"] = std::move(replicas);
   return judged;
 }

@@ -36,4 +36,7 @@ config::Member find_primary(const Cluster& cluster, const config::Group& group);
 // a while, and throws when the time is up.
 void wait_until_clear(const std::function<std::string()>& obstacle, Duration limit);
 
+// About daemons that have died, and replaced code. `server` is that part of a primary's status.
+std::vector<std::string> notes_on_programs(const Json& server);
+
 }  // namespace understudy::cli

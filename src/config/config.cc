@@ -19,9 +19,10 @@ constexpr size_t kMostFolderBytes = 63 * kKiB;  // The volume records their name
 
 // What a group may inherit from [defaults].
 const std::vector<std::string_view> kSharedKeys = {
-    "command",     "directory",    "data",           "logs",         "user",     "environment",
-    "host_name",   "open_files",   "memory_limit",   "volume_limit", "log_size", "scrub_interval",
-    "stop_signal", "stop_timeout", "ignore_sigpipe", "ports",        "pool",     "outbound"};
+    "command",     "directory",      "data",        "logs",         "user",
+    "environment", "host_name",      "open_files",  "memory_limit", "volume_limit",
+    "log_size",    "scrub_interval", "stop_signal", "stop_timeout", "ignore_sigpipe",
+    "ports",       "pool",           "outbound",    "daemons"};
 
 std::vector<std::string> read_command(const Setting& setting) {
   std::vector<std::string> command;
@@ -29,8 +30,17 @@ std::vector<std::string> read_command(const Setting& setting) {
     const bool is_path = command.empty() && word.text().find('/') != std::string::npos;
     command.push_back(is_path ? word.path() : word.text());
   }
-  if (command.empty() || command[0].empty()) setting.fail("\"command\" names no program");
+  if (command.empty() || command[0].empty()) setting.fail("\"{}\" names no program", setting.key());
   return command;
+}
+
+std::vector<std::vector<std::string>> read_daemons(const Setting& setting) {
+  std::vector<std::vector<std::string>> daemons;
+  for (const Setting& item : setting.list()) {
+    if (!item.is_list()) item.fail(R"(each daemon is a list: write daemons = [["rpcbind", "-f"]])");
+    daemons.push_back(read_command(item));
+  }
+  return daemons;
 }
 
 // Takes a table, or a list of "NAME=value". Later values replace earlier ones.
@@ -143,6 +153,7 @@ class Parser {
     if (const auto value = table.find("pool")) group.pools = read_pools(*value);
     if (const auto value = table.find("outbound")) group.outbound = read_destinations(*value);
     if (const auto value = table.find("command")) server.command = read_command(*value);
+    if (const auto value = table.find("daemons")) server.daemons = read_daemons(*value);
     if (const auto value = table.find("directory")) server.directory = value->path();
     if (const auto value = table.find("data")) server.data = read_folders(*value);
     if (const auto value = table.find("logs")) server.logs = read_folders(*value);

@@ -48,6 +48,7 @@ struct Server {
   int32_t stop_signal = ServerSpec().stop_signal;
   Duration stop_timeout = ServerSpec().stop_timeout;
   bool ignore_sigpipe = ServerSpec().ignore_sigpipe;
+  std::vector<std::vector<std::string>> daemons;
 
   bool operator==(const Server&) const = default;
 };

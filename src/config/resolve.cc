@@ -56,8 +56,8 @@ bool is_replicated(const Server& server, const std::string& path) {
                      [&](const std::string& folder) { return is_within(path, folder); });
 }
 
-std::string find_program(const Group& group, const std::string& search_path) {
-  const std::string& program = group.server.command.at(0);
+std::string find_program(const Group& group, std::string_view setting, const std::string& program,
+                         const std::string& search_path) {
   if (program.starts_with('/')) {
     if (is_program(program) || is_replicated(group.server, program)) return program;
   } else {
@@ -69,7 +69,7 @@ std::string find_program(const Group& group, const std::string& search_path) {
   const bool has_spaces = program.find(' ') != std::string::npos;
   throw Error("this host has no executable program \"{}\": {} {}", program,
               has_spaces ? "make each argument a string of its own in" : "install it, or change",
-              origin_of("command", group));
+              origin_of(setting, group));
 }
 
 }  // namespace
@@ -120,9 +120,14 @@ ServerSpec resolve_server(const Group& group) {
                   .volume_limit = server.volume_limit,
                   .stop_signal = server.stop_signal,
                   .stop_timeout = server.stop_timeout,
-                  .ignore_sigpipe = server.ignore_sigpipe};
+                  .ignore_sigpipe = server.ignore_sigpipe,
+                  .daemons = server.daemons};
   resolve_user(group, spec);
-  spec.command.at(0) = find_program(group, ensure_variable(spec, "PATH", kSearchPath));
+  const std::string search_path = ensure_variable(spec, "PATH", kSearchPath);
+  spec.command.at(0) = find_program(group, "command", spec.command.at(0), search_path);
+  for (std::vector<std::string>& daemon : spec.daemons) {
+    daemon.at(0) = find_program(group, "daemons", daemon.at(0), search_path);
+  }
   std::error_code ignored;
   if (!is_replicated(server, server.directory) &&
       !std::filesystem::is_directory(beneath_covers(server.directory).location, ignored)) {

@@ -32,6 +32,10 @@ class OperatorRequests {
   Position reload_server(int32_t signal);
   // Whether an entry would be missed if a disk lost it.
   Fate fate_of(Position entry, Instant now);
+  // Null unless this replica serves.
+  tcp::Stack* leading_stack() {
+    return leadership_.serving() ? &server_.execution()->stack() : nullptr;
+  }
   // Drops it unless this replica serves.
   void tell_job(runtime::ToJob message);
   // Returns the index that the checkpoint will reach.

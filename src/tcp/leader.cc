@@ -16,6 +16,8 @@ constexpr size_t kMaxPendingEventBytes = 256 * kMiB;
 constexpr size_t kMaxWaitingEchoBytes = 64 * kKiB;
 constexpr size_t kMaxWaitingResetBytes = 16 * kMiB;
 
+constexpr uint16_t kProbePort = 65535;  // The runtime draws none as high.
+
 // After a takeover, connections that were quiet for this long are told of it gradually.
 constexpr Duration kQuiet = 2s;
 constexpr size_t kAnnouncementsPerMillisecond = 64;
@@ -277,6 +279,12 @@ void Leader::dial(const action::Dial& dial, Instant now) {
   if (context_.catching_up) return;
   if (!flows_.contains(flow_key(dial.flow))) return dialer_.add(dial, now);
   context_.events.add({0, event::DialFailed{dial.flow, dial.isn, Failure::kPortsInUse}}, now);
+}
+
+void Leader::probe(Endpoint peer, Instant now) {
+  const Flow flow{{options_.address, kProbePort}, peer};
+  if (flows_.contains(flow_key(flow)) || dialer_.contains(flow_key(flow))) return;
+  dialer_.probe(flow, table_.initial_number(flow_key(flow), now), now);
 }
 
 void Leader::settle(Connection& connection, Instant now) {

@@ -33,6 +33,8 @@ class Leader {
   Events take_events();
   void transmit(const Stack::Outlet& outlet, Instant now);
   Instant deadline() const;
+  void probe(Endpoint peer, Instant now);
+  Reach reach_of(Endpoint peer) const { return dialer_.reach_of(peer); }
 
  private:
   struct FlowHash {

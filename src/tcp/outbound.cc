@@ -6,6 +6,7 @@ namespace understudy::tcp {
 namespace {
 
 constexpr Duration kLongestDial = 127s;  // As on Linux.
+constexpr Duration kLongestProbe = 5s;
 constexpr Duration kShortestSynInterval = 1s;
 constexpr Duration kLongestSynInterval = 16s;
 
@@ -23,7 +24,14 @@ Failure failure_of(const Unreachable& report) {
 }  // namespace
 
 void Dialer::add(const action::Dial& dial, Instant now) {
+  remove(flow_key(dial.flow));
   schedule(attempts_[flow_key(dial.flow)] = {dial, now - context_.excused_everywhere}, now);
+}
+
+void Dialer::probe(const Flow& flow, uint32_t isn, Instant now) {
+  add({flow, isn, kLongestProbe / 1ms}, now);
+  attempts_.at(flow_key(flow)).is_probe = true;
+  reach_.erase(flow.peer.v4());
 }
 
 void Dialer::remove(FlowKey flow) {
@@ -37,7 +45,12 @@ void Dialer::schedule(Attempt& attempt, Instant due) {
 }
 
 void Dialer::fail(const Attempt& attempt, Failure why, Instant now) {
-  context_.events.add({0, event::DialFailed{attempt.dial.flow, attempt.dial.isn, why}}, now);
+  if (!attempt.is_probe) {
+    context_.events.add({0, event::DialFailed{attempt.dial.flow, attempt.dial.isn, why}}, now);
+  } else if (why != Failure::kTimedOut) {
+    reach_[attempt.dial.flow.peer.v4()] =
+        why == Failure::kRefused ? Reach::kClosed : Reach::kUnreachable;
+  }
   remove(flow_key(attempt.dial.flow));
 }
 
@@ -58,6 +71,12 @@ std::optional<event::Connected> Dialer::receive(const Segment& segment, Delivery
   ways_.note_answer(segment.source.address);
   if (segment.has(kRst)) fail(attempt, Failure::kRefused, now);
   if (segment.has(kRst) || !segment.has(kSyn)) return {};
+  if (attempt.is_probe) {
+    reach_[segment.source] = Reach::kOpen;
+    send_(reset_for(segment), delivery.route);
+    remove(flow_key(segment));
+    return {};
+  }
   const Handshake handshake = negotiate(segment, attempt.dial.isn, context_.mss);
   const Path path{delivery.route, handshake.mss, attempt.syns == 1 ? now - attempt.sent_at : 0ns};
   remove(flow_key(segment));

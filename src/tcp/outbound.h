@@ -19,6 +19,11 @@ class Dialer {
       : context_(context), ways_(ways), send_(std::move(send)) {}
 
   void add(const action::Dial& dial, Instant now);
+  // Its outcome is not logged, and its answer is reset.
+  void probe(const Flow& flow, uint32_t isn, Instant now);
+  Reach reach_of(Endpoint peer) const {
+    return reach_.contains(peer) ? reach_.at(peer) : Reach::kSilent;
+  }
   void remove(FlowKey flow);
   bool contains(FlowKey flow) const { return attempts_.contains(flow); }
 
@@ -37,6 +42,7 @@ class Dialer {
     Instant sent_at;
     size_t syns = 0;
     size_t dead_ends = 0;
+    bool is_probe = false;
   };
 
   void schedule(Attempt& attempt, Instant due);
@@ -48,6 +54,7 @@ class Dialer {
   Send send_;
   std::map<FlowKey, Attempt> attempts_;
   std::set<std::pair<Instant, FlowKey>> timers_;
+  std::map<Endpoint, Reach> reach_;
 };
 
 // Sends the server's datagrams and logs the answers. It logs what it has sent only a little later,

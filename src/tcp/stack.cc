@@ -108,6 +108,14 @@ Instant Stack::deadline() const {
   return state_->leader ? state_->leader->deadline() : kNever;
 }
 
+void Stack::probe(Endpoint peer, Instant now) {
+  state_->leading().probe(peer, now);
+}
+
+Reach Stack::reach_of(Endpoint peer) const {
+  return state_->leading().reach_of(peer);
+}
+
 Horizon Stack::horizon() const {
   return state_->table.commons().last_id;
 }

@@ -27,6 +27,9 @@ using Route = uint32_t;
 // reached it, or zero if it had heard nothing.
 using Horizon = uint64_t;
 
+// What has come of a probe so far.
+enum class Reach : uint8_t { kSilent, kOpen, kClosed, kUnreachable };
+
 class Stack {
  public:
   struct Options {
@@ -92,6 +95,10 @@ class Stack {
   void transmit(const Outlet& outlet, Instant now);
   // When to call run_timers() and transmit() next. A full route sets no deadline.
   Instant deadline() const;
+
+  // Tries the way to a peer and back, with a SYN of which the server knows nothing.
+  void probe(Endpoint peer, Instant now);
+  Reach reach_of(Endpoint peer) const;
 
   Horizon horizon() const;
   Counters counters() const;

@@ -25,6 +25,10 @@ def allow(lab, *destinations):
     hang_up(lab)
 
 
+def doctor(lab):
+    return lab.understudy("doctor", check=False).stdout
+
+
 def listen(lab):
     listener = lab.client_socket()
     listener.settimeout(PATIENCE)
@@ -51,6 +55,7 @@ def test_the_server_reaches_what_is_listed_through_a_crash_and_a_reload(start_la
                  "an echo", PATIENCE)
         assert server("udp.recv(10000) == b'x' * 9000") == "True"
         assert server(f"socket.create_connection({peer, CLOSED_PORT})") == "ECONNREFUSED"
+        wait_for(lambda: "the port is open" in doctor(lab), "the doctor's probe", PATIENCE)
         assert server(connect) == "True"
         far, (source, _) = listener.accept()
         with far:
@@ -66,3 +71,10 @@ def test_the_server_reaches_what_is_listed_through_a_crash_and_a_reload(start_la
             assert server("made.send(made.recv(12, socket.MSG_WAITALL)), made.close()") \
                 == "(12, None)"
             assert far.makefile("rb").read() == b"before after"
+
+
+def test_doctor_finds_a_peer_without_a_way_back(start_lab):
+    lab = start_lab(REPORTER, spares=1)
+    allow(lab, f"{lab.machine('spare1').address}:{PORT}")
+    lab.run("ip", "route", "add", "blackhole", lab.address, on="spare1")
+    wait_for(lambda: f"it must route {lab.address}" in doctor(lab), "the finding", PATIENCE)

@@ -158,6 +158,7 @@ TEST(Config, MistakesNameTheLineAndTheFix) {
       {"198.18.0.1", "10.1.0.2", ":9:", "the host of \"b\""},
       {"  { name = \"a\", address = \"10.1.0.1:7400\" },\n", "", ":13:", "exactly three"},
       {"[\"/bin/sh\", \"-c\", \"true\"]", "\"/bin/sh\"", ":10:", "must be a list"},
+      {"directory = \"/srv/share\"", "daemons = ['rpcbind']", ":11:", "each daemon is a list"},
       {"command =", "#", ":7:", "has no \"command\""},
       {"\"/srv/share/\"", "\"/etc\"", ":12:", "move the key"},
       {"\"/srv/share/\"", "\"/srv/a\", \"/srv\"", ":12:", "overlap"},

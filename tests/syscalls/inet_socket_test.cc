@@ -1,6 +1,7 @@
 // TCP and UDP over loopback, socket options, and the list of interfaces.
 #include <arpa/inet.h>
 #include <ifaddrs.h>
+#include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <netinet/tcp.h>
 #include <sys/syscall.h>
@@ -215,6 +216,14 @@ TEST(Tcp, DiscardingNeedsNoBuffer) {
   OBSERVE(kept);
   OBSERVE(take(ends.out, 1));
   OBSERVE(syscall(SYS_recvfrom, ends.out.get(), nullptr, INT_MAX, MSG_TRUNC, nullptr, nullptr));
+}
+
+TEST(Netlink, ASubscriberMayJoinAndLeaveGroups) {
+  const Fd fd(socket(AF_NETLINK, SOCK_RAW, NETLINK_ROUTE));
+  for (const int group : std::to_array<int>({RTNLGRP_LINK, RTNLGRP_IPV6_ROUTE, 0, 1000})) {
+    OBSERVE(set_option(fd, SOL_NETLINK, NETLINK_ADD_MEMBERSHIP, group));
+    OBSERVE(set_option(fd, SOL_NETLINK, NETLINK_DROP_MEMBERSHIP, group));
+  }
 }
 
 }  // namespace

@@ -245,6 +245,18 @@ TEST_F(Outbound, APeerIsUnreachableOnlyIfEveryGatewayFindsItSo) {
   EXPECT_THAT(outcomes, ElementsAre(EHOSTUNREACH));
 }
 
+TEST_F(Outbound, AProbeIsResetAndNeverLogged) {
+  stack().probe(kPeer, now);
+  hear();
+  EXPECT_EQ(stack().reach_of(kPeer), Reach::kSilent);
+  syn.destination = heard.at(0).source;
+  syn.acknowledgment = heard.at(0).sequence + 1;
+  receive(syn);
+  EXPECT_EQ(hear(), "rst");
+  EXPECT_EQ(stack().reach_of(kPeer), Reach::kOpen);
+  EXPECT_EQ(stack().pending_event_bytes(), 0);
+}
+
 TEST_F(Outbound, ANewLeaderRepeatsOnlyTheDatagramsThatMayNotHaveLeft) {
   post("old");
   EXPECT_THAT(datagrams(), ElementsAre("old"));

@@ -49,6 +49,19 @@ json fate(Core& core, const json& request) {
           {"dropped", found == kDropped}};
 }
 
+json probe(tcp::Stack* stack, const Destinations& allowed, const json& request) {
+  constexpr std::array kWords{"silent", "open", "closed", "unreachable"};
+  if (stack == nullptr) throw Error("it is not the primary");
+  json reach = json::object();
+  for (const std::string text : request.at("peers")) {
+    const Endpoint peer = parse_endpoint(text);
+    if (allowed.contains(peer) && request.value("begin", false)) stack->probe(peer, Clock::now());
+    reach[text] =
+        allowed.contains(peer) ? kWords.at(static_cast<size_t>(stack->reach_of(peer))) : "unlisted";
+  }
+  return reach;
+}
+
 }  // namespace
 
 void Admin::accept(link::Link link) {
@@ -98,6 +111,9 @@ json Admin::answer(const std::string& operation, const json& request) {
   if (operation == "switchover") return switch_over(request);
   if (operation == "restart") return restart(requests, request);
   if (operation == "fate") return fate(process_.core(), request);
+  if (operation == "probe") {
+    return probe(requests.leading_stack(), process_.membership().group().outbound, request);
+  }
   if (operation == "account") return account_of(request.at("user"));
   if (operation == "checkpoint") return {{"index", requests.request_checkpoint()}};
   if (operation == "reread") {

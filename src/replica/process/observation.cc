@@ -41,6 +41,17 @@ std::vector<uint16_t> unpublished(std::vector<uint16_t> ports, const config::Gro
   return ports;
 }
 
+json daemons_json(const std::vector<runtime::DaemonReport>& daemons) {
+  json all = json::array();
+  for (const runtime::DaemonReport& daemon : daemons) {
+    all.push_back({{"name", daemon.name},
+                   {"running", daemon.pid != 0},
+                   {"starts", daemon.starts},
+                   {"last_exit", or_null(daemon.last_exit, describe_exit)}});
+  }
+  return all;
+}
+
 json volume_json(const runtime::VolumeUse& use, const config::Group& group) {
   if (use.limit == 0) return {};
   return {{"used", use.used},
@@ -155,6 +166,9 @@ json status_json(Process& process) {
         {"stopping", or_null(status.server_stopping)},
         {"starts", status.server_starts},
         {"last_exit", or_null(status.record.last_exit, describe_exit)},
+        {"daemons", daemons_json(status.record.report.daemons)},
+        {"replaced_files", status.record.report.replaced},
+        {"refused_calls", status.record.report.refused_calls},
         {"kills", status.record.kills},
         {"last_kill", or_null(status.record.last_kill, describe_kill)},
         {"stuck", or_null(describe_stuck(runtime, status))}}},
@@ -243,6 +257,13 @@ service::Observation observe(Process& process) {
                 !status.nondeterminism.empty());
   metrics.counter("server_starts_total", "Times that the group has started the server.", labels,
                   status.server_starts);
+  const runtime::ServerReport& report = status.record.report;
+  metrics.counter("server_refused_calls_total", "System calls that were refused as not supported.",
+                  labels, report.refused_calls);
+  metrics.gauge("server_daemons_down", "Those of `daemons` that are not running.", labels,
+                std::ranges::count(report.daemons, 0, &runtime::DaemonReport::pid));
+  metrics.gauge("server_code_replaced", "1 if it runs code that has been replaced on the host.",
+                labels, !report.replaced.empty());
   metrics.counter("server_kills_total",
                   "Times that the group has killed a process that took its replicas down.", labels,
                   status.record.kills);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/process.h"
 #include "replica/group/log_survey.h"
 
 namespace understudy::replica {
@@ -13,6 +14,14 @@ constexpr size_t kMostNotices = 32;
 
 void Incidents::ran(const runtime::Ran& ran) {
   if (ran.exit_status) record_.last_exit = ran.exit_status;
+  const std::vector<runtime::DaemonReport>& before = record_.report.daemons;
+  for (size_t i = 0; i < std::min(before.size(), ran.report.daemons.size()); ++i) {
+    const runtime::DaemonReport& daemon = ran.report.daemons[i];
+    if (daemon.pid != 0 || (before[i].pid == 0 && before[i].starts == daemon.starts)) continue;
+    host_.report(Severity::kWarning, fmt::format("the daemon {} {}; starting it again", daemon.name,
+                                                 describe_exit(daemon.last_exit.value_or(0))));
+  }
+  record_.report = ran.report;
   for (const std::string& notice : ran.notices) {
     if (std::ranges::count(record_.notices, notice) != 0) continue;
     host_.report(Severity::kWarning, notice);

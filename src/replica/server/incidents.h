@@ -20,6 +20,7 @@ class Incidents {
     uint64_t deaths = 0;  // Of the runtime.
     uint64_t kills = 0;
     std::optional<runtime::Kill> last_kill;
+    runtime::ServerReport report;
   };
 
   explicit Incidents(Host& host) : host_(host) {}

@@ -12,6 +12,7 @@
 #include "runtime/channel/job_protocol.h"
 #include "runtime/channel/kill.h"
 #include "runtime/channel/loaded.h"
+#include "runtime/channel/server_report.h"
 #include "runtime/channel/volume_use.h"
 #include "tcp/batches.h"
 
@@ -67,6 +68,7 @@ struct Ran {
   std::optional<Stopping> stopping;
   std::vector<FromJob> job_replies;
   VolumeUse volume;
+  ServerReport report;
   std::vector<HostRequest> requests;    // New ones.
   std::vector<volume::Portion> wanted;  // What threads have begun to wait for a Loaded to name.
   std::vector<std::string> notices;     // For the operator, each once: an unsupported call, say.

@@ -19,12 +19,12 @@ using Spaces = std::map<uint32_t, std::shared_ptr<AddressSpace>>;
 
 void archive_kernel(auto& archive) {
   archive(kernel.first_process, kernel.last_pid, kernel.last_space, kernel.cpu, kernel.stop,
-          kernel.exit_status, kernel.stopped, kernel.unreported);
+          kernel.daemons, kernel.exit_status, kernel.stopped, kernel.unreported);
 }
 
 void archive_host(auto& archive) {
   archive(host.entry, host.server, host.limits, host.measured, host.granted_memory, host.clocks,
-          host.random, host.digest, host.notices, host.requests, network);
+          host.random, host.digest, host.notices, host.refused_calls, host.requests, network);
 }
 
 constexpr size_t kShares = kStateParts - kFirstShare;

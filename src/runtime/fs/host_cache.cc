@@ -23,6 +23,7 @@ constexpr uint64_t kSparedFiles = 8;
 constexpr uint64_t kSmallFile = kMiB;
 
 constexpr uint32_t kMostRestarts = 3;
+constexpr size_t kMostReplaced = 8;
 
 // The rest between passes grows with the names, so that the host's effort stays small.
 constexpr size_t kNamesPerRecheck = 256;
@@ -300,7 +301,25 @@ void HostCache::end_recheck() {
   if (recheck_from_.empty()) end_pass();
 }
 
+// Machines share no identity for a file, but a package gives it the same time on all.
+void HostCache::find_replaced() {
+  replaced_.clear();
+  for (const HostNode* mapped : HostNode::all_mapped()) {
+    const std::string path = mapped->path();
+    const Known* known = look_up(path);
+    if (!known) prefetch(path, false);
+    if (!known || replaced_.size() == kMostReplaced || std::ranges::count(replaced_, path))
+      continue;
+    const auto version = [](const HostFacts& of) { return std::tie(of.size, of.modified); };
+    if (known->node ? version(known->node->facts()) != version(mapped->facts())
+                    : known->error == ENOENT) {
+      replaced_.push_back(path);
+    }
+  }
+}
+
 void HostCache::end_pass() {
+  find_replaced();
   const Duration rest = std::max<Duration>(kShortestRest, known_.size() * kRestPerName);
   recheck_at_ = host.clocks.monotonic() + (++passes_ < wanted_passes_ ? 0s : rest);
   if (auto waiters = waiters_.extract("")) waiters.mapped().wake_all();
@@ -384,6 +403,7 @@ bool HostCache::make_room_for_content(uint64_t size) {
 }
 
 void HostCache::forget() {
+  if (HostNode::all_mapped().empty()) replaced_.clear();
   give_up_recheck();
   std::erase_if(open_, [&](const auto& open) {
     // The answer to a recheck tells when the pinned folders may be asked about again.

@@ -47,6 +47,8 @@ class HostCache {
   void forget();
   void forget_covered();
   void forget_pins() { pinned_.clear(); }
+  // Mapped files that the host no longer has as they were, as of the last pass of rechecks.
+  const std::vector<std::string>& replaced() const { return replaced_; }
   // The one that answered last.
   uint64_t machine() const { return machine_; }
   // Changes whenever something is forgotten, or a pinned folder's permissions change.
@@ -54,7 +56,8 @@ class HostCache {
 
   void fields(auto& archive) {
     archive(known_, pinned_, open_, restarts_, waiters_, name_bytes_, content_bytes_, generation_,
-            recheck_from_, recheck_at_, passes_, wanted_passes_, fetches_, machine_, rechecking_);
+            recheck_from_, recheck_at_, passes_, wanted_passes_, fetches_, machine_, rechecking_,
+            replaced_);
   }
 
  private:
@@ -92,6 +95,7 @@ class HostCache {
   void give_up_recheck();
   void end_recheck();
   void end_pass();
+  void find_replaced();
   void forget_changed(const std::string& path);
   HostNode* node_without_content(const std::string& path) const;
 
@@ -110,6 +114,7 @@ class HostCache {
   uint64_t wanted_passes_ = 0;
   uint64_t fetches_ = 0;
   uint64_t machine_ = 0;
+  std::vector<std::string> replaced_;
 };
 
 HostCache& host_cache();

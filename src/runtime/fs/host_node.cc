@@ -59,6 +59,16 @@ uint64_t HostNode::stored_bytes() {
   return all_stored;
 }
 
+std::vector<const HostNode*> HostNode::all_mapped() {
+  std::vector<const HostNode*> mapped;
+  for (const auto& [path, nodes] : live_files) {
+    for (const auto& [id, node] : nodes) {
+      if (node->mapping() != nullptr) mapped.push_back(node);
+    }
+  }
+  return mapped;
+}
+
 bool HostNode::take_facts(const HostFacts& facts) {
   if (!is_directory() || !S_ISDIR(facts.mode)) return false;
   const auto access = [](const HostFacts& of) {

@@ -45,6 +45,8 @@ class HostNode : public Saved<HostNode, Node> {
 
   // Of all regular files that are open, remembered or being fetched.
   static uint64_t stored_bytes();
+  // Programs and libraries, mostly. By path.
+  static std::vector<const HostNode*> all_mapped();
   // For a folder that must stay the same node. Returns whether its owner or permissions changed.
   bool take_facts(const HostFacts& facts);
 

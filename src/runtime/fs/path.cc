@@ -143,6 +143,8 @@ Place resolve(Thread& thread, int directory, std::string_view path, const Lookup
     if (!lookup.may_be_empty) fail(ENOENT);
     return {.node = starting_node(thread, directory)};
   }
+  // A syslog daemon makes this socket, and /dev can hold nothing new.
+  if (path == "/dev/log" && !thread.process->fs.root) path = "/run/dev-log";
   const Ref<Node> start =
       path.starts_with('/') ? nullptr : as_it_is_now(thread, starting_node(thread, directory));
   return Walk(thread, lookup).run(start, path);

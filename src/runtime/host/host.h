@@ -23,6 +23,7 @@ struct Host {
   Random random;
   Digest digest;
   Notices notices;
+  uint64_t refused_calls = 0;
   HostRequests requests;
 };
 
@@ -41,6 +42,7 @@ void notice(fmt::format_string<Args...> format, Args&&... args) {
 // For `return unsupported(ENOPROTOOPT, "socket option {}", name);` in a system call.
 template <class... Args>
 int64_t unsupported(int error, fmt::format_string<Args...> what, Args&&... args) {
+  ++host.refused_calls;
   notice("not supported: {}", fmt::format(what, std::forward<Args>(args)...));
   return -error;
 }

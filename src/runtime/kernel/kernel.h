@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "runtime/channel/entry.h"
+#include "runtime/channel/server_report.h"
 #include "runtime/kernel/process.h"
 
 namespace understudy::runtime {
@@ -29,6 +30,15 @@ struct ServerStop {
   Duration deadline{};
   bool kills = false;             // At the deadline.
   std::optional<int32_t> status;  // Of the first process, once it has ended.
+  bool reached_daemons = false;
+};
+
+// One of those that the `daemons` setting lists.
+struct Daemon {
+  DaemonReport report;
+  Duration changed_at{};  // When it last started or ended.
+  Duration pause{};       // Before the last start.
+  Duration start_at{};    // While it is down.
 };
 
 struct ProcessGroup {
@@ -49,6 +59,7 @@ struct Kernel {
   uint32_t last_space = 0;
   CpuProfile cpu;
   std::optional<ServerStop> stop;
+  std::vector<Daemon> daemons;
   std::optional<int32_t> exit_status;  // Of the server; the step takes it.
 };
 

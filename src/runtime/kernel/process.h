@@ -53,7 +53,8 @@ struct Process {
   Pid group = 0;
   Pid session = 0;
   JobId job = kServer;
-  Duration started{};  // Monotonic.
+  std::optional<uint32_t> daemon;  // Which of the server's it is, or descends from.
+  Duration started{};              // Monotonic.
   ProgramImage image;
   std::array<Limit, RLIM_NLIMITS> limits{};
   int32_t niceness = 0;
@@ -78,6 +79,9 @@ struct Process {
   bool holds_parent = false;  // Between vfork and exec.
   bool has_executed = false;  // Since the fork.
   bool has_accepted = false;  // A client, since the fork.
+  bool has_listened = false;  // It, or a process that it descends from.
+  bool is_worker =
+      false;  // It was forked by one that had, and is not the first of the server or a daemon.
   bool stopped = false;
   int32_t fatal_signal = 0;  // It has been sent one, and ends when any of its threads is next due.
   Credentials::Ids last_user;                // In a zombie.
@@ -85,10 +89,11 @@ struct Process {
   std::optional<int32_t> exit_status;        // Set in a zombie; as from wait(2).
 
   void fields(auto& archive) {
-    archive(pid, parent, group, session, job, started, image, limits, niceness, dumpable,
+    archive(pid, parent, group, session, job, daemon, started, image, limits, niceness, dumpable,
             no_new_privileges, descriptors, fs, busy, actions, signals, signal_arrived, next_timer,
             children, child_changed, exit_signal, parent_death_signal, holds_parent, has_executed,
-            has_accepted, stopped, fatal_signal, last_user, unreported_change, exit_status);
+            has_accepted, has_listened, is_worker, stopped, fatal_signal, last_user,
+            unreported_change, exit_status);
   }
 };
 

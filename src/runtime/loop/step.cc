@@ -6,6 +6,7 @@
 #include "runtime/checkpoint/checkpoint.h"
 #include "runtime/checkpoint/switch.h"
 #include "runtime/fs/fs.h"
+#include "runtime/fs/host_cache.h"
 #include "runtime/fs/loads.h"
 #include "runtime/fs/news.h"
 #include "runtime/fs/parking.h"
@@ -22,6 +23,7 @@
 #include "runtime/loop/scheduler.h"
 #include "runtime/memory/use_meter.h"
 #include "runtime/net/network.h"
+#include "runtime/process/daemons.h"
 #include "runtime/process/jobs.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/resource_limits.h"
@@ -38,7 +40,7 @@ bool entry_is_open = false;
 std::optional<Duration> next_timer() {
   std::optional<Duration> first;
   for (const std::optional<Duration>& time :
-       {next_deadline(), next_timer_file(), server_kill_time()}) {
+       {next_deadline(), next_timer_file(), server_kill_time(), next_daemon_start()}) {
     if (time && (!first || *time < *first)) first = time;
   }
   return first;
@@ -51,7 +53,8 @@ Ran describe_server() {
           .next_timer = next_timer(),
           .server_alive = server_alive(),
           .stopping = describe_stopping(),
-          .volume = fs::server_use()};
+          .volume = fs::server_use(),
+          .report = {describe_daemons(), fs::host_cache().replaced(), host.refused_calls}};
 }
 
 // What the replica or a caller acts on, and nothing that is only worded for the operator.
@@ -102,6 +105,7 @@ void restart(const Start& start, Duration real_time) {
   host.notices.forget();
   fs::start(beside_jobs);
   start_server(start);
+  start_daemons();
 }
 
 void retire() {
@@ -177,6 +181,7 @@ void open_entry(const Run& run) try {
   expire_deadlines();
   expire_timer_files();
   kill_server_if_due();
+  start_daemons_if_due();
 } catch (const DecodeError& error) {
   throw LocalFailure(
       Failed::Cause::kUnfit,

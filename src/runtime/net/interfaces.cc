@@ -124,6 +124,15 @@ class RouteSocket : public Saved<RouteSocket, LocalSocket> {
   SocketName local_name() const override { return name_of(port()); }
   std::optional<SocketName> peer_name() const override { return name_of(0); }
 
+  Result set_option(int level, int name, ByteView value) override {
+    if (level != SOL_NETLINK ||
+        (name != NETLINK_ADD_MEMBERSHIP && name != NETLINK_DROP_MEMBERSHIP)) {
+      return LocalSocket::set_option(level, name, value);
+    }
+    const auto group = value_in<uint32_t>(value);
+    return group == RTNLGRP_NONE || group > RTNLGRP_MAX ? -EINVAL : 0;
+  }
+
   void fields(auto&) {}
 
  private:

@@ -39,7 +39,7 @@ struct Network {
 
   void fields(auto& archive) {
     archive(streams, published, withdrawn_at, accepted_at, heard_at, ports, ports_drawn, unix_names,
-            carriers, dns_questions, outbound, dialling, dial_secret);
+            carriers, dns_questions, outbound, dialling, dial_secret, syslog);
   }
 
   tcp::Streams streams;
@@ -52,6 +52,7 @@ struct Network {
   std::set<std::pair<uint16_t, Weak<InetSocket>>> ports;
   uint64_t ports_drawn = 0;
   std::map<std::string, Weak<UnixSocket>> unix_names;
+  Weak<UnixSocket> syslog;               // The socket of the server's own daemon.
   std::set<Weak<LocalSocket>> carriers;  // Those in which files may be waiting to be received.
   std::map<uint64_t, DnsAsker> dns_questions;
   Destinations outbound;

@@ -84,6 +84,7 @@ Result sys_bind(Thread& thread, int fd, Address address, int size) {
 }
 
 Result sys_listen(Thread& thread, int fd, uint32_t backlog) {
+  thread.process->has_listened = true;
   return socket_for_call(thread, fd).listen(thread, backlog);
 }
 

@@ -8,7 +8,11 @@ namespace understudy::runtime {
 
 bool is_system_log(std::string_view socket_path) {
   return socket_path == "/dev/log" || socket_path == "/run/systemd/journal/dev-log" ||
-         socket_path == "/run/systemd/journal/socket";
+         socket_path == kJournalSocket;
+}
+
+bool is_syslog_daemons(std::string_view socket_path) {
+  return socket_path == "/dev/log" || socket_path == "/run/systemd/journal/syslog";
 }
 
 // Each takes one line, so that no client's text can pass for another record.

@@ -62,6 +62,7 @@ Result UnixSocket::bind(Thread& thread, ByteView name) {
     key = std::to_string(file);
   }
   if (!network.unix_names.emplace(key, Weak(*this)).second) return -EADDRINUSE;
+  if (type() == SOCK_DGRAM && is_syslog_daemons(path)) network.syslog = Weak(*this);
   key_ = std::move(key);
   path_ = std::move(path);
   return 0;
@@ -72,7 +73,10 @@ Result UnixSocket::find(Thread& thread, ByteView name, UnixSocket*& found) const
   if (key.empty()) return -EINVAL;
   if (!is_abstract(key)) {
     const Result file = fs::find_socket_file(thread, key);
-    if ((file == -ENOENT || file == -ECONNREFUSED) && is_system_log(key)) {
+    const auto bound = network.unix_names.find(std::to_string(file));
+    // Those who log thus outlive the daemon, and may also start before it.
+    if (is_system_log(key) &&
+        (bound == network.unix_names.end() || bound->second == network.syslog)) {
       return type() == SOCK_DGRAM ? 0 : -EPROTOTYPE;
     }
     if (file < 0) return file;
@@ -127,16 +131,23 @@ Result UnixSocket::connect_to_listener(const Thread& thread, UnixSocket& listene
 }
 
 Result UnixSocket::send(Thread& thread, Buffers& from, Envelope& envelope) {
-  if (envelope.name.empty() && logs_ && !output_ended_) return write_system_log(from);
+  if (envelope.name.empty() && logs_ && !output_ended_) return log(thread, from, envelope);
   if (envelope.name.empty() || type() == SOCK_SEQPACKET) {
     return LocalSocket::send(thread, from, envelope);
   }
   if (type() == SOCK_STREAM) return state_ == State::kConnected ? -EISCONN : -EOPNOTSUPP;
   UnixSocket* target = nullptr;
   if (const Result result = find(thread, envelope.name, target); result < 0) return result;
-  if (target == nullptr) return write_system_log(from);
+  if (target == nullptr) return log(thread, from, envelope);
   if (target->state_ == State::kConnected && target->peer_.get() != this) return -EPERM;
   return send_datagram(*target, from, wrap(thread, envelope));
+}
+
+Result UnixSocket::log(Thread& thread, Buffers& from, Envelope& envelope) {
+  const std::string path = envelope.name.empty() ? peer_path_ : path_in(envelope.name);
+  UnixSocket* const daemon = path == kJournalSocket ? nullptr : network.syslog.get();
+  return daemon != nullptr ? send_datagram(*daemon, from, wrap(thread, envelope))
+                           : write_system_log(from);
 }
 
 SocketName UnixSocket::local_name() const {

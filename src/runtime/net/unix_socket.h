@@ -28,6 +28,7 @@ class UnixSocket : public Saved<UnixSocket, LocalSocket> {
 
  private:
   Result send(Thread& thread, Buffers& from, Envelope& envelope) override;
+  Result log(Thread& thread, Buffers& from, Envelope& envelope);
   Condition condition() const override;
   // `found` stays null for the system log.
   Result find(Thread& thread, ByteView name, UnixSocket*& found) const;

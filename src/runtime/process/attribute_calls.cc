@@ -31,7 +31,9 @@ bool group_exists(Pid group, std::optional<Pid> session) {
 // The server starts as a session's leader, as under systemd. One that was written to be started by
 // a shell asks to become that, and is not refused.
 bool was_started_as_leader(const Process& process) {
-  return process.pid == kernel.first_process && process.session == process.pid;
+  const Pid first =
+      process.daemon ? kernel.daemons.at(*process.daemon).report.pid : kernel.first_process;
+  return process.pid == first && process.session == process.pid;
 }
 
 Process& process_for_priority(Thread& thread, int which, Pid who) {

@@ -27,6 +27,8 @@ Process& copy_process(Process& parent, Pid pid, uint64_t flags) {
   child.parent = parent.pid;
   join_group(child, parent.group, parent.session);
   child.job = parent.job;
+  child.daemon = parent.daemon;
+  child.is_worker = child.has_listened = parent.has_listened;
   child.started = host.clocks.monotonic();
   child.image = parent.image;
   child.limits = parent.limits;

@@ -289,14 +289,15 @@ Result exec_job_program(Thread& thread) {
 Result exec_first_program(Thread& thread) {
   if (thread.process->job != kServer) return exec_job_program(thread);
   const ServerSpec& server = host.server;
-  const std::string path = server.command.empty() ? "" : server.command.front();
+  const std::optional<uint32_t> daemon = thread.process->daemon;
+  const std::vector<std::string>& command = daemon ? server.daemons.at(*daemon) : server.command;
+  const std::string path = command.empty() ? "" : command.front();
   try {
-    return exec(thread,
-                {.path = path, .arguments = server.command, .environment = server.environment});
+    return exec(thread, {.path = path, .arguments = command, .environment = server.environment});
   } catch (const CallEnded& ended) {
     if (is_blocked(ended.result)) return ended.result;
-    notice("cannot run {}: {}; check the group's `command`, `directory` and `user`", path,
-           std::strerror(static_cast<int>(-ended.result)));
+    notice("cannot run {}: {}; check the group's `{}`, `directory` and `user`", path,
+           std::strerror(static_cast<int>(-ended.result)), daemon ? "daemons" : "command");
     exit_process(*thread.process, W_EXITCODE(kCannotRun, 0));
     return ended.result;
   }

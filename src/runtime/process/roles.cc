@@ -77,7 +77,7 @@ bool is_session(const Process& process) {
 
 Process* find_successor() {
   for (const auto& [pid, orphan] : kernel.processes) {
-    if (orphan->job != kServer || orphan->parent != kInitPid) continue;
+    if (orphan->job != kServer || orphan->daemon || orphan->parent != kInitPid) continue;
     bool is_found = false;
     descend(*orphan, [&](const Process& process) {
       if (is_session(process)) return false;

@@ -6,6 +6,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/net/network.h"
+#include "runtime/process/daemons.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/roles.h"
 
@@ -20,8 +21,8 @@ bool lives_in(const Process& process, JobId job) {
   return process.job == job && !process.exit_status;
 }
 
-void send_from_init(Process& process, int number) {
-  send_signal(process, {.number = number, .code = SI_USER, .pid = kInitPid});
+bool is_of_command(const Process& process) {
+  return lives_in(process, kServer) && !process.daemon;
 }
 
 // Many servers give up their save at a second signal.
@@ -31,7 +32,10 @@ void signal_stop(int signal, Duration timeout) {
   if (signal != stop.signal || now >= stop.signalled_at + timeout) {
     stop.signal = signal;
     stop.signalled_at = now;
-    signal_processes(kServer, signal);
+    for (const auto& [pid, process] : kernel.processes) {
+      if (!is_of_command(*process)) continue;
+      for (const int each : {signal, SIGCONT}) send_from_init(*process, each);
+    }
   }
   stop.deadline = now + timeout;
 }
@@ -69,6 +73,10 @@ void first_process_ended(int32_t status) {
 }
 
 }  // namespace
+
+void send_from_init(Process& process, int number) {
+  send_signal(process, {.number = number, .code = SI_USER, .pid = kInitPid});
+}
 
 bool has_processes(JobId job) {
   return std::ranges::any_of(kernel.processes,
@@ -108,7 +116,15 @@ void stop_server(const Stop& stop) {
 void server_process_ended(Pid pid, int32_t status) {
   const auto first_has_ended = [] { return kernel.stop && kernel.stop->status; };
   if (pid == kernel.first_process && !first_has_ended()) first_process_ended(status);
-  if (first_has_ended() && !has_processes(kServer)) end_server(*kernel.stop->status);
+  daemon_process_ended(pid, status);
+  if (!first_has_ended()) return;
+  if (!has_processes(kServer)) return end_server(*kernel.stop->status);
+  // The rest may need the daemons for their last work.
+  const auto goes_first = [](const auto& entry) { return is_of_command(*entry.second); };
+  if (std::ranges::any_of(kernel.processes, goes_first)) return;
+  if (std::exchange(kernel.stop->reached_daemons, true)) return;
+  signal_processes(kServer, SIGTERM);
+  kernel.stop->deadline = host.clocks.monotonic() + host.server.stop_timeout;
 }
 
 std::optional<Duration> server_kill_time() {
@@ -135,6 +151,12 @@ std::optional<Stopping> describe_stopping() {
 
 void signal_server(int number) {
   if (!server_alive() || number < 1 || number > kLastSignal) return;
+  for (const Daemon& daemon : kernel.daemons) {
+    if (number != SIGHUP || daemon.report.pid == 0) continue;
+    for (Process* handler : find_handlers(*find_process(daemon.report.pid), number)) {
+      send_from_init(*handler, number);
+    }
+  }
   Process* first = find_process(kernel.first_process);
   if (first && !(signal_bit(number) & kReloading)) return send_from_init(*first, number);
   const std::vector<Process*> handlers =

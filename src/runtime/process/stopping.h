@@ -1,5 +1,5 @@
 // How the server comes to an end, as a systemd service does: all its processes get the stop signal,
-// and it has ended when the last of them has.
+// and then its daemons SIGTERM. It has ended when the last of them has.
 #pragma once
 
 #include "runtime/channel/entry.h"
@@ -7,6 +7,8 @@
 #include "runtime/kernel/process.h"
 
 namespace understudy::runtime {
+
+void send_from_init(Process& process, int number);
 
 // These concern the living processes of one job, or of the server.
 bool has_processes(JobId job);

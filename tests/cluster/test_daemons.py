@@ -1,0 +1,60 @@
+"""A server that is several programs: their deaths, a runaway worker, and code that is replaced."""
+
+import shutil
+from pathlib import Path
+
+from evaluator import EVALUATOR, evaluate
+from harness.lab import wait_for
+
+PATIENCE = 120
+
+
+def server_of(lab):
+    group = lab.led_group()
+    return next(each for each in group["replicas"] if each["name"] == group["primary"])["server"]
+
+
+def said(lab, verb):
+    return lab.understudy(verb, check=False).stdout
+
+
+def test_a_syslog_daemon_is_started_again_and_named(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], set=[
+        f'daemons = [["busybox", "syslogd", "-O", "{data}/messages"], '
+        """["sh", "-c", "trap '> stopped; exit' TERM; > ready; sleep 1000 & wait"]]"""])
+    with lab.connect(7000, timeout=PATIENCE) as session:
+        def logs(word):
+            evaluate(session, f"__import__('syslog').syslog('{word}')")
+            return evaluate(session, f"'{word}' in os.popen('cat messages').read()") == "True"
+
+        wait_for(lambda: logs("first"), "the daemon", PATIENCE)
+        lab.start(*lab.wipe("primary"))
+        lab.wait_ready(PATIENCE)
+        evaluate(session, "os.system('kill -9 $(pidof busybox)')")
+        wait_for(lambda: logs("second"), "the daemon's return", PATIENCE)
+        wait_for(lambda: "daemon busybox has been started 2 times" in said(lab, "status"), "a note")
+        assert [each["starts"] for each in server_of(lab)["daemons"]] == [2, 1]
+        wait_for(lambda: "ready" in evaluate(session, "os.listdir()"), "the other daemon")
+    lab.understudy("restart")
+    with lab.connect(7000, timeout=PATIENCE) as session:
+        assert "stopped" in evaluate(session, "os.listdir()")
+    assert not any(each["divergences"] for each in lab.group()["replicas"])
+
+
+def test_a_daemon_that_is_down_or_replaced_is_named(start_lab, tmp_path):
+    program = Path(shutil.copy("/usr/bin/sleep", tmp_path / "helper"))
+    lab = start_lab(EVALUATOR, set=[f'daemons = [["{program}", "1000"]]'])
+    with lab.connect(7000, timeout=PATIENCE) as session:
+        wait_for(lambda: evaluate(session, "os.system('pidof helper')") == "0", "the daemon")
+        assert server_of(lab)["replaced_files"] == []
+        Path(shutil.copy("/usr/bin/false", tmp_path / "new")).replace(program)
+        lab.understudy("reload")
+        for verb in ("status", "doctor"):
+            wait_for(lambda: f"replaced on the primary's host: {program}." in said(lab, verb),
+                     verb, PATIENCE)
+
+        evaluate(session, "os.system('kill $(pidof helper)')")
+        wait_for(lambda: "daemon helper is down" in lab.group()["why"], "its death", PATIENCE)
+        refused = server_of(lab)["refused_calls"]
+        evaluate(session, "[socket.socket().connect_ex(('127.0.0.1', 1)) for _ in range(3)]")
+        wait_for(lambda: server_of(lab)["refused_calls"] == refused + 3, "the count")

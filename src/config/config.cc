@@ -22,7 +22,7 @@ const std::vector<std::string_view> kSharedKeys = {
     "command",     "directory",      "data",        "logs",         "user",
     "environment", "host_name",      "open_files",  "memory_limit", "volume_limit",
     "log_size",    "scrub_interval", "stop_signal", "stop_timeout", "ignore_sigpipe",
-    "ports",       "pool",           "outbound",    "daemons"};
+    "ports",       "pool",           "outbound",    "daemons",      "computation_limit"};
 
 std::vector<std::string> read_command(const Setting& setting) {
   std::vector<std::string> command;
@@ -174,6 +174,8 @@ class Parser {
       group.log_may_grow = false;
     }
     if (const auto value = table.find("scrub_interval")) group.scrub_interval = value->duration();
+    if (const auto value = table.find("computation_limit"))
+      group.computation_limit = value->duration();
   }
 
   std::vector<std::string> read_pools(const Setting& setting) const {

@@ -62,6 +62,7 @@ struct Group {
   uint64_t log_size = kGiB;  // Bytes of log that each replica keeps.
   bool log_may_grow = true;  // Into free disk space, because no size was given.
   Duration scrub_interval = 24h;
+  Duration computation_limit = 10s;
   std::array<Node, kReplicas> replicas;
   std::vector<std::string> pools = {""};  // More than one while it moves.
 

@@ -8,6 +8,18 @@ from harness.lab import wait_for
 
 PATIENCE = 120
 
+# A process for each client.
+FORKING = ["/usr/bin/python3", "-c", """
+import os, socket
+listener = socket.create_server(("", 7000))
+while True:
+    with listener.accept()[0] as client:
+        if os.fork() == 0:
+            for line in client.makefile():
+                client.sendall(f"{eval(line)}\\n".encode())
+            os._exit(0)
+"""]
+
 
 def server_of(lab):
     group = lab.led_group()
@@ -58,3 +70,14 @@ def test_a_daemon_that_is_down_or_replaced_is_named(start_lab, tmp_path):
         refused = server_of(lab)["refused_calls"]
         evaluate(session, "[socket.socket().connect_ex(('127.0.0.1', 1)) for _ in range(3)]")
         wait_for(lambda: server_of(lab)["refused_calls"] == refused + 3, "the count")
+
+
+def test_a_worker_that_computes_for_ever_costs_only_its_own_session(start_lab):
+    lab = start_lab(FORKING, set=['computation_limit = "2s"'])
+    with lab.connect(7000, timeout=PATIENCE) as other, \
+            lab.connect(7000, timeout=PATIENCE) as runaway:
+        secret = evaluate(other, "(secret := os.urandom(8).hex())")
+        assert evaluate(runaway, "sum(iter(lambda: 1, 0))") == ""
+        assert evaluate(other, "secret") == secret
+    assert "`computation_limit`" in server_of(lab)["last_kill"]
+    assert server_of(lab)["starts"] == 1

@@ -259,7 +259,7 @@ void ReplicaMachine::run(const runtime::Run& run) {
   auditor_.order.entry_has_run(slot(), runtime.server().digest(), runtime.server().writes());
 }
 
-std::optional<std::pair<uint64_t, int32_t>> ReplicaMachine::running_job() const {
+std::optional<std::pair<uint64_t, int32_t>> ReplicaMachine::running_worker() const {
   const std::optional<uint64_t> moment = runtime.spinning_since();
   if (!moment) return std::nullopt;
   return std::pair<uint64_t, int32_t>(*moment, kSpinningJob);

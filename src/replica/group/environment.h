@@ -32,7 +32,8 @@ struct Settings {
   runtime::CpuProfile cpu;
   uint64_t volume_room = UINT64_MAX;  // How many bytes of files this replica's disk can take.
   uint64_t machine = 0;               // Equal on replicas that run on one kernel.
-  runtime::ProgramId installed;       // The runtime that came with this replica.
+  Duration computation_limit = runtime::kJobGrace;
+  runtime::ProgramId installed;  // The runtime that came with this replica.
 };
 
 enum class Severity : uint8_t { kInfo, kWarning, kError };
@@ -107,8 +108,8 @@ class Runtime {
   virtual uint64_t server_calls() const = 0;
   // Whether all of the server waits for a read of its files.
   virtual bool server_reads_disk() const = 0;
-  // If a job's process is running its own code: since which moment of the entry, and which process.
-  virtual std::optional<std::pair<uint64_t, int32_t>> running_job() const = 0;
+  // If a worker or a job's process is running its own code: since which moment, and which process.
+  virtual std::optional<std::pair<uint64_t, int32_t>> running_worker() const = 0;
   virtual runtime::ServerUse server_use() const = 0;
   // Each replaces the last. It may be lost.
   virtual void leave_testament(const Testament& testament) = 0;

@@ -62,9 +62,9 @@ void LocalRuntime::command(const runtime::Command& command) {
   launcher_->send(keeping);
 }
 
-std::optional<std::pair<uint64_t, int32_t>> LocalRuntime::running_job() const {
+std::optional<std::pair<uint64_t, int32_t>> LocalRuntime::running_worker() const {
   const runtime::Vitals& vitals = launcher_->vitals();
-  if (!vitals.in_job) return std::nullopt;
+  if (!vitals.in_worker || vitals.reads_disk) return std::nullopt;
   return std::pair(vitals.moment.load(), vitals.running_process.load());
 }
 

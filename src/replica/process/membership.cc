@@ -66,7 +66,8 @@ Settings Membership::settings() const {
                     .volume_limit = group().server.volume_limit,
                     .first_primary = first_primary,
                     .cpu = runtime::host_cpu_profile(),
-                    .machine = identify_machine()};
+                    .machine = identify_machine(),
+                    .computation_limit = group().computation_limit};
   for (Slot other = 0; other < kReplicas; ++other) settings.names.at(other) = node(other).name;
   for (const config::Gateway& gateway : config.gateways) {
     settings.gateways.push_back(

@@ -68,7 +68,7 @@ bool both_peers_await_a_cut(const GroupView& group, Index checkpoint, Instant no
 }
 
 std::optional<Coroner::Verdict> Coroner::judge(bool serving, Instant now) const {
-  if (std::optional<Kill> kill = judge_spinning_job(now)) return verdict_of(std::move(*kill));
+  if (std::optional<Kill> kill = judge_runaway(now)) return verdict_of(std::move(*kill));
   bool troubled = false;
   for_each_health(now, [&](Slot, const Health& health, Index) {
     troubled |= health.stuck || health.cannot_cut;
@@ -220,17 +220,19 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
   return kill;
 }
 
-// It holds up every client, and no signal can reach it. Unlike the server, it is not worth the
-// wait.
-std::optional<Kill> Coroner::judge_spinning_job(Instant now) const {
-  if (server_.server_silence(now) < runtime::kJobGrace || !may_judge()) return std::nullopt;
-  const auto job = runtime_.running_job();
+// It holds up every client, and no signal can reach it. Unlike the server's first process, it is
+// not worth the wait.
+std::optional<Kill> Coroner::judge_runaway(Instant now) const {
+  const Duration limit = group_.settings.computation_limit;
+  if (server_.server_silence(now) < limit || !may_judge()) return std::nullopt;
+  const auto worker = runtime_.running_worker();
   const Index entry = server_.execution()->executed() + 1;
-  if (!job || std::max(hold_inquest(now).passed, last_output()) >= entry) return std::nullopt;
-  return Kill{.from = {entry, job->first},
-              .process = job->second,
-              .why = fmt::format("a command of `understudy exec` made no system call for {} s",
-                                 runtime::kJobGrace / 1s)};
+  if (!worker || std::max(hold_inquest(now).passed, last_output()) >= entry) return std::nullopt;
+  return Kill{
+      .from = {entry, worker->first},
+      .process = worker->second,
+      .why = fmt::format(
+          "it made no system call for {} s, which is the group's `computation_limit`", limit / 1s)};
 }
 
 std::string Coroner::testimony(const std::vector<Witness>& witnesses, const Death& death,

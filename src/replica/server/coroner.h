@@ -73,7 +73,7 @@ class Coroner {
   static std::vector<Death> deaths_after(Index last_output, const Inquest& inquest);
   std::optional<runtime::Kill> judge_replays(Instant now) const;
   std::optional<runtime::Kill> judge_checkpoints(Instant now) const;
-  std::optional<runtime::Kill> judge_spinning_job(Instant now) const;
+  std::optional<runtime::Kill> judge_runaway(Instant now) const;
   std::string testimony(const std::vector<Witness>& witnesses, const Death& death,
                         std::string_view culprit) const;
   Witness furthest_witness(Instant now) const;

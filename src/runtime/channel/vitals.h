@@ -29,7 +29,8 @@ struct Vitals {
   std::atomic<uint64_t> moment = 0;
   std::atomic<int32_t> running_process = 0;
   std::atomic<int32_t> dead_process = 0;
-  std::atomic<bool> in_job = false;  // `running_process` belongs to a job, and runs its own code.
+  // `running_process` is a worker or belongs to a job, and runs its own code.
+  std::atomic<bool> in_worker = false;
   std::atomic<bool> reads_disk = false;  // All of the server waits for that.
   std::array<char, 16> thread_name{};    // Filled in with `address`, and before it.
   ServerUseGauge use;

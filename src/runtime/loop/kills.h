@@ -5,7 +5,7 @@
 
 #include "runtime/channel/kill.h"
 #include "runtime/host/replica.h"
-#include "runtime/kernel/process.h"
+#include "runtime/kernel/kernel.h"
 
 namespace understudy::runtime {
 
@@ -26,8 +26,11 @@ inline bool may_go_on(const Thread& thread, Doing doing) {
   Vitals& shared = vitals();
   const uint64_t moment = 2 * shared.calls.load(std::memory_order_relaxed) + uint64_t(doing);
   shared.moment.store(moment, std::memory_order_relaxed);
-  shared.in_job.store(doing == Doing::kResuming && thread.process->job != kServer,
-                      std::memory_order_relaxed);
+  const Process& process = *thread.process;
+  // An orphan may be a server that has gone into the background, behind a wrapper.
+  const bool may_be_killed =
+      process.job != kServer || (process.is_worker && process.parent != kInitPid);
+  shared.in_worker.store(doing == Doing::kResuming && may_be_killed, std::memory_order_relaxed);
   return kills_in_force.empty() || !kill_what_is_due(moment);
 }
 

@@ -55,6 +55,13 @@ would give every client's connection the queues and addresses of a local one, al
 
 `check` reaches a group's real peers, as the server would if it were started by hand. `--outbound` replaces the list with stand-ins.
 
+## Addresses of sixteen bytes
+
+Connections, dials, datagrams and the list hold an `IpAddress`, so IPv6 needs no new form of them. An IPv4 one takes one more byte in the log, and
+an idle connection 32 more in memory (1,905 against 1,873). `tcp-bench`'s `Stack`, in ns a request at 3,000 connections, in turns on a busy machine:
+518, 499 and 943 before; 490, 972 and 803 after. That noise would hide a small loss. Still IPv4 only: `ServerSpec`'s address, `DnsQuestion`,
+and the table of listening ports, which has no family.
+
 ## Figures
 
 On a busy machine, `bench/table outbound --seconds 8` gave 0.97 and 1.00 of a client's round trip (0.86 against 0.88 ms, and 0.98 against 0.98).

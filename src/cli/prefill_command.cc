@@ -43,6 +43,17 @@ void copy(const Cluster& cluster, const config::Member& source, volume::Sink& si
   }
 }
 
+// The new replica may copy from any of them, and would go back with one whose checkpoint is older.
+void freshen_checkpoints(GroupReader& reader, const config::Group& group, Duration timeout) {
+  for (const config::Node& node : group.replicas) {
+    try {
+      reader.latest({.replica = node.name, .timeout = timeout});
+    } catch (const Error& error) {
+      report_warning("{} has written no fresh checkpoint: {}", node.name, error.what());
+    }
+  }
+}
+
 void prefill(const Options& options) {
   const Cluster cluster(options.config);
   const config::Group& group = cluster.one_group(options.group);
@@ -71,6 +82,7 @@ void prefill(const Options& options) {
     std::fflush(stdout);
     if (Clock::now() - began < kShortRound || round >= kMostRounds) break;
   }
+  freshen_checkpoints(reader, group, seconds(options.timeout_s));
   fmt::print("A replica that starts in {} now copies only what changes meanwhile.\n",
              options.state);
 }

@@ -74,4 +74,4 @@ A replica loads what the log names, unless a small table says that it has. At fi
 table then had the primary log each other for ever. All tests passed, but one cold reader raised the others' median from 1 to 20 ms. Such loads are now silent.
 
 The audit found another, by losing power under the cold preset: all three replicas crashed as they started. The restore had missed a "warm" block,
-and reported that before the runtime's first message. Misses are now watched only from then on, and the test of parking restores from an emptied cache.
+and reported that before the runtime's first message. Misses are now watched only from then on.

@@ -30,6 +30,12 @@ Loaded all_cold() {
   return news;
 }
 
+void restart_with_empty_cache(Rig& rig) {
+  rig.stop();
+  posix_fadvise(open_file(rig.state() / "volume/files", O_RDONLY).get(), 0, 0, POSIX_FADV_DONTNEED);
+  rig.restart();
+}
+
 struct Case {
   const char* work;
   std::set<Kind> kinds;
@@ -54,9 +60,7 @@ TEST_P(Parking, HoldsUpOnlyItsOwnThreadAndSurvivesARestore) {
   EXPECT_EQ(kinds, GetParam().kinds);
   EXPECT_EQ(results(rig), "ok ok ok True ");
 
-  rig.stop();
-  posix_fadvise(open_file(rig.state() / "volume/files", O_RDONLY).get(), 0, 0, POSIX_FADV_DONTNEED);
-  rig.restart();
+  restart_with_empty_cache(rig);
   DigestAt replayed;
   while (replayed.index < end.index) {
     rig.resend();
@@ -77,6 +81,17 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"os.getxattr('/tmp/cold/link/file', 'user.a') == b'b'",
              {Kind::kInodes, Kind::kNames, Kind::kContent}}),
     [](const auto& info) { return std::to_string(info.index); });
+
+TEST(Loading, NoMissIsReportedBeforeTheRestoreEnds) {
+  Rig rig;
+  rig.settle({stepper({kSetUp, "kept.append(mmap.mmap(fd, 0))", "assert kept[0][:] == data"})});
+  take_steps(rig, 2);
+  rig.checkpoint();
+  restart_with_empty_cache(rig);
+  EXPECT_THAT(rig.loaded.eras, testing::IsEmpty());
+  take_steps(rig, 1);
+  EXPECT_TRUE(rig.run().server_alive);
+}
 
 TEST(Loading, WhatTheLogNamesIsNotReportedAgain) {
   Rig rig;

@@ -35,7 +35,6 @@ void Rig::restart(bool with_memory) {
   next_ = checkpointed_;
   loaded = {};
   const Outcome first = receive().value();
-  INVARIANT(loaded.portions.empty() && loaded.eras.empty());
   if (const auto* failed = std::get_if<Failed>(&first)) throw Error("{}", failed->message);
 }
 

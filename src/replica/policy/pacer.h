@@ -15,8 +15,9 @@ class Pacer {
   static constexpr Duration kMostStretch = 20ms;
   static constexpr Duration kLongestWait = 200ms;
 
+  Pacer() = default;
   // `opening` is the epoch's first entry, whose way gives the first round its length.
-  explicit Pacer(Index opening = 0, Instant now = {}) : travelling_(opening), sent_at_(now) {}
+  Pacer(Index opening, Instant now) : travelling_(opening), sent_at_(now) {}
 
   // The server has `worked` since the last call, and is to rest for `rest` times as long.
   void look(Index delivered, Index executed, Duration worked, double rest, Instant now) {

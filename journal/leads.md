@@ -5,8 +5,7 @@ Unless it says otherwise, each comes from reading the code.
 
 ## May lose data or answer wrongly
 
-- `upgrade` stops the old replica between a runtime's first death and its second by polling. If it loses that race, the server's
-  unsaved state is lost, though it says so. This has been [reproduced, and a fix waits](testing-handles-and-leads.md#the-upgrades-race).
+None is known, but for the README's known issues.
 
 ## May stall or grow
 

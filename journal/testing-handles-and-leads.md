@@ -15,9 +15,12 @@ An independent model tester had 40 minutes. It read the changes that nobody else
 ### The upgrade's race
 
 Commit ef915c1 has a seccomp filter hold the old replica's next runtime until `upgrade` has looked at its peers. Its test failed before it, and passed 13 rounds of 13 that ended.
-It is not merged. The test lacks its 50 passes, and with that commit `test_any_machines_may_be_interrupted_again_and_again[0.2.0]`, which takes 20 s, once had not ended after 114 s.
+It was held back at first. The test lacked its 50 passes, and with that commit `test_any_machines_may_be_interrupted_again_and_again[0.2.0]`, which takes 20 s, once had not ended after 114 s.
 In 14 more rounds it timed out once, in its run with `--signal-again`. Four cores ran seven labs. Without the commit it passed 30 of 30, but with five labs.
 So the cause is unknown: the commit, or the known wait of an `upgrade` that is slower than its peers.
+
+Both tests then passed 52 rounds together, and the second 16 more with eight labs on four cores, in 25 to 36 s. So the fix is merged. The timeout
+had been set to 55 s, and the path through `--signal-again` waits 20 s more by design. The run of 114 s stays unexplained.
 
 ## The changes
 

@@ -7,7 +7,6 @@ Each range was merged with `git merge -s ours`, so a later merge brings nothing.
 | Commits | What | Before merging |
 |---|---|---|
 | bb4460e | A primary that is deposed in a standstill stands back | It mends simulator seeds 1107 and 1196, but adds a rule to hand-over, and has no test of its own |
-| ef915c1 | `upgrade` holds the old replica's next runtime after a death | [50 passes of its test, and the cause of one hang](testing-handles-and-leads.md#the-upgrades-race) |
 
 ## Lost
 

@@ -1,13 +1,18 @@
 """A server keeps the runtime program that it started under, until a restart moves its group."""
 
 import hashlib
+import os
 import shutil
+import signal
 import subprocess
 
 import pytest
+from deadly import signal_runtimes
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
+from harness.recovery import replica
 from operating import editing, fetch, wait_protected
+from viewing import serve
 
 RUNTIME = UNDERSTUDY.with_name("understudy-runtime")
 
@@ -89,6 +94,32 @@ def test_a_restart_moves_the_group_once_every_replica_has_the_runtime(start_lab,
     wait_until_all_run(lab, other_build)
     with lab.connect(7000, timeout=60) as connection:
         assert evaluate(connection, "open('kept').read() + open('/tmp/kept').read()") == "yestoo"
+
+
+def test_an_export_replays_across_the_move(start_lab, data, other_build, tmp_path):
+    lab = start_lab(EVALUATOR, data=data)
+    install(lab, other_build)
+    late = lab.backups()[0]
+    signal_runtimes(lab, [late], signal.SIGSTOP)
+    serve(lab, "open('file', 'a').write('before, ')")
+    assert "has moved from runtime" in lab.understudy("restart").stdout
+    serve(lab, "open('file', 'a').write('after')")
+    written = replica(lab, lab.primary())["committed"]
+    wait_for(lambda: replica(lab, late).get("committed", 0) >= written, "its log", 60)
+    lab.stop(late)
+    lab.understudy("export", "--state", lab.machine(late).state_folder, tmp_path / "out")
+    assert (tmp_path / "out" / data.relative_to("/") / "file").read_text() == "before, after"
+
+
+def test_a_damaged_runtime_is_fetched_again(start_lab, other_build):
+    lab = start_lab(EVALUATOR)
+    lab.stop("c")
+    with open(lab.machine("c").state_folder / "volume/files", "r+b") as blocks:
+        os.pwrite(blocks.fileno(), b"rot", blocks.read().index(RUNTIME.read_bytes()[:4096]))
+    lab.start("c", program=other_build)
+    wait_protected(lab)
+    assert "rebuilding from a peer" in lab.machine("c").log.read_text()
+    assert replica(lab, "c")["runtime_deaths"] == 0
 
 
 def test_a_disk_from_before_the_move_replays_across_it(start_lab, data, other_build):

@@ -1,0 +1,111 @@
+"""`understudy roll`, and upgrades to the stand-in for the next release."""
+
+import os
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from evaluator import EVALUATOR, evaluate
+from harness.lab import UNDERSTUDY, wait_for
+from harness.load import Load
+from harness.recovery import replica
+from harness.rolling import next_release, restart_command, roll
+from harness.servers import diod
+from harness.shares import SHARES
+from viewing import inside, mount, needs_fuse, serve, wait_for_text
+
+LOADS = {"diod": dict(connections=20), "samba": dict(connections=10, requests=200, sign=True)}
+
+
+@pytest.fixture(params=LOADS)
+def file_server(request):
+    if request.param == "samba" and os.getuid() != 0:
+        pytest.skip("smbd changes user")
+    # Unlike pytest's own folders, this one can be opened to the share's users.
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+        yield {**SHARES, "diod": diod}[request.param](Path(folder)), LOADS[request.param]
+
+
+def run_inside(lab, script, program=UNDERSTUDY):
+    return lab.run(program, "exec", "--config", lab.config, "--", "sh", "-ec", script, on="router",
+                   stdin=subprocess.DEVNULL, timeout=300).stdout
+
+
+def test_a_file_server_under_load_rolls_there_and_half_way_back(start_lab, file_server):
+    (server, options), newer = file_server, next_release()
+    lab = start_lab(server, gateways=2)
+    with Load(lab, server, warm_up=0, patience=120, **options) as load:
+        for program, names in ((newer, "b g2 a"), (UNDERSTUDY, "a b g2"), (newer, "g1 c a g2 b")):
+            for name in names.split():
+                roll(lab, program, name)
+                load.wait_until_flowing(timeout=120)
+        load.finish().check(max_pause_ms=float("inf"))
+    assert not run_inside(lab, "uname -r", newer).endswith("-next\n")
+
+    files = server.data / "share" if server.protocol == "smb" else server.data
+    listing = f"cd {files} && find . -type f -exec md5sum {{}} + | sort"
+    before = run_inside(lab, f"cp /bin/sh {files}/kept && {listing}")
+    assert "has moved from runtime" in lab.understudy("restart", "--timeout", 120,
+                                                      timeout=300).stdout
+    assert run_inside(lab, "uname -r").endswith("-next\n")
+    assert run_inside(lab, listing) == before
+    assert not any("diverged" in node.log.read_text() for node in lab.nodes())
+
+
+@needs_fuse
+def test_copies_exports_and_views_work_across_releases(start_lab, data, tmp_path):
+    newer = next_release()
+    lab = start_lab(EVALUATOR, data=data)
+    mount(lab, tmp_path / "view")
+    viewed = inside(lab, tmp_path / "view" / data.relative_to("/") / "file")
+
+    def check(text, program, source):
+        serve(lab, f"open('file', 'w').write('{text}')")
+        wait_for_text(viewed, text)
+        lab.run(program, "export", "--config", lab.config, "--from", source, tmp_path / text,
+                on="router")
+        assert (tmp_path / text / data.relative_to("/") / "file").read_text() == text
+
+    lab.wipe("c")
+    roll(lab, newer, "c")
+    check("newer-source", UNDERSTUDY, "c")
+    check("older-source", newer, "b")
+    roll(lab, newer, "a", "b")
+    lab.wipe("c")
+    roll(lab, UNDERSTUDY, "c")
+    roll(lab, newer, "c")
+    assert "has moved from runtime" in lab.understudy("restart").stdout
+    check("newer-runtime", UNDERSTUDY, "c")
+
+
+def test_a_replica_that_goes_back_too_late_is_unfit_and_harms_nothing(start_lab):
+    newer = next_release()
+    lab = start_lab(EVALUATOR, program=newer)
+    with lab.connect(7000, timeout=60) as connection:
+        evaluate(connection, "(secret := 42)")
+        lab.stop("c")
+        lab.start("c", program=UNDERSTUDY)
+        wait_for(lambda: "cannot run: install" in replica(lab, "c")["why"], "the reason", 60)
+        refused = lab.understudy("roll", "a", "--timeout", 1, "--", "true", check=False)
+        assert refused.returncode == 1 and 'cannot spare a, since "' in refused.stderr
+
+        wait_for(lambda: replica(lab, "c").get("counts"), "its vote", 60)
+        lab.crash("a")
+        assert evaluate(connection, "secret") == "42"
+
+
+def test_two_rolls_at_once_take_turns(start_lab, tmp_path):
+    lab = start_lab(EVALUATOR)
+    alone = ["sh", "-c", 'mkdir "$0" && "$@" && rmdir "$0"', tmp_path / "turn"]
+    rolls = [lab.spawn(UNDERSTUDY, "roll", "--config", lab.config, lab.machine(name).address, "--",
+                       *alone, *restart_command(lab, name, UNDERSTUDY), on="router")
+             for name in "ab"]
+    assert [each.wait(300) for each in rolls] == [0, 0]
+
+    for words, complaint in ((["nobody"], "no replica or gateway"),
+                             (["a"], "is on another machine"),
+                             (["a", "--", "false"], "false exited with status 1")):
+        failed = lab.understudy("roll", *words, check=False, timeout=300)
+        assert failed.returncode == 1 and complaint in failed.stderr
+    assert not any(each.get("draining") for each in lab.group()["replicas"])

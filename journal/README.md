@@ -31,6 +31,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [logged-deaths](logged-deaths.md) | How does the group get past an entry that kills every runtime? |
 | [versions](versions.md) | How is everything encoded, and what does an upgrade take? |
 | [pinned-runtime](pinned-runtime.md) | How could an upgrade keep connections? |
+| [rolling](rolling.md) | How are nodes restarted in turn, and what does that cost? |
 | **TCP and the gateway** | |
 | [own-tcp-stack](own-tcp-stack.md) | Why not the kernel's TCP, or lwIP? |
 | [outbound](outbound.md) | How does the server reach other machines, through a failover? |

@@ -9,6 +9,8 @@ None is known, but for the README's known issues.
 
 ## May stall or grow
 
+- 3,125 Samba sessions that all began work at once [waited 17 s](many-processes.md#at-full-size). Signals to a process group, `shmctl`'s status and
+  shortening a privately mapped file still visit every process.
 - `doctor` exits with 0, and a warning, if all the gateways in its file are new and have yet to start. Without `--client`, `check`
   passes, with a note, a server that only hangs up on its probe. `restart` exits with 0 while the gateways have the old `ports`.
 - Each new program that reads a busy view waits for a checkpoint, so `find -exec` is slow.

@@ -39,6 +39,46 @@ A slot follows from the page's hash, of 128 bits and under the volume's secret s
 `understudy check` saves its first run in full and its second through the pool, and compares them page by page. So does
 `tests/process/pool_test.cc`, through forks, exec, moves, discards, patches and restores.
 
+## The cut and the restore
+
+Mappings are now encoded with each process's pages, after the cut. The rest is divided among eight threads. At 1,000 sessions on a
+quiet machine that division gained little: 10.4 ms became 9.0, under a load with more open files.
+
+A restore gives the mould the libraries' mappings, so that members inherit them, and fills eight members at once. Linux's fork was then
+the largest cost in its profile: it enters each of 741 mappings in trees that hold every relative's. So rows of forks go to eight copies of
+the mould. I have no clean figure for that step alone; at 1,000 sessions a restore took 3.9 s with it, and 6.3 s in an earlier run without.
+
+## At full size
+
+One run each, with the load generator's office mix, on 16 cores beside another such lab.
+
+| 3,125 sessions | Result | Target |
+|---|---|---|
+| Offered 6,000 requests/s | 3,439 are served | 6,000 |
+| At 3,000: from the start of work through the first checkpoints | 17.6 s | 150 ms |
+| A crash | 213 ms | 150 ms |
+| A rebuild under that load | 603 ms, and it took 97 s | 150 ms; 20 s |
+
+On eight busy cores, a primary with 3,125 sessions took 4.2 GB soon after they had logged on: 2.7 of pages, 0.9 of page tables, and 0.6 for
+the runtime. A backup's first checkpoint, late in the log-ons, wrote 0.95 GB, and cuts took 34 and 62 ms. A whole one at that size was
+not measured; 0.43 GB at 1,000 sessions suggests 1.3. An idle rebuild there had not ended after 30 s.
+
+The second crash, the rush of log-ons, and the runs with signing or I/O threads did not end within the 110 to 240 s that I gave them.
+The core is the limit: 290 µs a request at this size, against 125 to 200 at 1,000 sessions, so even 3,000 leave little for
+catching up. The first pause is probably the start's backlog, and no checkpoint's: at 1,000 sessions it was 2.6 s, and then fell steadily.
+Each process then patches its call sites and takes its first faults, which I have not measured apart. At 1,000 sessions and 3,000
+simpler requests a second, on a quiet machine, p50 was 1.1 ms, p99 2.3, and a crash took 98 ms.
+
+The earlier trial's crash of 1,360 ms may have been the lab's own: ending 1,000 carriers kept the cores busy for a second, which a
+dead machine would not. The lab now ends a crowd at idle priority.
+
+Ganesha needed nothing. With 4,000 sessions its pauses were 17 ms through checkpoints, 76 and 72 at two crashes, and 33 through a
+rebuild of 8.5 s. Go loads its clock calls' number with a seven-byte move, which was not patched. Now nats-server
+serves 101,000 requests/s, for 22,000 before and 85,000 bare (medians of three).
+
+Of 59 of smbtorture's smb2 suites, given 60 s each on shared cores, 292 tests passed bare and 290 protected. Two that passed bare ran out of
+time, `dir.large-files` and `compound_find_close`, and `notify.valid-req` failed. Six suites were cut short on both sides.
+
 ## Switches
 
 A request of the office mix takes about as much CPU bare (185 µs, on four cores) as on the primary. Of ours, a third is smbd's code, a

@@ -179,6 +179,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A restore filled sparse heaps with huge pages, and never ended](restore-fills-sparse-heaps.md)
 - [A restore imported the folder that had been replaced](restore-imports-the-replaced-folder.md)
 - [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
+- [The stored runtime program took the server's room](runtime-program-took-the-servers-room.md)
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
 - [A renamed `data` folder started empty if the server had written beside it in `/tmp`](scratch-copy-hid-a-rename.md)
 - [An export of a large folder fetched the volume many times](export-fetched-the-volume-many-times.md)

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "volume/dense.h"
 #include "volume/store.h"
 
 namespace understudy::volume {
@@ -12,6 +13,12 @@ constexpr Object kProgram = uint64_t{1} << 47;
 
 using Size = std::array<uint8_t, sizeof(uint64_t)>;
 
+uint64_t size_in(Store& files) {
+  Size size{};
+  files.read(kProgram, 0, size);
+  return std::bit_cast<uint64_t>(size);
+}
+
 }  // namespace
 
 void write_program(Store& files, ByteView program) {
@@ -20,12 +27,14 @@ void write_program(Store& files, ByteView program) {
   files.write(kProgram, kBlockSize, program);
 }
 
+uint64_t blocks_of_program(Store& files) {
+  return files.has(kProgram, 0) ? with_index(1 + blocks_for(size_in(files))) : 0;
+}
+
 Bytes read_program(const Folder& folder) {
   Store files(folder, kFiles, Access::kRead);
   files.load(require_manifest(folder));
-  Size size{};
-  files.read(kProgram, 0, size);
-  Bytes program(std::bit_cast<uint64_t>(size));
+  Bytes program(size_in(files));
   files.read(kProgram, kBlockSize, program);
   return program;
 }

@@ -10,6 +10,7 @@ namespace understudy::volume {
 class Store;
 
 void write_program(Store& files, ByteView program);
+uint64_t blocks_of_program(Store& files);
 
 // Of the committed checkpoint. It is empty if that has none.
 Bytes read_program(const Folder& folder);

@@ -37,6 +37,7 @@ Result result_of(const std::function<Result()>& work) {
 void attach(volume::Volume& volume, const Path& local_logs) {
   attached = &volume;
   attach_store(volume.files());
+  count_program(volume.store_of_files());
   start_loads(volume.store_of_files());
   start_local_logs(local_logs);
 }

@@ -2,6 +2,7 @@
 
 #include "runtime/fs/parking.h"
 #include "runtime/fs/store.h"
+#include "volume/dense.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -14,12 +15,8 @@ constexpr uint64_t kBytesPerFile = 256 * kKiB;
 // If files are removed faster than the disk reads, small ones then wait for it.
 constexpr size_t kMostFiles = 16384;
 
-// With the index that they have if there is no hole.
 uint64_t blocks_of(Inode file) {
-  uint64_t level = store().attributes(file).blocks;
-  uint64_t all = level;
-  while (level > 1) all += level = (level - 1) / Portion::kIndexedBlocks + 1;
-  return all;
+  return volume::with_index(store().attributes(file).blocks);
 }
 
 Portion index_of_share(Inode file, uint64_t offset) {

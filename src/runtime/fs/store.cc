@@ -7,6 +7,7 @@
 #include "runtime/fs/node.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/host/host.h"
+#include "volume/program.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -15,6 +16,7 @@ constexpr uint64_t kNoLimit = uint64_t{1} << 50;
 
 volume::FileSystem* attached = nullptr;
 int64_t own_bytes = 0;
+uint64_t program_blocks = 0;
 uint64_t on_every_disk = 0;  // The most that the smallest disk has offered this server.
 uint64_t on_two_disks = kNoLimit;
 
@@ -33,7 +35,8 @@ uint64_t server_limit() {
 }
 
 uint64_t allowance() {
-  return std::max<int64_t>(own_bytes, 0) + reaper().blocks() * volume::kBlockSize;
+  return std::max<int64_t>(own_bytes, 0) +
+         (program_blocks + reaper().blocks()) * volume::kBlockSize;
 }
 
 void apply_limit() {
@@ -45,6 +48,10 @@ void apply_limit() {
 
 void attach_store(volume::FileSystem& files) {
   attached = &files;
+}
+
+void count_program(volume::Store& files) {
+  program_blocks = volume::blocks_of_program(files);
 }
 
 volume::FileSystem& store() {

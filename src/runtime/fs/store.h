@@ -17,6 +17,8 @@ using volume::Inode;
 
 void attach_store(volume::FileSystem& files);
 volume::FileSystem& store();
+// Keeps the stored runtime program off the server's account.
+void count_program(volume::Store& files);
 
 // Frees what the last server left open, and applies the new server's limit.
 void start_store(bool beside_jobs);

@@ -25,3 +25,27 @@ backup's lead, and is what keeps a primary from leaving for a disk that is as sl
   settle. A replica that had been frozen for 3 s handed back after 0.7 s. They are now ignored for 1.4 s after a freeze.
 - **A long lag can count towards a machine's delay, in any role.** A backup that has just caught up would look starved. Since rounds keep the lag short under
   overload, it now counts only as far as the replica itself is held up.
+- **A new group's move to its home is one more mild fault.** It then waited for that replica to draw level, and clients came first: 236 groups of 600 moved, where 329 had.
+  It has its own line again.
+
+## Result
+
+`simulate 1 600`, on 2c66790 and on the verdict. Other work lies between the two, and any change steers a seed, so the pauses compare small samples of different runs.
+
+| | Before | After |
+|---|--:|--:|
+| Hand-overs; of those, for a slow machine | 1,662; 89 | 1,548; 55 |
+| Takeovers | 4,155 | 4,110 |
+| Crash: median, worst | 62, 67 ms | 63, 64 ms |
+| Crash beside a laggard | 541, 644 ms | 525, 715 ms |
+| Crash beside a distant backup | 300, 555 ms | 344, 429 ms |
+| The same under strain (14 and 4 seeds) | 332, 1,004 ms | 635, 1,666 ms |
+| Stuck read | 720, 740 ms | 717, 751 ms |
+| The same under strain (5 and 8 seeds) | 730, 731 ms | 740, 1,216 ms |
+| A slow primary is replaced | 2.8, 5.7 s | 3.4, 5.2 s |
+
+In the worst stuck read the verdict came after 725 ms, as in the others, and the strained path took the rest. One seed of 1,500 on an earlier draft missed 1.5 s in that way, at 5% loss.
+We put the later median for a slow primary down to long lags, which no longer count. That is the price of overload moving nothing.
+
+Hand-over's own code went from 937 lines to 844, and `replica/policy` from 2,229 to 2,034, with the work on checkpoints and rounds. The aim was a third less, and it is missed.
+The decision is now 150 lines. The rest is meters, races between paths and carrying the verdict out, and three fifths of the folder are not about hand-over.

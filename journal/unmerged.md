@@ -2,14 +2,10 @@
 
 Each range was merged with `git merge -s ours`, so a later merge brings nothing. Cherry-pick it. The body of the last commit says what remains.
 
-## Waiting
-
-| Commits | What | Before merging |
-|---|---|---|
-| bb4460e | A primary that is deposed in a standstill stands back | It mends simulator seeds 1107 and 1196, but adds a rule to hand-over, and has no test of its own |
-
 ## Lost
 
 | Commits | What |
 |---|---|
 | 9e1f9b4, 310e544, bb0ab6a, d28693e, 9885eb5 | [Ways to win back the cost of sealed sectors](sealed-sectors.md#trying-to-win-it-back) |
+| bb4460e | [A flag for a primary that is deposed in a standstill](bugs/protected-after-a-stalled-primary-was-deposed.md) |
+| c2fd4f1 | [Suspicion that follows the leader's jitter](failure-detector.md#following-the-leaders-jitter) |

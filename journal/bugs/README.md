@@ -11,7 +11,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
-- [A backup that is a little slow never caught up](slow-backup-never-catches-up.md)
 - [Thousands of clients that send and never read can get the server killed](small-buffers-outgrow-a-small-machine.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
 
@@ -255,6 +254,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The audit could not crash a volatile disk that had already failed](audit-could-not-crash-a-volatile-disk-that-had-failed.md)
 - [The audit flagged promise 5 in a window that was meant to be empty](audit-judged-a-window-that-was-meant-to-be-empty.md)
 - [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
+- [A backup that is a little slow never caught up](slow-backup-never-catches-up.md)
 - ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
 - [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
 - [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)

@@ -1,8 +1,6 @@
 # A backup that is a little slow never caught up
 
-Status: open
-
-It now catches up, but under overload it is ready only about half the time. A strict expected failure cannot show that, so there is none.
+Status: fixed
 
 **Found by** the project's own earlier tests; an independent model tester measured it.
 
@@ -28,7 +26,10 @@ With all five, the tester's backup comes into step within half a minute. On 32 c
 ready in 22 of 111 readings, in 43 of 106, and in 40 of 115: there each burst of requests takes the primary itself over 500 ms. It has not
 been measured on a quiet machine.
 
-**Test.** `Headroom.*` and `Duty.*` in `tests/replica/overload_test.cc`,
+The rest went with [rounds](one-costly-client-paused-all.md), which leave an overloaded primary no lag of its own. The same backup, rebuilt under load at a load average of 48, was
+ready in 24 of its first 32 readings, one a second.
+
+**Test.** `Headroom.*` in `tests/replica/overload_test.cc`,
 `VerdictTest.LagIsAReasonOnlyIfABackupHasMuchLess`,
 `TransferPolicyTest.ACopyThatGainsSlowlyOnLittleLogSkipsAheadOnce`, and `test_status_says_when_a_backup_cannot_keep_up` in
 `tests/cluster/test_slow_backup.py`.

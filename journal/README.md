@@ -77,6 +77,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [views](views.md) | How are a running group's files shown, and what hides the host's copy? |
 | [whole-backups](whole-backups.md) | How does whatever the volume accepts come back whole? |
 | [upgrade](upgrade.md) | How do 0.2.0's folders open whole, with none of its log or links in our code? |
+| [clock](clock.md) | How does a clock that follows the log satisfy programs that time themselves? |
 | [watches-and-locks](watches-and-locks.md) | How are inotify and priority-inheriting futexes served? |
 | [file-handles](file-handles.md) | What names a file for an NFS server, through renames and restores? |
 | **Measuring** | |

@@ -199,7 +199,7 @@ log::Hints Core::choose_hints(Instant now) const {
   return hints;
 }
 
-void Core::epoch_changed(Instant now) {
+void Core::epoch_changed(Instant) {
   reporter_.report_again();
   hearsay_.epoch_changed();
   lag_.limit(node_.replicated());

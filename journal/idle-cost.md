@@ -14,7 +14,8 @@ A profile showed no hot spot. The cost is waking up: about 430 times a second in
 Now beats and pings fall on one tick of 100 ms in each process. Its phase is random, since hundreds of replicas that woke together would
 hold up their busy neighbours. A gateway without clients reviews its standing only when a service could first have ended. Its threads also used to
 visit every group at every wake-up, and now visit only those with work. By itself this gained nothing
-measurable for one group (5.3% against 5.1), since the backups set the pace.
+measurable for one group (5.3% against 5.1), since the backups set the pace. They now tell from the slow beat that the group is idle, and review
+on the same tick. That gave **3.1%**, with about 50 wake-ups a second for each replica's loop. Each figure is one run of 10 s on a busy machine.
 
 ## Why not 1%
 

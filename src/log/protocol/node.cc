@@ -476,6 +476,12 @@ const Bytes& Node::vote_note() const {
   return state_->election.vote_note();
 }
 
+bool Node::is_idle() const {
+  const State& state = *state_;
+  if (state.leader) return state.idle;
+  return leader() && state.peers[*leader()].status.beat > state.options.beat;
+}
+
 bool Node::counts() const {
   return state_->standing.counts();
 }

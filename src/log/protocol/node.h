@@ -125,6 +125,8 @@ class Node {
   Epoch epoch() const;  // Tell the gateways whenever it changes, even while not counting.
   Role role() const;
   std::optional<Slot> leader() const;
+  // Whether the leader beats slowly. See Hints.
+  bool is_idle() const;
   Index first_index() const;  // Of the base, which the first entry follows.
   Position last() const;
   bool has_gone_on_without(Position entry) const;

@@ -1,5 +1,7 @@
 #include "replica/policy/role_review.h"
 
+#include "base/idle_tick.h"
+
 namespace understudy::replica {
 namespace {
 
@@ -7,7 +9,6 @@ using enum Cause;
 
 constexpr Duration kIdleAfter = 5s;
 constexpr Duration kReviewInterval = 25ms;
-constexpr Duration kIdleReviewInterval = 100ms;
 // Intake stops during a hand-over, so it must not go by the last words of a dead backup. One that
 // lives speaks four times in this long.
 constexpr Duration kFresh = 200ms;
@@ -97,7 +98,8 @@ void RoleReview::review(FitnessMeter::Reading reading, Own own, Instant now) {
   hints_.idle = reading.idle = leads && now - last_traffic_ >= kIdleAfter;
   hints_.reluctance = reluctance_of(own.condition);
   reading.late = std::max(now - next_review_, 0ns);
-  next_review_ = now + (hints_.idle ? kIdleReviewInterval : kReviewInterval);
+  const bool rests = leads ? hints_.idle : node_.is_idle();
+  next_review_ = rests ? tick_before(now + kIdleTick) : now + kReviewInterval;
   meter_.measure(reading, now);
   dispensable_for_ = leads && backups_could_go_on(now) ? dispensable_for_ + reading.awake : 0ns;
   if (!leads) return;

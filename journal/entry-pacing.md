@@ -20,3 +20,25 @@ because the disks group their writes anyway: an entry sent sooner only waits the
 Spinning takes about 0.25 ms off the median and nothing certain off p99, for 1.3 more cores. It would
 not bring p99 within 2 ms of bare, and on machines that several groups share it takes cores that the
 servers need. We kept sleeping, and 400 µs.
+
+## Fewer entries on a crowded machine
+
+The aim was twice as many mean groups on one machine, with p99 under 10 ms. Much of a group's cost comes with each entry. With a fixed spacing between entries
+(one run each, state in memory, on a busy machine):
+
+| Spacing | Cores of all nodes | p50 / p99, ms |
+|---|--:|---|
+| None | 2.56 | 1.9 / 8.7 |
+| 1.5 ms | 1.94 | 2.8 / 10.9 |
+| 3 ms | 1.55 | 3.5 / 11.6 |
+
+Commit 92cd2c6 spaces entries by up to 3 ms only while the primary's thread waits for a processor. Three mean groups on eight cores that other work
+shared, in turns:
+
+| | Cores | p50, ms | p99, ms |
+|---|---|---|---|
+| Without | 4.9, 4.6, 6.0 | 8, 11, 6 | 29, 34, 25 |
+| With | 4.5, 4.6, 4.9 | 15, 21, 7 | 71, 69, 31 |
+
+It was slower each time, so it is not merged. But there one program's p99 also ranged from 106 to 532 ms between runs, and other work took whatever was saved.
+It still deserves a trial on a quiet machine that only such groups fill.

@@ -19,7 +19,7 @@ runtime cannot tell whose request a worker thread is serving. And a byte of an u
 | The primary logs a grant for each connection | Not built. It adds work for each request to the primary's main thread, and bytes to the log |
 | **Reveal input only when the server is idle, and log how long it then stays busy** | Chosen |
 
-That span is a *turn*. It is exact for any design of server, and costs the log two bytes. Every replica works out the same
+That span is a *turn*. It does not matter which threads do the work, and it costs the log two bytes. Every replica works out the same
 prices from those times, so the primary logs nothing about any connection. A busy thread is treated alike: it resumes in a
 turn of its own, and the time of that sizes its next share of calls.
 
@@ -82,8 +82,19 @@ Only 2 ms of traffic may queue between a gateway and the primary, so the link ru
 In an earlier trial on seven CPUs, a fixed 2 MiB took the hot load from 27 / 92 ms to 19 / 44, but that is too much for a slow path.
 A link that is full and next found empty now gets what it would have carried meanwhile, up to 1 MiB more. Its gain has not been measured by itself.
 
+## Result
+
+One run each, on 8 CPUs that other work shared. Light clients' p50 / p99 / worst, in ms.
+
+| Row of `bench/table` | Now | Bare | The neighbour |
+|---|---|---|---|
+| `greedy` | 3.2 / 5.4 / 48 | 73 / 132 / 209 | 12,200 to 19,200 sorts/s in several runs; bare 15,100 |
+| `crowd` | 58 / 250 / 594, which misses 20 / - / 300 | 557 / 573 / 970 | 117,000 requests/s; bare 93,000 |
+| `busy-job` | 2.4 / 9.1 / 48 | 0.1 / 0.3 / 9 | 12.7 s; bare 4.1 |
+
 ## What is left
 
+- [A reader that is always out of its share](bugs/busy-reader-hides-what-input-costs.md) hides what its input costs.
 - A connection that wants more than its fair share waits for the whole rotation. Beside the crowd that share is about 130
   requests a second, so the mean load's few busiest clients wait as long as the crowd's. The server has one core, and by Little's
   law no order does better for a client with 32 requests in flight.

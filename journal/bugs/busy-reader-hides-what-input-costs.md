@@ -6,7 +6,7 @@ It shows in about one run in ten, so there is no strict expected failure.
 
 **Found by** repeating the project's own test of [fair rounds](../fair-rounds.md) on an overloaded machine.
 
-**How it shows.** One client pipelines Lua scripts of about 15 ms to Redis. In one run of ten, each request of a light client then
+**How it shows.** One client pipelines Lua scripts of about 15 ms to Redis. In two runs of twenty, each request of a light client then
 waited about 5 s, which is about what one 16 KiB read of such scripts takes. Entries stayed short, and the primary did not change.
 
 **Cause,** by reading. The scripts read the clock, so Redis's thread runs out of its share in the pipeline's first turn. It goes on

@@ -14,4 +14,4 @@ primary changed. In an earlier trial, `exec -- rm -r` of 300,000 files paused th
 
 **Test.** `tests/cluster/test_fairness.py`, `tests/tcp/turns_test.cc`, and the rows `greedy` and `busy-job` of `bench/table`.
 
-**Cost.** A costly client gets about a tenth less of the server than it does bare.
+**Cost.** Each connection holds 56 bytes more. Redis's thread took 3.0 µs a request against 2.9, in one pair of runs.

@@ -6,6 +6,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 ## Open
 
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
+- [A reader that is always out of its share hides what its input costs](busy-reader-hides-what-input-costs.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
@@ -51,6 +52,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Damage to a segment's first frame passed for rot in a spare](damaged-first-frame-passed-for-an-old-one.md)
 - [A damaged log was kept for good, and filled the disk](damaged-log-fills-the-disk.md)
 - [Damaged logs piled up](damaged-logs-piled-up.md)
+- [A replica with a damaged runtime program copied checkpoints for ever](damaged-runtime-was-copied-for-ever.md)
 - [A client that died with its gateway kept its locks for ever](dead-client-behind-a-dead-gateway.md)
 - [Replicas whose cuts were deadly went minutes without a checkpoint](deadly-cuts-kept-their-back-off.md)
 - [A host file 40 folders deep gave ENOENT](deep-host-file-gave-enoent.md)
@@ -58,10 +60,12 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A host file in a scratch folder could not always be changed through its descriptor](descriptor-of-a-scratch-file-gave-erofs.md)
 - [`MADV_DONTNEED` in a forked worker took memory instead of freeing it](discarding-inherited-memory-copies-it.md)
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
+- [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
 - [An empty replica joined the group from before a restore](empty-replica-joined-the-old-group.md)
 - [With `EPOLLEXCLUSIVE`, clients hung while workers slept](exclusive-workers-sleep-while-clients-wait.md)
 - [Two backups that died in every restore stalled the server's next start](exit-waited-for-backups-that-cannot-run.md)
 - [Exports and views gave the files from before a restore](export-came-from-before-a-restore.md)
+- [An export of a large folder fetched the volume many times](export-fetched-the-volume-many-times.md)
 - [`export --state` gave no way to tell which replica had every write](export-of-a-stopped-replica-names-no-epoch.md)
 - [An export left out a folder in silence, after a start with an older `data` list](export-omitted-a-folder-in-silence.md)
 - [`export --path` of a folder that had left `data` opened the folders above it](export-opened-the-way-to-a-former-folder.md)
@@ -136,6 +140,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Bytes of an old connection replaced acknowledged bytes of a new one](old-connections-bytes-in-a-new-one.md)
 - [After a failover the server kept the old primary's host files](old-primarys-host-files-outlived-a-failover.md)
 - [`getdents` listed nothing](older-listing-call-found-nothing.md)
+- [One costly client, or one busy command, paused every client for seconds](one-costly-client-paused-all.md)
 - [One failed `opendir`, `readdir` or `getxattr` on the host was believed for good](one-host-error-was-remembered.md)
 - [With one replica down, one wrong clock dragged the server's](one-wrong-clock-of-two.md)
 - [A descriptor of a host file turned into the file that replaced it, or killed the runtimes](open-host-file-turned-into-another.md)
@@ -150,6 +155,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Another user could share a port, `ppoll` missed a signal, and a reopened pipe shared its flags](ports-polls-and-reopened-pipes-differ-from-linux.md)
 - [A primary whose machine dropped large incoming frames never yielded](primary-deaf-to-large-frames.md)
 - [A primary whose entries reached neither backup never yielded](primary-whose-entries-reach-nobody.md)
+- ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
 - ["Protected" while the backups could not reach each other](protected-with-backups-apart.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
 - [A rebuild asked a backup that could not deliver for ever](rebuild-never-changed-its-source.md)
@@ -160,6 +166,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`systemctl reload` succeeded though the node refused the file](reload-succeeded-though-refused.md)
 - [Removing a gateway lost an answered write](removed-gateway-took-its-knowledge.md)
 - [An outage reset the quiet clients of a gateway that had been removed](removed-gateways-clients-were-not-excused.md)
+- [A removed gateway's lease was forgotten](removed-gateways-lease-was-forgotten.md)
 - [A replaced machine that booted again took over its successor's links](replaced-machine-takes-over-links.md)
 - [The replay after a power loss expired the server's sessions](replay-counted-as-the-servers-time.md)
 - [A new primary held all replayed output of `exec` in memory](replayed-exec-output-was-held-in-memory.md)
@@ -177,11 +184,10 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`init --image` dropped a rescued image's `lost+found` in silence](restore-dropped-rescued-files.md)
 - [A restore filled sparse heaps with huge pages, and never ended](restore-fills-sparse-heaps.md)
 - [A restore imported the folder that had been replaced](restore-imports-the-replaced-folder.md)
-- [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
 - [The stored runtime program took the server's room](runtime-program-took-the-servers-room.md)
+- [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
 - [A renamed `data` folder started empty if the server had written beside it in `/tmp`](scratch-copy-hid-a-rename.md)
-- [An export of a large folder fetched the volume many times](export-fetched-the-volume-many-times.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
 - [After a restore, the handle of one scratch folder opened another](scratch-folders-shared-a-handle.md)
 - [A second salvage deleted the only copy of the log](second-salvage-deletes-the-log.md)
@@ -190,6 +196,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The server was shown a model whose instructions an Intel host lacks](shown-model-lacks-its-instructions.md)
 - [Shrinking windows lose closed uploads, or hang them for a minute](shrinking-windows-hang-uploads.md)
 - [`export --skip-damaged` dropped a folder's sound files](skip-damaged-drops-sound-files.md)
+- [A backup that is a little slow never caught up](slow-backup-never-catches-up.md)
 - [A slow backup's log grew without bound](slow-backups-log-grew-without-bound.md)
 - [One slow checkpoint failed a view](slow-checkpoint-failed-a-view.md)
 - [One slow host file held up all others, and `exec`](slow-host-file-blocked-all-others.md)
@@ -254,8 +261,5 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The audit could not crash a volatile disk that had already failed](audit-could-not-crash-a-volatile-disk-that-had-failed.md)
 - [The audit flagged promise 5 in a window that was meant to be empty](audit-judged-a-window-that-was-meant-to-be-empty.md)
 - [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
-- [A backup that is a little slow never caught up](slow-backup-never-catches-up.md)
-- ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
-- [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
 - [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)
 - [The load generator reported a wrong reply from diod at `memory_limit`](wrong-reply-at-the-memory-limit.md)

@@ -1,5 +1,7 @@
 # A removed gateway's lease was forgotten
 
+Status: fixed
+
 **Found** by reading, while modelling a move between pools. It was not seen in a run.
 
 **Symptom.** If a primary was replaced within 640 ms of a reload that removed a running gateway, that gateway could still pass the old

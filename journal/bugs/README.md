@@ -32,6 +32,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A block of unchanged memory that was bad on all disks was never written again](bad-memory-block-never-rewritten.md)
 - [The server read stale files through a bind mount of its own `data`](bind-mount-of-data-was-stale.md)
 - [After a boot with a mistake in the configuration, the stale files showed](boot-with-bad-configuration-uncovers.md)
+- [A borrowing primary gave back its committed memory image](borrowing-freed-the-committed-image.md)
 - [A brief stop of the primary failed the server's name lookups](brief-stop-failed-a-name-lookup.md)
 - [A kernel that was short of memory or threads failed the log](busy-kernel-fails-the-log.md)
 - [A busy server reset clients that answered every keepalive](busy-server-reset-live-clients.md)
@@ -196,6 +197,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The server was shown a model whose instructions an Intel host lacks](shown-model-lacks-its-instructions.md)
 - [Shrinking windows lose closed uploads, or hang them for a minute](shrinking-windows-hang-uploads.md)
 - [`export --skip-damaged` dropped a folder's sound files](skip-damaged-drops-sound-files.md)
+- [A backup that was behind hung in a move to another runtime](slow-backup-hung-in-a-move.md)
 - [A backup that is a little slow never caught up](slow-backup-never-catches-up.md)
 - [A slow backup's log grew without bound](slow-backups-log-grew-without-bound.md)
 - [One slow checkpoint failed a view](slow-checkpoint-failed-a-view.md)

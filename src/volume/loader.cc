@@ -148,7 +148,7 @@ void Loader::sweep(Job& job, MutableBytes buffer) {
     }
   }
   std::deque<Address> in_flight;
-  for (const auto [first, count] : wanted) {
+  for (const auto& [first, count] : wanted) {
     if (count < kLeastWantedOfAStretch) continue;
     file_->start_reading(first * kBlockSize, kLongestRun * kBlockSize);
     in_flight.push_back(first + kLongestRun - 1);

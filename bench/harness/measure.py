@@ -40,6 +40,7 @@ class Bench:
     with_bare: bool = True
     show_threads: bool = False
     show_stages: bool = False
+    long_seconds: float = 300
     in_memory: bool = False
 
     @contextmanager

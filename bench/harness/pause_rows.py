@@ -7,13 +7,15 @@ import statistics
 import sys
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
 
 from .lab import BUILD, Lab
 from .load import Result
 from .measure import Bench, Line
 from .plot import plot_pauses
 from .scenario import pause_caused_by
-from .servers import diod
+from .servers import Server, diod
 
 
 def pause_line(measure: str, pauses: list[float], target_ms: int) -> Line:
@@ -22,14 +24,15 @@ def pause_line(measure: str, pauses: list[float], target_ms: int) -> Line:
                 f"{target_ms} ms", max(pauses) <= target_ms)
 
 
-def crashes(bench: Bench, measure: str, target_ms: int, preset: str,
-            delay_ms: float = 0) -> Iterator[Line]:
+def crashes(bench: Bench, measure: str, target_ms: int, traffic: dict[str, Any],
+            make_server: Callable[[Path], Server] = diod,
+            prepare: Callable[[Lab], object] = lambda lab: None) -> Iterator[Line]:
     """Crashes the primary again and again under one set of connections."""
     moments = random.Random(bench.seed)
     at_crash, at_return, rejoining = [], [], []
-    with bench.lab(diod) as (lab, server):
-        lab.shape("client", delay_ms=delay_ms)
-        with bench.load(lab, server, preset=preset, threads=4) as load:
+    with bench.lab(make_server) as (lab, server):
+        prepare(lab)
+        with bench.load(lab, server, threads=4, **traffic) as load:
             for _ in range(bench.crashes):
                 time.sleep(moments.uniform(1, 2))
                 at_crash.append(pause_caused_by(load, lab.crash))
@@ -39,10 +42,13 @@ def crashes(bench: Bench, measure: str, target_ms: int, preset: str,
                 print(f"crash {at_crash[-1]:.0f} ms, rejoin {at_return[-1]:.0f} ms in "
                       f"{rejoining[-1]:.1f} s", file=sys.stderr)
             result = load.finish()
-        yield pause_line(f"Pause at a silent crash, {measure}", at_crash, target_ms)
+        yield pause_line(bench.titled(f"Pause at a silent crash, {measure}"), at_crash, target_ms)
         yield Line("… and while the machine rejoins",
                    f"{max(at_return):.0f} ms at worst, median {statistics.median(at_return):.0f}; "
-                   f"it took {min(rejoining):.1f} to {max(rejoining):.1f} s")
+                   f"it took {min(rejoining):.1f} to {max(rejoining):.1f} s; "
+                   + "{requests_per_second:,.0f} requests/s and {upload_mb_per_second:.0f} MB/s "
+                   "in, p50 {p50_ms:.1f} ms, p99 {p99_ms:.0f}".format_map(result),
+                   f"{target_ms} ms", max(at_return) <= target_ms)
         result.check()
 
 
@@ -52,15 +58,16 @@ def rejoin(lab: Lab) -> None:
 
 
 def crash_mean(bench: Bench) -> Iterator[Line]:
-    return crashes(bench, "mean group", 150, "mean")
+    return crashes(bench, "mean group", 150, {"preset": "mean"})
 
 
 def crash_hot(bench: Bench) -> Iterator[Line]:
-    return crashes(bench, "hot group", 250, "hot")
+    return crashes(bench, "hot group", 75, {"preset": "hot"})
 
 
 def crash_far(bench: Bench) -> Iterator[Line]:
-    return crashes(bench, "mean group, clients 30 ms away", 300, "mean", delay_ms=15)
+    return crashes(bench, "mean group, clients 30 ms away", 300, {"preset": "mean"},
+                   prepare=lambda lab: lab.shape("client", delay_ms=15))
 
 
 def plot(bench: Bench) -> Iterator[Line]:

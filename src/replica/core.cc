@@ -20,8 +20,7 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
       now_(now),
       node_(log_options(stored_note(recovered).memo), recovered,
             base_of(checkpoint, recovered.promise.group), now),
-      server_(group(), node_, lag_, environment.storage, environment.runtime, environment.host,
-              server_handlers()),
+      server_(group(), node_, lag_, environment, server_handlers()),
       coroner_(group(), server_, claims_, environment.runtime),
       leadership_(group(), node_, server_, claims_, environment),
       review_(group(), node_, lag_, environment.host, now),
@@ -76,6 +75,7 @@ void Core::peer_said(Slot peer, const PeerMessage& message, Instant now) {
                  [&](const log::Message& said) { node_.receive(peer, said, now); },
                  [&](const Condition& said) { hear(peer, said, now); },
                  [&](const Digests& said) { hear(peer, said); },
+                 [&](const CutAfter& said) { server_.leader_said(said); },
              },
              message);
 }
@@ -195,6 +195,8 @@ void Core::turn(Instant now) {
 log::Hints Core::choose_hints(Instant now) const {
   log::Hints hints = supervisor_.hints();
   hints.full = log_bound_.is_full();
+  // The other backup would serve sooner.
+  hints.reluctant |= server_.checkpointer().cutting() || server_.lag(now) > kInStep;
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;
 }

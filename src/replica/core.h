@@ -33,6 +33,7 @@ class Core {
   void runtime_said(const runtime::Outcome& outcome, Instant now);
   void host_answered(runtime::HostAnswer answer);
   void transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now);
+  void image_fetched(Bytes image) { server_.image_fetched(std::move(image)); }
   void checkpoint_is_damaged(const std::string& message, Instant now);
   // Has a checkpoint replace all that the log holds now.
   void log_is_damaged();

@@ -26,7 +26,7 @@ struct Status {
   Index executed = 0;
   uint32_t gateways_reached = 0;
   std::optional<Index> checkpoint;
-  CheckpointSchedule::Figures checkpoints;
+  Checkpointer::Figures checkpoints;
   bool server_alive = false;
   std::string server_stopping;  // The processes that have had their stop signal, and remain.
   uint64_t server_starts = 0;

@@ -83,6 +83,12 @@ uint64_t Checkpoint::identity() const {
   return hash_of(encode(*this));
 }
 
+uint64_t Checkpoint::files_hash() const {
+  Bytes bytes;
+  Writer{bytes}(index, file_system, roots[kFiles].hash);
+  return hash_of(bytes, seed);
+}
+
 bool is_valid_root(const Pointer& root) {
   return root.address == 0 ? root.height == 0 && root.hash == 0 : root.height == kRootHeight;
 }

@@ -36,6 +36,8 @@ struct Checkpoint {
 
   // Tells one of a folder's checkpoints from another.
   uint64_t identity() const;
+  // Equal on replicas that have the same files at the same entry, wherever they store them.
+  uint64_t files_hash() const;
 };
 
 struct Manifest {

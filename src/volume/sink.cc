@@ -47,10 +47,15 @@ struct Sink::State {
     if (known_damage(folder)) prune();
   }
 
+  State(const Folder& target, uint64_t files)
+      : folder(target), stores(target, Access::kMend), parts{kAttachments}, files_hash(files) {
+    stores[kAttachments].load(require_manifest(folder));
+  }
+
   // Erases whatever is unsound, so that it will be fetched. The blocks below a lost index block are
   // probably fine, and can be recognised by their hashes.
   void prune() {
-    for (const Part part : kParts) {
+    for (const Part part : parts) {
       Store& store = stores[part];
       store.spill();
       store.file().disk_file().drop_cache();
@@ -88,6 +93,7 @@ struct Sink::State {
     try {
       take(answer, request);
     } catch (const Damaged&) {
+      if (files_hash) throw;
       prune();
       end_round();
     }
@@ -130,9 +136,13 @@ struct Sink::State {
       throw DecodeError("the peer offers entry {}, which is before entry {}", checkpoint.index,
                         at_least);
     }
+    if (files_hash && files_hash != checkpoint.files_hash()) {
+      throw DecodeError("the peer offers entry {}, with other files", checkpoint.index);
+    }
     progress.index = checkpoint.index;
-    progress.whole = (offered.blocks[kFiles] + offered.blocks[kAttachments]) * kBlockSize;
-    for (const Part part : kParts) {
+    progress.whole = 0;
+    for (const Part part : parts) {
+      progress.whole += offered.blocks[part] * kBlockSize;
       Tree& tree = stores[part].tree();
       const Pointer& root = checkpoint.roots[part];
       if (tree.seed() != checkpoint.seed || root.address == 0) {
@@ -205,7 +215,7 @@ struct Sink::State {
     if (before / kWriteBackEvery == progress.fetched / kWriteBackEvery) return;
     finish_write_back();
     writing_back = std::async(std::launch::async, [this] {
-      for (const Part part : kParts) stores[part].file().write_back();
+      for (const Part part : parts) stores[part].file().write_back();
     });
   }
 
@@ -215,20 +225,32 @@ struct Sink::State {
 
   void commit() {
     const Checkpoint& checkpoint = offer->checkpoint;
-    for (const Part part : kParts) {
+    for (const Part part : parts) {
       stores[part].spill();
       if (stores[part].tree().root().hash != checkpoint.roots[part].hash) {
         throw DecodeError("the transferred checkpoint differs from the one offered");
       }
     }
     finish_write_back();
-    stores.commit_now(checkpoint);
+    files_hash ? store_attachments(checkpoint) : stores.commit_now(checkpoint);
     if (pruned) forget_damage(folder);
     committed = Committed{checkpoint.index, checkpoint.note};
   }
 
+  void store_attachments(const Checkpoint& checkpoint) {
+    const Frozen frozen = stores[kAttachments].freeze();
+    stores[kAttachments].make_durable();
+    Manifest manifest{.checkpoint = checkpoint};
+    manifest.checkpoint.roots[kAttachments] = frozen.root;
+    manifest.used[kAttachments] = frozen.used->runs();
+    attachments = encode(manifest);
+  }
+
   Folder folder;
   Stores stores;
+  std::vector<Part> parts{kFiles, kAttachments};
+  std::optional<uint64_t> files_hash;
+  Bytes attachments;
   bool pruned = false;
   Index at_least = 0;
   bool disk_failed = false;  // The trees may point to blocks that were never written.
@@ -242,6 +264,9 @@ struct Sink::State {
 };
 
 Sink::Sink(const Folder& folder) : state_(std::make_unique<State>(folder)) {}
+
+Sink::Sink(const Folder& folder, uint64_t files_hash)
+    : state_(std::make_unique<State>(folder, files_hash)) {}
 
 Sink::~Sink() = default;
 
@@ -275,6 +300,10 @@ bool Sink::done() const {
 const Committed& Sink::committed() const {
   INVARIANT(done());
   return *state_->committed;
+}
+
+const Bytes& Sink::attachments() const {
+  return state_->attachments;
 }
 
 TransferProgress Sink::progress() const {

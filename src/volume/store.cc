@@ -64,6 +64,7 @@ Store::Store(BlockSource& source, const Checkpoint& checkpoint)
 }
 
 void Store::load(const Manifest& manifest) {
+  tree_.reset();
   space_.emplace(Bitmap(manifest.used[part_]));
   tree_.emplace(source_, *space_, manifest.checkpoint.seed, manifest.checkpoint.roots[part_]);
 }
@@ -270,9 +271,13 @@ Frozen Store::freeze() {
   return {.root = tree_->root(), .used = space_->cut()};
 }
 
-void Store::make_durable() {
+void Store::write_frozen() {
   write_sealed();
   has_unwritten_ = false;
+}
+
+void Store::make_durable() {
+  write_frozen();
   file_->sync();
 }
 

@@ -64,6 +64,7 @@ class Store {
   // A checkpoint's three steps. The last two may run on another thread.
   Frozen freeze();
   void make_durable();
+  void write_frozen();  // The first half of that, which does not wait for the disk.
   void committed(const Kept& kept) { space_->commit_cut(kept); }
 
   // Empty, for encoding without allocating.

@@ -49,6 +49,9 @@ class Sink {
  public:
   // If damage was found in the folder, this reads all of it, to learn which blocks are bad.
   explicit Sink(const Folder& folder);
+  // Works beside a Volume instead, after Draft::lend_attachments(), which gave `files_hash`. It
+  // fetches only the attachments of a checkpoint with those files, and commits nothing.
+  Sink(const Folder& folder, uint64_t files_hash);
   ~Sink();
 
   // Nothing when enough requests are in flight, or none is needed now.
@@ -63,6 +66,7 @@ class Sink {
 
   bool done() const;
   const Committed& committed() const;  // Once done. Destroy the sink before starting a runtime.
+  const Bytes& attachments() const;    // Once done, for Draft::take_attachments().
   TransferProgress progress() const;
 
  private:

@@ -1,7 +1,9 @@
 #include "volume/volume.h"
 
 #include <algorithm>
+#include <mutex>
 
+#include "base/codec.h"
 #include "base/hash.h"
 #include "volume/reclaimer.h"
 #include "volume/store.h"
@@ -18,6 +20,9 @@ struct Shared {
   uint64_t bytes_reported = 0;
   // The blocks of the committed checkpoint, and of those that are kept.
   PerPart<std::map<Index, std::shared_ptr<const Bitmap>>> readable;
+  // Nothing may be given back of the space that a Sink is filling.
+  std::mutex attachments_mutex;
+  bool attachments_are_lent = false;
 };
 
 class OpenDraft : public Draft {
@@ -61,14 +66,23 @@ class OpenDraft : public Draft {
   uint64_t write() override {
     INVARIANT(!written_);
     erase_unattached();
-    frozen_[kAttachments] = attachments_.freeze();
-    uint64_t bytes = 0;
-    for (const Part part : kParts) {
-      shared_.stores[part].make_durable();
-      bytes += shared_.stores[part].file().bytes_written();
-    }
-    written_ = true;
-    return bytes - std::exchange(shared_.bytes_reported, bytes);
+    shared_.stores[kFiles].write_frozen();
+    return make_durable();
+  }
+
+  uint64_t lend_attachments() override {
+    shared_.stores[kFiles].write_frozen();
+    set_lent(true);
+    checkpoint_.roots[kFiles] = frozen_[kFiles].root;
+    return checkpoint_.files_hash();
+  }
+
+  uint64_t take_attachments(ByteView fetched) override {
+    const auto manifest = decode<Manifest>(fetched);
+    INVARIANT(!written_ && manifest.checkpoint.files_hash() == checkpoint_.files_hash());
+    checkpoint_.attachment_sizes = manifest.checkpoint.attachment_sizes;
+    attachments_.load(manifest);
+    return make_durable();
   }
 
   void commit_keeping(std::optional<Index> copied, const std::vector<Index>& read) override {
@@ -87,6 +101,24 @@ class OpenDraft : public Draft {
   }
 
  private:
+  void set_lent(bool lent) {
+    const std::lock_guard lock(shared_.attachments_mutex);
+    shared_.attachments_are_lent = lent;
+  }
+
+  uint64_t make_durable() {
+    frozen_[kAttachments] = attachments_.freeze();
+    attachments_.write_frozen();
+    set_lent(false);
+    uint64_t bytes = 0;
+    for (const Part part : kParts) {
+      shared_.stores[part].file().sync();
+      bytes += shared_.stores[part].file().bytes_written();
+    }
+    written_ = true;
+    return bytes - std::exchange(shared_.bytes_reported, bytes);
+  }
+
   void write_changed(AttachmentId id, uint64_t first, ByteView blocks) {
     const size_t count = blocks.size() / kBlockSize;
     const auto is_unchanged = [&](size_t i) {
@@ -209,6 +241,8 @@ bool Volume::write_back() {
   for (const Part part : kParts) {
     Store& store = state_->stores[part];
     is_busy |= store.file().write_back_settled();
+    const std::lock_guard lock(state_->attachments_mutex);
+    if (part == kAttachments && state_->attachments_are_lent) continue;
     is_busy |= state_->reclaimers[part].tick(store.file(), store.space());
   }
   return is_busy;

@@ -39,6 +39,11 @@ class Draft {
   virtual void clear(AttachmentId id, Extent blocks) = 0;
   // Makes everything durable, in small steps. Returns the bytes written since the previous cut.
   virtual uint64_t write() = 0;
+  // These two stand in for all of the above, with the attachments of a peer's checkpoint of the
+  // same entry. A Sink fetches those in between, and must have ended before the next cut. The first
+  // returns the hash of the files, and the second the same as write().
+  virtual uint64_t lend_attachments() = 0;
+  virtual uint64_t take_attachments(ByteView fetched) = 0;
   // Makes this the checkpoint to restart from, with one rename.
   void commit() { commit_keeping(std::nullopt, {}); }
   // The checkpoint at `copied` stays readable until the next commit, if it is the one that this

@@ -14,6 +14,8 @@ class SmallDisk : public Storage {
   uint64_t utmost_log_room() const override { return 24 * kMiB; }
   std::optional<CheckpointNote> stored_checkpoint() override { return {}; }
   void fetch_checkpoint(Slot, Index) override {}
+  void fetch_image(Slot, uint64_t) override {}
+  void stop_fetching_image() override {}
   bool mend_checkpoint() override { return false; }
   std::optional<Index> checkpoint_being_copied() const override { return {}; }
 };

@@ -85,7 +85,7 @@ void ModelRuntime::command(const runtime::Command& command) {
     std::visit(Overloaded{
                    [this](const runtime::Run& asked) { run(asked); },
                    [this](const runtime::CutCheckpoint& asked) { cut(asked); },
-                   [this](const runtime::CommitCheckpoint&) { commit(); },
+                   [this](const runtime::CommitCheckpoint& asked) { commit(asked.image); },
                },
                command);
   } catch (const Poisoned& poisoned) {
@@ -144,6 +144,15 @@ void ModelRuntime::run(const runtime::Run& run) {
 }
 
 void ModelRuntime::cut(const runtime::CutCheckpoint& cut) {
+  if (cut.files_only) {
+    written_ = {decode<replica::CheckpointNote>(cut.note)};
+    return then(costs.per_entry, [this] {
+      meanwhile(world_.random.spread(100us, 20ms), [this] {
+        on_outcome_(runtime::CheckpointWritten{.index = written_.index(),
+                                               .files_hash = written_.files_hash()});
+      });
+    });
+  }
   server_.expose(Poison::Strikes::kCut, poisons);
   written_ = {decode<replica::CheckpointNote>(cut.note), encode(server_)};
   then(costs.cut, [this] {
@@ -157,7 +166,9 @@ void ModelRuntime::cut(const runtime::CutCheckpoint& cut) {
 }
 
 // The runtime may stop between the commit and its report.
-void ModelRuntime::commit() {
+void ModelRuntime::commit(const Bytes& image) {
+  INVARIANT(written_.server.empty() != image.empty());
+  if (!image.empty()) written_.server = image;
   committing_ = true;
   then(world_.random.spread(100us, 2ms), [this] {
     committing_ = false;

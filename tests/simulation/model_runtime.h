@@ -13,6 +13,8 @@ struct Checkpoint {
   bool damaged = false;
 
   Index index() const { return note.base.position.index; }
+  // The least that real files could tell apart.
+  uint64_t files_hash() const { return index(); }
 };
 
 class ModelRuntime {
@@ -64,7 +66,7 @@ class ModelRuntime {
  private:
   void run(const runtime::Run& run);
   void cut(const runtime::CutCheckpoint& cut);
-  void commit();
+  void commit(const Bytes& image);
   void spin(const Spinning& spinning);
   void die(const Poisoned& poisoned);
   void take_replica_down(const Poisoned& poisoned);

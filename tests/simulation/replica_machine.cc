@@ -106,6 +106,7 @@ void ReplicaMachine::on_start() {
 
 void ReplicaMachine::on_crash() {
   core_.reset();
+  fetches_image_ = false;
   runtime.lose_power();
   auditor_.order.replica_crashes(slot());
   for (PeerLinks& peer : peers_) {
@@ -214,6 +215,7 @@ std::optional<replica::CheckpointNote> ReplicaMachine::stored_checkpoint() {
 }
 
 void ReplicaMachine::start_runtime(bool with_memory) {
+  INVARIANT(!fetches_image_);
   ++runtime_starts_;
   world().count("runtime started");
   runtime.start(with_memory);
@@ -227,6 +229,9 @@ void ReplicaMachine::stop_runtime() {
 
 void ReplicaMachine::command(const runtime::Command& command) {
   if (const auto* asked = std::get_if<runtime::Run>(&command)) return run(*asked);
+  INVARIANT(!fetches_image_);
+  const auto* cut = std::get_if<runtime::CutCheckpoint>(&command);
+  if (cut && !cut->files_only && core_->serving()) world().count("memory cut while serving");
   const auto* commit = std::get_if<runtime::CommitCheckpoint>(&command);
   if (commit && !runtime.is_halted()) {
     auditor_.order.checkpoint_is_committed(slot(), runtime.written());
@@ -267,15 +272,19 @@ bool ReplicaMachine::reaches(const ReplicaMachine& source) const {
   return source.is_running() && network_.between(source, *this).cuts == 0;
 }
 
-void ReplicaMachine::fetch_checkpoint(Slot peer, Index at_least) {
-  INVARIANT(!runtime.lingers());
-  ReplicaMachine& source = *peers_[peer].machine;
-  std::optional<Checkpoint>& lent = source.peers_[slot()].lent;
-  if (reaches(source)) lent = source.checkpoint;
+Duration ReplicaMachine::time_to_copy(const ReplicaMachine& source) {
   const uint64_t bytes = runtime.costs.image_bytes;
   const Duration copying = std::max(
       disk.in_background(bytes), time_for(bytes, network_.between(source, *this).bytes_per_second));
-  post_after(world().random.spread(1ms, 500ms) + copying, [this, &source, &lent, at_least] {
+  return world().random.spread(1ms, 500ms) + copying;
+}
+
+void ReplicaMachine::fetch_checkpoint(Slot peer, Index at_least) {
+  INVARIANT(!runtime.lingers() && !fetches_image_);
+  ReplicaMachine& source = *peers_[peer].machine;
+  std::optional<Checkpoint>& lent = source.peers_[slot()].lent;
+  if (reaches(source)) lent = source.checkpoint;
+  post_after(time_to_copy(source), [this, &source, &lent, at_least] {
     const std::optional<Checkpoint> copy =
         lent ? std::exchange(lent, std::nullopt) : source.checkpoint;
     const bool arrives = world().now() >= copies_fail_until && reaches(source) && copy &&
@@ -286,9 +295,35 @@ void ReplicaMachine::fetch_checkpoint(Slot peer, Index at_least) {
   });
 }
 
+void ReplicaMachine::fetch_image(Slot peer, uint64_t files_hash) {
+  INVARIANT(!std::exchange(fetches_image_, true));
+  const ReplicaMachine& source = *peers_[peer].machine;
+  const std::optional<Checkpoint> offered = reaches(source) ? source.checkpoint : std::nullopt;
+  end_image_fetch(time_to_copy(source), [=, this, &source] {
+    const bool arrives = world().now() >= copies_fail_until && reaches(source) && offered &&
+                         !offered->damaged && offered->files_hash() == files_hash;
+    world().count(arrives ? "memory image borrowed" : "memory image lost");
+    return arrives ? offered->server : Bytes();
+  });
+}
+
+void ReplicaMachine::stop_fetching_image() {
+  INVARIANT(fetches_image_);
+  world().count("memory image given up");
+  end_image_fetch(world().random.spread(10us, 20ms), [] { return Bytes(); });
+}
+
+void ReplicaMachine::end_image_fetch(Duration delay, std::function<Bytes()> image) {
+  post_after(delay, [this, fetch = ++image_fetches_, image = std::move(image)] {
+    if (fetch != image_fetches_) return;
+    fetches_image_ = false;
+    core_->image_fetched(image());
+  });
+}
+
 // A peer may or may not hold the blocks that it needs.
 bool ReplicaMachine::mend_checkpoint() {
-  INVARIANT(!runtime.lingers());
+  INVARIANT(!runtime.lingers() && !fetches_image_);
   if (!checkpoint || !checkpoint->damaged) return false;
   post_after(world().random.spread(1ms, 500ms), [this] {
     const ReplicaMachine* source = peers_[world().random.below(kReplicas)].machine;

@@ -54,7 +54,9 @@ class ReplicaMachine : public Machine,
   void check_memory(const log::Write& write);
   void run(const runtime::Run& run);
   bool reaches(const ReplicaMachine& source) const;
+  Duration time_to_copy(const ReplicaMachine& source);
   void end_transfer(bool succeeded);
+  void end_image_fetch(Duration delay, std::function<Bytes()> image);
   void trace_state();
 
   void on_start() override;
@@ -95,6 +97,8 @@ class ReplicaMachine : public Machine,
     return request.id % 2 == 0;
   }
   void fetch_checkpoint(Slot peer, Index at_least) override;
+  void fetch_image(Slot peer, uint64_t files_hash) override;
+  void stop_fetching_image() override;
   bool mend_checkpoint() override;
   std::optional<Index> checkpoint_being_copied() const override;
   ServerSpec describe_server() override { return {.command = {"/model"}}; }
@@ -113,6 +117,8 @@ class ReplicaMachine : public Machine,
   bool stopped_ = false;
   replica::Testament testament_;
   uint64_t runtime_starts_ = 0;
+  bool fetches_image_ = false;
+  uint64_t image_fetches_ = 0;
   std::string traced_;
 };
 

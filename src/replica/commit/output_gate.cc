@@ -14,7 +14,7 @@ constexpr Duration kLoggingInterval = 50ms;
 constexpr Duration kWaitForDigest = 10ms;
 // The same, when one backup has differed and the other could break the tie.
 constexpr Duration kWaitInDispute = 300ms;
-// A backup that lags by this much more than the primary is not worth waiting for.
+// A backup that lags by this much more than the primary is not worth waiting for even then.
 constexpr Duration kUsefulLag = 100ms;
 // Checkpoints wait for logged digests, even when there is no output.
 constexpr Duration kLongestUnlogged = 1500ms;
@@ -164,18 +164,24 @@ bool OutputGate::needs_replay(Instant now) const {
   return cleared_ && copy_.sound && awaited_witness(now) == Witness::kReplay;
 }
 
+// Replies do not wait for a backup that is known to be late, or that has yet to store anything of
+// this epoch, as the last primary has if it died.
 Duration OutputGate::patience(Instant now) const {
   bool disputed = false;
   bool expected = false;
+  bool prompt = false;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    if (!peer.health.sound) return;
     if (agreement_.dissent(slot)) {
-      disputed |= peer.health.sound;
+      disputed = true;
     } else {
-      expected |= peer.health.sound && peer.load.lag < copy_.lag + kUsefulLag;
+      expected |= peer.load.lag < copy_.lag + kUsefulLag;
+      prompt |= peer.load.lag < copy_.lag + kWaitForDigest && !peer.health.checkpoints.cutting &&
+                group_.node.peer(slot).matched >= group_.node.epoch_start();
     }
   });
-  if (!expected) return 0ns;
-  return disputed ? kWaitInDispute : kWaitForDigest;
+  if (disputed && expected) return kWaitInDispute;
+  return prompt ? kWaitForDigest : 0ns;
 }
 
 Instant OutputGate::vouch_at(Instant now) const {

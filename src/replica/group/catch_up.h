@@ -23,7 +23,7 @@ struct LogPlace {
 // Peers hear of a change at once: see Health.
 struct CheckpointNews {
   std::optional<Index> latest;
-  bool cutting = false;  // Or writing the next.
+  std::optional<Index> cutting;  // The next, with a memory image of its own, until its commit.
   std::optional<CheckpointWish> wish;
 
   bool operator==(const CheckpointNews&) const = default;

@@ -69,6 +69,10 @@ class Storage {
   // Replaces the committed checkpoint with that peer's, unless the peer has meanwhile come back on
   // an old disk, with one before `at_least`. Exactly one Core::transfer_ended() follows.
   virtual void fetch_checkpoint(Slot peer, Index at_least) = 0;
+  // Fetches the memory image of that peer's checkpoint, if its files have that hash, for a runtime
+  // that has cut only its files. Exactly one Core::image_fetched() follows, even if it is stopped.
+  virtual void fetch_image(Slot peer, uint64_t files_hash) = 0;
+  virtual void stop_fetching_image() = 0;
   // Tries to make the damaged checkpoint on disk whole, with single blocks from the peers. False if
   // there is no such checkpoint; otherwise exactly one Core::transfer_ended() follows.
   virtual bool mend_checkpoint() = 0;

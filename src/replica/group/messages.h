@@ -22,7 +22,13 @@ struct Digests {
   Duration lag{};
 };
 
-using PeerMessage = std::variant<log::Message, Condition, Digests>;
+// From a leader to the backup whose turn it is to cut a checkpoint. It goes on the data link, ahead
+// of every entry after that one.
+struct CutAfter {
+  Index entry = 0;
+};
+
+using PeerMessage = std::variant<log::Message, Condition, Digests, CutAfter>;
 
 // What a voter tells the replica that it elects.
 struct VoteNote {

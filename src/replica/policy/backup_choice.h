@@ -24,15 +24,23 @@ inline std::optional<Slot> ready_backup(const GroupView& group, Instant now) {
   return found;
 }
 
-// A cut stops this copy of the server, and slows it until the checkpoint is written. Only a backup
-// that is in step, beside another that is too, can afford that unnoticed. So they take turns:
-// the one with the older checkpoint goes first.
-inline bool may_pause(const GroupView& group, Index checkpoint, Duration lag, Instant now) {
-  const std::optional<Slot> other = ready_backup(group, now);
-  if (group.node.role() == log::Role::kLeader || !other || lag >= kInStep) return false;
-  const Condition& peer = *group.peers.find(*other, now);
-  return peer.load.lag < kInStep && std::pair(std::optional(checkpoint), group.settings.slot) <
-                                        std::pair(peer.health.checkpoints.latest, *other);
+// For a leader whose own server has that lag: who is to make the next memory image. The backups
+// take turns. One that has ever diverged may differ again in ways that no digest has yet shown.
+inline std::optional<Slot> image_maker(const GroupView& group, Duration lag,
+                                       std::optional<Slot> failed, Instant now) {
+  std::optional<Slot> found;
+  std::pair<bool, std::optional<Index>> best;
+  group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const Health& health = peer.health;
+    const std::pair rank(slot == failed, health.checkpoints.latest);
+    if (!can_be_source(peer) || peer.load.lag >= lag + kReadyLag || health.checkpoints.wish ||
+        health.cannot_cut || health.last_divergence || (found && best <= rank)) {
+      return;
+    }
+    found = slot;
+    best = rank;
+  });
+  return found;
 }
 
 }  // namespace understudy::replica

@@ -1,10 +1,9 @@
-// Decides when to cut and when to commit checkpoints, and follows the one in progress.
+// When a replica needs a new checkpoint.
 #pragma once
 
-#include <optional>
+#include <algorithm>
 
-#include "replica/group/messages.h"
-#include "runtime/channel/protocol.h"
+#include "log/protocol/node.h"
 
 namespace understudy::replica {
 
@@ -14,60 +13,35 @@ constexpr uint64_t log_weight(uint64_t entries, uint64_t payload_bytes) {
   return payload_bytes + entries * 4 * kKiB;
 }
 
+inline uint64_t log_weight(const log::Node& node, Index after, Index last) {
+  after = std::clamp(after, node.first_index(), last);
+  return log_weight(last - after, node.base_at(last).bytes - node.base_at(after).bytes);
+}
+
 class CheckpointSchedule {
  public:
-  struct Figures {
-    uint64_t count = 0;
-    uint64_t bytes = 0;  // Of the last one.
-    Duration pause{};    // The longest.
-  };
+  // A leader that is due gives a backup its turn. Any replica that is overdue cuts by itself.
+  enum class Need : uint8_t { kNone, kDue, kOverdue };
 
-  // Forgets the checkpoint in progress, which died with its runtime.
-  void restart(uint64_t log_size, uint64_t random, Instant now);
-  void count_entry(size_t payload_size) { logged_since_cut_ += log_weight(1, payload_size); }
-  void set_log_size(uint64_t bytes);
-  // By how much the log may outgrow its size, to put off a cut that would be noticed.
-  void set_spare_room(uint64_t bytes) { spare_room_ = bytes; }
-  void set_peer_is_cutting(bool cutting) { peer_is_cutting_ = cutting; }
-  // Someone wants a checkpoint at or after this index.
-  void wanted_at(Index index) { wanted_ = std::max(wanted_, index); }
+  CheckpointSchedule() = default;
+  // From a commit or a restore.
+  CheckpointSchedule(Instant now, Duration last_took)
+      : gap_(std::max(kShortestGap, 2 * last_took)), rested_at_(now + gap_) {}
 
-  // `committed` is the present checkpoint's index, and `delivered` where a cut would fall.
-  // A replica that someone is waiting for cuts only when it must.
-  bool cut_is_due(Index committed, Index delivered, bool awaited, Instant now) const;
-  void cut(CheckpointNote note, uint64_t random, Instant now);
-  void written(const runtime::CheckpointWritten& written, Instant now);
-  // A commit would make a peer that is copying the present checkpoint start another round, so it
-  // waits for that peer while the log has room and nobody wants a later one.
-  bool commit_is_due(Index committed, Index verified, bool being_copied) const;
-  void commit() { phase_ = Phase::kCommitting; }
-  CheckpointNote committed(Instant now);
-
-  // The cut that the runtime is writing or committing.
-  std::optional<Index> in_progress() const {
-    const bool busy = phase_ == Phase::kWriting || phase_ == Phase::kCommitting;
-    return busy ? std::optional(note_.base.position.index) : std::nullopt;
+  // `logged` is the weight of the log since the checkpoint, and `room` what it may come to.
+  Need need(uint64_t logged, uint64_t room, Instant now) {
+    // Light traffic can still be slow to run again, so time alone also brings a checkpoint.
+    if (logged < room / 8 && (now < rested_at_ || logged < 2 * kMiB)) return Need::kNone;
+    overdue_at_ = std::min(overdue_at_, now + 2 * gap_);
+    return logged >= room / 4 * 3 || now >= overdue_at_ ? Need::kOverdue : Need::kDue;
   }
-  const Figures& figures() const { return figures_; }
 
  private:
-  enum class Phase : uint8_t { kIdle, kWriting, kWritten, kCommitting };
+  static constexpr Duration kShortestGap = 20s;
 
-  void draw_spacing(uint64_t random);
-
-  Phase phase_ = Phase::kIdle;
-  CheckpointNote note_;
-  uint64_t log_size_ = 0;
-  uint64_t spare_room_ = 0;
-  uint64_t spacing_ = 0;
   Duration gap_{};
-  bool peer_is_cutting_ = false;
-  uint64_t logged_since_cut_ = 0;
-  Index wanted_ = 0;
-  Instant cut_at_;
-  Instant idle_since_;
-  Duration writing_took_{};
-  Figures figures_;
+  Instant rested_at_;
+  Instant overdue_at_ = kNever;
 };
 
 }  // namespace understudy::replica

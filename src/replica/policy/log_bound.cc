@@ -1,7 +1,6 @@
 #include "replica/policy/log_bound.h"
 
 #include "replica/policy/backup_choice.h"
-#include "replica/policy/checkpoint_schedule.h"
 
 namespace understudy::replica {
 namespace {
@@ -9,12 +8,6 @@ namespace {
 constexpr int kMostDoublings = 16;
 
 }  // namespace
-
-uint64_t LogBound::weight_after(Index index) const {
-  const Index last = node_.last().index;
-  index = std::clamp(index, node_.first_index(), last);
-  return log_weight(last - index, node_.base_at(last).bytes - node_.base_at(index).bytes);
-}
 
 // A peer that is far behind may itself be told to drop its state, in the belief that this has one.
 std::optional<Index> LogBound::safe_on_both_peers(Instant now) const {

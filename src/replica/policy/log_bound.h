@@ -3,6 +3,7 @@
 #pragma once
 
 #include "replica/group/view.h"
+#include "replica/policy/checkpoint_schedule.h"
 
 namespace understudy::replica {
 
@@ -24,7 +25,7 @@ class LogBound {
   bool is_full() const { return is_full_; }
 
  private:
-  uint64_t weight_after(Index index) const;
+  uint64_t weight_after(Index index) const { return log_weight(node_, index, node_.last().index); }
   std::optional<Index> safe_on_both_peers(Instant now) const;
 
   GroupView group_;

@@ -11,6 +11,11 @@ constexpr Duration kDialTimeout = 2s;
 constexpr Duration kAnswerTimeout = 20s;
 constexpr Duration kProgressInterval = 5s;
 
+link::Client dial(const Membership& membership, Slot peer, const std::stop_token& stop) {
+  return {membership.keys, membership.node(peer).address,
+          membership.hello(link::Purpose::kTransfer, peer), kDialTimeout, stop};
+}
+
 }  // namespace
 
 void CheckpointFetcher::fetch(const Membership& membership, Slot peer, Index at_least) {
@@ -21,6 +26,28 @@ void CheckpointFetcher::fetch(const Membership& membership, Slot peer, Index at_
           copy(membership, peer, stop);
           return sink_->committed();
         });
+}
+
+// It asks for one lot at a time, so that clients' packets never queue behind more than that.
+void CheckpointFetcher::fetch_image(const Membership& membership, Slot peer, uint64_t files_hash) {
+  thread_ = std::jthread([=, this](const std::stop_token& stop) {
+    Bytes image;
+    try {
+      volume::Sink sink(volume_, files_hash);
+      link::Client client = dial(membership, peer, stop);
+      while (!sink.done()) {
+        client.send(sink.next_request().value());
+        sink.receive(client.receive(kAnswerTimeout));
+      }
+      image = sink.attachments();
+    } catch (const std::exception& error) {
+      if (!stop.stop_requested()) {
+        report_warning("cannot borrow a memory image from {}: {}", membership.node(peer).name,
+                       error.what());
+      }
+    }
+    loop_.post([image = std::move(image), this] { core_.image_fetched(image); });
+  });
 }
 
 void CheckpointFetcher::watch_source() {
@@ -73,8 +100,7 @@ void CheckpointFetcher::start(std::string purpose, Job job) {
 void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std::stop_token& stop) {
   const config::Node& source = membership.node(peer);
   const Instant began = Clock::now();
-  link::Client client(membership.keys, source.address,
-                      membership.hello(link::Purpose::kTransfer, peer), kDialTimeout, stop);
+  link::Client client = dial(membership, peer, stop);
   for (Instant reported = began; !sink_->done();) {
     while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
     sink_->receive(client.receive(kAnswerTimeout));

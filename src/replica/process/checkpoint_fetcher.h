@@ -1,4 +1,4 @@
-// Copies a peer's checkpoint, or mends this replica's own, on a thread of its own.
+// Copies a peer's checkpoint or its memory image, or mends this replica's own, on another thread.
 #pragma once
 
 #include <mutex>
@@ -23,6 +23,8 @@ class CheckpointFetcher {
 
   // Goes on from what earlier attempts fetched.
   void fetch(const Membership& membership, Slot peer, Index at_least);
+  void fetch_image(const Membership& membership, Slot peer, uint64_t files_hash);
+  void stop() { thread_.request_stop(); }
   // If some block is nowhere to be had, the checkpoint gets one try as it is: the server may never
   // need that block.
   void mend(const Membership& membership);

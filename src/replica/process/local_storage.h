@@ -47,6 +47,10 @@ class LocalStorage final : public Storage {
   uint64_t utmost_log_room() const override { return disk_.free / (1 + disk_.sharers); }
   std::optional<CheckpointNote> stored_checkpoint() override;
   void fetch_checkpoint(Slot peer, Index at_least) override;
+  void fetch_image(Slot peer, uint64_t files_hash) override {
+    fetcher_.fetch_image(membership_, peer, files_hash);
+  }
+  void stop_fetching_image() override { fetcher_.stop(); }
   bool mend_checkpoint() override;
   std::optional<Index> checkpoint_being_copied() const override;
 

@@ -1,4 +1,8 @@
-// Has the runtime cut, write and commit checkpoints, when the schedule or a peer asks for one.
+// Has the runtime cut, write and commit checkpoints.
+//
+// A cut of the server's memory stops it, and slows it for a while. So a leader gives the backups
+// turns. It cuts only its files at the same entry, and borrows the memory image once the backup has
+// committed it. Any replica cuts by itself if that does not bring a checkpoint in time.
 #pragma once
 
 #include "replica/group/view.h"
@@ -10,40 +14,97 @@ namespace understudy::replica {
 
 class Checkpointer {
  public:
-  Checkpointer(const GroupView& group, const Storage& storage, Runtime& runtime, Host& host)
-      : group_(group), storage_(storage), runtime_(runtime), host_(host) {}
+  struct Figures {
+    uint64_t count = 0;
+    uint64_t borrowed = 0;  // Of those, with a backup's memory image.
+    uint64_t bytes = 0;     // Of the last one.
+    Duration pause{};       // The longest.
+  };
 
-  void runtime_restored(Instant now) {
-    schedule_.restart(group_.settings.log_size, host_.random(), now);
-  }
-  void delivered(const log::Entry& entry) { schedule_.count_entry(entry.payload.size()); }
-  void written(const runtime::CheckpointWritten& said, Instant now) {
-    schedule_.written(said, now);
-  }
-  CheckpointNote committed(Instant now) {
-    if (is_rewriting_) rewrite_is_wanted_ = false;
-    return schedule_.committed(now);
-  }
-  // Asks for one at or after that entry.
-  void want(Index index) { schedule_.wanted_at(index); }
+  // This replica's copy of the server.
+  struct Copy {
+    const Execution& execution;
+    const Deaths& deaths;
+    Index checkpoint = 0;
+    Duration lag{};
+  };
+
+  Checkpointer(const GroupView& group, const Environment& environment)
+      : group_(group), environment_(environment) {}
+
+  void runtime_restored(Instant now) { schedule_ = {now, took_}; }
+  void runtime_stopped() { give_up(); }
+  void written(const runtime::CheckpointWritten& said, Instant now);
+  CheckpointNote committed(const runtime::CheckpointCommitted& said, Instant now);
+  void leader_said(const CutAfter& turn);
+  // Empty if that failed.
+  void image_fetched(Bytes image);
+  // Asks for one of this replica's own, at or after that entry.
+  void want(Index index) { wanted_ = std::max(wanted_, index); }
   // Has the next one write all of the server's memory, and not only what has changed.
   void want_memory_rewritten() { rewrite_is_wanted_ = true; }
 
-  // Only while the copy is sound. `committed` is the present checkpoint's index.
-  void turn(const Execution& execution, Index committed, const Deaths& deaths, Duration lag,
-            Instant now);
+  // Only while the copy is sound.
+  void turn(const Copy& copy, Instant now);
+  // If so, it needs a turn before the next entry is delivered.
+  bool cuts_after(Index entry) const { return cut_after_ == entry; }
 
-  std::optional<Index> in_progress() const { return schedule_.in_progress(); }
-  const CheckpointSchedule::Figures& figures() const { return schedule_.figures(); }
+  // The cut of the server's memory, until its commit.
+  std::optional<Index> cutting() const {
+    return phase_ != Phase::kIdle && !loan_ ? std::optional(index()) : std::nullopt;
+  }
+  // The same, while the runtime works on it.
+  std::optional<Index> in_progress() const {
+    return phase_ != Phase::kWritten ? cutting() : std::nullopt;
+  }
+  // Nothing else may write to the stored checkpoint meanwhile.
+  bool is_fetching() const { return is_fetching_; }
+  const Figures& figures() const { return figures_; }
 
  private:
+  enum class Phase : uint8_t { kIdle, kWriting, kWritten, kCommitting };
+
+  struct Loan {
+    Slot maker = 0;
+    Index entry = 0;
+    uint64_t files_hash = 0;
+    std::optional<Bytes> image;
+  };
+
+  // What peers ask of this replica.
+  struct Wishes {
+    Index at_least = 0;
+    bool for_present = false;
+  };
+
+  Index index() const { return note_.base.position.index; }
+  Wishes wishes(Index checkpoint, Instant now) const;
+  void give_turn(Slot maker, Instant now);
+  bool loan_has_failed(Instant now) const;
+  void follow_loan(bool must_end, Instant now);
+  void give_up();
+  void cut(const Execution& execution, Instant now);
+  void commit();
+
   GroupView group_;
-  const Storage& storage_;
-  Runtime& runtime_;
-  Host& host_;
+  Environment environment_;
   CheckpointSchedule schedule_;
+  Index wanted_ = 0;
   bool rewrite_is_wanted_ = false;
-  bool is_rewriting_ = false;  // Of the last cut.
+  std::optional<Index> cut_after_;
+
+  // Of the last cut.
+  Phase phase_ = Phase::kIdle;
+  CheckpointNote note_;
+  bool is_rewriting_ = false;
+  Instant cut_at_;
+  Duration took_{};
+
+  std::optional<Loan> loan_;
+  bool is_fetching_ = false;
+  std::optional<Slot> failed_maker_;  // Since the last commit.
+  Backoff loans_{200ms, 20s};
+  Figures figures_;
 };
 
 }  // namespace understudy::replica

@@ -13,18 +13,18 @@ constexpr Duration kTestimony = 5s;
 }  // namespace
 
 ServerLifecycle::ServerLifecycle(const GroupView& group, log::Node& node, LagMeter& lag,
-                                 Storage& storage, Runtime& runtime, Host& host, Handlers handlers)
+                                 const Environment& environment, Handlers handlers)
     : settings_(group.settings),
       node_(node),
       lag_(lag),
-      storage_(storage),
-      runtime_(runtime),
-      host_(host),
+      storage_(environment.storage),
+      runtime_(environment.runtime),
+      host_(environment.host),
       handlers_(std::move(handlers)),
       feed_(node),
-      checkpointer_(group, storage, runtime, host),
+      checkpointer_(group, environment),
       transfers_(group),
-      incidents_(host) {}
+      incidents_(environment.host) {}
 
 void ServerLifecycle::set_checkpoint(const CheckpointNote& checkpoint) {
   checkpoint_ = checkpoint;
@@ -47,7 +47,7 @@ void ServerLifecycle::inherit_deaths(Instant now) {
 Health ServerLifecycle::health() const {
   return {.sound = sound(),
           .checkpoints = {.latest = checkpoint(),
-                          .cutting = execution_ && checkpointer_.in_progress(),
+                          .cutting = checkpointer_.cutting(),
                           .wish = transfers_.wish()},
           .stuck = deaths_.stuck(),
           .last_death = deaths_.last(),
@@ -77,7 +77,7 @@ void ServerLifecycle::turn(Instant now) {
   if (uncounted_ && !runtime_.runtime_lingers()) count_death(now);
   revise_testament();
   if (!transferring()) consider_transfer(now);
-  if (!runtime_.runtime_lingers()) {
+  if (volume_is_free()) {
     if (const auto wish = std::exchange(granted_, std::nullopt)) {
       storage_.fetch_checkpoint(wish->from, wish->at_least);
     }
@@ -89,6 +89,7 @@ void ServerLifecycle::turn(Instant now) {
   lag_.logged(node_.replicated(), now);
   feed_.begin_turn();
   while (execution_ ? may_deliver(now) : feed_.reads_ahead()) {
+    if (execution_ && checkpointer_.cuts_after(execution_->delivered())) tend_checkpoints(now);
     const std::optional<LogFeed::Item> item = feed_.next();
     if (!item) break;
     take(*item);
@@ -98,7 +99,11 @@ void ServerLifecycle::turn(Instant now) {
   lag_.ran(execution_->executed());
   if (lag(now) < kInStep && node_.commit().index > *checkpoint()) transfers_.caught_up();
   spin_.turn(runtime_.server_calls(), execution_->executed() < execution_->delivered(), now);
-  if (sound()) checkpointer_.turn(*execution_, *checkpoint(), deaths_, lag(now), now);
+  tend_checkpoints(now);
+}
+
+void ServerLifecycle::tend_checkpoints(Instant now) {
+  if (sound()) checkpointer_.turn({*execution_, deaths_, *checkpoint(), lag(now)}, now);
 }
 
 void ServerLifecycle::forget_dropped_entries() {
@@ -132,7 +137,7 @@ void ServerLifecycle::consider_transfer(Instant now) {
                                   .last_kill = survey().last_kill(),
                                   .is_restoring = !execution_};
   transfers_.review(copy, now);
-  if (transfers_.should_mend(!runtime_.runtime_lingers(), now) && storage_.mend_checkpoint()) {
+  if (transfers_.should_mend(volume_is_free(), now) && storage_.mend_checkpoint()) {
     transfers_.mending_began();
     phase_ = Phase::kTransferring;
   } else if (const std::optional<CheckpointWish> wish = transfers_.should_fetch(copy, now)) {
@@ -190,6 +195,7 @@ void ServerLifecycle::stop() {
   handlers_.stopping();
   execution_.reset();
   runtime_.stop_runtime();
+  checkpointer_.runtime_stopped();
   phase_ = Phase::kStopped;
 }
 
@@ -220,7 +226,7 @@ void ServerLifecycle::runtime_said(const runtime::Outcome& outcome, Instant now)
                  [&](const runtime::Ran& said) { ran(said, now); },
                  [&](const runtime::CheckpointWritten& said) { checkpointer_.written(said, now); },
                  [&](const runtime::CheckpointCommitted& said) {
-                   set_checkpoint(checkpointer_.committed(now));
+                   set_checkpoint(checkpointer_.committed(said, now));
                    deaths_.checkpoint_committed();
                    runtime_.set_seeks_largest(false);
                    node_.discard_through(said.index);
@@ -332,7 +338,6 @@ void ServerLifecycle::take(const LogFeed::Item& item) {
   if (!execution_) return;
   const Index index = item.entry.position.index;
   execution_->deliver(item.entry, item.content, survey().kills_in(index));
-  checkpointer_.delivered(item.entry);
 }
 
 // A checkpoint after it spares every later start the deadly entry.

@@ -21,8 +21,8 @@ class ServerLifecycle {
     std::function<void(Divergence)> diverged;
   };
 
-  ServerLifecycle(const GroupView& group, log::Node& node, LagMeter& lag, Storage& storage,
-                  Runtime& runtime, Host& host, Handlers handlers);
+  ServerLifecycle(const GroupView& group, log::Node& node, LagMeter& lag,
+                  const Environment& environment, Handlers handlers);
 
   // The committed checkpoint: the one found at the start, or a new group's first.
   void set_checkpoint(const CheckpointNote& checkpoint);
@@ -39,6 +39,8 @@ class ServerLifecycle {
   // Whether the log ordered the server's last exit, or it came again in a replay, and no later.
   bool exit_is_explained() const;
   void want_checkpoint(Index index) { checkpointer_.want(index); }
+  void leader_said(const CutAfter& turn) { checkpointer_.leader_said(turn); }
+  void image_fetched(Bytes image) { checkpointer_.image_fetched(std::move(image)); }
   void want_memory_rewritten() { checkpointer_.want_memory_rewritten(); }
 
   void turn(Instant now);
@@ -74,6 +76,10 @@ class ServerLifecycle {
     uint64_t granted = 0;  // If it may have been killed for memory.
   };
 
+  bool volume_is_free() const {
+    return !runtime_.runtime_lingers() && !checkpointer_.is_fetching();
+  }
+  void tend_checkpoints(Instant now);
   void forget_dropped_entries();
   void notice_divergence();
   void consider_transfer(Instant now);

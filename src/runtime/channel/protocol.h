@@ -28,12 +28,15 @@ struct Run {
 struct CutCheckpoint {
   Bytes note;                   // The replica's own state at that entry, kept in the manifest.
   bool rewrite_memory = false;  // Even the blocks that the last checkpoint has already.
+  // The memory image will be a peer's. Once it is written, another cut may follow with no commit.
+  bool files_only = false;
 };
 
 // Makes the written checkpoint the one to restart from.
 struct CommitCheckpoint {
   std::optional<Index> keep;  // An older one that is being copied, and is to stay readable.
   std::vector<Index> read;    // Older ones whose files alone are to.
+  Bytes image;                // After a cut of the files only: what volume::Sink has fetched.
 };
 
 using Command = std::variant<Run, CutCheckpoint, CommitCheckpoint>;
@@ -78,12 +81,14 @@ struct Restored {
 struct CheckpointWritten {
   Index index = 0;
   uint64_t bytes = 0;
-  Duration pause{};  // How long the cut held the server up.
+  Duration pause{};         // How long the cut held the server up.
+  uint64_t files_hash = 0;  // After a cut of the files only.
 };
 
 // Until the next CommitCheckpoint, the state folder can be read as this checkpoint.
 struct CheckpointCommitted {
   Index index = 0;
+  uint64_t bytes = 0;  // Besides those of CheckpointWritten.
 };
 
 // The last message: this copy cannot go on.

@@ -57,10 +57,21 @@ class Checkpoints {
     in_background([this, pause = Clock::now() - start] { write(pause); });
   }
 
-  void commit(std::optional<Index> keep, const std::vector<Index>& read) {
-    in_background([this, keep, read] {
+  void cut_files(Index index, Bytes note) {
+    const Instant start = Clock::now();
+    index_ = index;
+    fs::prepare_cut();
+    draft_ = volume_.cut(index, std::move(note));
+    in_background([this, pause = Clock::now() - start] {
+      send_outcome(CheckpointWritten{index_, 0, pause, draft_->lend_attachments()});
+    });
+  }
+
+  void commit(std::optional<Index> keep, const std::vector<Index>& read, const Bytes& image) {
+    in_background([this, keep, read, image] {
+      const uint64_t bytes = image.empty() ? 0 : draft_->take_attachments(image);
       std::exchange(draft_, nullptr)->commit_keeping(keep, read);
-      send_outcome(CheckpointCommitted{index_});
+      send_outcome(CheckpointCommitted{index_, bytes});
     });
   }
 
@@ -104,8 +115,13 @@ void cut_checkpoint(Index index, Bytes note, bool rewrite_memory) {
   checkpoints->cut(index, std::move(note), rewrite_memory);
 }
 
-void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read) {
-  checkpoints->commit(keep, read);
+void cut_files(Index index, Bytes note) {
+  checkpoints->cut_files(index, std::move(note));
+}
+
+void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read,
+                       const Bytes& image) {
+  checkpoints->commit(keep, read, image);
 }
 
 }  // namespace understudy::runtime

@@ -149,15 +149,17 @@ void report_restored() {
 void step() {
   if (std::exchange(entry_is_open, false)) report_ran();
   while (!entry_is_open) {
-    std::visit(
-        Overloaded{
-            [](const Run& run) { open_entry(run); },
-            [](const CutCheckpoint& cut) {
-              cut_checkpoint(host.entry, cut.note, cut.rewrite_memory);
-            },
-            [](const CommitCheckpoint& commit) { commit_checkpoint(commit.keep, commit.read); },
-        },
-        receive_command());
+    std::visit(Overloaded{
+                   [](const Run& run) { open_entry(run); },
+                   [](const CutCheckpoint& cut) {
+                     if (cut.files_only) return cut_files(host.entry, cut.note);
+                     cut_checkpoint(host.entry, cut.note, cut.rewrite_memory);
+                   },
+                   [](const CommitCheckpoint& commit) {
+                     commit_checkpoint(commit.keep, commit.read, commit.image);
+                   },
+               },
+               receive_command());
   }
 }
 

@@ -105,7 +105,9 @@ void Primary::make_headroom(Instant now) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Condition* peer = group_.peers.find(slot, now);
     std::optional<Headroom::Copy> backup;
-    if (serving() && peer && peer->health.sound) backup = {peer->load.executed, peer->load.lag};
+    if (serving() && peer && peer->health.sound) {
+      backup = {peer->load.executed, peer->load.lag, peer->health.checkpoints.cutting.has_value()};
+    }
     headroom_.at(slot).look({execution_.executed(), server_.lag(now)}, backup, now);
   }
   environment_.runtime.set_work_per_rest(rests() ? kWorkPerRest : 0);

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <thread>
 
 #include "base/codec.h"
 #include "base/report.h"
+#include "base/time.h"
 #include "base/unreadable.h"
 
 namespace understudy::volume {
@@ -17,6 +19,8 @@ constexpr size_t kStepsLeftToSync = 4;
 // So only about a second's writes are left waiting, which the log has shown that the disk can take.
 constexpr uint8_t kSettledAge = 10;
 constexpr size_t kMostStepsWaiting = 1024;
+constexpr Duration kShortestRest = 200us;
+constexpr Duration kLongestRest = 50ms;
 
 }  // namespace
 
@@ -57,9 +61,11 @@ void BlockFile::write(Address first, ByteView blocks) {
   for (uint64_t step = offset / kStep; step <= last; ++step) ages_[step % kAges] = 1;
 }
 
-size_t BlockFile::write_back() {
+size_t BlockFile::write_back(int rest_factor) {
   size_t steps = 0;
-  for (uint64_t step = 0; step < kAges && step <= last_step_; ++step) steps += write_back(step);
+  for (uint64_t step = 0; step < kAges && step <= last_step_; ++step) {
+    steps += write_step(step, rest_factor);
+  }
   return steps;
 }
 
@@ -67,33 +73,42 @@ size_t BlockFile::write_back() {
 // through a little more than the bound would have all of it written.
 bool BlockFile::write_back_settled() {
   size_t waiting = 0;
-  for (uint64_t step = 0; step < kAges && step <= last_step_; ++step) {
+  for (uint64_t step = 0; step < kAges && step <= last_step_ && !is_syncing_; ++step) {
     uint8_t age = ages_[step];
     if (age == 0) continue;
-    if (age >= kSettledAge || ++waiting > kMostStepsWaiting) {
-      write_back(step);
+    if (++waiting > kMostStepsWaiting) {
+      write_step(step, 0);
+    } else if (age >= kSettledAge) {
+      write_step(step, was_behind_ ? 0 : kYielding);
     } else {
       ages_[step].compare_exchange_strong(age, age + 1);
     }
   }
+  was_behind_ = waiting > kMostStepsWaiting;
   return waiting > 0;
 }
 
-bool BlockFile::write_back(uint64_t step) {
+bool BlockFile::write_step(uint64_t step, int rest_factor) {
   if (ages_[step] == 0) return false;
   ages_[step] = 0;
+  const Instant began = Clock::now();
   for (; step <= last_step_; step += kAges) file_->write_back(step * kStep, kStep);
+  const Duration rest = std::min(rest_factor * (Clock::now() - began), kLongestRest);
+  if (rest >= kShortestRest) std::this_thread::sleep_for(rest);
   return true;
 }
 
+// A sync also takes whatever was written meanwhile, in one burst. So write-back first chases the
+// writer, and rests less whenever it does not gain enough.
 void BlockFile::sync() {
   write_header();
-  // A sync also takes whatever was written meanwhile, so write-back first chases the writer, for as
-  // long as it gains on it.
-  for (size_t steps = write_back(); steps > kStepsLeftToSync;) {
-    const size_t before = std::exchange(steps, write_back());
-    if (steps > before / 2) break;
+  is_syncing_ = true;
+  size_t before = SIZE_MAX;
+  for (int rest_factor = kYielding; rest_factor >= 0 && before > kStepsLeftToSync;) {
+    const size_t steps = write_back(rest_factor);
+    if (steps > std::exchange(before, steps) / 2) --rest_factor;
   }
+  is_syncing_ = false;
   file_->sync();
 }
 

@@ -22,6 +22,10 @@ std::string describe_bad_block(const Folder& folder, Part part, Address address)
 
 class BlockFile final : public BlockSource {
  public:
+  // For work that no client waits for. A step takes longer when the log keeps the disk busy, and so
+  // does the rest after it.
+  static constexpr int kYielding = 2;
+
   BlockFile(Folder folder, Part part, Access access);
 
   // Whole blocks, unchecked. What lies beyond the end of the file, or on a bad sector, reads as
@@ -32,8 +36,9 @@ class BlockFile final : public BlockSource {
   }
   void write(Address first, ByteView blocks);
 
-  // Returns how many steps it took.
-  size_t write_back();
+  // Returns how many steps it took. After each it leaves the disk alone for that many times as
+  // long.
+  size_t write_back(int rest_factor = 0);
   // Leaves out, within a bound, what was written lately: that may yet be overwritten, or freed and
   // used again. Call it about ten times a second. Returns whether any is left.
   bool write_back_settled();
@@ -53,7 +58,7 @@ class BlockFile final : public BlockSource {
   // In a larger file, steps this far apart share an age.
   static constexpr uint64_t kAges = 65536;
 
-  bool write_back(uint64_t step);
+  bool write_step(uint64_t step, int rest_factor);
   void write_header();
 
   Folder folder_;
@@ -63,6 +68,8 @@ class BlockFile final : public BlockSource {
   std::optional<uint64_t> identity_;
   // Zero if the step is clean. A write makes it one, and write_back_settled() counts it up.
   std::array<std::atomic<uint8_t>, kAges> ages_{};
+  std::atomic<bool> is_syncing_ = false;
+  bool was_behind_ = false;  // In the last write_back_settled().
   std::atomic<uint64_t> last_step_ = 0;
   std::atomic<uint64_t> bytes_written_ = 0;
 };

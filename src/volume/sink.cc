@@ -215,7 +215,8 @@ struct Sink::State {
     if (before / kWriteBackEvery == progress.fetched / kWriteBackEvery) return;
     finish_write_back();
     writing_back = std::async(std::launch::async, [this] {
-      for (const Part part : parts) stores[part].file().write_back();
+      for (const Part part : parts)
+        stores[part].file().write_back(files_hash ? BlockFile::kYielding : 0);
     });
   }
 

@@ -568,8 +568,9 @@ class Scenario {
         world_.run_for(random_.spread(1ms, 1s));
         ReplicaMachine& other = any_other();
         cut_power(other);
-        // Once they have gone on, the third lacks what clients have seen.
-        if (random_.one_in(2) && std::ranges::none_of(cluster_.replicas, is_ahead)) {
+        // Once they have gone on, the third lacks what clients have seen, until it is rebuilt.
+        if (random_.one_in(2) && std::ranges::none_of(cluster_.replicas, is_ahead) &&
+            whole.checkpoint->index() >= whole.disk.image.base.position.index) {
           lose_log(other, random_.one_in(2));
         }
         other.start();

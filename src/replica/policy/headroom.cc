@@ -8,33 +8,39 @@ namespace understudy::replica {
 namespace {
 
 constexpr Duration kCaughtUp = 10ms;
-// A copy that has just started is slow. One that has gained nothing after this long is given no
-// help until the next attempt.
-constexpr Duration kGrace = 20s;
-constexpr Duration kAttemptInterval = 90s;
-constexpr Duration kLeastGain = 100ms;
-// Of the entries since the attempt began. A backup's reports are late by fewer.
-constexpr Index kLeastShareGained = 64;
+constexpr Duration kUnaided = 3s;
+constexpr Duration kAided = 20s;
+constexpr Duration kGivenUp = 70s;
+// Of a trial's time, or of its entries.
+constexpr int kLeastShareGained = 32;
 
 }  // namespace
 
 void Headroom::look(Copy own, std::optional<Copy> backup, Instant now) {
   const Duration gap = backup ? backup->lag - own.lag : 0ns;
-  if (gap <= (attempt_ ? kCaughtUp : kFarBehind)) {
-    *this = {};
+  if (gap <= (trial_ ? kCaughtUp : kFarBehind)) {
+    if (is_wanted_) needs_help_until_ = now + kAided;
+    trial_.reset();
+    is_wanted_ = is_too_slow_ = false;
     return;
   }
-  if (!attempt_ || now >= attempt_->began + kAttemptInterval) attempt_ = {now, own.executed};
   const Index entries = own.executed - std::min(own.executed, backup->executed);
-  attempt_->widest_gap = std::max(attempt_->widest_gap, gap);
-  attempt_->most_entries = std::max(attempt_->most_entries, entries);
-  // A restored copy cannot tell how old its backlog is, so its lag grows until it has run all that.
-  const bool gains =
-      gap <= attempt_->widest_gap - kLeastGain ||
-      entries + (own.executed - attempt_->began_at) / kLeastShareGained < attempt_->most_entries;
-  const bool has_grace = now < attempt_->began + kGrace;
-  if (!has_grace) is_too_slow_ = !gains;
-  is_wanted_ = has_grace || gains;
+  Duration length = kUnaided;
+  if (!trial_ || (backup->is_cutting && !is_wanted_ && !is_too_slow_)) {
+    is_wanted_ = now < needs_help_until_;
+  } else if (now < trial_->began + trial_->length) {
+    return;
+  } else {
+    // A restored copy cannot tell how old its backlog is, so its lag grows until it has run all
+    // that.
+    const bool gains =
+        gap <= trial_->gap - trial_->length / kLeastShareGained ||
+        entries + (own.executed - trial_->began_at) / kLeastShareGained < trial_->entries;
+    if (is_wanted_ || gains) is_too_slow_ = !gains;
+    if (is_wanted_ && !gains) length = kGivenUp;
+    is_wanted_ = is_wanted_ == gains;
+  }
+  trial_ = {now, is_wanted_ ? kAided : length, own.executed, gap, entries};
 }
 
 }  // namespace understudy::replica

@@ -1,5 +1,6 @@
 // A copy of the server can gain on the primary's only while that one has nothing to do. So while a
-// backup is far behind, a busy primary's server rests for a share of the time.
+// backup is far behind and does not gain by itself, the primary's server rests for a share of the
+// time.
 #pragma once
 
 #include <optional>
@@ -18,6 +19,7 @@ class Headroom {
   struct Copy {
     Index executed = 0;
     Duration lag{};
+    bool is_cutting = false;
   };
 
   // `backup` is empty unless its server runs.
@@ -28,14 +30,17 @@ class Headroom {
   bool backup_is_too_slow() const { return is_too_slow_; }
 
  private:
-  struct Attempt {
+  // A stretch of time with or without help, and how far behind the backup began it.
+  struct Trial {
     Instant began;
+    Duration length{};
     Index began_at = 0;
-    Duration widest_gap{};
-    Index most_entries = 0;
+    Duration gap{};
+    Index entries = 0;
   };
 
-  std::optional<Attempt> attempt_;
+  std::optional<Trial> trial_;
+  Instant needs_help_until_ = Instant::min();  // One that has lately needed it gets it at once.
   bool is_wanted_ = false;
   bool is_too_slow_ = false;
 };

@@ -21,6 +21,7 @@ class TransferPolicy {
     std::optional<Death> cannot_cut;
     Index last_kill = 0;
     bool is_restoring = false;
+    uint64_t log_room = 0;  // Beyond `log_size`, at the utmost.
   };
 
   explicit TransferPolicy(const GroupView& group) : group_(group) {}

@@ -135,7 +135,8 @@ void ServerLifecycle::consider_transfer(Instant now) {
                                   .stuck = deaths_.stuck(),
                                   .cannot_cut = deaths_.cannot_cut(),
                                   .last_kill = survey().last_kill(),
-                                  .is_restoring = !execution_};
+                                  .is_restoring = !execution_,
+                                  .log_room = storage_.utmost_log_room()};
   transfers_.review(copy, now);
   if (transfers_.should_mend(volume_is_free(), now) && storage_.mend_checkpoint()) {
     transfers_.mending_began();

@@ -182,6 +182,10 @@ void Core::turn(Instant now) {
   leadership_.turn(reporter_.stored(), now);
   ask_host(now);
   supervisor_.turn(now);
+  if (const auto successor = server_.checkpointer().successor();
+      successor && serving() && !node_.handing_over()) {
+    review_.hand_over({*successor, "it is about to cut a checkpoint"}, now);
+  }
 
   hints_ = choose_hints(now);
   node_.tick(now, hints_);

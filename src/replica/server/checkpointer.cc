@@ -86,11 +86,24 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   }
 
   const bool is_free = phase_ == Phase::kIdle && !is_fetching_;
-  if (is_free && !loan_ && !must_cut && maker && (need == Need::kDue || is_wished) &&
-      (is_wished || now >= loans_.next_attempt())) {
-    give_turn(*maker, now);
-  }
-  const bool has_turn = cuts_after(delivered);
+  // The leader hands over to the backup that has cut last. Of the backups, the older goes first.
+  successor_.reset();
+  bool has_turn = !leads && need == Need::kDue && group_.node.leader() && copy.lag < kInStep;
+  std::optional<Index> newest;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const CheckpointNews& news = peer.health.checkpoints;
+    if (slot == group_.node.leader()) {
+      has_turn &= peer.fitness.serving && peer.epoch == group_.node.epoch();
+    } else if (can_be_source(peer) && peer.load.lag < kReadyLag) {
+      has_turn &= !news.cutting && std::pair(std::optional(copy.checkpoint), group_.settings.slot) <
+                                       std::pair(news.latest, slot);
+      if (leads && is_free && need == Need::kDue && !news.cutting && peer.load.lag < 10ms &&
+          news.latest > std::max(newest, std::optional(copy.checkpoint))) {
+        newest = news.latest;
+        successor_ = slot;
+      }
+    }
+  });
   if (cut_after_ <= delivered) cut_after_.reset();
   if (!is_free || delivered == copy.checkpoint) return;
   const bool may_cut =

@@ -59,6 +59,8 @@ class Checkpointer {
   }
   // Nothing else may write to the stored checkpoint meanwhile.
   bool is_fetching() const { return is_fetching_; }
+  // Who should take over, so that this leader can cut.
+  std::optional<Slot> successor() const { return successor_; }
   const Figures& figures() const { return figures_; }
 
  private:
@@ -104,6 +106,7 @@ class Checkpointer {
   bool is_fetching_ = false;
   std::optional<Slot> failed_maker_;  // Since the last commit.
   Backoff loans_{200ms, 20s};
+  std::optional<Slot> successor_;
   Figures figures_;
 };
 

@@ -22,6 +22,21 @@ The first version shared only the room for files. With the default log, that lef
 the floor of 64 MiB for files while the logs could still fill the disk. The default log now takes at
 most a quarter of the share.
 
+## Room by need
+
+With equal parts, one busy replica among 128 idle ones met `ENOSPC` with 66 GB free. Its share grew by what it wrote, but only
+two fifths of a share is room for files, so the limit soon caught up with it.
+
+| Option | Verdict |
+|---|---|
+| Everybody counts on all that the others do not need | Not built. Three empty groups would each be promised the whole disk again |
+| Parts in proportion to what each has stored | Not built. On paper the limit outruns the files only while five sixths of the disk is free |
+| A multiple of its own files, whatever the others hold | Not built. Many large replicas would all count on the same reserve for their checkpoints |
+| **An equal part, or up to 31 times its files out of what the others do not need** | Chosen. In that case the busy one stores over 20 GiB, about what it would alone. Replicas that all grow end with equal parts, as before |
+
+A replica tells the others the size of its files by the length of a second lock. The share is still measured twice a second, so a server that
+fills a small first limit faster than that gets `ENOSPC` for a moment.
+
 ## Giving space back
 
 Punching at each commit what the commit frees needs no lock, since those blocks cannot be allocated

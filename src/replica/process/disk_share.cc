@@ -3,10 +3,11 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <cstdio>
 #include <fstream>
-#include <set>
+#include <map>
 
 #include "base/error.h"
 #include "base/time.h"
@@ -20,6 +21,10 @@ namespace fs = std::filesystem;
 constexpr Duration kLookInterval = 500ms;
 constexpr Duration kLongestGap = 10s;
 constexpr uint64_t kNoticedShare = 128;
+// As multiples of its files: the free space that a replica needs so as to keep them within its
+// limit, and the most that it takes, so that the limit stays ahead of a server that writes fast.
+constexpr uint64_t kNeededToKeep = 3;
+constexpr uint64_t kWantedToGrow = 31;
 
 uint64_t bytes_taken(const Path& folder) {
   uint64_t bytes = 0;
@@ -38,36 +43,52 @@ struct stat status_of(const Path& state) {
   return status;
 }
 
-// A running replica locks one byte of its marker, at an offset that stands for the file system.
+std::optional<uint64_t> files_in(const Path& state) {
+  struct stat status {};
+  if (stat((state / "volume/files").c_str(), &status) != 0) return std::nullopt;
+  return status.st_blocks * S_BLKSIZE;
+}
+
+// A running replica locks a byte of its marker, at an offset that stands for the file system. A
+// second lock goes on from there, for one byte more than its files take MiB.
 off_t announcing_byte(dev_t device) {
   constexpr off_t kOurs = off_t{0x55535459} << 32;
   return kOurs | static_cast<uint32_t>(device);
 }
 
+// The size of each one's files, if that is known, by its marker.
+using Sharers = std::map<ino_t, std::optional<uint64_t>>;
+
 // The kernel lists locks of this kind to every user, and in every container.
-std::set<ino_t> markers_in_use(dev_t device) {
-  std::set<ino_t> markers;
+Sharers running_sharers(dev_t device) {
+  Sharers sharers;
   std::ifstream locks("/proc/locks");
   for (std::string line; std::getline(locks, line);) {
     ino_t marker = 0;
-    off_t byte = 0;
-    std::sscanf(line.c_str(), "%*d: OFDLCK %*s %*s %*d %*x:%*x:%lu %ld", &marker, &byte);
-    if (byte == announcing_byte(device)) markers.insert(marker);
+    off_t first = 0;
+    off_t last = 0;
+    std::sscanf(line.c_str(), "%*d: OFDLCK %*s %*s %*d %*x:%*x:%lu %ld %ld", &marker, &first, &last);
+    if (first != announcing_byte(device)) continue;
+    std::optional<uint64_t>& files = sharers[marker];
+    if (last > first) files = (last - first - 1) * kMiB;
   }
-  return markers;
+  return sharers;
 }
 
-uint64_t count_sharers(const Path& state) {
+Sharers other_sharers(const Path& state) {
   const dev_t device = status_of(state).st_dev;
-  std::set<ino_t> markers = markers_in_use(device);
+  Sharers sharers = running_sharers(device);
+  struct stat marker {};
+  const auto is_state = [&](const Path& folder) {
+    return stat((folder / runtime::kStateMarker).c_str(), &marker) == 0 && marker.st_dev == device;
+  };
   std::error_code unreadable;
   for (fs::directory_iterator folder(state.parent_path(), unreadable); folder != end(folder);
        folder.increment(unreadable)) {
-    struct stat marker {};
-    const bool is_state = stat((folder->path() / runtime::kStateMarker).c_str(), &marker) == 0;
-    if (is_state && marker.st_dev == device) markers.insert(marker.st_ino);
+    if (is_state(*folder) && !sharers[marker.st_ino]) sharers[marker.st_ino] = files_in(*folder);
   }
-  return std::max<uint64_t>(markers.size(), 1);
+  if (is_state(state)) sharers.erase(marker.st_ino);
+  return sharers;
 }
 
 void watch(const Path& state, const std::function<void(DiskShare)>& measured,
@@ -77,6 +98,7 @@ void watch(const Path& state, const std::function<void(DiskShare)>& measured,
   std::condition_variable_any never;
   uint64_t last_free = 0;
   Instant last_measured;
+  Fd announcement;
   while (!never.wait_for(lock, stop, kLookInterval, [&] { return stop.stop_requested(); })) {
     try {
       const uint64_t free = fs::space(state).available;
@@ -84,7 +106,9 @@ void watch(const Path& state, const std::function<void(DiskShare)>& measured,
       if (change <= free / kNoticedShare && Clock::now() < last_measured + kLongestGap) continue;
       last_free = free;
       last_measured = Clock::now();
-      measured(DiskShare::measure(state));
+      const DiskShare share = DiskShare::measure(state);
+      measured(share);
+      announcement = DiskShare::announce(state, share.files);
     } catch (const std::exception&) {
       // The last figure stands. The log and the volume report a disk that fails.
     }
@@ -93,19 +117,36 @@ void watch(const Path& state, const std::function<void(DiskShare)>& measured,
 
 }  // namespace
 
-Fd DiskShare::announce(const Path& state) {
-  Fd marker = open_file(state / runtime::kStateMarker, O_RDONLY | O_CREAT);
+Fd DiskShare::announce(const Path& state, std::optional<uint64_t> files) {
+  Fd marker = open_file(state / runtime::kStateMarker, O_RDONLY | (files ? 0 : O_CREAT));
   struct flock lock {};
   lock.l_type = F_RDLCK;
   lock.l_start = announcing_byte(status_of(state).st_dev);
-  lock.l_len = 1;
+  lock.l_len = files ? static_cast<off_t>(2 + *files / kMiB) : 1;
   // On a file system without such locks, only the folders beside this one count it.
   fcntl(marker.get(), F_OFD_SETLK, &lock);
   return marker;
 }
 
 DiskShare DiskShare::measure(const Path& state) {
-  return {bytes_taken(state), fs::space(state).available, count_sharers(state)};
+  const Sharers others = other_sharers(state);
+  DiskShare share{bytes_taken(state), fs::space(state).available, 1 + others.size(), files_in(state).value_or(0)};
+  for (const auto& [marker, files] : others) {
+    if (files) share.others_files.push_back(*files);
+  }
+  std::ranges::sort(share.others_files);
+  return share;
+}
+
+uint64_t DiskShare::part_of_free() const {
+  uint64_t left = free;
+  uint64_t claimants = sharers;
+  for (const uint64_t other : others_files) {
+    if (other >= left / claimants / kNeededToKeep) break;
+    left -= kNeededToKeep * other;
+    --claimants;
+  }
+  return std::max(free / sharers, std::min(kWantedToGrow * files, left / claimants));
 }
 
 // What logs have borrowed is no longer free. So one log comes to a sixth of what was, and any

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <thread>
+#include <vector>
 
 #include "base/files.h"
 
@@ -10,12 +12,14 @@ namespace understudy::replica {
 
 struct DiskShare {
   // Marks a state folder. While the result is open, every replica of this machine that uses the
-  // same file system counts it, wherever it is.
-  static Fd announce(const Path& state);
+  // same file system counts it, wherever it is, and learns how many bytes its `files` take.
+  static Fd announce(const Path& state, std::optional<uint64_t> files = {});
   static DiskShare measure(const Path& state);
   static uint64_t reserved_for_log(uint64_t log_size) { return log_size * 3 / 2; }
 
-  uint64_t bytes() const { return taken + free / sharers; }
+  uint64_t bytes() const { return taken + part_of_free(); }
+  // An equal part, or more of what the others have no need for as its own files grow.
+  uint64_t part_of_free() const;
   // The default size of the log, or less if that would crowd the files out.
   uint64_t fit_log(uint64_t log_size) const;
   // How many bytes of files fit, beside the log and the server's memory.
@@ -23,11 +27,13 @@ struct DiskShare {
   // How much of the free space the log may borrow.
   uint64_t spare_log_room() const;
   // Whether the disk could bear a replaced checkpoint's blocks for a while longer.
-  bool has_slack() const { return free / sharers > taken / 4; }
+  bool has_slack() const { return part_of_free() > taken / 4; }
 
   uint64_t taken = 0;  // By this state folder.
   uint64_t free = 0;
   uint64_t sharers = 1;  // State folders on its file system that are in use, or beside it.
+  uint64_t files = 0;    // Of `taken`.
+  std::vector<uint64_t> others_files;  // Of those sharers whose figure is known, least first.
 };
 
 // Measures the share again, on a thread of its own, whenever the free space has moved.

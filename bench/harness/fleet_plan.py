@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import json
 import math
-import random
 from dataclasses import dataclass
 
 from .servers import Server
@@ -28,6 +27,7 @@ class Fleet:
     replica_hosts: list[str]
     client_hosts: list[str]  # Each runs a gateway.
     groups: int
+    pools: int = 1  # They take the client hosts in turn.
 
     def addresses(self) -> list[str]:
         return [f"198.18.{group // 250}.{group % 250 + 1}" for group in range(self.groups)]
@@ -48,28 +48,34 @@ class Fleet:
                  f"data = {json.dumps([str(server.data)])}", *settings]
         for number, host in enumerate(self.client_hosts, 1):
             lines += ["", "[[gateway]]", f'name = "g{number}"',
-                      f'address = "{host}:{GATEWAY_PORT}"']
+                      f'address = "{host}:{GATEWAY_PORT}"',
+                      f'pool = "pool{(number - 1) % self.pools + 1}"']
         for group, address in enumerate(self.addresses()):
             lines += ["", "[[group]]", f'name = "group{group + 1}"',
-                      f'virtual_address = "{address}"', "replicas = [",
+                      f'virtual_address = "{address}"',
+                      f'pool = "pool{group % self.pools + 1}"', "replicas = [",
                       *(f'  {{ name = "{each.name}", address = "{each.host}:{each.port}" }},'
                         for each in self.replicas(group)), "]"]
         return "\n".join(lines) + "\n"
 
 
 def share_out(addresses: list[str], connections: int, skew: float, clients: int,
-              spread: int) -> list[dict[str, float]]:
+              spread: int, pools: int = 1) -> list[dict[str, float]]:
     """For each client machine, its connections to each address.
 
-    The group of rank r gets a share of r ** -skew, and gets it from `spread` client machines.
+    The group of rank r gets a share of r ** -skew, and gets it from `spread` client machines of
+    its pool.
     """
-    ranked = random.Random(0).sample(addresses, len(addresses))
+    # Pools get their groups back and forth, so that none has all the hot ones.
+    ranked = sorted(range(len(addresses)),
+                    key=lambda group: (group // pools, group * (-1) ** (group // pools)))
     weights = [rank ** -skew for rank in range(1, len(ranked) + 1)]
-    spread = min(clients, max(spread, math.ceil(clients / len(addresses))))
     shares: list[dict[str, float]] = [{} for _ in range(clients)]
-    for address, weight in zip(ranked, weights):
-        for share in sorted(shares, key=lambda share: sum(share.values()))[:spread]:
-            share[address] = connections * weight / sum(weights) / spread
+    for group, weight in zip(ranked, weights):
+        own = sorted(shares[group % pools::pools], key=lambda share: sum(share.values()))
+        chosen = own[:max(spread, math.ceil(len(own) / len(addresses[group % pools::pools])))]
+        for share in chosen:
+            share[addresses[group]] = connections * weight / sum(weights) / len(chosen)
     return shares
 
 

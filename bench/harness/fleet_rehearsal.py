@@ -29,7 +29,7 @@ def hold_steady(lab: Lab, seconds: float) -> None:
           f"{sum(cores.values()) - gateways:.2f} cores, and gateways {gateways:.2f}", flush=True)
 
 
-def inflict_failures(lab: Lab) -> None:
+def inflict_failures(lab: Lab, pools: int) -> None:
     def announce(what: str) -> None:
         print(f"Time {time.time():.0f}: {what}", flush=True)
 
@@ -43,6 +43,18 @@ def inflict_failures(lab: Lab) -> None:
         lab.start()
         lab.wait_ready(timeout=300)
         time.sleep(3)
+    if sum(node.kind == "gateway" for node in lab.nodes()) > pools:
+        announce("crashing a gateway")
+        lab.crash("g1")
+        time.sleep(3)
+        lab.start()
+        time.sleep(3)
+    announce("losing 5% of the packets of a tenth of the machines")
+    lab.shape(*(node.name for node in lab.nodes()[::10]), loss_percent=5)
+    time.sleep(6)
+    lab.heal()
+    lab.wait_ready(timeout=300)
+    time.sleep(3)
     announce("cutting off a third of the machines, one in each group")
     lab.cut(*(group["replicas"][number % 3]["name"]
               for number, group in enumerate(lab.status()["groups"])))
@@ -60,8 +72,9 @@ def is_measuring(log: Path, generator: subprocess.Popen[bytes]) -> bool:
 
 
 def rehearse(options: Namespace) -> bool:
-    with temporary_lab(SERVERS[options.server], groups=options.groups, gateways=options.gateways,
-                       set=options.set, timeout=300) as (lab, server):
+    with temporary_lab(SERVERS[options.server], groups=options.groups, set=options.set, timeout=300,
+                       gateways=options.gateways * options.pools,
+                       pools=options.pools) as (lab, server):
         options.out = lab.folder / "results"
         options.out.mkdir()
         generators = {}
@@ -74,7 +87,7 @@ def rehearse(options: Namespace) -> bool:
                  "all connections to open", timeout=600)
         hold_steady(lab, options.seconds)
         if not options.no_failures:
-            inflict_failures(lab)
+            inflict_failures(lab, options.pools)
         for generator in generators.values():
             generator.terminate()
         for generator in generators.values():

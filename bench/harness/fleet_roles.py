@@ -18,7 +18,7 @@ from typing import Any
 from .fleet_plan import MEAN_CONNECTIONS, Fleet, generators_for, share_out
 from .lab import BUILD, LabError, flags
 from .servers import Server, diod, redis
-from .usage import cpu_seconds, family_of, machine_cpu_seconds
+from .usage import cpu_seconds, family_of, machine_cpu_seconds, machine_troubles
 
 OWN_PROGRAMS = ("understudy", "understudy-runtime", "understudy-load")
 STOCK_PROGRAMS = ("diod", "diodcat", "redis-server", "redis-cli")
@@ -57,10 +57,10 @@ def is_local(address: str) -> bool:
 
 
 def load_commands(generator: Path, server: Server, addresses: list[str], client: int, clients: int,
-                  options: Namespace, **more: Any) -> list[list[str]]:
+                  options: Namespace, pools: int = 1, **more: Any) -> list[list[str]]:
     """The generators that client machine number `client` runs."""
     connections = options.connections or MEAN_CONNECTIONS * len(addresses)
-    share = share_out(addresses, connections, options.skew, clients, options.spread)[client]
+    share = share_out(addresses, connections, options.skew, clients, options.spread, pools)[client]
     commands = []
     for turn, count in enumerate(generators_for(share)):
         groups_worth = count / MEAN_CONNECTIONS * options.intensity
@@ -131,8 +131,8 @@ class Host:
         client = self.client_number()
         commands = load_commands(
             self.bundle / "bin/understudy-load", self.server, self.fleet.addresses(), client,
-            len(self.fleet.client_hosts), options, source=self.fleet.client_hosts[client],
-            seconds=options.seconds)
+            len(self.fleet.client_hosts), options, self.fleet.pools,
+            source=self.fleet.client_hosts[client], seconds=options.seconds)
         named = {f"load-{client + 1}-{turn}": words for turn, words in enumerate(commands, 1)}
         code = self.supervise("generator", named, options.out)
         for name in named:
@@ -159,7 +159,7 @@ class Host:
                 used = {f"the {role}s of a machine": cpu_seconds(
                             pid for child in running for pid in family_of(child)),
                         f"a whole {role} machine": machine_cpu_seconds()}
-                print(json.dumps({"time": round(time.time(), 2), "cpu_seconds": used}), file=usage,
-                      flush=True)
+                print(json.dumps({"time": round(time.time(), 2), "cpu_seconds": used,
+                                  "troubles": machine_troubles()}), file=usage, flush=True)
                 time.sleep(2)
         return 1 if any(child.returncode for child in children) else 0

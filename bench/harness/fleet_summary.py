@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import json
 import statistics
 from collections import Counter, defaultdict
@@ -106,19 +107,37 @@ def describe_pauses(results: list[Json], start: float) -> list[str]:
     return lines
 
 
+def samples_in(file: Path) -> list[Json]:
+    # The last line may be half written.
+    return [json.loads(line) for line in file.read_text().split("\n")[:-1]]
+
+
+def describe_troubles(files: list[Path], start: float, end: float) -> list[str]:
+    rates: defaultdict[str, list[tuple[float, str, float]]] = defaultdict(list)
+    for file in files:
+        for before, after in itertools.pairwise(samples_in(file)):
+            if after["time"] < start or before["time"] > end:
+                continue
+            for what, count in after["troubles"].items():
+                rate = (count - before["troubles"][what]) / (after["time"] - before["time"])
+                rates[what].append((rate, file.stem, after["time"]))
+    return ["Most {} a second: {:.0f}, in {} at time {:.0f}".format(what, *max(found))
+            for what, found in rates.items()]
+
+
 def describe_usage(files: list[Path], start: float, end: float) -> list[str]:
     cores: defaultdict[str, list[float]] = defaultdict(list)
     for file in files:
-        # The last line may be half written.
-        samples = [json.loads(line) for line in file.read_text().split("\n")[:-1]]
-        samples = [sample for sample in samples if start <= sample["time"] <= end]
+        samples = [sample for sample in samples_in(file) if start <= sample["time"] <= end]
         if len(samples) < 2:
             continue
         first, last = samples[0], samples[-1]
         for what, used in last["cpu_seconds"].items():
             cores[what].append((used - first["cpu_seconds"][what]) / (last["time"] - first["time"]))
-    return [f"Cores used by {what} ({len(used)}): median {statistics.median(used):.2f}, "
-            f"most {max(used):.2f}, in all {sum(used):.1f}" for what, used in sorted(cores.items())]
+    lines = [f"Cores used by {what} ({len(used)}): median {statistics.median(used):.2f}, "
+             f"most {max(used):.2f}, in all {sum(used):.1f}"
+             for what, used in sorted(cores.items())]
+    return lines + describe_troubles(files, start, end)
 
 
 def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> bool:

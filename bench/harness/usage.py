@@ -80,3 +80,15 @@ def _total(pids: Iterable[int], file: str, field: str) -> int:
     return sum(int(line.split()[1]) * 1024 for pid in pids
                for line in _read(Path(f"/proc/{pid}/{file}")).splitlines()
                if line.startswith(field))
+
+
+def machine_troubles() -> dict[str, float]:
+    """Counts since the machine started, of what may explain a pause."""
+    names, counts = (line.split() for line in _read(Path("/proc/net/snmp")).splitlines()
+                     if line.startswith("Tcp:"))
+    cards = [line.partition(":")[2].split()
+             for line in _read(Path("/proc/net/dev")).splitlines()[2:]]
+    stolen = int(_read(Path("/proc/stat")).split()[8]) / os.sysconf("SC_CLK_TCK")
+    return {"ms of CPU stolen": 1000 * stolen,
+            "segments resent": int(counts[names.index("RetransSegs")]),
+            "packets dropped": sum(int(card[3]) + int(card[11]) for card in cards)}

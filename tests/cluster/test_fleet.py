@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 import pytest
+from harness.fleet_faults import victims
 from harness.fleet_plan import Fleet, generators_for, share_out
 from harness.lab import ROOT, wait_for
 from harness.servers import redis
@@ -26,6 +27,19 @@ def test_groups_that_share_machines_have_distinct_machines_and_ports():
     groups = [fleet.replicas(group) for group in range(7)]
     assert all(len({replica.host for replica in group}) == 3 for group in groups)
     assert len({(replica.host, replica.port) for group in groups for replica in group}) == 21
+
+
+def test_a_groups_load_comes_from_its_own_pool():
+    addresses = Fleet(["replica"] * 384, ["client"] * 32, 128).addresses()
+    shares = share_out(addresses, 400_000, skew=0.3, clients=32, spread=4, pools=8)
+    assert all(set(share) == set(addresses[client % 8::8]) for client, share in enumerate(shares))
+
+
+def test_a_quarter_of_the_primaries_leaves_every_group_a_majority():
+    fleet = Fleet([f"host{number}" for number in range(24)], ["client"], 24)
+    groups = [[replica.host for replica in fleet.replicas(group)] for group in range(24)]
+    struck = set(victims(fleet, "quarter", sorted(group[0] for group in groups)))
+    assert len(struck) == 6 and all(len(struck & set(group)) <= 1 for group in groups)
 
 
 @pytest.mark.timed

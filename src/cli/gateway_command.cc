@@ -1,5 +1,8 @@
 // understudy gateway
+#include <random>
+
 #include "base/free_memory.h"
+#include "base/idle_tick.h"
 #include "base/process.h"
 #include "cli/commands.h"
 #include "gateway/run.h"
@@ -19,6 +22,7 @@ void add_gateway_command(CLI::App& app) {
       ->required();
   command.callback([options] {
     raise_open_file_limit();
+    idle_tick_phase = Duration(std::random_device()());
     start_returning_free_memory();
     gateway::run(options->config, options->name);
   });

@@ -1,7 +1,10 @@
 // understudy replica
+#include <random>
 #include "base/error.h"
+
 #include "base/free_memory.h"
 #include "base/host_resources.h"
+#include "base/idle_tick.h"
 #include "base/process.h"
 #include "cli/commands.h"
 #include "replica/run.h"
@@ -26,6 +29,7 @@ void add_replica_command(CLI::App& app) {
   command.callback([options] {
     raise_open_file_limit();
     for (const std::string& obstacle : lift_fatal_limits()) throw Error("{}", obstacle);
+    idle_tick_phase = Duration(std::random_device()());
     start_returning_free_memory();
     replica::run(options->config, options->name, options->state);
   });

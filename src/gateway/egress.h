@@ -32,6 +32,7 @@ class Egress : public std::enable_shared_from_this<Egress> {
   bool pass(const SharedBytes& packets, bool caller_has_time);
   // Those of the present epoch that were not written, because the lease had ended.
   Bytes take_lapsed();
+  bool has_lapsed() const { return has_lapsed_; }
   // Whether too much is queued here, or `elsewhere` on its way here.
   bool full(size_t elsewhere = 0) const;
   // Once this returns, nothing is written and `drained` is not called.

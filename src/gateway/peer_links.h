@@ -16,6 +16,7 @@ class PeerLinks {
 
   void configure(const std::vector<config::Gateway>& gateways);
   bool has_peers() const { return !chosen_.empty(); }
+  bool is_asked() const { return !askers_.empty(); }
   void accept(link::Link link);
   // Call it after each review.
   void turn(Instant now);

@@ -61,16 +61,22 @@ void Relay::dial(Slot slot, const config::Node& node) {
 
 link::Handlers Relay::handlers(Slot slot, const std::function<void(bool up)>& changed) {
   const auto receive = [this, slot](const link::Message& received) {
+    has_news_ = true;
     core_.note_unread(egress_->tun().has_unread());
     std::visit([&](const auto& message) { core_.receive(slot, message, Clock::now()); },
                received.as<link::ToGateway>());
     update_fence();
   };
-  return {receive, [changed] { changed(true); }, [changed](const std::string&) { changed(false); }};
+  const auto note = [this, changed](bool up) {
+    has_news_ = true;
+    changed(up);
+  };
+  return {receive, [note] { note(true); }, [note](const std::string&) { note(false); }};
 }
 
 void Relay::read_clients() {
   const Instant now = home_.carried_at = Clock::now();
+  has_news_ = true;
   size_t bytes = 0;
   for (int i = 0; i < kPacketsPerTurn && bytes < kBytesPerTurn; ++i) {
     const ByteView packet = egress_->tun().read(core_.room_for_packet());
@@ -80,7 +86,14 @@ void Relay::read_clients() {
   }
 }
 
+// So that a packet's cost does not grow with the number of groups on its thread.
+bool Relay::has_work(Instant now) const {
+  return has_news_ || now >= core_.deadline() || lacked_room_ || paused_ || egress_->has_lapsed();
+}
+
 void Relay::run(Instant now) {
+  if (!has_work(now)) return;
+  has_news_ = lacked_room_ = false;
   if (now - std::exchange(ran_at_, now) > link::kLongStall) core_.note_freeze(now);
   allowance_.turn(now);
   exchange_news();
@@ -108,6 +121,7 @@ void Relay::fit_links_to_paths(Instant now) {
 
 void Relay::exchange_news() {
   Service service = core_.service();
+  service.carried = home_.carried_at;
   service.slow = std::max(service.slow, home_.starved_at);
   core_.note_service_elsewhere(bulletin_->post(service));
 }
@@ -134,7 +148,9 @@ void Relay::send_report(Slot slot, const link::Report& report) {
 
 bool Relay::data_link_has_room(Slot slot) {
   const link::Bundle& data = *replicas_.at(slot).data;
-  return data.up() && allowance_.has_room(data.queued_bytes(), ran_at_);
+  const bool has_room = data.up() && allowance_.has_room(data.queued_bytes(), ran_at_);
+  lacked_room_ |= !has_room;
+  return has_room;
 }
 
 void Relay::send_trial(Slot slot, const link::Trial& trial) {

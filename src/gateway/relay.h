@@ -92,6 +92,7 @@ class Relay final : private Core::Ports {
   void dial(Slot slot, const config::Node& node);
   link::Handlers handlers(Slot slot, const std::function<void(bool up)>& changed);
   void fit_links_to_paths(Instant now);
+  bool has_work(Instant now) const;
   void read_clients();
   void update_fence() { egress_->set_fence(core_.epoch(), core_.lease_end()); }
   void exchange_news();
@@ -106,6 +107,8 @@ class Relay final : private Core::Ports {
   std::array<Replica, kReplicas> replicas_;
   link::Allowance allowance_;
   Instant ran_at_ = Clock::now();
+  bool has_news_ = true;  // Since it last ran.
+  bool lacked_room_ = false;
   bool paused_ = false;
   Epoch warmed_epoch_ = 0;
   Epoch reported_epoch_ = 0;

@@ -61,13 +61,13 @@ class Gateway {
   };
 
   void review(Instant now) {
-    next_review_ = now + Standing::kInterval;
     Standing::Services services;
     for (const auto& [name, place] : placed_) {
       services[name] = place.bulletin->read(standing_.served_elsewhere(name));
     }
     standing_.review(std::move(services), peers_.has_peers(), now);
     peers_.turn(now);
+    next_review_ = peers_.is_asked() ? now + Standing::kInterval : standing_.next_review(now);
     if (dormant_ == !standing_.gives_up().empty()) return;
     dormant_ = !dormant_;
     next_route_check_ = now;
@@ -206,7 +206,10 @@ class Gateway {
   }
 
   void admit(const link::Hello& hello, link::Link link) {
-    if (hello.purpose == link::Purpose::kGatewayPeer) return peers_.accept(std::move(link));
+    if (hello.purpose == link::Purpose::kGatewayPeer) {
+      next_review_ = Clock::now();
+      return peers_.accept(std::move(link));
+    }
     if (hello.purpose != link::Purpose::kAdmin) throw Error("a gateway takes no such call");
     link::Link& caller = callers_.emplace_back(std::move(link));
     caller.set_handlers({.message = [this, &caller](ByteView request) {

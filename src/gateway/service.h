@@ -13,7 +13,8 @@ struct Service {
   Instant began = Instant::min();
   Instant last = Instant::min();
   Instant heard_majority = Instant::min();
-  Instant slow = Instant::min();  // When clients last waited for this gateway itself.
+  Instant slow = Instant::min();     // When clients last waited for this gateway itself.
+  Instant carried = Instant::min();  // When its thread last had a client's packet.
 
   bool has_begun() const { return last != Instant::min(); }
   bool goes_on(Instant now) const { return now <= last + kGap; }

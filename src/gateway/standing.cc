@@ -83,6 +83,14 @@ void Standing::review(Services own, bool has_peers, Instant now) {
   gives_up_ = std::move(reason);
 }
 
+Instant Standing::next_review(Instant now) const {
+  Instant next = now + Service::kGap;
+  for (const auto& [group, own] : own_) {
+    next = std::min(next, now < own.carried + kSlowFor ? now : own.last + Service::kGap);
+  }
+  return is_in_trouble() ? now + kInterval : std::max(next, now + kInterval);
+}
+
 Word Standing::answer(Duration asked_at, Instant now) const {
   // A gateway that is merely slow must not leave its clients to one that shuts them out.
   Word word{.asked_at = asked_at, .slow = was_slow_ || now < shunned_until_ || !obstacle_.empty()};

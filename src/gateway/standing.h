@@ -30,8 +30,9 @@ class Standing {
   static constexpr Duration kStepAside = 3s;
   static constexpr Duration kSlowFor = 10s;
 
-  // Call it every kInterval.
   void review(Services own, bool has_peers, Instant now);
+  // In kInterval, or without clients when a group's service could first have ended.
+  Instant next_review(Instant now) const;
   // What on its own host keeps clients out, or empty.
   void set_obstacle(std::string obstacle) { obstacle_ = std::move(obstacle); }
   // Whether to ask the other gateways now.

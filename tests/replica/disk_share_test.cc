@@ -29,7 +29,8 @@ TEST(DiskShare, LearnsWhatTheOthersStoreWhereverTheyAre) {
 }
 
 TEST(DiskShare, ABusyReplicaGetsWhatIdleOnesDoNotNeed) {
-  DiskShare share{.free = 66 * kGiB, .sharers = 128, .others_files = std::vector<uint64_t>(127, kMiB)};
+  DiskShare share{
+      .free = 66 * kGiB, .sharers = 128, .others_files = std::vector<uint64_t>(127, kMiB)};
   EXPECT_EQ(share.bytes(), share.free / 128);
   while (share.files + 32 * kMiB <= share.volume_room(share.fit_log(kGiB), 4 * kGiB)) {
     share.taken = share.files += 32 * kMiB;
@@ -39,7 +40,8 @@ TEST(DiskShare, ABusyReplicaGetsWhatIdleOnesDoNotNeed) {
 }
 
 TEST(DiskShare, BusyReplicasAndUnknownOnesShareEqually) {
-  const DiskShare share{.free = 12 * kGiB, .sharers = 4, .files = 9 * kGiB, .others_files = {0, 5 * kGiB}};
+  const DiskShare share{
+      .free = 12 * kGiB, .sharers = 4, .files = 9 * kGiB, .others_files = {0, 5 * kGiB}};
   EXPECT_EQ(share.part_of_free(), 4 * kGiB);
 }
 

@@ -1,5 +1,6 @@
 #include "link/transport/connection.h"
 
+#include "base/idle_tick.h"
 #include "link/transport/socket.h"
 
 namespace understudy::link {
@@ -117,7 +118,11 @@ void Connection::check(Instant now) {
   if (now >= limit) return wire_ended("it fell silent");
 
   const Duration interval = ping_interval_for(purpose_);
-  if (now >= std::max(wire_->spoke_at(), pinged_at_) + interval) {
+  // Just before a tick, since an alarm is rounded up.
+  const auto ping_due = [&] {
+    return tick_before(std::max(wire_->spoke_at(), pinged_at_) + interval + kIdleTick / 2) - 1ns;
+  };
+  if (now >= ping_due()) {
     pinged_at_ = now;
     // The link between two backups must fill at once at a takeover, and is free to replace now.
     const bool idle = !std::exchange(delivered_, false) && wire_->queued_bytes() == 0;
@@ -126,7 +131,7 @@ void Connection::check(Instant now) {
     }
     ping();
   }
-  alarm_.set(std::min(limit, std::max(wire_->spoke_at(), pinged_at_) + interval));
+  alarm_.set(std::min(limit, ping_due()));
 }
 
 void Connection::ping() {

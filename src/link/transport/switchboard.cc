@@ -1,5 +1,6 @@
 #include "link/transport/switchboard.h"
 
+#include "base/idle_tick.h"
 #include "link/transport/bundle.h"
 #include "link/transport/connection.h"
 
@@ -82,7 +83,7 @@ Alarm::Alarm(Switchboard& board, std::function<void(Instant now)> ring)
     : alarms_(board.alarms_), ring_(std::move(ring)) {}
 
 void Alarm::set(Instant when) {
-  move_to(when + kAlarmGrain - when.time_since_epoch() % kAlarmGrain);
+  move_to(when + kAlarmGrain - (when.time_since_epoch() + idle_tick_phase) % kAlarmGrain);
 }
 
 void Alarm::move_to(Instant when) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/idle_tick.h"
 
 namespace understudy::log {
 namespace {
@@ -94,7 +95,7 @@ void Peers::announce(Status status, Instant now) {
     Message message = address(peer, status);
     if (peer.told && now < peer.status_due && news_in(*peer.told) == news_in(message)) continue;
     peer.told = message;
-    peer.status_due = now + status.beat;
+    peer.status_due = status.beat < kIdleTick ? now + status.beat : tick_before(now + status.beat);
     outbox_.push_back({peer.slot, Channel::kControl, std::move(message)});
   }
 }

@@ -67,7 +67,8 @@ Sharers running_sharers(dev_t device) {
     ino_t marker = 0;
     off_t first = 0;
     off_t last = 0;
-    std::sscanf(line.c_str(), "%*d: OFDLCK %*s %*s %*d %*x:%*x:%lu %ld %ld", &marker, &first, &last);
+    std::sscanf(line.c_str(), "%*d: OFDLCK %*s %*s %*d %*x:%*x:%lu %ld %ld", &marker, &first,
+                &last);
     if (first != announcing_byte(device)) continue;
     std::optional<uint64_t>& files = sharers[marker];
     if (last > first) files = (last - first - 1) * kMiB;
@@ -130,7 +131,8 @@ Fd DiskShare::announce(const Path& state, std::optional<uint64_t> files) {
 
 DiskShare DiskShare::measure(const Path& state) {
   const Sharers others = other_sharers(state);
-  DiskShare share{bytes_taken(state), fs::space(state).available, 1 + others.size(), files_in(state).value_or(0)};
+  DiskShare share{bytes_taken(state), fs::space(state).available, 1 + others.size(),
+                  files_in(state).value_or(0)};
   for (const auto& [marker, files] : others) {
     if (files) share.others_files.push_back(*files);
   }

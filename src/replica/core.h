@@ -41,6 +41,8 @@ class Core {
   void replace_checkpoint(bool rewrite_memory);
 
   void disk_share_changed(uint64_t log_size, uint64_t volume_room);
+  // Only while it serves.
+  void set_gathering(Duration time) { leadership_.primary()->set_gathering(time); }
   // All but the slot, the virtual address and the processor may change.
   void reconfigure(Settings settings, Instant now);
   OperatorRequests& requests() { return requests_; }

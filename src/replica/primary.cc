@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replica/commit/witnesses.h"
+#include "replica/policy/gathering.h"
 
 namespace understudy::replica {
 namespace {
@@ -134,6 +135,14 @@ bool Primary::may_propose() const {
   return node_.can_propose() && execution_.delivered() >= inherited_ && !control_.has_switched();
 }
 
+Instant Primary::gathered_at(Instant now) const {
+  const Instant end = last_proposal_ + gathering_;
+  const tcp::Stack& stack = execution_.stack();
+  const bool gathers = now < end && stack.pending_event_bytes() < kFullEntry &&
+                       stack.counters().connections >= Gathering::kFewestConnections;
+  return gathers ? end : now;
+}
+
 Instant Primary::wanted_at(Instant now) const {
   if (control_.is_moving()) {
     return std::min(gate_.vouch_at(now),
@@ -142,7 +151,8 @@ Instant Primary::wanted_at(Instant now) const {
   if (control_.has_controls()) return now;
   Instant wanted = gate_.vouch_at(now);
   if (!traffic_) return wanted;
-  if (execution_.stack().events_are_urgent(now) || gate_.callers_wait()) return now;
+  if (gate_.callers_wait()) return now;
+  if (execution_.stack().events_are_urgent(now)) wanted = std::min(wanted, gathered_at(now));
   if (execution_.loads().is_awaited()) return now;
   if (execution_.runnable()) wanted = std::min(wanted, pacer_.next_round_at());
   if (node_.last().index > execution_.executed()) return wanted;
@@ -223,7 +233,7 @@ Instant Primary::deadline(Instant now) const {
   Instant earliest = std::min(proposal, gate_.deadline(now));
   if (!traffic_) return earliest;
   // Events that are overdue but cannot be proposed yet keep the stack's deadline in the past.
-  const Instant floor = wanted <= now ? now + 1ms : now;
+  const Instant floor = wanted <= gathered_at(now) ? now + 1ms : now;
   earliest = std::min(earliest, std::max(execution_.stack().deadline(), floor));
   return std::min(earliest, traffic_->deadline());
 }

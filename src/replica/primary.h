@@ -34,6 +34,8 @@ class Primary {
   void tell_job(runtime::ToJob message);
   // As ServiceWatch judges it.
   void set_outage(bool outage) { is_outage_ = outage; }
+  // See Gathering.
+  void set_gathering(Duration time) { gathering_ = time; }
 
   // `stored` is the last entry whose digest is on this replica's disk.
   void turn(Index stored, Instant now);
@@ -66,6 +68,7 @@ class Primary {
   void pace(Instant now);
   bool time_passes(Instant now) const;
   bool may_propose() const;
+  Instant gathered_at(Instant now) const;
   Instant wanted_at(Instant now) const;
   Instant allowed_at(Instant now) const;
   bool all_is_agreed() const;
@@ -88,6 +91,7 @@ class Primary {
   std::array<Headroom, kReplicas> headroom_;
   Pacer pacer_;
   Duration worked_;  // As the pacer last heard.
+  Duration gathering_{};
   Instant last_proposal_;
 };
 

@@ -109,6 +109,7 @@ bool Process::may_exit(Instant now) const {
 void Process::turn() {
   storage_.hand_in_results();
   const Instant now = runtime_.hand_in_outcomes();
+  if (core_.serving()) core_.set_gathering(crowding_.time_to_gather(now));
   core_.turn(now);
   storage_.turn(now);
   links_.turn(now);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "replica/process/admin.h"
+#include "replica/process/crowding.h"
 #include "replica/process/history.h"
 #include "replica/process/local_host.h"
 #include "replica/process/replica_links.h"
@@ -52,6 +53,7 @@ class Process {
   LocalHost host_;
   Core core_;
   Stages stages_{core_, membership_};
+  Crowding crowding_;
   History history_{state_.path(), membership_.name};
   Admin admin_{*this};
   link::Listener listener_;

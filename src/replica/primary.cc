@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "replica/commit/witnesses.h"
-#include "replica/policy/intake.h"
 
 namespace understudy::replica {
 namespace {
@@ -13,8 +12,6 @@ constexpr Duration kHeartbeat = 1s;
 // While one entry is on its way, the next gathers input for this long.
 constexpr Duration kGathering = 400us;
 constexpr size_t kFullEntry = 256 * kKiB;
-// Entries logged ahead of a server that has work of its own.
-constexpr Index kEntriesAhead = 3;
 
 }  // namespace
 
@@ -30,11 +27,8 @@ Primary::Primary(const GroupView& group, log::Node& node, ServerLifecycle& serve
       gate_(group, server.survey(), execution_.effects(), own, now),
       control_(group, server, environment.runtime, environment.host, now),
       clock_(now),
+      worked_(execution_.worked()),
       last_proposal_(now - kGathering) {}
-
-Primary::~Primary() {
-  environment_.runtime.set_work_per_rest(0);
-}
 
 void Primary::turn(Index stored, Instant now) {
   clock_.advance(execution_.note().times, now, time_passes(now));
@@ -42,6 +36,7 @@ void Primary::turn(Index stored, Instant now) {
     return clock_.monotonic() - caller.second > runtime::kJobLease;
   });
   make_headroom(now);
+  pace(now);
   release_output(stored, now);
   tcp::Stack& stack = execution_.stack();
   if (!server_.sound()) {
@@ -108,7 +103,17 @@ void Primary::make_headroom(Instant now) {
     if (serving() && peer && peer->health.sound) backup = {peer->load.executed, peer->load.lag};
     headroom_.at(slot).look({execution_.executed(), server_.lag(now)}, backup, now);
   }
-  environment_.runtime.set_work_per_rest(rests() ? kWorkPerRest : 0);
+}
+
+void Primary::pace(Instant now) {
+  Duration backup_lag = Duration::max();
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    if (peer.health.sound) backup_lag = std::min(backup_lag, peer.load.lag);
+  });
+  const double rest = std::max(rest_for_best_backup(backup_lag - server_.lag(now)),
+                               rests() ? 1. / kWorkPerRest : 0);
+  const Duration worked = execution_.worked() - std::exchange(worked_, execution_.worked());
+  pacer_.look(execution_.delivered(), execution_.executed(), worked, rest, now);
 }
 
 bool Primary::may_propose() const {
@@ -119,10 +124,9 @@ Instant Primary::wanted_at(Instant now) const {
   if (control_.has_controls()) return now;
   Instant wanted = gate_.vouch_at(now);
   if (!traffic_) return wanted;
-  const Index ahead = node_.last().index - execution_.executed();
   if (execution_.stack().events_are_urgent(now) || gate_.callers_wait()) return now;
-  if (execution_.runnable() && ahead < kEntriesAhead) return now;
-  if (ahead > 0) return wanted;
+  if (execution_.runnable()) wanted = std::min(wanted, pacer_.next_round_at());
+  if (node_.last().index > execution_.executed()) return wanted;
   if (const std::optional<Duration>& timer = execution_.next_timer(); timer && time_passes(now)) {
     wanted = std::min(wanted, clock_.instant_of(*timer));
   }
@@ -130,16 +134,11 @@ Instant Primary::wanted_at(Instant now) const {
 }
 
 Instant Primary::allowed_at(Instant now) const {
-  if (control_.has_controls()) return now;
+  if (control_.has_urgent_control()) return now;
   if (execution_.is_backed_up()) return kNever;
-  Duration backup_lag = Duration::max();
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    if (peer.health.sound) backup_lag = std::min(backup_lag, peer.load.lag);
-  });
   const bool full = execution_.stack().pending_event_bytes() >= kFullEntry;
   const bool gathers = !full && node_.last() > node_.commit();
-  const Duration spacing =
-      entry_spacing(server_.lag(now), backup_lag, full && execution_.server_is_quick());
+  const Duration spacing = entry_spacing(server_.lag(now), full);
   return last_proposal_ + std::max(spacing, gathers ? kGathering : 0ns);
 }
 
@@ -157,6 +156,10 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
   entry.monotonic_time = times.monotonic;
   if (const auto digest = gate_.take_digest_to_log(now)) {
     entry.controls.emplace_back(runtime::LoggedDigest{*digest});
+  }
+  if (now >= pacer_.next_round_at()) {
+    entry.controls.emplace_back(
+        tcp::Round{pacer_.begin_round(index, now), execution_.take_turn_times()});
   }
   last_proposal_ = now;
   return node_.propose(runtime::encode_entry(std::move(entry), events));

@@ -10,6 +10,7 @@
 #include "replica/commit/output_gate.h"
 #include "replica/gateway_traffic.h"
 #include "replica/policy/headroom.h"
+#include "replica/policy/pacer.h"
 #include "replica/server/control.h"
 
 namespace understudy::replica {
@@ -19,7 +20,6 @@ class Primary {
   // `own` is what this replica would say in a vote.
   Primary(const GroupView& group, log::Node& node, ServerLifecycle& server,
           const Environment& environment, const VoteNote& own, Instant now);
-  ~Primary();
   Primary(const Primary&) = delete;
   Primary& operator=(const Primary&) = delete;
 
@@ -62,6 +62,7 @@ class Primary {
   void release_output(Index stored, Instant now);
   void answer_callers(Index stored, Instant now);
   void make_headroom(Instant now);
+  void pace(Instant now);
   bool time_passes(Instant now) const;
   bool may_propose() const;
   Instant wanted_at(Instant now) const;
@@ -82,6 +83,8 @@ class Primary {
   bool is_outage_ = false;
   std::map<runtime::JobId, Duration> callers_;  // When each last spoke, by the clock.
   std::array<Headroom, kReplicas> headroom_;
+  Pacer pacer_;
+  Duration worked_;  // As the pacer last heard.
   Instant last_proposal_;
 };
 

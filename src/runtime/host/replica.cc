@@ -1,16 +1,12 @@
 #include "runtime/host/replica.h"
 
-#include <thread>
-
 #include "base/error.h"
 #include "runtime/channel/channel.h"
-#include "runtime/channel/duty.h"
 
 namespace understudy::runtime {
 namespace {
 
 RuntimeEnd* channel = nullptr;
-Duty duty;
 
 }  // namespace
 
@@ -24,15 +20,7 @@ Path connect_to_replica(int argc, char** argv) {
 }
 
 Command receive_command() {
-  const uint32_t work_per_rest = vitals().work_per_rest;
-  if (work_per_rest == 0) {
-    duty = {};
-    return channel->receive();
-  }
-  std::this_thread::sleep_for(duty.stop_work(work_per_rest, Clock::now()));
-  Command command = channel->receive();
-  duty.start_work(Clock::now());
-  return command;
+  return channel->receive();
 }
 
 void send_outcome(const Outcome& outcome) {

@@ -141,7 +141,7 @@ MutableBytes BufferPool::cut(size_t size) {
       extent.pages = Extent::Pages::kSmall;
     }
     const bool is_news = extent.in_runs == 0 || extent.pages == Extent::Pages::kSmall;
-    if (is_news && cut_since_sweep_ >= kBriskGrowth) grew_.notify_one();
+    if (is_news && (is_crowded_ || cut_since_sweep_ >= kBriskGrowth)) grew_.notify_one();
     extent.in_runs += bytes;
   });
   return run;
@@ -157,7 +157,7 @@ void BufferPool::reach(size_t extents) {
   extents_.resize(extents);
 }
 
-// A huge page is broken up only if that frees most of it.
+// A huge page is broken up only if that frees most of it, and never among many sharers.
 std::vector<MutableBytes> BufferPool::take_idle_runs() {
   std::vector<size_t> idle_in(extents_.size());
   for (size_t index = 0; index < shelves_.size(); ++index) {
@@ -174,8 +174,8 @@ std::vector<MutableBytes> BufferPool::take_idle_runs() {
       const MutableBytes run(shelf.runs[place], size_on(index));
       bool stays = place >= shelf.idle;
       for_each_extent(run, [&](size_t at, size_t) {
-        stays |= extents_[at].pages == Extent::Pages::kHuge &&
-                 idle_in[at] < extents_[at].in_runs / 4 * 3;
+        const size_t least = is_crowded_ ? extents_[at].in_runs : extents_[at].in_runs / 4 * 3;
+        stays |= extents_[at].pages == Extent::Pages::kHuge && idle_in[at] < least;
       });
       stays ? kept.push_back(run.data()) : taken.push_back(run);
     }
@@ -210,14 +210,17 @@ void BufferPool::sweep() {
 
 // Those that will be cut next come first, because nobody waits while an empty one is changed.
 std::optional<size_t> BufferPool::next_to_make_huge() {
-  if (cut_since_sweep_ < kBriskGrowth) return std::nullopt;
-  const size_t wanted = std::min(cut_since_sweep_ / (2 * kExtentSize), kMostExtentsAhead);
+  if (cut_since_sweep_ < (is_crowded_ ? kBlockSize : kBriskGrowth)) return std::nullopt;
+  const size_t wanted = is_crowded_
+                            ? kMostExtentsAhead
+                            : std::min(cut_since_sweep_ / (2 * kExtentSize), kMostExtentsAhead);
   for (size_t index = 0, ahead = 0; ahead < wanted && index < size_ / kExtentSize; ++index) {
     reach(index + 1);
     if (extents_[index].in_runs != 0) continue;
     if (extents_[index].pages != Extent::Pages::kHuge) return index;
     ++ahead;
   }
+  if (is_crowded_) return std::nullopt;
   const auto small = std::ranges::find(extents_, Extent::Pages::kSmall, &Extent::pages);
   return small == extents_.end() ? std::nullopt : std::optional(small - extents_.begin());
 }
@@ -237,6 +240,11 @@ void BufferPool::make_huge_pages_until(Instant end) {
     madvise(extent, kExtentSize, kMadviseCollapse);
     lock.lock();
   }
+}
+
+void BufferPool::set_sharers(size_t processes) {
+  const std::lock_guard lock(mutex_);
+  is_crowded_ = processes > kMostSharersForJoining;
 }
 
 std::optional<uint64_t> BufferPool::offset_of(ByteView bytes) const {

@@ -12,6 +12,11 @@
 
 namespace understudy {
 
+// Joining small pages into a huge one visits each process that maps their file, for each page, and
+// holds up whoever touches them. That takes 3 ms with so many. With more, only empty ones are
+// joined.
+inline constexpr size_t kMostSharersForJoining = 40;
+
 // For any thread. Only taking and giving back are quick.
 class BufferPool {
  public:
@@ -33,6 +38,8 @@ class BufferPool {
   // While the pool grows, puts it in huge pages: a disk takes direct writes from those twice as
   // fast.
   void make_huge_pages_until(Instant end);
+  // How many processes map the pool.
+  void set_sharers(size_t processes);
 
   int fd() const { return file_.get(); }
   // Where these bytes lie in the file, if they do.
@@ -69,6 +76,7 @@ class BufferPool {
   std::vector<Extent> extents_;
   size_t last_cut_end_ = 0;
   size_t cut_since_sweep_ = 0;
+  bool is_crowded_ = false;
 };
 
 // Where Buffers come from. It is never destroyed, and a forked child must not use its parent's.

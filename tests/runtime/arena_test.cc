@@ -60,11 +60,12 @@ TEST_F(Arenas, ABurstsPagesGoBackAtTheSecondSweep) {
   EXPECT_LE(resident(used), kHugePageSize);
 }
 
-TEST_F(Arenas, ASweepCanLeaveHugePagesWhole) {
+TEST_F(Arenas, ACrowdedOneLeavesHugePagesWhole) {
   const AddressRange used = burst();
   take(15 * kKiB);
-  arena_.sweep(Arena::Pages::kHuge);
-  arena_.sweep(Arena::Pages::kHuge);
+  arena_.set_crowded(true);
+  arena_.sweep();
+  arena_.sweep();
   EXPECT_LE(resident(used), 2 * kHugePageSize);
   const AddressRange first{used.start, (used.start + kHugePageSize) & -kHugePageSize};
   EXPECT_EQ(resident(first), first.size());

@@ -2,6 +2,7 @@
 
 #include <sys/random.h>
 
+#include "base/buffer_pool.h"
 #include "base/report.h"
 #include "runtime/driver/host_fetch.h"
 
@@ -16,6 +17,7 @@ LocalHost::LocalHost(EventLoop& loop, Core& core, const LocalRuntime& runtime,
       state_(std::move(state)),
       watcher_([this](HostResources host) {
         loop_.post([=, this] {
+          process_pool().set_sharers(runtime_.server_use().processes);
           watcher_.update(host, runtime_.server_use(), runtime_.is_checkpointing());
         });
       }) {

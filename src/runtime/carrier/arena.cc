@@ -24,12 +24,6 @@ constexpr Address huge_page_ceiling(Address address) {
   return (address + kHugePageSize - 1) & -kHugePageSize;
 }
 
-// Shared memory seldom gets huge pages by itself, but may be collapsed into them once touched.
-void make_huge(Address page) {
-  madvise(pointer_to(page), kPageSize, MADV_POPULATE_WRITE);
-  madvise(pointer_to(page), kHugePageSize, kMadviseCollapse);
-}
-
 std::vector<AddressRange> merge_neighbours(std::vector<AddressRange> ranges) {
   std::sort(ranges.begin(), ranges.end(),
             [](AddressRange left, AddressRange right) { return left.start < right.start; });
@@ -60,6 +54,16 @@ Arena::Free* Arena::pop(Free*& list) {
 
 void Arena::push(Free*& list, AddressRange range) {
   list = new (pointer_to(range.start)) Free{range.size(), list};
+}
+
+// Shared memory seldom gets huge pages by itself, but may be collapsed into them once touched.
+void Arena::make_huge(Address page) const {
+  constexpr int kMostInUse = 8;
+  std::array<uint8_t, kHugePageSize / kPageSize> in_use{};
+  if (is_crowded_) mincore(pointer_to(page), kHugePageSize, in_use.data());
+  if (std::ranges::count(in_use, 1) > kMostInUse) return;
+  madvise(pointer_to(page), kPageSize, MADV_POPULATE_WRITE);
+  madvise(pointer_to(page), kHugePageSize, kMadviseCollapse);
 }
 
 void* Arena::take(uint32_t size_class) {
@@ -140,9 +144,9 @@ void Arena::grow_ahead() {
   }
 }
 
-void Arena::sweep(Pages smallest) {
+void Arena::sweep() {
   for (const AddressRange gap : merge_neighbours(take_unused())) {
-    if (smallest == Pages::kHuge) {
+    if (is_crowded_) {
       const AddressRange whole{huge_page_ceiling(gap.start + sizeof(Free)),
                                gap.end & -kHugePageSize};
       if (whole.start < whole.end) madvise(pointer_to(whole.start), whole.size(), MADV_REMOVE);

@@ -39,9 +39,9 @@ class Arena {
   // Null if there is no room.
   void* take(uint32_t size_class);
   void give_back(void* block, uint32_t size_class);
-  // Splitting a huge page, and joining it again, visits every process that shares the arena for
-  // each small page. So where those are many, only whole ones should go back.
-  void sweep(Pages smallest = Pages::kSmall);
+  void sweep();
+  // Among many processes, huge pages are neither split nor joined from pages that are in use.
+  void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
   // Waits for the arena to grow, and makes the huge pages that it will need next, so that no taker
   // has to. For one thread.
   void grow_ahead();
@@ -66,6 +66,7 @@ class Arena {
 
   static Free* pop(Free*& list);
   static void push(Free*& list, AddressRange range);
+  void make_huge(Address page) const;
   void add_gap(AddressRange range);
   Address cut_from_gap(uint32_t size_class);
   Address cut_from_end(size_t size);
@@ -76,6 +77,7 @@ class Arena {
   Pages pages_;
   int file_ = -1;  // A memfd, which is how the use meter finds its size.
   size_t used_ = 0;
+  std::atomic<bool> is_crowded_ = false;
   FutexWord has_grown_ = 0;
   size_t grown_ = 0;  // What lies between those two is on huge pages.
   Lists recent_{};    // Freed since the last sweep.

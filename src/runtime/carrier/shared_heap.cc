@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "base/buffer_pool.h"
 #include "base/error.h"
 #include "runtime/carrier/arena.h"
 
@@ -72,10 +73,13 @@ void grow_heap_ahead() {
   for (;;) dense.grow_ahead();
 }
 
-void sweep_heap(size_t processes) {
-  // With so many, joining a huge page again takes 3 ms.
-  constexpr size_t kMostForSplitting = 40;
-  dense.sweep(processes > kMostForSplitting ? Arena::Pages::kHuge : Arena::Pages::kSmall);
+void set_heap_sharers(size_t processes) {
+  dense.set_crowded(processes > kMostSharersForJoining);
+  process_pool().set_sharers(processes);
+}
+
+void sweep_heap() {
+  dense.sweep();
   sparse.sweep();
 }
 

@@ -189,8 +189,8 @@ void charge_shared_memory(std::vector<Subject>& subjects, SizesByInode sizes) {
   }
 }
 
-void sweep(size_t processes) {
-  sweep_heap(processes);
+void sweep() {
+  sweep_heap();
   process_pool().sweep();
 }
 
@@ -210,7 +210,7 @@ ServerUse measure(Brief known, Sharing& sharing) {
   uint64_t used = sum(known.subjects);
   SizesByInode files = measure_memory_files();
   if (used + sum(files) > limit && sum(files) > limit / 4) {
-    for (int sweeps = 2; sweeps > 0; --sweeps) sweep(known.subjects.size());
+    for (int sweeps = 2; sweeps > 0; --sweeps) sweep();
     files = measure_memory_files();
   }
   used += sum(files);
@@ -307,6 +307,7 @@ void tell_use_meter_of(const Process& process) {
   } else {
     census.erase(process.pid);
   }
+  set_heap_sharers(census.size());
 }
 
 void run_use_meter() {
@@ -330,7 +331,7 @@ void run_use_meter() {
     latest = earliest + interval_after(use);
     if (start < swept + kSweepInterval) continue;
     swept = start;
-    or_fail([&] { sweep(use.processes); });
+    or_fail(sweep);
   }
 }
 

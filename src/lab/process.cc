@@ -132,7 +132,7 @@ bool await_exit(const Fd& handle, Instant deadline) {
   return false;
 }
 
-std::vector<Fd> processes_in(const std::vector<int>& networks) {
+std::vector<Fd> processes_in(const std::vector<int>& networks, std::vector<pid_t>* pids) {
   std::set<ino_t> wanted;
   struct stat network {};
   for (const int fd : networks) {
@@ -148,14 +148,23 @@ std::vector<Fd> processes_in(const std::vector<int>& networks) {
     if (pid <= 0 || pid == getpid() || !lives_there(entry)) continue;
     // Asking again shows that the handle is not of a stranger who took over the number.
     Fd handle = open_process(pid);
-    if (handle && lives_there(entry)) handles.push_back(std::move(handle));
+    if (!handle || !lives_there(entry)) continue;
+    handles.push_back(std::move(handle));
+    if (pids) pids->push_back(pid);
   }
   return handles;
 }
 
+// The end of a thousand processes would take all cores from the other machines for a second.
 void kill_processes_in(const std::vector<int>& networks) {
   const Instant deadline = Clock::now() + 60s;
-  for (auto handles = processes_in(networks); !handles.empty(); handles = processes_in(networks)) {
+  constexpr size_t kCrowd = 300;
+  for (std::vector<pid_t> pids;; pids.clear()) {
+    const std::vector<Fd> handles = processes_in(networks, &pids);
+    if (handles.empty()) return;
+    if (const sched_param none{}; pids.size() > kCrowd) {
+      for (const pid_t pid : pids) sched_setscheduler(pid, SCHED_IDLE, &none);
+    }
     for (const Fd& handle : handles) signal_process(handle, SIGKILL);
     for (const Fd& handle : handles) {
       if (!await_exit(handle, deadline)) throw Error("a killed process is stuck in the kernel");

@@ -51,7 +51,7 @@ void signal_process(const Fd& handle, int signal);
 bool await_exit(const Fd& handle, Instant deadline);
 
 // Every other process that lives in one of these network namespaces.
-std::vector<Fd> processes_in(const std::vector<int>& networks);
+std::vector<Fd> processes_in(const std::vector<int>& networks, std::vector<pid_t>* pids = nullptr);
 // Returns once they are all gone.
 void kill_processes_in(const std::vector<int>& networks);
 

@@ -80,7 +80,8 @@ Carrier::Handle Carrier::fork() {
 
 Carrier::Handle Carrier::fork_there() {
   Handle child;
-  call([&] { child = fork(); });
+  begin_fork_there(child);
+  finish_call();
   return child;
 }
 

@@ -45,6 +45,10 @@ class Carrier {
   static Handle fork();
   // The same with a copy of this one's, on the terms of call().
   Handle fork_there();
+  // Its first half, which finish_call() completes.
+  void begin_fork_there(Handle& child) {
+    begin_call([&child] { child = fork(); });
+  }
   // A new process with no server memory.
   static Handle spawn() { return supervisor_->fork_there(); }
 

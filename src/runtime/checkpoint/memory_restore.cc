@@ -1,10 +1,12 @@
 #include "runtime/checkpoint/memory_restore.h"
 
 #include <deque>
+#include <list>
 
 #include "runtime/checkpoint/fork_tree.h"
 #include "runtime/checkpoint/shared_image.h"
 #include "runtime/checkpoint/space_restore.h"
+#include "runtime/host/failure.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/process/futex.h"
 
@@ -19,7 +21,9 @@ class Restores {
   }
 
   // `stored` must last until finish().
-  void begin(const StoredPages& stored, AddressSpace* mould, const Moulded& moulded) {
+  void begin(const StoredPages& stored, Carrier::Handle carrier, const AddressSpace* mould,
+             const Moulded& moulded) {
+    stored.space().move_into(std::move(carrier));
     finish(kSideBySide - 1);
     under_way_.emplace_back(stored, moulded).begin(mould, owners_.at(&stored.space()), overflow_);
   }
@@ -60,6 +64,7 @@ class FamilyRestore {
       if (members.size() > 1) plan(slice, members);
     }
     descend(tree_.root(), *AddressSpace::create_mould(members_.front()->space().regions()), {});
+    while (!lanes_.empty()) advance_first_lane();
   }
 
  private:
@@ -69,6 +74,26 @@ class FamilyRestore {
     Node member = 0;
     AddressRange range;
   };
+
+  // A fork takes longer than all the rest, and a mould makes one at a time. So a row of forks that
+  // each part one member from the others goes to a copy of the mould, beside other such rows.
+  struct Lane {
+    ~Lane() {
+      if (is_forking) or_fail([this] { mould->carrier().finish_call(); });
+    }
+
+    std::shared_ptr<AddressSpace> mould;
+    Moulded moulded;
+    Node fork = 0;
+    size_t forks_left = 0;
+    bool is_forking = false;
+    Carrier::Handle child;
+  };
+
+  static constexpr size_t kLanes = 8;
+  static constexpr size_t kForksInLane = 32;
+  // What is written within a row is written to both moulds, and so takes twice the memory.
+  static constexpr uint64_t kMostWrittenTwice = 4 * kMiB;
 
   // Pages can be shared only if they are backed alike, so that counts as part of them.
   void plan(Address slice, const std::vector<Node>& members) {
@@ -97,20 +122,73 @@ class FamilyRestore {
     }
   }
 
+  // The smaller first.
+  std::pair<Node, Node> sides_of(Node fork) const {
+    const auto [left, right] = tree_.fork(fork);
+    if (tree_.members_under(left) > tree_.members_under(right)) return {right, left};
+    return {left, right};
+  }
+
   // Only the smaller side needs a mould of its own, so there are few at a time.
   void descend(Node node, AddressSpace& mould, Moulded moulded) {
-    while (!tree_.is_member(node)) {
+    const auto cast = [&](Node member) {
+      restores_.begin(*members_[member], mould.carrier().fork_there(), &mould, moulded);
+    };
+    for (size_t in_lane = 0; !tree_.is_member(node); node = sides_of(node).second) {
       write(before_fork_[node], mould, moulded);
-      auto [small, large] = tree_.fork(node);
-      if (tree_.members_under(small) > tree_.members_under(large)) std::swap(small, large);
-      if (tree_.is_member(small)) {
-        restores_.begin(*members_[small], &mould, moulded);
+      if (in_lane == 0) in_lane = open_lane(node, mould, moulded);
+      if (const Node small = sides_of(node).first; in_lane > 0) {
+        --in_lane;
+      } else if (tree_.is_member(small)) {
+        cast(small);
       } else {
         descend(small, *mould.copy_mould(), moulded);
       }
-      node = large;
     }
-    restores_.begin(*members_[node], &mould, moulded);
+    cast(node);
+  }
+
+  size_t length_of_row(Node fork) {
+    size_t length = 0;
+    for (uint64_t written = 0; length < kForksInLane && written <= kMostWrittenTwice &&
+                               !tree_.is_member(fork) && tree_.is_member(sides_of(fork).first);
+         ++length) {
+      fork = sides_of(fork).second;
+      for (const Run& run : before_fork_[fork]) written += run.range.size();
+    }
+    return length;
+  }
+
+  // Returns how many forks, from that one on, it has given to a lane.
+  size_t open_lane(Node fork, AddressSpace& mould, const Moulded& moulded) {
+    const size_t length = length_of_row(fork);
+    if (length < kForksInLane / 8) return 0;
+    while (lanes_.size() == kLanes) advance_first_lane();
+    Lane& lane = lanes_.emplace_back();
+    lane.mould = mould.copy_mould();
+    lane.moulded = moulded;
+    lane.fork = fork;
+    lane.forks_left = length;
+    begin_fork(lane);
+    return length;
+  }
+
+  static void begin_fork(Lane& lane) {
+    lane.mould->carrier().begin_fork_there(lane.child);
+    lane.is_forking = true;
+  }
+
+  void advance_first_lane() {
+    Lane& lane = lanes_.front();
+    lane.is_forking = false;
+    lane.mould->carrier().finish_call();
+    const auto [member, next] = sides_of(lane.fork);
+    restores_.begin(*members_[member], std::move(lane.child), lane.mould.get(), lane.moulded);
+    if (--lane.forks_left == 0) return lanes_.pop_front();
+    lane.fork = next;
+    write(before_fork_[next], *lane.mould, lane.moulded);
+    begin_fork(lane);
+    lanes_.splice(lanes_.end(), lanes_, lanes_.begin());
   }
 
   void write(const std::vector<Run>& runs, AddressSpace& mould, Moulded& moulded) {
@@ -138,6 +216,7 @@ class FamilyRestore {
   std::vector<const StoredPages*> members_;
   Restores& restores_;
   std::map<Node, std::vector<Run>> before_fork_;
+  std::list<Lane> lanes_;
 };
 
 }  // namespace
@@ -147,7 +226,7 @@ void restore_memory_for_kill(volume::Volume& volume) {
     if (memory->outlives_processes()) restore_shared_memory(*memory, volume);
   }
   StoredPool pool(volume);
-  for (const auto& [id, space] : AddressSpace::all()) space->cast_from(nullptr);
+  for (const auto& [id, space] : AddressSpace::all()) space->move_into(Carrier::spawn());
   for (const auto& [pid, process] : kernel.processes) {
     if (!process->memory) continue;
     AddressSpace& space = *process->memory;
@@ -185,7 +264,7 @@ void restore_memory(volume::Volume& volume, const Path& state) {
   Restores restores(state);
   for (const auto& [id, pages] : stored) {
     if (!pages.space().has_relatives()) {
-      restores.begin(pages, nullptr, {});
+      restores.begin(pages, Carrier::spawn(), nullptr, {});
     } else if (const Family& family = *pages.space().family();
                family.members().front().space == id) {
       std::vector<const StoredPages*> members;

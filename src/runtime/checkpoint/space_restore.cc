@@ -38,9 +38,8 @@ SpaceRestore::~SpaceRestore() {
   if (is_filling_) or_fail([this] { stored_.space().carrier().finish_call(); });
 }
 
-void SpaceRestore::begin(AddressSpace* mould, int32_t owner, Overflow& overflow) {
+void SpaceRestore::begin(const AddressSpace* mould, int32_t owner, Overflow& overflow) {
   AddressSpace& space = stored_.space();
-  space.cast_from(mould);
   blame.note_owner(space.carrier().pid(), owner);
   const bool goes_alone =
       stored_.pooled_bytes() == 0 || !overflow.has_plenty_for(stored_.pooled_bytes());

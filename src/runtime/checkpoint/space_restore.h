@@ -1,4 +1,4 @@
-// Gives one address space its carrier, its mappings and its pages.
+// Gives one address space its mappings and its pages, once it has a carrier.
 #pragma once
 
 #include <boost/container/flat_set.hpp>
@@ -28,7 +28,7 @@ class SpaceRestore {
   SpaceRestore(const SpaceRestore&) = delete;
   ~SpaceRestore();
 
-  void begin(AddressSpace* mould, int32_t owner, Overflow& overflow);
+  void begin(const AddressSpace* mould, int32_t owner, Overflow& overflow);
   void finish();
 
  private:

@@ -450,8 +450,8 @@ void AddressSpace::mould_like(const Regions& model, AddressRange part) {
   }
 }
 
-void AddressSpace::cast_from(AddressSpace* mould) {
-  carrier_ = mould ? mould->carrier_->fork_there() : Carrier::spawn();
+void AddressSpace::move_into(Carrier::Handle carrier) {
+  carrier_ = std::move(carrier);
   carrier_->space = this;
 }
 

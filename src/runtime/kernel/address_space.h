@@ -26,7 +26,7 @@ class AddressSpace {
  public:
   // Empty, in a new carrier.
   static std::shared_ptr<AddressSpace> create(uint32_t id);
-  // Without a carrier, until cast_from().
+  // Without a carrier, until move_into().
   static std::shared_ptr<AddressSpace> create_for_loading(uint32_t id);
   std::shared_ptr<AddressSpace> fork(uint32_t id);
   ~AddressSpace();
@@ -86,8 +86,8 @@ class AddressSpace {
   void mould_like(const Regions& model, AddressRange part);
 
   void load_regions(ByteView encoded) { regions_.load(encoded); }
-  // After loading. The space gets a carrier, with the mould's pages wherever both are backed alike.
-  void cast_from(AddressSpace* mould);
+  // After loading. A fork of a mould keeps its pages wherever both are backed alike.
+  void move_into(Carrier::Handle carrier);
   // Then, in the carrier: the first maps the rest, the saved pages are written, and the second
   // protects them.
   void begin_restore(const AddressSpace* mould);

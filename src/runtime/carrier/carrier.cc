@@ -152,7 +152,15 @@ void Carrier::hand_over() {
   const bool retired = self_->retired_;
   vitals().host_pid.store(pid_, std::memory_order_relaxed);
   last_turn_ = self_->last_turn_ + 1;
-  bring_to_this_core(pid_);
+  if (knobs & 1) {
+    unsigned core = self_->core_;
+    if (self_->core_ < 0) syscall(SYS_getcpu, &core, nullptr, nullptr);
+    if (std::exchange(core_, core) != int(core)) bring_to_this_core(pid_);
+  } else {
+    core_ = -1;
+    bring_to_this_core(pid_);
+  }
+  if (sched_param none{}; std::exchange(batch_, knobs & 2) != bool(knobs & 2)) sched_setscheduler(pid_, batch_ ? SCHED_BATCH : SCHED_OTHER, &none);
   post(kTurn);
   if (retired) self_->end();
   self_->wait_for_turn();
@@ -166,7 +174,7 @@ void Carrier::post(Mail mail) {
 void Carrier::wait_for_turn() {
   for (;;) {
     const uint32_t mail = mail_.exchange(kNone);
-    if (mail & kTurn) allow_all_cores();  // Before the errand, whose fork would inherit the core.
+    if ((mail & kTurn) && core_ < 0) allow_all_cores();  // Before the errand, whose fork would inherit the core.
     if (mail != kNone) run_errand();
     if (mail & kTurn) return;
     if (mail & kEnd) end();

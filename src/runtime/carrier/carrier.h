@@ -17,6 +17,7 @@
 namespace understudy::runtime {
 
 class AddressSpace;
+inline std::atomic<int> knobs;
 
 class Carrier {
  public:
@@ -103,6 +104,8 @@ class Carrier {
 
   pid_t pid_ = 0;
   uint64_t last_turn_ = 0;
+  int core_ = -1;
+  bool batch_ = false;
   bool retired_ = false;
   FutexWord mail_ = kNone;
   FutexWord job_running_ = 0;

@@ -108,7 +108,7 @@ void Pager::look_at_open_pages(bool closes_all) {
   for (auto at = open_.begin(); at != open_.end();) {
     auto& [address, page] = *at;
     page.idle_turns = note(address, page) ? 0 : page.idle_turns + 1;
-    if (!closes_all && page.is_hot && page.idle_turns < kMostIdleTurns) {
+    if (!closes_all && (page.is_hot || (knobs & 4)) && page.idle_turns < (knobs & 8 ? 32 : kMostIdleTurns)) {
       ++at;
       continue;
     }

@@ -65,6 +65,18 @@ void share_globals() {
   }
 }
 
+extern "C" char __executable_start[], etext[];
+void put_code_on_huge_pages() {
+  const Address start = reinterpret_cast<Address>(__executable_start) + kHugePageSize;
+  const size_t size = reinterpret_cast<Address>(etext) - start;
+  const size_t whole = (size + kHugePageSize - 1) & -kHugePageSize;
+  void* copy = mmap(pointer_to(0x6800'0000'0000), whole, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  madvise(copy, whole, MADV_HUGEPAGE);
+  std::memcpy(copy, pointer_to(start), size);
+  mprotect(copy, whole, PROT_READ | PROT_EXEC);
+  mremap(copy, whole, whole, MREMAP_MAYMOVE | MREMAP_FIXED, pointer_to(start));
+}
+
 void check_host() {
   if (const std::vector<std::string> missing = missing_host_features(); !missing.empty()) {
     throw LocalFailure(Failed::Cause::kUnfit, missing.front());
@@ -142,6 +154,7 @@ int run(int count, char** arguments) {
   map_heap();
   share_globals();
   const Path state = connect_to_replica(count, arguments);
+  if (state.filename() == "c") put_code_on_huge_pages();
   Carrier::become_supervisor({.prepare = install_traps, .run = enter_scheduler});
   enter_scheduler_after([state] { start(state); });
 }

@@ -230,6 +230,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`upgrade` could not take a folder of 0.3.0, and a replica advised emptying it](upgrade-knew-only-one-release.md)
 - [After going back to 0.3.0, a crashed server was not started again](upgrade-left-a-stop-of-a-year.md)
 - [An upgrade let the old release kill the server, unsaved](upgrade-let-the-replay-kill-the-server.md)
+- [An upgrade that was slow to look let the old release kill the server, unsaved](upgrade-raced-the-second-death.md)
 - [An upgrade gave a scratch folder back to the host's owner and mode](upgrade-reopened-a-scratch-folder.md)
 - [Running `upgrade` again signalled a server in the middle of its save](upgrade-run-again-signalled-twice.md)
 - [A linked folder that left `data` around an upgrade showed its stale copy](upgrade-served-a-linked-folders-stale-copy.md)

@@ -18,5 +18,5 @@ second life from starting: the old replica holds its runtime's program open.
 
 **Test.** `test_an_upgrade_stops_before_the_old_release_kills_the_server` in `tests/cluster/test_upgrade_unsaved.py`.
 
-**Cost.** Two accidental deaths now take a second run. Stopping in time is a race: the old replica waits 100 ms before its
-second life, and `upgrade` looks every 50 ms. Losing it loses what the server had not saved, but not in silence.
+**Cost.** Two accidental deaths now take a second run. Stopping in time was a race: the old replica waits 100 ms before its
+second life, and `upgrade` looks every 50 ms. That race was [closed later](upgrade-raced-the-second-death.md).

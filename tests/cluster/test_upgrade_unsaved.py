@@ -1,6 +1,7 @@
 """An upgrade keeps what only the old server's memory and its view of the host held."""
 
 import re
+import time
 
 import pytest
 import test_files
@@ -80,19 +81,49 @@ def first_refusals(upgrades, count):
     return finish(ended, 1)
 
 
-@since_0_3
-def test_an_upgrade_stops_before_the_old_release_kills_the_server(start_lab, data, release):
+def end_with_a_large_server(start_lab, data, release):
     lab = start_old_group(start_lab, test_files.COMMAND, release, data=[data])
     server = test_files.Server(lab)
     server("signal.signal(15, lambda *_: [os.mkdir('saved'), os._exit(0)])")
     server(LARGE)
     end_old_group(lab)
-    running = [spawn_upgrade(lab, name) for name in REPLICAS]
-    with short_of_memory(running, times=1):
-        assert all("would kill the server" in said for said in first_refusals(running, 2))
+    return lab
+
+
+def expect_a_save(lab, data):
     upgrade(lab)
     serve(lab)
     assert test_files.Server(lab).names(data) == ["saved"]
+
+
+@since_0_3
+def test_an_upgrade_stops_before_the_old_release_kills_the_server(start_lab, data, release):
+    lab = end_with_a_large_server(start_lab, data, release)
+    running = [spawn_upgrade(lab, name) for name in REPLICAS]
+    with short_of_memory(running, times=1):
+        assert all("would kill the server" in said for said in first_refusals(running, 2))
+    expect_a_save(lab, data)
+
+
+@since_0_3
+def test_an_upgrade_that_is_slow_to_look_still_stops_in_time(start_lab, data, tmp_path, release):
+    programs, blind = tmp_path / "programs", tmp_path / "blind"
+    programs.mkdir()
+    (programs / "understudy-runtime").touch()
+    (programs / "understudy").write_text(
+        f'#!/bin/sh\nwhile [ "$1" = status ] && [ -e {blind} ]; do sleep 0.1; done\n'
+        f'exec {old_programs(release)}/understudy "$@"\n')
+    (programs / "understudy").chmod(0o755)
+    lab = end_with_a_large_server(start_lab, data, release)
+    blind.touch()
+    running = [spawn_upgrade(lab, name, programs=programs) for name in REPLICAS]
+    with short_of_memory(running) as killer:
+        wait_for(lambda: sum(bool(killer.victims[each.pid]) for each in running) >= 2,
+                 "two deaths", 120)
+        time.sleep(2)  # For more deaths, which must not come.
+        blind.unlink()
+        assert all("would kill the server" in said for said in first_refusals(running, 2))
+    expect_a_save(lab, data)
 
 
 def test_writes_that_no_replica_can_repeat_are_dropped_only_by_name(start_lab, data):

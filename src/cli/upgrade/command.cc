@@ -115,7 +115,7 @@ class Upgrade {
 
   void prepare() {
     folder_.hand_to_old_replica();
-    old_.start_replica();
+    old_.start_replica(options_.consent.kill || options_.consent.force);
     WindDown wind_down(old_, member_, options_.consent, signal_,
                        OldFolder::work_folder(state_) / "signalled");
     Json own;

@@ -140,22 +140,29 @@ void OldGroup::allow_starts() const {
   open_file(stand_in(), O_WRONLY | O_CREAT, S_IRWXU);
 }
 
-void OldGroup::start_replica() {
+void OldGroup::start_replica(bool may_kill) {
   allow_starts();  // A replica with no checkpoint insists on it.
   const Fd log = open_file(replica_log(), O_WRONLY | O_CREAT | O_APPEND);
-  replica_ = lab::open_process(
-      lab::spawn(command({"replica", "--name", alias_of(member_.slot), "--state", state_}), [&] {
-        dup2(log.get(), STDOUT_FILENO);
-        dup2(log.get(), STDERR_FILENO);
-      }));
+  const auto spawn = [&] {
+    replica_ = lab::open_process(
+        lab::spawn(command({"replica", "--name", alias_of(member_.slot), "--state", state_}), [&] {
+          dup2(log.get(), STDOUT_FILENO);
+          dup2(log.get(), STDERR_FILENO);
+        }));
+  };
+  gate_.emplace(spawn, [this, may_kill, earlier = count_failures()] {
+    return !may_kill && count_failures() > earlier;
+  });
 }
 
 void OldGroup::stop_replica(int signal) {
   if (!replica_) return;
   lab::signal_process(replica_, signal);
+  gate_->let_all_pass();
   siginfo_t ended{};
   waitid(P_PIDFD, replica_.get(), &ended, WEXITED);
   replica_.reset();
+  gate_.reset();
 }
 
 void OldGroup::outlast_primary() const {
@@ -175,7 +182,10 @@ Json OldGroup::survey() {
   if (replica_ && lab::await_exit(replica_, Clock::now())) {
     throw Error("the old replica has stopped, and last said: {}", last_line_of(replica_log()));
   }
+  if (gate_ && was_held_) gate_->let_one_pass();
+  was_held_ = gate_ && gate_->is_holding();
   Json replicas = ask_status();
+  if (was_held_) replicas.at(member_.slot)["runtime_deaths"] = 1;  // It cannot say so itself.
   if (field<bool>(replicas.at(member_.slot), "reachable")) fs::remove(stand_in());
   return replicas;
 }
@@ -210,11 +220,11 @@ void OldGroup::let_stop_lapse() const {
   request_stop(SIGCONT, member_.group.server.stop_timeout);
 }
 
-size_t OldGroup::count_stops() const {
+size_t OldGroup::count_in_log(std::string_view words) const {
   const Bytes log = read_file(replica_log());
   const std::string_view text = text_of(log);
   size_t count = 0;
-  for (size_t at = 0; (at = text.find("stopping the server on request", at)) != text.npos; ++at) {
+  for (size_t at = 0; (at = text.find(words, at)) != text.npos; ++at) {
     ++count;
   }
   return count;

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "cli/cluster.h"
+#include "cli/upgrade/runtime_gate.h"
 
 namespace understudy::cli {
 
@@ -32,7 +33,9 @@ class OldGroup {
 
   Release release() const { return program_.release; }
 
-  void start_replica();
+  // Unless it `may_kill`, a runtime that fails is not followed by another until a survey() that
+  // began afterwards has shown its death, and the next has been asked for.
+  void start_replica(bool may_kill);
   // Returns once its runtime has gone too.
   void stop_replica(int signal = SIGTERM);
   // Before giving up: the others must get to see why, and the primary's upgrade needs a majority
@@ -63,8 +66,10 @@ class OldGroup {
   Path stand_in() const { return work_ / "no-server"; }
   void allow_starts() const;
   void configure(int stop_signal, Duration stop_timeout) const;
+  size_t count_in_log(std::string_view words) const;
   // Those that the old replica has taken, as primary.
-  size_t count_stops() const;
+  size_t count_stops() const { return count_in_log("stopping the server on request"); }
+  size_t count_failures() const { return count_in_log("; starting again from the checkpoint"); }
   void request_stop(int signal, Duration timeout) const;
   Json ask_status() const;
 
@@ -76,6 +81,8 @@ class OldGroup {
   int signal_;
   Duration longest_run_;
   Fd replica_;
+  std::optional<RuntimeGate> gate_;
+  bool was_held_ = false;  // When the last survey began.
 };
 
 }  // namespace understudy::cli

@@ -75,11 +75,19 @@ void Election::adopt(Epoch epoch, Instant now) {
   go_without_leader(now + options_.suspicion, 1);
 }
 
+// A leader whose words have long been regular is missed after three of its longest gaps.
+Duration Election::credit_for_steadiness(Instant now) {
+  const Duration gap = std::min(now - std::exchange(heard_at_, now), options_.suspicion / 3);
+  longest_gap_ = std::max({longest_gap_ - gap / 3000, gap, options_.beat});
+  return std::max(options_.suspicion - 3 * longest_gap_, 0ns);
+}
+
 void Election::heard_leader(Instant now) {
   leader_ = owner_of(history_.epoch());
   trial_open_ = false;
   early_trial_.reset();
   silence_.heard(now, peers_.patience_with(peers_[*leader_]) + leeway_for_churn(now));
+  silence_.shorten(credit_for_steadiness(now), now);
 }
 
 void Election::note_suspicion(Instant now) {

@@ -45,6 +45,7 @@ class Election {
   Duration leeway_for_distance() const;
   void note_suspicion(Instant now);
   Duration leeway_for_churn(Instant now) const;
+  Duration credit_for_steadiness(Instant now);
   Instant time_to_stand() const;
   void stand_after(Instant time, int round_trips);
   void go_without_leader(Instant stand_from, int round_trips = 0);
@@ -59,7 +60,9 @@ class Election {
   const Standing& standing_;
   Role role_ = Role::kFollower;
   std::optional<Slot> leader_;
-  Silence silence_;  // Of the leader; on the leader, of all its followers.
+  Silence silence_;
+  Instant heard_at_;
+  Duration longest_gap_{};  // Between two words from a leader. It fades in half a minute.  // Of the leader; on the leader, of all its followers.
   Instant stand_at_;
   int round_trips_awaited_ = 0;  // Beyond `stand_at_`.
   Instant resigned_until_ = Instant::min();

@@ -99,11 +99,15 @@ installed file would then change every group's runtime at once.
 
 ### A `Switch` that nobody can reach
 
-The model left this open. If all copies die before a rename, and every replay then differs or crashes, step 6 forbids the
+The first model left this open. If all copies die before a rename, and every replay then differs or crashes, step 6 forbids the
 `Kill` that would get out. So the primary first logs `Retire`, which ends every process, and waits until it and a backup
 have committed an ordinary checkpoint behind that. No replay from there runs any of the server's code. It also logs the
 `Switch` only on a digest that a backup has matched, and never on its own word. The files had to be flushed anyway.
 If this takes 30 s, the server starts under the old runtime, and `restart` says so.
+
+The model has this as `UNREPEATABLE`, where a restart may leave nobody able to replay. It holds (11.7 million states), and gets stuck if the
+`Switch` waits for no checkpoint, or only for the primary's. With two restarts it gets stuck too: both disks that have the checkpoint are lost
+before either is copied again. If the second loss waits for that copy, it holds (14 million).
 
 The `Switch` leaves the digest as it is, so it can hold its own as an ordinary logged digest. The rules for commits,
 divergence and kills then needed no new case.
@@ -128,7 +132,7 @@ The wish is in the `Stop`, so it survives a failover, and a crash of the server 
 
 ### Left open
 
-The model has neither `Retire` nor a second switch; the simulator has the first, and the audit both. The volume's and the log's
+Only the audit has a second switch. The volume's and the log's
 formats can no longer change under a group that rolls.
 
 ## Versions on links

@@ -25,6 +25,12 @@
  *   PROGRAM_AFTER_COPY a copied checkpoint is committed before its program is fetched
  *   PRUNE_BY_NOTE      a replica keeps only the program that its checkpoint names
  *
+ * With UNREPEATABLE, a restart may leave nobody able to run entry 1, as when every replay differs or
+ * crashes. A Kill gets out of that, but not from behind a Switch. So entry 1 ends with a Retire, and
+ * the Switch waits until the primary and a backup have an ordinary checkpoint there. Its variants:
+ *   NO_RETIRE          the Switch waits for no checkpoint
+ *   RETIRE_ALONE       or only for the primary's
+ *
  * NO_PRUNING keeps every program. NEVER_SWITCHES must fail too: it denies that all three serve
  * under the new program after a restart, a divergence and a lost Switch.
  */
@@ -103,6 +109,13 @@
 #define program_is_ready(r) true
 #define comes_with(n) (entry[n] == SWITCH -> NEW : 0)
 #endif
+#if !defined(UNREPEATABLE) || defined(NO_RETIRE)
+#define has_retired(r) true
+#elif defined(RETIRE_ALONE)
+#define has_retired(r) (base[r] > 0)
+#else
+#define has_retired(r) (base[r] > 0 && base[a] + base[b] > 0)
+#endif
 
 /* The log. A primary commits nothing before `opened`, the first entry of its epoch. */
 byte entry[8], length = 1, commit = 1, opened, switch_at, shown;
@@ -112,7 +125,7 @@ byte held[3] = 1, stored[3] = OLD, base[3], named[3] = OLD;
 bool wrong_files[3], behind[3];
 /* Memory. */
 byte ran[3];
-bool diverged[3];
+bool diverged[3], replays_fail;
 byte primary, elections, restarts, surprises;
 hidden byte i;
 
@@ -204,8 +217,10 @@ inline run_entry(r) {
   assert(entry[ran[r]] >= SWITCH || entry[ran[r]] == named[r])
 }
 
+#define cannot_replay(r) (replays_fail && ran[r] == 0)
 #define may_run(r) \
-  (ran[r] < held[r] && (stored[r] & named[r]) && deliverable(ran[r] + 1) && !paused(r))
+  (ran[r] < held[r] && (stored[r] & named[r]) && deliverable(ran[r] + 1) && !paused(r) && \
+   !cannot_replay(r))
 #define may_copy(r, peer) \
   (r != primary && has_checkpoint(peer) && (stored[peer] & named[peer]) && \
    (!has_checkpoint(r) || base[peer] > base[r]))
@@ -245,6 +260,15 @@ end:
       surprises++; diverged[r] = true; run_entry(r)
     }
   :: d_step { diverged[r] -> restart_server(r) }
+#ifdef UNREPEATABLE
+  :: d_step { has_checkpoint(r) && base[r] == 0 && ran[r] > 0 && !diverged[r] -> base[r] = 1 }
+  :: d_step { restarts > 0 && surprises < SURPRISES -> surprises++; replays_fail = true }
+  :: d_step { r == primary && replays_fail && switch_at == 0 -> replays_fail = false }
+  :: d_step { /* A primary whose server cannot catch up hands over. */
+      primary != NOBODY && cannot_replay(primary) && base[r] > 0 && !behind[r] &&
+      held[r] == length -> primary = r; open_epoch()
+    }
+#endif
   :: d_step { /* The rename. */
       is_cut(r) && matches(r) && (stored[r] & NEW) ->
       named[r] = NEW;
@@ -267,7 +291,7 @@ end:
       shown = length
     }
   :: d_step {
-      may_show(r) && switch_at == 0 && shown == length && program_is_ready(r) ->
+      may_show(r) && switch_at == 0 && shown == length && program_is_ready(r) && has_retired(r) ->
       stored[r] = stored[r] | NEW;
       append(SWITCH);
       switch_at = length

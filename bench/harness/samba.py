@@ -11,7 +11,7 @@ from impacket import nmb, nt_errors, smb3, smb3structs  # type: ignore[import]
 from impacket.smbconnection import SMBConnection  # type: ignore[import]
 
 from .lab import Lab, wait_for
-from .shares import PASSWORD, USER, set_up_samba
+from .shares import PASSWORD, USER, set_up_samba, smbclient
 
 BLOCK = 4096
 
@@ -19,10 +19,6 @@ BLOCK = 4096
 def prepare(folder: Path) -> dict[str, Any]:
     """Sets up a share and its user in an empty folder. Returns the arguments for Lab.up."""
     return {"server": set_up_samba(folder), "data": [folder / "share", folder / "state"]}
-
-
-def smbclient(script: str) -> list[str]:
-    return ["smbclient", "//server/share", "-U", f"{USER}%{PASSWORD}", "-t", "120", "-c", script]
 
 
 def wait_until_serving(lab: Lab) -> None:

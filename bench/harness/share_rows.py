@@ -14,10 +14,9 @@ from .lab import Lab
 from .measure import Bench, Line, cpu_line
 from .pause_rows import rejoin
 from .recovery import copies_made_by, wait_for_checkpoints
-from .samba import smbclient
 from .scenario import pause_caused_by
 from .servers import Server
-from .shares import ganesha, samba
+from .shares import ganesha, samba, smbclient
 from .usage import memory_bytes, page_table_bytes
 
 

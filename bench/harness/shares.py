@@ -43,6 +43,10 @@ def make_folders(data: Path) -> None:
     data.chmod(0o755)
 
 
+def smbclient(script: str) -> list[str]:
+    return ["smbclient", "//server/share", "-U", f"{USER}%{PASSWORD}", "-t", "120", "-c", script]
+
+
 def set_up_samba(data: Path, settings: str = "") -> list[str]:
     """Returns its command. Its user must be able to reach `data`."""
     make_folders(data)

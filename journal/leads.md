@@ -11,7 +11,6 @@ None is known, but for the README's known issues.
 
 - The verdict hands over in two cases where the old rules stayed, and their unit tests were eased to fit: 900 ms of lateness just after a freeze,
   and a lag of 1 s beside backups at 300 ms. The first was run again with its old input, and fails.
-- While a replica lags behind a move to a new runtime, `status` says that the running one waits for a restart.
 - 3,125 Samba sessions that all began work at once [waited 17 s](many-processes.md#at-full-size). Signals to a process group, `shmctl`'s status and
   shortening a privately mapped file still visit every process.
 - `doctor` exits with 0, and a warning, if all the gateways in its file are new and have yet to start. Without `--client`, `check`

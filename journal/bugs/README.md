@@ -214,6 +214,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`status` advised `trust` while the group served](status-advised-trust-while-serving.md)
 - [`status` exited with 0 after a change that only the gateways had taken](status-missed-a-refused-change.md)
 - [`status` said "protected" while the gateways had the old `ports`](status-missed-the-gateways-ports.md)
+- [`status` said that the running runtime waited for a restart](status-said-that-the-running-runtime-waits.md)
 - [A stopped cover showed the stale files of a bind-mounted folder](stopped-cover-shows-bind-mounted-folder.md)
 - [A backup with a stuck disk was chosen as a source](stuck-disk-chosen-as-source.md)
 - [A stuck or slow disk on a backup filled its memory](stuck-disk-fills-a-backups-memory.md)

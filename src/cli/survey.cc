@@ -193,7 +193,12 @@ std::string describe_waiting_runtime(const Json& replicas) {
   for (const Json& replica : replicas) {
     const auto runtime = field<Json>(replica, "runtime");
     const auto waiting = field<Json>(runtime, "waiting");
-    if (waiting.is_null()) continue;
+    // One that lags may not have reached a move that the others have made.
+    const bool lags = std::ranges::any_of(replicas, [&](const Json& other) {
+      return text(other, "role") == "primary" &&
+             text(field<Json>(other, "runtime"), "hash") != text(runtime, "hash");
+    });
+    if (waiting.is_null() || lags) continue;
     const std::string obstacle = text(runtime, "obstacle");
     return fmt::format("{} waits for {}", name_of_runtime(waiting),
                        obstacle.empty() ? "the next `understudy restart`"

@@ -105,6 +105,7 @@ def test_a_backup_that_is_behind_follows_the_move(start_lab, other_build):
     signal_runtimes(lab, late, signal.SIGSTOP)
     frozen = replica(lab, late[0])["runtime_pid"]
     assert "has moved from runtime" in lab.understudy("restart").stdout
+    assert "waits for the next" not in lab.understudy("status", check=False).stdout
     with contextlib.suppress(ProcessLookupError):
         os.killpg(frozen, signal.SIGCONT)
     wait_until_all_run(lab, other_build)

@@ -1,5 +1,8 @@
 """Stock programs that stop their own long computations."""
 
+import contextlib
+import struct
+
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
 from harness.servers import redis
@@ -15,6 +18,31 @@ def test_phps_time_limit_fires_across_a_crash(start_lab, data):
         assert evaluate(connection, "php.readline().strip()") == "started"
         lab.crash()
         assert "Maximum execution time" in evaluate(connection, "repr(php.read())")
+
+
+def ask_for_script(connection, path):
+    """A FastCGI request, which names a file and has no input."""
+    name, value = b"SCRIPT_FILENAME", bytes(path)
+    parameter = struct.pack("!BI", len(name), len(value) | 1 << 31) + name + value
+    for kind, body in (1, struct.pack("!H6x", 1)), (4, parameter), (4, b""), (5, b""):
+        connection.sendall(struct.pack("!BBHH2x", 1, kind, 1, len(body)) + body)
+
+
+def test_an_endless_script_costs_phps_other_workers_only_a_pause(start_lab, data):
+    (data / "patient.php").write_text("""<?php echo "waiting"; flush();
+        while (!file_exists("begun")) usleep(50000);
+        echo "finished";""")
+    (data / "endless.php").write_text('<?php touch("begun"); for ($i = 0;; $i++);')
+    lab = start_lab(["/usr/bin/env", "PHP_FCGI_CHILDREN=2", "php-cgi", "-n", "-b", "0.0.0.0:9000"],
+                    data=[data], set=['computation_limit = "2s"'])
+    with lab.connect(9000, timeout=120) as patient:
+        ask_for_script(patient, data / "patient.php")
+        assert patient.recv(1)
+        with lab.connect(9000, timeout=120) as runaway:
+            ask_for_script(runaway, data / "endless.php")
+            assert b"finished" in patient.makefile("rb").read()
+            with contextlib.suppress(ConnectionResetError):  # If it left input unread.
+                assert runaway.recv(1) == b""
 
 
 def test_redis_notices_that_a_script_runs_too_long(start_lab, data):

@@ -36,6 +36,9 @@ a machine whose load average was 45 to 66.
 
 A fourth run, which was cut off before its last check, had 96 at a replica and 335 at a gateway.
 
+Those misses were the machine's load. On 32 quiet cores, three runs of both rows had 5 to 13 ms at 18 replicas' turns, 222 to 252 at six
+gateways whose route went late, and 3 to 7 at six whose route went first.
+
 A packet that reaches a gateway as it exits costs its client one timeout of 200 ms, whatever we do next. So `roll` has the gateway
 give up its clients half a second before, which keepalived and health checks see. The lab's router does not, so the last row moves
 the route by hand. That has not been tried with keepalived itself.

@@ -1,0 +1,13 @@
+# Does Samba answer as it does bare?
+
+**Problem.** [A first run](many-processes.md) of smbtorture's smb2 suites, with 60 s for each, had three verdicts worse than bare.
+
+| Test | What it was |
+|---|---|
+| `dir.large-files` | It passes, in 23 s for 4.8 bare |
+| `compound_find.compound_find_close` | It passes, in 52 s for 12 |
+| `notify.valid-req` | It is unsteady without us. In nine further runs it failed twice bare, and never protected |
+
+The first two send their requests one at a time, so each waits for its own commit. These times are from a shared disk, at a load average over 40.
+
+pjdfstest has not been run: neither Debian nor conda-forge packages it. `tests/syscalls` and `tests/cluster/random_file_calls.py` compare file calls with Linux instead.

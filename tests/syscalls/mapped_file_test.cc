@@ -269,6 +269,25 @@ TEST(MappedFile, ItsTimeStaysUnlessAStoreCameAfter) {
   EXPECT_TRUE(is_backdated());
 }
 
+TEST(MappedFile, ItsTimeFollowsTheStoresOfACrowd) {
+  const Fd file = open_sized(kPage);
+  char* const page = map(file, kPage);
+  std::vector<pid_t> crowd(64);
+  for (pid_t& member : crowd) member = spawn([] { pause(); });
+  for (const char value : {'a', 'b'}) {
+    backdate();
+    EXPECT_EQ(reap(spawn([&] { *page = value; })), 0);
+    EXPECT_FALSE(is_backdated());
+  }
+  backdate();
+  usleep(300'000);
+  EXPECT_TRUE(is_backdated());
+  for (const pid_t member : crowd) {
+    kill(member, SIGKILL);
+    reap(member);
+  }
+}
+
 TEST(MappedFile, KeepsTheLocksOfItsClosedDescriptor) {
   for (const int flags : {MAP_SHARED, MAP_PRIVATE}) {
     Fd file = open_sized(kPage);

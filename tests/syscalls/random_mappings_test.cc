@@ -63,6 +63,8 @@ class RandomMappings : public RandomSteps {
     }
   }
 
+  int crowd_ = 0;  // So many more processes map the files, for most of the steps.
+
  private:
   static std::pair<uint32_t, uint32_t> seeds() {
     const char* const first = getenv("SUITE_FIRST_SEED");
@@ -80,10 +82,27 @@ class RandomMappings : public RandomSteps {
       each = Fd(open(name(), O_RDWR | O_CREAT, 0644));
       ftruncate(each.get(), kFilePages * kPage);
     }
-    run(kSteps);
+    if (crowd_ > 0) run_in_crowd();
+    run(crowd_ > 0 ? kSteps / 5 : kSteps);
     for (off_t at = 0; at < kArenaPages * kPage; at += kPage) SEE(hash_page(kArena + at));
     munmap(kArena, 2 * kArenaPages * kPage);
     for (const Fd& each : files_) SEE(hash_file(each.get()));
+  }
+
+  void run_in_crowd() {
+    for (const Fd& each : files_) {
+      posix_fallocate(each.get(), 0, pages(kFilePages));
+      ASSERT_NE(mmap(nullptr, kPage, PROT_READ, MAP_SHARED, each.get(), 0), MAP_FAILED);
+    }
+    std::vector<pid_t> crowd(crowd_);
+    for (pid_t& member : crowd) member = spawn([] { pause(); });
+    run(kSteps / 2);
+    usleep(300'000);
+    run(kSteps / 2);
+    for (const pid_t member : crowd) {
+      kill(member, SIGKILL);
+      reap(member);
+    }
   }
 
   void run(int count) {
@@ -370,6 +389,18 @@ TEST_F(RandomMappings, BehaveAsOnLinux) {
 }
 
 TEST_F(RandomMappings, ReplayAlikeWhateverIsDone) {
+  if (is_hosted()) return run_seeds(false);
+}
+
+struct CrowdedMappings : RandomMappings {
+  CrowdedMappings() { crowd_ = 64; }
+};
+
+TEST_F(CrowdedMappings, BehaveAsOnLinux) {
+  run_seeds(true);
+}
+
+TEST_F(CrowdedMappings, ReplayAlikeWhateverIsDone) {
   if (is_hosted()) return run_seeds(false);
 }
 

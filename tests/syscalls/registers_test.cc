@@ -321,11 +321,12 @@ TEST(Registers, AJumpIntoAPatchedSiteStillWorks) {
 }
 
 // As Go reads the clock. `site` is set to where the call's instruction lies.
+template <int kCopy = 0>
 [[gnu::noinline]] int64_t ask_pid_after_long_move(const uint8_t*& site) {
   int64_t result = 0;
   asm volatile("lea 1f(%%rip), %1; movq $39, %%rax; 1: syscall"
                : "=&a"(result), "=&r"(site)
-               :
+               : "i"(kCopy)
                : "rcx", "r11", "memory");
   return result;
 }
@@ -335,6 +336,18 @@ TEST(Registers, ASiteWithALongMoveIsPatched) {
   const uint8_t* site = nullptr;
   for (int i = 0; i < 4; ++i) EXPECT_EQ(ask_pid_after_long_move(site), getpid());
   EXPECT_EQ(site[-5] == kJump, is_hosted());
+}
+
+TEST(Registers, AChildInheritsThePatchesThatItsSiblingsNeeded) {
+  constexpr uint8_t kJump = 0xe9;
+  for (const bool is_first : {true, false}) {
+    const pid_t child = spawn([&] {
+      const uint8_t* site = nullptr;
+      const bool works = ask_pid_after_long_move<1>(site) == getpid();
+      _exit(works && (site[-5] == kJump) == (is_hosted() && !is_first) ? 0 : 1);
+    });
+    EXPECT_EQ(reap(child), 0) << is_first;
+  }
 }
 
 TEST(Registers, TheTimeStampCounterAdvances) {

@@ -90,6 +90,17 @@ TEST(BufferPool, ReusesTheAddressesOfABurstForOtherSizesAndEndsEmpty) {
   }
 }
 
+TEST(BufferPool, ACrowdLeavesItsSmallPagesAndStaysInOneExtent) {
+  BufferPool pool;
+  pool.take(4 * kKiB);
+  pool.give_back(pool.take(32 * kKiB));
+  pool.set_sharers(kMostSharersForJoining + 1);
+  for (int round = 0; round < 3; ++round) {
+    pool.sweep();
+    EXPECT_EQ(pool.offset_of(pool.take(32 * kKiB)).value() / (2 * kMiB), 1);
+  }
+}
+
 TEST(BufferPool, StaysWithinALimitOnTheSizeOfFiles) {
   rlimit before{};
   getrlimit(RLIMIT_FSIZE, &before);

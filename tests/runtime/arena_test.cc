@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 
 namespace understudy::runtime {
 namespace {
@@ -69,6 +70,21 @@ TEST_F(Arenas, ACrowdedOneLeavesHugePagesWhole) {
   EXPECT_LE(resident(used), 2 * kHugePageSize);
   const AddressRange first{used.start, (used.start + kHugePageSize) & -kHugePageSize};
   EXPECT_EQ(resident(first), first.size());
+}
+
+TEST_F(Arenas, ACrowdedOneKeepsSmallBlocksOfOneSizeTogether) {
+  arena_.set_crowded(true);
+  take(16 * kMiB);
+  std::vector<Block> blocks;
+  std::set<Address> huge_pages;
+  for (int process = 0; process < 100; ++process) {
+    blocks.push_back(take(200 * kKiB));
+    blocks.push_back(take(500));
+    huge_pages.insert(reinterpret_cast<Address>(blocks.back().start) / kHugePageSize);
+  }
+  EXPECT_LE(huge_pages.size(), 2);
+  for (int more = 0; more < 1000; ++more) blocks.push_back(take(500));
+  for (const Block& block : blocks) give_back(block);
 }
 
 TEST_F(Arenas, WhatSmallBlocksLeftServesALargeOne) {

@@ -156,6 +156,19 @@ TEST(Memory, ForkCopiesSharesWipesOrDrops) {
   EXPECT_EQ(signal_for_write(dropped), SIGSEGV);
 }
 
+TEST(Memory, WipingAndDroppingAtAForkAreSetApart) {
+  const auto advised = [](std::initializer_list<int> advices) {
+    char* page = map_pages(1);
+    *page = 'p';
+    for (const int advice : advices) OBSERVE(madvise(page, kPage, advice));
+    return page;
+  };
+  char* wiped = advised({MADV_WIPEONFORK, MADV_DONTFORK, MADV_DOFORK});
+  char* dropped = advised({MADV_DONTFORK, MADV_WIPEONFORK, MADV_KEEPONFORK});
+  EXPECT_EQ(reap(spawn([&] { EXPECT_EQ(*wiped, 0); })), 0);
+  EXPECT_EQ(signal_for_write(dropped), SIGSEGV);
+}
+
 TEST(Memory, PagesPastTheEndOfAFileRaiseSigbus) {
   const Fd file(open("file", O_RDWR | O_CREAT, 0600));
   ASSERT_EQ(ftruncate(file.get(), 10), 0);

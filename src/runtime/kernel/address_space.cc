@@ -166,7 +166,7 @@ std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id) {
       child->regions_.put(std::move(unlocked));
     }
     if (region.on_fork == Region::kWipe) child->carrier_->call([&] { child->discard(region); });
-    if (region.on_fork == Region::kDrop) child->carrier_->call([&] { child->unmap(region.range); });
+    if (region.on_fork & Region::kDrop) child->carrier_->call([&] { child->unmap(region.range); });
   }
   return child;
 }

@@ -19,7 +19,7 @@ inline constexpr uint64_t kShortestStackSpan = 512 * kMiB;
 
 struct Region {
   enum Kind : uint8_t { kPlain, kStack, kTrampolines };
-  enum OnFork : uint8_t { kCopy, kWipe, kDrop };
+  enum OnFork : uint8_t { kCopy = 0, kWipe = 1, kDrop = 2, kWipeAndDrop = kWipe | kDrop };
 
   AddressRange range;
   uint8_t protection = PROT_NONE;

@@ -74,8 +74,8 @@ Region extension_of(Region part, uint64_t more) {
   return part;
 }
 
-void set_on_fork(AddressSpace& space, Region part, Region::OnFork on_fork) {
-  part.on_fork = on_fork;
+void set_on_fork(AddressSpace& space, Region part, Region::OnFork flag, bool is_set) {
+  part.on_fork = static_cast<Region::OnFork>(is_set ? part.on_fork | flag : part.on_fork & ~flag);
   if (!has_mappings_for(space, part)) fail(EAGAIN);
   space.relabel(std::move(part));
 }
@@ -85,7 +85,7 @@ Result advise(AddressSpace& space, const Region& part, int advice) {
     case MADV_FREE:  // Left to the host, when the pages vanish would differ between replicas.
     case MADV_WIPEONFORK:
       if (part.content || (part.locked && advice == MADV_FREE)) return -EINVAL;
-      advice == MADV_FREE ? space.discard(part) : set_on_fork(space, part, Region::kWipe);
+      advice == MADV_FREE ? space.discard(part) : set_on_fork(space, part, Region::kWipe, true);
       return 0;
     case MADV_DONTNEED:
       if (part.locked) return -EINVAL;
@@ -98,11 +98,11 @@ Result advise(AddressSpace& space, const Region& part, int advice) {
       part.content->punch_hole(part.offset, part.range.size());
       return 0;
     case MADV_DONTFORK:
-      set_on_fork(space, part, Region::kDrop);
-      return 0;
     case MADV_DOFORK:
+      set_on_fork(space, part, Region::kDrop, advice == MADV_DONTFORK);
+      return 0;
     case MADV_KEEPONFORK:
-      set_on_fork(space, part, Region::kCopy);
+      set_on_fork(space, part, Region::kWipe, false);
       return 0;
     default:
       return unsupported(EINVAL, "madvise {}", advice);

@@ -84,6 +84,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`restart --force` during a replayed computation lost confirmed writes](forced-restart-in-a-replayed-computation.md)
 - [`restart --force` killed a server that it had never signalled](forced-restart-killed-without-a-signal.md)
 - [`restart --force` left robust mutexes locked for ever](forced-restart-leaves-robust-mutexes-locked.md)
+- [`MADV_DOFORK` undid `MADV_WIPEONFORK`](fork-advice-undid-other-advice.md)
 - [A pre-forking server at a third of its limit could not be restored after a power cut](forked-workers-cannot-be-restored.md)
 - [Nobody was served, and `status` and `doctor` were content](forwarding-off-on-one-interface.md)
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
@@ -115,6 +116,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The kill after deadly cuts overlooked shared memory](kill-after-deadly-cuts-overlooks-shared-memory.md)
 - [The kill after deadly cuts took the process that had mapped most](kill-after-deadly-cuts-took-the-wrong-process.md)
 - [A kill for memory took the server, not the child that had filled shared memory](kill-for-memory-takes-the-wrong-process.md)
+- [A spinning server could not be restarted once its runtime had been killed](killed-runtime-blocks-a-forced-restart.md)
 - [A laggard and a leader that had restarted waited for each other](laggard-and-restarted-leader-waited-for-each-other.md)
 - [One lagging backup halved the server's speed](lagging-backup-halved-the-servers-speed.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)

@@ -119,10 +119,11 @@ std::vector<std::string> notes_on(const Json& group) {
     for (const auto& shortfall : field<std::vector<std::string>>(replica, "shortfalls")) {
       add(fmt::format("{}: {}", text(replica, "name"), shortfall));
     }
-    add(text(field<Json>(replica, "server"), "last_kill"));
-    if (replica["name"] != group["primary"]) continue;
     const auto server = field<Json>(replica, "server");
-    add(text(server, "stuck"));
+    add(text(server, "last_kill"));
+    // A leader that has inherited a spin never comes to serve.
+    if (text(replica, "role") == "primary") add(text(server, "stuck"));
+    if (replica["name"] != group["primary"]) continue;
     std::ranges::for_each(notes_on_programs(server), add);
     add(text(group["volume"], "warning"));
     if (const auto ports = field<std::vector<int>>(replica, "unpublished_ports"); !ports.empty()) {

@@ -23,9 +23,11 @@ Slot OperatorRequests::switch_over(std::optional<Slot> successor, Instant now) {
   return review_.switch_over(successor, now);
 }
 
-bool OperatorRequests::is_stranded() const {
+bool OperatorRequests::is_stranded(Instant now) const {
+  const bool spins = server_.server_silence(now) >= kSpinning && !replica_.coroner.is_replaying() &&
+                     replica_.coroner.obstacle(now).empty();
   return node_.role() == log::Role::kLeader && server_.deaths().is_retrying() &&
-         !leadership_.serving();
+         !leadership_.serving() && !spins;
 }
 
 // The operator asks again until the server has been started.
@@ -42,7 +44,7 @@ void OperatorRequests::restart_stranded_server(const Restart& restart, Instant n
 }
 
 std::optional<Duration> OperatorRequests::restart_server(const Restart& restart, Instant now) {
-  if (is_stranded()) {
+  if (is_stranded(now)) {
     restart_stranded_server(restart, now);
     return std::nullopt;
   }
@@ -65,8 +67,8 @@ std::optional<Duration> OperatorRequests::last_stop_signal() const {
   return execution->stopping()->signalled_at;
 }
 
-bool OperatorRequests::awaits_restart(uint64_t starts) {
-  return is_stranded() || primary_or_throw().control().rests_at(starts);
+bool OperatorRequests::awaits_restart(uint64_t starts, Instant now) {
+  return is_stranded(now) || primary_or_throw().control().rests_at(starts);
 }
 
 Position OperatorRequests::reload_server(int32_t signal) {

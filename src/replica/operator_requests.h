@@ -27,7 +27,7 @@ class OperatorRequests {
   // When the server last had its stop signal, on its own clock, if it has yet to end.
   std::optional<Duration> last_stop_signal() const;
   // Whether a restart that was asked for after that many starts has yet to lead to another.
-  bool awaits_restart(uint64_t starts);
+  bool awaits_restart(uint64_t starts, Instant now);
   // Returns the entry that is to hold the request.
   Position reload_server(int32_t signal);
   // Whether an entry would be missed if a disk lost it.
@@ -46,8 +46,9 @@ class OperatorRequests {
 
  private:
   Primary& primary_or_throw();
-  // Whether it leads, and its runtime has died in an entry that it has yet to get past.
-  bool is_stranded() const;
+  // Whether it leads, and its runtime has died in an entry that it has yet to get past. That is
+  // beside the point if the server now spins there.
+  bool is_stranded(Instant now) const;
   void restart_stranded_server(const Restart& restart, Instant now);
 
   ReplicaView replica_;

@@ -24,7 +24,8 @@ json account_of(const std::string& user) {
 }
 
 json restart(OperatorRequests& requests, const json& request) {
-  if (request.contains("after_starts") && !requests.awaits_restart(request.at("after_starts"))) {
+  if (request.contains("after_starts") &&
+      !requests.awaits_restart(request.at("after_starts"), Clock::now())) {
     return json::object();
   }
   OperatorRequests::Restart wish{request.value("request", uint64_t{0}),

@@ -94,7 +94,7 @@ One run each, on 8 CPUs that other work shared. Light clients' p50 / p99 / worst
 
 ## What is left
 
-- [A reader that is always out of its share](bugs/busy-reader-hides-what-input-costs.md) hides what its input costs.
+- While [all of a pool's workers are out of their shares](bugs/busy-reader-hides-what-input-costs.md), further requests seem free, and queue in the server.
 - A connection that wants more than its fair share waits for the whole rotation. Beside the crowd that share is about 130
   requests a second, so the mean load's few busiest clients wait as long as the crowd's. The server has one core, and by Little's
   law no order does better for a client with 32 requests in flight.

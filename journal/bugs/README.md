@@ -6,7 +6,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 ## Open
 
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
-- [A reader that is always out of its share hides what its input costs](busy-reader-hides-what-input-costs.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
@@ -35,6 +34,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A borrowing primary gave back its committed memory image](borrowing-freed-the-committed-image.md)
 - [A brief stop of the primary failed the server's name lookups](brief-stop-failed-a-name-lookup.md)
 - [A kernel that was short of memory or threads failed the log](busy-kernel-fails-the-log.md)
+- [A reader that was always out of its share hid what its input cost](busy-reader-hides-what-input-costs.md)
 - [A busy server reset clients that answered every keepalive](busy-server-reset-live-clients.md)
 - [A bad index block that was good in the page cache was never mended](cached-bad-block-never-mended.md)
 - [A checkpoint doubled half-used memory, and the server was killed within its limit](checkpoint-fills-half-used-memory.md)
@@ -204,6 +204,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A slow backup's log grew without bound](slow-backups-log-grew-without-bound.md)
 - [One slow checkpoint failed a view](slow-checkpoint-failed-a-view.md)
 - [One slow host file held up all others, and `exec`](slow-host-file-blocked-all-others.md)
+- [A server that is slow to wake got uploads 128 bytes at a time](slow-waking-server-starved-uploads.md)
 - [A small log outgrew its allowance](small-log-outgrows-its-allowance.md)
 - [Small writes to a Unix stream socket were torn](small-writes-to-a-unix-socket-are-torn.md)
 - [A snapshot of the host's disk saved the files from before `init`](snapshots-save-the-stale-original.md)

@@ -51,10 +51,12 @@ int error_for(Failure why) {
 
 enum class Urgency : uint8_t { kNone, kMarked, kTaken };
 
+// Small fields fill the padding at the ends of large ones.
 struct Stream {
-  Record record;
+  [[no_unique_address]] Record record;
+  uint32_t change = 0;  // Where Changes lists it, if it does.
   StreamBuffer input;
-  Account account;
+  [[no_unique_address]] Account account;
   bool accepted = false;
   bool ended = false;
   bool input_shut = false;
@@ -64,7 +66,6 @@ struct Stream {
   int16_t error = 0;
   // Urgent bytes at the front whose marks were replaced. Only accept() can say whether they stay.
   uint32_t overtaken = 0;
-  uint32_t change = 0;  // Where Changes lists it, if it does.
   Offset mark = 0;
   void* owner = nullptr;
 
@@ -449,8 +450,12 @@ void Streams::begin_round(const Round& round) {
   state_->turns.begin_round(round);
 }
 
-void Streams::end_round() {
-  state_->turns.end_round();
+void Streams::leave_unfinished(bool ran_out) {
+  state_->turns.leave_unfinished(ran_out);
+}
+
+void Streams::charge(StreamId id, Duration took, bool goes_on) {
+  state_->turns.charge(id, took, goes_on);
 }
 
 const Streams::Changes* Streams::begin_turn(uint64_t number) {

@@ -111,9 +111,10 @@ class Streams {
   const Changes& apply(const SharedBytes& events);
   // From the first round on, input and its end stay hidden until their turn: see turns.h.
   void begin_round(const Round& round);
-  void end_round();
   // Null if the round has no more to give. Otherwise as apply().
   const Changes* begin_turn(uint64_t number);
+  void leave_unfinished(bool ran_out);
+  void charge(StreamId id, Duration took, bool goes_on);
   bool awaits_round() const;
   // What the Stack must learn of everything since the last call.
   Actions take_actions();

@@ -34,6 +34,10 @@ constexpr Duration kMostDebt = 1ms;
 // really taken this long. So a wrong price does not send it round the line again.
 constexpr Duration kVisit = 1ms;
 
+// Some of a turn's cost is the same for any size of part. If that exceeded the slice, parts would
+// shrink to the least. So a slice is at least twice that overhead, up to this.
+constexpr Duration kLongestSlice = 16ms;
+
 // A price forgets in so many turns, or so many rounds' worth of the server's time.
 constexpr int kTurnsRemembered = 16;
 constexpr int kRoundsRemembered = 4;
@@ -62,6 +66,22 @@ void count_bytes(Account& account, Offset through) {
   account.priced = through;
 }
 
+Duration least_slice(const Account& account) {
+  return std::min<Duration>(2 * account.overhead, kLongestSlice);
+}
+
+void keep_of_price(Account& account, Duration kept, Duration whole) {
+  account.cost = account.cost * kept.count() / whole.count();
+  account.bytes = account.bytes * kept / whole;
+}
+
+// A server that has yet to read a round's work gets no more, unless it may be waiting for more.
+bool has_enough_unread(const Account& account, Duration length) {
+  if (account.is_watched || (account.is_complete && !account.keeps_reader_busy)) return false;
+  return account.read < account.revealed &&
+         price_of(account.revealed - account.read, account) > length;
+}
+
 }  // namespace
 
 void Turns::line_up(Id id, Account& account) {
@@ -81,6 +101,7 @@ void Turns::line_up(Id id, Account& account) {
     if (account.untimed_turns > 0) awaited_turn_ = untimed_.back().turn;
     return;
   }
+  if (!closes && has_enough_unread(account, length_)) return;
   account.used = std::max(account.used, fair_share_);
   const bool is_light =
       account.used + price_of(hidden_bytes(account), account) <= fair_share_ + kBurst;
@@ -123,20 +144,46 @@ void Turns::learn(const Part& part, Duration took) {
   }
   Account* account = accounts_.account_of(part.id);
   if (account == nullptr) return;
-  // One long turn may be a stall of the machine. Two in a row are believed.
-  const Duration plausible = 4 * part.estimate;
-  if (!std::exchange(account->took_long, took > plausible)) took = std::min(took, plausible);
-  // A price that was far out is soon forgotten.
-  const Duration weight = took + 4 * std::chrono::abs(took - part.estimate);
-  const Duration memory = kRoundsRemembered * length_;
-  const Duration kept = memory - std::clamp(weight, memory / kTurnsRemembered, memory);
-  account->cost = account->cost * kept.count() / memory.count() + took;
-  account->bytes = account->bytes * kept / memory;
+  const Duration memory = kRoundsRemembered * std::max(length_, 2 * least_slice(*account));
+  if (part.is_unfinished) {
+    // charge() brings the rest. Until then the old price must weigh as much as this part.
+    const Duration most = std::max(memory, part.estimate);
+    if (account->cost > most) keep_of_price(*account, most, account->cost);
+  } else {
+    // One long turn may be a stall of the machine. Two in a row are believed.
+    const Duration plausible = 4 * part.estimate;
+    if (!std::exchange(account->took_long, took > plausible)) took = std::min(took, plausible);
+    // A price that was far out is soon forgotten.
+    const Duration weight = took + 4 * std::chrono::abs(took - part.estimate);
+    keep_of_price(*account, memory - std::clamp(weight, memory / kTurnsRemembered, memory), memory);
+  }
+  account->cost += took;
+  const auto whole = std::chrono::floor<std::chrono::microseconds>(
+      std::min(part.is_unfinished ? part.estimate : took, kLongestSlice));
+  if (part.is_least || whole < account->overhead) account->overhead = whole;
   count_bytes(*account, std::min(account->read, part.through));
   account->visit_took = std::chrono::ceil<std::chrono::microseconds>(
       std::min<Duration>(account->visit_took + took, kVisit));
   --account->untimed_turns;
   review(part.id, *account);
+}
+
+void Turns::leave_unfinished(bool ran_out) {
+  if (ran_out) spent_.fill(length_);
+  for (auto part = untimed_.end() - std::ssize(chosen_); part != untimed_.end(); ++part) {
+    const Account* account = accounts_.account_of(part->id);
+    part->is_unfinished = ran_out || (account != nullptr && account->read < part->through);
+  }
+}
+
+void Turns::charge(Id id, Duration took, bool goes_on) {
+  Account* account = accounts_.account_of(id);
+  if (account == nullptr) return;
+  const Duration cost = account->cost + std::min(took, kLongest);
+  account->cost = cost;
+  if (cost > kLongest) keep_of_price(*account, kLongest, cost);
+  account->keeps_reader_busy = goes_on;
+  review(id, *account);
 }
 
 // Light connections never wait for what others have spent, and no line starves.
@@ -149,13 +196,14 @@ Turns::Part Turns::plan(uint64_t turn, Id id, const Account& account) const {
   uint64_t size = hidden_bytes(account);
   if (size == 0) return {turn, id, account.arrived, std::max(closing_cost_, kLeastUse), true};
   if (size > kNeverSplit) {
-    const Duration slice = length_ / std::clamp<int64_t>(std::ssize(lines_[kCostly]), 2, 8);
+    const Duration slice = std::max(
+        length_ / std::clamp<int64_t>(std::ssize(lines_[kCostly]), 2, 8), least_slice(account));
     const uint64_t trusted =
         std::max(trusted_through(account, length_), account.revealed) - account.revealed;
     const uint64_t affordable = (account.bytes + kFirstBytes) * slice / (account.cost + kFirstCost);
     size = std::clamp(std::min(trusted, affordable), kLeastPart, size);
   }
-  return {turn, id, account.revealed + size, price_of(size, account)};
+  return {turn, id, account.revealed + size, price_of(size, account), false, size == kLeastPart};
 }
 
 const std::vector<Turns::Id>& Turns::begin_turn(uint64_t number) {

@@ -18,23 +18,26 @@ namespace understudy::tcp {
 
 // One connection's. The end of its input counts as one more byte.
 struct Account {
-  // The owner keeps these four, and calls Turns::review() after a change.
+  // The owner keeps these two and the last two, and calls Turns::review() after a change.
   Offset arrived = 0;
   Offset read = 0;
-  bool is_complete = false;
-  bool is_watched = false;  // The server has looked at the input without taking it.
 
-  bool is_in_line = false;
-  bool is_visited = false;
-  bool took_long = false;
-  uint8_t untimed_turns = 0;
-  std::chrono::duration<uint16_t, std::micro> visit_took{};
   Offset revealed = 0;
   Offset priced = 0;
   // Lately, so many bytes took so long.
   uint32_t bytes = 0;
   std::chrono::duration<uint32_t, std::nano> cost{};
   Duration used{};  // On the scale of Turns::fair_share_.
+  std::chrono::duration<uint16_t, std::micro> visit_took{};
+  std::chrono::duration<uint16_t, std::micro> overhead{};  // The least time since the least part.
+  uint8_t untimed_turns = 0;
+  bool is_in_line = false;
+  bool is_visited = false;
+  bool took_long = false;
+  bool keeps_reader_busy = false;
+
+  bool is_complete = false;
+  bool is_watched = false;  // The server has looked at the input without taking it.
 };
 
 class Turns {
@@ -58,10 +61,14 @@ class Turns {
   }
 
   void begin_round(const Round& round);
-  void end_round() { spent_.fill(length_); }
   // Reveals the input of one connection, or of several cheap ones, and names them. None if the
   // round has no more to give. Numbers rise from turn to turn.
   const std::vector<Id>& begin_turn(uint64_t number);
+  // The latest turn has ended while some thread is out of its share, so its time may be only a part
+  // of the cost. If that thread `ran_out` in this very turn, the round ends too.
+  void leave_unfinished(bool ran_out);
+  // A thread has had a turn of its own to work on what it read, and may have more to do.
+  void charge(Id id, Duration took, bool goes_on);
   bool awaits_round() const;
 
   void fields(auto& archive) {
@@ -79,6 +86,8 @@ class Turns {
     Offset through = 0;
     Duration estimate{};
     bool closes = false;
+    bool is_least = false;
+    bool is_unfinished = false;
   };
 
   void line_up(Id id, Account& account);

@@ -26,10 +26,10 @@ time.sleep(1000)
 """
 
 
-# The script shows journal/bugs/busy-reader-hides-what-input-costs.md about one time in ten.
+# A script reads the clock, so Redis runs out of its share in the middle of one.
 @pytest.mark.parametrize("command, count", [
     pytest.param(SORT, 200_000, id="sorts"),
-    pytest.param(SLOW_SCRIPT, 20_000, id="scripts", marks=pytest.mark.slow)])
+    pytest.param(SLOW_SCRIPT, 20_000, id="scripts")])
 def test_a_light_client_overtakes_a_long_pipeline_also_under_a_new_primary(
         start_lab, data, command, count):
     lab = start_lab(redis(data))

@@ -88,6 +88,7 @@ class TurnsTest : public testing::Test, public Turns::Accounts {
 
   int stall_odds_ = 0;  // One turn in so many is held up for 4 ms.
   bool loses_times_ = false;
+  Duration waking_cost_{};
   Turns turns_{*this};
   mutable std::deque<Client> clients_;
 
@@ -115,7 +116,7 @@ class TurnsTest : public testing::Test, public Turns::Accounts {
 
   bool serve(const std::vector<Turns::Id>& chosen) {
     if (chosen.empty()) return false;
-    const Duration began = now_;
+    const Duration began = std::exchange(now_, now_ + waking_cost_);
     if (stall_odds_ > 0 && random_() % stall_odds_ == 0) now_ += 4ms;
     for (const Turns::Id id : chosen) {
       Client& client = clients_[id];
@@ -177,6 +178,36 @@ TEST_F(TurnsTest, ALoneUploadSoonHasTheWholeServer) {
   const Clients uploader = add(1, {kUpload[0]}, 1e5, 64);
   run(1s);
   EXPECT_GT(uploader[0]->waits.size(), 15'000);
+}
+
+TEST_F(TurnsTest, AnUploadIsNotCutUpForAServerThatIsSlowToWake) {
+  waking_cost_ = 2ms;
+  const Clients uploader = add(1, {kUpload[0]}, 1e5, 64);
+  run(2s);
+  EXPECT_GT(uploader[0]->waits.size(), 4000);
+}
+
+// The reader takes all that it sees, needs ten rounds for 64 bytes, and never has to wait.
+TEST_F(TurnsTest, AReaderThatIsAlwaysBusyIsShownLittleAtATime) {
+  Account& account = clients_.emplace_back().account;
+  turns_.begin_round({kLength});
+  account.arrived = kMiB;
+  Offset done = 0;
+  Offset largest_later_read = 0;
+  for (uint64_t round = 0, turn = 0; round < 20'000; ++round) {
+    account.is_complete = round > 10'000;
+    turns_.review(0, account);
+    for (; !turns_.begin_turn(turn + 1).empty(); ++turn) turns_.leave_unfinished(round == 0);
+    if (done == account.read) {
+      account.read = account.revealed;
+      if (round > 3000) largest_later_read = std::max(largest_later_read, account.read - done);
+    }
+    if (round % 10 == 9) done = std::min(done + 64, account.read);
+    turns_.charge(0, kLength, true);
+    turns_.begin_round({kLength, {turn, std::vector<uint32_t>(100, 1)}});
+  }
+  EXPECT_GT(done, 1900 * 64) << "it seldom lacks work";
+  EXPECT_LE(largest_later_read, 512);
 }
 
 TEST_F(TurnsTest, ThoseWhoStayDoNotWaitForThoseWhoLeave) {

@@ -72,6 +72,7 @@ void move_to_back(Thread& thread) {
 }
 
 bool timed_out(Thread& thread, std::optional<Duration> timeout) {
+  thread.works_for = 0;
   if (!thread.call.deadline) {
     if (!timeout) return false;
     thread.call.deadline = host.clocks.monotonic() + *timeout;

@@ -43,6 +43,7 @@ struct Resumption {
   uint64_t turn = 0;
   Pid tid = 0;
   uint64_t pace = 0;
+  uint64_t works_for = 0;
 };
 
 // See loop/rounds.h.

@@ -71,6 +71,7 @@ struct Thread {
   uint64_t round = 0;   // The round in which it last ran, and its work in that round.
   uint64_t work = 0;
   uint64_t pace = kFirstPace;
+  uint64_t works_for = 0;  // The stream that it last read, until it next finds nothing to do.
   boost::intrusive::list_member_hook<Unlinks> run_hook;
   boost::intrusive::set_member_hook<Unlinks> deadline_hook;
   boost::intrusive::set_member_hook<Unlinks> futex_hook;
@@ -94,7 +95,7 @@ struct Thread {
   void fields(auto& archive) {
     archive(tid, in_call, blocked, ticket, call, futex, signalled, signal_mask, mask_after_call,
             signals, signal_stack, registers, credentials, name, clear_tid, robust_list, round,
-            work, pace, turn_estimate, clock_watching);
+            work, pace, works_for, turn_estimate, clock_watching);
   }
 };
 

@@ -19,9 +19,13 @@ void end_turn() {
   turn_times.push_back(static_cast<uint32_t>(std::min<int64_t>(took, UINT32_MAX)));
 }
 
-void resize_share(const Resumption& resumed, Duration took, Duration length) {
+void learn_from(const Resumption& resumed, Duration took, Duration length) {
   const auto found = kernel.threads.find(resumed.tid);
-  if (found == kernel.threads.end()) return;
+  const bool is_there = found != kernel.threads.end();
+  network.streams.charge(
+      resumed.works_for, took,
+      is_there && !found->second->blocked && found->second->works_for == resumed.works_for);
+  if (!is_there) return;
   Thread& thread = *found->second;
   const Duration assumed = std::max(took, length / 2);
   thread.pace = std::clamp<uint64_t>(resumed.pace * length / assumed, kLeastPace, kMostPace);
@@ -36,7 +40,7 @@ bool resume_spent_thread() {
   if (thread.round == rounds.number) return false;
   move_to_back(thread);
   rounds.time_for_threads -= std::max(thread.turn_estimate, rounds.length / 8);
-  rounds.untimed.push_back({rounds.turn + 1, thread.tid, thread.pace});
+  rounds.untimed.push_back({rounds.turn + 1, thread.tid, thread.pace, thread.works_for});
   return true;
 }
 
@@ -62,14 +66,15 @@ void begin_round(const tcp::Round& round) {
   for (; !rounds.untimed.empty() && rounds.untimed.front().turn <= round.times.last;
        rounds.untimed.pop_front()) {
     const Resumption& resumed = rounds.untimed.front();
-    if (const auto took = round.times.of(resumed.turn)) resize_share(resumed, *took, round.length);
+    if (const auto took = round.times.of(resumed.turn)) learn_from(resumed, *took, round.length);
   }
   network.streams.begin_round(round);
 }
 
 bool begin_next_turn() {
-  // The thread that ran out may be the one that reads all input, which would then seem to be free.
-  if (std::exchange(run_queue.one_ran_out, false) && turn_has_input) network.streams.end_round();
+  // A thread that is out of its share may be the one that reads all input, which then seems free.
+  const bool ran_out = std::exchange(run_queue.one_ran_out, false);
+  if (turn_has_input && !run_queue.spent.empty()) network.streams.leave_unfinished(ran_out);
   turn_has_input = !resume_spent_thread();
   if (turn_has_input && !network.begin_turn(run_queue.rounds.turn + 1)) return false;
   end_turn();

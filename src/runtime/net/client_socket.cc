@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 
 #include "runtime/host/host.h"
+#include "runtime/kernel/run_queue.h"
 #include "runtime/net/network.h"
 
 namespace understudy::runtime {
@@ -77,6 +78,7 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
     streams.watch(stream_);
   }
   if (count > 0) {
+    if (run_queue.running) run_queue.running->works_for = stream_.id;
     network.heard_at = host.clocks.monotonic();
     return static_cast<Result>(count);
   }

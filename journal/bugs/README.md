@@ -30,6 +30,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A bad link to a gateway, or a starved gateway, pauses clients for as long as it lasts](bad-link-to-a-gateway-pauses-clients.md)
 - [A block of unchanged memory that was bad on all disks was never written again](bad-memory-block-never-rewritten.md)
 - [The server read stale files through a bind mount of its own `data`](bind-mount-of-data-was-stale.md)
+- [`bind` took the port of a lingering connection, and `connect` then failed](bind-took-a-lingering-port.md)
 - [After a boot with a mistake in the configuration, the stale files showed](boot-with-bad-configuration-uncovers.md)
 - [A borrowing primary gave back its committed memory image](borrowing-freed-the-committed-image.md)
 - [A brief stop of the primary failed the server's name lookups](brief-stop-failed-a-name-lookup.md)

@@ -533,6 +533,11 @@ bool Streams::is_free(const Flow& flow) const {
   return !state_->commons.dials.contains(flow) && !state_->outbound.contains(flow);
 }
 
+bool Streams::has_outbound_from(const IpEndpoint& local) const {
+  const auto first = state_->outbound.lower_bound({local, {}});
+  return first != state_->outbound.end() && first->local == local;
+}
+
 void Streams::hang_up(const Flow& flow) {
   state_->announce({0, action::DialOver{flow}});
 }

@@ -135,6 +135,7 @@ class Streams {
   // Begins an outbound connection, on a flow that is free. One in TIME-WAIT is not.
   void dial(const Flow& flow, uint32_t isn, uint32_t user_timeout_ms = 0);
   bool is_free(const Flow& flow) const;
+  bool has_outbound_from(const IpEndpoint& local) const;
   // For a dial that Changes has not yet named.
   void hang_up(const Flow& flow);
 

@@ -93,6 +93,22 @@ TEST(Outbound, ARefusalIsReportedOnceByWhicheverCallComesFirst) {
   }
 }
 
+TEST(Outbound, BindShunsThePortOfAConnectionThatLingers) {
+  Endpoint used;
+  {
+    const Fd fd = tcp_socket();
+    OBSERVE(connect_to(fd, peer("MUTE")));
+    used = name_by(getsockname, fd);
+  }
+  OBSERVE(bind_to(tcp_socket(), used));
+  // Enough to draw every port.
+  for (int i = 0; i < 30'000; ++i) {
+    const Fd fd = tcp_socket();
+    bind_to(fd, {});
+    ASSERT_NE(name_by(getsockname, fd).port, used.port);
+  }
+}
+
 TEST(Outbound, ASocketThatWasRefusedMayTryAgain) {
   const Fd fd = tcp_socket();
   OBSERVE(connect_to(fd, peer("CLOSED")));

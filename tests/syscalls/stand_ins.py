@@ -36,11 +36,12 @@ class StandIns:
     def __init__(self):
         kinds = {"ECHO": socket.SOCK_STREAM, "CLOSED": socket.SOCK_STREAM,
                  "SILENT": socket.SOCK_STREAM, "UDP_ECHO": socket.SOCK_DGRAM,
-                 "UDP_CLOSED": socket.SOCK_DGRAM}
+                 "UDP_CLOSED": socket.SOCK_DGRAM, "MUTE": socket.SOCK_STREAM}
         self.sockets = sockets = {name: socket.socket(type=kind) for name, kind in kinds.items()}
         for each in sockets.values():
             each.bind(("127.0.0.1", 0))
         sockets["ECHO"].listen(1024)
+        sockets["MUTE"].listen()
         in_background(echo_connections, sockets["ECHO"])
         in_background(echo_datagrams, sockets["UDP_ECHO"])
         sockets["UDP_CLOSED"].connect(sockets["UDP_ECHO"].getsockname())

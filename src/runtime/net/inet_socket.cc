@@ -13,6 +13,11 @@ constexpr uint16_t kEphemeralPorts = 28232;
 constexpr uint16_t kDnsPort = 53;
 constexpr size_t kMostDnsQuestions = 1024;
 
+// Its socket may have been closed.
+bool has_outbound_connection(uint16_t port) {
+  return network.streams.has_outbound_from({host.server.virtual_address, port});
+}
+
 }  // namespace
 
 InetSocket::~InetSocket() {
@@ -28,7 +33,10 @@ Result InetSocket::bind(Thread&, ByteView name) {
   if (local_.port != 0) return -EINVAL;
   local_ = address;
   if (address.port == 0) return ensure_port();
-  if (conflicts()) {
+  const bool may_reuse = options_.number(SOL_SOCKET, SO_REUSEADDR) != 0 ||
+                         options_.number(SOL_SOCKET, SO_REUSEPORT) != 0;
+  if (conflicts() || (is_tcp() && !may_reuse && covers({host.server.virtual_address, 0}) &&
+                      has_outbound_connection(address.port))) {
     local_ = InetAddress::any(family());
     return -EADDRINUSE;
   }
@@ -47,6 +55,7 @@ Result InetSocket::ensure_port(const InetAddress& peer) {
     const uint16_t port = kFirstEphemeralPort + network.ports_drawn++ % kEphemeralPorts;
     if (!holders_of(type(), port).empty()) continue;
     if (is_tcp() && !network.streams.is_free({{host.server.virtual_address, port}, peer})) continue;
+    if (is_tcp() && peer.port == 0 && has_outbound_connection(port)) continue;
     local_.port = port;
     take_port();
   }

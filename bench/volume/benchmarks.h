@@ -18,6 +18,7 @@ struct HotLoad {
 
 void measure_hot_load(const Path& folder, const HotLoad& load);
 void measure_checkpoints(const Path& folder, uint64_t files);
+void measure_bulk(const Path& folder, const Path& tree);
 void measure_growth(const Path& folder, uint64_t count, uint64_t gibibytes);
 void measure_transfers(const Path& folder, uint64_t largest_mib);
 

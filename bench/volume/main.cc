@@ -28,12 +28,16 @@ int main(int argc, char** argv) {
   uint64_t mebibytes = 2048;
   auto* transfer = app.add_subcommand("transfer", "Transfer time against bytes, with no network");
   transfer->add_option("--largest", mebibytes, "In MiB");
+  std::string tree;
+  auto* bulk = app.add_subcommand("bulk", "Import, transfer, image and export of a tree");
+  bulk->add_option("tree", tree, "A folder of this host")->required();
   CLI11_PARSE(app, argc, argv);
 
   const Path folder = Path(parent) / fmt::format("volume-bench-{}", ::getpid());
   int status = 0;
   try {
     std::filesystem::create_directories(folder);
+    if (*bulk) volume::measure_bulk(folder, tree);
     if (*hot) volume::measure_hot_load(folder, load);
     if (*checkpoint) volume::measure_checkpoints(folder, files);
     if (*growth) volume::measure_growth(folder, files, gibibytes);

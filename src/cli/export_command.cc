@@ -3,7 +3,6 @@
 #include <sys/file.h>
 
 #include "base/error.h"
-#include "base/estimate.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/export_replay.h"
@@ -75,6 +74,19 @@ void report_export(const Options& options, const volume::Copied& copied,
   report_losses(copied, options.form);
 }
 
+std::jthread tell_of(const volume::Tally& tally, const char* preparation) {
+  return tell_progress([&tally, preparation, progress = CopyProgress()]() mutable -> std::string {
+    if (tally.files == 0) return preparation;
+    return "Copied " + progress.describe(tally.files, tally.bytes, tally.whole_work);
+  });
+}
+
+// The size of a part of the files is unknown.
+void begin_tally(volume::Tally& tally, const Options& options, const volume::FileSystem& files) {
+  tally.files = tally.bytes = 0;
+  tally.whole_work = options.paths.empty() ? volume::Tally::work_of(files.usage()) : 0;
+}
+
 // If its source is lost, other replicas have whatever has not changed since. For anything else it
 // must begin again, since the export is of one moment.
 void export_running(const Options& options) {
@@ -82,13 +94,8 @@ void export_running(const Options& options) {
   const config::Group& group = cluster.one_group(options.group, options.replica);
   GroupReader reader(options.config, group.name);
   Workplace workplace(options.target);
-  std::atomic<uint64_t> whole = 0;  // Unknown for a part of the files.
-  const std::jthread teller = tell_progress([&, estimate = Estimate()]() -> std::string {
-    const uint64_t bytes = reader.bytes_fetched();
-    if (bytes == 0) return "Waiting for a checkpoint";
-    return fmt::format("Copied {} MiB{}", bytes / kMiB,
-                       whole > bytes ? time_left(estimate.left(bytes, whole)) : "");
-  });
+  volume::Follower follower;
+  const std::jthread teller = tell_of(*follower.tally, "Waiting for a checkpoint");
   for (int attempt = 1;; ++attempt) {
     const std::shared_ptr<volume::Snapshot> snapshot =
         reader
@@ -96,12 +103,12 @@ void export_running(const Options& options) {
                      .checkpoint_only = options.checkpoint_only,
                      .timeout = seconds(options.timeout_s)})
             .snapshot;
-    if (options.paths.empty()) whole = reader.bytes_fetched() + snapshot->origin().bytes;
+    begin_tally(*follower.tally, options, snapshot->files());
+    follower.expect = std::bind_front(&volume::Snapshot::expect_contents, snapshot.get());
     try {
       const volume::Copied copied = workplace.write(
           snapshot->files(), paths_to_export(options, snapshot->files(), group.server.data),
-          options.form,
-          [&](std::span<const volume::Inode> next) { snapshot->expect_contents(next); });
+          options.form, follower);
       return report_export(options, copied,
                            fmt::format("log entry {}", snapshot->origin().checkpoint.index));
     } catch (const volume::Overtaken& error) {
@@ -116,6 +123,8 @@ void export_running(const Options& options) {
 void export_stopped(const Options& options) {
   const Fd lock = lock_stopped(options.state);
   Workplace workplace(options.target);
+  const volume::Follower follower;
+  const std::jthread teller = tell_of(*follower.tally, "");
   Path volume = Path(options.state) / "volume";
   std::string moment = "its last checkpoint";
   if (is_from_image(options)) {
@@ -127,7 +136,8 @@ void export_stopped(const Options& options) {
   }
   volume::CommittedFiles committed(volume);
   const Selection paths = paths_to_export(options, committed.files());
-  report_export(options, workplace.write(committed.files(), paths, options.form), moment);
+  begin_tally(*follower.tally, options, committed.files());
+  report_export(options, workplace.write(committed.files(), paths, options.form, follower), moment);
 }
 
 void export_files(const Options& options) try {

@@ -62,7 +62,7 @@ Workplace::~Workplace() {
 }
 
 volume::Copied Workplace::write(volume::FileSystem& files, const Selection& selection,
-                                const ExportForm& form, const volume::Expect& expect) {
+                                const ExportForm& form, const volume::Follower& follower) {
   const auto& [paths, missed, earlier_losses] = selection;
   if (fs::exists(tree())) volume::remove_tree(tree());
   // Should the tree fill the disk, the list of what it lacks gets this room.
@@ -72,8 +72,8 @@ volume::Copied Workplace::write(volume::FileSystem& files, const Selection& sele
   const auto on_damage = form.skip_damaged ? volume::OnDamage::kSkip : volume::OnDamage::kThrow;
   volume::Copied copied =
       form.as_image
-          ? volume::clone(files, paths, volume::volume_of_image(tree()), 0, {}, on_damage, expect)
-          : volume::export_tree(files, paths, tree(), on_damage, expect);
+          ? volume::clone(files, paths, volume::volume_of_image(tree()), 0, {}, on_damage, follower)
+          : volume::export_tree(files, paths, tree(), on_damage, follower);
   for (const std::string& folder : missed) {
     ++copied.incomplete;
     (copied.losses += printable(describe_omission(folder))) += '\n';

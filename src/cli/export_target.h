@@ -28,7 +28,7 @@ class Workplace {
   Path scratch() const { return target_ / "export-incomplete"; }
   // After an exception it may be called again.
   volume::Copied write(volume::FileSystem& files, const Selection& selection,
-                       const ExportForm& form, const volume::Expect& expect = {});
+                       const ExportForm& form, const volume::Follower& follower);
 
  private:
   enum class State : uint8_t { kWorking, kWritten, kFinished };

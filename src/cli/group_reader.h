@@ -26,7 +26,6 @@ class GroupReader : private volume::Sources {
   view::Vouched latest(const Wish& wish);
   // Makes latest() give up soon, now and from now on. Any thread may call it.
   void cancel() { is_cancelled_ = true; }
-  uint64_t bytes_fetched() const { return fetcher_.bytes_fetched(); }
 
  private:
   struct Held {

@@ -142,9 +142,10 @@ void form(const Cluster& cluster, const Groups& groups, const Options& options) 
     if (options.image.empty()) {
       if (!options.accept_stale_files) require_current_files(cluster, options.config, *group);
       await_hosts_files(cluster, *group);
-      if (!group->server.data.empty()) imports.emplace_back(cluster, *group);
+      if (!group->server.data.empty()) imports.emplace_back(cluster, *group, false);
       request["trusted"] = supply_trusted_xattrs(cluster, *group, options.accept_lost_attributes);
     } else {
+      imports.emplace_back(cluster, *group, true);
       request["image"] = std::filesystem::absolute(options.image);
     }
     questions.push_back({&group->replicas.front(), group->name, std::move(request)});

@@ -1,20 +1,14 @@
 #include "cli/init_progress.h"
 
 #include "base/originals.h"
-#include "cli/table.h"
 #include "volume/trusted_xattrs.h"
 
 namespace understudy::cli {
-namespace {
 
-// In bytes of content that take as long.
-constexpr uint64_t kWorkPerFile = 16 * kKiB;
-
-}  // namespace
-
-ImportProgress::ImportProgress(const Cluster& cluster, const config::Group& group)
+ImportProgress::ImportProgress(const Cluster& cluster, const config::Group& group,
+                               bool is_from_image)
     : cluster_(cluster), first_{group, 0} {
-  if (!volume::can_read_trusted_xattrs() ||
+  if (is_from_image || !volume::can_read_trusted_xattrs() ||
       field<uint64_t>(cluster.ask(first_, {{"op", "folders"}}), "folders") !=
           volume::identify_folders(group.server.data)) {
     return;
@@ -23,16 +17,17 @@ ImportProgress::ImportProgress(const Cluster& cluster, const config::Group& grou
 }
 
 void ImportProgress::count(const std::stop_token& stop) try {
-  uint64_t work = 0;
+  std::atomic<uint64_t> work = 0;
   const auto add = [&](const volume::HostItem& item) {
     if (stop.stop_requested()) throw Error("the import has ended");
     if (!S_ISREG(item.status.st_mode)) return;
-    work += kWorkPerFile + std::min(item.status.st_size, item.status.st_blocks * S_BLKSIZE);
+    work +=
+        volume::Tally::work_of(1, std::min(item.status.st_size, item.status.st_blocks * S_BLKSIZE));
   };
   for (const Path folder : first_.group.server.data) {
-    volume::walk_host(canonical(beneath_covers(folder).location), add, [](const auto&) {});
+    volume::survey_host(canonical(beneath_covers(folder).location), add);
   }
-  whole_work_ = work;
+  whole_work_ = work.load();
 } catch (const std::exception&) {
   // The import meets the same trouble, and reports it.
 }
@@ -42,10 +37,8 @@ std::string ImportProgress::describe() try {
   const auto files = field<uint64_t>(reply, "files");
   const auto bytes = field<uint64_t>(reply, "bytes");
   if (files == 0) return "";
-  const uint64_t work = files * kWorkPerFile + bytes;
-  if (!estimate_) estimate_.emplace(work);
-  return fmt::format("{}: {} files, {}{}", first_.group.name, files, format_bytes(bytes),
-                     whole_work_ > work ? time_left(estimate_->left(work, whole_work_)) : "");
+  const uint64_t whole = std::max(whole_work_.load(), field<uint64_t>(reply, "whole_work"));
+  return fmt::format("{}: {}", first_.group.name, progress_.describe(files, bytes, whole));
 } catch (const Error&) {
   return "";
 }

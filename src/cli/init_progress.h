@@ -4,8 +4,8 @@
 #include <atomic>
 #include <thread>
 
-#include "base/estimate.h"
 #include "cli/cluster.h"
+#include "cli/progress.h"
 
 namespace understudy::cli {
 
@@ -14,7 +14,7 @@ namespace understudy::cli {
 class ImportProgress {
  public:
   // Before the trusted attributes are sent.
-  ImportProgress(const Cluster& cluster, const config::Group& group);
+  ImportProgress(const Cluster& cluster, const config::Group& group, bool is_from_image);
 
   // Empty if there is nothing to say.
   std::string describe();
@@ -24,7 +24,7 @@ class ImportProgress {
 
   const Cluster& cluster_;
   const config::Member first_;
-  std::optional<Estimate> estimate_;
+  CopyProgress progress_;
   std::atomic<uint64_t> whole_work_ = 0;  // Zero until all is counted.
   std::jthread counter_;
 };

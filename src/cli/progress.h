@@ -7,7 +7,9 @@
 #include <functional>
 #include <thread>
 
-#include "base/time.h"
+#include "base/estimate.h"
+#include "cli/table.h"
+#include "volume/stored.h"
 
 namespace understudy::cli {
 
@@ -22,5 +24,20 @@ namespace understudy::cli {
     }
   });
 }
+
+// Words for each look at a volume::Tally.
+class CopyProgress {
+ public:
+  std::string describe(uint64_t files, uint64_t bytes, uint64_t whole_work) {
+    const uint64_t work = volume::Tally::work_of(files, bytes);
+    if (work < std::exchange(last_work_, work)) estimate_ = Estimate(work);
+    return fmt::format("{} files, {}{}", files, format_bytes(bytes),
+                       whole_work > work ? time_left(estimate_.left(work, whole_work)) : "");
+  }
+
+ private:
+  uint64_t last_work_ = UINT64_MAX;
+  Estimate estimate_;
+};
 
 }  // namespace understudy::cli

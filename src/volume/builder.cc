@@ -21,13 +21,6 @@ Builder::Builder(const Folder& folder)
   files_.emplace(stores_[kFiles], ByteView());
 }
 
-void Builder::write_back_if_due() {
-  BlockFile& file = stores_[kFiles].file();
-  if (file.bytes_written() - written_back_ < kWriteBackEvery) return;
-  written_back_ = file.bytes_written();
-  file.write_back();
-}
-
 int Builder::reserve(Inode file, Extent extent) {
   for (uint64_t done = 0; done < extent.length; done += kWriteBackEvery) {
     const uint64_t length = std::min(extent.length - done, kWriteBackEvery);
@@ -41,6 +34,7 @@ int Builder::reserve(Inode file, Extent extent) {
 }
 
 void Builder::commit(Index index, Bytes note) {
+  write_behind_.finish();
   stores_.commit_now(
       {.seed = seed_, .index = index, .note = std::move(note), .file_system = files_->save()});
   forget_damage(folder_);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "volume/file_system.h"
-#include "volume/store.h"
+#include "volume/write_behind.h"
 
 namespace understudy::volume {
 
@@ -12,7 +12,7 @@ class Builder {
 
   FileSystem& files() { return *files_; }
   // Call it after each write, so that the final sync is short.
-  void write_back_if_due();
+  void write_back_if_due() { write_behind_.keep_up(); }
   // As FileSystem::allocate(), which leaves the file's size and times.
   int reserve(Inode file, Extent extent);
   void commit(Index index, Bytes note);
@@ -22,7 +22,7 @@ class Builder {
   uint64_t seed_;
   Stores stores_;
   std::optional<FileSystem> files_;
-  uint64_t written_back_ = 0;
+  WriteBehind write_behind_{stores_};
 };
 
 }  // namespace understudy::volume

@@ -27,10 +27,10 @@ class Cloner : public TreeCopy {
       expect(record_spellings(to(), recorded_spellings(files_)));
       if (const auto key = recorded_handle_key(files_)) expect(record_handle_key(to(), *key));
     });
-    Copied copied = run();
+    run();
     if (data) expect(record_data_folders(to(), *data));
     builder_->commit(index, std::move(note));
-    return copied;
+    return std::move(copied_);
   }
 
  private:
@@ -128,8 +128,8 @@ std::optional<DataFolders> data_folders_in(FileSystem& files, const std::vector<
 }  // namespace
 
 Copied clone(FileSystem& files, const std::vector<std::string>& paths, const Folder& to,
-             Index index, Bytes note, OnDamage on_damage, const Expect& expect) {
-  return Cloner(files, paths, on_damage, expect)
+             Index index, Bytes note, OnDamage on_damage, const Follower& follower) {
+  return Cloner(files, paths, on_damage, follower)
       .write_to(to, data_folders_in(files, paths, on_damage), index, std::move(note));
 }
 

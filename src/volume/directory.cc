@@ -14,6 +14,16 @@ constexpr int kDeepest = 48;
 // A unit of a Portion has fewer names than this, and in a large directory at least half as many.
 constexpr uint64_t kNamesPerUnit = 512;
 
+// Returns the bytes that a bucket's entries take.
+ByteView scan(ByteView block, const auto& visit) {
+  if (block.empty()) return {};
+  Reader reader(block);
+  auto left = reader.read<size_t>();
+  const ByteView entries = reader.rest();
+  for (; left > 0; --left) visit(reader.read<DirectoryEntry>());
+  return entries.first(entries.size() - reader.rest().size());
+}
+
 }  // namespace
 
 std::optional<Inode> Directory::find(std::string_view name) {
@@ -29,14 +39,23 @@ std::optional<Inode> Directory::find(std::string_view name) {
 
 bool Directory::is_taken(std::string_view name) {
   const uint64_t position = position_of(bytes_of(name));
-  Bytes copy;
-  return std::ranges::any_of(load(bucket_of(position), copy), [&](const DirectoryEntry& entry) {
-    return position_of(entry.name) == position;
-  });
+  bool is_found = false;
+  scan(store_.view(inode_, bucket_of(position).block()),
+       [&](const DirectoryEntry& entry) { is_found |= position_of(entry.name) == position; });
+  return is_found;
 }
 
 void Directory::insert(const DirectoryEntry& entry) {
   const Bucket bucket = bucket_of(position_of(entry.name));
+  size_t count = 1;
+  const ByteView others = scan(store_.view(inode_, bucket.block()), [&](const auto&) { ++count; });
+  Bytes& bytes = store_.scratch();
+  Writer{bytes}(count);
+  append(bytes, others);
+  Writer{bytes}(entry);
+  if (bytes.size() <= kBlockSize) {
+    return copy_content(bytes, store_.edit(inode_, bucket.block()).first(bytes.size()));
+  }
   Bytes copy;
   std::vector<DirectoryEntry> entries = load(bucket, copy);
   entries.push_back(entry);

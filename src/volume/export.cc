@@ -1,18 +1,24 @@
 // Writes a volume out as a plain tree. Everything is created anew, relative to an open directory,
 // so no name or link that a client made can lead outside the target. What the target refuses costs
-// only that item.
+// only that item. The caller's thread reads the volume and makes the directories. Others make the
+// rest.
 #include <fcntl.h>
 
 #include <unordered_map>
 
 #include "volume/data_folders.h"
-#include "volume/export_attributes.h"
+#include "volume/export_item.h"
+#include "volume/pipeline.h"
 #include "volume/scratch.h"
 #include "volume/tree_copy.h"
 #include "volume/ways.h"
 
 namespace understudy::volume {
 namespace {
+
+constexpr size_t kLargestLot = 128;
+constexpr uint64_t kBytesPerLot = kMiB;
+constexpr uint64_t kLargestHeld = 4 * kMiB;  // A larger file is written as it is read.
 
 // Gives files their further names. A second link to each waits in a folder of its own, where the
 // depth and the modes of the tree cannot put it out of reach.
@@ -63,19 +69,35 @@ class Exporter : public TreeCopy {
     descent_.emplace(open_file(target, O_PATH | O_DIRECTORY));
     links_.emplace(target);
     despite_damage([&] { find_guards(); });
-    Copied copied = run();
+    run();
+    send_lot();
+    pipeline_.finish();
     links_->finish();
     must(::syncfs(top.get()), "cannot sync {}", target.string());
-    return copied;
+    return std::move(copied_);
   }
 
  private:
+  struct Job {
+    ItemToMake item;
+    FileSystem::Xattrs xattrs;
+    Made made;
+    Shortfall shortfall;
+
+    void dress(int directory) {
+      if (made.error == 0)
+        shortfall = set_attributes({directory, item.name.c_str()}, item.attributes, xattrs);
+    }
+  };
+
   HostEntry entry_of(const Item& item) const { return {descent_->here(), item.name.c_str()}; }
 
   bool enter(const Item& directory) override {
+    send_lot();
     const HostEntry entry = entry_of(directory);
-    if (::mkdirat(entry.directory, entry.name, S_IRWXU) != 0) return miss(directory, errno);
-    if (!start_afresh(directory)) return false;
+    Job job{{directory.name, directory.attributes, depth_ == 0}};
+    job.made = make_beside_others(entry.directory, job.item, room_);
+    if (!report(trail_, job)) return false;
     descent_->enter(Fd(
         must(::openat(entry.directory, entry.name, O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC),
              "cannot export {}", trail_.shown())));
@@ -85,6 +107,7 @@ class Exporter : public TreeCopy {
 
   // Only now does it get its default access list, which its children must not inherit.
   void leave(const Item& directory) override {
+    send_lot();
     descent_->leave(trail_);
     --depth_;
     Attributes attributes = directory.attributes;
@@ -100,8 +123,11 @@ class Exporter : public TreeCopy {
     if (!knows_guards_ && depth_ == 0) {
       attributes.mode &= S_IFMT | S_IRWXU;
     }
-    const Shortfall shortfall = set_attributes(entry_of(directory), attributes, xattrs);
-    if (!directory.is_above) report(shortfall);
+    pipeline_.then([=, this, parent = descent_->share(), trail = trail_.abridged()] {
+      const Shortfall shortfall =
+          set_attributes({parent->get(), directory.name.c_str()}, attributes, xattrs);
+      if (!directory.is_above) report(trail, shortfall);
+    });
   }
 
   // In the volume, the folders above the data folders, past and present, are all open.
@@ -124,130 +150,131 @@ class Exporter : public TreeCopy {
   }
 
   bool copy_file(const Item& item) override {
+    if (item.attributes.links > 1 || is_large(item)) return copy_at_once(item);
+    if (lot_.empty()) (lot_trail_ = trail_.abridged()).pop();
+    lot_.push_back(read(item));
+    bytes_in_lot_ += item.attributes.blocks * kBlockSize;
+    for (const auto& [name, value] : lot_.back().xattrs)
+      bytes_in_lot_ += name.size() + value.size();
+    if (lot_.size() == kLargestLot || bytes_in_lot_ >= kBytesPerLot) send_lot();
+    return false;
+  }
+
+  void send_lot() {
+    if (lot_.empty()) return;
+    bytes_in_lot_ = 0;
+    pipeline_.add([this, directory = descent_->share(), trail = lot_trail_,
+                   jobs = std::exchange(lot_, {})]() mutable {
+      for (Job& job : jobs) {
+        job.made = make_beside_others(directory->get(), job.item, room_);
+        job.dress(directory->get());
+      }
+      return std::bind_front(&Exporter::report_lot, this, std::move(trail), std::move(jobs));
+    });
+  }
+
+  bool copy_at_once(const Item& item) {
     const HostEntry entry = entry_of(item);
     const bool is_known = links_->knows(item.inode);
+    send_lot();
+    pipeline_.finish();
     const int link_error = is_known ? links_->add_name(item.inode, entry) : 0;
     if (is_known && link_error == 0) {
-      if (cut_short_.contains(item.inode)) report_loss(copied_.incomplete, "is cut short too");
+      if (cut_short_.contains(item.inode))
+        report_loss(trail_, copied_.incomplete, "is cut short too");
       return false;
     }
-    const FileSystem::Xattrs xattrs = files_.xattrs(item.inode);
-    if (!make(item) || !start_afresh(item)) return false;
-    if (item.attributes.links > 1) links_->remember(item.inode, entry);
-    Shortfall shortfall = set_attributes(entry, item.attributes, xattrs);
+    Job job = read(item);
+    job.made = make_alone(entry.directory, job.item);
+    if (job.made.error == 0 && item.attributes.links > 1) links_->remember(item.inode, entry);
+    if (!job.made.cut_short.empty()) cut_short_.insert(item.inode);
+    job.dress(entry.directory);
     if (is_known) {
-      shortfall.lacks.push_back(fmt::format("its hard link to earlier names, and is a copy ({})",
-                                            std::strerror(link_error)));
+      job.shortfall.lacks.push_back(fmt::format(
+          "its hard link to earlier names, and is a copy ({})", std::strerror(link_error)));
     }
-    report(shortfall);
-    return true;
+    return report(trail_, job);
   }
 
-  bool make(const Item& item) {
-    const HostEntry entry = entry_of(item);
-    const uint32_t mode = item.attributes.mode;
-    if (S_ISREG(mode)) return make_regular(item);
-    const int result =
-        S_ISLNK(mode)
-            ? ::symlinkat(files_.read_link(item.inode).c_str(), entry.directory, entry.name)
-            : ::mknodat(entry.directory, entry.name, (mode & S_IFMT) | S_IRUSR | S_IWUSR,
-                        item.attributes.device);
-    return result == 0 || miss(item, errno);
+  static bool is_large(const Item& item) {
+    return item.attributes.blocks * kBlockSize > kLargestHeld;
   }
 
-  bool make_regular(const Item& item) {
-    const HostEntry entry = entry_of(item);
-    Fd file(::openat(entry.directory, entry.name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-    if (!file) return miss(item, errno);
-    int error = 0;
-    std::vector<Extent> reserved;
-    try {
-      reserved = files_.reserved_past_end(item.inode);
-      error = write_data(item.inode, file);
-    } catch (const Damaged&) {
-      discard(item);
-      throw;
+  Job read(const Item& item) {
+    Job job{{item.name, item.attributes, depth_ == 0, files_.read_link(item.inode)},
+            files_.xattrs(item.inode)};
+    if (!S_ISREG(item.attributes.mode)) return job;
+    job.item.reserved = files_.reserved_past_end(item.inode);
+    if (is_large(item)) {
+      job.item.write_data = std::bind_front(&Exporter::stream, this, item.inode);
+      return job;
     }
-    const bool has_all_data = error == 0;
-    if (has_all_data && ::ftruncate(file.get(), item.attributes.size) != 0) error = errno;
-    if (error == 0) reserve(file, item.attributes.size, reserved);
-    const off_t size = ::lseek(file.get(), 0, SEEK_END);
-    // A part of a file would take the room that others need.
-    const bool is_kept = has_all_data || error == EFBIG;
-    const int closing_error = ::close(file.release()) != 0 ? errno : 0;
-    if (!is_kept || closing_error != 0) {
-      discard(item);
-      return miss(item, is_kept ? closing_error : error);
-    }
-    if (error == 0) return true;
-    cut_short_.insert(item.inode);
-    report_loss(
-        copied_.incomplete,
-        fmt::format("is cut short at {} of {} bytes, and lacks {} ({})", size, item.attributes.size,
-                    has_all_data ? "only a final hole" : "data", std::strerror(error)));
-    return true;
-  }
-
-  // It holds no data, so a target that refuses loses none. A part would take room that others need.
-  static void reserve(const Fd& file, uint64_t size, const std::vector<Extent>& past_end) {
-    for (const auto [offset, length] : past_end) {
-      if (::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, offset, length) == 0) continue;
-      std::ignore = ::ftruncate(file.get(), size);
-      return;
-    }
-  }
-
-  // Returns the target's errno, or zero.
-  int write_data(Inode inode, const Fd& file) {
-    int error = 0;
-    read_content(inode, [&](uint64_t offset, ByteView piece) {
-      try {
-        write_at(file.get(), piece, offset);
-        // Starting the disk now keeps the final sync from stalling a replica on the same disk.
-        ::sync_file_range(file.get(), offset, piece.size(), SYNC_FILE_RANGE_WRITE);
-      } catch (const SystemError& refusal) {
-        error = refusal.code();
+    std::vector<std::pair<uint64_t, Bytes>> pieces;
+    read_content(item.inode, [&](uint64_t offset, ByteView piece) {
+      pieces.emplace_back(offset, copy_of(piece));
+      return true;
+    });
+    job.item.write_data = [pieces = std::move(pieces)](const Fd& file) {
+      for (const auto& [offset, piece] : pieces) {
+        if (const int error = write_piece(file, offset, piece)) return error;
       }
+      return 0;
+    };
+    return job;
+  }
+
+  // A file takes one write at a time, so more threads would gain nothing.
+  int stream(Inode inode, const Fd& file) {
+    int error = 0;
+    Pipeline writer(1);
+    read_content(inode, [&](uint64_t offset, ByteView piece) {
+      writer.add([&file, &error, offset, bytes = copy_of(piece)] {
+        return [&error, refusal = write_piece(file, offset, bytes)] {
+          if (error == 0) error = refusal;
+        };
+      });
       return error == 0;
     });
+    writer.finish();
     return error;
   }
 
-  // Only the target itself has anything to hand down.
-  bool start_afresh(const Item& item) {
-    const int error = depth_ == 0 ? disinherit(entry_of(item), item.attributes.mode) : 0;
-    if (error != 0) discard(item);
-    return error == 0 || miss(item, error);
+  void report_lot(Trail trail, const std::vector<Job>& jobs) {
+    for (const Job& job : jobs) {
+      trail.push(job.item.name);
+      if (report(trail, job)) ++copied_.files;
+      trail.pop();
+    }
   }
 
-  void discard(const Item& item) {
-    const int flags = S_ISDIR(item.attributes.mode) ? AT_REMOVEDIR : 0;
-    must(::unlinkat(descent_->here(), item.name.c_str(), flags), "cannot remove the unfinished {}",
-         trail_.shown());
-  }
-
-  // A device, socket or pipe has nothing but its attributes.
-  bool miss(const Item& item, int error) {
-    const uint32_t mode = item.attributes.mode;
+  // Returns whether it is there. A device, socket or pipe has nothing but its attributes.
+  bool report(const Trail& trail, const Job& job) {
+    const auto& [error, cut_short] = job.made;
+    if (error == 0) {
+      if (!cut_short.empty()) report_loss(trail, copied_.incomplete, cut_short);
+      report(trail, job.shortfall);
+      return true;
+    }
+    const uint32_t mode = job.item.attributes.mode;
     const std::string what = fmt::format(
         "is missing{} ({})", S_ISDIR(mode) ? ", with all that is in it" : "", std::strerror(error));
     if (S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode)) {
-      report_loss(copied_.incomplete, what);
+      report_loss(trail, copied_.incomplete, what);
     } else {
-      report_refusal(what);
+      report_refusal(trail, what);
     }
     return false;
   }
 
-  void report(const Shortfall& shortfall) {
+  void report(const Trail& trail, const Shortfall& shortfall) {
     if (shortfall.rounds_times) ++copied_.rounded;
     if (shortfall.lacks.empty()) return;
-    report_refusal(fmt::format("lacks {}", fmt::join(shortfall.lacks, ", ")));
+    report_refusal(trail, fmt::format("lacks {}", fmt::join(shortfall.lacks, ", ")));
   }
 
-  void report_refusal(std::string_view what) {
-    if (copied_.refused == 0) copied_.first_refused = trail_.shown();
-    report_loss(copied_.refused, what);
+  void report_refusal(const Trail& trail, std::string_view what) {
+    if (copied_.refused == 0) copied_.first_refused = trail.shown();
+    report_loss(trail, copied_.refused, what);
   }
 
   std::optional<Descent> descent_;
@@ -256,13 +283,18 @@ class Exporter : public TreeCopy {
   std::set<Inode> cut_short_;
   std::map<Inode, Way> guards_;
   bool knows_guards_ = false;
+  std::vector<Job> lot_;  // Of the present directory.
+  Trail lot_trail_;
+  uint64_t bytes_in_lot_ = 0;
+  std::shared_mutex room_;
+  Pipeline pipeline_;
 };
 
 }  // namespace
 
 Copied export_tree(FileSystem& files, const std::vector<std::string>& paths, const Path& target,
-                   OnDamage on_damage, const Expect& expect) try {
-  Exporter exporter(files, paths, on_damage, expect);
+                   OnDamage on_damage, const Follower& follower) try {
+  Exporter exporter(files, paths, on_damage, follower);
   std::filesystem::create_directories(target);
   if (!std::filesystem::is_empty(target)) {
     throw Error("{} is not empty; export to a new folder", target.string());

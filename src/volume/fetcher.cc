@@ -35,7 +35,7 @@ void Fetcher::let_go(ReplicaSlot replica) {
 Fetcher::Origin Fetcher::hold_latest(ReplicaSlot replica, std::vector<Index> checkpoints) {
   const std::lock_guard lock(mutex_);
   auto offer = expect<Offer>(call(replica, {std::move(checkpoints), true}));
-  return {std::move(offer.checkpoint), replica, offer.blocks[kFiles] * kBlockSize};
+  return {std::move(offer.checkpoint), replica};
 }
 
 Bytes Fetcher::call(ReplicaSlot replica, const Hold& request) try {

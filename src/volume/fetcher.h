@@ -39,7 +39,6 @@ class Fetcher {
   struct Origin {
     Checkpoint checkpoint;
     ReplicaSlot replica = 0;
-    uint64_t bytes = 0;  // That its files take.
   };
 
   explicit Fetcher(Sources& sources) : sources_(sources) {}

@@ -9,9 +9,12 @@
 #include <memory>
 
 #include "base/error.h"
+#include "volume/pipeline.h"
 
 namespace understudy::volume {
 namespace {
+
+constexpr size_t kLargestLot = 64;
 
 // Listing leaves the access time alone, where that is allowed.
 Fd open_directory(const HostEntry& entry, const Trail& trail) {
@@ -21,66 +24,98 @@ Fd open_directory(const HostEntry& entry, const Trail& trail) {
   return Fd(must(opened, "cannot open {}", trail.shown()));
 }
 
+struct Child {
+  std::string name;
+  bool may_be_directory = true;
+};
+
+struct stat status_of(const HostEntry& entry, const Trail& trail) {
+  struct stat status {};
+  must(::fstatat(entry.directory, entry.name, &status, AT_SYMLINK_NOFOLLOW), "cannot inspect {}",
+       trail.shown());
+  return status;
+}
+
 // The first name comes last.
-std::vector<std::string> names_in(const Fd& directory, const Trail& trail) {
-  std::vector<std::string> names;
+std::vector<Child> children_of(const Fd& directory, const Trail& trail) {
+  std::vector<Child> children;
   alignas(dirent64) std::array<char, 32 * kKiB> buffer;
   while (const ssize_t size = must(::getdents64(directory.get(), buffer.data(), buffer.size()),
                                    "cannot list {}", trail.shown())) {
     for (ssize_t at = 0; at < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(&buffer.at(at));
       const std::string_view name = entry->d_name;
-      if (name != "." && name != "..") names.emplace_back(name);
+      if (name != "." && name != "..") {
+        children.push_back({entry->d_name, entry->d_type == DT_DIR || entry->d_type == DT_UNKNOWN});
+      }
       at += entry->d_reclen;
     }
   }
-  std::ranges::sort(names, std::greater());
-  return names;
+  std::ranges::sort(children, std::greater(), &Child::name);
+  return children;
 }
 
 class HostWalk {
  public:
-  HostWalk(const Path& above, const HostVisit& enter, const HostVisit& leave)
-      : descent_(open_file(above, O_PATH | O_DIRECTORY)), enter_(enter), leave_(leave) {
+  HostWalk(const Path& above, const HostVisit& enter, const HostVisit& leave, const HostPass& pass)
+      : descent_(open_file(above, O_PATH | O_DIRECTORY)),
+        enter_(enter),
+        leave_(leave),
+        pass_(pass) {
     for (const Path& name : above.relative_path()) trail_.push(name.native());
   }
 
   void run(std::string top) {
-    visit(std::move(top));
+    visit({std::move(top)});
     while (!open_.empty()) {
-      std::vector<std::string>& names = open_.back().names;
-      if (names.empty()) {
+      std::vector<Child>& children = open_.back().children;
+      if (children.empty()) {
+        pass_lot();
         descent_.leave(trail_);
         finish(open_.back());
         open_.pop_back();
         continue;
       }
-      std::string name = std::move(names.back());
-      names.pop_back();
-      visit(std::move(name));
+      Child child = std::move(children.back());
+      children.pop_back();
+      visit(std::move(child));
     }
+    pass_lot();
   }
 
  private:
   struct Visit {
     std::string name;
     struct stat status {};
-    std::vector<std::string> names;  // Of the children that are still to come.
+    std::vector<Child> children;  // Those that are still to come.
   };
 
-  void visit(std::string name) {
-    Visit visit{std::move(name)};
+  void visit(Child child) {
+    Visit visit{std::move(child.name)};
+    if (child.may_be_directory) {
+      trail_.push(visit.name);
+      visit.status = status_of({descent_.here(), visit.name.c_str()}, trail_);
+      trail_.pop();
+    }
+    if (S_ISDIR(visit.status.st_mode)) return descend(std::move(visit));
+    lot_.push_back(std::move(visit.name));
+    if (lot_.size() == kLargestLot) pass_lot();
+  }
+
+  void descend(Visit visit) {
+    pass_lot();
     trail_.push(visit.name);
     const HostEntry entry{descent_.here(), visit.name.c_str()};
-    must(::fstatat(entry.directory, entry.name, &visit.status, AT_SYMLINK_NOFOLLOW),
-         "cannot inspect {}", trail_.shown());
     enter_({entry, visit.status, trail_});
-    if (!S_ISDIR(visit.status.st_mode)) return finish(visit);
     Fd directory = open_directory(entry, trail_);
-    visit.names = names_in(directory, trail_);
-    if (visit.names.empty()) return finish(visit);
+    visit.children = children_of(directory, trail_);
+    if (visit.children.empty()) return finish(visit);
     descent_.enter(std::move(directory));
     open_.push_back(std::move(visit));
+  }
+
+  void pass_lot() {
+    if (!lot_.empty()) pass_({descent_.share(), trail_.abridged(), std::exchange(lot_, {})});
   }
 
   void finish(const Visit& visit) {
@@ -91,7 +126,9 @@ class HostWalk {
   Descent descent_;
   const HostVisit& enter_;
   const HostVisit& leave_;
+  const HostPass& pass_;
   Trail trail_;
+  std::vector<std::string> lot_;
   std::vector<Visit> open_;
 };
 
@@ -108,13 +145,14 @@ HostIdentity HostIdentity::of(const Fd& file) {
 }
 
 void Descent::enter(Fd child) {
-  above_.push_back(HostIdentity::of(here_));
-  here_ = std::move(child);
+  above_.push_back(HostIdentity::of(*here_));
+  here_ = std::make_shared<Fd>(std::move(child));
 }
 
 void Descent::leave(const Trail& trail) {
-  here_ = Fd(must(::openat(here(), "..", O_PATH | O_CLOEXEC), "cannot leave {}", trail.shown()));
-  if (HostIdentity::of(here_) != above_.back()) {
+  here_ = std::make_shared<Fd>(
+      must(::openat(here(), "..", O_PATH | O_CLOEXEC), "cannot leave {}", trail.shown()));
+  if (HostIdentity::of(*here_) != above_.back()) {
     throw Error("{} was moved while it was being copied", trail.shown());
   }
   above_.pop_back();
@@ -137,9 +175,46 @@ FileSystem::Xattrs HostItem::xattrs(std::string_view prefix) const {
   return found;
 }
 
-void walk_host(const Path& top, const HostVisit& enter, const HostVisit& leave) {
+void HostLot::visit(const HostVisit& each) const {
+  Trail inner = trail;
+  for (const std::string& name : names) {
+    inner.push(name);
+    const HostEntry entry{directory->get(), name.c_str()};
+    const struct stat status = status_of(entry, inner);
+    if (S_ISDIR(status.st_mode))
+      throw Error("{} was replaced while it was being copied", inner.shown());
+    each({entry, status, inner});
+    inner.pop();
+  }
+}
+
+void walk_host(const Path& top, const HostVisit& enter, const HostVisit& leave,
+               const HostPass& pass) {
   const Path whole = std::filesystem::absolute(top);
-  HostWalk(whole.parent_path(), enter, leave).run(whole.has_filename() ? whole.filename() : ".");
+  HostWalk(whole.parent_path(), enter, leave, pass)
+      .run(whole.has_filename() ? whole.filename() : ".");
+}
+
+void walk_host(const Path& top, const HostVisit& enter, const HostVisit& leave) {
+  walk_host(top, enter, leave, [&](const HostLot& lot) {
+    lot.visit([&](const HostItem& item) {
+      enter(item);
+      leave(item);
+    });
+  });
+}
+
+void survey_host(const Path& top, const HostVisit& visit) {
+  Pipeline pipeline;
+  const auto pass = [&](HostLot lot) {
+    pipeline.add([&visit, lot = std::move(lot)] {
+      lot.visit(visit);
+      return [] {};
+    });
+  };
+  walk_host(
+      top, visit, [](const HostItem&) {}, pass);
+  pipeline.finish();
 }
 
 void remove_tree(const Path& top) {

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -32,17 +33,21 @@ struct HostIdentity {
   auto operator<=>(const HostIdentity&) const = default;
 };
 
+using SharedFd = std::shared_ptr<const Fd>;
+
 class Descent {
  public:
-  explicit Descent(Fd top) : here_(std::move(top)) {}
+  explicit Descent(Fd top) : here_(std::make_shared<Fd>(std::move(top))) {}
 
-  int here() const { return here_.get(); }
+  int here() const { return here_->get(); }
+  // For work that goes on there after the descent has moved.
+  const SharedFd& share() const { return here_; }
   void enter(Fd child);
   // Throws if the directory was moved meanwhile, or may not be searched.
   void leave(const Trail& trail);
 
  private:
-  Fd here_;
+  SharedFd here_;
   std::vector<HostIdentity> above_;
 };
 
@@ -59,6 +64,23 @@ struct HostItem {
 // directory's children come in between.
 using HostVisit = std::function<void(const HostItem&)>;
 void walk_host(const Path& top, const HostVisit& enter, const HostVisit& leave);
+
+// Some neighbours in a directory, none of which is one.
+struct HostLot {
+  SharedFd directory;
+  Trail trail;
+  std::vector<std::string> names;
+
+  // On any thread, and also after the walk has gone on.
+  void visit(const HostVisit& each) const;
+};
+
+// Enters and leaves only the directories, and passes all else without inspecting it.
+using HostPass = std::function<void(HostLot)>;
+void walk_host(const Path& top, const HostVisit& enter, const HostVisit& leave,
+               const HostPass& pass);
+// Visits every item once, in no order, and on several threads at once.
+void survey_host(const Path& top, const HostVisit& visit);
 
 // These two also cope with read-only directories of the caller's own.
 void remove_tree(const Path& top);

@@ -65,14 +65,14 @@ std::vector<std::string> paths_besides(FileSystem& files, std::vector<std::strin
 }
 
 Restored restore(FileSystem& image, const std::vector<std::string>& data, const Folder& to,
-                 Index index, Bytes note) {
+                 Index index, Bytes note, const Follower& follower) {
   std::vector<std::string> rescued = rescued_folders(image);
   std::erase_if(rescued, [&](const std::string& folder) { return lies_in(data, folder); });
   std::vector<std::string> paths = data;
   std::ranges::copy(rescued, std::back_inserter(paths));
   if (image.lookup(kRootInode, kScratchRoot.substr(1)) > 0) paths.emplace_back(kScratchRoot);
-  return {clone(image, paths, to, index, std::move(note)), std::move(rescued),
-          paths_besides(image, paths)};
+  return {clone(image, paths, to, index, std::move(note), OnDamage::kThrow, follower),
+          std::move(rescued), paths_besides(image, paths)};
 }
 
 }  // namespace understudy::volume

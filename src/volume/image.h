@@ -28,6 +28,6 @@ struct Restored {
 
 // As create(), with an image's `data` folders, scratch files and rescued folders.
 Restored restore(FileSystem& image, const std::vector<std::string>& data, const Folder& to,
-                 Index index, Bytes note);
+                 Index index, Bytes note, const Follower& follower = {});
 
 }  // namespace understudy::volume

@@ -1,8 +1,5 @@
 // Makes a volume's first checkpoint from directories on this host.
 #include <fcntl.h>
-#include <linux/fiemap.h>
-#include <linux/fs.h>
-#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -11,6 +8,8 @@
 #include "base/set_aside.h"
 #include "volume/builder.h"
 #include "volume/data_folders.h"
+#include "volume/host_file.h"
+#include "volume/pipeline.h"
 #include "volume/stored.h"
 
 namespace understudy::volume {
@@ -30,30 +29,30 @@ int64_t expect(int64_t result, std::string_view path) {
       folder, kAsideFolder);
 }
 
-// What fallocate(2) has set aside, which SEEK_DATA takes for holes. Where the file system cannot
-// list that, the count of blocks tells only whether it is the whole file.
-std::vector<Extent> reserved_in(const Fd& file, const struct stat& status) {
-  constexpr uint32_t kAtOnce = 64;
-  alignas(fiemap) std::array<uint8_t, sizeof(fiemap) + kAtOnce * sizeof(fiemap_extent)> buffer{};
-  fiemap& map = *new (buffer.data()) fiemap{.fm_extent_count = kAtOnce};
-  std::vector<Extent> reserved;
-  do {
-    map.fm_length = FIEMAP_MAX_OFFSET - map.fm_start;
-    if (::ioctl(file.get(), FS_IOC_FIEMAP, &map) != 0) {
-      const bool is_whole = status.st_blocks * S_BLKSIZE >= status.st_size;
-      if (is_whole) reserved.push_back({0, static_cast<uint64_t>(status.st_size)});
-      break;
-    }
-    for (const fiemap_extent& extent : std::span(&map.fm_extents[0], map.fm_mapped_extents)) {
-      if (extent.fe_flags & FIEMAP_EXTENT_UNWRITTEN) {
-        reserved.push_back({extent.fe_logical, extent.fe_length});
-      }
-      map.fm_start = extent.fe_logical + extent.fe_length;
-    }
-  } while (map.fm_mapped_extents == kAtOnce);
-  return reserved;
+// With chattr(1), in a way that restrains the server. The volume has no such flags.
+bool is_flagged(const HostItem& item) {
+  struct statx status {};
+  ::statx(item.entry.directory, item.entry.name, AT_SYMLINK_NOFOLLOW, 0, &status);
+  return (status.stx_attributes & (STATX_ATTR_IMMUTABLE | STATX_ATTR_APPEND)) != 0;
 }
 
+std::string read_link(const HostEntry& entry, std::string_view path) {
+  std::string target(PATH_MAX, 0);
+  target.resize(must(::readlinkat(entry.directory, entry.name, target.data(), PATH_MAX),
+                     "cannot read {}", path));
+  return target;
+}
+
+// All of an item but its content.
+struct Original {
+  std::string name;
+  std::string path;
+  struct stat status {};
+  FileSystem::Xattrs xattrs;
+  bool is_flagged = false;
+};
+
+// The caller's thread lists the directories and changes the volume. Others read the host's files.
 class Importer {
  public:
   Importer(Builder& builder, const TrustedXattrs& trusted)
@@ -76,8 +75,11 @@ class Importer {
     };
     require_in_place();
     walk_host(
-        import.from, [this](const HostItem& item) { enter(item); },
-        [this](const HostItem& item) { leave(item); });
+        import.from, std::bind_front(&Importer::enter, this),
+        [this](const HostItem&) { names_.then([this] { leave(); }); },
+        std::bind_front(&Importer::pass, this));
+    names_.finish();
+    contents_.finish();
     require_in_place();
   }
 
@@ -87,107 +89,155 @@ class Importer {
   static constexpr Inode kFurtherName = 0;
   static constexpr Inode kAside = ~Inode{0};  // The aside folder, or a child of it.
 
-  void enter(const HostItem& item) { open_.push_back(open_.empty() ? top_ : add(item)); }
+  struct Copy {
+    Inode inode = 0;
+    Original original;
+  };
 
-  Inode parent() const {
-    return *std::find_if(open_.rbegin(), open_.rend(), [](Inode open) { return open != kAside; });
+  struct Content {
+    Inode inode = 0;
+    std::string path;
+    std::vector<HostFile::Piece> pieces;
+    std::vector<Extent> reserved;
+  };
+
+  // On any thread.
+  Original study(const HostItem& item) const {
+    Original original{item.entry.name, item.trail.shown(), item.status, item.xattrs(),
+                      is_flagged(item)};
+    if (const auto more = trusted_.find(HostIdentity::of(item.status)); more != trusted_.end()) {
+      original.xattrs.insert(more->second.begin(), more->second.end());
+    }
+    if (S_ISREG(item.status.st_mode)) inspect_(original.path, {});
+    return original;
   }
 
-  Inode add(const HostItem& item) {
-    const struct stat& status = item.status;
-    const std::string path = item.trail.shown();
-    if (is_aside_folder(item.entry.name, status)) {
+  void enter(const HostItem& item) {
+    names_.then([this, original = study(item)] {
+      open_.push_back({open_.empty() ? top_ : add(original), original});
+    });
+  }
+
+  void leave() {
+    finish(open_.back().inode, open_.back().original);
+    open_.pop_back();
+  }
+
+  void pass(HostLot lot) {
+    names_.add([this, lot = std::move(lot)] {
+      std::vector<Original> originals;
+      lot.visit([&](const HostItem& item) { originals.push_back(study(item)); });
+      return std::bind_front(&Importer::add_lot, this, lot.directory, std::move(originals));
+    });
+  }
+
+  void add_lot(const SharedFd& directory, const std::vector<Original>& originals) {
+    std::vector<Copy> small;
+    uint64_t bytes = 0;
+    for (const Original& original : originals) {
+      const Inode inode = add(original, directory->get());
+      finish(inode, original);
+      const uint64_t size = original.status.st_size;
+      if (inode == kFurtherName || inode == kAside || !S_ISREG(original.status.st_mode)) continue;
+      if (size == 0 && original.status.st_blocks == 0) continue;
+      if ((bytes += size) > HostFile::kLongestPiece) {
+        copy_small(directory, std::exchange(small, {}));
+        bytes = size;
+      }
+      if (size > HostFile::kLongestPiece) {
+        copy_large(directory, inode, original);
+      } else {
+        small.push_back({inode, original});
+      }
+    }
+    copy_small(directory, std::move(small));
+  }
+
+  Inode parent() const {
+    const auto is_made = [](const Copy& open) { return open.inode != kAside; };
+    return std::find_if(open_.rbegin(), open_.rend(), is_made)->inode;
+  }
+
+  Inode add(const Original& original, int directory = -1) {
+    const struct stat& status = original.status;
+    const std::string& path = original.path;
+    if (is_aside_folder(original.name, status)) {
       if (!takes_stale_files_) refuse_aside(Path(path).parent_path());
       return kAside;
     }
-    if (open_.back() == kAside && open_.rbegin()[1] != kAside) return kAside;
+    if (open_.back().inode == kAside && open_.rbegin()[1].inode != kAside) return kAside;
     const HostIdentity identity = HostIdentity::of(status);
     if (const auto first = linked_.find(identity); first != linked_.end()) {
-      expect(files_.link(first->second, parent(), item.entry.name, now_), path);
+      expect(files_.link(first->second, parent(), original.name, now_), path);
       return kFurtherName;
     }
-    const std::string target = S_ISLNK(status.st_mode) ? read_link(item) : "";
+    // Not earlier, since this moves the access time that its other names show.
+    const std::string target =
+        S_ISLNK(status.st_mode) ? read_link({directory, original.name.c_str()}, path) : "";
     const NewInode what{.mode = status.st_mode, .device = status.st_rdev, .target = target};
-    const Inode inode = expect(files_.create(parent(), item.entry.name, what, now_), path);
+    const Inode inode = expect(files_.create(parent(), original.name, what, now_), path);
     if (!S_ISDIR(status.st_mode) && status.st_nlink > 1) linked_[identity] = inode;
-    if (S_ISREG(status.st_mode)) copy_content(inode, item, path);
+    if (S_ISREG(status.st_mode) && status.st_size > 0) {
+      expect(files_.truncate(inode, status.st_size, now_), path);
+    }
     return inode;
   }
 
-  void leave(const HostItem& item) {
-    const Inode inode = open_.back();
-    open_.pop_back();
+  void finish(Inode inode, const Original& original) {
     if (inode == kFurtherName || inode == kAside) return;
     ++copied_.files;
-    const struct stat& status = item.status;
-    copy_xattrs(inode, item);
-    if (is_flagged(item) && copied_.refused++ == 0) copied_.first_refused = item.trail.shown();
+    if (!original.xattrs.empty() && files_.store_xattrs(inode, original.xattrs, now_) != 0) {
+      throw Error("cannot import {}: its extended attributes are more than the volume can hold",
+                  original.path);
+    }
+    if (original.is_flagged && copied_.refused++ == 0) copied_.first_refused = original.path;
+    const struct stat& status = original.status;
     files_.change(inode,
                   {status.st_mode, status.st_uid, status.st_gid, status.st_atim, status.st_mtim},
                   now_);
   }
 
-  // With chattr(1), in a way that restrains the server. The volume has no such flags.
-  static bool is_flagged(const HostItem& item) {
-    struct statx status {};
-    ::statx(item.entry.directory, item.entry.name, AT_SYMLINK_NOFOLLOW, 0, &status);
-    return (status.stx_attributes & (STATX_ATTR_IMMUTABLE | STATX_ATTR_APPEND)) != 0;
+  static HostFile open(const SharedFd& directory, const Original& original) {
+    return {{directory->get(), original.name.c_str()}, original.status, original.path};
   }
 
-  static std::string read_link(const HostItem& item) {
-    std::string target(PATH_MAX, 0);
-    target.resize(must(::readlinkat(item.entry.directory, item.entry.name, target.data(), PATH_MAX),
-                       "cannot read {}", item.trail.shown()));
-    return target;
-  }
-
-  void copy_content(Inode inode, const HostItem& item, const std::string& path) {
-    const Path inspected = path;
-    inspect_(inspected, {});
-    const Fd file(must(::openat(item.entry.directory, item.entry.name,
-                                O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC),
-                       "cannot open {}", path));
-    const uint64_t size = item.status.st_size;
-    // Finding a hole can cost as much as the data before it, so each is sought once.
-    for (uint64_t offset = 0, hole = 0; offset < size;) {
-      if (offset >= hole) {
-        const off_t data = ::lseek(file.get(), offset, SEEK_DATA);
-        if (data < 0 && errno == ENXIO) break;
-        offset = must(data, "cannot read {}", path);
-        hole = must(::lseek(file.get(), data, SEEK_HOLE), "cannot read {}", path);
+  void copy_small(const SharedFd& directory, std::vector<Copy> copies) {
+    if (copies.empty()) return;
+    contents_.add([this, directory, copies = std::move(copies)] {
+      std::vector<Content> contents;
+      for (const auto& [inode, original] : copies) {
+        const HostFile file = open(directory, original);
+        Content& content = contents.emplace_back(Content{inode, original.path});
+        content.reserved = file.find_pieces(
+            [&](Extent piece) { content.pieces.push_back(file.read(piece, inspect_)); });
       }
-      const uint64_t overlap = std::min(offset, Import::kOverlap);
-      MutableBytes piece = MutableBytes(buffer_).first(overlap + std::min(hole - offset, kMiB));
-      piece = piece.first(read(file, piece, offset - overlap, path));
-      if (piece.size() <= overlap) break;
-      inspect_(inspected, piece);
-      offset += expect(files_.write(inode, offset, piece.subspan(overlap), now_), path);
-      copied_.bytes += piece.size() - overlap;
+      return [this, contents = std::move(contents)] {
+        for (const Content& content : contents) store(content);
+      };
+    });
+  }
+
+  void copy_large(const SharedFd& directory, Inode inode, const Original& original) {
+    const auto file = std::make_shared<const HostFile>(open(directory, original));
+    Content content{inode, original.path};
+    content.reserved = file->find_pieces([&](Extent piece) {
+      contents_.add([this, file, piece, content]() mutable {
+        content.pieces.push_back(file->read(piece, inspect_));
+        return std::bind_front(&Importer::store, this, std::move(content));
+      });
+    });
+    contents_.then(std::bind_front(&Importer::store, this, std::move(content)));
+  }
+
+  void store(const Content& content) {
+    for (const auto& [offset, bytes] : content.pieces) {
+      expect(files_.write(content.inode, offset, bytes, std::nullopt), content.path);
+      copied_.bytes += bytes.size();
       builder_.write_back_if_due();
     }
-    expect(files_.truncate(inode, size, now_), path);
-    if (item.status.st_blocks * uint64_t{S_BLKSIZE} <= files_.attributes(inode).blocks * kBlockSize)
-      return;
-    for (const Extent extent : reserved_in(file, item.status))
-      expect(builder_.reserve(inode, extent), path);
-  }
-
-  static size_t read(const Fd& file, MutableBytes into, uint64_t offset, std::string_view path) {
-    try {
-      return read_at(file.get(), into, offset);
-    } catch (const SystemError& error) {
-      throw SystemError(error.code(), fmt::format("cannot read {}", path));
+    for (const Extent extent : content.reserved) {
+      expect(builder_.reserve(content.inode, extent), content.path);
     }
-  }
-
-  void copy_xattrs(Inode inode, const HostItem& item) {
-    FileSystem::Xattrs xattrs = item.xattrs();
-    if (const auto more = trusted_.find(HostIdentity::of(item.status)); more != trusted_.end()) {
-      xattrs.insert(more->second.begin(), more->second.end());
-    }
-    if (xattrs.empty() || files_.store_xattrs(inode, xattrs, now_) == 0) return;
-    throw Error("cannot import {}: its extended attributes are more than the volume can hold",
-                item.trail.shown());
   }
 
   Builder& builder_;
@@ -197,10 +247,11 @@ class Importer {
   Import::Inspect inspect_;
   bool takes_stale_files_ = false;
   Inode top_ = kRootInode;
-  std::vector<Inode> open_;  // What has been entered and not left.
+  std::vector<Copy> open_;  // What has been entered and not left.
   std::map<HostIdentity, Inode> linked_;
-  Bytes buffer_ = Bytes(Import::kOverlap + kMiB);
   Copied copied_;
+  Pipeline contents_;
+  Pipeline names_;
 };
 
 // Resolves the sources, and drops an import that another one covers.

@@ -3,7 +3,6 @@
 // ordinary copy-on-write, so the old checkpoint is safe, and a new round starts from what they did.
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <future>
 #include <queue>
 
 #include "base/codec.h"
@@ -12,12 +11,12 @@
 #include "volume/store.h"
 #include "volume/transfer.h"
 #include "volume/transfer_protocol.h"
+#include "volume/write_behind.h"
 
 namespace understudy::volume {
 namespace {
 
 constexpr size_t kMostInFlight = 16;
-constexpr uint64_t kWriteBackEvery = 8 * kMiB;
 
 // The earliest comes first, which keeps the queue short and files contiguous.
 struct Later {
@@ -186,7 +185,8 @@ struct Sink::State {
       while (end < blocks.size() && is_content_after(blocks[end], blocks[end - 1])) ++end;
       stores[part].write(place.object, place.block * kBlockSize, blocks_of(bytes, first, end));
     }
-    count_fetched(bytes.size());
+    progress.fetched += bytes.size();
+    write_behind.keep_up(files_hash ? BlockFile::kYielding : 0);
   }
 
   void take_index(Part part, const Place& place, const std::vector<Pointer>& children) {
@@ -212,21 +212,6 @@ struct Sink::State {
     }
   }
 
-  // The disk takes one lot while the next arrives.
-  void count_fetched(uint64_t bytes) {
-    const uint64_t before = std::exchange(progress.fetched, progress.fetched + bytes);
-    if (before / kWriteBackEvery == progress.fetched / kWriteBackEvery) return;
-    finish_write_back();
-    writing_back = std::async(std::launch::async, [this] {
-      for (const Part part : parts)
-        stores[part].file().write_back(files_hash ? BlockFile::kYielding : 0);
-    });
-  }
-
-  void finish_write_back() {
-    if (writing_back.valid()) writing_back.get();
-  }
-
   void commit() {
     const Checkpoint& checkpoint = offer->checkpoint;
     for (const Part part : parts) {
@@ -235,7 +220,7 @@ struct Sink::State {
         throw DecodeError("the transferred checkpoint differs from the one offered");
       }
     }
-    finish_write_back();
+    write_behind.finish();
     files_hash ? store_attachments(checkpoint) : stores.commit_now(checkpoint);
     if (pruned) forget_damage(folder);
     committed = Committed{checkpoint.index, checkpoint.note};
@@ -264,7 +249,7 @@ struct Sink::State {
   std::deque<InFlight> in_flight;
   std::optional<Committed> committed;
   TransferProgress progress;
-  std::future<void> writing_back;  // Last, so that it ends before the stores do.
+  WriteBehind write_behind{stores};
 };
 
 Sink::Sink(const Folder& folder) : state_(std::make_unique<State>(folder)) {}

@@ -1,6 +1,7 @@
 // Making, inspecting and exporting a stored volume, with no runtime. Everything here blocks.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <string>
@@ -31,13 +32,14 @@ void copy_as_stored(const Folder& from, const Folder& to);
 
 struct Import {
   static constexpr uint64_t kOverlap = 64;
-  using Inspect = std::function<void(const Path&, ByteView)>;
+  using Inspect = std::function<void(const std::string& path, ByteView)>;
 
   Path from;       // A directory on this host.
   std::string to;  // Its absolute path in the volume.
   // May refuse a regular file by throwing. It is called with no content, and then with each piece
-  // before that is stored. A piece repeats up to kOverlap bytes of the one before.
-  Inspect inspect = [](const Path&, ByteView) {};
+  // before that is stored, on several threads at once. A piece repeats up to kOverlap bytes of the
+  // one before.
+  Inspect inspect = [](const std::string&, ByteView) {};
   // Files that a cover has set aside are taken as if they were in their places, and not refused.
   bool takes_stale_files = false;
 };
@@ -75,19 +77,34 @@ class CommittedFiles {
 
 // Skipping rescues what it can from a last copy, and names each loss in a warning.
 enum class OnDamage : uint8_t { kThrow, kSkip };
-// Is told of inodes shortly before they are read.
-using Expect = std::function<void(std::span<const Inode>)>;
+
+// How far a copy has come. Any thread may look.
+struct Tally {
+  // In bytes of content that take as long.
+  static uint64_t work_of(uint64_t files, uint64_t bytes) { return files * 16 * kKiB + bytes; }
+  static uint64_t work_of(const Usage& usage) { return work_of(usage.inodes, usage.bytes); }
+
+  std::atomic<uint64_t> files = 0;
+  std::atomic<uint64_t> bytes = 0;
+  std::atomic<uint64_t> whole_work = 0;  // Zero while it is unknown.
+};
+
+struct Follower {
+  std::shared_ptr<Tally> tally = std::make_shared<Tally>();
+  // Is told of inodes shortly before they are read.
+  std::function<void(std::span<const Inode>)> expect;
+};
 
 // Writes each of `paths` (absolute, in the volume) to the same path below `target`, which must be
 // empty or missing.
 Copied export_tree(FileSystem& files, const std::vector<std::string>& paths, const Path& target,
-                   OnDamage on_damage = OnDamage::kThrow, const Expect& expect = {});
+                   OnDamage on_damage = OnDamage::kThrow, const Follower& follower = {});
 Copied export_tree(const Folder& folder, const std::vector<std::string>& paths, const Path& target,
                    OnDamage on_damage = OnDamage::kThrow);
 
 // As create(), from `paths` of another volume. Inode numbers and file handles stay valid.
 Copied clone(FileSystem& files, const std::vector<std::string>& paths, const Folder& to,
              Index index, Bytes note, OnDamage on_damage = OnDamage::kThrow,
-             const Expect& expect = {});
+             const Follower& follower = {});
 
 }  // namespace understudy::volume

@@ -19,6 +19,14 @@ class Trail {
     return path_.substr(0, path_.rfind('/', kLongest / 2)) + "/..." +
            path_.substr(path_.find('/', path_.size() - kLongest / 2));
   }
+  // A copy that costs no more at any depth. It is shown alike, and so are its near relatives.
+  Trail abridged() const {
+    Trail copy;
+    copy.path_ = path_.size() <= 2 * kLongest
+                     ? path_
+                     : path_.substr(0, kLongest) + path_.substr(path_.size() - kLongest);
+    return copy;
+  }
 
  private:
   static constexpr size_t kLongest = size_t{2} * PATH_MAX;

@@ -18,8 +18,8 @@ constexpr Inode kLostAndFound = 0;  // The volume has no such inode.
 }  // namespace
 
 TreeCopy::TreeCopy(FileSystem& files, const std::vector<std::string>& paths, OnDamage on_damage,
-                   Expect expect)
-    : files_(files), on_damage_(on_damage), expect_(std::move(expect)) {
+                   Follower follower)
+    : files_(files), on_damage_(on_damage), follower_(std::move(follower)) {
   std::vector<std::vector<Item>> chains;
   std::set<Inode> chosen;
   for (const std::string& path : paths) {
@@ -51,7 +51,7 @@ std::vector<TreeCopy::Item> TreeCopy::resolve(const Path& path) {
   return chain;
 }
 
-Copied TreeCopy::run() {
+void TreeCopy::run() {
   levels_.push_back({{.inode = kRootInode, .is_above = above_.contains(kRootInode)}});
   for (;;) {
     Level& level = levels_.back();
@@ -70,7 +70,7 @@ Copied TreeCopy::run() {
     } else if (copied_.damaged > 0 && !std::exchange(has_gathered_, true)) {
       gather_nameless();
     } else {
-      return std::move(copied_);
+      return;
     }
   }
 }
@@ -99,13 +99,13 @@ void TreeCopy::list_more(Level& level) {
 }
 
 void TreeCopy::expect_next(Level& level) {
-  if (!expect_ || level.directory.is_above) return;
+  if (!follower_.expect || level.directory.is_above) return;
   if (level.expected == 0) {
     level.expected = std::min(level.waiting.size(), kExpectedAtOnce);
     std::vector<Inode> inodes(level.expected);
     std::ranges::transform(std::span(level.waiting).last(inodes.size()), inodes.rbegin(),
                            &Entry::inode);
-    despite_damage([&] { expect_(inodes); });
+    despite_damage([&] { follower_.expect(inodes); });
   }
   --level.expected;
 }
@@ -113,6 +113,7 @@ void TreeCopy::expect_next(Level& level) {
 void TreeCopy::visit(Item item) {
   trail_.push(item.name);
   if (levels_.size() == 1) top_names_.insert(item.name);
+  ++follower_.tally->files;
   bool is_made = false;
   despite_damage([&] {
     if (item.inode != kLostAndFound) item.attributes = files_.attributes(item.inode);
@@ -139,8 +140,9 @@ void TreeCopy::gather_nameless() {
   const Item folder{name, kLostAndFound, {.mode = S_IFDIR | S_IRWXU}, true};
   trail_.push(folder.name);
   uint64_t not_a_loss = 0;
-  report_loss(not_a_loss, fmt::format("has {} sound files or folders whose names were lost",
-                                      above_.at(kLostAndFound).size()));
+  report_loss(trail_, not_a_loss,
+              fmt::format("has {} sound files or folders whose names were lost",
+                          above_.at(kLostAndFound).size()));
   trail_.pop();
   visit(folder);
 }
@@ -159,7 +161,7 @@ void TreeCopy::despite_damage(const std::function<void()>& step) {
 }
 
 void TreeCopy::report_damage(const Damaged& damage) {
-  report_loss(copied_.damaged, fmt::format("is missing or incomplete: {}", damage.what()));
+  report_loss(trail_, copied_.damaged, fmt::format("is missing or incomplete: {}", damage.what()));
 }
 
 void TreeCopy::read_content(Inode file, const std::function<bool(uint64_t, ByteView)>& take) {
@@ -170,13 +172,14 @@ void TreeCopy::read_content(Inode file, const std::function<bool(uint64_t, ByteV
       if (!take(offset, piece)) return;
       offset += piece.size();
       copied_.bytes += piece.size();
+      follower_.tally->bytes += piece.size();
     }
   }
 }
 
-void TreeCopy::report_loss(uint64_t& count, std::string_view what) {
+void TreeCopy::report_loss(const Trail& trail, uint64_t& count, std::string_view what) {
   ++count;
-  const std::string line = fmt::format("{} {}", trail_.shown(), what);
+  const std::string line = fmt::format("{} {}", trail.shown(), what);
   report_warning("{}", line);
   (copied_.losses += printable(line)) += '\n';
 }

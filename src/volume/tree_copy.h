@@ -17,10 +17,10 @@ class TreeCopy {
  public:
   // Throws if the volume lacks one of `paths`.
   TreeCopy(FileSystem& files, const std::vector<std::string>& paths, OnDamage on_damage,
-           Expect expect);
+           Follower follower);
   virtual ~TreeCopy() = default;
 
-  Copied run();
+  void run();
 
  protected:
   struct Item {
@@ -30,8 +30,8 @@ class TreeCopy {
     bool is_above = false;  // A directory that only leads to the chosen paths.
   };
 
-  // These return whether they made a new inode. A directory that was made is left after its
-  // children.
+  // These return whether they made a new inode. One that is made later must be counted then. A
+  // directory that was made is left after its children.
   virtual bool copy_file(const Item& item) = 0;
   virtual bool enter(const Item& directory) = 0;
   virtual void leave(const Item& directory) = 0;
@@ -40,8 +40,8 @@ class TreeCopy {
   FileSystem::Xattrs xattrs_of(const Item& item);
   // Gives a regular file's data in order, holes left out, while `take` returns true.
   void read_content(Inode file, const std::function<bool(uint64_t offset, ByteView)>& take);
-  // Names the present item in a warning, and counts it.
-  void report_loss(uint64_t& count, std::string_view what);
+  // Names an item in a warning, and counts it.
+  void report_loss(const Trail& trail, uint64_t& count, std::string_view what);
 
   FileSystem& files_;
   Trail trail_;
@@ -57,7 +57,7 @@ class TreeCopy {
   struct Level {
     Item directory;
     std::vector<Entry> waiting;          // The next comes last.
-    size_t expected = 0;                 // How many of those `expect_` has been told of.
+    size_t expected = 0;                 // How many of those `follower_` has been told of.
     std::optional<uint64_t> offset = 0;  // Of what is still to be listed.
   };
 
@@ -69,7 +69,7 @@ class TreeCopy {
   void report_damage(const Damaged& damage);
 
   OnDamage on_damage_;
-  Expect expect_;
+  Follower follower_;
   std::map<Inode, std::map<std::string, Inode>> above_;  // With the children that are wanted.
   std::vector<Level> levels_;
   std::set<std::string> top_names_;

@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 #include <sys/xattr.h>
 
+#include <mutex>
+
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/originals.h"
@@ -28,11 +30,14 @@ uint64_t identify_folders(const std::vector<std::string>& folders) {
 
 TrustedXattrs read_trusted_xattrs(const Path& top) {
   TrustedXattrs all;
+  std::mutex mutex;
   const auto read = [&](const HostItem& item) {
     FileSystem::Xattrs found = item.xattrs("trusted.");
-    if (!found.empty()) all[HostIdentity::of(item.status)] = std::move(found);
+    if (found.empty()) return;
+    const std::lock_guard lock(mutex);
+    all[HostIdentity::of(item.status)] = std::move(found);
   };
-  walk_host(top, read, [](const HostItem&) {});
+  survey_host(top, read);
   return all;
 }
 

@@ -8,6 +8,9 @@
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
+#include <future>
+#include <random>
+
 #include "tests/volume/support.h"
 #include "volume/builder.h"
 
@@ -76,6 +79,51 @@ TEST_F(ImportExport, RoundTripsThroughATransfer) {
   EXPECT_EQ(out.files, in.files);
   EXPECT_LT(out.bytes, 2 * kMiB);
   EXPECT_TRUE(describe(folder / "out/srv/share") == describe(data));
+}
+
+// More of everything than is under way at once.
+TEST_F(ImportExport, KeepsAndCountsManyFilesOfAllSizes) {
+  std::mt19937_64 random(1);
+  std::vector<Path> folders{data};
+  for (int i = 0; i < 3000; ++i) {
+    const Path path = folders[random() % folders.size()] / std::to_string(i);
+    if (i % 50 == 0) {
+      fs::create_directory(folders.emplace_back(path));
+      continue;
+    }
+    Bytes content(random() % (i % 500 == 1 ? 7 * kMiB : i % 10 == 1 ? 20'000 : 1), i);
+    for (size_t at = 0; at < content.size(); at += 1000) content[at] = random();
+    write_at(open_file(path, O_WRONLY | O_CREAT).get(), content, 0);
+    if (i % 70 == 1) fs::create_hard_link(path, data / fmt::format("link{}", i));
+  }
+  const auto expected = describe(data);
+  const uint64_t files = create(volume, {{data, "/a"}}, 1, {}).files;
+  EXPECT_EQ(files, expected.size() + 1 - 44);  // The further names do not count.
+  const Follower follower;
+  const Copied out = export_tree(CommittedFiles(volume).files(), {"/a"}, folder / "out",
+                                 OnDamage::kThrow, follower);
+  EXPECT_EQ(out.files, files);
+  EXPECT_EQ(follower.tally->bytes, out.bytes);
+  EXPECT_TRUE(describe(folder / "out/a") == expected);
+}
+
+TEST_F(ImportExport, AFileThatIsSlowToReadHoldsUpNoOther) {
+  std::promise<void> other_began;
+  std::once_flag once;
+  const auto inspect = [&](const std::string& path, ByteView piece) {
+    if (path.ends_with("/sparse")) std::call_once(once, [&] { other_began.set_value(); });
+    if (!path.ends_with("/again") || !piece.empty()) return;
+    EXPECT_EQ(other_began.get_future().wait_for(60s), std::future_status::ready);
+  };
+  create(volume, {{data, "/a", inspect}}, 1, {});
+}
+
+TEST_F(ImportExport, ARefusalOnAnyThreadCommitsNothing) {
+  const auto inspect = [](const std::string&, ByteView piece) {
+    if (text_of(piece).ends_with("end")) throw Error("refused");
+  };
+  EXPECT_THROW(create(volume, {{data, "/a", inspect}}, 1, {}), Error);
+  EXPECT_FALSE(read_committed(volume));
 }
 
 TEST_F(ImportExport, SkipsADamagedFileOnlyIfAsked) {

@@ -88,15 +88,16 @@ json FirstFiles::take_trusted(const json& request) {
 }
 
 json FirstFiles::progress() const {
-  return {{"files", progress_->files.load()}, {"bytes", progress_->bytes.load()}};
+  return {{"files", progress_->files.load()},
+          {"bytes", progress_->bytes.load()},
+          {"whole_work", progress_->whole_work.load()}};
 }
 
 std::vector<volume::Import> FirstFiles::followed(std::vector<volume::Import> imports) {
-  progress_ = std::make_shared<Progress>();
   for (volume::Import& import : imports) {
-    import.inspect =
-        [ progress = progress_, inspect = import.inspect ](const Path& path, ByteView piece) {
-          inspect(path, piece);
+    const volume::Import::Inspect inspect = import.inspect;
+    import.inspect = [ progress = progress_, inspect ](const std::string& path, ByteView piece) {
+      inspect(path, piece);
     progress->files += piece.empty() ? 1 : 0;
     progress->bytes += piece.size();
   };
@@ -108,24 +109,27 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
                                     const StateFolder& state) {
   const Path folder = state.volume();
   const uint64_t room = request.value("room", UINT64_MAX);
+  progress_ = std::make_shared<volume::Tally>();
   if (request.contains("image")) {
     const Path image = request.at("image").get<std::string>();
     if (!volume::is_image(image)) {
       throw Error("{} on the host of {} is not an image; `understudy export --image` writes one",
                   image.string(), membership.name);
     }
-    return [=, data = membership.group().server.data](const CheckpointNote& note) {
-      volume::CommittedFiles original(volume::volume_of_image(image));
-      const volume::Restored restored =
-          volume::restore(original.files(), data, folder, note.base.position.index, encode(note));
-      json outcome = outcome_of(restored.copied);
-      outcome["rescued"] = restored.rescued;
-      outcome["left_out"] = restored.left_out.size();
-      outcome["first_left_out"] =
-          std::span(restored.left_out).first(std::min(restored.left_out.size(), kMostNamed));
-      outcome["has_losses"] = exists(image / volume::kLossesFile);
-      return unless_too_large(std::move(outcome), folder, room);
-    };
+    return
+        [=, tally = progress_, data = membership.group().server.data](const CheckpointNote& note) {
+          volume::CommittedFiles original(volume::volume_of_image(image));
+          tally->whole_work = volume::Tally::work_of(original.files().usage());
+          const volume::Restored restored = volume::restore(
+              original.files(), data, folder, note.base.position.index, encode(note), {tally});
+          json outcome = outcome_of(restored.copied);
+          outcome["rescued"] = restored.rescued;
+          outcome["left_out"] = restored.left_out.size();
+          outcome["first_left_out"] =
+              std::span(restored.left_out).first(std::min(restored.left_out.size(), kMostNamed));
+          outcome["has_losses"] = exists(image / volume::kLossesFile);
+          return unless_too_large(std::move(outcome), folder, room);
+        };
   }
   if (request.value("trusted", size_t{0}) != trusted_.size()) {
     throw Error("the replica restarted, or another `init` is running; try again");

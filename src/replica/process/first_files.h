@@ -23,14 +23,9 @@ class FirstFiles {
   nlohmann::json progress() const;  // Of the last job, if it imports the host's files.
 
  private:
-  struct Progress {
-    std::atomic<uint64_t> files = 0;
-    std::atomic<uint64_t> bytes = 0;
-  };
-
   std::vector<volume::Import> followed(std::vector<volume::Import> imports);
 
-  std::shared_ptr<Progress> progress_ = std::make_shared<Progress>();
+  std::shared_ptr<volume::Tally> progress_ = std::make_shared<volume::Tally>();
   volume::TrustedXattrs trusted_;
 };
 

@@ -404,7 +404,8 @@ Bytes answer_host_request(ByteView request, const HostPolicy& policy) {
 }
 
 std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPolicy& policy) {
-  const auto inspect = [policy](const Path& path, ByteView content) {
+  const auto inspect = [policy](const std::string& name, ByteView content) {
+    const Path path = name.ends_with(kStateMarker) ? name : "";  // Parsing a deep one takes long.
     if (path.filename() == kStateMarker && holds_state(path.parent_path())) {
       throw Error("{} is a replica's state, and lies in a data folder; move it out",
                   path.parent_path().string());
@@ -413,7 +414,7 @@ std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPoli
       throw Error(
           "{} holds the cluster's key, and lies in a data folder, where the server could "
           "read it; move it out",
-          path.string());
+          name);
     }
   };
   static_assert(volume::Import::kOverlap >= kLongestKeySpelling);

@@ -1,0 +1,39 @@
+// For filling stores in bulk: the disk takes one lot while the next is written.
+#pragma once
+
+#include <future>
+
+#include "volume/store.h"
+
+namespace understudy::volume {
+
+// Both calls throw what the disk did.
+class WriteBehind {
+ public:
+  explicit WriteBehind(Stores& stores) : stores_(stores) {}
+
+  // Call it after each write. It waits if the disk is a whole lot behind.
+  void keep_up(int rest_factor = 0) {
+    uint64_t written = 0;
+    for (const Part part : kParts) written += stores_[part].file().bytes_written();
+    if (written - taken_ < kLot) return;
+    taken_ = written;
+    finish();
+    writing_ = std::async(std::launch::async, [this, rest_factor] {
+      for (const Part part : kParts) stores_[part].file().write_back(rest_factor);
+    });
+  }
+
+  void finish() {
+    if (writing_.valid()) writing_.get();
+  }
+
+ private:
+  static constexpr uint64_t kLot = 8 * kMiB;
+
+  Stores& stores_;
+  uint64_t taken_ = 0;
+  std::future<void> writing_;
+};
+
+}  // namespace understudy::volume

@@ -7,6 +7,12 @@
 namespace understudy::volume {
 namespace {
 
+// In blocks. The log's writes may wait behind what is read ahead.
+constexpr uint64_t kReadAhead = 1024;
+constexpr size_t kFewestToReadAhead = 32;
+// Skipping so many costs a disk about as much as another read.
+constexpr uint64_t kWidestMeanGap = 8;
+
 // Calls `visit(first, end)` for each run of consecutive addresses.
 void for_each_run(std::span<const Located> blocks, const auto& visit) {
   for (size_t first = 0, end = 0; first < blocks.size(); first = end) {
@@ -46,6 +52,21 @@ MutableBytes CheckpointReader::read(std::span<const Located> blocks) {
   });
   for (const auto& [first, into] : missing) files_[first->part]->read(first->pointer.address, into);
   return buffer_;
+}
+
+void CheckpointReader::read_ahead_of(std::span<const Located> blocks) {
+  const auto position = [](const Located& block) {
+    return std::pair(block.part, block.pointer.address);
+  };
+  if (blocks.size() < kFewestToReadAhead || !std::ranges::is_sorted(blocks, {}, position)) return;
+  const auto [part, first] = position(blocks.front());
+  const auto [last_part, last] = position(blocks.back());
+  if (part != last_part || last - first > kWidestMeanGap * blocks.size()) return;
+  uint64_t& reached = read_ahead_to_[part];
+  if (reached < first || reached > last + 2 * kReadAhead) reached = first;
+  if (reached > last + kReadAhead * 3 / 4) return;
+  const uint64_t start = std::exchange(reached, last + kReadAhead);
+  files_[part]->disk_file().start_reading(start * kBlockSize, (reached - start) * kBlockSize);
 }
 
 CheckpointReader::Finding CheckpointReader::locate(Located root, const Located& wanted,

@@ -57,6 +57,8 @@ class CheckpointReader {
 
   // Unchecked, and valid until the next call.
   MutableBytes read(std::span<const Located> blocks);
+  // If these lie close together and in order, has the disk begin on them and on what follows.
+  void read_ahead_of(std::span<const Located> blocks);
   // Looks below `root`, which may be a kept checkpoint's. The block itself is not read.
   Finding locate(Located root, const Located& wanted, Trail& trail);
   Finding find(const Located& wanted);
@@ -68,6 +70,7 @@ class CheckpointReader {
   Manifest manifest_;
   PerPart<std::unique_ptr<BlockFile>> files_;
   Bytes buffer_;
+  PerPart<uint64_t> read_ahead_to_{};
 };
 
 }  // namespace understudy::volume

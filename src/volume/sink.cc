@@ -17,17 +17,19 @@ namespace understudy::volume {
 namespace {
 
 constexpr size_t kMostInFlight = 16;
+// Blocks are asked for in lots, each in the order in which it lies on the source's disk. A lot
+// takes 12 MiB of memory, and so do the children of its index blocks.
+constexpr size_t kLargestLot = kGiB / kBlockSize;
 
-// The earliest comes first, which keeps the queue short and files contiguous.
+// The earliest comes first, which keeps the queue short and neighbours together.
 struct Later {
   bool operator()(const Located& one, const Located& other) const {
     return std::tie(one.part, one.place) > std::tie(other.part, other.place);
   }
 };
 
-bool is_content_after(const Located& next, const Located& previous) {
-  return next.part == previous.part &&
-         next.place == Place{previous.place.object, previous.place.block + 1, 0};
+bool is_index(const Located& block) {
+  return block.place.height > 0;
 }
 
 void run_to_end(Source& source, Sink& sink) {
@@ -37,6 +39,8 @@ void run_to_end(Source& source, Sink& sink) {
 struct InFlight {
   std::vector<Located> blocks;  // None for an Ask.
   bool obsolete = false;
+
+  bool leads_to_more() const { return !obsolete && !blocks.empty() && is_index(blocks.front()); }
 };
 
 }  // namespace
@@ -79,12 +83,22 @@ struct Sink::State {
       in_flight.emplace_back();
       return encode(Request(Ask{}));
     }
-    if (missing.empty()) return std::nullopt;
+    if (lot.empty() && std::ranges::none_of(in_flight, &InFlight::leads_to_more)) draw_lot();
+    if (lot.empty()) return std::nullopt;
     std::vector<Located>& blocks = in_flight.emplace_back().blocks;
-    for (; !missing.empty() && blocks.size() < kMostBlocksPerFetch; missing.pop()) {
-      blocks.push_back(missing.top());
+    for (; !lot.empty() && blocks.size() < kMostBlocksPerFetch; lot.pop_back()) {
+      blocks.push_back(lot.back());
     }
     return encode(Request(Fetch{offer->identity, blocks}));
+  }
+
+  void draw_lot() {
+    for (size_t weight = 0; !missing.empty() && weight < kLargestLot; missing.pop()) {
+      weight += is_index(lot.emplace_back(missing.top())) ? kFanout : 1;
+    }
+    std::ranges::sort(lot, std::greater(), [](const Located& block) {
+      return std::tuple(!is_index(block), block.part, block.pointer.address);
+    });
   }
 
   void receive(const Answer& answer) {
@@ -100,7 +114,7 @@ struct Sink::State {
       end_round();
     }
     // Waiting for obsolete answers too leaves the link with nothing in flight.
-    if (offer && missing.empty() && in_flight.empty()) commit();
+    if (offer && missing.empty() && lot.empty() && in_flight.empty()) commit();
   }
 
   void take(const Answer& answer, const InFlight& request) {
@@ -125,6 +139,7 @@ struct Sink::State {
   void end_round() {
     for (InFlight& request : in_flight) request.obsolete = true;
     missing = {};
+    lot.clear();
     offer.reset();
   }
 
@@ -182,8 +197,8 @@ struct Sink::State {
         take_index(part, place, *decode_index(block_of(bytes, first), pointer, seed));
         continue;
       }
-      while (end < blocks.size() && is_content_after(blocks[end], blocks[end - 1])) ++end;
-      stores[part].write(place.object, place.block * kBlockSize, blocks_of(bytes, first, end));
+      while (end < blocks.size() && blocks[end].part == part && !is_index(blocks[end])) ++end;
+      stores[part].put({&blocks[first], end - first}, blocks_of(bytes, first, end));
     }
     progress.fetched += bytes.size();
     write_behind.keep_up(files_hash ? BlockFile::kYielding : 0);
@@ -246,6 +261,7 @@ struct Sink::State {
   PerPart<boost::unordered_flat_map<uint64_t, Address>> salvage;  // By hash.
   std::optional<Offer> offer;                                     // Of this round.
   std::priority_queue<Located, std::vector<Located>, Later> missing;
+  std::vector<Located> lot;  // The next comes last.
   std::deque<InFlight> in_flight;
   std::optional<Committed> committed;
   TransferProgress progress;

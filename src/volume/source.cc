@@ -30,6 +30,7 @@ struct Source::State {
     const std::span<const Located> wanted = request.blocks;
     check_request(wanted);
     if (!reader) offer();
+    reader->read_ahead_of(wanted);
     const MutableBytes bytes = reader->read(wanted);
     const auto is_bad = [&](size_t i) {
       return !is_sound(block_of(bytes, i), wanted[i].pointer, reader->seed());
@@ -105,6 +106,7 @@ struct Source::State {
       located.emplace_back(wanted[i]).pointer.address = finding.address;
       slots.push_back(&found[i]);
     }
+    reader->read_ahead_of(located);
     const ByteView bytes = reader->read(located);
     for (size_t i = 0; i < located.size(); ++i) {
       if (is_sound(block_of(bytes, i), located[i].pointer, reader->seed())) {

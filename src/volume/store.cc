@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/hash.h"
+#include "volume/reader.h"
 
 namespace understudy::volume {
 namespace {
@@ -46,6 +47,12 @@ void for_each_run(const Pointers& pointers, Visit visit) {
     while (end < pointers.size() && pointers[end].address == pointers[end - 1].address + 1) ++end;
     visit(start, std::span(&pointers[start], end - start));
   }
+}
+
+void write_runs(BlockFile& file, const Pointers& pointers, ByteView blocks) {
+  for_each_run(pointers, [&](size_t start, std::span<const Pointer> run) {
+    file.write(run.front().address, blocks_of(blocks, start, start + run.size()));
+  });
 }
 
 uint64_t chain(uint64_t so_far, uint64_t hash) {
@@ -157,15 +164,8 @@ Written Store::write_blocks(Object object, uint64_t first, ByteView blocks) {
   Written written;
   while (pointers.size() < count) {
     for (Slot& slot : tree_->open_run(object, first + pointers.size(), count - pointers.size())) {
-      INVARIANT(!slot.node);
+      if (make_writable(slot)) ++written.blocks_added;
       Pointer& pointer = slot.pointer;
-      if (pointer.address == 0) {
-        ++written.blocks_added;
-        pointer.address = space_->allocate();
-      } else if (!space_->is_fresh(pointer.address)) {
-        space_->release(pointer.address);
-        pointer.address = space_->allocate();
-      }
       const ByteView block = block_of(blocks, pointers.size());
       pointer.hash = hash_of(block, tree_->seed());
       written.hash = chain(written.hash, pointer.hash);
@@ -173,11 +173,34 @@ Written Store::write_blocks(Object object, uint64_t first, ByteView blocks) {
       pointers.push_back(pointer);
     }
   }
-  if (content_) return written;
-  for_each_run(pointers, [&](size_t start, std::span<const Pointer> run) {
-    file_->write(run.front().address, blocks_of(blocks, start, start + run.size()));
-  });
+  if (!content_) write_runs(*file_, pointers, blocks);
   return written;
+}
+
+// Returns whether it was a hole.
+bool Store::make_writable(Slot& slot) {
+  INVARIANT(!slot.node);
+  const Address old = slot.pointer.address;
+  if (old != 0 && space_->is_fresh(old)) return false;
+  if (old != 0) space_->release(old);
+  slot.pointer.address = space_->allocate();
+  return old == 0;
+}
+
+void Store::put(std::span<const Located> blocks, ByteView bytes) {
+  INVARIANT(!content_);
+  for (size_t first = 0; first < blocks.size(); first += kLongestRun) {
+    limit_cache();
+    Pointers pointers;
+    for (const Located& block :
+         blocks.subspan(first, std::min(blocks.size() - first, kLongestRun))) {
+      Slot& slot = tree_->open(block.place.object, block.place.block);
+      make_writable(slot);
+      slot.pointer.hash = block.pointer.hash;
+      pointers.push_back(slot.pointer);
+    }
+    write_runs(*file_, pointers, bytes.subspan(first * kBlockSize));
+  }
 }
 
 uint64_t Store::zero(Object object, uint64_t first, uint64_t end) {

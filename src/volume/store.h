@@ -13,6 +13,8 @@
 
 namespace understudy::volume {
 
+struct Located;
+
 // A store as it was at a cut.
 struct Frozen {
   Pointer root;
@@ -40,6 +42,8 @@ class Store : private BlockSource {
   // Holes read as zeros.
   void read(Object object, uint64_t offset, MutableBytes into);
   Written write(Object object, uint64_t offset, ByteView bytes);
+  // Content whose hashes are known, for any places.
+  void put(std::span<const Located> blocks, ByteView bytes);
   // Makes [first, end) read as zeros, and returns how many blocks that freed.
   uint64_t zero(Object object, uint64_t first, uint64_t end);
   // Points a block of an object to a sound block that the tree has lost track of.
@@ -87,6 +91,7 @@ class Store : private BlockSource {
   ByteView find_in_memory(const Pointer& pointer);
   void fetch(const Place& first, std::span<const Pointer> run, MutableBytes into);
   Written write_blocks(Object object, uint64_t first, ByteView blocks);
+  bool make_writable(Slot& slot);
   void seal();
   void write_sealed();
   void zero_within_block(Object object, uint64_t first, uint64_t end);

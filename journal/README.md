@@ -70,6 +70,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [host-limits](host-limits.md) | How does a host's limit become an error for the server, and not the death of three replicas? |
 | [parked-reads](parked-reads.md) | How does a read wait for the disk without stopping the server? |
 | [large-shares](large-shares.md) | What grew with the size of a share? |
+| [bulk-copies](bulk-copies.md) | How do `init`, `export` and a rebuild come near the disk's rate? |
 | [full-volume](full-volume.md) | How do users still log in when the share is full, and how does it grow? |
 | [file-times](file-times.md) | How do times pass 2262 with no rewrite? |
 | [unreadable-sectors](unreadable-sectors.md) | What does a lost sector cost? |

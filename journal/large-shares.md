@@ -34,8 +34,8 @@ back to that one, and replayed the whole log. So `prefill` now ends by having al
 
 ## Still missed
 
-On an overloaded machine, with 200,000 files in memory, `init` took 13 s, `export` 23 and `cp -a` 18. Both still copy on one thread.
-Two crashes under the cold preset paused clients there for 103 and 188 ms, against a target of 100.
+[Bulk copies](bulk-copies.md) goes on with `init`, `export` and rebuilds.
+On an overloaded machine, two crashes under the cold preset paused clients for 103 and 188 ms, against a target of 100.
 
 Walking 150,000 cold files from 64 clients takes 16 s, against 3 bare. That is 2.2 ms for each request, of which a warm one takes 1.6. So
 the commit is most of it, and no reading ahead can close the gap.

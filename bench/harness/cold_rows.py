@@ -2,11 +2,8 @@
 
 from __future__ import annotations
 
-import os
 import re
 import statistics
-import subprocess
-import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -151,26 +148,3 @@ def rebuild(bench: Bench) -> Iterator[Line]:
     yield Line("Rebuild from cold files that were overwritten in pieces",
                f"{rate:,.0f} MB/s; worst pause {pause:.0f} ms", "200 MB/s; 100 ms",
                rate >= 200 and pause <= 100)
-
-
-def timed(work: Callable[[], object]) -> float:
-    start = time.monotonic()
-    work()
-    return time.monotonic() - start
-
-
-def init_and_export(bench: Bench) -> Iterator[Line]:
-    parent = os.environ.get("TMPDIR", "/var/tmp")
-    with tempfile.TemporaryDirectory(prefix="understudy-", dir=parent) as name:
-        data, copy = Path(name, "data"), Path(name, "copy")
-        plant(data, "walk")
-        subprocess.run(["sync", "-f", data], check=True)
-        plain = timed(lambda: subprocess.run(["sh", "-ec", 'cp -a "$0" "$1"; sync -f "$1"', data,
-                                              copy], check=True))
-        subprocess.run(["rm", "-r", copy], check=True)
-        with Lab(Path(name, "lab"), bench.program) as lab:
-            init = timed(lambda: lab.up(diod(data).command, data=data, timeout=3600))
-            export = timed(lambda: lab.understudy("export", copy, timeout=3600))
-    for what, seconds in ("`init`, until three replicas are ready", init), ("`export`", export):
-        yield Line(f"{what}, of a million files", f"{seconds:.0f} s; `cp -a` {plain:.0f}",
-                   "1.5× `cp -a`", seconds <= 1.5 * plain)

@@ -104,7 +104,7 @@ void export_running(const Options& options) {
                      .timeout = seconds(options.timeout_s)})
             .snapshot;
     begin_tally(*follower.tally, options, snapshot->files());
-    follower.expect = std::bind_front(&volume::Snapshot::expect_contents, snapshot.get());
+    follower.expect = std::bind_front(&volume::Snapshot::expect_in_walk, snapshot.get());
     try {
       const volume::Copied copied = workplace.write(
           snapshot->files(), paths_to_export(options, snapshot->files(), group.server.data),

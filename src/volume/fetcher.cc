@@ -1,5 +1,7 @@
 #include "volume/fetcher.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "base/codec.h"
 
 namespace understudy::volume {
@@ -52,9 +54,11 @@ Bytes Fetcher::call(ReplicaSlot replica, const Hold& request) try {
 void Fetcher::want(const Origin& origin, std::span<const Located> blocks) {
   const std::lock_guard lock(mutex_);
   std::vector<Located> lacking;
+  boost::unordered_flat_set<Key, KeyHash> listed;
   for (const Located& block : blocks) {
     const Key key = key_of(block);
-    if (!cache_.contains(key) && !awaited_.contains(key)) lacking.push_back(block);
+    if (cache_.contains(key) || awaited_.contains(key)) continue;
+    if (listed.insert(key).second) lacking.push_back(block);
   }
   ReplicaSlot replica = origin.replica;
   for (int tries = 0; tries < kReplicas && !failures_.at(replica).empty(); ++tries) {
@@ -107,7 +111,7 @@ void Fetcher::ask(ReplicaSlot replica, const Origin& origin, std::span<const Loc
 }
 
 void Fetcher::take_answer(ReplicaSlot replica) try {
-  const Bytes answer = sources_.receive(replica);
+  const SharedBytes answer(sources_.receive(replica));
   const auto found = expect<Found>(answer);
   const Batch& batch = in_flight_.at(replica).front();
   if (found.each.size() != batch.blocks.size())
@@ -119,7 +123,7 @@ void Fetcher::take_answer(ReplicaSlot replica) try {
     bytes_fetched_ += bytes.size();
     if (bytes.size() != kBlockSize || !is_sound(bytes, batch.blocks[i].pointer, batch.seed))
       continue;
-    if (cache_.emplace(key, copy_of(bytes)).second) arrivals_.push_back(key);
+    if (cache_.emplace(key, answer.share(bytes)).second) arrivals_.push_back(key);
   }
   in_flight_.at(replica).pop_front();
   failures_.at(replica).clear();
@@ -136,7 +140,7 @@ void Fetcher::give_up_on(ReplicaSlot replica, const Error& error) {
 void Fetcher::hang_up(ReplicaSlot replica) {
   sources_.hang_up(replica);
   if (!std::exchange(in_flight_.at(replica), {}).empty()) ++setbacks_;
-  std::erase_if(awaited_, [&](const auto& each) { return each.second == replica; });
+  erase_if(awaited_, [&](const auto& each) { return each.second == replica; });
 }
 
 }  // namespace understudy::volume

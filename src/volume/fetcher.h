@@ -3,9 +3,9 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <mutex>
-#include <unordered_map>
 
 #include "base/position.h"
 #include "volume/transfer_protocol.h"
@@ -86,8 +86,8 @@ class Fetcher {
   std::array<std::deque<Batch>, kReplicas> in_flight_;
   std::array<std::string, kReplicas> failures_;  // Empty while it answers.
   std::array<bool, kReplicas> was_asked_{};
-  std::unordered_map<Key, ReplicaSlot, KeyHash> awaited_;
-  std::unordered_map<Key, Bytes, KeyHash> cache_;
+  boost::unordered_flat_map<Key, ReplicaSlot, KeyHash> awaited_;
+  boost::unordered_flat_map<Key, SharedBytes, KeyHash> cache_;  // Parts of the answers.
   std::deque<Key> arrivals_;
   std::atomic<uint64_t> setbacks_ = 0;
   std::atomic<uint64_t> bytes_fetched_ = 0;

@@ -15,6 +15,7 @@ constexpr uint64_t kIndexWindow = 32;
 constexpr size_t kMostStreams = 64;
 constexpr uint64_t kNeighbours = 64;
 constexpr int kOpeningsBeforeNeighbours = 4;
+constexpr uint64_t kStretch = 128;
 constexpr size_t kCacheBytes = 16 * kMiB;
 
 }  // namespace
@@ -68,8 +69,21 @@ void Snapshot::expect_contents(std::span<const Inode> inodes) {
 void Snapshot::notice_opening(Inode file) {
   if (openings_.size() > kMostStreams) openings_.clear();
   if (++openings_[file / kNeighbours] != kOpeningsBeforeNeighbours) return;
-  std::vector<Inode> neighbours(kNeighbours);
-  std::iota(neighbours.begin(), neighbours.end(), file / kNeighbours * kNeighbours);
+  expect_neighbours(file / kNeighbours * kNeighbours, kNeighbours);
+}
+
+void Snapshot::expect_in_walk(std::span<const Inode> inodes) {
+  expect_contents(inodes);
+  if (walked_.size() > kMostStreams) walked_.clear();
+  for (const Inode inode : inodes) {
+    const uint64_t stretch = inode / kStretch;
+    if (++walked_[stretch] == kStretch / 2) expect_neighbours((stretch + 1) * kStretch, kStretch);
+  }
+}
+
+void Snapshot::expect_neighbours(Inode first, uint64_t count) {
+  std::vector<Inode> neighbours(count);
+  std::iota(neighbours.begin(), neighbours.end(), first);
   std::erase(neighbours, Inode{0});
   expect_contents(neighbours);
 }

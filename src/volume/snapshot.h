@@ -25,6 +25,9 @@ class Snapshot : private BlockSource {
   // These fetch together what would otherwise take round trips for each inode.
   void expect_attributes(std::span<const Inode> inodes);
   void expect_contents(std::span<const Inode> inodes);
+  // For a walk, which knows only of one directory at a time. Once it has needed half of the inodes
+  // of one stretch, the next stretch is fetched too.
+  void expect_in_walk(std::span<const Inode> inodes);
   // For a reader that cannot say what comes next. Files that were made together tend to be read
   // together, so a few of them bring the start of the rest.
   void notice_opening(Inode file);
@@ -37,6 +40,7 @@ class Snapshot : private BlockSource {
     uint64_t window = 0;
   };
 
+  void expect_neighbours(Inode first, uint64_t count);
   void read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) override;
   [[noreturn]] void fail(Address address) const override;
   void read_ahead(const Place& first, uint64_t count);
@@ -51,7 +55,8 @@ class Snapshot : private BlockSource {
   FileSystem files_;
   std::map<Object, Stream> streams_;
   uint64_t setbacks_ = 0;
-  std::map<uint64_t, int> openings_;  // By neighbourhood.
+  std::map<uint64_t, int> openings_;     // By neighbourhood.
+  std::map<uint64_t, uint64_t> walked_;  // By stretch.
 };
 
 }  // namespace understudy::volume

@@ -139,7 +139,7 @@ TEST(LargeFolder, IsCopiedWithOneReadOfEachBlock) {
   EXPECT_LT(replica.disk->bytes_read() - before, files.usage().bytes * 5 / 4);
 }
 
-TEST(ColdSource, AsksTheDiskForAllOfARequestAtOnce) {
+TEST(ColdSource, ReadsTheDiskInOrderAndAsksForAllOfARequestAtOnce) {
   Replica replica(1);
   const Inode file = add_random_file(replica, 4 * kMiB);
   for (uint64_t i = 0; i < 1024; ++i) {
@@ -147,8 +147,10 @@ TEST(ColdSource, AsksTheDiskForAllOfARequestAtOnce) {
   }
   replica.advance(0);
   replica.disk->empty_cache();
+  const uint64_t before = replica.disk->reads();
   transfer(replica.disk, std::make_shared<SimulatedDisk>());
   EXPECT_EQ(replica.disk->unannounced_reads(), 0);
+  EXPECT_LT(replica.disk->reads() - before, 100);
 }
 
 }  // namespace

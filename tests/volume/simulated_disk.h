@@ -64,6 +64,7 @@ class SimulatedDisk : public Disk {
   uint64_t cached_blocks() const { return cached_.value().size(); }
   uint64_t unannounced_reads() const { return unannounced_reads_; }
   uint64_t syncs() const { return syncs_; }
+  uint64_t reads() const { return reads_; }
   uint64_t bytes_read() const { return bytes_read_; }
 
   std::string name() const override { return "/simulated"; }
@@ -136,6 +137,7 @@ class SimulatedDisk : public Disk {
       }
       const size_t count = std::min(into.size(), bytes.size() - offset);
       std::copy_n(&bytes[offset], count, into.begin());
+      ++disk_.reads_;
       disk_.bytes_read_ += count;
       const bool is_missing = disk_.cached_ && !disk_.cached_->contains({content_.get(), offset});
       if (is_missing && started_.erase(offset) == 0) ++disk_.unannounced_reads_;
@@ -218,6 +220,7 @@ class SimulatedDisk : public Disk {
   std::optional<uint64_t> steps_left_;
   int failure_ = EIO;
   uint64_t syncs_ = 0;
+  uint64_t reads_ = 0;
   uint64_t bytes_read_ = 0;
   uint64_t unannounced_reads_ = 0;
   std::mutex reading_;

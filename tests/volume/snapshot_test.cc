@@ -112,6 +112,25 @@ TEST(Snapshot, FetchesLittleMoreThanIsReadAndSeldomWaits) {
   EXPECT_LT(group.fetcher.bytes_fetched(), 34 * kMiB);
 }
 
+TEST(Snapshot, AWalkOfSmallFoldersSeldomWaits) {
+  constexpr int kFolders = 1000;
+  Replica replica(1);
+  FileSystem& files = replica.volume->files();
+  Inode folder = kRootInode;
+  for (int i = 0; i < kFolders; ++i) {
+    folder = files.create(i % 5 == 0 ? kRootInode : folder, std::to_string(i), {S_IFDIR}, {});
+    files.write(files.create(folder, "file", {S_IFREG}, {}), 0, Bytes(5000, i), {});
+  }
+  replica.advance(0);
+  Group group;
+  group.sources[0].emplace(replica.disk);
+  Snapshot snapshot(group.fetcher, group.fetcher.hold_latest(0, {}));
+  clone(snapshot.files(), {"/"}, std::make_shared<SimulatedDisk>(), 1, {}, OnDamage::kThrow,
+        {.expect = std::bind_front(&Snapshot::expect_in_walk, &snapshot)});
+  EXPECT_LT(group.round_trips, kFolders / 5);
+  EXPECT_LE(group.fetcher.bytes_fetched(), files.usage().bytes);
+}
+
 TEST(Snapshot, ReadsAheadAgainAfterLosingItsSource) {
   Replica replica(1);
   const Inode file = add_random_file(replica, 16 * kMiB);

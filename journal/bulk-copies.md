@@ -5,8 +5,8 @@ Unless it says otherwise, each figure is one run on four cores of a machine whos
 
 ## `init` and `export`
 
-The volume has no locks, and should get none: the server's thread would pay for them. But a profile of an import put only a fifth of the time in it.
-The rest was the host's: six calls or more for each file, and on a cold disk a wait in each. So one thread keeps the volume, and others make the host's calls, in lots.
+The volume has no locks, and should get none: the server's thread would pay for them. But 70% of the processor time of these copies is in the host's calls.
+There are several for each file, and on a cold disk a wait in each. So one thread keeps the volume, and others make the host's calls, in lots.
 Their results are taken in order. So inode numbers do not depend on timing, and all that is reported comes from one thread.
 
 | Change | Measure | Before | After |
@@ -31,7 +31,7 @@ Two writers can also cost each other a file: one that will never fit takes the l
 |---|---|
 | io_uring for the host's calls | It has none for owners, modes and times, or to list attributes |
 | A volume for each thread, joined at the end | Hard links and inode numbers would have to be agreed, to spare a thread that is not the limit |
-| Sending to the backups during the import | A transfer needs a checkpoint, and they come to a third of `init` |
+| Sending to the backups during the import | A transfer needs a checkpoint. Both take 4 s of the 14 for a million files |
 
 ## Rebuilds
 

@@ -186,7 +186,7 @@ def lone_connection(bench: Bench) -> Iterator[Line]:
 
 def idle_group(bench: Bench) -> Iterator[Line]:
     with bench.lab(diod) as (lab, _):
-        time.sleep(2)
+        time.sleep(8)  # Until it rests.
         cores = cores_used(lab, bench.seconds)
         yield Line("CPU of an idle group and its gateway",
                    f"{sum(cores.values()):.1%} of a core; the primary {cores[lab.primary()]:.1%}")

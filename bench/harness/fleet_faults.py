@@ -8,6 +8,8 @@ import subprocess
 import time
 from argparse import Namespace
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from .fleet_plan import Fleet
 from .fleet_roles import Host, is_local
@@ -23,47 +25,61 @@ def victims(fleet: Fleet, kind: str, primaries: list[str]) -> list[str]:
     if kind == "gateway":
         return fleet.client_hosts[:1]
     if kind == "tenth":
-        return hosts[:math.ceil(len(hosts) / 10)] + fleet.client_hosts[9::10]
+        return hosts[:math.ceil(len(hosts) / 10)] + fleet.client_hosts[::-10]
     if kind == "third":
         return hosts[:third]
     wanted = 1 if kind == "primary" else math.ceil(fleet.groups / 4)
     chosen: dict[int, str] = {}
     for host, count in Counter(primaries).items():
-        if wanted > 0 and chosen.setdefault(hosts.index(host) % third, host) == host:
+        if wanted > 0 and chosen.setdefault(fleet.trio_of(host), host) == host:
             wanted -= count
     return list(chosen.values())
 
 
+def primaries_hosts(host: Host, *options: str) -> list[str]:
+    status = subprocess.run(host.understudy("status", "--json", *options), env=host.environment,
+                            stdout=subprocess.PIPE)
+    return [replica["address"].rpartition(":")[0]
+            for group in json.loads(status.stdout)["groups"] for replica in group["replicas"]
+            if replica["name"] == group["primary"]]
+
+
 def print_victims(options: Namespace) -> int:
     host = Host(options.work)
-    status = subprocess.run(host.understudy("status", "--json"), env=host.environment,
-                            stdout=subprocess.PIPE)
-    primaries = [replica["address"].rpartition(":")[0]
-                 for group in json.loads(status.stdout)["groups"] for replica in group["replicas"]
-                 if replica["name"] == group["primary"]]
-    print(*victims(host.fleet, options.kind, primaries))
+    print(*victims(host.fleet, options.kind, primaries_hosts(host)))
     return 0
 
 
+def sleep_until(moment: float) -> None:
+    time.sleep(max(0, moment - time.time()))
+
+
+@contextmanager
+def packets_lost(host: Host, struck: list[str], percent: int = 100) -> Iterator[None]:
+    """Between those machines and the fleet's others. TCP is told when its own host drops a packet,
+    so a partial loss happens only on arrival, and needs this on every machine."""
+    is_struck = any(map(is_local, struck))
+    if not is_struck and percent == 100:
+        yield
+        return
+    fleet = host.fleet
+    others = {*fleet.replica_hosts, *fleet.client_hosts} if is_struck else struck
+    listed = ", ".join(other for other in others if not is_local(other))
+    drops = ({"input": f"saddr {{ {listed} }}", "output": f"daddr {{ {listed} }}"} if percent == 100
+             else {"input": f"saddr {{ {listed} }} numgen random mod 100 < {percent}"})
+    host.nft("table ip understudy_fleet {\n" + "".join(
+        f"chain {hook} {{ type filter hook {hook} priority 0; ip {match} drop; }}\n"
+        for hook, match in drops.items()) + "}\n")
+    try:
+        yield
+    finally:
+        host.nft("delete table ip understudy_fleet\n")
+
+
 def cut(options: Namespace) -> int:
-    """Only traffic with the fleet's other machines is lost."""
-    if not any(map(is_local, options.hosts)):
-        return 0
     if time.time() > options.at:
         raise LabError("the agreed time has passed; allow more for the command to get here")
-    fleet = Host(options.work).fleet
-    others = ", ".join(host for host in {*fleet.replica_hosts, *fleet.client_hosts}
-                       if not is_local(host))
-    chance = f"numgen random mod 100 < {options.loss}" if options.loss < 100 else ""
-    rules = "add table ip understudy_fleet\n" + "".join(
-        f"add chain ip understudy_fleet {hook} {{ type filter hook {hook} priority 0; }}\n"
-        f"add rule ip understudy_fleet {hook} ip {end} {{ {others} }} {chance} drop\n"
-        for hook, end in (("input", "saddr"), ("output", "daddr")))
-    time.sleep(max(0, options.at - time.time()))
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-    try:
-        print(f"Losing {options.loss}% of packets from time {time.time():.3f}", flush=True)
-        time.sleep(max(0, options.at + options.seconds - time.time()))
-    finally:
-        subprocess.run(["nft", "delete table ip understudy_fleet"], check=True)
+    sleep_until(options.at)
+    with packets_lost(Host(options.work), options.hosts, options.loss):
+        sleep_until(options.at + options.seconds)
     return 0

@@ -10,6 +10,8 @@ from .servers import Server
 
 GATEWAY_PORT = 7399
 FIRST_REPLICA_PORT = 7400
+VIRTUAL_NETWORK = "198.18.0.0/16"
+STANDBY_ADDRESS = "198.19.0.2"
 MEAN_CONNECTIONS = 3125
 # One generator stays under the common limit of 20,000 open files.
 MOST_CONNECTIONS = 16_000
@@ -28,6 +30,7 @@ class Fleet:
     client_hosts: list[str]  # Each runs a gateway.
     groups: int
     pools: int = 1  # They take the client hosts in turn.
+    standby: bool = False  # The first client host has a second gateway.
 
     def addresses(self) -> list[str]:
         return [f"198.18.{group // 250}.{group % 250 + 1}" for group in range(self.groups)]
@@ -40,6 +43,14 @@ class Fleet:
                         self.replica_hosts[(slot + turn) % 3 * third + place],
                         FIRST_REPLICA_PORT + turn) for slot in range(3)]
 
+    def trio_of(self, host: str) -> int:
+        """Three hosts, one of each third, share their groups."""
+        return self.replica_hosts.index(host) % (len(self.replica_hosts) // 3)
+
+    def replicas_on(self, host: str) -> list[str]:
+        return [replica.name for group in range(self.groups) for replica in self.replicas(group)
+                if replica.host == host]
+
     def config(self, key_file: str, server: Server, settings: list[str]) -> str:
         lines = [f"key_file = {json.dumps(key_file)}", "", "[defaults]",
                  f"command = {json.dumps(server.command)}",
@@ -50,6 +61,9 @@ class Fleet:
             lines += ["", "[[gateway]]", f'name = "g{number}"',
                       f'address = "{host}:{GATEWAY_PORT}"',
                       f'pool = "pool{(number - 1) % self.pools + 1}"']
+        if self.standby:
+            lines += ["", "[[gateway]]", 'name = "standby"',
+                      f'address = "{STANDBY_ADDRESS}:{GATEWAY_PORT}"', 'pool = "pool1"']
         for group, address in enumerate(self.addresses()):
             lines += ["", "[[group]]", f'name = "group{group + 1}"',
                       f'virtual_address = "{address}"',
@@ -57,6 +71,12 @@ class Fleet:
                       *(f'  {{ name = "{each.name}", address = "{each.host}:{each.port}" }},'
                         for each in self.replicas(group)), "]"]
         return "\n".join(lines) + "\n"
+
+
+def group_at(address: str) -> int:
+    """Counting from 1."""
+    high, low = map(int, address.partition(":")[0].split(".")[2:])
+    return 250 * high + low
 
 
 def share_out(addresses: list[str], connections: int, skew: float, clients: int,

@@ -1,15 +1,18 @@
-"""The fleet's load and its three failures, in a lab on one machine."""
+"""The fleet's load and its failures, in a lab on one machine."""
 
 from __future__ import annotations
 
+import json
 import subprocess
+import sys
 import time
 from argparse import Namespace
+from collections.abc import Callable
 from pathlib import Path
 
-from .fleet_roles import load_commands
+from .fleet_roles import load_commands, make_bundle
 from .fleet_summary import summarize
-from .lab import Lab, LabError, wait_for
+from .lab import ROOT, Lab, LabError, flags, wait_for
 from .load import GENERATOR
 from .measure import cores_used
 from .scenario import temporary_lab
@@ -21,45 +24,37 @@ def primaries(lab: Lab) -> list[str]:
 
 
 def hold_steady(lab: Lab, seconds: float) -> None:
-    before = [group["epoch"] for group in lab.status()["groups"]]
     cores = cores_used(lab, seconds)
-    failovers = sum(group["epoch"] != epoch for group, epoch in zip(lab.status()["groups"], before))
     gateways = sum(used for name, used in cores.items() if name.startswith("g"))
-    print(f"Steady for {seconds:g} s: {failovers} groups failed over unprovoked; replicas used "
+    print(f"Steady for {seconds:g} s: replicas used "
           f"{sum(cores.values()) - gateways:.2f} cores, and gateways {gateways:.2f}", flush=True)
 
 
 def inflict_failures(lab: Lab, pools: int) -> None:
-    def announce(what: str) -> None:
-        print(f"Time {time.time():.0f}: {what}", flush=True)
+    def hold(kind: str, seconds: float, strike: Callable[[], list[str]]) -> None:
+        at, struck = time.time(), strike()
+        fault = {"kind": kind, "at": int(at), "late": time.time() - at, "replicas": struck}
+        time.sleep(seconds)
+        (lab.folder / f"fault-{at:.0f}.json").write_text(json.dumps({**fault, "end": time.time()}))
 
     groups = len(lab.addresses)
     for count in sorted({1, max(1, groups // 4)}):
         victims = primaries(lab)[:count]
-        announce(f"crashing {count} of the primaries")
-        lab.crash(*victims)
-        time.sleep(3)
-        announce("starting them again")
+        hold("primary" if count == 1 else "quarter", 3, lambda: lab.crash(*victims))
         lab.start()
         lab.wait_ready(timeout=300)
         time.sleep(3)
     if sum(node.kind == "gateway" for node in lab.nodes()) > pools:
-        announce("crashing a gateway")
-        lab.crash("g1")
-        time.sleep(3)
+        hold("gateway", 3, lambda: lab.crash("g1"))
         lab.start()
         time.sleep(3)
-    announce("losing 5% of the packets of a tenth of the machines")
-    lab.shape(*(node.name for node in lab.nodes()[::10]), loss_percent=5)
-    time.sleep(6)
+    hold("tenth", 6, lambda: lab.shape(*(node.name for node in lab.nodes()[::10]), loss_percent=5))
     lab.heal()
     lab.wait_ready(timeout=300)
     time.sleep(3)
-    announce("cutting off a third of the machines, one in each group")
-    lab.cut(*(group["replicas"][number % 3]["name"]
-              for number, group in enumerate(lab.status()["groups"])))
-    time.sleep(4)
-    announce("healing them together")
+    third = [group["replicas"][number % 3]["name"]
+             for number, group in enumerate(lab.status()["groups"])]
+    hold("third", 4, lambda: lab.cut(*third))
     lab.heal()
     lab.wait_ready(timeout=300)
     time.sleep(2)
@@ -92,4 +87,22 @@ def rehearse(options: Namespace) -> bool:
             generator.terminate()
         for generator in generators.values():
             generator.wait()
-        return summarize([options.out])
+        return summarize([lab.folder])
+
+
+def dry_run(options: Namespace) -> bool:
+    """`run`, with a lab's spare machines for separate ones."""
+    names = [f"spare{number + 1}" for number in range(options.replicas + options.clients)]
+    with temporary_lab(SERVERS["redis"], bare=True, spares=len(names)) as (lab, _):
+        make_bundle(lab.folder / "bundle")
+        at = int(time.time()) + 5
+        work = lab.folder / "work"
+        work.mkdir()
+        own_work = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', work]
+        parts = [lab.spawn(*map(str, own_work), sys.executable, ROOT / "bench/fleet", "run",
+                           *flags(bundle=lab.folder / "bundle", work=work, at=at,
+                                  state=lab.folder / "state", out=options.out / name),
+                           "--replicas", *names[:options.replicas],
+                           "--clients", *names[options.replicas:], *options.words, on=name)
+                 for name in names]
+        return not any([part.wait() for part in parts]) and summarize([options.out])

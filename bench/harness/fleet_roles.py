@@ -12,6 +12,7 @@ import socket
 import subprocess
 import time
 from argparse import Namespace
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +22,7 @@ from .servers import Server, diod, redis
 from .usage import cpu_seconds, family_of, machine_cpu_seconds, machine_troubles
 
 OWN_PROGRAMS = ("understudy", "understudy-runtime", "understudy-load")
-STOCK_PROGRAMS = ("diod", "diodcat", "redis-server", "redis-cli")
+STOCK_PROGRAMS = ("diod", "diodcat", "redis-server", "redis-cli", "ip", "nft")
 # These belong with the machine's own dynamic loader.
 C_LIBRARY = re.compile(r"lib(c|m|dl|rt|pthread|resolv)\.so")
 
@@ -32,7 +33,7 @@ def make_bundle(bundle: Path) -> None:
     for name in STOCK_PROGRAMS:
         found = shutil.which(name, path=f"{os.environ['PATH']}:/usr/sbin")
         if not found:
-            raise LabError(f"cannot find {name}; install diod and redis-server")
+            raise LabError(f"cannot find {name}; install diod, redis-server, iproute2, nftables")
         programs.append(Path(found))
     for folder in ("bin", "lib"):
         shutil.rmtree(bundle / folder, ignore_errors=True)
@@ -86,6 +87,7 @@ class Host:
         self.fleet = Fleet(**saved["fleet"])
         self.bundle = Path(saved["bundle"])
         self.environment = {**os.environ, "LD_LIBRARY_PATH": str(self.bundle / "lib"),
+                            "PATH": f"{self.bundle / 'bin'}:{os.environ['PATH']}",
                             "UNDERSTUDY_CONFIG": str(work / "fleet.toml")}
         self.server = (diod(work / "share", str(self.bundle / "bin/diod"))
                        if saved["server"] == "diod" else
@@ -107,6 +109,13 @@ class Host:
     def understudy(self, *words: str) -> list[str]:
         return [str(self.bundle / "bin/understudy"), *words]
 
+    def ip(self, *commands: str, inside: Sequence[str] = ()) -> None:
+        subprocess.run([*inside, "ip", "-batch", "-"], input="\n".join(commands), text=True,
+                       env=self.environment, check=True)
+
+    def nft(self, rules: str) -> None:
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, env=self.environment, check=True)
+
     def client_number(self) -> int:
         for number, address in enumerate(self.fleet.client_hosts):
             if is_local(address):
@@ -127,12 +136,12 @@ class Host:
         name = f"g{self.client_number() + 1}"
         return self.supervise("gateway", {name: self.understudy("gateway", "--name", name)}, out)
 
-    def run_load(self, options: Namespace) -> int:
+    def run_load(self, options: Namespace, seconds: float) -> int:
         client = self.client_number()
         commands = load_commands(
             self.bundle / "bin/understudy-load", self.server, self.fleet.addresses(), client,
             len(self.fleet.client_hosts), options, self.fleet.pools,
-            source=self.fleet.client_hosts[client], seconds=options.seconds)
+            source=self.fleet.client_hosts[client], seconds=seconds)
         named = {f"load-{client + 1}-{turn}": words for turn, words in enumerate(commands, 1)}
         code = self.supervise("generator", named, options.out)
         for name in named:
@@ -161,5 +170,5 @@ class Host:
                         f"a whole {role} machine": machine_cpu_seconds()}
                 print(json.dumps({"time": round(time.time(), 2), "cpu_seconds": used,
                                   "troubles": machine_troubles()}), file=usage, flush=True)
-                time.sleep(2)
+                time.sleep(1)
         return 1 if any(child.returncode for child in children) else 0

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import itertools
 import json
 import statistics
@@ -9,12 +10,16 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
+from .fleet_causes import (Event, changes_of_primary, describe_changes, provokes, read_faults,
+                           read_logs)
+from .fleet_plan import group_at
 from .lab import Json, LabError
 from .load import PROMISED_PAUSE_MS
 
 COUNTS = ("connections", "verified", "refused", "resets", "wrong_bytes", "unanswered")
 RATES = ("requests_per_second", "upload_mb_per_second", "download_mb_per_second")
 NOTABLE_PAUSE_MS = 60
+LONG_PAUSE_MS = 300
 
 
 def percentile(results: list[Json], fraction: float) -> float:
@@ -107,6 +112,7 @@ def describe_pauses(results: list[Json], start: float) -> list[str]:
     return lines
 
 
+@functools.cache
 def samples_in(file: Path) -> list[Json]:
     # The last line may be half written.
     return [json.loads(line) for line in file.read_text().split("\n")[:-1]]
@@ -122,7 +128,7 @@ def describe_troubles(files: list[Path], start: float, end: float) -> list[str]:
                 rate = (count - before["troubles"][what]) / (after["time"] - before["time"])
                 rates[what].append((rate, file.stem, after["time"]))
     return ["Most {} a second: {:.0f}, in {} at time {:.0f}".format(what, *max(found))
-            for what, found in rates.items()]
+            for what, found in rates.items() if max(found)[0] > 0]
 
 
 def describe_usage(files: list[Path], start: float, end: float) -> list[str]:
@@ -140,6 +146,38 @@ def describe_usage(files: list[Path], start: float, end: float) -> list[str]:
     return lines + describe_troubles(files, start, end)
 
 
+def describe_fault(fault: Json, results: list[Json], changes: list[Event], until: float) -> str:
+    seconds = pauses_by_second(results)
+
+    def worst(start: float, end: float) -> float:
+        return max((max(pauses.values(), default=0) for second, pauses in seconds.items()
+                    if start <= second < end), default=0)
+
+    return (f"Fault `{fault['kind']}` at time {fault['at']:.0f} struck {fault['machines']} "
+            f"machines within {fault['late'] * 1000:.0f} ms. Worst pause "
+            f"{worst(fault['at'], fault['end']):.0f} ms, and afterwards "
+            f"{worst(fault['end'], until):.0f}. Changes of primary: "
+            + describe_changes([change for change in changes if provokes(fault, change)]))
+
+
+def explain_pauses(results: list[Json], groups: dict[int, list[Event]]) -> list[str]:
+    """For each long one: what its group's replicas said, and what their machines recorded."""
+    lines = []
+    for second, pauses in sorted(pauses_by_second(results).items()):
+        for address, pause in pauses.items():
+            if pause < LONG_PAUSE_MS:
+                continue
+            events, start = groups.get(group_at(address), []), second - 1 - pause / 1000
+            usage = [file for folder in {event.log.parent for event in events}
+                     for file in folder.glob("usage-*.jsonl")]
+            # A replica reports its pauses at most once in 5 s.
+            lines += [f"Time {second}: group{group_at(address)} paused for {pause:.0f} ms",
+                      *(f"  {event.time - second:+.1f} s, {event.log.stem}: {event.text}"
+                        for event in events if start <= event.time <= second + 6),
+                      *(f"  {line}" for line in describe_troubles(usage, start, second + 1))]
+    return lines
+
+
 def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> bool:
     """Prints the summary, and returns whether the run passed."""
     def find(pattern: str) -> list[Path]:
@@ -155,9 +193,16 @@ def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> b
     intact = all(result["intact"] for result in results) and not unfinished
     passed = intact and worst < PROMISED_PAUSE_MS
     totals = {count: sum(result[count] for result in results) for count in COUNTS}
-    print(*describe_traffic(results, start, end),
-          *describe_usage(find("usage-*.jsonl"), start, end),
+    groups, faults = read_logs(find("*.log")), read_faults(find("fault-*.json"))
+    changes = changes_of_primary(groups, end)
+    unprovoked = [each for each in changes if not any(provokes(fault, each) for fault in faults)]
+    steady_end, *ends = [fault["at"] for fault in faults] + [end]
+    print(*explain_pauses(results, groups),
           *describe_pauses(results, start),
+          *describe_traffic(results, start, steady_end),
+          *describe_usage(find("usage-*.jsonl"), start, steady_end),
+          *(describe_fault(fault, results, changes, until) for fault, until in zip(faults, ends)),
+          f"Unprovoked changes of primary, from the start: {describe_changes(unprovoked)}",
           *[error for result in results for error in result["errors"]][:10],
           *(f"{file} is unfinished" for file in unfinished), sep="\n")
     for period in periods:

@@ -91,4 +91,5 @@ def machine_troubles() -> dict[str, float]:
     stolen = int(_read(Path("/proc/stat")).split()[8]) / os.sysconf("SC_CLK_TCK")
     return {"ms of CPU stolen": 1000 * stolen,
             "segments resent": int(counts[names.index("RetransSegs")]),
+            "MB through the busiest card": max(int(card[0]) + int(card[8]) for card in cards) / 1e6,
             "packets dropped": sum(int(card[3]) + int(card[11]) for card in cards)}

@@ -204,6 +204,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A backup that is a little slow never caught up](slow-backup-never-catches-up.md)
 - [A slow backup's log grew without bound](slow-backups-log-grew-without-bound.md)
 - [One slow checkpoint failed a view](slow-checkpoint-failed-a-view.md)
+- [A gateway that was only slow had its clients' output sent through one that could not reach them](slow-gateway-sends-output-astray.md)
 - [One slow host file held up all others, and `exec`](slow-host-file-blocked-all-others.md)
 - [A server that is slow to wake got uploads 128 bytes at a time](slow-waking-server-starved-uploads.md)
 - [A small log outgrew its allowance](small-log-outgrows-its-allowance.md)

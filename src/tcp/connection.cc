@@ -153,14 +153,10 @@ bool Connection::is_repeat(const Segment& segment, Claimed at) const {
          Offset(at) + segment.length() <= record_.input.acknowledgment();
 }
 
-// A client that has got anything through its own route says so, and a probe's answer says nothing.
-void Connection::note_answer(const Segment& segment, Offset acknowledged_before, Instant now) {
+void Connection::note_answer(const Segment& segment, Instant now) {
   Detour* other = detour();
   if (other == nullptr) return;
-  if (sender_.acknowledged() > acknowledged_before || segment.sack_count > 0 ||
-      segment.window == 0) {
-    other->withdraw();
-  } else if (segment.length() == 0 && other->note_answer(now)) {
+  if (segment.length() == 0 && other->note_answer(now)) {
     sender_.on_new_route(now);
     receiver_.owe_acknowledgment();
   }
@@ -171,8 +167,8 @@ void Connection::note_answer(const Segment& segment, Offset acknowledged_before,
 
 void Connection::on_sought(std::span<const Route> probed, Instant now) {
   if (Detour* other = detour()) other->leave();
-  // An idle client's own route may well have carried a keepalive.
-  if (established_ && !probed.empty() && prompts_ == 0) {
+  // The client's own route may well have carried a keepalive, or a stall's probe.
+  if (established_ && !probed.empty() && prompts_ == 0 && !receiver_.stall_probe().unanswered()) {
     context_.detours[record_.id].propose(probed, now);
   }
 }
@@ -187,11 +183,15 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   note_path(route, now);
   heard_at_ = now;
   prompts_ = 0;
-  silences_ = 0;
+  // A client that has got anything says so, and a probe's answer says nothing.
+  const bool has_got_output =
+      sender_.acknowledged() > acknowledged_before || segment.sack_count > 0 || segment.window == 0;
+  if (has_got_output || outlet() == route_) silences_ = 0;
+  if (Detour* other = detour(); other != nullptr && has_got_output) other->withdraw();
   receiver_.note_timestamp(segment, at, now);
   if (!redelivered) {
     receiver_.note_answer(segment, new_route, now);
-    note_answer(segment, acknowledged_before, now);
+    note_answer(segment, now);
   }
   const size_t logged_before = context_.events.size();
   if (segment.has(kUrg)) receiver_.note_urgent(segment, at, context_.events, now);
@@ -348,6 +348,7 @@ void Connection::grant(Instant now) {
 
 void Connection::on_stall(Instant now) {
   if (!established_) return;
+  if (Detour* other = detour()) other->withdraw();
   receiver_.stall_probe().on_stall();
   sender_.on_new_route(now);
 }

@@ -130,7 +130,7 @@ class Connection : public TimerWheel::Timer,
   void challenge(Instant now);
   bool is_repeat(const Segment& segment, Claimed at) const;
   Detour* detour() const;
-  void note_answer(const Segment& segment, Offset acknowledged_before, Instant now);
+  void note_answer(const Segment& segment, Instant now);
   void receive_acceptable(const Segment& segment, Claimed at, Route route, bool redelivered,
                           Instant now);
   void receive_reset(Claimed at, Instant now);

@@ -57,6 +57,48 @@ TEST_F(Paths, AClientThatGotItsResendStaysOnItsOwnRoute) {
   EXPECT_EQ(say("more"), "5..9 ack 0");
 }
 
+TEST_F(Paths, AResendThatIsAcknowledgedInAHeldPacketNeedsNoDetour) {
+  syn.sack_permitted = false;
+  connect();
+  say("hello");
+  for (const Duration wait : {220ms, 440ms}) {
+    wait_with_routes(wait);
+    hear(0);
+  }
+  exchange({.ack = 5, .redelivered = true});
+  exchange({.ack = 5});
+  EXPECT_EQ(say("more"), "5..9 ack 0");
+}
+
+TEST_F(Paths, TheAnswerToAStallsProbeBeginsNoDetour) {
+  syn.sack_permitted = false;
+  connect();
+  say("hello");
+  for (const Duration wait : {220ms, 440ms}) {
+    wait_with_routes(wait);
+    hear(0);
+  }
+  stack().note_stall(std::vector<Route>{0}, now);
+  ASSERT_EQ(hear(0), "probe ack 0");
+  EXPECT_EQ(exchange({}), "0..5 ack 0");
+}
+
+TEST_F(Paths, ADetourThatFailsIsLeftThoughTheClientGoesOnSpeaking) {
+  syn.sack_permitted = false;
+  connect();
+  say("hello");
+  for (const Duration wait : {220ms, 440ms}) {
+    wait_with_routes(wait);
+    hear(0);
+  }
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_EQ(exchange({}), "");
+    hear(1);
+    wait_with_routes(2s);
+  }
+  EXPECT_EQ(hear(0), "0..5 ack 0");
+}
+
 TEST_F(Paths, AClientThatKeepsRepeatingItselfIsAnsweredThroughAnotherGateway) {
   receive(syn);
   ASSERT_EQ(settle_and_hear(), "syn ack 0");

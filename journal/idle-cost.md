@@ -17,8 +17,34 @@ visit every group at every wake-up, and now visit only those with work. By itsel
 measurable for one group (5.3% against 5.1), since the backups set the pace. They now tell from the slow beat that the group is idle, and review
 on the same tick. That gave **3.1%**, with about 50 wake-ups a second for each replica's loop. Each figure is one run of 10 s on a busy machine.
 
-## Why not 1%
+## Resting
 
-A message costs about 130 µs here, at both ends together, so 1% pays for some 70 a second and nothing else. Beats and conditions are about 40, reports
-and grants 40 for each gateway, and pings 24. Fewer would mean noticing later that an idle primary or a standby gateway has died, which takes
-0.24 and 0.5 s now. We kept those times.
+A message costs about 130 µs here, at both ends together, so 1% pays for some 70 a second and nothing else. Beats, conditions, reports and pings were over 100.
+
+**Wrong guess:** that fewer must mean a longer pause after a crash. Nobody waits for an idle group, and a gateway already tells all three replicas of a client's first packet, when it
+asks for a lease. So detection can begin then.
+
+| Option | Verdict |
+|---|---|
+| Longer timeouts for idle groups | Not built. The first client after a crash would pay them |
+| One beat for all the groups of two machines | Not built. Replicas are separate processes, and fail separately |
+| Each message names the silence that will follow | Not built. It is a field in five kinds of message, and the listener must still cut it short |
+| **A group [rests](../src/replica/README.md#rest) while every node is calm** | Chosen. One rule serves every timeout: up to a second of silence is excused, but none after waking. Anything amiss ends the rest, so no code that handles a fault runs at the slow pace |
+
+One run of 8 s each, with diod, by `/proc/*/schedstat`, on a busy machine:
+
+| Step | Share of a core |
+|---|--:|
+| Before, on that day | 3.65% |
+| The spin watch waits on the server's own futex | 0.25 less |
+| The host and the disk are looked at every 5 s | 0.3 less |
+| Beats, conditions and reports each second, and pings every 5 s | 1.7 less, which leaves 1.41% |
+| All of a replica's timers on one tick, and an entry every 3 s instead of each second | **0.95%** |
+
+Half of what is left is the replicas' loops, at nine wake-ups a second. A server with timers of its own, such as Redis, still costs an entry for each.
+
+It has costs. With no client about, a crash is noticed after up to 1.25 s instead of 0.24, and a stuck disk after 4 s. Refusal may begin a second later.
+An idle log grows a third as fast, so freed space takes up to an hour to go back.
+
+Two faults of the first version showed only in real runs. Backups learnt of each commit with the next beat, and logged that as a pause of 992 ms. And a gateway's main thread
+was told of the rest one turn late, so it took the group for silent.

@@ -75,7 +75,8 @@ def pauses_by_second(results: list[Json]) -> dict[int, Counter[str]]:
         for target in result["targets"]:
             for row, pause in zip(result["timeline"], target["pauses_ms"]):
                 if row["phase"] not in ("connecting", "warming up"):
-                    seconds[int(row["time"])] |= Counter({target["address"]: pause})
+                    second = seconds[int(row["time"])]
+                    second[target["address"]] = max(second[target["address"]], pause)
     return seconds
 
 

@@ -11,8 +11,8 @@ inline constexpr Duration kIdleTick = 100ms;
 inline Duration idle_tick_phase{};
 
 // The last tick that is no later than `time`.
-inline Instant tick_before(Instant time) {
-  return time - (time.time_since_epoch() + idle_tick_phase) % kIdleTick;
+inline Instant tick_before(Instant time, Duration tick = kIdleTick) {
+  return time - (time.time_since_epoch() + idle_tick_phase) % tick;
 }
 
 }  // namespace understudy

@@ -5,6 +5,7 @@
 
 #include "base/overloaded.h"
 #include "base/packet_batch.h"
+#include "base/rest.h"
 
 namespace understudy::gateway {
 namespace {
@@ -93,8 +94,8 @@ void Core::choose_primary() {
 
 void Core::note_service(Instant now) {
   if (!has_contact(now)) return;
-  refusal_.note_service(now);
   service_.note(now);
+  refusal_.note_service(service_.last);
   if (std::exchange(stalled_, false)) fence_.report_soon();
 }
 
@@ -143,6 +144,23 @@ void Core::drop_waiting() {
 
 bool Core::needs_lease(Instant now) const {
   return now < std::max(heard_client_, heard_output_) + kLeaseLinger || !waiting_.empty();
+}
+
+bool Core::is_calm(Instant now) const {
+  const auto is_linked = [](const Replica& each) { return each.control_up && each.data_up; };
+  return !needs_lease(now) && primary_ && !stalled_ && held_bytes() == 0 && has_contact(now) &&
+         std::ranges::all_of(replicas_, is_linked);
+}
+
+// At rest the answers to one report stand until the next, which anything at all brings forward.
+void Core::follow_rest(Instant now) {
+  if (!said_calm_ || now >= fence_.next_report()) return;
+  const bool has_begun = service_.last > now;
+  if (!is_calm(now) || (has_begun && !rests())) return fence_.report_soon();
+  if (has_begun || !rests() || !fence_.is_answered()) return;
+  service_.last = tick_before(reported_at_ + kRest);
+  refusal_.note_service(service_.last);
+  fence_.rest_until(service_.last);
 }
 
 void Core::receive(Slot slot, const link::Trial& trial, Instant) {
@@ -207,6 +225,7 @@ void Core::run(Instant now) {
   meter_link(now);
   has_contact(now) ? pass_waiting(now) : drop_waiting();
   if (fence_.term() == 0ns && needs_lease(now)) fence_.report_soon();
+  follow_rest(now);
   if (now >= fence_.next_report()) send_reports(now);
   if (std::exchange(check_ages_, false)) backlog_.expire(now);
   run_refusal(now);
@@ -236,10 +255,14 @@ void Core::run_refusal(Instant now) {
 
 void Core::send_reports(Instant now) {
   check_ages_ = true;
+  if (service_.last > now) refusal_.note_service(service_.last = now);
   stalled_ |= now - refusal_.last_served() >= link::kLongStall;
+  said_calm_ = is_calm(now) && fence_.is_answered();
+  reported_at_ = now;
   const Duration term = needs_lease(now) ? fence_.lease().term_for(longest_distance()) : 0ns;
   link::Report report = fence_.make_report(term, now);
   report.stalled = stalled_;
+  report.calm = said_calm_;
   if (held_bytes() > 0) report.choke = choke_.rate();  // Otherwise it is only returning a Trial.
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if (replicas_[slot].control_up) ports_.send_report(slot, report);

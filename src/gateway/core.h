@@ -93,6 +93,7 @@ class Core {
   std::optional<Slot> primary() const { return primary_; }
   // The round trip that the path to a replica takes by itself, without the waits of busy machines.
   Duration distance_to(Slot slot) const { return replicas_.at(slot).distance.get(); }
+  bool rests() const { return said_calm_ && fence_.replicas_rest(); }
   bool refusing() const { return refusal_.refusing(); }
   const Service& service() const { return service_; }
   size_t held_bytes() const { return backlog_.bytes(); }
@@ -117,6 +118,8 @@ class Core {
   void hold(ByteView packet, const std::optional<tcp::Segment>& segment, Instant now);
   void refuse(ByteView packet, uint64_t& count);
   bool needs_lease(Instant now) const;
+  bool is_calm(Instant now) const;
+  void follow_rest(Instant now);
   void pass_waiting(Instant now);
   void drop_waiting();
   void meter_link(Instant now);
@@ -141,6 +144,8 @@ class Core {
   Instant heard_output_ = Instant::min();
   std::vector<SharedBytes> waiting_;  // All of the present epoch.
   size_t waiting_bytes_ = 0;
+  Instant reported_at_;
+  bool said_calm_ = false;
   bool check_ages_ = false;
   bool stalled_ = true;  // Clients may have waited since before this process started.
   Bytes resets_;

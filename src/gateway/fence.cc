@@ -41,7 +41,22 @@ void Fence::heed_grant(Slot slot, Instant now) {
     acknowledged_ = grant.epoch;
     report_soon();
   }
-  if (grant.counts) lease_.grant(slot, grant.serial, now);
+  if (!grant.counts) return;
+  lease_.grant(slot, grant.serial, now);
+  if (grant.serial != 0) answered_.at(slot) = grant.serial;
+}
+
+bool Fence::is_answered() const {
+  return std::ranges::count(answered_, lease_.latest()) == kReplicas;
+}
+
+bool Fence::replicas_rest() const {
+  return std::ranges::all_of(grants_, &link::Grant::rests);
+}
+
+void Fence::rest_until(Instant time) {
+  next_report_ = time;
+  lease_.rest_until(time);
 }
 
 void Fence::raise_epoch(Epoch epoch) {

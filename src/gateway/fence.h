@@ -25,6 +25,10 @@ class Fence {
   Instant next_report() const { return next_report_; }
   link::Report make_report(Duration term, Instant now);
   Duration term() const { return term_; }
+  // Whether all three have granted the latest report.
+  bool is_answered() const;
+  bool replicas_rest() const;
+  void rest_until(Instant time);
 
   // Zero until two replicas have named one. If it is formed anew, its epochs start over.
   GroupId group() const { return group_; }
@@ -44,6 +48,7 @@ class Fence {
   void raise_epoch(Epoch epoch);
 
   std::array<link::Grant, kReplicas> grants_;  // The latest of each.
+  std::array<uint64_t, kReplicas> answered_{};
   Lease lease_;
   GroupId group_ = 0;
   Epoch epoch_ = 0;

@@ -21,6 +21,7 @@ Duration Lease::term_for(Duration distance) const {
 
 uint64_t Lease::ask(Duration term, Instant now) {
   INVARIANT(term <= link::kLease);
+  rests_until_ = std::min(rests_until_, now);
   asked_[++serial_ % asked_.size()] = {now, term};
   return serial_;
 }
@@ -40,7 +41,7 @@ void Lease::grant(Slot slot, uint64_t serial, Instant now) {
 }
 
 Instant Lease::contact_end() const {
-  return answered_.by_two + link::kLease;
+  return std::max(answered_.by_two, rests_until_) + link::kLease;
 }
 
 }  // namespace understudy::gateway

@@ -19,7 +19,13 @@ class Lease {
   // Empty for a serial that is not one of the latest.
   std::optional<Instant> asked_at(uint64_t serial) const;
   void grant(Slot slot, uint64_t serial, Instant now);
-  void revoke() { granted_ = answered_ = {}; }
+  // Counts the latest request's answers as fresh until then, or until the next request.
+  void rest_until(Instant time) { rests_until_ = time; }
+  void revoke() {
+    granted_ = answered_ = {};
+    rests_until_ = Instant::min();
+  }
+  uint64_t latest() const { return serial_; }
 
   // It lasts while the grants of two replicas do.
   Instant end() const { return granted_.by_two; }
@@ -44,6 +50,7 @@ class Lease {
   std::array<Request, 128> asked_{};
   Majority granted_;
   Majority answered_;
+  Instant rests_until_ = Instant::min();
   Duration delay_{};  // The longest that two answers have lately taken.
 };
 

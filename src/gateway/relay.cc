@@ -100,7 +100,9 @@ void Relay::run(Instant now) {
   if (Bytes lapsed = egress_->take_lapsed(); !lapsed.empty()) {
     core_.take_back(SharedBytes(std::move(lapsed)));
   }
+  const bool rested = core_.rests();
   core_.run(now);
+  if (rested) exchange_news();
   stages_.turn(now);
   if (paused_ != egress_->full(core_.waiting_bytes())) {
     paused_ = !paused_;
@@ -113,7 +115,10 @@ void Relay::run(Instant now) {
 // All that is held must soon go to the new epoch's replica, over a link that was idle.
 void Relay::fit_links_to_paths(Instant now) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
-    replicas_.at(slot).data->set_round_trip(core_.distance_to(slot), now);
+    Replica& replica = replicas_.at(slot);
+    replica.data->set_round_trip(core_.distance_to(slot), now);
+    replica.data->set_resting(core_.rests(), now);
+    replica.control.set_resting(core_.rests(), now);
   }
   if (std::exchange(warmed_epoch_, core_.epoch()) == core_.epoch() || core_.primary()) return;
   replicas_.at(core_.epoch() % kReplicas).data->warm_up(core_.held_bytes(), now);

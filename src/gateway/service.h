@@ -1,6 +1,8 @@
 // How one group has lately served one gateway.
 #pragma once
 
+#include <algorithm>
+
 #include "link/gateway/protocol.h"
 
 namespace understudy::gateway {
@@ -9,7 +11,8 @@ struct Service {
   // While all is well, the primary is heard twice in this long.
   static constexpr Duration kGap = 2 * link::kLeaseRenewal;
 
-  // A primary was heard, under a lease, with no gap from `began` to `last`.
+  // A primary was heard, under a lease, with no gap from `began` to `last`. At rest, that is the
+  // time of the next report, which is yet to come.
   Instant began = Instant::min();
   Instant last = Instant::min();
   Instant heard_majority = Instant::min();
@@ -20,7 +23,7 @@ struct Service {
   bool goes_on(Instant now) const { return now <= last + kGap; }
   void note(Instant now) {
     if (!goes_on(now)) began = now;
-    last = now;
+    last = std::max(last, now);
   }
 };
 

@@ -95,7 +95,7 @@ Word Standing::answer(Duration asked_at, Instant now) const {
   // A gateway that is merely slow must not leave its clients to one that shuts them out.
   Word word{.asked_at = asked_at, .slow = was_slow_ || now < shunned_until_ || !obstacle_.empty()};
   for (const auto& [group, own] : own_) {
-    if (own.has_begun()) word.groups[group] = {now - own.began, now - own.last};
+    if (own.has_begun()) word.groups[group] = {now - own.began, std::max(now - own.last, 0ns)};
   }
   return word;
 }

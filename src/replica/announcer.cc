@@ -15,6 +15,7 @@ Health Announcer::health() const {
       node.has_state() && (node.epoch_is_committed() || node.role() == log::Role::kLeader);
   Health health = replica_.server.health();
   health.draining = replica_.review.draining();
+  health.calm = calm_.holds();
   health.handing_over = replica_.review.handing_over();
   if (!current) health.checkpoints.latest.reset();
   return health;
@@ -91,7 +92,8 @@ link::Grant Announcer::grant(uint64_t serial, Instant now) const {
           .serving = serves,
           .log_bytes = serves ? node.base_at(node.commit().index).bytes : 0,
           .leads = node.role() == log::Role::kLeader,
-          .served = leader && leader->fitness.serving};
+          .served = leader && leader->fitness.serving,
+          .rests = replica_.peers.rest().is_on()};
 }
 
 void Announcer::greet(Slot peer, Instant now) {
@@ -107,8 +109,8 @@ void Announcer::answer(Route gateway, const link::Report& report, Instant now) {
 void Announcer::turn(Instant now) {
   const link::Grant news = grant(0, now);
   const link::Grant& old = announced_grant_;
-  if (std::tie(news.group, news.epoch, news.counts, news.serving, news.leads) !=
-      std::tie(old.group, old.epoch, old.counts, old.serving, old.leads)) {
+  if (std::tie(news.group, news.epoch, news.counts, news.serving, news.leads, news.rests) !=
+      std::tie(old.group, old.epoch, old.counts, old.serving, old.leads, old.rests)) {
     announced_grant_ = news;
     // A peer needs the claims that this replica gathered before it hears that this one counts.
     next_condition_ = now;
@@ -121,7 +123,8 @@ void Announcer::turn(Instant now) {
   const bool changed =
       std::exchange(announced_reach_, reaches_gateway) != reaches_gateway || health_has_changed();
   if (now < next_condition_ && !changed) return;
-  next_condition_ = now + kReviewsPerCondition * (replica_.review.deadline() - now);
+  const int reviews = news.rests ? 1 : kReviewsPerCondition;
+  next_condition_ = now + reviews * (replica_.review.deadline() - now);
   const Condition own = condition(now);
   announced_health_ = own.health;
   for (Slot slot = 0; slot < kReplicas; ++slot) {

@@ -4,14 +4,15 @@
 
 #include <tuple>
 
-#include "replica/view.h"
+#include "replica/calm.h"
 
 namespace understudy::replica {
 
 class Announcer {
  public:
-  Announcer(const ReplicaView& replica, Links& links, const Host& host, Instant now)
-      : replica_(replica), links_(links), host_(host), next_condition_(now) {}
+  Announcer(const ReplicaView& replica, const Calm& calm, Links& links, const Host& host,
+            Instant now)
+      : replica_(replica), calm_(calm), links_(links), host_(host), next_condition_(now) {}
 
   // Call it ahead of the log's messages, so that a peer that restarted learns of released output
   // before it may vote again.
@@ -35,6 +36,7 @@ class Announcer {
   link::Grant grant(uint64_t serial, Instant now) const;
 
   ReplicaView replica_;
+  const Calm& calm_;
   Links& links_;
   const Host& host_;
   Instant next_condition_;

@@ -24,7 +24,7 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
       coroner_(group(), server_, claims_, environment.runtime),
       leadership_(group(), node_, server_, claims_, environment),
       review_(group(), node_, environment.host, now),
-      announcer_(view_, environment.links, environment.host, now) {
+      announcer_(view_, calm_, environment.links, environment.host, now) {
   if (base_of(checkpoint, recovered.promise.group)) {
     server_.set_checkpoint(*checkpoint);
     node_.recall_epochs(checkpoint->epochs);
@@ -60,6 +60,7 @@ ServerLifecycle::Handlers Core::server_handlers() {
 void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant now) {
   if (Primary* primary = leadership_.primary()) primary->peer_link_changed(peer);
   if (peer == node_.leader()) reporter_.report_again();
+  calm_.disturb();
   if (channel == log::Channel::kControl) {
     if (!node_.leader() || peer == node_.leader()) hearsay_.lose_touch();
     peers_.lost(peer);
@@ -154,6 +155,7 @@ void Core::disk_share_changed(uint64_t log_size, uint64_t volume_room) {
 
 void Core::reconfigure(Settings settings, Instant now) {
   settings_ = std::move(settings);
+  calm_.disturb();
   gateways_.configure(settings_.gateways, now);
   node_.set_gateways(settings_.gateways.size());
 }
@@ -180,6 +182,7 @@ void Core::turn(Instant now) {
   if (leadership_.primary()) desk_.lead_roster(now);
   leadership_.turn(reporter_.stored(), now);
   ask_host(now);
+  rest_or_wake(now);
   supervisor_.turn(now);
 
   hints_ = choose_hints(now);
@@ -192,8 +195,16 @@ void Core::turn(Instant now) {
   keeper_.turn(now);
 }
 
+void Core::rest_or_wake(Instant now) {
+  if (calm_.look(now) == rests()) return;
+  peers_.set_resting(!rests(), now);
+  gateways_.set_resting(rests(), now);
+  if (!rests()) review_.wake(now);
+}
+
 log::Hints Core::choose_hints(Instant now) const {
   log::Hints hints = supervisor_.hints();
+  hints.rests = rests();
   hints.full = log_bound_.is_full();
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;

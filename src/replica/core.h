@@ -55,6 +55,7 @@ class Core {
   Soundness soundness(Instant now) const { return soundness_of(view_, now); }
   const Takeovers& takeovers() const { return leadership_.takeovers(); }
   bool serving() const { return leadership_.serving(); }
+  bool rests() const { return peers_.rest().is_on(); }
   const log::Node& node() const { return node_; }
   const Peers& peers() const { return peers_; }
 
@@ -67,6 +68,7 @@ class Core {
   void hear(Slot peer, const Digests& report);
   void epoch_changed(Instant now);
   void ask_host(Instant now);
+  void rest_or_wake(Instant now);
   log::Hints choose_hints(Instant now) const;
   void assert_order() const;
 
@@ -94,6 +96,7 @@ class Core {
   PathReview paths_{group(), environment_.links};
   ReplicaView view_{group(),  claims_,  reporter_,   hearsay_, server_, questions_,
                     service_, coroner_, leadership_, review_,  paths_};
+  Calm calm_{view_};
   Announcer announcer_;
   GatewayDesk desk_{view_, gateways_, node_, claims_, leadership_, review_, paths_, announcer_};
   Supervisor supervisor_{view_, service_, leadership_, review_, paths_, announcer_, environment_};

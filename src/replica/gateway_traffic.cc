@@ -68,10 +68,11 @@ void GatewayTraffic::note_stalls(Instant now) {
 // A client cannot answer while its gateway is away, or while this replica is frozen or reads
 // nothing.
 void GatewayTraffic::run_timers(Instant now) {
+  const bool was_frozen = group_.peers.rest().silence(timers_run_at_, now) > kLongestStep;
   const Duration step = now - std::exchange(timers_run_at_, now);
   open_routes_.clear();
   for (const auto& [route, gateway] : group_.gateways.all()) {
-    if (!intake_paused_ && step <= kLongestStep && carries(route, now)) {
+    if (!intake_paused_ && !was_frozen && carries(route, now)) {
       open_routes_.push_back(route);
       absences_.erase(route);
     }

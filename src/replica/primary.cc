@@ -9,6 +9,7 @@ namespace {
 
 // Even an idle group logs this often, which shows a stuck disk or server before a client does.
 constexpr Duration kHeartbeat = 1s;
+constexpr Duration kHeartbeatAtRest = 3 * kRest;
 // While one entry is on its way, the next gathers input for this long.
 constexpr Duration kGathering = 400us;
 constexpr size_t kFullEntry = 256 * kKiB;
@@ -41,7 +42,7 @@ Primary::~Primary() {
 }
 
 void Primary::turn(Index stored, Instant now) {
-  clock_.advance(execution_.note().times, now, time_passes(now));
+  clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest());
   std::erase_if(callers_, [this](const auto& caller) {
     return clock_.monotonic() - caller.second > runtime::kJobLease;
   });
@@ -150,7 +151,8 @@ Instant Primary::wanted_at(Instant now) const {
   if (const std::optional<Duration>& timer = execution_.next_timer(); timer && time_passes(now)) {
     wanted = std::min(wanted, clock_.instant_of(*timer));
   }
-  return std::min(wanted, last_proposal_ + kHeartbeat);
+  if (!group_.peers.rest().is_on()) return std::min(wanted, last_proposal_ + kHeartbeat);
+  return std::min(wanted, tick_before(last_proposal_ + kHeartbeatAtRest, kRest));
 }
 
 Instant Primary::allowed_at(Instant now) const {

@@ -45,7 +45,8 @@ void Supervisor::watch_service(Duration awake, Instant now) {
 }
 
 void Supervisor::review_role(Instant now) {
-  const Duration awake = std::min(now - std::exchange(reviewed_at_, now), kLongestTick);
+  const Duration longest = replica_.peers.rest().is_on() ? kRest : kLongestTick;
+  const Duration awake = std::min(now - std::exchange(reviewed_at_, now), longest);
   const Duration worked_before = std::exchange(worked_, environment_.host.time_worked());
   watch_service(awake, now);
   paths_.look(!review_.meter().has_relapsed(now), now);

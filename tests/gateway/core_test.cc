@@ -131,6 +131,54 @@ TEST_F(GatewayCore, HoldsNoLeaseWhileItHasNothingToPass) {
   EXPECT_EQ(report.term, link::kShortestLease);
 }
 
+class RestingGateway : public GatewayCore {
+ protected:
+  RestingGateway() {
+    for (int left = 10; left > 0 && !core.rests(); --left) {
+      pass(link::kLeaseRenewal);
+      answer({0, 1, 2});
+    }
+  }
+
+  void answer(std::initializer_list<Slot> slots, bool rests = true) {
+    for (const Slot slot : slots) {
+      link::Grant grant{report.serial, kGroup, 3, true, slot == 0};
+      grant.rests = rests;
+      core.receive(slot, grant, now);
+    }
+    pass(0ms);
+  }
+};
+
+TEST_F(RestingGateway, StaysServedBetweenReportsAndWakesForAClient) {
+  const uint64_t serial = report.serial;
+  pass(800ms);
+  EXPECT_EQ(report.serial, serial);
+  EXPECT_TRUE(core.service().goes_on(now));
+  client_sends(packet(1, 7));
+  EXPECT_THAT(delivered[0], ElementsAre(7));
+  EXPECT_FALSE(report.calm);
+  EXPECT_FALSE(core.has_contact(now + link::kLease));
+  pass(kRefuseAfter);
+  EXPECT_TRUE(core.refusing());
+}
+
+TEST_F(RestingGateway, WakesTheOthersIfOneReplicaDoesNotAnswer) {
+  pass(1s);
+  EXPECT_TRUE(report.calm);
+  answer({1, 2});
+  pass(link::kLeaseRenewal);
+  EXPECT_FALSE(report.calm);
+}
+
+TEST_F(RestingGateway, ReportsAtOnceToAReplicaThatWakes) {
+  const uint64_t serial = report.serial;
+  pass(300ms);
+  answer({1}, false);
+  EXPECT_EQ(report.serial, serial + 1);
+  EXPECT_FALSE(core.rests());
+}
+
 TEST_F(GatewayCore, OutputWaitsForALeaseButNotIntoAnotherEpochOrAnOutage) {
   pass(link::kShortestLease);
   EXPECT_FALSE(primary_sends(3));

@@ -198,6 +198,17 @@ TEST_F(Links, DropAPeerThatFallsSilent) {
   EXPECT_EQ(downs[0], "it fell silent");
 }
 
+TEST_F(Links, ExcuseASilenceOnlyWhileTheyRest) {
+  Dialer dialer = dial();
+  ASSERT_TRUE(run_until([&] { return ups == 1; }));
+  dialer.set_resting(true, Clock::now());
+  server_frozen = true;
+  EXPECT_FALSE(run_until([&] { return !downs.empty(); }, 1500ms));
+  dialer.set_resting(false, Clock::now());
+  ASSERT_TRUE(run_until([&] { return !downs.empty(); }));
+  EXPECT_EQ(downs[0], "it fell silent");
+}
+
 TEST_F(Links, GiveUpAHandshakeEvenWhileOtherLinksFail) {
   // Its kernel takes calls, and nobody answers them.
   EventLoop frozen_loop;

@@ -25,6 +25,16 @@ TEST(GroupClock, MonotonicTimeStandsStillUntilThePrimaryServes) {
   EXPECT_EQ(clock.monotonic(), 5100ms);
 }
 
+TEST(GroupClock, MonotonicTimeKeepsPaceThroughARestButNotThroughAFreeze) {
+  GroupClock clock = clock_after(kTrue);
+  Rest rest;
+  rest.set(true, kStart);
+  clock.advance({kTrue, 5s}, kStart + kRest, true, rest);
+  EXPECT_EQ(clock.monotonic(), 5s + kRest);
+  clock.advance({kTrue, 5s}, kStart + 1min, true, rest);
+  EXPECT_EQ(clock.monotonic(), 5s + 2 * kRest + kLongestStep);
+}
+
 TEST(SpinWatch, AFreezeOfTheReplicaIsNoSilenceOfTheServer) {
   SpinWatch watch;
   watch.turn(1, true, kStart);

@@ -60,7 +60,7 @@ class Scenario {
     if (random_.one_in(8)) return replay_differently();
     if (random_.one_in(8)) return poison_the_past();
     if (!nemesis_.has_poisoned() && random_.one_in(2)) return upgrade();
-    if (random_.one_in(2)) connect_outwards();
+    random_.one_in(2) ? connect_outwards() : fail_at_rest();
   }
 
  private:
@@ -653,6 +653,39 @@ class Scenario {
       if (!clients_.tcp_of(port).was_dialled()) order_dial(nemesis_, port);
       return clients_.tcp_of(port).closed();
     });
+  }
+
+  void fail_at_rest() {
+    open_on_a_whole_group();
+    finish_clients();
+    if (!cluster_.strain.is_none() || nemesis_.has_poisoned()) return;
+    cluster_.network.heal();
+    cluster_.make_calm();
+    const auto all_rest = [&] {
+      return std::ranges::all_of(cluster_.replicas, [](auto& each) { return each.core().rests(); });
+    };
+    // The server may still be resending to a client that has gone.
+    const auto is_idle = [&] {
+      return cluster_.primary() && cluster_.primary()->status().tcp.connections == 0;
+    };
+    if (!comes_true(all_rest, 20s) && !is_idle()) return;
+    expect("an idle group rests", all_rest);
+    const Epoch epoch = cluster_.highest_epoch();
+    world_.run_for(random_.between(1ms, 8s));
+    if (cluster_.highest_epoch() != epoch) throw Violation("a group at rest changed its primary");
+    ReplicaMachine& victim = any_replica();
+    for (Machine* other : cluster_.machines()) {
+      cluster_.network.cut(victim, *other, 1h);
+      cluster_.network.cut(*other, victim, 1h);
+    }
+    // Whenever a client comes, it waits no longer than for an idle group that did not rest.
+    world_.run_for(random_.between(0ms, 2s));
+    clients_.set_busy(true);
+    const uint16_t port = clients_.open_eager();
+    expect(
+        "promise 4: a client wakes a group that failed at rest",
+        [&] { return clients_.tcp_of(port).connected(); }, 400ms);
+    world_.count("a fault at rest tested");
   }
 
   // Every machine loses power, and afterwards none can do again what a client has had replies to.

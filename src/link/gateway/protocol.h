@@ -27,8 +27,8 @@ inline constexpr Duration kLongStall = 1s;
 inline constexpr Duration kOldestHearsay = 400ms;
 
 // Asks for a lease, and promises to pass no more packets of an epoch below `epoch`. Sent to all
-// three replicas three times in a term and at least every kLeaseRenewal, when a link comes up, and
-// at once when `epoch` rises.
+// three replicas three times in a term and at least every kLeaseRenewal, or kRest at rest; when a
+// link comes up; and at once when `epoch` rises.
 struct Report {
   uint64_t serial = 0;  // From 1.
   GroupId group = 0;
@@ -45,7 +45,8 @@ struct Report {
   bool stalled = false;
   // While its data link to the primary of `epoch` is choked: the bytes a second that it carries.
   std::optional<uint64_t> choke;
-  Duration term{};  // At most kLease.
+  Duration term{};    // At most kLease.
+  bool calm = false;  // The group may rest. The end of that is reported at once.
 };
 
 // Answers a Report. With serial 0 it is news that the replica's epoch or role changed.
@@ -60,6 +61,7 @@ struct Grant {
   bool leads = false;    // This replica has won `epoch`.
   bool outdone = false;  // The path to this gateway is choked, and that to another is much better.
   bool served = false;   // It follows a primary which said within kOldestHearsay that it serves.
+  bool rests = false;    // See base/rest.h.
 };
 
 // A replica drops batches addressed to an epoch that it does not serve.

@@ -132,6 +132,11 @@ void Bundle::pause_reading(bool paused) {
   for (Link& strand : strands_) strand.pause_reading(paused);
 }
 
+void Bundle::set_resting(bool rests, Instant now) {
+  link_.set_resting(rests, now);
+  for (Link& strand : strands_) strand.set_resting(rests, now);
+}
+
 // Other strands are only given what leaves at once.
 size_t Bundle::queued_bytes() const {
   size_t bytes = held_bytes_ + link_.queued_bytes();

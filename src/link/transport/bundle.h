@@ -61,6 +61,7 @@ class Bundle {
   std::string failure() const { return link_.failure(); }
   // It lasts through redials.
   void pause_reading(bool paused);
+  void set_resting(bool rests, Instant now);
 
   // Drops the message unless the bundle is up.
   template <class Value>

@@ -6,6 +6,9 @@
 namespace understudy::link {
 namespace {
 
+// At rest, pings only keep a path open: it is the control links' messages that are missed.
+constexpr Duration kRestBetweenPings = 5s;
+
 // One silent connection to a gateway may be all that is wrong, and clients must resume within 1.5
 // s. A primary can do without its link to one backup.
 Duration patience_for(Purpose purpose) {
@@ -84,6 +87,10 @@ void Connection::pause_reading(bool paused) {
   wire_->pause_reading(paused);
 }
 
+void Connection::set_resting(bool rests, Instant now) {
+  if (rest_.set(rests, now) && !rests && wire_) alarm_.set(now);
+}
+
 void Connection::drop(const std::string& reason) {
   if (!wire_) return;
   wire_.reset();
@@ -113,11 +120,11 @@ void Connection::wire_ended(const std::string& reason) {
 void Connection::check(Instant now) {
   if (!wire_) return wire_ended(failure_);
   if (paused_) listening_since_ = now;
-  const Instant limit =
-      std::max({wire_->heard_at(), listening_since_, board_.stalled_until()}) + patience_;
+  const Instant heard = std::max({wire_->heard_at(), listening_since_, board_.stalled_until()});
+  const Instant limit = heard + rest_.excuse(heard, kRestBetweenPings) + patience_;
   if (now >= limit) return wire_ended("it fell silent");
 
-  const Duration interval = ping_interval_for(purpose_);
+  const Duration interval = rest_.is_on() ? kRestBetweenPings : ping_interval_for(purpose_);
   // Just before a tick, since an alarm is rounded up.
   const auto ping_due = [&] {
     return tick_before(std::max(wire_->spoke_at(), pinged_at_) + interval + kIdleTick / 2) - 1ns;

@@ -2,6 +2,7 @@
 // Dialer's also has a Caller, which brings it a new wire whenever it has none.
 #pragma once
 
+#include "base/rest.h"
 #include "link/transport/caller.h"
 #include "link/transport/link.h"
 
@@ -25,6 +26,7 @@ class Connection final : private Wire::Owner {
   const std::string& failure() const { return caller_ ? caller_->failure() : failure_; }
   bool refused() const { return caller_ && caller_->refused(); }
   void pause_reading(bool paused);
+  void set_resting(bool rests, Instant now);
   void drop(const std::string& reason);
   void keys_changed();
 
@@ -46,6 +48,7 @@ class Connection final : private Wire::Owner {
   std::string failure_;
 
   Duration patience_{};
+  Rest rest_;
   Instant listening_since_;
   Instant pinged_at_;
   bool paused_ = false;

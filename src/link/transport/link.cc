@@ -72,6 +72,10 @@ void Link::pause_reading(bool paused) {
   if (connection_) connection_->pause_reading(paused);
 }
 
+void Link::set_resting(bool rests, Instant now) {
+  if (connection_) connection_->set_resting(rests, now);
+}
+
 void Link::drop(const std::string& reason) {
   if (connection_) connection_->drop(reason);
 }

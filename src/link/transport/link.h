@@ -105,6 +105,8 @@ class Link {
   Delivery delivery(bool has_more) const;
   // Back-pressure on the sender. What was already read, up to about 2 MiB, is still delivered.
   void pause_reading(bool paused);
+  // While both ends rest, pings are rare. See base/rest.h.
+  void set_resting(bool rests, Instant now);
   // Takes the link down at the next flush(). A Dialer then dials again.
   void drop(const std::string& reason);
   // The same, and the other end need not first receive what the kernel holds.

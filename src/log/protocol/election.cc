@@ -21,7 +21,7 @@ Election::Election(const Options& options, History& history, Peers& peers, const
       history_(history),
       peers_(peers),
       standing_(standing),
-      silence_(2 * options.beat) {
+      silence_(2 * options.beat, peers.rest()) {
   go_without_leader(now + options.suspicion);
 }
 

@@ -98,7 +98,8 @@ struct Node::State {
       if (!follower) follower.emplace(history, peers);
       // Entries can trail a leader's resignation, which comes on the other link.
       // On a narrow path they can also trail its death, by as long as their backlog takes.
-      const bool still_beats = now - peer.status_arrived < options.longest_suspicion;
+      const bool still_beats =
+          peers.rest().silence(peer.status_arrived, now) < options.longest_suspicion;
       if (peer.epoch < history.epoch() || (peer.status.role != Role::kFollower && still_beats)) {
         election.heard_leader(now);
       }
@@ -238,6 +239,7 @@ void Node::tick(Instant now, const Hints& hints) {
   State& state = *state_;
   state.set_time(now);
   state.idle = hints.idle;
+  state.peers.set_resting(hints.rests, state.now);
   state.election.set_reluctance(hints.reluctance);
   if (state.leader) state.leader->set_hints(hints);
   if (state.hung_up) state.election.lost(*std::exchange(state.hung_up, {}), state.now);

@@ -37,6 +37,7 @@ struct Hints {
   int reluctance = 0;     // It stands for election after any peer that has less.
   bool strained = false;  // Its clients are kept waiting, so a laggard's backlog goes more slowly.
   bool idle = false;      // As a leader it beats slowly, and takes longer to be missed.
+  bool rests = false;     // See base/rest.h. Its peers must be told as soon as that ends.
   bool full = false;      // As a follower it takes no entries.
   // As a leader it has this follower go on from what the other holds, and give up its state.
   std::optional<Slot> skipping;

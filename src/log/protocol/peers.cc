@@ -74,6 +74,11 @@ Duration Peers::patience_with(const Peer& peer) const {
   return std::min(patience, std::max(options_.suspicion, options_.longest_suspicion));
 }
 
+void Peers::set_resting(bool rests, Instant now) {
+  if (!rest_.set(rests, now) || rests) return;
+  for (Peer& peer : peers_) peer.status_due = now;
+}
+
 Message Peers::address(const Peer& peer, Message::Body body) const {
   return {history_.promise().group, history_.epoch(), options_.incarnation, peer.incarnation,
           std::move(body)};
@@ -93,9 +98,14 @@ void Peers::announce(Status status, Instant now) {
     status.echo = can_echo ? peer.status.sent + (now - peer.status_arrived) : Duration::zero();
     status.previous = peer.previous;
     Message message = address(peer, status);
+    // Followers learn of a commit with the next beat, which at rest would be long in coming.
+    const bool tells_commit = rest_.is_on() && status.role == Role::kLeader && peer.told &&
+                              std::get<Status>(peer.told->body).commit != status.commit;
+    if (tells_commit) peer.status_due = now;
     if (peer.told && now < peer.status_due && news_in(*peer.told) == news_in(message)) continue;
     peer.told = message;
     peer.status_due = status.beat < kIdleTick ? now + status.beat : tick_before(now + status.beat);
+    if (rest_.is_on()) peer.status_due = next_tick_at_rest(now);
     outbox_.push_back({peer.slot, Channel::kControl, std::move(message)});
   }
 }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/distance.h"
+#include "base/rest.h"
 #include "log/protocol/history.h"
 #include "log/protocol/message.h"
 #include "log/protocol/options.h"
@@ -56,6 +57,9 @@ class Peers {
   // How long a silence from this peer means nothing.
   Duration patience_with(const Peer& peer) const;
 
+  void set_resting(bool rests, Instant now);
+  const Rest& rest() const { return rest_; }
+
   // Dropped if the link is down.
   void send(Slot to, Channel channel, Message::Body body);
   // Sends `status` to each peer for which it is due, or is news.
@@ -71,6 +75,7 @@ class Peers {
   const History& history_;
   std::array<Peer, kReplicas - 1> peers_;
   std::vector<Outgoing> outbox_;
+  Rest rest_;
 };
 
 }  // namespace understudy::log

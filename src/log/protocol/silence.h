@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "base/rest.h"
 
 namespace understudy::log {
 
@@ -12,9 +12,10 @@ namespace understudy::log {
 // have been frozen, and the second waits as long again, up to `longest_grace`.
 class Silence {
  public:
-  explicit Silence(Duration longest_grace) : longest_grace_(longest_grace) {}
+  Silence(Duration longest_grace, const Rest& rest) : longest_grace_(longest_grace), rest_(rest) {}
 
   void heard(Instant now, Duration patience) {
+    heard_ = now;
     deadline_ = now + patience;
     looked_ = false;
   }
@@ -24,17 +25,21 @@ class Silence {
   }
 
   bool is_too_long(Instant now) {
-    if (now < deadline_) return false;
+    if (now < deadline()) return false;
     if (looked_) return true;
+    deadline_ = now + std::min<Duration>(now - deadline(), longest_grace_);
     looked_ = true;
-    deadline_ = now + std::min<Duration>(now - deadline_, longest_grace_);
     return false;
   }
 
-  Instant deadline() const { return deadline_; }
+  Instant deadline() const {
+    return looked_ || deadline_ == kNever ? deadline_ : deadline_ + rest_.excuse(heard_);
+  }
 
  private:
   Duration longest_grace_;
+  const Rest& rest_;
+  Instant heard_;
   Instant deadline_ = kNever;
   bool looked_ = false;
 };

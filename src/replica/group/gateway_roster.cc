@@ -15,7 +15,7 @@ constexpr Duration kRecentTraffic = 5s;
 
 // A gap between reports shows a stall of the gateway, of the path or of this replica.
 void GatewayRoster::Gateway::note_report(Duration term, Instant now) {
-  if (reported && now - *reported >= link::kLongStall) gap_ended = now;
+  if (reported && rest.silence(*reported, now) >= link::kLongStall) gap_ended = now;
   reported = now;
   term = std::clamp<Duration>(term, 0ns, link::kLease);
   lease_end = std::max(lease_end, now + link::lease_bound(term));
@@ -28,7 +28,7 @@ bool GatewayRoster::Gateway::carries_clients(Instant now) const {
 }
 
 bool GatewayRoster::Gateway::has_stalled(Instant now) const {
-  return report.stalled || !reported || now - *reported >= link::kLongStall ||
+  return report.stalled || !reported || rest.silence(*reported, now) >= link::kLongStall ||
          now < gap_ended + link::kLeaseRenewal;
 }
 
@@ -49,6 +49,10 @@ void GatewayRoster::configure(const std::vector<GatewaySetting>& settings, Insta
   routes_.clear();
   for (const auto& [route, gateway] : gateways_) routes_.push_back(route);
   identity_ = hash_of(encode(routes_));
+}
+
+void GatewayRoster::set_resting(bool rests, Instant now) {
+  for (auto& [route, gateway] : gateways_) gateway.rest.set(rests, now);
 }
 
 void GatewayRoster::learn(const Stamp& stamp) {
@@ -86,7 +90,8 @@ bool GatewayRoster::is_reached(Route route, Instant now) const {
   const auto found = gateways_.find(route);
   if (found == gateways_.end()) return false;
   const Gateway& gateway = found->second;
-  return gateway.data_link && gateway.reported && now - *gateway.reported < kSilence;
+  return gateway.data_link && gateway.reported &&
+         gateway.rest.silence(*gateway.reported, now) < kSilence;
 }
 
 uint32_t GatewayRoster::reached(Instant now) const {

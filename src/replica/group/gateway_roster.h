@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/rest.h"
 #include "link/gateway/protocol.h"
 #include "replica/group/admission.h"
 
@@ -33,6 +34,7 @@ class GatewayRoster {
     Instant wanted_lease = Instant::min();
     Instant known_since;
     Instant gap_ended = Instant::min();
+    Rest rest;
 
     void note_report(Duration term, Instant now);
     // It was passing packets, and has let its lease run out without a word.
@@ -44,6 +46,7 @@ class GatewayRoster {
   };
 
   void configure(const std::vector<GatewaySetting>& settings, Instant now);
+  void set_resting(bool rests, Instant now);
   // Null for a gateway that is not configured.
   Gateway* find(Route route);
   const std::map<Route, Gateway>& all() const { return gateways_; }

@@ -24,8 +24,8 @@ std::optional<Duration> AgreedTime::at(Instant now) const {
   return offset_ ? std::optional(*offset_ + now.time_since_epoch()) : std::nullopt;
 }
 
-void GroupClock::advance(Times logged, Instant now, bool serving) {
-  const Duration step = std::min(now - last_turn_, kLongestStep);
+void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& rest) {
+  const Duration step = std::min(now - last_turn_, kLongestStep + rest.excuse(last_turn_));
   last_turn_ = now;
   times_.monotonic = std::max(times_.monotonic + (serving ? step : 0ns), logged.monotonic);
   // A time that is ahead keeps running, so that timeouts still expire, and loses a tenth.

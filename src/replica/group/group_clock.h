@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/time.h"
+#include "base/rest.h"
 
 namespace understudy::replica {
 
@@ -34,7 +34,7 @@ class GroupClock {
 
   // Call every turn, with the times of the last committed entry. Monotonic time passes only while
   // the primary serves.
-  void advance(Times logged, Instant now, bool serving = true);
+  void advance(Times logged, Instant now, bool serving = true, const Rest& rest = {});
   Duration monotonic() const { return times_.monotonic; }
   // When the monotonic time will be reached, or a moment well before that if it is far off.
   Instant instant_of(Duration monotonic) const;

@@ -13,6 +13,7 @@ namespace understudy::replica {
 struct Health {
   bool sound = false;  // Its server runs and has not diverged.
   bool draining = false;
+  bool calm = false;  // See Calm.
   CheckpointNews checkpoints;
   std::string handing_over;    // Why, on a primary that is.
   std::optional<Death> stuck;  // See Deaths.

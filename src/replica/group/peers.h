@@ -5,6 +5,7 @@
 #include <array>
 #include <optional>
 
+#include "base/rest.h"
 #include "replica/group/group_clock.h"
 #include "replica/group/messages.h"
 
@@ -24,10 +25,13 @@ class Peers {
 
   void lost(Slot slot) { peers_.at(slot).reset(); }
 
+  void set_resting(bool rests, Instant now) { rest_.set(rests, now); }
+  const Rest& rest() const { return rest_; }
+
   // Null if it has been silent for long, and for this replica itself.
   const Condition* find(Slot slot, Instant now, Duration silence = kSilence) const {
     const auto& peer = peers_.at(slot);
-    return peer && now - peer->heard < silence ? &peer->condition : nullptr;
+    return peer && rest_.silence(peer->heard, now) < silence ? &peer->condition : nullptr;
   }
 
   void for_each(Instant now, const auto& visit) const {
@@ -72,6 +76,7 @@ class Peers {
   HostRooms rooms_;
   std::array<std::optional<runtime::ProgramId>, kReplicas> installed_;
   AgreedTime agreed_;
+  Rest rest_;
 };
 
 }  // namespace understudy::replica

@@ -20,7 +20,7 @@ const Takeover& Takeovers::add(Duration real_time, Instant now) {
     takeover.cause = old->handed_over.empty()
                          ? fmt::format("{} fell silent", name)
                          : fmt::format("{} handed over: {}", name, old->handed_over);
-    takeover.pause = now - old->last_heard;
+    takeover.pause = group_.peers.rest().silence(old->last_heard, now);
   }
   ++count_;
   return latest_ = std::move(takeover);

@@ -25,6 +25,10 @@ void RoleReview::saw_traffic(Instant now) {
   if (now - std::exchange(last_traffic_, now) >= kIdleAfter) next_review_ = now;
 }
 
+bool RoleReview::is_idle(Instant now) const {
+  return node_.role() == log::Role::kLeader ? now - last_traffic_ >= kIdleAfter : node_.is_idle();
+}
+
 std::string_view RoleReview::refusal(Slot slot, Instant now) const {
   const Condition* peer = group_.peers.find(slot, now, kFresh);
   if (!peer || !node_.peer(slot).connected) return "it is not reachable";
@@ -95,11 +99,13 @@ bool RoleReview::hand_over(Slot successor, std::string_view reason, Instant now)
 
 void RoleReview::review(FitnessMeter::Reading reading, Own own, Instant now) {
   const bool leads = node_.role() == log::Role::kLeader;
-  hints_.idle = reading.idle = leads && now - last_traffic_ >= kIdleAfter;
+  const bool rests = group_.peers.rest().is_on();
+  hints_.idle = leads && is_idle(now);
+  reading.idle = hints_.idle || rests;
   hints_.reluctance = reluctance_of(own.condition);
   reading.late = std::max(now - next_review_, 0ns);
-  const bool rests = leads ? hints_.idle : node_.is_idle();
-  next_review_ = rests ? tick_before(now + kIdleTick) : now + kReviewInterval;
+  next_review_ = is_idle(now) ? tick_before(now + kIdleTick) : now + kReviewInterval;
+  if (rests) next_review_ = next_tick_at_rest(now);
   meter_.measure(reading, now);
   dispensable_for_ = leads && backups_could_go_on(now) ? dispensable_for_ + reading.awake : 0ns;
   if (!leads) return;

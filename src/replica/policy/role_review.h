@@ -34,6 +34,7 @@ class RoleReview {
   void epoch_changed() { term_ = {}; }
   void became_primary(Instant now) { last_traffic_ = now; }
   void saw_traffic(Instant now);
+  void wake(Instant now) { next_review_ = std::min(next_review_, now); }
   void drain(bool draining) { draining_ = draining; }
   // The operator's wish. Returns who will take over, or throws if nobody can.
   Slot switch_over(std::optional<Slot> successor, Instant now);
@@ -44,6 +45,8 @@ class RoleReview {
 
   const log::Hints& hints() const { return hints_; }
   const FitnessMeter& meter() const { return meter_; }
+  bool is_idle(Instant now) const;
+  bool wants_to_leave() const { return term_.requested || node_.handing_over(); }
   bool draining() const { return draining_; }
   // Why, if it is.
   std::string_view handing_over() const { return node_.handing_over() ? term_.reason : ""; }

@@ -4,13 +4,11 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <cstdio>
 #include <fstream>
 #include <map>
 
 #include "base/error.h"
-#include "base/time.h"
 #include "runtime/driver/host_fetch.h"
 
 namespace understudy::replica {
@@ -18,7 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kLookInterval = 500ms;
 constexpr Duration kLongestGap = 10s;
 constexpr uint64_t kNoticedShare = 128;
 // As multiples of its files: the free space that a replica needs so as to keep them within its
@@ -92,30 +89,6 @@ Sharers other_sharers(const Path& state) {
   return sharers;
 }
 
-void watch(const Path& state, const std::function<void(DiskShare)>& measured,
-           const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any never;
-  uint64_t last_free = 0;
-  Instant last_measured;
-  Fd announcement;
-  while (!never.wait_for(lock, stop, kLookInterval, [&] { return stop.stop_requested(); })) {
-    try {
-      const uint64_t free = fs::space(state).available;
-      const uint64_t change = std::max(free, last_free) - std::min(free, last_free);
-      if (change <= free / kNoticedShare && Clock::now() < last_measured + kLongestGap) continue;
-      last_free = free;
-      last_measured = Clock::now();
-      const DiskShare share = DiskShare::measure(state);
-      measured(share);
-      announcement = DiskShare::announce(state, share.files);
-    } catch (const std::exception&) {
-      // The last figure stands. The log and the volume report a disk that fails.
-    }
-  }
-}
-
 }  // namespace
 
 Fd DiskShare::announce(const Path& state, std::optional<uint64_t> files) {
@@ -175,7 +148,17 @@ uint64_t DiskShare::volume_room(uint64_t log_size, uint64_t memory_limit) const 
 }
 
 DiskWatcher::DiskWatcher(Path state, std::function<void(DiskShare)> measured)
-    : thread_([state = std::move(state), measured = std::move(measured)](
-                  const std::stop_token& stop) { watch(state, measured, stop); }) {}
+    : state_(std::move(state)), measured_(std::move(measured)) {}
+
+void DiskWatcher::look() {
+  const uint64_t free = fs::space(state_).available;
+  const uint64_t change = std::max(free, last_free_) - std::min(free, last_free_);
+  if (change <= free / kNoticedShare && Clock::now() < measured_at_ + kLongestGap) return;
+  last_free_ = free;
+  measured_at_ = Clock::now();
+  const DiskShare share = DiskShare::measure(state_);
+  measured_(share);
+  announcement_ = DiskShare::announce(state_, share.files);
+}
 
 }  // namespace understudy::replica

@@ -3,10 +3,11 @@
 
 #include <functional>
 #include <optional>
-#include <thread>
 #include <vector>
 
 #include "base/files.h"
+#include "base/time.h"
+#include "replica/process/lookout.h"
 
 namespace understudy::replica {
 
@@ -41,8 +42,17 @@ class DiskWatcher {
  public:
   DiskWatcher(Path state, std::function<void(DiskShare)> measured);
 
+  void set_resting(bool rests) { lookout_.set_resting(rests); }
+
  private:
-  std::jthread thread_;
+  void look();
+
+  const Path state_;
+  const std::function<void(DiskShare)> measured_;
+  uint64_t last_free_ = 0;
+  Instant measured_at_;
+  Fd announcement_;
+  Lookout lookout_{[this] { look(); }};
 };
 
 }  // namespace understudy::replica

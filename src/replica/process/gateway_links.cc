@@ -64,4 +64,11 @@ void GatewayLinks::pause_intake(bool paused) {
   for (auto& [route, links] : gateways_) links.data->pause_reading(paused);
 }
 
+void GatewayLinks::turn(Instant now) {
+  for (auto& [route, links] : gateways_) {
+    links.control.set_resting(core_.rests(), now);
+    links.data->set_resting(core_.rests(), now);
+  }
+}
+
 }  // namespace understudy::replica

@@ -23,6 +23,7 @@ class GatewayLinks {
   link::Delivery delivery(Route route) const { return gateways_.at(route).data->delivery(); }
   size_t queued_bytes(Route route) const;
   void pause_intake(bool paused);
+  void turn(Instant now);
 
  private:
   struct Links {

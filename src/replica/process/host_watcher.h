@@ -1,10 +1,8 @@
 // Keeps a replica's account of what its machine can give the server.
 #pragma once
 
-#include <functional>
-#include <thread>
-
 #include "replica/group/host_room.h"
+#include "replica/process/lookout.h"
 
 namespace understudy::replica {
 
@@ -14,11 +12,12 @@ class HostWatcher {
   explicit HostWatcher(std::function<void(HostResources)> measured);
 
   void update(const HostResources& host, const runtime::ServerUse& use, bool is_checkpointing);
+  void set_resting(bool rests) { lookout_.set_resting(rests); }
   const HostRoom& room() const { return room_; }
 
  private:
   HostRoom room_;
-  std::jthread thread_;
+  Lookout lookout_;
 };
 
 }  // namespace understudy::replica

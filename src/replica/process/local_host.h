@@ -18,6 +18,8 @@ class LocalHost final : public Host {
   LocalHost(EventLoop& loop, Core& core, const LocalRuntime& runtime, const Membership& membership,
             Path state);
 
+  void turn() { watcher_.set_resting(core_.rests()); }
+
   HostRoom host_room() const override { return watcher_.room(); }
   uint64_t free_memory() const override;
   void ask_host(const runtime::HostRequest& request) override;

@@ -35,6 +35,7 @@ void LocalStorage::hand_in_results() {
 void LocalStorage::turn(Instant now) {
   scrubber_.follow(core_.soundness(now));
   fetcher_.watch_source();
+  disk_watcher_.set_resting(core_.rests());
 }
 
 uint64_t LocalStorage::log_size() const {

@@ -83,6 +83,8 @@ void PeerLinks::turn(Instant now) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if (slot == slot_) continue;
     link::Bundle& data = *peers_.at(slot).data;
+    peers_.at(slot).control.set_resting(core_.rests(), now);
+    data.set_resting(core_.rests(), now);
     data.set_round_trip(node.distance_to(slot), now);
     if (changed && leader != slot_) data.warm_up(leader ? 0 : std::max(last_intake_, intake_), now);
   }

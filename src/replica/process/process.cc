@@ -111,6 +111,7 @@ void Process::turn() {
   const Instant now = runtime_.hand_in_outcomes();
   core_.turn(now);
   storage_.turn(now);
+  host_.turn();
   links_.turn(now);
   runtime_.flush();
   hub_.flush(now);

@@ -31,6 +31,7 @@ void ReplicaLinks::accept(const link::Hello& hello, link::Link link) {
 
 void ReplicaLinks::turn(Instant now) {
   peers_.turn(now);
+  gateways_.turn(now);
   jobs_.turn();
 }
 

@@ -16,7 +16,7 @@ constexpr Duration kIdleRest = 1s;
 constexpr Duration kRestAfterFailure = 10s;
 constexpr Duration kSaveInterval = 60s;
 constexpr Duration kMendingRetry = 5s;
-// Even an idle group replaces its log within 20 minutes, so the volume's interval would miss it.
+// Even an idle group replaces its log within an hour, so the volume's interval would miss it.
 constexpr Duration kLongestLogRest = 5min;
 
 Duration real_time() {

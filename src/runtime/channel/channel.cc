@@ -59,6 +59,11 @@ bool claim_wake_up(std::atomic<uint32_t>& sleeps) {
   return sleeps != 0 && sleeps.exchange(0) != 0;
 }
 
+void wake_runtime(ChannelMemory& memory) {
+  if (!claim_wake_up(memory.runtime_sleeps)) return;
+  syscall(SYS_futex, &memory.runtime_sleeps, FUTEX_WAKE, INT32_MAX);
+}
+
 }  // namespace
 
 ReplicaEnd::ReplicaEnd(Fd runtime_pool, uint32_t version)
@@ -71,8 +76,7 @@ ReplicaEnd::ReplicaEnd(Fd runtime_pool, uint32_t version)
       outcomes_({memory_, &memory_->outcomes}, runtime_pool_) {}
 
 void ReplicaEnd::flush() {
-  if (!commands_.publish() || !claim_wake_up(memory_->runtime_sleeps)) return;
-  syscall(SYS_futex, &memory_->runtime_sleeps, FUTEX_WAKE, 1);
+  if (commands_.publish()) wake_runtime(*memory_);
 }
 
 std::optional<Outcome> ReplicaEnd::receive() {
@@ -109,9 +113,13 @@ Command RuntimeEnd::receive() {
   while (commands_.empty()) {
     memory_->runtime_sleeps = 1;
     if (commands_.empty()) syscall(SYS_futex, &memory_->runtime_sleeps, FUTEX_WAIT, 1, nullptr);
-    memory_->runtime_sleeps = 0;
+    wake_runtime(*memory_);
   }
   return commands_.read<Command>();
+}
+
+void RuntimeEnd::share_sleep() const {
+  syscall(SYS_futex, &memory_->runtime_sleeps, FUTEX_WAIT, 1, nullptr);
 }
 
 void RuntimeEnd::send(const Outcome& outcome) {

@@ -63,6 +63,8 @@ class RuntimeEnd {
   // For one thread.
   Command receive();
   bool has_command() { return !commands_.empty(); }
+  // For another: waits for as long as receive() does.
+  void share_sleep() const;
   // For any thread.
   void send(const Outcome& outcome);
   // Has the replica look at the vitals.

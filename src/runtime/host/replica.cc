@@ -38,6 +38,10 @@ size_t preview_commands(void (*visit)(const Command&)) {
   return previewed.size();
 }
 
+void share_servers_sleep() {
+  channel->share_sleep();
+}
+
 void send_outcome(const Outcome& outcome) {
   channel->send(outcome);
 }

@@ -20,6 +20,9 @@ Command receive_command();
 // Shows `visit` the commands that are waiting, each only once, and returns how many there are.
 size_t preview_commands(void (*visit)(const Command&));
 
+// For a thread that has nothing to watch while the server waits for a command.
+void share_servers_sleep();
+
 // Any thread may send.
 void send_outcome(const Outcome& outcome);
 void wake_replica();

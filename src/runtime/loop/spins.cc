@@ -154,6 +154,8 @@ void watch_for_spins() {
       kill(shared.host_pid, kProbeSignal);
       since = now;
       patience = std::min(2 * patience, kLongestPatience);
+    } else if (now >= since + kPatience) {
+      share_servers_sleep();
     }
     std::this_thread::sleep_for(now < eager_until ? kPatienceWithSpinners : kPatience);
   }

@@ -62,7 +62,7 @@ def describe_traffic(results: list[Json], start: float, end: float) -> list[str]
     return [
         f"All {len(results)} generators shared {end - start:.0f} s, from time {start:.0f}",
         *describe_rates(results, start, end),
-        "Latency: p50 {:.2f} ms, p99 {:.2f} ms, p99.9 {:.1f} ms".format(
+        "Latency, over the whole run: p50 {:.2f} ms, p99 {:.2f} ms, p99.9 {:.1f} ms".format(
             *(percentile(results, fraction) for fraction in (0.5, 0.99, 0.999))),
         f"Generators took up to {max(each['connect_seconds'] for each in results):.0f} s to "
         f"connect, and ran up to {max(each['own_lag_ms'] for each in results):.0f} ms late"]
@@ -161,21 +161,36 @@ def describe_fault(fault: Json, results: list[Json], changes: list[Event], until
             + describe_changes([change for change in changes if provokes(fault, change)]))
 
 
-def explain_pauses(results: list[Json], groups: dict[int, list[Event]]) -> list[str]:
-    """For each long one: what its group's replicas said, and what their machines recorded."""
-    lines = []
+def long_pauses(results: list[Json]) -> list[tuple[float, int, int, float]]:
+    """The start, end, group and worst pause of each stretch in which one group had some."""
+    found = []
+    open_stretches: dict[str, tuple[float, int, int, float]] = {}
     for second, pauses in sorted(pauses_by_second(results).items()):
         for address, pause in pauses.items():
             if pause < LONG_PAUSE_MS:
                 continue
-            events, start = groups.get(group_at(address), []), second - 1 - pause / 1000
-            usage = [file for folder in {event.log.parent for event in events}
-                     for file in folder.glob("usage-*.jsonl")]
-            # A replica reports its pauses at most once in 5 s.
-            lines += [f"Time {second}: group{group_at(address)} paused for {pause:.0f} ms",
-                      *(f"  {event.time - second:+.1f} s, {event.log.stem}: {event.text}"
-                        for event in events if start <= event.time <= second + 6),
-                      *(f"  {line}" for line in describe_troubles(usage, start, second + 1))]
+            start, before = second - 1 - pause / 1000, open_stretches.get(address)
+            if before and start <= before[1]:
+                start, pause = before[0], max(pause, before[3])
+            elif before:
+                found.append(before)
+            open_stretches[address] = start, second + 1, group_at(address), pause
+    return sorted([*found, *open_stretches.values()])
+
+
+def explain_pauses(results: list[Json], groups: dict[int, list[Event]]) -> list[str]:
+    """For each long one: what its group's replicas said, and what their machines recorded."""
+    lines = []
+    for start, end, group, worst in long_pauses(results):
+        events = groups.get(group, [])
+        usage = [file for folder in {event.log.parent for event in events}
+                 for file in folder.glob("usage-*.jsonl")]
+        # A replica reports its pauses at most once in 5 s.
+        lines += [f"Time {start:.0f} to {end}: group{group} paused for up to {worst:.0f} ms",
+                  *(f"  {event.time - start:+.1f} s, {event.log.stem}: "
+                    + event.text.partition(". Longest waits")[0]
+                    for event in events if start <= event.time <= end + 5),
+                  *(f"  {line}" for line in describe_troubles(usage, start, end))]
     return lines
 
 

@@ -7,11 +7,12 @@ import subprocess
 import sys
 import time
 from argparse import Namespace
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from .fleet_roles import load_commands, make_bundle
-from .fleet_summary import summarize
+from .fleet_summary import percentile, summarize
 from .lab import ROOT, Lab, LabError, flags, wait_for
 from .load import GENERATOR
 from .measure import cores_used
@@ -66,12 +67,13 @@ def is_measuring(log: Path, generator: subprocess.Popen[bytes]) -> bool:
     return "measuring" in log.read_text()
 
 
-def rehearse(options: Namespace) -> bool:
+@contextmanager
+def lab_under_load(options: Namespace, during: Callable[[Lab], None]) -> Iterator[Path]:
+    """Yields the folder of logs and results, once `during` has run and the load has ended."""
     with temporary_lab(SERVERS[options.server], groups=options.groups, set=options.set, timeout=300,
                        gateways=options.gateways * options.pools,
-                       pools=options.pools) as (lab, server):
-        options.out = lab.folder / "results"
-        options.out.mkdir()
+                       pools=options.pools if options.pools > 1 else None) as (lab, server):
+        options.out = lab.folder
         generators = {}
         for turn, command in enumerate(
                 load_commands(GENERATOR, server, lab.addresses, 0, 1, options, seconds=0)):
@@ -80,14 +82,41 @@ def rehearse(options: Namespace) -> bool:
                 generators[log] = lab.spawn(*command, stdout=output, stderr=output)
         wait_for(lambda: all(is_measuring(*each) for each in generators.items()),
                  "all connections to open", timeout=600)
-        hold_steady(lab, options.seconds)
-        if not options.no_failures:
-            inflict_failures(lab, options.pools)
+        during(lab)
         for generator in generators.values():
             generator.terminate()
         for generator in generators.values():
             generator.wait()
-        return summarize([lab.folder])
+        yield lab.folder
+
+
+def rehearse(options: Namespace) -> bool:
+    def during(lab: Lab) -> None:
+        hold_steady(lab, options.seconds)
+        if not options.no_failures:
+            inflict_failures(lab, options.pools)
+
+    with lab_under_load(options, during) as folder:
+        return summarize([folder])
+
+
+def capacity(options: Namespace) -> int:
+    """Tries each number of mean groups, until the machine fails to carry one."""
+    most = 0
+    for options.groups in sorted(options.sizes):
+        with lab_under_load(options, lambda lab: hold_steady(lab, options.seconds)) as folder:
+            results = [json.loads(file.read_text()) for file in folder.glob("load-*.json")]
+        if not all(result["intact"] for result in results):
+            raise LabError(f"with {options.groups} groups, a connection was lost or wronged")
+        median, p99 = percentile(results, 0.5), percentile(results, 0.99)
+        rate = sum(result["requests_per_second"] for result in results) / options.groups
+        print(f"{options.groups} groups: {rate:,.0f} requests/s each, p50 {median:.1f} ms, "
+              f"p99 {p99:.1f} ms", flush=True)
+        if p99 >= 10:
+            break
+        most = options.groups
+    print(f"Carried {most} groups with p99 under 10 ms")
+    return 0
 
 
 def dry_run(options: Namespace) -> bool:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import shutil
 import subprocess
 import sys
 import time
@@ -97,6 +98,10 @@ def rehearse(options: Namespace) -> bool:
             inflict_failures(lab, options.pools)
 
     with lab_under_load(options, during) as folder:
+        if options.keep:
+            options.keep.mkdir(parents=True, exist_ok=True)
+            for file in [*folder.glob("*.log"), *folder.glob("*.json")]:
+                shutil.copy(file, options.keep)
         return summarize([folder])
 
 

@@ -1,4 +1,4 @@
-"""One machine's part in a whole run. All follow one timetable, and none tells another what to do."""
+"""One machine's part in a whole run. All follow one timetable, and none instructs another."""
 
 from __future__ import annotations
 
@@ -17,7 +17,7 @@ from .fleet_faults import packets_lost, primaries_hosts, sleep_until, victims
 from .fleet_roles import Host, is_local
 from .fleet_standby import routed_to_standby, standby_network
 from .lab import LabError
-from .usage import family_of, machine_troubles
+from .usage import family_of
 
 # In seconds.
 TIME_TO_START = 3
@@ -79,22 +79,6 @@ def suffer(kind: str, at: float, host: Host, address: str, nodes: Role, options:
         if crashes:
             nodes.start()
             time.sleep(TIME_TO_START)
-
-
-def spin_until(end: float) -> None:
-    while time.time() < end:
-        pass
-
-
-def probe(options: Namespace) -> int:
-    """A hypervisor shows that it is short of CPUs only when they are wanted."""
-    before = machine_troubles()["ms of CPU stolen"]
-    count = max(1, len(os.sched_getaffinity(0)) // 2)
-    with multiprocessing.Pool(count) as pool:
-        pool.map(spin_until, [time.time() + options.seconds] * count)
-    stolen = machine_troubles()["ms of CPU stolen"] - before
-    print(f"{stolen / 1000 / options.seconds / count:.0%} stolen")
-    return 0
 
 
 def take_part(host: Host, options: Namespace) -> int:

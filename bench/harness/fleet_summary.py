@@ -15,6 +15,7 @@ from .fleet_causes import (Event, changes_of_primary, describe_changes, provokes
 from .fleet_plan import group_at
 from .lab import Json, LabError
 from .load import PROMISED_PAUSE_MS
+from .usage import STOLEN
 
 COUNTS = ("connections", "verified", "refused", "resets", "wrong_bytes", "unanswered")
 RATES = ("requests_per_second", "upload_mb_per_second", "download_mb_per_second")
@@ -134,16 +135,21 @@ def describe_troubles(files: list[Path], start: float, end: float) -> list[str]:
 
 def describe_usage(files: list[Path], start: float, end: float) -> list[str]:
     cores: defaultdict[str, list[float]] = defaultdict(list)
+    stolen: dict[str, float] = {}
     for file in files:
         samples = [sample for sample in samples_in(file) if start <= sample["time"] <= end]
         if len(samples) < 2:
             continue
         first, last = samples[0], samples[-1]
+        stolen[str(file.parent)] = ((last["troubles"][STOLEN] - first["troubles"][STOLEN])
+                                    / 1000 / (last["time"] - first["time"]))
         for what, used in last["cpu_seconds"].items():
             cores[what].append((used - first["cpu_seconds"][what]) / (last["time"] - first["time"]))
     lines = [f"Cores used by {what} ({len(used)}): median {statistics.median(used):.2f}, "
              f"most {max(used):.2f}, in all {sum(used):.1f}"
              for what, used in sorted(cores.items())]
+    lines += [f"The hypervisor took {stolen[machine]:.1f} cores of {machine}"
+              for machine in sorted(stolen, key=stolen.__getitem__) if stolen[machine] >= 1]
     return lines + describe_troubles(files, start, end)
 
 
@@ -170,23 +176,30 @@ def long_pauses(results: list[Json]) -> list[tuple[float, int, int, float]]:
             if pause < LONG_PAUSE_MS:
                 continue
             start, before = second - 1 - pause / 1000, open_stretches.get(address)
+            worst: float = pause
             if before and start <= before[1]:
-                start, pause = before[0], max(pause, before[3])
+                start, worst = before[0], max(pause, before[3])
             elif before:
                 found.append(before)
-            open_stretches[address] = start, second + 1, group_at(address), pause
+            open_stretches[address] = start, second + 1, group_at(address), worst
     return sorted([*found, *open_stretches.values()])
 
 
 def explain_pauses(results: list[Json], groups: dict[int, list[Event]]) -> list[str]:
-    """For each long one: what its group's replicas said, and what their machines recorded."""
+    """For each long one: what its group's replicas said, and what the machines recorded."""
     lines = []
+    by_generator = [(result["folder"], pauses_by_second([result])) for result in results]
     for start, end, group, worst in long_pauses(results):
         events = groups.get(group, [])
-        usage = [file for folder in {event.log.parent for event in events}
+        clients = [folder for folder, seconds in by_generator
+                   if any(group_at(address) == group and pause >= LONG_PAUSE_MS
+                          for second in range(int(start), end)
+                          for address, pause in seconds[second].items())]
+        usage = [file for folder in {*clients, *(event.log.parent for event in events)}
                  for file in folder.glob("usage-*.jsonl")]
         # A replica reports its pauses at most once in 5 s.
-        lines += [f"Time {start:.0f} to {end}: group{group} paused for up to {worst:.0f} ms",
+        lines += [f"Time {start:.0f} to {end}: group{group} paused for up to {worst:.0f} ms, "
+                  f"as {len(clients)} generators saw",
                   *(f"  {event.time - start:+.1f} s, {event.log.stem}: "
                     + event.text.partition(". Longest waits")[0]
                     for event in events if start <= event.time <= end + 5),
@@ -201,7 +214,8 @@ def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> b
 
     files = find("load-*.json")
     unfinished = [file for file in files if not file.stat().st_size]
-    results = [json.loads(file.read_text()) for file in files if file not in unfinished]
+    results: list[Json] = [{**json.loads(file.read_text()), "folder": file.parent}
+                           for file in files if file not in unfinished]
     if not results:
         raise LabError("found no finished load-*.json; name the folders given to `load --out`")
     start, end = common_window(results)

@@ -8,6 +8,8 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+STOLEN = "ms of CPU stolen"
+
 
 def _read(path: Path) -> str:
     try:
@@ -89,7 +91,7 @@ def machine_troubles() -> dict[str, float]:
     cards = [line.partition(":")[2].split()
              for line in _read(Path("/proc/net/dev")).splitlines()[2:]]
     stolen = int(_read(Path("/proc/stat")).split()[8]) / os.sysconf("SC_CLK_TCK")
-    return {"ms of CPU stolen": 1000 * stolen,
+    return {STOLEN: 1000 * stolen,
             "segments resent": int(counts[names.index("RetransSegs")]),
             "MB through the busiest card": max(int(card[0]) + int(card[8]) for card in cards) / 1e6,
             "packets dropped": sum(int(card[3]) + int(card[11]) for card in cards)}

@@ -1,6 +1,5 @@
 #include "runtime/carrier/arena.h"
 
-#include <sched.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -42,13 +41,6 @@ std::vector<AddressRange> merge_neighbours(std::vector<AddressRange> ranges) {
 }
 
 }  // namespace
-
-void Arena::SpinLock::lock() {
-  for (int spins = 0; held_.exchange(true, std::memory_order_acquire); ++spins) {
-    if (spins > 1000) sched_yield();
-    __builtin_ia32_pause();
-  }
-}
 
 Arena::Free* Arena::pop(Free*& list) {
   __builtin_prefetch(list->next, 1);

@@ -15,6 +15,7 @@
 
 #include "runtime/carrier/layout.h"
 #include "runtime/carrier/shared_futex.h"
+#include "runtime/carrier/spin_lock.h"
 
 namespace understudy::runtime {
 
@@ -59,16 +60,6 @@ class Arena {
   };
   using Lists = std::array<Free*, class_for(kSize) + 1>;
 
-  // It is held for a few instructions, and never across a system call but the first.
-  class SpinLock {
-   public:
-    void lock();
-    void unlock() { held_.store(false, std::memory_order_release); }
-
-   private:
-    std::atomic<bool> held_ = false;
-  };
-
   static Free* pop(Free*& list);
   static void push(Free*& list, AddressRange range);
   void make_huge(Address page) const;
@@ -77,7 +68,7 @@ class Arena {
   Address cut_from_end(size_t size);
   std::vector<AddressRange> take_unused();
 
-  SpinLock lock_;
+  SpinLock lock_;  // It is never held across a system call but the first.
   Address start_;
   Pages pages_;
   int file_ = -1;  // A memfd, which is how the use meter finds its size.

@@ -26,6 +26,10 @@ constexpr uint32_t attachment_of_shared(int32_t number) {
   return uint32_t{1} << 31 | number;
 }
 
+constexpr bool is_layout(uint32_t attachment) {
+  return attachment > attachment_of_layout(0) && attachment < attachment_of_shared(0);
+}
+
 // A runtime that finds this file in its state folder pools nothing. `check` compares such a
 // checkpoint with a pooled one.
 inline constexpr const char* kFullImagesMarker = "full-images";

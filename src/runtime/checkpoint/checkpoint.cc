@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/worker.h"
+#include "runtime/carrier/shared_heap.h"
 #include "runtime/checkpoint/image_set.h"
 #include "runtime/checkpoint/memory_restore.h"
 #include "runtime/checkpoint/shared_image.h"
@@ -112,6 +113,7 @@ Checkpoints* checkpoints = nullptr;
 void restore_checkpoint(volume::Volume& volume, const Path& state) {
   checkpoints = new Checkpoints(volume, state);
   if (take_over_after_switch(volume) || volume.attachments().empty()) return;
+  set_heap_sharers(std::ranges::count_if(volume.attachments(), is_layout));
   restore_state(volume);
   check_processor();
   vitals().restores_memory ? restore_memory(volume, state) : restore_memory_for_kill(volume);

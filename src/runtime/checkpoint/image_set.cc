@@ -8,7 +8,7 @@ namespace understudy::runtime {
 namespace {
 
 // Helpers wait while so much is copied and not yet attached.
-constexpr uint64_t kMostCopied = 256 * kMiB;
+constexpr uint64_t kMostCopied = kGiB;
 constexpr uint64_t kCopiedShare = 16;  // Of the server's memory limit.
 
 // Those are the largest, and as many as the host has descriptors for. Returns their number.

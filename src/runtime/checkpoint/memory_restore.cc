@@ -1,7 +1,6 @@
 #include "runtime/checkpoint/memory_restore.h"
 
 #include <deque>
-#include <list>
 
 #include "runtime/checkpoint/fork_tree.h"
 #include "runtime/checkpoint/shared_image.h"
@@ -13,19 +12,21 @@
 namespace understudy::runtime {
 namespace {
 
+// Linux enters each mapping of a new process in a tree that holds all its relatives', under one
+// lock. So a large family of small processes is restored in branches that share nothing.
+constexpr size_t kMostBranches = 8;
+constexpr size_t kLeastInBranch = 100;
+
 // Keeps a few spaces filling themselves side by side.
 class Restores {
  public:
-  explicit Restores(const Path& state) : overflow_(state) {
-    for (const auto& [pid, process] : kernel.processes) owners_[process->memory.get()] = pid;
-  }
+  explicit Restores(RestoreCommons& commons) : commons_(commons) {}
 
   // `stored` must last until finish().
-  void begin(const StoredPages& stored, Carrier::Handle carrier, const AddressSpace* mould,
-             const Moulded& moulded) {
-    stored.space().move_into(std::move(carrier));
+  void begin(const StoredPages& stored, AddressSpace* mould, const Moulded& moulded) {
+    stored.space().move_into(mould ? mould->carrier().fork_there() : Carrier::fork());
     finish(kSideBySide - 1);
-    under_way_.emplace_back(stored, moulded).begin(mould, owners_.at(&stored.space()), overflow_);
+    under_way_.emplace_back(stored, moulded, commons_).begin(mould);
   }
 
   void finish(size_t all_but = 0) {
@@ -33,16 +34,18 @@ class Restores {
   }
 
  private:
-  static constexpr size_t kSideBySide = 8;
+  static constexpr size_t kSideBySide = 4;
 
-  Overflow overflow_;
-  std::map<const AddressSpace*, Pid> owners_;
+  RestoreCommons& commons_;
   std::deque<SpaceRestore> under_way_;
 };
 
-std::vector<uint64_t> partings_in(const Family& family) {
+using Members = std::span<const Family::Member>;
+using AllStored = std::map<uint32_t, StoredPages>;
+
+std::vector<uint64_t> partings_in(Members members) {
   std::vector<uint64_t> parted;
-  for (const Family::Member& member : std::span(family.members()).subspan(1)) {
+  for (const Family::Member& member : members.subspan(1)) {
     parted.push_back(member.parted);
   }
   return parted;
@@ -51,8 +54,10 @@ std::vector<uint64_t> partings_in(const Family& family) {
 // A mould goes down the tree of forks. Before each, it is given the pages that both sides share.
 class FamilyRestore {
  public:
-  FamilyRestore(const Family& family, std::vector<const StoredPages*> members, Restores& restores)
-      : tree_(partings_in(family)), members_(std::move(members)), restores_(restores) {}
+  FamilyRestore(Members family, const AllStored& stored, RestoreCommons& commons)
+      : tree_(partings_in(family)), commons_(commons), restores_(commons) {
+    for (const Family::Member& member : family) members_.push_back(&stored.at(member.space));
+  }
 
   void run() {
     std::map<Address, std::vector<Node>> holders;
@@ -63,8 +68,9 @@ class FamilyRestore {
     for (const auto& [slice, members] : holders) {
       if (members.size() > 1) plan(slice, members);
     }
-    descend(tree_.root(), *AddressSpace::create_mould(members_.front()->space().regions()), {});
-    while (!lanes_.empty()) advance_first_lane();
+    const Regions& typical = members_[members_.size() / 2]->space().regions();
+    descend(tree_.root(), commons_.alone([&] { return AddressSpace::create_mould(typical); }), {});
+    restores_.finish();
   }
 
  private:
@@ -75,37 +81,20 @@ class FamilyRestore {
     AddressRange range;
   };
 
-  // A fork takes longer than all the rest, and a mould makes one at a time. So a row of forks that
-  // each part one member from the others goes to a copy of the mould, beside other such rows.
-  struct Lane {
-    ~Lane() {
-      if (is_forking) or_fail([this] { mould->carrier().finish_call(); });
-    }
-
-    std::shared_ptr<AddressSpace> mould;
-    Moulded moulded;
-    Node fork = 0;
-    size_t forks_left = 0;
-    bool is_forking = false;
-    Carrier::Handle child;
-  };
-
-  static constexpr size_t kLanes = 8;
-  static constexpr size_t kForksInLane = 32;
-  // What is written within a row is written to both moulds, and so takes twice the memory.
-  static constexpr uint64_t kMostWrittenTwice = 4 * kMiB;
-
   // Pages can be shared only if they are backed alike, so that counts as part of them.
   void plan(Address slice, const std::vector<Node>& members) {
     std::vector<std::vector<ForkTree::Holding>> holdings(kHugePageSize / kPageSize);
     for (const Node member : members) {
       const StoredPages& stored = *members_[member];
+      std::unique_lock for_volume(commons_.mutex, std::defer_lock);
+      if (stored.pooled_bytes() == 0) for_volume.lock();
       for_each_run(stored.slices().at(slice), slice, [&](AddressRange run) {
-        for (const Region& part : stored.space().regions().within(run)) {
-          const uint64_t backing = part.content ? part.content->id() + part.offset_of(0) : 0;
-          for (Address at = part.range.start; at < part.range.end; at += kPageSize) {
-            holdings[StoredPages::number_of(at)].push_back({member, stored.hash_at(at) + backing});
-          }
+        const Region* region = nullptr;
+        for (Address at = run.start; at < run.end; at += kPageSize) {
+          if (!region || at >= region->range.end) region = stored.space().regions().find(at);
+          const uint64_t backing =
+              region->content ? region->content->id() + region->offset_of(0) : 0;
+          holdings[StoredPages::number_of(at)].push_back({member, stored.hash_at(at) + backing});
         }
       });
     }
@@ -130,70 +119,23 @@ class FamilyRestore {
   }
 
   // Only the smaller side needs a mould of its own, so there are few at a time.
-  void descend(Node node, AddressSpace& mould, Moulded moulded) {
-    const auto cast = [&](Node member) {
-      restores_.begin(*members_[member], mould.carrier().fork_there(), &mould, moulded);
-    };
-    for (size_t in_lane = 0; !tree_.is_member(node); node = sides_of(node).second) {
-      write(before_fork_[node], mould, moulded);
-      if (in_lane == 0) in_lane = open_lane(node, mould, moulded);
-      if (const Node small = sides_of(node).first; in_lane > 0) {
-        --in_lane;
-      } else if (tree_.is_member(small)) {
-        cast(small);
+  void descend(Node node, std::shared_ptr<AddressSpace> mould, Moulded moulded) {
+    for (; !tree_.is_member(node); node = sides_of(node).second) {
+      write(before_fork_[node], *mould, moulded);
+      if (const Node small = sides_of(node).first; tree_.is_member(small)) {
+        restores_.begin(*members_[small], mould.get(), moulded);
       } else {
-        descend(small, *mould.copy_mould(), moulded);
+        descend(small, commons_.alone([&] { return mould->copy_mould(); }), moulded);
       }
     }
-    cast(node);
-  }
-
-  size_t length_of_row(Node fork) {
-    size_t length = 0;
-    for (uint64_t written = 0; length < kForksInLane && written <= kMostWrittenTwice &&
-                               !tree_.is_member(fork) && tree_.is_member(sides_of(fork).first);
-         ++length) {
-      fork = sides_of(fork).second;
-      for (const Run& run : before_fork_[fork]) written += run.range.size();
-    }
-    return length;
-  }
-
-  // Returns how many forks, from that one on, it has given to a lane.
-  size_t open_lane(Node fork, AddressSpace& mould, const Moulded& moulded) {
-    const size_t length = length_of_row(fork);
-    if (length < kForksInLane / 8) return 0;
-    while (lanes_.size() == kLanes) advance_first_lane();
-    Lane& lane = lanes_.emplace_back();
-    lane.mould = mould.copy_mould();
-    lane.moulded = moulded;
-    lane.fork = fork;
-    lane.forks_left = length;
-    begin_fork(lane);
-    return length;
-  }
-
-  static void begin_fork(Lane& lane) {
-    lane.mould->carrier().begin_fork_there(lane.child);
-    lane.is_forking = true;
-  }
-
-  void advance_first_lane() {
-    Lane& lane = lanes_.front();
-    lane.is_forking = false;
-    lane.mould->carrier().finish_call();
-    const auto [member, next] = sides_of(lane.fork);
-    restores_.begin(*members_[member], std::move(lane.child), lane.mould.get(), lane.moulded);
-    if (--lane.forks_left == 0) return lanes_.pop_front();
-    lane.fork = next;
-    write(before_fork_[next], *lane.mould, lane.moulded);
-    begin_fork(lane);
-    lanes_.splice(lanes_.end(), lanes_, lanes_.begin());
+    restores_.begin(*members_[node], mould.get(), moulded);
+    commons_.alone([&] { mould.reset(); });
   }
 
   void write(const std::vector<Run>& runs, AddressSpace& mould, Moulded& moulded) {
     if (runs.empty()) return;
     mould.carrier().call([&] {
+      const std::lock_guard lock(commons_.mutex);
       for (const auto& [member, range] : runs) {
         const StoredPages& stored = *members_[member];
         const Regions& regions = stored.space().regions();
@@ -214,10 +156,32 @@ class FamilyRestore {
 
   ForkTree tree_;
   std::vector<const StoredPages*> members_;
-  Restores& restores_;
+  RestoreCommons& commons_;
+  Restores restores_;
   std::map<Node, std::vector<Run>> before_fork_;
-  std::list<Lane> lanes_;
 };
+
+// Large members may share much, and each branch would have its own copy.
+size_t branches_for(Members family, const AllStored& stored) {
+  const auto is_large = [&](const Family::Member& member) {
+    return stored.at(member.space).pooled_bytes() == 0;
+  };
+  if (std::ranges::count_if(family, is_large) > 1) return 1;
+  return std::min(family.size() / kLeastInBranch, kMostBranches);
+}
+
+void restore_in_branches(Members family, size_t count, const AllStored& stored,
+                         RestoreCommons& commons) {
+  std::vector<Carrier::Handle> workers(count);
+  for (size_t i = 0; i < count; ++i) {
+    const size_t first = family.size() * i / count;
+    const Members branch = family.subspan(first, family.size() * (i + 1) / count - first);
+    workers[i] = or_fail(Carrier::fork);
+    workers[i]->begin_call(
+        [&, branch] { or_fail([&] { FamilyRestore(branch, stored, commons).run(); }); });
+  }
+  for (const Carrier::Handle& worker : workers) worker->finish_call();
+}
 
 }  // namespace
 
@@ -258,22 +222,23 @@ void restore_memory_for_kill(volume::Volume& volume) {
 void restore_memory(volume::Volume& volume, const Path& state) {
   for (const auto& [number, memory] : SharedMemory::all()) restore_shared_memory(*memory, volume);
   StoredPool pool(volume);
-  std::map<uint32_t, StoredPages> stored;
+  AllStored stored;
   for (const auto& [id, space] : AddressSpace::all()) stored.try_emplace(id, *space, pool);
   pool.read_ahead();
-  Restores restores(state);
+  RestoreCommons commons{.overflow = Overflow(state)};
+  for (const auto& [pid, process] : kernel.processes) commons.owners[process->memory.get()] = pid;
+  Restores loners(commons);
   for (const auto& [id, pages] : stored) {
     if (!pages.space().has_relatives()) {
-      restores.begin(pages, Carrier::spawn(), nullptr, {});
-    } else if (const Family& family = *pages.space().family();
-               family.members().front().space == id) {
-      std::vector<const StoredPages*> members;
-      for (const Family::Member& member : family.members())
-        members.push_back(&stored.at(member.space));
-      FamilyRestore(family, std::move(members), restores).run();
+      loners.begin(pages, nullptr, {});
+    } else if (const Members family = pages.space().family()->members();
+               family.front().space == id) {
+      const size_t branches = branches_for(family, stored);
+      branches > 1 ? restore_in_branches(family, branches, stored, commons)
+                   : FamilyRestore(family, stored, commons).run();
     }
   }
-  restores.finish();
+  loners.finish();
 }
 
 }  // namespace understudy::runtime

@@ -11,6 +11,7 @@
 
 #include "base/hash.h"
 #include "runtime/carrier/layout.h"
+#include "runtime/carrier/spin_lock.h"
 #include "runtime/channel/attachments.h"
 #include "runtime/checkpoint/staging.h"
 #include "volume/volume.h"
@@ -37,7 +38,7 @@ class PagePool {
  private:
   // Each is small enough for the heap's huge pages, which spares every carrier a thousand faults.
   struct alignas(64) Shard {
-    std::mutex mutex;
+    SpinLock mutex;
     boost::unordered_flat_map<PoolSlot, XXH128_hash_t> names;
   };
 

@@ -35,30 +35,39 @@ void write_stored(const StoredPages& stored, AddressRange part, const AddressSpa
 }
 
 SpaceRestore::~SpaceRestore() {
-  if (is_filling_) or_fail([this] { stored_.space().carrier().finish_call(); });
+  or_fail([this] { finish(); });
 }
 
-void SpaceRestore::begin(const AddressSpace* mould, int32_t owner, Overflow& overflow) {
+void SpaceRestore::begin(const AddressSpace* mould) {
   AddressSpace& space = stored_.space();
-  blame.note_owner(space.carrier().pid(), owner);
-  const bool goes_alone =
-      stored_.pooled_bytes() == 0 || !overflow.has_plenty_for(stored_.pooled_bytes());
-  space.carrier().call([&] {
-    space.begin_restore(mould);
-    if (goes_alone) fill(&overflow);
+  blame.note_owner(space.carrier().pid(), commons_.owners.at(&space));
+  std::unique_lock lock(commons_.mutex);
+  mapping_ = space.plan_restore(mould);
+  if (stored_.pooled_bytes() == 0 || !commons_.overflow.has_plenty_for(stored_.pooled_bytes())) {
+    return space.carrier().call([this] {
+      fill(&commons_.overflow);
+      complete();
+    });
+  }
+  lock.unlock();
+  is_filling_ = true;
+  space.carrier().begin_call([this] {
+    fill(nullptr);
+    commons_.alone([this] { complete(); });
   });
-  is_filling_ = !goes_alone;
-  if (is_filling_) space.carrier().begin_call([this] { fill(nullptr); });
 }
 
 void SpaceRestore::finish() {
+  if (std::exchange(is_filling_, false)) stored_.space().carrier().finish_call();
+}
+
+void SpaceRestore::complete() {
   AddressSpace& space = stored_.space();
-  if (std::exchange(is_filling_, false)) space.carrier().finish_call();
-  space.carrier().call([&] {
-    for (const AddressRange part : put_off_) write_stored(stored_, part, space);
-    space.end_restore();
-    prepare_restored_code(space);
-  });
+  mapping_.clear();
+  for (const AddressRange part : put_off_) write_stored(stored_, part, space);
+  if (!put_off_.empty()) space.protect_restored();
+  space.end_restore();
+  prepare_restored_code(space);
 }
 
 // Discards what came from the mould where the space has no page, and returns the rest.
@@ -103,6 +112,7 @@ void SpaceRestore::write(AddressRange run) {
 
 // What came from a mould stays shared only where it is the very page that was stored.
 void SpaceRestore::fill(Overflow* overflow) {
+  for (const auto& step : mapping_) step();
   StoredPages::Slices inherited = keep_inherited();
   uint64_t missing = 0;
   for (const auto& [slice, pages] : stored_.slices())
@@ -124,6 +134,7 @@ void SpaceRestore::fill(Overflow* overflow) {
                  [this](AddressRange run) { write(run); });
     if (huge) madvise(pointer_to(slice), kHugePageSize, MADV_NOHUGEPAGE);
   }
+  if (put_off_.empty()) stored_.space().protect_restored();
 }
 
 }  // namespace understudy::runtime

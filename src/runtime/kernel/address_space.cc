@@ -424,7 +424,7 @@ void AddressSpace::between_entries() {
 }
 
 std::shared_ptr<AddressSpace> AddressSpace::create_mould(const Regions& model) {
-  std::shared_ptr<AddressSpace> mould = create(0);
+  std::shared_ptr<AddressSpace> mould(new AddressSpace(0, Carrier::fork()));
   mould->regions_.put({.range = {kGuestStart, kGuestEnd}, .untouched = true});
   mould->carrier_->call([&] {
     for (const auto& [start, region] : model.all()) {
@@ -461,16 +461,21 @@ void AddressSpace::move_into(Carrier::Handle carrier) {
   carrier_->space = this;
 }
 
-void AddressSpace::map_over(const AddressSpace& mould, const Region& region) {
+void AddressSpace::plan_over(const AddressSpace& mould, const Region& region, Steps& steps) {
+  if (const Region& held = *mould.regions_.find(region.range.start);
+      held.range.end >= region.range.end && are_backed_alike(held, region) && !region.paged() &&
+      while_filling(held) == while_filling(region)) {
+    return;
+  }
   for (const Region& held : mould.regions_.within(region.range)) {
     const Region part = region.part(held.range);
     if (!are_backed_alike(held, part)) {
-      map_afresh(part, while_filling(part));
+      steps.emplace_back([this, part] { map_afresh(part, while_filling(part)); });
       continue;
     }
-    if (part.paged()) pager_.attach(part);
+    if (part.paged()) steps.emplace_back([this, part] { pager_.attach(part); });
     if (while_filling(held) != while_filling(part))
-      protect_on_host(part.range, while_filling(part));
+      steps.emplace_back([part] { protect_on_host(part.range, while_filling(part)); });
   }
 }
 
@@ -487,25 +492,32 @@ void AddressSpace::restore_part(const Region& part) {
   map_afresh(part, part.shared ? part.protection : kReadWrite);
 }
 
-void AddressSpace::begin_restore(const AddressSpace* mould) {
+AddressSpace::Steps AddressSpace::plan_restore(const AddressSpace* mould) {
   regions_changed();
+  Steps steps;
   Address mapped = kGuestStart;
   const auto unmap_mould_until = [&](Address next) {
     if (!mould || mapped == next) return;
-    expect_of_host(munmap(pointer_to(mapped), next - mapped) == 0, "unmap");
+    if (std::ranges::all_of(mould->regions_.within({mapped, next}), &Region::untouched)) return;
+    steps.emplace_back([gap = AddressRange{mapped, next}] {
+      expect_of_host(munmap(pointer_to(gap.start), gap.size()) == 0, "unmap");
+    });
   };
-  for (const auto& [start, region] : regions_.all()) {
-    unmap_mould_until(start);
+  for (const auto& entry : regions_.all()) {
+    const Region& region = entry.second;
+    unmap_mould_until(region.range.start);
     mapped = region.range.end;
     barrier_.cover(region);
+    if (region.content) region.content->descriptor();  // The first call makes it.
     if (mould && !region.shared && while_filling(region) != PROT_NONE) {
-      map_over(*mould, region);
+      plan_over(*mould, region, steps);
     } else {
-      map_afresh(region, while_filling(region));
+      steps.emplace_back([this, &region] { map_afresh(region, while_filling(region)); });
     }
   }
   unmap_mould_until(kGuestEnd);
   if (mould) host_mappings_.expect_more(mould->regions_.all().size());
+  return steps;
 }
 
 void AddressSpace::fill(Address address, const std::function<void()>& write) const {
@@ -516,12 +528,15 @@ void AddressSpace::fill(Address address, const std::function<void()>& write) con
   protect_on_host(region.range, region.protection);
 }
 
-void AddressSpace::end_restore() {
+void AddressSpace::protect_restored() const {
   for (const auto& [start, region] : regions_.all()) {
     if (!region.may_fold() && region.protection != while_filling(region)) {
       protect_on_host(region.range, region.protection);
     }
   }
+}
+
+void AddressSpace::end_restore() {
   host_mappings_.expect_more(regions_.mapping_cost());
   for (const auto& [start, region] : regions_.all()) {
     if (!region.may_fold() || region.protection != PROT_NONE || mark_if_guard(&region)) continue;

@@ -81,7 +81,8 @@ class AddressSpace {
   void between_entries();
 
   // A mould holds pages that restored spaces are to share. It is no part of the server. It begins
-  // with the model's read-only files, which are quicker inherited than mapped.
+  // with the model's read-only files, which are quicker inherited than mapped. The caller must hold
+  // no server memory.
   static std::shared_ptr<AddressSpace> create_mould(const Regions& model);
   std::shared_ptr<AddressSpace> copy_mould();
   // In a mould's carrier, for a part of one of the model's regions. Afterwards it is backed alike.
@@ -90,9 +91,12 @@ class AddressSpace {
   void load_regions(ByteView encoded) { regions_.load(encoded); }
   // After loading. A fork of a mould keeps its pages wherever both are backed alike.
   void move_into(Carrier::Handle carrier);
-  // Then, in the carrier: the first maps the rest, the saved pages are written, and the second
-  // protects them.
-  void begin_restore(const AddressSpace* mould);
+  // The steps map the rest. The saved pages are then written, and the next call protects them. Both
+  // are for the carrier, and may run beside others, but the steps may not be destroyed there.
+  using Steps = std::vector<std::function<void()>>;
+  Steps plan_restore(const AddressSpace* mould);
+  void protect_restored() const;
+  // In the carrier, alone.
   void end_restore();
   // Between those, and in a mould: the region at that address is writable while `write` runs. It
   // may run beside other carriers.
@@ -136,7 +140,7 @@ class AddressSpace {
   bool prepare_pages(const Region& part, int protection);
   void map_afresh(const Region& region, int protection);
   void attach_paged_regions();
-  void map_over(const AddressSpace& mould, const Region& region);
+  void plan_over(const AddressSpace& mould, const Region& region, Steps& steps);
   void record(Region region);
   void regions_changed();
   bool unpark(AddressRange range) { return parked_ && parked_->bring_back(range); }

@@ -1,6 +1,7 @@
 // A regular file's bytes, for loading programs and for mmap. Holding one keeps the file alive.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "runtime/carrier/address_set.h"
@@ -41,6 +42,7 @@ class Content : public Object {
 
   bool has_been_run = false;        // Otherwise it is no process's program.
   bool was_shared_as_code = false;  // On this host.
+  std::optional<bool> has_text;     // Once that is known, of an immutable one.
   AddressSet running;  // The offsets that a process may be running here: see live_code.h.
 
  private:

@@ -22,6 +22,12 @@ code::CodeFile as_code(const Content& content) {
       [&content](uint64_t offset, MutableBytes into) { return content.read(offset, into); });
 }
 
+bool has_text(Content& content) {
+  if (!content.has_text || !content.is_immutable())
+    content.has_text = !as_code(content).text().empty();
+  return *content.has_text;
+}
+
 code::Findings search(const Content& content) {
   code::CodeFile file = as_code(content);
   return code::find_unsteady(file);
@@ -81,7 +87,7 @@ void watch(const Region& region, const std::vector<uint64_t>& doubtful) {
 
 bool is_live(const Region& region) {
   return is_code(region) && (region.is_writable_code() || region.shared ||
-                             (region.content && as_code(*region.content).text().empty()));
+                             (region.content && !has_text(*region.content)));
 }
 
 void prepare_code(AddressSpace& space, const Region& part) {

@@ -175,6 +175,7 @@ void Carrier::exit_after_storing(FutexWord& word, uint32_t value) {
 }
 
 void Carrier::end() {
+  core_.release(0);               // It takes milliseconds.
   signal(kProbeSignal, SIG_IGN);  // Its handler would use the signal stack.
   exit_after_storing(mail_, kEnded);
 }
@@ -183,7 +184,6 @@ void Carrier::Retire::operator()(Carrier* carrier) const {
   --living;
   carrier->retired_ = true;
   carrier->space = nullptr;
-  carrier->core_.release(carrier->pid_);  // Its end takes milliseconds.
   if (carrier != self_) carrier->post(kEnd);
   const std::lock_guard lock(retired_mutex);
   retired_carriers.push_back(carrier);

@@ -20,6 +20,7 @@ enum Phase : uint32_t { kUnused, kBound, kFree };
 
 FutexWord phase = kUnused;
 cpu_set_t allowed_cores;
+int turn_core = -1;  // While carriers stay.
 
 void allow_all_cores(pid_t carrier) {
   sched_setaffinity(carrier, sizeof allowed_cores, &allowed_cores);
@@ -71,14 +72,16 @@ void CoreBinding::start() {
 }
 
 void CoreBinding::bring_here(pid_t carrier, bool may_stay) {
-  int core = 0;
-  if (syscall(SYS_getcpu, &core, nullptr, nullptr) != 0) return;
   if (const sched_param none{}; std::exchange(lets_waker_finish_, may_stay) != may_stay) {
     sched_setscheduler(carrier, may_stay ? SCHED_BATCH : SCHED_OTHER, &none);
   }
   uint32_t seen = kUnused;
   if (may_stay && phase.compare_exchange_strong(seen, kBound)) wake_waiters(phase);
-  if (stays_on_.exchange(may_stay && seen != kFree ? core : kNone) == core) return;
+  const bool stays = may_stay && seen != kFree;
+  int core = turn_core;
+  if ((!stays || core == kNone) && syscall(SYS_getcpu, &core, nullptr, nullptr) != 0) return;
+  turn_core = stays ? core : kNone;
+  if (stays_on_.exchange(turn_core) == core) return;
   cpu_set_t only;
   CPU_ZERO(&only);
   CPU_SET(core, &only);
@@ -90,7 +93,11 @@ void CoreBinding::release_unless_staying() const {
 }
 
 void CoreBinding::release(pid_t carrier) {
-  if (stays_on_.exchange(kNone) != kNone) allow_all_cores(carrier);
+  const int core = stays_on_.exchange(kNone);
+  if (core == kNone) return;
+  cpu_set_t others = allowed_cores;
+  CPU_CLR(core, &others);
+  sched_setaffinity(carrier, sizeof others, &others);
 }
 
 }  // namespace understudy::runtime

@@ -23,7 +23,7 @@ class CoreBinding {
   void bring_here(pid_t carrier, bool may_stay);
   // By the carrier itself, when it is new or has got the turn.
   void release_unless_staying() const;
-  // By anyone, for work beside the turn.
+  // By anyone, for work beside the turn, which then keeps off its core if there is another.
   void release(pid_t carrier);
 
  private:

@@ -6,6 +6,7 @@ import os
 import sys
 import time
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -20,6 +21,10 @@ from .shares import ganesha, samba, smbclient
 from .usage import memory_bytes, page_table_bytes
 
 
+# All sessions begin their work at once, and each of Samba's processes is slow at first.
+LEAST_WARM_UP = 15
+
+
 def traffic(bench: Bench, sessions: int, **more: Any) -> dict[str, Any]:
     """The mean load's rates, over this many sessions."""
     return {"connections": round(sessions * bench.scale), "requests": 6000 * bench.scale,
@@ -28,6 +33,7 @@ def traffic(bench: Bench, sessions: int, **more: Any) -> dict[str, Any]:
 
 def latency(bench: Bench, name: str, make_server: Callable[[Path], Server],
             options: dict[str, Any]) -> Iterator[Line]:
+    bench = replace(bench, warm_up=max(bench.warm_up, LEAST_WARM_UP * bench.scale))
     bare, ours = bench.compare(make_server, **options)
     figures = ("{requests_per_second:,.0f} requests/s, p50 {p50_ms:.2f} ms, p99 {p99_ms:.1f}, "
                "worst {worst_pause_ms:.0f}").format_map
@@ -42,7 +48,11 @@ def latency(bench: Bench, name: str, make_server: Callable[[Path], Server],
 
 def faults(bench: Bench, name: str, make_server: Callable[[Path], Server],
            options: dict[str, Any], target_ms: int) -> Iterator[Line]:
+    bench = replace(bench, warm_up=max(bench.warm_up, LEAST_WARM_UP * bench.scale))
     with bench.lab(make_server) as (lab, server), bench.load(lab, server, **options) as load:
+        first = max(row["pause_ms"] for row in load.rows if row["phase"] != "connecting")
+        yield Line(f"Worst pause as {options['connections']:,} sessions of {name} all begin work",
+                   f"{first:.0f} ms")
         pauses, seconds = {}, {}
 
         def through(what: str, disturb: Callable[[], object]) -> None:

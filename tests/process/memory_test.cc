@@ -71,6 +71,21 @@ TEST(Memory, ACrowdOfWorkersSharesAgainAfterARestore) {
       70);
 }
 
+TEST(Memory, ALargerCrowdIsRestoredInBranchesThatEachShare) {
+  Rig rig;
+  rig.settle({stepper({kWorkers,
+                       "reserve(2); fill(1)\n"
+                       "for n in range(200): kept[-1][n << 13] = n; worker()",
+                       "ask()"})});
+  take_steps(rig, 2);
+  rig.checkpoint();
+  rig.restart();
+  take_steps(rig, 1);
+  EXPECT_EQ(results(rig), "ok ok " + repeated("True ", 200) + "ok ");
+  rig.settle({kTinyMachines});
+  EXPECT_LT(mebibytes_used(rig), 200 * 2);
+}
+
 TEST(Memory, WorkersShareWhatTheirParentHasSinceChangedOrUnmapped) {
   expect_to_fit(
       "reserve(24)\n"

@@ -47,6 +47,7 @@ is random. Its first version in the repository asked the lab a question while a 
 | `init` supplies attributes | 1 of 4 with stops | It required silence, and a slow start makes `init` say what it waits for | Only those lines are allowed |
 | Two of three gateways cannot send | 1 of 4 with stops, 0 of 40 without | A takeover came every few seconds for 30 s. Probably each new primary starts the search for a way out again | `timed` |
 | The audit's promise 5 | 1% of windows exceeded 6 ms | A window that was meant to be empty | One reading of the clock |
+| A returning backup skips its long log | 1 of 50 | It asked for a checkpoint, but ran all 1.1 GB of log before the other backup had flushed one. That is the quicker way, and right. The count of borrowed images was also compared at zero | Its server is frozen, so only a copy can help. A second test waits for a borrowed image |
 | Two expected failures | Never seen | A laggard keeps up on a busy machine, and one reading can miss a primary. Either would pass, which fails the run | `timed`, and reading for 3 s |
 
 ## Not explained

@@ -3,15 +3,18 @@
 import os
 import random
 import shutil
+import signal
 import time
 
 import pytest
+from deadly import signal_runtimes
 from harness.lab import wait_for
 from harness.load import Load
 from harness.recovery import copies_made_by, replica, wait_for_checkpoints, wait_until_trimmed
-from harness.servers import diod
+from harness.servers import diod, redis
 from log_frames import BLOCK, frames_in
 from recovery_scale import CONNECTIONS, SETTINGS, THOROUGH
+from test_log_room import store
 
 
 @pytest.fixture
@@ -81,6 +84,18 @@ def test_a_long_absence_moves_only_what_changed(start_lab, server):
 
 
 @pytest.mark.timed
+def test_a_primary_borrows_the_memory_image_of_its_only_backup(start_lab, data):
+    lab = start_lab(redis(data), set=['log_size = "64MiB"'])
+    lab.crash("backup")
+    primary = lab.primary()
+    with lab.connect(6379, timeout=120) as client:
+        store(client, 9)
+    wait_for(lambda: replica(lab, primary)["checkpoint"]["count"], "a checkpoint", timeout=120)
+    made = replica(lab, primary)["checkpoint"]
+    assert made["count"] == made["borrowed"] > 0
+
+
+@pytest.mark.timed
 def test_a_primary_cuts_no_memory_and_a_returning_backup_skips_its_long_log(start_lab, data):
     if shutil.disk_usage(data).free < 10 * 2**30:
         pytest.skip("the log borrows only from a disk with room to spare")
@@ -97,8 +112,14 @@ def test_a_primary_cuts_no_memory_and_a_returning_backup_skips_its_long_log(star
         made = replica(lab, primary)["checkpoint"]
         assert made["count"] == made["borrowed"]
         load.finish().check(max_pause_ms=float("inf"))
-    rejoin(lab, victim)
-    assert len(copies_made_by(lab, victim)) > copies
+    # A quick server would run the whole log before a slow disk has the new checkpoint.
+    lab.cut(victim)
+    lab.start(victim)
+    wait_for(lambda: replica(lab, victim).get("executed"), "its server to be restored")
+    signal_runtimes(lab, [victim], signal.SIGSTOP)
+    lab.heal(victim)
+    wait_for(lambda: len(copies_made_by(lab, victim)) > copies, "a new copy", timeout=60)
+    lab.wait_ready()
 
 
 @pytest.mark.timed

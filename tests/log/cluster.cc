@@ -90,7 +90,13 @@ void Replica::hint(Hints hints) {
 Link::End Replica::peer_end(Slot peer, Channel channel) {
   return {this, [=, this] { node_->link_up(peer, channel); },
           [=, this] { node_->link_down(peer, channel); },
-          [=, this](ByteView bytes) { node_->receive(peer, decode<Message>(bytes), now()); }};
+          [=, this](ByteView bytes) {
+            const auto message = decode<Message>(bytes);
+            if (const auto* append = std::get_if<Append>(&message.body)) {
+              entries_received += append->entries.size();
+            }
+            node_->receive(peer, message, now());
+          }};
 }
 
 Link::End Replica::gateway_end(size_t gateway) {

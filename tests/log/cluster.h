@@ -47,6 +47,7 @@ class Replica : public Machine {
   std::array<std::array<Link*, 2>, kReplicas> peer_links{};
   std::vector<Link*> gateway_links;
   uint64_t messages_sent = 0;
+  uint64_t entries_received = 0;
   bool fetches_checkpoints = true;
 
  private:

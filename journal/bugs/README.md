@@ -87,6 +87,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`restart --force` left robust mutexes locked for ever](forced-restart-leaves-robust-mutexes-locked.md)
 - [`MADV_DOFORK` undid `MADV_WIPEONFORK`](fork-advice-undid-other-advice.md)
 - [A pre-forking server at a third of its limit could not be restored after a power cut](forked-workers-cannot-be-restored.md)
+- [A former primary was sent its own log again](former-primary-was-sent-its-own-log.md)
 - [Nobody was served, and `status` and `doctor` were content](forwarding-off-on-one-interface.md)
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
 - [A gateway that had been frozen put an old connection's bytes into a new one](frozen-gateway-vouched-for-old-bytes.md)
@@ -162,6 +163,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
 - ["Protected" while the backups could not reach each other](protected-with-backups-apart.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
+- [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
 - [A rebuild asked a backup that could not deliver for ever](rebuild-never-changed-its-source.md)
 - [The source of a rebuild committed no checkpoint](rebuild-source-commits-nothing.md)
 - [The servers' shared test failed now and then, when the rebuilt copy handed over](rebuilt-copy-handed-over-in-a-test.md)

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "replica/core.h"
 #include "replica/group/log_survey.h"
 #include "tests/replica/trio.h"
 
@@ -170,6 +171,32 @@ TEST_F(CheckpointerTest, CutsByItselfWhenTheLogIsFullButOnlyOnceTheFetchHasEnded
   EXPECT_EQ(turn(), "stop;");
   checkpointer.image_fetched({});
   EXPECT_EQ(turn(), "cut;");
+}
+
+TEST(ReturningReplica, KnowsItsLagThoughItHearsOfTheEpochInTheSameTurn) {
+  struct : Surroundings {
+    std::optional<CheckpointNote> stored_checkpoint() override { return founding_note(kGroup); }
+  } around;
+  const Instant now = Instant() + 1h;
+  const CheckpointNote checkpoint = founding_note(kGroup);
+  log::Recovered recovered;
+  recovered.promise.group = kGroup;
+  recovered.base = checkpoint.base;
+  Core core({.slot = 0, .names = {"a", "b", "c"}}, {around, around, around, around}, recovered,
+            checkpoint, now);
+  core.turn(now);
+  core.runtime_said(runtime::Restored{}, now);
+
+  const Epoch epoch = 4;
+  const Slot leader = epoch % kReplicas;
+  core.peer_link_changed(leader, log::Channel::kControl, true, now);
+  core.peer_said(leader, log::Message{kGroup, epoch, 9, 1, log::Status{log::Role::kLeader}}, now);
+  core.peer_said(leader, Condition{.epoch = epoch, .load = {.committed = 1000}}, now);
+  core.turn(now);
+  ASSERT_EQ(core.node().leader(), leader);
+  core.peer_said(leader, Condition{.epoch = epoch, .load = {.committed = 1001}}, now);
+  core.turn(now);
+  EXPECT_GE(core.status(now).lag, kReadyLag);
 }
 
 }  // namespace

@@ -135,6 +135,20 @@ TEST(Headroom, ASlowerBackupCatchesUpUnderOverload) {
   EXPECT_FALSE(race.headroom.backup_is_too_slow());
 }
 
+TEST(Headroom, TheLagOfACutIsExcusedWhileItShrinks) {
+  Headroom headroom;
+  Instant now = Instant() + 1h;
+  const auto rest_at = [&](Duration lag, bool is_cutting) {
+    headroom.look({}, Headroom::Copy{.lag = lag, .is_cutting = is_cutting}, now += 20ms);
+    return rest_for_best_backup(lag - headroom.excused());
+  };
+  for (Duration lag = 0ms; lag < 900ms; lag += 15ms) EXPECT_EQ(rest_at(lag, true), 0);
+  for (Duration lag = 900ms; lag > 400ms; lag -= 2ms) EXPECT_EQ(rest_at(lag, false), 0);
+  now += 10s;
+  EXPECT_GT(rest_at(400ms, false), 0);
+  EXPECT_GT(rest_at(400ms, true), 0) << "it was slow before this cut";
+}
+
 TEST(Pacer, ALongEntryEarnsItsFullRest) {
   Pacer pacer;
   const Instant now = Instant() + 1h;

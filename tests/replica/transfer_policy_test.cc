@@ -162,6 +162,16 @@ TEST_F(TransferPolicyTest, ALongRestoreIsNotThrownAwayWhileTheDiskHasRoomForItsL
   EXPECT_TRUE(wish());
 }
 
+TEST_F(TransferPolicyTest, AShortcutStopsThePrimaryOnlyIfTheDiskIsShortOfRoom) {
+  copy.lag = 1s;
+  copy.log_room = 4 * own.settings.log_size;
+  of_other.health.sound = false;
+  of_primary.catch_up.run.bytes = 2 * own.settings.log_size;
+  EXPECT_FALSE(wish());
+  of_primary.catch_up.run.bytes = 3 * own.settings.log_size;
+  EXPECT_EQ(wish().value().from, primary);
+}
+
 TEST_F(BackupChoice, ABackupThatLagsAfterItsCutStillSparesThePrimary) {
   own.node.forget_checkpoint();
   of_other.load.lag = 1s;

@@ -38,6 +38,7 @@ class ThreadUse(NamedTuple):
     name: str
     cpu_seconds: float
     time_slices: int
+    queued_seconds: float = 0  # Waiting for a processor.
 
 
 def thread_use(pids: Iterable[int]) -> dict[int, ThreadUse]:
@@ -50,7 +51,8 @@ def thread_use(pids: Iterable[int]) -> dict[int, ThreadUse]:
             if name == process and int(task.name) != pid:
                 name += "+"
             if counts:
-                threads[int(task.name)] = ThreadUse(name, int(counts[0]) / 1e9, int(counts[2]))
+                threads[int(task.name)] = ThreadUse(name, int(counts[0]) / 1e9, int(counts[2]),
+                                                    int(counts[1]) / 1e9)
     return threads
 
 

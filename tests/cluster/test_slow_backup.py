@@ -9,6 +9,7 @@ from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
 from harness.load import Load
 from harness.servers import diod, redis
+from harness.usage import thread_use
 from test_log_room import store
 
 PROMISED_PAUSE = 1.5
@@ -95,14 +96,21 @@ def test_a_frozen_backup_leaves_a_busy_server_no_time_idle(start_lab):
     def replica(field, value):
         return next(each for each in lab.group()["replicas"] if each[field] == value)
 
-    def next_entries_are_waiting():
-        readings = [replica("role", "primary") for _ in range(10)]
-        return sum(each["committed"] - each["executed"] >= 2 for each in readings) >= 5
+    def works_most_of_the_time():
+        processes = lab.machine(lab.primary()).processes()[1:]
+
+        def seconds_worked():
+            return max(use.cpu_seconds + use.queued_seconds
+                       for use in thread_use(processes).values())
+
+        start, before = time.monotonic(), seconds_worked()
+        time.sleep(1)
+        return seconds_worked() - before > 0.6 * (time.monotonic() - start)
 
     with lab.connect(7000) as client:
         client.sendall(b"all(os.stat('.') for _ in iter(int, 1))\n")
         wait_for(lambda: replica("name", frozen)["lag_ms"] > 1000, "the backup to lag")
-        wait_for(next_entries_are_waiting, "entries to be logged ahead of the server", 15)
+        wait_for(works_most_of_the_time, "the server to rest for well under half the time", 15)
 
 
 @pytest.mark.timed

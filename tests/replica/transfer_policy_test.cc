@@ -172,9 +172,16 @@ TEST_F(TransferPolicyTest, AShortcutStopsThePrimaryOnlyIfTheDiskIsShortOfRoom) {
   EXPECT_EQ(wish().value().from, primary);
 }
 
+TEST_F(TransferPolicyTest, AnEmptyDiskOfABusyGroupGetsAFreshCheckpoint) {
+  own.node.forget_checkpoint();
+  copy = {};
+  of_other.catch_up.run.bytes = own.settings.log_size;
+  EXPECT_EQ(wish(), (CheckpointWish{other, 100}));
+}
+
 TEST_F(BackupChoice, ABackupThatLagsAfterItsCutStillSparesThePrimary) {
   own.node.forget_checkpoint();
-  of_other.load.lag = 1s;
+  of_other.load.lag = 5s;
   EXPECT_EQ(wish().value().from, other);
   leader().peers.heard(other, of_other, now);
   EXPECT_EQ(image_maker(leader().view(), 0ms, {}, now), other);

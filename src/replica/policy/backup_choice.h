@@ -9,7 +9,7 @@
 namespace understudy::replica {
 
 // A busy backup's own cut can put it this far behind, which is no reason to stop the primary.
-inline constexpr Duration kLagAfterCut = 3s;
+inline constexpr Duration kLagAfterCut = 10s;
 
 // A peer that is a backup, and ready to be copied.
 inline std::optional<Slot> ready_backup(const GroupView& group, Instant now) {

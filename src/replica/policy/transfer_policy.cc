@@ -68,8 +68,9 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   const Condition& source = *group_.peers.find(from, now);
   const LogPlace ahead = source.catch_up.run;
   const LogPlace own = copy.run;
-  if (!can_be_source(source) || source.epoch != node.epoch() || copy.lag < kReadyLag ||
-      source.load.executed <= own.index || ahead.bytes < own.bytes) {
+  if (!can_be_source(source) || source.epoch != node.epoch() ||
+      (copy.checkpoint && copy.lag < kReadyLag) || source.load.executed <= own.index ||
+      ahead.bytes < own.bytes) {
     return std::nullopt;
   }
   const uint64_t gap = log_weight(ahead.index - own.index, ahead.bytes - own.bytes);

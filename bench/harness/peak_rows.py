@@ -46,8 +46,9 @@ def undisturbed(bench: Bench, measure: str, traffic: dict[str, Any],
         limit += 2 * paced.longest_ms
         yield Line("The disk by itself, with three durable writers",
                    f"its longest stall was {paced.longest_ms:.0f} ms at {paced.mb_per_second:.0f} "
-                   f"MB/s, and {flat_out.longest_ms:.0f} at its most, {flat_out.mb_per_second:.0f}; "
-                   f"the group wrote {written / bench.long_seconds:.0f}")
+                   f"MB/s, and {flat_out.longest_ms:.0f} at its most, "
+                   f"{flat_out.mb_per_second:.0f}; the group wrote "
+                   f"{written / bench.long_seconds:.0f}")
     yield Line(bench.titled(f"{measure} for {bench.long_seconds:g} s"),
                "{requests_per_second:,.0f}/s, p50 {p50_ms:.1f} ms, p99 {p99_ms:.1f}, "
                .format_map(result) + f"worst pause {worst:.0f}, or {probed:.0f} with clients' own "

@@ -98,6 +98,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A gateway that could receive from clients but not send to them hung them](gateway-that-cannot-send-hung-clients.md)
 - [A gateway that missed `trust` kept a digest of the lost history](gateway-that-missed-trust-kept-its-digest.md)
 - [A gateway could have a replica's name](gateway-with-a-replicas-name.md)
+- [A growing table of descriptors stopped the primary](growing-descriptor-table-stopped-the-primary.md)
 - [A large host file stayed stale after a refused open](half-fetched-host-file-stayed-stale.md)
 - [Reading host files filled every replica's disk](host-files-filled-every-disk.md)
 - [An exclusive `flock` was granted twice in a `logs` folder](host-log-had-two-locks.md)

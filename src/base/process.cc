@@ -1,5 +1,6 @@
 #include "base/process.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -10,6 +11,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/fd.h"
 #include "base/hash.h"
 
 namespace understudy {
@@ -34,6 +36,10 @@ uint64_t raise_open_file_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Once threads share the table of descriptors, each doubling makes all that open anything wait
+  // for an RCU grace period: up to 60 ms on a busy machine.
+  constexpr rlim_t kReserved = 8192;
+  const Fd last(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kReserved) - 1));
   return limit.rlim_max;
 }
 

@@ -14,7 +14,8 @@ std::string describe_exit(int status);
 // Takes "TERM", "sigterm" or "15". Throws an Error for anything else.
 int parse_signal(const std::string& name);
 
-// Raises this process's limit of open files as far as it may, and returns it.
+// Raises this process's limit of open files as far as it may, and returns it. Call it before
+// starting any thread.
 uint64_t raise_open_file_limit();
 
 // The same for all processes under one running kernel.

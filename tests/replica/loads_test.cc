@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "replica/server/abandoned_read.h"
+
 namespace understudy::replica {
 namespace {
 
@@ -80,6 +82,20 @@ TEST(Loads, AQueueIsGivenLongerThanADiskThatHasStopped) {
   EXPECT_EQ(loads.overdue(0s, kStart + 3s), 0s);
   loads.loaded({{kOther}}, kStart + 6s);
   EXPECT_GT(loads.overdue(0s, kStart + 6s), 0s);
+}
+
+TEST(AbandonedRead, CountsUntilAnotherFinishesOrForAWhile) {
+  const Instant start = Instant() + 1h;
+  AbandonedRead read;
+  read.look(100ms, start);
+  EXPECT_EQ(read.overdue(start + 1s), 0ns);
+  read.runtime_stopped();
+  read.look(0ns, start + 500ms);
+  read.runtime_stopped();
+  EXPECT_EQ(read.overdue(start + 1s), 1100ms);
+  EXPECT_EQ(read.overdue(start + 1min), 0ns);
+  read.a_read_finished();
+  EXPECT_EQ(read.overdue(start + 1s), 0ns);
 }
 
 }  // namespace

@@ -18,8 +18,9 @@ constexpr size_t kMaxWaitingResetBytes = 16 * kMiB;
 
 constexpr uint16_t kProbePort = 65535;  // The runtime draws none as high.
 
-// After a takeover, connections that were quiet for this long are told of it gradually.
-constexpr Duration kQuiet = 2s;
+// After a takeover, connections that were quiet for this long are told of it gradually, the latest
+// first. Hardly any of them waits for that, and replies would queue behind it.
+constexpr Duration kQuiet = 50ms;
 constexpr size_t kAnnouncementsPerMillisecond = 64;
 
 bool is_unicast(Ipv4 address) {
@@ -73,18 +74,21 @@ void Leader::inherit(Instant now) {
     for (const auto& [id, row] : table_.rows())
       emit([&row = row](Table::Row*& next) { next = row.get(); });
   };
+  std::vector<std::pair<Instant, StreamId>> quiet;
   in_stages<Table::Row*>(list_all, prefetch<Table::Row>, [&](Table::Row* row) {
     const StreamId id = row->record.id;
     Connection& connection = adopt(*row, true, now);
     if (!row->record.established && table_.half_open() >= Admission::kCrowded) {
       unannounced_.push_back(id);
     } else if (row->active_at + kQuiet < table_.active_at()) {
-      unannounced_.push_front(id);
+      quiet.emplace_back(row->active_at, id);
     } else {
       connection.announce();
     }
     settle(connection, now);
   });
+  std::ranges::sort(quiet);
+  for (const auto& [active_at, id] : quiet) unannounced_.push_front(id);
 }
 
 void Leader::announce_some(Instant now) {

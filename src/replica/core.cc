@@ -44,6 +44,7 @@ log::Options Core::log_options(const log::Memo& memo) {
           .memo = memo,
           .make_vote_note = [this] { return encode(vote_note(claims_, gateways_, now_)); },
           .vote_note_is_stored = [this] { return reporter_.has_stored_news(); },
+          .burst_bytes = settings_.burst_bytes,
           .window_bytes = settings_.log_window};
 }
 
@@ -194,6 +195,7 @@ void Core::turn(Instant now) {
   for (log::Outgoing& outgoing : node_.take_messages()) {
     environment_.links.send_to_peer(outgoing.to, outgoing.channel, std::move(outgoing.message));
   }
+  if (const std::optional<Slot> peer = node_.take_probe()) environment_.links.probe(*peer);
   keeper_.turn(now);
 }
 

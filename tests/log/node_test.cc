@@ -23,6 +23,14 @@ class NodeStory : public ::testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(a.leads());
   }
 
+  // With enough entries to show that the paths are wide.
+  void start_busy() {
+    cluster.options.burst_bytes = 1 * kKiB;
+    cluster.workload = {.interval = 1ms, .least_payload = 200};
+    start();
+    world.run_for(500ms);
+  }
+
   void set_delay(const Machine& from, const Machine& to, Duration delay) {
     cluster.network.between(from, to).delay = cluster.network.between(to, from).delay = delay;
   }
@@ -77,6 +85,45 @@ TEST_P(NodeStory, FailoverTakesDetectionAndOneElection) {
   EXPECT_LT(time_to_new_epoch(), cluster.options.suspicion + 3ms);
   world.run_for(1s);
   EXPECT_LE(b.node().epoch(), before + 2);
+}
+
+TEST_P(NodeStory, AMachineThatHasGoneIsMissedInTwoBeats) {
+  start_busy();
+  a.crash();
+  EXPECT_LT(time_to_new_epoch(), 2 * cluster.options.beat);
+}
+
+TEST_P(NodeStory, ALateLeaderWhoseKernelAnswersGetsTheWholePatience) {
+  start_busy();
+  const Epoch before = a.node().epoch();
+  for (int left = 3; left > 0; --left) {
+    a.starve(cluster.options.suspicion - cluster.options.beat);
+    world.run_for(3s);
+  }
+  EXPECT_EQ(b.node().epoch(), before);
+  a.starve(1s);
+  EXPECT_LT(time_to_new_epoch(), cluster.options.suspicion + 5ms);
+}
+
+TEST_P(NodeStory, AMachineThatStallsAsAWholeLosesItsPlaceForThatOnlyOnce) {
+  start_busy();
+  int changes = 0;
+  for (int left = 6; left > 0; --left) {
+    Replica& leader = *cluster.leader();
+    leader.pause(40ms);
+    world.run_for(3s);
+    changes += leader.leads() ? 0 : 1;
+  }
+  EXPECT_GE(changes, 1);
+  EXPECT_LE(changes, kReplicas);
+}
+
+TEST_P(NodeStory, ASuddenQueueOnAPathThatMayBeNarrowDeposesNobody) {
+  start();
+  const Epoch before = a.node().epoch();
+  for (const Replica* to : {&b, &c}) cluster.network.between(a, *to).delay = 45ms;
+  world.run_for(1s);
+  EXPECT_EQ(b.node().epoch(), before);
 }
 
 // As when each one's first burst holds up its beats.

@@ -12,6 +12,8 @@ constexpr Duration kLongestWaitPerRank = 25ms;
 constexpr int kLeaderPatienceFactor = 4;
 constexpr Duration kShortReign = 2s;
 constexpr int kSuspectsByChance = 3;
+// A hypervisor or a queue can hold up a kernel too. Where that has happened, it may again.
+constexpr Duration kDistrustOfProbes = 10min;
 
 }  // namespace
 
@@ -21,7 +23,8 @@ Election::Election(const Options& options, History& history, Peers& peers, const
       history_(history),
       peers_(peers),
       standing_(standing),
-      silence_(2 * options.beat, peers.rest()) {
+      silence_(2 * options.beat, peers.rest()),
+      probing_(options.beat, peers.rest()) {
   go_without_leader(now + options.suspicion);
 }
 
@@ -80,6 +83,25 @@ void Election::heard_leader(Instant now) {
   trial_open_ = false;
   early_trial_.reset();
   silence_.heard(now, peers_.patience_with(peers_[*leader_]) + leeway_for_churn(now));
+  plan_probes(peers_[*leader_], now);
+}
+
+// An answer may queue behind a burst of output, which only a wide path is sure to clear soon.
+void Election::plan_probes(const Peer& leader, Instant now) {
+  const std::optional<Duration> queue = leader.inflow.time_for(options_.burst_bytes);
+  if (!queue || leader.status.beat > options_.beat || now < leader.stalled_at + kDistrustOfProbes) {
+    return probing_.heard(kNever, {});
+  }
+  const Duration beat = options_.beat;
+  const Duration overdue = leader.inflow.usual_gap() < beat / 8 ? beat / 2 : beat + beat / 4;
+  probing_.heard(now + overdue + leeway_for_churn(now),
+                 std::max(beat, *queue) + std::max(leader.round_trip, leader.distance.get()));
+}
+
+bool Election::finds_machine_gone(Instant now) {
+  if (!may_probe() || !probing_.has_failed(now)) return false;
+  peers_[*leader_].seems_gone = true;
+  return true;
 }
 
 void Election::note_suspicion(Instant now) {
@@ -174,7 +196,7 @@ void Election::stand(Instant now) {
 
 void Election::tick(Instant now) {
   const bool unfit = role_ != Role::kFollower && !standing_.may_stand();
-  const bool silent = leader_ && silence_.is_too_long(now);
+  const bool silent = leader_ && (silence_.is_too_long(now) || finds_machine_gone(now));
   if (silent) note_suspicion(now);
   if (unfit || silent) go_without_leader(now);
   if (leader_) return;
@@ -187,7 +209,7 @@ void Election::tick(Instant now) {
 }
 
 Instant Election::deadline() const {
-  if (leader_) return silence_.deadline();
+  if (leader_) return std::min(silence_.deadline(), may_probe() ? probing_.deadline() : kNever);
   return standing_.may_stand() ? time_to_stand() : kNever;
 }
 

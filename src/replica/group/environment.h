@@ -27,6 +27,7 @@ struct Settings {
   std::vector<GatewaySetting> gateways;
   uint64_t log_size = kGiB;
   uint64_t log_window = log::Options().window_bytes;
+  uint64_t burst_bytes = log::Options().burst_bytes;
   uint64_t volume_limit = 0;
   Slot first_primary = 0;  // Who leads a new group, so that primaries spread over the machines.
   runtime::CpuProfile cpu;
@@ -44,6 +45,8 @@ class Links {
 
   // Messages on a link that is down are lost.
   virtual void send_to_peer(Slot peer, log::Channel channel, const PeerMessage& message) = 0;
+  // Core::probe_answered() follows, unless the kernel of that machine is silent.
+  virtual void probe(Slot peer) = 0;
   // Breaks it, so that nothing waits behind what is on its way.
   virtual void clear_data_link(Slot peer) = 0;
   virtual void send_grant(Route gateway, const link::Grant& grant) = 0;

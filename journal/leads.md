@@ -9,8 +9,6 @@ None is known, but for the README's known issues.
 
 ## May stall or grow
 
-- The verdict hands over in two cases where the old rules stayed, and their unit tests were eased to fit: 900 ms of lateness just after a freeze,
-  and a lag of 1 s beside backups at 300 ms. The first was run again with its old input, and fails.
 - 3,125 Samba sessions that all began work at once [waited 17 s](many-processes.md#at-full-size). Signals to a process group, `shmctl`'s status and
   shortening a privately mapped file still visit every process.
 - `doctor` exits with 0, and a warning, if all the gateways in its file are new and have yet to start. Without `--client`, `check`
@@ -24,7 +22,6 @@ None is known, but for the README's known issues.
   for that primary, and the group waits until the path is mended or the primary is stopped. A test met this once, by not waiting for the backup to count.
 - A stuck read is left after 0.7 s, so on paths that lose 5% the hand-over can miss 1.5 s. One simulator seed of 1,500 did.
 - A primary whose server alone is throttled, while its replica runs on time, keeps the role until it lags by 700 ms.
-- `status` says DOWN if its one reading falls in an election of a few milliseconds.
 - `exec` leaves 12 s after passing on a signal. Amid repeated takeovers the group's kill once came later than that.
 - If some interface forwards but not the clients', `status` and `doctor` name it, but exit with 0.
 - A `reread` whose SIGHUP merges with one that is pending gets no verdict, and fails after a minute although the node reloaded.

@@ -49,3 +49,11 @@ We put the later median for a slow primary down to long lags, which no longer co
 
 Hand-over's own code went from 937 lines to 844, and `replica/policy` from 2,229 to 2,034, with the work on checkpoints and rounds. The aim was a third less, and it is missed.
 The decision is now 150 lines. The rest is meters, races between paths and carrying the verdict out, and three fifths of the folder are not about hand-over.
+
+## Two rules that came back
+
+The verdict at first handed over in two cases where the old rules stayed, and their unit tests were eased to fit. They have their old inputs again.
+
+- After a freeze only the round trips were ignored, so the timers that ran late while the backlog was worked off counted as starvation. Nothing counts now for 1.4 s.
+- A backup's worst lag of the last 700 ms was no substitute for its lead. A primary that lagged by 1 s left for a backup at 300 ms, and could leave for one
+  that had finished the same burst a moment sooner. What a hand-over gains is the time for which that backup has been ahead, so that is measured again.

@@ -140,6 +140,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A primary on a narrow path stayed if one backup was an entry behind](narrow-primary-stayed-beside-a-laggard.md)
 - [A neighbour that filled two machines' memory got the server killed](neighbour-got-the-server-killed.md)
 - [A new primary began a connection just short of the last one's end](new-primary-began-just-short-of-the-last-end.md)
+- [A new primary that lagged handed over to the dead one](new-primary-handed-over-to-the-dead-one.md)
 - [After a forced restart, a connection could begin inside the last one's output](next-connection-began-inside-undone-output.md)
 - [A primary whose entries reached nobody stayed while a backup was drained or rebuilding](no-resignation-beside-an-unfit-backup.md)
 - [One old and one empty disk lost confirmed writes silently](old-and-empty-disk-lost-writes.md)
@@ -165,6 +166,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - ["Protected" while the backups could not reach each other](protected-with-backups-apart.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
 - [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
+- [A rebuild hid that a disk's reads were stuck](rebuild-hid-a-stuck-read.md)
 - [A rebuild asked a backup that could not deliver for ever](rebuild-never-changed-its-source.md)
 - [The source of a rebuild committed no checkpoint](rebuild-source-commits-nothing.md)
 - [The servers' shared test failed now and then, when the rebuilt copy handed over](rebuilt-copy-handed-over-in-a-test.md)
@@ -222,6 +224,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`status` advised `trust` while the group served](status-advised-trust-while-serving.md)
 - [`status` exited with 0 after a change that only the gateways had taken](status-missed-a-refused-change.md)
 - [`status` said "protected" while the gateways had the old `ports`](status-missed-the-gateways-ports.md)
+- [`status` said DOWN if its one reading fell in an election](status-said-down-in-an-election.md)
 - [`status` said that the running runtime waited for a restart](status-said-that-the-running-runtime-waits.md)
 - [A stopped cover showed the stale files of a bind-mounted folder](stopped-cover-shows-bind-mounted-folder.md)
 - [A backup with a stuck disk was chosen as a source](stuck-disk-chosen-as-source.md)

@@ -17,7 +17,7 @@ endfunction()
 # add_part_test(NAME LIBRARIES... [TIMED | SHARDS N]): the GoogleTest program NAME_test, from this
 # folder's sources. Under a sanitizer, N processes share its tests.
 function(add_part_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 test TIMED SHARDS "")
+  cmake_parse_arguments(PARSE_ARGV 1 test "TIMED;BOTH_FAMILIES" SHARDS "")
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
@@ -35,6 +35,15 @@ function(add_part_test name)
   else()
     add_test(NAME ${name} COMMAND ${name}_test)
   endif()
+  if(test_BOTH_FAMILIES AND NOT SANITIZE)
+    add_ipv6_test(${name} ${name}_test)
+  endif()
+endfunction()
+
+# add_ipv6_test(NAME COMMAND...): see tests/tcp/family.h.
+function(add_ipv6_test name)
+  add_test(NAME ipv6/${name} COMMAND ${ARGN})
+  set_tests_properties(ipv6/${name} PROPERTIES ENVIRONMENT OVER_IPV6=1)
 endfunction()
 
 # optimise_across_files(TARGET): for code whose time goes to many short calls between files.

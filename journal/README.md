@@ -96,6 +96,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
 | [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | What did the fixes after 0.3.0 cost? |
 | [pools](pools.md) | How does one file hold the whole fleet? |
+| [ipv6](ipv6.md) | How do two families share one stack? |
 | [idle-cost](idle-cost.md) | What does an idle group cost? |
 | [fleet](fleet.md) | What got in the way on separate machines? |
 | **Checking** | |

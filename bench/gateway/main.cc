@@ -49,7 +49,7 @@ config::Config write_config(const Path& folder, const Options& options) {
 
 // Retries while the gateway starts.
 Fd connect_to(const config::Group& group) {
-  const sockaddr_in address = to_sockaddr({group.virtual_address, kEchoPort});
+  const sockaddr_in address = to_sockaddr({group.virtual_address.first().v4(), kEchoPort});
   for (const Instant deadline = Clock::now() + 30s;; std::this_thread::sleep_for(10ms)) {
     Fd socket(must(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot create a socket"));
     const int on = 1;

@@ -27,8 +27,8 @@ Value = TypeVar("Value")
 SOCKET_MAKER = """
 import socket
 channel = socket.socket(fileno=0)
-while channel.recv(1):
-    with socket.socket() as made:
+while family := channel.recv(1):
+    with socket.socket(family[0]) as made:
         socket.send_fds(channel, [b"s"], [made.fileno()])
 """
 
@@ -45,6 +45,14 @@ def wait_for(condition: Callable[[], Value | None], what: str, timeout: float = 
             raise LabError(f"waited {timeout} s for {what}")
         time.sleep(0.02)
     return value
+
+
+def socket_family(address: str) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in address else socket.AF_INET
+
+
+def with_port(address: str, port: int) -> str:
+    return f"[{address}]:{port}" if ":" in address else f"{address}:{port}"
 
 
 def flags(**options: Any) -> list[str]:
@@ -243,7 +251,7 @@ class Lab:
             self._socket_maker, theirs = socket.socketpair()
             with theirs:
                 self.spawn(sys.executable, "-c", SOCKET_MAKER, stdin=theirs)
-        self._socket_maker.send(b"s")
+        self._socket_maker.send(bytes([socket_family(self.address)]))
         return socket.socket(fileno=socket.recv_fds(self._socket_maker, 1, 1)[1][0])
 
     def connect(self, port: int, group: int = 0, timeout: float = 10) -> socket.socket:

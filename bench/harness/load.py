@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from .lab import BUILD, Json, Lab, LabError, Word, flags, wait_for
+from .lab import BUILD, Json, Lab, LabError, Word, flags, wait_for, with_port
 from .servers import Server
 
 GENERATOR = BUILD / "understudy-load"
@@ -59,7 +59,7 @@ class Load:
                    "export": server.data, **server.access, **options}
         command: list[Word] = [
             GENERATOR, server.protocol,
-            *(targets or [f"{address}:{server.port}" for address in lab.addresses]),
+            *(targets or [with_port(address, server.port) for address in lab.addresses]),
             *flags(result=self._result, json_progress=True, **options)]
         self.process = lab.spawn(*command, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                                  text=True, start_new_session=True)

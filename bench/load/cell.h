@@ -26,7 +26,7 @@ class Cell {
   Shift& shift() const { return shift_; }
   const Workload& workload() const { return workload_; }
   const CellPlan& plan() const { return plan_; }
-  Endpoint server() const { return workload_.targets[plan_.target].endpoint; }
+  IpEndpoint server() const { return workload_.targets[plan_.target].endpoint; }
   size_t count(Role role) const;
   bool running() const { return running_; }
   Tally& tally() { return tally_; }

@@ -49,23 +49,22 @@ uint64_t Client::identity() const {
 
 void Client::connect() {
   stage_ = Stage::kOpening;
-  socket_.reset(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int family = cell_.server().address.family();
+  socket_.reset(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket_) return lose_to(errno);
   const int on = 1;
   setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   if (plan_.role == Role::kSlowReader) {
     setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &kSlowBufferSize, sizeof kSlowBufferSize);
   }
-  if (workload().source != 0) {
+  if (!workload().source.is_any()) {
     setsockopt(socket_.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
-    const sockaddr_in source = to_sockaddr({workload().source, 0});
-    if (bind(socket_.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source) != 0) {
+    const Bytes source = IpEndpoint(workload().source, 0).name(family);
+    if (bind(socket_.get(), reinterpret_cast<const sockaddr*>(source.data()), source.size()) != 0) {
       return lose_to(errno);
     }
   }
-  const sockaddr_in address = to_sockaddr(cell_.server());
-  if (::connect(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
-      errno != EINPROGRESS) {
+  if (connect_socket(socket_.get(), cell_.server()) != 0 && errno != EINPROGRESS) {
     return lose_to(errno);
   }
   interest_ = EPOLLIN;
@@ -271,8 +270,7 @@ void Client::lose(uint64_t& counter, Complaints& complaints, std::string_view re
   socklen_t size = sizeof local;
   getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&local), &size);
   complaints.add(fmt::format("{} connection from port {} to {}: {}", name_of(plan_.role),
-                             ntohs(local.sin_port), format_endpoint(cell_.server()),
-                             printable(reason)));
+                             ntohs(local.sin_port), cell_.server().text(), printable(reason)));
   cell_.shift().loop().forget(socket_.get());
   socket_.reset();
   if (std::exchange(stage_, Stage::kLost) == Stage::kVerifying) cell_.on_lost_while_verifying();

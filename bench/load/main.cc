@@ -105,9 +105,9 @@ void add_options(CLI::App& app, Options& options, Workload& workload) {
 Target parse_target(const std::string& text, uint16_t usual_port) {
   const size_t equals = text.find('=');
   const std::string address = text.substr(0, equals);
-  Target target{address.find(':') == std::string::npos
-                    ? Endpoint{parse_address(address), usual_port}
-                    : parse_endpoint(address)};
+  Target target{std::ranges::count(address, ':') == 1 || address.starts_with('[')
+                    ? IpEndpoint::parse(address)
+                    : IpEndpoint(IpAddress::parse(address), usual_port)};
   if (equals != std::string::npos &&
       (!CLI::detail::lexical_cast(text.substr(equals + 1), target.weight) ||
        !std::isnormal(target.weight) || target.weight < 0)) {
@@ -173,7 +173,7 @@ int generate(const Options& options, Workload& workload) {
   if (options.protocol == "redis" && workload.traffic.archive) {
     throw Error("the preset `{}` is for file servers", options.preset);
   }
-  workload.source = parse_address(options.source);
+  workload.source = IpAddress::parse(options.source);
   workload.arrival_time = from_seconds(options.arrive_over);
   workload.run_name = fmt::format("load-{:08x}", std::random_device()());
   reserve_descriptors(workload);

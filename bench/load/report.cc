@@ -128,7 +128,7 @@ Json Report::result(const std::vector<ClientRecord>& clients, Duration pause_lim
     result["latencies"].push_back({milliseconds(bound), count});
   }
   for (size_t i = 0; i < targets_.size(); ++i) {
-    Json target{{"address", format_endpoint(workload_.targets[i].endpoint)}};
+    Json target{{"address", workload_.targets[i].endpoint.text()}};
     target.update(summarize(targets_[i]));
     target["pauses_ms"] = targets_[i].pauses_ms;
     result["targets"].push_back(target);

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/endpoint.h"
+#include "base/ip_address.h"
 #include "base/time.h"
 
 namespace understudy::load {
@@ -26,7 +26,7 @@ std::string_view name_of(Role role);
 enum class ArchiveUse : uint8_t { kBrowse, kWalk, kProbe, kPatch, kStream };
 
 struct Target {
-  Endpoint endpoint;
+  IpEndpoint endpoint;
   double weight = 1;
 };
 
@@ -53,7 +53,7 @@ struct Workload {
   int threads = 2;
   int connect_window = 4;
   Duration arrival_time{};  // If set, clients connect evenly over this time, with no window.
-  Ipv4 source = 0;          // Zero leaves it to the kernel.
+  IpAddress source;         // Zero leaves it to the kernel.
   int wait_replicas = 0;
   std::string export_path;
   std::string user;  // For SMB, as are the next two.

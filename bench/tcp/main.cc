@@ -135,7 +135,7 @@ class Bench {
   }
 
   void hear(const Segment& segment) {
-    const size_t index = segment.destination.address - kFirstClient;
+    const size_t index = segment.destination.address.v4() - kFirstClient;
     clients_[index].acknowledgment = segment.sequence + segment.length();
     if (!segment.payload.empty()) answered_.push_back(index);
   }

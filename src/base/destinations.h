@@ -17,8 +17,9 @@ struct Destinations {
 
   bool contains(const IpEndpoint& peer) const {
     return std::ranges::any_of(ranges, [&](const Range& range) {
-      return range.first <= peer.address && peer.address <= range.last &&
-             range.ports.first <= peer.port && peer.port <= range.ports.last;
+      return range.first.is_v4() == peer.address.is_v4() && range.first <= peer.address &&
+             peer.address <= range.last && range.ports.first <= peer.port &&
+             peer.port <= range.ports.last;
     });
   }
   bool operator==(const Destinations&) const = default;

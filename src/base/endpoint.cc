@@ -16,14 +16,15 @@ Ipv4 parse_address(const std::string& text) {
   return ntohl(address.s_addr);
 }
 
+uint16_t parse_port(std::string_view text) {
+  uint16_t port = 0;
+  return std::from_chars(text.begin(), text.end(), port).ptr == text.end() ? port : 0;
+}
+
 Endpoint parse_endpoint(const std::string& text) {
   const size_t colon = text.rfind(':');
-  if (colon != std::string::npos) {
-    const char* end = text.data() + text.size();
-    uint16_t port = 0;
-    const auto parsed = std::from_chars(text.data() + colon + 1, end, port);
-    if (parsed.ptr == end && port != 0) return {parse_address(text.substr(0, colon)), port};
-  }
+  const uint16_t port = colon == std::string::npos ? 0 : parse_port(text.substr(colon + 1));
+  if (port != 0) return {parse_address(text.substr(0, colon)), port};
   throw Error("\"{}\" is not an address and port such as 10.1.0.1:7400", text);
 }
 

@@ -18,6 +18,8 @@ struct Endpoint {
   auto operator<=>(const Endpoint&) const = default;
 };
 
+// Zero if it is none.
+uint16_t parse_port(std::string_view text);
 // These throw an Error that quotes the text.
 Ipv4 parse_address(const std::string& text);
 Endpoint parse_endpoint(const std::string& text);

@@ -1,7 +1,7 @@
 // Packets as they travel between a gateway's TUN device and a primary's TCP stack.
 //
 // A packet is exactly what a TUN device with IFF_VNET_HDR reads and writes: a 10-byte
-// virtio_net_hdr, then an IPv4 packet of up to 64 KiB. A batch is packets back to back, each
+// virtio_net_hdr, then an IP packet of up to 64 KiB. A batch is packets back to back, each
 // preceded by its length as four little-endian bytes.
 #pragma once
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/endpoint.h"
+#include "base/ip_address.h"
 #include "base/time.h"
 
 namespace understudy {
@@ -18,7 +18,7 @@ struct ServerSpec {
   uint32_t gid = 0;
   std::vector<uint32_t> groups;
   std::string host_name;
-  Ipv4 virtual_address = 0;
+  DualAddress virtual_address;
   std::vector<std::string> data;  // Absolute paths, as are the logs.
   std::vector<std::string> logs;
   uint64_t open_files = 0;

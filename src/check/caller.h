@@ -12,7 +12,7 @@ class Caller {
   // Neither direction buffers more than this.
   static constexpr size_t kBuffer = 256 * kKiB;
 
-  Caller(Endpoint local, Endpoint server) : local_(local), server_(server) {}
+  Caller(IpEndpoint local, IpEndpoint server) : local_(local), server_(server) {}
   // Answers the server's SYN.
   explicit Caller(const tcp::Segment& syn);
 
@@ -34,8 +34,8 @@ class Caller {
   uint16_t window() const;
   void send(Bytes& batch, uint8_t flags, ByteView payload = {});
 
-  Endpoint local_;
-  Endpoint server_;
+  IpEndpoint local_;
+  IpEndpoint server_;
   uint32_t next_to_send_ = 0;
   uint32_t send_limit_ = 0;
   uint32_t next_expected_ = 0;

@@ -127,9 +127,8 @@ bool run(const Options& options) {
   const Recording recording = record(options.trial, workspace.first());
   passed = judge_run(options.trial, recording);
   if (recording.failure.empty()) passed &= judge_replay(recording, workspace, options.restores);
-  for (const Endpoint peer : recording.peers) {
-    fmt::print("note    the server's outbound traffic went from this host to {}\n",
-               format_endpoint(peer));
+  for (const IpEndpoint& peer : recording.peers) {
+    fmt::print("note    the server's outbound traffic went from this host to {}\n", peer.text());
   }
   for (const std::string& notice : recording.notices) fmt::print("note    {}\n", printable(notice));
   if (options.shows_output || !passed) {

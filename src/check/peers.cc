@@ -31,15 +31,14 @@ void Peers::advance() {
 }
 
 // Empty if this host has no way there.
-Fd Peers::connect_to(Endpoint peer, int type) {
+Fd Peers::connect_to(IpEndpoint peer, int type) {
   if (stand_ins_.contains(peer)) peer = stand_ins_.at(peer);
   tried_.insert(peer);
-  Fd made(must(socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "cannot create a socket"));
+  Fd made(must(socket(peer.address.family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+               "cannot create a socket"));
   const int on = 1;
   if (type == SOCK_STREAM) setsockopt(made.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  const sockaddr_in address = to_sockaddr(peer);
-  const int result =
-      connect(made.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  const int result = connect_socket(made.get(), peer);
   return result == 0 || errno == EINPROGRESS ? std::move(made) : Fd();
 }
 

@@ -9,7 +9,7 @@
 namespace understudy::check {
 
 // Where each destination is really to be found, if not at its own address.
-using StandIns = std::map<Endpoint, Endpoint>;
+using StandIns = std::map<IpEndpoint, IpEndpoint>;
 
 class Peers {
  public:
@@ -18,10 +18,10 @@ class Peers {
 
   // Call once a turn.
   void advance();
-  const std::set<Endpoint>& tried() const { return tried_; }
+  const std::set<IpEndpoint>& tried() const { return tried_; }
 
  private:
-  using Ends = std::pair<Endpoint, Endpoint>;  // The server's, and its peer's.
+  using Ends = std::pair<IpEndpoint, IpEndpoint>;  // The server's, and its peer's.
 
   struct Connection {
     tcp::Segment syn;
@@ -29,7 +29,7 @@ class Peers {
     std::optional<Caller> caller;  // Once the peer has answered.
   };
 
-  Fd connect_to(Endpoint peer, int type);
+  Fd connect_to(IpEndpoint peer, int type);
   void take(const tcp::Segment& segment);
   void move_bytes(Ends ends);
   void refuse(Ends ends, std::optional<uint32_t> sequence, int error);
@@ -41,7 +41,7 @@ class Peers {
   const StandIns& stand_ins_;
   std::map<Ends, Connection> connections_;
   std::map<Ends, Relay> exchanges_;  // Of datagrams.
-  std::set<Endpoint> tried_;
+  std::set<IpEndpoint> tried_;
 };
 
 }  // namespace understudy::check

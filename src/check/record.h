@@ -41,7 +41,7 @@ struct Recording {
   std::set<uint16_t> ports;
   Duration time_to_listen{};
   Traffic traffic;
-  std::set<Endpoint> peers;
+  std::set<IpEndpoint> peers;
   std::vector<std::string> notices;
   std::optional<int32_t> exit_status;
   bool timed_out = false;

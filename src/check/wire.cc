@@ -11,22 +11,30 @@ namespace {
 constexpr uint32_t kFirstPort = 1024;
 constexpr uint32_t kPorts = 64000;
 
-Endpoint endpoint_of(uint32_t number) {
-  return {INADDR_LOOPBACK + number / kPorts, static_cast<uint16_t>(kFirstPort + number % kPorts)};
+IpEndpoint endpoint_of(uint32_t number, const IpAddress& server) {
+  const uint32_t host = number / kPorts;
+  return {server.is_v4() ? INADDR_LOOPBACK + host : IpAddress::of(0, 1 + host),
+          static_cast<uint16_t>(kFirstPort + number % kPorts)};
 }
 
-uint32_t number_of(Endpoint endpoint) {
-  return (endpoint.address - INADDR_LOOPBACK) * kPorts + endpoint.port - kFirstPort;
+uint32_t number_of(const IpEndpoint& endpoint) {
+  return (static_cast<uint16_t>(endpoint.address.low()) - 1) * kPorts + endpoint.port - kFirstPort;
+}
+
+bool is_of_a_caller(const IpEndpoint& endpoint) {
+  return endpoint == endpoint_of(number_of(endpoint), endpoint.address);
 }
 
 }  // namespace
 
-Wire::Wire(Ipv4 server, Instant now) : server_(server), stack_({.address = server}, {}) {
+Wire::Wire(const DualAddress& server, Instant now)
+    : server_(server), stack_({.address = server}, {}) {
   stack_.lead(now);
 }
 
 uint32_t Wire::dial(uint16_t port) {
-  callers_.emplace(dialled_, Caller(endpoint_of(dialled_), {server_, port}));
+  const IpAddress server = server_.v6 && !stack_.listens(port) ? *server_.v6 : server_.first();
+  callers_.emplace(dialled_, Caller(endpoint_of(dialled_, server), {server, port}));
   due_.push_back(dialled_);
   return dialled_++;
 }
@@ -55,7 +63,7 @@ void Wire::exchange(Instant now) {
 
 void Wire::deliver(ByteView packet) {
   const std::optional<tcp::Segment> segment = tcp::peek_segment(packet);
-  if (!segment || segment->destination.address >> 24 != IN_LOOPBACKNET) {
+  if (!segment || !is_of_a_caller(segment->destination)) {
     begin_packet(outbound_, packet.size());
     return append(outbound_, packet);
   }
@@ -73,17 +81,11 @@ tcp::Events Wire::take_events(Instant now) {
 
 void Wire::apply_actions(const tcp::Actions& actions, Instant now) {
   stack_.apply_actions(actions, now);
-  tcp::for_each_message<tcp::Action>(
-      actions.encoded, [](tcp::StreamId) {},
-      [&](const tcp::Action& action) {
-        const auto* const listening = std::get_if<tcp::action::Listening>(&action.what);
-        if (listening == nullptr) return;
-        if (listening->state == tcp::PortState::kClosed) {
-          ports_.erase(listening->port);
-        } else {
-          ports_.insert(listening->port);
-        }
-      });
+}
+
+std::set<uint16_t> Wire::ports() const {
+  const std::vector<uint16_t> ports = stack_.listening_ports();
+  return {ports.begin(), ports.end()};
 }
 
 }  // namespace understudy::check

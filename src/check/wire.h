@@ -12,10 +12,10 @@ namespace understudy::check {
 
 class Wire {
  public:
-  Wire(Ipv4 server, Instant now);
+  Wire(const DualAddress& server, Instant now);
 
   // The ports that the server has published.
-  const std::set<uint16_t>& ports() const { return ports_; }
+  std::set<uint16_t> ports() const;
 
   // Returns the caller's number. `changed` lists it whenever it has heard from the server.
   uint32_t dial(uint16_t port);
@@ -42,9 +42,8 @@ class Wire {
  private:
   void deliver(ByteView packet);
 
-  Ipv4 server_;
+  DualAddress server_;
   tcp::Stack stack_;
-  std::set<uint16_t> ports_;
   std::unordered_map<uint32_t, Caller> callers_;
   uint32_t dialled_ = 0;
   std::vector<uint32_t> due_;

@@ -63,16 +63,16 @@ void choose_peers(const std::vector<std::string>& peers, check::Trial& trial) {
   if (!peers.empty()) trial.outbound = {};
   for (const std::string& text : peers) {
     const size_t equals = text.find('=');
-    const Endpoint peer = parse_endpoint(text.substr(0, equals));
-    if (peer.address >> 24 == IN_LOOPBACKNET) {
+    const auto peer = IpEndpoint::parse(text.substr(0, equals));
+    if (peer.address.is_loopback()) {
       throw Error(
           "--outbound: the server's loopback is its own. Have it use another address, as in "
           "--outbound 192.0.2.1:{}={}",
-          peer.port, format_endpoint(peer));
+          peer.port, peer.text());
     }
     trial.outbound.ranges.push_back({peer.address, peer.address, {peer.port, peer.port}});
     if (equals != std::string::npos)
-      trial.stand_ins[peer] = parse_endpoint(text.substr(equals + 1));
+      trial.stand_ins[peer] = IpEndpoint::parse(text.substr(equals + 1));
   }
 }
 

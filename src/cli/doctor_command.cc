@@ -82,8 +82,11 @@ std::string setting(const Path& file) {
 }
 
 // Nothing here knows which interface the clients will come in on.
-void check_forwarding(Findings& findings) {
-  const auto forwarding = gateway::Forwarding::of_this_host();
+void check_forwarding(Findings& findings, const config::Config& config) {
+  std::vector<DualAddress> addresses(config.groups.size());
+  std::ranges::transform(config.groups, addresses.begin(), &config::Group::virtual_address);
+  const auto forwarding = gateway::Forwarding::of_this_host(addresses);
+  if (forwarding.lacks_v6) return findings.bad("forwarding", forwarding.gap());
   if (forwarding.off.empty()) return findings.good("forwarding", "on");
   if (forwarding.on_somewhere) return findings.doubt("forwarding", forwarding.gap());
   findings.bad("forwarding", forwarding.gap());
@@ -134,7 +137,7 @@ void check_gateway_host(Findings& findings, const config::Config& config) {
       gateway::check_not_local(group.virtual_address);
     return "no virtual address is this host's own";
   });
-  check_forwarding(findings);
+  check_forwarding(findings, config);
   check_reverse_path(findings);
 }
 
@@ -374,9 +377,12 @@ void check_outbound(Findings& findings, const Cluster& cluster, const config::Me
       findings.bad("outbound",
                    who + "is unreachable: start it, or give the gateways a route to it");
     } else {
-      findings.bad("outbound", fmt::format("{}does not answer: it must route {} to a gateway, and "
-                                           "firewalls must pass that address",
-                                           who, format_address(group.virtual_address)));
+      findings.bad(
+          "outbound",
+          fmt::format(
+              "{}does not answer: it must route {} to a gateway, and "
+              "firewalls must pass that address",
+              who, group.virtual_address.facing(IpEndpoint::parse(peer).address).value().text()));
     }
   }
 }

@@ -255,7 +255,8 @@ void init(const Options& options) {
   form(cluster, groups, options);
   await_lasting_servers(cluster, groups, limit);
   for (const config::Group* group : groups) {
-    fmt::print("{}: ready at {}\n", group->name, format_address(group->virtual_address));
+    fmt::print("{}: ready at {}\n", group->name,
+               fmt::join(group->virtual_address.texts(), " and "));
   }
   const auto has_data = [](const config::Group* group) { return !group->server.data.empty(); };
   if (std::none_of(groups.begin(), groups.end(), has_data)) return;

@@ -104,6 +104,7 @@ void add_cluster_options(CLI::App& command, lab::Options& options) {
   command.add_option("--client-mtu", options.client_mtu, "The MTU of the client's link")
       ->check(CLI::Range(576, 1500));
   command.add_flag("!--no-offload", options.offload, "Send clients' segments one by one");
+  command.add_flag("--ipv6", options.ipv6, "Add IPv6 addresses, and have clients use those");
   command.add_flag("--bare", options.bare, "Run the server unprotected, for comparison");
   command.add_option("--program", options.program, "Another build of understudy for the nodes");
   command.add_option("--owner", options.owner, "Go down when this process ends");

@@ -45,7 +45,8 @@ std::string headline(const Json& group) {
                                   ? "DEGRADED, serving but might not survive a crash"
                               : state == "unformed" ? "NOT FORMED, " + text(group, "why")
                                                     : "DOWN, " + text(group, "why");
-  return fmt::format("{} ({}): {}{}", text(group, "name"), text(group, "virtual_address"),
+  return fmt::format("{} ({}): {}{}", text(group, "name"),
+                     fmt::join(field<std::vector<std::string>>(group, "virtual_addresses"), ", "),
                      printable(verdict),
                      field<bool>(group["volume"], "full") ? "; VOLUME FULL" : "");
 }

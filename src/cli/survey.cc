@@ -31,8 +31,8 @@ std::string explain(const Json& replica) {
 }
 
 bool runs_as_configured(const config::Group& group, const Json& replica) {
-  const std::string address = format_address(group.virtual_address);
-  return field<std::string>(replica, "virtual_address", address) == address &&
+  const Json addresses = group.virtual_address.texts();
+  return field<Json>(replica, "virtual_addresses", addresses) == addresses &&
          group.replicas.at(field<Slot>(replica, "slot")).name == text(replica, "name");
 }
 
@@ -105,7 +105,8 @@ void consult_daemons(Json& group, const Json& daemons) {
 std::optional<std::set<uint16_t>> passed_ports(const Json& relay, const Json& primary) {
   if (!relay.contains("ports") || !primary.contains("listening_ports")) return std::nullopt;
   std::set<uint16_t> passed;
-  if (text(relay, "virtual_address") != text(primary, "virtual_address")) return passed;
+  if (field<Json>(relay, "virtual_addresses") != field<Json>(primary, "virtual_addresses"))
+    return passed;
   for (const uint16_t port : primary["listening_ports"]) {
     for (const Json& range : relay["ports"]) {
       if (range[0] <= port && port <= range[1]) passed.insert(port);
@@ -186,6 +187,11 @@ std::vector<std::string> notes_on_programs(const Json& server) {
                     "`understudy restart` starts the new",
                     fmt::join(files, ", ")));
   }
+  for (const auto& address :
+       field<std::vector<std::string>>(server, "addresses_without_listener")) {
+    notes.push_back(fmt::format(
+        "the server listens on no port of {}, so clients of that address are refused", address));
+  }
   return notes;
 }
 
@@ -231,7 +237,8 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
   const std::string unlike = runtime::describe_unlike_cpus(kinds);
   Json judged = {{"name", group.name},
                  {"pools", group.pools},
-                 {"virtual_address", format_address(group.virtual_address)},
+                 {"virtual_address", group.virtual_address.first().text()},
+                 {"virtual_addresses", group.virtual_address.texts()},
                  {"state", state},
                  {"why", why},
                  {"survives_crash", state == "protected"},

@@ -121,9 +121,8 @@ class Parser {
     const Setting name = table.require("name", "name = \"...\"");
     group.name = group.server.host_name = name.name();
     claim(name, fmt::format("the group name \"{}\"", group.name));
-    const Setting address = table.require("virtual_address", "virtual_address = \"198.18.0.1\"");
-    group.virtual_address = address.address();
-    claim(address, "the virtual address " + format_address(group.virtual_address));
+    group.virtual_address =
+        read_virtual_address(table.require("virtual_address", "virtual_address = \"198.18.0.1\""));
 
     if (defaults_) read_shared(defaults_->for_group(group.name), group);
     read_shared(table, group);
@@ -151,7 +150,8 @@ class Parser {
     Server& server = group.server;
     if (const auto value = table.find("ports")) group.ports = read_ports(*value);
     if (const auto value = table.find("pool")) group.pools = read_pools(*value);
-    if (const auto value = table.find("outbound")) group.outbound = read_destinations(*value);
+    if (const auto value = table.find("outbound"))
+      group.outbound = read_destinations(*value, group.virtual_address);
     if (const auto value = table.find("command")) server.command = read_command(*value);
     if (const auto value = table.find("daemons")) server.daemons = read_daemons(*value);
     if (const auto value = table.find("directory")) server.directory = value->path();
@@ -222,24 +222,39 @@ class Parser {
     }
   }
 
+  DualAddress read_virtual_address(const Setting& setting) {
+    DualAddress both;
+    for (const Setting& item : setting.one_or_more()) {
+      const IpAddress address = item.address();
+      if (std::exchange(address.is_v4() ? both.v4 : both.v6, address)) {
+        item.fail("a group can have one IPv4 address and one IPv6 address, but not two of a kind");
+      }
+      claim(item, "the virtual address " + address.text());
+    }
+    if (both.all().empty())
+      setting.fail("\"virtual_address\" is empty, so no client could connect");
+    return both;
+  }
+
   void check_virtual_addresses(const Setting& groups) const {
     for (const Setting& table : groups.list()) {
-      const Setting setting = table.require("virtual_address", "");
-      const Ipv4 address = setting.address();
-      const auto host = hosts_.find(address);
-      if (host == hosts_.end() && address >> 24 != kLoopback >> 24) continue;
-      setting.fail(
-          "the virtual address {} belongs to {}, whose kernel would reset every "
-          "connection: choose one that no host has",
-          format_address(address),
-          host == hosts_.end() ? "every host" : "the host of \"" + host->second + "\"");
+      for (const Setting& item : table.require("virtual_address", "").one_or_more()) {
+        const IpAddress address = item.address();
+        const auto host = hosts_.find(address);
+        if (host == hosts_.end() && !address.is_loopback()) continue;
+        item.fail(
+            "the virtual address {} belongs to {}, whose kernel would reset every "
+            "connection: choose one that no host has",
+            address.text(),
+            host == hosts_.end() ? "every host" : "the host of \"" + host->second + "\"");
+      }
     }
   }
 
   Config config_;
   std::optional<Setting> defaults_;
   std::map<std::string, unsigned> claims_;  // What must be unique, and its line.
-  std::map<Ipv4, std::string> hosts_;
+  std::map<IpAddress, std::string> hosts_;
 };
 
 template <class Named>

@@ -55,7 +55,7 @@ struct Server {
 
 struct Group {
   std::string name;
-  Ipv4 virtual_address = 0;
+  DualAddress virtual_address;
   PortSet ports;  // What the gateways publish. Empty if the file does not say.
   Destinations outbound;
   Server server;

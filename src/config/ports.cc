@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMostDestinations = 4096;
 
 // Zero if it is none.
-uint16_t parse_port(const std::string& text) {
+uint16_t parse_number(const std::string& text) {
   int port = 0;
   const bool is_number = boost::conversion::try_lexical_convert(boost::trim_copy(text), port);
   return is_number && port > 0 && port <= UINT16_MAX ? port : 0;
@@ -18,8 +18,9 @@ uint16_t parse_port(const std::string& text) {
 std::optional<PortSet::Range> parse_range(const std::string& text) {
   if (boost::iequals(text, "all")) return PortSet::all().ranges.front();
   const size_t dash = text.find('-');
-  const PortSet::Range range{parse_port(text.substr(0, dash)),
-                             parse_port(dash == std::string::npos ? text : text.substr(dash + 1))};
+  const PortSet::Range range{
+      parse_number(text.substr(0, dash)),
+      parse_number(dash == std::string::npos ? text : text.substr(dash + 1))};
   if (range.first == 0 || range.last < range.first) return {};
   return range;
 }
@@ -38,11 +39,16 @@ PortSet::Range read_range(const Setting& item) {
   return *range;
 }
 
-Ipv4 parse_mask(const std::string& length) {
-  const uint16_t bits = parse_port(length);
-  if (length == "0") return 0;
-  if (bits == 0 || bits > 32) throw Error("\"/{}\" is not a prefix length from 0 to 32", length);
-  return UINT32_MAX << (32 - bits);
+// The bits in which a network's addresses differ.
+IpAddress parse_host_bits(const std::string& length, int longest) {
+  const int bits = parse_number(length);
+  if ((bits == 0 && length != "0") || bits > longest) {
+    throw Error("\"/{}\" is not a prefix length from 0 to {}", length, longest);
+  }
+  const auto ones = [](int count) {
+    return count <= 0 ? 0 : UINT64_MAX >> std::max(64 - count, 0);
+  };
+  return IpAddress::of(ones(longest - bits - 64), ones(longest - bits));
 }
 
 Destinations::Range parse_destination(const std::string& text) {
@@ -50,16 +56,27 @@ Destinations::Range parse_destination(const std::string& text) {
   const auto ports =
       colon == std::string::npos ? std::nullopt : parse_range(text.substr(colon + 1));
   if (!ports) throw Error("\"{}\" does not end in a port or a range of them", text);
-  const std::string hosts = text.substr(0, colon);
-  const size_t slash = hosts.find('/');
-  const Ipv4 first = parse_address(hosts.substr(0, slash));
-  const Ipv4 mask = slash == std::string::npos ? UINT32_MAX : parse_mask(hosts.substr(slash + 1));
-  if ((first & ~mask) != 0) {
-    throw Error("\"{}\" is neither one host nor a network, which would begin at {}", hosts,
-                format_address(first & mask));
+  std::string hosts = text.substr(0, colon);
+  // Otherwise the end of a bare IPv6 address could pass for a port.
+  if (std::erase_if(hosts, boost::is_any_of("[]")) != (boost::contains(hosts, ":") ? 2 : 0)) {
+    throw Error(
+        "\"{}\" must have brackets around an IPv6 address, as in [2001:db8::5]:389, and only there",
+        text);
   }
-  const Ipv4 last = first | ~mask;
-  if (last >> 24 == 0 || first >> 24 == IN_LOOPBACKNET || first >= INADDR_UNSPEC_GROUP) {
+  const size_t slash = hosts.find('/');
+  const IpAddress given = IpAddress::parse(hosts.substr(0, slash));
+  const IpAddress bits = slash == std::string::npos
+                             ? IpAddress()
+                             : parse_host_bits(hosts.substr(slash + 1), given.is_v4() ? 32 : 128);
+  const auto first = IpAddress::of(given.high() & ~bits.high(), given.low() & ~bits.low());
+  const auto last = IpAddress::of(given.high() | bits.high(), given.low() | bits.low());
+  if (first != given) {
+    throw Error("\"{}\" is neither one host nor a network, which would begin at {}", hosts,
+                first.text());
+  }
+  const bool names_none = first.is_v4() ? last.v4() >> 24 == 0 || first.v4() >= INADDR_UNSPEC_GROUP
+                                        : last.is_any() || !(first.is_any() || first.is_unicast());
+  if (names_none || first.is_loopback()) {
     throw Error("\"{}\" names no other machine (the server's loopback is its own)", hosts);
   }
   return {first, last, *ports};
@@ -69,22 +86,25 @@ Destinations::Range parse_destination(const std::string& text) {
 
 PortSet read_ports(const Setting& setting) {
   PortSet ports;
-  for (const Setting& item : setting.is_list() ? setting.list() : std::vector{setting}) {
+  for (const Setting& item : setting.one_or_more()) {
     ports.ranges.push_back(read_range(item));
   }
   if (ports.ranges.empty()) setting.fail("\"ports\" is empty, so no client could connect");
   return ports;
 }
 
-Destinations read_destinations(const Setting& setting) {
+Destinations read_destinations(const Setting& setting, const DualAddress& own) {
   Destinations destinations;
-  for (const Setting& item : setting.is_list() ? setting.list() : std::vector{setting}) {
+  for (const Setting& item : setting.one_or_more()) {
     const std::string text = item.text();
     try {
       destinations.ranges.push_back(parse_destination(text));
     } catch (const Error& error) {
       item.fail(R"({}: write outbound = ["10.0.0.5:389", "10.0.1.0/24:49152-65535"])",
                 error.what());
+    }
+    if (!own.facing(destinations.ranges.back().first)) {
+      item.fail(R"("{}" is out of reach: add an address of its family to "virtual_address")", text);
     }
   }
   if (destinations.ranges.size() > kMostDestinations) {

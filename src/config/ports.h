@@ -9,6 +9,6 @@ namespace understudy::config {
 
 // Takes "all", a port, a range such as "40000-40100", or a list of those.
 PortSet read_ports(const Setting& setting);
-Destinations read_destinations(const Setting& setting);
+Destinations read_destinations(const Setting& setting, const DualAddress& own);
 
 }  // namespace understudy::config

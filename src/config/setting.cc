@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kLongestName = 63;
 constexpr uint64_t kLargestSize = uint64_t{1} << 60;
+constexpr uint64_t kLinkLocal = 0xfe80 >> 6;
 constexpr Ipv4 kFirstMulticast = 0xe000'0000;
 
 using Units = std::map<std::string, uint64_t>;
@@ -141,15 +142,16 @@ int Setting::signal() const {
   return parse_with(parse_signal);
 }
 
-void Setting::check_unicast(Ipv4 address) const {
-  if (address >> 24 == 0 || address >= kFirstMulticast) {
+void Setting::check_unicast(const IpAddress& address) const {
+  if (!address.is_unicast() ||
+      (address.is_v4() ? address.v4() >= kFirstMulticast : address.high() >> 54 == kLinkLocal)) {
     fail("{} is not the address of one host: write the address that others reach it by",
-         format_address(address));
+         address.text());
   }
 }
 
-Ipv4 Setting::address() const {
-  const Ipv4 value = parse_with(parse_address);
+IpAddress Setting::address() const {
+  const IpAddress value = parse_with(IpAddress::parse);
   check_unicast(value);
   return value;
 }

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "base/endpoint.h"
 #include "base/error.h"
 #include "base/files.h"
+#include "base/ip_address.h"
 #include "base/time.h"
 
 namespace understudy::config {
@@ -40,9 +40,11 @@ class Setting {
   bool flag() const;
   // A name such as "TERM".
   int signal() const;
-  Ipv4 address() const;
+  IpAddress address() const;
   Endpoint endpoint() const;
   std::vector<Setting> list() const;
+  // Also takes one value for a list of it.
+  std::vector<Setting> one_or_more() const { return is_list() ? list() : std::vector{*this}; }
 
   // The rest is for tables.
   std::vector<Setting> members() const;
@@ -62,7 +64,7 @@ class Setting {
   const toml::table& table() const;
   template <class Parser>
   auto parse_with(Parser parser) const;
-  void check_unicast(Ipv4 address) const;
+  void check_unicast(const IpAddress& address) const;
 
   const Path* file_;
   std::string key_;

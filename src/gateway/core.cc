@@ -10,26 +10,25 @@
 namespace understudy::gateway {
 namespace {
 
-constexpr Ipv4 kLoopbackNetwork = 127;
 // A lease is kept for so long after the last packet. The next request has one before its reply.
 constexpr Duration kLeaseLinger = 500ms;
 constexpr size_t kMostWaitingBytes = 32 * kMiB;
 
-bool is_useful_beside_tcp(ByteView packet, Ipv4 virtual_address) {
-  return virtual_address ==
-         std::visit(Overloaded{
-                        [](const tcp::EchoRequest& echo) { return echo.destination; },
-                        [](const tcp::TooBig& report) { return report.source.address; },
-                        [](const tcp::Unreachable& report) { return report.source.address; },
-                        [](const tcp::Datagram& datagram) { return datagram.destination.address; },
-                        [](const auto&) { return Ipv4{}; },
-                    },
-                    tcp::parse_packet(packet));
+bool is_useful_beside_tcp(ByteView packet, const DualAddress& virtual_address) {
+  return virtual_address.contains(
+      std::visit(Overloaded{
+                     [](const tcp::EchoRequest& echo) { return echo.destination; },
+                     [](const tcp::TooBig& report) { return report.source.address; },
+                     [](const tcp::Unreachable& report) { return report.source.address; },
+                     [](const tcp::Datagram& datagram) { return datagram.destination.address; },
+                     [](const auto&) { return IpAddress(); },
+                 },
+                 tcp::parse_packet(packet)));
 }
 
 }  // namespace
 
-Core::Core(Ipv4 virtual_address, Ports& ports, Instant now)
+Core::Core(const DualAddress& virtual_address, Ports& ports, Instant now)
     : virtual_address_(virtual_address), ports_(ports), refusal_(now) {}
 
 void Core::set_control_link(Slot slot, bool up) {
@@ -173,10 +172,10 @@ void Core::receive_from_client(ByteView packet, Instant now) {
   if (!segment) {
     if (const auto fragment = tcp::parse_fragment(packet)) return take_fragment(*fragment, now);
   }
-  const bool wanted = segment ? segment->destination.address == virtual_address_
+  const bool wanted = segment ? virtual_address_.contains(segment->destination.address)
                               : is_useful_beside_tcp(packet, virtual_address_);
   // The server would take it for a local client.
-  if (!wanted || (segment && segment->source.address >> 24 == kLoopbackNetwork)) return;
+  if (!wanted || (segment && segment->source.address.is_loopback())) return;
   ++counters_.packets_in;
   counters_.bytes_in += packet.size();
   heard_client_ = now;

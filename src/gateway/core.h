@@ -51,7 +51,7 @@ class Core {
 
   static constexpr size_t kDefaultHeldBytes = 64 * kMiB;
 
-  Core(Ipv4 virtual_address, Ports& ports, Instant now);
+  Core(const DualAddress& virtual_address, Ports& ports, Instant now);
 
   void set_held_bytes_limit(size_t bytes) { backlog_.set_memory_limit(bytes); }
   // New connections to other ports are refused. Open ones carry on.
@@ -81,7 +81,7 @@ class Core {
   void run(Instant now);
   Instant deadline() const;
 
-  Ipv4 virtual_address() const { return virtual_address_; }
+  const DualAddress& virtual_address() const { return virtual_address_; }
   const PortSet& published() const { return published_; }
   Instant heard_client() const { return heard_client_; }
   Epoch epoch() const { return fence_.epoch(); }
@@ -127,7 +127,7 @@ class Core {
   void send_reports(Instant now);
   void send_batches();
 
-  const Ipv4 virtual_address_;
+  const DualAddress virtual_address_;
   Ports& ports_;
   PortSet published_ = PortSet::all();
   std::array<Replica, kReplicas> replicas_;

@@ -1,6 +1,7 @@
 #include "gateway/egress.h"
 
 #include <array>
+#include <random>
 
 #include "base/packet_batch.h"
 #include "gateway/flow.h"
@@ -69,7 +70,9 @@ void Egress::set_fence(Epoch epoch, Instant lease_end) {
 void Egress::write_fenced(Epoch epoch, ByteView packet) {
   if (epoch != epoch_) return;
   if (!has_lapsed_ && Clock::now() < lease_end_.load()) {
-    tun_.write(packet);
+    if (!tcp::needs_cutting(packet)) return tun_.write(packet);
+    for_each_packet(tcp::cut_into_batch(packet, std::random_device()()),
+                    [this](ByteView piece) { tun_.write(piece); });
     return;
   }
   const std::lock_guard lock(lapsing_);

@@ -11,19 +11,32 @@
 #include "gateway/tun.h"
 
 namespace understudy::gateway {
+namespace {
 
 // An interface may vanish at any moment, and then forwards nothing.
-bool forwards_from(const std::string& interface) {
+bool is_on(std::string_view family, const std::string& interface) {
   int value = 0;
-  std::ifstream("/proc/sys/net/ipv4/conf/" + interface + "/forwarding") >> value;
+  std::ifstream(fmt::format("/proc/sys/net/{}/conf/{}/forwarding", family, interface)) >> value;
   return value != 0;
 }
 
-Forwarding Forwarding::of_this_host() {
+}  // namespace
+
+bool forwards_from(const std::string& interface) {
+  return is_on("ipv4", interface);
+}
+
+Forwarding Forwarding::of_this_host(const std::vector<DualAddress>& addresses) {
+  const auto some_have = [&](auto family) {
+    return std::ranges::any_of(
+        addresses, [](const auto& one) { return one.has_value(); }, family);
+  };
+  Forwarding found{.is_wanted = forwards_from("all"),
+                   .lacks_v6 = some_have(&DualAddress::v6) && !is_on("ipv6", "all")};
+  if (!some_have(&DualAddress::v4)) return found;
   ifaddrs* first = nullptr;
   must(getifaddrs(&first), "cannot list this host's interfaces");
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
-  Forwarding found{.is_wanted = forwards_from("all")};
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
     const std::string name = entry->ifa_name;
     const bool is_link = entry->ifa_addr == nullptr || entry->ifa_addr->sa_family == AF_PACKET;
@@ -41,6 +54,10 @@ Forwarding Forwarding::of_this_host() {
 }
 
 std::string Forwarding::gap() const {
+  if (lacks_v6 && !is_blocked()) {
+    return "IPv6 forwarding is off, so only clients on that host can use it: run `sysctl "
+           "net.ipv6.conf.all.forwarding=1`, and put that setting in /etc/sysctl.d";
+  }
   if (off.empty()) return "";
   if (!is_wanted && !on_somewhere) {
     return "forwarding is off, so only clients on that host can connect: run `sysctl "

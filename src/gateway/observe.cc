@@ -52,7 +52,8 @@ nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& 
     ports.reserve(relay.published.ranges.size());
     for (const auto& [first, last] : relay.published.ranges) ports.emplace_back(first, last);
     reply["groups"][relay.group] = {
-        {"virtual_address", format_address(relay.virtual_address)},
+        {"virtual_address", relay.virtual_address.first().text()},
+        {"virtual_addresses", relay.virtual_address.texts()},
         {"ports", ports},
         {"has_clients", relay.has_clients},
         {"epoch", relay.epoch},

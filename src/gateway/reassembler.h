@@ -1,4 +1,4 @@
-// Joins IPv4 fragments (RFC 791), in bounded memory. It does no I/O and reads no clock.
+// Joins fragments (RFC 791, 8200), in bounded memory. It does no I/O and reads no clock.
 #pragma once
 
 #include <list>

@@ -15,7 +15,7 @@ namespace understudy::gateway {
 
 struct RelayStatus {
   std::string group;
-  Ipv4 virtual_address = 0;
+  DualAddress virtual_address;
   PortSet published;
   bool has_clients = false;  // One was heard in the last second.
   Epoch epoch = 0;

@@ -31,6 +31,9 @@ class Request {
   Subject& subject() { return *subject_; }
   void put(uint16_t attribute, uint32_t value) { mnl_attr_put_u32(header_, attribute, value); }
   void put_byte(uint16_t attribute, uint8_t value) { mnl_attr_put_u8(header_, attribute, value); }
+  void put_bytes(uint16_t attribute, ByteView bytes) {
+    mnl_attr_put(header_, attribute, bytes.size(), bytes.data());
+  }
   void put_text(uint16_t attribute, const std::string& text) {
     mnl_attr_put_strz(header_, attribute, text.c_str());
   }
@@ -59,14 +62,14 @@ class Request {
 
 // About the route to one address.
 struct RouteRequest : Request<rtmsg> {
-  RouteRequest(uint16_t type, uint16_t flags, Ipv4 address) : Request(type, flags) {
-    subject().rtm_family = AF_INET;
-    subject().rtm_dst_len = 32;
-    put(RTA_DST, htonl(address));
+  RouteRequest(uint16_t type, uint16_t flags, const IpAddress& address) : Request(type, flags) {
+    subject().rtm_family = address.family();
+    subject().rtm_dst_len = address.is_v4() ? 32 : 128;
+    put_bytes(RTA_DST, ByteView(address.octets()).last(subject().rtm_dst_len / 8));
   }
 };
 
-void add_route(Ipv4 address, uint8_t type, uint32_t metric, int device_index) {
+void add_route(const IpAddress& address, uint8_t type, uint32_t metric, int device_index) {
   RouteRequest request(RTM_NEWROUTE, NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE, address);
   request.subject().rtm_table = RT_TABLE_MAIN;
   request.subject().rtm_protocol = RTPROT_STATIC;
@@ -77,28 +80,38 @@ void add_route(Ipv4 address, uint8_t type, uint32_t metric, int device_index) {
     request.put(RTA_OIF, device_index);
   }
   if (const int code = request.send(); code != 0) {
-    throw SystemError(code, "cannot add a route for " + format_address(address));
+    if (!address.is_v4() && (code == EACCES || code == EOPNOTSUPP)) {
+      throw Error(
+          "cannot add a route for {}, since IPv6 is off: run `sysctl "
+          "net.ipv6.conf.all.disable_ipv6=0`",
+          address.text());
+    }
+    throw SystemError(code, "cannot add a route for " + address.text());
   }
 }
 
 }  // namespace
 
-bool is_local(Ipv4 address) {
+bool is_local(const IpAddress& address) {
   RouteRequest request(RTM_GETROUTE, 0, address);
   return request.send() == 0 && request.subject().rtm_type == RTN_LOCAL;
 }
 
-void check_not_local(Ipv4 virtual_address) {
-  if (!is_local(virtual_address)) return;
-  throw Error(
-      "the virtual address {} is one of this host's own, so the kernel would reset every "
-      "connection: remove it with `ip address del`, or choose another",
-      format_address(virtual_address));
+void check_not_local(const DualAddress& virtual_address) {
+  for (const IpAddress& address : virtual_address.all()) {
+    if (!is_local(address)) continue;
+    throw Error(
+        "the virtual address {} is one of this host's own, so the kernel would reset every "
+        "connection: remove it with `ip address del`, or choose another",
+        address.text());
+  }
 }
 
-void add_routes(Ipv4 virtual_address, int device_index) {
-  add_route(virtual_address, RTN_BLACKHOLE, kBlackholeMetric, 0);
-  add_route(virtual_address, RTN_UNICAST, kDeviceMetric, device_index);
+void add_routes(const DualAddress& virtual_address, int device_index) {
+  for (const IpAddress& address : virtual_address.all()) {
+    add_route(address, RTN_BLACKHOLE, kBlackholeMetric, 0);
+    add_route(address, RTN_UNICAST, kDeviceMetric, device_index);
+  }
 }
 
 void set_dormant(const std::string& device, bool dormant) {

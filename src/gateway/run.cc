@@ -55,7 +55,7 @@ class Gateway {
 
  private:
   struct Place {
-    Ipv4 address = 0;
+    DualAddress address;
     RelayThread* thread = nullptr;
     std::shared_ptr<Bulletin> bulletin;
   };
@@ -79,14 +79,18 @@ class Gateway {
   }
 
   void check_forwarding() {
-    const std::string before = std::exchange(forwarding_, Forwarding::of_this_host()).gap();
+    std::vector<DualAddress> addresses;
+    addresses.reserve(placed_.size());
+    for (const auto& [name, place] : placed_) addresses.push_back(place.address);
+    const std::string before =
+        std::exchange(forwarding_, Forwarding::of_this_host(addresses)).gap();
     const std::string gap = forwarding_.gap();
     if (gap != before && !gap.empty()) report_warning("{}", gap);
     standing_.set_obstacle(forwarding_.is_blocked() ? gap : "");
     if (Clock::now() < steps_aside_until_) standing_.set_obstacle("it is about to be restarted");
   }
 
-  void restore_device(Ipv4 address) const {
+  void restore_device(const DualAddress& address) const {
     const std::string device = Tun::device_name(address);
     Tun::restore_route(address);
     set_dormant(device, dormant_);

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "gateway/routes.h"
 
 namespace understudy::gateway {
@@ -41,7 +42,7 @@ Fd create_device(const std::string& name) {
                 : code == EPERM ? "run the gateway as root or with CAP_NET_ADMIN"
                                 : std::strerror(code));
   }
-  must(ioctl(device.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4),
+  must(ioctl(device.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6),
        "cannot turn on offloads for {}", name);
   return device;
 }
@@ -79,7 +80,7 @@ class DeviceControl {
 
 }  // namespace
 
-Tun::Tun(Ipv4 virtual_address) {
+Tun::Tun(const DualAddress& virtual_address) {
   check_not_local(virtual_address);
   const std::string name = device_name(virtual_address);
   device_ = create_device(name);
@@ -87,17 +88,19 @@ Tun::Tun(Ipv4 virtual_address) {
   restore_route(virtual_address);
 }
 
-void Tun::restore_route(Ipv4 virtual_address) {
+void Tun::restore_route(const DualAddress& virtual_address) {
   add_routes(virtual_address, DeviceControl(device_name(virtual_address)).bring_up());
 }
 
-std::string Tun::device_name(Ipv4 virtual_address) {
-  return fmt::format("us-{:08x}", virtual_address);
+std::string Tun::device_name(const DualAddress& virtual_address) {
+  const IpAddress address = virtual_address.first();
+  if (address.is_v4()) return fmt::format("us-{:08x}", address.v4());
+  return fmt::format("us-{:012x}", hash_of(address.octets()) >> 16);
 }
 
 bool Tun::is_device_name(const std::string& name) {
-  const std::string suffix = name.substr(name.find('-') + 1);
-  return name == device_name(std::strtoul(suffix.c_str(), nullptr, 16));
+  return name.starts_with("us-") && (name.size() == 11 || name.size() == 15) &&
+         name.find_first_not_of("0123456789abcdef", 3) == std::string::npos;
 }
 
 void Tun::probe() {

@@ -4,16 +4,16 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "base/endpoint.h"
 #include "base/fd.h"
+#include "base/ip_address.h"
 
 namespace understudy::gateway {
 
 class Tun {
  public:
-  // Routes the address into a new device, above a blackhole route that outlives the process.
-  // Throws if the address is one of this host's own.
-  explicit Tun(Ipv4 virtual_address);
+  // Routes each address into a new device, above a blackhole route that outlives the process.
+  // Throws if an address is one of this host's own.
+  explicit Tun(const DualAddress& virtual_address);
   // For any descriptor that keeps packets apart.
   explicit Tun(Fd device) : device_(std::move(device)) {}
 
@@ -25,8 +25,8 @@ class Tun {
   void write(ByteView packet) const;
 
   // Brings the device up and adds its routes again. It changes nothing if all is well.
-  static void restore_route(Ipv4 virtual_address);
-  static std::string device_name(Ipv4 virtual_address);
+  static void restore_route(const DualAddress& virtual_address);
+  static std::string device_name(const DualAddress& virtual_address);
   // Whether it is any address's. A host's own interface may well be called "us-east".
   static bool is_device_name(const std::string& name);
   // Throws the error that the constructor would, if this process cannot make such devices.

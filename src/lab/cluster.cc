@@ -47,7 +47,9 @@ Json Cluster::describe() {
            {"supervisor", getpid()},
            {"router_namespace", network_.namespace_of(kRouter).get()}};
   for (const Group& group : plan_.groups()) {
-    lab["groups"].push_back({{"name", group.name}, {"virtual_address", group.virtual_address}});
+    lab["groups"].push_back(
+        {{"name", group.name},
+         {"virtual_address", plan_.families().back().address(group.virtual_address)}});
   }
   for (const Machine& machine : plan_.machines()) {
     const auto process = running_.find(machine.name);

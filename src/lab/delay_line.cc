@@ -26,7 +26,8 @@ DelayLine::DelayLine(const std::string& device, Duration delay)
   device.copy(request.ifr_name, IFNAMSIZ - 1);
   request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
   must(ioctl(device_.get(), TUNSETIFF, &request), "cannot create a TUN device");
-  must(ioctl(device_.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4), "cannot enable offloads");
+  must(ioctl(device_.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6),
+       "cannot enable offloads");
   loop_.watch(device_.get(), EPOLLIN, [this](uint32_t) { take_packets(); });
   thread_ = std::thread([this] {
     while (!stopping_) {

@@ -57,9 +57,10 @@ class Network {
  private:
   void attach(const std::vector<Machine>& machines);
   std::string wire_commands(const Machine& machine) const;
-  void configure(const Machine& machine) const;
-  std::string match_for_drop(const Link& link) const;
-  std::string match_for_delay(const Link& link) const;
+  void configure(const Machine& machine, Family family) const;
+  std::string match_for_drop(const Link& link, Family family) const;
+  std::string match_for_delay(const Link& link, Family family) const;
+  std::string rules_for(const Faults& faults, Family family);
   int delay_mark(Duration delay);
 
   const Plan& plan_;

@@ -48,6 +48,19 @@ std::string_view name_of(Kind kind) {
   return kNames.at(static_cast<size_t>(kind));
 }
 
+std::string Family::address(const std::string& of_v4) const {
+  if (!is_v6) return of_v4;
+  const size_t slash = of_v4.find('/');
+  const std::string own = IpAddress::parse("fd00::" + of_v4.substr(0, slash)).text();
+  return slash == std::string::npos
+             ? own
+             : fmt::format("{}/{}", own, 96 + std::stoi(of_v4.substr(slash + 1)));
+}
+
+std::vector<Family> Plan::families() const {
+  return options_.ipv6 ? std::vector<Family>{{false}, {true}} : std::vector<Family>(1);
+}
+
 Plan::Plan(Path folder, Options options)
     : folder_(std::move(folder)), options_(std::move(options)) {
   options_.server.at(0) = find_program(options_.server.at(0));
@@ -111,15 +124,19 @@ std::string Plan::config_text() const {
     for (const Machine& machine : machines_) {
       if (machine.group == group.name) replicas.push_back(node_table(machine));
     }
-    groups.push_back(
-        with_settings(in_pool(group.pool, toml::table{{"name", group.name},
-                                                      {"virtual_address", group.virtual_address},
-                                                      {"ports", "all"},
-                                                      {"command", array_of(options_.server)},
-                                                      {"directory", working_directory_.string()},
-                                                      {"data", array_of(options_.data)},
-                                                      {"replicas", replicas}}),
-                      options_.group_settings));
+    toml::table table{{"name", group.name},
+                      {"virtual_address", group.virtual_address},
+                      {"ports", "all"},
+                      {"command", array_of(options_.server)},
+                      {"directory", working_directory_.string()},
+                      {"data", array_of(options_.data)},
+                      {"replicas", replicas}};
+    if (options_.ipv6) {
+      table.insert_or_assign(
+          "virtual_address",
+          toml::array{group.virtual_address, families().back().address(group.virtual_address)});
+    }
+    groups.push_back(with_settings(in_pool(group.pool, table), options_.group_settings));
   }
   const toml::table file = with_settings(
       toml::table{{"key_file", key_file().string()}, {"gateway", gateways}, {"group", groups}},
@@ -135,12 +152,15 @@ std::string Plan::hosts_text() const {
   std::string text = fmt::format("127.0.0.1 localhost\n127.0.1.1 {}\n{} {}\n", host_name.data(),
                                  kRouterAddress, kRouter);
   for (const Machine& machine : machines_) {
-    text += fmt::format("{} {}\n", machine.address, machine.name);
+    for (const Family family : families()) {
+      text += fmt::format("{} {}\n", family.address(machine.address), machine.name);
+    }
   }
+  const Family family = families().back();
   for (const Group& group : groups_) {
-    text += fmt::format("{} {}\n", group.virtual_address, group.name);
+    text += fmt::format("{} {}\n", family.address(group.virtual_address), group.name);
   }
-  return text + fmt::format("{} server\n", groups_[0].virtual_address);
+  return text + fmt::format("{} server\n", family.address(groups_[0].virtual_address));
 }
 
 Words Plan::command(const Machine& machine, const Path& program) const {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "base/endpoint.h"
 #include "base/files.h"
+#include "base/ip_address.h"
 
 namespace understudy::lab {
 
@@ -19,6 +19,14 @@ inline constexpr const char* kRouterAddress = "10.1.0.1";
 inline constexpr const char* kClient = "client";
 inline constexpr const char* kVirtualNetwork = "198.18.0.0/15";
 
+// How a family writes the lab's addresses. IPv6's end in the IPv4 ones.
+struct Family {
+  bool is_v6 = false;
+
+  std::string address(const std::string& of_v4) const;  // Or a network.
+  const char* table() const { return is_v6 ? "ip6" : "ip"; }
+};
+
 struct Options {
   Words server;
   int groups = 1;
@@ -31,6 +39,7 @@ struct Options {
   Words top_settings;
   std::vector<uint16_t> published;
   bool bare = false;
+  bool ipv6 = false;
   int client_mtu = 1500;
   bool offload = true;
   Path program;  // The understudy that the nodes run.
@@ -62,6 +71,8 @@ class Plan {
   Plan(Path folder, Options options);
 
   const Options& options() const { return options_; }
+  // Clients use the last.
+  std::vector<Family> families() const;
   const std::vector<Group>& groups() const { return groups_; }
   const std::vector<Machine>& machines() const { return machines_; }
   const Machine& machine(const std::string& name) const;

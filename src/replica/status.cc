@@ -136,6 +136,7 @@ Status status_of(const ReplicaView& replica, Instant now) {
     status.tcp = execution->stack().counters();
     status.volume = execution->volume();
     status.listening_ports = execution->stack().listening_ports();
+    status.addresses_without_listener = execution->stack().addresses_without_listener();
   }
   if (primary && primary->clock().ahead() > 2s) {
     status.record.notices.push_back(fmt::format(

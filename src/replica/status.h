@@ -38,6 +38,7 @@ struct Status {
   std::string nondeterminism;  // Empty unless copies of the server keep differing.
   tcp::Stack::Counters tcp;
   std::vector<uint16_t> listening_ports;
+  std::vector<std::string> addresses_without_listener;
   runtime::VolumeUse volume;
 };
 

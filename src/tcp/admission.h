@@ -24,8 +24,9 @@ class Admission {
   bool admits(const Segment& syn, const Table& table, size_t half_open, size_t connections) {
     if (half_open >= kMaxHalfOpen || connections >= kMaxConnections) return false;
     if (half_open < kCrowded || table.knows(syn.source.address)) return true;
-    if (turned_away_.contains(flow_key(syn), syn.sequence)) return half_open < kClosedToStrangers;
-    turned_away_.add(flow_key(syn), syn.sequence);
+    if (turned_away_.contains(table.word_of(flow_key(syn)), syn.sequence))
+      return half_open < kClosedToStrangers;
+    turned_away_.add(table.word_of(flow_key(syn)), syn.sequence);
     return false;
   }
 

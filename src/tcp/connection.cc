@@ -423,8 +423,8 @@ bool Connection::is_bulk() const {
 
 Segment Connection::header() const {
   const Handshake& handshake = record_.handshake;
-  Segment segment{.source = handshake.local.v4(),
-                  .destination = handshake.peer.v4(),
+  Segment segment{.source = handshake.local,
+                  .destination = handshake.peer,
                   .sequence = to_wire(handshake.local_isn, sender_.position())};
   if (handshake.timestamp) segment.timestamps = {context_.clock.value(handshake)};
   receiver_.describe(segment);
@@ -500,7 +500,7 @@ Segment Connection::syn_ack() const {
   segment.sequence = handshake.local_isn;
   segment.flags |= kSyn;
   segment.window = UINT16_MAX;
-  segment.mss = context_.mss;
+  segment.mss = segment_size_for(context_.mtu, segment.source.address);
   if (handshake.peer_scale) segment.window_scale = kWindowScale;
   segment.sack_permitted = handshake.sack;
   if (segment.timestamps && segment.timestamps->echo == 0) {

@@ -21,7 +21,7 @@ namespace understudy::tcp {
 struct Context {
   const Commons& commons;
   Stack::Counters& counters;
-  uint16_t mss;  // The largest segment that we take.
+  uint16_t mtu;  // The largest packet that we take.
   EventQueue events;
   TimestampClock clock;
   Identifications identifications;

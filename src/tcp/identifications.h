@@ -1,6 +1,6 @@
-// Numbers the packets that a router might cut up, as some do in spite of Don't Fragment. A client
-// joins the pieces by this number alone, and only TCP's weak checksum would notice a piece of
-// another packet (RFC 4963). So all connections to an address count up together, and a number
+// Numbers the IPv4 packets that a router might cut up, as some do in spite of Don't Fragment. A
+// client joins the pieces by this number alone, and only TCP's weak checksum would notice a piece
+// of another packet (RFC 4963). So all connections to an address count up together, and a number
 // returns only after all the others.
 #pragma once
 
@@ -27,13 +27,15 @@ class Identifications {
 
   // The kernel or the network card gives each further piece of a large segment the next number.
   void number(Segment& segment, size_t payload_size) {
+    if (!segment.destination.address.is_v4()) return;
     // Were acknowledgments counted, a neighbour behind the client's NAT could see which of its
     // forged segments drew one, and so find the connection's sequence numbers.
-    if (payload_size == 0 && kBareHeadersSize + segment.options_size() <= kNeverCut) return;
+    if (payload_size == 0 && kV4HeaderSize + kTcpHeaderSize + segment.options_size() <= kNeverCut)
+      return;
     const size_t pieces = segment.piece_size == 0 || payload_size == 0
                               ? 1
                               : (payload_size + segment.piece_size - 1) / segment.piece_size;
-    segment.identification = take(segment.destination.address, pieces);
+    segment.identification = take(segment.destination.address.v4(), pieces);
   }
 
   uint16_t take(Ipv4 address, size_t count) {

@@ -23,10 +23,6 @@ constexpr uint16_t kProbePort = 65535;  // The runtime draws none as high.
 constexpr Duration kQuiet = 50ms;
 constexpr size_t kAnnouncementsPerMillisecond = 64;
 
-bool is_unicast(Ipv4 address) {
-  return address >> 24 != 0 && address >> 28 != 0xe && address != UINT32_MAX;
-}
-
 // Keeps the segment's end, which is all that an answer needs of its data. A SYN's data is ignored.
 Segment without_payload(Segment segment) {
   if (!segment.has(kSyn)) segment.sequence += segment.payload.size();
@@ -41,14 +37,14 @@ Leader::Leader(const Stack::Options& options, Table& table, Stack::Counters& cou
       table_(table),
       context_{table.commons(),
                counters,
-               static_cast<uint16_t>(options.mtu - kBareHeadersSize),
+               options.mtu,
                EventQueue(options.version),
                TimestampClock(table.commons(), now),
                Identifications(options.seed, now)},
       timers_(now),
       admission_(options.seed),
       echo_identifications_(~options.seed, now),
-      flows_(table.rows().size(), FlowHash{options.seed}),
+      flows_(table.rows().size(), options.seed),
       last_id_(table.commons().last_id),
       last_barrier_(table.commons().last_barrier),
       abandoned_(table.abandoned()),
@@ -63,9 +59,7 @@ Leader::~Leader() {
 }
 
 Connection& Leader::adopt(Table::Row& row, bool inherited, Instant now) {
-  Table::Row*& flow = flows_[flow_key(row.record.handshake)];
-  INVARIANT(flow == nullptr);
-  flow = &row;
+  flows_.add(row);
   return row.control.emplace(row.record, context_, inherited, now);
 }
 
@@ -111,7 +105,7 @@ void Leader::announce_some(Instant now) {
 void Leader::announce_end(const Table::Abandoned& abandoned) {
   const Handshake& handshake = abandoned.handshake;
   if (flows_.contains(flow_key(handshake))) return;
-  Segment segment{handshake.local.v4(), handshake.peer.v4(),
+  Segment segment{handshake.local, handshake.peer,
                   to_wire(handshake.local_isn, abandoned.acknowledged),
                   to_wire(handshake.peer_isn, abandoned.received), kRst | kAck};
   send_loose(segment, abandoned.route);
@@ -128,10 +122,7 @@ Connection* Leader::find(StreamId id) const {
 
 void Leader::on_committed(const Event& event, Table::Row* row, Instant now) {
   if (row == nullptr) return;
-  if (event.opens()) {
-    --opening_;
-    adopt(*row, false, now);
-  }
+  if (event.opens()) adopt(*row, false, now);
   if (row->control && row->control->on_committed(event, now)) settle(*row->control, now);
 }
 
@@ -160,8 +151,8 @@ void Leader::receive(ByteView packets, Delivery delivery, Instant now) {
   };
   const auto fetch = [this](const Packet& packet) {
     const auto* segment = std::get_if<Segment>(&packet);
-    const auto found = segment != nullptr ? flows_.find(flow_key(*segment)) : flows_.end();
-    if (found != flows_.end()) prefetch(found->second);
+    if (segment == nullptr) return;
+    if (Table::Row* row = flows_.guess(flow_key(*segment))) prefetch(row);
   };
   in_stages<Packet>(parse_all, fetch, [&](const Packet& packet) {
     ++context_.counters.packets_in;
@@ -170,8 +161,8 @@ void Leader::receive(ByteView packets, Delivery delivery, Instant now) {
 }
 
 bool Leader::receive_packet(const Packet& packet, Delivery delivery, Instant now) {
-  const auto is_ours = [this](Ipv4 local, Ipv4 peer) {
-    return local == options_.address && peer != local && is_unicast(peer);
+  const auto is_ours = [this](const IpAddress& local, const IpAddress& peer) {
+    return options_.address.contains(local) && peer != local && peer.is_unicast();
   };
   return std::visit(
       Overloaded{
@@ -208,16 +199,16 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
   context_.counters.bytes_in += segment.payload.size();
   // A gateway may hold a SYN for longer than its connection lasted.
   if (redelivered && segment.opens() && table_.recalls(segment)) return false;
-  const auto found = flows_.find(flow_key(segment));
-  if (found == flows_.end() && dialer_.contains(flow_key(segment))) {
+  Table::Row* const row = flows_.find(flow_key(segment));
+  if (row == nullptr && flows_.is_opening(flow_key(segment))) return false;
+  if (row == nullptr && dialer_.contains(flow_key(segment))) {
     const auto connected = dialer_.receive(segment, delivery, now);
     if (connected) log_opening(flow_key(segment), {.what = *connected}, now);
     return true;
   }
-  if (found == flows_.end()) return receive_stray(segment, route, redelivered, now);
-  if (found->second == nullptr) return false;
+  if (row == nullptr) return receive_stray(segment, route, redelivered, now);
 
-  Connection& connection = *found->second->control;
+  Connection& connection = *row->control;
   if (segment.opens() && connection.is_superseded_by(segment)) {
     end(connection, Ending::kClosed, now);
     return open(segment, route, now);
@@ -234,7 +225,7 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
 // Only the barrier can tell us that we still lead, and know of every port and connection.
 bool Leader::receive_stray(const Segment& segment, Route route, bool redelivered, Instant now) {
   if (segment.opens() && open(segment, route, now)) return true;
-  const bool closed = context_.commons.port_state(segment.destination.port) == PortState::kClosed;
+  const bool closed = context_.commons.port_state(segment.destination) == PortState::kClosed;
   if (segment.has(kRst) || held_.size() >= kMaxHeldStrays) return false;
   // RFC 9293, 3.10.7.2: an open port ignores whatever acknowledges nothing.
   if (!closed && !segment.has(kAck)) return false;
@@ -244,36 +235,36 @@ bool Leader::receive_stray(const Segment& segment, Route route, bool redelivered
 }
 
 bool Leader::receive_too_big(const TooBig& report, Instant now) {
-  const auto found = flows_.find(flow_key(report.destination, report.source.port));
-  if (found == flows_.end() || found->second == nullptr) return false;
-  found->second->control->on_too_big(report, now);
-  settle(*found->second->control, now);
+  Table::Row* const row = flows_.find(flow_key(report.destination, report.source.port));
+  if (row == nullptr) return false;
+  row->control->on_too_big(report, now);
+  settle(*row->control, now);
   return true;
 }
 
 bool Leader::receive_echo(const EchoRequest& request, Route route) {
   Bytes reply;
-  append_echo_reply(reply, request, echo_identifications_.take(request.source, 1));
+  append_echo_reply(reply, request, echo_identifications_.take(request.source.v4(), 1));
   return scheduler_.add_loose(route, std::move(reply), kMaxWaitingEchoBytes);
 }
 
 bool Leader::open(const Segment& syn, Route route, Instant now) {
-  if (context_.commons.port_state(syn.destination.port) != PortState::kOpen) return false;
+  if (context_.commons.port_state(syn.destination) != PortState::kOpen) return false;
   Pool& half_open = pool(Kind::kHalfOpen);
   if (half_open.size >= Admission::kCrowded &&
       now - half_open.members.front().filing().since >= Admission::kGrace) {
     give_up(half_open.members.front(), now);
   }
-  if (!admission_.admits(syn, table_, half_open.size + opening_, flows_.size())) return false;
+  if (!admission_.admits(syn, table_, half_open.size + flows_.opening(), flows_.size()))
+    return false;
   const uint32_t isn = table_.initial_number(flow_key(syn), now);
-  log_opening(flow_key(syn), {.what = event::Opened{negotiate(syn, isn, context_.mss), route}},
+  log_opening(flow_key(syn), {.what = event::Opened{negotiate(syn, isn, context_.mtu), route}},
               now);
   return true;
 }
 
-void Leader::log_opening(FlowKey flow, Event event, Instant now) {
-  flows_.try_emplace(flow);
-  ++opening_;
+void Leader::log_opening(const FlowKey& flow, Event event, Instant now) {
+  flows_.expect(flow);
   event.id = ++last_id_;
   context_.events.add(event, now);
 }
@@ -285,8 +276,10 @@ void Leader::dial(const action::Dial& dial, Instant now) {
   context_.events.add({0, event::DialFailed{dial.flow, dial.isn, Failure::kPortsInUse}}, now);
 }
 
-void Leader::probe(Endpoint peer, Instant now) {
-  const Flow flow{{options_.address, kProbePort}, peer};
+void Leader::probe(const IpEndpoint& peer, Instant now) {
+  const std::optional<IpAddress>& own = options_.address.facing(peer.address);
+  if (!own) return;
+  const Flow flow{{*own, kProbePort}, peer};
   if (flows_.contains(flow_key(flow)) || dialer_.contains(flow_key(flow))) return;
   dialer_.probe(flow, table_.initial_number(flow_key(flow), now), now);
 }
@@ -339,8 +332,9 @@ void Leader::end(Connection& connection, Ending how, Instant now) {
                       awaited ? now : now + EventQueue::kLongestDelay);
   file(connection, Kind::kNone, now);
   table_.note_end(record, how);
-  flows_.erase(flow_key(record.handshake));
-  table_.find(record.id)->control.reset();
+  Table::Row& row = *table_.find(record.id);
+  flows_.remove(row);
+  row.control.reset();
 }
 
 void Leader::give_up(Connection& connection, Instant now) {
@@ -381,11 +375,10 @@ void Leader::release(const Held& held, Instant now) {
   Segment reset = held.segment;
   if (!reset.has(kRst)) {
     const Segment& stray = held.segment;
-    if (dialer_.contains(flow_key(stray))) return;
-    const auto found = flows_.find(flow_key(stray));
-    if (found != flows_.end() && !(found->second && found->second->control->disowns(stray))) return;
-    if (stray.opens() &&
-        context_.commons.port_state(stray.destination.port) != PortState::kClosed) {
+    if (dialer_.contains(flow_key(stray)) || flows_.is_opening(flow_key(stray))) return;
+    const Table::Row* row = flows_.find(flow_key(stray));
+    if (row != nullptr && !row->control->disowns(stray)) return;
+    if (stray.opens() && context_.commons.port_state(stray.destination) != PortState::kClosed) {
       open(stray, held.route, now);
       return;
     }

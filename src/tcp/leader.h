@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "base/hash.h"
 #include "tcp/admission.h"
+#include "tcp/flows.h"
 #include "tcp/outbound.h"
 #include "tcp/scheduler.h"
 #include "tcp/table.h"
@@ -33,17 +33,10 @@ class Leader {
   Events take_events();
   void transmit(const Stack::Outlet& outlet, Instant now);
   Instant deadline() const;
-  void probe(Endpoint peer, Instant now);
-  Reach reach_of(Endpoint peer) const { return dialer_.reach_of(peer); }
+  void probe(const IpEndpoint& peer, Instant now);
+  Reach reach_of(const IpEndpoint& peer) const { return dialer_.reach_of(peer); }
 
  private:
-  struct FlowHash {
-    uint64_t seed = 0;
-    size_t operator()(FlowKey key) const {
-      return hash_of({reinterpret_cast<const uint8_t*>(&key), sizeof key}, seed);
-    }
-  };
-
   // A segment that waits for a barrier: a stray one from a client, or a reset of our own.
   struct Held {
     uint64_t barrier = 0;
@@ -70,7 +63,7 @@ class Leader {
   bool receive_too_big(const TooBig& report, Instant now);
   bool receive_echo(const EchoRequest& request, Route route);
   bool open(const Segment& syn, Route route, Instant now);
-  void log_opening(FlowKey flow, Event event, Instant now);
+  void log_opening(const FlowKey& flow, Event event, Instant now);
   void dial(const action::Dial& dial, Instant now);
 
   void settle(Connection& connection, Instant now);
@@ -95,9 +88,7 @@ class Leader {
   std::array<Pool, 3> pools_;
   LinkedList<Connection, ToLog> to_log_;
   size_t to_log_size_ = 0;
-  // Null while a connection's SYN is on its way through the log.
-  boost::unordered_flat_map<FlowKey, Table::Row*, FlowHash> flows_;
-  size_t opening_ = 0;
+  Flows flows_;
   StreamId last_id_;
 
   std::deque<Held> held_;

@@ -178,7 +178,7 @@ struct Released {
 };
 
 struct Listening {
-  uint16_t port = 0;
+  Port port;
   PortState state = PortState::kClosed;
 };
 

@@ -31,10 +31,10 @@ void Dialer::add(const action::Dial& dial, Instant now) {
 void Dialer::probe(const Flow& flow, uint32_t isn, Instant now) {
   add({flow, isn, kLongestProbe / 1ms}, now);
   attempts_.at(flow_key(flow)).is_probe = true;
-  reach_.erase(flow.peer.v4());
+  reach_.erase(flow.peer);
 }
 
-void Dialer::remove(FlowKey flow) {
+void Dialer::remove(const FlowKey& flow) {
   if (const auto attempt = attempts_.extract(flow)) timers_.erase({attempt.mapped().due, flow});
 }
 
@@ -48,7 +48,7 @@ void Dialer::fail(const Attempt& attempt, Failure why, Instant now) {
   if (!attempt.is_probe) {
     context_.events.add({0, event::DialFailed{attempt.dial.flow, attempt.dial.isn, why}}, now);
   } else if (why != Failure::kTimedOut) {
-    reach_[attempt.dial.flow.peer.v4()] =
+    reach_[attempt.dial.flow.peer] =
         why == Failure::kRefused ? Reach::kClosed : Reach::kUnreachable;
   }
   remove(flow_key(attempt.dial.flow));
@@ -77,7 +77,7 @@ std::optional<event::Connected> Dialer::receive(const Segment& segment, Delivery
     remove(flow_key(segment));
     return {};
   }
-  const Handshake handshake = negotiate(segment, attempt.dial.isn, context_.mss);
+  const Handshake handshake = negotiate(segment, attempt.dial.isn, context_.mtu);
   const Path path{delivery.route, handshake.mss, attempt.syns == 1 ? now - attempt.sent_at : 0ns};
   remove(flow_key(segment));
   return event::Connected{handshake, path, segment.window};
@@ -118,12 +118,12 @@ void Dialer::run_timers(Instant now) {
 }
 
 Segment Dialer::syn_of(const action::Dial& dial) const {
-  return {.source = dial.flow.local.v4(),
-          .destination = dial.flow.peer.v4(),
+  return {.source = dial.flow.local,
+          .destination = dial.flow.peer,
           .sequence = dial.isn,
           .flags = kSyn,
           .window = UINT16_MAX,
-          .mss = context_.mss,
+          .mss = segment_size_for(context_.mtu, dial.flow.peer.address),
           .window_scale = kWindowScale,
           .sack_permitted = true,
           .timestamps = Timestamps{context_.clock.value({.local_isn = dial.isn})}};
@@ -158,12 +158,12 @@ void Courier::transmit(const Stack::Outlet& outlet, Instant now) {
   const std::deque<action::Datagram>& unsent = context_.commons.datagrams.unsent;
   for (auto next = std::ranges::upper_bound(unsent, sent_, {}, &action::Datagram::serial);
        next != unsent.end(); ++next) {
-    const Datagram datagram{next->flow.local.v4(), next->flow.peer.v4(), next->bytes};
-    const Ipv4 peer = datagram.destination.address;
+    const Datagram datagram{next->flow.local, next->flow.peer, next->bytes};
+    const IpAddress& peer = datagram.destination.address;
     Pieces* batch = outlet(ways_.take(peer, now));
     route_is_full_ = batch == nullptr;
     if (route_is_full_) break;
-    append_datagram(batch->tail(), datagram, context_.identifications.take(peer, 1));
+    append_datagram(batch->tail(), datagram, context_.identifications.take(peer.v4(), 1));
     ++context_.counters.packets_out;
     context_.counters.bytes_out += datagram.payload.size();
     sent_ = next->serial;

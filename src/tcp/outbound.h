@@ -21,11 +21,11 @@ class Dialer {
   void add(const action::Dial& dial, Instant now);
   // Its outcome is not logged, and its answer is reset.
   void probe(const Flow& flow, uint32_t isn, Instant now);
-  Reach reach_of(Endpoint peer) const {
+  Reach reach_of(const IpEndpoint& peer) const {
     return reach_.contains(peer) ? reach_.at(peer) : Reach::kSilent;
   }
-  void remove(FlowKey flow);
-  bool contains(FlowKey flow) const { return attempts_.contains(flow); }
+  void remove(const FlowKey& flow);
+  bool contains(const FlowKey& flow) const { return attempts_.contains(flow); }
 
   // For a flow that it contains. The caller is to log the result.
   std::optional<event::Connected> receive(const Segment& segment, Delivery delivery, Instant now);
@@ -54,7 +54,7 @@ class Dialer {
   Send send_;
   std::map<FlowKey, Attempt> attempts_;
   std::set<std::pair<Instant, FlowKey>> timers_;
-  std::map<Endpoint, Reach> reach_;
+  std::map<IpEndpoint, Reach> reach_;
 };
 
 // Sends the server's datagrams and logs the answers. It logs what it has sent only a little later,

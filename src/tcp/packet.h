@@ -1,4 +1,4 @@
-// Parses and builds IPv4 packets that carry TCP, UDP or ICMP, behind the TUN device's offload
+// Parses and builds IP packets that carry TCP, UDP or ICMP, behind the TUN device's offload
 // header. See base/packet_batch.h for the framing.
 #pragma once
 
@@ -6,8 +6,7 @@
 #include <optional>
 #include <variant>
 
-#include "base/bytes.h"
-#include "base/endpoint.h"
+#include "tcp/ip.h"
 
 namespace understudy::tcp {
 
@@ -18,8 +17,15 @@ inline constexpr uint8_t kPsh = 0x08;
 inline constexpr uint8_t kAck = 0x10;
 inline constexpr uint8_t kUrg = 0x20;
 
-inline constexpr size_t kBareHeadersSize = 40;  // IPv4 and TCP, without options.
-inline constexpr size_t kMaxPayloadSize = 65535 - kBareHeadersSize - 40;
+inline constexpr size_t kTcpHeaderSize = 20;  // Without options.
+inline constexpr size_t kMaxOptionsSize = 40;
+inline constexpr size_t kMaxPayloadSize = 65535 - kV6HeaderSize - kTcpHeaderSize - kMaxOptionsSize;
+
+// As in the MSS option.
+inline int segment_size_for(size_t mtu, const IpAddress& peer) {
+  if (!peer.is_v4()) mtu = std::max(mtu, kSmallestV6Mtu);
+  return static_cast<int>(mtu) - static_cast<int>(ip_header_size(peer) + kTcpHeaderSize);
+}
 
 struct Timestamps {
   uint32_t value = 0;
@@ -34,8 +40,8 @@ struct SackBlock {
 };
 
 struct Segment {
-  Endpoint source;
-  Endpoint destination;
+  IpEndpoint source;
+  IpEndpoint destination;
   uint32_t sequence = 0;
   uint32_t acknowledgment = 0;
   uint8_t flags = 0;
@@ -51,7 +57,7 @@ struct Segment {
   // If the payload is longer, the kernel or the network card cuts it into pieces of this size.
   uint16_t piece_size = 0;
   uint16_t urgent_pointer = 0;
-  uint16_t identification = 0;  // IP's, of the first piece. See identifications.h.
+  uint16_t identification = 0;  // IPv4's, of the first piece. See identifications.h.
   bool may_be_cut = false;      // By routers: Don't Fragment is clear.
   ByteView payload;
 
@@ -64,15 +70,15 @@ struct Segment {
 };
 
 struct EchoRequest {
-  Ipv4 source = 0;
-  Ipv4 destination = 0;
+  IpAddress source;
+  IpAddress destination;
   ByteView body;  // Identifier, sequence number and data.
 };
 
-// A router's "fragmentation needed", about a segment that we sent from `source`.
+// A router's "packet too big", about a segment that we sent from `source`.
 struct TooBig {
-  Endpoint source;
-  Endpoint destination;
+  IpEndpoint source;
+  IpEndpoint destination;
   uint32_t sequence = 0;
   uint16_t mtu = 0;
 };
@@ -81,35 +87,17 @@ struct TooBig {
 struct Unreachable {
   enum class What : uint8_t { kNetwork, kHost, kPort };
 
-  Endpoint source;
-  Endpoint destination;
+  IpEndpoint source;
+  IpEndpoint destination;
   std::optional<uint32_t> sequence;  // Unless it was a datagram.
   What what = What::kHost;
 };
 
 // UDP.
 struct Datagram {
-  Endpoint source;
-  Endpoint destination;
+  IpEndpoint source;
+  IpEndpoint destination;
   ByteView payload;
-};
-
-// A piece of an IP packet.
-struct Fragment {
-  // What the pieces of one packet have in common.
-  struct Key {
-    Ipv4 source = 0;
-    Ipv4 destination = 0;
-    uint8_t protocol = 0;
-    uint16_t identification = 0;
-
-    bool operator==(const Key&) const = default;
-  };
-
-  Key key;
-  size_t offset = 0;
-  bool is_last = false;
-  ByteView bytes;  // Never empty.
 };
 
 // Empty for anything malformed, corrupt, fragmented or of another kind. Views borrow the input.
@@ -121,18 +109,14 @@ std::optional<Segment> parse_segment(ByteView packet);
 // Verifies no checksum: for sorting packets on their way, never for acting on them.
 std::optional<Segment> peek_segment(ByteView packet);
 
-std::optional<Fragment> parse_fragment(ByteView packet);
-// The packet that fragments were cut from. Its offload header vouches for no checksum.
-Bytes packet_of(const Fragment::Key& key, ByteView body);
-
 // These add one packet to a batch. TCP's checksum is left to the kernel or the network card.
 void append_segment(Bytes& batch, const Segment& segment);
 // Ignores `segment.payload`: the caller appends `payload_size` bytes.
 void append_headers(Bytes& batch, const Segment& segment, size_t payload_size);
 void append_echo_reply(Bytes& batch, const EchoRequest& request, uint16_t identification);
-void append_too_big(Bytes& batch, Ipv4 router, const TooBig& report);
+void append_too_big(Bytes& batch, const IpAddress& router, const TooBig& report);
 void append_unreachable(Bytes& batch, const Unreachable& report);
-// Whole, whatever its size: the gateway's kernel cuts it up.
+// Whole, whatever its size: the gateway cuts it up.
 void append_datagram(Bytes& batch, const Datagram& datagram, uint16_t identification);
 
 // The answer to a segment, itself no reset, that belongs to no connection (RFC 9293, 3.10.7.1).

@@ -87,7 +87,7 @@ void Datagrams::forget_peers(const IpEndpoint& local) {
   while (flow != flows.end() && flow->local == local) flow = flows.erase(flow);
 }
 
-PortState Commons::port_state(uint16_t port) const {
+PortState Commons::port_state(Port port) const {
   const auto found = ports.find(port);
   return found == ports.end() ? PortState::kClosed : found->second;
 }

@@ -74,12 +74,12 @@ struct Commons {
   StreamId last_id = 0;
   uint64_t timestamp_ceiling = 0;
   uint64_t last_barrier = 0;
-  boost::container::flat_map<uint16_t, PortState> ports;  // None is closed.
+  boost::container::flat_map<Port, PortState> ports;  // None is closed.
   size_t input_budget = kLargestBudget;
   std::map<Flow, action::Dial> dials;
   Datagrams datagrams;
 
-  PortState port_state(uint16_t port) const;
+  PortState port_state(Port port) const;
 
   void apply(const Event& event);
   void apply(const Action& action);

@@ -1,5 +1,5 @@
-// The largest segment that reaches a client: path MTU discovery (RFC 1191), with a fallback for
-// paths that drop large packets and say nothing (RFC 4821, 7.7).
+// The largest segment that reaches a client: path MTU discovery (RFC 1191, 8201), with a fallback
+// for paths that drop large packets and say nothing (RFC 4821, 7.7).
 #pragma once
 
 #include <algorithm>
@@ -24,11 +24,10 @@ class SegmentSize {
 
   // Returns whether the size fell. One forged report cannot make segments tiny, but a path that
   // really is that narrow reports again, and is believed.
-  bool report_mtu(uint16_t mtu, Instant now) {
+  bool report(int largest, Instant now) {
     constexpr int kFirstFloor = 512;
     const int floor = value_ > kFirstFloor ? kFirstFloor : kSmallest;
-    return lower_to(std::max<int>(mtu - static_cast<int>(kBareHeadersSize), floor),
-                    now + kLongestTrial);
+    return lower_to(std::max(largest, floor), now + kLongestTrial);
   }
 
   // For when a stretch of `size` bytes is lost again and again. An outage looks the same, so the
@@ -36,7 +35,7 @@ class SegmentSize {
   void suspect_black_hole(size_t size, Instant now) {
     constexpr uint16_t kBase = 1024;
     for (const uint16_t smaller : {kBase, kDefault}) {
-      if (size + kLargestOptions <= smaller || !lower_to(smaller, now + trial_)) continue;
+      if (size + kMaxOptionsSize <= smaller || !lower_to(smaller, now + trial_)) continue;
       trial_ = std::min(2 * trial_, kLongestTrial);
       return;
     }
@@ -48,7 +47,6 @@ class SegmentSize {
   }
 
  private:
-  static constexpr size_t kLargestOptions = 40;
   static constexpr Duration kShortestTrial = 30s;
   static constexpr Duration kLongestTrial = 10min;
 

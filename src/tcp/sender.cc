@@ -263,7 +263,8 @@ void Sender::begin_recovery(Phase phase, Instant now) {
 void Sender::on_too_big(const TooBig& report, Instant now) {
   const Claimed at = offset_of(report.sequence);
   if (at < claimed(acknowledged_) || at >= claimed(next_)) return;
-  if (size_.report_mtu(report.mtu, now)) scoreboard_.lose_all();
+  if (size_.report(segment_size_for(report.mtu, report.source.address), now))
+    scoreboard_.lose_all();
 }
 
 // The old gateway is probably why we were backing off.

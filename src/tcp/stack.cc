@@ -29,7 +29,7 @@ struct Stack::State {
 
 Stack::Stack(const Options& options, ByteView description)
     : state_(new State{options, Table(Reader(description, {}, options.version), options.seed)}) {
-  INVARIANT(options.mtu >= SegmentSize::kDefault + kBareHeadersSize);
+  INVARIANT(options.mtu >= SegmentSize::kDefault + kV4HeaderSize + kTcpHeaderSize);
 }
 
 Stack::~Stack() = default;
@@ -108,11 +108,11 @@ Instant Stack::deadline() const {
   return state_->leader ? state_->leader->deadline() : kNever;
 }
 
-void Stack::probe(Endpoint peer, Instant now) {
+void Stack::probe(const IpEndpoint& peer, Instant now) {
   state_->leading().probe(peer, now);
 }
 
-Reach Stack::reach_of(Endpoint peer) const {
+Reach Stack::reach_of(const IpEndpoint& peer) const {
   return state_->leading().reach_of(peer);
 }
 
@@ -127,14 +127,27 @@ Stack::Counters Stack::counters() const {
       table.rows().size() - table.half_open() - table.in_time_wait() - table.outbound();
   counters.outbound = table.outbound();
   counters.half_open = table.half_open();
-  counters.listeners = table.commons().ports.size();
+  counters.listeners = listening_ports().size();
   return counters;
 }
 
 std::vector<uint16_t> Stack::listening_ports() const {
   std::vector<uint16_t> ports;
-  for (const auto& [port, state] : state_->table.commons().ports) ports.push_back(port);
+  for (const auto& [port, state] : state_->table.commons().ports) {
+    if (ports.empty() || ports.back() != port.number) ports.push_back(port.number);
+  }
   return ports;
+}
+
+std::vector<std::string> Stack::addresses_without_listener() const {
+  const auto& ports = state_->table.commons().ports;
+  DualAddress rest = ports.empty() ? DualAddress() : state_->options.address;
+  for (const auto& [port, state] : ports) (port.is_v6 ? rest.v6 : rest.v4).reset();
+  return rest.texts();
+}
+
+bool Stack::listens(Port port) const {
+  return state_->table.commons().ports.contains(port);
 }
 
 }  // namespace understudy::tcp

@@ -17,6 +17,7 @@
 #include "base/pieces.h"
 #include "base/time.h"
 #include "tcp/batches.h"
+#include "tcp/port.h"
 
 namespace understudy::tcp {
 
@@ -33,7 +34,7 @@ enum class Reach : uint8_t { kSilent, kOpen, kClosed, kUnreachable };
 class Stack {
  public:
   struct Options {
-    Ipv4 address = 0;
+    DualAddress address;
     uint64_t seed = 0;    // Secret and local: for initial sequence numbers and hashing.
     uint16_t mtu = 1500;  // Of the gateways' networks. It bounds the size of segments both ways.
     uint32_t version = UINT32_MAX;  // Of what passes to and from the Streams.
@@ -97,12 +98,15 @@ class Stack {
   Instant deadline() const;
 
   // Tries the way to a peer and back, with a SYN of which the server knows nothing.
-  void probe(Endpoint peer, Instant now);
-  Reach reach_of(Endpoint peer) const;
+  void probe(const IpEndpoint& peer, Instant now);
+  Reach reach_of(const IpEndpoint& peer) const;
 
   Horizon horizon() const;
   Counters counters() const;
   std::vector<uint16_t> listening_ports() const;
+  bool listens(Port port) const;
+  // Only while the other has one.
+  std::vector<std::string> addresses_without_listener() const;
 
  private:
   struct State;

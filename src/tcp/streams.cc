@@ -116,7 +116,7 @@ struct Streams::State final : Turns::Accounts {
   Commons commons;
   Turns turns{*this};
   boost::unordered_flat_map<StreamId, std::unique_ptr<Stream>> streams;
-  std::map<uint16_t, std::deque<StreamId>> accept_queues;
+  std::map<Port, std::deque<StreamId>> accept_queues;
   std::set<Flow> outbound;  // Of the connections that have not ended.
   size_t input_held = 0;
   size_t input_left_over = 0;  // Unread, of connections that have ended.
@@ -203,11 +203,11 @@ struct Streams::State final : Turns::Accounts {
     Writer{actions}(action);
   }
 
-  void set_port_state(uint16_t port, PortState state) {
+  void set_port_state(Port port, PortState state) {
     if (commons.port_state(port) != state) announce({0, action::Listening{port, state}});
   }
 
-  void open_or_fill(uint16_t port) {
+  void open_or_fill(Port port) {
     const size_t own = accept_queues.at(port).size();
     size_t all = 0;
     if (own >= kShortAcceptQueue) {
@@ -258,7 +258,7 @@ struct Streams::State final : Turns::Accounts {
   }
 
   void on_established(Stream& stream) {
-    const uint16_t port = stream.record.handshake.local.port;
+    const Port port = stream.record.handshake.local;
     const auto queue = accept_queues.find(port);
     if (queue == accept_queues.end()) return release(stream, true);
     queue->second.push_back(stream.record.id);
@@ -488,24 +488,24 @@ void Streams::set_budget(size_t bytes) {
   state_->most_held = 2 * bytes;
 }
 
-void Streams::listen(uint16_t port) {
+void Streams::listen(Port port) {
   if (state_->accept_queues.try_emplace(port).second)
     state_->set_port_state(port, PortState::kOpen);
 }
 
-void Streams::unlisten(uint16_t port) {
+void Streams::unlisten(Port port) {
   const auto queue = state_->accept_queues.extract(port);
   if (queue.empty()) return;
   state_->set_port_state(port, PortState::kClosed);
   for (const StreamId id : queue.mapped()) abort(id);
 }
 
-size_t Streams::acceptable(uint16_t port) const {
+size_t Streams::acceptable(Port port) const {
   const auto queue = state_->accept_queues.find(port);
   return queue == state_->accept_queues.end() ? 0 : queue->second.size();
 }
 
-std::optional<StreamId> Streams::accept(uint16_t port, bool urgent_inline) {
+std::optional<StreamId> Streams::accept(Port port, bool urgent_inline) {
   if (acceptable(port) == 0) return {};
   std::deque<StreamId>& queue = state_->accept_queues[port];
   const StreamId id = queue.front();

@@ -14,6 +14,7 @@
 #include "base/ip_address.h"
 #include "base/time.h"
 #include "tcp/batches.h"
+#include "tcp/port.h"
 #include "tcp/round.h"
 
 namespace understudy::tcp {
@@ -76,7 +77,7 @@ class Streams {
       int error = 0;
     };
     std::vector<Stream> streams;  // Accepted and not yet closed.
-    std::vector<uint16_t> ports;  // Those with something new to accept.
+    std::vector<Port> ports;      // Those with something new to accept.
     std::vector<Dial> dials;
     std::vector<Datagram> datagrams;
   };
@@ -125,10 +126,10 @@ class Streams {
   void set_budget(size_t bytes);
 
   // Publishes a port. Both calls may be repeated; unlisten() resets whatever was not accepted.
-  void listen(uint16_t port);
-  void unlisten(uint16_t port);
-  size_t acceptable(uint16_t port) const;
-  std::optional<StreamId> accept(uint16_t port, bool urgent_inline = false);
+  void listen(Port port);
+  void unlisten(Port port);
+  size_t acceptable(Port port) const;
+  std::optional<StreamId> accept(Port port, bool urgent_inline = false);
   // Changes carry the owner, which saves looking it up. Neither it nor the result is saved.
   StreamHandle set_owner(StreamId id, void* owner);
 

@@ -14,16 +14,24 @@ constexpr uint64_t kSynMark = uint64_t{1} << 32;
 }  // namespace
 
 Table::Table(Reader description, uint64_t seed)
-    : ended_(seed, kEndingsRecalled), known_(seed, kAddressesRecalled), numbers_(seed) {
+    : seed_(seed),
+      ended_(seed, kEndingsRecalled),
+      known_(seed, kAddressesRecalled),
+      numbers_(seed) {
   if (!description.empty()) description(commons_);
   while (!description.empty()) {
     auto row = std::make_unique<Row>();
     description(row->record);
     tally(row->record, 1);
-    if (row->record.established) known_.add(row->record.handshake.peer.address.v4(), 0);
+    if (row->record.established) known_.add(host_of(row->record.handshake.peer.address), 0);
     const StreamId id = row->record.id;
     rows_[id] = std::move(row);
   }
+}
+
+uint64_t Table::word_of(const FlowKey& flow) const {
+  if (flow.peer.is_v4()) return uint64_t{flow.peer.v4()} << 32 | flow.ports;
+  return keyed_hash(seed_, flow.ports, flow.peer.high(), flow.peer.low());
 }
 
 Table::Row* Table::apply(const Event& event, Instant now) {
@@ -41,7 +49,7 @@ Table::Row* Table::apply(const Event& event, Instant now) {
     return nullptr;
   }
   if (std::holds_alternative<event::Established>(event.what)) {
-    known_.add(row->record.handshake.peer.address.v4(), 0);
+    known_.add(host_of(row->record.handshake.peer.address), 0);
   }
   return update(*row, event, now);
 }
@@ -77,16 +85,17 @@ void Table::note_end(const Record& record, Ending how) {
   const bool is_known = how == Ending::kClosed && record.closer != Closer::kNotYet &&
                         record.acknowledged <= record.output_end();
   const Offset end = is_known ? record.output_end() : record.acknowledged + kFarthestAhead;
-  numbers_.note_end(flow_key(record.handshake), to_wire(record.handshake.local_isn, end));
+  numbers_.note_end(word_of(flow_key(record.handshake)), to_wire(record.handshake.local_isn, end));
 }
 
 void Table::erase(const Record& record, Ending how) {
   note_end(record, how);
   const Handshake& handshake = record.handshake;
   // A half-open connection's SYN may rightly come again.
-  if (record.established) ended_.add(flow_key(handshake), kSynMark | handshake.peer_isn);
+  if (record.established) ended_.add(word_of(flow_key(handshake)), kSynMark | handshake.peer_isn);
   if (how == Ending::kClosed) {
-    ended_.add(flow_key(handshake), to_wire(handshake.peer_isn, record.input.acknowledgment()));
+    ended_.add(word_of(flow_key(handshake)),
+               to_wire(handshake.peer_isn, record.input.acknowledgment()));
   } else if (how == Ending::kAbandoned && !record.delivered()) {
     abandoned_.push_back(
         {handshake, record.path.route, record.acknowledged, record.input.acknowledgment()});
@@ -97,7 +106,8 @@ void Table::erase(const Record& record, Ending how) {
 
 bool Table::recalls(const Segment& segment) const {
   const uint32_t end = segment.sequence + segment.length();
-  return ended_.contains(flow_key(segment), segment.has(kSyn) ? kSynMark | segment.sequence : end);
+  return ended_.contains(word_of(flow_key(segment)),
+                         segment.has(kSyn) ? kSynMark | segment.sequence : end);
 }
 
 }  // namespace understudy::tcp

@@ -11,15 +11,20 @@
 
 namespace understudy::tcp {
 
-// The local address is the same for all, so the rest fits in a word.
-using FlowKey = uint64_t;
+// The local address follows from the peer's family.
+struct FlowKey {
+  IpAddress peer;
+  uint32_t ports = 0;
 
-inline FlowKey flow_key(Endpoint peer, uint16_t local_port) {
-  return FlowKey{peer.address} << 32 | FlowKey{peer.port} << 16 | local_port;
+  auto operator<=>(const FlowKey&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
+inline FlowKey flow_key(const IpEndpoint& peer, uint16_t local_port) {
+  return {peer.address, uint32_t{peer.port} << 16 | local_port};
 }
 
 inline FlowKey flow_key(const Flow& flow) {
-  return flow_key(flow.peer.v4(), flow.local.port);
+  return flow_key(flow.peer, flow.local.port);
 }
 
 inline FlowKey flow_key(const Handshake& handshake) {
@@ -72,17 +77,27 @@ class Table {
   // Whether a segment is the SYN, or one of the last words, of a connection that has ended.
   bool recalls(const Segment& segment) const;
   // Whether the address has completed a handshake.
-  bool knows(Ipv4 address) const { return known_.contains(address, 0); }
-  uint32_t initial_number(FlowKey flow, Instant now) const { return numbers_.choose(flow, now); }
+  bool knows(const IpAddress& address) const { return known_.contains(host_of(address), 0); }
+  uint32_t initial_number(const FlowKey& flow, Instant now) const {
+    return numbers_.choose(word_of(flow), now);
+  }
+  // No client can make two the same.
+  uint64_t word_of(const FlowKey& flow) const;
   // A leader says so at once, since the next SYN may come before the end is committed.
   void note_end(const Record& record, Ending how);
 
  private:
+  // One IPv6 host may use any address of its network.
+  static uint64_t host_of(const IpAddress& address) {
+    return address.is_v4() ? address.v4() : address.high();
+  }
+
   template <class Message>
   Row* update(Row& row, const Message& message, Instant now);
   void tally(const Record& record, int step);
   void erase(const Record& record, Ending how);
 
+  uint64_t seed_;
   Commons commons_;
   Rows rows_;
   Recollection<> ended_;

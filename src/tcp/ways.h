@@ -15,7 +15,7 @@ class Ways {
 
   size_t count() const { return open_.size(); }
 
-  Route take(Ipv4 peer, Instant now) {
+  Route take(const IpAddress& peer, Instant now) {
     if (ways_.size() >= kRemembered) ways_.clear();
     Way& way = ways_[peer];
     if (open_.empty()) return way.route;
@@ -29,8 +29,8 @@ class Ways {
     return way.route;
   }
 
-  void note_answer(Ipv4 peer) { set(peer, kNever); }
-  void note_dead_end(Ipv4 peer) { set(peer, Instant::min()); }
+  void note_answer(const IpAddress& peer) { set(peer, kNever); }
+  void note_dead_end(const IpAddress& peer) { set(peer, Instant::min()); }
 
  private:
   static constexpr size_t kRemembered = 65536;
@@ -41,12 +41,12 @@ class Ways {
     Instant leave_at = kNever;
   };
 
-  void set(Ipv4 peer, Instant leave_at) {
+  void set(const IpAddress& peer, Instant leave_at) {
     if (const auto way = ways_.find(peer); way != ways_.end()) way->second.leave_at = leave_at;
   }
 
   const std::vector<Route>& open_;
-  std::map<Ipv4, Way> ways_;
+  std::map<IpAddress, Way> ways_;
 };
 
 }  // namespace understudy::tcp

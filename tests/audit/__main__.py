@@ -44,6 +44,7 @@ def parse_options():
                      help="keep state on the host's disk: no stuck disks, and no lost writes")
     run.add_argument("--volatile-disks", action="store_true",
                      help="have a crash also drop and tear direct writes that were not synced")
+    run.add_argument("--ipv6", action="store_true", help="have all clients use IPv6")
 
     recorder = verbs.add_parser("record", help="only run the clients (needs CAP_NET_RAW)")
     recorder.add_argument("protocol", choices=DIALECTS)

@@ -1,6 +1,7 @@
 """Captures the recorder's packets into a pcap file, and reads them back."""
 
 import ctypes
+import ipaddress
 import socket
 import struct
 from dataclasses import dataclass
@@ -9,7 +10,7 @@ from dataclasses import dataclass
 PORTS = range(2000, 10000)
 
 FIN, SYN, RST, ACK = 1, 2, 4, 16
-ETH_P_ALL, ETH_P_IP, LINKTYPE_ETHERNET, LINKTYPE_RAW = 3, 0x800, 1, 101
+ETH_P_ALL, ETH_P_IP, ETH_P_IPV6, LINKTYPE_ETHERNET, LINKTYPE_RAW = 3, 0x800, 0x86dd, 1, 101
 SO_ATTACH_FILTER, SO_TIMESTAMP, SO_RCVBUFFORCE = 26, 29, 33
 SOL_PACKET, PACKET_STATISTICS = 263, 6
 
@@ -33,12 +34,14 @@ class Packet:
 
 def filter_program(address):
     """Classic BPF for TCP between `address` and one of PORTS. Jumps count instructions skipped."""
-    server = int.from_bytes(socket.inet_aton(address), "big")
+    parsed = ipaddress.ip_address(address)
+    server = int(parsed) & 0xffffffff
+    protocol, source, target = (9, 12, 16) if parsed.version == 4 else (6, 20, 36)
     return [
-        (0x30, 0, 0, 9), (0x15, 0, 11, socket.IPPROTO_TCP),
-        (0xb1, 0, 0, 0),  # X = the IP header's length
-        (0x20, 0, 0, 12), (0x15, 0, 2, server), (0x48, 0, 0, 2), (0x05, 0, 0, 3),  # From it
-        (0x20, 0, 0, 16), (0x15, 0, 4, server), (0x48, 0, 0, 0),  # To it
+        (0x30, 0, 0, protocol), (0x15, 0, 11, socket.IPPROTO_TCP),
+        (0xb1, 0, 0, 0) if parsed.version == 4 else (0x01, 0, 0, 40),  # X = the IP header's length
+        (0x20, 0, 0, source), (0x15, 0, 2, server), (0x48, 0, 0, 2), (0x05, 0, 0, 3),  # From it
+        (0x20, 0, 0, target), (0x15, 0, 4, server), (0x48, 0, 0, 0),  # To it
         (0x35, 0, 2, PORTS.start), (0x35, 1, 0, PORTS.stop),
         (0x06, 0, 0, 1 << 18), (0x06, 0, 0, 0),
     ]
@@ -70,7 +73,7 @@ class Capture:
                     if finished():
                         return
                     continue
-                if source[1] == ETH_P_IP and notes:
+                if source[1] in (ETH_P_IP, ETH_P_IPV6) and notes:
                     seconds, micros = struct.unpack("qq", notes[0][2])
                     pcap.write(struct.pack("IIII", seconds, micros, len(data), len(data)) + data)
 
@@ -90,22 +93,30 @@ def read_options(options):
     return scale, *stamps
 
 
+def split_ip(raw):
+    """Returns the protocol, the source, the target and the body."""
+    if raw[0] >> 4 == 6:
+        return raw[6], raw[8:24], raw[24:40], raw[40:]
+    end = int.from_bytes(raw[2:4], "big") or None
+    return raw[9], raw[12:16], raw[16:20], raw[(raw[0] & 15) * 4:end]
+
+
 def read_packets(path, address, wanted=lambda second: True):
     """Those of the `wanted` seconds. The file may also be tcpdump's, from an Ethernet."""
-    server, packets = socket.inet_aton(address), []
+    server, packets = ipaddress.ip_address(address).packed, []
     with open(path, "rb") as pcap:
         link_bytes = 14 * (pcap.read(24)[20:] == struct.pack("I", LINKTYPE_ETHERNET))
         while len(header := pcap.read(16)) == 16:
             seconds, micros, length, whole = struct.unpack("IIII", header)
             raw = pcap.read(length)[link_bytes:]
-            if not wanted(seconds):
+            if not wanted(seconds) or len(raw) < 40:
                 continue
-            if len(raw) < 40 or raw[9] != socket.IPPROTO_TCP or server not in raw[12:20]:
+            protocol, sender, receiver, segment = split_ip(raw)
+            if protocol != socket.IPPROTO_TCP or server not in (sender, receiver):
                 continue
-            segment = raw[(raw[0] & 15) * 4:int.from_bytes(raw[2:4], "big") or length]
             source, target, sequence, acknowledged, words, flags, window = struct.unpack_from(
                 "!HHIIBBH", segment)
-            from_server, start = raw[12:16] == server, (words >> 4) * 4
+            from_server, start = sender == server, (words >> 4) * 4
             packets.append(Packet(seconds + micros / 1e6, from_server,
                                   target if from_server else source, sequence, acknowledged, flags,
                                   window, *read_options(segment[20:start]), segment[start:],

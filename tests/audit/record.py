@@ -35,7 +35,7 @@ class Client:
         self._random = random.Random(f"{recorder.options.seed} {number}")
         self._script = recorder.dialect.Script(recorder.run_name, number, self._random,
                                                recorder.options.export)
-        self._socket = socket.socket()
+        self._socket = socket.socket(socket.getaddrinfo(recorder.options.address, None)[0][0])
         self._buffer, self._unanswered, self._connected = bytearray(), 0, False
         self._half_closed = False
         self.waiting_since = time.time()

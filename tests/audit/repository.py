@@ -7,7 +7,7 @@ ROOT = Path(__file__).resolve().parents[2]
 sys.path += [str(ROOT / "bench"), str(ROOT / "tests/cluster")]
 
 from deadly import MIB, OomKiller, limit_data  # noqa: E402
-from harness.lab import UNDERSTUDY, Lab, LabError, flags, wait_for  # noqa: E402
+from harness.lab import UNDERSTUDY, Lab, LabError, flags, wait_for, with_port  # noqa: E402
 from harness.load import GENERATOR, plant  # noqa: E402
 from harness.servers import SERVERS, Server  # noqa: E402
 from harness.slow_disk import SlowDisk, drop_from_cache  # noqa: E402
@@ -17,4 +17,4 @@ FORGER = ROOT / "tests/cluster/forged_packets.py"
 
 __all__ = ["FORGER", "GENERATOR", "MIB", "ROOT", "SERVERS", "UNDERSTUDY", "Lab", "LabError",
            "OomKiller", "Server", "SlowDisk", "drop_from_cache", "editing", "flags", "hang_up",
-           "limit_data", "plant", "spawn_node", "wait_carrying", "wait_for"]
+           "limit_data", "plant", "spawn_node", "wait_carrying", "wait_for", "with_port"]

@@ -19,7 +19,8 @@ from .check import RETURN_SECONDS
 from .disks import Disks
 from .postgres_server import postgres
 from .records import FAULTS, LOAD, LOAD_PACKETS, Journal
-from .repository import GENERATOR, ROOT, SERVERS, Lab, LabError, Server, flags, plant, wait_for
+from .repository import (GENERATOR, ROOT, SERVERS, Lab, LabError, Server, flags, plant, wait_for,
+                         with_port)
 from .scene import KINDS, SETS, Scene, replicas_of
 
 LOAD_MACHINE, PLAIN_MACHINE, NEIGHBOUR_MACHINE = "spare1", "spare2", "spare3"
@@ -45,6 +46,7 @@ class Plan:
     forking: bool = False
     host_disks: bool = False
     volatile_disks: bool = False
+    ipv6: bool = False
     other_build: Path | None = None
     capture_load: bool = False
 
@@ -139,7 +141,7 @@ def start_load(lab, plan, server, folder):
     log = folder / "load.log"
     with open(log, "w") as output:
         process = lab.spawn(
-            GENERATOR, server.protocol, f"{lab.address}:{server.port}",
+            GENERATOR, server.protocol, with_port(lab.address, server.port),
             *flags(export=server.data, preset=plan.preset, connections=plan.load, seconds=0,
                    archive_files=ARCHIVE_FILES if plan.preset == "cold" else None,
                    read_back=plan.read_back, seed=plan.seed, interval=0.1, result=folder / LOAD),
@@ -206,8 +208,11 @@ def run(plan, folder):
     if plan.preset == "cold":
         plant(server.data, plan.preset, archive_files=ARCHIVE_FILES)
     with Lab(folder / "lab") as lab:
-        lab.up(server.command + FORKING * plan.forking, data=[server.data], gateways=2, spares=6,
-               groups=1 + plan.neighbour,
+        # diod takes an IPv6 address only by its name.
+        command = [word.replace("0.0.0.0", "server") if plan.ipv6 else word
+                   for word in server.command]
+        lab.up(command + FORKING * plan.forking, data=[server.data], gateways=2, spares=6,
+               groups=1 + plan.neighbour, ipv6=plan.ipv6,
                set=[f'log_size = "{plan.log_size}"', 'scrub_interval = "10s"',
                     *['user = "postgres"'] * (plan.protocol == "postgres")])
         disks = None if plan.host_disks else move_to_own_disks(lab, plan, folder / "disks")

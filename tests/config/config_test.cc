@@ -1,6 +1,7 @@
 #include "config/config.h"
 
 #include <gmock/gmock.h>
+#include <boost/algorithm/string/replace.hpp>
 
 #include <boost/algorithm/string/replace.hpp>
 
@@ -117,6 +118,45 @@ TEST(Config, ReadsPorts) {
                           "\"smb\"", "\"139,445\"", "true", "[4.5]", "[[1]]"}) {
     EXPECT_THAT(error_of([&] { ports(bad); }), HasSubstr("u.toml:18:")) << bad;
   }
+}
+
+Group group_at(const std::string& addresses, const std::string& more = "") {
+  return parse(boost::replace_first_copy(kExample, "\"198.18.0.1\"", addresses) + more).groups[0];
+}
+
+TEST(Config, ReadsAnAddressOfEitherFamilyOrBoth) {
+  using testing::ElementsAre;
+  EXPECT_THAT(group_at("'2001:DB8:0::1'").virtual_address.texts(), ElementsAre("2001:db8::1"));
+  EXPECT_THAT(group_at("['fd00::1', '198.18.0.1']").virtual_address.texts(),
+              ElementsAre("198.18.0.1", "fd00::1"));
+  for (const char* bad :
+       {"[]", "['fd00::1', 'fd00::2']", "['198.18.0.1', '::ffff:198.18.0.2']", "'::'", "'::1'",
+        "'ff02::1'", "'fe80::1'", "'fd00::1/64'", "'[fd00::1]'", "[1]"}) {
+    EXPECT_THAT(error_of([&] { group_at(bad); }), HasSubstr("u.toml:9:")) << bad;
+  }
+}
+
+TEST(Config, OutboundKeepsTheFamiliesApart) {
+  const auto outbound = [](const std::string& value) {
+    return group_at("['198.18.0.1', 'fd00::1']", "outbound = " + value).outbound;
+  };
+  const Destinations listed =
+      outbound("['[2001:db8::5]:389', '[2001:db8:1::]/48:88', '[fd00::/112]:1']");
+  for (const char* peer : {"[2001:db8::5]:389", "[2001:db8:1:ffff:ffff::1]:88", "[fd00::ffff]:1"}) {
+    EXPECT_TRUE(listed.contains(IpEndpoint::parse(peer))) << peer;
+  }
+  for (const char* peer : {"[2001:db8::6]:389", "[2001:db8:2::]:88", "[fd00::1:0]:1"}) {
+    EXPECT_FALSE(listed.contains(IpEndpoint::parse(peer))) << peer;
+  }
+  EXPECT_TRUE(outbound("'[::]/0:all'").contains(IpEndpoint::parse("[fd00::2]:1")));
+  EXPECT_FALSE(outbound("'[::]/0:all'").contains(parse_endpoint("192.0.2.1:1")));
+  EXPECT_FALSE(outbound("'0.0.0.0/0:all'").contains(IpEndpoint::parse("[fd00::2]:1")));
+  for (const char* bad :
+       {"'fd00::5:389'", "'[::1]:1'", "'[ff02::1]:1'", "'[fd00::1]/64:1'", "'[fd00::]/129:1'"}) {
+    EXPECT_THAT(error_of([&] { outbound(bad); }), HasSubstr("u.toml:18:")) << bad;
+  }
+  EXPECT_THAT(error_of([] { group_at("'fd00::1'", "outbound = '10.0.0.5:1'"); }),
+              HasSubstr("out of reach"));
 }
 
 TEST(Config, ReadsOutbound) {

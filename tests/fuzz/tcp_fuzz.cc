@@ -7,7 +7,7 @@
 namespace understudy::tcp {
 namespace {
 
-constexpr Endpoint kBystander{0x0a000003, 40000};
+const IpEndpoint kBystander{in_family(0x0a000003), 40000};
 constexpr uint32_t kIsn = UINT32_MAX - 100;
 
 // What the server writes at any place in its stream.
@@ -103,7 +103,7 @@ class Session {
     return number + (input_.number<int16_t>() << input_.one_of({0, 0, 4, 16}));
   }
 
-  std::pair<StreamId, uint32_t> connect(Endpoint client) {
+  std::pair<StreamId, uint32_t> connect(IpEndpoint client) {
     Segment syn{client, kServer, kIsn, 0, kSyn};
     syn.mss = input_.one_of({1460, 1, 536});
     syn.sack_permitted = !flag();
@@ -115,7 +115,7 @@ class Session {
     last_ = {client, kServer, kIsn + 1, isn + 1, kAck, UINT16_MAX};
     group_.receive(last_);
     group_.settle();
-    return {group_.streams.accept(kServer.port).value(), isn};
+    return {group_.streams.accept(kServer).value(), isn};
   }
 
   void send_raw() {
@@ -126,7 +126,7 @@ class Session {
     append_packet(batch, packet);
     group_.receive(batch);
     // A checksum would stop nearly all of these, so send again what could be read without one.
-    if (segment && segment->options_size() <= 40) {
+    if (segment && segment->options_size() <= 40 && segment->source.address.is_v4() != kOverIpv6) {
       Segment readdressed = *segment;
       readdressed.destination = kServer;
       group_.receive(readdressed);
@@ -135,7 +135,7 @@ class Session {
 
   void send_too_big() {
     Bytes batch;
-    append_too_big(batch, 1,
+    append_too_big(batch, in_family(1),
                    {kServer, kClient, near(last_.acknowledgment), input_.number<uint16_t>()});
     group_.receive(batch);
   }

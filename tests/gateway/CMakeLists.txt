@@ -1,1 +1,1 @@
-add_part_test(gateway us_gateway)
+add_part_test(gateway us_gateway BOTH_FAMILIES)

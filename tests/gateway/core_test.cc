@@ -547,9 +547,14 @@ TEST_F(GatewayCore, ForgetsWhatClientsSawBeforeATrustThatItMissed) {
   EXPECT_EQ(report.stamp, Stamp());
 }
 
+TEST_F(GatewayCore, NoClientComesFromLoopback) {
+  client_sends(packet(1, 1, 10, tcp::kAck, IpAddress::parse(tcp::kOverIpv6 ? "::1" : "127.0.0.1")));
+  EXPECT_EQ(core.held_bytes(), 0);
+}
+
 TEST_F(GatewayCore, IgnoresWhatIsNotForTheGroup) {
   Bytes elsewhere = packet(1, 1);
-  elsewhere[kOffloadHeaderSize + 19] ^= 1;
+  elsewhere[kOffloadHeaderSize + tcp::ip_header_size(kVirtual) - 1] ^= 1;
   client_sends(elsewhere);
   client_sends(Bytes(100, 0x60));
   EXPECT_EQ(core.held_bytes(), 0);

@@ -4,14 +4,15 @@
 
 #include "base/packet_batch.h"
 #include "tcp/packet.h"
+#include "tests/tcp/family.h"
 
 namespace understudy::gateway {
 
-inline constexpr Ipv4 kVirtual = 0xc612'0001;
-inline constexpr Ipv4 kClient = 0x0a00'0002;
+inline const IpAddress kVirtual = tcp::in_family(0xc612'0001);
+inline const IpAddress kClient = tcp::in_family(0x0a00'0002);
 
 inline Bytes packet(uint16_t port, uint32_t number, size_t size = 10, uint8_t flags = tcp::kAck,
-                    Ipv4 source = kClient) {
+                    const IpAddress& source = kClient) {
   const Bytes payload(size);
   Bytes batch;
   tcp::append_segment(batch, {.source = {source, port},

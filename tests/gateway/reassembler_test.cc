@@ -9,7 +9,7 @@
 namespace understudy::gateway {
 namespace {
 
-constexpr size_t kBodyAt = kOffloadHeaderSize + 20;
+const size_t kBodyAt = kOffloadHeaderSize + tcp::ip_header_size(kClient);
 
 class Fragments : public testing::Test {
  protected:

@@ -1,1 +1,1 @@
-add_part_test(tcp us_tcp SHARDS 4)
+add_part_test(tcp us_tcp BOTH_FAMILIES SHARDS 4)

@@ -9,11 +9,12 @@
 #include "tcp/packet.h"
 #include "tcp/stack.h"
 #include "tcp/streams.h"
+#include "tests/tcp/family.h"
 
 namespace understudy::tcp {
 
-inline constexpr Endpoint kServer{0xc6120001, 564};
-inline constexpr Endpoint kClient{0x0a000002, 40000};
+inline const IpEndpoint kServer{in_family(0xc6120001), 564};
+inline const IpEndpoint kClient{in_family(0x0a000002), 40000};
 
 class Group {
  public:
@@ -27,7 +28,7 @@ class Group {
   explicit Group(uint64_t seed = 1)
       : seed_(seed), leader_(make_stack({})), backup_(make_stack({})) {
     leader_->lead(now);
-    streams.listen(kServer.port);
+    streams.listen(kServer);
     settle();
   }
 
@@ -131,7 +132,8 @@ class Group {
   }
 
   std::unique_ptr<Stack> make_stack(ByteView description) {
-    return std::make_unique<Stack>(Stack::Options{kServer.address, seed_++}, description);
+    return std::make_unique<Stack>(Stack::Options{kServer.address, seed_++, mtu_like(1500)},
+                                   description);
   }
 
   void hand_over(std::deque<Actions>& actions, Stack& stack, size_t entries) const {
@@ -162,7 +164,7 @@ inline void echo(Streams& streams, const Streams::Changes& changes) {
     if (status.output_ended || (status.input_ended && status.unread == 0)) streams.close(id);
   };
   for (const auto& change : changes.streams) serve(change.id);
-  while (const std::optional<StreamId> id = streams.accept(kServer.port)) serve(*id);
+  while (const std::optional<StreamId> id = streams.accept(kServer)) serve(*id);
 }
 
 }  // namespace understudy::tcp

@@ -17,7 +17,7 @@ class Limits : public Story {
   void flood(size_t count, Duration period, int copies = 1) {
     Segment forged = syn;
     for (size_t i = 1; i <= count; ++i) {
-      forged.source.address = next_forged_++;
+      forged.source.address = in_family(next_forged_++);
       for (int copy = 0; copy < copies; ++copy) receive(forged, kElsewhere);
       if (i % 1000 != 0) continue;
       now += period * 1000 / count;
@@ -73,7 +73,7 @@ TEST_F(Limits, AFloodFillsABoundedPoolAndRealClientsStillConnect) {
   ++syn.source.port;
   connect(1ms);  // At once, from an address that has connected before.
 
-  ++syn.source.address;
+  syn.source.address = in_family(syn.source.address.v4() + 1);
   receive(syn);
   EXPECT_EQ(settle_and_hear(), "");
   flood(200'000, 1s);
@@ -110,7 +110,7 @@ TEST_F(Limits, TenThousandClientsConnectAtOnceWhateverTheServerAccepts) {
     receive({answer.destination, kServer, answer.acknowledgment, answer.sequence + 1, kAck});
   }
   settle();
-  EXPECT_EQ(streams.acceptable(kServer.port), 10'000);
+  EXPECT_EQ(streams.acceptable(kServer), 10'000);
 }
 
 TEST_F(Limits, AServerThatNeverAcceptsStopsTakingConnections) {
@@ -118,9 +118,9 @@ TEST_F(Limits, AServerThatNeverAcceptsStopsTakingConnections) {
     receive(syn);
     if (!settle_and_hear().empty()) exchange({});
   }
-  EXPECT_EQ(streams.acceptable(kServer.port), 16384);
+  EXPECT_EQ(streams.acceptable(kServer), 16384);
   EXPECT_EQ(stack().counters().resets_sent, 0);
-  streams.accept(kServer.port);
+  streams.accept(kServer);
   settle();
   receive(syn);
   EXPECT_EQ(settle_and_hear(), "syn ack 0");
@@ -132,8 +132,8 @@ TEST_F(Limits, OnASmallMachineFewerConnectionsMayWaitToBeAccepted) {
     receive(syn);
     if (!settle_and_hear().empty()) exchange({});
   }
-  EXPECT_EQ(streams.acceptable(kServer.port), 32 * kMiB / (128 * kKiB));
-  streams.accept(kServer.port);
+  EXPECT_EQ(streams.acceptable(kServer), 32 * kMiB / (128 * kKiB));
+  streams.accept(kServer);
   settle();
   receive(syn);
   EXPECT_EQ(settle_and_hear(), "syn ack 0");
@@ -146,7 +146,7 @@ TEST_F(Limits, NoMoreClientsGetInWhileClosedConnectionsHoldHalfTheMemory) {
     receive(syn);
     if (settle_and_hear().empty()) break;
     exchange({.window = 0});
-    id = streams.accept(kServer.port).value();
+    id = streams.accept(kServer).value();
     held += streams.write(id, Bytes(30 * kKiB));
     streams.close(id);
     settle_and_hear();

@@ -16,8 +16,8 @@ namespace understudy::tcp {
 class ModelClient {
  public:
   struct Options {
-    Endpoint local;
-    Endpoint server;
+    IpEndpoint local;
+    IpEndpoint server;
     uint32_t isn = 0;
     bool sack = true;
     bool timestamps = true;

@@ -7,8 +7,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr Endpoint kOwn{kServer.address, 50000};
-constexpr Endpoint kPeer{0x0a000005, 389};
+const IpEndpoint kOwn{kServer.address, 50000};
+const IpEndpoint kPeer{in_family(0x0a000005), 389};
 constexpr uint32_t kIsn = UINT32_MAX - 1;
 const Flow kFlow{kOwn, kPeer};
 
@@ -79,7 +79,7 @@ class Outbound : public Story {
     return texts;
   }
 
-  void answer(const std::string& text, Endpoint from = kPeer) {
+  void answer(const std::string& text, IpEndpoint from = kPeer) {
     Bytes batch;
     append_datagram(batch, {from, kOwn, bytes_of(text)}, 0);
     receive(batch);

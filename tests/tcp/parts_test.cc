@@ -25,7 +25,8 @@ TEST(Packet, EveryOptionSurvivesARoundTrip) {
                     true,    Timestamps{4, 5}, 1, {{{6, 7}}}};
   const Bytes packet = packet_of(syn);
   EXPECT_EQ(packet_of(parse_segment(packet).value()), packet);
-  EXPECT_EQ(packet.size(), kOffloadHeaderSize + kBareHeadersSize + 36);
+  EXPECT_EQ(packet.size(),
+            kOffloadHeaderSize + ip_header_size(kClient.address) + kTcpHeaderSize + 36);
 }
 
 TEST(Packet, AnyFlippedBitIsCaughtUnlessTheOffloadHeaderVouches) {
@@ -35,6 +36,9 @@ TEST(Packet, AnyFlippedBitIsCaughtUnlessTheOffloadHeaderVouches) {
   complete_checksum(packet);
   ASSERT_TRUE(parse_segment(packet));
   for (size_t bit = 8 * kOffloadHeaderSize; bit < 8 * packet.size(); ++bit) {
+    // No checksum covers IPv6's traffic class, flow label and hop limit.
+    const size_t byte = bit / 8 - kOffloadHeaderSize;
+    if (kOverIpv6 && (byte < 4 || byte == 7)) continue;
     Bytes damaged = packet;
     damaged[bit / 8] ^= 1 << bit % 8;
     EXPECT_FALSE(parse_segment(damaged)) << bit;
@@ -42,7 +46,8 @@ TEST(Packet, AnyFlippedBitIsCaughtUnlessTheOffloadHeaderVouches) {
 }
 
 TEST(Packet, EveryTruncationIsRefused) {
-  const Bytes packet = packet_of({.mss = 1, .payload = bytes_of("data")});
+  const Bytes packet =
+      packet_of({.source = kClient, .destination = kServer, .mss = 1, .payload = bytes_of("data")});
   for (size_t size = 0; size < packet.size(); ++size) {
     EXPECT_FALSE(peek_segment(ByteView(packet).first(size)));
   }

@@ -16,9 +16,9 @@ TEST_F(Opening, TheSynIsAnsweredOnlyOnceCommitted) {
   commit();
   EXPECT_EQ(hear(), "syn ack 0");
   EXPECT_EQ(settle_and_hear(), "");
-  EXPECT_EQ(streams.acceptable(kServer.port), 0);
+  EXPECT_EQ(streams.acceptable(kServer), 0);
   exchange({});
-  EXPECT_EQ(streams.peer(streams.accept(kServer.port).value()), kClient);
+  EXPECT_EQ(streams.peer(streams.accept(kServer).value()), kClient);
 }
 
 TEST_F(Opening, OnlyOfferedOptionsAreAnswered) {
@@ -75,7 +75,7 @@ TEST_F(Opening, NeitherAnOlderCopyNorAnotherSynIsEchoed) {
     EXPECT_EQ(heard.back().timestamps->echo, 1200);
   }
   exchange({.timestamps = Timestamps{1210}});
-  EXPECT_EQ(streams.acceptable(kServer.port), 1);
+  EXPECT_EQ(streams.acceptable(kServer), 1);
 }
 
 TEST_F(Opening, AClosedPortRefusesOnlyAfterTheLogConfirmsTheLeader) {
@@ -91,16 +91,16 @@ TEST_F(Opening, AWrongAcknowledgmentIsResetAndOpensNothing) {
   receive(syn);
   settle_and_hear();
   EXPECT_EQ(exchange({.ack = 5}), "rst");
-  EXPECT_EQ(streams.acceptable(kServer.port), 0);
+  EXPECT_EQ(streams.acceptable(kServer), 0);
   exchange({});
-  EXPECT_EQ(streams.acceptable(kServer.port), 1);
+  EXPECT_EQ(streams.acceptable(kServer), 1);
 }
 
 TEST_F(Opening, ClosingTheListenerResetsWhatWasNotAccepted) {
   receive(syn);
   settle_and_hear();
   exchange({});
-  streams.unlisten(kServer.port);
+  streams.unlisten(kServer);
   EXPECT_EQ(settle_and_hear(), "rst");
 }
 

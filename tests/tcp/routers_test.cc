@@ -10,6 +10,10 @@ namespace {
 
 class Routers : public Story {
  protected:
+  void SetUp() override {
+    if (kOverIpv6) GTEST_SKIP() << "its routers cut nothing";
+  }
+
   // The identifications of the packets on the wire, once the kernel has cut the segments.
   std::vector<uint16_t> download(size_t size, Claimed& acknowledged) {
     std::vector<uint16_t> numbers;
@@ -34,7 +38,7 @@ class Routers : public Story {
 
   void report_mtu(uint16_t mtu) {
     Bytes batch;
-    append_too_big(batch, 0x0a000001, {kServer, kClient, to_wire(server_isn, 0), mtu});
+    append_too_big(batch, in_family(0x0a000001), {kServer, kClient, to_wire(server_isn, 0), mtu});
     receive(batch);
   }
 
@@ -97,7 +101,7 @@ TEST_F(Routers, TheCountTellsNothingOfAcknowledgmentsPingsOrOtherAddresses) {
   const uint16_t first = heard.at(0).identification;
   ASSERT_EQ(exchange({.at = 100, .flags = kRst}), "ack 0");
   ping();
-  ++syn.source.address;
+  syn.source.address = in_family(syn.source.address.v4() + 1);
   const StreamId earlier = id;
   connect();
   say("b");
@@ -138,11 +142,11 @@ TEST_F(Routers, AnEchoReplyIsNumberedAndMayBeCut) {
 
 TEST(Identifications, AnAddressInUseKeepsItsCountAmongAnyNumberOfOthers) {
   Identifications identifications(1, Instant());
-  Ipv4 other = kClient.address;
-  uint16_t last = identifications.take(kClient.address, 1);
+  Ipv4 other = kClient.address.v4();
+  uint16_t last = identifications.take(kClient.address.v4(), 1);
   for (int round = 0; round < 5; ++round) {
     for (size_t i = 1; i < Identifications::kRemembered; ++i) identifications.take(++other, 1);
-    EXPECT_EQ(identifications.take(kClient.address, 1), ++last);
+    EXPECT_EQ(identifications.take(kClient.address.v4(), 1), ++last);
   }
 }
 

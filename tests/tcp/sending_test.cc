@@ -8,7 +8,7 @@ class Sending : public Story {
  protected:
   void report_mtu(uint16_t mtu, Claimed at) {
     Bytes batch;
-    append_too_big(batch, 0x0a000001, {kServer, kClient, to_wire(server_isn, at), mtu});
+    append_too_big(batch, in_family(0x0a000001), {kServer, kClient, to_wire(server_isn, at), mtu});
     receive(batch);
   }
 };
@@ -211,6 +211,7 @@ TEST_F(Sending, AWindowThatShrinksIsObeyed) {
 }
 
 TEST_F(Sending, ARoutersReportShrinksSegmentsIfItQuotesDataInFlight) {
+  if (kOverIpv6) GTEST_SKIP() << "none of its paths is so narrow";
   connect();
   say(filler(3000));
   report_mtu(600, 3000);
@@ -224,6 +225,20 @@ TEST_F(Sending, ARoutersReportShrinksSegmentsIfItQuotesDataInFlight) {
   report_mtu(296, 0);
   hear();
   EXPECT_EQ(heard.at(0).piece_size, 256) << "or nothing would ever get through";
+}
+
+TEST_F(Sending, NoReportMakesIpv6sPacketsSmallerThanEveryPathCarries) {
+  syn.mss = 1460;
+  connect();
+  say(filler(3000));
+  report_mtu(1400, 3000);
+  EXPECT_EQ(hear(), "");
+  report_mtu(mtu_like(1400), 0);
+  EXPECT_EQ(hear(), "0..3000 ack 0");
+  EXPECT_EQ(heard[0].piece_size, 1360);
+  report_mtu(68, 0);
+  hear();
+  EXPECT_EQ(heard.at(0).piece_size, kOverIpv6 ? 1220 : 512);
 }
 
 TEST_F(Sending, ASilentNarrowPathIsFoundAndLaterTriedAgain) {

@@ -118,12 +118,13 @@ class Service : public Group, Dice {
   }
 
   void send_piece(const Segment& piece, Wire& wire, Wire& back) {
-    constexpr Ipv4 kRouter = 0x0a000001;
-    if (kBareHeadersSize + piece.options_size() + piece.payload.size() <= weather_.mtu) {
+    const IpAddress router = in_family(0x0a000001);
+    if (kV4HeaderSize + kTcpHeaderSize + piece.options_size() + piece.payload.size() <=
+        weather_.mtu) {
       mistreat(wire, [&](Bytes& batch) { append_segment(batch, piece); });
     } else if (weather_.reports_too_big) {
-      const TooBig report{piece.source, piece.destination, piece.sequence, uint16_t(weather_.mtu)};
-      mistreat(back, [&](Bytes& batch) { append_too_big(batch, kRouter, report); });
+      const TooBig report{piece.source, piece.destination, piece.sequence, mtu_like(weather_.mtu)};
+      mistreat(back, [&](Bytes& batch) { append_too_big(batch, router, report); });
     }
   }
 

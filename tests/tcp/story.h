@@ -98,7 +98,7 @@ class Story : public testing::Test, public Group {
     ASSERT_EQ(settle_and_hear(), "syn ack 0");
     now += round_trip;
     ASSERT_EQ(exchange({.window = window}), "");
-    id = streams.accept(kServer.port).value();
+    id = streams.accept(kServer).value();
   }
 
   static std::string filler(size_t size) {

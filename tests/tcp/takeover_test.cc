@@ -51,7 +51,7 @@ TEST_F(Takeover, AHalfOpenConnectionKeepsItsSequenceNumber) {
   EXPECT_EQ(server_isn, isn);
   exchange({0, "early"});
   fail_over();
-  id = streams.accept(kServer.port).value();
+  id = streams.accept(kServer).value();
   EXPECT_EQ(read(), "early");
 }
 
@@ -195,11 +195,12 @@ TEST_F(Takeover, ARedeliveredHandshakeOpensNothingEvenIfItsConnectionIsForgotten
   settle();
   exchange({.data = "again", .redelivered = true});
   for (const Segment& segment : heard) EXPECT_FALSE(segment.has(kRst));
-  EXPECT_EQ(streams.acceptable(kServer.port), 0);
+  EXPECT_EQ(streams.acceptable(kServer), 0);
 }
 
 TEST_F(Takeover, ASynForAPortThatWeHaveNotHeardOfYetIsNotRefused) {
-  streams.listen(++syn.destination.port);
+  ++syn.destination.port;
+  streams.listen(syn.destination);
   fail_over();
   receive(syn, 0, true);
   EXPECT_EQ(settle_and_hear(), "syn ack 0");

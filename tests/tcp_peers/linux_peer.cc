@@ -1,6 +1,7 @@
 // The kernel's TCP, behind a TUN device with the offloads that a gateway's has.
 #include <fcntl.h>
 #include <linux/if_tun.h>
+#include <linux/ipv6.h>
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
@@ -8,6 +9,7 @@
 
 #include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "base/fd.h"
 #include "tests/tcp/group.h"
@@ -15,6 +17,25 @@
 
 namespace understudy::tcp {
 namespace {
+
+void set_v4_addresses(const Fd& control, ifreq request) {
+  for (const auto& [call, address] :
+       {std::pair{SIOCSIFADDR, kClient.address}, std::pair{SIOCSIFDSTADDR, kServer.address}}) {
+    const sockaddr_in value = to_sockaddr({address.v4(), 0});
+    std::memcpy(&request.ifr_addr, &value, sizeof value);
+    must(ioctl(control.get(), call, &request), "set the TUN device's address");
+  }
+}
+
+// A new address is tentative for a moment.
+void set_v6_address(const Fd& control, ifreq request) {
+  request.ifr_mtu = mtu_like(1500);
+  must(ioctl(control.get(), SIOCSIFMTU, &request), "set the TUN device's MTU");
+  in6_ifreq own{std::bit_cast<in6_addr>(kClient.address.octets()), 32,
+                static_cast<int>(if_nametoindex(request.ifr_name))};
+  must(ioctl(control.get(), SIOCSIFADDR, &own), "set the TUN device's address");
+  while (connect_socket(control.get(), kServer) != 0) std::this_thread::sleep_for(1ms);
+}
 
 class LinuxPeer : public Peer {
  public:
@@ -24,26 +45,21 @@ class LinuxPeer : public Peer {
     ifreq request{};
     request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
     must(ioctl(tun_.get(), TUNSETIFF, &request), "TUNSETIFF");
-    must(ioctl(tun_.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4), "TUNSETOFFLOAD");
+    must(ioctl(tun_.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6), "TUNSETOFFLOAD");
 
-    const Fd control(must(socket(AF_INET, SOCK_DGRAM, 0), "socket"));
-    for (const auto& [call, address] :
-         {std::pair{SIOCSIFADDR, kClient.address}, std::pair{SIOCSIFDSTADDR, kServer.address}}) {
-      const sockaddr_in value = to_sockaddr({address, 0});
-      std::memcpy(&request.ifr_addr, &value, sizeof value);
-      must(ioctl(control.get(), call, &request), "set the TUN device's address");
-    }
+    const Fd control(must(socket(kServer.address.family(), SOCK_DGRAM, 0), "socket"));
     request.ifr_qlen = 10'000;
     must(ioctl(control.get(), SIOCSIFTXQLEN, &request), "set the TUN device's queue");
     request.ifr_flags = IFF_UP;
     must(ioctl(control.get(), SIOCSIFFLAGS, &request), "bring the TUN device up");
+    kOverIpv6 ? set_v6_address(control, request) : set_v4_addresses(control, request);
     set_linux_option("tcp_congestion_control", "reno");  // The one that every kernel allows.
   }
 
   int connect() override {
-    const int client = must(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket");
-    const sockaddr_in server = to_sockaddr(kServer);
-    const int result = ::connect(client, reinterpret_cast<const sockaddr*>(&server), sizeof server);
+    const int client =
+        must(socket(kServer.address.family(), SOCK_STREAM | SOCK_NONBLOCK, 0), "socket");
+    const int result = connect_socket(client, kServer);
     INVARIANT(result < 0 && errno == EINPROGRESS);
     return client;
   }

@@ -1,4 +1,5 @@
 // What needs Linux's own features.
+#include <netinet/icmp6.h>
 #include <netinet/ip_icmp.h>
 #include <netinet/tcp.h>
 
@@ -66,12 +67,13 @@ TEST_F(Linux, SequenceNumbersWrapBothWays) {
 TEST_F(Linux, PingIsAnswered) {
   Rig rig(*peer, {});
   set_linux_option("ping_group_range", fmt::format("{0} {0}", getgid()));
-  const Fd socket(must(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, IPPROTO_ICMP), "socket"));
-  const Bytes request{ICMP_ECHO, 0, 0, 0, 0, 0, 0, 1, 'o', 'd', 'd'};
-  const sockaddr_in to = to_sockaddr({kServer.address, 0});
-  must(sendto(socket.get(), request.data(), request.size(), 0,
-              reinterpret_cast<const sockaddr*>(&to), sizeof to),
-       "sendto");
+  const int protocol = kOverIpv6 ? int{IPPROTO_ICMPV6} : IPPROTO_ICMP;
+  const uint8_t echo = kOverIpv6 ? ICMP6_ECHO_REQUEST : ICMP_ECHO;
+  const Fd socket(
+      must(::socket(kServer.address.family(), SOCK_DGRAM | SOCK_NONBLOCK, protocol), "socket"));
+  const Bytes request{echo, 0, 0, 0, 0, 0, 0, 1, 'o', 'd', 'd'};
+  must(connect_socket(socket.get(), kServer), "connect");
+  must(send(socket.get(), request.data(), request.size(), 0), "send");
   Bytes reply(100);
   ssize_t size = -1;
   for (int turn = 0; turn < 10'000 && size < 0; ++turn) {

@@ -35,7 +35,7 @@ Interface& start_lwip() {
   static auto* const interface = new Interface;  // lwIP's thread outlives main().
   if (interface->device.state != nullptr) return *interface;
   tcpip_init(nullptr, nullptr);
-  const ip4_addr_t address{htonl(kClient.address)};
+  const ip4_addr_t address{htonl(kClient.address.v4())};
   const ip4_addr_t none{};
   LOCK_TCPIP_CORE();
   netif_add(
@@ -58,7 +58,7 @@ class LwipPeer : public Peer {
   int connect() override {
     const int client = must(lwip_socket(AF_INET, SOCK_STREAM, 0), "lwip_socket");
     must(lwip_fcntl(client, F_SETFL, O_NONBLOCK), "lwip_fcntl");
-    const sockaddr_in server = to_sockaddr(kServer);
+    const sockaddr_in server = to_sockaddr({kServer.address.v4(), kServer.port});
     lwip_connect(client, reinterpret_cast<const sockaddr*>(&server), sizeof server);
     return client;
   }

@@ -104,7 +104,7 @@ void OldGroup::configure(int stop_signal, Duration stop_timeout) const {
                                    {"address", format_endpoint(group.replicas.at(slot).address)}});
   }
   toml::table table{{"name", group.name},
-                    {"virtual_address", format_address(group.virtual_address)},
+                    {"virtual_address", group.virtual_address.first().text()},
                     {"command", toml::array{stand_in().string()}},
                     {"volume_limit", static_cast<int64_t>(group.server.volume_limit)},
                     {"replicas", replicas}};

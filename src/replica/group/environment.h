@@ -22,7 +22,7 @@ namespace understudy::replica {
 struct Settings {
   Slot slot = 0;
   std::array<std::string, kReplicas> names;
-  Ipv4 virtual_address = 0;
+  DualAddress virtual_address;
   Destinations outbound;
   std::vector<GatewaySetting> gateways;
   uint64_t log_size = kGiB;

@@ -55,7 +55,7 @@ json probe(tcp::Stack* stack, const Destinations& allowed, const json& request) 
   if (stack == nullptr) throw Error("it is not the primary");
   json reach = json::object();
   for (const std::string text : request.at("peers")) {
-    const Endpoint peer = parse_endpoint(text);
+    const auto peer = IpEndpoint::parse(text);
     if (allowed.contains(peer) && request.value("begin", false)) stack->probe(peer, Clock::now());
     reach[text] =
         allowed.contains(peer) ? kWords.at(static_cast<size_t>(stack->reach_of(peer))) : "unlisted";

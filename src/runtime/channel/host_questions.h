@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/endpoint.h"
 #include "base/file_time.h"
+#include "base/ip_address.h"
 
 namespace understudy::runtime {
 
@@ -74,7 +74,7 @@ struct PieceQuestion {
 
 // Answered by the server's reply as it is, or by no bytes if none came.
 struct DnsQuestion {
-  Ipv4 server = 0;
+  IpAddress server;
   bool over_tcp = false;
   Bytes message;  // Without TCP's length prefix, as is the reply.
 };

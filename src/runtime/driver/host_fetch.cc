@@ -362,10 +362,9 @@ Bytes receive_all(const Fd& socket, size_t size) {
 
 Bytes exchange_dns(const DnsQuestion& question) {
   const int type = question.over_tcp ? SOCK_STREAM : SOCK_DGRAM;
-  const Fd server(must(socket(AF_INET, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
-  const sockaddr_in address = to_sockaddr({question.server, kDnsPort});
-  const int dialled =
-      connect(server.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  const Fd server(
+      must(socket(question.server.family(), type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
+  const int dialled = connect_socket(server.get(), {question.server, kDnsPort});
   if (dialled < 0 && errno != EINPROGRESS) throw SystemError(errno, "dial");
 
   Bytes query;

@@ -107,6 +107,8 @@ constexpr MadeUpFile kFiles[] = {
     file("/proc/loadavg", describe_load),
     file("/proc/meminfo", describe_memory),
     link("/proc/mounts", "self/mounts"),
+    folder("/proc/net"),
+    file("/proc/net/if_inet6", describe_ipv6_addresses),
     link("/proc/self", own_process),
     file("/proc/stat", describe_system),
     link("/proc/thread-self", own_thread),

@@ -68,6 +68,13 @@ std::string describe_processor(const Viewing&) {
          "physical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\ncpu cores\t: 1\n\n";
 }
 
+std::string describe_ipv6_addresses(const Viewing&) {
+  const std::optional<IpAddress>& own = host.server.virtual_address.v6;
+  if (!own) return "";
+  return fmt::format("{:032x} 01 80 10 80       lo\n{:016x}{:016x} 02 40 00 80     eth0\n", 1,
+                     own->high(), own->low());
+}
+
 std::string describe_load(const Viewing&) {
   return fmt::format("0.00 0.00 0.00 1/{} {}\n", kernel.threads.size(), kernel.last_pid);
 }

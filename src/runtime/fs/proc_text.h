@@ -7,6 +7,7 @@
 namespace understudy::runtime::fs {
 
 std::string describe_processor(const Viewing& view);
+std::string describe_ipv6_addresses(const Viewing& view);
 std::string describe_load(const Viewing& view);
 std::string describe_memory(const Viewing& view);
 std::string describe_system(const Viewing& view);

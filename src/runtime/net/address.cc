@@ -8,7 +8,7 @@
 namespace understudy::runtime {
 namespace {
 
-constexpr IpAddress kLoopbackV6({0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1});
+constexpr IpAddress kLoopbackV6 = IpAddress::of(0, 1);
 
 }  // namespace
 
@@ -28,21 +28,12 @@ InetAddress InetAddress::parse(int family, ByteView name) {
   return {IpAddress(std::bit_cast<IpAddress::Octets>(raw.sin6_addr)), ntohs(raw.sin6_port)};
 }
 
-bool InetAddress::is_any() const {
-  return address == (is_v4() ? INADDR_ANY : IpAddress());
-}
-
-bool InetAddress::is_loopback() const {
-  return is_v4() ? address.v4() >> 24 == IN_LOOPBACKNET : address == kLoopbackV6;
-}
-
 bool InetAddress::is_local() const {
-  return is_any() || is_loopback() || address == host.server.virtual_address;
+  return is_any() || is_loopback() || host.server.virtual_address.contains(address);
 }
 
-bool InetAddress::is_unicast() const {
-  if (!is_v4()) return address.octets()[0] != 0xff;
-  return address.v4() >> 24 != 0 && address.v4() < INADDR_UNSPEC_GROUP;
+bool InetAddress::has_route() const {
+  return host.server.virtual_address.facing(address).has_value();
 }
 
 InetAddress InetAddress::as_destination() const {
@@ -51,16 +42,8 @@ InetAddress InetAddress::as_destination() const {
 }
 
 IpAddress InetAddress::source_for_destination() const {
-  if (!is_v4()) return kLoopbackV6;
-  return is_loopback() ? INADDR_LOOPBACK : host.server.virtual_address;
-}
-
-SocketName InetAddress::name(int family) const {
-  if (family == AF_INET) return copy_of(bytes_of_value(to_sockaddr(v4())));
-  return copy_of(
-      bytes_of_value(sockaddr_in6{.sin6_family = AF_INET6,
-                                  .sin6_port = htons(port),
-                                  .sin6_addr = std::bit_cast<in6_addr>(address.octets())}));
+  if (!is_loopback() && has_route()) return *host.server.virtual_address.facing(address);
+  return is_v4() ? INADDR_LOOPBACK : kLoopbackV6;
 }
 
 }  // namespace understudy::runtime

@@ -1,5 +1,5 @@
 // Socket addresses as the server passes them, and the addresses that its machine appears to have:
-// loopback, and the group's virtual address.
+// loopback, and the group's virtual addresses.
 #pragma once
 
 #include <netinet/in.h>
@@ -42,15 +42,14 @@ struct InetAddress : IpEndpoint {
   static InetAddress parse(int family, ByteView name);
 
   bool is_v4() const { return address.is_v4(); }
-  bool is_any() const;
-  bool is_loopback() const;
+  bool is_any() const { return address.is_any(); }
+  bool is_loopback() const { return address.is_loopback(); }
   bool is_local() const;
-  bool is_unicast() const;
+  // Whether the group has an address of its family.
+  bool has_route() const;
   // Where a connection to this address goes, and comes from.
   InetAddress as_destination() const;
   IpAddress source_for_destination() const;
-
-  SocketName name(int family) const;
 };
 
 }  // namespace understudy::runtime

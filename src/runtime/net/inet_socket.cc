@@ -14,10 +14,6 @@ constexpr uint16_t kDnsPort = 53;
 constexpr size_t kMostDnsQuestions = 1024;
 
 // Its socket may have been closed.
-bool has_outbound_connection(uint16_t port) {
-  return network.streams.has_outbound_from({host.server.virtual_address, port});
-}
-
 }  // namespace
 
 InetSocket::~InetSocket() {
@@ -35,13 +31,18 @@ Result InetSocket::bind(Thread&, ByteView name) {
   if (address.port == 0) return ensure_port();
   const bool may_reuse = options_.number(SOL_SOCKET, SO_REUSEADDR) != 0 ||
                          options_.number(SOL_SOCKET, SO_REUSEPORT) != 0;
-  if (conflicts() || (is_tcp() && !may_reuse && covers({host.server.virtual_address, 0}) &&
-                      has_outbound_connection(address.port))) {
+  if (conflicts() || (is_tcp() && !may_reuse && meets_outbound_connection(address.port))) {
     local_ = InetAddress::any(family());
     return -EADDRINUSE;
   }
   take_port();
   return 0;
+}
+
+bool InetSocket::meets_outbound_connection(uint16_t port) const {
+  return std::ranges::any_of(host.server.virtual_address.all(), [&](const IpAddress& own) {
+    return covers({own, port}) && network.streams.has_outbound_from({own, port});
+  });
 }
 
 void InetSocket::take_port() {
@@ -54,8 +55,9 @@ Result InetSocket::ensure_port(const InetAddress& peer) {
     if (tries == kEphemeralPorts) return -EADDRINUSE;
     const uint16_t port = kFirstEphemeralPort + network.ports_drawn++ % kEphemeralPorts;
     if (!holders_of(type(), port).empty()) continue;
-    if (is_tcp() && !network.streams.is_free({{host.server.virtual_address, port}, peer})) continue;
-    if (is_tcp() && peer.port == 0 && has_outbound_connection(port)) continue;
+    if (is_tcp() && peer.port == 0 && meets_outbound_connection(port)) continue;
+    if (is_tcp() && !network.streams.is_free({{peer.source_for_destination(), port}, peer}))
+      continue;
     local_.port = port;
     take_port();
   }
@@ -104,7 +106,7 @@ std::optional<SocketName> InetSocket::peer_name() const {
 }
 
 bool InetSocket::is_outbound(const InetAddress& destination) {
-  return !destination.is_local() && destination.is_unicast() &&
+  return !destination.is_local() && destination.address.is_unicast() && destination.has_route() &&
          network.outbound.contains(destination);
 }
 
@@ -114,21 +116,25 @@ Result InetSocket::refuse(int error, std::string_view doing, const InetAddress& 
     return unsupported(ECONNREFUSED, "{} to {}, where none of the server's own processes listens",
                        doing, where);
   }
-  if (!destination.is_v4() || !destination.is_unicast()) {
-    return unsupported(error, "{} to {}: \"outbound\" can list only IPv4 hosts", doing, where);
+  if (!destination.address.is_unicast()) {
+    return unsupported(error, "{} to {}: \"outbound\" can list only hosts", doing, where);
+  }
+  if (!destination.has_route()) {
+    return unsupported(error, "{} to {}: the server has no virtual address of that family", doing,
+                       where);
   }
   return unsupported(error, "{} to {}, which the group's \"outbound\" setting does not list", doing,
                      where);
 }
 
 bool InetSocket::is_name_server(const InetAddress& address) {
-  return address.port == kDnsPort && address.is_v4();
+  return address.port == kDnsPort;
 }
 
 bool InetSocket::ask_name_server(const InetAddress& server, Bytes message) {
   if (network.dns_questions.size() >= kMostDnsQuestions) return false;
-  const uint64_t request = host.requests.ask(
-      DnsQuestion{server.address.v4(), type() == SOCK_STREAM, std::move(message)});
+  const uint64_t request =
+      host.requests.ask(DnsQuestion{server.address, type() == SOCK_STREAM, std::move(message)});
   network.dns_questions[request] = {Weak(*this), server};
   return true;
 }

@@ -47,6 +47,7 @@ class InetSocket : public LocalSocket {
 
  private:
   void take_port();
+  bool meets_outbound_connection(uint16_t port) const;
 
   bool holds_port_ = false;
   uint32_t creator_ = 0;

@@ -19,19 +19,28 @@ struct Interface {
   uint16_t type;
   uint16_t flags;
   int mtu;
-  Ipv4 address;
+  DualAddress address;
   uint8_t prefix;
+  uint8_t prefix_v6;
 
   Ipv4 mask() const { return UINT32_MAX << (32 - prefix); }
-  Ipv4 broadcast() const { return address | ~mask(); }
+  Ipv4 broadcast() const { return address.v4.value().v4() | ~mask(); }
   ByteView label() const { return bytes_of({name.data(), std::strlen(name.data()) + 1}); }
 };
 
 std::array<Interface, 2> interfaces() {
   constexpr uint16_t kUp = IFF_UP | IFF_RUNNING;
-  return {
-      {{1, {"lo"}, ARPHRD_LOOPBACK, kUp | IFF_LOOPBACK, 65536, INADDR_LOOPBACK, 8},
-       {2, {"eth0"}, ARPHRD_ETHER, kUp | IFF_BROADCAST, 1500, host.server.virtual_address, 24}}};
+  DualAddress loopback = INADDR_LOOPBACK;
+  if (host.server.virtual_address.v6) loopback.v6 = IpAddress::of(0, 1);
+  return {{{1, {"lo"}, ARPHRD_LOOPBACK, kUp | IFF_LOOPBACK, 65536, loopback, 8, 128},
+           {2,
+            {"eth0"},
+            ARPHRD_ETHER,
+            kUp | IFF_BROADCAST,
+            1500,
+            host.server.virtual_address,
+            24,
+            64}}};
 }
 
 void set_address(ifreq& answer, Ipv4 address) {
@@ -44,10 +53,11 @@ Result list_interfaces(Address argument) {
   const auto array = reinterpret_cast<Address>(list.ifc_buf);
   int size = 0;
   for (const Interface& interface : interfaces()) {
+    if (!interface.address.v4) continue;
     ifreq entry{};
     if (array != 0 && size + static_cast<int>(sizeof entry) > list.ifc_len) break;
     std::memcpy(entry.ifr_name, interface.name.data(), IFNAMSIZ);
-    set_address(entry, interface.address);
+    set_address(entry, interface.address.v4->v4());
     if (array != 0) guest::write(array + size, entry);
     size += sizeof entry;
   }
@@ -61,7 +71,10 @@ Result describe(const Interface& interface, uint32_t request, ifreq& answer) {
   if (request == SIOCGIFFLAGS) answer.ifr_flags = static_cast<int16_t>(interface.flags);
   if (request == SIOCGIFMTU) answer.ifr_mtu = interface.mtu;
   if (request == SIOCGIFHWADDR) answer.ifr_hwaddr = {.sa_family = interface.type};
-  if (request == SIOCGIFADDR) set_address(answer, interface.address);
+  if (request == SIOCGIFADDR || request == SIOCGIFNETMASK || request == SIOCGIFBRDADDR) {
+    if (!interface.address.v4) return -EADDRNOTAVAIL;
+    set_address(answer, interface.address.v4->v4());
+  }
   if (request == SIOCGIFNETMASK) set_address(answer, interface.mask());
   if (request == SIOCGIFBRDADDR) set_address(answer, interface.broadcast());
   return request == SIOCETHTOOL ? -EOPNOTSUPP : 0;
@@ -96,13 +109,18 @@ Bytes link_message(const Interface& interface) {
   return message;
 }
 
-Bytes address_message(const Interface& interface) {
-  const bool is_loopback = (interface.flags & IFF_LOOPBACK) != 0;
-  const uint8_t scope = is_loopback ? RT_SCOPE_HOST : RT_SCOPE_UNIVERSE;
-  Bytes message = copy_of(bytes_of_value(ifaddrmsg{AF_INET, interface.prefix, IFA_F_PERMANENT,
-                                                   scope, static_cast<uint32_t>(interface.index)}));
-  add_attribute(message, IFA_ADDRESS, bytes_of_value(htonl(interface.address)));
-  add_attribute(message, IFA_LOCAL, bytes_of_value(htonl(interface.address)));
+Bytes address_message(const Interface& interface, const IpAddress& address) {
+  const bool is_loopback = address.is_loopback();
+  Bytes message = copy_of(bytes_of_value(
+      ifaddrmsg{.ifa_family = static_cast<uint8_t>(address.family()),
+                .ifa_prefixlen = address.is_v4() ? interface.prefix : interface.prefix_v6,
+                .ifa_flags = IFA_F_PERMANENT,
+                .ifa_scope = static_cast<uint8_t>(is_loopback ? RT_SCOPE_HOST : RT_SCOPE_UNIVERSE),
+                .ifa_index = static_cast<uint32_t>(interface.index)}));
+  const ByteView octets = ByteView(address.octets()).last(address.is_v4() ? 4 : 16);
+  add_attribute(message, IFA_ADDRESS, octets);
+  if (!address.is_v4()) return message;
+  add_attribute(message, IFA_LOCAL, octets);
   if (!is_loopback) {
     add_attribute(message, IFA_BROADCAST, bytes_of_value(htonl(interface.broadcast())));
   }
@@ -166,8 +184,11 @@ class RouteSocket : public Saved<RouteSocket, LocalSocket> {
     for (const Interface& interface : interfaces()) {
       if (request.nlmsg_type == RTM_GETLINK) {
         add(RTM_NEWLINK, link_message(interface));
-      } else if (family != AF_INET6) {
-        add(RTM_NEWADDR, address_message(interface));
+        continue;
+      }
+      for (const IpAddress& address : interface.address.all()) {
+        if (family == (address.is_v4() ? AF_INET6 : AF_INET)) continue;
+        add(RTM_NEWADDR, address_message(interface, address));
       }
     }
     add(NLMSG_DONE, bytes_of_value(0));

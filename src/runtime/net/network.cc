@@ -38,7 +38,7 @@ void Network::apply(const SharedBytes& events) {
   streams.set_budget(host.limits.memory / 4);
   const tcp::Streams::Changes& changes = streams.apply(events);
   notify_sockets(changes);
-  for (const uint16_t port : changes.ports) offer_clients(port);
+  for (const tcp::Port port : changes.ports) offer_clients(port);
   for (const auto& dial : changes.dials) dialling.extract(dial.flow).mapped().get()->end_dial(dial);
   for (const auto& datagram : changes.datagrams) UdpSocket::take_from_outside(datagram);
   if (!carriers.empty()) LocalSocket::free_circles();
@@ -51,7 +51,7 @@ bool Network::begin_turn(uint64_t number) {
 }
 
 // Listeners that share a port get its clients in turn. Otherwise the first to run would take all.
-void Network::offer_clients(uint16_t port) {
+void Network::offer_clients(tcp::Port port) {
   const auto found = published.find(port);
   if (found == published.end()) return;
   std::deque<Weak<TcpSocket>>& listeners = found->second;
@@ -88,12 +88,12 @@ bool Network::take_dns_answer(uint64_t request, ByteView answer) {
   return true;
 }
 
-void Network::publish(uint16_t port, const TcpSocket& listener) {
+void Network::publish(tcp::Port port, const TcpSocket& listener) {
   published[port].emplace_back(listener);
   streams.listen(port);
 }
 
-void Network::withdraw(uint16_t port, const TcpSocket& listener) {
+void Network::withdraw(tcp::Port port, const TcpSocket& listener) {
   std::deque<Weak<TcpSocket>>& listeners = published[port];
   std::erase(listeners, Weak(listener));
   if (!listeners.empty()) return;

@@ -30,9 +30,9 @@ struct Network {
   // False if the request was not a socket's.
   bool take_dns_answer(uint64_t request, ByteView answer);
 
-  void publish(uint16_t port, const TcpSocket& listener);
-  void withdraw(uint16_t port, const TcpSocket& listener);
-  void offer_clients(uint16_t port);
+  void publish(tcp::Port port, const TcpSocket& listener);
+  void withdraw(tcp::Port port, const TcpSocket& listener);
+  void offer_clients(tcp::Port port);
 
   void dial(const tcp::Flow& flow, const TcpSocket& socket, uint32_t user_timeout_ms);
   void hang_up(const tcp::Flow& flow);
@@ -43,7 +43,7 @@ struct Network {
   }
 
   tcp::Streams streams;
-  std::map<uint16_t, std::deque<Weak<TcpSocket>>> published;  // Whose turn it is, first.
+  std::map<tcp::Port, std::deque<Weak<TcpSocket>>> published;  // Whose turn it is, first.
   // Monotonic: when a port last lost its last listener, and the server last accepted a client, and
   // last read from one.
   Duration withdrawn_at{};

@@ -18,39 +18,46 @@ Result TcpSocket::listen(Thread&, uint32_t) {
   if (state_ != State::kIdle) return state_ == State::kListening ? 0 : -EINVAL;
   if (ensure_port() < 0 || conflicts()) return -EADDRINUSE;
   start_listening(UINT32_MAX);
-  is_published_ = covers({host.server.virtual_address, 0});
-  if (is_published_) network.publish(local_.port, *this);
+  for (const IpAddress& own : host.server.virtual_address.all()) {
+    const InetAddress endpoint{own, local_.port};
+    if (covers(endpoint)) network.publish(published_.emplace_back(endpoint), *this);
+  }
   return 0;
 }
 
 void TcpSocket::withdraw() {
-  if (std::exchange(is_published_, false)) network.withdraw(local_.port, *this);
+  for (const tcp::Port port : std::exchange(published_, {})) network.withdraw(port, *this);
+}
+
+Ref<Socket> TcpSocket::take_client() {
+  for (size_t left = published_.size(); left > 0; --left) {
+    std::ranges::reverse(published_);
+    if (const auto stream = network.streams.accept(published_.back(), keeps_urgent_inline())) {
+      return make<ClientSocket>(family(), options_, *stream);
+    }
+  }
+  return nullptr;
 }
 
 Result TcpSocket::accept(Ref<Socket>& accepted) {
   const Result result = LocalSocket::accept(accepted);
-  if (result != -EAGAIN || !is_published_) return result;
-  const std::optional<tcp::StreamId> stream =
-      network.streams.accept(local_.port, keeps_urgent_inline());
-  if (!stream) return -EAGAIN;
-  accepted = make<ClientSocket>(family(), options_, *stream);
-  return 0;
+  if (result != -EAGAIN) return result;
+  accepted = take_client();
+  return accepted ? 0 : -EAGAIN;
 }
 
 // The rest stay where they count against the port's limit, and any listener may take them.
 void TcpSocket::claim_client() {
   constexpr size_t kMostClaimed = 64;
   if (backlog_size() >= kMostClaimed) return;
-  if (const std::optional<tcp::StreamId> stream =
-          network.streams.accept(local_.port, keeps_urgent_inline())) {
-    enqueue(make<ClientSocket>(family(), options_, *stream));
-  }
+  if (const Ref<Socket> client = take_client()) enqueue(client);
 }
 
 uint32_t TcpSocket::ready(const Thread& thread) const {
   if (outbound_) return outbound_->ready(thread);
   if (dial_ == Dial::kUnderWay) return 0;
-  const bool has_client = is_published_ && network.streams.acceptable(local_.port) > 0;
+  const bool has_client = std::ranges::any_of(
+      published_, [](tcp::Port port) { return network.streams.acceptable(port) > 0; });
   return LocalSocket::ready(thread) | (has_client ? kReadable : 0);
 }
 
@@ -113,7 +120,7 @@ Result TcpSocket::connect(Thread&, ByteView name) {
 
 Result TcpSocket::dial(const InetAddress& destination) {
   if (local_.is_loopback()) return -EINVAL;
-  if (!covers({host.server.virtual_address, 0})) return -ENETUNREACH;
+  if (!covers({destination.source_for_destination(), 0})) return -ENETUNREACH;
   checked(address_to(destination));
   if (!network.streams.is_free({local_, remote_})) return -EADDRNOTAVAIL;
   network.dial({local_, remote_}, *this, options_.number(SOL_TCP, TCP_USER_TIMEOUT));

@@ -1,5 +1,5 @@
 // A TCP socket that the server made: a listener, or a connection to itself, to a name server or to
-// what `outbound` lists. A listener that covers the virtual address is published, and also accepts
+// what `outbound` lists. A listener that covers a virtual address is published, and also accepts
 // ClientSockets.
 #pragma once
 
@@ -31,9 +31,9 @@ class TcpSocket : public Saved<TcpSocket, InetSocket> {
   void claim_client();
   void end_dial(const tcp::Streams::Changes::Dial& outcome);
 
-  bool is_published() const { return is_published_; }
+  bool is_published() const { return !published_.empty(); }
 
-  void fields(auto& archive) { archive(is_published_, dns_query_, dial_, outbound_); }
+  void fields(auto& archive) { archive(published_, dns_query_, dial_, outbound_); }
 
  private:
   // Like Linux, connect() reports a dial's end once, even if poll() or SO_ERROR already has.
@@ -49,8 +49,9 @@ class TcpSocket : public Saved<TcpSocket, InetSocket> {
   TcpSocket* find_listener(const InetAddress& destination) const;
   Result connect_to_listener(TcpSocket& listener, const InetAddress& destination);
   void withdraw();
+  Ref<Socket> take_client();
 
-  bool is_published_ = false;
+  std::vector<tcp::Port> published_;    // One for each family. Whose turn it is, first.
   std::optional<ByteQueue> dns_query_;  // Set when connected to a name server outside.
   Dial dial_ = Dial::kNone;
   Ref<ClientSocket> outbound_;  // Once a dial has been answered.

@@ -7,7 +7,9 @@ namespace understudy::runtime {
 
 UdpSocket::~UdpSocket() {
   if (local_.port != 0 && holders_of(SOCK_DGRAM, local_.port).empty()) {
-    network.streams.forget_peers({host.server.virtual_address, local_.port});
+    for (const IpAddress& own : host.server.virtual_address.all()) {
+      network.streams.forget_peers({own, local_.port});
+    }
   }
 }
 
@@ -31,7 +33,9 @@ Result UdpSocket::connect(Thread&, ByteView name) {
   local_.address = bound_to_.address;
   if (family_of(name) == AF_UNSPEC) return 0;
   const InetAddress destination = destination_in(name);
-  if (!destination.is_v4() && !destination.is_local()) return -ENETUNREACH;
+  if (!destination.has_route() && !destination.is_local() && !is_name_server(destination)) {
+    return -ENETUNREACH;
+  }
   checked(address_to(destination));
   state_ = State::kConnected;
   return 0;
@@ -39,6 +43,7 @@ Result UdpSocket::connect(Thread&, ByteView name) {
 
 Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
   constexpr size_t kLargestDatagram = 65507;
+  constexpr size_t kLargestOutboundV6 = 65487;
   if (envelope.name.empty() && state_ != State::kConnected) return -EDESTADDRREQ;
   const InetAddress destination = envelope.name.empty() ? remote_ : destination_in(envelope.name);
   if (from.size() > kLargestDatagram) return -EMSGSIZE;
@@ -54,6 +59,7 @@ Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
     receiver->arrive(source, std::move(datagram));
   } else if (is_outbound(destination)) {
     if (source.is_loopback()) return -EINVAL;
+    if (!destination.is_v4() && size > kLargestOutboundV6) return -EMSGSIZE;
     // As on Linux, one that finds the way out full is lost without an error.
     if (!network.streams.send_datagram({source, destination}, std::move(datagram))) {
       notice("the server sends UDP faster than it can leave, or to too many peers: some is lost");

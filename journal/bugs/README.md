@@ -20,6 +20,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
+- [One backup's wrong memory spreads with a borrowed image](wrong-memory-spreads-with-an-image.md)
 
 ## Fixed
 

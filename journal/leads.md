@@ -25,7 +25,6 @@ None is known, but for the README's known issues.
 - `exec` leaves 12 s after passing on a signal. Amid repeated takeovers the group's kill once came later than that.
 - If some interface forwards but not the clients', `status` and `doctor` name it, but exit with 0.
 - A `reread` whose SIGHUP merges with one that is pending gets no verdict, and fails after a minute although the node reloaded.
-- A large `fallocate` writes zeros on the server's thread, and may make a takeover late.
 - A Java thread that makes no calls keeps the compiler's threads from their turn, and runs slower code meanwhile. `-Xbatch` halved one program's time.
 - Data that passes for `rdrand` (1 in 1,300 places that have its bytes), or for `cpuid` in unwritable generated code on a host that cannot
   trap it, is stepped through without limit, and would stop a server that is busy in that page. A server that is ended then is

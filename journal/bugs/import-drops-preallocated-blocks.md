@@ -16,4 +16,4 @@ do exports, if the target can reserve them.
 
 **Test.** `ImportExport.KeepsReservedBlocks` in `tests/volume/import_export_test.cc`.
 
-**Cost.** Such files take their full room in the volume, and `init` writes their zeros.
+**Cost.** Such files take their full room in the volume.

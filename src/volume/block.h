@@ -36,6 +36,10 @@ constexpr uint64_t blocks_for(uint64_t bytes) {
   return bytes / kBlockSize + (bytes % kBlockSize != 0 ? 1 : 0);
 }
 
+// The address of each *blank* block: one of zeros, which counts as used but is stored nowhere. It
+// lies beyond the end of any file, so reading it is only a waste.
+inline constexpr Address kBlank = UINT32_MAX;
+
 struct Pointer {
   uint64_t hash = 0;
   Address address = 0;

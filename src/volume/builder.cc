@@ -5,8 +5,6 @@
 namespace understudy::volume {
 namespace {
 
-constexpr uint64_t kWriteBackEvery = 8 * kMiB;
-
 uint64_t draw_seed() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
@@ -22,15 +20,7 @@ Builder::Builder(const Folder& folder)
 }
 
 int Builder::reserve(Inode file, Extent extent) {
-  for (uint64_t done = 0; done < extent.length; done += kWriteBackEvery) {
-    const uint64_t length = std::min(extent.length - done, kWriteBackEvery);
-    if (const int error =
-            files_->allocate(file, extent.offset + done, length, true, std::nullopt)) {
-      return error;
-    }
-    write_back_if_due();
-  }
-  return 0;
+  return files_->allocate(file, extent.offset, extent.length, true, std::nullopt);
 }
 
 void Builder::commit(Index index, Bytes note) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <atomic>
@@ -19,6 +20,8 @@ namespace {
 constexpr auto kLockPatience = 10s;
 // Linux takes only so much advice in one call. Most devices allow more than this.
 constexpr uint64_t kLeastAdvice = 128 * kKiB;
+constexpr const char* kReserveFile = "reserve";
+constexpr uint64_t kMostReservedAtOnce = kGiB;
 
 class LocalFile : public DiskFile {
  public:
@@ -182,6 +185,21 @@ class LocalDisk : public Disk {
   void remove(const std::string& file) override {
     if (is_missing(file)) return;
     must(::unlink((path_ / file).c_str()), "cannot remove {}", (path_ / file).string());
+  }
+
+  // It leaves the log at least as much as it takes. Room that is refused is asked for again.
+  uint64_t reserve(uint64_t bytes) override {
+    const Path name = path_ / kReserveFile;
+    if (bytes == 0) ::unlink(name.c_str());
+    const Fd file(bytes == 0 ? -1 : ::open(name.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    struct stat status {};
+    struct statvfs disk {};
+    if (!file || ::fstat(file.get(), &status) != 0 || ::fstatvfs(file.get(), &disk) != 0) return 0;
+    const uint64_t kept = status.st_size;
+    if (bytes <= kept) return ::ftruncate(file.get(), bytes) == 0 ? bytes : kept;
+    const uint64_t more = std::min(bytes - kept, kMostReservedAtOnce);
+    if (disk.f_bavail * disk.f_frsize < 2 * more) return kept;
+    return ::fallocate(file.get(), 0, kept, more) == 0 ? kept + more : kept;
   }
 
   void sync_names() override { sync_directory(path_); }

@@ -69,6 +69,9 @@ class Disk {
   // Atomic and durable.
   virtual void replace(const std::string& file, ByteView content) = 0;
   virtual void remove(const std::string& file) = 0;
+  // Takes a step towards keeping so much of the disk from other users, and returns how much is
+  // kept.
+  virtual uint64_t reserve(uint64_t bytes) = 0;
   // Makes the folder's present names durable.
   virtual void sync_names() = 0;
   // No two calls on one folder overlap, whichever processes make them.

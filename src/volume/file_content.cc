@@ -105,6 +105,11 @@ std::optional<uint64_t> FileSystem::next_block(Inode file, uint64_t offset) {
   return block ? std::optional(*block * kBlockSize) : std::nullopt;
 }
 
+uint64_t FileSystem::end_of_blocks(Inode file) {
+  const std::optional<uint64_t> block = store_.tree().last_block(file);
+  return block ? (*block + 1) * kBlockSize : 0;
+}
+
 int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now) {
   InodeRecord record = record_of(file);
   if (const int error = check_regular(record.attributes)) return error;
@@ -142,15 +147,7 @@ int FileSystem::check_allocation(Inode file, uint64_t offset, uint64_t length) {
 void FileSystem::fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                             std::optional<FileTime> now) {
   InodeRecord record = record_of(file);
-  const Bytes zeros(std::min(blocks_for(length) + 1, kFanout) * kBlockSize);
-  const uint64_t end = blocks_for(offset + length);
-  for (uint64_t block = offset / kBlockSize; (block = store_.next_hole(file, block, end)) < end;) {
-    const uint64_t hole_end = std::min(store_.tree().next_block(file, block).value_or(end), end);
-    const uint64_t bytes = std::min((hole_end - block) * kBlockSize, zeros.size());
-    record.attributes.blocks +=
-        store_.write(file, block * kBlockSize, ByteView(zeros).first(bytes)).blocks_added;
-    block += bytes / kBlockSize;
-  }
+  record.attributes.blocks += store_.fill(file, offset / kBlockSize, blocks_for(offset + length));
   if (!keep_size) record.attributes.size = std::max(record.attributes.size, offset + length);
   touch(record.attributes, now);
   save_record(file, record);
@@ -167,6 +164,10 @@ int64_t FileSystem::seek_data(Inode file, uint64_t offset) {
 int64_t FileSystem::seek_hole(Inode file, uint64_t offset) {
   const uint64_t size = attributes(file).size;
   if (offset >= size) return -ENXIO;
+  // A file without holes needs none of its index read.
+  if (const uint64_t taken = attributes(file).blocks * kBlockSize; taken == end_of_blocks(file)) {
+    return std::clamp(taken, offset, size);
+  }
   const uint64_t block = store_.next_hole(file, offset / kBlockSize, blocks_for(size));
   return std::clamp(block * kBlockSize, offset, size);
 }

@@ -110,6 +110,8 @@ class FileSystem {
   Inode set_content_aside(Inode file, FileTime now);
   // The offset of the first block at or after that one, also beyond the file's end.
   std::optional<uint64_t> next_block(Inode file, uint64_t offset);
+  // Where its last block ends, likewise.
+  uint64_t end_of_blocks(Inode file);
   int punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now);  // Keeps the size.
   // As fallocate(2): fills the range's holes, so that writing there cannot meet ENOSPC.
   int allocate(Inode file, uint64_t offset, uint64_t length, bool keep_size,

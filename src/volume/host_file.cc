@@ -58,7 +58,7 @@ std::vector<Extent> HostFile::reserved() const {
   do {
     map.fm_length = FIEMAP_MAX_OFFSET - map.fm_start;
     if (::ioctl(file_.get(), FS_IOC_FIEMAP, &map) != 0) {
-      if (allocated_ >= size_) reserved.push_back({0, size_});
+      if (allocated_ >= size_ && size_ > 0) reserved.push_back({0, size_});
       break;
     }
     for (const fiemap_extent& extent : std::span(&map.fm_extents[0], map.fm_mapped_extents)) {

@@ -32,9 +32,9 @@ std::optional<Envelope> open_envelope(ByteView copy) {
   return std::nullopt;
 }
 
-std::optional<Manifest> decode_manifest(ByteView body) {
+std::optional<Manifest> decode_manifest(const Envelope& envelope) {
   try {
-    auto manifest = Reader(body).read<Manifest>();
+    auto manifest = Reader(envelope.body, {}, envelope.version).read<Manifest>();
     for (const Part part : kParts) {
       uint64_t blocks = 0;
       for (const uint32_t run : manifest.used[part]) blocks += run;
@@ -105,7 +105,7 @@ std::optional<Manifest> load_manifest(const Folder& folder) {
           "it",
           folder->name(), envelope->version, kFormatVersion);
     }
-    if (auto manifest = decode_manifest(envelope->body)) return manifest;
+    if (auto manifest = decode_manifest(*envelope)) return manifest;
   }
   throw Damaged("{}/{} fails its checksum", folder->name(), kManifestFile);
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 
+#include "base/codec.h"
 #include "base/position.h"
 #include "volume/block.h"
 #include "volume/disk.h"
@@ -14,8 +15,9 @@
 namespace understudy::volume {
 
 // Covers the manifest, the block files and the file system within them. Format 2 added the eras of
-// file times and the manifest's padding, and reads format 1 as it is.
-inline constexpr uint32_t kFormatVersion = 2;
+// file times and the manifest's padding, and format 3 blank blocks. Each reads the earlier ones as
+// they are.
+inline constexpr uint32_t kFormatVersion = 3;
 inline constexpr uint32_t kOldestFormatVersion = 1;
 
 // A checkpoint has two stores, so that the server can change one while the other is written.
@@ -43,8 +45,9 @@ struct Checkpoint {
 struct Manifest {
   Checkpoint checkpoint;
   PerPart<Bitmap::Runs> used;
+  Since<3, uint64_t> blanks;  // Of the files.
 
-  void fields(auto& archive) { archive(checkpoint, used); }
+  void fields(auto& archive) { archive(checkpoint, used, blanks); }
 };
 
 bool is_valid_root(const Pointer& root);

@@ -95,7 +95,9 @@ bool Scrub::check_next() {
   const std::vector<Pointer> children = decode_index(bytes, pointer, reader_->seed()).value();
   for (size_t i = children.size(); i-- > 0;) {
     const Place child = child_of(place, i, children[i].height);
-    if (children[i].address == 0 || ends_before(child, position_.place)) continue;
+    if (children[i].address == 0 || children[i].address == kBlank ||
+        ends_before(child, position_.place))
+      continue;
     unchecked_.push_back({part, child, children[i]});
   }
   return true;

@@ -47,6 +47,7 @@ struct InFlight {
 
 struct Sink::State {
   explicit State(const Folder& target) : folder(target), stores(target, Access::kWrite) {
+    folder->reserve(0);  // What it was kept for may be about to arrive.
     stores.load(manifest_or_blank(folder));
     if (!known_damage(folder)) return;
     pruned = erase_bad_block(folder, stores[kFiles]);
@@ -174,6 +175,9 @@ struct Sink::State {
 
   void compare(Part part, const Place& place, const Pointer& theirs) {
     if (stores[part].matches(place, theirs.hash)) return;
+    if (theirs.address == kBlank && place.height == 0 && part == kFiles) {
+      return stores[part].adopt(place.object, place.block, theirs);
+    }
     const auto found = place.height == 0 ? salvage[part].find(theirs.hash) : salvage[part].end();
     if (found == salvage[part].end()) return missing.push({part, place, theirs});
     stores[part].adopt(place.object, place.block, {theirs.hash, found->second});

@@ -147,7 +147,8 @@ void Snapshot::list_content(Object object, uint64_t first, uint64_t end,
 
 void Snapshot::list_block(const Place& place, std::vector<Located>& into) {
   const Slot* slot = store_.tree().find(place);
-  if (slot != nullptr && !slot->node) into.push_back({kFiles, place, slot->pointer});
+  if (slot == nullptr || slot->node || slot->pointer.address == kBlank) return;
+  into.push_back({kFiles, place, slot->pointer});
 }
 
 }  // namespace understudy::volume

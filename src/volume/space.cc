@@ -36,12 +36,13 @@ void Space::Cut::touch(uint32_t stretch) {
   }
 }
 
-Space::Space(Bitmap committed)
+Space::Space(Bitmap committed, uint64_t blanks)
     : live_(committed),
       cut_(std::make_shared<Cut>(std::move(committed))),
       committed_(cut_),
       last_committed_(cut_),
       live_blocks_(live_.count()),
+      blanks_(blanks),
       end_(live_.words() * 64) {}
 
 Address Space::allocate() {
@@ -109,13 +110,15 @@ bool Space::with_stretch(const Cut& cut, uint32_t stretch, const std::function<v
 }
 
 void Space::claim(Address address) {
+  if (address == kBlank) return blanks_.store(blanks() + 1, std::memory_order_relaxed);
   INVARIANT(address != 0 && !live_.test(address));
   live_.set(address);
   ++live_blocks_;
 }
 
 void Space::release(Address address) {
-  INVARIANT(live_.test(address));
+  INVARIANT(address == kBlank ? blanks() > 0 : live_.test(address));
+  if (address == kBlank) return blanks_.store(blanks() - 1, std::memory_order_relaxed);
   live_.clear(address);
   --live_blocks_;
   if (is_fresh(address)) remember_freed(address);
@@ -125,6 +128,7 @@ void Space::release_all() {
   live_ = {};
   freed_.clear();
   live_blocks_ = 0;
+  blanks_ = 0;
 }
 
 std::vector<Address> Space::retired() const {

@@ -43,7 +43,7 @@ class Space {
     std::atomic<bool> is_abandoned_ = false;
   };
 
-  explicit Space(Bitmap committed);
+  explicit Space(Bitmap committed, uint64_t blanks = 0);
 
   // Consecutive calls give consecutive blocks where they can. Each checkpoint sends the search back
   // to the start, so that the end of the file falls out of use when there is room to spare.
@@ -53,11 +53,12 @@ class Space {
   void release(Address address);
   void release_all();
 
-  uint64_t live_blocks() const { return live_blocks_; }
+  uint64_t live_blocks() const { return live_blocks_ + blanks(); }
+  uint64_t blanks() const { return blanks_.load(std::memory_order_relaxed); }  // For any thread.
   bool is_live(Address address) const { return live_.test(address); }
   // No checkpoint uses it, so it may be overwritten in place.
   bool is_fresh(Address address) const {
-    return !cut_->used.test(address) && !committed_->used.test(address);
+    return address != kBlank && !cut_->used.test(address) && !committed_->used.test(address);
   }
   // Blocks that only the committed checkpoint uses.
   std::vector<Address> retired() const;
@@ -100,6 +101,7 @@ class Space {
   uint32_t entered_stretch_ = kNoStretch;
   std::atomic<bool> cut_is_committed_ = false;
   uint64_t live_blocks_;
+  std::atomic<uint64_t> blanks_;
   uint64_t end_;  // Of the blocks in play: a multiple of 64.
   uint64_t cursor_ = 0;
   std::vector<Run> freed_;  // Taken and freed since the last cut.

@@ -72,7 +72,7 @@ Store::Store(BlockSource& source, const Checkpoint& checkpoint)
 
 void Store::load(const Manifest& manifest) {
   tree_.reset();
-  space_.emplace(Bitmap(manifest.used[part_]));
+  space_.emplace(Bitmap(manifest.used[part_]), part_ == kFiles ? manifest.blanks.value : 0);
   tree_.emplace(static_cast<BlockSource&>(*this), *space_, manifest.checkpoint.seed,
                 manifest.checkpoint.roots[part_]);
 }
@@ -122,7 +122,7 @@ ByteView Store::read_block(const Place& place, MutableBytes spare) {
 }
 
 ByteView Store::find_in_memory(const Pointer& pointer) {
-  if (pointer.address == 0) return kZeros;
+  if (pointer.address == 0 || pointer.address == kBlank) return kZeros;
   return content_ ? content_->find(pointer) : ByteView();
 }
 
@@ -218,6 +218,20 @@ void Store::zero_within_block(Object object, uint64_t first, uint64_t end) {
   }
 }
 
+uint64_t Store::fill(Object object, uint64_t first, uint64_t end) {
+  const Pointer blank{hash_of(kZeros, tree_->seed()), kBlank};
+  const uint64_t before = space_->blanks();
+  while ((first = next_hole(object, first, end)) < end) {
+    for (Slot& slot : tree_->open_run(object, first, end - first)) {
+      ++first;
+      if (!slot.is_empty()) continue;
+      slot.pointer = blank;
+      space_->claim(kBlank);
+    }
+  }
+  return space_->blanks() - before;
+}
+
 void Store::adopt(Object object, uint64_t block, const Pointer& pointer) {
   limit_cache();
   tree_->erase_blocks(object, block, block + 1);
@@ -244,7 +258,13 @@ bool Store::matches(const Place& place, uint64_t hash) {
 }
 
 uint64_t Store::next_hole(Object object, uint64_t from, uint64_t end) {
-  for (; from < end && has(object, from); ++from) limit_cache();
+  for (Pointers run; from < end; from += run.size()) {
+    limit_cache();
+    run.resize(std::min(end - from, kLongestRun - from % kLongestRun));
+    tree_->find_run(object, from, {run.data(), run.size()});
+    const auto hole = std::ranges::find(run, Address{0}, &Pointer::address);
+    if (hole != run.end()) return from + (hole - run.begin());
+  }
   return from;
 }
 
@@ -310,7 +330,7 @@ Frozen Store::freeze() {
   INVARIANT(!has_unwritten_);
   has_unwritten_ = true;
   seal();
-  return {.root = tree_->root(), .used = space_->cut()};
+  return {.root = tree_->root(), .used = space_->cut(), .blanks = space_->blanks()};
 }
 
 void Store::write_frozen() {
@@ -336,7 +356,7 @@ void Stores::load(const Manifest& manifest) {
 
 void Stores::commit(Checkpoint checkpoint, const PerPart<Frozen>& frozen,
                     const PerPart<Kept>& kept) {
-  Manifest manifest{.checkpoint = std::move(checkpoint)};
+  Manifest manifest{.checkpoint = std::move(checkpoint), .blanks = {frozen[kFiles].blanks}};
   for (const Part part : kParts) {
     manifest.checkpoint.roots[part] = frozen[part].root;
     manifest.used[part] = frozen[part].used->runs();

@@ -19,6 +19,7 @@ struct Located;
 struct Frozen {
   Pointer root;
   std::shared_ptr<const Bitmap> used;
+  uint64_t blanks = 0;
 };
 
 struct Written {
@@ -46,7 +47,9 @@ class Store : private BlockSource {
   void put(std::span<const Located> blocks, ByteView bytes);
   // Makes [first, end) read as zeros, and returns how many blocks that freed.
   uint64_t zero(Object object, uint64_t first, uint64_t end);
-  // Points a block of an object to a sound block that the tree has lost track of.
+  // Makes blank blocks of the holes among the blocks [first, end), and returns how many.
+  uint64_t fill(Object object, uint64_t first, uint64_t end);
+  // Points a block of an object to a blank one, or a sound one that the tree has lost track of.
   void adopt(Object object, uint64_t block, const Pointer& pointer);
 
   // A whole block, valid until the next call. The view of a hole is empty.
@@ -60,7 +63,7 @@ class Store : private BlockSource {
   bool is_in_memory(const Pointer& content) { return !find_in_memory(content).empty(); }
   // Whether a stored block of that hash is there.
   bool matches(const Place& place, uint64_t hash);
-  // The first hole at or after `from`, or `end` if that comes first.
+  // The first hole in bulk content at or after `from`, or `end` if that comes first.
   uint64_t next_hole(Object object, uint64_t from, uint64_t end);
 
   // Writes the metadata that is only in memory.

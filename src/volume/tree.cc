@@ -172,6 +172,18 @@ std::optional<uint64_t> Tree::next_block(Object object, uint64_t from) {
   return next_leaf(*root, root->pointer.height, {object, 0, root->pointer.height}, from);
 }
 
+std::optional<uint64_t> Tree::last_block(Object object) {
+  Slot* slot = find_root(object);
+  if (slot == nullptr) return std::nullopt;
+  Place place{object, 0, slot->pointer.height};
+  while (place.height > 0) {
+    std::vector<Slot>& children = load(*slot, place).children;
+    slot = &children.back();
+    place = child_of(place, children.size() - 1, slot->pointer.height);
+  }
+  return place.block;
+}
+
 std::optional<uint64_t> Tree::next_leaf(Slot& slot, int levels, const Place& place, uint64_t from) {
   if (slot.is_empty() || from >= span_of(levels)) return std::nullopt;
   if (levels == 0) return 0;
@@ -339,6 +351,10 @@ std::optional<Address> Tree::prune() {
 // whether the slot changed.
 bool Tree::prune(Slot& slot, std::optional<Address>& first_unsound) {
   if (slot.is_empty()) return false;
+  if (slot.pointer.address == kBlank) {
+    space_.claim(kBlank);
+    return false;
+  }
   if (!try_load(slot)) {
     if (!first_unsound) first_unsound = slot.pointer.address;
     slot = {};

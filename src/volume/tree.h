@@ -76,6 +76,7 @@ class Tree {
 
   // The first content block at or after `from`.
   std::optional<uint64_t> next_block(Object object, uint64_t from);
+  std::optional<uint64_t> last_block(Object object);
   // Returns how many content blocks there were.
   uint64_t erase_blocks(Object object, uint64_t first, uint64_t end);
   void erase_objects(Object first, Object end);

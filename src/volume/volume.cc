@@ -11,6 +11,8 @@
 namespace understudy::volume {
 namespace {
 
+constexpr uint64_t kReserveUnit = 4 * kMiB;
+
 // What the volume and its drafts share.
 struct Shared {
   explicit Shared(const Folder& folder) : stores(folder, Access::kWrite) {}
@@ -155,7 +157,7 @@ class OpenDraft : public Draft {
 }  // namespace
 
 struct Volume::State : Shared {
-  explicit State(const Folder& folder) : Shared(folder) {
+  explicit State(const Folder& folder) : Shared(folder), folder(folder) {
     Manifest manifest = require_manifest(folder);
     if (const auto damage = known_damage(folder)) throw Damaged("{}", *damage);
     stores.load(manifest);
@@ -173,6 +175,17 @@ struct Volume::State : Shared {
     return found != opened.attachment_sizes.end() ? found->second : 0;
   }
 
+  // Blank blocks will need room when they are written, which others on this disk must not take.
+  bool follow_blanks() {
+    const uint64_t wanted =
+        stores[kFiles].space().blanks() * kBlockSize / kReserveUnit * kReserveUnit;
+    const std::optional<uint64_t> before = reserved;
+    if (reserved != wanted) reserved = folder->reserve(wanted);
+    return reserved != before.value_or(0);
+  }
+
+  Folder folder;
+  std::optional<uint64_t> reserved;
   Checkpoint opened;
   std::optional<FileSystem> files;
   PerPart<Reclaimer> reclaimers;
@@ -259,7 +272,7 @@ void Volume::tend(Duration now) {
 }
 
 bool Volume::write_back() {
-  bool is_busy = false;
+  bool is_busy = state_->follow_blanks();
   for (const Part part : kParts) {
     Store& store = state_->stores[part];
     is_busy |= store.file().write_back_settled();

@@ -1,6 +1,7 @@
 // What must not take longer, or all at once, as more is stored.
 #include <gtest/gtest.h>
 
+#include "base/temporary_folder.h"
 #include "tests/volume/support.h"
 
 namespace understudy::volume {
@@ -103,6 +104,86 @@ TEST(LargeFile, IsEmptiedWithoutReadingItsIndex) {
   files.release(aside);
   files.unlink(kRootInode, "file", {});
   EXPECT_EQ(files.usage().bytes, empty);
+}
+
+TEST(LargeFile, IsAllocatedAndCopiedWithoutItsZeros) {
+  Replica replica(1);
+  FileSystem& files = replica.volume->files();
+  const Inode file = files.create(kRootInode, "file", {.mode = S_IFREG}, {});
+  const uint64_t empty = files.usage().bytes;
+  files.write(file, kMiB, bytes_of("old"), {});
+  ASSERT_EQ(files.allocate(file, 0, 256 * kMiB, false, {}), 0);
+  files.write(file, kMiB + 5000, bytes_of("new"), {});
+  EXPECT_EQ(files.attributes(file).blocks * kBlockSize, 256 * kMiB);
+  replica.advance(0);
+  EXPECT_LT(replica.disk->content("files").size(), 2 * kMiB);
+
+  const auto disk = std::make_shared<SimulatedDisk>();
+  EXPECT_LT(transfer(replica.disk, disk).fetched, 2 * kMiB);
+  verify(disk);
+  Volume copy(disk);
+  EXPECT_EQ(copy.files().usage().bytes, files.usage().bytes);
+  const uint64_t before = disk->bytes_read();
+  EXPECT_EQ(copy.files().seek_hole(file, 0), 256 * kMiB);
+  EXPECT_LT(disk->bytes_read() - before, 20 * kBlockSize);
+  Bytes content(5005, 1);
+  copy.files().read(file, kMiB - 1, content);
+  EXPECT_EQ(text_of(content), '\0' + ("old" + std::string(4997, 0)) + "new" + '\0');
+  copy.files().truncate(file, 0, {});
+  EXPECT_EQ(copy.files().usage().bytes, empty);
+}
+
+// A transfer keeps whichever of the two its sink has, so replicas differ in this.
+TEST(BlankBlocks, CannotBeToldFromStoredZeros) {
+  Replica replica(1);
+  const Inode file = add_random_file(replica, kMiB);
+  const std::array disks{replica.disk->clone(), replica.disk->clone(), replica.disk->clone()};
+  std::mt19937_64 random(1);
+  for (Index index = 100; index < 160; ++index) {
+    const uint64_t offset = random() % (3 * kMiB), length = 1 + random() % kMiB,
+                   draw = random() % 5;
+    for (int side = 0; side < 2; ++side) {
+      Volume volume(disks.at(side));
+      FileSystem& files = volume.files();
+      if (draw == 0) files.write(file, offset, Bytes(length / 8, index), {});
+      if (draw == 1) files.punch_hole(file, offset, length, {});
+      if (draw == 2) files.truncate(file, offset, {});
+      if (draw > 2) files.allocate(file, offset, length, false, {});
+      if (Bytes content(length); draw > 2 && side == 1) {
+        files.read(file, offset, content);
+        files.write(file, offset, content, {});
+      }
+      const auto draft = volume.cut(index, {});
+      draft->write();
+      draft->commit();
+    }
+    transfer(disks.at(random() % 2), disks[2]);
+    for (const auto& disk : disks) {
+      verify(disk);
+      ASSERT_EQ(require_manifest(disk).checkpoint.files_hash(),
+                require_manifest(disks[1]).checkpoint.files_hash());
+      ASSERT_EQ(Volume(disk).files().usage().bytes, CommittedFiles(disks[1]).files().usage().bytes);
+    }
+  }
+}
+
+TEST(LargeFile, KeepsItsRoomOnTheDiskUntilItIsWritten) {
+  const TemporaryFolder folder;
+  create(folder.path(), {}, 1, {});
+  Volume volume(folder.path());
+  const auto reserved = [&] {
+    volume.write_back();
+    struct stat status {};
+    ::stat((folder / "reserve").c_str(), &status);
+    return status.st_blocks * S_BLKSIZE / kMiB;
+  };
+  const Inode file = volume.files().create(kRootInode, "file", {.mode = S_IFREG}, {});
+  volume.files().allocate(file, 0, 12 * kMiB, false, {});
+  EXPECT_EQ(reserved(), 12);
+  volume.files().write(file, 0, Bytes(4 * kMiB, 1), {});
+  EXPECT_EQ(reserved(), 8);
+  volume.files().truncate(file, 0, {});
+  EXPECT_EQ(reserved(), 0);
 }
 
 TEST(LargeStore, OneBadBlockCostsLittleReading) {

@@ -94,6 +94,8 @@ class SimulatedDisk : public Disk {
     names_.erase(file);
   }
 
+  uint64_t reserve(uint64_t bytes) override { return bytes; }
+
   void sync_names() override {
     step();
     ++syncs_;

@@ -1,9 +1,11 @@
 // Calls on a file's content, other than reading and writing.
 #include "runtime/fs/calls.h"
+#include "runtime/fs/growth.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
+#include "runtime/fs/store.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -14,13 +16,64 @@ namespace understudy::runtime::fs {
 namespace {
 
 constexpr size_t kMostCopiedAtOnce = kMiB;
+// A call that adds or frees more than this does so in shares, of about a millisecond each. Other
+// threads run in between, and see how far it has come.
+constexpr uint64_t kShare = 256 * kMiB;
+// Asking whether a range is cold takes time for its holes too.
+constexpr uint64_t kMostAwaited = 16 * kGiB;
+constexpr uint64_t kIndexedBytesPerWork = 16 * kKiB;
+
+bool is_large(const VolumeNode& file) {
+  return store().attributes(file.inode()).blocks * volume::kBlockSize > kShare;
+}
+
+// The call then goes on with that file, whatever has become of its name or descriptor.
+Result after_others(Thread& thread, VolumeNode& file) {
+  charge_work(kShare / kIndexedBytesPerWork);
+  thread.call.source = Ref<Object>(&file);
+  thread.call.parks = 0;
+  thread.call.deadline = host.clocks.monotonic();
+  return kBlockedNoSignals;
+}
+
+VolumeNode* unfinished_file(Thread& thread) {
+  if (thread.call.source) thread.call.deadline.reset();
+  return static_cast<VolumeNode*>(thread.call.source.get());
+}
 
 Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
-  if (size > file.attributes().size) require_size_within_limit(thread, size);
-  if (size > 0 && size < file.attributes().size) file.await_erasure(thread, size, UINT64_MAX);
+  const uint64_t before = file.attributes().size;
+  if (size > before) require_size_within_limit(thread, size);
+  const uint64_t end =
+      size > 0 && size <= before && is_large(file) ? store().end_of_blocks(file.inode()) : 0;
+  const uint64_t next = end > size + kShare ? end - kShare : size;
+  if (next > 0 && next < before) file.await_erasure(thread, next, next + kMostAwaited);
   drop_privileges_for_write(thread.credentials, file);
-  file.digest_change({size});
-  return file.truncate(size);
+  file.digest_change({next});
+  if (next == size) return file.truncate(size);
+  checked(next < before ? file.truncate(next) : file.punch_hole(next, kShare));
+  return after_others(thread, file);
+}
+
+// As fallocate(2), for the next share of a range that has been checked.
+Result change_range(Thread& thread, VolumeNode& file, int mode, uint64_t offset, uint64_t end) {
+  const bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
+  const bool punches = mode & FALLOC_FL_PUNCH_HOLE;
+  const uint64_t start = std::max(offset, thread.call.progress);
+  const bool is_last = end - start <= kShare || (punches && !is_large(file));
+  const uint64_t stop = is_last ? end : (start / kShare + 1) * kShare;
+  file.await_erasure(thread, start, std::min(stop, start + kMostAwaited));
+  drop_privileges_for_write(thread.credentials, file);
+  file.digest_change({static_cast<uint64_t>(mode), start, stop});
+  const uint64_t length = stop - start;
+  const Result result = punches                         ? file.punch_hole(start, length)
+                        : (mode & FALLOC_FL_ZERO_RANGE) ? file.zero_range(start, length, keep_size)
+                                                        : file.allocate(start, length, keep_size);
+  const uint64_t next =
+      punches && !is_last ? store().next_block(file.inode(), stop).value_or(end) : stop;
+  if (result < 0 || next >= end) return announce_unless_failed(result, file, IN_MODIFY);
+  thread.call.progress = next;
+  return after_others(thread, file);
 }
 
 OpenFile& regular_file_at(Thread& thread, int descriptor) {
@@ -60,6 +113,7 @@ void end_copy(Thread& thread, OpenFile& file, Address offset, uint64_t end) {
 
 Result sys_truncate(Thread& thread, Address path, int64_t size) {
   if (size < 0) return -EINVAL;
+  if (VolumeNode* file = unfinished_file(thread)) return resize(thread, *file, size);
   const Place place = resolve_existing(thread, AT_FDCWD, path, {});
   if (!place.node->is_regular()) return place.node->is_directory() ? -EISDIR : -EINVAL;
   require_writable(place);
@@ -70,6 +124,7 @@ Result sys_truncate(Thread& thread, Address path, int64_t size) {
 
 Result sys_ftruncate(Thread& thread, int descriptor, int64_t size) {
   if (size < 0) return -EINVAL;
+  if (VolumeNode* node = unfinished_file(thread)) return resize(thread, *node, size);
   const OpenFile& file = open_file_at(thread, descriptor, EINVAL);
   VolumeNode* node = VolumeNode::from(file.node());
   if (!node || !node->is_regular() || !file.may_write()) return -EINVAL;
@@ -77,6 +132,9 @@ Result sys_ftruncate(Thread& thread, int descriptor, int64_t size) {
 }
 
 Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, int64_t length) {
+  const uint64_t end = static_cast<uint64_t>(offset) + length;
+  if (VolumeNode* node = unfinished_file(thread))
+    return change_range(thread, *node, mode, offset, end);
   const OpenFile& file = open_file_at(thread, descriptor, ESPIPE);
   if (offset < 0 || length <= 0) return -EINVAL;
   const bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
@@ -86,17 +144,14 @@ Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, i
   if (!file.may_write()) return -EBADF;
   VolumeNode* node = VolumeNode::from(file.node());
   if (!node) return -ENODEV;
-  const uint64_t end = static_cast<uint64_t>(offset) + length;
   if (end > volume::kLargestFile) return -EFBIG;
   if (!keep_size && end > node->attributes().size) require_size_within_limit(thread, end);
-  node->await_erasure(thread, offset, end);
-
-  drop_privileges_for_write(thread.credentials, *node);
-  node->digest_change({static_cast<uint64_t>(mode), static_cast<uint64_t>(offset), end});
-  const Result result = punches       ? node->punch_hole(offset, length)
-                        : action == 0 ? node->allocate(offset, length, keep_size)
-                                      : node->zero_range(offset, length, keep_size);
-  return announce_unless_failed(result, *node, IN_MODIFY);
+  if (!punches && end - offset > kShare) {
+    const volume::Attributes stored = store().attributes(node->inode());
+    if (end - offset > room_at(*node, stored.uid) + stored.blocks * volume::kBlockSize)
+      return -ENOSPC;
+  }
+  return change_range(thread, *node, mode, offset, end);
 }
 
 Result sys_copy_file_range(Thread& thread, int from, Address from_offset, int to, Address to_offset,

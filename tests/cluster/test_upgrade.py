@@ -157,8 +157,8 @@ def test_a_replica_that_was_left_behind_finishes_when_all_repeat(fixture, tmp_pa
     assert all("c has not said that it is upgraded" in said for said in finish(others))
     old = lab.run(old_programs(release) / "understudy", "export", "--state", state(lab, "a"),
                   "--path", "/", tmp_path / "out", check=False)
-    assert {"0.2.0": "has format version", "0.3.0": "is for runtime version",
-            "0.4.0": 'has the versions "runtime 5"'}[release] in old.stderr
+    assert "has format version 3" in old.stderr
+    assert (state(lab, "a") / "version").read_text() == "runtime 5\n"
     upgrade(lab)
     serve(lab)
     fixture.check()

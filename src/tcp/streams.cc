@@ -475,6 +475,10 @@ bool Streams::awaits_round() const {
   return state_->turns.awaits_round();
 }
 
+size_t Streams::in_line() const {
+  return state_->turns.in_line();
+}
+
 Actions Streams::take_actions() {
   if (state_->actions.empty()) return {};
   Actions taken{SharedBytes(std::exchange(state_->actions, {})),

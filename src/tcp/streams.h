@@ -117,6 +117,7 @@ class Streams {
   void leave_unfinished(bool ran_out);
   void charge(StreamId id, Duration took, bool goes_on);
   bool awaits_round() const;
+  size_t in_line() const;  // Connections whose input waits for a turn.
   // What the Stack must learn of everything since the last call.
   Actions take_actions();
 

@@ -70,6 +70,7 @@ class Turns {
   // A thread has had a turn of its own to work on what it read, and may have more to do.
   void charge(Id id, Duration took, bool goes_on);
   bool awaits_round() const;
+  size_t in_line() const { return lines_[kLight].size() + lines_[kCostly].size(); }
 
   void fields(auto& archive) {
     archive(length_, lines_, spent_, fair_share_, closing_cost_, untimed_, awaited_turn_);

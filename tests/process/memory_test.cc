@@ -86,6 +86,29 @@ TEST(Memory, ALargerCrowdIsRestoredInBranchesThatEachShare) {
   EXPECT_LT(mebibytes_used(rig), 200 * 2);
 }
 
+// Each fork's rest is crossed by nothing, by a signal, by a checkpoint or by a restore.
+TEST(Memory, AParentOfManyRestsWhileTheHostForksIt) {
+  Rig rig;
+  rig.settle({stepper({kWorkers, "reserve(1); [worker() for _ in range(256)]", R"(
+signal.signal(signal.SIGHUP, lambda *_: None)
+for n in range(1, 13):
+    kept[-1][0], start = n, time.monotonic()
+    if (child := os.fork()) == 0: os._exit(kept[-1][0])
+    assert time.monotonic() > start + 0.0005 and os.waitpid(child, 0)[1] == n << 8)"})});
+  take_steps(rig, 2);
+  rig.run({Signal{SIGUSR1}});
+  rig.run();
+  rig.run({Signal{SIGHUP}});
+  rig.checkpoint();
+  rig.run();
+  rig.run({Signal{SIGSTOP}});
+  rig.run({Signal{SIGCONT}});
+  rig.checkpoint();
+  rig.restart();
+  rig.settle();
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
 TEST(Memory, WorkersShareWhatTheirParentHasSinceChangedOrUnmapped) {
   expect_to_fit(
       "reserve(24)\n"

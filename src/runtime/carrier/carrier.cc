@@ -68,8 +68,7 @@ Carrier::Handle Carrier::fork() {
 
 Carrier::Handle Carrier::fork_there() {
   Handle child;
-  begin_fork_there(child);
-  finish_call();
+  call([&child] { child = fork(); });
   return child;
 }
 
@@ -104,6 +103,7 @@ void Carrier::finish_call() {
 }
 
 void Carrier::run_job() {
+  child_.reset();
   try {
     std::exchange(job_, nullptr)();
   } catch (...) {
@@ -121,6 +121,7 @@ void Carrier::leave_errand(std::function<void()> errand) {
 
 void Carrier::run_errand() {
   if (errand_state_ != kErrandLeft) return;
+  child_.reset();
   or_fail(std::exchange(errand_, nullptr));
   errand_state_ = kErrandDone;
   wake_waiters(errand_state_);
@@ -146,6 +147,11 @@ void Carrier::hand_over() {
   core_.bring_here(pid_, living >= kLeastToStayOnCore && this != supervisor_);
   post(kTurn);
   if (retired) self_->end();
+  self_->child_.reset();
+  if (std::exchange(self_->forks_ahead_, false)) {
+    self_->core_.release(0);
+    self_->child_ = or_fail(fork);
+  }
   self_->wait_for_turn();
 }
 
@@ -175,6 +181,7 @@ void Carrier::exit_after_storing(FutexWord& word, uint32_t value) {
 }
 
 void Carrier::end() {
+  child_.reset();
   core_.release(0);               // It takes milliseconds.
   signal(kProbeSignal, SIG_IGN);  // Its handler would use the signal stack.
   exit_after_storing(mail_, kEnded);

@@ -47,9 +47,12 @@ class Carrier {
   static Handle fork();
   // The same with a copy of this one's, on the terms of call().
   Handle fork_there();
-  // Its first half, which finish_call() completes.
-  void begin_fork_there(Handle& child) {
-    begin_call([&child] { child = fork(); });
+  // Has this carrier fork on another core, as soon as it has passed the turn on. In its next turn
+  // it may take that child, unless it has had other work since. Otherwise it gets null.
+  static void fork_ahead() { self_->forks_ahead_ = true; }
+  static Handle take_child() {
+    self_->forks_ahead_ = false;
+    return std::move(self_->child_);
   }
   // A new process with no server memory.
   static Handle spawn() { return supervisor_->fork_there(); }
@@ -75,7 +78,7 @@ class Carrier {
   // Ends the calling process as retired. Whoever sees the value may free its stack.
   [[noreturn]] static void exit_after_storing(FutexWord& word, uint32_t value);
 
-  bool is_retired() const { return retired_; }
+  bool must_pass_turn() const { return retired_ || forks_ahead_ || child_; }
   // It is larger for a carrier that had the turn more lately.
   uint64_t last_turn() const { return last_turn_; }
   pid_t pid() const { return pid_; }
@@ -110,6 +113,8 @@ class Carrier {
   uint64_t last_turn_ = 0;
   CoreBinding core_;
   bool retired_ = false;
+  bool forks_ahead_ = false;
+  Handle child_;
   FutexWord mail_ = kNone;
   FutexWord job_running_ = 0;
   std::function<void()> job_;

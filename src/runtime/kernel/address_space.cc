@@ -143,9 +143,15 @@ AddressSpace::~AddressSpace() {
   if (parked_) or_fail([this] { parked_->copy_all(); });
 }
 
-std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id) {
+void AddressSpace::fork_ahead() {
   unpark(kAllOfGuest);
-  std::shared_ptr<AddressSpace> child(new AddressSpace(id, Carrier::fork()));
+  Carrier::fork_ahead();
+}
+
+std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id, Carrier::Handle copy) {
+  unpark(kAllOfGuest);
+  std::shared_ptr<AddressSpace> child(
+      new AddressSpace(id, copy ? std::move(copy) : Carrier::fork()));
   if (!family_) family_ = make<Family>(id_);
   family_->fork(id_, id);
   child->family_ = family_;

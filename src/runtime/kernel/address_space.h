@@ -28,7 +28,9 @@ class AddressSpace {
   static std::shared_ptr<AddressSpace> create(uint32_t id);
   // Without a carrier, until move_into().
   static std::shared_ptr<AddressSpace> create_for_loading(uint32_t id);
-  std::shared_ptr<AddressSpace> fork(uint32_t id);
+  // It takes what Carrier::take_child() gave, which may be null.
+  std::shared_ptr<AddressSpace> fork(uint32_t id, Carrier::Handle copy);
+  void fork_ahead();
   ~AddressSpace();
 
   // By id. Moulds are left out.

@@ -106,7 +106,7 @@ void find_work() {
 // A thread that has no memory yet can run anywhere, and so can the step.
 Carrier& carrier_for(const Thread* thread) {
   if (thread && thread->process->memory) return thread->process->memory->carrier();
-  return Carrier::self().is_retired() ? Carrier::supervisor() : Carrier::self();
+  return Carrier::self().must_pass_turn() ? Carrier::supervisor() : Carrier::self();
 }
 
 void switch_to(Thread* thread) {

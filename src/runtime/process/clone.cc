@@ -9,6 +9,7 @@
 #include "runtime/kernel/run_queue.h"
 #include "runtime/memory/patch.h"
 #include "runtime/memory/use_meter.h"
+#include "runtime/net/network.h"
 #include "runtime/process/calls.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/resource_limits.h"
@@ -22,7 +23,26 @@ constexpr uint64_t kOptionalFlags = CSIGNAL | CLONE_SETTLS | CLONE_PARENT_SETTID
                                     CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID | CLONE_SYSVSEM |
                                     CLONE_DETACHED | CLONE_UNTRACED | CLONE_IO;
 
-Process& copy_process(Process& parent, Pid pid, uint64_t flags) {
+// In a large family the host's fork takes milliseconds, so the parent rests while that runs on
+// another core. It also lets the clients that are waiting go first, or a rush of new ones would
+// starve them.
+constexpr size_t kLeastFamilyToRest = 256;
+constexpr Duration kRestPerRegion = 16us;
+constexpr Duration kRestPerWaiting = 500us;
+constexpr Duration kLongestRest = 200ms;
+
+std::optional<Duration> rest_before_fork(const Process& parent) {
+  const AddressSpace& space = *parent.memory;
+  if (parent.threads.size() > 1 || parent.holds_parent || !space.family() ||
+      space.family()->members().size() < kLeastFamilyToRest) {
+    return std::nullopt;
+  }
+  const Duration for_clients = network.streams.in_line() * kRestPerWaiting;
+  const Duration for_host = space.regions().all().size() * kRestPerRegion;
+  return std::min(std::max(for_clients, for_host), kLongestRest);
+}
+
+Process& copy_process(Process& parent, Pid pid, uint64_t flags, Carrier::Handle copy) {
   Process& child = *(kernel.processes[pid] = std::make_unique<Process>());
   child.pid = pid;
   child.parent = parent.pid;
@@ -38,8 +58,8 @@ Process& copy_process(Process& parent, Pid pid, uint64_t flags) {
   child.no_new_privileges = parent.no_new_privileges;
   child.descriptors = parent.descriptors;
   child.fs = parent.fs;
-  if (!(flags & CLONE_VM)) patch_for_children(*parent.memory);
-  child.memory = flags & CLONE_VM ? parent.memory : parent.memory->fork(new_space_id());
+  child.memory =
+      flags & CLONE_VM ? parent.memory : parent.memory->fork(new_space_id(), std::move(copy));
   child.actions = parent.actions;
   child.exit_signal = static_cast<int32_t>(flags & CSIGNAL);
   child.holds_parent = flags & CLONE_VFORK;
@@ -81,7 +101,7 @@ Result wait_for_vfork(Thread& thread) {
 
 Result sys_clone(Thread& thread, uint64_t flags, Address stack, Address parent_tid,
                  Address child_tid, Address tls) {
-  if (thread.call.has_blocked) return wait_for_vfork(thread);
+  if (thread.call.progress != 0) return wait_for_vfork(thread);
   const uint64_t sharing = flags & UINT32_MAX & ~kOptionalFlags;
   const bool same_process = sharing == kThreadFlags;
   if (!same_process && sharing != kVforkFlags && (sharing & ~CLONE_VFORK) != 0) {
@@ -89,10 +109,19 @@ Result sys_clone(Thread& thread, uint64_t flags, Address stack, Address parent_t
   }
   if ((flags & CSIGNAL) > kLastSignal) return -EINVAL;
   if ((flags & CLONE_SETTLS) && tls >= kGuestEnd) return -EPERM;
+  Carrier::Handle copy = Carrier::take_child();
   checked(allow_clone(thread, same_process));
+  if (!(flags & CLONE_VM)) {
+    if (!thread.call.has_blocked) patch_for_children(*thread.process->memory);
+    if (!timed_out(thread, rest_before_fork(*thread.process)) && thread.call.deadline) {
+      thread.process->memory->fork_ahead();
+      return kBlockedNoSignals;
+    }
+  }
 
   const Pid tid = new_pid();
-  Process& process = same_process ? *thread.process : copy_process(*thread.process, tid, flags);
+  Process& process =
+      same_process ? *thread.process : copy_process(*thread.process, tid, flags, std::move(copy));
   Thread& child = copy_thread(thread, process, tid);
   if (stack != 0) child.registers.general.rsp = stack;
   if (flags & CLONE_SETTLS) child.registers.fs_base = tls;

@@ -56,6 +56,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A damaged log was kept for good, and filled the disk](damaged-log-fills-the-disk.md)
 - [Damaged logs piled up](damaged-logs-piled-up.md)
 - [A replica with a damaged runtime program copied checkpoints for ever](damaged-runtime-was-copied-for-ever.md)
+- [A datagram from one family to the other ended every primary](datagram-of-two-families.md)
 - [A client that died with its gateway kept its locks for ever](dead-client-behind-a-dead-gateway.md)
 - [Replicas whose cuts were deadly went minutes without a checkpoint](deadly-cuts-kept-their-back-off.md)
 - [A host file 40 folders deep gave ENOENT](deep-host-file-gave-enoent.md)

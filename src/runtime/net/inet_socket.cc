@@ -13,7 +13,6 @@ constexpr uint16_t kEphemeralPorts = 28232;
 constexpr uint16_t kDnsPort = 53;
 constexpr size_t kMostDnsQuestions = 1024;
 
-// Its socket may have been closed.
 }  // namespace
 
 InetSocket::~InetSocket() {
@@ -39,6 +38,7 @@ Result InetSocket::bind(Thread&, ByteView name) {
   return 0;
 }
 
+// Its socket may have been closed.
 bool InetSocket::meets_outbound_connection(uint16_t port) const {
   return std::ranges::any_of(host.server.virtual_address.all(), [&](const IpAddress& own) {
     return covers({own, port}) && network.streams.has_outbound_from({own, port});

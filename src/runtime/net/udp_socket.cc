@@ -27,6 +27,12 @@ InetAddress UdpSocket::destination_in(ByteView name) const {
   return InetAddress::parse(given, name).as_destination();
 }
 
+Result UdpSocket::match_families(const InetAddress& source, const InetAddress& destination) const {
+  if (source.is_v4() == destination.is_v4()) return 0;
+  if (source.is_v4()) return -EAFNOSUPPORT;
+  return source.is_any() && options_.number(SOL_IPV6, IPV6_V6ONLY) == 0 ? 0 : -ENETUNREACH;
+}
+
 // Connecting sends nothing. Resolvers do it to learn which source address a destination would get.
 Result UdpSocket::connect(Thread&, ByteView name) {
   state_ = State::kIdle;
@@ -36,6 +42,7 @@ Result UdpSocket::connect(Thread&, ByteView name) {
   if (!destination.has_route() && !destination.is_local() && !is_name_server(destination)) {
     return -ENETUNREACH;
   }
+  checked(match_families(local_, destination));
   checked(address_to(destination));
   state_ = State::kConnected;
   return 0;
@@ -52,6 +59,8 @@ Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
   checked(ensure_port());
 
   InetAddress source = local_;
+  if (destination.is_v4() && !source.is_v4()) source.address = bound_to_.address;
+  checked(match_families(source, destination));
   if (source.is_any()) source.address = destination.source_for_destination();
   Bytes datagram;
   const size_t size = from.append_to(datagram);

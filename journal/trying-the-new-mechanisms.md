@@ -11,8 +11,10 @@ Each run took about 80 s. It failed on a wrong answer, a lost write, an ended co
 | [A spinning server could not be restarted once its runtime had been killed](bugs/killed-runtime-blocks-a-forced-restart.md) | Faults during `restart --force` |
 | [`MADV_DOFORK` undid `MADV_WIPEONFORK`](bugs/fork-advice-undid-other-advice.md) | A server that checks its own memory |
 | [`bind` took the port of a lingering connection](bugs/bind-took-a-lingering-port.md) | Outbound connections until the ports wrapped |
+| [A datagram from one family to the other ended every primary](bugs/datagram-of-two-families.md) | Reading |
+| [One backup's wrong memory spreads with a borrowed image](bugs/wrong-memory-spreads-with-an-image.md), which is open | An earlier suspicion |
 
-Reading found none of them. The first two are older than the mechanisms at which the trials aimed.
+The first two are older than the mechanisms at which the trials aimed.
 
 ## What held
 
@@ -36,6 +38,10 @@ Reading found none of them. The first two are older than the mechanisms at which
 | Mapped files in a crowd | 50 to 90 processes, so that the files kept crossing the threshold, against a model in shared memory. Also with an 8 MiB cache, and as on Linux 6.1 |
 | A group at rest | 57 trials of twelve faults, then a request, a new connection or a timer of the server's. The longest wait was 0.88 s |
 | Import and export on threads | 14,000 items of every kind came back alike from a rebuilt replica. An export to a full disk failed, and said so |
+| Restores in branches, forks ahead | The servers that check their memory and their mapped files, with up to 450 processes, under faults |
+| IPv6 | The audit, with 23 faults. The trials of rounds and of dials. 13 changes of `virtual_address` beside a command that kept its sockets |
+| Probes of a silent primary's kernel | No takeover at 5% loss, after a freeze of 35 ms, or with one link cut. One when the delay leapt by 40 ms, where the earlier build had none (one run each) |
+| Blank blocks | A preallocated file was written in part, through loans, rebuilds and power losses. Its export matched, and all three kept its room |
 
 ## The earlier suspicions
 
@@ -45,9 +51,10 @@ Reading found none of them. The first two are older than the mechanisms at which
 | A borrower has no headroom | On a full disk the loan fails with ENOSPC, and the primary cuts for itself or leaves. Clients were served. The cost in latency was not measured |
 | A returning copier meets overwritten blocks | Not seen, with `prefill` frozen for up to 5 s |
 | Mapped files make every loan fail | Not seen, with zeros stored into holes |
-| One backup's wrong memory reaches two checkpoints | **True.** Four bytes were changed in the maker's memory from outside. After a loan and a power loss, a client read them, and the sound replica was rebuilt. No promise covers memory that changes by itself, and before loans that took the maker's own election |
+| One backup's wrong memory reaches two checkpoints | **True**, as listed above |
 
 ## Seen, and left
 
 - A removed sparse file gives its index blocks back only as it is freed. With one block in each MiB, half of a 200 MiB volume stayed taken for about 5 s.
+- Cutting 600 MiB from a file took 1.5 s while another thread kept writing at its old end, since each share began there again.
 - A power loss with a wiped disk waits for every listed gateway. So during a move between pools it waits until the new ones have been reloaded, and `status` says so.

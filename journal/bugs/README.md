@@ -6,21 +6,21 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 ## Open
 
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
-- [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
 - [Thousands of clients that send and never read can get the server killed](small-buffers-outgrow-a-small-machine.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
+- [One backup's wrong memory spreads with a borrowed image](wrong-memory-spreads-with-an-image.md)
 
 ## Fixed in part
 
+- [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
 - [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
-- [One backup's wrong memory spreads with a borrowed image](wrong-memory-spreads-with-an-image.md)
 
 ## Fixed
 
@@ -79,6 +79,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An upgrade that gave up could leave an hour's stop behind](failed-upgrade-left-its-stop.md)
 - [A failed `FALLOC_FL_ZERO_RANGE` erased the range and freed its blocks](failed-zero-range-freed-the-blocks.md)
 - [A failover forgot which addresses had connected before](failover-forgot-known-addresses.md)
+- [A large `fallocate` held up the whole server](fallocate-wrote-zeros.md)
 - [Six file calls differed from Linux or from the manual](file-calls-differed-from-linux.md)
 - [A `data` folder was served another's files, if that had once had its name](folder-got-the-files-of-its-namesake.md)
 - [A host folder that was moved from `/tmp` into `data` was never stored](folder-moved-from-scratch-was-never-stored.md)
@@ -127,6 +128,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
 - [A late packet could pass for the next connection's, where on Linux it could not](late-packet-fitted-the-next-connection.md)
 - [One write during a checkpoint kept a deleted file's space](late-write-held-deleted-space.md)
+- [A leader without state waited for ever for a checkpoint from peers that spun](leader-without-state-waited-for-spinning-peers.md)
 - [Lengthened segments took the log over its allowance](lengthened-segments-outgrow-the-allowance.md)
 - [The TCP tests crashed when they were linked with `-O1 -flto`](link-at-a-lower-level-broke-tcp.md)
 - [A `data` folder that was a link into another was backed up as it was at `init`](linked-data-folder-was-backed-up-stale.md)
@@ -264,6 +266,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A view applied a renamed folder's old access list](view-keeps-renamed-folders-access-list.md)
 - [A view of one path opened what a closed folder above it guarded](view-of-one-path-drops-closed-folder.md)
 - [Changing `data` could hide files or bring old ones back, and `export` could omit a folder](volume-did-not-know-its-data-folders.md)
+- [A voter deposed the replica that it had just elected](voter-deposed-the-replica-that-it-had-elected.md)
 - [Connections that waited for `accept` filled the memory, and the server was killed](waiting-connections-get-the-server-killed.md)
 - [Widening `data` made a closed folder root's, with mode 0755](widening-data-opened-a-folder.md)
 - [A write that `exec` had confirmed was lost with one disk](write-confirmed-by-exec-was-lost.md)

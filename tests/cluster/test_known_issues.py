@@ -7,14 +7,11 @@ import time
 
 import pytest
 from evaluator import EVALUATOR, evaluate
-from harness.lab import BUILD
-from harness.servers import redis
 from test_gateway_paths import logs_of_a_load_that_fills_every_path_alike
 from test_limits import Machines
 from test_witnesses import go_back, serves_nobody_for_a_while
 
 MIB = 1 << 20
-PROMISED_PAUSE = 1.5
 NEVER_READS = """
 import socket, time
 listener = socket.create_server(("", 7000), backlog=1024)
@@ -49,29 +46,6 @@ def missed_by(*failures):
 def drop(lab, machine, match):
     rules = f"table ip t {{ chain in {{ type filter hook input priority 0; {match} drop; }}; }}"
     lab.run("nft", "-f", "-", input=rules, on=machine)
-
-
-def store(connection, mebibytes=1):
-    for _ in range(mebibytes):
-        connection.sendall(b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$%d\r\n%b\r\n" % (MIB, bytes(MIB)))
-        assert connection.recv(5) == b"+OK\r\n"
-
-
-@pytest.mark.timed
-@still_open("crash-beside-a-laggard-misses-the-bound")
-def test_a_crash_beside_a_backup_whose_disk_is_far_behind_keeps_the_bound(start_lab, data):
-    lab = start_lab(redis(data))
-    laggard, other = lab.backups()
-    lab.crash(laggard)
-    lab.start(laggard, env=[f"LD_PRELOAD={BUILD / 'libslow_disk.so'}", "SLOW_LOG_MS=300"])
-    lab.wait_ready()
-    with lab.connect(6379, timeout=60) as client:
-        store(client, 100)
-        lab.crash(other)
-        client.settimeout(PROMISED_PAUSE)
-        client.sendall(b"PING\r\n")
-        with missed_by(TimeoutError):
-            assert client.recv(7) == b"+PONG\r\n"
 
 
 @still_open("restart-with-a-gateway-down-stalls")

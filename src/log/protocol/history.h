@@ -72,6 +72,7 @@ class History {
   std::optional<Write> take_write(Instant now);
   std::vector<Read> take_reads() { return std::exchange(unsent_reads_, {}); }
   std::optional<Instant> oldest_unfinished_write() const;
+  uint64_t written() const { return written_; }
   // Whether so much waits for the disk that no more should. Entries that were dropped since count.
   bool is_backed_up() const { return recorded_ - written_ >= 2 * options_.window_bytes; }
 

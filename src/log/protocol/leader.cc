@@ -126,10 +126,14 @@ void Leader::advance_commit() {
   if (durable[1] >= epoch_start_) history_.commit_through(durable[1]);
 }
 
-bool Leader::window_is_open(const Progress& follower) const {
+bool Leader::window_is_open(Slot slot) const {
+  const Progress& follower = followers_[slot];
   const Index acknowledged = std::max(follower.durable, follower.round_start);
+  const uint64_t backlog =
+      history_.weight(acknowledged, std::min(follower.sent, history_.commit()));
   return follower.sent < history_.last_index() &&
-         history_.weight(acknowledged, follower.sent) < options_.window_bytes;
+         history_.weight(acknowledged, follower.sent) < options_.window_bytes &&
+         backlog < std::max(peers_[slot].status.ration.value_or(UINT64_MAX), options_.batch_bytes);
 }
 
 // The peer's Status shows where its log ends, which saves the round trips of asking.
@@ -190,8 +194,7 @@ std::vector<Entry> Leader::take_batch(Slot slot) {
   Progress& follower = followers_[slot];
   const Index previous = follower.sent;
   std::vector<Entry> entries;
-  while (window_is_open(follower) &&
-         history_.weight(previous, follower.sent) < options_.batch_bytes) {
+  while (window_is_open(slot) && history_.weight(previous, follower.sent) < options_.batch_bytes) {
     if (follower.pace && !follower.pace->allows_more()) {
       deadline_ = std::min(deadline_, follower.pace->deadline());
       break;

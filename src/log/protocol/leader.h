@@ -72,7 +72,7 @@ class Leader {
   Index index_if_held(Position position) const;
   Index skip_point(const Peer& peer) const;
   void send_rebase(const Peer& peer, Index after);
-  bool window_is_open(const Progress& follower) const;
+  bool window_is_open(Slot slot) const;
   void continue_hand_over(Instant now);
 
   const Options& options_;

@@ -36,6 +36,7 @@ struct Status {
   Duration echo{};  // The receiver's last `sent` plus the time since it arrived, or zero.
   // The last of the receiver's incarnations that the sender met before the present one, or zero.
   Incarnation previous = 0;
+  std::optional<uint64_t> ration;  // See Drain.
 };
 
 struct VoteRequest {

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "log/protocol/delivery.h"
+#include "log/protocol/drain.h"
 #include "log/protocol/election.h"
 #include "log/protocol/follower.h"
 #include "log/protocol/history.h"
@@ -156,6 +157,7 @@ struct Node::State {
     status.has_state = delivery.has_state();
     status.led = election.leader().has_value();
     status.commit = history.commit();
+    status.ration = drain.ration();
     status.beat = beat();
     peers.announce(status, now);
   }
@@ -168,6 +170,7 @@ struct Node::State {
   Standing standing{options, history, peers, delivery};
   Election election{options, history, peers, standing, now};
   Joining joining;
+  Drain drain;
   std::optional<Leader> leader;
   std::optional<Follower> follower;
   Epoch role_epoch = 0;
@@ -262,6 +265,7 @@ void Node::tick(Instant now, const Hints& hints) {
   if (state.leader) state.leader->tick(state.now);
   if (state.follower) state.follower->tick(counts(), hints.full);
   state.delivery.tidy(state.leader ? state.leader->sent_to_all() : last().index);
+  state.drain.update(oldest_unfinished_write(), state.history.written(), state.now);
   state.announce();
   state.has_news = had_leader != leader().has_value();
 }
@@ -521,6 +525,7 @@ PeerView Node::peer(Slot slot) const {
           .group = peer.group,
           .counts = peer.status.counts,
           .has_state = peer.status.has_state,
+          .is_rationed = peer.status.ration.has_value(),
           .matched = state_->leader ? state_->leader->matched(slot) : 0,
           .skippable = state_->leader ? state_->leader->skippable(slot) : 0,
           .refusal = peer.refusal};

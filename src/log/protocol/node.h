@@ -25,9 +25,10 @@ struct PeerView {
   GroupId group = 0;
   bool counts = false;
   bool has_state = false;
-  Index matched = 0;       // On a leader: how much of its log is durable there.
-  uint64_t skippable = 0;  // On a leader: the bytes that it lacks and could do without.
-  std::string refusal;     // Why its messages are ignored, if they are.
+  bool is_rationed = false;  // Its disk is slow. See Drain.
+  Index matched = 0;         // On a leader: how much of its log is durable there.
+  uint64_t skippable = 0;    // On a leader: the bytes that it lacks and could do without.
+  std::string refusal;       // Why its messages are ignored, if they are.
 };
 
 struct CheckpointNeed {

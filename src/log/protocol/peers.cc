@@ -15,7 +15,7 @@ auto news_in(const Message& message) {
   const auto& status = std::get<Status>(message.body);
   return std::tuple(message.group, message.epoch, message.to, status.role, status.counts,
                     status.witness, status.whole, status.has_state, status.led,
-                    status.durable_epoch, status.wanted_epoch, status.beat);
+                    status.durable_epoch, status.ration, status.wanted_epoch, status.beat);
 }
 
 // As TCP does (RFC 6298).

@@ -1,7 +1,5 @@
 #include "replica/policy/laggard_watch.h"
 
-#include "replica/policy/lag_meter.h"
-
 namespace understudy::replica {
 namespace {
 
@@ -9,10 +7,13 @@ namespace {
 constexpr uint64_t kLeastBacklog = 256 * kKiB;
 // To see how fast the backlog goes. A connection that was idle needs round trips to gather speed.
 constexpr Duration kTrial = 350ms;
+constexpr uint64_t kLongBacklog = 16 * kMiB;  // A slow disk needs little trial with this much.
 constexpr int kRoundTripsInTrial = 3;
 constexpr Duration kWorthWaiting = 400ms;
 // A new connection needs as many.
 constexpr int kRoundTripsWorthWaiting = 6;
+// Such a disk would not store the newest entries either.
+constexpr Duration kStuckDisk = 1500ms;
 
 }  // namespace
 
@@ -21,7 +22,7 @@ std::optional<Slot> LaggardWatch::find_laggard(Instant now) const {
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const log::PeerView view = group_.node.peer(slot);
     const bool would_count =
-        view.takes_entries && view.counts && peer.fitness.waits[Cause::kDisk] < kReadyLag;
+        view.takes_entries && view.counts && peer.fitness.waits[Cause::kDisk] < kStuckDisk;
     if (would_count && view.skippable >= kLeastBacklog) found = slot;
   });
   return found;
@@ -42,7 +43,9 @@ std::optional<Slot> LaggardWatch::look(Duration without_commit, bool has_copy, I
   if (!wait_ || backlog > wait_->backlog) wait_ = {*laggard, now, backlog};
   const Duration distance = group_.node.distance_to(*laggard);
   const std::chrono::duration<double> tried = now - wait_->began;
-  if (tried < kTrial + kRoundTripsInTrial * distance) return std::nullopt;
+  const bool is_hopeless = group_.node.peer(*laggard).is_rationed && backlog >= kLongBacklog;
+  if (tried < (is_hopeless ? kTrial / 3 : kTrial) + kRoundTripsInTrial * distance)
+    return std::nullopt;
   const double would_go = static_cast<double>(wait_->backlog - backlog) *
                           ((kWorthWaiting + kRoundTripsWorthWaiting * distance) / tried);
   if (would_go < static_cast<double>(backlog)) skipping_ = laggard;

@@ -96,7 +96,7 @@ def test_a_primary_borrows_the_memory_image_of_its_only_backup(start_lab, data):
 
 
 @pytest.mark.timed
-def test_a_primary_cuts_no_memory_and_a_returning_backup_skips_its_long_log(start_lab, data):
+def test_a_primary_cuts_no_memory_and_a_frozen_laggard_skips_its_long_log(start_lab, data):
     if shutil.disk_usage(data).free < 10 * 2**30:
         pytest.skip("the log borrows only from a disk with room to spare")
     server = diod(data)

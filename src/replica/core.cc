@@ -165,8 +165,9 @@ void Core::reconfigure(Settings settings, Instant now) {
 
 void Core::turn(Instant now) {
   now_ = now;
-  log_bound_.turn({server_.checkpoint(), server_.transferring() || server_.deaths().is_unfit()},
-                  now);
+  log_bound_.turn(
+      {server_.checkpoint(), server_.transferring() || server_.deaths().is_unfit(), server_.wish()},
+      now);
   desk_.follow_roster(now);
   node_.tick(now, hints_);
   leadership_.end_if_deposed(now);

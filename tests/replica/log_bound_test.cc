@@ -39,7 +39,7 @@ class LogBoundTest : public testing::Test, public Trio {
                          .catch_up = {.kept = peer->node.durable()}},
                         now);
       }
-      bound.turn({.transferring = true}, now);
+      bound.turn({.transferring = true, .wish = wish}, now);
       own.hints.full = bound.is_full();
       exchange();
       most = std::max(most, own.node.last().index - own.node.first_index());
@@ -51,6 +51,7 @@ class LogBoundTest : public testing::Test, public Trio {
   Member& own = backup(1);
   Member& other = backup(2);
   SmallDisk disk;
+  std::optional<CheckpointWish> wish;
   LogBound bound{own.view(), own.node, disk};
 };
 
@@ -62,6 +63,14 @@ TEST_F(LogBoundTest, DropsWhatBothPeersHoldAndGivesEachLateCopyTwiceTheRoom) {
   for (int i = 0; i < 5; ++i) bound.copy_arrived();
   EXPECT_EQ(log_mebibytes(80), 31U);
   EXPECT_EQ(own.node.last(), primary.node.last());
+}
+
+TEST_F(LogBoundTest, DropsWhatPrecedesTheAwaitedCheckpointFirst) {
+  log_mebibytes(5);
+  wish = {other.slot(), own.node.last().index};
+  log_mebibytes(7);
+  EXPECT_EQ(own.node.first_index(), wish->at_least);
+  EXPECT_LE(log_mebibytes(20), 8U);
 }
 
 TEST_F(LogBoundTest, ALeaderKeepsAllThatItHasRoomForWhileAPeerIsBeingRebuilt) {

@@ -24,8 +24,8 @@ std::optional<Index> LogBound::safe_on_both_peers(Instant now) const {
   return safe;
 }
 
-// The copy that is under way will then not join the log. But the next has only the difference to
-// move, and twice the room.
+// What precedes the awaited checkpoint goes first. If more must, that copy will not join the log.
+// But the next has only the difference to move, and twice the room.
 void LogBound::turn(const Copy& copy, Instant now) {
   const uint64_t size = group_.settings.log_size;
   const uint64_t room = size + storage_.spare_log_room();
@@ -41,8 +41,12 @@ void LogBound::turn(const Copy& copy, Instant now) {
   if ((node_.has_state() && !copy.transferring) || node_.role() == log::Role::kLeader) return;
   const uint64_t utmost = size + storage_.utmost_log_room();
   const uint64_t weight = weight_after(0);
-  if (weight <= std::min(room << late_copies_, utmost)) return;
-  if (const std::optional<Index> safe = safe_on_both_peers(now)) return node_.drop_through(*safe);
+  const uint64_t limit = std::min(room << late_copies_, utmost);
+  if (weight <= limit) return;
+  if (const std::optional<Index> safe = safe_on_both_peers(now)) {
+    const Index needless = std::min(*safe, copy.wish ? copy.wish->at_least : 0);
+    return node_.drop_through(weight_after(needless) <= limit ? needless : *safe);
+  }
   is_full_ = weight > utmost;
 }
 

@@ -12,6 +12,7 @@ class LogBound {
   struct Copy {
     std::optional<Index> checkpoint;
     bool transferring = false;
+    std::optional<CheckpointWish> wish;
   };
 
   LogBound(const GroupView& group, log::Node& node, const Storage& storage)

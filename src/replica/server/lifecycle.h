@@ -54,6 +54,7 @@ class ServerLifecycle {
   // Whether it ended the last runtime at a Switch, and nothing has gone wrong since.
   bool follows_switch() const { return follows_switch_; }
   bool transferring() const { return phase_ == Phase::kTransferring; }
+  const std::optional<CheckpointWish>& wish() const { return transfers_.wish(); }
   Duration lag(Instant now) const { return lag_.lag(now); }
   Duration server_silence(Instant now) const;
   // By how much a read of the server's files is overdue. Waiting for one is not silence.

@@ -30,22 +30,25 @@ def crashes(bench: Bench, measure: str, target_ms: int, traffic: dict[str, Any],
             prepare: Callable[[Lab], object] = lambda lab: None) -> Iterator[Line]:
     """Crashes the primary again and again under one set of connections."""
     moments = random.Random(bench.seed)
-    at_crash, at_return, rejoining = [], [], []
+    at_crash, at_return, probed, rejoining = [], [], [], []
     with bench.lab(make_server) as (lab, server):
         prepare(lab)
         with bench.load(lab, server, threads=4, **traffic) as load:
             for _ in range(bench.crashes):
                 time.sleep(moments.uniform(1, 2))
                 at_crash.append(pause_caused_by(load, lab.crash))
-                start = time.monotonic()
-                at_return.append(pause_caused_by(load, lambda: rejoin(lab)))
-                rejoining.append(time.monotonic() - start)
+                start = time.time()
+                probed.append(pause_caused_by(load, lambda: rejoin(lab)))
+                at_return.append(max(row["unprobed_pause_ms"] for row in load.rows
+                                     if row["time"] > start))
+                rejoining.append(time.time() - start)
                 print(f"crash {at_crash[-1]:.0f} ms, rejoin {at_return[-1]:.0f} ms in "
                       f"{rejoining[-1]:.1f} s", file=sys.stderr)
             result = load.finish()
         yield pause_line(bench.titled(f"Pause at a silent crash, {measure}"), at_crash, target_ms)
         yield Line("… and while the machine rejoins",
                    f"{max(at_return):.0f} ms at worst, median {statistics.median(at_return):.0f}; "
+                   f"{max(probed):.0f} with clients' own BBR probes; "
                    f"it took {min(rejoining):.1f} to {max(rejoining):.1f} s; "
                    + "{requests_per_second:,.0f} requests/s and {upload_mb_per_second:.0f} MB/s "
                    "in, p50 {p50_ms:.1f} ms, p99 {p99_ms:.0f}".format_map(result),

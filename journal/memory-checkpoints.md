@@ -62,7 +62,7 @@ rose, to 500 ms and more, though on a machine that was busier than before. A pro
 showed why: the server's thread spent over 200 ms in `mremap` during the next three seconds, and more
 in faults, to save a fork of 35 ms. A slice costs 25 µs to move by itself, is moved in two steps, and
 competes with the writer for the address space's lock. Spreading work out helps only a thread that has
-time to spare, so stacks are parked only if the server was idle half the time (6d387b1).
+time to spare, so stacks are parked only if the server was idle half the time (6d387b1), and [later](peak-rejoins.md) three quarters.
 
 What remains of the cut, at 9,400 threads, is 3 ms to list the mappings and then 7–12 to encode. It
 still grows with threads, at a quarter of the rate. It also grows with the bytes that connections hold:

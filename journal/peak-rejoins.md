@@ -1,0 +1,57 @@
+# Crashes and rejoins at peak load
+
+**Problem.** With [borrowed images](borrowed-images.md), crashes under the hot load still paused clients for 71 to 138 ms, against a target of 75. At twice that load a
+crash cost 200 ms and its rejoin 772, and one rejoin had not ended after 40 s.
+
+**Method.** A throwaway patch had each replica note, every 2 ms, its role, lag, log and work done. A second thread sampled the kernel's stack of a primary that stood still, and
+`perf` recorded the context switches around a crash. State was in memory, on 32 virtual AMD cores unless stated, and every connection was verified.
+
+## What each change gained
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| [The table of descriptors doubled](bugs/growing-descriptor-table-stopped-the-primary.md) | It is grown at the start | The primary stood for 36 to 66 ms, mostly in a failover | Not seen again |
+| [A former primary was sent its own log](bugs/former-primary-was-sent-its-own-log.md) | The leader finds where they part | It stored nothing new for 2 to 4.5 s | It is level with the log in about 1 s |
+| A server that was 40 to 50% busy [parked its stacks](memory-checkpoints.md#parking-the-stacks) in a cut | Only below 25% | A backup's cut left it 250 to 580 ms behind, on 8 cores | 37 to 89 ms |
+| The primary rested while its only backup was 250 to 500 ms behind, and so after each such cut | Lag that a cut added is excused while it shrinks | Up to three quarters of the time | Never, at a lag of 297 ms. Not timed by itself |
+| A laggard asked the primary for a shortcut while the other backup was restoring | It runs the log while its disk has room | 509 and 563 ms | No such cut |
+| [It was `ready` too early](bugs/ready-with-seconds-of-log-to-run.md), which brought the next crash into its rejoin | It keeps its lag | The cause of the first of those two | |
+| With a fixed `log_size`, it dropped the log that its copy needed | What precedes the copy goes first | Seen as copies in a row, in an audit with 1 GiB | Only a unit test shows it |
+
+The first six but for the descriptors were timed against b6e892c, in turns. That machine's processors waited 96 to 301 s for their host in each run of 90, so
+twice the hot load overloaded it, with pauses of 176 to 674 ms before any fault. It shows what happens beyond the server's limit.
+
+| Three runs each | Before | After |
+|---|---|---|
+| Hot: the worst pause in each rejoin, ms | 66, 92; 36, 563; 47, 31 | 114, 89; 76, 50; 47, 20 |
+| Twice hot: the same | Not ended; 1,384; 998 | 869; 853; 445 |
+| Twice hot: the rejoin took, s | Over 30; 23; 22 | 25; 23; 21 |
+
+## A failover's timeline
+
+| From the primary's last word, ms | Hot | Twice hot, with the table doubling |
+|---|--:|--:|
+| The successor serves | 62 | About 65 |
+| It has logged the re-delivered input, at 500 to 1,100 MB/s | About 80 | About 200, after standing for 66 |
+| The longest wait of any client | 79 | 205 |
+
+Neither backup lagged in these, and the election took under 1 ms. So what follows detection is the input that piled up during it, and
+[quicker detection](failure-detector.md#asking-the-kernel) shortens both. We expected a lagging successor to matter, but only one backup cuts at a time, and it stands last.
+
+## Result
+
+With all of the above and that detection, in single runs:
+
+| | Crashes, ms | Rejoins, ms; with clients' BBR probes | Ready after, s | Carried | p50 / p99 over all of it, ms |
+|---|---|---|---|---|---|
+| Hot | 39, 31, 25 | 18, 14, 8; 42 | 5.0 to 5.9 | 25,135 requests/s | 2.2 / 9.1 |
+| Twice hot | 64 | 24; 120 | 14.5 | 50,135 requests/s, 316 MB/s in and 510 out | 3.5 / 16 |
+
+At twice the load a rejoin takes 1 s for the backup's cut, 1.5 to copy, 1.5 to restore, and 9 to run the log at 1.35 times the primary's pace.
+
+## What is left
+
+- **Redis with 1 GB and forked saves,** on 8 busy cores: crashes paused clients for 24 to 30 ms, and rejoins for 114 to 165, which misses 150. Those are Redis's own forks. They
+  paused clients for 71 to 116 ms with no fault too, and `copy_page_range` was over half of the forking thread's samples. Its saves also keep the server's one core full, so rejoins took 10 to 29 s.
+- **Too few cores.** The hot load needs about 6.3 for all nodes and the clients. On 8 that other work shared, a checkpoint's hashing and copying kept threads waiting for 25 ms, and downloads for up to 310.
+- A backup that must run the log of a saturated server still costs that server a quarter of its time.

@@ -166,6 +166,20 @@ TEST_F(CheckpointerTest, BorrowsForAPeerIfABackupCanMakeTheImage) {
   EXPECT_EQ(turn(), "turn;cut files;");
 }
 
+TEST_F(CheckpointerTest, ANewLeaderGivesNoTurnInItsFirstSecond) {
+  log_mebibytes(1);
+  own.node.hand_over(backup(1).slot(), now);
+  run_for(100ms);
+  EXPECT_EQ(turn(), "");
+  leader().node.hand_over(own.slot(), now);
+  run_for(100ms);
+  hear_maker(1);
+  EXPECT_EQ(turn(), "");
+  run_for(1s);
+  hear_maker(1);
+  EXPECT_EQ(turn(), "turn;");
+}
+
 TEST_F(CheckpointerTest, CutsByItselfWhenTheLogIsFullButOnlyOnceTheFetchHasEnded) {
   begin_fetch();
   log_mebibytes(5);

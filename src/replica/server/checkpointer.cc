@@ -7,6 +7,9 @@ namespace understudy::replica {
 
 using Need = CheckpointSchedule::Need;
 
+// A new leader first serves what has piled up in the failover.
+constexpr Duration kTakingOver = 1s;
+
 void Checkpointer::give_up() {
   if (is_fetching_) environment_.storage.stop_fetching_image();
   loan_.reset();
@@ -70,6 +73,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const Wishes wished = wishes(copy.checkpoint, now);
   const bool is_wished = can_meet(wished.at_least);
   const bool leads = group_.node.role() == log::Role::kLeader;
+  if (!leads) settled_at_ = now + kTakingOver;
   // A fetch knows only the committed checkpoint's blocks, and could overwrite one that is kept.
   const bool may_borrow = leads && !storage.checkpoint_being_copied();
   const auto maker = may_borrow ? image_maker(group_, copy.lag, failed_maker_, now) : std::nullopt;
@@ -87,7 +91,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
 
   const bool is_free = phase_ == Phase::kIdle && !is_fetching_;
   if (is_free && !loan_ && !must_cut && maker && (need == Need::kDue || is_wished) &&
-      (is_wished || now >= loans_.next_attempt())) {
+      (is_wished || now >= std::max(settled_at_, loans_.next_attempt()))) {
     give_turn(*maker, now);
   }
   const bool has_turn = cuts_after(delivered);

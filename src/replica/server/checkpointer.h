@@ -103,6 +103,7 @@ class Checkpointer {
   std::optional<Loan> loan_;
   bool is_fetching_ = false;
   std::optional<Slot> failed_maker_;  // Since the last commit.
+  Instant settled_at_;                // As the leader.
   Backoff loans_{200ms, 20s};
   Figures figures_;
 };

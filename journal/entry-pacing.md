@@ -41,4 +41,27 @@ shared, in turns:
 | With | 4.5, 4.6, 4.9 | 15, 21, 7 | 71, 69, 31 |
 
 It was slower each time, so it is not merged. But there one program's p99 also ranged from 106 to 532 ms between runs, and other work took whatever was saved.
-It still deserves a trial on a quiet machine that only such groups fill.
+
+## Gathering at the gateway
+
+The targets at the mean load were a median of 1.2 ms and 2.3 cores. Every profile is flat, and a quarter of each main thread goes to sleeping and waking. So only fewer wake-ups help.
+While the primary gathered, the gateway still woke for each packet, sent it, and woke the primary. Now the primary tells the gateway how long to leave its device unread.
+That time follows an entry's *trip*, from being logged until it is committed and has run. A crowded machine lengthens the trip, so nothing need measure the crowding.
+
+On a quiet 32-core machine, state on disk, with the switches of be50fed. Each is one run of 4 s. The host was slower in the first sitting, and runs from which it took its processors away are left out.
+
+| Gathering | Where | First sitting: p50 / p99 in ms, cores | Second |
+|---|---|---|---|
+| 400 µs, as before | Primary | 1.79 / 3.2, 3.23; 1.76 / 4.0, 3.27 | |
+| 400 µs | Gateway | 1.90 / 5.3, 2.91 | |
+| 200 µs | Gateway | | 1.41 / 2.6, 3.17 |
+| Half a trip | Primary | | 1.39 / 2.5, 2.86 |
+| Half a trip | Gateway | 2.05 / 4.1, 2.78 | |
+| 0.8 of a trip | Primary | | 1.74 / 3.2, 2.42 |
+| 0.8 of a trip | Gateway | 2.40 / 4.4, 2.32 | 1.70 / 3.3, 2.17 |
+
+So the gateway's gathering saves a tenth of the cores by itself, and the longer time a sixth, for about 0.3 ms. No setting meets both targets, and none the median:
+[ten wake-ups and a durable write](one-wait.md#what-is-left) take longer than that. Nobody notices 0.3 ms, so we took the cores.
+
+The time is three quarters of a trip up to 750 µs, or a third of a trip up to 3 ms. It applies only while entries overlap, 256 clients are connected and the server keeps up.
+A few clients, or those of a full server, send their next request when the last is answered, so any wait is lost throughput for them.

@@ -104,3 +104,42 @@ in for those, which saves no vector registers, might gain 3%, and would repeat t
 | An idle runtime, % of a core | The meter ran `mincore` over all the heap's reserved addresses; the heap is now a memfd, which knows its size. Write-back sleeps longer | 0.07 | 0.06-0.09 |
 
 An idle replica still spends 0.1% of a core on reading its host's limits.
+
+## Towards 15 µs at the hot load
+
+Twice the hot load wants 15 µs a request, and the thread took 19 to 21 on that day's host. **That target is missed:** it takes 18.5, or 17.8 at twice the load.
+
+The host's speed drifted by half between runs, which hides any gain of a few percent. But all three replicas run the same input at the same time. So
+each change was switched on in one backup alone (9c639c1), and its thread's time compared with the mean of the other two. With nothing on, it took 3% more than they.
+One run of 5 s each, on eight CPUs that other work shared:
+
+| Switched on | Against the other two | |
+|---|--:|---|
+| One batch of prefetches for all that a turn has woken: stack, buffer, thread pointer, descriptor | -1% | Kept |
+| That, and whatever their saved registers point to | -3% | Kept |
+| Output is hashed as it is written, not at the entry's end | 0% | Dropped |
+| That, and it is copied past the caches | 0% | Dropped. The primary's links would read it from memory |
+| A direct table in front of the map of streams | -1% | Dropped. The look-up's share of the profile stayed 1.4% |
+| The newest objects stay out of the map of objects | 0% | Dropped |
+| The server's heap on huge pages from the start | -2%; Redis -1% | Dropped. It [inflates sparse memory](bugs/huge-pages-inflate-sparse-memory.md) |
+
+Loading a socket's waiting thread a few sockets ahead is kept too, and was not timed alone. On a quiet machine it, the first three rows and the sixth together gave 18.5 µs against 19.1 and 19.6.
+At twice the load they gave 17.8 against 18.8 and 19.0, and the group carried 51,500 requests/s, with 312 MB/s in and 515 out.
+
+I guessed that the thread paid mostly for waking, but it takes the same with 400 wake-ups a second as on a quiet machine. It waits for memory. Each request
+streams about 40 KB through a second-level cache of 1 MiB, so nothing of a connection, or even of the volume's upper index, is there when it is next needed.
+
+| What is left, from 21,000 samples with all but huge pages on | % | µs of 19 |
+|---|--:|--:|
+| diod and its C library | 24 | 4.6 |
+| Copies: input, stored blocks, the ring, output | 15 | 2.8 |
+| The rest of `pread`, mostly finding pages | 6 | 1.1 |
+| Hashes | 5 | 0.9 |
+| Sleeping, waking the replica, interrupts | 5 | 0.9 |
+| The runtime, TCP and the volume | 45 | 8.7 |
+
+In the last row, page walks for woken threads take 2%, the set of warm blocks 1.5%, and no other line of code over 1.4%. The hottest forty, mostly single loads, make half of it.
+A fifth less needs fewer bytes through the cache, such as sending stored blocks by reference. diod reads into its own buffer, so that would need page tricks that cost more than the copy.
+
+`stat` in `build/file-calls-bench` seemed to have gone from 650 to 1,580 ns. That program reads the server's clock, which counts the waits between the entries of
+`understudy check`, and [fair rounds](fair-rounds.md) gave it twice the entries. Its calls summed to 1.8 s in a run whose replay took 0.97. Asking whether each inode on a path is warm is real, and 7% of that run.

@@ -92,6 +92,8 @@ TEST(AbandonedRead, CountsUntilAnotherFinishesOrForAWhile) {
   read.runtime_stopped();
   read.look(0ns, start + 500ms);
   read.runtime_stopped();
+  read.look(100ms, start + 900ms);
+  read.runtime_stopped();
   EXPECT_EQ(read.overdue(start + 1s), 1100ms);
   EXPECT_EQ(read.overdue(start + 1min), 0ns);
   read.a_read_finished();

@@ -15,7 +15,9 @@ class Drain {
   void update(std::optional<Instant> oldest, uint64_t written, Instant now) {
     const std::optional<Instant> finished = std::exchange(oldest_, oldest);
     if (!finished || finished == oldest) return;
-    const bool was_slow = now - *finished >= kSpan / 2;
+    if (now - *finished >= kSpan / 2) slow_at_ = now;
+    // Even a slow disk may be quick over a small write.
+    const bool was_slow = slow_at_ == now || (ration_ && now < slow_at_ + kLongestHiccup);
     if (was_slow && now < since_ + kLongestHiccup) return;
     const uint64_t bytes = written - std::exchange(written_, written);
     const Duration took = now - std::exchange(since_, now);
@@ -31,6 +33,7 @@ class Drain {
 
   std::optional<Instant> oldest_;
   Instant since_;
+  Instant slow_at_ = Instant::min();
   uint64_t written_ = 0;
   std::optional<uint64_t> ration_ = 0;
 };

@@ -129,11 +129,16 @@ void Leader::advance_commit() {
 bool Leader::window_is_open(Slot slot) const {
   const Progress& follower = followers_[slot];
   const Index acknowledged = std::max(follower.durable, follower.round_start);
-  const uint64_t backlog =
-      history_.weight(acknowledged, std::min(follower.sent, history_.commit()));
+  if (const std::optional<uint64_t> ration = peers_[slot].status.ration) {
+    const Index backlog_end = std::min(follower.sent, history_.commit());
+    const bool cannot_be_weighed = acknowledged < std::min(backlog_end, history_.first_index());
+    if (cannot_be_weighed ||
+        history_.weight(acknowledged, backlog_end) >= std::max(*ration, options_.batch_bytes)) {
+      return false;
+    }
+  }
   return follower.sent < history_.last_index() &&
-         history_.weight(acknowledged, follower.sent) < options_.window_bytes &&
-         backlog < std::max(peers_[slot].status.ration.value_or(UINT64_MAX), options_.batch_bytes);
+         history_.weight(acknowledged, follower.sent) < options_.window_bytes;
 }
 
 // The peer's Status shows where its log ends, which saves the round trips of asking.

@@ -2,6 +2,7 @@
 // the disk is no better for that.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "base/time.h"
@@ -14,7 +15,9 @@ class AbandonedRead {
     latest_ = overdue > 0ns ? Wait{now - overdue, now + kMemory} : Wait();
   }
   void runtime_stopped() {
-    if (latest_.until > abandoned_.until) abandoned_ = std::exchange(latest_, {});
+    const Wait latest = std::exchange(latest_, {});
+    if (latest.since > abandoned_.until) abandoned_.since = latest.since;
+    abandoned_.until = std::max(abandoned_.until, latest.until);
   }
   void a_read_finished() { abandoned_ = {}; }
 

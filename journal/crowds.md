@@ -51,3 +51,75 @@ store after a write-back.
 | Lost: the runtime's code on huge pages of a memory file (4716e88) | No gain, for the second time |
 
 I had guessed that cold page tables cost 20 to 30 µs, and that prefetching would overlap them.
+
+## What is left of a request
+
+At 3,125 sessions and 6,000 requests/s, it takes 108 to 132 µs. With a backlog the core has served 9,200 to 9,900 a second.
+
+| Share | |
+|--:|---|
+| 48% | smbd's own code. That is less than bare, where it moves between cores |
+| 15% | The switch: a futex, and the kernel's and the runtime's first touches of a cold process |
+| 5% | Showing a process pages of the tables for the first time, and again whenever smbd maps one that has grown |
+| 3% | Reading and hashing the common pages |
+| 24% | The calls and entries themselves. No function has over 1.3% |
+| 5% | Interrupts, and waking the replica |
+
+Nearly all of it is waiting for memory, so a host whose other tenants fill the cache doubles the time.
+
+## Restoring
+
+| 3,125 processes, on eight busy cores | s |
+|---|--:|
+| Before, in a lab under load | about 33 |
+| A member maps its own memory beside the others, from a plan, and the mould is modelled on a typical member, not the first: in that lab; alone | 28; 16 |
+| Eight branches, each with a mould of its own | 10 |
+| The common lock is taken inside a member's job, not around a call to it, and a library's headers are read once | 6.7 |
+
+The second line gained little because I had misread the profile: 70% of the cores were idle. Linux enters each of a child's 330 written mappings in a tree
+of all its relatives', under one lock, so the eight copies of one mould forked in turn, at 6 ms each. Branches have separate trees, and cost
+2.6 MB each. Of what is left, 0.8 s decodes the state, 1.3 finds and reads the pages, and 4.6 forks and fills.
+
+A backup's cut takes 20 to 110 ms, its captures 1.5 ms for each process, and the whole checkpoint 3 to 10 s. Its server falls 2 to 3 s behind on those cores.
+Captures may now stage 1 GiB, not 256 MiB, keep off the turn's core, and spin for the pool's locks. I saw no gain from these that the noise would not explain.
+A primary that has to cut by itself still pauses clients for 4 to 6 s there.
+
+## A rush of log-ons
+
+A log-on took 20 to 28 ms of the core: 43% for Linux's fork, 14% for the child's first faults and 18% for smbd. The listener forked once in each round of 2 ms,
+and so took nine tenths of the time. Now the parent of 256 rests in `fork`, by the logged clock, while its carrier forks on another core. The copy is
+thrown away if anything touches the parent meanwhile, so it is no part of the state. The rest grows with the clients that wait for a turn.
+
+| 1,000 log-ons in 10 s, beside 2,125 sessions at 4,080 requests/s | The others were served, /s | They waited | All had logged on after |
+|---|---|---|---|
+| Before, on eight busy cores, twice | 500-900 | 27 and 31 s | 42 and 45 s |
+| Now, there | 2,900-4,700 | 6.6 s | over 105 s |
+| Now, on 32 cores, with a crash | 3,300-4,700 for the first 34 s | 0.1 to 1.6 s in that time, 269 ms at the crash, and later 7.8 s | 57 s |
+
+So newcomers pay for it. I did not find the cause of the 7.8 s; the host withheld 151 s of processor time in that run.
+
+## At full size
+
+Single runs, with the lab alone on a virtual machine of 32 cores.
+
+| 3,125 sessions at 6,000 requests/s | Before | Now | Target |
+|---|---|---|---|
+| Served | 3,439 | All | 6,000 |
+| p50, against 0.21 ms bare | Seconds | 3.5 ms; 2.1 to 4 over calm stretches of 2 s | 2.2 |
+| Worst pause through checkpoints | | 136 ms | 150 |
+| At a crash | 213 ms at half the load | 554 ms | 150 |
+| During a rebuild | 603 ms at half the load | 557 ms | 150 |
+| The rebuild | 97 s at half the load | Not ready after 100 s | 20 |
+| A replica's memory, with page tables | 4.5 GB | 4.1 GB | 4.5 |
+| Its checkpoint | | 1.44 GB, of which about 0.27 are files | 1.2 |
+| As all begin work at once | 37 s, on eight cores | 20 s; 9 to 14 in the better runs on eight cores | |
+
+The misses have one root: the core is 70 to 85% busy, so each lost moment takes two to six to make up. The election took 19 ms, and the rest of
+that pause came while the same host tore down the dead machine's 3,125 processes. A rebuilt replica starts about 15 s behind, after a checkpoint, a copy of 2.8 s and the restore. It loses
+5 more to its processes' first faults, half in libraries and half in the tables. In this run it then asked for a newer checkpoint, and began again. Elsewhere a warm one gained 0.45 s a second.
+
+The start of work is mostly smbd's own. Counts of calls show about five turns for each request, as the sessions break each other's leases, and map the
+growing tables again. Bare, that spreads over many cores. With 2,125 sessions the pause was 2.3 s.
+
+At 1,000 sessions and 1,920 requests/s on busy cores, all were served with I/O threads (p50 15 ms) and signed (10 ms).
+PostgreSQL with 500 connections served 6,601 requests/s, for 5,573 before (one run each).

@@ -9,7 +9,7 @@ None is known, but for the README's known issues.
 
 ## May stall or grow
 
-- 3,125 Samba sessions that all began work at once [waited 17 s](many-processes.md#at-full-size). Signals to a process group, `shmctl`'s status and
+- 3,125 Samba sessions that all began work at once [wait 10 to 20 s](crowds.md#at-full-size), and a rebuilt replica hardly gains on 6,000 of their requests a second. Its first faults could be taken on other cores. Signals to a process group, `shmctl`'s status and
   shortening a privately mapped file still visit every process.
 - `doctor` exits with 0, and a warning, if all the gateways in its file are new and have yet to start. Without `--client`, `check`
   passes, with a note, a server that only hangs up on its probe. `restart` exits with 0 while the gateways have the old `ports`.

@@ -50,6 +50,8 @@ the mould. I have no clean figure for that step alone; at 1,000 sessions a resto
 
 ## At full size
 
+[Later work](crowds.md) replaced these figures, the rows of forks and the timed release of the core.
+
 One run each, with the load generator's office mix, on 16 cores beside another such lab.
 
 | 3,125 sessions | Result | Target |

@@ -69,6 +69,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [shared-file-mappings](shared-file-mappings.md) | How was a file first mapped, when no host file holds it? |
 | [paged-mappings](paged-mappings.md) | How are mapped files paged without it showing? |
 | [host-limits](host-limits.md) | How does a host's limit become an error for the server, and not the death of three replicas? |
+| [foreseen-reads](foreseen-reads.md) | How can cold reads keep up with a bare server's? |
+| [lost-blocks](lost-blocks.md) | What does the server get for a block that no replica has? |
 | [parked-reads](parked-reads.md) | How does a read wait for the disk without stopping the server? |
 | [large-shares](large-shares.md) | What grew with the size of a share? |
 | [bulk-copies](bulk-copies.md) | How do `init`, `export` and a rebuild come near the disk's rate? |

@@ -39,7 +39,7 @@ synchronous read first tries `RWF_NOWAIT`. A replica that misses a "warm" block 
 | **A 128th of the files** | 1,405 | 38 ms |
 
 I had taken a wrong "cold" to be nearly free. It is not, for a server with a pool: diod has 16 threads, and each park takes one of them for an entry or two.
-With 128 lots, the other clients' 6,000 requests a second park about 50 times.
+With 128 lots, the other clients' 6,000 requests a second park about 50 times. Since then, the table [forgets by age](foreseen-reads.md#forgetting-by-age).
 
 ## A stuck read
 

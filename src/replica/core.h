@@ -36,6 +36,9 @@ class Core {
   void transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now);
   void image_fetched(Bytes image) { server_.image_fetched(std::move(image)); }
   void checkpoint_is_damaged(const std::string& message, Instant now);
+  void blocks_examined(std::vector<BlockFinding> found) {
+    server_.blocks_examined(std::move(found));
+  }
   // Has a checkpoint replace all that the log holds now.
   void log_is_damaged();
   // The checkpoint has a bad block that a newer one may be rid of.

@@ -55,6 +55,14 @@ struct Place {
   auto operator<=>(const Place&) const = default;
 };
 
+// The same on every replica.
+struct BlockName {
+  Place place;
+  uint64_t hash = 0;
+
+  auto operator<=>(const BlockName&) const = default;
+};
+
 // How many objects or, within an object, how many blocks each child of an index block covers.
 uint64_t child_span(const Place& parent);
 Place child_of(const Place& parent, size_t index, uint8_t height);

@@ -142,6 +142,7 @@ void BlockFile::fail(Address address) const {
   if (identity_ && *identity_ != require_manifest(folder_).checkpoint.identity()) {
     throw Overtaken("{} changed while it was being read; stop its replica first", folder_->name());
   }
+  if (watch_ != nullptr) watch_->found_unsound(address);
   const std::string what = describe_bad_block(folder_, part_, address);
   if (access_ == Access::kWrite && part_ == kFiles) {
     auto [place, first] = last_run_;

@@ -27,6 +27,8 @@ class ReadWatch {
 
   virtual void may_wait(const Place& first, size_t blocks, Cached cached) = 0;
   virtual void has_read() = 0;
+  // Before the folder is marked, and Damaged is thrown.
+  virtual void found_unsound(Address address) = 0;
 };
 
 class BlockFile final : public BlockSource {

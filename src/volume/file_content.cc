@@ -53,6 +53,7 @@ int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
   if (offset >= kLargestFile) return -EFBIG;
   bytes = bytes.first(room_for(file, offset, std::min(bytes.size(), kLargestFile - offset)));
   if (bytes.empty()) return -ENOSPC;
+  require_intact(file, {offset, offset + bytes.size()});
   const Written written = store_.write(file, offset, bytes);
   last_write_hash_ = written.hash;
   record.attributes.blocks += written.blocks_added;
@@ -79,8 +80,10 @@ int FileSystem::truncate(Inode file, uint64_t size, FileTime now) {
   InodeRecord record = record_of(file);
   if (const int error = check_regular(record.attributes)) return error;
   if (size > kLargestFile) return -EFBIG;
-  if (size <= record.attributes.size)
+  if (size <= record.attributes.size) {
+    require_intact(file, {size});
     record.attributes.blocks -= store_.zero(file, size, kEndOfFile);
+  }
   record.attributes.size = size;
   touch(record.attributes, now);
   save_record(file, record);
@@ -88,6 +91,7 @@ int FileSystem::truncate(Inode file, uint64_t size, FileTime now) {
 }
 
 Inode FileSystem::set_content_aside(Inode file, FileTime now) {
+  require_intact(file);
   const Inode aside = add_inode({.mode = S_IFREG}, 0, now);
   header_.orphans.insert(aside);
   InodeRecord from = record_of(file);
@@ -114,6 +118,7 @@ int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, FileTim
   InodeRecord record = record_of(file);
   if (const int error = check_regular(record.attributes)) return error;
   if (is_too_large(offset, length)) return -EFBIG;
+  require_intact(file, {offset, offset + length});
   record.attributes.blocks -= store_.zero(file, offset, offset + length);
   touch(record.attributes, now);
   save_record(file, record);
@@ -140,6 +145,7 @@ int FileSystem::check_allocation(Inode file, uint64_t offset, uint64_t length) {
   if (const int error = check_regular(found)) return error;
   if (length == 0) return -EINVAL;
   if (is_too_large(offset, length)) return -EFBIG;
+  require_intact(file);
   if (length / kBlockSize > free_blocks() + found.blocks) return -ENOSPC;
   return room_for(file, offset, length) < length ? -ENOSPC : 0;
 }
@@ -207,6 +213,7 @@ int FileSystem::remove_xattr(Inode inode, std::string_view name, FileTime now) {
 }
 
 int FileSystem::store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now) {
+  require_intact(inode);
   const Object object = xattr_object(inode);
   const Bytes bytes = xattrs.empty() ? Bytes() : encode(xattrs);
   if (bytes.size() > kMostXattrBytes || room_for(object, 0, bytes.size()) < bytes.size()) {

@@ -16,7 +16,8 @@
 namespace understudy::volume {
 namespace {
 
-constexpr uint64_t kFirstEntryOffset = 2;  // After "." and "..".
+constexpr uint64_t kFirstEntryOffset = 2;     // After "." and "..".
+constexpr uint64_t kMostLostNumbers = 65536;  // That one new file passes over.
 
 bool is_dots(std::string_view name) {
   return name == "." || name == "..";
@@ -79,6 +80,37 @@ Portion FileSystem::portion_of_xattrs(Inode inode) {
   return Portion::of_content(xattr_object(inode), 0, record_of(inode).xattr_bytes);
 }
 
+void FileSystem::set_lost(std::vector<BlockName> blocks) {
+  store_.tree().set_lost(std::move(blocks));
+  std::ranges::fill(found_, Found());
+  std::ranges::fill(decoded_, Decoded());
+}
+
+std::vector<BlockName> FileSystem::lost() const {
+  return store_.tree().lost();
+}
+
+bool FileSystem::is_intact(Inode inode) const {
+  const Tree& tree = store_.tree();
+  if (!tree.has_losses()) return true;
+  const Place record = record_place(inode);
+  return tree.next_lost(record.object, record.block) != record.block &&
+         tree.has_whole_index(inode) && tree.has_whole_index(xattr_object(inode));
+}
+
+bool FileSystem::is_intact(Inode file, uint64_t offset, uint64_t length) const {
+  return is_intact(file) && store_.bytes_before_loss(file, offset, length) == length;
+}
+
+// A change that begins or ends within a block needs the rest of it.
+void FileSystem::require_intact(Inode inode, std::initializer_list<uint64_t> edges) const {
+  if (!store_.tree().has_losses()) return;
+  const auto cuts_a_loss = [&](uint64_t at) {
+    return at % kBlockSize != 0 && !is_intact(inode, at, 1);
+  };
+  if (!is_intact(inode) || std::ranges::any_of(edges, cuts_a_loss)) throw Lost();
+}
+
 int64_t FileSystem::lookup(Inode directory, std::string_view name) {
   Found& found = slot_for(directory, name);
   if (found.directory == directory && found.name == name) return found.inode;
@@ -100,6 +132,7 @@ int FileSystem::check_new_name(Inode directory, std::string_view name) {
   if (found != -ENOENT) return found > 0 ? -EEXIST : found;
   if (name.empty() || attributes(directory).links == 0) return -ENOENT;
   if (name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) return -EINVAL;
+  require_intact(directory);
   return Directory(store_, directory).is_taken(name) ? -ENOSPC : 0;
 }
 
@@ -124,6 +157,9 @@ int64_t FileSystem::create_unnamed(const NewInode& what, FileTime now) {
 
 Inode FileSystem::add_inode(const NewInode& what, Inode parent, FileTime now) {
   INVARIANT((what.mode & S_IFMT) != 0);
+  for (uint64_t left = kMostLostNumbers; !is_intact(header_.next_inode); ++header_.next_inode) {
+    if (left-- == 0) throw Lost();
+  }
   const Inode inode = what.number != 0 && !exists(what.number) ? what.number : header_.next_inode++;
   Attributes attributes{.mode = what.mode & (S_IFMT | ALLPERMS),
                         .uid = what.uid,
@@ -206,6 +242,7 @@ int FileSystem::remove(Inode directory, std::string_view name, bool as_directory
   const int64_t inode = lookup(directory, name);
   if (inode < 0) return inode;
   if (const int error = check_removal(inode, as_directory)) return error;
+  require_intact(directory);
   remove_name(directory, name, inode, now);
   free_if_unused(inode);
   return 0;
@@ -237,6 +274,10 @@ int FileSystem::rename(Inode from_directory, std::string_view from_name, Inode t
     if (const int error = check_removal(other, S_ISDIR(attributes(moved).mode))) return error;
   }
 
+  require_intact(from_directory);
+  require_intact(to_directory);
+  record_of(moved);
+  if (other > 0) record_of(other);
   remove_name(from_directory, from_name, moved, now);
   if (other > 0) remove_name(to_directory, to_name, other, now);
   add_name(to_directory, to_name, moved, now);
@@ -343,8 +384,8 @@ void FileSystem::free_orphans() {
 }
 
 void FileSystem::free_if_unused(Inode inode) {
-  if (attributes(inode).links > 0) return;
-  if (holds_.contains(inode)) {
+  if (!is_orphan(inode) && attributes(inode).links > 0) return;
+  if (holds_.contains(inode) || !is_intact(inode)) {
     header_.orphans.insert(inode);
     return;
   }

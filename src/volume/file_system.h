@@ -3,7 +3,8 @@
 //
 // A negative result is an errno, with Linux's meaning. Local failures are never results: they throw
 // Damaged or SystemError, after which the volume must not be used. An Inode argument must be linked
-// or held. Nothing here waits for the disk to sync.
+// or held. A call that needs a lost block throws Lost, and changes nothing. Nothing here waits for
+// the disk to sync.
 #pragma once
 
 #include <functional>
@@ -16,6 +17,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "volume/block.h"
 #include "volume/inode_record.h"
 #include "volume/portion.h"
 
@@ -131,6 +133,14 @@ class FileSystem {
   // Replaces them all. Each of the calls above costs as much as this one.
   int store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now);
 
+  // Blocks that no replica has: see Tree::set_lost().
+  void set_lost(std::vector<BlockName> blocks);
+  std::vector<BlockName> lost() const;
+  // False if its inode or any of its index is lost. It can then be neither changed nor freed.
+  bool is_intact(Inode inode) const;
+  // Also false if any of those bytes are lost.
+  bool is_intact(Inode file, uint64_t offset, uint64_t length) const;
+
   // What a call would read, for a Loader. These read only the inode itself.
   Portion portion_to_look_up(Inode directory, std::string_view name);
   Portion portion_to_list(Inode directory, uint64_t offset, uint64_t names);
@@ -158,6 +168,7 @@ class FileSystem {
     std::set<Inode> orphans;
   };
 
+  void require_intact(Inode inode, std::initializer_list<uint64_t> edges = {}) const;
   int check_new_name(Inode directory, std::string_view name);
   Inode add_inode(const NewInode& what, Inode parent, FileTime now);
   void add_name(Inode directory, std::string_view name, Inode inode, FileTime now);

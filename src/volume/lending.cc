@@ -3,9 +3,7 @@
 #include "base/codec.h"
 
 namespace understudy::volume {
-namespace {
 
-// Empty if the lender fails.
 std::vector<Loan> ask(const Lender& lender, const Borrow& request) {
   try {
     const Bytes bytes = lender(encode(Request(request)));
@@ -19,8 +17,6 @@ std::vector<Loan> ask(const Lender& lender, const Borrow& request) {
   }
   return {};
 }
-
-}  // namespace
 
 Loans lend(CheckpointReader& reader, const Borrow& request) {
   Loans loans;

@@ -20,6 +20,8 @@ struct Borrowed {
 
 Loans lend(CheckpointReader& reader, const Borrow& request);
 
+// Empty if the lender fails.
+std::vector<Loan> ask(const Lender& lender, const Borrow& request);
 // Asks each lender in turn for what is still lacking, and passes over one that fails.
 std::vector<Borrowed> borrow(std::span<const Lender> lenders, const Borrow& request, uint64_t seed);
 

@@ -15,11 +15,12 @@ constexpr size_t kStretchesInFlight = 32;
 
 }  // namespace
 
-Loader::Loader(Store& store, Done done)
+Loader::Loader(Store& store, Done done, Doubted doubted)
     : store_(store),
       seed_(store.tree().seed()),
       file_(store.file().open_again(Access::kReadExactly)),
-      done_(std::move(done)) {
+      done_(std::move(done)),
+      doubted_(std::move(doubted)) {
   for (size_t i = 0; i <= kWaiters; ++i) {
     Queue& queue = i == 0 ? fresh_ : started_;
     threads_.emplace_back([this, &queue](const std::stop_token& stop) { serve(queue, stop); });
@@ -62,7 +63,7 @@ bool Loader::is_loading_any_of(const Portion& portion) const {
 void Loader::find_leads(Job& job, uint32_t reach, const Slot& slot, const Place& place) {
   if (slot.is_empty() || place.height < job.reaches[reach].lowest) return;
   if (!slot.node) {
-    if (place.height > 0 || !store_.is_in_memory(slot.pointer)) {
+    if (!store_.is_in_memory(slot.pointer) && !store_.tree().is_lost(slot.pointer)) {
       job.leads.push_back({place, slot.pointer, reach});
     }
   } else if (place.height > job.reaches[reach].lowest) {
@@ -87,7 +88,13 @@ void Loader::serve(Queue& queue, const std::stop_token& stop) {
       std::unique_lock lock(mutex_);
       if (job.leads.empty()) {
         backlog_ -= job.portion.count;
-        if (loading_.extract(job.portion).mapped()) finished.push_back(job.portion);
+        const bool tells = loading_.extract(job.portion).mapped();
+        lock.unlock();
+        if (!job.unsound.empty()) {
+          doubted_(std::vector<Portion>(tells ? 1 : 0, job.portion), std::move(job.unsound));
+        } else if (tells) {
+          finished.push_back(job.portion);
+        }
         continue;
       }
       started_.jobs.push_back(std::move(job));
@@ -181,20 +188,25 @@ Cached Loader::read(Address first, MutableBytes into, bool may_wait) {
   try {
     file_->read(into, offset);
   } catch (const SystemError&) {
-    // Whoever needs the blocks meets it again.
+    // Those that cannot be read fail their hashes.
+    std::ranges::fill(into, 0);
+    for (size_t i = 0; into.size() > kBlockSize && i < into.size() / kBlockSize; ++i) {
+      read(first + i, block_of(into, i), true);
+    }
   }
   return Cached::kYes;
 }
 
-void Loader::follow(const Job& job, const Lead& lead, ByteView block,
-                    std::vector<Lead>& into) const {
+void Loader::follow(Job& job, const Lead& lead, ByteView block, std::vector<Lead>& into) const {
   const Reach& reach = job.reaches[lead.reach];
+  if (!is_sound(block, lead.pointer, seed_)) {
+    return job.unsound.push_back({lead.place, lead.pointer.hash});
+  }
   if (lead.place.height <= reach.lowest) return;
-  const std::optional<std::vector<Pointer>> children = decode_index(block, lead.pointer, seed_);
-  if (!children) return;
-  reach.for_each_branch(lead.place, children->size(), [&](size_t branch) {
-    const Pointer& child = (*children)[branch];
-    if (child.address == 0 || child.height < reach.lowest) return;
+  const std::vector<Pointer> children = decode_index(block, lead.pointer, seed_).value();
+  reach.for_each_branch(lead.place, children.size(), [&](size_t branch) {
+    const Pointer& child = children[branch];
+    if (child.address == 0 || child.address == kBlank || child.height < reach.lowest) return;
     into.push_back({child_of(lead.place, branch, child.height), child, lead.reach});
   });
 }

@@ -1,8 +1,8 @@
 // Brings blocks of a store that is in use into the host's page cache, many at a time, so that
 // reading them later does not wait for the disk.
 //
-// It is only advice. It keeps nothing, pins nothing and passes over errors, and the blocks that it
-// follows may meanwhile be freed and used again.
+// It is only advice. It keeps nothing and pins nothing, so the blocks that it follows may
+// meanwhile be freed and used again. Then they too seem unsound.
 #pragma once
 
 #include <condition_variable>
@@ -19,9 +19,11 @@ class Loader {
  public:
   // Called on the loader's threads. Each load() is followed by a call that names its portion.
   using Done = std::function<void(std::vector<Portion>)>;
+  // It takes the place of that call if blocks fail their hashes. A quiet load names no portion.
+  using Doubted = std::function<void(std::vector<Portion>, std::vector<BlockName>)>;
 
   // Starts its threads.
-  Loader(Store& store, Done done);
+  Loader(Store& store, Done done, Doubted doubted);
 
   // These are for the thread that uses the store. None of them reads.
   void load(const Portion& portion) { begin(portion, Manner::kTelling); }
@@ -57,6 +59,7 @@ class Loader {
     Reaches reaches;
     Manner manner{};
     std::vector<Lead> leads;  // Not yet seen in the page cache.
+    std::vector<BlockName> unsound;
   };
 
   struct Queue {
@@ -71,12 +74,13 @@ class Loader {
   std::deque<Job> take(Queue& queue, const std::stop_token& stop);
   void advance(Job& job, bool may_wait, MutableBytes buffer);
   Cached read(Address first, MutableBytes into, bool may_wait);
-  void follow(const Job& job, const Lead& lead, ByteView block, std::vector<Lead>& into) const;
+  void follow(Job& job, const Lead& lead, ByteView block, std::vector<Lead>& into) const;
 
   Store& store_;
   const uint64_t seed_;
   const std::unique_ptr<DiskFile> file_;
   const Done done_;
+  const Doubted doubted_;
   std::atomic<uint64_t> backlog_ = 0;
   std::atomic<bool> is_sweeping_ = false;
   std::atomic<Object> scattered_ = 0;

@@ -82,7 +82,20 @@ void Store::cache_content(size_t bytes, Helper helper) {
   limits_.dirty_blocks = kMostDirtyBlocks;
 }
 
+uint64_t Store::bytes_before_loss(Object object, uint64_t offset, uint64_t most) const {
+  if (!tree_->has_losses()) return most;
+  const uint64_t end =
+      std::min(tree_->next_lost(object, offset / kBlockSize), blocks_for(offset + most));
+  return std::clamp(end * kBlockSize, offset, offset + most) - offset;
+}
+
+bool Store::is_in_memory(const Pointer& pointer) {
+  return !find_in_memory(pointer).empty() ||
+         (content_ && !content_->find_metadata(pointer.address).empty());
+}
+
 void Store::read(Object object, uint64_t offset, MutableBytes into) {
+  if (bytes_before_loss(object, offset, into.size()) < into.size()) throw Lost();
   split_at_blocks(
       offset, into,
       [&](uint64_t first, MutableBytes blocks) { read_blocks(object, first, blocks); },
@@ -180,6 +193,7 @@ Written Store::write_blocks(Object object, uint64_t first, ByteView blocks) {
 // Returns whether it was a hole.
 bool Store::make_writable(Slot& slot) {
   INVARIANT(!slot.node);
+  tree_->forget_loss(slot.pointer);
   const Address old = slot.pointer.address;
   if (old != 0 && space_->is_fresh(old)) return false;
   if (old != 0) space_->release(old);

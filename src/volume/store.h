@@ -60,7 +60,9 @@ class Store : private BlockSource {
   uint64_t edits() const { return edits_; }
 
   bool has(Object object, uint64_t block) { return tree_->find({object, block}) != nullptr; }
-  bool is_in_memory(const Pointer& content) { return !find_in_memory(content).empty(); }
+  bool is_in_memory(const Pointer& pointer);
+  // How many of those can be read without meeting Lost.
+  uint64_t bytes_before_loss(Object object, uint64_t offset, uint64_t most) const;
   // Whether a stored block of that hash is there.
   bool matches(const Place& place, uint64_t hash);
   // The first hole in bulk content at or after `from`, or `end` if that comes first.

@@ -119,7 +119,7 @@ void Tree::grow(Slot& root, uint64_t block) {
 }
 
 void Tree::shrink(Slot& root) {
-  while (root.pointer.height > 0 && load(root).children.size() == 1) {
+  while (root.pointer.height > 0 && !is_lost(root.pointer) && load(root).children.size() == 1) {
     Slot child = std::move(root.node->children.front());
     discard(root);
     root = std::move(child);
@@ -127,7 +127,10 @@ void Tree::shrink(Slot& root) {
 }
 
 Node& Tree::load(Slot& slot, const Place& within) {
-  if (!slot.node && !try_load(slot, within)) source_.fail(slot.pointer.address);
+  if (!slot.node) {
+    if (is_lost(slot.pointer)) throw Lost();
+    if (!try_load(slot, within)) source_.fail(slot.pointer.address);
+  }
   slot.node->was_used = true;
   return *slot.node;
 }
@@ -166,10 +169,10 @@ Node& Tree::edit(Slot& slot, uint8_t height) {
   return *slot.node;
 }
 
-std::optional<uint64_t> Tree::next_block(Object object, uint64_t from) {
+std::optional<uint64_t> Tree::next_block(Object object, uint64_t from, uint64_t end) {
   Slot* root = find_root(object);
   if (root == nullptr) return std::nullopt;
-  return next_leaf(*root, root->pointer.height, {object, 0, root->pointer.height}, from);
+  return next_leaf(*root, root->pointer.height, {object, 0, root->pointer.height}, {from, end});
 }
 
 std::optional<uint64_t> Tree::last_block(Object object) {
@@ -184,15 +187,17 @@ std::optional<uint64_t> Tree::last_block(Object object) {
   return place.block;
 }
 
-std::optional<uint64_t> Tree::next_leaf(Slot& slot, int levels, const Place& place, uint64_t from) {
-  if (slot.is_empty() || from >= span_of(levels)) return std::nullopt;
+std::optional<uint64_t> Tree::next_leaf(Slot& slot, int levels, const Place& place, Range range) {
+  const auto [from, end] = range;
+  if (slot.is_empty() || from >= std::min(end, span_of(levels))) return std::nullopt;
   if (levels == 0) return 0;
   std::vector<Slot>& children = load(slot, place).children;
   const uint64_t span = span_of(levels - 1);
-  for (size_t i = from / span; i < children.size(); ++i) {
+  for (size_t i = from / span; i < children.size() && i * span < end; ++i) {
     const uint64_t base = i * span;
     const Place child = child_of(place, i, children[i].pointer.height);
-    if (auto leaf = next_leaf(children[i], levels - 1, child, std::max(from, base) - base)) {
+    if (auto leaf =
+            next_leaf(children[i], levels - 1, child, {std::max(from, base) - base, end - base})) {
       return base + *leaf;
     }
   }
@@ -200,7 +205,7 @@ std::optional<uint64_t> Tree::next_leaf(Slot& slot, int levels, const Place& pla
 }
 
 uint64_t Tree::erase_blocks(Object object, uint64_t first, uint64_t end) {
-  if (next_block(object, first).value_or(end) >= end) return 0;
+  if (!next_block(object, first, end)) return 0;
   uint64_t erased = 0;
   erase_leaves(root_, kTableLevels, {object, object + 1}, [&](Slot& root) {
     erased = erase_in_object(root, {first, end});
@@ -209,7 +214,7 @@ uint64_t Tree::erase_blocks(Object object, uint64_t first, uint64_t end) {
 }
 
 void Tree::erase_objects(Object first, Object end) {
-  if (next_leaf(root_, kTableLevels, {.height = kRootHeight}, first).value_or(end) >= end) return;
+  if (!next_leaf(root_, kTableLevels, {.height = kRootHeight}, {first, end})) return;
   erase_leaves(root_, kTableLevels, {first, end}, [this](Slot& root) {
     erase_in_object(root, {0, kObjectBlocks});
   });
@@ -222,6 +227,9 @@ void Tree::move_object(Object from, Object to) {
   Slot& root = open_path(root_, kTableLevels, kTallestObject, {to});
   INVARIANT(root.is_empty());
   root = std::move(moved);
+  for (auto& [address, name] : lost_) {
+    if (name.place.object == from && name.place.height == 0) name.place.object = to;
+  }
 }
 
 uint64_t Tree::erase_in_object(Slot& root, Range range) {
@@ -256,6 +264,7 @@ void Tree::tidy(Slot& slot) {
 // Frees the slot's own block, not its children.
 void Tree::discard(Slot& slot) {
   if (slot.is_stored()) {
+    forget_loss(slot.pointer);
     space_.release(slot.pointer.address);
   } else {
     --dirty_blocks_;
@@ -335,6 +344,62 @@ void Tree::evict(Slot& slot) {
   if (!slot.node) return;
   cached_bytes_ += weight_of(*slot.node);
   for (Slot& child : slot.node->children) evict(child);
+}
+
+void Tree::unload(Slot& slot) {
+  if (!slot.node) return;
+  for (Slot& child : slot.node->children) unload(child);
+  cached_bytes_ -= weight_of(*slot.node);
+  slot.node.reset();
+}
+
+void Tree::set_lost(std::vector<BlockName> blocks) {
+  lost_.clear();
+  std::ranges::sort(blocks, std::greater(),
+                    [](const BlockName& name) { return name.place.height; });
+  for (const BlockName& name : blocks) {
+    try {
+      Slot* slot = find(name.place);
+      if (slot == nullptr || !slot->is_stored() || slot->pointer.hash != name.hash) continue;
+      if (slot->pointer.address == kBlank) continue;
+      unload(*slot);
+      lost_[slot->pointer.address] = name;
+    } catch (const Lost&) {
+      // It lies below another.
+    }
+  }
+}
+
+std::vector<BlockName> Tree::lost() const {
+  std::vector<BlockName> names;
+  names.reserve(lost_.size());
+  for (const auto& [address, name] : lost_) names.push_back(name);
+  std::ranges::sort(names);
+  return names;
+}
+
+uint64_t Tree::next_lost(Object object, uint64_t from, uint8_t height) const {
+  uint64_t next = kObjectBlocks;
+  for (const auto& [address, name] : lost_) {
+    const Place& place = name.place;
+    if (place.height < height) continue;
+    if (above({object, from}, place.height) == place) return from;
+    if (place.object == object && place.block > from) next = std::min(next, place.block);
+  }
+  return next;
+}
+
+std::optional<BlockName> Tree::name_of(Address address) const {
+  return name_of(address, root_, {.height = kRootHeight});
+}
+
+std::optional<BlockName> Tree::name_of(Address address, const Slot& slot, const Place& place) {
+  if (slot.pointer.address == address) return BlockName{place, slot.pointer.hash};
+  for (size_t i = 0; slot.node && i < slot.node->children.size(); ++i) {
+    const Slot& child = slot.node->children[i];
+    if (auto name = name_of(address, child, child_of(place, i, child.pointer.height))) return name;
+  }
+  return std::nullopt;
 }
 
 std::optional<Address> Tree::prune() {

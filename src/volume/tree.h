@@ -6,16 +6,24 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "base/error.h"
 #include "volume/block.h"
 #include "volume/space.h"
 
 namespace understudy::volume {
 
 struct Node;
+
+// A block is needed that Tree::set_lost() has named. Unlike with Damaged, the store stays usable.
+class Lost : public Error {
+ public:
+  Lost() : Error("a block of the server's files is damaged on every replica") {}
+};
 
 // Empty, stored (with an address, and perhaps a cached node) or dirty (only in memory). A dirty
 // slot's ancestors are dirty.
@@ -74,8 +82,8 @@ class Tree {
   // Makes a slot dirty; an empty one becomes a blank block.
   Node& edit(Slot& slot, uint8_t height);
 
-  // The first content block at or after `from`.
-  std::optional<uint64_t> next_block(Object object, uint64_t from);
+  // The first content block in [from, end).
+  std::optional<uint64_t> next_block(Object object, uint64_t from, uint64_t end = UINT64_MAX);
   std::optional<uint64_t> last_block(Object object);
   // Returns how many content blocks there were.
   uint64_t erase_blocks(Object object, uint64_t first, uint64_t end);
@@ -94,6 +102,26 @@ class Tree {
   // takes only a few steps, and the next call goes on from there. All that was sealed earlier must
   // be readable, and so must `into` before the tree is next used.
   void trim(const Limits& limits, Sealed& into);
+
+  // From now on these blocks give Lost, cached or not, until they are overwritten or erased. Those
+  // that the tree does not have are left out.
+  void set_lost(std::vector<BlockName> blocks);
+  std::vector<BlockName> lost() const;  // Ascending.
+  bool has_losses() const { return !lost_.empty(); }
+  bool is_lost(const Pointer& pointer) const { return lost_.contains(pointer.address); }
+  void forget_loss(const Pointer& pointer) {
+    if (has_losses()) lost_.erase(pointer.address);
+  }
+  // The first block at or after `from` that is lost, or lies below a lost one of at least that
+  // height.
+  uint64_t next_lost(Object object, uint64_t from, uint8_t height = 0) const;
+  // Otherwise it must not be changed: what lies below a lost index block cannot be freed.
+  bool has_whole_index(Object object) const {
+    return !has_losses() || next_lost(object, 0, 1) == kObjectBlocks;
+  }
+
+  // Of a block whose parent is cached. It searches all that is.
+  std::optional<BlockName> name_of(Address address) const;
 
   // Reads all of a sealed tree, and erases what is unsound. Returns the first such address.
   std::optional<Address> prune();
@@ -115,13 +143,15 @@ class Tree {
   Slot& open_path(Slot& top, int levels, uint8_t leaf_height, const Place& target);
   void grow(Slot& root, uint64_t block);
   void shrink(Slot& root);
-  std::optional<uint64_t> next_leaf(Slot& slot, int levels, const Place& place, uint64_t from);
+  std::optional<uint64_t> next_leaf(Slot& slot, int levels, const Place& place, Range range);
   void erase_leaves(Slot& slot, int levels, Range range, const LeafAction& erase);
   uint64_t erase_in_object(Slot& root, Range range);
   void tidy(Slot& slot);
   void discard(Slot& slot);
   bool try_load(Slot& slot, const Place& within = {});
   void seal(Slot& slot, Sealed& into);
+  static std::optional<BlockName> name_of(Address address, const Slot& slot, const Place& place);
+  void unload(Slot& slot);
   void evict();
   void evict(Slot& slot);
   bool trim(Slot& slot, size_t depth, Trimming& trimming);
@@ -131,6 +161,7 @@ class Tree {
   Space& space_;
   uint64_t seed_;
   Slot root_;
+  std::map<Address, BlockName> lost_;
   uint64_t dirty_blocks_ = 0;
   size_t cached_bytes_ = 0;
   std::array<size_t, kRootHeight + 1> hand_{};  // The branch at each depth that trim() has reached.

@@ -45,9 +45,12 @@ void Rig::send(std::vector<Control> controls) {
   resend();
 }
 
+Index Rig::next_index() const {
+  return check::kFirstIndex + next_ + 1;
+}
+
 void Rig::resend() {
-  launcher_->send(
-      Run{check::kFirstIndex + next_ + 1, SharedBytes(log_.at(next_)), std::exchange(kills, {})});
+  launcher_->send(Run{next_index(), SharedBytes(log_.at(next_)), std::exchange(kills, {})});
   launcher_->flush();
   ++next_;
 }
@@ -62,6 +65,8 @@ std::optional<Outcome> Rig::receive(Duration patience) {
       raise_eras(loaded.eras, news->eras);
       continue;
     }
+    const Unsound* unsound = outcome ? std::get_if<Unsound>(&*outcome) : nullptr;
+    if (unsound && unsound->finder != Unsound::Finder::kServer) continue;
     if (outcome || Clock::now() >= deadline) break;
     loop_.wait(launcher_->may_sleep() ? deadline : Clock::now());
   }

@@ -29,6 +29,7 @@ class Rig {
   void resend();
   // Runs the rest of a log that begins with its own.
   void follow(const Rig& leader);
+  Index next_index() const;
   bool has_caught_up() const { return next_ == log_.size(); }
 
   // Nothing if the runtime has been silent for that long.

@@ -13,7 +13,8 @@ using testing::IsEmpty;
 Bytes message(std::initializer_list<std::pair<uint64_t, int>> fields, bool is_big_endian = false) {
   Bytes bytes;
   for (const auto& [value, width] : fields) {
-    for (int i = 0; i < width; ++i) bytes.push_back(value >> 8 * (is_big_endian ? width - 1 - i : i));
+    for (int i = 0; i < width; ++i)
+      bytes.push_back(value >> 8 * (is_big_endian ? width - 1 - i : i));
   }
   return bytes;
 }
@@ -21,7 +22,8 @@ Bytes message(std::initializer_list<std::pair<uint64_t, int>> fields, bool is_bi
 uint64_t tag = 0;
 
 Bytes as_9p(const Read& read) {
-  return message({{23, 4}, {116, 1}, {++tag, 2}, {read.file, 4}, {read.offset, 8}, {read.length, 4}});
+  return message(
+      {{23, 4}, {116, 1}, {++tag, 2}, {read.file, 4}, {read.offset, 8}, {read.length, 4}});
 }
 
 Bytes as_nfs(const Read& read) {

@@ -7,6 +7,7 @@
 namespace understudy::simulation {
 
 using Cause = runtime::Failed::Cause;
+using Finder = runtime::Unsound::Finder;
 
 ModelRuntime::ModelRuntime(Machine& machine, Disk& disk, std::optional<Checkpoint>& committed,
                            Callback on_outcome)
@@ -41,6 +42,7 @@ void ModelRuntime::start(bool with_memory) {
   then(world_.random.spread(1ms, 100ms) + disk_.in_background(costs.image_bytes), [this] {
     if (committed_->damaged) return on_outcome_(runtime::Failed{Cause::kDamaged, "bad checksum"});
     server_ = decode<ModelServer>(committed_->server);
+    server_.unreadable = bad_blocks;
     try {
       if (!lacks_memory_) server_.expose(Poison::Strikes::kRestore, poisons);
     } catch (const Poisoned& poisoned) {
@@ -50,6 +52,7 @@ void ModelRuntime::start(bool with_memory) {
     const runtime::Ran state = server_.restored();
     for (const volume::Portion& portion : state.wanted) load(portion, world_.now());
     on_outcome_(runtime::Restored{state});
+    on_outcome_(runtime::Unsound{Finder::kLog, server_.lost()});
   });
 }
 
@@ -85,18 +88,31 @@ runtime::ServerUse ModelRuntime::use() const {
 
 void ModelRuntime::command(const runtime::Command& command) {
   INVARIANT(running_);
+  if (std::holds_alternative<runtime::GiveUp>(command)) {
+    INVARIANT(halted_);
+    return then(1ms, [this] {
+      committed_->damaged = true;
+      on_outcome_(runtime::Failed{Cause::kDamaged, "bad checksum"});
+    });
+  }
   if (halted_) return;
   try {
     std::visit(Overloaded{
                    [this](const runtime::Run& asked) { run(asked); },
                    [this](const runtime::CutCheckpoint& asked) { cut(asked); },
                    [this](const runtime::CommitCheckpoint& asked) { commit(asked.image); },
+                   [](const runtime::GiveUp&) {},
                },
                command);
   } catch (const Poisoned& poisoned) {
     die(poisoned);
   } catch (const Spinning& spinning) {
     spin(spinning);
+  } catch (const volume::BlockName& block) {
+    halted_ = true;
+    then(costs.per_entry, [this, block] {
+      on_outcome_(runtime::Unsound{Finder::kServer, {block}});
+    });
   }
 }
 
@@ -134,7 +150,12 @@ void ModelRuntime::run(const runtime::Run& run) {
   if (const auto* next = entry.find<runtime::Switch>()) next_program_ = next->program;
   if (world_.random.one_in(divergence_odds)) diverge();
   if (run.index == differs_at) server_.diverge(run.index);
+  const std::vector<volume::BlockName> lost_before = server_.lost();
   runtime::Ran ran = server_.run(run, poisons);
+  if (auto lost = server_.lost(); lost != lost_before) {
+    world_.count(lost.size() > lost_before.size() ? "block counted as lost" : "lost block found");
+    then(0ns, [this, lost] { on_outcome_(runtime::Unsound{Finder::kLog, lost}); });
+  }
   INVARIANT(!(std::exchange(lacks_memory_, false) && ran.server_alive));
   // While a checkpoint is written, each page that it touches is copied first.
   const int slowness = world_.now() < writing_until_ ? 2 : 1;
@@ -170,7 +191,10 @@ Duration ModelRuntime::draw_end_of_load(Duration start) {
 void ModelRuntime::load(const volume::Portion& portion, Duration start) {
   world_.count("read parked");
   const Duration end = load_ends_[portion] = draw_end_of_load(start);
-  meanwhile(end - world_.now(), [this, portion] { on_outcome_(runtime::Loaded{{portion}}); });
+  meanwhile(end - world_.now(), [this, portion, block = server_.block_in(portion)] {
+    if (!server_.unreadable.contains(block)) return on_outcome_(runtime::Loaded{{portion}});
+    on_outcome_(runtime::Unsound{Finder::kLoader, {block}, {portion}});
+  });
 }
 
 // A replica that is behind starts the load when it is given the entry that ends it.
@@ -188,6 +212,16 @@ void ModelRuntime::await_loads(const runtime::Run& run) {
       world_.count("server held up by a slower disk than the primary's");
     }
   }
+}
+
+void ModelRuntime::spoil(const volume::BlockName& block) {
+  bad_blocks.insert(block);
+  if (!world_.random.one_in(4)) server_.unreadable.insert(block);
+}
+
+void ModelRuntime::heal() {
+  bad_blocks.clear();
+  server_.unreadable.clear();
 }
 
 void ModelRuntime::stick_loads(Duration span) {

@@ -56,10 +56,14 @@ class ModelRuntime {
   void kill();
   void stall(Duration span);
   void stick_loads(Duration span);
+  // This life may yet have it in memory.
+  void spoil(const volume::BlockName& block);
+  void heal();
   void diverge();
   void crash_server();
 
   std::vector<Poison> poisons;
+  std::set<volume::BlockName> bad_blocks;  // On this machine's disk.
   Costs costs;
   Index furthest = 0;            // The last entry that any life has run.
   Index restored = 0;            // The checkpoint that this life began with.

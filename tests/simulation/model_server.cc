@@ -35,6 +35,9 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
     describe(ran);
     return ran;
   }
+  for (const runtime::Kill& kill : kills) {
+    if (kill.from.entry == index) lost_.insert(kill.lost.value.begin(), kill.lost.value.end());
+  }
   carry_out_kills(0);
   for (const runtime::Control& control : entry.controls) apply(control, ran);
   const tcp::Streams::Changes changes = streams_.apply(payload.share(entry.network));
@@ -187,6 +190,11 @@ void ModelServer::serve(tcp::StreamId id) {
                      poison.crowds, poison.takes_replica};
     }
   }
+  if (const volume::BlockName block = block_of(session.client_port); lost_.contains(block)) {
+    stir(EIO);
+  } else if (!request.empty() && unreadable.contains(block)) {
+    throw block;
+  }
   session.consumed += streams_.read(id, request);
   reply(id, session, request);
   status = streams_.status(id);
@@ -206,6 +214,8 @@ bool ModelServer::parks(tcp::StreamId id, const Session& session) {
 }
 
 void ModelServer::take_loaded(const runtime::Loaded& loaded) {
+  lost_.insert(loaded.lost.begin(), loaded.lost.end());
+  for (const volume::BlockName& block : loaded.found) lost_.erase(block);
   for (const volume::Portion& portion : loaded.portions) {
     const auto parked = parked_.extract(portion);
     if (!parked || !sessions_.contains(parked.mapped())) continue;

@@ -9,6 +9,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "runtime/channel/entry.h"
 #include "runtime/channel/protocol.h"
@@ -42,6 +43,11 @@ struct Spinning {
   uint64_t moment = 0;
 };
 
+// Each session needs a block of its own for every request.
+inline volume::BlockName block_of(uint16_t client_port) {
+  return {{client_port}};
+}
+
 class ModelServer {
  public:
   // Where in a client's stream one of the last entry's writes, or its FIN, begins.
@@ -73,9 +79,18 @@ class ModelServer {
   // What it read and wrote in each of the last entry's turns.
   const std::vector<int64_t>& turn_bytes() const { return turn_bytes_; }
 
+  std::vector<volume::BlockName> lost() const { return {lost_.begin(), lost_.end()}; }
+  // What a load reads.
+  volume::BlockName block_in(const volume::Portion& portion) const {
+    const auto found = sessions_.find(portion.object);
+    return block_of(found == sessions_.end() ? 0 : found->second.client_port);
+  }
+  // run() throws the name of such a block if it needs one that the log does not call lost.
+  std::set<volume::BlockName> unreadable;
+
   void fields(auto& archive) {
     archive(streams_, sessions_, requests_, next_request_, state_, digest_, alive_, next_timer_,
-            busy_, doomed_, moment_, parked_, turn_, last_dialled_);
+            busy_, doomed_, moment_, parked_, lost_, turn_, last_dialled_);
   }
 
  private:
@@ -104,6 +119,7 @@ class ModelServer {
   std::map<tcp::StreamId, Session> sessions_;
   std::map<uint64_t, tcp::StreamId> requests_;  // Some greetings wait for the host.
   std::map<volume::Portion, tcp::StreamId> parked_;
+  std::set<volume::BlockName> lost_;
   uint16_t last_dialled_ = 0;
   uint64_t next_request_ = 1;
   uint64_t state_ = 0;

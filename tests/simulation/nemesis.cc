@@ -135,12 +135,15 @@ void Nemesis::add_poison(std::vector<Fault>& faults) {
 }
 
 void Nemesis::run() {
-  const std::vector<Fault> faults = choose_faults();
+  std::vector<Fault> faults = choose_faults();
   // Its Kill would upset the count of those that the other faults of the server call for.
   job_spins_ = !diverged_ && !ended_ && !poisoner_ && random_.one_in(16);
   if (job_spins_) {
     world_.after(random_.spread(1ms, 2s), [this] { tell_job(kSpinningJob); });
     quiet_at_ = world_.now() + 2s + runtime::kJobGrace;
+  }
+  if (!diverged_ && !ended_ && !poisoner_ && !job_spins_ && random_.one_in(8)) {
+    faults.insert(faults.end(), 2, [this](ReplicaMachine&) { lose_a_block(); });
   }
   for (uint64_t left = random_.between(1, 30); left > 0; --left) {
     if (lost_ && lost_->is_up() && cluster_.is_healthy() &&
@@ -157,6 +160,17 @@ void Nemesis::run() {
     await_a_telling_moment();
   }
   for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.divergence_odds = 0;
+}
+
+// For a while, on every disk.
+void Nemesis::lose_a_block() {
+  const volume::BlockName block = block_of(cluster_.clients.open_eager());
+  for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.spoil(block);
+  const Duration span = random_.spread(100ms, 20s);
+  quiet_at_ = std::max(quiet_at_, world_.now() + span);
+  world_.after(span, [this] {
+    for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.heal();
+  });
 }
 
 void Nemesis::tell_job(runtime::JobId job, size_t bytes) {

@@ -21,6 +21,7 @@ class Nemesis {
   void tell_job(runtime::JobId job, size_t bytes = 0);
   // Only the first call has any effect.
   void flood();
+  void lose_a_block();
   // Call it once the machines and the network are calm.
   void relent() {
     if (!poisoner_) return;

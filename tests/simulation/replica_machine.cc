@@ -343,6 +343,22 @@ bool ReplicaMachine::mend_checkpoint() {
   return true;
 }
 
+void ReplicaMachine::examine_blocks(std::vector<volume::BlockName> blocks) {
+  post_after(world().random.spread(1ms, 100ms), [this, blocks] {
+    std::vector<replica::BlockFinding> findings;
+    for (const volume::BlockName& block : blocks) {
+      replica::BlockFinding& finding = findings.emplace_back(replica::BlockFinding{block});
+      for (Slot other = 0; other < kReplicas; ++other) {
+        const ReplicaMachine& holder = other == slot() ? *this : *peers_[other].machine;
+        if (!holder.checkpoint || (other != slot() && !reaches(holder))) continue;
+        const bool is_damaged = holder.runtime.bad_blocks.contains(block);
+        (is_damaged ? finding.is_damaged_at[other] : finding.is_curable) = true;
+      }
+    }
+    core_->blocks_examined(findings);
+  });
+}
+
 // A crash can come after the new checkpoint is in place and before the core hears of it.
 void ReplicaMachine::end_transfer(bool succeeded) {
   post_after(world().random.spread(10us, 20ms), [this, succeeded] {
@@ -359,9 +375,10 @@ std::optional<Index> ReplicaMachine::checkpoint_being_copied() const {
 
 void ReplicaMachine::report(replica::Severity, const std::string& message) {
   world().trace("{} reports: {}", name(), message);
-  for (const char* event : {"serving as the primary", "handing over", "went on without entries",
-                            "restarting the server", "starting it again", "killed the whole server",
-                            "killed the server's process", "killed the server's largest"}) {
+  for (const char* event :
+       {"serving as the primary", "handing over", "went on without entries",
+        "restarting the server", "starting it again", "killed the whole server",
+        "killed the server's process", "killed the server's largest", "the server gets EIO"}) {
     if (message.find(event) != std::string::npos) world().count(event);
   }
   if (message.starts_with("handing over")) {

@@ -38,7 +38,12 @@ class LoaderTest : public testing::Test, private ReadWatch {
 
   void load(const Portion& portion) {
     std::promise<std::vector<Portion>> done;
-    Loader loader(volume->store_of_files(), [&](auto portions) { done.set_value(portions); });
+    Loader loader(
+        volume->store_of_files(), [&](auto portions) { done.set_value(portions); },
+        [&](auto portions, auto blocks) {
+          unsound = blocks;
+          done.set_value(portions);
+        });
     loader.load(portion);
     EXPECT_THAT(done.get_future().get(), testing::ElementsAre(portion));
     EXPECT_EQ(loader.backlog(), 0);
@@ -47,6 +52,7 @@ class LoaderTest : public testing::Test, private ReadWatch {
   std::shared_ptr<SimulatedDisk> disk = blank_disk();
   std::optional<Volume> volume{std::in_place, disk, Helper(), kMiB};
   std::vector<Portion> missed;
+  std::vector<BlockName> unsound;
 
  private:
   void may_wait(const Place& first, size_t blocks, Cached) override {
@@ -54,6 +60,7 @@ class LoaderTest : public testing::Test, private ReadWatch {
     std::ranges::copy(portions_with(first, blocks), std::back_inserter(missed));
   }
   void has_read() override {}
+  void found_unsound(Address) override {}
 };
 
 TEST_F(LoaderTest, LoadsARangeAndLittleElse) {
@@ -133,6 +140,29 @@ TEST_F(LoaderTest, LoadsWhatANameOrAListingNeeds) {
       });
     }
     EXPECT_THAT(missed, IsEmpty());
+  }
+}
+
+TEST_F(LoaderTest, NamesJustTheBlockThatCannotBeRead) {
+  const Inode file = make(kRootInode, "file");
+  files().write(file, 0, Bytes(8 * kBlockSize, 1), {});
+  reopen();
+  const Pointer bad = volume->store_of_files().tree().find({file, 3})->pointer;
+  disk->spoil_sector("files", bad.address * kBlockSize);
+  load(Portion::of_content(file, 0, kMiB));
+  EXPECT_THAT(unsound, testing::ElementsAre(BlockName{{file, 3}, bad.hash}));
+}
+
+TEST_F(LoaderTest, AProbeTellsWhetherContentWasCached) {
+  const Inode file = make(kRootInode, "file");
+  files().write(file, 0, Bytes(kBlockSize, 1), {});
+  reopen();
+  Loader loader(volume->store_of_files(), {}, {});
+  const Portion portion = Portion::of_content(file, 0, 1);
+  for (const Portion& missing : {portion, Portion()}) {
+    loader.probe(portion);
+    while (loader.is_loading_any_of(portion)) std::this_thread::yield();
+    EXPECT_EQ(loader.take_missed(), missing);
   }
 }
 

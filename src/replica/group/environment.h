@@ -60,6 +60,14 @@ class Links {
   virtual void send_to_caller(const runtime::FromJob& reply) = 0;
 };
 
+// What the checkpoints hold of a block that the runtime has found unsound.
+struct BlockFinding {
+  volume::BlockName block;
+  // Some checkpoint has it sound, or has not got it and so may be rid of the damage.
+  bool is_curable = false;
+  std::array<bool, kReplicas> is_damaged_at{};
+};
+
 // The log's disk and the committed checkpoint.
 class Storage {
  public:
@@ -83,6 +91,9 @@ class Storage {
   // Tries to make the damaged checkpoint on disk whole, with single blocks from the peers. False if
   // there is no such checkpoint; otherwise exactly one Core::transfer_ended() follows.
   virtual bool mend_checkpoint() = 0;
+  // Looks in this replica's checkpoint, and then in those of the peers that are in touch. Exactly
+  // one Core::blocks_examined() follows.
+  virtual void examine_blocks(std::vector<volume::BlockName> blocks) = 0;
   // One of this replica's, which a commit should leave readable.
   virtual std::optional<Index> checkpoint_being_copied() const = 0;
 };

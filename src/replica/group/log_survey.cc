@@ -61,6 +61,7 @@ const runtime::Kill* LogSurvey::read(const log::Base& base, const runtime::Entry
 
 void LogSurvey::add(const runtime::Kill& kill) {
   kills_.push_back(kill);
+  if (kill.process == runtime::kNoProcess) return;
   in_a_row_ = kill.process == runtime::kWholeServer ? 0 : kills_in_a_row() + 1;
   killed_at_ = time_;
 }

@@ -16,21 +16,26 @@ struct Call {
 
 }  // namespace
 
+volume::Lender peer_as_lender(const Membership& membership, Slot peer,
+                              const std::stop_token& stop) {
+  return [keys = membership.keys, node = membership.node(peer), stop,
+          hello = membership.hello(link::Purpose::kTransfer, peer),
+          call = std::make_shared<Call>()](ByteView request) {
+    if (std::exchange(call->failed, true)) throw Error("{} does not lend", node.name);
+    if (!call->client) call->client.emplace(keys, node.address, hello, kDialTimeout, stop);
+    call->client->send(request);
+    Bytes answer = call->client->receive(kAnswerTimeout);
+    call->failed = false;
+    return answer;
+  };
+}
+
 std::vector<volume::Lender> peers_as_lenders(const Membership& membership,
                                              const std::stop_token& stop) {
   std::vector<volume::Lender> lenders;
   for (Slot peer = 0; peer < kReplicas; ++peer) {
     if (peer == membership.slot) continue;
-    lenders.emplace_back([keys = membership.keys, node = membership.node(peer), stop,
-                          hello = membership.hello(link::Purpose::kTransfer, peer),
-                          call = std::make_shared<Call>()](ByteView request) {
-      if (std::exchange(call->failed, true)) throw Error("{} does not lend", node.name);
-      if (!call->client) call->client.emplace(keys, node.address, hello, kDialTimeout, stop);
-      call->client->send(request);
-      Bytes answer = call->client->receive(kAnswerTimeout);
-      call->failed = false;
-      return answer;
-    });
+    lenders.emplace_back(peer_as_lender(membership, peer, stop));
   }
   return lenders;
 }

@@ -15,7 +15,8 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
                     }),
       scrubber_(loop, core, store_, state.volume(), membership),
       source_(loop, scrubber_, state.volume()),
-      fetcher_(loop, core, state.volume()) {}
+      fetcher_(loop, core, state.volume()),
+      examiner_(loop, core, state.volume()) {}
 
 void LocalStorage::configure() {
   store_.set_room(log_room());

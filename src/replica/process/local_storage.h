@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/disk/store.h"
+#include "replica/process/block_examiner.h"
 #include "replica/process/checkpoint_fetcher.h"
 #include "replica/process/checkpoint_source.h"
 #include "replica/process/disk_share.h"
@@ -52,6 +53,9 @@ class LocalStorage final : public Storage {
   }
   void stop_fetching_image() override { fetcher_.stop(); }
   bool mend_checkpoint() override;
+  void examine_blocks(std::vector<volume::BlockName> blocks) override {
+    examiner_.examine(membership_, std::move(blocks));
+  }
   std::optional<Index> checkpoint_being_copied() const override;
 
  private:
@@ -67,6 +71,7 @@ class LocalStorage final : public Storage {
   Scrubber scrubber_;
   CheckpointSource source_;
   CheckpointFetcher fetcher_;
+  BlockExaminer examiner_;
 };
 
 }  // namespace understudy::replica

@@ -21,8 +21,9 @@ constexpr int32_t kCutsWithoutThird = 5;
 
 std::vector<Kill> kills_after(const LogSurvey& survey, Index index) {
   std::vector<Kill> found;
-  std::ranges::copy_if(survey.kills(), std::back_inserter(found),
-                       [&](const Kill& kill) { return kill.until > index; });
+  std::ranges::copy_if(survey.kills(), std::back_inserter(found), [&](const Kill& kill) {
+    return kill.until > index && kill.process != runtime::kNoProcess;
+  });
   return found;
 }
 
@@ -69,6 +70,7 @@ bool both_peers_await_a_cut(const GroupView& group, Index checkpoint, Instant no
 
 std::optional<Coroner::Verdict> Coroner::judge(bool serving, Instant now) const {
   if (std::optional<Kill> kill = judge_runaway(now)) return verdict_of(std::move(*kill));
+  if (std::optional<Kill> kill = judge_loss()) return verdict_of(std::move(*kill));
   bool troubled = false;
   for_each_health(now, [&](Slot, const Health& health, Index) {
     troubled |= health.stuck || health.cannot_cut;
@@ -233,6 +235,14 @@ std::optional<Kill> Coroner::judge_runaway(Instant now) const {
       .process = worker->second,
       .why = fmt::format(
           "it made no system call for {} s, which is the group's `computation_limit`", limit / 1s)};
+}
+
+std::optional<Kill> Coroner::judge_loss() const {
+  const auto& obstacle = server_.losses().obstacle();
+  if (!obstacle || !may_judge()) return std::nullopt;
+  const Index entry = server_.execution()->executed() + 1;
+  if (last_output() >= entry) return std::nullopt;
+  return Kill{.from = {entry, 0}, .process = runtime::kNoProcess, .lost = {{obstacle->block}}};
 }
 
 std::string Coroner::testimony(const std::vector<Witness>& witnesses, const Death& death,

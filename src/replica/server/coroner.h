@@ -74,6 +74,7 @@ class Coroner {
   std::optional<runtime::Kill> judge_replays(Instant now) const;
   std::optional<runtime::Kill> judge_checkpoints(Instant now) const;
   std::optional<runtime::Kill> judge_runaway(Instant now) const;
+  std::optional<runtime::Kill> judge_loss() const;
   std::string testimony(const std::vector<Witness>& witnesses, const Death& death,
                         std::string_view culprit) const;
   Witness furthest_witness(Instant now) const;

@@ -42,6 +42,13 @@ void Incidents::checkpoint_is_damaged(const std::string& message) {
 }
 
 void Incidents::killed(const runtime::Kill& kill) {
+  if (kill.process == runtime::kNoProcess) {
+    return host_.report(
+        Severity::kError,
+        fmt::format("log entry {} needs a block that is damaged on every replica; it is "
+                    "run again, and the server gets EIO",
+                    kill.from.entry));
+  }
   if (record_.last_kill && record_.last_kill->until >= kill.until) return;
   ++record_.kills;
   record_.last_kill = kill;

@@ -9,6 +9,9 @@ namespace {
 
 // A replica that the next replay will end must first be heard, together with another.
 constexpr Duration kTestimony = 5s;
+// For a Kill that gets the server past a lost block. None can if another copy had the block cached,
+// and has answered clients since.
+constexpr Duration kLongestWaitAtALoss = 5s;
 
 }  // namespace
 
@@ -24,7 +27,8 @@ ServerLifecycle::ServerLifecycle(const GroupView& group, log::Node& node, LagMet
       feed_(node),
       checkpointer_(group, environment),
       transfers_(group),
-      incidents_(environment.host) {}
+      incidents_(environment.host),
+      losses_(group, environment) {}
 
 void ServerLifecycle::set_checkpoint(const CheckpointNote& checkpoint) {
   checkpoint_ = checkpoint;
@@ -112,6 +116,12 @@ void ServerLifecycle::turn(Instant now) {
   if (!execution_) return;
   if (!feed_.obstacle().empty() && execution_->executed() == execution_->delivered()) {
     return failed({runtime::Failed::Cause::kUnfit, feed_.obstacle()}, now);
+  }
+  losses_.turn(execution_->loads(), now);
+  if (losses_.obstacle() && now - losses_.obstacle()->since > kLongestWaitAtALoss) {
+    return failed({runtime::Failed::Cause::kLost,
+                   "the server needs a block that is damaged on every replica"},
+                  now);
   }
   execution_->effects().commit_through(node_.commit().index, now);
   lag_.ran(execution_->executed());
@@ -217,6 +227,7 @@ void ServerLifecycle::stop() {
   runtime_.stop_runtime();
   checkpointer_.runtime_stopped();
   abandoned_read_.runtime_stopped();
+  losses_.runtime_stopped();
   phase_ = Phase::kStopped;
 }
 
@@ -242,18 +253,20 @@ bool ServerLifecycle::exit_is_explained() const {
 }
 
 void ServerLifecycle::runtime_said(const runtime::Outcome& outcome, Instant now) {
-  std::visit(Overloaded{
-                 [&](const runtime::Restored& said) { restored(said.state, now); },
-                 [&](const runtime::Ran& said) { ran(said, now); },
-                 [&](const runtime::CheckpointWritten& said) { checkpointer_.written(said, now); },
-                 [&](const runtime::CheckpointCommitted& said) { committed(said, now); },
-                 [&](const runtime::Loaded& said) {
-                   execution_->loads().loaded(said, now);
-                   if (!said.portions.empty()) abandoned_read_.a_read_finished();
-                 },
-                 [&](const runtime::Failed& said) { failed(said, now); },
-             },
-             outcome);
+  std::visit(
+      Overloaded{
+          [&](const runtime::Restored& said) { restored(said.state, now); },
+          [&](const runtime::Ran& said) { ran(said, now); },
+          [&](const runtime::CheckpointWritten& said) { checkpointer_.written(said, now); },
+          [&](const runtime::CheckpointCommitted& said) { committed(said, now); },
+          [&](const runtime::Loaded& said) {
+            execution_->loads().loaded(said, now);
+            if (!said.portions.empty()) abandoned_read_.a_read_finished();
+          },
+          [&](const runtime::Unsound& said) { losses_.runtime_said(said, execution_->loads()); },
+          [&](const runtime::Failed& said) { failed(said, now); },
+      },
+      outcome);
 }
 
 void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
@@ -296,7 +309,8 @@ void ServerLifecycle::failed(const runtime::Failed& failure, Instant now) {
   if (failure.cause == runtime::Failed::Cause::kDamaged) {
     return checkpoint_is_damaged(failure.message, now);
   }
-  if (failure.is_death() || failure.cause == runtime::Failed::Cause::kCrowded) {
+  if (failure.is_death() || failure.cause == runtime::Failed::Cause::kCrowded ||
+      failure.cause == runtime::Failed::Cause::kLost) {
     note_death(failure);
   } else if (failure.cause != runtime::Failed::Cause::kOverrun) {
     deaths_.failed((execution_ ? execution_->executed() : *checkpoint()) + 1);

@@ -12,6 +12,7 @@
 #include "replica/server/checkpointer.h"
 #include "replica/server/incidents.h"
 #include "replica/server/log_feed.h"
+#include "replica/server/losses.h"
 
 namespace understudy::replica {
 
@@ -42,6 +43,7 @@ class ServerLifecycle {
   void want_checkpoint(Index index) { checkpointer_.want(index); }
   void leader_said(const CutAfter& turn) { checkpointer_.leader_said(turn); }
   void image_fetched(Bytes image) { checkpointer_.image_fetched(std::move(image)); }
+  void blocks_examined(std::vector<BlockFinding> found) { losses_.examined(std::move(found)); }
   void want_memory_rewritten() { checkpointer_.want_memory_rewritten(); }
 
   void turn(Instant now);
@@ -68,6 +70,7 @@ class ServerLifecycle {
   Health health() const;
   const LogSurvey& survey() const { return feed_.survey(); }
   const Deaths& deaths() const { return deaths_; }
+  const Losses& losses() const { return losses_; }
   const Checkpointer& checkpointer() const { return checkpointer_; }
   const Incidents::Record& record() const { return incidents_.record(); }
 
@@ -133,6 +136,7 @@ class ServerLifecycle {
   AbandonedRead abandoned_read_;
   Deaths deaths_;
   Incidents incidents_;
+  Losses losses_;
 };
 
 }  // namespace understudy::replica

@@ -34,7 +34,7 @@ void Loads::ran(const runtime::Ran& ran, Instant now) {
     if (early_.contains(portion)) {
       finished_.insert(portion);
       is_awaited_ |= unlogged_.contains(portion);
-    } else if (unfinished_.emplace(portion, now).second) {
+    } else if (!excused_.contains(portion) && unfinished_.emplace(portion, now).second) {
       wanted_at_.insert(now);
     }
   }
@@ -43,12 +43,23 @@ void Loads::ran(const runtime::Ran& ran, Instant now) {
 
 void Loads::loaded(const runtime::Loaded& news, Instant now) {
   ask_for(news.eras);
+  if (logs_) {
+    lost_.insert(lost_.end(), news.lost.begin(), news.lost.end());
+    found_.insert(found_.end(), news.found.begin(), news.found.end());
+  }
   for (const Portion& portion : news.portions) {
     last_finish_ = now;
     early_.insert(portion);
     if (logs_) unlogged_.insert(portion);
-    if (stop_waiting(portion)) finished_.insert(portion);
+    if (excused_.erase(portion) != 0 || stop_waiting(portion)) finished_.insert(portion);
     is_awaited_ |= logs_ && finished_.contains(portion);
+  }
+}
+
+void Loads::excuse(const std::vector<Portion>& portions) {
+  for (const Portion& portion : portions) {
+    stop_waiting(portion);
+    excused_.insert(portion);
   }
 }
 
@@ -62,14 +73,18 @@ void Loads::set_logging(bool logs) {
   logs_ = logs;
   is_awaited_ = logs && !finished_.empty();
   unlogged_.clear();
+  lost_ = found_ = {};
   if (!logs) return;
   unlogged_ = finished_;
   unlogged_.insert(early_.begin(), early_.end());
 }
 
 std::optional<runtime::Loaded> Loads::take_news() {
-  if (unlogged_.empty() && eras_.empty()) return std::nullopt;
-  runtime::Loaded news{{unlogged_.begin(), unlogged_.end()}, eras_};
+  if (unlogged_.empty() && eras_.empty() && lost_.empty() && found_.empty()) return std::nullopt;
+  runtime::Loaded news{{unlogged_.begin(), unlogged_.end()},
+                       eras_,
+                       std::exchange(lost_, {}),
+                       std::exchange(found_, {})};
   unlogged_.clear();
   is_awaited_ = false;
   return news;

@@ -16,6 +16,8 @@ class Loads {
   void ran(const runtime::Ran& ran, Instant now);
   // The runtime's own news.
   void loaded(const runtime::Loaded& news, Instant now);
+  // The disk is done with these, though they do not count as loaded yet.
+  void excuse(const std::vector<volume::Portion>& portions);
   // Those that this replica or a peer has asked for, and that the log does not have yet.
   void ask_for(const runtime::Eras& eras);
   const runtime::Eras& eras() const { return eras_; }
@@ -42,12 +44,14 @@ class Loads {
   std::multiset<Instant> wanted_at_;  // The times in `unfinished_`.
   // Finished during the running entry, whose Ran may yet say that they are wanted.
   std::set<Portion> early_;
+  std::set<Portion> excused_;
   Instant last_finish_;
   runtime::Eras eras_;
   runtime::Eras logged_eras_;
 
   bool logs_ = false;
   std::set<Portion> unlogged_;
+  std::vector<volume::BlockName> lost_, found_;
   bool is_awaited_ = false;
 };
 

@@ -4,7 +4,9 @@
 #include <compare>
 #include <string>
 
+#include "base/codec.h"
 #include "base/position.h"
+#include "volume/block.h"
 
 namespace understudy::runtime {
 
@@ -17,6 +19,7 @@ struct Point {
 };
 
 inline constexpr int32_t kWholeServer = 0;
+inline constexpr int32_t kNoProcess = -1;
 
 // From a point until the end of the entry that holds this control, that process gets SIGKILL if it
 // lives. The point usually lies in an earlier entry, so the replica passes it on with each Run.
@@ -27,6 +30,8 @@ struct Kill {
   bool forced = false;      // By the operator, although output after the point may have left.
   bool is_largest = false;  // The process was chosen for the memory that it uses on the primary.
   std::string why;
+  // With kNoProcess: blocks that count as lost from the start of that entry.
+  Since<5, std::vector<volume::BlockName>> lost;
 
   bool rewrites(Index index) const { return index >= from.entry && index < until; }
 };

@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "volume/block.h"
 #include "volume/portion.h"
 
 namespace understudy::runtime {
@@ -21,6 +22,24 @@ inline void raise_eras(Eras& eras, const Eras& others) {
 struct Loaded {
   std::vector<volume::Portion> portions;
   Eras eras;  // Some replica has missed blocks that were cached before these.
+  // Only in the log: blocks that no replica has, and such blocks that have turned up again.
+  std::vector<volume::BlockName> lost;
+  std::vector<volume::BlockName> found;
 };
+
+// Blocks that fail their hashes here. See replica/server/losses.h.
+struct Unsound {
+  enum class Finder : uint8_t {
+    kLoader,
+    kServer,  // All of it waits, until the runtime is stopped or gets GiveUp.
+    kLog,     // These are all that count as lost at present.
+  };
+  Finder finder = Finder::kLoader;
+  std::vector<volume::BlockName> blocks;
+  std::vector<volume::Portion> portions;  // Otherwise loaded.
+};
+
+// The block that the server waits for is not lost, so this copy is to fail as damaged.
+struct GiveUp {};
 
 }  // namespace understudy::runtime

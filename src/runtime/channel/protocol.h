@@ -41,7 +41,7 @@ struct CommitCheckpoint {
   Bytes image;                // After a cut of the files only: what volume::Sink has fetched.
 };
 
-using Command = std::variant<Run, CutCheckpoint, CommitCheckpoint>;
+using Command = std::variant<Run, CutCheckpoint, CommitCheckpoint, GiveUp>;
 
 // Something for the primary to fetch from its host: see host_fetch.h.
 struct HostRequest {
@@ -108,6 +108,7 @@ struct Failed {
     kOverrun,  // The server ran past an Abandon before hearing of it. Starting again will do.
     kCrashed,  // The host refused memory, or the runtime has a fault.
     kCrowded,  // The host has no task or file left. The server is held to its share of those.
+    kLost,     // It needs a lost block, at a point where the log cannot say so any more.
   };
   Cause cause = Cause::kKilled;
   std::string message;
@@ -118,7 +119,8 @@ struct Failed {
   bool is_death() const { return cause == Cause::kKilled || cause == Cause::kCrashed; }
 };
 
-// A Loaded may come at any time after Restored.
-using Outcome = std::variant<Restored, Ran, CheckpointWritten, CheckpointCommitted, Failed, Loaded>;
+// A Loaded or an Unsound may come at any time after Restored.
+using Outcome =
+    std::variant<Restored, Ran, CheckpointWritten, CheckpointCommitted, Failed, Loaded, Unsound>;
 
 }  // namespace understudy::runtime

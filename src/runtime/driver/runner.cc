@@ -40,9 +40,19 @@ void Runner::run(Index index, ByteView entry, std::vector<Kill> kills) {
 
 std::optional<Outcome> Runner::receive() {
   std::optional<Outcome> outcome = launcher_.receive();
-  for (; outcome && std::holds_alternative<Loaded>(*outcome); outcome = launcher_.receive()) {
+  const auto note = [this](const std::vector<volume::Portion>& portions) {
     if (!loaded_) loaded_.emplace();
-    std::ranges::copy(std::get<Loaded>(*outcome).portions, std::back_inserter(loaded_->portions));
+    std::ranges::copy(portions, std::back_inserter(loaded_->portions));
+  };
+  for (; outcome; outcome = launcher_.receive()) {
+    if (const auto* loaded = std::get_if<Loaded>(&*outcome)) {
+      note(loaded->portions);
+    } else if (const auto* unsound = std::get_if<Unsound>(&*outcome)) {
+      note(unsound->portions);
+      if (unsound->finder == Unsound::Finder::kServer) launcher_.send(GiveUp{});
+    } else {
+      break;
+    }
   }
   if (!outcome) return std::nullopt;
   if (const auto* failed = std::get_if<Failed>(&*outcome)) {

@@ -6,6 +6,7 @@
 #include "runtime/fs/parking.h"
 #include "runtime/fs/read_ahead.h"
 #include "runtime/kernel/guest.h"
+#include "volume/tree.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -55,10 +56,14 @@ Result DirectoryFile::read_entries(Thread& thread, Layout layout, MutableBytes i
     checked(directory->await_attributes(thread));
     const size_t names = into.size() / kShortestRecord;
     checked(await_portion(thread, store().portion_to_list(inode, position(), names)));
-    checked(store().list(inode, position(), [&](const volume::Listed& entry) {
-      read_entry_ahead(entry);
-      return visit(entry);
-    }));
+    try {
+      checked(store().list(inode, position(), [&](const volume::Listed& entry) {
+        read_entry_ahead(entry);
+        return visit(entry);
+      }));
+    } catch (const volume::Lost&) {
+      if (used == 0) throw;
+    }
   } else {
     list_copy(thread, visit);
   }

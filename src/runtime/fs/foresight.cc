@@ -68,8 +68,8 @@ void Foresight::see(const Read& read, bool is_cold) {
 // From the last place that has the offset.
 bool Foresight::learn(const Heard& heard, const Read& read, bool is_big_endian) {
   const uint64_t offset = is_big_endian ? bswap_64(read.offset) : read.offset;
-  const size_t at = text_of(heard.bytes)
-                        .rfind(reinterpret_cast<const char*>(&offset), SIZE_MAX, sizeof offset);
+  const size_t at =
+      text_of(heard.bytes).rfind(reinterpret_cast<const char*>(&offset), SIZE_MAX, sizeof offset);
   if (at == SIZE_MAX) return false;
   const auto input = std::ranges::upper_bound(heard.inputs, at, {}, &Input::end);
   const size_t begin = input == heard.inputs.begin() ? 0 : std::prev(input)->end;

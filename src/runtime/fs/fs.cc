@@ -4,6 +4,7 @@
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/loads.h"
 #include "runtime/fs/local_logs.h"
+#include "runtime/fs/losses.h"
 #include "runtime/fs/made_up_node.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
@@ -82,6 +83,7 @@ void prepare_cut() {
 }
 
 void save(Writer& writer) {
+  save_losses(writer);
   writer(host_cache(), overlay(), mounts(), console_tail());
   save_store(writer);
   save_parking(writer);
@@ -91,6 +93,7 @@ void save(Writer& writer) {
 }
 
 void load(Reader& reader) {
+  load_losses(reader);
   reader(host_cache(), overlay(), mounts(), console_tail());
   load_store(reader);
   load_parking(reader);

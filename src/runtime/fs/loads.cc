@@ -1,5 +1,6 @@
 #include "runtime/fs/loads.h"
 
+#include "runtime/fs/losses.h"
 #include "runtime/fs/parking.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
@@ -22,12 +23,24 @@ constexpr Duration kTimeBetweenSweeps = 5s;  // Of one range.
 
 Loads* instance = nullptr;
 
+void tell_of_loads(std::vector<Portion> portions) {
+  or_fail([&] { send_outcome(Loaded{std::move(portions)}); });
+}
+
+void tell_of_doubts(std::vector<Portion> portions, std::vector<volume::BlockName> blocks) {
+  or_fail([&] {
+    send_outcome(Unsound{Unsound::Finder::kLoader, std::move(blocks), std::move(portions)});
+  });
+}
+
 }  // namespace
 
-Loads::Loads(volume::Store& store)
-    : file_(store.file()), loader_(store, [](std::vector<Portion> portions) {
-        or_fail([&] { send_outcome(Loaded{std::move(portions)}); });
-      }) {}
+Loads::Loads(volume::Store& store) : store_(store), loader_(store, tell_of_loads, tell_of_doubts) {}
+
+void Loads::watch_reads() {
+  store_.file().watch_reads(*this);
+  if (store_.tree().has_losses()) report_losses();
+}
 
 Portion& Loads::slot_for(const Portion& portion) {
   const uint64_t sum = portion.object * 8191 + portion.first + static_cast<uint64_t>(portion.kind);
@@ -115,6 +128,10 @@ void Loads::doubt(const Portion& missing) {
 
 void Loads::has_read() {
   vitals().reads_disk.store(false, std::memory_order_relaxed);
+}
+
+void Loads::found_unsound(volume::Address address) {
+  await_fate_of(store_.tree().name_of(address).value());
 }
 
 void start_loads(volume::Store& store) {

@@ -13,7 +13,7 @@ class Loads final : private volume::ReadWatch {
  public:
   explicit Loads(volume::Store& store);
   // From now on it notices misses, and tells the replica, which must have heard Restored.
-  void watch_reads() { file_.watch_reads(*this); }
+  void watch_reads();
 
   // A thread waits for it.
   void load(const Portion& portion);
@@ -37,10 +37,11 @@ class Loads final : private volume::ReadWatch {
  private:
   void may_wait(const volume::Place& first, size_t blocks, volume::Cached cached) override;
   void has_read() override;
+  void found_unsound(volume::Address address) override;
   void doubt(const Portion& missing);
   Portion& slot_for(const Portion& portion);
 
-  volume::BlockFile& file_;
+  volume::Store& store_;
   volume::Loader loader_;
   std::vector<Portion> begun_{4096};  // Some of those that have not been logged since, by hash.
   Portion reading_;

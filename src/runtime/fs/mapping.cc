@@ -69,11 +69,12 @@ Ref<Mapping> Mapping::of(Node& node) {
 int Mapping::descriptor() {
   if (is_paged_) return PagedContent::descriptor();
   if (!whole_) {
-    whole_ = make_memory();
+    Fd whole = make_memory();
     Bytes chunk(std::min(kChunkSize, size_));
     for (uint64_t offset = 0; offset < size_; offset += kChunkSize) {
-      write_at(whole_.get(), ByteView(chunk).first(read(offset, chunk)), offset);
+      write_at(whole.get(), ByteView(chunk).first(read(offset, chunk)), offset);
     }
+    whole_ = std::move(whole);
   }
   return whole_.get();
 }
@@ -103,6 +104,10 @@ VolumeNode& Mapping::in_volume() const {
 // Each region holds one reference, so every replica has the same count.
 bool Mapping::is_crowded() const {
   return references() >= kLeastCrowd && kernel.processes.size() >= kLeastCrowd;
+}
+
+bool Mapping::is_lost(AddressRange range) const {
+  return !is_immutable() && !store().is_intact(inode_number(), range.start, range.size());
 }
 
 bool Mapping::is_hole(uint64_t offset) const {

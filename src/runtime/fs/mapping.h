@@ -44,6 +44,7 @@ class Mapping : public Saved<Mapping, PagedContent> {
   uint64_t inode_number() const override { return node_->key().inode; }
 
   bool is_crowded() const override;
+  bool is_lost(AddressRange range) const override;
   bool is_hole(uint64_t offset) const override;
   bool can_fill_holes(AddressRange range) const override;
   void fill_hole(uint64_t offset) override;

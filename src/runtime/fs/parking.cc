@@ -3,6 +3,7 @@
 #include <map>
 
 #include "runtime/fs/loads.h"
+#include "runtime/fs/losses.h"
 #include "runtime/kernel/kernel.h"
 
 namespace understudy::runtime::fs {
@@ -44,6 +45,7 @@ const WarmSet& warm_set() {
 }
 
 void take_loaded(const Loaded& loaded) {
+  change_losses(loaded.lost, loaded.found);
   warm.begin_eras(loaded.eras);
   for (const Portion& portion : loaded.portions) {
     warm.add(portion);

@@ -28,6 +28,7 @@ Portion index_of_share(Inode file, uint64_t offset) {
 }  // namespace
 
 bool Reaper::wants(Inode file) const {
+  if (!store().is_intact(file)) return false;
   const uint64_t blocks = store().attributes(file).blocks;
   if (blocks * kBlockSize > kShare) return true;
   return blocks > 1 && files_.size() < kMostFiles &&
@@ -45,6 +46,11 @@ void Reaper::end_entry() {
   if (files_.empty()) return;
   for (uint64_t work = 0; !files_.empty();) {
     auto& [file, offset] = *files_.begin();
+    if (!store().is_intact(file)) {
+      store().release(file);
+      files_.erase(files_.begin());
+      continue;
+    }
     const Portion index = index_of_share(file, offset);
     if (work >= kShare || warm_set().cold_part(index).count != 0) {
       want_portion(index);  // Which also brings the next entry.
@@ -52,6 +58,7 @@ void Reaper::end_entry() {
     }
     work += free_share(file, offset) * kBlockSize + kBytesPerFile;
   }
+  if (files_.empty()) blocks_ = 0;
   allow_common_room();
 }
 

@@ -6,8 +6,10 @@
 #include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/watches.h"
+#include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
+#include "volume/tree.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -45,10 +47,23 @@ Result RegularFile::read(Thread& thread, Buffers& into, Offset offset) {
   const uint64_t start = offset.value_or(position());
   if (const Result parked = await_content(thread, start, into.size())) return parked;
   uint64_t total = 0;
-  while (!into.empty()) {
+  for (bool nears_a_loss = false; !into.empty();) {
     const bool is_paged = guest::is_paged(into.front());
-    const MutableBytes piece = is_paged ? stand_in(into.front().size()) : into.front();
-    const size_t count = node().read(start + total, piece);
+    MutableBytes piece = is_paged ? stand_in(into.front().size()) : into.front();
+    if (nears_a_loss)
+      piece = piece.first(
+          std::min(piece.size(), volume::kBlockSize - (start + total) % volume::kBlockSize));
+    size_t count = 0;
+    try {
+      count = node().read(start + total, piece);
+    } catch (const volume::Lost&) {
+      if (!std::exchange(nears_a_loss, true)) continue;
+      notice(
+          "a part of {} is damaged on every replica, and reading it fails with EIO; replace or "
+          "delete that file",
+          node().path());
+      if (total == 0) return -EIO;
+    }
     if (is_paged) std::memcpy(into.front().data(), piece.data(), count);
     into.advance(count);
     total += count;

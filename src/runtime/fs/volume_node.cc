@@ -13,6 +13,7 @@
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
 #include "runtime/io/pipe.h"
+#include "volume/tree.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -34,8 +35,12 @@ void VolumeNode::enter() {
 VolumeNode::~VolumeNode() {
   if (live_nodes.erase(inode_) == 0) return;
   or_fail([this] {
-    end_watches_if_gone(*this);
-    release_file(*this);
+    try {
+      end_watches_if_gone(*this);
+      release_file(*this);
+    } catch (const volume::Lost&) {
+      store().release(inode_);
+    }
   });
 }
 
@@ -151,7 +156,7 @@ size_t VolumeNode::read(uint64_t offset, MutableBytes into) const {
   return count;
 }
 
-Result VolumeNode::write(uint64_t offset, ByteView bytes) {
+Result VolumeNode::write(uint64_t offset, ByteView bytes) try {
   const Growth growth(*this, bytes.size());
   const int64_t count = store().write(inode_, offset, bytes, host.clocks.real());
   if (count > 0) {
@@ -161,6 +166,8 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) {
   }
   if (mapping()) mapping()->follow_write(offset, bytes.first(std::max<int64_t>(count, 0)));
   return count;
+} catch (const volume::Lost&) {
+  return -EIO;  // The call may have written something already.
 }
 
 Result VolumeNode::truncate(uint64_t size) {

@@ -48,7 +48,7 @@ void WarmSet::for_each_slot(const Portion& portion, Visit visit) const {
 }
 
 // A page cache drops its oldest blocks first, so one miss stands for all that are older. Going well
-// beyond it finds the edge in a few misses, even if all is gone. See journal/parked-reads.md.
+// beyond it finds the edge in a few misses, even if all is gone. See journal/foreseen-reads.md.
 Eras WarmSet::eras_without(const Portion& missing) const {
   Eras eras;
   for_each_slot(missing,
@@ -113,7 +113,8 @@ Portion WarmSet::use(const Portion& portion) {
 void WarmSet::add(const Portion& portion, bool is_written) {
   if (portion.kind == Portion::Kind::kContent) {
     add(Portion::of_index(portion.object, portion.first * volume::kBlockSize,
-                          portion.end() * volume::kBlockSize), is_written);
+                          portion.end() * volume::kBlockSize),
+        is_written);
   }
   for_each_group(portion, [&](Slot key) {
     Set& set = sets_[set_of(key)];

@@ -230,6 +230,7 @@ bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
 bool AddressSpace::prepare_pages(const Region& part, int protection) {
   PagedContent& file = *part.paged();
   const AddressRange range{part.offset, part.offset + part.range.size()};
+  if (file.is_lost(range)) return false;
   if (protection & PROT_WRITE) {
     pager_.expect_stores();
     return !part.shared || file.can_fill_holes(range);

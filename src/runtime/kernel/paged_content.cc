@@ -132,7 +132,8 @@ AddressRange PagedContent::bring_in(uint64_t offset) {
   chunk.use_hook.unlink();
   cache().by_use.push_back(chunk);
 
-  const AddressRange whole{start, std::min(start + kChunkSize, page_ceiling(size()))};
+  AddressRange whole{start, std::min(start + kChunkSize, page_ceiling(size()))};
+  if (is_lost(whole)) whole = {page_floor(offset), page_floor(offset) + kPageSize};
   const Pages missing = chunk.overlapping(whole) & ~chunk.loaded;
   for_each_run(missing, start, [&](AddressRange run) {
     read_stored(run.start, scratch(run));
@@ -140,6 +141,15 @@ AddressRange PagedContent::bring_in(uint64_t offset) {
   });
   chunk.loaded |= missing;
   return whole;
+}
+
+void PagedContent::drop_lost_pages() {
+  for (Chunk& chunk : cache().by_use) {
+    const AddressRange range{chunk.start, chunk.start + kChunkSize};
+    if (!chunk.file->is_lost(range)) continue;
+    LiveCode::stop_running(*chunk.file, range);
+    chunk.file->drop(chunk, chunk.loaded);
+  }
 }
 
 void PagedContent::watch(uint64_t offset, ByteView page) {

@@ -33,7 +33,8 @@ class PagedContent : public Content {
 
   int descriptor() override;
 
-  // Brings in the chunk around `offset`, and returns as much of it as the file has.
+  // Brings in the chunk around `offset`, and returns as much of it as the file has. If a part of
+  // the chunk is lost, that is only the page.
   AddressRange bring_in(uint64_t offset);
 
   // A loaded page must be watched before it can be stored to. That ends if it leaves memory.
@@ -47,6 +48,11 @@ class PagedContent : public Content {
   Pages common_pages(uint64_t offset) const;
 
   virtual bool is_crowded() const = 0;
+  // Whether no replica has some of it. Such a page must not be brought in.
+  virtual bool is_lost(AddressRange range) const = 0;
+  // Once all stores have been written back.
+  static void drop_lost_pages();
+
   virtual bool is_hole(uint64_t offset) const = 0;
   virtual bool can_fill_holes(AddressRange range) const = 0;
   // Whether or not there is room.

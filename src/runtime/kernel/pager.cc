@@ -51,7 +51,7 @@ void Pager::detach(AddressRange range) {
 bool Pager::serve(const Region& region, const PageFault& fault) {
   PagedContent& file = *region.paged();
   const uint64_t offset = region.offset_of(page_floor(fault.address));
-  if (offset >= file.size()) return false;
+  if (offset >= file.size() || file.is_lost({offset, offset + kPageSize})) return false;
   const AddressRange chunk = file.bring_in(offset);
   const Address shift = region.range.start - region.offset;
   const AddressRange window{std::max(chunk.start, region.offset) + shift,

@@ -16,6 +16,7 @@
 #include "runtime/process/calls.h"
 #include "runtime/process/exec.h"
 #include "runtime/process/resource_limits.h"
+#include "volume/tree.h"
 
 namespace understudy::runtime {
 namespace {
@@ -82,6 +83,9 @@ Result run_handler(Thread& thread, uint32_t number) {
     return unsupported(ENOSYS, "system call {}", name_of(number));
   } catch (const CallEnded& ended) {
     return ended.result;
+  } catch (const volume::Lost& loss) {
+    notice("{}, so calls that need it fail with EIO", loss.what());
+    return -EIO;
   }
 }
 

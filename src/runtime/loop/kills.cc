@@ -1,5 +1,6 @@
 #include "runtime/loop/kills.h"
 
+#include "runtime/fs/losses.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
@@ -39,6 +40,9 @@ void begin_kills(const std::vector<Kill>& kills) {
   kills_in_force = kills;
   // The log may hold answers to what the server asked when it lived on.
   for (const Kill& kill : kills) host.requests.skip_numbers_of(kill.until);
+  for (const Kill& kill : kills) {
+    if (kill.from.entry == host.entry) fs::change_losses(kill.lost.value);
+  }
   kill_what_is_due(0);
 }
 

@@ -212,6 +212,7 @@ void step() {
   while (!entry_is_open) {
     std::visit(Overloaded{
                    [](const Run& run) { open_entry(run); },
+                   [](const GiveUp&) {},
                    [](const CutCheckpoint& cut) {
                      if (cut.files_only) return cut_files(host.entry, cut.note);
                      cut_checkpoint(host.entry, cut.note, cut.rewrite_memory);

@@ -1,0 +1,102 @@
+#include "replica/server/losses.h"
+
+#include <set>
+
+namespace understudy::replica {
+namespace {
+
+using Finder = runtime::Unsound::Finder;
+
+constexpr Duration kTimeBetweenTries = 500ms;
+// A disk may only have been away.
+constexpr Duration kTimeBetweenLooks = 2s;
+
+}  // namespace
+
+void Losses::runtime_said(const runtime::Unsound& unsound, Loads& loads) {
+  if (unsound.finder == Finder::kLog) {
+    logged_ = unsound.blocks;
+    return;
+  }
+  loads.excuse(unsound.portions);
+  unsettled_.push_back(unsound);
+  next_try_ = {};
+}
+
+void Losses::runtime_stopped() {
+  unsettled_.clear();
+  logged_.clear();
+  obstacle_.reset();
+}
+
+void Losses::turn(Loads& loads, Instant now) {
+  if (const auto findings = std::exchange(findings_, std::nullopt)) {
+    is_examining_ = false;
+    Fates fates;
+    for (const BlockFinding& finding : *findings) fates[finding.block] = fate_of(finding, now);
+    conclude(std::move(fates), loads, now);
+  }
+  const bool tries = !unsettled_.empty() && now >= next_try_;
+  const bool looks =
+      !logged_.empty() && now >= next_look_ && group_.node.role() == log::Role::kLeader;
+  if (is_examining_ || (!tries && !looks)) return;
+  std::set<volume::BlockName> blocks;
+  for (const runtime::Unsound& report : unsettled_)
+    blocks.insert(report.blocks.begin(), report.blocks.end());
+  if (looks) {
+    blocks.insert(logged_.begin(), logged_.end());
+    next_look_ = now + kTimeBetweenLooks;
+  }
+  next_try_ = now + kTimeBetweenTries;
+  is_examining_ = true;
+  storage_.examine_blocks({blocks.begin(), blocks.end()});
+}
+
+// A peer whose disk is empty has no checkpoint to answer from.
+Losses::Fate Losses::fate_of(const BlockFinding& finding, Instant now) const {
+  if (finding.is_curable) return Fate::kCurable;
+  std::array<bool, kReplicas> lacks = finding.is_damaged_at;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    lacks.at(slot) |= !peer.health.checkpoints.latest;
+  });
+  return std::ranges::count(lacks, true) == kReplicas ? Fate::kLost : Fate::kUnknown;
+}
+
+void Losses::conclude(Fates fates, Loads& loads, Instant now) {
+  runtime::Loaded news;
+  for (const volume::BlockName& block : logged_) {
+    if (fates[block] == Fate::kCurable) {
+      news.found.push_back(block);
+    } else {
+      fates[block] = Fate::kLost;
+    }
+  }
+  loads.loaded(news, now);
+  const bool waits = std::ranges::count(fates, Fate::kUnknown, &Fates::value_type::second) != 0;
+  if (!std::exchange(has_warned_, waits) && waits) {
+    host_.report(
+        Severity::kError,
+        "the server waits for a block that is damaged on every replica in reach; bring the "
+        "missing replica back, or replace it");
+  }
+  std::erase_if(unsettled_,
+                [&](const runtime::Unsound& report) { return settle(report, fates, loads, now); });
+}
+
+bool Losses::settle(const runtime::Unsound& report, Fates& fates, Loads& loads, Instant now) {
+  runtime::Loaded news{report.portions};
+  for (const volume::BlockName& block : report.blocks) {
+    if (fates[block] == Fate::kUnknown) return false;
+    if (fates[block] == Fate::kLost) news.lost.push_back(block);
+  }
+  if (report.finder == Finder::kLoader) {
+    loads.loaded(news, now);
+  } else if (news.lost.empty()) {
+    runtime_.command(runtime::GiveUp{});
+  } else {
+    obstacle_ = {news.lost.front(), now};
+  }
+  return true;
+}
+
+}  // namespace understudy::replica

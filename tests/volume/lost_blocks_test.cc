@@ -1,0 +1,165 @@
+// A lost block must show in the same way whatever is cached, and must harm nothing else.
+#include <gmock/gmock.h>
+
+#include "tests/volume/support.h"
+#include "volume/store.h"
+
+namespace understudy::volume {
+namespace {
+
+constexpr uint64_t kLargeSize = 2 * kMiB + 100;
+
+class LostBlocks : public testing::Test {
+ protected:
+  void SetUp() override { plant(); }
+
+  FileSystem& files() { return volume->files(); }
+
+  void plant() {
+    volume.reset();
+    volume.emplace(disk = blank_disk(), Helper(), kMiB);
+    folder = files().create(kRootInode, "folder", {.mode = S_IFDIR}, {});
+    large = files().create(kRootInode, "large", {.mode = S_IFREG}, {});
+    for (const uint64_t at : {uint64_t{0}, kMiB, kLargeSize - 3 * kBlockSize}) {
+      files().write(large, at, Bytes(3 * kBlockSize, 7), {});
+    }
+    for (int i = 0; i < 300; ++i) last = files().create(folder, name(i), {.mode = S_IFREG}, {});
+    files().write(last, 0, Bytes(100, 7), {});
+    files().set_xattr(last, "user.a", Bytes(1), 0, {});
+    commit();
+  }
+
+  static std::string name(int number) { return fmt::format("a rather long name {}", number); }
+
+  void commit() {
+    const auto draft = volume->cut(++index, {});
+    draft->write();
+    draft->commit();
+  }
+
+  void reopen() {
+    const std::vector<BlockName> lost = files().lost();
+    commit();
+    volume.emplace(disk, Helper(), kMiB);
+    files().set_lost(lost);
+  }
+
+  std::vector<BlockName> all_blocks() {
+    std::vector<BlockName> all;
+    for (Address address = 1; address < 200; ++address) {
+      if (const auto found = volume->store_of_files().tree().name_of(address))
+        all.push_back(*found);
+    }
+    EXPECT_EQ(all.size() * kBlockSize, files().usage().bytes);
+    return all;
+  }
+
+  BlockName block_at(const Place& place) {
+    return {place, volume->store_of_files().tree().find(place)->pointer.hash};
+  }
+
+  int64_t read(Inode file, uint64_t offset, size_t size) {
+    Bytes bytes(size);
+    return files().read(file, offset, bytes);
+  }
+
+  std::vector<std::function<int64_t()>> calls() {
+    return {
+        [&] { return read(large, 1, kLargeSize); },
+        [&] { return read(last, 0, 10); },
+        [&] { return files().list(folder, 0, [](auto&) { return true; }); },
+        [&] { return files().write(large, 10, Bytes(2 * kBlockSize), {}); },
+        [&] { return files().set_xattr(last, "user.b", Bytes(1), 0, {}); },
+        [&] { return files().rename(folder, name(1), folder, name(299), 0, {}); },
+        [&] { return files().rename(folder, name(100), kRootInode, "moved", 0, {}); },
+        [&] { return files().link(large, folder, "link", {}); },
+        [&] { return files().punch_hole(large, kMiB + 5, 2 * kBlockSize, {}); },
+        [&] { return files().allocate(large, kMiB - kBlockSize, 9 * kBlockSize, false, {}); },
+        [&] { return files().truncate(large, kBlockSize + 1, {}); },
+        [&] { return files().unlink(folder, name(200), {}); },
+    };
+  }
+
+  static int64_t result_of(const std::function<int64_t()>& call) try {
+    return call();
+  } catch (const Lost&) {
+    return -EIO;
+  }
+
+  uint64_t hash() {
+    commit();
+    return volume->store_of_files().tree().root().hash;
+  }
+
+  std::shared_ptr<SimulatedDisk> disk;
+  std::optional<Volume> volume;
+  Index index = 0;
+  Inode folder = 0, large = 0, last = 0;
+};
+
+TEST_F(LostBlocks, EachShowsAlikeInWarmAndColdCopiesAndAFailedCallChangesNothing) {
+  for (const BlockName& block : all_blocks()) {
+    SCOPED_TRACE(
+        fmt::format("{} {} {}", block.place.object, block.place.block, block.place.height));
+    plant();
+    files().set_lost({block});
+    ASSERT_THAT(files().lost(), testing::ElementsAre(block));
+    std::vector<int64_t> results;
+    for (const auto& call : calls()) results.push_back(result_of(call));
+    const uint64_t warm = hash();
+
+    plant();
+    files().set_lost({block});
+    for (size_t i = 0; const auto& call : calls()) {
+      reopen();
+      ASSERT_EQ(result_of(call), results[i++]);
+    }
+    ASSERT_EQ(hash(), warm);
+    files().set_lost({});
+    files().free_orphans();
+    const uint64_t once_found = hash();
+
+    plant();
+    for (size_t i = 0; const auto& call : calls()) {
+      if (results[i++] != -EIO) call();
+    }
+    ASSERT_EQ(hash(), once_found);
+  }
+}
+
+TEST_F(LostBlocks, BlocksWithTheSameContentStayReadable) {
+  files().set_lost({block_at({large, 1})});
+  EXPECT_EQ(read(large, 5, kBlockSize - 5), kBlockSize - 5);
+  EXPECT_THROW(read(large, 5, kBlockSize), Lost);
+  EXPECT_EQ(read(large, 2 * kBlockSize, kMiB), kMiB);
+}
+
+TEST_F(LostBlocks, WritingTheSameContentAgainEndsTheLoss) {
+  files().set_lost({block_at({large, 1})});
+  EXPECT_EQ(files().write(large, kBlockSize, Bytes(kBlockSize, 7), {}), kBlockSize);
+  reopen();
+  EXPECT_EQ(read(large, 0, kMiB), kMiB);
+}
+
+TEST_F(LostBlocks, RemovingTheFileEndsTheLoss) {
+  files().set_lost({block_at({large, 1})});
+  EXPECT_EQ(files().unlink(kRootInode, "large", {}), 0);
+  EXPECT_THAT(files().lost(), testing::IsEmpty());
+}
+
+TEST_F(LostBlocks, AFileWithoutItsIndexLosesItsNameAndKeepsItsRoom) {
+  files().set_lost({block_at({large, kFanout, 1})});
+  EXPECT_EQ(files().unlink(kRootInode, "large", {}), 0);
+  files().free_orphans();
+  EXPECT_EQ(files().lookup(kRootInode, "large"), -ENOENT);
+  EXPECT_TRUE(files().is_orphan(large));
+}
+
+TEST_F(LostBlocks, NewFilesPassOverLostInodes) {
+  files().set_lost({block_at({0, last / 32})});
+  const Inode fresh = files().create(folder, "new", {.mode = S_IFREG}, {});
+  EXPECT_EQ(fresh, last / 32 * 32 + 32);
+}
+
+}  // namespace
+}  // namespace understudy::volume

@@ -41,6 +41,22 @@ synchronous read first tries `RWF_NOWAIT`. A replica that misses a "warm" block 
 I had taken a wrong "cold" to be nearly free. It is not, for a server with a pool: diod has 16 threads, and each park takes one of them for an entry or two.
 With 128 lots, the other clients' 6,000 requests a second park about 50 times. Since then, the table [forgets by age](foreseen-reads.md#forgetting-by-age).
 
+## Faults in mapped files
+
+The first design said that these can never park, because replicas take different faults. But only one kind must be alike: the first touch of
+a chunk of 64 KiB. So the replicas agree on which chunks are *admitted*, and none keeps any other in memory. Touching one of those faults everywhere, at the same instruction.
+The thread then parks if the table says cold, and runs the instruction again. All other faults stay local. Each entry's end takes back the oldest admissions
+beyond an eighth of the machine's memory. They are ordered by entry and offset, because processors may fault on an instruction's two operands in either order.
+
+| Left out | Why |
+|---|---|
+| Files that are mapped as code, or private and writable | The runtime touches their pages itself, as it scans code or restores a checkpoint |
+| `rep movs` or `rep stos` into shared memory | How far it has come at the fault depends on the processor, and the entry's digest would show that |
+
+At first I admitted only as many as the cache holds. A test that passes twice over a large file then found the cache empty: the oldest admissions were the chunks used last.
+
+A `write` or `send` from a mapping parks before it moves a byte. Faults in order are read ahead.
+
 ## A stuck read
 
 It counts towards the replica's wait for its disk, and no longer as a server that spins. In 22 simulated cases the next primary served after 0.72 s at the median, and 0.84 s at worst.

@@ -20,6 +20,8 @@ os.setxattr('/tmp/cold/deep/file', 'user.a', b'b')
 os.symlink('deep', '/tmp/cold/link')
 fd, folder = os.open('/tmp/cold/deep/file', os.O_RDWR), os.open('/tmp/cold/deep', os.O_RDONLY)
 copy = os.open('/tmp/cold/copy', os.O_RDWR | os.O_CREAT)
+mapped = mmap.mmap(fd, 0)
+address = ctypes.byref(ctypes.c_char.from_buffer(mapped))
 def job(work):
     threading.Thread(target=lambda: print(work(), end=' ', flush=True)).start()
 )";
@@ -77,10 +79,40 @@ INSTANTIATE_TEST_SUITE_P(
              {Kind::kInodes, Kind::kContent}},
         Case{"os.pwrite(fd, bytes(4096), 1 << 20) + os.pwrite(fd, b'x', 1) == 4097",
              {Kind::kInodes, Kind::kIndex, Kind::kContent}},
+        Case{"libc.memcmp(address, data, len(data)) == 0", {Kind::kContent}},
+        Case{"os.write(os.pipe()[1], memoryview(mapped)[:9]) == 9", {Kind::kContent}},
         Case{"os.listdir(folder) == ['file']", {Kind::kInodes, Kind::kNames}},
         Case{"os.getxattr('/tmp/cold/link/file', 'user.a') == b'b'",
              {Kind::kInodes, Kind::kNames, Kind::kContent}}),
     [](const auto& info) { return std::to_string(info.index); });
+
+// Pages leave a restored copy's cache in another order, and a busy page faults in only one of them.
+TEST(ParkedFaults, AreAlikeAfterARestoreInAFileThatOutgrowsTheCache) {
+  Rig rig;
+  const std::string touch =
+      "for _ in range(600): mapped[draw(1 << 24)] ^= 1; mapped[0] ^= 1; time.sleep(1e-6)";
+  rig.settle({HostLimits{.memory = 256 * kMiB, .machine_memory = 64 * kMiB},
+              stepper({"import random; draw = random.Random(1).randrange; child(); "
+                       "os.truncate(fd := os.open('/tmp/file', os.O_RDWR | os.O_CREAT), 1 << 24); "
+                       "mapped = mmap.mmap(fd, 0)",
+                       touch, touch},
+                      64 * kMiB)});
+  take_steps(rig, 2);
+  rig.checkpoint();
+  rig.run({all_cold()});
+  rig.wanted.clear();
+  take_steps(rig, 1);
+  EXPECT_GT(rig.wanted.size(), 150);  // Only 128 chunks were out of the cache at first.
+  const DigestAt end = rig.run().digest;
+
+  restart_with_empty_cache(rig);
+  DigestAt replayed;
+  while (replayed.index < end.index) {
+    rig.resend();
+    replayed = std::get<Ran>(rig.receive().value()).digest;
+  }
+  EXPECT_EQ(replayed, end);
+}
 
 TEST(Loading, NoMissIsReportedBeforeTheRestoreEnds) {
   Rig rig;

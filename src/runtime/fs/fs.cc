@@ -71,6 +71,7 @@ void take_answer(ByteView question, ByteView answer) {
 
 void end_entry() {
   host_cache().recheck();
+  Mapping::limit_admissions();
   Mapping::settle_all();
   expire_cuts();
   reaper().end_entry();

@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "runtime/fs/growth.h"
+#include "runtime/fs/parking.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
@@ -46,6 +47,7 @@ void for_each_region_of(const Content& content,
 
 Mapping::Mapping(Ref<Node> node) : node_(std::move(node)), size_(node_->attributes().size) {
   is_paged_ = node_->key().device == Device::kVolume || size_ > kLargestWhole;
+  if (node_->key().device != Device::kVolume) admit_all();
   node_->set_mapping(this);
 }
 
@@ -58,6 +60,7 @@ Mapping::~Mapping() {
 }
 
 void Mapping::restored() {
+  PagedContent::restored();
   node_->set_mapping(this);
   count_stores(std::exchange(unsettled_, 0));
 }
@@ -77,6 +80,13 @@ int Mapping::descriptor() {
     whole_ = std::move(whole);
   }
   return whole_.get();
+}
+
+Result Mapping::await_stored(Thread& thread, AddressRange range) {
+  const Inode inode = inode_number();
+  const Result parked = await_portion(thread, Portion::of_content(inode, range.start, range.end));
+  read_ahead_.notice(inode, range.start, range.end, size_);
+  return parked;
 }
 
 void Mapping::read_stored(uint64_t offset, MutableBytes pages) const {

@@ -1,6 +1,7 @@
 // A regular file that is mapped, or loaded as a program.
 #pragma once
 
+#include "runtime/fs/read_ahead.h"
 #include "runtime/fs/volume_node.h"
 #include "runtime/kernel/paged_content.h"
 
@@ -58,10 +59,14 @@ class Mapping : public Saved<Mapping, PagedContent> {
   // From a host file to the server's own copy of it.
   void follow_copy(Ref<Node> copy);
 
-  void fields(auto& archive) { archive(node_, size_, is_paged_, past_end_, unsettled_, dated_at_); }
+  void fields(auto& archive) {
+    PagedContent::fields(archive);
+    archive(node_, size_, is_paged_, past_end_, unsettled_, dated_at_);
+  }
   void restored() override;
 
  private:
+  Result await_stored(Thread& thread, AddressRange range) override;
   void read_stored(uint64_t offset, MutableBytes pages) const override;
   void write_stored(uint64_t offset, ByteView pages) override;
   void count_stores(uint64_t difference) override;
@@ -78,7 +83,8 @@ class Mapping : public Saved<Mapping, PagedContent> {
   Bytes past_end_;  // The rest of the last page, unless it is zeros.
   uint64_t unsettled_ = 0;
   Duration dated_at_{};  // When stores last moved its time.
-  Fd whole_;             // Of a file that is not paged.
+  ReadAhead read_ahead_;
+  Fd whole_;  // Of a file that is not paged.
 };
 
 // ETXTBSY if a process runs the file, since it would see the change.

@@ -30,6 +30,7 @@ Result move_bytes(Thread& thread, File& file, Direction direction, Buffers buffe
   }
   if (buffers.is_cut_short() && !file.is_seekable()) return -EFAULT;
   buffers.advance(thread.call.progress);
+  guest::await_pages(thread, buffers);
   const bool wants_all = (file.flags() & O_NONBLOCK) == 0 && file.is_pollable();
   return transfer(thread, file, kOut, size, {.wants_all = wants_all},
                   [&] { return file.write(thread, buffers, offset); });

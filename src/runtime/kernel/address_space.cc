@@ -247,6 +247,14 @@ bool AddressSpace::is_paged(Address start, uint64_t size) const {
          std::ranges::any_of(regions_.within({start, start + size}), &Region::paged);
 }
 
+Result AddressSpace::await_pages(Thread& thread, AddressRange range) const {
+  for (const Region& part : regions_.within(range)) {
+    if (!part.paged()) continue;
+    if (const Result parked = part.paged()->await_pages(thread, part.offsets())) return parked;
+  }
+  return 0;
+}
+
 void AddressSpace::map_afresh(const Region& region, int protection) {
   pager_.detach(region.range);
   live_code_.forget(region.range);
@@ -257,6 +265,8 @@ void AddressSpace::map_afresh(const Region& region, int protection) {
 
 void AddressSpace::record(Region region) {
   charge_work(kMappingWork);
+  if (region.paged() && (region.is_data() || (region.protection & PROT_EXEC)))
+    region.paged()->admit_all();
   barrier_.cover(region);
   regions_.put(std::move(region));
   regions_changed();

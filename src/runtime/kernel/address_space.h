@@ -9,6 +9,7 @@
 
 #include "runtime/carrier/carrier.h"
 #include "runtime/carrier/load_meter.h"
+#include "runtime/kernel/call.h"
 #include "runtime/kernel/family.h"
 #include "runtime/kernel/host_mappings.h"
 #include "runtime/kernel/live_code.h"
@@ -58,6 +59,8 @@ class AddressSpace {
   }
   // Whether any of the range is of a paged file.
   bool is_paged(Address start, uint64_t size) const;
+  // As PagedContent::await_pages().
+  Result await_pages(Thread& thread, AddressRange range) const;
 
   void map(Region region);
   void unmap(AddressRange range);

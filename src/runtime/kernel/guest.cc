@@ -3,6 +3,8 @@
 #include <numeric>
 
 #include "runtime/kernel/address_space.h"
+#include "runtime/kernel/paged_content.h"
+#include "runtime/kernel/run_queue.h"
 
 namespace understudy::runtime::guest {
 
@@ -19,6 +21,11 @@ MutableBytes writable(Address address, size_t size) {
 MutableBytes reachable(Address address, size_t size, int protection) {
   constexpr Address kEndOfUserSpace = (Address{1} << 47) - kPageSize;
   AddressSpace& space = current_space();
+  // The check itself brings so few pages in.
+  if (protection == PROT_READ && size <= PagedContent::kChunkSize &&
+      is_paged({pointer_to(address), size})) {
+    checked(space.await_pages(*run_queue.running, {address, address + size}));
+  }
   if (size == 0 || space.allows(address, size, protection)) return {pointer_to(address), size};
   if (address > kEndOfUserSpace || size > kEndOfUserSpace - address) fail(EFAULT);
   size_t good = 0;
@@ -32,6 +39,15 @@ MutableBytes reachable(Address address, size_t size, int protection) {
 bool is_paged(ByteView view) {
   const auto start = reinterpret_cast<Address>(view.data());
   return start < kGuestEnd && !view.empty() && current_space().is_paged(start, view.size());
+}
+
+void await_pages(Thread& thread, const Buffers& buffers) {
+  if (!current_space().pager().is_used()) return;
+  Buffers(buffers).consume(4 * kMiB, [&](ByteView piece) {
+    const auto start = reinterpret_cast<Address>(piece.data());
+    if (is_paged(piece))
+      checked(current_space().await_pages(thread, {start, start + piece.size()}));
+  });
 }
 
 std::string_view read_string(Address address, size_t limit, int too_long) {

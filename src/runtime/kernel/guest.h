@@ -9,6 +9,7 @@
 #include <type_traits>
 
 #include "base/bytes.h"
+#include "runtime/kernel/buffers.h"
 #include "runtime/kernel/call.h"
 
 namespace understudy::runtime::guest {
@@ -24,6 +25,8 @@ MutableBytes reachable(Address address, size_t size, int protection);
 // neither the volume nor a host call may be given it. The exception is a string or an attribute's
 // value, which the volume may read: so short a view is loaded when it is checked.
 bool is_paged(ByteView view);
+// Parks the call if the first few MiB that it is to send lie in a mapped file, and are cold.
+void await_pages(Thread& thread, const Buffers& buffers);
 
 // Fails with `too_long` unless it ends within `limit` bytes, counting the NUL.
 std::string_view read_string(Address address, size_t limit = 4096, int too_long = ENAMETOOLONG);

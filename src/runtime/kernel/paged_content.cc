@@ -21,10 +21,16 @@ constexpr size_t kMostCommonPages = 4096;
 // Taking a chunk from thousands of processes costs about as much as so many looks at it.
 constexpr uint32_t kMostIdleLooks = 4096;
 
+constexpr uint64_t kLargest = 4 * kGiB;
+
 size_t most_chunks() {
-  constexpr uint64_t kLargest = 4 * kGiB;
   const uint64_t limit = memory_size();
   return (limit == 0 ? kLargest : std::clamp(limit / 8, 8 * kMiB, kLargest)) / kChunkSize;
+}
+
+// The page cache still has many of those that a small `memory_limit` has pushed out.
+size_t most_admissions() {
+  return std::max(most_chunks(), std::min(host.limits.machine_memory / 8, kLargest) / kChunkSize);
 }
 
 uint64_t chunk_start(uint64_t offset) {
@@ -67,6 +73,7 @@ struct PagedContent::Cache {
   List<Chunk, &Chunk::dirty_hook> dirty;
   List<PagedContent, &PagedContent::common_hook_> with_common_pages;
   size_t common_pages = 0;
+  std::map<std::array<uint64_t, 3>, PagedContent*> admitted;  // By entry, id and start.
   size_t chunks = 0;
   size_t dirty_pages = 0;
 };
@@ -86,6 +93,7 @@ PagedContent::Pages PagedContent::Chunk::overlapping(AddressRange range) const {
 }
 
 PagedContent::~PagedContent() {
+  admit_all();
   cache().chunks -= chunks_.size();
   for (const Chunk& chunk : common_) cache().common_pages -= chunk.common.count();
 }
@@ -120,8 +128,42 @@ void PagedContent::evict(Chunk& chunk) {
   --cache().chunks;
 }
 
+bool PagedContent::is_admitted(uint64_t offset) const {
+  return admits_all_ || admitted_.contains(chunk_start(offset));
+}
+
+Result PagedContent::await_pages(Thread& thread, AddressRange range) {
+  range = {chunk_start(range.start), std::min(chunk_start(range.end - 1) + kChunkSize, size())};
+  while (range.start < range.end && is_admitted(range.start)) range.start += kChunkSize;
+  return range.start < range.end ? await_stored(thread, range) : 0;
+}
+
+void PagedContent::admit_all() {
+  admits_all_ = true;
+  for (const auto& [start, entry] : admitted_) cache().admitted.erase({entry, id(), start});
+  admitted_.clear();
+}
+
+void PagedContent::limit_admissions() {
+  auto& admitted = cache().admitted;
+  for (; admitted.size() > most_admissions(); admitted.erase(admitted.begin())) {
+    const auto& [key, file] = *admitted.begin();
+    const uint64_t start = key.back();
+    file->admitted_.erase(start);
+    if (file->chunks_.contains(start)) file->evict(file->chunks_.at(start));
+  }
+}
+
+void PagedContent::restored() {
+  for (const auto& [start, entry] : admitted_) cache().admitted[{entry, id(), start}] = this;
+}
+
 AddressRange PagedContent::bring_in(uint64_t offset) {
   const uint64_t start = chunk_start(offset);
+  if (!is_admitted(start)) {
+    admitted_[start] = host.entry;
+    cache().admitted[{host.entry, id(), start}] = this;
+  }
   if (!chunks_.contains(start)) {
     make_room();
     ++cache().chunks;

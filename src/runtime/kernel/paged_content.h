@@ -5,6 +5,9 @@
 // reported as a sum, over pages, of the hash after less the hash before: whatever lay between
 // cancels out.
 //
+// A thread that touches a cold page may park, so that touch must fault on every replica. All agree
+// on which chunks are "admitted", and none has any other in memory.
+//
 // A crowd of processes would take faults without end, since each meets each page seldom. So pages
 // that a crowd stores to become *common*: every process may store there unseen, and they are hashed
 // when the file is settled.
@@ -17,6 +20,7 @@
 
 #include "base/fd.h"
 #include "runtime/carrier/layout.h"
+#include "runtime/kernel/call.h"
 #include "runtime/kernel/content.h"
 
 namespace understudy::runtime {
@@ -36,6 +40,14 @@ class PagedContent : public Content {
   // Brings in the chunk around `offset`, and returns as much of it as the file has. If a part of
   // the chunk is lost, that is only the page.
   AddressRange bring_in(uint64_t offset);
+
+  // Zero if the thread may touch the range. Otherwise it must block.
+  Result await_pages(Thread& thread, AddressRange range);
+  bool is_admitted(uint64_t offset) const;
+  // For a file whose pages the runtime itself touches, at moments that differ between replicas.
+  void admit_all();
+  // As an entry ends, takes back the oldest admissions if there are too many.
+  static void limit_admissions();
 
   // A loaded page must be watched before it can be stored to. That ends if it leaves memory.
   void watch(uint64_t offset, ByteView page);
@@ -69,6 +81,10 @@ class PagedContent : public Content {
   // Empties a whole copy that is mapped already, and pages the file there.
   void adopt(Fd memory);
 
+  void fields(auto& archive) { archive(admits_all_, admitted_); }
+  void restored() override;
+
+  virtual Result await_stored(Thread& thread, AddressRange range) = 0;
   // Whole pages, as they were last written back.
   virtual void read_stored(uint64_t offset, MutableBytes pages) const = 0;
   virtual void write_stored(uint64_t offset, ByteView pages) = 0;
@@ -119,6 +135,8 @@ class PagedContent : public Content {
 
   Fd memory_;
   std::map<uint64_t, Chunk> chunks_;  // By their starts.
+  bool admits_all_ = false;
+  std::map<uint64_t, uint64_t> admitted_;  // Chunks' starts, and in which entry.
   List<Chunk, &Chunk::common_hook> common_;
   Hook common_hook_;
 };

@@ -16,6 +16,7 @@
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/paged_content.h"
 #include "runtime/kernel/run_queue.h"
 #include "runtime/loop/instructions.h"
 #include "runtime/loop/scheduler.h"
@@ -41,6 +42,7 @@ static_assert(offsetof(Processor, has_wide) == 41 && offsetof(Processor, looks_a
 
 constinit thread_local siginfo_t last_signal{};
 constinit thread_local bool was_spinning = false;
+constinit thread_local bool was_parked = false;
 
 Registers* schedule() {
   Registers& registers = or_fail([] { return &next_thread(); })->registers;
@@ -75,6 +77,7 @@ int fault_code(Address address) {
 void take_signal(Thread& thread) {
   GeneralRegisters& registers = thread.registers.general;
   const int number = last_signal.si_signo;
+  if (was_parked) return block(thread);
   if (was_spinning) return yield_spinning_thread();
   if (number == kProbeSignal) return;
   // The server has stepped itself through a patched call site.
@@ -109,6 +112,32 @@ bool met_store_barrier(const siginfo_t& fault, bool by_server) {
   const bool passed = or_fail([&] { return current_space().pass_barrier(address, by_server); });
   errno = interrupted_errno;
   return passed;
+}
+
+// How far such an instruction has come when it faults depends on the processor, and must not show.
+bool repeats_shared_stores(const gregset_t& registers) {
+  const Region* const target = current_space().regions().find(registers[REG_RDI]);
+  if (!target || !target->shared) return false;
+  constexpr std::string_view kPrefixes = "\x26\x2e\x36\x3e\x64\x65\x66\x67\xf2\xf3";
+  const uint8_t* code = pointer_to(registers[REG_RIP]);
+  while ((*code & 0xf0) == 0x40 || kPrefixes.find(static_cast<char>(*code)) != SIZE_MAX) ++code;
+  return (*code & 0xfe) == 0xa4 || (*code & 0xfe) == 0xaa;  // movs, stos
+}
+
+// If so, the thread must block, and then runs the instruction again.
+bool touched_cold_file(const siginfo_t& signal, const ucontext_t& context) {
+  const auto address = reinterpret_cast<Address>(signal.si_addr);
+  if (signal.si_code != BUS_ADRERR || address >= kGuestEnd) return false;
+  const Region* const region = current_space().regions().find(address);
+  if (!region || !region->paged() || region->paged()->is_admitted(region->offset_of(address)) ||
+      repeats_shared_stores(context.uc_mcontext.gregs)) {
+    return false;
+  }
+  Thread& thread = running_thread();
+  thread.ticket = ++run_queue.last_ticket;
+  if (current_space().await_pages(thread, {address, address + 1}) != 0) return true;
+  thread.call.parks = 0;
+  return false;
 }
 
 // If so, it has the page now. The runtime's own copies to and from the server's memory fault too.
@@ -173,6 +202,7 @@ extern "C" Registers* understudy_serve_call() {
 // It leaves without sigreturn when it can, which halves the cost.
 extern "C" void understudy_handle_signal(int number, siginfo_t* info, ucontext_t* context,
                                          uint64_t fs_base) {
+  bool parks = false;
   if (number == kProbeSignal) {
     const Address address = context->uc_mcontext.gregs[REG_RIP];
     if (address >= kGuestEnd) return;
@@ -181,7 +211,9 @@ extern "C" void understudy_handle_signal(int number, siginfo_t* info, ucontext_t
     return die_of(number);  // It was sent from outside.
   } else {
     const bool by_server = fs_base != processor.fs_base;
-    if (number == SIGBUS && touched_paged_file(*info, *context, by_server)) return;
+    parks = number == SIGBUS && by_server &&
+            or_fail([&] { return touched_cold_file(*info, *context); });
+    if (number == SIGBUS && !parks && touched_paged_file(*info, *context, by_server)) return;
     if (number == SIGSEGV && met_store_barrier(*info, by_server)) return;
     if (!by_server) {
       report_own_fault(number);
@@ -195,6 +227,7 @@ extern "C" void understudy_handle_signal(int number, siginfo_t* info, ucontext_t
   copy_context(*context, *processor.registers);
   processor.holds_x87 = false;
   last_signal = *info;
+  was_parked = parks;
   was_spinning = followed == Followed::kSpins;
   understudy_switch_stack([] {
     or_fail([] {

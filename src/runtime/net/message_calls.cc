@@ -24,6 +24,7 @@ Result send(Thread& thread, Socket& socket, Buffers from, int flags, Envelope& e
   if (from.is_cut_short()) return -EFAULT;
   const size_t size = from.size();
   from.advance(thread.call.progress);
+  guest::await_pages(thread, from);
   return transfer(thread, socket, kOut, size, {(flags & MSG_DONTWAIT) == 0, true},
                   [&] { return socket.send_message(thread, from, flags, envelope); });
 }

@@ -181,6 +181,17 @@ TEST_F(CheckpointerTest, ANewLeaderGivesNoTurnInItsFirstSecond) {
   EXPECT_EQ(turn(), "turn;");
 }
 
+TEST_F(CheckpointerTest, TimeAloneEndsNoLoanWhileABackupCanMakeImages) {
+  begin_fetch();
+  run_for(60s);
+  hear_maker(execution.delivered());
+  EXPECT_EQ(turn(), "");
+  own.peers.lost(backup(2).slot());
+  EXPECT_EQ(turn(), "stop;");
+  checkpointer.image_fetched({});
+  EXPECT_EQ(turn(), "cut;");
+}
+
 TEST_F(CheckpointerTest, CutsByItselfWhenTheLogIsFullButOnlyOnceTheFetchHasEnded) {
   begin_fetch();
   log_mebibytes(5);

@@ -179,6 +179,26 @@ TEST_F(TransferPolicyTest, AnEmptyDiskOfABusyGroupGetsAFreshCheckpoint) {
   EXPECT_EQ(wish(), (CheckpointWish{other, 100}));
 }
 
+TEST_F(BackupChoice, ABackupWhoseCutsAreDeadlyIsNotAskedForOne) {
+  own.node.forget_checkpoint();
+  of_other.health.cannot_cut = Death{};
+  EXPECT_EQ(wish().value().from, primary);
+}
+
+TEST_F(BackupChoice, ABackupThatBeginsNoCutIsGivenUp) {
+  own.node.forget_checkpoint();
+  const auto source_after = [&](Duration wait) {
+    wish();
+    run_for(wait);
+    return wish().value().from;
+  };
+  of_other.health.checkpoints = {.cutting = 50};
+  EXPECT_EQ(source_after(20s), other);
+  of_other.health.checkpoints = {};
+  EXPECT_EQ(source_after(5s), other);
+  EXPECT_EQ(source_after(6s), primary);
+}
+
 TEST_F(BackupChoice, ABackupThatLagsAfterItsCutStillSparesThePrimary) {
   own.node.forget_checkpoint();
   of_other.load.lag = 5s;

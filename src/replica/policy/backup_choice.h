@@ -15,7 +15,8 @@ inline constexpr Duration kLagAfterCut = 10s;
 inline std::optional<Slot> ready_backup(const GroupView& group, Instant now) {
   std::optional<Slot> found;
   group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const bool ready = can_be_source(peer) && peer.load.lag < kLagAfterCut;
+    const bool ready =
+        can_be_source(peer) && !peer.health.cannot_cut && peer.load.lag < kLagAfterCut;
     if (group.node.leader() && slot != group.node.leader() && ready) found = slot;
   });
   return found;

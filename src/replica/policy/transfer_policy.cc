@@ -23,6 +23,13 @@ void TransferPolicy::review(const Copy& copy, Instant now) {
     restoring_since_ = now;
   }
   if (copy.is_restoring || copy.lag < kLongBacklog + 2 * restore_took_) chase_.reset();
+  // A backup whose last cuts were deadly may put the next one off for a minute.
+  const Condition* asked = wish_ ? group_.peers.find(wish_->from, now) : nullptr;
+  if (!asked || asked->health.checkpoints.cutting || wish_->from == group_.node.leader()) {
+    unanswered_since_ = now;
+  } else if (now > unanswered_since_ + kLagAfterCut) {
+    failed_source_ = wish_->from;
+  }
   wish_ = make_wish(copy, now);
   if (copy.checkpoint || group_.node.group() == 0) {
     stranded_since_.reset();

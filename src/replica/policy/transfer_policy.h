@@ -65,6 +65,7 @@ class TransferPolicy {
   std::optional<uint64_t> least_gap_ = 0;  // To the source, since the last copy began to run.
   std::optional<Instant> stranded_since_;  // Without a checkpoint.
   std::optional<Instant> restoring_since_;
+  Instant unanswered_since_;
   Duration restore_took_{};
   std::optional<Chase> chase_;
   bool has_skipped_ = false;

@@ -68,8 +68,6 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const Index delivered = copy.execution.delivered();
   want(copy.execution.note().retired_at);
   const auto can_meet = [&](Index wish) { return wish > copy.checkpoint && wish <= delivered; };
-  const Need need = schedule_.need(log_weight(group_.node, copy.checkpoint, delivered),
-                                   group_.settings.log_size + storage.spare_log_room(), now);
   const Wishes wished = wishes(copy.checkpoint, now);
   const bool is_wished = can_meet(wished.at_least);
   const bool leads = group_.node.role() == log::Role::kLeader;
@@ -77,6 +75,9 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   // A fetch knows only the committed checkpoint's blocks, and could overwrite one that is kept.
   const bool may_borrow = leads && !storage.checkpoint_being_copied();
   const auto maker = may_borrow ? image_maker(group_, copy.lag, failed_maker_, now) : std::nullopt;
+  const Need need =
+      schedule_.need(log_weight(group_.node, copy.checkpoint, delivered),
+                     group_.settings.log_size + storage.spare_log_room(), now, maker.has_value());
   const bool must_cut = need == Need::kOverdue || copy.execution.is_switching() ||
                         can_meet(wanted_) || (is_wished && (!maker || failed_maker_));
 
@@ -114,6 +115,7 @@ bool Checkpointer::loan_has_failed(Instant now) const {
   if (loan_->image) return loan_->image->empty();
   const Condition* maker = group_.peers.find(loan_->maker, now);
   if (maker == nullptr || !can_be_source(*maker)) return true;
+  if (!is_fetching_ && maker->load.lag >= kLagAfterCut) return true;
   const CheckpointNews& news = maker->health.checkpoints;
   return !is_fetching_ && maker->load.executed > loan_->entry && news.cutting != loan_->entry &&
          news.latest != loan_->entry;

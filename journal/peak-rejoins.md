@@ -12,7 +12,7 @@ crash cost 200 ms and its rejoin 772, and one rejoin had not ended after 40 s.
 |---|---|---|---|
 | [The table of descriptors doubled](bugs/growing-descriptor-table-stopped-the-primary.md) | It is grown at the start | The primary stood for 36 to 66 ms, mostly in a failover | Not seen again |
 | [A former primary was sent its own log](bugs/former-primary-was-sent-its-own-log.md) | The leader finds where they part | It stored nothing new for 2 to 4.5 s | It is level with the log in about 1 s |
-| A server that was 40 to 50% busy [parked its stacks](memory-checkpoints.md#parking-the-stacks) in a cut | Only below 25% | A backup's cut left it 250 to 580 ms behind, on 8 cores | 37 to 89 ms |
+| A server that was 40 to 50% busy [parked its stacks](memory-checkpoints.md#parking-the-stacks) in a cut | Only below 25% | With parking forced, two cuts left a backup 331 and 321 ms behind, on 8 busy cores | 61 and 218 in the run before; 51 to 69 on quiet ones |
 | The primary rested while its only backup was 250 to 500 ms behind, and so after each such cut | Lag that a cut added is excused while it shrinks | Up to three quarters of the time | Never, at a lag of 297 ms. Not timed by itself |
 | A laggard asked the primary for a shortcut while the other backup was restoring | It runs the log while its disk has room | 509 and 563 ms | No such cut |
 | [It was `ready` too early](bugs/ready-with-seconds-of-log-to-run.md), which brought the next crash into its rejoin | It keeps its lag | The cause of the first of those two | |
@@ -48,6 +48,17 @@ With all of the above and that detection, in single runs:
 | Twice hot | 64 | 24; 120 | 14.5 | 50,135 requests/s, 316 MB/s in and 510 out | 3.5 / 16 |
 
 At twice the load a rejoin takes 1 s for the backup's cut, 1.5 to copy, 1.5 to restore, and 9 to run the log at 1.35 times the primary's pace.
+
+## With no fault
+
+| The hot load, one run each | p50 / p99 / worst pause, ms | The disk |
+|---|---|---|
+| All three on one disk, 20 s with one checkpoint (`bench/table hot`) | 5.3 / 20 / 35; 155 with BBR probes | The group wrote 783 MB/s. Three plain writers got 1,459, and at the logs' 480 their longest stall was 4 ms |
+| The same on 8 shared cores, 45 s with five | 7.0 / 22 / 70 | 835 MB/s |
+| One replica down, in memory, on 8 shared cores, 30 s with two | 5.3 / 22 / 54, and 5.8 / 103 / 244 on a busier occasion. Neither worst was in a cut | |
+
+Nothing here writes less, so the earlier p99 of 210 ms is probably gone only because this disk keeps up. Each replica writes its input twice, to its log and to its volume. Three on one disk
+thus need up to 940 MB/s, and the earlier disks gave 640 to 750.
 
 ## What is left
 

@@ -21,8 +21,9 @@ from .shares import ganesha, samba, smbclient
 from .usage import memory_bytes, page_table_bytes
 
 
-# All sessions begin their work at once, and each of Samba's processes is slow at first.
-LEAST_WARM_UP = 15
+def for_samba(bench: Bench) -> Bench:
+    """All sessions begin their work at once, and first break each other's leases."""
+    return replace(bench, warm_up=max(bench.warm_up, 25 * bench.scale))
 
 
 def traffic(bench: Bench, sessions: int, **more: Any) -> dict[str, Any]:
@@ -33,7 +34,6 @@ def traffic(bench: Bench, sessions: int, **more: Any) -> dict[str, Any]:
 
 def latency(bench: Bench, name: str, make_server: Callable[[Path], Server],
             options: dict[str, Any]) -> Iterator[Line]:
-    bench = replace(bench, warm_up=max(bench.warm_up, LEAST_WARM_UP * bench.scale))
     bare, ours = bench.compare(make_server, **options)
     figures = ("{requests_per_second:,.0f} requests/s, p50 {p50_ms:.2f} ms, p99 {p99_ms:.1f}, "
                "worst {worst_pause_ms:.0f}").format_map
@@ -48,7 +48,6 @@ def latency(bench: Bench, name: str, make_server: Callable[[Path], Server],
 
 def faults(bench: Bench, name: str, make_server: Callable[[Path], Server],
            options: dict[str, Any], target_ms: int) -> Iterator[Line]:
-    bench = replace(bench, warm_up=max(bench.warm_up, LEAST_WARM_UP * bench.scale))
     with bench.lab(make_server) as (lab, server), bench.load(lab, server, **options) as load:
         first = max(row["pause_ms"] for row in load.rows if row["phase"] != "connecting")
         yield Line(f"Worst pause as {options['connections']:,} sessions of {name} all begin work",
@@ -83,25 +82,25 @@ def copied_bytes(lab: Lab, name: str) -> int:
 
 
 def samba_latency(bench: Bench) -> Iterator[Line]:
-    return latency(bench, "Samba", samba, traffic(bench, 3125))
+    return latency(for_samba(bench), "Samba", samba, traffic(bench, 3125))
 
 
 def samba_defaults(bench: Bench) -> Iterator[Line]:
-    return latency(bench, "Samba with I/O threads", partial(samba, settings=""),
+    return latency(for_samba(bench), "Samba with I/O threads", partial(samba, settings=""),
                    traffic(bench, 3125))
 
 
 def samba_signed(bench: Bench) -> Iterator[Line]:
-    return latency(bench, "Samba, signed", samba, traffic(bench, 3125, sign=True))
+    return latency(for_samba(bench), "Samba, signed", samba, traffic(bench, 3125, sign=True))
 
 
 def samba_faults(bench: Bench) -> Iterator[Line]:
-    return faults(bench, "Samba", samba, traffic(bench, 3125), 150)
+    return faults(for_samba(bench), "Samba", samba, traffic(bench, 3125), 150)
 
 
 def samba_logons(bench: Bench) -> Iterator[Line]:
     with (bench.lab(samba) as (lab, server),
-          bench.load(lab, server, connections=round(2125 * bench.scale)) as load):
+          for_samba(bench).load(lab, server, connections=round(2125 * bench.scale)) as load):
         start = time.time()
         rush = bench.load(lab, server, connections=round(1000 * bench.scale), arrive_over=10)
         time.sleep(5)

@@ -96,7 +96,8 @@ thrown away if anything touches the parent meanwhile, so it is no part of the st
 | Now, there | 2,900-4,700 | 6.6 s | over 105 s |
 | Now, on 32 cores, with a crash | 3,300-4,700 for the first 34 s | 0.1 to 1.6 s in that time, 269 ms at the crash, and later 7.8 s | 57 s |
 
-So newcomers pay for it. I did not find the cause of the 7.8 s; the host withheld 151 s of processor time in that run.
+Those runs had 0.5 ms of rest for each waiting client. It is now 2 ms: with 300 log-ons beside 500 sessions, the others waited 1.2 and 1.4 s, for 4.9.
+Newcomers pay for it. I did not find the cause of the 7.8 s; the host withheld 151 s of processor time in that run.
 
 ## At full size
 

@@ -28,7 +28,7 @@ constexpr uint64_t kOptionalFlags = CSIGNAL | CLONE_SETTLS | CLONE_PARENT_SETTID
 // starve them.
 constexpr size_t kLeastFamilyToRest = 256;
 constexpr Duration kRestPerRegion = 16us;
-constexpr Duration kRestPerWaiting = 500us;
+constexpr Duration kRestPerWaiting = 2ms;
 constexpr Duration kLongestRest = 200ms;
 
 std::optional<Duration> rest_before_fork(const Process& parent) {

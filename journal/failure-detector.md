@@ -76,3 +76,12 @@ and the replies queued behind those. Now only those of the last 50 ms get one at
 | 2 s; 64 | 28, 38, 45 ms |
 | 50 ms; 64. Chosen | 22, 28, 45 ms |
 | 50 ms; 16. In a crowd, a client that does wait might reach its timeout first | 22, 24, 73 ms |
+
+**Result.** `bench/table crash --crashes 15 --no-bare`, three times in turns on 32 cores that ran nothing else. The host was busy during the third pair.
+
+| | Median, ms | Worst, ms |
+|---|---|---|
+| 9f53f1e | 73, 72, 82 | 86, 79, 97 |
+| 4dae2db | 24, 24, 27 | 26, 30, 38 |
+
+In the lab a probe is answered within the sender's own system call. How often a real hypervisor holds up a kernel for 15 ms is not measured.

@@ -20,7 +20,10 @@ None is known, but for the README's known issues.
   [wins back a third](sealed-sectors.md#trying-to-win-it-back), but is untested, and untimed on a disk.
 - If no large frame leaves the primary, and a backup restarts just then, it takes the primary's unsent entry for its floor. It then votes only
   for that primary, and the group waits until the path is mended or the primary is stopped. A test met this once, by not waiting for the backup to count.
-- A stuck read is left after 0.7 s, so on paths that lose 5% the hand-over can miss 1.5 s. One simulator seed of 1,500 did.
+- On paths that lose 5%, five simulator seeds of 35,000 missed 1.5 s. Three led to fixes, which also shifted those seeds. In one a new primary handed over at once, for a path that was no better.
+  In the other, resent beats had stretched a backup's patience to 500 ms, and two more timeouts followed.
+- While two backups die in every cut, two seeds of 35,000 did not become protected in 100 s. In one, each copy of a checkpoint reset the wait before the next cut.
+  In the other a backup waited 30 s for a checkpoint, probably from the other backup.
 - A primary whose server alone is throttled, while its replica runs on time, keeps the role until it lags by 700 ms.
 - `exec` leaves 12 s after passing on a signal. Amid repeated takeovers the group's kill once came later than that.
 - If some interface forwards but not the clients', `status` and `doctor` name it, but exit with 0.

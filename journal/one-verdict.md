@@ -57,3 +57,25 @@ The verdict at first handed over in two cases where the old rules stayed, and th
 - After a freeze only the round trips were ignored, so the timers that ran late while the backlog was worked off counted as starvation. Nothing counts now for 1.4 s.
 - A backup's worst lag of the last 700 ms was no substitute for its lead. A primary that lagged by 1 s left for a backup at 300 ms, and could leave for one
   that had finished the same burst a moment sooner. What a hand-over gains is the time for which that backup has been ahead, so that is measured again.
+
+`simulate 1 1000`, with probes. The scenario has gained stuck reads, rolls and outbound connections since 8f5c387, and each adds hand-overs of its own.
+
+| | 8f5c387 | b6e892c | With these rules |
+|---|--:|--:|--:|
+| Hand-overs | 2,350 | 2,608 | 2,500 |
+| Takeovers | 5,982 | 6,878 | 6,875 |
+| Crash: median, worst | 62, 66 ms | | 25, 64 ms |
+| Beside a laggard | 523, 680 ms | | 483, 564 ms |
+| Beside a distant backup | 298, 643 ms | | 292, 626 ms |
+| Crash under strain | 63, 436 ms | | 59, 553 ms |
+| A slow primary is replaced | 4.2, 7.0 s | | 3.5, 5.6 s |
+
+`replica/policy` has grown to 2,090 lines. These deletions were weighed, and none was built. Together they would give about 300 of the 600 lines that are too many.
+
+| Deletion | Lines | What it would cost |
+|---|--:|---|
+| Races between paths: just leave a choked one | 130 | A hand-over for every load that fills the network, and no way to tell that a gateway should give up |
+| Backups' trials of a slow host file | 45 | Two hand-overs for a file that hangs everywhere |
+| The laggard's trial: go by its disk's ration | 70 | That says nothing of a narrow path |
+| The sluggish machine, and its hesitation | 30 | A primary that adds 5 to 20 ms stays for good |
+| One watcher for memory and volume | 30 | Nothing, but it deletes no rule either |

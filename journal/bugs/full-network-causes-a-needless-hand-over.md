@@ -11,5 +11,9 @@ Status: open
 **Tried.** Giving such a link 0.35 s more showed no hand-over in 95 runs, but failed 3 of 2,000 simulator seeds: a link that is really bad was dropped and dialled again first, and so never judged.
 The likely cure is that wait, together with a choke that outlasts a redial.
 
+Since a successor is judged by [one verdict](../one-verdict.md), 160 runs on a kernel that resends after 20 ms showed none, eight labs at a time on four cores. Five of them
+handed over for a slow machine instead. That is no proof of a cure. A link that has stood still for 0.35 s looks the same whether its path is full or
+drops every large frame, and clients wait either way, so the hand-over's few milliseconds may be the cheaper mistake.
+
 **Test.** `test_a_load_that_fills_every_path_alike_moves_nothing` in `tests/cluster/test_known_issues.py`, an expected failure. It repeats the load until the bug shows, so it is marked slow and CI
 leaves it out. CI runs the load once, and allows one hand-over but no more.

@@ -12,6 +12,7 @@ Each run took about 80 s. It failed on a wrong answer, a lost write, an ended co
 | [`MADV_DOFORK` undid `MADV_WIPEONFORK`](bugs/fork-advice-undid-other-advice.md) | A server that checks its own memory |
 | [`bind` took the port of a lingering connection](bugs/bind-took-a-lingering-port.md) | Outbound connections until the ports wrapped |
 | [A datagram from one family to the other ended every primary](bugs/datagram-of-two-families.md) | Reading |
+| [A server that polls for input got it in tiny parts](bugs/polling-reader-slowed-its-uploads.md) | The trial of rounds, with 80 clients |
 | [One backup's wrong memory spreads with a borrowed image](bugs/wrong-memory-spreads-with-an-image.md), which is open | An earlier suspicion |
 
 The first two are older than the mechanisms at which the trials aimed.
@@ -42,6 +43,7 @@ The first two are older than the mechanisms at which the trials aimed.
 | IPv6 | The audit, with 23 faults. The trials of rounds and of dials. 13 changes of `virtual_address` beside a command that kept its sockets |
 | Probes of a silent primary's kernel | No takeover at 5% loss, after a freeze of 35 ms, or with one link cut. One when the delay leapt by 40 ms, where the earlier build had none (one run each) |
 | Blank blocks | A preallocated file was written in part, through loans, rebuilds and power losses. Its export matched, and all three kept its room |
+| Quotas | Limits were set on 100,000 cold files while three threads renamed, exchanged, gave away and mapped them, under faults. The files counted for 5 users and 23 folders equalled a walk's |
 
 ## The earlier suspicions
 

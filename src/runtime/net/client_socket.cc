@@ -77,6 +77,9 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
   } else {
     streams.watch(stream_);
   }
+  // A thread that twice finds nothing is polling, which is no cost of what it has read.
+  const bool polls = std::exchange(was_found_empty_, count == 0) && count == 0;
+  if (polls && run_queue.running) run_queue.running->works_for = 0;
   if (count > 0) {
     if (run_queue.running) run_queue.running->works_for = stream_.id;
     network.heard_at = host.clocks.monotonic();

@@ -31,7 +31,7 @@ class ClientSocket : public Saved<ClientSocket, Socket> {
   Condition condition() const override;
   int take_error() override;
 
-  void fields(auto& archive) { archive(stream_.id, front_); }
+  void fields(auto& archive) { archive(stream_.id, front_, was_found_empty_); }
   void restored() override;
 
  private:
@@ -39,6 +39,7 @@ class ClientSocket : public Saved<ClientSocket, Socket> {
   void update_patience();
 
   tcp::StreamHandle stream_;
+  bool was_found_empty_ = false;  // By the last read.
   // Servers tend to give each connection buffers of its own. These are only ever prefetched.
   Stretch last_read_into_{};
   Stretch last_written_from_{};

@@ -28,6 +28,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The alignment-check flag, or the trap flag, ended the server](alignment-check-flag-ends-the-server.md)
 - [All three replicas cut a checkpoint at once](all-replicas-cut-at-once.md)
 - [One bad block on the last disk blocked every rebuild and export](bad-block-blocks-every-copy.md)
+- [A block that was bad on all three disks stopped the group](lost-block-stops-the-group.md)
 - [A bad link to a gateway, or a starved gateway, pauses clients for as long as it lasts](bad-link-to-a-gateway-pauses-clients.md)
 - [A block of unchanged memory that was bad on all disks was never written again](bad-memory-block-never-rewritten.md)
 - [The server read stale files through a bind mount of its own `data`](bind-mount-of-data-was-stale.md)

@@ -11,10 +11,7 @@ constexpr size_t kManyReads = 12;
 
 // A sweep reads stretches of kLongestRun, if it wants at least this much of each.
 constexpr size_t kLeastWantedOfAStretch = kLongestRun / 4;
-// One thread can start only about 1 GB/s. Reads that threads wait for queue behind what is in
-// flight.
-constexpr size_t kSweepers = 3;
-constexpr size_t kStretchesInFlight = 6;  // For each.
+constexpr size_t kStretchesInFlight = 32;
 
 }  // namespace
 
@@ -37,7 +34,7 @@ void Loader::begin(const Portion& portion, Manner manner) {
   }
   std::unique_lock lock(mutex_);
   if (manner == Manner::kSweep) {
-    sweepers_ = kSweepers;
+    is_sweeping_ = true;
   } else {
     const auto [loading, is_new] = loading_.try_emplace(portion);
     loading->second |= manner == Manner::kTelling;
@@ -84,8 +81,7 @@ void Loader::serve(Queue& queue, const std::stop_token& stop) {
     std::vector<Portion> finished;
     for (Job& job : take(queue, stop)) {
       if (job.manner == Manner::kSweep) {
-        if (job.portion.count != 0) plan_sweep(job, buffer);
-        sweep(job.stretches, block_of(MutableBytes(buffer), 0));
+        sweep(job, buffer);
         continue;
       }
       advance(job, &queue == &started_, buffer);
@@ -151,8 +147,7 @@ void Loader::advance(Job& job, bool may_wait, MutableBytes buffer) {
   }
 }
 
-// Leaves a share of the stretches to this job, and queues the others.
-void Loader::plan_sweep(Job& job, MutableBytes buffer) {
+void Loader::sweep(Job& job, MutableBytes buffer) {
   const MutableBytes block = block_of(buffer, 0);
   std::map<Address, size_t> wanted;  // By stretch.
   while (!job.leads.empty()) {
@@ -169,28 +164,17 @@ void Loader::plan_sweep(Job& job, MutableBytes buffer) {
       follow(job, lead, block, job.leads);
     }
   }
-  std::array<std::vector<Address>, kSweepers> shares;
-  for (size_t next = 0; const auto& [first, count] : wanted) {
-    if (count >= kLeastWantedOfAStretch) shares[next++ % kSweepers].push_back(first);
-  }
-  job.stretches = std::move(shares.front());
-  const std::lock_guard lock(mutex_);
-  for (std::vector<Address>& share : std::span(shares).subspan(1)) {
-    started_.jobs.push_front({.manner = Manner::kSweep, .stretches = std::move(share)});
-  }
-  started_.filled.notify_all();
-}
-
-void Loader::sweep(std::span<const Address> stretches, MutableBytes block) {
   std::deque<Address> in_flight;
-  for (const Address first : stretches) {
+  for (const auto& [first, count] : wanted) {
+    if (count < kLeastWantedOfAStretch) continue;
     file_->start_reading(first * kBlockSize, kLongestRun * kBlockSize);
     in_flight.push_back(first + kLongestRun - 1);
     if (in_flight.size() < kStretchesInFlight) continue;
     read(in_flight.front(), block, true);
     in_flight.pop_front();
   }
-  if (--sweepers_ == 0) scattered_ = 0;
+  scattered_ = 0;
+  is_sweeping_ = false;
 }
 
 // Anything but kYes means that it has only started to.

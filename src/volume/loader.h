@@ -34,7 +34,7 @@ class Loader {
   // Quietly loads it. If that takes the disk for any content, it is what take_missed() next gives.
   void probe(const Portion& portion) { begin(portion, Manner::kProbe); }
   Portion take_missed();
-  bool is_sweeping() const { return sweepers_ != 0; }
+  bool is_sweeping() const { return is_sweeping_; }
   // The last object of which a load has taken many reads, since the last sweep.
   Object scattered() const { return scattered_; }
   bool is_loading_any_of(const Portion& portion) const;
@@ -60,7 +60,6 @@ class Loader {
     Manner manner{};
     std::vector<Lead> leads;  // Not yet seen in the page cache.
     std::vector<BlockName> unsound;
-    std::vector<Address> stretches;  // Of a sweep.
   };
 
   struct Queue {
@@ -69,8 +68,7 @@ class Loader {
   };
 
   void begin(const Portion& portion, Manner manner);
-  void plan_sweep(Job& job, MutableBytes buffer);
-  void sweep(std::span<const Address> stretches, MutableBytes block);
+  void sweep(Job& job, MutableBytes buffer);
   void find_leads(Job& job, uint32_t reach, const Slot& slot, const Place& place);
   void serve(Queue& queue, const std::stop_token& stop);
   std::deque<Job> take(Queue& queue, const std::stop_token& stop);
@@ -84,7 +82,7 @@ class Loader {
   const Done done_;
   const Doubted doubted_;
   std::atomic<uint64_t> backlog_ = 0;
-  std::atomic<size_t> sweepers_ = 0;
+  std::atomic<bool> is_sweeping_ = false;
   std::atomic<Object> scattered_ = 0;
   mutable std::mutex mutex_;
   std::map<Portion, bool> loading_;  // And whether to tell of its end.

@@ -46,9 +46,47 @@ With no cold read out of order for 30 s, input is not looked at.
 | The same | 3,650; 14.5 | 6,300-6,500; 7.5-8.0 |
 | It did so at first | 4,970; 11.3 | 6,300-11,350; 4.5-7.9 |
 
+In one later run of `bench/table cold-reads --seconds 3`, on a slower host, it made 9,200 reads a second against bare's 8,850, and the others' median was 5.2 ms against 5.5.
+So the row is met when the group has its processors, of which it needs many more than bare. Only diod was measured. NFS and SMB2 have unit tests of their layouts.
+A lone client gains nothing, since its request never queues.
+
 ## Forgetting by age
 
 A miss used to forget a 128th of the files, with their metadata. But a page cache drops its oldest blocks first. So each slot now has the time at which it was filled, and
 a miss forgets all of its kind that is more than an eighth as old. The server then stopped 11 to 19 times a second, and a park's p99 fell from 4.2-5.7 to 3.1-3.9 ms.
 The rate did not rise, because the other clients parked 2,000 times a second and not 600. The row empties each cache every second, busiest blocks included, which a full memory would not do.
 I kept it because a stop holds up everyone.
+
+I guessed that those parks were for blocks lately written, and gave them lots of their own. They stayed at 1,700 to 2,400 a second, which takes two of diod's threads. I did not find what they are for.
+
+Each replica also tries one warm block in every 50 ms, so that a burst of requests does not meet an emptied cache before the log can say so. I did not measure that by itself.
+
+## The other cold rows
+
+Three runs each, old and new in turns, on a host that took processor time away now and then:
+
+| | Before | After | Target |
+|---|---|---|--:|
+| Worst of three crashes under the cold preset, ms | 150, 82, 77 | 90, 75, 80 | 100 |
+| Downloads of a file overwritten in pieces, MB/s | 254, 417, 313 | 297, 400, 374 | 600 |
+| The others' worst pause, ms | 321, 220, 283 | 254, 165, 190 | 100 |
+
+**The overwritten file is still missed.** The same downloads run at 774 to 860 MB/s when warm, so of the 0.45 s that the target allows, 0.33 go to the data path.
+The sweep reads the index in 15 ms, and the content in 260 to 400. It goes in the disk's order, so almost no request finds all its 16 blocks until it nearly ends: the downloads
+ran at 30 MB/s in their first tenth of a second. The others queue for diod's threads behind 128 such requests, which is their pause. To meet the row, the sweep would need 2.2 GB/s.
+I took its one thread for the limit, and built it with three (commit dda38070). One run gave 385 MB/s and 175 ms, so I took that out.
+Rewriting such files in order, in the background, would remove the cause. It would double what a database writes, and I did not build it.
+
+**The walk is still missed, and not because it is cold.** The row now walks twice, and counts one disk's reads. With 50,000 files, in one run on eight overloaded cores:
+
+| | Cold | Again, warm |
+|---|---|---|
+| Bare | 2.1 s, 831 reads | 1.9 s, no reads |
+| The group | 8.0 s, 3,327 reads | 8.0 s, 2,963 reads |
+
+Bare is really cold: its file system has just been mounted. But ext4 reads inodes ahead, so it needs under two reads for each folder. The group's count includes its scrub.
+Each file takes three requests, one after the other, from 64 clients. To match bare's 3 s for 150,000 files, a request would have to take 0.43 ms, with its commit, at 150,000 a second.
+
+## Cost when warm
+
+At the mean load with state in memory, on eight busy cores and in turns, a request took 273, 294 and 419 µs of processor time before, and 288, 269 and 439 after. Other changes lie between the two builds.

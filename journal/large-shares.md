@@ -38,4 +38,4 @@ back to that one, and replayed the whole log. So `prefill` now ends by having al
 On an overloaded machine, two crashes under the cold preset paused clients for 103 and 188 ms, against a target of 100.
 
 Walking 150,000 cold files from 64 clients takes 16 s, against 3 bare. That is 2.2 ms for each request, of which a warm one takes 1.6. So
-the commit is most of it, and no reading ahead can close the gap.
+the commit is most of it, and no reading ahead can close the gap. [Foreseen reads](foreseen-reads.md#the-other-cold-rows) has later figures for both.

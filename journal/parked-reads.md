@@ -76,7 +76,7 @@ All four miss. diod's 16 threads bound the first: a read keeps one for 1.25 ms b
 park. On the primary it gathers input for 0.28 ms, is replicated in 0.20, waits 0.26 for the server and runs for 0.38. The others queue for the same threads.
 
 Logging `Loaded` before the read ends would hide that entry, but only on a disk whose reads all take equally long, like the lab's. On a real one,
-each slow read would stop the server. I did not build it.
+each slow read would stop the server. It was [tried later](foreseen-reads.md).
 
 A file that was written in no order would take 150,000 reads a second for 600 MB/s. So when a stream meets such blocks, the loader sorts the
 addresses of the surrounding 256 MiB, and reads the stretches that they fill a quarter of. I did not measure that by itself.

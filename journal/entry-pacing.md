@@ -65,3 +65,11 @@ So the gateway's gathering saves a tenth of the cores by itself, and the longer 
 
 The time is three quarters of a trip up to 750 µs, or a third of a trip up to 3 ms. It applies only while entries overlap, 256 clients are connected and the server keeps up.
 A few clients, or those of a full server, send their next request when the last is answered, so any wait is lost throughput for them.
+
+That rule was then switched on and off within one run (7f330342). These are medians of five to ten turns each.
+
+| | Without | With |
+|---|---|---|
+| Mean load on 14 cores, state on disk: p50 / p99, cores | 1.29 / 2.74, 2.78 | 1.51 / 3.11, 2.29 |
+| The same on eight overloaded cores | 3.53 / 10.0, 2.39 | 3.56 / 9.3, 2.01 |
+| Redis at its peak on 14 cores, requests/s | 135,000 | 139,000 |

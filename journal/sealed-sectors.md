@@ -116,3 +116,25 @@ in MB/s. In the starred runs the host took processors away for 24 and 57 s.
 | With them | 813; 589\*; 889 | 1,985; 599\*; 1,937 |
 
 They gained nothing, and stay out. In a profile from just before fair rounds, the primary's main loop was 75% busy. Sealing took 19% of that, and `memmove` 59%, whose callers were not traced.
+
+## Smaller entries
+
+The upload's 32 clients each wait for their last four requests, so its speed is set by a request's time. That was 9 ms, of which replication took 2.2 and the digest 1.8. Rounds
+fifty times as long, or no rests, changed nothing: 648 and 647 MB/s against 650. But entries held about 900 KB, since the primary took in a whole burst before it logged any, and
+every stage waits for a whole entry.
+
+Commit 7f330342 has switches that change within one run. Each setting had six or seven turns of about a second, on 18 cores of a machine whose other 14 ran another lab. The figures are medians, and a request carries 57 KB.
+
+| | Requests/s | p99, ms | Cores |
+|---|--:|--:|--:|
+| As it was | 14,600 (13,400–17,200) | 13.1 | 9.9 |
+| **An entry is logged as soon as it has 256 KiB** | 16,200 (14,100–16,400) | 11.4 | 10.3 |
+| That, and messages of 256 KiB to the backups | 15,100 | 12.2 | 10.3 |
+| Those, and a second write in flight | 14,900 | 11.8 | 10.7 |
+| Those, and frames of 512 KiB | 15,500 | 11.6 | 10.8 |
+| A second write alone | 14,900 | 13.0 | 10.1 |
+| A second write, and frames of 512 KiB | 15,300 | 12.4 | 10.2 |
+| Large writes wait for their digest too | 14,300 | 13.6 | 9.4 |
+
+The second row is in use. It won six turns of seven, by 5% on average, and its median is about 930 MB/s. So 0.3.0's 1,000 is still missed. In a profile, each TLS stream takes 0.7 to 0.85 s a GB at
+either end, about 40% of it in the cipher, so none can carry over 1,200 MB/s, and queues form well below that. Hashes take 13% of the primary's main loop, the copy into the entry 12%, and the copy into sectors 8%.

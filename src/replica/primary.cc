@@ -40,7 +40,7 @@ Primary::~Primary() {
 }
 
 void Primary::turn(Index stored, Instant now) {
-  clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest());
+  advance_clock(now);
   std::erase_if(callers_, [this](const auto& caller) {
     return clock_.monotonic() - caller.second > runtime::kJobLease;
   });
@@ -57,12 +57,29 @@ void Primary::turn(Index stored, Instant now) {
   control_.turn(is_confirmed(), now);
   if (traffic_) traffic_->run_timers(now);
   if (control_.is_moving() && may_propose() && all_is_agreed()) propose_switch(now);
-  if (may_propose() && now >= wanted_at(now) && now >= allowed_at(now)) {
-    propose(traffic_ ? stack.take_events() : tcp::Events{}, now);
-  }
+  propose_if_due(now);
   if (traffic_)
     traffic_->turn(gate_.released(), execution_.effects().committed(), gathering_.at_gateways(),
                    now);
+}
+
+// A burst becomes several entries, so that the servers and disks can start on the first.
+void Primary::receive(Route route, const link::Inbound& inbound, Instant now) {
+  traffic_->receive(route, inbound, now);
+  if (execution_.stack().pending_event_bytes() < kFullEntry) return;
+  if (!server_.sound() || node_.epoch() != epoch_) return;
+  advance_clock(now);
+  propose_if_due(now);
+}
+
+void Primary::advance_clock(Instant now) {
+  clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest());
+}
+
+void Primary::propose_if_due(Instant now) {
+  if (may_propose() && now >= wanted_at(now) && now >= allowed_at(now)) {
+    propose(traffic_ ? execution_.stack().take_events() : tcp::Events{}, now);
+  }
 }
 
 void Primary::tell_job(runtime::ToJob message) {

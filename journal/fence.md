@@ -36,8 +36,8 @@ must assume the longest. That was a wrong reason: it matters only in the 640 ms 
 | A standby gateway | 648 ms | 69 to 79 |
 | The active gateway | 586 ms | 221 to 291, on a busy machine |
 
-The new primary serves after 140 to 172 ms in the second case. The rest is the clients' own least timeout of 200 ms, for
-packets that died with the gateway, so a shorter term would gain nothing. Our first measurement gave 287 to 395 ms:
+The new primary serves after 140 to 172 ms in the second case. We took the rest for the clients' own least timeout of 200 ms, for
+packets that died with the gateway, and [wrongly](#a-shorter-term) thought that a shorter term would gain nothing. Our first measurement gave 287 to 395 ms:
 the benchmark moved the route only after the lab had killed the processes. `lab route --standby` moves it at once.
 
 Three things had to change with it.
@@ -48,6 +48,23 @@ Three things had to change with it.
   answers within 600 ms. No safety argument rests on its length.
 - **The new primary went on sending to the dead gateway** until it had been silent for 400 ms. Now another stands in
   as soon as a lease has run out unrenewed.
+
+## A shorter term
+
+Captures on the client showed who waits longest: an uploader whose 60 KB died with the gateway. Its timer fires after 228 to 244 ms, and
+slow start then takes four or five round trips. Those took 5 to 30 ms each, since the new primary was still working off what had piled up in 180 ms.
+Twelve crashes for each term, in turns, on eight busy cores:
+
+| Term | Serves after | The longest pause: least, median, worst | Under 250 ms |
+|---|---|---|---|
+| 180 ms | 134-195 | 216, 286, 431 | 3 |
+| **120 ms** | 88-118 | 213, 236, 366 | 10 |
+| 90 ms | 69-102 | 216, 252, 429 | 6 |
+
+So 120 ms is short enough, and the median is now at the client's own timer. The stray long ones have another cause. In the one that we captured, the client sent nothing for 330 ms
+with its window open, which points to its BBR's pacing.
+
+A gateway that has already served this primary still gets 200 ms before others stand in for it, since they may have no path to its clients.
 
 ## What we got wrong
 

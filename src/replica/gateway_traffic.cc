@@ -11,6 +11,12 @@ constexpr Duration kSettleDelay = 10ms;
 // While other gateways serve, one that stays away may have taken its clients along. The server must
 // learn of that, and free what they hold.
 constexpr Duration kLongestExcusedAbsence = 30s;
+// A stand-in may have no path to the client, so a gateway that has served this primary gets longer.
+constexpr Duration kLateRenewal = 80ms;
+
+bool is_gone(const GatewayRoster::Gateway& gateway, Epoch epoch, Instant now) {
+  return gateway.is_overdue(gateway.report.epoch == epoch ? now - kLateRenewal : now);
+}
 
 }  // namespace
 
@@ -102,7 +108,7 @@ std::optional<Route> GatewayTraffic::stand_in(Instant now) {
   if (stand_in_) return stand_in_;
   std::vector<Route> others;
   for (const auto& [route, gateway] : group_.gateways.all()) {
-    if (carries(route, now) && !gateway.is_overdue(now)) others.push_back(route);
+    if (carries(route, now) && !is_gone(gateway, group_.node.epoch(), now)) others.push_back(route);
   }
   if (!others.empty()) stand_in_ = others[stand_ins_++ % others.size()];
   return stand_in_;
@@ -117,7 +123,7 @@ Pieces* GatewayTraffic::outlet(Route route, Instant now) {
     const std::optional<Route> other = stand_in(now);
     if (!other) return nullptr;
     route = *other;
-  } else if (group_.gateways.all().at(route).is_overdue(now)) {
+  } else if (is_gone(group_.gateways.all().at(route), group_.node.epoch(), now)) {
     route = stand_in(now).value_or(route);
   }
   Exchange& exchange = exchanges_[route];

@@ -14,7 +14,7 @@ namespace understudy::link {
 // A lease runs from the moment the gateway asked, for the term that it asked for, and needs grants
 // from two replicas. A new primary may have to wait for its end, so terms are as short as they can
 // be, and zero on a gateway that has nothing to pass.
-inline constexpr Duration kShortestLease = 180ms;
+inline constexpr Duration kShortestLease = 120ms;
 inline constexpr Duration kLease = 600ms;  // The longest.
 inline constexpr Duration kLeaseRenewal = 150ms;
 // How long a replica assumes that a lease which it granted may last, allowing for clock drift.

@@ -182,6 +182,25 @@ TEST_F(VerdictTest, AGatewayCountsIfItHasClientsAndBothBackupsReachIt) {
   EXPECT_EQ(within(100ms), leaves_for(b, kGateway));
 }
 
+TEST_F(VerdictTest, AGatewayThatEachReplicaKeepsLosingIsBorneForLonger) {
+  own.gateways.configure({{1}}, now);
+  of_b.gateways.reached = of_c.gateways.reached = {{1, true}};
+  const auto lose_it_for = [&](Duration span) {
+    of_own.gateways.reached = {{1, true}};
+    within(1s);
+    of_own.gateways.reached.clear();
+    return within(span);
+  };
+  const auto lately = [&] { return review.meter().fitness({}, now).lately[kGateway]; };
+  lose_it_for(300ms);
+  lose_it_for(300ms);
+  EXPECT_EQ(lately(), 0ms) << "only one lapse has ended";
+  lose_it_for(0ms);
+  of_b.fitness.lately[kGateway] = of_c.fitness.lately[kGateway] = lately();
+  EXPECT_EQ(lose_it_for(1100ms), "");
+  EXPECT_EQ(within(100ms), leaves_for(b, kGateway));
+}
+
 TEST_F(VerdictTest, TheOperatorsChoiceIsWaitedForButNotForEver) {
   set(of_c, kServer, 100ms);
   within(25ms);

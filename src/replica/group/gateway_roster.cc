@@ -9,13 +9,16 @@ namespace understudy::replica {
 namespace {
 
 constexpr Duration kSilence = 2 * link::kLeaseRenewal + 100ms;
+constexpr Duration kLapse = link::kLeaseRenewal + 100ms;
 constexpr Duration kRecentTraffic = 5s;
 
 }  // namespace
 
 // A gap between reports shows a stall of the gateway, of the path or of this replica.
 void GatewayRoster::Gateway::note_report(Duration term, Instant now) {
-  if (reported && rest.silence(*reported, now) >= link::kLongStall) gap_ended = now;
+  const Duration gap = rest.silence(reported.value_or(now), now);
+  if (gap >= link::kLongStall) gap_ended = now;
+  if (gap >= kLapse) lapses = {lapses[1], now};
   reported = now;
   term = std::clamp<Duration>(term, 0ns, link::kLease);
   lease_end = std::max(lease_end, now + link::lease_bound(term));

@@ -1,6 +1,7 @@
 // What a replica knows of its gateways: their links, their promises and their leases.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <vector>
@@ -34,11 +35,14 @@ class GatewayRoster {
     Instant wanted_lease = Instant::min();
     Instant known_since;
     Instant gap_ended = Instant::min();
+    std::array<Instant, 2> lapses{Instant::min(), Instant::min()};  // The latest, oldest first.
     Rest rest;
 
     void note_report(Duration term, Instant now);
     // It was passing packets, and has let its lease run out without a word.
     bool is_overdue(Instant now) const { return now >= renewal_due; }
+    // Its reports keep coming late.
+    bool is_unsteady(Instant now) const { return now < lapses[0] + 20s; }
     // Only a primary sees the packets, but every replica is asked for a lease to pass them.
     bool carries_clients(Instant now) const;
     // Whether its clients have long been without service, or were until a moment ago.

@@ -11,6 +11,8 @@ constexpr Duration kStep = 25ms;
 // So that one stall weighs by how long it lasted, and not by the waits that it caused.
 constexpr Duration kLongestDelay = 40ms;
 constexpr int kLagPerDelay = 4;
+// A leader bears three times a backup's wait, and must still get round a cut within 1.5 s.
+constexpr Duration kUnsteadyPath = 250ms;
 constexpr Duration kLately = 700ms;
 // A stop this long is a failure, which the peers have dealt with. It shows nothing of the machine's
 // speed, and neither do the backlog and the round trips that follow it.
@@ -73,6 +75,7 @@ void FitnessMeter::measure_gateways(Duration awake, Instant now) {
       only_here &= found != peer.gateways.reached.end();
       matters |= only_here && (found->second || reaches_none);
     });
+    if (gateway.second.is_unsteady(now)) peaks_[kGateway] = {kUnsteadyPath, now + kLately};
     Duration& missed = missed_for_[route];
     missed = only_here && matters ? missed + awake : 0ns;
     present_[kGateway] = std::max(present_[kGateway], missed);

@@ -100,6 +100,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | What did the fixes after 0.3.0 cost? |
 | [pools](pools.md) | How does one file hold the whole fleet? |
 | [ipv6](ipv6.md) | How do two families share one stack? |
+| [one-pool](one-pool.md) | What does one pool meet on separate machines? |
+| [crowded-machine](crowded-machine.md) | How many groups can share a machine? |
 | [idle-cost](idle-cost.md) | What does an idle group cost? |
 | [fleet](fleet.md) | What got in the way on separate machines? |
 | **Checking** | |

@@ -6,12 +6,18 @@ namespace understudy::replica {
 namespace {
 
 constexpr Duration kCalmAfter = 1s;
+constexpr Duration kDisturbance = 5s;
 // Beyond this, a wait may soon call for a hand-over, and a peer is too far to be woken in time.
 constexpr Duration kNegligible = 100ms;
 
 }  // namespace
 
+void Calm::disturb(Instant now) {
+  disturbed_until_ = now + kDisturbance;
+}
+
 bool Calm::is_quiet(Instant now) const {
+  if (now < disturbed_until_) return false;
   if (!replica_.review.is_idle(now) || replica_.review.wants_to_leave()) return false;
   for (const auto& [route, gateway] : replica_.gateways.all()) {
     const bool is_reached = replica_.gateways.is_reached(route, now);

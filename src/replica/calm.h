@@ -10,7 +10,8 @@ class Calm {
  public:
   explicit Calm(const ReplicaView& replica) : replica_(replica) {}
 
-  void disturb() { quiet_since_ = kNever; }
+  // Something has happened that may be followed by more.
+  void disturb(Instant now);
   // Call it every turn. Returns whether to rest.
   bool look(Instant now);
   bool holds() const { return holds_; }
@@ -20,6 +21,7 @@ class Calm {
 
   ReplicaView replica_;
   Instant quiet_since_ = kNever;
+  Instant disturbed_until_;
   bool holds_ = false;
 };
 

@@ -61,7 +61,7 @@ ServerLifecycle::Handlers Core::server_handlers() {
 void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant now) {
   if (Primary* primary = leadership_.primary()) primary->peer_link_changed(peer);
   if (peer == node_.leader()) reporter_.report_again();
-  calm_.disturb();
+  calm_.disturb(now);
   if (channel == log::Channel::kControl) {
     if (!node_.leader() || peer == node_.leader()) hearsay_.lose_touch();
     peers_.lost(peer);
@@ -158,7 +158,7 @@ void Core::disk_share_changed(uint64_t log_size, uint64_t volume_room) {
 
 void Core::reconfigure(Settings settings, Instant now) {
   settings_ = std::move(settings);
-  calm_.disturb();
+  calm_.disturb(now);
   gateways_.configure(settings_.gateways, now);
   node_.set_gateways(settings_.gateways.size());
 }
@@ -215,7 +215,8 @@ log::Hints Core::choose_hints(Instant now) const {
   return hints;
 }
 
-void Core::epoch_changed(Instant) {
+void Core::epoch_changed(Instant now) {
+  calm_.disturb(now);
   reporter_.report_again();
   hearsay_.epoch_changed();
   lag_.limit(node_.replicated());

@@ -105,6 +105,16 @@ TEST_P(NodeStory, ALateLeaderWhoseKernelAnswersGetsTheWholePatience) {
   EXPECT_LT(time_to_new_epoch(), cluster.options.suspicion + 5ms);
 }
 
+TEST_P(NodeStory, ALightlyLoadedLeaderWhoseKernelAnswersGetsMoreTime) {
+  start();
+  const Epoch before = a.node().epoch();
+  a.starve(300ms);
+  world.run_for(3s);
+  EXPECT_EQ(b.node().epoch(), before);
+  a.starve(1s);
+  EXPECT_LT(time_to_new_epoch(), 400ms);
+}
+
 TEST_P(NodeStory, AMachineThatStallsAsAWholeLosesItsPlaceForThatOnlyOnce) {
   start_busy();
   int changes = 0;

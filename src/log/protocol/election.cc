@@ -14,6 +14,8 @@ constexpr Duration kShortReign = 2s;
 constexpr int kSuspectsByChance = 3;
 // A hypervisor or a queue can hold up a kernel too. Where that has happened, it may again.
 constexpr Duration kDistrustOfProbes = 10min;
+// Lightly loaded groups may be hundreds to a machine, whose programs then wait this long for a CPU.
+constexpr Duration kLeewayForCrowding = 300ms;
 
 }  // namespace
 
@@ -89,13 +91,19 @@ void Election::heard_leader(Instant now) {
 // An answer may queue behind a burst of output, which only a wide path is sure to clear soon.
 void Election::plan_probes(const Peer& leader, Instant now) {
   const std::optional<Duration> queue = leader.inflow.time_for(options_.burst_bytes);
-  if (!queue || leader.status.beat > options_.beat || now < leader.stalled_at + kDistrustOfProbes) {
-    return probing_.heard(kNever, {});
-  }
+  const Duration patience = peers_.patience_with(leader);
+  answer_earns_time_ = !queue || leader.status.beat > options_.beat;
+  if (answer_earns_time_) return probing_.heard(now + patience * 2 / 3, 1h);
+  if (now < leader.stalled_at + kDistrustOfProbes) return probing_.heard(kNever, {});
   const Duration beat = options_.beat;
   const Duration overdue = leader.inflow.usual_gap() < beat / 8 ? beat / 2 : beat + beat / 4;
   probing_.heard(now + overdue + leeway_for_churn(now),
                  std::max(beat, *queue) + std::max(leader.round_trip, leader.distance.get()));
+}
+
+void Election::probe_answered(Instant now) {
+  if (!std::exchange(answer_earns_time_, false)) return probing_.answered(now);
+  if (may_probe()) silence_.lengthen(kLeewayForCrowding);
 }
 
 bool Election::finds_machine_gone(Instant now) {

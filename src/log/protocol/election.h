@@ -35,7 +35,7 @@ class Election {
   // The peer restarted, resigned or hung up, so there is no need to wait out its silence.
   void lost(Slot peer, Instant now);
   std::optional<Slot> take_probe() { return probing_.take_probe() ? leader_ : std::nullopt; }
-  void probe_answered(Instant now) { probing_.answered(now); }
+  void probe_answered(Instant now);
 
   void tick(Instant now);
   Instant deadline() const;
@@ -66,6 +66,7 @@ class Election {
   std::optional<Slot> leader_;
   Silence silence_;  // Of the leader; on the leader, of all its followers.
   Probing probing_;
+  bool answer_earns_time_ = false;
   Instant stand_at_;
   int round_trips_awaited_ = 0;  // Beyond `stand_at_`.
   Instant resigned_until_ = Instant::min();

@@ -24,6 +24,8 @@ class Silence {
     if (!looked_ && now < deadline_) deadline_ = std::max(deadline_ - by, now);
   }
 
+  void lengthen(Duration by) { deadline_ += by; }
+
   bool is_too_long(Instant now) {
     if (now < deadline()) return false;
     if (looked_) return true;

@@ -22,12 +22,18 @@ bool works(const Condition& peer) {
 
 }  // namespace
 
+void RoleReview::became_primary(Instant now) {
+  for (const auto& [route, gateway] : group_.gateways.all()) {
+    if (gateway.carries_clients(now)) saw_traffic(now);
+  }
+}
+
 void RoleReview::saw_traffic(Instant now) {
-  if (now - std::exchange(last_traffic_, now) >= kIdleAfter) next_review_ = now;
+  if (now >= std::exchange(busy_until_, now + kIdleAfter)) next_review_ = now;
 }
 
 bool RoleReview::is_idle(Instant now) const {
-  return node_.role() == log::Role::kLeader ? now - last_traffic_ >= kIdleAfter : node_.is_idle();
+  return node_.role() == log::Role::kLeader ? now >= busy_until_ : node_.is_idle();
 }
 
 std::string_view RoleReview::refusal(Slot slot, Instant now) const {
@@ -119,6 +125,8 @@ void RoleReview::review(FitnessMeter::Reading reading, Own own, Instant now) {
 // must stay long enough to get through, so one that is back bears it for longer than last time.
 Waits RoleReview::own_fault(Instant now) const {
   Waits waits = meter_.present();
+  // No client waits, and the backups write too seldom to show that they would do better.
+  if (hints_.idle) waits[kDisk] -= 1s;
   const Waits remembered = meter_.fitness({}, now).waits;
   for (const Cause stage : {kLink, kRelease, kCommit}) {
     if (stage != kCommit && waits[kCommit] >= waits[stage] / 2) waits[stage] = 0ns;

@@ -29,10 +29,10 @@ class RoleReview {
   static constexpr std::string_view kAsked = "the operator asked";
 
   RoleReview(const GroupView& group, log::Node& node, Host& host, Instant now)
-      : group_(group), node_(node), host_(host), next_review_(now), last_traffic_(now) {}
+      : group_(group), node_(node), host_(host), next_review_(now) {}
 
   void epoch_changed() { term_ = {}; }
-  void became_primary(Instant now) { last_traffic_ = now; }
+  void became_primary(Instant now);
   void saw_traffic(Instant now);
   void wake(Instant now) { next_review_ = std::min(next_review_, now); }
   void drain(bool draining) { draining_ = draining; }
@@ -82,7 +82,7 @@ class RoleReview {
   log::Hints hints_;
   bool draining_ = false;
   Instant next_review_;
-  Instant last_traffic_;
+  Instant busy_until_ = Instant::min();
 };
 
 }  // namespace understudy::replica

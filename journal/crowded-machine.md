@@ -1,0 +1,19 @@
+# Many groups on one machine
+
+**Problem.** 128 groups that had just started on one machine changed primary 8 or 9 times in 20 s, with no fault. We grew towards that size with the same crowding:
+32 groups on eight cores, which other work shared, with 100 connections and 19 requests a second each (`bench/fleet rehearse --no-failures`). Two runs had 9 and 5 changes.
+
+The logs put all but a few in the first three seconds, while 96 runtimes started. Replicas' loops then ran 100 to 480 ms late. That showed as three different faults.
+
+| It looked like | Because | Change |
+|---|---|---|
+| A silent primary | A new group counted as busy for 5 s. So it beat every 10 ms and was missed after 60, just when the machine was fullest | A group starts idle. So does a new primary, unless a gateway has clients |
+| A stuck disk | The kernel's writing thread waited for a CPU. The backups were on the same disk, but an idle group writes too seldom for them to show it | An idle primary bears a second more |
+| A silent primary, later | Thousands of clients connected, or verified their files, at once | Below 0.5 MB/s, a leader whose kernel answers a [probe](failure-detector.md#asking-the-kernel) gets 300 ms more |
+
+The first two together gave 0 and 0. The third is for the stalls that we saw outside the measured time. It costs a lightly loaded group 300 ms when its primary's process
+freezes on a machine that lives, and nothing in a crash. A busy group does not get it, since there a stall of 250 ms is worth a failover.
+
+We did not make a rule of "same disk, so no hand-over". One replica's writes can stick by themselves, as in a throttled cgroup.
+
+Each of these light groups takes 0.15 of a core, mostly for beats and leases, against [0.01 at rest](idle-cost.md).

@@ -25,9 +25,9 @@ def victims(fleet: Fleet, kind: str, primaries: list[str]) -> list[str]:
     if kind == "gateway":
         return fleet.client_hosts[:1]
     if kind == "tenth":
-        return hosts[:math.ceil(len(hosts) / 10)] + fleet.client_hosts[::-10]
+        return hosts[-math.ceil(len(hosts) / 10):] + fleet.client_hosts[::-10]
     if kind == "third":
-        return hosts[:third]
+        return hosts[-third:]  # Earlier crashes leave the first third with few primaries.
     wanted = 1 if kind == "primary" else math.ceil(fleet.groups / 4)
     chosen: dict[int, str] = {}
     for host, count in Counter(primaries).items():

@@ -41,6 +41,16 @@ shared, in turns:
 | With | 4.5, 4.6, 4.9 | 15, 21, 7 | 71, 69, 31 |
 
 It was slower each time, so it is not merged. But there one program's p99 also ranged from 106 to 532 ms between runs, and other work took whatever was saved.
+On a quiet 32-core machine that only such groups and their load fill, it won. These are three runs in turns of `bench/fleet capacity`, 4 s for each size, with state in memory:
+
+| p99, ms | 8 groups | 10 | 12 | Replicas' cores for 10 |
+|---|---|---|---|---|
+| 0.4.0 | 11.3, 7.0, 6.8 | not tried, 14.0, 12.8 | | 20 |
+| Without | 8.3, 7.8, 7.3 | 15.6, 14.7, 12.0 | | 20 |
+| With | 5.6, 5.4, 5.4 | 8.7, 8.1, 8.4 | 46.6, 15.0, 16.6 | 16.4 |
+
+That is 10 groups instead of 8, and not the 16 that we aimed at. At 12 the replicas and their servers took 16.5 cores and the gateways 4.5, and the generators and the lab's network
+came on top. The next design also gathers longer on a crowded machine, without reading the scheduler's counts, so this one stays out.
 
 ## Gathering at the gateway
 

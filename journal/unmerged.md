@@ -14,5 +14,6 @@ Each range was merged with `git merge -s ours`, so a later merge brings nothing.
 | 813001e, a86e37f | A primary that hands over before it cuts, in place of borrowing an image |
 | f972b24, 48322d0 | [A sealing thread, again](sealed-sectors.md) |
 | 3229d68 | A first design of [fair rounds](fair-rounds.md) |
-| 92cd2c6 | Longer entries while processors are short. It was timed only on a busy machine |
+| 92cd2c6 | Longer entries while processors are short. Gathering by an entry's trip [took its place](entry-pacing.md) |
+| e2a0333 | Three seconds of patience with a gateway that the backups keep losing too. It [missed promise 4](bugs/sick-gateway-keeps-primaries-moving.md) |
 | c743575 | `SCHED_BATCH`, code on huge pages, and mapped pages kept open, for cheaper switches |

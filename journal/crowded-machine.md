@@ -17,3 +17,9 @@ freezes on a machine that lives, and nothing in a crash. A busy group does not g
 We did not make a rule of "same disk, so no hand-over". One replica's writes can stick by themselves, as in a throttled cgroup.
 
 Each of these light groups takes 0.15 of a core, mostly for beats and leases, against [0.01 at rest](idle-cost.md).
+
+## At full size
+
+128 such groups took 25.5 of a quiet machine's 32 cores, and had a p99 of 332 ms: 384 logs and their checkpoints shared one virtual disk, whose writes took up to 650 ms.
+From their start through 8 s of load, no primary was deposed. But **three handed over for a stuck disk.** In the one that we read, a write took 380 ms, while the backups' latest had taken under 120.
+So the aim of none is missed while the shared disk is overloaded.

@@ -41,21 +41,29 @@ Slot find_primary(const config::Group& group, const std::vector<Answer>& answers
   throw Error("group \"{}\" has no primary: `understudy status` says why", group.name);
 }
 
+// The primary's reply, once its server has run all that was committed when it gave the first.
+Json await_execution(const Cluster& cluster, const config::Member& primary, const Json& request,
+                     Json reply, const Wait& wait) {
+  const auto committed = field<Index>(reply, "committed");
+  while (field<Index>(reply, "executed") < committed) {
+    wait(fmt::format("the server on {} has yet to run all of the log", primary.node().name));
+    reply = cluster.ask(primary, request, kDialTimeout);
+    if (!field<bool>(reply, "serving")) throw Error("the primary has changed");
+  }
+  return reply;
+}
+
 // A checkpoint will do if the files have not changed since, up to the primary's latest commit.
 Index find_least_entry(const Cluster& cluster, const config::Group& group,
                        const std::vector<Answer>& answers, const GroupReader::Wish& wish,
                        const Wait& wait) {
   if (wish.checkpoint_only) return 1;
   const config::Member primary{group, find_primary(group, answers)};
-  Json reply = answers[primary.slot].reply;
-  const auto committed = field<Index>(reply, "committed");
+  const Json& first = answers[primary.slot].reply;
+  const auto committed = field<Index>(first, "committed");
   // Whoever names a replica wants its own copy, which may have changed where the primary's has not.
   if (!wish.replica.empty()) return committed;
-  while (field<Index>(reply, "executed") < committed) {
-    wait(fmt::format("the server on {} has yet to run all of the log", primary.node().name));
-    reply = cluster.ask(primary, kFilesRequest, kDialTimeout);
-    if (!field<bool>(reply, "serving")) throw Error("the primary has changed");
-  }
+  const Json reply = await_execution(cluster, primary, kFilesRequest, first, wait);
   return std::clamp<Index>(field<Index>(reply, "changed_at"), 1, committed);
 }
 
@@ -189,6 +197,10 @@ view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& 
     const Index held = vouched.snapshot->origin().checkpoint.index;
     vouched.is_kept = std::bind_front(&GroupReader::is_still_held, this, source.slot, held,
                                       hang_ups_.at(source.slot).load());
+    vouched.take_changes = [this, heard = Heard{field<GroupId>(before, "group"),
+                                                field<Epoch>(before, "epoch"), held}]() mutable {
+      return changes_since(heard);
+    };
     // A commit that had begun before the hold does not know of it.
     const Json after = ask(kFilesRequest);
     const bool is_kept =
@@ -197,6 +209,28 @@ view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& 
   }
   if (wish.with_folders) add_folders(known->ask(source, {{"op", "above"}}), vouched);
   return vouched;
+}
+
+// In another epoch, the same entry numbers may have another history.
+std::optional<std::vector<volume::Inode>> GroupReader::changes_since(Heard& heard) try {
+  const auto known = cluster();
+  const config::Group& group = known->config().group(group_);
+  const Json request = {{"op", "files"}, {"changed_after", heard.entry}};
+  const std::vector<Answer> answers = known->ask_replicas({&group}, request);
+  const Slot primary = find_primary(group, answers);
+  const Instant deadline = Clock::now() + kPollInterval;
+  const Json reply = await_execution(*known, {group, primary}, request, answers[primary].reply,
+                                     [&](const std::string& obstacle) {
+                                       if (Clock::now() > deadline) throw Error("{}", obstacle);
+                                     });
+  if (!reply.contains("changed") || field<GroupId>(reply, "group") != heard.group ||
+      field<Epoch>(reply, "epoch") != heard.epoch) {
+    return std::nullopt;
+  }
+  heard.entry = std::max(heard.entry, field<Index>(reply, "changed_at"));
+  return field<std::vector<volume::Inode>>(reply, "changed");
+} catch (const Error&) {
+  return std::nullopt;  // latest() is more patient, and says what is wrong.
 }
 
 std::shared_ptr<volume::Snapshot> GroupReader::hold_latest(Slot replica) {

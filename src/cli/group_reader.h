@@ -34,12 +34,20 @@ class GroupReader : private volume::Sources {
     Instant last_read;
   };
 
+  // How far a view has been told of changes.
+  struct Heard {
+    GroupId group = 0;
+    Epoch epoch = 0;
+    Index entry = 0;
+  };
+
   void send(Slot replica, ByteView request) override;
   Bytes receive(Slot replica) override;
   void hang_up(Slot replica) override;
 
   std::shared_ptr<const Cluster> cluster();
   view::Vouched attempt(const Wish& wish, Instant deadline, Instant& progress);
+  std::optional<std::vector<volume::Inode>> changes_since(Heard& heard);
   std::shared_ptr<volume::Snapshot> hold_latest(Slot replica);
   bool is_still_held(Slot replica, Index checkpoint, uint64_t hang_ups);
   std::vector<Index> held_at(Slot replica);

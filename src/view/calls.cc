@@ -147,6 +147,8 @@ void Calls::dispatch(fuse_req_t request, Arguments... arguments) {
 Calls::Seen Calls::as_it_is_now(NodeId id) {
   if (present_ == nullptr) throw Refusal{ENOTCONN};  // As it will be once the session has ended.
   std::shared_ptr<Version> version = present_->get();
+  const Nodes::Node* node = nodes_.find(id);
+  if (version) version = present_->get_for(node != nullptr ? node->inode : version->top());
   if (!version) throw Refusal{EIO};
   last_used_ = &version->snapshot();
   const Inode inode = nodes_.inode_in(version, id);
@@ -193,6 +195,9 @@ void Calls::admit(LastSeen& readers, fuse_req_t request) {
 
 void Calls::lookup(fuse_req_t request, NodeId parent, const char* name) {
   admit(readers_, request);
+  const Seen before = as_it_is_now(parent);
+  const int64_t child = before.version->lookup(before.inode, name);
+  if (child > 0 && !present_->get_for(child)) throw Refusal{EIO};
   const auto [version, directory] = as_it_is_now(parent);
   if (is_gated(*version, parent)) pass_gates(request, *version);
   const Inode inode = or_refuse(version->lookup(directory, name));

@@ -29,7 +29,23 @@ std::shared_ptr<Version> Present::get() {
   return version_;
 }
 
+std::shared_ptr<Version> Present::get_for(Inode inode) {
+  return changed_.contains(inode) && !renew() ? nullptr : get();
+}
+
+// A checkpoint is put off until something is wanted that has changed. If nothing has, renewing
+// takes none.
 bool Present::catch_up() {
+  if (has_arrived()) take_next();
+  const auto changes = version_ && is_kept_() ? take_changes_() : std::nullopt;
+  if (!changes) return renew();
+  changed_.insert(changes->begin(), changes->end());
+  changes_as_of_ = caught_up_at_ = Clock::now();
+  const auto has_changed = [this](Inode inode) { return changed_.contains(inode); };
+  return (!changed_.empty() && std::ranges::none_of(version_->above_top(), has_changed)) || renew();
+}
+
+bool Present::renew() {
   const Instant wanted = Clock::now();
   if (next_.valid()) take_next();
   ask();
@@ -84,6 +100,8 @@ void Present::adopt(const Vouched& vouched) {
   version_ = std::move(version);
   as_of_ = vouched.as_of;
   is_kept_ = vouched.is_kept;
+  take_changes_ = vouched.take_changes;
+  if (as_of_ >= changes_as_of_) changed_.clear();
 }
 
 void Present::take_next() try {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <future>
+#include <unordered_set>
 
 #include "view/version.h"
 
@@ -20,7 +21,10 @@ class Present {
 
   // Waits if there is none that is young enough and still kept, and is null if none is to be had.
   std::shared_ptr<Version> get();
-  // Has get() show every write that was acknowledged by now. Returns false if it cannot.
+  // Likewise, for a look at that inode. It waits for a newer one if the inode is known to have
+  // changed.
+  std::shared_ptr<Version> get_for(Inode inode);
+  // Has get_for() show every write that was acknowledged by now. Returns false if it cannot.
   bool catch_up();
   // As a first get(), but throws an Error that says why.
   void require();
@@ -36,6 +40,7 @@ class Present {
   void tidy();
 
  private:
+  bool renew();
   bool is_young(Instant as_of) const;
   bool has_arrived() const;
   Vouched fetch() const;
@@ -50,6 +55,9 @@ class Present {
   std::shared_ptr<Version> version_;
   Instant as_of_;
   std::function<bool()> is_kept_;
+  decltype(Vouched::take_changes) take_changes_;
+  std::unordered_set<Inode> changed_;  // After the version, and by `changes_as_of_`.
+  Instant changes_as_of_;
   Instant lease_end_;
   Instant remembered_until_;  // The end of the last lease that the kernel was given.
   Instant caught_up_at_;

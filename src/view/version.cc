@@ -30,7 +30,7 @@ Version::Version(const Vouched& vouched, const Path& top)
     const volume::Attributes above = attributes(top_);
     const uint32_t open = xattrs(top_).contains("system.posix_acl_access") ? S_IXUSR : kSearch;
     if ((above.mode & open) != kSearch) gates_.push_back({above.mode & open, above.uid, above.gid});
-    top_ = next;
+    above_top_.push_back(std::exchange(top_, next));
   }
 }
 

@@ -25,6 +25,9 @@ struct Vouched {
   Instant as_of;  // It has every write that was acknowledged by then.
   // Asks whether that replica still keeps it for us. It may wait for the network.
   std::function<bool()> is_kept;
+  // Likewise, asks which inodes have changed since the snapshot or the last call. Nothing if the
+  // group cannot say.
+  std::function<std::optional<std::vector<Inode>>()> take_changes;
   std::vector<std::string> data;
   // The folders above them, if that replica's host has them. They may be all that protects the
   // data.
@@ -38,6 +41,7 @@ class Version {
 
   volume::Snapshot& snapshot() const { return *snapshot_; }
   Inode top() const { return top_; }
+  const std::vector<Inode>& above_top() const { return above_top_; }
   bool is_like(const Version& other) const {
     return snapshot_ == other.snapshot_ && ways_ == other.ways_;
   }
@@ -72,7 +76,8 @@ class Version {
   volume::FileSystem& files_;
   std::map<Inode, Way> ways_;
   Inode top_ = volume::kRootInode;
-  std::vector<Ownership> gates_;  // Only those that stop somebody.
+  std::vector<Inode> above_top_{volume::kRootInode};  // The root also says which folders are shown.
+  std::vector<Ownership> gates_;                      // Only those that stop somebody.
 };
 
 }  // namespace understudy::view

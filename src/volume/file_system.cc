@@ -19,6 +19,8 @@ namespace {
 constexpr uint64_t kFirstEntryOffset = 2;     // After "." and "..".
 constexpr uint64_t kMostLostNumbers = 65536;  // That one new file passes over.
 
+constexpr size_t kMostChangesListed = 4096;
+
 bool is_dots(std::string_view name) {
   return name == "." || name == "..";
 }
@@ -46,6 +48,11 @@ uint64_t FileSystem::changes() const {
   return store_.edits();
 }
 
+std::vector<Inode> FileSystem::take_changed() {
+  if (changed_.size() == kMostChangesListed) changed_.clear();
+  return std::exchange(changed_, {});
+}
+
 Bytes FileSystem::save() const {
   return encode(header_);
 }
@@ -60,7 +67,14 @@ const InodeRecord& FileSystem::record_of(Inode inode) {
   return decoded.record;
 }
 
+void FileSystem::note_change(Inode inode) {
+  if (changed_.empty() || (changed_.back() != inode && changed_.size() < kMostChangesListed)) {
+    changed_.push_back(inode);
+  }
+}
+
 void FileSystem::save_record(Inode inode, const InodeRecord& record) {
+  note_change(inode);
   save_inode(store_, inode, record);
   slot_for(inode) = {inode, record};
 }
@@ -390,6 +404,7 @@ void FileSystem::free_if_unused(Inode inode) {
     return;
   }
   header_.orphans.erase(inode);
+  note_change(inode);
   erase_inode(store_, inode);
   slot_for(inode) = {};
   --header_.inodes;

@@ -159,6 +159,8 @@ class FileSystem {
   Usage usage() const;
   // Moves with every change to a file. It is not saved.
   uint64_t changes() const;
+  // The inodes that have changed since the last call, some more than once. None if they are many.
+  std::vector<Inode> take_changed();
 
  private:
   struct Header {
@@ -198,6 +200,7 @@ class FileSystem {
   };
   Decoded& slot_for(Inode inode) { return decoded_[inode % kDecoded]; }
   const InodeRecord& record_of(Inode inode);  // Valid until the next call.
+  void note_change(Inode inode);
   void save_record(Inode inode, const InodeRecord& record);
 
   static constexpr size_t kDecoded = 1024;
@@ -205,6 +208,7 @@ class FileSystem {
   Store& store_;
   Header header_;
   uint64_t last_write_hash_ = 0;
+  std::vector<Inode> changed_;
   std::unordered_map<Inode, uint64_t> holds_;
   std::vector<Found> found_ = std::vector<Found>(1 << 14);
   std::vector<Decoded> decoded_ = std::vector<Decoded>(kDecoded);

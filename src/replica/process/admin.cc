@@ -103,6 +103,10 @@ json Admin::answer(const std::string& operation, const json& request) {
     const log::Node& node = process_.core().node();
     report["group"] = node.group();
     report["current"] = node.has_state() && node.epoch_is_committed();
+    if (const auto changed =
+            runtime.files().changes().after(request.value("changed_after", ~Index{0}))) {
+      report["changed"] = *changed;
+    }
     return report;
   }
   if (operation == "history") return {{"events", process_.history().events()}};

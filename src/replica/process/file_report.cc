@@ -39,8 +39,8 @@ void FileReport::runtime_said(const runtime::Outcome& outcome) {
   const auto* restored = std::get_if<runtime::Restored>(&outcome);
   if (restored != nullptr) ran = &restored->state;
   if (ran != nullptr && ran->data_folders) data_ = ran->data_folders;
-  if (ran != nullptr && (ran->files_changed || restored != nullptr))
-    changed_at_ = ran->digest.index;
+  if (ran != nullptr && ran->files_changed) changes_.note(ran->digest.index, ran->changed_inodes);
+  if (restored != nullptr) changes_.note(restored->state.digest.index, {});
   if (restored != nullptr || std::holds_alternative<runtime::CheckpointCommitted>(outcome)) {
     is_committing_ = false;
   }
@@ -60,7 +60,7 @@ json FileReport::describe(const Core& core, const Membership& membership, bool h
           {"stores_the_log", status.primary && status.disk_wait < kReadyLag},
           {"committed", status.committed},
           {"executed", status.executed},
-          {"changed_at", changed_at_},
+          {"changed_at", changes_.last()},
           {"checkpoint", status.checkpoint.value_or(0)},
           {"committing", is_committing_ && has_runtime},
           {"data", data_folders(membership)}};

@@ -6,6 +6,7 @@
 
 #include "replica/core.h"
 #include "replica/process/membership.h"
+#include "replica/process/recent_changes.h"
 
 namespace understudy::replica {
 
@@ -15,11 +16,12 @@ class FileReport {
   void commit_began() { is_committing_ = true; }
 
   nlohmann::json describe(const Core& core, const Membership& membership, bool has_runtime) const;
+  const RecentChanges& changes() const { return changes_; }
   // Those of the running server, or before its first start the configured ones.
   std::vector<std::string> data_folders(const Membership& membership) const;
 
  private:
-  Index changed_at_ = 0;
+  RecentChanges changes_;
   bool is_committing_ = false;
   std::optional<std::vector<std::string>> data_;
 };

@@ -72,9 +72,10 @@ struct Ran {
   std::vector<HostRequest> requests;    // New ones.
   std::vector<volume::Portion> wanted;  // What threads have begun to wait for a Loaded to name.
   std::vector<std::string> notices;     // For the operator, each once: an unsupported call, say.
-  // These three alone are neither identical nor covered. The folders are there if they changed.
+  // These four alone are neither identical nor covered. The folders are there if they changed.
   std::vector<uint32_t> turn_times;  // As in tcp::TurnTimes.
   bool files_changed = false;
+  std::vector<volume::Inode> changed_inodes;  // If it names none, any may have.
   std::optional<std::vector<std::string>> data_folders;
   tcp::Actions actions;
 };

@@ -91,6 +91,7 @@ void report_ran() {
   for (const SharedBytes& output : ran.actions.outputs) host.digest.add(output);
   ran.digest.digest = host.digest.value();
   ran.files_changed = fs::take_change();
+  ran.changed_inodes = fs::store().take_changed();
   ran.data_folders = fs::take_data_folders();
   ran.turn_times = take_turn_times();
   send_outcome(std::move(ran));

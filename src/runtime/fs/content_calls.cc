@@ -16,12 +16,12 @@ namespace understudy::runtime::fs {
 namespace {
 
 constexpr size_t kMostCopiedAtOnce = kMiB;
-// A call that adds or frees more than this does so in shares, of about a millisecond each. Other
+// A call that adds or frees more than this does so in shares, of half a millisecond each. Other
 // threads run in between, and see how far it has come.
-constexpr uint64_t kShare = 256 * kMiB;
+constexpr uint64_t kShare = 64 * kMiB;
 // Asking whether a range is cold takes time for its holes too.
 constexpr uint64_t kMostAwaited = 16 * kGiB;
-constexpr uint64_t kIndexedBytesPerWork = 16 * kKiB;
+constexpr uint64_t kIndexedBytesPerWork = 8 * kKiB;
 
 bool is_large(const VolumeNode& file) {
   return store().attributes(file.inode()).blocks * volume::kBlockSize > kShare;
@@ -44,14 +44,17 @@ VolumeNode* unfinished_file(Thread& thread) {
 Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   const uint64_t before = file.attributes().size;
   if (size > before) require_size_within_limit(thread, size);
-  const uint64_t end =
+  uint64_t end =
       size > 0 && size <= before && is_large(file) ? store().end_of_blocks(file.inode()) : 0;
+  // Another thread may keep writing at the old end.
+  if (thread.call.source) end = std::min(end, thread.call.progress);
   const uint64_t next = end > size + kShare ? end - kShare : size;
   if (next > 0 && next < before) file.await_erasure(thread, next, next + kMostAwaited);
   drop_privileges_for_write(thread.credentials, file);
   file.digest_change({next});
   if (next == size) return file.truncate(size);
   checked(next < before ? file.truncate(next) : file.punch_hole(next, kShare));
+  thread.call.progress = next;
   return after_others(thread, file);
 }
 

@@ -4,6 +4,7 @@
 
 #include "benchmarks.h"
 #include "volume/manifest.h"
+#include "volume/store.h"
 #include "volume/stored.h"
 #include "volume/volume.h"
 
@@ -33,6 +34,12 @@ class Slowest {
   Duration slowest_{};
 };
 
+uint64_t most_mebibytes() {
+  rusage use{};
+  getrusage(RUSAGE_SELF, &use);
+  return use.ru_maxrss / 1024;
+}
+
 // One block in a thousand is left free.
 void add_bulk(const Path& folder, uint64_t gibibytes) {
   Manifest manifest = require_manifest(folder);
@@ -40,6 +47,42 @@ void add_bulk(const Path& folder, uint64_t gibibytes) {
   for (uint64_t i = 0; i < gibibytes * kGiB / kBlockSize / 1000; ++i)
     runs.insert(runs.end(), {1, 999});
   save_manifest(folder, manifest);
+}
+
+void checkpoint(Volume& volume, Slowest& cut, Slowest& background) {
+  std::shared_ptr<Draft> draft;
+  cut.time([&] { draft = volume.cut(1, {}); });
+  background.time([&] {
+    draft->write();
+    draft->commit();
+  });
+}
+
+// In the runtime's shares. The file's blocks have addresses, but are never written.
+void measure_removal(Volume& volume) {
+  constexpr uint64_t kSize = 100 * kGiB;
+  constexpr uint64_t kShare = 64 * kMiB;
+  FileSystem& files = volume.files();
+  Store& store = volume.store_of_files();
+  const Inode file = files.create(kRootInode, "huge", {.mode = S_IFREG}, {});
+  for (uint64_t block = 0; block < kSize / kBlockSize; block += kFanout) {
+    files.allocate(file, block * kBlockSize, kFanout * kBlockSize, false, {});
+    for (Slot& slot : store.tree().open_run(file, block, kFanout)) {
+      store.space().release(std::exchange(slot.pointer.address, store.space().allocate()));
+    }
+  }
+  Slowest share, all, cut, background;
+  checkpoint(volume, cut, background);
+  all.time([&] {
+    for (uint64_t offset = 0; offset < kSize; offset += kShare) {
+      share.time([&] { files.punch_hole(file, offset, kShare, {}); });
+    }
+  });
+  checkpoint(volume, cut, background);
+  fmt::print(
+      "Freeing 100 GiB takes {:.0f} ms: at worst, a share {:.1f} and a cut {:.1f}; {} MiB of "
+      "memory\n",
+      all.milliseconds(), share.milliseconds(), cut.milliseconds(), most_mebibytes());
 }
 
 }  // namespace
@@ -70,20 +113,14 @@ void measure_growth(const Path& folder, uint64_t count, uint64_t gibibytes) {
         if (i % 20 == 0) files.write(file, 0, content, {});
       });
     }
-    std::shared_ptr<Draft> draft;
-    cut.time([&] { draft = volume.cut(1, {}); });
-    background.time([&] {
-      draft->write();
-      draft->commit();
-    });
+    checkpoint(volume, cut, background);
   }
-  rusage use{};
-  getrusage(RUSAGE_SELF, &use);
   fmt::print(
       "{} files and {} GiB: at worst, a call takes {:.1f} ms, a cut {:.1f} and its writing {:.0f}; "
       "{} MiB of memory\n",
       count, gibibytes, call.milliseconds(), cut.milliseconds(), background.milliseconds(),
-      use.ru_maxrss / 1024);
+      most_mebibytes());
+  measure_removal(volume);
 }
 
 }  // namespace understudy::volume

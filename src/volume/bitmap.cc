@@ -8,20 +8,88 @@
 #include "base/error.h"
 
 namespace understudy::volume {
+namespace {
+
+constexpr size_t kMostPackedEdges = 4096;  // Half of what the bits take.
+constexpr size_t kPackedAtOnce = 64;
+
+// Calls `visit(unit, first, length)` for the part of each set run that lies in each unit.
+void for_each_part(std::span<const uint32_t> edges, uint32_t unit, const auto& visit) {
+  for (size_t i = 0; i < edges.size(); i += 2) {
+    for (uint32_t at = edges[i]; at < edges[i + 1];) {
+      const uint32_t length = std::min(edges[i + 1] - at, unit - at % unit);
+      visit(at / unit, at % unit, length);
+      at += length;
+    }
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<Bitmap::Chunk> Bitmap::Chunk::packed(const Edges& edges) {
+  auto chunk = std::make_shared<Chunk>();
+  chunk->edges = edges;
+  for_each_part(edges, kStretchBlocks, [&](size_t stretch, uint32_t, uint32_t length) {
+    chunk->counts[stretch] += length;
+  });
+  chunk->least_count = std::ranges::min(chunk->counts);
+  return chunk;
+}
+
+uint64_t Bitmap::Chunk::packed_word(size_t index) const {
+  auto edge = std::ranges::upper_bound(edges, index * 64);
+  uint64_t bits = (edge - edges.begin()) % 2 == 1 ? UINT64_MAX : 0;
+  for (; edge != edges.end() && *edge / 64 == index; ++edge) bits ^= UINT64_MAX << (*edge % 64);
+  return bits;
+}
+
+Bitmap::Edges Bitmap::Chunk::find_edges() const {
+  Edges found = edges;
+  uint64_t carry = 0;
+  for (size_t index = 0; index < words.size(); ++index) {
+    for (uint64_t turns = words[index] ^ (words[index] << 1 | carry); turns != 0;
+         turns &= turns - 1) {
+      found.push_back(index * 64 + std::countr_zero(turns));
+    }
+    carry = words[index] >> 63;
+  }
+  if (carry != 0) found.push_back(kChunkBlocks);
+  return found;
+}
+
+std::shared_ptr<Bitmap::Chunk> Bitmap::Chunk::unpacked() const {
+  auto chunk = std::make_shared<Chunk>();
+  chunk->counts = counts;
+  chunk->words = words;
+  chunk->words.resize(kChunkWords);
+  for_each_part(edges, 64, [&](size_t word, uint32_t first, uint32_t length) {
+    chunk->words[word] |= UINT64_MAX >> (64 - length) << first;
+  });
+  return chunk;
+}
 
 Bitmap::Bitmap(const Runs& runs) {
+  Edges edges;
+  const auto close_chunk = [&] {
+    if (edges.empty()) return;
+    chunks_.back() = Chunk::packed(edges);
+    if (edges.size() > kMostPackedEdges) chunks_.back() = chunks_.back()->unpacked();
+    edges.clear();
+  };
   uint64_t position = 0;
-  for (size_t i = 0; i < runs.size(); ++i) {
+  for (size_t i = 0; i < runs.size(); position += runs[i++]) {
     const uint64_t end = position + runs[i];
     INVARIANT(end <= UINT32_MAX);
-    while (i % 2 == 1 && position < end) {
-      const uint64_t length = std::min(end - position, 64 - position % 64);
-      set_word(position / 64, word(position / 64) | (UINT64_MAX >> (64 - length))
-                                                        << (position % 64));
-      position += length;
-    }
-    position = end;
+    if (i % 2 == 0 || runs[i] == 0) continue;
+    const std::array run{static_cast<uint32_t>(position), static_cast<uint32_t>(end)};
+    for_each_part(run, kChunkBlocks, [&](size_t chunk, uint32_t first, uint32_t length) {
+      if (chunk >= chunks_.size()) close_chunk();
+      chunks_.resize(chunk + 1);
+      edges.insert(edges.end(), {first, first + length});
+    });
+    words_ = (end + 63) / 64;
   }
+  close_chunk();
 }
 
 Bitmap::Bitmap(const Bitmap& other) : chunks_(other.chunks_), words_(other.words_) {
@@ -33,17 +101,28 @@ Bitmap::Bitmap(const Bitmap& other) : chunks_(other.chunks_), words_(other.words
 Bitmap::Runs Bitmap::runs() const {
   Runs runs;
   uint64_t run_start = 0;
-  uint64_t carry = 0;
-  for (size_t index = 0; index <= words_; ++index) {
-    const uint64_t bits = word(index);
-    for (uint64_t edges = bits ^ (bits << 1 | carry); edges != 0; edges &= edges - 1) {
-      const uint64_t edge = index * 64 + std::countr_zero(edges);
-      runs.push_back(edge - run_start);
-      run_start = edge;
+  for (size_t chunk = 0; chunk < chunks_.size(); ++chunk) {
+    for (const uint32_t within : chunks_[chunk] ? chunks_[chunk]->find_edges() : Edges()) {
+      const uint64_t edge = chunk * kChunkBlocks + within;
+      if (edge != run_start || runs.empty()) {
+        runs.push_back(edge - std::exchange(run_start, edge));
+      } else {  // The last run goes on.
+        run_start -= runs.back();
+        runs.pop_back();
+      }
     }
-    carry = bits >> 63;
   }
   return runs;
+}
+
+void Bitmap::pack_some() {
+  for (size_t passed = 0, tried = 0; passed < chunks_.size() && tried < kPackedAtOnce; ++passed) {
+    std::shared_ptr<Chunk>& chunk = chunks_[next_to_pack_++ % chunks_.size()];
+    if (!chunk || chunk->is_packed() || !chunk->is_shared.load(std::memory_order_relaxed)) continue;
+    ++tried;
+    if (const Edges edges = chunk->find_edges(); edges.size() <= kMostPackedEdges)
+      chunk = Chunk::packed(edges);
+  }
 }
 
 void Bitmap::set_word(size_t index, uint64_t bits) {
@@ -52,10 +131,9 @@ void Bitmap::set_word(size_t index, uint64_t bits) {
     chunks_.resize(index / kChunkWords + 1);
   }
   std::shared_ptr<Chunk>& chunk = chunks_[index / kChunkWords];
-  if (!chunk || chunk->is_shared.load(std::memory_order_relaxed)) {
-    const std::shared_ptr<Chunk> old = std::exchange(chunk, std::make_shared<Chunk>());
-    if (old) static_cast<Bits&>(*chunk) = *old;
-  }
+  if (!chunk) chunk = std::make_shared<Chunk>();
+  if (chunk->is_packed() || chunk->is_shared.load(std::memory_order_relaxed))
+    chunk = chunk->unpacked();
   const uint64_t before = std::exchange(chunk->words[index % kChunkWords], bits);
   chunk->counts[index % kChunkWords / kStretchWords] += std::popcount(bits) - std::popcount(before);
 }

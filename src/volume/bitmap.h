@@ -1,5 +1,6 @@
 // A set of blocks. A copy shares its chunks until either changes them, so copying does not take
-// longer for a large store. Any thread may copy one that no thread changes.
+// longer for a large store. Any thread may copy one that no thread changes. Chunks that are at rest
+// keep only the edges of their runs.
 #pragma once
 
 #include <array>
@@ -17,6 +18,7 @@ class Bitmap {
 
   static constexpr size_t kWordBlocks = 64;
   static constexpr uint64_t kStretchBlocks = 1024;
+  static constexpr size_t kChunkStretches = 256;
 
   Bitmap() = default;
   explicit Bitmap(const Runs& runs);
@@ -35,22 +37,41 @@ class Bitmap {
     return chunk != nullptr ? chunk->counts[stretch % kChunkStretches] : 0;
   }
 
+  // No stretch of that one's chunk has fewer.
+  uint64_t least_count_near(uint64_t stretch) const {
+    const Chunk* chunk = find(stretch / kChunkStretches);
+    return chunk != nullptr ? chunk->least_count : 0;
+  }
+  // Frees the memory of some chunks that have not changed since the last copy was made.
+  void pack_some();
+
   size_t words() const { return words_; }
   uint64_t word(size_t index) const {
     const Chunk* chunk = find(index / kChunkWords);
-    return chunk != nullptr ? chunk->words[index % kChunkWords] : 0;
+    if (chunk == nullptr) return 0;
+    return chunk->is_packed() ? chunk->packed_word(index % kChunkWords)
+                              : chunk->words[index % kChunkWords];
   }
 
  private:
-  static constexpr size_t kChunkStretches = 256;
   static constexpr size_t kStretchWords = kStretchBlocks / kWordBlocks;
   static constexpr size_t kChunkWords = kChunkStretches * kStretchWords;
 
-  struct Bits {
+  static constexpr uint64_t kChunkBlocks = kChunkWords * kWordBlocks;
+
+  using Edges = std::vector<uint32_t>;  // Where set runs begin and end, within a chunk.
+
+  struct Chunk {
+    static std::shared_ptr<Chunk> packed(const Edges& edges);
+    bool is_packed() const { return words.empty(); }
+    uint64_t packed_word(size_t index) const;
+    Edges find_edges() const;
+    std::shared_ptr<Chunk> unpacked() const;
+
     std::array<uint16_t, kChunkStretches> counts{};
-    std::array<uint64_t, kChunkWords> words{};
-  };
-  struct Chunk : Bits {
+    uint16_t least_count = 0;
+    std::vector<uint64_t> words;
+    Edges edges;
     std::atomic<bool> is_shared = false;  // It then never changes again.
   };
 
@@ -61,6 +82,7 @@ class Bitmap {
 
   std::vector<std::shared_ptr<Chunk>> chunks_;  // Null if nothing in it was ever set.
   size_t words_ = 0;
+  size_t next_to_pack_ = 0;
 };
 
 }  // namespace understudy::volume

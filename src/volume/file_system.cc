@@ -138,6 +138,7 @@ int64_t FileSystem::lookup(Inode directory, std::string_view name) {
   const std::optional<Inode> inode = Directory(store_, directory).find(name);
   if (!inode) return -ENOENT;
   found = {directory, *inode, std::string(name)};
+  found_by_inode_[*inode % found_.size()] = &found - found_.data();
   return *inode;
 }
 
@@ -343,15 +344,28 @@ std::vector<Inode> FileSystem::find_nameless() {
   return nameless;
 }
 
+// A directory has mostly just been looked up, which spares a search of all its neighbours.
+std::string FileSystem::name_in(Inode directory, Inode child) {
+  const Found& found = found_[found_by_inode_[child % found_.size()]];
+  // With a lost block, the search may fail, and must then do so on every replica.
+  if (!store_.tree().has_losses() && found.directory == directory && found.inode == child)
+    return found.name;
+  std::string name;
+  Directory(store_, directory).list(0, [&](const DirectoryEntry& entry, uint64_t) {
+    if (entry.inode == child) name = text_of(entry.name);
+    return name.empty();
+  });
+  slot_for(directory, name).directory = 0;
+  lookup(directory, name);
+  return name;
+}
+
 std::optional<std::string> FileSystem::path_of(Inode directory) {
   if (attributes(directory).links == 0) return std::nullopt;
   std::string path;
   while (directory != kRootInode) {
     const Inode parent = attributes(directory).parent;
-    Directory(store_, parent).list(0, [&](const DirectoryEntry& entry, uint64_t) {
-      if (entry.inode == directory) path = fmt::format("/{}{}", text_of(entry.name), path);
-      return entry.inode != directory;
-    });
+    path = fmt::format("/{}{}", name_in(parent, directory), path);
     directory = parent;
   }
   return path.empty() ? "/" : path;

@@ -177,6 +177,7 @@ class FileSystem {
   void remove_name(Inode directory, std::string_view name, Inode inode, FileTime now);
   int check_removal(Inode inode, bool as_directory);
   int remove(Inode directory, std::string_view name, bool as_directory, FileTime now);
+  std::string name_in(Inode directory, Inode child);
   bool contains(Inode ancestor, Inode directory);
   void free_if_unused(Inode inode);
   int check_allocation(Inode file, uint64_t offset, uint64_t length);
@@ -211,6 +212,7 @@ class FileSystem {
   std::vector<Inode> changed_;
   std::unordered_map<Inode, uint64_t> holds_;
   std::vector<Found> found_ = std::vector<Found>(1 << 14);
+  std::vector<uint16_t> found_by_inode_ = std::vector<uint16_t>(found_.size());  // Only hints.
   std::vector<Decoded> decoded_ = std::vector<Decoded>(kDecoded);
 };
 

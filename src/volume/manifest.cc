@@ -9,6 +9,7 @@ namespace understudy::volume {
 namespace {
 
 constexpr const char* kManifestFile = "manifest";
+constexpr const char* kUnfinishedFile = "unfinished";
 constexpr const char* kDamageFile = "damaged";
 constexpr std::string_view kMagic = "understudy manifest";
 
@@ -139,6 +140,27 @@ void mend_manifest(const Folder& folder) {
   refresh_manifest(folder);
   report_warning("mended {}/{} from its other copy; check this disk", folder->name(),
                  kManifestFile);
+}
+
+Manifest load_unfinished(const Folder& folder) {
+  const Bytes file = folder->load(kUnfinishedFile).value_or(Bytes());
+  const std::optional<Envelope> envelope = open_envelope(file);
+  if (!envelope || envelope->version != kFormatVersion) return {};
+  return decode_manifest(*envelope).value_or(Manifest());
+}
+
+void save_unfinished(const Folder& folder, const Manifest& manifest) {
+  folder->replace(kUnfinishedFile, padded_copy(encode(manifest)));
+}
+
+void forget_unfinished(const Folder& folder) {
+  if (!folder->load(kUnfinishedFile)) return;
+  folder->remove(kUnfinishedFile);
+  folder->sync_names();
+}
+
+bool has_manifest(const Folder& folder) {
+  return folder->load(kManifestFile).has_value();
 }
 
 void mark_damage(const Folder& folder, const std::string& what) {

@@ -64,6 +64,13 @@ void refresh_manifest(const Folder& folder);
 // Likewise, but only if one of its two copies is damaged, and then with a warning.
 void mend_manifest(const Folder& folder);
 
+// What a transfer has fetched into a folder that has no checkpoint. It is no checkpoint either, and
+// must be forgotten before anything else writes there. Blank if there is none, or it is damaged.
+Manifest load_unfinished(const Folder& folder);
+void save_unfinished(const Folder& folder, const Manifest& manifest);
+void forget_unfinished(const Folder& folder);
+bool has_manifest(const Folder& folder);
+
 void mark_damage(const Folder& folder, const std::string& what);
 // Marks it, and throws Damaged.
 [[noreturn]] void report_damage(const Folder& folder, const std::string& what);

@@ -48,7 +48,8 @@ struct InFlight {
 struct Sink::State {
   explicit State(const Folder& target) : folder(target), stores(target, Access::kWrite) {
     folder->reserve(0);  // What it was kept for may be about to arrive.
-    stores.load(manifest_or_blank(folder));
+    is_first = !has_manifest(folder);
+    stores.load(is_first ? load_unfinished(folder) : manifest_or_blank(folder));
     if (!known_damage(folder)) return;
     pruned = erase_bad_block(folder, stores[kFiles]);
     if (!pruned) prune();
@@ -115,7 +116,15 @@ struct Sink::State {
       end_round();
     }
     // Waiting for obsolete answers too leaves the link with nothing in flight.
-    if (offer && missing.empty() && lot.empty() && in_flight.empty()) commit();
+    if (offer && missing.empty() && lot.empty() && in_flight.empty()) return commit();
+    if (is_first && progress.fetched - saved >= most_at_risk) save_progress();
+  }
+
+  void save_progress() {
+    write_behind.finish();
+    salvage = {};  // Those blocks become free.
+    stores.commit_now({.seed = stores[kFiles].tree().seed()}, save_unfinished);
+    saved = progress.fetched;
   }
 
   void take(const Answer& answer, const InFlight& request) {
@@ -240,6 +249,7 @@ struct Sink::State {
       }
     }
     write_behind.finish();
+    if (is_first) forget_unfinished(folder);
     files_hash ? store_attachments(checkpoint) : stores.commit_now(checkpoint);
     if (pruned) forget_damage(folder);
     committed = Committed{checkpoint.index, checkpoint.note};
@@ -260,6 +270,9 @@ struct Sink::State {
   std::optional<uint64_t> files_hash;
   Bytes attachments;
   bool pruned = false;
+  bool is_first = false;  // The folder has no checkpoint.
+  uint64_t saved = 0;
+  uint64_t most_at_risk = kGiB;
   Index at_least = 0;
   bool disk_failed = false;  // The trees may point to blocks that were never written.
   PerPart<boost::unordered_flat_map<uint64_t, Address>> salvage;  // By hash.
@@ -300,6 +313,10 @@ void Sink::restart() {
 
 void Sink::insist_on(Index at_least) {
   state_->at_least = at_least;
+}
+
+void Sink::risk_at_most(uint64_t bytes) {
+  state_->most_at_risk = bytes;
 }
 
 bool Sink::can_go_on() const {

@@ -50,10 +50,8 @@ Address Space::allocate() {
   if (const std::optional<Address> address = take_freed()) return *address;
   for (;;) {
     if (cursor_ == end_) wrap_or_grow();
-    if (cursor_ % kStretchBlocks == 0 && is_crowded(cursor_ / kStretchBlocks)) {
-      cursor_ = std::min(cursor_ + kStretchBlocks, end_);
-      continue;
-    }
+    if (cursor_ % kStretchBlocks == 0) cursor_ = past_crowds(cursor_);
+    if (cursor_ == end_) continue;
     const uint64_t free = free_in(cursor_ / 64) >> (cursor_ % 64);
     if (free == 0 || !enter_stretch()) {
       cursor_ += 64 - cursor_ % 64;
@@ -85,9 +83,14 @@ std::optional<Address> Space::take_freed() {
   return address;
 }
 
-bool Space::is_crowded(uint64_t stretch) const {
+uint64_t Space::past_crowds(uint64_t start) const {
   const uint64_t most = kStretchBlocks - (end_ < kMostBlocks ? kStretchBlocks / kCrowdedShare : 1);
-  return live_.count_in(stretch) > most || committed_->reserved().count_in(stretch) > most;
+  uint64_t stretch = start / kStretchBlocks;
+  while (live_.count_in(stretch) > most || committed_->reserved().count_in(stretch) > most) {
+    if (live_.least_count_near(stretch) > most) stretch |= Bitmap::kChunkStretches - 1;
+    ++stretch;
+  }
+  return std::min(stretch * kStretchBlocks, end_);
 }
 
 // Each side says what it wants before it looks at the other, so at least one of them gives way.
@@ -144,6 +147,7 @@ std::vector<Address> Space::retired() const {
 
 std::shared_ptr<const Bitmap> Space::cut() {
   notice_commit();
+  live_.pack_some();
   cut_ = std::make_shared<Cut>(live_);
   freed_.clear();
   cursor_ = 0;
@@ -177,8 +181,9 @@ void Space::wrap_or_grow() {
   const uint64_t enough = can_grow ? end_ / kFreeShare : 0;
   uint64_t free = 0;
   const uint32_t borrowed = borrowed_stretch_;
-  for (uint64_t start = 0; start < end_ && free <= enough; start += kStretchBlocks) {
-    if (start / kStretchBlocks == borrowed || is_crowded(start / kStretchBlocks)) continue;
+  for (uint64_t start = past_crowds(0); start < end_ && free <= enough;
+       start = past_crowds(start + kStretchBlocks)) {
+    if (start / kStretchBlocks == borrowed) continue;
     for (uint64_t at = start; at < std::min(start + kStretchBlocks, end_); at += 64) {
       free += std::popcount(free_in(at / 64));
     }

@@ -86,7 +86,7 @@ class Space {
 
   void remember_freed(Address address);
   std::optional<Address> take_freed();
-  bool is_crowded(uint64_t stretch) const;
+  uint64_t past_crowds(uint64_t start) const;
   bool enter_stretch();
   uint64_t free_in(size_t word) const;
   void notice_commit();

@@ -368,24 +368,24 @@ void Stores::load(const Manifest& manifest) {
   for (const Part part : kParts) (*this)[part].load(manifest);
 }
 
-void Stores::commit(Checkpoint checkpoint, const PerPart<Frozen>& frozen,
-                    const PerPart<Kept>& kept) {
+void Stores::commit(Checkpoint checkpoint, const PerPart<Frozen>& frozen, const PerPart<Kept>& kept,
+                    Save save) {
   Manifest manifest{.checkpoint = std::move(checkpoint), .blanks = {frozen[kFiles].blanks}};
   for (const Part part : kParts) {
     manifest.checkpoint.roots[part] = frozen[part].root;
     manifest.used[part] = frozen[part].used->runs();
   }
-  save_manifest(folder_, manifest);
+  save(folder_, manifest);
   for (const Part part : kParts) (*this)[part].committed(kept[part]);
 }
 
-void Stores::commit_now(Checkpoint checkpoint) {
+void Stores::commit_now(Checkpoint checkpoint, Save save) {
   PerPart<Frozen> frozen;
   for (const Part part : kParts) {
     frozen[part] = (*this)[part].freeze();
     (*this)[part].make_durable();
   }
-  commit(std::move(checkpoint), frozen, {});
+  commit(std::move(checkpoint), frozen, {}, save);
 }
 
 }  // namespace understudy::volume

@@ -127,10 +127,13 @@ class Stores {
 
   Store& operator[](Part part) { return part == kFiles ? files_ : attachments_; }
 
+  using Save = void (*)(const Folder&, const Manifest&);
+
   // Both must be durable. Fills in the checkpoint's roots.
-  void commit(Checkpoint checkpoint, const PerPart<Frozen>& frozen, const PerPart<Kept>& kept);
+  void commit(Checkpoint checkpoint, const PerPart<Frozen>& frozen, const PerPart<Kept>& kept,
+              Save save = save_manifest);
   // All three steps at once.
-  void commit_now(Checkpoint checkpoint);
+  void commit_now(Checkpoint checkpoint, Save save = save_manifest);
 
  private:
   Folder folder_;

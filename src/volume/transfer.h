@@ -64,6 +64,9 @@ class Sink {
   // From now on, an offer of an earlier checkpoint is a bad answer.
   void insist_on(Index at_least);
 
+  // In a folder with no checkpoint, a later sink goes on from what was fetched, but for so much.
+  void risk_at_most(uint64_t bytes);
+
   bool can_go_on() const;  // Not once its own disk has failed.
   bool done() const;
   const Committed& committed() const;  // Once done. Destroy the sink before starting a runtime.

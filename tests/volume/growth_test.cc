@@ -33,6 +33,28 @@ TEST(Bitmap, CopiesStayAsTheyWere) {
   }
 }
 
+TEST(Bitmap, IsTheSamePackedOrNot) {
+  std::mt19937 random(1);
+  Bitmap::Runs runs{0};
+  std::vector<bool> model;
+  while (runs.size() < 30'000) {
+    runs.push_back(1 + random() % (runs.size() > 10'000 && random() % 1500 == 0 ? 600'000 : 70));
+    model.resize(model.size() + runs.back(), runs.size() % 2 == 0);
+  }
+  Bitmap bitmap(runs);
+  EXPECT_EQ(bitmap.runs(), runs);
+  for (int step = 0; step < 50; ++step) {
+    const Address address = random() % model.size();
+    model[address] ? bitmap.clear(address) : bitmap.set(address);
+    model[address].flip();
+    const Bitmap::Runs before = Bitmap(bitmap).runs();
+    bitmap.pack_some();
+    ASSERT_EQ(bitmap.runs(), before);
+  }
+  EXPECT_EQ(bitmap.count(), std::count(model.begin(), model.end(), true));
+  for (Address at = 0; at < model.size(); ++at) ASSERT_EQ(bitmap.test(at), model[at]) << at;
+}
+
 TEST(Space, NewBlocksAreNotScatteredOverTheGapsOfOldOnes) {
   Bitmap::Runs runs;
   for (int i = 0; i < 1000; ++i) runs.insert(runs.end(), {1, 127});
@@ -218,6 +240,50 @@ TEST(LargeFolder, IsCopiedWithOneReadOfEachBlock) {
   const uint64_t before = replica.disk->bytes_read();
   EXPECT_EQ(clone(files, {"/"}, std::make_shared<SimulatedDisk>(), 1, {}).files, 5000);
   EXPECT_LT(replica.disk->bytes_read() - before, files.usage().bytes * 5 / 4);
+}
+
+TEST(LargeFolder, IsNotSearchedForThePathOfAChild) {
+  Replica replica(1);
+  for (int i = 0; i < 5000; ++i) {
+    replica.volume->files().create(kRootInode, std::to_string(i), {.mode = S_IFDIR}, {});
+  }
+  replica.advance(0);
+  FileSystem& files = replica.volume.emplace(replica.disk).files();
+  for (const std::string name : {"1", "2", "3"}) {
+    const Inode child = files.lookup(kRootInode, name);
+    files.attributes(child);
+    const uint64_t before = replica.disk->reads();
+    EXPECT_EQ(files.path_of(child), "/" + name);
+    EXPECT_EQ(replica.disk->reads(), before);
+  }
+  const Inode child = files.lookup(kRootInode, "1");
+  files.rename(kRootInode, "1", kRootInode, "2", RENAME_EXCHANGE, {});
+  EXPECT_EQ(files.path_of(child), "/2");
+}
+
+TEST(FirstCopy, GoesOnAfterPowerIsLostAtAnyStep) {
+  Replica replica(1);
+  add_random_file(replica, 4 * kMiB);
+  std::mt19937_64 random(1);
+  uint64_t least = UINT64_MAX;
+  for (uint64_t steps = 0;; ++steps) {
+    const auto disk = std::make_shared<SimulatedDisk>();
+    disk->fail_after(steps);
+    try {
+      Sink sink(disk);
+      sink.risk_at_most(kMiB);
+      transfer(replica.disk, sink);
+      break;
+    } catch (const SystemError&) {
+      disk->lose_power(random);
+    }
+    if (!read_committed(disk)) least = std::min(least, transfer(replica.disk, disk).fetched);
+    verify(disk);
+    ASSERT_EQ(require_manifest(disk).checkpoint.files_hash(),
+              require_manifest(replica.disk).checkpoint.files_hash());
+    ASSERT_EQ(Volume(disk).files().usage().bytes, replica.volume->files().usage().bytes);
+  }
+  EXPECT_LT(least, 2 * kMiB);
 }
 
 TEST(ColdSource, ReadsTheDiskInOrderAndAsksForAllOfARequestAtOnce) {

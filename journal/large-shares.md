@@ -17,22 +17,43 @@ A review of the code found work on the server's thread that grew with what is st
 `build/volume-bench growth` makes 50,000 random changes between cuts. Its files are mostly empty, and the terabytes are only marked as used.
 These are the worst processor times, in one run each on a busy machine.
 
-| Files | GiB | A call, ms | A cut, ms | Memory, MiB |
-|--:|--:|--:|--:|--:|
-| 100,000 | 1 | 0.5 | 12 | 65 |
-| 1,000,000 | 1 | 1.7 | 13 | 111 |
-| 100,000 | 2,048 | 2.6 | 16 | 146 |
-| 10,000,000 | 2,048 | 2.3 | 12 | 188 |
+| Files | GiB | A call, ms | A cut, ms | Writing it, ms | Memory, MiB |
+|--:|--:|--:|--:|--:|--:|
+| 100,000 | 1 | 0.7 | 13 | 18 | 65 |
+| 1,000,000 | 1 | 0.6 | 11 | 22 | 109 |
+| 100,000 | 2,048 | 0.6 | 10 | 37 | 86 |
+| 10,000,000 | 2,048 | 0.9 | 16 | 69 | 127 |
 
-With 4,096 changed blocks left to the cut, and not 2,048, it took 24 to 28 ms. Memory is not flat: the bitmap takes 32 MiB for each TiB.
-The removal of a 100 GB file has not been timed.
+With 4,096 changed blocks left to the cut, and not 2,048, it took 24 to 28 ms. The step in memory at a million files is the cache of metadata, which is then full.
+
+The bitmap first took 32 MiB for each TiB. A chunk at rest now keeps only the edges of its runs, and the allocator passes over a crowded one whole.
+That alone took the third row from 146 MiB to 86, its call from 1.6 ms to 0.6, and its writing from 49 ms to 37. A chunk is unpacked again when it changes,
+so random overwrites of all of a store, which this benchmark does not make, would bring the memory back.
+
+Freeing a file of 100 GiB takes 0.6 to 0.8 s in all four cases, in shares of at most 0.8 ms. In the lab, under the mean load, `rm` of a preallocated one
+paused the others for 60 ms (`bench/table huge-file`, on a sparse image).
+
+| The review's other rows | Now |
+|---|---|
+| `fallocate` wrote zeros | [It does not](bugs/fallocate-wrote-zeros.md). `SEEK_HOLE` read all of a file's index, and now reads one path if it has no holes |
+| A folder's path was found by searching each parent | The name that was last looked up is tried first |
+| The replica's main loop parses the manifest | Unchanged. It takes about 1.6 MB for these 2 TiB |
 
 ## Replacing a machine
 
 Under the cold preset, with 0.9 GB stored, the group had two copies for 2.4 s. But the new replica's source had cut no checkpoint since `init`, so it went
 back to that one, and replayed the whole log. So `prefill` now ends by having all three cut.
 
+`bench/table replacement` times it under the mean load, from the old machine's crash until three are ready: 2.0 s with almost nothing stored, and 2.5 s with 3 GB,
+in one run each. The worst pauses were 41 and 44 ms.
+
+An interrupted first copy harmed nothing, but began again. It now saves its tree after each GiB, under another name than the manifest. As a manifest with no
+group it would have needed less code, but `export --state` would have written out its missing blocks as holes.
+
 ## Still missed
+
+Writing a checkpoint is not flat, though nobody waits for it. The manifest lists every gap, which is 3 MB for both copies at 2 TiB with one block in a thousand free, and ten times
+that with one in a hundred. Keeping the map in the store, a block for each chunk, would end that. It was not built.
 
 [Bulk copies](bulk-copies.md) goes on with `init`, `export` and rebuilds.
 On an overloaded machine, two crashes under the cold preset paused clients for 103 and 188 ms, against a target of 100.

@@ -15,7 +15,8 @@ None is known, but for the README's known issues.
   shortening a privately mapped file still visit every process.
 - `doctor` exits with 0, and a warning, if all the gateways in its file are new and have yet to start. Without `--client`, `check`
   passes, with a note, a server that only hangs up on its probe. `restart` exits with 0 while the gateways have the old `ports`.
-- Each new program that reads a busy view waits for a checkpoint, so `find -exec` is slow.
+- A new program on a view still waits for a checkpoint if its path leads through a folder whose names have just changed.
+- Each checkpoint writes the whole manifest, which [grows with the gaps](large-shares.md#still-missed) in a store.
 - If one machine's `upgrade` is over 3 s slower than the others to see a refusal, it waits for them until `--timeout`, and names the
   wrong reason. That showed in 3 runs of 25 on an overloaded machine, so the test of dropped writes now asks for only one refusal.
 - Uploads with state in memory miss their 900 MB/s since log format 3. A sealing thread with a second large write in flight

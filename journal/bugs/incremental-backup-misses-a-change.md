@@ -26,5 +26,5 @@ spares scripts that run a program for each file, but a shell's glob and its `tar
 **Test.** `tests/cluster/test_mount_guards.py::test_an_incremental_backup_misses_no_change`, and the
 two before it.
 
-**Cost.** Each new program asks the group, so `find -exec` is slow on a view of a busy one. If files have changed it costs a backup a checkpoint, and the view's
-readers wait for that and for up to 0.5 s. Not measured under load.
+**Cost.** Each new program asks the group. If [what it looks at](views-waited-for-each-program.md) has changed, that costs a backup a checkpoint, and the view's
+readers wait for that and for up to 0.5 s.

@@ -17,6 +17,19 @@ Their results are taken in order. So inode numbers do not depend on timing, and 
 | The fetcher's cache is a flat table of views into the answers. It was a linked one, with a copy of each block | `export` of 2 GiB in four files, s | 4.5, 5.0 | 2.0, 2.2 |
 | A walk that has needed half of 128 inodes fetches the next 128 | `export` of 25,000 folders with one file each, s | 6.7 | 2.6 |
 
+In seconds, beside `cp -a`. `init` counts until three replicas are ready. The target is 1.5 times `cp -a`.
+
+| Row of `bench/table` | On | `cp -a` | `init` | `export` |
+|---|---|--:|--:|--:|
+| `million-files` | tmpfs | 20.5 | 24.6 | 20.5 |
+| The same files by hand, at a quieter time | ext4 to tmpfs | 25.5 | 14.1 | 13.3 |
+| `huge-folder` | tmpfs | 9.1 | 10.6 | 6.9 |
+| `deep-trees` | tmpfs | 8.1 | 3.6 | 2.6 |
+| The files of `large-files`, by hand | ext4 | 1.4 | 7.0 | 2.0, 2.2 |
+
+Large files miss it. The lab's three replicas share one disk that takes 1.3 GB/s, so their 6.4 GB need 5 s of the 7. The two transfers took 4.0 s.
+In a profile of that `init`, the program's largest items were copying memory (9%), waking threads (8%), copying out of the kernel (5%), hashing (4%) and the search for the cluster's key (3%).
+
 Wrong guesses:
 
 - That threads would speed up large files and small folders. Alone, they made both slower: 4.9 s against 3.4, and 6.7 against 5.2. A third of the first

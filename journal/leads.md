@@ -16,6 +16,7 @@ None is known, but for the README's known issues.
 - `doctor` exits with 0, and a warning, if all the gateways in its file are new and have yet to start. Without `--client`, `check`
   passes, with a note, a server that only hangs up on its probe. `restart` exits with 0 while the gateways have the old `ports`.
 - A new program on a view still waits for a checkpoint if its path leads through a folder whose names have just changed.
+- Allocating 100 GiB [paused other clients](bugs/fallocate-wrote-zeros.md) for up to 1.1 s on four overloaded cores. It has not been timed on a quiet machine.
 - Each checkpoint writes the whole manifest, which [grows with the gaps](large-shares.md#still-missed) in a store.
 - If one machine's `upgrade` is over 3 s slower than the others to see a refusal, it waits for them until `--timeout`, and names the
   wrong reason. That showed in 3 runs of 25 on an overloaded machine, so the test of dropped writes now asks for only one refusal.

@@ -47,6 +47,13 @@ With all of the above and that detection, in single runs:
 | Hot | 39, 31, 25 | 18, 14, 8; 42 | 5.0 to 5.9 | 25,135 requests/s | 2.2 / 9.1 |
 | Twice hot | 64 | 24; 120 | 14.5 | 50,135 requests/s, 316 MB/s in and 510 out | 3.5 / 16 |
 
+Then `bench/table crash-hot-memory` in turns with 0.4.0, three runs each on a quiet machine:
+
+| | Crashes, ms | Rejoins, ms | With BBR probes | Ready after, s | p99, ms |
+|---|---|---|---|---|---|
+| 0.4.0, one crash a run | 173, 142, 143 | 423, 54, 74 | The same | 4.4 to 6.1 | 393, 77, 87 |
+| d3447bc, the worst of eight a run | 40, 44, 39 | 46, 25, 20 | 141, 158, 20 | 3.8 to 9.6 | 17, 13, 12 |
+
 At twice the load a rejoin takes 1 s for the backup's cut, 1.5 to copy, 1.5 to restore, and 9 to run the log at 1.35 times the primary's pace.
 
 ## With no fault
@@ -65,4 +72,7 @@ thus need up to 940 MB/s, and the earlier disks gave 640 to 750.
 - **Redis with 1 GB and forked saves,** on 8 busy cores: crashes paused clients for 24 to 30 ms, and rejoins for 114 to 165, which misses 150. Those are Redis's own forks. They
   paused clients for 71 to 116 ms with no fault too, and `copy_page_range` was over half of the forking thread's samples. Its saves also keep the server's one core full, so rejoins took 10 to 29 s.
 - **Too few cores.** The hot load needs about 6.3 for all nodes and the clients. On 8 that other work shared, a checkpoint's hashing and copying kept threads waiting for 25 ms, and downloads for up to 310.
+- **The audit under the hot load has not passed.** Its one full try had 8 shared cores, a load average of 89, and `log_size` at 2 GiB. No byte was wrong, but the primary's loop ran up to 41 ms late and clients
+  waited up to 1.8 s. A replaced machine copied three checkpoints, and still lagged by 0.6 s after the minute allowed. It wants repeating on a quiet machine.
+- No run lasted five minutes, and the soak (`bench/soak --preset hot --in-memory`) only half a minute.
 - A backup that must run the log of a saturated server still costs that server a quarter of its time.

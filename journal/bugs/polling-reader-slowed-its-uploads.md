@@ -17,7 +17,9 @@ Status: fixed
 | No charge after one empty read (e73f1d5). A server that drains its input and then computes would go free | 2,516 | 1,437 |
 | **After two** | 2,772 | 738 |
 
-**Left.** Where every thread polls, most of the loss remains. Its cause was not found.
+A turn in which the thread finished that work was still charged in full. It no longer is, which took the case where all poll from 344 messages to 1,827, side by side on overloaded cores.
+
+**Left.** Such a server is shown only a round's work at a time, so it may still be slower than before.
 
 **Test.** `tests/cluster/test_polling_reader.py`, which failed before the fix.
 

@@ -183,7 +183,10 @@ void Turns::learn(const Part& part, Duration took) {
 }
 
 void Turns::leave_unfinished(bool ran_out) {
-  if (ran_out) spent_.fill(length_);
+  if (ran_out) {
+    light_goes_last_ = spent_[kClosing] + spent_[kCostly] == 0ns;
+    spent_.fill(length_);
+  }
   for (auto part = untimed_.end() - std::ssize(chosen_); part != untimed_.end(); ++part) {
     const Account* account = accounts_.account_of(part->id);
     part->is_unfinished = ran_out || (account != nullptr && account->read < part->through);
@@ -229,6 +232,10 @@ Turns::Part Turns::plan(uint64_t turn, Id id, const Account& account) const {
 
 const std::vector<Turns::Id>& Turns::begin_turn(uint64_t number) {
   chosen_.clear();
+  for (const Line line : {kClosing, kCostly}) {
+    if (light_goes_last_ && chosen_.empty()) serve(line, number);
+  }
+  if (chosen_.empty() && has_time_for(kLight)) light_goes_last_ = false;
   for (const Line line : {kLight, kClosing, kCostly}) {
     if (chosen_.empty()) serve(line, number);
   }

@@ -73,7 +73,8 @@ class Turns {
   size_t in_line() const { return lines_[kLight].size() + lines_[kCostly].size(); }
 
   void fields(auto& archive) {
-    archive(length_, lines_, spent_, fair_share_, closing_cost_, untimed_, awaited_turn_);
+    archive(length_, lines_, spent_, fair_share_, closing_cost_, untimed_, awaited_turn_,
+            light_goes_last_);
   }
 
  private:
@@ -109,6 +110,8 @@ class Turns {
   Duration closing_cost_{};
   std::deque<Part> untimed_;
   uint64_t awaited_turn_ = 0;  // Some input stays hidden until this turn has been timed.
+  // A round ended before the other lines had a turn. Until they have, they go first.
+  bool light_goes_last_ = false;
   std::vector<Id> chosen_;
 };
 

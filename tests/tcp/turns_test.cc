@@ -223,6 +223,23 @@ TEST_F(TurnsTest, AReaderThatIsAlwaysBusyIsShownLittleAtATime) {
   EXPECT_LE(largest_later_read, 512);
 }
 
+TEST_F(TurnsTest, CostlyInputIsServedThoughAThreadRunsOutInEveryTurn) {
+  Account& light = clients_.emplace_back().account;
+  Account& costly = clients_.emplace_back().account;
+  turns_.begin_round({kLength});
+  costly.arrived = 8 * kKiB;
+  turns_.review(1, costly);
+  for (uint64_t turn = 1; turn <= 4; ++turn) {
+    light.read = light.revealed;
+    ++light.arrived;
+    turns_.review(0, light);
+    EXPECT_EQ(turns_.begin_turn(turn), std::vector<Turns::Id>{1 - turn % 2});
+    turns_.leave_unfinished(true);
+    EXPECT_TRUE(turns_.begin_turn(turn + 1).empty());
+    turns_.begin_round({kLength});
+  }
+}
+
 TEST_F(TurnsTest, ThoseWhoStayDoNotWaitForThoseWhoLeave) {
   const Clients staying = add(100, kSmall, 2000, 32);
   const Clients leaving = add(3000, kSmall, 100, 1);

@@ -22,9 +22,10 @@ void end_turn() {
 void learn_from(const Resumption& resumed, Duration took, Duration length) {
   const auto found = kernel.threads.find(resumed.tid);
   const bool is_there = found != kernel.threads.end();
-  network.streams.charge(
-      resumed.works_for, took,
-      is_there && !found->second->blocked && found->second->works_for == resumed.works_for);
+  const bool goes_on =
+      is_there && !found->second->blocked && found->second->works_for == resumed.works_for;
+  // Once it had done that work, it may have spent the rest of its turn on anything.
+  network.streams.charge(resumed.works_for, goes_on ? took : 0ns, goes_on);
   if (!is_there) return;
   Thread& thread = *found->second;
   const Duration assumed = std::max(took, length / 2);

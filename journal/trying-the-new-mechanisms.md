@@ -44,6 +44,8 @@ The first two are older than the mechanisms at which the trials aimed.
 | Probes of a silent primary's kernel | No takeover at 5% loss, after a freeze of 35 ms, or with one link cut. One when the delay leapt by 40 ms, where the earlier build had none (one run each) |
 | Blank blocks | A preallocated file was written in part, through loans, rebuilds and power losses. Its export matched, and all three kept its room |
 | Quotas | Limits were set on 100,000 cold files while three threads renamed, exchanged, gave away and mapped them, under faults. The files counted for 5 users and 23 folders equalled a walk's |
+| Parked faults in mapped files | The patched runtime again, with a timer's signals: all 322 system-call cases, 100 restores under `check`, and the servers that check their files and memory, under faults |
+| Lost blocks | Twelve kinds of access to a block that was bad on all three, some across power losses: an error or the right bytes. With the one sound replica away, calls waited for it |
 
 ## The earlier suspicions
 
@@ -59,4 +61,5 @@ The first two are older than the mechanisms at which the trials aimed.
 
 - A removed sparse file gives its index blocks back only as it is freed. With one block in each MiB, half of a 200 MiB volume stayed taken for about 5 s.
 - Cutting 600 MiB from a file took 1.5 s while another thread kept writing at its old end, since each share began there again.
+- While any block is lost, no rebuild ends, as [documented](../src/volume/README.md#lost-blocks). With several lost, both backups twice left service for a rebuild, and only the primary ran the server.
 - A power loss with a wiped disk waits for every listed gateway. So during a move between pools it waits until the new ones have been reloaded, and `status` says so.

@@ -110,7 +110,8 @@ int JobCaller::run() {
   }
   send(Kind::kLeave);
   hub_.flush(Clock::now());
-  if (!remark_.empty()) fmt::print(stderr, "understudy: {}\n", printable(remark_));
+  if (!remark_.empty() && !start_.is_built_in)
+    fmt::print(stderr, "understudy: {}\n", printable(remark_));
   if (!failure_.empty()) throw Error("{}", failure_);
   if (!is_done()) return kSignalled + signal_;
   return WIFSIGNALED(*status_) ? kSignalled + WTERMSIG(*status_) : WEXITSTATUS(*status_);
@@ -170,7 +171,8 @@ void JobCaller::take(const runtime::FromJob& reply) {
 }
 
 void JobCaller::read_input() {
-  if (!opened_ || reading_ || input_ends_ || input_.size() + kLargestRead > runtime::kJobWindow) {
+  if (start_.is_built_in || !opened_ || reading_ || input_ends_ ||
+      input_.size() + kLargestRead > runtime::kJobWindow) {
     return;
   }
   reading_ = true;
@@ -247,6 +249,16 @@ void JobCaller::check_patience(Instant now) {
   }
   throw Error("no primary of group \"{}\" answers, so the command {} ({})", group_.name,
               opened_ ? "may have run in part" : "was not run", fmt::join(reasons, "; "));
+}
+
+std::string run_built_in(const Cluster& cluster, const config::Group& group,
+                         std::vector<std::string> words) {
+  JobCaller caller(cluster.config().file, cluster, group,
+                   {.command = std::move(words), .is_built_in = true}, 60s);
+  const int code = caller.run();
+  if (code > kSignalled) throw Error("interrupted; the group may have carried it out");
+  if (code != 0) throw Error("{}", caller.remark());
+  return caller.remark();
 }
 
 }  // namespace understudy::cli

@@ -9,8 +9,8 @@
 
 namespace understudy::cli {
 
-// Its threads may be blocked on the streams for ever, so the process must exit without destroying
-// it.
+// Unless the command is built in, its threads may be blocked on the streams for ever, so the
+// process must exit without destroying it.
 class JobCaller {
  public:
   // `patience` is how long to go without a primary.
@@ -19,6 +19,7 @@ class JobCaller {
 
   // Returns the exit code that a shell would give the command. Throws if there is none.
   int run();
+  const std::string& remark() const { return remark_; }
 
  private:
   struct Output {
@@ -72,5 +73,9 @@ class JobCaller {
   std::string remark_;
   std::string failure_;
 };
+
+// Returns the runtime's answer, or throws its refusal. See runtime/process/built_ins.h.
+std::string run_built_in(const Cluster& cluster, const config::Group& group,
+                         std::vector<std::string> words);
 
 }  // namespace understudy::cli

@@ -42,6 +42,8 @@ struct JobStart {
   std::string directory;
   std::optional<Account> account;
   bool merges_output = false;  // Standard error goes to standard output, which keeps their order.
+  // The runtime itself carries the command out, and answers in the remark.
+  bool is_built_in = false;
 };
 
 struct StreamPiece {

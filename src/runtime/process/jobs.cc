@@ -1,7 +1,10 @@
 #include "runtime/process/jobs.h"
 
+#include <sys/wait.h>
+
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/process/built_ins.h"
 #include "runtime/process/job_streams.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/stopping.h"
@@ -14,7 +17,7 @@ constexpr size_t kMostJobs = 64;
 constexpr Duration kLongestGap = 2s;
 
 struct Job {
-  bool started() const { return first != 0; }
+  bool started() const { return first != 0 || finished; }
 
   Duration silence{};  // Of its caller.
   bool owes_reply = false;
@@ -72,6 +75,13 @@ ServerSpec spec_for(const JobStart& start) {
 }
 
 void launch(JobId id, Job& job, const JobStart& start) {
+  if (start.is_built_in) {
+    BuiltInAnswer answer = run_built_in(start.command);
+    job.remark = std::move(answer.text);
+    job.status = W_EXITCODE(answer.has_failed ? 1 : 0, 0);
+    job.finished = job.owes_reply = true;
+    return;
+  }
   job.spec = spec_for(start);
   const Ref<File> input = job.input.open();
   const Ref<File> output = job.outputs[0].open();

@@ -1,0 +1,24 @@
+#include "runtime/process/built_ins.h"
+
+#include "runtime/host/host.h"
+#include "runtime/kernel/refusal.h"
+
+namespace understudy::runtime {
+namespace {
+
+BuiltInAnswer answer_to(std::span<const std::string> words) try {
+  throw Refusal{"the group's runtime has no `" + words.front() +
+                "`: `understudy restart` moves it to the installed one"};
+} catch (const Refusal& refusal) {
+  return {refusal.why, true};
+}
+
+}  // namespace
+
+BuiltInAnswer run_built_in(std::span<const std::string> words) {
+  BuiltInAnswer answer = answer_to(words);
+  host.digest.add(bytes_of(answer.text));
+  return answer;
+}
+
+}  // namespace understudy::runtime

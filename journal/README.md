@@ -99,6 +99,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
 | [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | What did the fixes after 0.3.0 cost? |
 | [pools](pools.md) | How does one file hold the whole fleet? |
+| [quotas](quotas.md) | How is a folder of millions of files limited without a pause? |
 | [ipv6](ipv6.md) | How do two families share one stack? |
 | [one-pool](one-pool.md) | What does one pool meet on separate machines? |
 | [crowded-machine](crowded-machine.md) | How many groups can share a machine? |

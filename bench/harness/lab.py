@@ -243,7 +243,8 @@ class Lab:
     def understudy(self, verb: str, *words: Word,
                    **options: Any) -> subprocess.CompletedProcess[Any]:
         """Runs an operator's command, with --config, where no cut hides a node."""
-        return self.run(self.program, verb, "--config", self.config, *words, on="router", **options)
+        return self.run(self.program, *verb.split(), "--config", self.config, *words, on="router",
+                        **options)
 
     def client_socket(self) -> socket.socket:
         """An unconnected TCP socket of the client machine."""

@@ -62,6 +62,7 @@ int run(int argc, char** argv) {
   add_roll_command(app);
   add_server_command(app);
   add_exec_command(app);
+  add_quota_command(app);
   add_export_command(app);
   add_mount_command(app);
   add_prefill_command(app);

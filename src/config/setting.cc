@@ -104,10 +104,14 @@ uint64_t Setting::number(uint64_t least, uint64_t most) const {
   return value;
 }
 
+std::optional<uint64_t> parse_size(const std::string& text) {
+  return parse_quantity(text, kBytesIn);
+}
+
 uint64_t Setting::size(uint64_t least) const {
   std::optional<uint64_t> bytes;
   if (is_integer()) bytes = number(0, kLargestSize);
-  if (node_->is_string()) bytes = parse_quantity(text(), kBytesIn);
+  if (node_->is_string()) bytes = parse_size(text());
   if (!bytes) fail("\"{}\" must be a size such as \"512MiB\" or \"2GiB\"", key_);
   if (*bytes < least) {
     fail("\"{}\" is {} bytes, and must be at least \"{}MiB\"", key_, *bytes, least / kMiB);

@@ -14,6 +14,9 @@
 
 namespace understudy::config {
 
+// Such as "512MiB".
+std::optional<uint64_t> parse_size(const std::string& text);
+
 class Setting {
  public:
   Setting(const Path& file, std::string key, const toml::node& node)

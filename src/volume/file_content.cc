@@ -51,8 +51,8 @@ int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
   if (const int error = check_regular(record.attributes)) return error;
   if (bytes.empty()) return 0;
   if (offset >= kLargestFile) return -EFBIG;
-  bytes = bytes.first(room_for(file, offset, std::min(bytes.size(), kLargestFile - offset)));
-  if (bytes.empty()) return -ENOSPC;
+  bytes = bytes.first(room_for(file, file, offset, std::min(bytes.size(), kLargestFile - offset)));
+  if (bytes.empty()) return lack_of_room(file);
   require_intact(file, {offset, offset + bytes.size()});
   const Written written = store_.write(file, offset, bytes);
   last_write_hash_ = written.hash;
@@ -65,11 +65,11 @@ int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
 
 // How much of the range can be written. Index blocks count once they exist, so they can take the
 // volume slightly past its limit.
-uint64_t FileSystem::room_for(Inode file, uint64_t offset, uint64_t length) {
+uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64_t length) {
   const uint64_t end = blocks_for(offset + length);
-  uint64_t free = free_blocks();
+  uint64_t free = std::min(free_blocks(), room_at(file, attributes(file).uid).blocks);
   for (uint64_t block = offset / kBlockSize; end - block > free; ++block) {
-    if (store_.has(file, block)) continue;
+    if (store_.has(object, block)) continue;
     if (free == 0) return std::max(block * kBlockSize, offset) - offset;
     --free;
   }
@@ -146,8 +146,8 @@ int FileSystem::check_allocation(Inode file, uint64_t offset, uint64_t length) {
   if (length == 0) return -EINVAL;
   if (is_too_large(offset, length)) return -EFBIG;
   require_intact(file);
-  if (length / kBlockSize > free_blocks() + found.blocks) return -ENOSPC;
-  return room_for(file, offset, length) < length ? -ENOSPC : 0;
+  if (length / kBlockSize > free_blocks() + found.blocks) return lack_of_room(file);
+  return room_for(file, file, offset, length) < length ? lack_of_room(file) : 0;
 }
 
 void FileSystem::fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
@@ -216,9 +216,8 @@ int FileSystem::store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now) {
   require_intact(inode);
   const Object object = xattr_object(inode);
   const Bytes bytes = xattrs.empty() ? Bytes() : encode(xattrs);
-  if (bytes.size() > kMostXattrBytes || room_for(object, 0, bytes.size()) < bytes.size()) {
-    return -ENOSPC;
-  }
+  if (bytes.size() > kMostXattrBytes) return -ENOSPC;
+  if (room_for(inode, object, 0, bytes.size()) < bytes.size()) return lack_of_room(inode);
   store_.tree().erase_objects(object, object + 1);
   store_.write(object, 0, bytes);
   InodeRecord record = record_of(inode);

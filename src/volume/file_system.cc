@@ -75,7 +75,12 @@ void FileSystem::note_change(Inode inode) {
 
 void FileSystem::save_record(Inode inode, const InodeRecord& record) {
   note_change(inode);
+  const bool is_counted = header_.quotas.are_used();
+  const InodeRecord before = is_counted && (slot_for(inode).inode == inode || exists(inode))
+                                 ? record_of(inode)
+                                 : InodeRecord();
   save_inode(store_, inode, record);
+  if (is_counted) header_.quotas.follow(before, record);
   slot_for(inode) = {inode, record};
 }
 
@@ -155,17 +160,18 @@ int64_t FileSystem::create(Inode directory, std::string_view name, const NewInod
                            FileTime now) {
   if (const int error = check_target(what)) return error;
   if (const int error = check_new_name(directory, name)) return error;
-  if (free_blocks() == 0) return -ENOSPC;
+  if (const int error = check_room(directory, what)) return error;
   const Inode inode = add_inode(what, directory, now);
   add_name(directory, name, inode, now);
   return inode;
 }
 
-int64_t FileSystem::create_unnamed(const NewInode& what, FileTime now) {
+int64_t FileSystem::create_unnamed(const NewInode& what, FileTime now, Inode counted_in) {
   if (S_ISDIR(what.mode)) return -EISDIR;
   if (const int error = check_target(what)) return error;
-  if (free_blocks() == 0) return -ENOSPC;
+  if (const int error = check_room(counted_in, what)) return error;
   const Inode inode = add_inode(what, 0, now);
+  if (counted_in != 0) count_child(counted_in, inode);
   header_.orphans.insert(inode);
   return inode;
 }
@@ -213,6 +219,7 @@ void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, F
   save_record(directory, parent);
   const auto type = static_cast<uint8_t>(IFTODT(child.attributes.mode));
   Directory(store_, directory).insert({bytes_of(name), inode, type});
+  count_child(directory, inode);
 }
 
 void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode, FileTime now) {
@@ -238,6 +245,11 @@ void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode
 int FileSystem::link(Inode inode, Inode directory, std::string_view name, FileTime now) {
   if (const int error = check_new_name(directory, name)) return error;
   if (S_ISDIR(attributes(inode).mode)) return -EPERM;
+  // It would count for only one of the two.
+  if (const Inode folder = record_of(inode).folder; folder != record_of(directory).folder) {
+    if (attributes(inode).links > 0 && quotas().uncounted.empty()) return -EXDEV;
+    if (!admits_move(inode, directory)) return -EDQUOT;
+  }
   if (free_blocks() == 0) return -ENOSPC;
   add_name(directory, name, inode, now);
   header_.orphans.erase(inode);
@@ -287,6 +299,9 @@ int FileSystem::rename(Inode from_directory, std::string_view from_name, Inode t
   if (other == moved) return 0;
   if (other > 0 && !exchange) {
     if (const int error = check_removal(other, S_ISDIR(attributes(moved).mode))) return error;
+  }
+  if (!admits_move(moved, to_directory) || (exchange && !admits_move(other, from_directory))) {
+    return -EDQUOT;
   }
 
   require_intact(from_directory);
@@ -419,6 +434,8 @@ void FileSystem::free_if_unused(Inode inode) {
   }
   header_.orphans.erase(inode);
   note_change(inode);
+  header_.quotas.follow(record_of(inode), {});
+  header_.quotas.forget(inode);
   erase_inode(store_, inode);
   slot_for(inode) = {};
   --header_.inodes;

@@ -14,12 +14,14 @@
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/codec.h"
 #include "volume/block.h"
 #include "volume/inode_record.h"
 #include "volume/portion.h"
+#include "volume/quotas.h"
 
 namespace understudy::volume {
 
@@ -72,7 +74,8 @@ class FileSystem {
   // Names. Results are an inode, or zero where there is none to return.
   int64_t lookup(Inode directory, std::string_view name);  // Knows "." and "..".
   int64_t create(Inode directory, std::string_view name, const NewInode& what, FileTime now);
-  int64_t create_unnamed(const NewInode& what, FileTime now);  // Not a directory. Hold it at once.
+  // Not a directory. Hold it at once.
+  int64_t create_unnamed(const NewInode& what, FileTime now, Inode counted_in = 0);
   int link(Inode inode, Inode directory, std::string_view name, FileTime now);
   int unlink(Inode directory, std::string_view name, FileTime now);
   int remove_directory(Inode directory, std::string_view name, FileTime now);
@@ -162,12 +165,37 @@ class FileSystem {
   // The inodes that have changed since the last call, some more than once. None if they are many.
   std::vector<Inode> take_changed();
 
+  // Only what lies in a folder that has been given a limit, even kUnlimited, is counted. Beyond a
+  // limit, whatever needs more fails with EDQUOT.
+  const Quotas& quotas() const { return header_.quotas; }
+  void limit_folder(Inode directory, Amount limit, std::string path);
+  void limit_user(uint32_t uid, std::optional<Amount> limit);
+  void limit_each_user(Amount limit) { header_.quotas.each_user = limit; }
+  // For that user's files in a directory, or beside a file.
+  Quota quota_at(Inode place, uint32_t uid);
+  // Returns whether they were. It is not saved.
+  bool enforce_quotas(bool on) { return std::exchange(enforces_quotas_, on); }
+  // The caller works through quotas().uncounted with these. Without an offset, it is done.
+  void count_child(Inode directory, Inode child);
+  void note_counted(Inode directory, std::optional<uint64_t> up_to);
+  void stop_counting(Inode file) { count_for(file, 0); }
+
  private:
   struct Header {
     Inode next_inode = kRootInode;
     uint64_t inodes = 0;
     uint64_t limit = UINT64_MAX;
     std::set<Inode> orphans;
+    Quotas quotas;  // Left out until they are first used.
+
+    void fields(Writer& writer) {
+      writer(next_inode, inodes, limit, orphans);
+      if (quotas.are_used()) writer(quotas);
+    }
+    void fields(Reader& reader) {
+      reader(next_inode, inodes, limit, orphans);
+      if (!reader.empty()) reader(quotas);
+    }
   };
 
   void require_intact(Inode inode, std::initializer_list<uint64_t> edges = {}) const;
@@ -184,7 +212,12 @@ class FileSystem {
   void fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                   std::optional<FileTime> now);
   uint64_t free_blocks() const;
-  uint64_t room_for(Inode file, uint64_t offset, uint64_t length);
+  uint64_t room_for(Inode file, uint64_t object, uint64_t offset, uint64_t length);
+  Amount room_at(Inode place, uint32_t uid);
+  int check_room(Inode directory, const NewInode& what);
+  int lack_of_room(Inode file);
+  bool admits_move(Inode inode, Inode to_directory);
+  void count_for(Inode inode, Inode folder);
 
   // A name that was found lately. Scanning its bucket again would be most of a stat's cost.
   struct Found {
@@ -208,6 +241,7 @@ class FileSystem {
 
   Store& store_;
   Header header_;
+  bool enforces_quotas_ = true;
   uint64_t last_write_hash_ = 0;
   std::vector<Inode> changed_;
   std::unordered_map<Inode, uint64_t> holds_;

@@ -12,7 +12,7 @@ constexpr size_t kRecordSize = 128;
 constexpr size_t kPerBlock = kBlockSize / kRecordSize;
 
 // A time is stored in two parts: its nanoseconds since 1970, wrapped to 64 signed bits, and its
-// era, which is how often they wrapped. The eras come last. Format 1 had zeros there, and so reads
+// era, which is how often they wrapped. The eras come later. Format 1 had zeros there, and so reads
 // as it is.
 struct StoredTime {
   Duration wrapped{};
@@ -46,6 +46,7 @@ void lay_out(auto archive, auto& record, auto& times) {
   for (auto& time : times) archive(time.wrapped);
   archive(file.parent, record.entries, record.xattr_bytes);
   for (auto& time : times) archive(time.era);
+  archive(record.folder);
 }
 
 template <class Span>

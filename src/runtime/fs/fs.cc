@@ -12,6 +12,7 @@
 #include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/fs/quotas.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/regular_file.h"
 #include "runtime/fs/watches.h"
@@ -75,6 +76,7 @@ void end_entry() {
   Mapping::settle_all();
   expire_cuts();
   reaper().end_entry();
+  count_for_quotas();
   loads().probe();
   attached->tend(host.clocks.monotonic());
 }

@@ -128,6 +128,8 @@ bool Mapping::can_fill_holes(AddressRange range) const {
   const Growth growth(in_volume(), range.size());
   const volume::Usage usage = store().usage();
   uint64_t room = page_floor(usage.limit - std::min(usage.limit, usage.bytes));
+  const volume::Quota quota = store().quota_at(inode_number(), node_->attributes().uid);
+  room = std::min(room / kPageSize, quota.room().blocks) * kPageSize;
   for (uint64_t at = page_floor(range.start); at + room < range.end; at += kPageSize) {
     if (!is_hole(at)) continue;
     if (room == 0) return false;

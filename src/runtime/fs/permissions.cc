@@ -139,7 +139,7 @@ Ref<VolumeNode> create_node(Thread& thread, VolumeNode& directory, std::string_v
   }
   const Duration now = host.clocks.real();
   const Growth growth(directory, 0, what.uid);
-  const Inode inode = checked(name.empty() ? store().create_unnamed(what, now)
+  const Inode inode = checked(name.empty() ? store().create_unnamed(what, now, directory.inode())
                                            : store().create(directory.inode(), name, what, now));
   Ref<VolumeNode> node = name.empty() ? directory.named(inode, fmt::format("#{}", inode))
                                       : directory.named(inode, name);

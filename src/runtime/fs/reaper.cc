@@ -37,6 +37,7 @@ bool Reaper::wants(Inode file) const {
 
 void Reaper::take(Inode file) {
   store().hold(file);
+  store().stop_counting(file);
   files_[file] = 0;
   without_limit([&] { blocks_ += blocks_of(file); });
   want_portion(index_of_share(file, 0));

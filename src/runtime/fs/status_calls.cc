@@ -47,6 +47,14 @@ struct statx extended_status(const Node& node) {
   return status;
 }
 
+void show_quota(const volume::Quota& quota, struct statfs& status) {
+  status.f_blocks = std::min(status.f_blocks, quota.limit.blocks);
+  status.f_bfree = std::min(status.f_bfree, quota.room().blocks);
+  status.f_bavail = std::min(status.f_bavail, quota.room().blocks);
+  status.f_files = std::min(status.f_files, quota.limit.files);
+  status.f_ffree = std::min(status.f_ffree, quota.room().files);
+}
+
 Result write_file_system_status(const Thread& thread, Node& node, Address into) {
   const Device device = node.key().device;
   struct statfs status {};
@@ -65,6 +73,7 @@ Result write_file_system_status(const Thread& thread, Node& node, Address into) 
     status.f_bavail = room / volume::kBlockSize;
     status.f_ffree = room / kBytesPerInode;
     status.f_files = status.f_ffree + store().usage().inodes - reaper().files();
+    show_quota(store().quota_at(place->inode(), thread.credentials.uid.file), status);
   }
   guest::write(into, status);
   return 0;

@@ -89,7 +89,9 @@ void without_limit(const std::function<void()>& work) {
   const uint64_t limit = store().usage().limit;
   const uint64_t allowed = allowance();
   store().set_limit(2 * kNoLimit);
+  const bool enforced = store().enforce_quotas(false);
   work();
+  store().enforce_quotas(enforced);
   store().set_limit(limit + allowance() - allowed);
 }
 

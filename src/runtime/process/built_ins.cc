@@ -1,5 +1,6 @@
 #include "runtime/process/built_ins.h"
 
+#include "runtime/fs/quotas.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/refusal.h"
 
@@ -7,6 +8,7 @@ namespace understudy::runtime {
 namespace {
 
 BuiltInAnswer answer_to(std::span<const std::string> words) try {
+  if (words.front() == "quota") return {fs::run_quota_command(words.subspan(1))};
   throw Refusal{"the group's runtime has no `" + words.front() +
                 "`: `understudy restart` moves it to the installed one"};
 } catch (const Refusal& refusal) {

@@ -1,0 +1,68 @@
+// Which quota folder each inode counts for: the nearest above it, or itself. When that changes for
+// a directory, what lies below it follows a few entries at a time.
+#include <sys/stat.h>
+
+#include "volume/file_system.h"
+
+namespace understudy::volume {
+
+void FileSystem::limit_user(uint32_t uid, std::optional<Amount> limit) {
+  header_.quotas.user_limits.erase(uid);
+  if (limit) header_.quotas.user_limits[uid] = *limit;
+}
+
+void FileSystem::limit_folder(Inode directory, Amount limit, std::string path) {
+  const Inode outer = record_of(attributes(directory).parent).folder;
+  Quotas::Folder& folder = header_.quotas.folders[directory];
+  folder.quota.limit = limit;
+  folder.path = std::move(path);
+  count_for(directory, outer == directory ? 0 : outer);
+}
+
+void FileSystem::count_for(Inode inode, Inode folder) {
+  InodeRecord record = record_of(inode);
+  if (header_.quotas.folders.contains(inode))
+    header_.quotas.set_outer(inode, std::exchange(folder, inode));
+  if (std::exchange(record.folder, folder) == folder) return;
+  save_record(inode, record);
+  if (record.entries > 0) header_.quotas.uncounted[inode] = 0;
+}
+
+void FileSystem::count_child(Inode directory, Inode child) {
+  count_for(child, record_of(directory).folder);
+}
+
+void FileSystem::note_counted(Inode directory, std::optional<uint64_t> up_to) {
+  header_.quotas.uncounted.erase(directory);
+  if (up_to) header_.quotas.uncounted[directory] = *up_to;
+}
+
+Quota FileSystem::quota_at(Inode place, uint32_t uid) {
+  return quotas().tightest(uid, record_of(place).folder);
+}
+
+Amount FileSystem::room_at(Inode place, uint32_t uid) {
+  return enforces_quotas_ && place != 0 ? quota_at(place, uid).room() : kUnlimited;
+}
+
+int FileSystem::check_room(Inode directory, const NewInode& what) {
+  const Amount room = room_at(directory, what.uid);
+  const bool takes_block = S_ISDIR(what.mode) || S_ISLNK(what.mode);
+  if (room.files == 0 || (takes_block && room.blocks == 0)) return -EDQUOT;
+  return free_blocks() == 0 ? -ENOSPC : 0;
+}
+
+int FileSystem::lack_of_room(Inode file) {
+  return room_at(file, attributes(file).uid).blocks <= free_blocks() ? -EDQUOT : -ENOSPC;
+}
+
+// What an ordinary directory holds is not known, so it is counted only after the move.
+bool FileSystem::admits_move(Inode inode, Inode to_directory) {
+  const InodeRecord record = record_of(inode);
+  const auto own = quotas().folders.find(inode);
+  const Amount amount = own != quotas().folders.end() ? own->second.quota.used : amount_of(record);
+  return !enforces_quotas_ ||
+         quotas().admits_move(amount, record.folder, record_of(to_directory).folder);
+}
+
+}  // namespace understudy::volume

@@ -1,0 +1,59 @@
+// What each user and each folder with a quota holds, and may hold. The file system keeps it.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "volume/inode_record.h"
+
+namespace understudy::volume {
+
+struct Amount {
+  uint64_t blocks = 0;
+  uint64_t files = 0;
+
+  bool operator==(const Amount&) const = default;
+};
+
+inline constexpr Amount kUnlimited{UINT64_MAX, UINT64_MAX};
+
+struct Quota {
+  Amount used;
+  Amount limit = kUnlimited;
+
+  Amount room() const;
+  bool operator==(const Quota&) const = default;
+};
+
+struct Quotas {
+  struct Folder {
+    Quota quota;       // With the folders inside it.
+    Inode outer = 0;   // The nearest one around it.
+    std::string path;  // When it was last looked at.
+  };
+
+  bool are_used() const {
+    return !folders.empty() || !users.empty() || !user_limits.empty() || each_user != kUnlimited;
+  }
+  Quota of_user(uint32_t uid) const;
+  // For blocks and for files, that of the user and the folders which has the least room.
+  Quota tightest(uint32_t uid, Inode folder) const;
+  // Whether the folders that hold `to`, and not `from`, have the room.
+  bool admits_move(Amount amount, Inode from, Inode to) const;
+  bool is_within(Inode folder, Inode outer) const;
+
+  void follow(const InodeRecord& before, const InodeRecord& after);
+  void set_outer(Inode folder, Inode outer);
+  void forget(Inode directory);
+
+  std::map<Inode, Folder> folders;
+  std::map<uint32_t, Amount> users;
+  std::map<uint32_t, Amount> user_limits;
+  Amount each_user = kUnlimited;  // But for root, and those with limits of their own.
+  // Directories whose children may still count for another folder, from that offset on.
+  std::map<Inode, uint64_t> uncounted;
+};
+
+Amount amount_of(const InodeRecord& record);
+
+}  // namespace understudy::volume

@@ -1,0 +1,183 @@
+// Quotas against a count of the whole tree.
+#include <gtest/gtest.h>
+
+#include "tests/volume/support.h"
+
+namespace understudy::volume {
+namespace {
+
+class Limited : public testing::Test {
+ protected:
+  FileSystem& files() { return volume->files(); }
+  int64_t make(Inode directory, const std::string& name, uint32_t type, uint32_t uid = 1) {
+    return files().create(directory, name, {.mode = type, .uid = uid}, {});
+  }
+  int64_t write(Inode file, uint64_t first, uint64_t blocks) {
+    const int64_t count = files().write(file, first * kBlockSize, Bytes(blocks * kBlockSize), {});
+    return count < 0 ? count : count / int64_t{kBlockSize};
+  }
+
+  struct Name {
+    Inode directory;
+    std::string name;
+    Inode inode;
+    uint64_t next;
+  };
+
+  std::vector<Name> names_in(Inode directory, uint64_t offset = 0) {
+    std::vector<Name> names;
+    files().list(directory, std::max<uint64_t>(offset, 2), [&](const Listed& entry) {
+      names.push_back({directory, std::string(entry.name), entry.inode, entry.next});
+      return true;
+    });
+    return names;
+  }
+
+  // The top comes first.
+  std::vector<Name> all_from(Inode top) {
+    std::vector<Name> all{{0, "", top}};
+    for (size_t i = 0; i < all.size(); ++i)
+      std::ranges::copy(names_in(all[i].inode), std::back_inserter(all));
+    return all;
+  }
+
+  void count(size_t steps = SIZE_MAX) {
+    for (; steps > 0 && !files().quotas().uncounted.empty(); --steps) {
+      const auto [directory, offset] = *files().quotas().uncounted.begin();
+      const std::vector<Name> rest = names_in(directory, offset);
+      if (!rest.empty()) files().count_child(directory, rest[0].inode);
+      files().note_counted(directory, rest.empty() ? std::nullopt : std::optional(rest[0].next));
+    }
+  }
+
+  Amount recount(Inode top, std::optional<uint32_t> uid = {}) {
+    Amount amount;
+    for (const Name& each : all_from(top)) {
+      const Attributes found = files().attributes(each.inode);
+      if (uid.value_or(found.uid) != found.uid) continue;
+      amount = {amount.blocks + found.blocks + files().xattrs(each.inode).size(), amount.files + 1};
+    }
+    return amount;
+  }
+
+  void commit() {
+    const auto draft = volume->cut(++index, {});
+    draft->write();
+    draft->commit();
+  }
+
+  void change_at_random() {
+    const std::vector<Name> all = all_from(kRootInode);
+    const Name& one = all[random() % all.size()];
+    const Name& other = all[random() % all.size()];
+    const Inode directory = S_ISDIR(files().mode_of(other.inode)) ? other.inode : other.directory;
+    const std::string name = std::to_string(random() % 6);
+    const Amount limit = random() % 3 == 0 ? kUnlimited : Amount{random() % 200, random() % 40};
+    const bool is_directory = S_ISDIR(files().mode_of(one.inode));
+    const uint32_t uid = random() % 3;
+    const std::function<int64_t()> changes[] = {
+        [&] { return make(directory, name, S_IFDIR, uid); },
+        [&] { return make(directory, name, S_IFREG, uid); },
+        [&] { return write(one.inode, random() % 16, 8); },
+        [&] { return files().allocate(one.inode, 0, 1 + random() % 99'000, true, {}); },
+        [&] { return files().set_xattr(one.inode, "user.x", bytes_of("x"), 0, {}); },
+        [&] { return files().truncate(one.inode, random() % 30'000, {}); },
+        [&] { return files().change(one.inode, {.uid = uid}, {}), 0; },
+        [&] { return files().limit_user(uid, limit), 0; },
+        [&] {
+          return is_directory
+                 ? files().limit_folder(one.inode, one.directory ? limit : kUnlimited, ""),
+                 0 : 0;
+        },
+        [&] { return count(3), 0; },
+        [&] { return files().rename(one.directory, one.name, directory, name, 0, {}); },
+        [&] {
+          return files().rename(one.directory, one.name, directory, name, RENAME_EXCHANGE, {});
+        },
+        [&] {
+          return is_directory ? files().remove_directory(one.directory, one.name, {})
+                              : files().unlink(one.directory, one.name, {});
+        }};
+    constexpr size_t kGrowing = 5;
+    const size_t chosen = random() % (std::size(changes) - (one.directory == 0 ? 3 : 0));
+    const Quotas before = files().quotas();
+    ++results[std::min<int64_t>(changes[chosen](), 0)];
+    if (chosen >= kGrowing) return;
+    const auto expect_within = [](const Quota& was, const Quota& is) {
+      EXPECT_LE(is.used.blocks, std::max(was.used.blocks, was.limit.blocks));
+      EXPECT_LE(is.used.files, std::max(was.used.files, was.limit.files));
+    };
+    for (const uint32_t each : {0, 1, 2})
+      expect_within(before.of_user(each), files().quotas().of_user(each));
+    for (const auto& [inode, was] : before.folders)
+      expect_within(was.quota, files().quotas().folders.at(inode).quota);
+  }
+
+  std::shared_ptr<SimulatedDisk> disk = blank_disk();
+  std::optional<Volume> volume{std::in_place, disk};
+  Index index = 0;
+  std::mt19937_64 random;
+  std::map<int64_t, int> results;
+};
+
+TEST_F(Limited, CountsAreExactThroughMovesPowerLossesAndAFullVolume) {
+  for (uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    random.seed(seed);
+    volume.emplace(disk = blank_disk(seed));
+    files().set_limit(seed % 2 ? 200 * kKiB : kGiB);
+    files().limit_folder(kRootInode, kUnlimited, "");
+    commit();
+    for (int round = 0; round < 12; ++round) {
+      for (int step = 0; step < 100; ++step) {
+        change_at_random();
+        if (step == 60) commit();
+      }
+      if (random() % 3 == 0) {
+        volume.reset();
+        disk->lose_power(random);
+        volume.emplace(disk);
+      }
+      count();
+      for (const uint32_t uid : {0, 1, 2})
+        EXPECT_EQ(files().quotas().of_user(uid).used, recount(kRootInode, uid));
+      for (const auto& [inode, folder] : files().quotas().folders)
+        EXPECT_EQ(folder.quota.used, recount(inode));
+    }
+  }
+  EXPECT_GT(results[-EDQUOT], 100);
+  EXPECT_GT(results[-ENOSPC], 100);
+}
+
+TEST_F(Limited, AtItsLimitAnOwnerCanStillOverwriteAndOthersGoOn) {
+  const Inode file = make(kRootInode, "file", S_IFREG);
+  EXPECT_EQ(write(file, 0, 4), 4);
+  files().limit_each_user({10, 2});
+  files().limit_folder(kRootInode, kUnlimited, "");
+  count();
+  EXPECT_EQ(write(file, 4, 20), 6);
+  EXPECT_EQ(write(file, 10, 1), -EDQUOT);
+  EXPECT_EQ(write(file, 0, 10), 10);
+  EXPECT_EQ(write(make(kRootInode, "other's", S_IFREG, 2), 0, 20), 10);
+  EXPECT_EQ(write(make(kRootInode, "root's", S_IFREG, 0), 0, 20), 20);
+  EXPECT_GT(files().create_unnamed({.mode = S_IFREG, .uid = 1}, {}, kRootInode), 0);
+  EXPECT_EQ(make(kRootInode, "third", S_IFREG), -EDQUOT);
+}
+
+TEST_F(Limited, NeitherAMoveNorALinkGetsAroundAFoldersLimit) {
+  const Inode outer = make(kRootInode, "outer", S_IFDIR);
+  const Inode inner = make(outer, "inner", S_IFDIR);
+  files().limit_folder(inner, {100, 100}, "");
+  files().limit_folder(outer, {10, 100}, "");
+  count();
+  const Inode file = make(inner, "file", S_IFREG);
+  EXPECT_EQ(write(file, 0, 20), 8);
+  EXPECT_EQ(files().link(file, kRootInode, "link", {}), -EXDEV);
+  EXPECT_EQ(files().rename(inner, "file", outer, "file", 0, {}), 0);
+  EXPECT_EQ(files().rename(outer, "file", kRootInode, "file", 0, {}), 0);
+  EXPECT_EQ(write(file, 8, 1), 1);
+  EXPECT_EQ(files().rename(kRootInode, "file", inner, "file", 0, {}), -EDQUOT);
+}
+
+}  // namespace
+}  // namespace understudy::volume

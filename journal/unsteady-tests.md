@@ -64,3 +64,8 @@ The missed bounds in the data path's and the gateways' tests did not recur in 18
 `FileHandle.ItNeverNamesASuccessor` failed once on Linux's side, with ENOMEM for a deleted file's handle. ext4 answers so while
 another process is making a file with that inode number, and other tests share the disk. That is from our memory of its source, and was not reproduced. The case now asks Linux again after
 ENOMEM. The runtime still gets one try.
+
+## An echo that outran its crash
+
+`Peers.ReorderingAndDuplicates` crashes the leader every 50 ms, and demands that it did so. Once, on a quiet machine, all 500 KiB were back sooner.
+Each such test now also crashes it when a quarter is back, if it has not yet.

@@ -30,6 +30,11 @@ class Peers : public testing::TestWithParam<Kind> {
     Rig rig(*peer, weather);
     rig.crash_every(between_crashes);
     Talk talk(*peer, noise(size));
+    // A lucky echo could end before the first crash is due.
+    rig.crashes = [&, is_due = rig.crashes] {
+      return is_due() ||
+             (between_crashes != kNoCrashes && rig.failovers == 0 && talk.reply.size() > size / 4);
+    };
     rig.finish(talk, talk.request);
     EXPECT_EQ(rig.failovers > 0, between_crashes != kNoCrashes);
   }
@@ -109,7 +114,7 @@ TEST_P(Peers, CrashAtEveryStepWhenTheClientClosesFirst) {
 
 // The server greets each client, and closes.
 void greet(Streams& streams, const Streams::Changes&) {
-  while (const std::optional<StreamId> id = streams.accept(kServer.port)) {
+  while (const std::optional<StreamId> id = streams.accept(kServer)) {
     streams.write(*id, noise(3000));
     streams.close(*id);
   }
@@ -143,7 +148,7 @@ TEST_P(Peers, CrashAtEveryStepWhenBothCloseAtOnce) {
 TEST_P(Peers, OurKeepalivesAreAnsweredAcrossAFailover) {
   Rig rig(*peer, {});
   rig.server = [](Streams& streams, const Streams::Changes& changes) {
-    if (const auto id = streams.accept(kServer.port)) streams.set_patience(*id, {true, 1, 1, 1});
+    if (const auto id = streams.accept(kServer)) streams.set_patience(*id, {true, 1, 1, 1});
     echo(streams, changes);
   };
   Talk talk(*peer, {});

@@ -26,3 +26,8 @@ a folder that was moved into a directory that had just left it.
 
 New messages for setting and listing would have needed their own handling of failovers, and of answers that may not leave yet. `exec` has both. So the runtime
 carries the command out as a job with no process. `quotactl` would have let `setquota` work, but that wants a block device and a file system that it knows; it was not built.
+
+## What a tester found
+
+An independent model tester counted 100,000 cold files under renames, mappings and 18 faults, and the counts were exact. Two rules were too strict, and are mended. A hard link was refused
+between any two counted folders, even with no limit on them. And a full folder refused a smaller file that was renamed over a larger one.

@@ -57,12 +57,15 @@ int FileSystem::lack_of_room(Inode file) {
 }
 
 // What an ordinary directory holds is not known, so it is counted only after the move.
-bool FileSystem::admits_move(Inode inode, Inode to_directory) {
-  const InodeRecord record = record_of(inode);
-  const auto own = quotas().folders.find(inode);
-  const Amount amount = own != quotas().folders.end() ? own->second.quota.used : amount_of(record);
-  return !enforces_quotas_ ||
-         quotas().admits_move(amount, record.folder, record_of(to_directory).folder);
+bool FileSystem::admits_move(Inode inode, Inode to_directory, Inode replaced) {
+  if (!enforces_quotas_ || !quotas().are_used()) return true;
+  const auto held_by = [this](Inode each) {
+    const auto own = quotas().folders.find(each);
+    return own != quotas().folders.end() ? own->second.quota.used : amount_of(record_of(each));
+  };
+  const Amount growth = excess(held_by(inode), replaced != 0 ? held_by(replaced) : Amount());
+  const Inode from = record_of(inode).folder;
+  return quotas().admits_move(growth, from, record_of(to_directory).folder);
 }
 
 }  // namespace understudy::volume

@@ -219,7 +219,8 @@ void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, F
   save_record(directory, parent);
   const auto type = static_cast<uint8_t>(IFTODT(child.attributes.mode));
   Directory(store_, directory).insert({bytes_of(name), inode, type});
-  count_child(directory, inode);
+  if (is_directory || child.attributes.links == 1 || parent.folder != 0)
+    count_child(directory, inode);
 }
 
 void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode, FileTime now) {
@@ -246,10 +247,11 @@ int FileSystem::link(Inode inode, Inode directory, std::string_view name, FileTi
   if (const int error = check_new_name(directory, name)) return error;
   if (S_ISDIR(attributes(inode).mode)) return -EPERM;
   // It would count for only one of the two.
-  if (const Inode folder = record_of(inode).folder; folder != record_of(directory).folder) {
-    if (attributes(inode).links > 0 && quotas().uncounted.empty()) return -EXDEV;
-    if (!admits_move(inode, directory)) return -EDQUOT;
+  if (attributes(inode).links > 0 && quotas().nearest_with_limit(record_of(inode).folder) !=
+                                         quotas().nearest_with_limit(record_of(directory).folder)) {
+    return -EXDEV;
   }
+  if (!admits_move(inode, directory)) return -EDQUOT;
   if (free_blocks() == 0) return -ENOSPC;
   add_name(directory, name, inode, now);
   header_.orphans.erase(inode);
@@ -300,7 +302,8 @@ int FileSystem::rename(Inode from_directory, std::string_view from_name, Inode t
   if (other > 0 && !exchange) {
     if (const int error = check_removal(other, S_ISDIR(attributes(moved).mode))) return error;
   }
-  if (!admits_move(moved, to_directory) || (exchange && !admits_move(other, from_directory))) {
+  if (!admits_move(moved, to_directory, std::max<int64_t>(other, 0)) ||
+      (exchange && !admits_move(other, from_directory, moved))) {
     return -EDQUOT;
   }
 

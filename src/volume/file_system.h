@@ -216,7 +216,7 @@ class FileSystem {
   Amount room_at(Inode place, uint32_t uid);
   int check_room(Inode directory, const NewInode& what);
   int lack_of_room(Inode file);
-  bool admits_move(Inode inode, Inode to_directory);
+  bool admits_move(Inode inode, Inode to_directory, Inode replaced = 0);
   void count_for(Inode inode, Inode folder);
 
   // A name that was found lately. Scanning its bucket again would be most of a stat's cost.

@@ -32,9 +32,9 @@ Amount amount_of(const InodeRecord& record) {
   return {record.attributes.blocks + blocks_for(record.xattr_bytes), 1};
 }
 
-Amount Quota::room() const {
-  return {limit.blocks - std::min(limit.blocks, used.blocks),
-          limit.files - std::min(limit.files, used.files)};
+Amount excess(Amount amount, Amount over) {
+  for (const auto measure : kMeasures) amount.*measure -= std::min(amount.*measure, over.*measure);
+  return amount;
 }
 
 Quota Quotas::of_user(uint32_t uid) const {
@@ -55,6 +55,14 @@ Quota Quotas::tightest(uint32_t uid, Inode folder) const {
     }
   });
   return least;
+}
+
+Inode Quotas::nearest_with_limit(Inode folder) const {
+  Inode found = 0;
+  for_each_around(folders, folder, [&](Inode inode, const Folder& each) {
+    if (found == 0 && each.quota.limit != kUnlimited) found = inode;
+  });
+  return found;
 }
 
 bool Quotas::is_within(Inode folder, Inode outer) const {

@@ -17,11 +17,14 @@ struct Amount {
 
 inline constexpr Amount kUnlimited{UINT64_MAX, UINT64_MAX};
 
+// Of each measure, or zero.
+Amount excess(Amount amount, Amount over);
+
 struct Quota {
   Amount used;
   Amount limit = kUnlimited;
 
-  Amount room() const;
+  Amount room() const { return excess(limit, used); }
   bool operator==(const Quota&) const = default;
 };
 
@@ -40,6 +43,7 @@ struct Quotas {
   Quota tightest(uint32_t uid, Inode folder) const;
   // Whether the folders that hold `to`, and not `from`, have the room.
   bool admits_move(Amount amount, Inode from, Inode to) const;
+  Inode nearest_with_limit(Inode folder) const;
   bool is_within(Inode folder, Inode outer) const;
 
   void follow(const InodeRecord& before, const InodeRecord& after);

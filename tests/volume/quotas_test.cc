@@ -177,6 +177,18 @@ TEST_F(Limited, NeitherAMoveNorALinkGetsAroundAFoldersLimit) {
   EXPECT_EQ(files().rename(outer, "file", kRootInode, "file", 0, {}), 0);
   EXPECT_EQ(write(file, 8, 1), 1);
   EXPECT_EQ(files().rename(kRootInode, "file", inner, "file", 0, {}), -EDQUOT);
+  for (const Inode folder : {inner, outer}) files().limit_folder(folder, kUnlimited, "");
+  EXPECT_EQ(files().link(file, inner, "link", {}), 0);
+  EXPECT_EQ(files().link(file, kRootInode, "uncounted", {}), 0);
+  EXPECT_EQ(files().quotas().of_user(1).used, (Amount{11, 3}));
+}
+
+TEST_F(Limited, AFullFolderTakesASmallerFileInPlaceOfALarger) {
+  const Inode folder = make(kRootInode, "folder", S_IFDIR);
+  files().limit_folder(folder, {10, 2}, "");
+  EXPECT_EQ(write(make(folder, "file", S_IFREG), 0, 20), 9);
+  EXPECT_EQ(write(make(kRootInode, "new", S_IFREG), 0, 5), 5);
+  EXPECT_EQ(files().rename(kRootInode, "new", folder, "file", 0, {}), 0);
 }
 
 }  // namespace

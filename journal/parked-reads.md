@@ -61,6 +61,9 @@ A `write` or `send` from a mapping parks before it moves a byte. Faults in order
 
 It counts towards the replica's wait for its disk, and no longer as a server that spins. In 22 simulated cases the next primary served after 0.72 s at the median, and 0.84 s at worst.
 
+Once, on an overloaded machine, the audit measured 1.6 s, where it had found 0.9. I had not kept the logs. But any load that ended counted as the disk's progress, also one that the
+page cache had served, and forgetting by age makes many more of those. Now they do not count.
+
 ## What it gives, and what is left
 
 One run each, on an idle machine with 32 cores, beside the mean load (`bench/table cold-reads cold-rewritten --seconds 4`). The first column is an earlier trial's.

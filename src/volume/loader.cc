@@ -101,7 +101,7 @@ void Loader::serve(Queue& queue, const std::stop_token& stop) {
       lock.unlock();
       started_.filled.notify_one();
     }
-    if (!finished.empty()) done_(std::move(finished));
+    if (!finished.empty()) done_(std::move(finished), &queue == &fresh_);
   }
 }
 

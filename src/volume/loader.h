@@ -18,7 +18,7 @@ namespace understudy::volume {
 class Loader {
  public:
   // Called on the loader's threads. Each load() is followed by a call that names its portion.
-  using Done = std::function<void(std::vector<Portion>)>;
+  using Done = std::function<void(std::vector<Portion>, bool were_cached)>;
   // It takes the place of that call if blocks fail their hashes. A quiet load names no portion.
   using Doubted = std::function<void(std::vector<Portion>, std::vector<BlockName>)>;
 

@@ -100,5 +100,12 @@ TEST(AbandonedRead, CountsUntilAnotherFinishesOrForAWhile) {
   EXPECT_EQ(read.overdue(start + 1s), 0ns);
 }
 
+TEST(Loads, ThoseThatTheCacheServedDoNotHideAStuckDisk) {
+  Loads loads;
+  loads.ran({.wanted = {{.object = 1, .count = 1}}}, kStart);
+  loads.loaded({.portions = {{.object = 2, .count = 1}}, .were_cached = true}, kStart + 900ms);
+  EXPECT_GT(loads.overdue(0ns, kStart + 1s), 500ms);
+}
+
 }  // namespace
 }  // namespace understudy::replica

@@ -39,7 +39,7 @@ class LoaderTest : public testing::Test, private ReadWatch {
   void load(const Portion& portion) {
     std::promise<std::vector<Portion>> done;
     Loader loader(
-        volume->store_of_files(), [&](auto portions) { done.set_value(portions); },
+        volume->store_of_files(), [&](auto portions, bool) { done.set_value(portions); },
         [&](auto portions, auto blocks) {
           unsound = blocks;
           done.set_value(portions);

@@ -48,7 +48,7 @@ void Loads::loaded(const runtime::Loaded& news, Instant now) {
     found_.insert(found_.end(), news.found.begin(), news.found.end());
   }
   for (const Portion& portion : news.portions) {
-    last_finish_ = now;
+    if (!news.were_cached) last_finish_ = now;
     early_.insert(portion);
     if (logs_) unlogged_.insert(portion);
     if (excused_.erase(portion) != 0 || stop_waiting(portion)) finished_.insert(portion);

@@ -25,6 +25,7 @@ struct Loaded {
   // Only in the log: blocks that no replica has, and such blocks that have turned up again.
   std::vector<volume::BlockName> lost;
   std::vector<volume::BlockName> found;
+  bool were_cached = false;  // Only from a runtime: the portions show nothing about its disk.
 };
 
 // Blocks that fail their hashes here. See replica/server/losses.h.

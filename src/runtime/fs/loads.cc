@@ -23,8 +23,9 @@ constexpr Duration kTimeBetweenSweeps = 5s;  // Of one range.
 
 Loads* instance = nullptr;
 
-void tell_of_loads(std::vector<Portion> portions) {
-  or_fail([&] { send_outcome(Loaded{std::move(portions)}); });
+void tell_of_loads(std::vector<Portion> portions, bool were_cached) {
+  or_fail(
+      [&] { send_outcome(Loaded{.portions = std::move(portions), .were_cached = were_cached}); });
 }
 
 void tell_of_doubts(std::vector<Portion> portions, std::vector<volume::BlockName> blocks) {

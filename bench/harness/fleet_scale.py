@@ -48,13 +48,13 @@ def config_text(groups: int, server: Server) -> str:
 def answers_like(real: Json, groups: int) -> dict[str, str]:
     """Each stand-in answers as its real counterpart did."""
     answers: dict[str, Json] = {
-        f"r{group}-{slot}": {**replica, "virtual_address": virtual_address(group)}
+        f"r{group}-{slot}": {**replica, "virtual_addresses": [virtual_address(group)]}
         for group in range(1, groups)
         for slot, replica in enumerate(real["groups"][0]["replicas"])}
     model = real["gateways"][0]
     for gateway in range(1, POOLS * GATEWAYS_PER_POOL):
         answers[f"g{gateway}"] = {**model, "groups": {
-            f"s{group}": {**model["groups"]["s0"], "virtual_address": virtual_address(group)}
+            f"s{group}": {**model["groups"]["s0"], "virtual_addresses": [virtual_address(group)]}
             for group in range(groups) if pool_of(group) == gateway // GATEWAYS_PER_POOL}}
     return {name: json.dumps(answer) for name, answer in answers.items()}
 

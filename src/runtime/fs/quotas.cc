@@ -1,7 +1,6 @@
 #include "runtime/fs/quotas.h"
 
 #include <charconv>
-#include <ranges>
 
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/parking.h"
@@ -125,9 +124,9 @@ std::string list_users(uint32_t from) {
     for (size_t i = 0; i < kUsersInAPage && user != users->end(); ++i, ++user)
       uids.insert(user->first);
   }
+  while (uids.size() > kUsersInAPage) uids.erase(*uids.rbegin());
   std::string rows;
-  for (const uint32_t uid : uids | std::views::take(kUsersInAPage))
-    rows += row(uid, quotas.of_user(uid));
+  for (const uint32_t uid : uids) rows += row(uid, quotas.of_user(uid));
   return rows;
 }
 
@@ -143,9 +142,9 @@ std::string present_path(Inode inode, const volume::Quotas::Folder& folder) try 
 std::string list_folders(Inode from) {
   const auto& folders = store().quotas().folders;
   std::string rows;
-  for (const auto& [inode, folder] :
-       std::ranges::subrange(folders.lower_bound(from), folders.end()) |
-           std::views::take(kFoldersInAPage)) {
+  auto next = folders.lower_bound(from);
+  for (size_t i = 0; i < kFoldersInAPage && next != folders.end(); ++i) {
+    const auto& [inode, folder] = *next++;
     rows += row(inode, folder.quota, present_path(inode, folder));
   }
   return rows;

@@ -22,9 +22,7 @@ Each range was merged with `git merge -s ours`, so a later merge brings nothing.
 | a9a167b, 4716e88 | [Prefetched page tables, and the runtime's code on huge pages](crowds.md) |
 | dd831b1, c32b58a | [Probes of a primary's kernel with shorter waits](failure-detector.md#asking-the-kernel) |
 | b4815e2 | A follower's backlog, limited by the leader's own timing |
-| be50fed, 9c639c1, 18592db, 7f33034 | Switches for gathering, the server's thread, visits, and the sizes of entries and frames |
 | 4e7fbac, cde0243 | [Switches and timings for parked reads](foreseen-reads.md) |
-| e2a0333 | [Longer patience with a gateway that every replica keeps losing](one-pool.md) |
 | e73f1d5 | [No charge after a single empty read](bugs/polling-reader-slowed-its-uploads.md) |
 
 ## Unfinished

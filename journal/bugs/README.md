@@ -18,6 +18,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
 - [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
+- [A gateway that loses packets to everyone keeps its pool's primaries moving](sick-gateway-keeps-primaries-moving.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
 

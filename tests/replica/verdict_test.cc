@@ -167,6 +167,24 @@ TEST_F(VerdictTest, AGatewayCountsIfItHasClientsAndBothBackupsReachIt) {
   EXPECT_EQ(within(100ms), leaves_for(b, kGateway));
 }
 
+TEST_F(VerdictTest, AGatewayThatEachReplicaKeepsLosingMovesNobody) {
+  own.gateways.configure({{1}}, now);
+  of_b.gateways.reached = of_c.gateways.reached = {{1, true}};
+  const auto lose_it_for = [&](Duration span) {
+    of_own.gateways.reached = {{1, true}};
+    within(1s);
+    of_own.gateways.reached.clear();
+    return within(span);
+  };
+  const auto lately = [&] { return review.meter().fitness({}, now).lately[kGateway]; };
+  lose_it_for(600ms);
+  EXPECT_LT(lately(), 300ms) << "once is no habit";
+  lose_it_for(600ms);
+  of_b.fitness.lately[kGateway] = of_c.fitness.lately[kGateway] = lately();
+  EXPECT_EQ(lose_it_for(3s), "");
+  EXPECT_EQ(within(1s), leaves_for(b, kGateway));
+}
+
 TEST_F(VerdictTest, TheOperatorsChoiceIsWaitedForButNotForEver) {
   set(of_c, kServer, 100ms);
   within(25ms);

@@ -11,6 +11,8 @@ constexpr Duration kStep = 25ms;
 // So that one stall weighs by how long it lasted, and not by the waits that it caused.
 constexpr Duration kLongestDelay = 40ms;
 constexpr int kLagPerDelay = 4;
+// A path to a gateway that has failed twice within so long is no cure for another's short failure.
+constexpr Duration kFlapping = 30s;
 constexpr Duration kLately = 700ms;
 // A stop this long is a failure, which the peers have dealt with. It shows nothing of the machine's
 // speed, and neither do the backlog and the round trips that follow it.
@@ -74,7 +76,12 @@ void FitnessMeter::measure_gateways(Duration awake, Instant now) {
       matters |= only_here && (found->second || reaches_none);
     });
     Duration& missed = missed_for_[route];
+    const bool had_failed = missed > link::kLeaseRenewal;
     missed = only_here && matters ? missed + awake : 0ns;
+    if (missed > link::kLeaseRenewal && !had_failed &&
+        now < std::exchange(missed_at_[route], now) + kFlapping) {
+      peaks_[kGateway] = {1s, now + kFlapping};
+    }
     present_[kGateway] = std::max(present_[kGateway], missed);
   }
 }

@@ -49,6 +49,7 @@ class FitnessMeter {
   Duration awake_{};
   Instant settled_at_;  // After a freeze.
   std::map<Route, Duration> missed_for_;
+  std::map<Route, Instant> missed_at_;
   bool led_ = false;
   Backoff relapses_{5s, 4min};
 };

@@ -47,6 +47,7 @@ Waits curable(const Condition& leader, const Condition& peer, Duration lead, boo
   const auto& open = leader.fitness.questions;
   if (std::ranges::find_first_of(open, peer.fitness.questions) == open.end()) waits[kHost] = 0ns;
   if (peer.gateways.paths.better_in != leader.epoch) waits[kPath] = 0ns;
+  if (peer.fitness.lately[kGateway] > 0ns) waits[kPath] = 0ns;
   if (peer.host.machine == leader.host.machine) {
     waits[kStarved] -= rule_for(kSluggish).bearable;
     waits[kSluggish] = 0ns;

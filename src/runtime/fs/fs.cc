@@ -86,6 +86,7 @@ void save(Writer& writer) {
   save_parking(writer);
   OpenFile::save_outside_files(writer);
   save_watches(writer);
+  Mapping::save_settling(writer);
 }
 
 void load(Reader& reader) {
@@ -94,6 +95,7 @@ void load(Reader& reader) {
   load_parking(reader);
   OpenFile::load_outside_files(reader);
   load_watches(reader);
+  Mapping::load_settling(reader);
 }
 
 void flush_logs() {

@@ -9,6 +9,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/run_queue.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -17,9 +18,16 @@ namespace {
 // otherwise take hundreds of faults.
 constexpr uint64_t kLargestWhole = 4 * kMiB;
 
+constexpr size_t kLeastCrowd = 64;
+constexpr Duration kCrowdInterval = 250ms;
+
 static_assert(volume::kBlockSize == kPageSize);
 
 auto& unsettled_mappings = *new std::map<uint64_t, Mapping*>;  // By id.
+
+// When crowded files were last settled, and how far the server had then run.
+Duration settled_at{};
+uint64_t settled_ticket = 0;
 
 // Each visit is made in the process's carrier.
 void for_each_region_of(const Content& content,
@@ -47,6 +55,11 @@ Mapping::~Mapping() {
     date_stores();
   });
   node_->set_mapping(nullptr);
+}
+
+void Mapping::restored() {
+  node_->set_mapping(this);
+  count_stores(std::exchange(unsettled_, 0));
 }
 
 Ref<Mapping> Mapping::of(Node& node) {
@@ -85,6 +98,11 @@ void Mapping::keep_past_end(ByteView bytes) {
 
 VolumeNode& Mapping::in_volume() const {
   return *VolumeNode::from(*node_);
+}
+
+// Each region holds one reference, so every replica has the same count.
+bool Mapping::is_crowded() const {
+  return references() >= kLeastCrowd && kernel.processes.size() >= kLeastCrowd;
 }
 
 bool Mapping::is_hole(uint64_t offset) const {
@@ -131,22 +149,51 @@ bool Mapping::digest_stores() {
 void Mapping::date_stores() {
   if (!digest_stores()) return;
   host.clocks.tick();
+  dated_at_ = host.clocks.real();
   store().change(inode_number(), {.modified = host.clocks.real()}, host.clocks.real());
 }
 
 void Mapping::settle() {
+  if (is_crowded()) {
+    const Duration age = host.clocks.real() - dated_at_;
+    if (age >= 0ns && age < kCrowdInterval) return;
+  }
   Pager::find_stores();
+  note_common_pages();
   date_stores();
 }
 
 void Mapping::settle_all() {
+  const Duration now = host.clocks.monotonic();
+  const bool crowded_too =
+      kernel.processes.size() < kLeastCrowd || now >= settled_at + kCrowdInterval;
+  if (crowded_too) std::tie(settled_at, settled_ticket) = std::pair(now, run_queue.last_ticket);
+  review_common_pages(crowded_too);
   Pager::end_turn();
-  while (!unsettled_mappings.empty()) unsettled_mappings.begin()->second->date_stores();
+  for (auto next = unsettled_mappings.begin(); next != unsettled_mappings.end();) {
+    Mapping& mapping = *next++->second;
+    if (crowded_too || !mapping.is_crowded()) mapping.date_stores();
+  }
+}
+
+std::optional<Duration> Mapping::next_settling() {
+  if (kernel.processes.size() < kLeastCrowd || settled_ticket == run_queue.last_ticket) return {};
+  return settled_at + kCrowdInterval;
+}
+
+void Mapping::save_settling(Writer& writer) {
+  writer(settled_at, settled_ticket);
+}
+
+void Mapping::load_settling(Reader& reader) {
+  reader(settled_at, settled_ticket);
 }
 
 void Mapping::follow_time() {
   Pager::find_stores();
+  note_common_pages();
   digest_stores();
+  dated_at_ = {};
 }
 
 void Mapping::follow_write(uint64_t offset, ByteView bytes) {

@@ -13,6 +13,7 @@ namespace understudy::runtime::fs {
 //
 // Stores take effect instead at points that all replicas share: the end of each entry, and calls
 // that read or set the file's times. There they enter the digest and move the modification time.
+// A file that a crowd maps is settled only a few times a second, since that hashes much of it.
 class Mapping : public Saved<Mapping, PagedContent> {
  public:
   static constexpr std::string_view kKind = "mapping";
@@ -25,6 +26,10 @@ class Mapping : public Saved<Mapping, PagedContent> {
   static Ref<Mapping> of(Node& node);
   static void settle_all();
   void settle();
+  // When an entry is needed for that, in monotonic time.
+  static std::optional<Duration> next_settling();
+  static void save_settling(Writer& writer);
+  static void load_settling(Reader& reader);
 
   Node& node() const { return *node_; }
   uint64_t size() const override { return size_; }
@@ -38,6 +43,7 @@ class Mapping : public Saved<Mapping, PagedContent> {
   std::string path() const override { return node_->path(); }
   uint64_t inode_number() const override { return node_->key().inode; }
 
+  bool is_crowded() const override;
   bool is_hole(uint64_t offset) const override;
   bool can_fill_holes(AddressRange range) const override;
   void fill_hole(uint64_t offset) override;
@@ -51,8 +57,8 @@ class Mapping : public Saved<Mapping, PagedContent> {
   // From a host file to the server's own copy of it.
   void follow_copy(Ref<Node> copy);
 
-  void fields(auto& archive) { archive(node_, size_, is_paged_, past_end_); }
-  void restored() override { node_->set_mapping(this); }
+  void fields(auto& archive) { archive(node_, size_, is_paged_, past_end_, unsettled_, dated_at_); }
+  void restored() override;
 
  private:
   void read_stored(uint64_t offset, MutableBytes pages) const override;
@@ -70,6 +76,7 @@ class Mapping : public Saved<Mapping, PagedContent> {
   bool is_paged_ = false;
   Bytes past_end_;  // The rest of the last page, unless it is zeros.
   uint64_t unsettled_ = 0;
+  Duration dated_at_{};  // When stores last moved its time.
   Fd whole_;  // Of a file that is not paged.
 };
 

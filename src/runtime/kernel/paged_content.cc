@@ -16,6 +16,10 @@ namespace {
 constexpr uint64_t kChunkSize = PagedContent::kChunkSize;
 // A cut writes this many back while the server waits.
 constexpr size_t kMostDirtyPages = 2048;
+// Hashing them all takes about 3 ms.
+constexpr size_t kMostCommonPages = 4096;
+// Taking a chunk from thousands of processes costs about as much as so many looks at it.
+constexpr uint32_t kMostIdleLooks = 4096;
 
 size_t most_chunks() {
   constexpr uint64_t kLargest = 4 * kGiB;
@@ -58,13 +62,11 @@ void for_each_chunk(auto& chunks, AddressRange range, const auto& visit) {
 }  // namespace
 
 struct PagedContent::Cache {
-  template <Hook Chunk::*kHook>
-  using List = boost::intrusive::list<Chunk, boost::intrusive::constant_time_size<false>,
-                                      boost::intrusive::member_hook<Chunk, Hook, kHook>>;
-
   // The oldest are first.
-  List<&Chunk::use_hook> by_use;
-  List<&Chunk::dirty_hook> dirty;
+  List<Chunk, &Chunk::use_hook> by_use;
+  List<Chunk, &Chunk::dirty_hook> dirty;
+  List<PagedContent, &PagedContent::common_hook_> with_common_pages;
+  size_t common_pages = 0;
   size_t chunks = 0;
   size_t dirty_pages = 0;
 };
@@ -85,6 +87,7 @@ PagedContent::Pages PagedContent::Chunk::overlapping(AddressRange range) const {
 
 PagedContent::~PagedContent() {
   cache().chunks -= chunks_.size();
+  for (const Chunk& chunk : common_) cache().common_pages -= chunk.common.count();
 }
 
 Fd PagedContent::make_memory() {
@@ -106,12 +109,15 @@ void PagedContent::adopt(Fd memory) {
 void PagedContent::make_room() {
   while (cache().chunks >= most_chunks()) {
     Chunk& oldest = cache().by_use.front();
-    PagedContent& file = *oldest.file;
-    file.write_back(oldest, oldest.watched);
-    file.drop(oldest, oldest.loaded);
-    file.chunks_.erase(uint64_t{oldest.start});
-    --cache().chunks;
+    oldest.file->evict(oldest);
   }
+}
+
+void PagedContent::evict(Chunk& chunk) {
+  write_back(chunk, chunk.watched);
+  drop(chunk, chunk.loaded);
+  chunks_.erase(uint64_t{chunk.start});
+  --cache().chunks;
 }
 
 AddressRange PagedContent::bring_in(uint64_t offset) {
@@ -151,6 +157,52 @@ bool PagedContent::note(uint64_t offset, ByteView page) {
                                            : rehash(chunk, offset, page);
   count_stores(difference);
   return difference != 0;
+}
+
+void PagedContent::make_common_if_crowded(uint64_t offset) {
+  if (!is_crowded() || cache().common_pages >= kMostCommonPages) return;
+  Chunk& chunk = chunks_.at(chunk_start(offset));
+  if (chunk.common[page_in_chunk(offset)]) return;
+  for_each_run(chunk.loaded & ~chunk.common, chunk.start, [&](AddressRange run) {
+    read_at(memory_.get(), scratch(run), run.start);
+    for (uint64_t at = run.start; at < run.end; at += kPageSize) {
+      if (is_hole(at)) continue;
+      watch(at, scratch({at, at + kPageSize}));
+      chunk.common.set(page_in_chunk(at));
+      ++cache().common_pages;
+    }
+  });
+  if (!chunk.common_hook.is_linked()) common_.push_back(chunk);
+  if (!common_hook_.is_linked()) cache().with_common_pages.push_back(*this);
+}
+
+PagedContent::Pages PagedContent::common_pages(uint64_t offset) const {
+  return chunks_.at(chunk_start(offset)).common;
+}
+
+void PagedContent::note_common_pages() {
+  for (Chunk& chunk : common_) {
+    const uint64_t difference = rehash(chunk, chunk.common);
+    chunk.idle_looks = difference == 0 ? chunk.idle_looks + 1 : 0;
+    count_stores(difference);
+  }
+}
+
+// The host visits the whole crowd to drop a chunk, so only one goes at a time.
+void PagedContent::review_common_pages(bool crowded_too) {
+  bool may_evict_crowded = true;
+  cache().with_common_pages.remove_if([](const auto& file) { return file.common_.empty(); });
+  for (PagedContent& file : cache().with_common_pages) {
+    if (!file.is_crowded()) {
+      while (!file.common_.empty()) file.evict(file.common_.front());
+    } else if (crowded_too) {
+      file.note_common_pages();
+      Chunk& idlest = *std::ranges::max_element(file.common_, {}, &Chunk::idle_looks);
+      if (idlest.idle_looks > kMostIdleLooks && std::exchange(may_evict_crowded, false)) {
+        file.evict(idlest);
+      }
+    }
+  }
 }
 
 // Both return the difference. The second leaves the pages in the scratch.
@@ -196,6 +248,7 @@ void PagedContent::write_back() {
 }
 
 void PagedContent::write_back_all() {
+  for (PagedContent& file : cache().with_common_pages) file.note_common_pages();
   while (!cache().dirty.empty()) {
     Chunk& oldest = cache().dirty.front();
     oldest.file->write_back(oldest, oldest.dirty);
@@ -213,6 +266,8 @@ void PagedContent::drop(Chunk& chunk, Pages pages) {
   for_each_run(pages & chunk.loaded, chunk.start,
                [&](AddressRange run) { free_pages(memory_, run); });
   mark_clean(chunk, pages);
+  cache().common_pages -= (chunk.common & pages).count();
+  chunk.common &= ~pages;
   chunk.watched &= ~pages;
   chunk.loaded &= ~pages;
 }

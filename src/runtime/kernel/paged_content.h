@@ -4,6 +4,10 @@
 // does the moment at which a store is noticed or written back. None of that may show. So stores are
 // reported as a sum, over pages, of the hash after less the hash before: whatever lay between
 // cancels out.
+//
+// A crowd of processes would take faults without end, since each meets each page seldom. So pages
+// that a crowd stores to become *common*: every process may store there unseen, and they are hashed
+// when the file is settled.
 #pragma once
 
 #include <array>
@@ -23,6 +27,8 @@ class PagedContent : public Content {
   // What is loaded and dropped together.
   static constexpr uint64_t kChunkSize = 64 * kKiB;
 
+  using Pages = std::bitset<kChunkSize / kPageSize>;
+
   ~PagedContent() override;
 
   int descriptor() override;
@@ -36,6 +42,11 @@ class PagedContent : public Content {
   // view, it reads the page.
   bool note(uint64_t offset, ByteView page = {});
 
+  // For the chunk around `offset`, which must be in memory. Holes never become common.
+  void make_common_if_crowded(uint64_t offset);
+  Pages common_pages(uint64_t offset) const;
+
+  virtual bool is_crowded() const = 0;
   virtual bool is_hole(uint64_t offset) const = 0;
   virtual bool can_fill_holes(AddressRange range) const = 0;
   // Whether or not there is room.
@@ -57,6 +68,11 @@ class PagedContent : public Content {
   virtual void write_stored(uint64_t offset, ByteView pages) = 0;
   virtual void count_stores(uint64_t difference) = 0;
 
+  void note_common_pages();
+  // Between entries. Does that for every file, or for those whose crowd has left, and ends the
+  // common pages that no longer pay.
+  static void review_common_pages(bool crowded_too);
+
   // Corrects bytes that were read from the stored file.
   void add_stores(uint64_t offset, MutableBytes bytes) const;
   // These follow a change to the stored file. Pages that are cleared whole leave memory.
@@ -66,7 +82,6 @@ class PagedContent : public Content {
   void write_back();
 
  private:
-  using Pages = std::bitset<kChunkSize / kPageSize>;
   using Hook = boost::intrusive::list_member_hook<
       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
@@ -76,10 +91,15 @@ class PagedContent : public Content {
     // Each is a subset of the one before.
     Pages loaded, watched, dirty;
     std::array<uint64_t, Pages().size()> hashes{};  // Of the watched pages, when last looked at.
-    Hook use_hook, dirty_hook;
+    Pages common;             // Of the watched ones. That ends only if they leave memory.
+    uint32_t idle_looks = 0;  // Since a common page last changed.
+    Hook use_hook, dirty_hook, common_hook;
 
     Pages overlapping(AddressRange range) const;
   };
+  template <class Item, Hook Item::*kHook>
+  using List = boost::intrusive::list<Item, boost::intrusive::constant_time_size<false>,
+                                      boost::intrusive::member_hook<Item, Hook, kHook>>;
   struct Cache;
 
   static Cache& cache();
@@ -89,9 +109,12 @@ class PagedContent : public Content {
   uint64_t rehash(Chunk& chunk, Pages pages);
   void write_back(Chunk& chunk, Pages pages);
   void drop(Chunk& chunk, Pages pages);
+  void evict(Chunk& chunk);
 
   Fd memory_;
   std::map<uint64_t, Chunk> chunks_;  // By their starts.
+  List<Chunk, &Chunk::common_hook> common_;
+  Hook common_hook_;
 };
 
 }  // namespace understudy::runtime

@@ -1,6 +1,7 @@
 #include "runtime/kernel/pager.h"
 
 #include "runtime/carrier/host_memory.h"
+#include "runtime/carrier/page_map.h"
 #include "runtime/kernel/paged_content.h"
 
 namespace understudy::runtime {
@@ -55,21 +56,36 @@ bool Pager::serve(const Region& region, const PageFault& fault) {
   const Address shift = region.range.start - region.offset;
   const AddressRange window{std::max(chunk.start, region.offset) + shift,
                             std::min(chunk.end + shift, region.range.end)};
-  if (!fault.was_shown) {
-    faults_->show(window);
-    if (region.stores_to_file()) faults_->set_protected(window, true);
-  }
-  return !fault.is_store || !region.stores_to_file() || open(region, fault, window.end);
-}
-
-// A hole is never open, so every replica fills it at the same store.
-bool Pager::open(const Region& region, const PageFault& fault, Address limit) {
-  PagedContent& file = *region.paged();
-  const Address page = page_floor(fault.address);
-  if (const uint64_t offset = region.offset_of(page); file.is_hole(offset)) {
+  if (!fault.was_shown) faults_->show(window);
+  if (!region.stores_to_file()) return true;
+  const auto set_protected = [&](PagedContent::Pages pages, bool is_protected) {
+    for_each_run(pages, chunk.start + shift, [&](AddressRange run) {
+      run = {std::max(run.start, window.start), std::min(run.end, window.end)};
+      if (run.start < run.end) faults_->set_protected(run, is_protected);
+    });
+  };
+  if (!fault.was_shown) set_protected(~file.common_pages(offset), true);
+  if (!fault.is_store) return true;
+  // A hole is never writable, so every replica fills it at the same store.
+  const auto is_common = [&] {
+    return file.common_pages(offset).test((offset - chunk.start) / kPageSize);
+  };
+  if (is_common() && !fault.was_shown) return true;
+  if (file.is_hole(offset)) {
     if (fault.by_server && !file.can_fill_holes({offset, offset + kPageSize})) return false;
     file.fill_hole(offset);
   }
+  file.make_common_if_crowded(offset);
+  if (is_common()) {
+    set_protected(file.common_pages(offset), false);
+  } else {
+    open(region, page_floor(fault.address), window.end);
+  }
+  return true;
+}
+
+void Pager::open(const Region& region, Address page, Address limit) {
+  PagedContent& file = *region.paged();
   AddressRange run{page, page + kPageSize};
   if (open_.contains(page - kPageSize) && open_.contains(page - 2 * kPageSize)) {
     while (run.end < limit && !file.is_hole(region.offset_of(run.end))) run.end += kPageSize;
@@ -84,7 +100,6 @@ bool Pager::open(const Region& region, const PageFault& fault, Address limit) {
   }
   faults_->set_protected(run, false);
   expect_stores();
-  return true;
 }
 
 void Pager::enlist() {

@@ -3,7 +3,7 @@
 // A page of a shared mapping is protected until the process stores to it. Then it is open: stores
 // cost nothing, and when the process's turn ends the page is hashed and protected again. One that
 // is soon opened again is hot, and stays open until it has stopped changing. Which pages are open
-// differs between replicas, and must not show.
+// differs between replicas, and must not show. Common pages (paged_content.h) are never protected.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -58,7 +58,7 @@ class Pager : public boost::intrusive::list_base_hook<
   };
 
   void enlist();
-  bool open(const Region& region, const PageFault& fault, Address limit);
+  void open(const Region& region, Address page, Address limit);
   bool note(Address address, const OpenPage& page) const;
   // Notes the stores in all open pages, and protects those that are not hot, or all.
   void look_at_open_pages(bool closes_all);

@@ -8,6 +8,7 @@
 #include "runtime/fs/fs.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/loads.h"
+#include "runtime/fs/mapping.h"
 #include "runtime/fs/news.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/store.h"
@@ -40,7 +41,8 @@ bool entry_is_open = false;
 std::optional<Duration> next_timer() {
   std::optional<Duration> first;
   for (const std::optional<Duration>& time :
-       {next_deadline(), next_timer_file(), server_kill_time(), next_daemon_start()}) {
+       {next_deadline(), next_timer_file(), server_kill_time(), next_daemon_start(),
+        fs::Mapping::next_settling()}) {
     if (time && (!first || *time < *first)) first = time;
   }
   return first;

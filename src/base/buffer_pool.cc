@@ -35,6 +35,12 @@ constexpr size_t size_on(size_t shelf) {
   return ((shelf - 4 * shift + 1) << shift) * BufferPool::kBlockSize;
 }
 
+// A host that has no huge page to spare leaves the extent as it is.
+void make_huge(uint8_t* extent) {
+  madvise(extent, BufferPool::kBlockSize, MADV_POPULATE_READ);
+  madvise(extent, kExtentSize, kMadviseCollapse);
+}
+
 size_t allowed_size() {
   rlimit addresses{};
   rlimit files{};
@@ -138,7 +144,8 @@ MutableBytes BufferPool::cut(size_t size) {
   for_each_extent(run, [this](size_t index, size_t bytes) {
     Extent& extent = extents_[index];
     if (extent.in_runs == 0 && extent.pages != Extent::Pages::kHuge) {
-      extent.pages = Extent::Pages::kSmall;
+      extent.pages = is_crowded_ ? Extent::Pages::kHuge : Extent::Pages::kSmall;
+      if (is_crowded_) make_huge(start_ + index * kExtentSize);
     }
     const bool is_news = extent.in_runs == 0 || extent.pages == Extent::Pages::kSmall;
     if (is_news && (is_crowded_ || cut_since_sweep_ >= kBriskGrowth)) grew_.notify_one();
@@ -157,7 +164,8 @@ void BufferPool::reach(size_t extents) {
   extents_.resize(extents);
 }
 
-// A huge page is broken up only if that frees most of it, and never among many sharers.
+// A huge page is broken up only if that frees most of it, and never among many sharers. Those
+// leave small pages instead, since each takes a fault for each.
 std::vector<MutableBytes> BufferPool::take_idle_runs() {
   std::vector<size_t> idle_in(extents_.size());
   for (size_t index = 0; index < shelves_.size(); ++index) {
@@ -172,11 +180,14 @@ std::vector<MutableBytes> BufferPool::take_idle_runs() {
     std::vector<uint8_t*> kept;
     for (size_t place = 0; place < shelf.runs.size(); ++place) {
       const MutableBytes run(shelf.runs[place], size_on(index));
-      bool stays = place >= shelf.idle;
+      bool stays = false;
+      bool is_on_small_pages = false;
       for_each_extent(run, [&](size_t at, size_t) {
+        if (is_crowded_ && extents_[at].pages != Extent::Pages::kHuge) is_on_small_pages = true;
         const size_t least = is_crowded_ ? extents_[at].in_runs : extents_[at].in_runs / 4 * 3;
         stays |= extents_[at].pages == Extent::Pages::kHuge && idle_in[at] < least;
       });
+      stays |= place >= shelf.idle && !is_on_small_pages;
       stays ? kept.push_back(run.data()) : taken.push_back(run);
     }
     shelf.idle = kept.size();
@@ -188,8 +199,15 @@ std::vector<MutableBytes> BufferPool::take_idle_runs() {
 // The lock is not held while the kernel works.
 void BufferPool::sweep() {
   std::unique_lock lock(mutex_);
-  cut_since_sweep_ = last_cut_end_ = 0;
-  for (const MutableBytes run : take_idle_runs()) {
+  cut_since_sweep_ = 0;
+  const std::vector<MutableBytes> idle_runs = take_idle_runs();
+  const size_t last = last_cut_end_ / kExtentSize;
+  bool goes_on = is_crowded_ && last < extents_.size() && extents_[last].pages == Extent::Pages::kHuge;
+  for (const MutableBytes run : idle_runs) {
+    for_each_extent(run, [&](size_t index, size_t) { goes_on &= index != last; });
+  }
+  if (!goes_on) last_cut_end_ = 0;
+  for (const MutableBytes run : idle_runs) {
     lock.unlock();
     madvise(run.data(), run.size(), MADV_REMOVE);
     lock.lock();
@@ -225,7 +243,6 @@ std::optional<size_t> BufferPool::next_to_make_huge() {
   return small == extents_.end() ? std::nullopt : std::optional(small - extents_.begin());
 }
 
-// A host that has no huge page to spare leaves the extent as it is.
 void BufferPool::make_huge_pages_until(Instant end) {
   for (std::unique_lock lock(mutex_); Clock::now() < end;) {
     const std::optional<size_t> index = next_to_make_huge();
@@ -235,9 +252,7 @@ void BufferPool::make_huge_pages_until(Instant end) {
     }
     extents_[*index].pages = Extent::Pages::kHuge;
     lock.unlock();
-    uint8_t* const extent = start_ + *index * kExtentSize;
-    madvise(extent, kBlockSize, MADV_POPULATE_READ);
-    madvise(extent, kExtentSize, kMadviseCollapse);
+    make_huge(start_ + *index * kExtentSize);
     lock.lock();
   }
 }

@@ -17,6 +17,9 @@ static_assert(size_of_class(class_for(128)) == 128 && size_of_class(class_for(40
 // Emptying a gap splits the huge pages at its ends, which a smaller one is not worth.
 constexpr size_t kLeastGapToEmpty = 64 * kKiB;
 
+constexpr size_t kLargestInSlab = 8 * kKiB;
+constexpr size_t kShareOfSlab = 256;
+
 constexpr size_t kShareAhead = 16;
 constexpr size_t kMostAhead = 16 * kMiB;
 
@@ -71,14 +74,27 @@ void* Arena::take(uint32_t size_class) {
   if (recent_[size_class]) return pop(recent_[size_class]);
   if (stale_[size_class]) return pop(stale_[size_class]);
   const size_t size = size_of_class(size_class);
-  Address block = cut_from_gap(size_class);
-  const bool is_prepared = block == 0 && used_ + size <= grown_;
-  if (block == 0) block = cut_from_end(size);
+  if (slabs_[size_class]) {
+    Free* const slab = pop(slabs_[size_class]);
+    const auto start = reinterpret_cast<Address>(slab);
+    const AddressRange rest{start + size, start + slab->size};
+    rest.size() >= size ? push(slabs_[size_class], rest) : add_gap(rest);
+    return slab;
+  }
+  if (const Address block = cut_from_gap(size_class)) return pointer_to(block);
+  const size_t slab = std::min(used_ / kShareOfSlab, kHugePageSize) / size * size;
+  const size_t cut = is_crowded_ && size <= kLargestInSlab ? std::max(slab, size) : size;
+  const size_t prepared = grown_;
+  const Address block = cut_from_end(cut);
   guard.unlock();
-  const Address last_page = (block + size - 1) & -kHugePageSize;
-  if (block != 0 && pages_ == Pages::kHuge && last_page >= block) {
-    if (!is_prepared) make_huge(last_page);
+  if (block == 0 || pages_ == Pages::kSmall) return pointer_to(block);
+  for (Address page = huge_page_ceiling(block); page < block + cut; page += kHugePageSize) {
+    if (page >= start_ + prepared) make_huge(page);
     if (has_grown_.exchange(1) == 0) wake_waiters(has_grown_);
+  }
+  if (cut > size) {
+    guard.lock();
+    push(slabs_[size_class], {block + size, block + cut});
   }
   return pointer_to(block);
 }

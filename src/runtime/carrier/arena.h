@@ -3,6 +3,9 @@
 // Blocks come in four sizes per doubling. A freed block waits to be reused at its own size. One
 // that is still waiting after two sweeps is merged with its free neighbours into a gap, from which
 // blocks of any size are cut.
+//
+// Each process takes a fault for each huge page that it touches. So among many, small blocks of one
+// size are cut from a slab, and the records of all threads, say, lie in a few pages.
 #pragma once
 
 #include <array>
@@ -42,6 +45,8 @@ class Arena {
   void sweep();
   // Among many processes, huge pages are neither split nor joined from pages that are in use.
   void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
+  bool is_crowded() const { return is_crowded_; }
+  bool holds(const void* block) const { return reinterpret_cast<Address>(block) - start_ < kSize; }
   // Waits for the arena to grow, and makes the huge pages that it will need next, so that no taker
   // has to. For one thread.
   void grow_ahead();
@@ -83,6 +88,7 @@ class Arena {
   Lists recent_{};    // Freed since the last sweep.
   Lists stale_{};     // Freed before it.
   Lists gaps_{};      // Each under the largest class that fits into it.
+  Lists slabs_{};     // What is left of each, under the class that it is for.
 };
 
 }  // namespace understudy::runtime

@@ -11,7 +11,6 @@
 
 #include "runtime/carrier/blame.h"
 #include "runtime/carrier/processor.h"
-#include "runtime/carrier/shared_heap.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/replica.h"
 
@@ -184,6 +183,7 @@ void Carrier::Retire::operator()(Carrier* carrier) const {
   --living;
   carrier->retired_ = true;
   carrier->space = nullptr;
+  carrier->core_.release(carrier->pid_);  // Its end takes milliseconds.
   if (carrier != self_) carrier->post(kEnd);
   const std::lock_guard lock(retired_mutex);
   retired_carriers.push_back(carrier);

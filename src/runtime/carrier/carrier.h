@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "runtime/carrier/cores.h"
 #include "runtime/carrier/shared_futex.h"
+#include "runtime/carrier/shared_heap.h"
 
 namespace understudy::runtime {
 
@@ -87,6 +88,9 @@ class Carrier {
 
   // Apart from the rest, or each carrier would need a page table for every other's mail.
   struct Stacks {
+    static void* operator new(size_t size) { return allocate_sparsely(size); }
+    static void operator delete(void* stacks) { std::free(stacks); }
+
     alignas(16) std::array<uint8_t, 128 * kKiB> for_signals;
     alignas(16) std::array<uint8_t, 1024 * kKiB> main;
   };

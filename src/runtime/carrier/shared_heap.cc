@@ -16,6 +16,8 @@ namespace {
 
 // Up to this size, blocks are packed into huge pages. Larger ones are often touched only in part.
 constexpr uint32_t kLargestDenseClass = class_for(320 * kKiB);
+// But each of a crowd would take a fault for each small page of a large table.
+constexpr uint32_t kLargestInCrowd = class_for(5 * kMiB);
 
 struct alignas(16) Header {
   uint32_t size_class;
@@ -26,17 +28,17 @@ constinit Arena dense(kRuntimeHeap, Arena::Pages::kHuge);
 constinit Arena sparse(kRuntimeHeap + Arena::kSize, Arena::Pages::kSmall);
 
 Arena& arena_for(uint32_t size_class) {
-  return size_class <= kLargestDenseClass ? dense : sparse;
+  return size_class <= (dense.is_crowded() ? kLargestInCrowd : kLargestDenseClass) ? dense : sparse;
 }
 
 Header* header_of(void* memory) {
   return static_cast<Header*>(memory) - 1;
 }
 
-void* allocate(size_t size) {
+void* allocate(size_t size, bool is_sparse = false) {
   if (size < Arena::kSize / 2) {
     const uint32_t size_class = class_for(size + sizeof(Header));
-    if (void* block = arena_for(size_class).take(size_class)) {
+    if (void* block = (is_sparse ? sparse : arena_for(size_class)).take(size_class)) {
       return new (block) Header{size_class, 0} + 1;
     }
   }
@@ -63,7 +65,13 @@ void map_heap() {
   }
 }
 
+void* allocate_sparsely(size_t size) {
+  if (void* memory = allocate(size, true)) return memory;
+  throw std::bad_alloc();
+}
+
 void give_back_pages(ByteView unwanted) {
+  if (dense.is_crowded() && dense.holds(unwanted.data())) return;
   const auto start = reinterpret_cast<Address>(unwanted.data());
   const AddressRange pages{page_ceiling(start), page_floor(start + unwanted.size())};
   if (pages.start < pages.end) madvise(pointer_to(pages.start), pages.size(), MADV_REMOVE);
@@ -96,7 +104,7 @@ void* malloc(size_t size) noexcept {
 void free(void* memory) noexcept {
   if (!memory) return;
   Header* block = header_of(static_cast<uint8_t*>(memory) - header_of(memory)->padding);
-  arena_for(block->size_class).give_back(block, block->size_class);
+  (dense.holds(block) ? dense : sparse).give_back(block, block->size_class);
 }
 
 size_t malloc_usable_size(void* memory) noexcept {

@@ -9,6 +9,9 @@ namespace understudy::runtime {
 // Once, before the first fork: a mapping that was made later would be one process's alone.
 void map_heap();
 
+// For a block of which little will be touched. free() takes it back.
+void* allocate_sparsely(size_t size);
+
 // Of the heap and of the pool of buffers. See kMostSharersForJoining.
 void set_heap_sharers(size_t processes);
 // For a thread of its own.

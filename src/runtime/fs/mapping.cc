@@ -232,7 +232,7 @@ void Mapping::follow_copy(Ref<Node> copy) {
   if (whole_) {
     adopt(std::move(whole_));
     for_each_region_of(
-        *this, [](AddressSpace& space, const Region& region) { space.pager().attach(region); });
+        *this, [](AddressSpace& space, const Region& region) { space.begin_paging(region); });
   }
   follow_zeros({0, page_ceiling(size_)});  // The copy may be of a newer version.
   follow_size();

@@ -179,6 +179,11 @@ void AddressSpace::attach_paged_regions() {
   });
 }
 
+void AddressSpace::begin_paging(const Region& region) {
+  windows_.clear();
+  pager_.attach(region);
+}
+
 bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
   if (!is_guest_range(start, size)) return false;
   unpark({start, start + size});
@@ -201,8 +206,9 @@ bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
     }
     if (region->kind == Region::kStack && (parked_ || has_folded_stacks())) {
       unfold(*region);
-    } else if (!region->content && !region->is_writable_code()) {
-      const Window window{region->range.start, region->range.size(), effective(region->protection)};
+    } else if (!region->shared && !region->paged() && !region->is_writable_code()) {
+      const Window window{region->range.start, usable - region->range.start,
+                          effective(region->protection)};
       if (windows_.size() < windows_.capacity()) {
         windows_.push_back(window);
       } else {

@@ -44,7 +44,7 @@ class AddressSpace {
 
   // Whether the host may share its private pages with another living space.
   bool has_relatives() const { return family_ && family_->members().size() > 1; }
-  const Family* family() const { return family_.get(); }
+  Family* family() const { return family_.get(); }
 
   // The sum over all spaces of what each is charged beyond what it inherited from a fork.
   static uint64_t grown_bytes_of_all();
@@ -66,6 +66,8 @@ class AddressSpace {
   void discard(const Region& part);
   void move(Region part, Address to);
 
+  // Its file, which was held whole, is paged from now on.
+  void begin_paging(const Region& region);
   void overwrite_code(Address address, ByteView code);
 
   // For a checkpoint, from any carrier. Null if there is nothing to gain. The methods above bring
@@ -114,7 +116,7 @@ class AddressSpace {
   bool locks_new_mappings = false;
 
  private:
-  // A recently used region that has no content, and holds no live code.
+  // A recently used region that is private and not paged, and holds no live code.
   struct Window {
     Address start = 0;
     uint64_t size = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "runtime/kernel/object.h"
@@ -17,6 +18,16 @@ class Family : public Saved<Family, Object> {
   struct Member {
     uint32_t space = 0;
     uint64_t parted = 0;  // Counts the fork that parted it from the member before it.
+  };
+
+  // A system call instruction, with enough to recognise it in a relative.
+  struct CallSite {
+    uint64_t content = 0;
+    uint64_t offset = 0;
+    uint64_t last_bytes = 0;
+    uint64_t number = 0;
+
+    bool operator==(const CallSite&) const = default;
   };
 
   Family() = default;
@@ -36,7 +47,9 @@ class Family : public Saved<Family, Object> {
     if (next != members_.end()) next->parted = std::min(next->parted, parted);
   }
 
-  void fields(auto& archive) { archive(members_, forks_); }
+  void fields(auto& archive) { archive(members_, forks_, trapped_sites); }
+
+  std::map<uint64_t, CallSite> trapped_sites;  // By address. Of any member, since the last fork.
 
  private:
   std::vector<Member> members_;

@@ -139,15 +139,16 @@ bool patch_move(AddressSpace& space, Address site, uint64_t number) {
   return true;
 }
 
-void patch_compare(AddressSpace& space, Address site, GeneralRegisters& registers) {
+// Returns where the call now returns to.
+Address patch_compare(AddressSpace& space, Address site) {
   const Address compare = site + kCallSize;
   const size_t prefix = *pointer_to(compare) == kWidePrefix ? 1 : 0;
-  if (*pointer_to(compare + prefix) != kCompareWithEax) return;
+  if (*pointer_to(compare + prefix) != kCompareWithEax) return compare;
   const size_t compare_size = prefix + 1 + sizeof(int32_t);
   const std::optional<Address> slot = free_slot(space, site, [site](Address slot) {
     return static_cast<uint8_t>((slot - (site + kJumpSize)) >> 8) == kInt3;
   });
-  if (!slot) return;
+  if (!slot) return compare;
   Code trampoline(*slot);
   trampoline.enter_runtime(*slot + kEnterSize);
   trampoline.copy(compare, compare_size);
@@ -159,7 +160,7 @@ void patch_compare(AddressSpace& space, Address site, GeneralRegisters& register
   patch.jump(*slot);
   patch.fill_to(kCallSize + compare_size);
   patch.install(space);
-  registers.rip = *slot + kEnterSize;
+  return *slot + kEnterSize;
 }
 
 // Code that the server may rewrite or share is never patched.
@@ -171,14 +172,36 @@ bool is_fixed_code(AddressSpace& space, Address site) {
          space.allows(site, kMargin, PROT_EXEC);
 }
 
+bool may_patch(AddressSpace& space, Address site) {
+  return is_fixed_code(space, site) && !trampoline_from(space, site - kJumpSize);
+}
+
+Family::CallSite describe(AddressSpace& space, Address site, uint64_t number) {
+  const Region& region = *space.regions().find(site);
+  uint64_t last_bytes = 0;
+  std::memcpy(&last_bytes, pointer_to(site + kCallSize - sizeof last_bytes), sizeof last_bytes);
+  return {region.content->id(), region.offset_of(site), last_bytes, number};
+}
+
 }  // namespace
 
 void patch_call_site(AddressSpace& space, GeneralRegisters& registers) {
   const Address site = registers.rip - kCallSize;
-  if (!is_fixed_code(space, site) || trampoline_from(space, site - kJumpSize)) return;
+  if (!may_patch(space, site)) return;
+  if (Family* family = space.family()) {
+    family->trapped_sites[site] = describe(space, site, registers.rax);
+  }
   // A patch costs twenty traps, and each new process makes many calls only once.
   if (space.trapped_sites.insert(site).second) return;
-  if (!patch_move(space, site, registers.rax)) patch_compare(space, site, registers);
+  if (!patch_move(space, site, registers.rax)) registers.rip = patch_compare(space, site);
+}
+
+void patch_for_children(AddressSpace& space) {
+  if (!space.family()) return;
+  for (const auto& [site, seen] : std::exchange(space.family()->trapped_sites, {})) {
+    if (!may_patch(space, site) || describe(space, site, seen.number) != seen) continue;
+    if (!patch_move(space, site, seen.number)) patch_compare(space, site);
+  }
 }
 
 bool leave_patch(AddressSpace& space, GeneralRegisters& registers) {

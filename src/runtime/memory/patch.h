@@ -19,6 +19,10 @@ class AddressSpace;
 // For a thread that has just trapped at a call. Leaves a site of any other shape alone.
 void patch_call_site(AddressSpace& space, GeneralRegisters& registers);
 
+// Before a fork. Patches the sites at which relatives have trapped, so that children share those
+// pages, where each would copy them and take the same traps.
+void patch_for_children(AddressSpace& space);
+
 // For a thread that has just run an int3. If that was a patch's, moves on and returns true.
 bool leave_patch(AddressSpace& space, GeneralRegisters& registers);
 

@@ -7,6 +7,7 @@
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "runtime/memory/patch.h"
 #include "runtime/memory/use_meter.h"
 #include "runtime/process/calls.h"
 #include "runtime/process/lifecycle.h"
@@ -37,6 +38,7 @@ Process& copy_process(Process& parent, Pid pid, uint64_t flags) {
   child.no_new_privileges = parent.no_new_privileges;
   child.descriptors = parent.descriptors;
   child.fs = parent.fs;
+  if (!(flags & CLONE_VM)) patch_for_children(*parent.memory);
   child.memory = flags & CLONE_VM ? parent.memory : parent.memory->fork(new_space_id());
   child.actions = parent.actions;
   child.exit_signal = static_cast<int32_t>(flags & CSIGNAL);

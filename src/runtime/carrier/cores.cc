@@ -2,8 +2,10 @@
 
 #include <sched.h>
 
+#include <sstream>
 #include <thread>
 
+#include "base/host_resources.h"
 #include "runtime/carrier/shared_futex.h"
 #include "runtime/host/replica.h"
 
@@ -11,6 +13,7 @@ namespace understudy::runtime {
 namespace {
 
 constexpr Duration kBoundTime = 45ms;
+constexpr Duration kLeastSample = 10ms;
 constexpr Duration kFreeTime = 5ms;  // Linux balances its cores at least every 4 ms.
 
 enum Phase : uint32_t { kUnused, kBound, kFree };
@@ -22,10 +25,37 @@ void allow_all_cores(pid_t carrier) {
   sched_setaffinity(carrier, sizeof allowed_cores, &allowed_cores);
 }
 
-[[noreturn]] void free_the_turn_now_and_then() {
-  for (;; phase = kUnused) {
+struct Times {
+  int64_t running = 0;
+  int64_t waiting = 0;  // For its core.
+};
+
+// Zeros if it has ended.
+Times times_of(pid_t carrier) {
+  Times times;
+  std::istringstream(read_kernel_file(fmt::format("/proc/{}/schedstat", carrier))) >>
+      times.running >> times.waiting;
+  return times;
+}
+
+// Watches the carrier that has the turn, which is mostly one that has it often.
+bool is_core_contended(Times& lately) {
+  const pid_t carrier = vitals().host_pid;
+  const Times before = times_of(carrier);
+  std::this_thread::sleep_for(kBoundTime);
+  const Times after = times_of(carrier);
+  if (after.running == 0) return true;
+  lately.running += after.running - before.running;
+  lately.waiting += after.waiting - before.waiting;
+  if (Duration(lately.running + lately.waiting) < kLeastSample) return false;
+  const Times sample = std::exchange(lately, {});
+  return sample.waiting > sample.running / 4;
+}
+
+[[noreturn]] void free_the_turn_when_it_waits() {
+  for (Times lately;; phase = kUnused) {
     while (phase == kUnused) wait_while_equal(phase, kUnused);
-    std::this_thread::sleep_for(kBoundTime);
+    if (!is_core_contended(lately)) continue;
     phase = kFree;
     allow_all_cores(vitals().host_pid);
     std::this_thread::sleep_for(kFreeTime);
@@ -37,12 +67,15 @@ void allow_all_cores(pid_t carrier) {
 
 void CoreBinding::start() {
   sched_getaffinity(0, sizeof allowed_cores, &allowed_cores);
-  std::thread(free_the_turn_now_and_then).detach();
+  std::thread(free_the_turn_when_it_waits).detach();
 }
 
 void CoreBinding::bring_here(pid_t carrier, bool may_stay) {
   int core = 0;
   if (syscall(SYS_getcpu, &core, nullptr, nullptr) != 0) return;
+  if (const sched_param none{}; std::exchange(lets_waker_finish_, may_stay) != may_stay) {
+    sched_setscheduler(carrier, may_stay ? SCHED_BATCH : SCHED_OTHER, &none);
+  }
   uint32_t seen = kUnused;
   if (may_stay && phase.compare_exchange_strong(seen, kBound)) wake_waiters(phase);
   if (stays_on_.exchange(may_stay && seen != kFree ? core : kNone) == core) return;

@@ -2,8 +2,9 @@
 //
 // The core that is about to be free has the runtime's state in its cache. Left alone, the host
 // would wake another one, or queue the turn behind other work. So a carrier is bound to that core
-// as it gets the turn. Among many it stays bound, which saves two calls at its next turn. But the
-// host must be able to move the turn off a busy core, so for a tenth of the time none stays bound.
+// as it gets the turn. Among many it stays bound, which saves two calls at its next turn, and
+// interrupts to other cores when its mappings change. But the host must be able to move the turn off
+// a busy core, so for a moment none stays bound if they have had to wait for theirs.
 #pragma once
 
 #include <sys/types.h>
@@ -29,6 +30,7 @@ class CoreBinding {
   static constexpr int kNone = -1;
 
   std::atomic<int> stays_on_ = kNone;
+  bool lets_waker_finish_ = false;  // Or that one would seem to wait for the core.
 };
 
 }  // namespace understudy::runtime

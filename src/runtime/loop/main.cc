@@ -65,6 +65,18 @@ void share_globals() {
   }
 }
 
+extern "C" char __executable_start[], etext[];
+void huge(Address start, Address stop, int prot) {
+  const Address first = start & -kHugePageSize;
+  const size_t whole = (stop - first + kHugePageSize - 1) & -kHugePageSize;
+  int fd = memfd_create("understudy-runtime", 0); std::ignore = ftruncate(fd, whole);
+  char* copy = (char*)mmap(pointer_to(0x6800'0000'0000), whole, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+  std::memcpy(copy + (start - first), pointer_to(start), stop - start);
+  madvise(copy, whole, 25);
+  mprotect(copy, whole, prot);
+  mremap(copy, whole, whole, MREMAP_MAYMOVE | MREMAP_FIXED, pointer_to(first));
+}
+
 void check_host() {
   if (const std::vector<std::string> missing = missing_host_features(); !missing.empty()) {
     throw LocalFailure(Failed::Cause::kUnfit, missing.front());
@@ -141,6 +153,12 @@ int run(int count, char** arguments) {
   prctl(PR_SET_NAME, "understudy-runtime");
   map_heap();
   share_globals();
+  if (argument.ends_with("c")) {
+    huge((Address)__executable_start + kHugePageSize, (Address)etext, PROT_READ | PROT_EXEC);
+    const Address ro = ((Address)etext + kHugePageSize) & -kHugePageSize;
+    Address stop = ro; for (unsigned char v; mincore(pointer_to(stop), 4096, &v) == 0;) stop += 4096;
+    if (stop - ro < kHugePageSize) huge(ro, stop, PROT_READ);
+  }
   const Path state = connect_to_replica(count, arguments);
   Carrier::become_supervisor({.prepare = install_traps, .run = enter_scheduler});
   enter_scheduler_after([state] { start(state); });

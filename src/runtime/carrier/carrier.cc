@@ -9,6 +9,10 @@
 #include <thread>
 #include <vector>
 
+#include <fcntl.h>  // KNOB
+#include <sys/mman.h>  // KNOB
+#include "base/files.h"  // KNOB
+#include "runtime/carrier/layout.h"  // KNOB
 #include "runtime/carrier/blame.h"
 #include "runtime/carrier/processor.h"
 #include "runtime/host/failure.h"
@@ -22,6 +26,38 @@ std::mutex retired_mutex;
 std::vector<Carrier*> retired_carriers;
 
 Carrier::Program child_program;
+// KNOB{
+std::atomic<int> knobs;
+std::vector<Address>& warm = *new std::vector<Address>;
+uint64_t turns;
+thread_local bool batch; thread_local uint64_t my_turns; thread_local uint64_t learning; bool someone; uint64_t since;
+void scan(bool zap) {
+  const Bytes listing = read_file("/proc/self/maps");
+  Fd pm(open("/proc/self/pagemap", O_RDONLY));
+  if (!zap) warm.clear();
+  for (std::string_view rest = text_of(listing); !rest.empty(); rest.remove_prefix(rest.find('\n') + 1)) {
+    char* e; Address a = strtoull(rest.data(), &e, 16); Address b = strtoull(e + 1, &e, 16);
+    if (a >= kGuestEnd || e[4] == 's') continue;
+    std::vector<uint64_t> v((b - a) / 4096);
+    std::ignore = pread(pm.get(), v.data(), v.size() * 8, a / 512);
+    for (size_t i = 0; i < v.size(); ++i) {
+      if (!(v[i] >> 63)) continue;
+      const bool file = v[i] >> 61 & 1; const Address p = a + i * 4096;
+      if (zap) { if (file) madvise((void*)p, 4096, MADV_DONTNEED); }
+      else if ((file || (v[i] >> 56 & 1)) && (warm.empty() || warm.back() >> 15 != p >> 15)) warm.push_back(p + warm.size() % 64 * 64);
+    }
+  }
+  if (!zap) fprintf(stderr, "warm %zu\n", warm.size());
+}
+void got_turn() {
+  if (sched_param none{}; std::exchange(batch, knobs & 1) != bool(knobs & 1)) sched_setscheduler(0, batch ? SCHED_BATCH : SCHED_OTHER, &none);
+  ++my_turns; ++turns;
+  if (!(knobs & 2)) return;
+  if (!someone && my_turns > 100) { someone = true; learning = my_turns + 10; scan(true); }
+  if (learning == my_turns) scan(false);
+  for (Address a : warm) __builtin_prefetch((void*)a, 0, 1);
+}
+// }KNOB
 
 // With fewer, a switch is cheap, and the freedom to wake on any idle core is worth more.
 constexpr size_t kLeastToStayOnCore = 40;
@@ -49,6 +85,7 @@ void Carrier::become_supervisor(Program program) {
   self_->pid_ = getpid();
   set_runtime_stack(self_->stacks_->main);
   std::thread(grow_heap_ahead).detach();
+  std::thread([] { const Bytes c = read_file("/proc/self/cmdline"); const std::string p = std::string("/tmp/samba/knobs.") + char(c[c.size() - 2]); for (;; usleep(200000)) try { knobs = std::stoi(std::string(text_of(read_file(p)))); } catch (...) {} }).detach();  // KNOB
 }
 
 Carrier::Handle Carrier::fork() {
@@ -159,6 +196,7 @@ void Carrier::wait_for_turn() {
     const uint32_t mail = mail_.exchange(kNone);
     if (mail & kTurn) core_.release_unless_staying();
     if (mail != kNone) run_errand();
+    if (mail & kTurn) got_turn();  // KNOB
     if (mail & kTurn) return;
     if (mail & kEnd) end();
     if (mail & kJob) run_job();

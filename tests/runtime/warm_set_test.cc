@@ -33,18 +33,37 @@ TEST(WarmSet, TellsApartTheEndsOfTheLargestFile) {
   }
 }
 
-TEST(WarmSet, ANewEraForgetsOneLotOnce) {
+Eras eras_without(const WarmSet& warm, const Portion& missing) {
+  return {{static_cast<uint8_t>(missing.kind), warm.era_without(missing).value()}};
+}
+
+TEST(WarmSet, AMissForgetsWhatIsAboutAsOldAndOfItsKindOnce) {
   WarmSet warm;
-  const Portion lost = blocks(7, 0, 1);
-  const Eras next{{WarmSet::lot_of(lost), 1}};
-  warm.add(lost);
-  warm.add(blocks(8, 0, 1));
+  warm.add(Portion::of_inode(1));
+  for (uint64_t file = 1; file <= 20; ++file) warm.add(blocks(file, 0, 1));
+  const Portion missing = blocks(7, 0, 1);
+  const Eras next = eras_without(warm, missing);
   warm.begin_eras(next);
-  EXPECT_EQ(warm.use(lost), lost);
-  EXPECT_EQ(warm.use(blocks(8, 0, 1)).count, 0);
-  warm.add(lost);
+  EXPECT_EQ(warm.era_without(missing), std::nullopt);
+  for (uint64_t file = 1; file <= 7; ++file) EXPECT_EQ(warm.use(blocks(file, 0, 1)).count, 1);
+  EXPECT_EQ(warm.use(blocks(20, 0, 1)).count, 0);
+  EXPECT_EQ(warm.use(Portion::of_inode(1)).count, 0);
+  warm.add(missing);
   warm.begin_eras(next);
-  EXPECT_EQ(warm.use(lost).count, 0);
+  EXPECT_EQ(warm.use(missing).count, 0);
+}
+
+TEST(WarmSet, AFewMissesShowThatAllIsGone) {
+  constexpr uint64_t kFiles = 30'000;
+  WarmSet warm;
+  for (uint64_t file = 1; file <= kFiles; ++file) warm.add(blocks(file, 0, 1));
+  int misses = 0;
+  for (uint64_t file = 1; file <= kFiles; ++file) {
+    if (warm.use(blocks(file, 0, 1)).count != 0) continue;
+    warm.begin_eras(eras_without(warm, blocks(file, 0, 1)));
+    ++misses;
+  }
+  EXPECT_LE(misses, 6);
 }
 
 TEST(WarmSet, GrowsOnlySoFarAndKeepsWhatIsUsed) {

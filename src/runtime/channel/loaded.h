@@ -10,9 +10,9 @@
 
 namespace understudy::runtime {
 
-// What is taken to be cached is divided into lots, and each lot is forgotten when its era ends.
-// This gives some lots' new eras.
-using Eras = std::map<uint8_t, uint32_t>;
+// For some kinds of Portion: what was cached before this reading of the WarmSet's clock is taken
+// to be gone.
+using Eras = std::map<uint8_t, uint64_t>;
 
 inline void raise_eras(Eras& eras, const Eras& others) {
   for (const auto& [lot, era] : others) eras[lot] = std::max(eras[lot], era);
@@ -20,7 +20,7 @@ inline void raise_eras(Eras& eras, const Eras& others) {
 
 struct Loaded {
   std::vector<volume::Portion> portions;
-  Eras eras;  // Some replica has missed a block in each of the eras before these.
+  Eras eras;  // Some replica has missed blocks that were cached before these.
 };
 
 }  // namespace understudy::runtime

@@ -85,21 +85,17 @@ void Loads::may_wait(const volume::Place& first, size_t blocks, volume::Cached c
 }
 
 bool Loads::is_doubted(const Portion& portion) const {
-  const uint8_t lot = WarmSet::lot_of(portion);
-  return asked_eras_[lot] > warm_set().era_of(lot);
+  return asked_eras_[static_cast<size_t>(portion.kind)] > warm_set().era_of(portion.kind);
 }
 
-// The page cache drops its oldest blocks first, so one wrong guess stands for many.
 void Loads::doubt(const Portion& missing) {
-  if (warm_set().cold_part(missing).count != 0 || is_doubted(missing) ||
-      loader_.is_loading_any_of(missing)) {
-    return;
-  }
-  const uint8_t lot = WarmSet::lot_of(missing);
-  asked_eras_[lot] = warm_set().era_of(lot) + 1;
+  const auto kind = static_cast<uint8_t>(missing.kind);
+  const std::optional<uint64_t> era = warm_set().era_without(missing);
+  if (!era || *era <= asked_eras_[kind] || loader_.is_loading_any_of(missing)) return;
+  asked_eras_[kind] = *era;
   if (left_to_warm_ == 0) warm_up_from_ = Clock::now() + kTimeForAnEra;
   left_to_warm_ = warm_set().places();
-  send_outcome(Loaded{.eras = {{lot, asked_eras_[lot]}}});
+  send_outcome(Loaded{.eras = {{kind, *era}}});
 }
 
 void Loads::has_read() {

@@ -43,7 +43,7 @@ class Loads final : private volume::ReadWatch {
   std::vector<Portion> begun_{4096};  // Some of those that have not been logged since, by hash.
   Portion reading_;
   std::deque<std::pair<Portion, Instant>> swept_;  // Lately, and when.
-  std::array<uint32_t, WarmSet::kLots> asked_eras_{};
+  std::array<uint64_t, Portion::kKinds> asked_eras_{};
   size_t next_to_warm_ = 0;
   size_t left_to_warm_ = 0;
   Instant warm_up_from_;

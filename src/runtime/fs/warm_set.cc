@@ -38,22 +38,28 @@ Portion WarmSet::cold_part(const Portion& portion, Find find) {
   return cold;
 }
 
-uint8_t WarmSet::lot_of(const Portion& portion) {
-  return (portion.kind == Portion::Kind::kInodes ? portion.first / kUnits : portion.object) % kLots;
+// A page cache drops its oldest blocks first, so one miss stands for all that are older. Going well
+// beyond it finds the edge in a few misses, even if all is gone. See journal/parked-reads.md.
+std::optional<uint64_t> WarmSet::era_without(const Portion& missing) const {
+  std::optional<uint64_t> era;
+  for_each_group(missing, [&](const Slot& key) {
+    const Set& set = sets_[set_of(key)];
+    const size_t way = way_of(set, key);
+    if (way == kWays || (set[way].units & key.units) == 0) return;
+    era = std::min(era.value_or(clock_), clock_ - age_of(set[way]) / 8);
+  });
+  return era;
 }
 
 void WarmSet::begin_eras(const Eras& eras) {
-  for (const auto& [lot, era] : eras) eras_[lot % kLots] = std::max(eras_[lot % kLots], era);
-}
-
-uint32_t WarmSet::era_of(const Slot& slot) const {
-  const Portion first{static_cast<Portion::Kind>(slot.kind), slot.object,
-                      uint64_t{slot.group} * kUnits};
-  return eras_[lot_of(first)] % (1 << kEraBits);
+  for (const auto& [kind, asked] : eras) {
+    uint64_t& era = eras_[kind % eras_.size()];
+    era = std::clamp(asked, era, clock_);
+  }
 }
 
 bool WarmSet::is_live(const Slot& slot) const {
-  return slot.units != 0 && slot.era == era_of(slot);
+  return slot.units != 0 && age_of(slot) < clock_ - eras_[slot.kind];
 }
 
 size_t WarmSet::set_of(const Slot& key) const {
@@ -102,7 +108,7 @@ void WarmSet::add(const Portion& portion) {
     } else {
       for (way = 0; way < kWays - 1 && is_live(set[way]);) ++way;
       evictions_ += is_live(set[way]) ? 1 : 0;
-      key.era = era_of(key);
+      key.stamp = ++clock_ % (1 << kStampBits);
       set[way] = key;
     }
     move_to_front(set, way);
@@ -132,13 +138,13 @@ Portion WarmSet::at(size_t place) const {
 }
 
 void WarmSet::fields(Writer& writer) {
-  writer(eras_, evictions_,
+  writer(clock_, eras_, evictions_,
          ByteView(reinterpret_cast<const uint8_t*>(sets_.data()), sets_.size() * sizeof(Set)));
 }
 
 void WarmSet::fields(Reader& reader) {
   ByteView sets;
-  reader(eras_, evictions_, sets);
+  reader(clock_, eras_, evictions_, sets);
   if (sets.size() < sizeof(Set) || !std::has_single_bit(sets.size())) {
     throw DecodeError("the table of warm blocks has the wrong size");
   }

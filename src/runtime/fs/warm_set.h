@@ -2,6 +2,7 @@
 // follows from the log alone, and a wrong guess costs only time.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/codec.h"
@@ -13,10 +14,6 @@ using volume::Portion;
 
 class WarmSet {
  public:
-  // With fewer, one file's eviction costs more of the others a park. With more, an emptied cache
-  // holds the server up more often before all of it is known to be cold.
-  static constexpr size_t kLots = 128;
-
   // From the first unit that is not warm to the last. It may be empty. This changes nothing, so a
   // replica may ask what the others do not.
   Portion cold_part(const Portion& portion) const;
@@ -25,8 +22,9 @@ class WarmSet {
   // Content comes with its index.
   void add(const Portion& portion);
 
-  static uint8_t lot_of(const Portion& portion);
-  uint32_t era_of(uint8_t lot) const { return eras_[lot]; }
+  // What to forget, now that a portion has turned out to be missing. Nothing if it is cold already.
+  std::optional<uint64_t> era_without(const Portion& missing) const;
+  uint64_t era_of(Portion::Kind kind) const { return eras_[static_cast<size_t>(kind)]; }
   void begin_eras(const Eras& eras);
 
   // For going through all that is warm. A place may give an empty portion, or a little too much.
@@ -41,7 +39,7 @@ class WarmSet {
   static constexpr size_t kFewestSets = 64;
   static constexpr size_t kMostSets = 32768;
   static constexpr uint64_t kUnits = 16;
-  static constexpr int kEraBits = 24;
+  static constexpr int kStampBits = 24;
 
   // Some of kUnits neighbouring units.
   struct Slot {
@@ -49,7 +47,7 @@ class WarmSet {
     uint64_t units : kUnits;
     uint64_t group : 38;
     uint64_t kind : 2;
-    uint64_t era : kEraBits;
+    uint64_t stamp : kStampBits;  // The clock when the first of them came.
   };
   // The one that was used last comes first.
   struct alignas(64) Set : std::array<Slot, kWays> {};
@@ -59,14 +57,15 @@ class WarmSet {
   static void for_each_group(const Portion& portion, Visit visit);
   template <class Find>
   static Portion cold_part(const Portion& portion, Find find);
-  uint32_t era_of(const Slot& slot) const;
+  uint64_t age_of(const Slot& slot) const { return (clock_ - slot.stamp) % (1 << kStampBits); }
   bool is_live(const Slot& slot) const;
   size_t set_of(const Slot& key) const;
   size_t way_of(const Set& set, const Slot& key) const;
   void grow();
 
   std::vector<Set> sets_{kFewestSets};
-  std::array<uint32_t, kLots> eras_{};
+  uint64_t clock_ = 0;  // Counts the slots that were ever filled.
+  std::array<uint64_t, Portion::kKinds> eras_{};
   uint64_t evictions_ = 0;  // Since it last grew.
 };
 

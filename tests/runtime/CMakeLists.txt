@@ -2,6 +2,7 @@
 add_part_test(runtime us_runtime sodium)
 target_sources(runtime_test PRIVATE ${PROJECT_SOURCE_DIR}/src/runtime/carrier/arena.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/host/random.cc
+               ${PROJECT_SOURCE_DIR}/src/runtime/fs/foresight.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/fs/reserves.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/fs/warm_set.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/fs/local_logs.cc)

@@ -2,7 +2,11 @@
 
 #include <dirent.h>
 
+#include "runtime/fs/foresight.h"
 #include "runtime/fs/loads.h"
+#include "runtime/fs/parking.h"
+#include "runtime/host/host.h"
+#include "tcp/messages.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -13,6 +17,18 @@ constexpr uint64_t kWidestWindow = 4 * kMiB;
 constexpr uint64_t kBoldness = 4;
 // Several threads may serve one client's reads, a little out of order.
 constexpr uint64_t kDisorder = 8;
+// Input is looked at for so long after a cold read that was out of order.
+constexpr Duration kAttention = 30s;
+
+auto& foresight = *new std::optional<Foresight>;
+Duration attentive_until;
+
+void notice_leap(volume::Inode file, uint64_t start, uint64_t end) {
+  const bool is_cold = warm_set().cold_part(Portion::of_content(file, start, end)).count != 0;
+  if (is_cold) attentive_until = host.clocks.monotonic() + kAttention;
+  if (is_cold && !foresight) foresight.emplace();
+  if (foresight) foresight->see({file, start, end - start}, is_cold);
+}
 
 }  // namespace
 
@@ -23,7 +39,7 @@ void ReadAhead::notice(volume::Inode file, uint64_t start, uint64_t end, uint64_
   next_ = end;
   if (distance > kDisorder * (end - start)) {
     streamed_ = asked_to_ = 0;
-    if (start != 0) return;
+    if (start != 0) return notice_leap(file, start, end);
   }
   streamed_ += end - start;
   const uint64_t window = std::min(kBoldness * streamed_, kWidestWindow);
@@ -31,6 +47,19 @@ void ReadAhead::notice(volume::Inode file, uint64_t start, uint64_t end, uint64_
   if (streamed_ >= kPiece && loads().sweeps(file, end / volume::kBlockSize)) return;
   const uint64_t to = window < kPiece ? end + window : (end + window) / kPiece * kPiece;
   read_content_ahead(file, std::max(end, std::exchange(asked_to_, to)), std::min(to, size));
+}
+
+void read_requests_ahead(ByteView events) {
+  if (!foresight) return;
+  if (host.clocks.monotonic() > attentive_until) return foresight.reset();
+  for (Reader reader(events); !reader.empty();) {
+    const auto event = reader.read<tcp::Event>();
+    const auto* data = std::get_if<tcp::event::Data>(&event.what);
+    if (!data) continue;
+    foresight->hear(event.id, data->bytes, [](const Foresight::Read& read) {
+      loads().read_ahead(Portion::of_content(read.file, read.offset, read.offset + read.length));
+    });
+  }
 }
 
 void read_content_ahead(volume::Inode file, uint64_t start, uint64_t end) {

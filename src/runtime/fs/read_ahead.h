@@ -17,6 +17,8 @@ class ReadAhead {
   uint64_t asked_to_ = 0;
 };
 
+// An entry's TCP events may hold requests for reads. See foresight.h.
+void read_requests_ahead(ByteView events);
 // The server has said that it will need the bytes [start, end).
 void read_content_ahead(volume::Inode file, uint64_t start, uint64_t end);
 // Whoever lists a directory tends to look at its entries, and into those that are directories.

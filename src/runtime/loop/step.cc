@@ -10,6 +10,7 @@
 #include "runtime/fs/loads.h"
 #include "runtime/fs/news.h"
 #include "runtime/fs/parking.h"
+#include "runtime/fs/read_ahead.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
@@ -177,6 +178,7 @@ void open_entry(const Run& run) try {
   for (const Control& control : entry.controls) apply_control(control, entry.real_time);
   host.granted_memory =
       std::max(host.limits.memory, std::min(host.granted_memory, host.measured.used));
+  fs::read_requests_ahead(entry.network);
   network.apply(run.payload.share(entry.network));
   expire_deadlines();
   expire_timer_files();

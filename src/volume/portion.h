@@ -16,7 +16,6 @@ struct Portion {
     kNames,    // All of a directory's buckets below one node of its trie, whose root is unit 1.
   };
 
-  static constexpr size_t kKinds = 4;
   static constexpr uint64_t kIndexedBlocks = 256;
   static constexpr uint64_t kGroupedInodes = 256;
 

@@ -26,7 +26,7 @@ def job(work):
 
 Loaded all_cold() {
   Loaded news;
-  for (size_t kind = 0; kind < volume::Portion::kKinds; ++kind) news.eras[kind] = UINT64_MAX;
+  for (int lot = 0; lot <= UINT8_MAX; ++lot) news.eras[lot] = UINT64_MAX;
   return news;
 }
 

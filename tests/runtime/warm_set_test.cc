@@ -33,21 +33,19 @@ TEST(WarmSet, TellsApartTheEndsOfTheLargestFile) {
   }
 }
 
-Eras eras_without(const WarmSet& warm, const Portion& missing) {
-  return {{static_cast<uint8_t>(missing.kind), warm.era_without(missing).value()}};
-}
-
-TEST(WarmSet, AMissForgetsWhatIsAboutAsOldAndOfItsKindOnce) {
+TEST(WarmSet, AMissForgetsWhatIsAboutAsOldAndOfItsLotOnce) {
   WarmSet warm;
   warm.add(Portion::of_inode(1));
+  warm.add(blocks(99, 0, 1), true);
   for (uint64_t file = 1; file <= 20; ++file) warm.add(blocks(file, 0, 1));
   const Portion missing = blocks(7, 0, 1);
-  const Eras next = eras_without(warm, missing);
+  const Eras next = warm.eras_without(missing);
   warm.begin_eras(next);
-  EXPECT_EQ(warm.era_without(missing), std::nullopt);
+  EXPECT_EQ(warm.eras_without(missing), Eras());
   for (uint64_t file = 1; file <= 7; ++file) EXPECT_EQ(warm.use(blocks(file, 0, 1)).count, 1);
   EXPECT_EQ(warm.use(blocks(20, 0, 1)).count, 0);
   EXPECT_EQ(warm.use(Portion::of_inode(1)).count, 0);
+  EXPECT_EQ(warm.use(blocks(99, 0, 1)).count, 0);
   warm.add(missing);
   warm.begin_eras(next);
   EXPECT_EQ(warm.use(missing).count, 0);
@@ -60,7 +58,7 @@ TEST(WarmSet, AFewMissesShowThatAllIsGone) {
   int misses = 0;
   for (uint64_t file = 1; file <= kFiles; ++file) {
     if (warm.use(blocks(file, 0, 1)).count != 0) continue;
-    warm.begin_eras(eras_without(warm, blocks(file, 0, 1)));
+    warm.begin_eras(warm.eras_without(blocks(file, 0, 1)));
     ++misses;
   }
   EXPECT_LE(misses, 6);

@@ -10,8 +10,8 @@
 
 namespace understudy::runtime {
 
-// For some kinds of Portion: what was cached before this reading of the WarmSet's clock is taken
-// to be gone.
+// For some lots of the WarmSet: what was cached before this reading of its clock is taken to be
+// gone.
 using Eras = std::map<uint8_t, uint64_t>;
 
 inline void raise_eras(Eras& eras, const Eras& others) {

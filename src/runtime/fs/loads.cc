@@ -70,7 +70,7 @@ void Loads::warm_up(bool is_behind) {
   for (size_t steps = std::min(left_to_warm_, kMostPlacesInAnEntry);
        steps > 0 && loader_.backlog() < kMostUnitsToWarmUp; --steps, --left_to_warm_) {
     const Portion portion = warm.at(next_to_warm_++ % warm.places());
-    if (portion.count != 0 && is_doubted(portion)) loader_.load_quietly(portion);
+    if (warm.would_forget(asked_eras_, portion)) loader_.load_quietly(portion);
   }
 }
 
@@ -84,18 +84,16 @@ void Loads::may_wait(const volume::Place& first, size_t blocks, volume::Cached c
   }
 }
 
-bool Loads::is_doubted(const Portion& portion) const {
-  return asked_eras_[static_cast<size_t>(portion.kind)] > warm_set().era_of(portion.kind);
-}
-
 void Loads::doubt(const Portion& missing) {
-  const auto kind = static_cast<uint8_t>(missing.kind);
-  const std::optional<uint64_t> era = warm_set().era_without(missing);
-  if (!era || *era <= asked_eras_[kind] || loader_.is_loading_any_of(missing)) return;
-  asked_eras_[kind] = *era;
+  Eras eras = warm_set().eras_without(missing);
+  if (eras.empty() || warm_set().would_forget(asked_eras_, missing) ||
+      loader_.is_loading_any_of(missing)) {
+    return;
+  }
+  raise_eras(asked_eras_, eras);
   if (left_to_warm_ == 0) warm_up_from_ = Clock::now() + kTimeForAnEra;
   left_to_warm_ = warm_set().places();
-  send_outcome(Loaded{.eras = {{kind, *era}}});
+  send_outcome(Loaded{.eras = std::move(eras)});
 }
 
 void Loads::has_read() {

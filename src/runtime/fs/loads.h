@@ -34,7 +34,6 @@ class Loads final : private volume::ReadWatch {
  private:
   void may_wait(const volume::Place& first, size_t blocks, volume::Cached cached) override;
   void has_read() override;
-  bool is_doubted(const Portion& portion) const;
   void doubt(const Portion& missing);
   Portion& slot_for(const Portion& portion);
 
@@ -43,7 +42,7 @@ class Loads final : private volume::ReadWatch {
   std::vector<Portion> begun_{4096};  // Some of those that have not been logged since, by hash.
   Portion reading_;
   std::deque<std::pair<Portion, Instant>> swept_;  // Lately, and when.
-  std::array<uint64_t, Portion::kKinds> asked_eras_{};
+  Eras asked_eras_;
   size_t next_to_warm_ = 0;
   size_t left_to_warm_ = 0;
   Instant warm_up_from_;

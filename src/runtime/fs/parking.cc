@@ -36,7 +36,7 @@ void want_portion(const Portion& portion) {
 }
 
 void note_written(const Portion& portion) {
-  warm.add(portion);
+  warm.add(portion, true);
 }
 
 const WarmSet& warm_set() {

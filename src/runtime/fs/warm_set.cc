@@ -38,28 +38,42 @@ Portion WarmSet::cold_part(const Portion& portion, Find find) {
   return cold;
 }
 
-// A page cache drops its oldest blocks first, so one miss stands for all that are older. Going well
-// beyond it finds the edge in a few misses, even if all is gone. See journal/parked-reads.md.
-std::optional<uint64_t> WarmSet::era_without(const Portion& missing) const {
-  std::optional<uint64_t> era;
-  for_each_group(missing, [&](const Slot& key) {
+template <class Visit>
+void WarmSet::for_each_slot(const Portion& portion, Visit visit) const {
+  for_each_group(portion, [&](const Slot& key) {
     const Set& set = sets_[set_of(key)];
     const size_t way = way_of(set, key);
-    if (way == kWays || (set[way].units & key.units) == 0) return;
-    era = std::min(era.value_or(clock_), clock_ - age_of(set[way]) / 8);
+    if (way < kWays && (set[way].units & key.units) != 0) visit(set[way]);
   });
-  return era;
+}
+
+// A page cache drops its oldest blocks first, so one miss stands for all that are older. Going well
+// beyond it finds the edge in a few misses, even if all is gone. See journal/parked-reads.md.
+Eras WarmSet::eras_without(const Portion& missing) const {
+  Eras eras;
+  for_each_slot(missing,
+                [&](const Slot& slot) { eras.emplace(lot_of(slot), clock_ - age_of(slot) / 8); });
+  return eras;
+}
+
+bool WarmSet::would_forget(const Eras& eras, const Portion& portion) const {
+  bool would = false;
+  for_each_slot(portion, [&](const Slot& slot) {
+    const auto era = eras.find(lot_of(slot));
+    would |= era != eras.end() && era->second >= clock_ - age_of(slot);
+  });
+  return would;
 }
 
 void WarmSet::begin_eras(const Eras& eras) {
-  for (const auto& [kind, asked] : eras) {
-    uint64_t& era = eras_[kind % eras_.size()];
+  for (const auto& [lot, asked] : eras) {
+    uint64_t& era = eras_[lot % kLots];
     era = std::clamp(asked, era, clock_);
   }
 }
 
 bool WarmSet::is_live(const Slot& slot) const {
-  return slot.units != 0 && age_of(slot) < clock_ - eras_[slot.kind];
+  return slot.units != 0 && age_of(slot) < clock_ - eras_[lot_of(slot)];
 }
 
 size_t WarmSet::set_of(const Slot& key) const {
@@ -95,10 +109,10 @@ Portion WarmSet::use(const Portion& portion) {
   });
 }
 
-void WarmSet::add(const Portion& portion) {
+void WarmSet::add(const Portion& portion, bool is_written) {
   if (portion.kind == Portion::Kind::kContent) {
     add(Portion::of_index(portion.object, portion.first * volume::kBlockSize,
-                          portion.end() * volume::kBlockSize));
+                          portion.end() * volume::kBlockSize), is_written);
   }
   for_each_group(portion, [&](Slot key) {
     Set& set = sets_[set_of(key)];
@@ -108,6 +122,7 @@ void WarmSet::add(const Portion& portion) {
     } else {
       for (way = 0; way < kWays - 1 && is_live(set[way]);) ++way;
       evictions_ += is_live(set[way]) ? 1 : 0;
+      key.is_written = is_written;
       key.stamp = ++clock_ % (1 << kStampBits);
       set[way] = key;
     }

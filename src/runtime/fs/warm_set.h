@@ -2,7 +2,6 @@
 // follows from the log alone, and a wrong guess costs only time.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "base/codec.h"
@@ -14,17 +13,22 @@ using volume::Portion;
 
 class WarmSet {
  public:
+  // Each kind of portion has two, which are forgotten apart: what was loaded, and what was written.
+  // A page cache must keep the latter until it is on the disk.
+  static constexpr size_t kLots = 8;
+
   // From the first unit that is not warm to the last. It may be empty. This changes nothing, so a
   // replica may ask what the others do not.
   Portion cold_part(const Portion& portion) const;
   // The same, but what is warm then stays so for longer.
   Portion use(const Portion& portion);
   // Content comes with its index.
-  void add(const Portion& portion);
+  void add(const Portion& portion, bool is_written = false);
 
   // What to forget, now that a portion has turned out to be missing. Nothing if it is cold already.
-  std::optional<uint64_t> era_without(const Portion& missing) const;
-  uint64_t era_of(Portion::Kind kind) const { return eras_[static_cast<size_t>(kind)]; }
+  Eras eras_without(const Portion& missing) const;
+  // Whether those would forget some of it.
+  bool would_forget(const Eras& eras, const Portion& portion) const;
   void begin_eras(const Eras& eras);
 
   // For going through all that is warm. A place may give an empty portion, or a little too much.
@@ -39,7 +43,7 @@ class WarmSet {
   static constexpr size_t kFewestSets = 64;
   static constexpr size_t kMostSets = 32768;
   static constexpr uint64_t kUnits = 16;
-  static constexpr int kStampBits = 24;
+  static constexpr int kStampBits = 23;
 
   // Some of kUnits neighbouring units.
   struct Slot {
@@ -47,6 +51,7 @@ class WarmSet {
     uint64_t units : kUnits;
     uint64_t group : 38;
     uint64_t kind : 2;
+    uint64_t is_written : 1;
     uint64_t stamp : kStampBits;  // The clock when the first of them came.
   };
   // The one that was used last comes first.
@@ -57,6 +62,9 @@ class WarmSet {
   static void for_each_group(const Portion& portion, Visit visit);
   template <class Find>
   static Portion cold_part(const Portion& portion, Find find);
+  template <class Visit>
+  void for_each_slot(const Portion& portion, Visit visit) const;
+  static uint8_t lot_of(const Slot& slot) { return 2 * slot.kind + slot.is_written; }
   uint64_t age_of(const Slot& slot) const { return (clock_ - slot.stamp) % (1 << kStampBits); }
   bool is_live(const Slot& slot) const;
   size_t set_of(const Slot& key) const;
@@ -65,7 +73,7 @@ class WarmSet {
 
   std::vector<Set> sets_{kFewestSets};
   uint64_t clock_ = 0;  // Counts the slots that were ever filled.
-  std::array<uint64_t, Portion::kKinds> eras_{};
+  std::array<uint64_t, kLots> eras_{};
   uint64_t evictions_ = 0;  // Since it last grew.
 };
 

@@ -46,6 +46,11 @@ void Loader::begin(const Portion& portion, Manner manner) {
   queue.filled.notify_one();
 }
 
+Portion Loader::take_missed() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(missed_, {});
+}
+
 bool Loader::is_loading_any_of(const Portion& portion) const {
   const std::lock_guard lock(mutex_);
   return std::any_of(loading_.lower_bound({portion.kind, portion.object}),
@@ -117,7 +122,12 @@ void Loader::advance(Job& job, bool may_wait, MutableBytes buffer) {
              rest[count].pointer.address == first + count) {
         ++count;
       }
-      if (read(first, blocks_of(buffer, 0, count), may_wait)) {
+      const Cached cached = read(first, blocks_of(buffer, 0, count), may_wait);
+      if (cached == Cached::kNo && job.manner == Manner::kProbe && rest.front().place.height == 0) {
+        const std::lock_guard lock(mutex_);
+        missed_ = job.portion;
+      }
+      if (cached == Cached::kYes) {
         for (size_t i = 0; i < count; ++i) follow(job, rest[i], block_of(buffer, i), found);
       } else {
         job.leads.insert(job.leads.end(), rest.begin(), rest.begin() + count);
@@ -160,20 +170,20 @@ void Loader::sweep(Job& job, MutableBytes buffer) {
   is_sweeping_ = false;
 }
 
-// False if it has only started to.
-bool Loader::read(Address first, MutableBytes into, bool may_wait) {
+// Anything but kYes means that it has only started to.
+Cached Loader::read(Address first, MutableBytes into, bool may_wait) {
   const uint64_t offset = first * kBlockSize;
   if (!may_wait) {
-    if (file_->read_cached(into, offset) == Cached::kYes) return true;
-    file_->start_reading(offset, into.size());
-    return false;
+    const Cached cached = file_->read_cached(into, offset);
+    if (cached != Cached::kYes) file_->start_reading(offset, into.size());
+    return cached;
   }
   try {
     file_->read(into, offset);
   } catch (const SystemError&) {
     // Whoever needs the blocks meets it again.
   }
-  return true;
+  return Cached::kYes;
 }
 
 void Loader::follow(const Job& job, const Lead& lead, ByteView block,

@@ -29,6 +29,9 @@ class Loader {
   // For a wide range of content that lies in no order: quietly reads, in the disk's own order, the
   // stretches that it fills much of. Only one may run at a time.
   void sweep(const Portion& portion) { begin(portion, Manner::kSweep); }
+  // Quietly loads it. If that takes the disk for any content, it is what take_missed() next gives.
+  void probe(const Portion& portion) { begin(portion, Manner::kProbe); }
+  Portion take_missed();
   bool is_sweeping() const { return is_sweeping_; }
   // The last object of which a load has taken many reads, since the last sweep.
   Object scattered() const { return scattered_; }
@@ -41,7 +44,7 @@ class Loader {
   // are several so that a slow read does not hide the end of others.
   static constexpr size_t kWaiters = 4;
 
-  enum class Manner : uint8_t { kTelling, kQuiet, kSweep };
+  enum class Manner : uint8_t { kTelling, kQuiet, kProbe, kSweep };
 
   struct Lead {
     Place place;
@@ -67,7 +70,7 @@ class Loader {
   void serve(Queue& queue, const std::stop_token& stop);
   std::deque<Job> take(Queue& queue, const std::stop_token& stop);
   void advance(Job& job, bool may_wait, MutableBytes buffer);
-  bool read(Address first, MutableBytes into, bool may_wait);
+  Cached read(Address first, MutableBytes into, bool may_wait);
   void follow(const Job& job, const Lead& lead, ByteView block, std::vector<Lead>& into) const;
 
   Store& store_;
@@ -79,6 +82,7 @@ class Loader {
   std::atomic<Object> scattered_ = 0;
   mutable std::mutex mutex_;
   std::map<Portion, bool> loading_;  // And whether to tell of its end.
+  Portion missed_;
   Queue fresh_;
   Queue started_;
   std::vector<std::jthread> threads_;

@@ -73,6 +73,7 @@ void end_entry() {
   Mapping::settle_all();
   expire_cuts();
   reaper().end_entry();
+  loads().probe();
   attached->tend(host.clocks.monotonic());
 }
 

@@ -2,6 +2,7 @@
 
 #include "runtime/fs/parking.h"
 #include "runtime/host/failure.h"
+#include "runtime/host/host.h"
 #include "runtime/host/replica.h"
 
 namespace understudy::runtime::fs {
@@ -13,6 +14,8 @@ constexpr uint64_t kMostUnitsToWarmUp = kMostUnitsAhead / 4;
 // A replica that is in step has its new era by then.
 constexpr Duration kTimeForAnEra = 250ms;
 constexpr size_t kMostPlacesInAnEntry = 4096;
+constexpr Duration kTimeBetweenProbes = 50ms;
+constexpr size_t kMostPlacesForAProbe = 64;
 
 constexpr uint64_t kSweptBlocks = 256 * kMiB / volume::kBlockSize;
 constexpr Duration kTimeBetweenSweeps = 5s;  // Of one range.
@@ -37,7 +40,9 @@ void Loads::load(const Portion& portion) {
 }
 
 void Loads::read_ahead(const Portion& portion) {
-  if (warm_set().cold_part(portion).count == 0 || loader_.backlog() >= kMostUnitsAhead) return;
+  const WarmSet& warm = warm_set();
+  if (warm.cold_part(portion).count == 0 && !warm.would_forget(asked_eras_, portion)) return;
+  if (loader_.backlog() >= kMostUnitsAhead) return;
   if (slot_for(portion) != portion) load(portion);
 }
 
@@ -71,6 +76,18 @@ void Loads::warm_up(bool is_behind) {
        steps > 0 && loader_.backlog() < kMostUnitsToWarmUp; --steps, --left_to_warm_) {
     const Portion portion = warm.at(next_to_warm_++ % warm.places());
     if (warm.would_forget(asked_eras_, portion)) loader_.load_quietly(portion);
+  }
+}
+
+void Loads::probe() {
+  if (host.clocks.monotonic() - probed_at_ < kTimeBetweenProbes) return;
+  probed_at_ = host.clocks.monotonic();
+  doubt(loader_.take_missed());
+  const WarmSet& warm = warm_set();
+  for (size_t tries = 0; tries < kMostPlacesForAProbe; ++tries) {
+    const Portion portion = warm.at((++probes_ * 0x9e3779b97f4a7c15 >> 32) * warm.places() >> 32);
+    if (portion.count == 0 || portion.kind != Portion::Kind::kContent) continue;
+    return loader_.probe({portion.kind, portion.object, portion.first, 1});
   }
 }
 

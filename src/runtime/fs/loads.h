@@ -28,6 +28,9 @@ class Loads final : private volume::ReadWatch {
   // For a replica that is behind, and has found that it lacks what the group takes to be warm.
   void warm_up(bool is_behind);
 
+  // Now and then tries a warm block, to learn of evictions before the server waits for one.
+  void probe();
+
   // If a part of it turns out to be missing, all of it is asked for at once.
   void will_read(const Portion& content) { reading_ = content; }
 
@@ -46,6 +49,8 @@ class Loads final : private volume::ReadWatch {
   size_t next_to_warm_ = 0;
   size_t left_to_warm_ = 0;
   Instant warm_up_from_;
+  uint64_t probes_ = 0;
+  Duration probed_at_{};
 };
 
 void start_loads(volume::Store& store);

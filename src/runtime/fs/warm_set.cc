@@ -57,6 +57,7 @@ Eras WarmSet::eras_without(const Portion& missing) const {
 }
 
 bool WarmSet::would_forget(const Eras& eras, const Portion& portion) const {
+  if (eras.empty()) return false;
   bool would = false;
   for_each_slot(portion, [&](const Slot& slot) {
     const auto era = eras.find(lot_of(slot));

@@ -29,9 +29,10 @@ Value = TypeVar("Value")
 
 
 @contextmanager
-def cold_lab(bench: Bench, preset: str, bare: bool) -> Iterator[tuple[Lab, Server, ColdLab]]:
+def cold_lab(bench: Bench, preset: str, bare: bool,
+             **options: int) -> Iterator[tuple[Lab, Server, ColdLab]]:
     def with_archive(data: Path) -> Server:
-        plant(data, preset)
+        plant(data, preset, **options)
         return diod(data)
 
     with replace(bench, in_memory=True).lab(with_archive, bare, timeout=600) as (lab, server):
@@ -106,17 +107,30 @@ def rewritten(bench: Bench) -> Iterator[Line]:
 
 
 def walk(bench: Bench) -> Iterator[Line]:
-    def measure(bare: bool) -> float:
-        with cold_lab(bench, "walk", bare) as (lab, server, cold):
+    files = round(1_000_000 * bench.scale)
+
+    def measure(bare: bool) -> list[tuple[float, int]]:
+        """The seconds, and one disk's reads, of a cold walk and of the next."""
+        walks = []
+        with cold_lab(bench, "walk", bare, archive_files=files) as (lab, server, cold):
             cold.slow_down()
-            with Load(lab, server, preset="walk", warm_up=0, threads=4) as load:
-                load.wait_until_idle()
-                return float(checked(load)["busy_seconds"])
+            disk = next(iter(cold.disks.values()))
+            for _ in range(2):
+                reads = disk.reads()
+                with Load(lab, server, preset="walk", archive_files=files, warm_up=0,
+                          threads=4) as load:
+                    load.wait_until_idle()
+                    walks.append((checked(load)["busy_seconds"], disk.reads() - reads))
+        return walks
+
+    def result(index: int) -> str:
+        return "; bare ".join("{:.1f} s, {:,} reads".format(*walks[index])
+                              for walks in (ours, bare) if walks)
 
     bare, ours = with_bare(bench, measure)
-    yield Line("Walking a cold tree of a million files from 64 clients",
-               f"{ours:.0f} s" + (f"; bare {bare:.0f}" if bare else ""), "bare's time",
-               ours <= bare if bare else None)
+    yield Line(f"Walking a cold tree of {files:,} files from 64 clients", result(0), "bare's time",
+               ours[0] <= bare[0] if bare else None)
+    yield Line("… and again, warm", result(1))
 
 
 def crash(bench: Bench) -> Iterator[Line]:

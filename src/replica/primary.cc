@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/trial.h"
 #include "replica/commit/witnesses.h"
 
 namespace understudy::replica {
@@ -159,7 +160,7 @@ Instant Primary::allowed_at(Instant now) const {
   const bool full = execution_.stack().pending_event_bytes() >= kFullEntry;
   const bool gathers = !full && node_.last() > node_.commit();
   const Duration spacing = entry_spacing(server_.lag(now), full);
-  return last_proposal_ + std::max(spacing, gathers ? kGathering : 0ns);
+  return last_proposal_ + std::max(spacing, !gathers ? 0ns : execution_.loads().is_awaited() ? kGathering - knob(0) * 1us : kGathering - knob(2) * 1us);
 }
 
 Index Primary::propose(const tcp::Events& events, Instant now) {

@@ -83,16 +83,27 @@ void Loader::serve(Queue& queue, const std::stop_token& stop) {
         sweep(job, buffer);
         continue;
       }
+      const Instant before = Clock::now();
       advance(job, &queue == &started_, buffer);
+      if (&queue == &fresh_ && !job.leads.empty()) { job.started = Clock::now(); trace("q", before - job.asked); trace("sub", job.started - before); }
+      if (&queue == &started_ && job.leads.empty()) trace("io", Clock::now() - job.started);
       std::unique_lock lock(mutex_);
       if (job.leads.empty()) {
         backlog_ -= job.portion.count;
         if (loading_.extract(job.portion).mapped()) finished.push_back(job.portion);
         continue;
       }
+      if (&queue == &fresh_ && knob(1)) due_.emplace_back(job.started + knob(1) * 1us, job.portion);
       started_.jobs.push_back(std::move(job));
       lock.unlock();
       started_.filled.notify_one();
+    }
+    if (&queue == &fresh_) {
+      const std::lock_guard lock(mutex_);
+      for (; !due_.empty() && due_.front().first <= Clock::now(); due_.pop_front()) {
+        const auto found = loading_.find(due_.front().second);
+        if (found != loading_.end() && std::exchange(found->second, false)) finished.push_back(found->first);
+      }
     }
     if (!finished.empty()) done_(std::move(finished));
   }
@@ -100,7 +111,8 @@ void Loader::serve(Queue& queue, const std::stop_token& stop) {
 
 std::deque<Loader::Job> Loader::take(Queue& queue, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  queue.filled.wait(lock, stop, [&] { return !queue.jobs.empty(); });
+  if (&queue == &fresh_ && !due_.empty()) queue.filled.wait_for(lock, stop, due_.front().first - Clock::now(), [&] { return !queue.jobs.empty(); });
+  else queue.filled.wait(lock, stop, [&] { return !queue.jobs.empty(); });
   const size_t most = &queue == &fresh_ ? kMostJobsInARow : 1;
   std::deque<Job> taken;
   for (; !queue.jobs.empty() && taken.size() < most; queue.jobs.pop_front()) {

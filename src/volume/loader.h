@@ -10,6 +10,7 @@
 #include <map>
 #include <thread>
 
+#include "base/trial.h"
 #include "volume/reach.h"
 #include "volume/store.h"
 
@@ -57,6 +58,7 @@ class Loader {
     Reaches reaches;
     Manner manner{};
     std::vector<Lead> leads;  // Not yet seen in the page cache.
+    Instant asked = Clock::now(), started{};
   };
 
   struct Queue {
@@ -83,6 +85,7 @@ class Loader {
   mutable std::mutex mutex_;
   std::map<Portion, bool> loading_;  // And whether to tell of its end.
   Portion missed_;
+  std::deque<std::pair<Instant, Portion>> due_;
   Queue fresh_;
   Queue started_;
   std::vector<std::jthread> threads_;

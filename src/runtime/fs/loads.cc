@@ -21,11 +21,13 @@ constexpr uint64_t kSweptBlocks = 256 * kMiB / volume::kBlockSize;
 constexpr Duration kTimeBetweenSweeps = 5s;  // Of one range.
 
 Loads* instance = nullptr;
+std::mutex tm; std::map<Portion, Instant> told, asked; Instant stalled;
 
 }  // namespace
 
 Loads::Loads(volume::Store& store)
     : file_(store.file()), loader_(store, [](std::vector<Portion> portions) {
+        { const std::lock_guard l(tm); for (auto& p : portions) told[p] = Clock::now(); }
         or_fail([&] { send_outcome(Loaded{std::move(portions)}); });
       }) {}
 
@@ -36,6 +38,7 @@ Portion& Loads::slot_for(const Portion& portion) {
 
 void Loads::load(const Portion& portion) {
   slot_for(portion) = portion;
+  asked[portion] = Clock::now();
   loader_.load(portion);
 }
 
@@ -64,6 +67,8 @@ void Loads::will_be_logged(const Portion& portion) {
 }
 
 void Loads::was_logged(const Portion& portion) {
+  { const std::lock_guard l(tm); if (auto t = told.extract(portion)) trace("log", Clock::now() - t.mapped()); }
+  if (auto t = asked.extract(portion)) trace(portion.kind == Portion::Kind::kContent && portion.count == 8 ? "park" : "opark", Clock::now() - t.mapped());
   will_be_logged(portion);
   slot_for(portion) = {};
 }
@@ -93,6 +98,7 @@ void Loads::probe() {
 
 void Loads::may_wait(const volume::Place& first, size_t blocks, volume::Cached cached) {
   vitals().reads_disk.store(true, std::memory_order_relaxed);
+  stalled = Clock::now();
   if (cached != volume::Cached::kNo) return;
   const std::vector<Portion> portions = volume::portions_with(first, blocks);
   for (const Portion& portion : portions) doubt(portion);
@@ -114,6 +120,7 @@ void Loads::doubt(const Portion& missing) {
 }
 
 void Loads::has_read() {
+  trace("stall", Clock::now() - stalled);
   vitals().reads_disk.store(false, std::memory_order_relaxed);
 }
 

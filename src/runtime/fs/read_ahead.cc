@@ -50,7 +50,7 @@ void ReadAhead::notice(volume::Inode file, uint64_t start, uint64_t end, uint64_
 }
 
 void read_requests_ahead(ByteView events) {
-  if (!foresight) return;
+  if (!foresight || knob(3)) return;
   if (host.clocks.monotonic() > attentive_until) return foresight.reset();
   for (Reader reader(events); !reader.empty();) {
     const auto event = reader.read<tcp::Event>();

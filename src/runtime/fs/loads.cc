@@ -125,6 +125,7 @@ void Loads::has_read() {
 }
 
 void start_loads(volume::Store& store) {
+  knob(0);
   instance = new Loads(store);
 }
 

@@ -169,15 +169,18 @@ void Loader::sweep(Job& job, MutableBytes buffer) {
       follow(job, lead, block, job.leads);
     }
   }
+  const Instant t1 = Clock::now(); size_t n = 0, got = 0;
   std::deque<Address> in_flight;
   for (const auto& [first, count] : wanted) {
     if (count < kLeastWantedOfAStretch) continue;
     file_->start_reading(first * kBlockSize, kLongestRun * kBlockSize);
+    ++n; got += count;
     in_flight.push_back(first + kLongestRun - 1);
     if (in_flight.size() < kStretchesInFlight) continue;
     read(in_flight.front(), block, true);
     in_flight.pop_front();
   }
+  fprintf(stderr, "SWEEP index %ld ms, data %ld ms, %zu of %zu stretches, %zu blocks, ended %.3f\n", (t1 - job.asked) / 1ms, (Clock::now() - t1) / 1ms, n, wanted.size(), got, std::chrono::system_clock::now().time_since_epoch() / 1.0s);
   scattered_ = 0;
   is_sweeping_ = false;
 }

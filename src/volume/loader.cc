@@ -176,11 +176,11 @@ void Loader::sweep(Job& job, MutableBytes buffer) {
     file_->start_reading(first * kBlockSize, kLongestRun * kBlockSize);
     ++n; got += count;
     in_flight.push_back(first + kLongestRun - 1);
-    if (in_flight.size() < kStretchesInFlight) continue;
+    if (in_flight.size() < kStretchesInFlight - knob(4)) continue;
     read(in_flight.front(), block, true);
     in_flight.pop_front();
   }
-  fprintf(stderr, "SWEEP index %ld ms, data %ld ms, %zu of %zu stretches, %zu blocks, ended %.3f\n", (t1 - job.asked) / 1ms, (Clock::now() - t1) / 1ms, n, wanted.size(), got, std::chrono::system_clock::now().time_since_epoch() / 1.0s);
+  fprintf(stderr, "SWEEP index %ld ms, data %ld ms, %zu of %zu stretches, %zu blocks, ended %.3f\n", (t1 - job.asked) / 1ms, (Clock::now() - t1) / 1ms, n, wanted.size(), got, double(std::chrono::system_clock::now().time_since_epoch() / 1.0s));
   scattered_ = 0;
   is_sweeping_ = false;
 }

@@ -77,8 +77,9 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
   } else {
     streams.watch(stream_);
   }
+  // A thread that finds nothing may poll for more, which is no cost of what it has read.
+  if (run_queue.running) run_queue.running->works_for = count > 0 ? stream_.id : 0;
   if (count > 0) {
-    if (run_queue.running) run_queue.running->works_for = stream_.id;
     network.heard_at = host.clocks.monotonic();
     return static_cast<Result>(count);
   }

@@ -32,6 +32,24 @@ void prefetch_own_memory(const Thread& thread) {
   __builtin_prefetch(pointer_to(registers.general.rsi));  // Most calls' buffer.
 }
 
+// A prefetch holds the processor up until its address is translated. Here those waits overlap.
+void prefetch_for_runnable() {
+  constexpr size_t kMostThreads = 64;
+  size_t count = 0;
+  for (const Thread& thread : run_queue.runnable) {
+    if (++count > kMostThreads) return;
+    const GeneralRegisters& held = thread.registers.general;
+    for (const Address address : {held.rsp, held.rsi, thread.registers.fs_base}) {
+      __builtin_prefetch(pointer_to(address));
+    }
+    thread.process->descriptors.prefetch(held.rdi);
+    asm volatile("");
+    for (const Address address : {held.rbx, held.rbp, held.r12, held.r13, held.r14, held.r15}) {
+      __builtin_prefetch(pointer_to(address));
+    }
+  }
+}
+
 void add_to_scheduler(Thread& thread) {
   kernel.threads.emplace(thread.tid, &thread);
   run_queue.runnable.push_back(thread);

@@ -21,6 +21,7 @@ void notify_sockets(const tcp::Streams::Changes& changes) {
       },
       [&](const Change& change) { tcp::prefetch_bytes(socket(change), sizeof(ClientSocket)); },
       [&](const Change& change) { socket(change)->prefetch_interest(); },
+      [&](const Change& change) { socket(change)->prefetch_reader(); },
       [&](const Change& change) {
         uint32_t events = change.output ? kWritable : 0;
         if (change.input) events |= change.input_ended ? POLLHUP : kReadable | POLLPRI;

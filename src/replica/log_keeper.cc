@@ -1,4 +1,5 @@
 #include "replica/log_keeper.h"
+#include "base/knob.h"
 
 namespace understudy::replica {
 namespace {

@@ -1,4 +1,5 @@
 #include "replica/primary.h"
+#include "base/knob.h"
 
 #include <algorithm>
 
@@ -63,6 +64,11 @@ void Primary::turn(Index stored, Instant now) {
   if (traffic_)
     traffic_->turn(gate_.released(), execution_.effects().committed(), gathering_.at_gateways(),
                    now);
+}
+
+void Primary::receive(Route route, const link::Inbound& inbound, Instant now) {
+  traffic_->receive(route, inbound, now);
+  if (execution_.stack().pending_event_bytes() >= size_t(knob(0, 1 << 20)) * 1024 && server_.sound() && may_propose() && now >= wanted_at(now) && now >= allowed_at(now)) propose(execution_.stack().take_events(), now);
 }
 
 void Primary::tell_job(runtime::ToJob message) {
@@ -189,7 +195,7 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
         tcp::Round{pacer_.begin_round(index, now), execution_.take_turn_times()});
   }
   last_proposal_ = now;
-  gathering_.proposed(index, execution_.stack().counters().connections, execution_.runnable(), now);
+  gathering_.proposed(index, execution_.stack().counters().connections / knob(5, 1), execution_.runnable(), now);
   return node_.propose(
       runtime::encode_entry(std::move(entry), events, execution_.note().program.version));
 }

@@ -29,9 +29,7 @@ class Primary {
   void peer_reported(Slot peer, const Digests& report) { gate_.peer_reported(peer, report); }
   // These three only while it serves.
   void gateway_link_changed(Route route) { traffic_->link_changed(route); }
-  void receive(Route route, const link::Inbound& inbound, Instant now) {
-    traffic_->receive(route, inbound, now);
-  }
+  void receive(Route route, const link::Inbound& inbound, Instant now);
   void tell_job(runtime::ToJob message);
   // As ServiceWatch judges it.
   void set_outage(bool outage) { is_outage_ = outage; }

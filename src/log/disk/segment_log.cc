@@ -1,4 +1,5 @@
 #include "log/disk/segment_log.h"
+#include "base/knob.h"
 
 #include <random>
 
@@ -9,11 +10,11 @@ namespace understudy::log {
 namespace {
 
 // The first records of a longer frame would wait too long for the last.
-constexpr uint64_t kFrameTarget = 2 * kMiB;
+#define kFrameTarget (uint64_t(knob(2, 2048)) * 1024)
 // And a commit would wait too long behind a longer read.
 constexpr uint64_t kReadTarget = 1 * kMiB;
 // Bulk is bound by bandwidth, and gains nothing from a second write.
-constexpr uint64_t kLargestOverlapping = 256 * kKiB;
+#define kLargestOverlapping (uint64_t(knob(3, 256)) * 1024)
 
 StoredRecord stored_form(const Record& record, const Catalog& catalog) {
   return std::visit(Overloaded{

@@ -1,4 +1,5 @@
 #include "log/protocol/leader.h"
+#include "base/knob.h"
 
 #include <algorithm>
 #include <utility>
@@ -104,7 +105,7 @@ void Leader::tick(Instant now) {
     promptness_[peer.slot].update(matched(peer.slot), history_.last_index(), undisturbed, now);
   }
   for (const Peer& peer : peers_) {
-    if (peer.connected && peer.data_up && replicate(peer, now)) deadline_ = now;
+    for (int i = knob(4, 1); i > 0 && peer.connected && peer.data_up && replicate(peer, now); --i) deadline_ = now;
   }
   if (hand_over_) continue_hand_over(now);
 }
@@ -183,7 +184,7 @@ bool Leader::replicate(const Peer& peer, Instant now) {
   if (append.entries.empty() && follower.asked) return false;
   follower.asked = true;
   peers_.send(peer.slot, Channel::kData, std::move(append));
-  return streams && history_.weight(previous, follower.sent) >= options_.batch_bytes;
+  return streams && history_.weight(previous, follower.sent) >= size_t(knob(1, 1024)) * 1024;
 }
 
 std::vector<Entry> Leader::take_batch(Slot slot) {
@@ -191,7 +192,7 @@ std::vector<Entry> Leader::take_batch(Slot slot) {
   const Index previous = follower.sent;
   std::vector<Entry> entries;
   while (window_is_open(follower) &&
-         history_.weight(previous, follower.sent) < options_.batch_bytes) {
+         history_.weight(previous, follower.sent) < size_t(knob(1, 1024)) * 1024) {
     if (follower.pace && !follower.pace->allows_more()) {
       deadline_ = std::min(deadline_, follower.pace->deadline());
       break;

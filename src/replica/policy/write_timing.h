@@ -1,6 +1,7 @@
 // When the log's next write starts. It waits for the server to run its first entry, so that one
 // write stores both the entry and its digest. journal/one-wait.md has the figures.
 #pragma once
+#include "base/knob.h"
 
 #include <optional>
 
@@ -22,7 +23,7 @@ class WriteTiming {
               Instant now) {
     if (!unwritten) return false;
     deadline_ = std::min(deadline_, now + kLongestWait);
-    return now >= deadline_ || !unwritten->entries_only || unwritten->bytes >= kBulk || !server ||
+    return now >= deadline_ || !unwritten->entries_only || unwritten->bytes >= kBulk * knob(6, 1) || !server ||
            server->executed >= unwritten->first || server->lag >= kLongestWait;
   }
 

@@ -1,4 +1,5 @@
 #include "replica/process/process.h"
+#include "base/knob.h"
 
 #include "base/report.h"
 #include "replica/process/observation.h"

@@ -63,8 +63,9 @@ link::Handlers Relay::handlers(Slot slot, const std::function<void(bool up)>& ch
   const auto receive = [this, slot](const link::Message& received) {
     has_news_ = true;
     core_.note_unread(egress_->tun().has_unread());
-    std::visit([&](const auto& message) { core_.receive(slot, message, Clock::now()); },
-               received.as<link::ToGateway>());
+    const auto said = received.as<link::ToGateway>();
+    std::visit([&](const auto& message) { core_.receive(slot, message, Clock::now()); }, said);
+    if (const auto* outbound = std::get_if<link::Outbound>(&said)) gathering_ = outbound->gathering;
     update_fence();
   };
   const auto note = [this, changed](bool up) {
@@ -80,10 +81,19 @@ void Relay::read_clients() {
   size_t bytes = 0;
   for (int i = 0; i < kPacketsPerTurn && bytes < kBytesPerTurn; ++i) {
     const ByteView packet = egress_->tun().read(core_.room_for_packet());
-    if (packet.empty()) return core_.note_unread(egress_->tun().has_unread());
+    if (packet.empty()) {
+      core_.note_unread(egress_->tun().has_unread());
+      return read_again_at(i > 0 && gathering_ > 0ns ? now + gathering_ : kNever);
+    }
     bytes += packet.size();
     core_.receive_from_client(packet, now);
   }
+  read_again_at(kNever);
+}
+
+void Relay::read_again_at(Instant time) {
+  if ((std::exchange(read_at_, time) == kNever) == (time == kNever)) return;
+  home_.loop.change(egress_->tun().fd(), time == kNever ? uint32_t{EPOLLIN} : 0);
 }
 
 // So that a packet's cost does not grow with the number of groups on its thread.
@@ -92,6 +102,7 @@ bool Relay::has_work(Instant now) const {
 }
 
 void Relay::run(Instant now) {
+  if (now >= read_at_) read_clients();
   if (!has_work(now)) return;
   has_news_ = lacked_room_ = false;
   if (now - std::exchange(ran_at_, now) > link::kLongStall) core_.note_freeze(now);

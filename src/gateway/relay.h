@@ -69,7 +69,7 @@ class Relay final : private Core::Ports {
   void configure(const config::Group& group, size_t held_bytes_limit);
   void forget_what_clients_saw() { core_.forget_what_clients_saw(); }
   void run(Instant now);
-  Instant deadline() const { return core_.deadline(); }
+  Instant deadline() const { return std::min(core_.deadline(), read_at_); }
   RelayStatus status() const;
   Fd copy_device() const { return Fd(dup(egress_->tun().fd())); }
 
@@ -94,6 +94,7 @@ class Relay final : private Core::Ports {
   void fit_links_to_paths(Instant now);
   bool has_work(Instant now) const;
   void read_clients();
+  void read_again_at(Instant time);
   void update_fence() { egress_->set_fence(core_.epoch(), core_.lease_end()); }
   void exchange_news();
   void report_changes();
@@ -106,6 +107,8 @@ class Relay final : private Core::Ports {
   Stages stages_{core_, name_};
   std::array<Replica, kReplicas> replicas_;
   link::Allowance allowance_;
+  Duration gathering_{};
+  Instant read_at_ = kNever;  // Until then, the device is not watched.
   Instant ran_at_ = Clock::now();
   bool has_news_ = true;  // Since it last ran.
   bool lacked_room_ = false;

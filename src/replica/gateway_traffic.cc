@@ -139,7 +139,7 @@ void GatewayTraffic::settle(Exchange& exchange, Index committed, Instant now) {
   }
 }
 
-void GatewayTraffic::turn(DigestAt released, Index committed, Instant now) {
+void GatewayTraffic::turn(DigestAt released, Index committed, Duration gathering, Instant now) {
   const bool full = stack_.pending_event_bytes() >= kMostPendingEvents;
   if (std::exchange(intake_paused_, full) != full) links_.pause_intake(full);
 
@@ -162,7 +162,7 @@ void GatewayTraffic::turn(DigestAt released, Index committed, Instant now) {
                                  .log_bytes = node.base_at(committed).bytes,
                                  .packets = exchange.packets,
                                  .wants_report = std::exchange(exchange.wants_report, false),
-                                 .horizon = stack_.horizon()});
+                                 .horizon = stack_.horizon(), .gathering = gathering});
     exchange.allowance.note_sent(exchange.packets.size());
     exchange.packets.clear();
     exchange.due = kNever;

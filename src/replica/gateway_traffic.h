@@ -26,7 +26,7 @@ class GatewayTraffic {
 
   void run_timers(Instant now);
   // Call after proposing.
-  void turn(DigestAt released, Index committed, Instant now);
+  void turn(DigestAt released, Index committed, Duration gathering, Instant now);
   Instant deadline() const;
   // Since when output has been waiting for room on a gateway's link, if it is.
   Instant backed_up_since() const { return backed_up_since_; }

@@ -9,8 +9,6 @@ namespace {
 
 // Even an idle group logs this often, which shows a stuck disk or server before a client does.
 constexpr Duration kHeartbeat = 1s;
-// While one entry is on its way, the next gathers input for this long.
-constexpr Duration kGathering = 400us;
 constexpr size_t kFullEntry = 256 * kKiB;
 // On the way to a Switch, each entry waits for a backup to agree with the one before.
 constexpr Duration kMovingPace = 5ms;
@@ -32,7 +30,7 @@ Primary::Primary(const GroupView& group, log::Node& node, ServerLifecycle& serve
       clock_(now),
       pacer_(inherited_, now),
       worked_(execution_.worked()),
-      last_proposal_(now - kGathering) {
+      last_proposal_(now - Gathering::kLongest) {
   execution_.loads().set_logging(true);
 }
 
@@ -47,6 +45,7 @@ void Primary::turn(Index stored, Instant now) {
   });
   make_headroom(now);
   pace(now);
+  gathering_.look(std::min(node_.commit().index, execution_.executed()), now);
   release_output(stored, now);
   tcp::Stack& stack = execution_.stack();
   if (!server_.sound()) {
@@ -60,7 +59,7 @@ void Primary::turn(Index stored, Instant now) {
   if (may_propose() && now >= wanted_at(now) && now >= allowed_at(now)) {
     propose(traffic_ ? stack.take_events() : tcp::Events{}, now);
   }
-  if (traffic_) traffic_->turn(gate_.released(), execution_.effects().committed(), now);
+  if (traffic_) traffic_->turn(gate_.released(), execution_.effects().committed(), gathering_.at_gateways(), now);
 }
 
 void Primary::tell_job(runtime::ToJob message) {
@@ -124,7 +123,7 @@ void Primary::pace(Instant now) {
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     if (peer.health.sound) backup_lag = std::min(backup_lag, peer.load.lag);
   });
-  const double rest = std::max(rest_for_best_backup(backup_lag - server_.lag(now)),
+  const double rest = KNOB(XREST,1) * std::max(rest_for_best_backup(backup_lag - server_.lag(now)),
                                rests() ? 1. / kWorkPerRest : 0);
   const Duration worked = execution_.worked() - std::exchange(worked_, execution_.worked());
   pacer_.watch_idling(execution_.runnable() && rest == 0, worked, now);
@@ -159,7 +158,7 @@ Instant Primary::allowed_at(Instant now) const {
   const bool full = execution_.stack().pending_event_bytes() >= kFullEntry;
   const bool gathers = !full && node_.last() > node_.commit();
   const Duration spacing = entry_spacing(server_.lag(now), full);
-  return last_proposal_ + std::max(spacing, gathers ? kGathering : 0ns);
+  return last_proposal_ + std::max(spacing, gathers ? gathering_.at_primary() : 0ns);
 }
 
 Index Primary::propose(const tcp::Events& events, Instant now) {
@@ -185,6 +184,7 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
         tcp::Round{pacer_.begin_round(index, now), execution_.take_turn_times()});
   }
   last_proposal_ = now;
+  gathering_.proposed(index, now);
   return node_.propose(
       runtime::encode_entry(std::move(entry), events, execution_.note().program.version));
 }

@@ -9,6 +9,7 @@
 
 #include "replica/commit/output_gate.h"
 #include "replica/gateway_traffic.h"
+#include "replica/policy/gathering.h"
 #include "replica/policy/headroom.h"
 #include "replica/policy/pacer.h"
 #include "replica/server/control.h"
@@ -86,6 +87,7 @@ class Primary {
   bool is_outage_ = false;
   std::map<runtime::JobId, Duration> callers_;  // When each last spoke, by the clock.
   std::array<Headroom, kReplicas> headroom_;
+  Gathering gathering_;
   Pacer pacer_;
   Duration worked_;  // As the pacer last heard.
   Instant last_proposal_;

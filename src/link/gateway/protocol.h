@@ -80,6 +80,7 @@ struct Outbound {
   Pieces packets;
   bool wants_report = false;  // A reply to a command waits until a gateway holds this stamp.
   uint64_t horizon = 0;       // The last connection opened. See tcp::Horizon.
+  Duration gathering{};       // How long clients' packets may wait for company.
 };
 
 // From any replica, over the data link, to time its path. The gateway sends it back.

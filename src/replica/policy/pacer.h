@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include "base/knob.h"
 
 #include "replica/policy/lag_meter.h"
 
@@ -42,7 +43,7 @@ class Pacer {
                                     kMostStretch);
   }
 
-  Instant next_round_at() const { return rounds_.size() < 2 ? rested_at_ : kNever; }
+  Instant next_round_at() const { return std::ssize(rounds_) < KNOB(XW,2) ? rested_at_ : kNever; }
 
   Duration begin_round(Index index, Instant now) {
     rounds_.push_back(index);
@@ -51,7 +52,7 @@ class Pacer {
   }
 
  private:
-  Duration length() const { return kShortestRound + transit_ + stretch_; }
+  Duration length() const { return KNOB(XR,1) * kShortestRound + transit_ + stretch_; }
 
   std::deque<Index> rounds_;  // Logged, and not yet run.
   Index travelling_ = 0;

@@ -6,6 +6,9 @@
 #include <map>
 
 #include "base/buffer.h"
+#include "base/knob.h"
+#include "base/hash.h"
+#include <emmintrin.h>
 #include "base/overloaded.h"
 #include "tcp/record.h"
 #include "tcp/turns.h"
@@ -128,6 +131,8 @@ struct Streams::State final : Turns::Accounts {
   Changes changes;
   Bytes actions;
   std::vector<SharedBytes> outputs;
+  uint64_t output_hash = 0;
+  mutable std::vector<std::pair<StreamId, Stream*>> near{16384};
 
   // Neither is saved, and the server cannot tell how its input is held.
   // Those whose input may refer to events, and where it ended at the last sweep.
@@ -135,7 +140,9 @@ struct Streams::State final : Turns::Accounts {
   size_t pinned_events = 0;
 
   Stream* find(StreamId id) const {
+    if ((XP & 16) && near[id % 16384].first == id) return near[id % 16384].second;
     const auto found = streams.find(id);
+    if ((XP & 16) && found != streams.end()) near[id % 16384] = {id, found->second.get()};
     return found == streams.end() ? nullptr : found->second.get();
   }
 
@@ -254,6 +261,7 @@ struct Streams::State final : Turns::Accounts {
     drop_input(stream, stream.input.back());
     act(stream, action::Released{reset});
     stream.reveal_all();
+    near[stream.record.id % 16384] = {};
     if (stream.ended) streams.erase(StreamId{stream.record.id});
   }
 
@@ -316,7 +324,17 @@ struct Streams::State final : Turns::Accounts {
     while (bytes.size() >= kLeastLargeOutput) {
       const size_t size = std::min(bytes.size(), kMostLargeOutput);
       Buffer copy(size);
-      copy.append(bytes.first(size));
+      if (XP & 12) output_hash = output_hash * 31 + hash_of(bytes.first(size));
+      if (XP & 8) {
+        size_t at = 0;
+        for (; at + 64 <= size; at += 64) {
+#pragma GCC unroll 4
+          for (size_t i = at; i < at + 64; i += 16) _mm_stream_si128((__m128i*)(copy.data() + i), _mm_loadu_si128((const __m128i*)&bytes[i]));
+        }
+        copy.fill(at);
+        copy.append(bytes.subspan(at, size - at));
+        _mm_sfence();
+      } else copy.append(bytes.first(size));
       bytes = bytes.subspan(size);
       act(stream, action::LargeOutput{outputs.emplace_back(copy.share())});
     }
@@ -481,6 +499,11 @@ Actions Streams::take_actions() {
                 std::exchange(state_->outputs, {})};
   state_->actions.reserve(taken.encoded.size() + taken.encoded.size() / 4);
   return taken;
+}
+
+uint64_t Streams::take_output_hash(const Actions& a) {
+  if (!(XP & 12)) for (const auto& o : a.outputs) state_->output_hash = state_->output_hash * 31 + hash_of(o);
+  return std::exchange(state_->output_hash, 0);
 }
 
 void Streams::set_budget(size_t bytes) {

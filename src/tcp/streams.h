@@ -118,6 +118,7 @@ class Streams {
   bool awaits_round() const;
   // What the Stack must learn of everything since the last call.
   Actions take_actions();
+  uint64_t take_output_hash(const Actions&);
 
   // Beyond a small buffer each, all connections together hold no more than this, or than 256 MiB,
   // in one direction. No more are admitted while they hold twice this, or those that wait for

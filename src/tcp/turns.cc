@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/knob.h"
 #include "tcp/stages.h"
 
 namespace understudy::tcp {
@@ -104,8 +105,8 @@ void Turns::line_up(Id id, Account& account) {
   if (!closes && has_enough_unread(account, length_)) return;
   account.used = std::max(account.used, fair_share_);
   const bool is_light =
-      account.used + price_of(hidden_bytes(account), account) <= fair_share_ + kBurst;
-  account.is_visited &= account.visit_took < kVisit;
+      account.used + price_of(hidden_bytes(account), account) <= fair_share_ + (visit() < kVisit ? KNOB(XB, 250) * 1000ns : kBurst);
+  account.is_visited &= account.visit_took < visit();
   if (account.is_visited) {
     lines_[kCostly].push_front(id);
   } else {
@@ -192,12 +193,16 @@ bool Turns::has_time_for(Line line) const {
   return spent_[line] < length_ / 2 || std::reduce(spent_.begin(), spent_.end()) < length_;
 }
 
+Duration Turns::visit() const {
+  return std::clamp<Duration>(KNOB(XV, 50) * 1000000ns / (std::ssize(lines_[kCostly]) + 1), KNOB(XL, 60) * 1us, kVisit);
+}
+
 Turns::Part Turns::plan(uint64_t turn, Id id, const Account& account) const {
   uint64_t size = hidden_bytes(account);
   if (size == 0) return {turn, id, account.arrived, std::max(closing_cost_, kLeastUse), true};
   if (size > kNeverSplit) {
     const Duration slice = std::max(
-        length_ / std::clamp<int64_t>(std::ssize(lines_[kCostly]), 2, 8), least_slice(account));
+        std::min(length_ / std::clamp<int64_t>(std::ssize(lines_[kCostly]), 2, 8), visit() < kVisit ? visit() : length_), least_slice(account));
     const uint64_t trusted =
         std::max(trusted_through(account, length_), account.revealed) - account.revealed;
     const uint64_t affordable = (account.bytes + kFirstBytes) * slice / (account.cost + kFirstCost);

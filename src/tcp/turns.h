@@ -92,6 +92,7 @@ class Turns {
 
   void line_up(Id id, Account& account);
   bool has_time_for(Line line) const;
+  Duration visit() const;
   Part plan(uint64_t turn, Id id, const Account& account) const;
   void serve(Line line, uint64_t turn);
   void reveal(const Part& part, Account& account, Line line);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/error.h"
+#include "base/knob.h"
 #include "runtime/channel/channel.h"
 
 namespace understudy::runtime {
@@ -21,6 +22,7 @@ Path connect_to_replica(int argc, char** argv) {
   channel_vitals = &channel->vitals();
   channel_vitals->release = std::array<char, 16>{UNDERSTUDY_VERSION};
   INVARIANT(argc == 2);
+  if (FILE* f = fopen((std::string("/tmp/thread-xp-") + Path(argv[1]).filename().string()).c_str(), "r")) { (void)!fscanf(f, "%u", &XP); fclose(f); }
   return argv[1];
 }
 

@@ -18,6 +18,9 @@ class DescriptorTable {
   void plan_prefetching(int descriptor) const {
     if (descriptor < end()) prefetcher.add(&slots_[descriptor], sizeof(Slot));
   }
+  void prefetch(uint64_t descriptor) const {
+    if (descriptor < slots_.size()) __builtin_prefetch(&slots_[descriptor]);
+  }
   // Every open descriptor is below this.
   int end() const { return static_cast<int>(slots_.size()); }
 

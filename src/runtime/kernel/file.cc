@@ -68,6 +68,7 @@ std::string File::link_text() const {
 
 void File::prefetch_interest() const {
   if (!interests_.empty()) tcp::prefetch(interests_.front());
+  if (was_waited_for_) readers_.prefetch_place();
 }
 
 void File::note_reader(const Thread& reader) const {

@@ -72,6 +72,9 @@ class File : public Object {
   virtual void plan_prefetching() const {}
   // Starts to load what notify() will touch beyond this object.
   void prefetch_interest() const;
+  void prefetch_reader() const {
+    if (was_waited_for_) readers_.prefetch_waiter();
+  }
   // Learns from a thread that reads this file what to load before reporting it again.
   void note_reader(const Thread& reader) const;
   // How long a blocking call waits for kReadable or kWritable.

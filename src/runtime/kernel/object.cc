@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
+#include "base/knob.h"
 
 namespace understudy::runtime {
 namespace {
@@ -15,6 +16,8 @@ boost::unordered_flat_map<uint64_t, Object*>& registry() {
   static auto* const objects = new boost::unordered_flat_map<uint64_t, Object*>;
   return *objects;
 }
+
+constinit std::array<Object*, 64> newest{};
 
 // Keeps loaded objects alive until their owners are loaded too.
 std::vector<Ref<Object>> loading;
@@ -32,12 +35,18 @@ ObjectKind::ObjectKind(std::string_view name, Object* (*create)())
     : name(name), create(create), next(std::exchange(first_kind, this)) {}
 
 Object::Object() : id_(next_id++) {
-  const bool is_new = registry().emplace(id_, this).second;
+  Object* const older = XP & 32 ? std::exchange(newest[id_ % newest.size()], this) : this;
+  if (!older) return;
+  const bool is_new = registry().emplace(older->id_, older).second;
   INVARIANT(is_new);
 }
 
 Object::~Object() {
-  registry().erase(id_);
+  if (Object*& place = newest[id_ % newest.size()]; place == this) {
+    place = nullptr;
+  } else {
+    registry().erase(id_);
+  }
 }
 
 void Object::destroy() {
@@ -45,6 +54,7 @@ void Object::destroy() {
 }
 
 Object* find_object(uint64_t id) {
+  if (Object* const young = newest[id % newest.size()]; young && young->id() == id) return young;
   const auto found = registry().find(id);
   return found == registry().end() ? nullptr : found->second;
 }
@@ -53,6 +63,9 @@ void save_objects(Writer& writer, size_t share, size_t shares) {
   std::vector<std::pair<uint64_t, Object*>> objects;
   for (const auto& [id, object] : registry()) {
     if (id % shares == share) objects.emplace_back(id, object);
+  }
+  for (Object* object : newest) {
+    if (object && object->id() % shares == share) objects.emplace_back(object->id(), object);
   }
   std::sort(objects.begin(), objects.end());
   writer(next_id, objects.size());

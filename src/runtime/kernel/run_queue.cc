@@ -1,5 +1,6 @@
 #include "runtime/kernel/run_queue.h"
 
+#include "base/knob.h"
 #include "runtime/carrier/layout.h"
 #include "runtime/host/host.h"
 #include "runtime/host/replica.h"
@@ -30,6 +31,25 @@ void prefetch_own_memory(const Thread& thread) {
   tcp::prefetch_bytes(pointer_to(registers.general.rsp - tcp::kCacheLine), kTopOfStack);
   tcp::prefetch_bytes(pointer_to(registers.fs_base - kNearThreadPointer), 2 * kNearThreadPointer);
   __builtin_prefetch(pointer_to(registers.general.rsi));  // Most calls' buffer.
+}
+
+// A prefetch holds the processor up until its address is translated. Here those waits overlap.
+void prefetch_for_runnable() {
+  constexpr size_t kMostThreads = 64;
+  size_t count = 0;
+  if (!(XP & 3)) return;
+  for (const Thread& thread : run_queue.runnable) {
+    if (++count > kMostThreads) return;
+    const GeneralRegisters& held = thread.registers.general;
+    for (const Address address : {held.rsp, held.rsi, thread.registers.fs_base}) {
+      __builtin_prefetch(pointer_to(address));
+    }
+    thread.process->descriptors.prefetch(held.rdi);
+    asm volatile("");
+    if (XP & 2) for (const Address address : {held.rbx, held.rbp, held.r12, held.r13, held.r14, held.r15}) {
+      __builtin_prefetch(pointer_to(address));
+    }
+  }
 }
 
 void add_to_scheduler(Thread& thread) {

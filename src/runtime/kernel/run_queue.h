@@ -106,6 +106,8 @@ void wake(Thread& thread);
 void move_to_back(Thread& thread);
 // Starts to load what the server's code will first touch when the thread resumes.
 void prefetch_own_memory(const Thread& thread);
+// Likewise, a line of each page, for the threads that a turn has woken.
+void prefetch_for_runnable();
 
 // Between entries, after the threads themselves.
 void save_scheduler(Writer& writer);

@@ -2,6 +2,7 @@
 
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "tcp/stages.h"
 
 namespace understudy::runtime {
 
@@ -21,6 +22,10 @@ void WaitQueue::add(Thread& thread) {
     places_.reserve(2 * places_.size());
   }
   places_.push_back({thread.tid, thread.ticket});
+}
+
+void WaitQueue::prefetch_waiter() const {
+  if (first_ < places_.size()) tcp::prefetch_bytes(find_thread(places_[first_].tid), 2 * tcp::kCacheLine);
 }
 
 bool WaitQueue::wake_one() {

@@ -23,6 +23,10 @@ class WaitQueue {
     while (!places_.empty()) wake_one();
   }
 
+  // Two steps of loading what wake_one() will need.
+  void prefetch_place() const { __builtin_prefetch(places_.data() + first_); }
+  void prefetch_waiter() const;
+
   // Cancelled places are left out, because when they get dropped differs between replicas.
   void fields(Writer& writer) {
     drop_cancelled();

@@ -79,6 +79,7 @@ bool begin_next_turn() {
   if (turn_has_input && !network.begin_turn(run_queue.rounds.turn + 1)) return false;
   end_turn();
   ++run_queue.rounds.turn;
+  prefetch_for_runnable();
   return true;
 }
 

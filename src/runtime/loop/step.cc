@@ -87,7 +87,7 @@ void report_ran() {
   add_to_digest(ran);
   ran.actions = network.streams.take_actions();
   host.digest.add(ran.actions.encoded);
-  for (const SharedBytes& output : ran.actions.outputs) host.digest.add(output);
+  host.digest.add(network.streams.take_output_hash(ran.actions));
   ran.digest.digest = host.digest.value();
   ran.files_changed = fs::take_change();
   ran.data_folders = fs::take_data_folders();

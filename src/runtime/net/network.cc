@@ -1,6 +1,7 @@
 #include "runtime/net/network.h"
 
 #include "base/hash.h"
+#include "base/knob.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/net/client_socket.h"
@@ -21,6 +22,7 @@ void notify_sockets(const tcp::Streams::Changes& changes) {
       },
       [&](const Change& change) { tcp::prefetch_bytes(socket(change), sizeof(ClientSocket)); },
       [&](const Change& change) { socket(change)->prefetch_interest(); },
+      [&](const Change& change) { if (XP & 64) socket(change)->prefetch_reader(); },
       [&](const Change& change) {
         uint32_t events = change.output ? kWritable : 0;
         if (change.input) events |= change.input_ended ? POLLHUP : kReadable | POLLPRI;

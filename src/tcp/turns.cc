@@ -71,6 +71,11 @@ Duration least_slice(const Account& account) {
   return std::min<Duration>(2 * account.overhead, kLongestSlice);
 }
 
+void add_to_visit(Account& account, Duration time) {
+  account.visit_took = std::chrono::ceil<std::chrono::microseconds>(
+      std::clamp<Duration>(account.visit_took + time, 0ns, account.visit_took.max()));
+}
+
 void keep_of_price(Account& account, Duration kept, Duration whole) {
   account.cost = account.cost * kept.count() / whole.count();
   account.bytes = account.bytes * kept / whole;
@@ -98,7 +103,8 @@ void Turns::line_up(Id id, Account& account) {
   const bool closes = hidden_bytes(account) == 0;
   const bool is_trusted =
       account.revealed < trusted_through(account, length_) && account.untimed_turns < UINT8_MAX;
-  if (!closes && !is_trusted) {
+  const bool may_be_over = account.is_visited && account.untimed_turns > 0 && visit() < kVisit && account.visit_took >= visit();
+  if (!closes && (!is_trusted || may_be_over)) {
     if (account.untimed_turns > 0) awaited_turn_ = untimed_.back().turn;
     return;
   }
@@ -106,7 +112,7 @@ void Turns::line_up(Id id, Account& account) {
   account.used = std::max(account.used, fair_share_);
   const bool is_light =
       account.used + price_of(hidden_bytes(account), account) <= fair_share_ + (visit() < kVisit ? KNOB(XB, 250) * 1000ns : kBurst);
-  account.is_visited &= account.visit_took < visit();
+  account.is_visited &= account.visit_took < visit() * KNOB(XH,1) / 100 || account.untimed_turns > 0;
   if (account.is_visited) {
     lines_[kCostly].push_front(id);
   } else {
@@ -158,13 +164,13 @@ void Turns::learn(const Part& part, Duration took) {
     const Duration weight = took + 4 * std::chrono::abs(took - part.estimate);
     keep_of_price(*account, memory - std::clamp(weight, memory / kTurnsRemembered, memory), memory);
   }
+  if (KNOB(XQ,1) && !part.is_unfinished && part.estimate >= kAlone && 2 * took < part.estimate) keep_of_price(*account, took, part.estimate);
   account->cost += took;
   const auto whole = std::chrono::floor<std::chrono::microseconds>(
       std::min(part.is_unfinished ? part.estimate : took, kLongestSlice));
   if (part.is_least || whole < account->overhead) account->overhead = whole;
   count_bytes(*account, std::min(account->read, part.through));
-  account->visit_took = std::chrono::ceil<std::chrono::microseconds>(
-      std::min<Duration>(account->visit_took + took, kVisit));
+  if (part.is_of_visit) add_to_visit(*account, took - part.estimate);
   --account->untimed_turns;
   review(part.id, *account);
 }
@@ -246,6 +252,7 @@ void Turns::serve(Line line, uint64_t turn) {
 void Turns::reveal(const Part& part, Account& account, Line line) {
   chosen_.push_back(part.id);
   untimed_.push_back(part);
+  untimed_.back().is_of_visit = line == kCostly;
   spent_[line] += part.estimate;
   const Duration use = std::max(part.estimate, kLeastUse);
   account.used = std::min(account.used + use, fair_share_ + kMostDebt);
@@ -255,6 +262,7 @@ void Turns::reveal(const Part& part, Account& account, Line line) {
   }
   account.revealed = part.through;
   if (!account.is_visited) account.visit_took = {};
+  if (line == kCostly) add_to_visit(account, part.estimate);
   account.is_visited = line == kCostly && hidden_bytes(account) > 0;
   account.is_in_line = account.is_watched = false;
   if (!part.closes) ++account.untimed_turns;

@@ -87,6 +87,7 @@ class Turns {
     Duration estimate{};
     bool closes = false;
     bool is_least = false;
+    bool is_of_visit = false;
     bool is_unfinished = false;
   };
 

@@ -32,6 +32,8 @@ struct Client {
   Duration next_at{};
   Account account;
   std::vector<Duration> waits;
+  Duration served_at{};
+  Duration worst_pause{};
 };
 
 using Clients = std::vector<const Client*>;
@@ -41,6 +43,10 @@ double milliseconds_at(double quantile, const Clients& clients) {
   for (const Client* client : clients) std::ranges::copy(client->waits, std::back_inserter(waits));
   std::ranges::sort(waits);
   return to_milliseconds(waits.at(static_cast<size_t>(quantile * (std::ssize(waits) - 1.))));
+}
+
+double worst_pause_of(const Clients& clients) {
+  return to_milliseconds(std::ranges::max(clients, {}, &Client::worst_pause)->worst_pause);
 }
 
 class TurnsTest : public testing::Test, public Turns::Accounts {
@@ -74,7 +80,10 @@ class TurnsTest : public testing::Test, public Turns::Accounts {
 
   // The times of a round are logged with the next but one.
   void run(Duration span) {
-    for (Client& client : clients_) client.waits.clear();
+    for (Client& client : clients_) {
+ client.waits.clear();
+ client.worst_pause = {};
+}
     for (const Duration end = now_ + span; now_ < end;) {
       const Duration began = now_;
       turns_.begin_round({kLength, std::exchange(in_transit_, std::exchange(times_, {}))});
@@ -125,6 +134,8 @@ class TurnsTest : public testing::Test, public Turns::Accounts {
            client.sent.pop_front()) {
         now_ += client.sent.front().cost;
         client.waits.push_back(now_ - client.sent.front().at);
+        const Duration silence = now_ - std::exchange(client.served_at, now_);
+        client.worst_pause = std::max(client.worst_pause, std::min(silence, client.waits.back()));
       }
       turns_.review(id, client.account);
     }
@@ -163,10 +174,11 @@ TEST_P(CrowdTest, ACrowdNeitherDelaysLightClientsNorStarvesUploads) {
   const Clients light = add(1375, kSmall, 5000, 32);
   const Clients uploaders = add(93, kUpload, 520, 8);
   run(1s);
-  add(2640, kSmall, 200'000, 32);
+  const Clients crowd = add(2640, kSmall, 200'000, 32);
   run(2s);
   EXPECT_LT(milliseconds_at(1, uploaders), 1000);
   run(2s);
+  printf("R p50 %.1f up99 %.0f pause light %.0f up %.0f crowd %.0f\n", milliseconds_at(.5, light), milliseconds_at(.99, uploaders), worst_pause_of(light), worst_pause_of(uploaders), worst_pause_of(crowd));
   EXPECT_LT(milliseconds_at(.5, light), 2);
   EXPECT_LT(milliseconds_at(.99, uploaders), 500);
   EXPECT_LT(milliseconds_at(1, uploaders), 1000);

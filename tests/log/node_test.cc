@@ -126,6 +126,22 @@ TEST_P(NodeStory, ASuddenQueueOnAPathThatMayBeNarrowDeposesNobody) {
   EXPECT_EQ(b.node().epoch(), before);
 }
 
+// The voter learns of the epoch from the gateway, tires of waiting, and asks for votes itself.
+TEST_P(NodeStory, ARequestForVotesThatIsHeldUpCostsNoSecondElection) {
+  start();
+  a.crash();
+  cluster.network.between(c, b).delay = 5ms;
+  ASSERT_TRUE(world.run_until([&] { return !b.node().leader() && !c.node().leader(); }, 1s));
+  world.run_for(1ms);
+  const Epoch before = b.node().epoch();
+  cluster.network.between(b, c).delay = 150ms;
+  world.run_for(20ms);
+  cluster.network.between(b, c).delay = 100us;
+  ASSERT_EQ(b.node().role(), Role::kCandidate);
+  world.run_for(1s);
+  EXPECT_EQ(c.node().epoch(), before + 1);
+}
+
 // As when each one's first burst holds up its beats.
 TEST_P(NodeStory, LeadersThatAllFallSilentForAMomentDoNotTakeTurnsForEver) {
   start();

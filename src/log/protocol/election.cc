@@ -149,6 +149,11 @@ bool Election::answer(Slot from, const VoteRequest& request, Instant now) {
     }
     return false;
   }
+  if (!request.trial) {
+    // An answer to this replica's own trial may follow the request, and must not depose the winner.
+    trial_open_ = false;
+    stand_after(std::max(stand_at_, now + options_.suspicion), 1);
+  }
   const bool with_note = !request.trial && options_.make_vote_note;
   peers_.send(from, Channel::kControl,
               Vote{request.trial, with_note ? options_.make_vote_note() : Bytes{}});

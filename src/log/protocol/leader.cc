@@ -92,6 +92,7 @@ Index Leader::likeliest_place(const Peer& peer, Index offered) const {
 void Leader::peer_restarted(Slot slot) {
   // It may have lost what it acknowledged, and it is about to be told that this is all that counts.
   followers_[slot].received = followers_[slot].durable = 0;
+  drains_[slot] = {};
   data_link_came_up(slot);
 }
 
@@ -105,6 +106,9 @@ void Leader::tick(Instant now) {
   }
   for (const Peer& peer : peers_) {
     if (peer.connected && peer.data_up && replicate(peer, now)) deadline_ = now;
+    const Progress& follower = followers_[peer.slot];
+    drains_[peer.slot].update(follower.durable, follower.sent, unwritten(follower, follower.sent),
+                              peer.distance.get(), now);
   }
   if (hand_over_) continue_hand_over(now);
 }
@@ -126,10 +130,16 @@ void Leader::advance_commit() {
   if (durable[1] >= epoch_start_) history_.commit_through(durable[1]);
 }
 
-bool Leader::window_is_open(const Progress& follower) const {
-  const Index acknowledged = std::max(follower.durable, follower.round_start);
+uint64_t Leader::unwritten(const Progress& follower, Index through) const {
+  return history_.weight(std::max(follower.durable, follower.round_start), through);
+}
+
+bool Leader::window_is_open(Slot slot) const {
+  const Progress& follower = followers_[slot];
+  const uint64_t backlog = unwritten(follower, std::min(follower.sent, history_.commit()));
   return follower.sent < history_.last_index() &&
-         history_.weight(acknowledged, follower.sent) < options_.window_bytes;
+         unwritten(follower, follower.sent) < options_.window_bytes &&
+         backlog < std::max(drains_[slot].limit(), options_.batch_bytes);
 }
 
 // The peer's Status shows where its log ends, which saves the round trips of asking.
@@ -190,7 +200,7 @@ std::vector<Entry> Leader::take_batch(Slot slot) {
   Progress& follower = followers_[slot];
   const Index previous = follower.sent;
   std::vector<Entry> entries;
-  while (window_is_open(follower) &&
+  while (window_is_open(slot) &&
          history_.weight(previous, follower.sent) < options_.batch_bytes) {
     if (follower.pace && !follower.pace->allows_more()) {
       deadline_ = std::min(deadline_, follower.pace->deadline());

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "log/protocol/delivery.h"
+#include "log/protocol/drain.h"
 #include "log/protocol/history.h"
 #include "log/protocol/pace.h"
 #include "log/protocol/peers.h"
@@ -72,7 +73,8 @@ class Leader {
   Index index_if_held(Position position) const;
   Index skip_point(const Peer& peer) const;
   void send_rebase(const Peer& peer, Index after);
-  bool window_is_open(const Progress& follower) const;
+  bool window_is_open(Slot slot) const;
+  uint64_t unwritten(const Progress& follower, Index through) const;
   void continue_hand_over(Instant now);
 
   const Options& options_;
@@ -82,6 +84,7 @@ class Leader {
   Index epoch_start_;
   std::array<Progress, kReplicas> followers_;
   std::array<Promptness, kReplicas> promptness_;
+  std::array<Drain, kReplicas> drains_;
   std::optional<HandOver> hand_over_;
   std::optional<Slot> quickest_;  // One follower's receipt is enough to run an entry.
   Hints hints_;

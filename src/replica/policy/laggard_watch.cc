@@ -1,7 +1,5 @@
 #include "replica/policy/laggard_watch.h"
 
-#include "replica/policy/lag_meter.h"
-
 namespace understudy::replica {
 namespace {
 
@@ -13,6 +11,8 @@ constexpr int kRoundTripsInTrial = 3;
 constexpr Duration kWorthWaiting = 400ms;
 // A new connection needs as many.
 constexpr int kRoundTripsWorthWaiting = 6;
+// Such a disk would not store the newest entries either.
+constexpr Duration kStuckDisk = 1500ms;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ std::optional<Slot> LaggardWatch::find_laggard(Instant now) const {
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const log::PeerView view = group_.node.peer(slot);
     const bool would_count =
-        view.takes_entries && view.counts && peer.fitness.waits[Cause::kDisk] < kReadyLag;
+        view.takes_entries && view.counts && peer.fitness.waits[Cause::kDisk] < kStuckDisk;
     if (would_count && view.skippable >= kLeastBacklog) found = slot;
   });
   return found;

@@ -7,6 +7,7 @@ using enum Cause;
 
 constexpr int kBetterBy = 3;
 constexpr Duration kMargin = 2 * kInStep;
+constexpr Duration kNear = 5ms;
 // Long enough for TCP to resend twice, and short enough to leave time for a failover.
 constexpr Duration kStandstill = 800ms;
 
@@ -77,15 +78,16 @@ int reluctance_of(const Condition& own) {
 }
 
 bool is_fitter(const Candidate& a, const Candidate& b) {
-  const auto rank = [](const Condition& own, const Condition& other) {
-    return std::pair(worse_in(other.fitness.waits, own.fitness.waits), own.load.lag);
+  const auto rank = [](const Candidate& own, const Candidate& other) {
+    return std::pair(worse_in(other.condition.fitness.waits, own.condition.fitness.waits),
+                     own.condition.load.lag + std::max(own.round_trip, kNear));
   };
-  return rank(a.condition, b.condition) < rank(b.condition, a.condition);
+  return rank(a, b) < rank(b, a);
 }
 
 std::optional<Verdict> judge(const Condition& leader, std::span<const Candidate> fittest_first,
                              bool untried, Duration slack) {
-  for (const auto& [slot, peer, lead] : fittest_first) {
+  for (const auto& [slot, peer, lead, round_trip] : fittest_first) {
     Fitness other = peer.fitness;
     if (peer.gateways.paths.better_in == leader.epoch) other.lately[kPath] = 0ns;
     const size_t gain = worse_in(curable(leader, peer, lead, untried), other.lately);

@@ -40,6 +40,7 @@ struct Candidate {
   Slot slot;
   Condition condition;
   Duration lead{};  // For how long its server has been past the entry that the leader's is in.
+  Duration round_trip{};  // Losses lengthen it too.
 };
 
 struct Verdict {

@@ -298,6 +298,18 @@ TEST_P(NodeStory, AStuckDiskDelaysNobody) {
   }
 }
 
+TEST_P(NodeStory, ASlowDisksBacklogStaysWhereItCanBeSkipped) {
+  cluster.options.batch_bytes = 4 * kKiB;
+  cluster.workload = {.least_payload = 1000, .most_payload = 1000};
+  start();
+  b.disk.bytes_per_second = 40 * kKiB;
+  world.run_for(3s);
+  c.crash();
+  a.hint({.skipping = b.slot()});
+  cluster.workload.interval = 100ms;
+  EXPECT_TRUE(cluster.progresses(1s));
+}
+
 TEST_P(NodeStory, AHandOverTakesMilliseconds) {
   start();
   a.order([](Node& node, Instant now) { EXPECT_TRUE(node.hand_over(2, now)); });

@@ -138,6 +138,21 @@ TEST_F(VerdictTest, ButNotForItsDeadPredecessor) {
   EXPECT_EQ(said, "");
 }
 
+TEST_F(VerdictTest, OfTwoBackupsThatAreAlikeTheOneWithTheBetterPathIsFitter) {
+  EXPECT_TRUE(is_fitter({.slot = c, .condition = of_c, .round_trip = 1ms},
+                        {.slot = b, .condition = of_b, .round_trip = 20ms}));
+}
+
+// Only a leader with state can log the Kill that ends a spin.
+TEST_F(VerdictTest, ALeaderWithoutStateDoesNotWaitForEverOnServersThatAreStuck) {
+  own.node.forget_checkpoint();
+  of_own.health.sound = false;
+  for (Condition* each : {&of_b, &of_c}) set(*each, kServer, 2s);
+  EXPECT_EQ(within(1s), "");
+  for (Condition* each : {&of_b, &of_c}) set(*each, kServer, 1min);
+  EXPECT_EQ(within(25ms), "handing over to c: it has no copy of the server");
+}
+
 TEST_F(VerdictTest, AFaultThatAllShareHidesNoOther) {
   for (Condition* each : {&of_own, &of_b, &of_c}) set(*each, kHost, 1min);
   EXPECT_EQ(within(1s), "");

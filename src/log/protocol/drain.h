@@ -18,7 +18,7 @@ class Drain {
     if (timed_) {
       const Duration took = now - timed_->since - distance;
       const uint64_t limit =
-          took > kLongest / 4 ? timed_->bytes * (kLongest / 1ms) / (took / 1ms) : UINT64_MAX;
+          took > kLongest / 2 ? timed_->bytes * (kLongest / 1ms) / (took / 1ms) : UINT64_MAX;
       const bool is_written = durable >= timed_->index;
       // One quick answer may be for entries that it had already.
       limit_ = std::min(limit, is_written ? std::exchange(last_, limit) : limit_);
@@ -30,7 +30,7 @@ class Drain {
   uint64_t limit() const { return limit_; }
 
  private:
-  static constexpr Duration kLongest = 300ms;
+  static constexpr Duration kLongest = 150ms;
 
   struct Timed {
     Index index;

@@ -1,6 +1,7 @@
 #include "replica/policy/role_review.h"
 
 #include "base/idle_tick.h"
+#include "replica/policy/backup_choice.h"
 
 namespace understudy::replica {
 namespace {
@@ -48,7 +49,7 @@ std::vector<Candidate> RoleReview::candidates(Instant now) const {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Condition* peer = voter(slot, now);
     if (peer && refusal(slot, now).empty() && works(*peer) && peer->load.lag <= most_lag) {
-      found.push_back({slot, *peer, term_.leads.at(slot).lag(now)});
+      found.push_back({slot, *peer, term_.leads.at(slot).lag(now), node_.peer(slot).round_trip});
       Fitness& fitness = found.back().condition.fitness;
       // Only the leader sees where packets come from.
       fitness.waits[kBesideGateway] = fitness.lately[kBesideGateway] =
@@ -199,7 +200,7 @@ void RoleReview::last_resort(const Own& own, Instant now) {
       would_do = !peer.health.stuck && (!choice || peer.health.sound) &&
                  peer.load.executed >= std::max(death->at.entry, own.vouched);
     } else if (view.matched >= node_.epoch_start()) {  // An older copy cannot catch up from here.
-      hope |= peer.health.sound;
+      hope |= peer.health.sound && peer.load.lag < kLagAfterCut;
       would_do = peer.load.executed > 0 || (!choice && peer.health.stuck && view.has_state);
     }
     if (would_do && view.counts) choice = slot;

@@ -44,6 +44,7 @@ log::Options Core::log_options(const log::Memo& memo) {
           .memo = memo,
           .make_vote_note = [this] { return encode(vote_note(claims_, gateways_, now_)); },
           .vote_note_is_stored = [this] { return reporter_.has_stored_news(); },
+          .burst_bytes = settings_.burst_bytes,
           .window_bytes = settings_.log_window};
 }
 

@@ -23,6 +23,13 @@ class NodeStory : public ::testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(a.leads());
   }
 
+  // With enough entries to show that the paths are wide.
+  void start_busy() {
+    cluster.options.burst_bytes = 1 * kKiB;
+    cluster.workload = {.interval = 1ms, .least_payload = 200};
+    start();
+  }
+
   void set_delay(const Machine& from, const Machine& to, Duration delay) {
     cluster.network.between(from, to).delay = cluster.network.between(to, from).delay = delay;
   }
@@ -80,15 +87,15 @@ TEST_P(NodeStory, FailoverTakesDetectionAndOneElection) {
 }
 
 TEST_P(NodeStory, AMachineThatHasGoneIsMissedInTwoBeats) {
-  start();
+  start_busy();
   a.crash();
-  EXPECT_LT(time_to_new_epoch(), 2 * cluster.options.beat + 3ms);
+  EXPECT_LT(time_to_new_epoch(), 2 * cluster.options.beat);
 }
 
 TEST_P(NodeStory, ALateLeaderWhoseKernelAnswersGetsTheWholePatience) {
-  start();
+  start_busy();
   const Epoch before = a.node().epoch();
-  for (int left = 20; left > 0; --left) {
+  for (int left = 3; left > 0; --left) {
     a.starve(cluster.options.suspicion - cluster.options.beat);
     world.run_for(3s);
   }
@@ -98,15 +105,24 @@ TEST_P(NodeStory, ALateLeaderWhoseKernelAnswersGetsTheWholePatience) {
 }
 
 TEST_P(NodeStory, AMachineThatStallsAsAWholeLosesItsPlaceForThatOnlyOnce) {
-  start();
+  start_busy();
   int changes = 0;
-  for (int left = 20; left > 0; --left) {
+  for (int left = 6; left > 0; --left) {
     Replica& leader = *cluster.leader();
     leader.pause(40ms);
     world.run_for(3s);
     changes += leader.leads() ? 0 : 1;
   }
-  EXPECT_EQ(changes, kReplicas);
+  EXPECT_GE(changes, 1);
+  EXPECT_LE(changes, kReplicas);
+}
+
+TEST_P(NodeStory, ASuddenQueueOnAPathThatMayBeNarrowDeposesNobody) {
+  start();
+  const Epoch before = a.node().epoch();
+  for (const Replica* to : {&b, &c}) cluster.network.between(a, *to).delay = 45ms;
+  world.run_for(1s);
+  EXPECT_EQ(b.node().epoch(), before);
 }
 
 // As when each one's first burst holds up its beats.

@@ -47,6 +47,8 @@ Cluster::Cluster(World& given) : world(given) {
                              .log_size = random.spread(400 * kKiB, 40 * kMiB),
                              .first_primary = static_cast<Slot>(random.below(kReplicas))};
   if (random.one_in(3)) settings.log_window = random.spread(256 * kKiB, 4 * kMiB);
+  // Its clients send too little to prove any path wide enough for the usual figure.
+  if (!random.one_in(4)) settings.burst_bytes = random.spread(1, 1 * kKiB);
   for (tcp::Route route = random.between(1, 3); route > 0; --route) {
     settings.gateways.push_back({route});
     gateways.emplace_back(world, auditor, route,

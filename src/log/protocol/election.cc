@@ -83,11 +83,18 @@ void Election::heard_leader(Instant now) {
   trial_open_ = false;
   early_trial_.reset();
   silence_.heard(now, peers_.patience_with(peers_[*leader_]) + leeway_for_churn(now));
-  const Peer& leader = peers_[*leader_];
+  plan_probes(peers_[*leader_], now);
+}
+
+void Election::plan_probes(const Peer& leader, Instant now) {
   const Duration beat = leader.status.role == Role::kLeader ? leader.status.beat : options_.beat;
-  const bool is_trusted = now >= leader.stalled_at + kDistrustOfProbes;
-  probing_.heard(is_trusted ? now + beat + beat / 4 + leeway_for_churn(now) : kNever,
-                 options_.beat / 2 + 2 * std::max(leader.round_trip, leader.distance.get()));
+  const bool streams = beat == options_.beat && leader.inflow.usual_gap() < options_.beat / 8;
+  const Duration overdue = streams ? options_.beat / 2 : beat + beat / 4;
+  const Duration queue = std::max(options_.beat, leader.inflow.time_for(options_.burst_bytes));
+  const bool is_telling =
+      queue < options_.suspicion && now >= leader.stalled_at + kDistrustOfProbes;
+  probing_.heard(is_telling ? now + overdue + leeway_for_churn(now) : kNever,
+                 queue + std::max(leader.round_trip, leader.distance.get()));
 }
 
 bool Election::finds_machine_gone(Instant now) {

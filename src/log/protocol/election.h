@@ -46,6 +46,7 @@ class Election {
   Duration support_patience(const Peer& peer) const;
   Duration leeway_for_distance() const;
   bool follows() const { return leader_ && role_ != Role::kLeader; }
+  void plan_probes(const Peer& leader, Instant now);
   bool finds_machine_gone(Instant now);
   void note_suspicion(Instant now);
   Duration leeway_for_churn(Instant now) const;

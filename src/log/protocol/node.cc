@@ -80,6 +80,10 @@ struct Node::State {
     if (status) {
       if (message.from != peer.incarnation) forget(peer.slot);
       peers.note_status(peer.slot, message, *status, now);
+    } else if (const auto* append = std::get_if<Append>(&message.body)) {
+      uint64_t bytes = 0;
+      for (const Entry& entry : append->entries) bytes += entry.payload.size();
+      peer.inflow.add(bytes, now);
     }
     return message.group != 0;
   }

@@ -23,6 +23,8 @@ struct Options {
   Duration idle_beat = 100ms;
   Duration suspicion = 60ms;  // Of silence. It grows with the round trip, and in an idle group.
   Duration longest_suspicion = 500ms;
+  // What may suddenly queue at the leader's network card, ahead of the answer to a probe.
+  uint64_t burst_bytes = 256 * kKiB;
   // For how long from their start replicas that restarted together wait for a silent gateway.
   Duration gateway_patience = 5s;
 

@@ -7,6 +7,7 @@
 
 #include "base/distance.h"
 #include "log/protocol/history.h"
+#include "log/protocol/inflow.h"
 #include "log/protocol/message.h"
 #include "log/protocol/options.h"
 
@@ -33,6 +34,7 @@ struct Peer {
   Duration round_trip{};
   Duration round_trip_deviation{};
   Distance distance;  // Unlike `round_trip`, it can be seconds long.
+  Inflow inflow;
   std::string refusal;
   bool seems_gone = false;              // It left a probe unanswered, and has not spoken since.
   Instant stalled_at = Instant::min();  // When it last turned out to have lived through that.

@@ -27,6 +27,7 @@ struct Settings {
   std::vector<GatewaySetting> gateways;
   uint64_t log_size = kGiB;
   uint64_t log_window = log::Options().window_bytes;
+  uint64_t burst_bytes = log::Options().burst_bytes;
   uint64_t volume_limit = 0;
   Slot first_primary = 0;  // Who leads a new group, so that primaries spread over the machines.
   runtime::CpuProfile cpu;

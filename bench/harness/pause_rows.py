@@ -59,7 +59,7 @@ def rejoin(lab: Lab) -> None:
 
 
 def crash_mean(bench: Bench) -> Iterator[Line]:
-    return crashes(bench, "mean group", 150, {"preset": "mean"})
+    return crashes(bench, "mean group", 40, {"preset": "mean"})
 
 
 def crash_hot(bench: Bench) -> Iterator[Line]:

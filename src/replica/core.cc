@@ -189,6 +189,7 @@ void Core::turn(Instant now) {
   for (log::Outgoing& outgoing : node_.take_messages()) {
     environment_.links.send_to_peer(outgoing.to, outgoing.channel, std::move(outgoing.message));
   }
+  if (const std::optional<Slot> peer = node_.take_probe()) environment_.links.probe(*peer);
   keeper_.turn(now);
 }
 

@@ -24,6 +24,7 @@ class Core {
   // Links. Nothing from one may be passed in after anything from the link that replaced it.
   void peer_link_changed(Slot peer, log::Channel channel, bool up, Instant now);
   void peer_said(Slot peer, const PeerMessage& message, Instant now);
+  void probe_answered(Instant now) { node_.probe_answered(now); }
   void gateway_control_lost(Route route) { desk_.control_lost(route); }
   void gateway_data_changed(Route route, bool up) { desk_.data_changed(route, up); }
   void gateway_said(Route route, const link::ToReplica& message, Instant now);

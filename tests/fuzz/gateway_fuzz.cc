@@ -1,5 +1,5 @@
 // Any sequence of messages, packets and link changes, against a gateway's core and its promises.
-#include <set>
+#include <deque>
 
 #include "base/hash.h"
 #include "base/overloaded.h"
@@ -37,7 +37,7 @@ class Run : Core::Ports {
     now_ += std::chrono::milliseconds(step.wait_ms);
     std::visit(Overloaded{[&](const link::Grant& grant) { core_.receive(slot, grant, now_); },
                           [&](const link::Outbound& outbound) {
-                            sent_.emplace(outbound.epoch, hash_of(outbound.packets.joined()));
+                            sent_.emplace_back(outbound.epoch, hash_of(outbound.packets.joined()));
                             core_.receive(slot, outbound, now_);
                           },
                           [&](LinkChange change) {
@@ -51,6 +51,7 @@ class Run : Core::Ports {
                           [&](ByteView raw) { core_.receive_from_client(raw, now_); }},
                step.event);
     core_.run(now_);
+    std::erase_if(sent_, [this](const auto& batch) { return batch.first != core_.epoch(); });
     INVARIANT(core_.deadline() > now_ && core_.held_memory() <= kHeldBytes);
   }
 
@@ -63,14 +64,17 @@ class Run : Core::Ports {
     INVARIANT(inbound.epoch % kReplicas == slot);
     for_each_packet(inbound.packets, [](ByteView) {});
   }
+  // Each batch passes at most once, in order, and only if its epoch has held since it arrived.
   void pass_to_clients(const SharedBytes& packets) override {
-    INVARIANT(sent_.contains({core_.epoch(), hash_of(packets)}) && now_ < core_.lease_end());
+    const auto batch = std::ranges::find(sent_, std::pair(core_.epoch(), hash_of(packets)));
+    INVARIANT(batch != sent_.end() && now_ < core_.lease_end());
+    sent_.erase(sent_.begin(), batch + 1);
     INVARIANT(core_.lease_end() <= now_ + link::kLease);
   }
   void refuse_clients(ByteView) override { INVARIANT(core_.refusing()); }
 
   Instant now_;
-  std::set<std::pair<Epoch, uint64_t>> sent_;
+  std::deque<std::pair<Epoch, uint64_t>> sent_;
   Core core_{kVirtual, *this, now_};
 };
 

@@ -114,6 +114,10 @@ Instant Replica::turn() {
     peer_links[outgoing.to][static_cast<size_t>(outgoing.channel)]->send(*this,
                                                                          encode(outgoing.message));
   }
+  if (const std::optional<Slot> peer = node_->take_probe()) {
+    cluster_.network.probe(*this, cluster_.replicas[*peer],
+                           [this] { node_->probe_answered(now()); });
+  }
   for (const Read& read : node_->take_reads()) disk.submit(read);
   write();
   if (world().traced()) trace_state();

@@ -79,6 +79,36 @@ TEST_P(NodeStory, FailoverTakesDetectionAndOneElection) {
   EXPECT_LE(b.node().epoch(), before + 2);
 }
 
+TEST_P(NodeStory, AMachineThatHasGoneIsMissedInTwoBeats) {
+  start();
+  a.crash();
+  EXPECT_LT(time_to_new_epoch(), 2 * cluster.options.beat + 3ms);
+}
+
+TEST_P(NodeStory, ALateLeaderWhoseKernelAnswersGetsTheWholePatience) {
+  start();
+  const Epoch before = a.node().epoch();
+  for (int left = 20; left > 0; --left) {
+    a.starve(cluster.options.suspicion - cluster.options.beat);
+    world.run_for(3s);
+  }
+  EXPECT_EQ(b.node().epoch(), before);
+  a.starve(1s);
+  EXPECT_LT(time_to_new_epoch(), cluster.options.suspicion + 5ms);
+}
+
+TEST_P(NodeStory, AMachineThatStallsAsAWholeLosesItsPlaceForThatOnlyOnce) {
+  start();
+  int changes = 0;
+  for (int left = 20; left > 0; --left) {
+    Replica& leader = *cluster.leader();
+    leader.pause(40ms);
+    world.run_for(3s);
+    changes += leader.leads() ? 0 : 1;
+  }
+  EXPECT_EQ(changes, kReplicas);
+}
+
 // As when each one's first burst holds up its beats.
 TEST_P(NodeStory, LeadersThatAllFallSilentForAMomentDoNotTakeTurnsForEver) {
   start();

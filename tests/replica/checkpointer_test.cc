@@ -21,6 +21,7 @@ struct Surroundings : Links, Storage, Runtime, Host {
     }
   }
 
+  void probe(Slot) override {}
   void clear_data_link(Slot) override {}
   void send_grant(Route, const link::Grant&) override {}
   void send_outbound(Route, const link::Outbound&) override {}

@@ -104,15 +104,20 @@ TEST_F(VerdictTest, ADiskThatIsAsSlowIsNoBetterForHavingJustFinishedAWrite) {
   EXPECT_EQ(review.meter().fitness({}, now).lately[kDisk], 0ms);
 }
 
-TEST_F(VerdictTest, LagIsAReasonOnlyIfABackupHasMuchLess) {
+TEST_F(VerdictTest, LagIsAReasonOnlyIfABackupHasNone) {
   set(of_own, kServer, 1s);
-  set(of_b, kServer, 400ms);
-  set(of_c, kServer, 400ms);
-  EXPECT_EQ(within(500ms), "");
-  of_c.load.lag = of_c.fitness.waits[kServer] = 0ms;
-  EXPECT_EQ(within(100ms), "") << "it has only finished the same burst a little sooner";
+  set(of_b, kServer, 300ms);
+  set(of_c, kServer, 300ms);
+  EXPECT_EQ(within(700ms), "");
   set(of_c, kServer, 0ms);
   EXPECT_EQ(within(25ms), leaves_for(c, kServer));
+}
+
+TEST_F(VerdictTest, ABackupThatFinishesABurstALittleSoonerIsNoBetter) {
+  of_own.load.executed = 9;
+  set(of_own, kServer, 800ms);
+  EXPECT_EQ(within(400ms), "");
+  EXPECT_EQ(within(300ms), leaves_for(b, kServer));
 }
 
 TEST_F(VerdictTest, ALeaderThatWasJustElectedLeavesForLessLag) {
@@ -120,6 +125,17 @@ TEST_F(VerdictTest, ALeaderThatWasJustElectedLeavesForLessLag) {
   EXPECT_EQ(within(25ms), "");
   tenure = RoleReview::Tenure::kElected;
   EXPECT_EQ(within(25ms), leaves_for(b, kServer));
+}
+
+TEST_F(VerdictTest, ButNotForItsDeadPredecessor) {
+  own.is_cut_off = true;
+  run_for(80ms);
+  Member& elected = leader();
+  elected.peers.heard(own.slot(), healthy(own.slot()), now - 80ms);
+  set(of_own, kServer, 100ms);
+  RoleReview(elected.view(), elected.node, *this, now)
+      .review({of_own.fitness.waits}, {of_own, RoleReview::Tenure::kElected}, now);
+  EXPECT_EQ(said, "");
 }
 
 TEST_F(VerdictTest, AFaultThatAllShareHidesNoOther) {
@@ -209,7 +225,8 @@ TEST_F(VerdictTest, AFreezeSaysNothingOfTheMachine) {
   late = 2s;
   EXPECT_EQ(within(25ms), "");
   late = 40ms;
-  EXPECT_EQ(within(400ms), "");
+  EXPECT_EQ(within(900ms), "");
+  EXPECT_EQ(review.meter().fitness({}, now).lately[kSluggish], 0ns);
   late = 0ms;
   EXPECT_EQ(within(10s), "");
 }

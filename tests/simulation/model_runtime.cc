@@ -1,5 +1,7 @@
 #include "tests/simulation/model_runtime.h"
 
+#include <numeric>
+
 #include "base/overloaded.h"
 
 namespace understudy::simulation {
@@ -136,8 +138,13 @@ void ModelRuntime::run(const runtime::Run& run) {
   INVARIANT(!(std::exchange(lacks_memory_, false) && ran.server_alive));
   // While a checkpoint is written, each page that it touches is copied first.
   const int slowness = world_.now() < writing_until_ ? 2 : 1;
+  // What passes between replica and runtime costs time too, whether or not a turn touches it.
+  auto carried = static_cast<int64_t>(run.payload.size() + ran.actions.encoded.size());
+  for (const SharedBytes& output : ran.actions.outputs) carried += std::ssize(output);
+  std::vector<int64_t> turns = server_.turn_bytes();
+  turns.front() += std::max<int64_t>(carried - std::reduce(turns.begin(), turns.end()), 0);
   Duration work{};
-  for (const int64_t bytes : server_.turn_bytes()) {
+  for (const int64_t bytes : turns) {
     const Duration opening = ran.turn_times.empty() ? costs.per_entry : 0ns;
     const Duration took = slowness * (opening + costs.per_kib * bytes / int64_t{kKiB});
     ran.turn_times.push_back(took / 1us);

@@ -24,6 +24,7 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
       [&](ReplicaMachine& replica) { restart(replica); },
       [&](ReplicaMachine& replica) { restart_cleanly(replica); },
       [&](ReplicaMachine& replica) { replica.pause(any_span()); },
+      [&](ReplicaMachine& replica) { replica.starve(any_span()); },
       [&](ReplicaMachine&) { restart(cluster_.gateways[random_.below(cluster_.gateways.size())]); },
       [&](ReplicaMachine&) { any_machine().pause(any_span()); },
       [&](ReplicaMachine& replica) { network.cut(replica, any_machine(), any_span()); },

@@ -146,6 +146,10 @@ void ReplicaMachine::send_to_peer(Slot peer, log::Channel channel,
   peers_[peer].by_channel[static_cast<size_t>(channel)]->send(*this, encode(message));
 }
 
+void ReplicaMachine::probe(Slot peer) {
+  network_.probe(*this, *peers_[peer].machine, [this] { core_->probe_answered(now()); });
+}
+
 void ReplicaMachine::clear_data_link(Slot peer) {
   world().count("backlog skipped");
   peers_[peer].by_channel[kData]->sever();

@@ -65,6 +65,7 @@ class ReplicaMachine : public Machine,
   Instant turn() override;
 
   void send_to_peer(Slot peer, log::Channel channel, const replica::PeerMessage& message) override;
+  void probe(Slot peer) override;
   void clear_data_link(Slot peer) override;
   void send_grant(tcp::Route gateway, const link::Grant& grant) override;
   void send_outbound(tcp::Route gateway, const link::Outbound& outbound) override;

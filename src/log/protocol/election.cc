@@ -12,6 +12,8 @@ constexpr Duration kLongestWaitPerRank = 25ms;
 constexpr int kLeaderPatienceFactor = 4;
 constexpr Duration kShortReign = 2s;
 constexpr int kSuspectsByChance = 3;
+// A hypervisor or a queue can hold up a kernel too. Where that has happened, it may again.
+constexpr Duration kDistrustOfProbes = 10min;
 
 }  // namespace
 
@@ -21,7 +23,8 @@ Election::Election(const Options& options, History& history, Peers& peers, const
       history_(history),
       peers_(peers),
       standing_(standing),
-      silence_(2 * options.beat) {
+      silence_(2 * options.beat),
+      probing_(options.beat) {
   go_without_leader(now + options.suspicion);
 }
 
@@ -80,6 +83,17 @@ void Election::heard_leader(Instant now) {
   trial_open_ = false;
   early_trial_.reset();
   silence_.heard(now, peers_.patience_with(peers_[*leader_]) + leeway_for_churn(now));
+  const Peer& leader = peers_[*leader_];
+  const Duration beat = leader.status.role == Role::kLeader ? leader.status.beat : options_.beat;
+  const bool is_trusted = now >= leader.stalled_at + kDistrustOfProbes;
+  probing_.heard(is_trusted ? now + beat + beat / 4 + leeway_for_churn(now) : kNever,
+                 options_.beat / 2 + 2 * std::max(leader.round_trip, leader.distance.get()));
+}
+
+bool Election::finds_machine_gone(Instant now) {
+  if (!follows() || !probing_.has_failed(now)) return false;
+  peers_[*leader_].seems_gone = true;
+  return true;
 }
 
 void Election::note_suspicion(Instant now) {
@@ -174,7 +188,7 @@ void Election::stand(Instant now) {
 
 void Election::tick(Instant now) {
   const bool unfit = role_ != Role::kFollower && !standing_.may_stand();
-  const bool silent = leader_ && silence_.is_too_long(now);
+  const bool silent = leader_ && (silence_.is_too_long(now) || finds_machine_gone(now));
   if (silent) note_suspicion(now);
   if (unfit || silent) go_without_leader(now);
   if (leader_) return;
@@ -187,7 +201,7 @@ void Election::tick(Instant now) {
 }
 
 Instant Election::deadline() const {
-  if (leader_) return silence_.deadline();
+  if (leader_) return std::min(silence_.deadline(), follows() ? probing_.deadline() : kNever);
   return standing_.may_stand() ? time_to_stand() : kNever;
 }
 

@@ -6,7 +6,7 @@
 
 #include "log/protocol/history.h"
 #include "log/protocol/peers.h"
-#include "log/protocol/silence.h"
+#include "log/protocol/probing.h"
 #include "log/protocol/standing.h"
 
 namespace understudy::log {
@@ -34,6 +34,8 @@ class Election {
 
   // The peer restarted, resigned or hung up, so there is no need to wait out its silence.
   void lost(Slot peer, Instant now);
+  std::optional<Slot> take_probe() { return probing_.take_probe() ? leader_ : std::nullopt; }
+  void probe_answered(Instant now) { probing_.answered(now); }
 
   void tick(Instant now);
   Instant deadline() const;
@@ -43,6 +45,8 @@ class Election {
   Duration stagger() const;
   Duration support_patience(const Peer& peer) const;
   Duration leeway_for_distance() const;
+  bool follows() const { return leader_ && role_ != Role::kLeader; }
+  bool finds_machine_gone(Instant now);
   void note_suspicion(Instant now);
   Duration leeway_for_churn(Instant now) const;
   Instant time_to_stand() const;
@@ -60,6 +64,7 @@ class Election {
   Role role_ = Role::kFollower;
   std::optional<Slot> leader_;
   Silence silence_;  // Of the leader; on the leader, of all its followers.
+  Probing probing_;
   Instant stand_at_;
   int round_trips_awaited_ = 0;  // Beyond `stand_at_`.
   Instant resigned_until_ = Instant::min();

@@ -210,6 +210,11 @@ void Node::link_down(Slot peer, Channel channel) {
   if (channel == Channel::kControl && leader() == peer) state_->hung_up = peer;
 }
 
+void Node::probe_answered(Instant now) {
+  state_->set_time(now);
+  state_->election.probe_answered(state_->now);
+}
+
 void Node::gateway_reported(size_t gateway, const GatewayReport& report, Instant now) {
   state_->set_time(now);
   state_->standing.set_gateway(gateway, report);
@@ -265,6 +270,10 @@ Instant Node::deadline() const {
 
 std::vector<Outgoing> Node::take_messages() {
   return state_->peers.take_messages();
+}
+
+std::optional<Slot> Node::take_probe() {
+  return state_->election.take_probe();
 }
 
 std::vector<Read> Node::take_reads() {
@@ -499,6 +508,7 @@ PeerView Node::peer(Slot slot) const {
   const Peer& peer = state_->peers[slot];
   return {.connected = peer.connected,
           .takes_entries = peer.connected && peer.data_up,
+          .follows = peer.connected && peer.epoch == epoch(),
           .last_heard = peer.last_heard,
           .round_trip = peer.round_trip,
           .incarnation = peer.incarnation,

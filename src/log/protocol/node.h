@@ -1,7 +1,7 @@
 // One replica's part in the replicated log. It does no I/O and reads no clock.
 //
 // Each turn of the owner's loop feeds in what has arrived, proposes, calls tick(), and then drains
-// take_messages(), take_reads() and take_write(). src/log/README.md explains the protocol.
+// take_messages(), take_probe(), take_reads() and take_write(). src/log/README.md has the protocol.
 #pragma once
 
 #include <memory>
@@ -18,6 +18,7 @@ namespace understudy::log {
 struct PeerView {
   bool connected = false;      // Heard from on the present control link.
   bool takes_entries = false;  // Its data link is up too.
+  bool follows = false;        // It is connected, and has spoken in the present epoch.
   std::optional<Instant> last_heard;
   Duration round_trip{};
   Incarnation incarnation = 0;
@@ -44,6 +45,7 @@ class Node {
   void receive(Slot from, const Message& message, Instant now);
   void link_up(Slot peer, Channel channel);
   void link_down(Slot peer, Channel channel);
+  void probe_answered(Instant now);
   void gateway_reported(size_t gateway, const GatewayReport& report, Instant now);
   void gateway_lost(size_t gateway);
   // The cluster now has this many gateways. Forgets their reports.
@@ -55,6 +57,8 @@ class Node {
   void tick(Instant now, const Hints& hints);
   Instant deadline() const;
   std::vector<Outgoing> take_messages();
+  // A peer whose kernel should be asked for a sign of life. See Probing.
+  std::optional<Slot> take_probe();
   std::vector<Read> take_reads();
   // The owner may leave the write for a later turn, and let more join it.
   std::optional<Unwritten> unwritten() const;

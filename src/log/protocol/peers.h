@@ -34,6 +34,8 @@ struct Peer {
   Duration round_trip_deviation{};
   Distance distance;  // Unlike `round_trip`, it can be seconds long.
   std::string refusal;
+  bool seems_gone = false;              // It left a probe unanswered, and has not spoken since.
+  Instant stalled_at = Instant::min();  // When it last turned out to have lived through that.
 
   std::optional<Message> told;  // The last Status sent.
   Instant status_due;

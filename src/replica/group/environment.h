@@ -44,6 +44,8 @@ class Links {
 
   // Messages on a link that is down are lost.
   virtual void send_to_peer(Slot peer, log::Channel channel, const PeerMessage& message) = 0;
+  // Core::probe_answered() follows, unless the kernel of that machine is silent.
+  virtual void probe(Slot peer) = 0;
   // Breaks it, so that nothing waits behind what is on its way.
   virtual void clear_data_link(Slot peer) = 0;
   virtual void send_grant(Route gateway, const link::Grant& grant) = 0;

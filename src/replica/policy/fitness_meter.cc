@@ -12,6 +12,9 @@ constexpr Duration kStep = 25ms;
 constexpr Duration kLongestDelay = 40ms;
 constexpr int kLagPerDelay = 4;
 constexpr Duration kLately = 700ms;
+// A stop this long is a failure, which the peers have dealt with. It shows nothing of the machine's
+// speed, and neither do the backlog and the round trips that follow it.
+constexpr Duration kFreeze = 500ms;
 
 }  // namespace
 
@@ -26,7 +29,7 @@ void FitnessMeter::measure(const Reading& reading, Instant now) {
   if (settings.slot != settings.first_primary) present_[kPlacement] = kPenalty;
   measure_machine(reading, now);
   measure_gateways(reading.awake, now);
-  for (const Cause cause : {kServer, kDisk, kStarved}) {
+  for (const Cause cause : {kDisk, kStarved}) {
     Held& peak = peaks_[cause];
     if (present_[cause] >= peak.wait || now >= peak.until) peak = {present_[cause], now + kLately};
   }
@@ -36,8 +39,8 @@ void FitnessMeter::measure(const Reading& reading, Instant now) {
 // delay of a thread that is busy with its own work. A healthy machine's server lags too, so
 // lag counts only as far as the replica itself is held up.
 Duration FitnessMeter::delay(const Reading& reading, Instant now) const {
-  if (reading.idle || 2 * reading.worked > reading.awake) return 0ns;
-  Duration queueing = now < settled_at_ ? 0ns : Duration::max();
+  if (reading.idle || now < settled_at_ || 2 * reading.worked > reading.awake) return 0ns;
+  Duration queueing = Duration::max();
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if (slot == group_.settings.slot) continue;
     const Duration extra = group_.node.peer(slot).round_trip - group_.node.distance_to(slot);
@@ -49,7 +52,7 @@ Duration FitnessMeter::delay(const Reading& reading, Instant now) const {
 
 // A sample stands for all the time since the one before, because a starved process takes few.
 void FitnessMeter::measure_machine(const Reading& reading, Instant now) {
-  if (reading.late > reading.awake) settled_at_ = now + kSteps * kStep;
+  if (reading.late >= kFreeze) settled_at_ = now + kSteps * kStep;
   const Duration latest = std::min(delay(reading, now), kLongestDelay);
   int64_t step = awake_ / kStep;
   for (awake_ += reading.awake; step < awake_ / kStep; ++step) delays_.at(step % kSteps) = latest;

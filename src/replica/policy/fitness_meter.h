@@ -47,7 +47,7 @@ class FitnessMeter {
   std::map<Cause, Held> memories_;
   std::array<Duration, kSteps> delays_{};
   Duration awake_{};
-  Instant settled_at_;  // The round trips, which count the time of a freeze.
+  Instant settled_at_;  // After a freeze.
   std::map<Route, Duration> missed_for_;
   bool led_ = false;
   Backoff relapses_{5s, 4min};

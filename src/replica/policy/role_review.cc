@@ -35,7 +35,7 @@ std::string_view RoleReview::refusal(Slot slot, Instant now) const {
 
 const Condition* RoleReview::voter(Slot slot, Instant now) const {
   const Condition* peer = group_.peers.find(slot, now, kFresh);
-  return peer && node_.peer(slot).connected && node_.peer(slot).counts ? peer : nullptr;
+  return peer && node_.peer(slot).follows && node_.peer(slot).counts ? peer : nullptr;
 }
 
 std::vector<Candidate> RoleReview::candidates(Instant now) const {
@@ -44,7 +44,8 @@ std::vector<Candidate> RoleReview::candidates(Instant now) const {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Condition* peer = voter(slot, now);
     if (peer && refusal(slot, now).empty() && works(*peer) && peer->load.lag <= most_lag) {
-      Fitness& fitness = found.emplace_back(Candidate{slot, *peer}).condition.fitness;
+      found.push_back({slot, *peer, term_.leads.at(slot).lag(now)});
+      Fitness& fitness = found.back().condition.fitness;
       // Only the leader sees where packets come from.
       fitness.waits[kBesideGateway] = fitness.lately[kBesideGateway] =
           group_.gateways.busy_beside(slot, now) ? kPenalty : 0ns;
@@ -136,6 +137,10 @@ void RoleReview::lead(const Own& own, Duration awake, Instant now) {
   if (draining_ && !term_.asked_at) term_.asked_at = now;
   const Duration slack =
       now - term_.asked_at.value_or(now) < kWaitUntilLevel ? kInStep : kFarBehind;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    term_.leads.at(slot).logged(peer.load.executed, now);
+    term_.leads.at(slot).ran(condition.load.executed);
+  });
   const std::vector<Candidate> fit = candidates(now);
   const std::optional<Verdict> verdict =
       judge(condition, fit, own.tenure == Tenure::kElected, slack);

@@ -53,6 +53,7 @@ class RoleReview {
     std::optional<Slot> requested;
     std::optional<Instant> asked_at;  // To switch over, or to drain.
     std::map<Cause, Duration> borne;  // While the verdict was to leave, less the time since.
+    std::array<LagMeter, kReplicas> leads;
     std::string_view reason;
     Instant handed_at = Instant::min();
   };

@@ -6,6 +6,7 @@ namespace {
 using enum Cause;
 
 constexpr int kBetterBy = 3;
+constexpr Duration kMargin = 2 * kInStep;
 // Long enough for TCP to resend twice, and short enough to leave time for a failover.
 constexpr Duration kStandstill = 800ms;
 
@@ -37,9 +38,11 @@ size_t worse_in(const Waits& own, const Waits& other) {
 }
 
 // Those of the leader's waits that this peer has shown that it could shorten.
-Waits curable(const Condition& leader, const Condition& peer, bool untried) {
+// To have finished the same burst a little sooner shows nothing.
+Waits curable(const Condition& leader, const Condition& peer, Duration lead, bool untried) {
   Waits waits = leader.fitness.waits;
-  if (untried && leader.load.lag > peer.load.lag + 2 * kInStep) waits[kServer] = kPenalty;
+  waits[kServer] = peer.load.lag < kMargin ? std::min(waits[kServer], lead + kMargin) : 0ns;
+  if (untried && leader.load.lag > peer.load.lag + kMargin) waits[kServer] = kPenalty;
   if (peer.load.executed <= leader.load.executed) waits[kServer] = 0ns;
   const auto& open = leader.fitness.questions;
   if (std::ranges::find_first_of(open, peer.fitness.questions) == open.end()) waits[kHost] = 0ns;
@@ -82,10 +85,10 @@ bool is_fitter(const Candidate& a, const Candidate& b) {
 
 std::optional<Verdict> judge(const Condition& leader, std::span<const Candidate> fittest_first,
                              bool untried, Duration slack) {
-  for (const auto& [slot, peer] : fittest_first) {
+  for (const auto& [slot, peer, lead] : fittest_first) {
     Fitness other = peer.fitness;
     if (peer.gateways.paths.better_in == leader.epoch) other.lately[kPath] = 0ns;
-    const size_t gain = worse_in(curable(leader, peer, untried), other.lately);
+    const size_t gain = worse_in(curable(leader, peer, lead, untried), other.lately);
     if (gain == kCauses || worse_in(other.waits, leader.fitness.waits) < gain) continue;
     const auto cause = static_cast<Cause>(gain);
     const bool is_urgent = cause < kDrained || cause == kPath;

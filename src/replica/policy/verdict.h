@@ -39,6 +39,7 @@ inline bool can_be_source(const Condition& peer) {
 struct Candidate {
   Slot slot;
   Condition condition;
+  Duration lead{};  // For how long its server has been past the entry that the leader's is in.
 };
 
 struct Verdict {

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "link/transport/bundle.h"
+#include "link/transport/kernel_probe.h"
 #include "replica/core.h"
 #include "replica/process/membership.h"
 
@@ -17,6 +18,7 @@ class PeerLinks {
   void configure(const Membership& membership);
   // Returns false if peers have no link for that purpose.
   bool accept(Slot peer, link::Purpose purpose, link::Link link);
+  void probe(Slot peer) { probe_.start(peers_.at(peer).node.address); }
   void clear(Slot peer) { peers_.at(peer).data->abort("its backlog is skipped"); }
   void send(Slot peer, log::Channel channel, const PeerMessage& message);
   // Fits the data links to their paths. Call it after the core's turn.
@@ -35,6 +37,7 @@ class PeerLinks {
   link::Hub& hub_;
   Core& core_;
   std::array<Peer, kReplicas> peers_;
+  link::KernelProbe probe_{hub_, [this] { core_.probe_answered(Clock::now()); }};
   Slot slot_ = 0;
   std::optional<Slot> leader_;
   size_t intake_ = 0;  // Bytes of log received in this period.

@@ -23,6 +23,7 @@ class ReplicaLinks final : public Links {
   void send_to_peer(Slot peer, log::Channel channel, const PeerMessage& message) override {
     peers_.send(peer, channel, message);
   }
+  void probe(Slot peer) override { peers_.probe(peer); }
   void clear_data_link(Slot peer) override { peers_.clear(peer); }
   void send_grant(Route gateway, const link::Grant& grant) override {
     gateways_.send(gateway, grant);

@@ -76,11 +76,16 @@ Duration ServerLifecycle::server_silence(Instant now) const {
 }
 
 Duration ServerLifecycle::read_wait(Instant now) const {
+  return std::max(present_read_wait(now), abandoned_read_.overdue(now));
+}
+
+Duration ServerLifecycle::present_read_wait(Instant now) const {
   if (!execution_) return {};
   return execution_->loads().overdue(runtime_.server_reads_disk() ? spin_.silence(now) : 0ns, now);
 }
 
 void ServerLifecycle::turn(Instant now) {
+  abandoned_read_.look(present_read_wait(now), now);
   if (feed_.is_void()) forget_dropped_entries();
   if (!node_.has_state()) stop();
   if (execution_) notice_divergence();
@@ -211,6 +216,7 @@ void ServerLifecycle::stop() {
   execution_.reset();
   runtime_.stop_runtime();
   checkpointer_.runtime_stopped();
+  abandoned_read_.runtime_stopped();
   phase_ = Phase::kStopped;
 }
 
@@ -241,7 +247,10 @@ void ServerLifecycle::runtime_said(const runtime::Outcome& outcome, Instant now)
                  [&](const runtime::Ran& said) { ran(said, now); },
                  [&](const runtime::CheckpointWritten& said) { checkpointer_.written(said, now); },
                  [&](const runtime::CheckpointCommitted& said) { committed(said, now); },
-                 [&](const runtime::Loaded& said) { execution_->loads().loaded(said, now); },
+                 [&](const runtime::Loaded& said) {
+                   execution_->loads().loaded(said, now);
+                   if (!said.portions.empty()) abandoned_read_.a_read_finished();
+                 },
                  [&](const runtime::Failed& said) { failed(said, now); },
              },
              outcome);

@@ -8,6 +8,7 @@
 #include "replica/policy/lag_meter.h"
 #include "replica/policy/spin_watch.h"
 #include "replica/policy/transfer_policy.h"
+#include "replica/server/abandoned_read.h"
 #include "replica/server/checkpointer.h"
 #include "replica/server/incidents.h"
 #include "replica/server/log_feed.h"
@@ -72,6 +73,7 @@ class ServerLifecycle {
  private:
   enum class Phase : uint8_t { kStopped, kRestoring, kRunning, kTransferring };
 
+  Duration present_read_wait(Instant now) const;
   // Who was to blame shows only once the runtime has given back its memory.
   struct UncountedDeath {
     Death death;
@@ -127,6 +129,7 @@ class ServerLifecycle {
   Checkpointer checkpointer_;
   TransferPolicy transfers_;
   SpinWatch spin_;
+  AbandonedRead abandoned_read_;
   Deaths deaths_;
   Incidents incidents_;
 };

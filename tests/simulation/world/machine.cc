@@ -30,12 +30,17 @@ void Machine::crash() {
   up_ = false;
   ++life_;
   tasks_.clear();
-  paused_until_ = {};
+  paused_until_ = frozen_until_ = {};
   wake_time_ = Duration::max();
   on_crash();
 }
 
 void Machine::pause(Duration span) {
+  starve(span);
+  if (up_) frozen_until_ = std::max(frozen_until_, world_.now() + span);
+}
+
+void Machine::starve(Duration span) {
   if (!up_) return;
   world_.trace("{} pauses for {} ms", name_, to_milliseconds(span));
   paused_until_ = std::max(paused_until_, world_.now() + span);
@@ -43,7 +48,7 @@ void Machine::pause(Duration span) {
 }
 
 void Machine::resume() {
-  paused_until_ = {};
+  paused_until_ = frozen_until_ = {};
   if (up_) wake_at(world_.now());
 }
 

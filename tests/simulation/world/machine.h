@@ -18,6 +18,7 @@ class Machine {
   const std::string& name() const { return name_; }
   bool is_up() const { return up_; }
   bool is_running() const { return up_ && world_.now() >= paused_until_; }
+  bool kernel_runs() const { return up_ && world_.now() >= frozen_until_; }
   // Rises at every start and crash.
   uint64_t life() const { return life_; }
   Instant now() const;
@@ -25,6 +26,8 @@ class Machine {
   void start();
   void crash();
   void pause(Duration span);
+  // The same, but only for its loop.
+  void starve(Duration span);
   void resume();
   // Takes effect at the next start. Parts per million, either way.
   void set_largest_drift(int64_t drift) { largest_drift_ = drift; }
@@ -48,6 +51,7 @@ class Machine {
   bool up_ = false;
   uint64_t life_ = 0;
   Duration paused_until_{};
+  Duration frozen_until_{};
   bool was_paused_ = false;
   Duration clock_offset_{};
   int64_t drift_ = 0;

@@ -199,6 +199,24 @@ void Network::narrow(const Machine& from, const Machine& to, Duration span) {
   world_.after(span, [&conditions] { --conditions.narrowings; });
 }
 
+// It is not sent again if it is lost.
+void Network::send_segment(const Machine& from, const Machine& to, World::Task arrived) {
+  const Conditions& path = between(from, to);
+  Random& random = world_.random;
+  if (path.cuts > 0 || random.one_in(path.resend_odds) || random.one_in(path.loss_odds)) return;
+  const Duration queue = std::clamp(path.busy_until - world_.now(), 0ns, path.longest_queue);
+  world_.after(queue + path.delay + random.between(0us, path.jitter), std::move(arrived));
+}
+
+void Network::probe(Machine& from, const Machine& to, World::Task answered) {
+  send_segment(from, to, [this, &from, &to, life = from.life(), answered = std::move(answered)] {
+    if (!to.kernel_runs()) return;
+    send_segment(to, from, [&from, life, answered] {
+      if (from.life() == life) from.post(answered);
+    });
+  });
+}
+
 void Network::heal() {
   ++heals_;
   for (auto& [machines, conditions] : paths_) conditions.cuts = 0;

@@ -105,6 +105,8 @@ class Network {
   Conditions& between(const Machine& from, const Machine& to) { return paths_[{&from, &to}]; }
   void cut(const Machine& from, const Machine& to, Duration span);
   void narrow(const Machine& from, const Machine& to, Duration span);
+  // As link::KernelProbe. `answered` runs in the loop of `from`.
+  void probe(Machine& from, const Machine& to, World::Task answered);
   // Ends every cut now.
   void heal();
   // As when a process dies and its kernel closes its sockets.
@@ -114,6 +116,8 @@ class Network {
   Duration link_timeout = 1s;
 
  private:
+  void send_segment(const Machine& from, const Machine& to, World::Task arrived);
+
   World& world_;
   std::list<Link> links_;
   // Ordered by address, which differs from run to run: nothing may depend on the order.

@@ -211,12 +211,38 @@ std::string format_status(const Json& document, bool all) {
   return page + "\n" + format_table(rows);
 }
 
+bool may_be_electing(const Json& group) {
+  const auto counts = [](const Json& replica) { return field<bool>(replica, "counts"); };
+  return group["primary"].is_null() && std::ranges::count_if(group["replicas"], counts) >= 2;
+}
+
+// A group that has a majority and no primary is down only if that outlasts an election.
+Json survey_past_elections(const Cluster& cluster, const Groups& groups, Duration patience) {
+  constexpr Duration kLongestElection = 750ms;
+  constexpr Duration kInterval = 50ms;
+  Json document = survey(cluster, groups, patience);
+  for (const Instant end = Clock::now() + kLongestElection; Clock::now() < end;) {
+    Groups electing;
+    std::vector<Json*> places;
+    for (size_t i = 0; i < groups.size(); ++i) {
+      if (!may_be_electing(document["groups"][i])) continue;
+      electing.push_back(groups[i]);
+      places.push_back(&document["groups"][i]);
+    }
+    if (electing.empty()) break;
+    std::this_thread::sleep_for(kInterval);
+    Json again = survey(cluster, electing, patience);
+    for (size_t i = 0; i < places.size(); ++i) *places[i] = std::move(again["groups"][i]);
+  }
+  return document;
+}
+
 void show_status(const Options& options) {
   const Cluster cluster(options.config);
   const Groups groups = cluster.groups(options.group);
   while (true) {
     const Instant started = Clock::now();
-    const Json document = survey(cluster, groups, seconds(options.timeout_s));
+    const Json document = survey_past_elections(cluster, groups, seconds(options.timeout_s));
     if (options.json) {
       fmt::print("{}\n", document.dump(options.watch ? -1 : 2));
     } else {

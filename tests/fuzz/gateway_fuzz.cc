@@ -1,7 +1,6 @@
 // Any sequence of messages, packets and link changes, against a gateway's core and its promises.
-#include <deque>
+#include <map>
 
-#include "base/hash.h"
 #include "base/overloaded.h"
 #include "gateway/core.h"
 #include "tests/gateway/packets.h"
@@ -36,8 +35,10 @@ class Run : Core::Ports {
     const Slot slot = step.slot % kReplicas;
     now_ += std::chrono::milliseconds(step.wait_ms);
     std::visit(Overloaded{[&](const link::Grant& grant) { core_.receive(slot, grant, now_); },
-                          [&](const link::Outbound& outbound) {
-                            sent_.emplace_back(outbound.epoch, hash_of(outbound.packets.joined()));
+                          [&](link::Outbound outbound) {
+                            const SharedBytes batch = outbound.packets.joined();
+                            outbound.packets = Pieces(batch);
+                            sent_[batch.data()] = {outbound.epoch, batch};
                             core_.receive(slot, outbound, now_);
                           },
                           [&](LinkChange change) {
@@ -51,7 +52,7 @@ class Run : Core::Ports {
                           [&](ByteView raw) { core_.receive_from_client(raw, now_); }},
                step.event);
     core_.run(now_);
-    std::erase_if(sent_, [this](const auto& batch) { return batch.first != core_.epoch(); });
+    std::erase_if(sent_, [this](const auto& batch) { return batch.second.first != core_.epoch(); });
     INVARIANT(core_.deadline() > now_ && core_.held_memory() <= kHeldBytes);
   }
 
@@ -64,17 +65,16 @@ class Run : Core::Ports {
     INVARIANT(inbound.epoch % kReplicas == slot);
     for_each_packet(inbound.packets, [](ByteView) {});
   }
-  // Each batch passes at most once, in order, and only if its epoch has held since it arrived.
   void pass_to_clients(const SharedBytes& packets) override {
-    const auto batch = std::ranges::find(sent_, std::pair(core_.epoch(), hash_of(packets)));
-    INVARIANT(batch != sent_.end() && now_ < core_.lease_end());
-    sent_.erase(sent_.begin(), batch + 1);
+    const auto batch = sent_.extract(packets.data());
+    INVARIANT(batch && batch.mapped().first == core_.epoch() && now_ < core_.lease_end());
     INVARIANT(core_.lease_end() <= now_ + link::kLease);
   }
   void refuse_clients(ByteView) override { INVARIANT(core_.refusing()); }
 
   Instant now_;
-  std::deque<std::pair<Epoch, uint64_t>> sent_;
+  // By address. Each may pass once, and only if its epoch has held since it arrived.
+  std::map<const void*, std::pair<Epoch, SharedBytes>> sent_;
   Core core_{kVirtual, *this, now_};
 };
 

@@ -1,6 +1,5 @@
 #include "tests/simulation/gateway_machine.h"
 
-#include "base/hash.h"
 #include "base/packet_batch.h"
 
 namespace understudy::simulation {
@@ -48,10 +47,12 @@ void GatewayMachine::receive(Slot slot, ByteView bytes) {
   }
   if (const auto* trial = std::get_if<link::Trial>(&message))
     return core_->receive(slot, *trial, now());
-  const auto& outbound = std::get<link::Outbound>(message);
+  auto outbound = std::get<link::Outbound>(message);
+  const SharedBytes batch = outbound.packets.joined();
+  outbound.packets = Pieces(batch);
   const uint64_t fenced = core_->counters().bytes_fenced;
   if (core_->waiting_bytes() == 0) senders_.clear();
-  senders_[hash_of(outbound.packets.joined())] = {outbound.epoch, outbound.stamp.released.index};
+  senders_[batch.data()] = {batch, outbound.epoch, outbound.stamp.released.index};
   core_->receive(slot, outbound, now());
   if (core_->counters().bytes_fenced != fenced) world().count("batch fenced");
   if (core_->waiting_bytes() > 0) world().count("batch waited for a lease");
@@ -91,7 +92,7 @@ void GatewayMachine::send_inbound(Slot slot, const link::Inbound& inbound) {
 }
 
 void GatewayMachine::pass_to_clients(const SharedBytes& packets) {
-  const Sender sender = senders_.at(hash_of(packets));
+  const Sender sender = senders_.at(packets.data());
   auditor_.output_passes(sender.epoch, sender.released);
   for_each_packet(packets, [&](ByteView packet) {
     auditor_.gateway_passes(sender.epoch, tcp::peek_segment(packet).value());

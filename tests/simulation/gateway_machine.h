@@ -23,6 +23,7 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
 
  private:
   struct Sender {
+    SharedBytes batch;
     Epoch epoch = 0;
     Index released = 0;
   };
@@ -46,7 +47,8 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
   std::function<void(Bytes)> to_clients_;
   std::array<std::array<Link*, 2>, kReplicas> links_{};
   std::optional<gateway::Core> core_;
-  std::map<uint64_t, Sender> senders_;  // By the hash of each batch that may yet pass.
+  // By the address of each batch that may yet pass, since two epochs may send the same bytes.
+  std::map<const void*, Sender> senders_;
   Duration deaf_until_{};
   Duration mute_until_{};
   bool witness_ = false;

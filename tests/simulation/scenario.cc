@@ -338,7 +338,8 @@ class Scenario {
     const uint64_t starts = primary->runtime_starts();
     const Duration span = random_.between(300ms, 1200ms);
     expect_resumption("cut-off or frozen primary", *primary, port, [&] {
-      if (random_.one_in(2)) return random_.one_in(2) ? primary->pause(span) : primary->starve(span);
+      if (random_.one_in(2))
+        return random_.one_in(2) ? primary->pause(span) : primary->starve(span);
       for (const ReplicaMachine& peer : cluster_.replicas) {
         cluster_.network.cut(*primary, peer, span);
         cluster_.network.cut(peer, *primary, span);

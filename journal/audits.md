@@ -275,7 +275,7 @@ replies it saw no wrong byte, stale packet or divergence, and no runtime died th
 **The spike.** A request touched 900 MiB on machines that had just rebooted, and was answered. No checkpoint
 followed. The next fault's OOM killer took anything over 500 MiB on all three, and so every replay of that request.
 The group stalled, `status` said why, and it served again once the killer had gone. That is
-[the case for an operator](../docs/operating.md#what-needs-an-operator), and not what the fault meant to try, so the audit
+[the case for an operator](../docs/recovery.md#when-no-replica-can-replay-its-log), and not what the fault meant to try, so the audit
 now cuts checkpoints after such an answer. The same seed then had the same request answered, and held. A cut
 after each spike would narrow this for real servers too.
 
@@ -350,7 +350,7 @@ Three changed tests were also reviewed:
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
-| The cuts after a spike, 793e453 | It asked for what [the manual](../docs/operating.md#what-needs-an-operator) rules out, but the stall is real | No: the audit no longer meets it. `test_what_clients_saw_is_undone_only_by_the_operator` covers the stall and its cure |
+| The cuts after a spike, 793e453 | It asked for what [the manual](../docs/recovery.md#when-no-replica-can-replay-its-log) rules out, but the stall is real | No: the audit no longer meets it. `test_what_clients_saw_is_undone_only_by_the_operator` covers the stall and its cure |
 | The SYN-ACK's times, e9b042a | Outdated. RFC 6298 allows a later repeat | For the repeats. But a half-open life of 64 s, not 63, failed the old test and passes the new |
 | SIGINT in `exec`, 0a4e2b1 | Yes. `exec` rightly leaves an ignored signal ignored, and the old test then times out | Yes, with the same assertions |
 

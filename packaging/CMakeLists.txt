@@ -61,7 +61,11 @@ endif()
 if(LOWDOWN)
   add_page_from_docs(understudy.toml 5 configuration "the configuration of Understudy")
   add_page_from_docs(understudy-tutorial 7 tutorial "protect a file server on three machines")
-  add_page_from_docs(understudy-operations 7 operating "watch, maintain and repair a cluster")
+  add_page_from_docs(understudy-operations 7 operating "watch and maintain a cluster")
+  add_page_from_docs(understudy-installing 7 installing "prepare hosts, route clients and size a cluster")
+  add_page_from_docs(understudy-backups 7 backups "save and restore the files of a group")
+  add_page_from_docs(understudy-upgrading 7 upgrading "move a cluster to a new release")
+  add_page_from_docs(understudy-recovery 7 recovery "repair a group that needs an operator")
 endif()
 
 # Only the package writes to /etc, since dpkg keeps an operator's changes.

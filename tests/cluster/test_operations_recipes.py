@@ -1,4 +1,4 @@
-"""Three machines and no more: the recipes of docs/operating.md, with a gateway beside each replica.
+"""Three machines: the recipes of docs/installing.md, with a gateway beside each replica.
 
 The machines get a second interface, on one Ethernet with the router, since VRRP needs that.
 """

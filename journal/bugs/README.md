@@ -19,7 +19,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
-- [A block that was bad on all three disks stopped the group](lost-block-stops-the-group.md)
 - [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [A gateway that loses packets to everyone keeps its pool's primaries moving](sick-gateway-keeps-primaries-moving.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
@@ -48,6 +47,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Clients that never read got the server killed for memory, and it could not start again](clients-that-never-read-get-the-server-killed.md)
 - [The stack took clients with loopback addresses](clients-with-loopback-addresses.md)
 - [The unread output of closed connections kept a restarted server down](closed-connections-keep-the-server-down.md)
+- [The configuration shortened a time, and refused a user's number](configuration-shortened-a-time.md)
 - [A constant with the bytes of `rdrand` or `cpuid` stopped Node, Java and PHP](constant-like-rdrand-stops-the-server.md)
 - [A cover locked out a server that is not root](cover-locks-out-the-server.md)
 - [A server read another group's files by the cover's other name](cover-reached-by-another-name.md)
@@ -142,6 +142,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [During a long rebuild the new replica's log grew until its disk was full](long-rebuild-fills-the-disk.md)
 - [systemd would kill a replica that took over 90 s to read its log](long-start-was-killed-by-systemd.md)
 - [On an old ext4, a power loss could cut acknowledged writes off a segment](longer-segment-lost-on-old-ext4.md)
+- [A block that was bad on all three disks stopped the group](lost-block-stops-the-group.md)
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)
 - [A primary on a narrow path stayed if one backup was an entry behind](narrow-primary-stayed-beside-a-laggard.md)

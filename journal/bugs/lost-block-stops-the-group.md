@@ -1,6 +1,6 @@
 # A block that was bad on all three disks stopped the group
 
-Status: fixed.
+Status: fixed
 
 **Found by** a review of the design for large shares.
 

@@ -157,7 +157,10 @@ class Parser {
     if (const auto value = table.find("directory")) server.directory = value->path();
     if (const auto value = table.find("data")) server.data = read_folders(*value);
     if (const auto value = table.find("logs")) server.logs = read_folders(*value);
-    if (const auto value = table.find("user")) server.user = value->text();
+    if (const auto value = table.find("user")) {
+      server.user =
+          value->is_integer() ? std::to_string(value->number(0, UINT32_MAX - 1)) : value->text();
+    }
     if (const auto value = table.find("environment")) read_environment(*value, server.environment);
     if (const auto value = table.find("host_name")) server.host_name = value->name();
     if (const auto value = table.find("open_files")) server.open_files = value->number(16, 1 << 20);
@@ -333,8 +336,8 @@ Config parse_config(std::string_view text, const Path& file) {
     const toml::table root = toml::parse(text);
     return Parser(absolute).parse(Setting(absolute, "the file", root));
   } catch (const toml::parse_error& error) {
-    throw Error("{}:{}: this is not valid TOML (in UTF-8): {}", absolute.string(),
-                error.source().begin.line, error.description());
+    throw Error("{}:{}: this is not valid TOML (in UTF-8, with straight quotes): {}",
+                absolute.string(), error.source().begin.line, error.description());
   }
 }
 

@@ -19,7 +19,8 @@ constexpr Ipv4 kFirstMulticast = 0xe000'0000;
 
 using Units = std::map<std::string, uint64_t>;
 
-const Units kSecondsIn = {{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}, {"d", 86'400}};
+const Units kMillisecondsIn = {
+    {"s", 1000}, {"m", 60'000}, {"min", 60'000}, {"h", 3'600'000}, {"d", 86'400'000}};
 const Units kBytesIn = {{"", 1},
                         {"b", 1},
                         {"kib", kKiB},
@@ -120,11 +121,11 @@ uint64_t Setting::size(uint64_t least) const {
 }
 
 Duration Setting::duration() const {
-  const uint64_t seconds = node_->is_string() ? parse_quantity(text(), kSecondsIn).value_or(0) : 0;
-  if (seconds == 0 || seconds > 365 * kSecondsIn.at("d")) {
+  const uint64_t ms = node_->is_string() ? parse_quantity(text(), kMillisecondsIn).value_or(0) : 0;
+  if (ms < kMillisecondsIn.at("s") || ms > 365 * kMillisecondsIn.at("d")) {
     fail("\"{}\" must be a time from \"1s\" to \"365d\", such as \"30m\" or \"12h\"", key_);
   }
-  return std::chrono::seconds(seconds);
+  return std::chrono::ceil<std::chrono::seconds>(std::chrono::milliseconds(ms));
 }
 
 template <class Parser>

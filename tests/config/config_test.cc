@@ -1,7 +1,6 @@
 #include "config/config.h"
 
 #include <gmock/gmock.h>
-#include <boost/algorithm/string/replace.hpp>
 
 #include <boost/algorithm/string/replace.hpp>
 
@@ -49,6 +48,16 @@ std::string error_of(const std::function<void()>& action) {
     return error.what();
   }
   return "no error";
+}
+
+TEST(Config, AUsersNumberNeedsNoQuotes) {
+  EXPECT_EQ(parse(kExample + "user = 1000").groups[0].server.user, "1000");
+  EXPECT_THAT(error_of([] { parse(kExample + "user = -1"); }), HasSubstr("whole number from 0"));
+}
+
+TEST(Config, ATimeIsNeverShortened) {
+  EXPECT_EQ(parse(kExample + "computation_limit = '1.5s'").groups[0].computation_limit, 2s);
+  EXPECT_THAT(error_of([] { parse(kExample + "stop_timeout = '0.5s'"); }), HasSubstr("from \"1s"));
 }
 
 TEST(Config, ReadsHowTheServerIsStopped) {
@@ -204,6 +213,7 @@ TEST(Config, MistakesNameTheLineAndTheFix) {
       {"\"/srv/share/\"", "\"/srv/a\", \"/srv\"", ":12:", "overlap"},
       {"\"share1\"", "\"share 1\"", ":8:", "not a usable name"},
       {"\"share1\"", "share1", ":8:", "not valid TOML"},
+      {"\"share1\"", "“share1”", ":8:", "straight quotes"},
       {"directory = \"/srv/share\"", "log_size = \"1G\"", ":11:", "such as \"512MiB\""},
       {"directory = \"/srv/share\"", "log_size = 512", ":11:", "at least"},
       {"directory = \"/srv/share\"", "scrub_interval = 24", ":11:", "such as \"30m\""},

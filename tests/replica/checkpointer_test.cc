@@ -10,7 +10,7 @@ namespace understudy::replica {
 namespace {
 
 // Notes what is asked about checkpoints.
-struct Surroundings : Links, Storage, Runtime, Host {
+struct Surroundings : Links, Storage, Runtime, IdleHost {
   void send_to_peer(Slot, log::Channel, const PeerMessage&) override { asked += "turn;"; }
   void fetch_image(Slot, uint64_t) override { asked += "fetch;"; }
   void stop_fetching_image() override { asked += "stop;"; }
@@ -50,16 +50,6 @@ struct Surroundings : Links, Storage, Runtime, Host {
   runtime::ServerUse server_use() const override { return {}; }
   void leave_testament(const Testament&) override {}
   Testament inherited_testament() const override { return {}; }
-  HostRoom host_room() const override { return {}; }
-  uint64_t free_memory() const override { return 0; }
-  void ask_host(const runtime::HostRequest&) override {}
-  bool waits_for_network(const runtime::HostRequest&) const override { return false; }
-  ServerSpec describe_server() override { return {}; }
-  Bytes installed_program() override { return {}; }
-  uint64_t random() override { return 0; }
-  Duration real_time() const override { return {}; }
-  Duration time_worked() const override { return {}; }
-  void report(Severity, const std::string&) override {}
 
   std::string asked;
 };

@@ -5,10 +5,25 @@
 
 #include "base/codec.h"
 #include "replica/commit/claims.h"
+#include "replica/group/environment.h"
 
 namespace understudy::replica {
 
 inline constexpr GroupId kGroup = 7;
+
+// A machine on which nothing happens.
+struct IdleHost : Host {
+  HostRoom host_room() const override { return {}; }
+  uint64_t free_memory() const override { return 0; }
+  void ask_host(const runtime::HostRequest&) override {}
+  bool waits_for_network(const runtime::HostRequest&) const override { return false; }
+  ServerSpec describe_server() override { return {}; }
+  Bytes installed_program() override { return {}; }
+  uint64_t random() override { return 0; }
+  Duration real_time() const override { return {}; }
+  Duration time_worked() const override { return {}; }
+  void report(Severity, const std::string&) override {}
+};
 
 struct Member {
   Member(Slot slot, const Instant& now)

@@ -21,17 +21,9 @@ void set(Condition& condition, Cause cause, Duration wait) {
   if (cause == kServer) condition.load.lag = wait;
 }
 
-class VerdictTest : public testing::Test, public Trio, public Host {
+class VerdictTest : public testing::Test, public Trio, public IdleHost {
  protected:
-  HostRoom host_room() const override { return {}; }
-  uint64_t free_memory() const override { return 0; }
-  void ask_host(const runtime::HostRequest&) override {}
-  bool waits_for_network(const runtime::HostRequest&) const override { return false; }
-  ServerSpec describe_server() override { return {}; }
-  Bytes installed_program() override { return {}; }
   uint64_t random() override { return 128; }
-  Duration real_time() const override { return {}; }
-  Duration time_worked() const override { return {}; }
   void report(Severity, const std::string& message) override { said = message; }
 
   // What the leader decides within that long, if anything. A hand-over is then left to time out.

@@ -11,6 +11,16 @@ class Paths : public Story {
   void wait_with_routes(Duration time, const std::vector<Route>& routes = {0, 1}) {
     stack().run_timers(now += time, routes);
   }
+
+  void say_hello_and_resend_twice() {
+    syn.sack_permitted = false;
+    connect();
+    say("hello");
+    for (const Duration wait : {220ms, 440ms}) {
+      wait_with_routes(wait);
+      hear(0);
+    }
+  }
 };
 
 TEST_F(Paths, ASilentClientIsSoughtThroughOtherGatewaysAndStillGetsEveryResend) {
@@ -45,52 +55,28 @@ TEST_F(Paths, AClientThatHearsOnlyProbesGetsItsOutputTheSameWay) {
 }
 
 TEST_F(Paths, AClientThatGotItsResendStaysOnItsOwnRoute) {
-  syn.sack_permitted = false;
-  connect();
-  say("hello");
-  for (const Duration wait : {220ms, 440ms}) {
-    wait_with_routes(wait);
-    hear(0);
-  }
+  say_hello_and_resend_twice();
   exchange({.ack = 5});
   exchange({.ack = 5});
   EXPECT_EQ(say("more"), "5..9 ack 0");
 }
 
 TEST_F(Paths, AResendThatIsAcknowledgedInAHeldPacketNeedsNoDetour) {
-  syn.sack_permitted = false;
-  connect();
-  say("hello");
-  for (const Duration wait : {220ms, 440ms}) {
-    wait_with_routes(wait);
-    hear(0);
-  }
+  say_hello_and_resend_twice();
   exchange({.ack = 5, .redelivered = true});
   exchange({.ack = 5});
   EXPECT_EQ(say("more"), "5..9 ack 0");
 }
 
 TEST_F(Paths, TheAnswerToAStallsProbeBeginsNoDetour) {
-  syn.sack_permitted = false;
-  connect();
-  say("hello");
-  for (const Duration wait : {220ms, 440ms}) {
-    wait_with_routes(wait);
-    hear(0);
-  }
+  say_hello_and_resend_twice();
   stack().note_stall(std::vector<Route>{0}, now);
   ASSERT_EQ(hear(0), "probe ack 0");
   EXPECT_EQ(exchange({}), "0..5 ack 0");
 }
 
 TEST_F(Paths, ADetourThatFailsIsLeftThoughTheClientGoesOnSpeaking) {
-  syn.sack_permitted = false;
-  connect();
-  say("hello");
-  for (const Duration wait : {220ms, 440ms}) {
-    wait_with_routes(wait);
-    hear(0);
-  }
+  say_hello_and_resend_twice();
   for (int i = 0; i < 2; ++i) {
     ASSERT_EQ(exchange({}), "");
     hear(1);

@@ -34,8 +34,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [rolling](rolling.md) | How are nodes restarted in turn, and what does that cost? |
 | **TCP and the gateway** | |
 | [own-tcp-stack](own-tcp-stack.md) | Why not the kernel's TCP, or lwIP? |
+| [ipv6](ipv6.md) | How do two families share one stack? |
 | [outbound](outbound.md) | How does the server reach other machines, through a failover? |
-| [daemons-and-runaways](daemons-and-runaways.md) | What happens when one of several programs dies, never stops, or is replaced? |
 | [tcp-takeover](tcp-takeover.md) | What is logged, so that a takeover waits for no timer? |
 | [client-timers](client-timers.md) | How is a stall kept out of clients' timers and windows? |
 | [tcp-cost-per-request](tcp-cost-per-request.md) | How does TCP's cost stay flat as connections grow? |
@@ -46,11 +46,14 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [gateway-transport](gateway-transport.md) | TCP or UDP between gateway and primary? |
 | [bulk-designs](bulk-designs.md) | Should gateways send large payloads to all three replicas? |
 | [gateway-threads](gateway-threads.md) | Which thread reads and writes a group's packets? |
+| [pools](pools.md) | How does one file hold the whole fleet? |
 | **The runtime and files** | |
 | [interception](interception.md) | How are the server's system calls caught? |
 | [processor](processor.md) | What processor does the server see? |
+| [clock](clock.md) | How does a clock that follows the log satisfy programs that time themselves? |
 | [process-model](process-model.md) | How do threads and processes run in one order everywhere? |
 | [sockets](sockets.md) | Why are sockets, pipes and epoll served inside? |
+| [watches-and-locks](watches-and-locks.md) | How are inotify and priority-inheriting futexes served? |
 | [channel](channel.md) | Should the runtime spin or sleep between entries? |
 | [many-processes](many-processes.md) | How does a server with thousands of processes fit, and why on one core? |
 | [crowds](crowds.md) | Where did a request's time go among 3,125 processes, and what is left? |
@@ -75,17 +78,17 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [large-shares](large-shares.md) | What grew with the size of a share? |
 | [bulk-copies](bulk-copies.md) | How do `init`, `export` and a rebuild come near the disk's rate? |
 | [full-volume](full-volume.md) | How do users still log in when the share is full, and how does it grow? |
+| [quotas](quotas.md) | How is a folder of millions of files limited without a pause? |
 | [file-times](file-times.md) | How do times pass 2262 with no rewrite? |
+| [file-handles](file-handles.md) | What names a file for an NFS server, through renames and restores? |
 | [unreadable-sectors](unreadable-sectors.md) | What does a lost sector cost? |
 | **Operating** | |
 | [stopping](stopping.md) | How is the server stopped, and when may it be killed? |
+| [daemons-and-runaways](daemons-and-runaways.md) | What happens when one of several programs dies, never stops, or is replaced? |
 | [exec](exec.md) | How does a command run inside the group? |
 | [views](views.md) | How are a running group's files shown, and what hides the host's copy? |
 | [whole-backups](whole-backups.md) | How does whatever the volume accepts come back whole? |
 | [upgrade](upgrade.md) | How do 0.2.0's folders open whole, with none of its log or links in our code? |
-| [clock](clock.md) | How does a clock that follows the log satisfy programs that time themselves? |
-| [watches-and-locks](watches-and-locks.md) | How are inotify and priority-inheriting futexes served? |
-| [file-handles](file-handles.md) | What names a file for an NFS server, through renames and restores? |
 | **Measuring** | |
 | [lab](lab.md) | How does one machine fake a cluster's faults? |
 | [load-generator](load-generator.md) | What counts as a pause, and as a right reply? |
@@ -98,9 +101,6 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [bottlenecks](bottlenecks.md) | Where did the time go, as it moved? |
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
 | [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | What did the fixes after 0.3.0 cost? |
-| [pools](pools.md) | How does one file hold the whole fleet? |
-| [quotas](quotas.md) | How is a folder of millions of files limited without a pause? |
-| [ipv6](ipv6.md) | How do two families share one stack? |
 | [one-pool](one-pool.md) | What does one pool meet on separate machines? |
 | [crowded-machine](crowded-machine.md) | How many groups can share a machine? |
 | [idle-cost](idle-cost.md) | What does an idle group cost? |

@@ -10,4 +10,4 @@
 
 The first two send their requests one at a time, so each waits for its own commit. These times are from a shared disk, at a load average over 40.
 
-pjdfstest has not been run: neither Debian nor conda-forge packages it. `tests/syscalls` and `tests/cluster/random_file_calls.py` compare file calls with Linux instead.
+pjdfstest has not been run: Debian does not package it. `tests/syscalls` and `tests/cluster/random_file_calls.py` compare file calls with Linux instead.

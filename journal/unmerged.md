@@ -11,17 +11,15 @@ Each range was merged with `git merge -s ours`, so a later merge brings nothing.
 | c2fd4f1 | [Suspicion that follows the leader's jitter](failure-detector.md#following-the-leaders-jitter) |
 | dd831b14, c32b58a3 | [Probes that trust a path too soon](failure-detector.md#asking-the-kernel) |
 | b4815e29 | [A leader that times its followers' disks](bugs/crash-beside-a-laggard-misses-the-bound.md) |
-| 813001e, a86e37f | A primary that hands over before it cuts, in place of borrowing an image |
+| 813001e, a86e37f | A primary that hands over before it cuts, in place of [borrowing an image](borrowed-images.md) |
 | f972b24, 48322d0 | [A sealing thread, again](sealed-sectors.md) |
 | 3229d68 | A first design of [fair rounds](fair-rounds.md) |
 | 92cd2c6 | Longer entries while processors are short. Gathering by an entry's trip [took its place](entry-pacing.md) |
 | e2a0333 | Three seconds of patience with a gateway that the backups keep losing too. It [missed promise 4](bugs/sick-gateway-keeps-primaries-moving.md) |
 | be50fed, 9c639c1, 18592db | Switches for [gathering](entry-pacing.md), [the server's thread](thin-server-thread.md) and [visits](fair-rounds.md) |
 | 7f330342 | Switches for [the sizes of entries, batches and frames](sealed-sectors.md#smaller-entries) |
-| c743575 | `SCHED_BATCH`, code on huge pages, and mapped pages kept open, for cheaper switches |
+| c743575 | `SCHED_BATCH`, code on huge pages, and mapped pages kept open, for [cheaper switches](many-processes.md) |
 | a9a167b, 4716e88 | [Prefetched page tables, and the runtime's code on huge pages](crowds.md) |
-| dd831b1, c32b58a | [Probes of a primary's kernel with shorter waits](failure-detector.md#asking-the-kernel) |
-| b4815e2 | A follower's backlog, limited by the leader's own timing |
 | 4e7fbac, cde0243 | [Switches and timings for parked reads](foreseen-reads.md) |
 | e73f1d5 | [No charge after a single empty read](bugs/polling-reader-slowed-its-uploads.md) |
 

@@ -1,7 +1,9 @@
-"""python3 -m tests.audit {run,record,check}, from the top of the repository."""
+"""python3 -m tests.audit {all,run,record,check}, from the top of the repository."""
 
 import argparse
+import subprocess
 import sys
+import time
 from dataclasses import fields
 from pathlib import Path
 
@@ -9,20 +11,29 @@ from .check import Verdict, load
 from .late_load import explain
 from .record import DIALECTS, record
 from .records import LOAD_PACKETS
+from .suite import PARTS
 
 
 def parse_options():
     parser = argparse.ArgumentParser(prog="python3 -m tests.audit")
     verbs = parser.add_subparsers(dest="verb", required=True)
 
+    whole = verbs.add_parser("all", help="run the parts of a release's audit, one after another")
+    whole.add_argument("folder", type=Path, help="for a new folder of each part")
+    whole.add_argument("parts", nargs="*", help=f"by default all: {', '.join(PARTS)}")
+    whole.add_argument("--seed", type=int, default=1)
+    whole.add_argument("--other-build", type=Path, metavar="PROGRAM",
+                       help="to upgrade to; by default this one")
+
     run = verbs.add_parser("run", help="record clients through faults in a lab, and check")
     run.add_argument("protocol", choices=DIALECTS)
     run.add_argument("folder", type=Path, help="a new folder, for the records and the nodes' logs")
     run.add_argument("--seed", type=int, default=1)
-    run.add_argument("--faults", type=int, default=50)
+    run.add_argument("--faults", type=int, help="by default, one of each kind")
+    run.add_argument("--skip", type=int, default=0, help="this many of the seed's first faults")
     run.add_argument("--kinds", nargs="+", help="kinds of fault, or sets of them: first (the "
-                     "default), second, third, fourth, fifth, cold, or with --load 0, ending, "
-                     "fatal or moving")
+                     "default), second, third, fourth, fifth, cold, outbound, pools, or with "
+                     "--load 0, ending, fatal, moving or resting")
     run.add_argument("--load", type=int, default=200, help="connections of background load")
     run.add_argument("--preset", default="mean",
                      help="of the background load, such as hot; cold also slows the disks' reads")
@@ -45,13 +56,14 @@ def parse_options():
     run.add_argument("--volatile-disks", action="store_true",
                      help="have a crash also drop and tear direct writes that were not synced")
     run.add_argument("--ipv6", action="store_true", help="have all clients use IPv6")
+    run.add_argument("--pools", action="store_true", help="have a second pool of gateways")
 
     recorder = verbs.add_parser("record", help="only run the clients (needs CAP_NET_RAW)")
     recorder.add_argument("protocol", choices=DIALECTS)
     recorder.add_argument("address", help="the group's virtual address")
     recorder.add_argument("port", type=int)
     recorder.add_argument("folder", type=Path)
-    recorder.add_argument("--export", default="/srv/share", help="diod's exported folder")
+    recorder.add_argument("--export", default="/srv/share", help="the folder, or SMB's share")
     recorder.add_argument("--seconds", type=float, help="by default, until SIGTERM or SIGINT")
     recorder.add_argument("--seed", type=int, default=1)
     recorder.add_argument("--reconnect", action="store_true",
@@ -80,8 +92,29 @@ def judge(folder, outages=()):
     return bool(verdict.broken)
 
 
+def run_parts(options):
+    """Returns whether any failed."""
+    from .repository import UNDERSTUDY
+    if unknown := set(options.parts) - PARTS.keys():
+        raise SystemExit(f"there is no part called {unknown.pop()}")
+    failed = []
+    for name in options.parts or PARTS:
+        began, (protocol, *words) = time.monotonic(), PARTS[name].split()
+        if subprocess.call([sys.executable, "-m", __package__, "run", protocol,
+                            options.folder / name, *words, "--volatile-disks",
+                            f"--seed={options.seed}",
+                            f"--other-build={options.other_build or UNDERSTUDY}"]):
+            failed.append(name)
+        print(f"Part {name} {'FAILED' if name in failed else 'held'}, "
+              f"in {time.monotonic() - began:.0f} s", flush=True)
+    print(f"Failed: {', '.join(failed) or 'none'}")
+    return bool(failed)
+
+
 def main():
     options = parse_options()
+    if options.verb == "all":
+        return run_parts(options)
     if options.verb == "record":
         return record(options)
     if options.verb == "check":

@@ -2,7 +2,7 @@
 
 from . import faults
 from .repository import wait_for
-from .scene import GATEWAYS, second_fault, third_fault
+from .scene import second_fault, third_fault
 
 
 def outage(scene):
@@ -67,10 +67,10 @@ def lose_probes_after_outage(scene):
 def crash_after_gateways_freeze(scene):
     """Clients stall while the primary stays the same, and it dies soon after they resume."""
     scene.record["all_groups"] = True
-    scene.do("pause", *GATEWAYS)
+    scene.do("pause", *scene.gateways)
     scene.sleep(1, 3)
     scene.lose_majority(0)
-    scene.do("resume", *GATEWAYS)
+    scene.do("resume", *scene.gateways)
     scene.wait_until_answered()
     scene.wait_until_protected()
     scene.crash(scene.lab.primary())

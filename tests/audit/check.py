@@ -68,6 +68,8 @@ def load(folder):
                      lines[-1].get("dropped"),
                      [(line["time"], line["seconds"]) for line in lines
                       if line["event"] == "starved"],
+                     [(line["time"], line["idle"], line["all"]) for line in lines
+                      if line["event"] == "processors"],
                      json.loads((folder / LOAD).read_text()) if (folder / LOAD).exists() else None)
 
 
@@ -105,6 +107,7 @@ class Verdict:
         self._untried = {promise for promise, _ in CHECKS.values()} - {"records"}
         self._waits = []  # (who, purpose, start, end)
         self._dialect, self._starved = DIALECTS[recording.protocol], recording.starved
+        self._processors = recording.processors
         flows, everything, appends = flows_by_port(recording.packets), [], []
         for session in recording.sessions:
             exchanges = self._pair(session)
@@ -245,7 +248,11 @@ class Verdict:
         """It excuses nothing, but tells the reader to suspect an overloaded machine."""
         lost = sum(seconds for until, seconds in self._starved
                    if start < until and until - seconds < end)
-        return f", while the recorder itself could not run for {lost:.1f} s" if lost else ""
+        text = f", while the recorder itself could not run for {lost:.1f} s" if lost else ""
+        if len(ticks := [each for each in self._processors if start <= each[0] <= end]) > 1:
+            _, idle, everything = (last - first for first, last in zip(ticks[0], ticks[-1]))
+            text += f"; the recorder's processors were {idle / max(everything, 1):.0%} idle"
+        return text
 
     def _outage_during(self, start, end):
         """The last that overlaps, unless the wait was too long before the first began."""

@@ -1,19 +1,18 @@
-"""What the clients say to diod in 9P2000.L, and what it must answer.
-
-diod runs pipelined requests in any order, so those of one batch never depend on each other.
-"""
+"""What the clients say to diod in 9P2000.L, and what it must answer."""
 
 import itertools
 import os
 import struct
+from collections import defaultdict
+
+from .file_clients import (BLOCK, LOG, RIVAL, ROOT, File, FileScript, clock_reading, shared_faults,
+                           tag)
+
+__all__ = ["Model", "Script", "appends", "clock_reading", "parse", "shared_faults", "tag"]
 
 OPEN, CREATE, GETATTR, LOCK, VERSION, ATTACH, WALK, READ, WRITE = (
     12, 14, 24, 52, 100, 104, 110, 116, 118)
-# File handles. LOG appends, so a write that ran twice shows. RIVAL opens the same file again.
-ROOT, LOG, RIVAL, BLOB, SCATTERED = range(5)
 GRANTED, BLOCKED = b"\0", b"\1"
-BLOCK, BULK_BLOCKS = 50_000, 4
-LOG_FILES = f"audit*-{LOG}"
 
 
 def text(value):
@@ -32,72 +31,38 @@ def parse(buffer, at=0):
     return (kind, number, bytes(buffer[at + 7:at + size])), at + size
 
 
-def tag(message):
-    return message[1]
-
-
-class Script:
-    """One client's requests. Each method returns batches, and a batch is sent in one piece."""
-
-    def __init__(self, run, name, random, export):
-        self._name, self._random, self._export = f"{run}-{name}", random, export
+class Script(FileScript):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
         self._tags = itertools.cycle(range(0xffff))
-        self._sizes = {LOG: 0, SCATTERED: 0}
 
     def visit(self):
         return [[self._message(VERSION, struct.pack("<I", 1 << 16), text("9P2000.L"))],
                 [self._message(ATTACH, struct.pack("<Ii", ROOT, -1), text("root"),
                                text(self._export), bytes(4))]]
 
-    def begin(self):
-        return self.visit() + [[message] for message in (
-            *self._create(LOG, os.O_APPEND), *self._create(BLOB), *self._create(SCATTERED),
-            self._message(WALK, struct.pack("<IIH", ROOT, RIVAL, 1), text(f"{self._name}-{LOG}")),
-            self._message(OPEN, struct.pack("<II", RIVAL, os.O_RDWR)), self._lock(LOG))]
-
-    def streamed(self):
-        return self._extend(SCATTERED)
-
-    def step(self):
-        then = self._random.choice([
-            self._message(GETATTR, struct.pack("<IQ", LOG, 0x7ff)), self._lock(RIVAL),
-            self._read(LOG, max(self._sizes[LOG] - 200, 0))])
-        return [[self._extend(LOG)], [then]]
-
-    def upload(self):
-        return [[self._write(BLOB, block * BLOCK, self._random.randbytes(BLOCK))
-                 for block in range(BULK_BLOCKS)]]
-
-    def download(self):
-        return [[self._read(BLOB, block * BLOCK) for block in range(BULK_BLOCKS)]]
-
-    def end(self):
-        return [[self._read(handle, offset)] for handle, size in self._sizes.items()
-                for offset in range(0, size + 1, BLOCK)] + [[self._lock(RIVAL)]]
-
-    def farewell(self):
-        return self.visit() + [[message] for message in (
-            *self._create(BLOB), self._write(BLOB, 0, self._random.randbytes(BLOCK)),
-            self._read(BLOB, 0))]
-
     def _message(self, kind, *parts):
         body = b"".join(parts)
         number = 0xffff if kind == VERSION else next(self._tags)
         return struct.pack("<IBH", len(body) + 7, kind, number) + body
 
-    def _create(self, handle, flags=0):
-        return (self._message(WALK, struct.pack("<IIH", ROOT, handle, 0)),
-                self._message(CREATE, struct.pack("<I", handle), text(f"{self._name}-{handle}"),
-                              struct.pack("<III", os.O_RDWR | os.O_CREAT | os.O_EXCL | flags,
-                                          0o644, 0)))
+    def _open(self, handle):
+        """With O_APPEND, a write to LOG that ran twice shows."""
+        name = text(self._file_name(handle))
+        if handle == RIVAL:
+            yield [self._message(WALK, struct.pack("<IIH", ROOT, RIVAL, 1), name)]
+            yield [self._message(OPEN, struct.pack("<II", RIVAL, os.O_RDWR))]
+        else:
+            flags = os.O_RDWR | os.O_CREAT | os.O_EXCL | os.O_APPEND * (handle == LOG)
+            yield [self._message(WALK, struct.pack("<IIH", ROOT, handle, 0))]
+            yield [self._message(CREATE, struct.pack("<I", handle), name,
+                                 struct.pack("<III", flags, 0o644, 0))]
 
     def _lock(self, handle):
         return self._message(LOCK, struct.pack("<IBIQQI", handle, 1, 0, 0, 0, handle), text("c"))
 
-    def _extend(self, handle):
-        data = self._random.randbytes(self._random.randint(1, 40))
-        self._sizes[handle] += len(data)
-        return self._write(handle, self._sizes[handle] - len(data), data)
+    def _stat(self, handle):
+        return self._message(GETATTR, struct.pack("<IQ", handle, 0x7ff))
 
     def _write(self, handle, offset, data):
         return self._message(WRITE, struct.pack("<IQI", handle, offset, len(data)), data)
@@ -107,11 +72,8 @@ class Script:
 
 
 class Model:
-    """One client's files, which no other touches."""
-
     def __init__(self):
-        self._files = {handle: bytearray() for handle in (LOG, BLOB, SCATTERED)}
-        self._inode, self._modified = None, (0, 0)
+        self._files = defaultdict(File)
 
     def accepts(self, request, reply):
         (kind, _, body), (reply_kind, _, answer) = request, reply
@@ -121,21 +83,16 @@ class Model:
         if kind == LOCK:
             return answer == (GRANTED if handle == LOG else BLOCKED)
         if kind == GETATTR:
-            return self._accepts_attributes(answer)
+            return self._files[handle].accepts_attributes(
+                *struct.unpack_from("<13xQ28xQ32xQQ", answer))
         if kind in (READ, WRITE):
             offset, count = struct.unpack_from("<QI", body, 4)
             if kind == READ:
-                data = self._files[handle][offset:offset + count]
+                data = self._files[handle].read(offset, count)
                 return answer == struct.pack("<I", len(data)) + data
-            self._files[handle][offset:offset + count] = body[16:]
+            self._files[handle].write(offset, body[16:])
             return answer == struct.pack("<I", count)
         return True
-
-    def _accepts_attributes(self, answer):
-        inode, size, *modified = struct.unpack_from("<13xQ28xQ32xQQ", answer)
-        before, self._modified = self._modified, tuple(modified)
-        self._inode = self._inode or inode
-        return (inode, size) == (self._inode, len(self._files[LOG])) and self._modified >= before
 
 
 def appends(exchanges):
@@ -147,11 +104,3 @@ def appends(exchanges):
                 name = body[6:-12].decode()
             else:
                 yield name, each, body[16:]
-
-
-def shared_faults(_exchanges):
-    return []
-
-
-def clock_reading(_exchange):
-    return None

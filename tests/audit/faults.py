@@ -6,7 +6,7 @@ import os
 import signal
 import time
 
-from .scene import GATEWAYS, fault
+from .scene import fault
 
 FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 SERVER, NODE = slice(1, None), slice(0, 1)  # Of a machine's processes.
@@ -315,9 +315,9 @@ def crash_all_three(scene):
 @fault
 def crash_everything(scene):
     scene.record["all_groups"] = True
-    scene.crash(*scene.replicas, *GATEWAYS)
+    scene.crash(*scene.replicas, *scene.gateways)
     scene.lose_majority(1)
-    scene.start(*scene.replicas, *GATEWAYS)
+    scene.start(*scene.replicas, *scene.gateways)
 
 
 @fault
@@ -326,7 +326,7 @@ def overlap_faults(scene):
     scene.record["all_groups"] = True  # Both gateways may be down at once.
     down, paused = set(), set()
     for _ in range(15):
-        name, peer = scene.random.sample(scene.replicas * 2 + GATEWAYS, 2)
+        name, peer = scene.random.sample(scene.replicas * 2 + scene.gateways, 2)
         verb = scene.random.choice(["crash", "pause", "cut", "shape", "heal", "route"])
         if name in down:
             down.remove(name)
@@ -344,7 +344,7 @@ def overlap_faults(scene):
             scene.do("cut", "--from", name, "--to", peer)
         elif verb == "shape":
             scene.do("shape", "--from", name, "--delay", 30, "--loss", 5)
-        elif verb == "route" and (running := sorted(set(GATEWAYS) - down - paused)):
+        elif verb == "route" and (running := sorted(set(scene.gateways) - down - paused)):
             scene.do("route", scene.random.choice(running))
         else:
             scene.do("heal")

@@ -4,7 +4,7 @@ import contextlib
 import shutil
 
 from .repository import LabError, editing, hang_up, spawn_node, wait_carrying
-from .scene import GATEWAYS, second_fault
+from .scene import second_fault
 
 GATEWAY_MACHINE, GROUP_MACHINE = "spare5", "spare6"
 NEW_ADDRESS = "198.18.0.99"
@@ -97,7 +97,7 @@ def add_and_remove_group(scene):
     def reload_gateways(crash):
         if crash:
             scene.crash(lab.primary())
-        hang_up(lab, *GATEWAYS)
+        hang_up(lab, *scene.gateways)
         scene.hold()
 
     early = scene.random.random() < 0.5
@@ -112,7 +112,7 @@ def add_and_remove_group(scene):
     replicas = [spawn_node(lab, "replica", name, GROUP_MACHINE, "--state", lab.folder / name)
                 for name in names]
     lab.understudy("init", "--group", "added")
-    wait_carrying(lab, *GATEWAYS)
+    wait_carrying(lab, *scene.gateways)
     if lab.run("redis-cli", "-h", NEW_ADDRESS, "INCR", "new").stdout != "1\n":
         raise LabError("the added group does not serve")
     scene.note("remove the group")
@@ -128,7 +128,7 @@ def add_and_remove_group(scene):
 def upgrade_and_back(scene):
     """Each build has to restore the other's checkpoint, copy it, and take over from it."""
     for options in (("--program", scene.other_build), ()):
-        for turn, name in enumerate(scene.random.sample(scene.replicas, 3) + GATEWAYS):
+        for turn, name in enumerate(scene.random.sample(scene.replicas, 3) + scene.gateways):
             scene.do("stop", name)
             if turn == 1:
                 scene.wipe(name)

@@ -4,9 +4,9 @@ import shutil
 import time
 import tomllib
 
-from .diod_dialect import LOG_FILES
+from .file_clients import LOG_FILES
 from .repository import UNDERSTUDY, editing, hang_up
-from .scene import GATEWAYS, fault
+from .scene import fault
 
 REPLACEMENT = "spare4"
 
@@ -72,7 +72,7 @@ def crash_while_drained(scene):
 
 @fault
 def restart_every_node(scene):
-    for name in scene.replicas + GATEWAYS:
+    for name in scene.replicas + scene.gateways:
         scene.do("stop", name)
         scene.start(name)
         scene.wait_until_protected()

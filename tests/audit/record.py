@@ -4,6 +4,7 @@ import errno
 import itertools
 import json
 import multiprocessing
+import os
 import random
 import select
 import signal
@@ -12,12 +13,12 @@ import threading
 import time
 from collections import Counter
 
-from . import diod_dialect, postgres_dialect, redis_dialect
+from . import diod_dialect, nfs_dialect, postgres_dialect, redis_dialect, smb_dialect
 from .packets import PORTS, Capture
-from .records import CLIENTS, PACKETS, Journal
+from .records import CLIENTS, HUSH, PACKETS, Journal
 
 DIALECTS = {"redis": redis_dialect, "diod": diod_dialect, "postgres": postgres_dialect,
-            "mapped": redis_dialect}
+            "mapped": redis_dialect, "samba": smb_dialect, "ganesha": nfs_dialect}
 PATIENCE_SECONDS = 60
 VISIT_GAP_SECONDS = 0.1
 VISITS_FOR_EACH_LEAVER = 15
@@ -25,6 +26,13 @@ MOST_STREAMED = 100
 RECEIVE_BUFFERS = {"slow": 32768, "leaving": 8192}
 # The second comes from a gateway's machine that has booted, but does not run the gateway yet.
 REFUSALS = (errno.ECONNREFUSED, errno.ENETUNREACH)
+
+
+def processor_ticks():
+    ours = {f"cpu{number}" for number in os.sched_getaffinity(0)}
+    with open("/proc/stat") as lines:
+        rows = [list(map(int, row[1:9])) for row in map(str.split, lines) if row[0] in ours]
+    return {"idle": sum(row[3] + row[4] for row in rows), "all": sum(map(sum, rows))}
 
 
 class Client:
@@ -85,9 +93,8 @@ class Client:
 
     def _leave(self):
         """Stays half-closed, with the rest of a reply and the server's FIN behind a shut window."""
-        *batches, last = self._script.farewell()
-        self._ask(batches)
-        self._send(last)
+        self._ask(self._script.prepare_farewell())
+        self._send([self._script.farewell()])
         self._socket.recv(1, socket.MSG_PEEK)  # A server may drop requests that it finds at EOF.
         self._half_close()
         self._nap(6)
@@ -103,12 +110,15 @@ class Client:
 
     def _nap(self, longest):
         self.waiting_since = None
-        self._rest(longest)
+        self._recorder.hushed.wait(self._random.uniform(0, longest))
         self.waiting_since = time.time()
         self._note("woke")
 
     def _rest(self, longest):
-        return not self._recorder.stopping.wait(self._random.uniform(0, longest))
+        self._recorder.stopping.wait(self._random.uniform(0, longest))
+        while self._recorder.hushed.is_set() and not self._recorder.stopping.wait(0.02):
+            self._drain()
+        return not self._recorder.stopping.is_set()
 
     def _connect(self):
         self._socket.settimeout(PATIENCE_SECONDS)
@@ -152,6 +162,7 @@ class Client:
         self._note("received", data=data)
         self._buffer += data
         while parsed := self._recorder.dialect.parse(self._buffer):
+            self._script.hear(parsed[0])
             del self._buffer[:parsed[1]]
             self._unanswered -= 1
             self.waiting_since = time.time() if self._unanswered else None
@@ -167,7 +178,7 @@ class Recorder:
         self.options, self.dialect = options, DIALECTS[options.protocol]
         self.run_name = f"audit{time.time_ns()}"
         self.journal = Journal(options.folder / CLIENTS)
-        self.stopping = threading.Event()
+        self.stopping, self.hushed = threading.Event(), threading.Event()
         self._ports, self._numbers = itertools.cycle(PORTS), itertools.count()
         self._running = []
         self.visited = 0  # When the latest visit began that went well.
@@ -187,6 +198,11 @@ class Recorder:
                 self._start(role)
                 time.sleep(0.01)
         for visit in itertools.takewhile(lambda _: not stop_asked(), itertools.count(1)):
+            while (self.options.folder / HUSH).exists() and not stop_asked():
+                self.hushed.set()
+                time.sleep(0.01)
+            self.hushed.clear()
+            self.journal.write(event="processors", **processor_ticks())
             due = time.monotonic() + VISIT_GAP_SECONDS
             self._start("visitor")
             if visit % VISITS_FOR_EACH_LEAVER == 0:
@@ -205,6 +221,7 @@ class Recorder:
                     oldest = min(oldest, self.visited)
                 print(json.dumps({"answered_until": oldest}), flush=True)
         self.stopping.set()
+        self.hushed.set()
         for _, thread in self._running:
             thread.join()
 

@@ -5,6 +5,7 @@ packets.pcap   their packets
 faults.jsonl   what was broken and when; needed only to tell the checker of a lost majority
 load.json      the background load's own result, if there was one
 load.pcap      its packets' headers, if they were asked for
+hush           while it exists, the clients begin nothing new
 """
 
 import base64
@@ -14,7 +15,7 @@ import time
 from dataclasses import dataclass, field
 
 CLIENTS, PACKETS, FAULTS, LOAD = "clients.jsonl", "packets.pcap", "faults.jsonl", "load.json"
-LOAD_PACKETS = "load.pcap"
+LOAD_PACKETS, HUSH = "load.pcap", "hush"
 
 
 class Journal:
@@ -67,6 +68,7 @@ class Recording:
     faults: list
     dropped: int | None  # By the capture. None if it never finished.
     starved: list  # (until when, seconds) for each time that the recorder itself could not run.
+    processors: list  # (time, idle ticks, all ticks) of those that the recorder may use.
     background: dict | None
 
 

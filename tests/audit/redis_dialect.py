@@ -87,10 +87,15 @@ class Script:
     def end(self):
         return [[self._command("GET", self._log), self._command("SMEMBERS", self._set)]]
 
-    def farewell(self):
+    def prepare_farewell(self):
         return [*self._log_in(),
-                [self._command("SET", self._blob, self._random.randbytes(FAREWELL_BYTES))],
-                *self.download()]
+                [self._command("SET", self._blob, self._random.randbytes(FAREWELL_BYTES))]]
+
+    def farewell(self):
+        return self.download()[0][0]
+
+    def hear(self, _reply):
+        """No request depends on one."""
 
     def _log_in(self):
         return []

@@ -15,12 +15,13 @@ from pathlib import Path
 from . import disk_faults, faults, operations  # noqa: F401
 from . import aftermath, backlogs, membership, pressure, restarts, services  # noqa: F401
 from . import cold, data_path, deaths, mapped_server, outbound, upgrades  # noqa: F401
+from . import pool_faults, rest  # noqa: F401
 from .check import RETURN_SECONDS
 from .disks import Disks
 from .postgres_server import postgres
 from .records import FAULTS, LOAD, LOAD_PACKETS, Journal
-from .repository import (GENERATOR, ROOT, SERVERS, Lab, LabError, Server, flags, plant, wait_for,
-                         with_port)
+from .repository import (GENERATOR, NO_IO_THREADS, ROOT, SERVERS, Lab, LabError, Server,
+                         flags, ganesha, plant, samba, wait_for, with_port)
 from .scene import KINDS, SETS, Scene, replicas_of
 
 LOAD_MACHINE, PLAIN_MACHINE, NEIGHBOUR_MACHINE = "spare1", "spare2", "spare3"
@@ -35,7 +36,8 @@ class Plan:
 
     protocol: str
     seed: int = 1
-    faults: int = 50
+    faults: int | None = None
+    skip: int = 0
     kinds: list | None = None
     load: int = 200
     preset: str = "mean"
@@ -47,6 +49,7 @@ class Plan:
     host_disks: bool = False
     volatile_disks: bool = False
     ipv6: bool = False
+    pools: bool = False
     other_build: Path | None = None
     capture_load: bool = False
 
@@ -69,7 +72,7 @@ class Clients:
         self._process = lab.spawn(
             "env", f"PYTHONPATH={ROOT}", sys.executable, "-m", "tests.audit", "record",
             plan.protocol, lab.addresses[group], server.port, folder,
-            *flags(export=server.data, seed=plan.seed, progress=True,
+            *flags(export=access(server)["export"], seed=plan.seed, progress=True,
                    reconnect=plan.ends_connections), on=machine, stdout=subprocess.PIPE)
         threading.Thread(target=self._follow, daemon=True).start()
 
@@ -89,6 +92,16 @@ class Clients:
             self.answered_until = json.loads(line)["answered_until"]
 
 
+def access(server):
+    return {"export": server.data, **server.access}
+
+
+def samba_with_guests(data):
+    server = samba(data, f"{NO_IO_THREADS}\nguest ok = yes\ncreate mask = 0666")
+    (data / "share").chmod(0o777)
+    return server
+
+
 def mapped(data):
     source = Path(mapped_server.__file__).read_text()
     return Server(["/usr/bin/python3", "-c", source], mapped_server.PORT, "", data)
@@ -104,12 +117,13 @@ def start_recorders(lab, plan, server, folder):
     return recorders
 
 
-def deal(kinds, count, seed):
+def deal(kinds, plan):
     """Shuffles all kinds, again and again, so that each comes up equally often."""
-    dealt, dealer = [], random.Random(seed)
-    while len(dealt) < count:
+    dealt, dealer = [], random.Random(plan.seed)
+    end = plan.skip + (len(kinds) if plan.faults is None else plan.faults)
+    while len(dealt) < end:
         dealt += dealer.sample(kinds, len(kinds))
-    return dealt[:count]
+    return list(enumerate(dealt))[plan.skip:end]
 
 
 def possible_kinds(plan):
@@ -119,6 +133,10 @@ def possible_kinds(plan):
         lacking["jump_clock"] = "libfaketime"
     if plan.preset != "cold" or plan.host_disks:
         lacking.update(dict.fromkeys(SETS["cold"], "--preset cold, and disks of its own"))
+    if plan.load or plan.plain_clients or plan.neighbour:
+        lacking |= dict.fromkeys(SETS["resting"], "--load 0, and no more clients")
+    if not plan.pools:
+        lacking |= dict.fromkeys(SETS["pools"], "--pools")
     if not plan.other_build:
         lacking |= dict.fromkeys(["upgrade_and_back", *SETS["moving"]], "--other-build")
     for kind in lacking.keys() & plan.named_kinds:
@@ -142,7 +160,7 @@ def start_load(lab, plan, server, folder):
     with open(log, "w") as output:
         process = lab.spawn(
             GENERATOR, server.protocol, with_port(lab.address, server.port),
-            *flags(export=server.data, preset=plan.preset, connections=plan.load, seconds=0,
+            *flags(**access(server), preset=plan.preset, connections=plan.load, seconds=0,
                    archive_files=ARCHIVE_FILES if plan.preset == "cold" else None,
                    read_back=plan.read_back, seed=plan.seed, interval=0.1, result=folder / LOAD),
             on=LOAD_MACHINE, stdout=output, stderr=output)
@@ -186,7 +204,7 @@ def inject_all(lab, plan, server, disks, recorders, background):
                  "all clients to be answered", RETURN_SECONDS)
 
     wait_until_answered()
-    for number, kind in enumerate(deal(possible_kinds(plan), plan.faults, plan.seed)):
+    for number, kind in deal(possible_kinds(plan), plan):
         chance = random.Random(f"{plan.seed} {number}")
         time.sleep(chance.uniform(0.1, 0.5))
         scene = Scene(kind, lab, disks, chance, wait_until_answered, server, plan.other_build)
@@ -201,17 +219,19 @@ def run(plan, folder):
     """Returns the folder of each recording."""
     if plan.forking and plan.protocol != "redis":
         raise SystemExit("--forking needs redis")
-    if plan.load and (plan.ends_connections or plan.protocol not in SERVERS):
-        raise SystemExit("add --load 0: that load speaks only to diod and Redis, and only once")
+    if plan.load and (plan.ends_connections or plan.protocol in ("postgres", "mapped")):
+        raise SystemExit("add --load 0: that load connects only once, and not to every server")
     (folder / "data").mkdir(parents=True)
-    server = {**SERVERS, "postgres": postgres, "mapped": mapped}[plan.protocol](folder / "data")
+    server = {**SERVERS, "postgres": postgres, "mapped": mapped, "samba": samba_with_guests,
+              "ganesha": ganesha}[plan.protocol](folder / "data")
     if plan.preset == "cold":
         plant(server.data, plan.preset, archive_files=ARCHIVE_FILES)
     with Lab(folder / "lab") as lab:
         # diod takes an IPv6 address only by its name.
         command = [word.replace("0.0.0.0", "server") if plan.ipv6 else word
                    for word in server.command]
-        lab.up(command + FORKING * plan.forking, data=[server.data], gateways=2, spares=6,
+        lab.up(command + FORKING * plan.forking, data=[server.data], spares=6,
+               gateways=2 + 2 * plan.pools, pools=1 + plan.pools,
                groups=1 + plan.neighbour, ipv6=plan.ipv6,
                set=[f'log_size = "{plan.log_size}"', 'scrub_interval = "10s"',
                     *['user = "postgres"'] * (plan.protocol == "postgres")])

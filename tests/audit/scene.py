@@ -7,16 +7,16 @@ import contextlib
 import os
 import signal
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 from .repository import wait_for
 
 GROUP = "group1"  # The one that suffers. Any other must not notice.
-GATEWAYS = ["g1", "g2"]
 KINDS = {}
 # A seed shuffles a set, so a new member would change what each published seed does.
 SETS = {"first": [], "second": [], "third": [], "fourth": [], "fifth": [], "ending": [],
-        "fatal": [], "outbound": [], "moving": [], "cold": []}
+        "fatal": [], "outbound": [], "moving": [], "cold": [], "resting": [], "pools": []}
 
 
 def member_of(name):
@@ -29,11 +29,17 @@ def member_of(name):
 
 
 (fault, second_fault, third_fault, fourth_fault, fifth_fault, ending_fault, fatal_fault,
- outbound_fault, moving_fault, cold_fault) = map(member_of, SETS)
+ outbound_fault, moving_fault, cold_fault, resting_fault, pool_fault) = map(member_of, SETS)
 
 
 def replicas_of(lab):
     return [replica["name"] for replica in lab.group()["replicas"]]
+
+
+def gateways_of(lab):
+    config = tomllib.loads(lab.config.read_text())
+    return [each["name"] for each in config["gateway"]
+            if each.get("pool") == config["group"][0].get("pool")]
 
 
 class Scene:
@@ -46,7 +52,8 @@ class Scene:
         self.wait_until_answered = wait_until_answered
         self.replicas, self.primary = replicas_of(lab), lab.primary()
         self.backup, self.other = random.sample([r for r in self.replicas if r != self.primary], 2)
-        self.gateway, self.other_gateway = random.sample(GATEWAYS, 2)
+        self.gateways = gateways_of(lab)
+        self.gateway, self.other_gateway = random.sample(self.gateways, 2)
         self.record = {"kind": kind, "start": time.time(), "steps": []}
         self._unsynced = set()
 
@@ -87,10 +94,10 @@ class Scene:
 
     def crash(self, *names):
         self.do("crash", *names)
-        self._unsynced.update(set(names) - set(GATEWAYS))
+        self._unsynced.update(set(names) - set(self.gateways))
         if self.disks and self.disks.volatile:  # The file system would soon flush the cache.
             self._lose_unsynced_writes(names)
-        if set(names) & set(GATEWAYS):
+        if set(names) & set(self.gateways):
             self.record["gateway_crashed"] = True
 
     def wipe(self, name):
@@ -148,7 +155,7 @@ class Scene:
     def repair(self):
         self.do("heal")
         for machine in self.lab.machines():
-            if machine.name in self.replicas + GATEWAYS and not machine.pid:
+            if machine.name in self.replicas + self.gateways and not machine.pid:
                 self.start(machine.name)
         self.lab.wait_ready()
-        self.lab.route(*GATEWAYS)
+        self.lab.route(*self.gateways)

@@ -4,7 +4,7 @@ import shutil
 
 from .operations import export
 from .repository import wait_for
-from .scene import GATEWAYS, moving_fault
+from .scene import moving_fault
 
 
 def install_another_runtime(scene):
@@ -15,7 +15,7 @@ def install_another_runtime(scene):
     with open(shutil.copy(scene.other_build.with_name("understudy-runtime"), folder), "a") as file:
         file.write(folder.name)
     options = ("--program", program)
-    for name in scene.random.sample(scene.replicas + GATEWAYS, 5):
+    for name in scene.random.sample(scene.replicas + scene.gateways, 5):
         scene.do("stop", name)
         scene.start(name, options=options)
         scene.wait_until_protected()

@@ -32,8 +32,8 @@ def parse_options():
     run.add_argument("--faults", type=int, help="by default, one of each kind")
     run.add_argument("--skip", type=int, default=0, help="this many of the seed's first faults")
     run.add_argument("--kinds", nargs="+", help="kinds of fault, or sets of them: first (the "
-                     "default), second, third, fourth, fifth, cold, outbound, pools, or with "
-                     "--load 0, ending, fatal, moving or resting")
+                     "default), second, third, fourth, fifth, close, cold, outbound, pools, "
+                     "or with --load 0, ending, fatal, moving or resting")
     run.add_argument("--load", type=int, default=200, help="connections of background load")
     run.add_argument("--preset", default="mean",
                      help="of the background load, such as hot; cold also slows the disks' reads")

@@ -14,10 +14,11 @@ def with_each_mishap(use, join=fourth_fault):
     """Makes three kinds of it, such as stream_through_crash."""
     def add(name, *mishaps):
         def kind(scene):
-            def strike():
+            def strike(then=lambda: None):
                 scene.primary = scene.lab.primary()
                 scene.backup, scene.other = (r for r in scene.replicas if r != scene.primary)
                 scene.random.choice(mishaps)(scene)
+                then()
                 scene.repair()
 
             use(scene, strike)

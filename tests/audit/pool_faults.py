@@ -31,7 +31,7 @@ def change_pool(scene, strike):
         put_in(scene, pool)
         if struck:
             hang_up(scene.lab, scene.random.choice(scene.replicas), *POOLS[new])
-            strike()
+            strike(then=lambda: hang_up(scene.lab))
         hang_up(scene.lab)
 
     step([old, new], early)

@@ -15,7 +15,7 @@ from pathlib import Path
 from . import disk_faults, faults, operations  # noqa: F401
 from . import aftermath, backlogs, membership, pressure, restarts, services  # noqa: F401
 from . import cold, data_path, deaths, mapped_server, outbound, upgrades  # noqa: F401
-from . import pool_faults, rest  # noqa: F401
+from . import close_calls, pool_faults, rest  # noqa: F401
 from .check import RETURN_SECONDS
 from .disks import Disks
 from .postgres_server import postgres

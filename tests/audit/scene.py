@@ -16,7 +16,8 @@ GROUP = "group1"  # The one that suffers. Any other must not notice.
 KINDS = {}
 # A seed shuffles a set, so a new member would change what each published seed does.
 SETS = {"first": [], "second": [], "third": [], "fourth": [], "fifth": [], "ending": [],
-        "fatal": [], "outbound": [], "moving": [], "cold": [], "resting": [], "pools": []}
+        "fatal": [], "outbound": [], "moving": [], "cold": [], "resting": [], "pools": [],
+        "close": []}
 
 
 def member_of(name):
@@ -29,7 +30,8 @@ def member_of(name):
 
 
 (fault, second_fault, third_fault, fourth_fault, fifth_fault, ending_fault, fatal_fault,
- outbound_fault, moving_fault, cold_fault, resting_fault, pool_fault) = map(member_of, SETS)
+ outbound_fault, moving_fault, cold_fault, resting_fault, pool_fault,
+ close_fault) = map(member_of, SETS)
 
 
 def replicas_of(lab):

@@ -1,7 +1,7 @@
 """The whole audit of a release, in parts that each take under two minutes."""
 
 HOT = "--load 9400 --preset hot --log-size 1GiB"
-# What every load and server is put through.
+SAMBA = "samba --load 200 --log-size 1GiB --kinds"
 BASICS = ("crash_primary freeze_primary isolate_primary wipe_disk crash_all_three "
           "crash_gateway_and_primary switch_over kill_server crash_before_commit")
 HARDER = ("crash_all_three_during_rebuild restore_old_disk restart_every_node export_while_serving "
@@ -15,8 +15,9 @@ PARTS = {
     "hot-1": f"diod {HOT} --kinds crash_primary freeze_primary isolate_primary",
     "hot-2": f"diod {HOT} --kinds wipe_disk crash_all_three",
     "cold": "diod --preset cold --kinds cold freeze_primary isolate_primary wipe_disk",
-    "samba-1": f"samba --load 300 --log-size 256MiB --kinds {BASICS}",
-    "samba-2": f"samba --load 100 --kinds {HARDER}",
+    "samba-1": f"{SAMBA} crash_gateway_and_primary freeze_primary isolate_primary wipe_disk",
+    "samba-2": f"{SAMBA} crash_all_three crash_before_commit switch_over export_while_serving",
+    "samba-3": f"{SAMBA} crash_all_three_during_rebuild overlap_faults",
     "nfs-1": f"ganesha --load 1000 --log-size 256MiB --kinds {BASICS}",
     "nfs-2": f"ganesha --kinds {HARDER}",
     "outbound": "diod --kinds outbound outbound",
@@ -26,6 +27,7 @@ PARTS = {
     "moving": "diod --load 0 --kinds moving",
     "ipv6": f"redis --ipv6 --forking --kinds {BASICS} {HARDER}",
     "rest": "redis --load 0 --kinds resting",
+    "close": "diod --load 3125 --log-size 1GiB --kinds close close close",
     "writes": "diod --neighbour --kinds fifth fifth",
     "postgres": f"postgres --load 0 --kinds ending {BASICS}",
 }

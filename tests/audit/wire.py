@@ -16,6 +16,11 @@ def distance(later, earlier):
     return (later - earlier + (1 << 31)) % (1 << 32) - (1 << 31)
 
 
+def leap(later, earlier):
+    """By how many milliseconds the timestamps of two packets outran the capture's clock."""
+    return distance(later.stamp, earlier.stamp) - (later.time - earlier.time) * 1000
+
+
 class Stream:
     """One direction's bytes, each as first seen."""
 
@@ -63,20 +68,26 @@ class Epochs:
 
     def __init__(self):
         self.changes = []  # Times.
-        self._newest = self._floor = None
+        self._newest = self._floor = self._before_floor = None
 
     def is_stale(self, packet):
         newest = self._newest or packet
         step = distance(packet.stamp, newest.stamp)
         if step < 0:
             return step < -5 * LEAP_MS or (
-                self._floor is not None and distance(packet.stamp, self._floor) < -REORDER_MS)
-        leapt = abs(step - (packet.time - newest.time) * 1000) > LEAP_MS
-        if leapt or (packet.echo == 0 and newest.echo != 0):
-            self._floor = packet.stamp
+                self._floor is not None and distance(packet.stamp, self._floor) < -REORDER_MS
+                and not self._is_late_probe(packet))
+        if abs(leap(packet, newest)) > LEAP_MS or (packet.echo == 0 and newest.echo != 0):
+            self._floor, self._before_floor = packet.stamp, newest
             self.changes.append(packet.time)
         self._newest = packet
         return False
+
+    def _is_late_probe(self, packet):
+        """The new primary's first packet, which a slow gateway has held up. The old primary's
+        clock cannot have come so far."""
+        return (packet.echo == 0 and distance(packet.stamp, self._floor) > -LEAP_MS
+                and leap(packet, self._before_floor) > LEAP_MS)
 
 
 class Flow:

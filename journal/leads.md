@@ -28,6 +28,10 @@ None is known, but for the README's known issues.
   In the other, resent beats had stretched a backup's patience to 500 ms, and two more timeouts followed.
 - While two backups die in every cut, two seeds of 35,000 did not become protected in 100 s. In one, each copy of a checkpoint reset the wait before the next cut.
   In the other a backup waited 30 s for a checkpoint, probably from the other backup.
+- In a systemd-nspawn container, `init` as root on the first replica's host is refused as if it ran elsewhere. This was seen, and went away once the container's own boot id was
+  unmounted. A machine id would not do instead, since cloned machines share it, and their inode numbers too.
+- The tutorial's four machines, as containers in one emulated guest on busy cores, formed a group and rolled a machine. But once keepalived ran, nodes' loops were up to 7 s late, and
+  the group served nobody for half a minute. Starvation is the likely cause: in namespaces on the real processor, the same steps passed.
 - A primary whose server alone is throttled, while its replica runs on time, keeps the role until it lags by 700 ms.
 - `exec` leaves 12 s after passing on a signal. Amid repeated takeovers the group's kill once came later than that.
 - If some interface forwards but not the clients', `status` and `doctor` name it, but exit with 0.

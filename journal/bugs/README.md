@@ -73,6 +73,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Two backups that died in every restore stalled the server's next start](exit-waited-for-backups-that-cannot-run.md)
 - [Exports and views gave the files from before a restore](export-came-from-before-a-restore.md)
 - [An export of a large folder fetched the volume many times](export-fetched-the-volume-many-times.md)
+- [An export lacked a crowd's last stores](export-lacks-a-crowds-last-stores.md)
 - [`export --state` gave no way to tell which replica had every write](export-of-a-stopped-replica-names-no-epoch.md)
 - [An export left out a folder in silence, after a start with an older `data` list](export-omitted-a-folder-in-silence.md)
 - [`export --path` of a folder that had left `data` opened the folders above it](export-opened-the-way-to-a-former-folder.md)
@@ -181,6 +182,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The source of a rebuild committed no checkpoint](rebuild-source-commits-nothing.md)
 - [A rebuild waited for a backup that would not cut](rebuild-waited-for-a-backup-that-would-not-cut.md)
 - [The servers' shared test failed now and then, when the rebuilt copy handed over](rebuilt-copy-handed-over-in-a-test.md)
+- [A rebuilt replica threw its fresh copy away](rebuilt-crowd-is-copied-twice.md)
 - [A gateway's refused reload closed `/health`](refused-reload-closed-health.md)
 - [`reload` killed a start script, or reached nobody](reload-hit-the-start-script.md)
 - [`systemctl reload` succeeded though the node refused the file](reload-succeeded-though-refused.md)

@@ -66,15 +66,16 @@ def faults(bench: Bench, name: str, make_server: Callable[[Path], Server],
                      for count in (memory_bytes, page_table_bytes))
         through("a crash", lambda: lab.crash(victim))
         lab.wipe(victim)
+        files = lab.group()["volume"]["used"]
         through("a rebuild", lambda: rejoin(lab))
         through("a second crash", lab.crash)
         load.finish().check(max_pause_ms=float("inf"))
         yield Line(bench.titled(f"Worst pauses of {options['connections']:,} sessions of {name}"),
                    ", ".join(f"{pause:.0f} ms through {what}" for what, pause in pauses.items()),
                    f"{target_ms} ms", max(pauses.values()) <= target_ms)
-        yield Line("… a replica's memory, its checkpoint with the files, and its rebuild",
-                   f"{memory / 1e9:.2f} GB, {copied_bytes(lab, victim) / 1e9:.2f} GB, "
-                   f"{seconds['a rebuild']:.1f} s")
+        yield Line("… a replica's memory, its checkpoint, and its rebuild",
+                   f"{memory / 1e9:.2f} GB, {copied_bytes(lab, victim) / 1e9:.2f} GB of which "
+                   f"{files / 1e9:.2f} are files, {seconds['a rebuild']:.1f} s")
 
 
 def copied_bytes(lab: Lab, name: str) -> int:

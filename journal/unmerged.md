@@ -13,7 +13,7 @@ Each range was merged with `git merge -s ours`, so a later merge brings nothing.
 | b4815e29 | [A leader that times its followers' disks](bugs/crash-beside-a-laggard-misses-the-bound.md) |
 | 813001e, a86e37f | A primary that hands over before it cuts, in place of [borrowing an image](borrowed-images.md) |
 | f972b24, 48322d0 | [A sealing thread, again](sealed-sectors.md) |
-| 3229d68 | A first design of [fair rounds](fair-rounds.md) |
+| 3229d68 | A first design of [fair rounds](fair-rounds.md). No figures are recorded for it |
 | 92cd2c6 | Longer entries while processors are short. Gathering by an entry's trip [took its place](entry-pacing.md) |
 | e2a0333 | Three seconds of patience with a gateway that the backups keep losing too. It [missed promise 4](bugs/sick-gateway-keeps-primaries-moving.md) |
 | be50fed, 9c639c1, 18592db | Switches for [gathering](entry-pacing.md), [the server's thread](thin-server-thread.md) and [visits](fair-rounds.md) |

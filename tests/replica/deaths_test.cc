@@ -74,24 +74,41 @@ TEST(Deaths, DeadlyCutsAreCountedAnewAfterALaterCheckpointIsCopied) {
   EXPECT_EQ(deaths.cannot_cut().value().since, 30);
 }
 
-TEST(Deaths, ACountThatStartsAgainWaitsAsLittleAsTheFirst) {
+struct DeadlyCuts : testing::Test {
+  // Returns how long that was put off.
+  Duration die_in_the_next() {
+    const Instant began = now;
+    while (!deaths.may_cut(++index, true, now)) now += 1s;
+    deaths.died_while_cutting({.at = {index}, .since = index}, now);
+    return now - began;
+  }
+
+  Deaths deaths;
+  Instant now;
+  Index index = 0;
+};
+
+TEST_F(DeadlyCuts, ACountThatStartsAgainWaitsAsLittleAsTheFirst) {
   for (const bool copied : {true, false}) {
-    Deaths deaths;
-    Instant now;
-    Index index = 0;
-    const auto die_in_the_next_cut = [&] {
-      while (!deaths.may_cut(++index, true, now)) now += 1s;
-      deaths.died_while_cutting({.at = {index}, .since = index}, now);
-    };
     for (int i = 0; i < 10; ++i) {
-      die_in_the_next_cut();
-      die_in_the_next_cut();
+      die_in_the_next();
+      die_in_the_next();
+      if (copied) deaths.kill_logged(++index);
       copied ? deaths.copied_checkpoint(++index) : deaths.checkpoint_committed();
     }
     const Instant began = now;
-    while (!deaths.cannot_cut()) die_in_the_next_cut();
+    while (!deaths.cannot_cut()) die_in_the_next();
     EXPECT_EQ((now - began) / 1s, 1);
   }
+}
+
+TEST_F(DeadlyCuts, BecomeRareEvenIfACopyFollowsEach) {
+  for (int i = 0; i < 10; ++i) {
+    die_in_the_next();
+    EXPECT_EQ(deaths.cannot_cut().has_value(), i >= 2);
+    deaths.copied_checkpoint(++index);
+  }
+  EXPECT_EQ(die_in_the_next(), 1min);
 }
 
 TEST(Deaths, ACutIsBlamedOnlyIfTheReplayGetsFurther) {

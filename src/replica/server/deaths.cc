@@ -61,13 +61,13 @@ void Deaths::checkpoint_committed() {
 }
 
 // It may follow a Kill that cured the cuts. If not, a peer can cut, so the log does not grow for
-// ever, and one more deadly cut is reason enough for the next copy.
+// ever, and the waits between this replica's own cuts go on growing.
 void Deaths::copied_checkpoint(Index index) {
   copied_ = index;
   if (!in_cut_ || index <= in_cut_->since) return;
-  if (kill_ > in_cut_->since || deadly_cuts_ < kDeadlyCuts) return checkpoint_committed();
+  if (kill_ > in_cut_->since) return checkpoint_committed();
   in_cut_.reset();
-  deadly_cuts_ = kDeadlyCuts - 1;
+  deadly_cuts_ = std::min(deadly_cuts_, kDeadlyCuts - 1);
   blames_a_cut_ = false;
 }
 

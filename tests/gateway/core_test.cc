@@ -163,6 +163,21 @@ TEST_F(RestingGateway, StaysServedBetweenReportsAndWakesForAClient) {
   EXPECT_TRUE(core.refusing());
 }
 
+TEST_F(RestingGateway, RefusesOnTimeIfNoMajorityAnswersAfterTheRest) {
+  pass(1s);
+  answer({0});
+  pass(kRefuseAfter - 1s);
+  EXPECT_TRUE(core.refusing());
+  EXPECT_LE(core.service().confirmed, now - kRefuseAfter);
+}
+
+TEST_F(RestingGateway, LeavesAMajorityItsTimeToElect) {
+  pass(1s);
+  answer({1, 2});
+  pass(kRefuseAfter - 500ms);
+  EXPECT_FALSE(core.refusing());
+}
+
 TEST_F(RestingGateway, WakesTheOthersIfOneReplicaDoesNotAnswer) {
   pass(1s);
   EXPECT_TRUE(report.calm);

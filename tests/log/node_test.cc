@@ -115,6 +115,20 @@ TEST_P(NodeStory, ALightlyLoadedLeaderWhoseKernelAnswersGetsMoreTime) {
   EXPECT_LT(time_to_new_epoch(), 400ms);
 }
 
+TEST_P(NodeStory, ReplicasOnCrowdedMachinesWaitForEachOtherButNotForOneThatCrashed) {
+  start_busy();
+  const Epoch before = a.node().epoch();
+  for (Replica* each : {&a, &b, &c}) each->hint({.crowding = 800ms});
+  world.run_for(100ms);
+  a.starve(700ms);
+  world.run_for(3s);
+  for (Replica* each : {&b, &c}) each->starve(700ms);
+  world.run_for(3s);
+  EXPECT_EQ(b.node().epoch(), before);
+  a.crash();
+  EXPECT_LT(time_to_new_epoch(), cluster.options.suspicion + 5ms);
+}
+
 TEST_P(NodeStory, AMachineThatStallsAsAWholeLosesItsPlaceForThatOnlyOnce) {
   start_busy();
   int changes = 0;

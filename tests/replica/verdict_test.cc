@@ -96,6 +96,46 @@ TEST_F(VerdictTest, ADiskThatIsAsSlowIsNoBetterForHavingJustFinishedAWrite) {
   EXPECT_EQ(review.meter().fitness({}, now).lately[kDisk], 0ms);
 }
 
+TEST_F(VerdictTest, AStallIsBorneLongerAgainstABackupOnTheSameDisk) {
+  of_b.host = of_c.host = of_own.host;
+  set(of_own, kDisk, 900ms);
+  EXPECT_EQ(within(1s), "");
+  ++of_c.host.disk;
+  EXPECT_EQ(within(25ms), leaves_for(c, kDisk));
+  set(of_own, kDisk, 1s);
+  EXPECT_EQ(within(25ms), leaves_for(b, kDisk));
+}
+
+TEST_F(VerdictTest, StallsCountForLongOnlyIfTheyKeepComing) {
+  const auto stall_thrice = [&] {
+    for (int left = 3; left > 0; --left) {
+      set(of_own, kDisk, late = 100ms);
+      within(25ms);
+      set(of_own, kDisk, late = 0ms);
+      within(2s);
+    }
+    return review.meter().fitness({}, now).lately;
+  };
+  EXPECT_EQ(stall_thrice()[kDisk], 0ms);
+  EXPECT_LT(review.hints().crowding, 10ms);
+  const Waits lately = stall_thrice();
+  EXPECT_EQ(lately[kDisk], 300ms);
+  EXPECT_GT(lately[kStarved], 10ms);
+  EXPECT_GE(review.hints().crowding, 400ms);
+  within(30s);
+  EXPECT_LT(review.hints().crowding, 10ms);
+}
+
+TEST_F(VerdictTest, APathThatRecoversAsABackupWinsItsRaceIsKept) {
+  of_b.gateways.paths.better_in = own.node.epoch();
+  set(of_own, kPath, kPenalty);
+  EXPECT_EQ(within(75ms), "");
+  set(of_own, kPath, 0ns);
+  EXPECT_EQ(within(1s), "");
+  set(of_own, kPath, kPenalty);
+  EXPECT_EQ(within(125ms), leaves_for(b, kPath));
+}
+
 TEST_F(VerdictTest, LagIsAReasonOnlyIfABackupHasNone) {
   set(of_own, kServer, 1s);
   set(of_b, kServer, 300ms);

@@ -32,7 +32,8 @@ Result run_and_replay(uint64_t seed, Theme theme) {
   Result result = run_scenario(seed, theme);
   if (seed % kOneReplayIn != 0) return result;
   ++result.tally["seeds replayed"];
-  if (run_scenario(seed, theme).fingerprint != result.fingerprint) result.violation = "its replay differs";
+  if (run_scenario(seed, theme).fingerprint != result.fingerprint)
+    result.violation = "its replay differs";
   return result;
 }
 

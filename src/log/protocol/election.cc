@@ -49,7 +49,7 @@ Duration Election::stagger() const {
 }
 
 Duration Election::support_patience(const Peer& peer) const {
-  const Duration patience = kLeaderPatienceFactor * options_.suspicion;
+  const Duration patience = std::max(kLeaderPatienceFactor * options_.suspicion, crowding_);
   return std::max(patience, peers_.patience_with(peer) + peer.round_trip) + peer.status.beat;
 }
 
@@ -91,19 +91,21 @@ void Election::heard_leader(Instant now) {
 // An answer may queue behind a burst of output, which only a wide path is sure to clear soon.
 void Election::plan_probes(const Peer& leader, Instant now) {
   const std::optional<Duration> queue = leader.inflow.time_for(options_.burst_bytes);
-  const Duration patience = peers_.patience_with(leader);
-  answer_earns_time_ = !queue || leader.status.beat > options_.beat;
-  if (answer_earns_time_) return probing_.heard(now + patience * 2 / 3, 1h);
-  if (now < leader.stalled_at + kDistrustOfProbes) return probing_.heard(kNever, {});
   const Duration beat = options_.beat;
+  is_light_ = !queue || leader.status.beat > beat;
+  if (is_light_ || now < leader.stalled_at + kDistrustOfProbes) {
+    return probing_.heard(now + peers_.least_patience_with(leader) * 2 / 3, 1h);
+  }
   const Duration overdue = leader.inflow.usual_gap() < beat / 8 ? beat / 2 : beat + beat / 4;
   probing_.heard(now + overdue + leeway_for_churn(now),
                  std::max(beat, *queue) + std::max(leader.round_trip, leader.distance.get()));
 }
 
 void Election::probe_answered(Instant now) {
-  if (!std::exchange(answer_earns_time_, false)) return probing_.answered(now);
-  if (may_probe()) silence_.lengthen(kLeewayForCrowding);
+  if (!is_light_) probing_.answered(now);
+  if (!may_probe()) return;
+  silence_.allow(peers_.least_patience_with(peers_[*leader_]) +
+                 std::max(is_light_ ? kLeewayForCrowding : 0ns, crowding_));
 }
 
 bool Election::finds_machine_gone(Instant now) {

@@ -69,11 +69,14 @@ void Peers::note_status(Slot slot, const Message& message, const Status& status,
   add_round_trip(peer, std::clamp<Duration>(sample, 1us, options_.longest_suspicion));
 }
 
-Duration Peers::patience_with(const Peer& peer) const {
+Duration Peers::least_patience_with(const Peer& peer) const {
   const Duration slower_beat = std::max(peer.status.beat - options_.beat, Duration::zero());
+  return options_.suspicion + (peer.status.role == Role::kLeader ? 2 * slower_beat : 0ms);
+}
+
+Duration Peers::patience_with(const Peer& peer) const {
   const Duration path = peer.round_trip + 4 * peer.round_trip_deviation;
-  const Duration patience =
-      options_.suspicion + path + (peer.status.role == Role::kLeader ? 2 * slower_beat : 0ms);
+  const Duration patience = least_patience_with(peer) + path;
   return std::min(patience, std::max(options_.suspicion, options_.longest_suspicion));
 }
 

@@ -60,6 +60,8 @@ class Peers {
   void note_status(Slot slot, const Message& message, const Status& status, Instant now);
   // How long a silence from this peer means nothing.
   Duration patience_with(const Peer& peer) const;
+  // The same, on a perfect path.
+  Duration least_patience_with(const Peer& peer) const;
 
   void set_resting(bool rests, Instant now);
   const Rest& rest() const { return rest_; }

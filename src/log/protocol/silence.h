@@ -24,7 +24,10 @@ class Silence {
     if (!looked_ && now < deadline_) deadline_ = std::max(deadline_ - by, now);
   }
 
-  void lengthen(Duration by) { deadline_ += by; }
+  // For this silence, if that is more.
+  void allow(Duration patience) {
+    if (heard_ + patience > deadline_) heard(heard_, patience);
+  }
 
   bool is_too_long(Instant now) {
     if (now < deadline()) return false;

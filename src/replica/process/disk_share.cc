@@ -91,6 +91,10 @@ Sharers other_sharers(const Path& state) {
 
 }  // namespace
 
+uint64_t DiskShare::device_of(const Path& state) {
+  return status_of(state).st_dev;
+}
+
 Fd DiskShare::announce(const Path& state, std::optional<uint64_t> files) {
   Fd marker = open_file(state / runtime::kStateMarker, O_RDONLY | (files ? 0 : O_CREAT));
   struct flock lock {};

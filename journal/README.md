@@ -106,6 +106,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [idle-cost](idle-cost.md) | What does an idle group cost? |
 | [fleet](fleet.md) | What got in the way on separate machines? |
 | **Checking** | |
+| [lossy-paths](lossy-paths.md) | Can a crash at 5% loss always be over in 1.5 s? |
 | [simulator](simulator.md) | What did the simulator and the models find? |
 | [audits](audits.md) | What did clients' own records show, and what did they miss? |
 | [testing-the-log-fixes](testing-the-log-fixes.md), [network and restart](testing-the-network-and-restart-fixes.md), [processor](testing-the-processor-fixes.md), [files and upgrade](testing-the-file-and-upgrade-fixes.md), [handles and leads](testing-handles-and-leads.md), [new mechanisms](testing-the-new-mechanisms.md), [trials of those](trying-the-new-mechanisms.md) | What did independent model testers find in 0.5.0's fixes? |

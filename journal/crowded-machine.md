@@ -26,4 +26,27 @@ From their start through 8 s of load, no primary was deposed. But **three handed
 Ten minutes at half that load, on another 32-core machine with af29d1d, were far worse: **358 changes,** and a pause of 2,854 ms. All 12,800 connections were intact.
 Of the changes, 182 were for a stuck disk and 40 for silence. At least 141 came in the first 15 s, and 4 hand-overs or depositions in the next 70.
 That machine's CPUs waited for their host's for 2,326 s in all, against 1 or 2 s in a quiet run of a minute. We did not keep its logs, and have not run it again, so we cannot say how much that explains.
-**The aim of none is [missed](bugs/crowded-machine-moves-primaries.md).**
+That became [a bug of its own](bugs/crowded-machine-moves-primaries.md).
+
+## Stalls that keep coming
+
+The logs of that run were gone, so we put the crowd into the simulator. In `simulate crowd`, each replica's loop and disk stall about five times a second, for up to 100 to 700 ms, and its server half as often.
+That is harsher than any machine that we saw. Its changes of primary had three causes: a stuck disk, a slow machine and silence.
+
+| 300 groups, 30 s each | Before | After |
+|---|--:|--:|
+| Groups that changed primary after the first 10 s | 291 | 35 |
+| Hand-overs for a stuck disk, from the start | 1,195 | 227 |
+| For a slow machine | 767 | 254 |
+| All takeovers, of which about 650 are the start and a final fault | 4,482 | 1,213 |
+
+A replica needs six stalls to learn of the crowd, so most of what is left comes in the first seconds. We read six of the later ones. Three were writes that had waited for about 0.9 s. The others were silences, probably of simulated links, which
+time out unless both ends happen to run at the same moment.
+
+| Option | Verdict |
+|---|---|
+| Never hand over on one machine | A throttled or frozen replica would keep its place. And three crowded machines have the same trouble as one |
+| The kernel's pressure figures | Not built. They are means over all tasks, and it is the tail that moves a primary |
+| Remember the longest stall for 30 s | Not built. One real fault would then slow the cure of the next |
+| Remember the sixth longest, and allow four times that, up to what promise 4 leaves | Chosen |
+| A fixed margin against a backup on the same disk | Added, since it needs no learning. The simulator's machines are separate, so the table does not show it |

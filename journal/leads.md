@@ -24,10 +24,6 @@ None is known, but for the README's known issues.
   [wins back a third](sealed-sectors.md#trying-to-win-it-back), but is untested, and untimed on a disk.
 - If no large frame leaves the primary, and a backup restarts just then, it takes the primary's unsent entry for its floor. It then votes only
   for that primary, and the group waits until the path is mended or the primary is stopped. A test met this once, by not waiting for the backup to count.
-- On paths that lose 5%, five simulator seeds of 35,000 missed 1.5 s. Three led to fixes, which also shifted those seeds. In one a new primary handed over at once, for a path that was no better.
-  In the other, resent beats had stretched a backup's patience to 500 ms, and two more timeouts followed.
-- While two backups die in every cut, two seeds of 35,000 did not become protected in 100 s. In one, each copy of a checkpoint reset the wait before the next cut.
-  In the other a backup waited 30 s for a checkpoint, probably from the other backup.
 - In a systemd-nspawn container, `init` as root on the first replica's host is refused as if it ran elsewhere. This was seen, and went away once the container's own boot id was
   unmounted. A machine id would not do instead, since cloned machines share it, and their inode numbers too.
 - The tutorial's four machines, as containers in one emulated guest on busy cores, formed a group and rolled a machine. But once keepalived ran, nodes' loops were up to 7 s late, and

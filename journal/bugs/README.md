@@ -6,7 +6,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 ## Open
 
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
-- [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
@@ -49,10 +48,12 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The unread output of closed connections kept a restarted server down](closed-connections-keep-the-server-down.md)
 - [The configuration shortened a time, and refused a user's number](configuration-shortened-a-time.md)
 - [A constant with the bytes of `rdrand` or `cpuid` stopped Node, Java and PHP](constant-like-rdrand-stops-the-server.md)
+- [Two backups that die in every cut were never ready together](copies-reset-the-wait-after-deadly-cuts.md)
 - [A cover locked out a server that is not root](cover-locks-out-the-server.md)
 - [A server read another group's files by the cover's other name](cover-reached-by-another-name.md)
 - [`cover --remove` unmounted the operator's disk](cover-remove-unmounts-the-disk.md)
 - [A neighbour that used up two backups' tasks got the healthy server killed](crowded-backups-got-the-server-killed.md)
+- [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [A gateway that is cut off resets a resent SYN](cut-off-gateway-resets-a-resent-syn.md)
 - [A checkpoint of shared memory paused PostgreSQL for seconds](cut-waits-for-shared-memory.md)
 - [Damage to a segment's first frame passed for rot in a spare](damaged-first-frame-passed-for-an-old-one.md)
@@ -183,6 +184,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A rebuild waited for a backup that would not cut](rebuild-waited-for-a-backup-that-would-not-cut.md)
 - [The servers' shared test failed now and then, when the rebuilt copy handed over](rebuilt-copy-handed-over-in-a-test.md)
 - [A rebuilt replica threw its fresh copy away](rebuilt-crowd-is-copied-twice.md)
+- [A group that lost its majority at rest refused newcomers a second late](refusal-began-late-at-rest.md)
 - [A gateway's refused reload closed `/health`](refused-reload-closed-health.md)
 - [`reload` killed a start script, or reached nobody](reload-hit-the-start-script.md)
 - [`systemctl reload` succeeded though the node refused the file](reload-succeeded-though-refused.md)

@@ -1,10 +1,17 @@
 # Groups that overload one machine's disk or CPUs change primary for nothing
-Status: open
+Status: fixed
 
 **Found by** `bench/fleet rehearse --groups 128 --connections 12800 --intensity 0.05 --no-failures --seconds 600`.
 
 **How it showed.** [358 changes of primary](../crowded-machine.md#at-full-size) with no fault, half of them for a stuck disk. No connection was lost.
 
-**Cause.** On an overloaded disk, one write can take three times as long as the latest of a backup on the same disk. The other half is not explained.
+**Cause.** In a crowd, each replica's waits are draws from the same wide distribution. The primary compared its present one with a backup's worst of only 700 ms, and sooner or later
+drew one three times as long. That went for its disk, for its machine's delay, and for its silence, where the backups' own stalls did not count at all.
 
-**Fix.** None yet. A primary could bear 800 ms, instead of 300, against a backup on its own machine. That is untried.
+**Fix.** A replica remembers stalls that keep coming for 30 s. It then does not pass for a cure, and is as patient with its peers as it would need them to be.
+A primary also bears 700 ms more against a backup on the same disk. [The figures and the options](../crowded-machine.md#stalls-that-keep-coming).
+
+**Tests.** `StallsCountForLongOnlyIfTheyKeepComing` and `AStallIsBorneLongerAgainstABackupOnTheSameDisk` in `tests/replica/verdict_test.cc`, and
+`ReplicasOnCrowdedMachinesWaitForEachOtherButNotForOneThatCrashed` in `tests/log/node_test.cc`. `simulate crowd` gives the rate.
+
+**Cost.** Among crowded machines, a primary whose process freezes or whose disk sticks is replaced after up to a second. A crash takes no longer.

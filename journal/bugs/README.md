@@ -26,6 +26,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 ## Fixed
 
 - [One test's stand-in for the OOM killer could kill another test's runtimes](a-tests-killer-could-hit-another-test.md)
+- [Two accidents on one replica killed the server while the other two lacked room](accidents-beside-crowded-machines-killed-the-server.md)
 - [The alignment-check flag, or the trap flag, ended the server](alignment-check-flag-ends-the-server.md)
 - [All three replicas cut a checkpoint at once](all-replicas-cut-at-once.md)
 - [One bad block on the last disk blocked every rebuild and export](bad-block-blocks-every-copy.md)

@@ -132,6 +132,17 @@ TEST(Deaths, ACutIsBlamedOnlyIfTheReplayGetsFurther) {
   EXPECT_EQ(deaths.cannot_cut().value().since, 40);
 }
 
+TEST(Inquest, OneReplicasDeathsMustBlameAProcessIfTheOthersOnlyLackRoom) {
+  const Death crowded{.at = {10}, .blameless = true};
+  const auto proof = [&](int32_t process, const Death& second) {
+    const Death own{.at = {10}, .process = process};
+    return Coroner::deaths_after(5, {3, {{0, own}, {1, second}, {2, crowded}}}).size();
+  };
+  EXPECT_EQ(proof(runtime::kWholeServer, crowded), 0);
+  EXPECT_EQ(proof(7, crowded), 1);
+  EXPECT_EQ(proof(runtime::kWholeServer, {.at = {4}}), 1);
+}
+
 TEST(NextKillForCheckpoints, IsOfTheLargestProcessWhateverElseWasKilled) {
   const runtime::ServerUse use{.entry = 10, .largest_process = 7};
   std::vector<Kill> tried{{.process = 5}, {.process = kWholeServer}};

@@ -138,7 +138,13 @@ std::vector<Death> Coroner::deaths_after(Index last_output, const Inquest& inque
         inquest.other->message == death.message && inquest.other->furthest > last_output;
   }
   if (third_agrees) deaths.push_back(*inquest.other);
-  if (inquest.hope && !third_agrees && deaths.size() < kWitnesses) deaths.clear();
+  // Beside machines that only lack something, two kills from outside must not end the server.
+  const bool may_be_accidents =
+      deaths.size() == 1 && deaths.front().process == kWholeServer &&
+      std::ranges::count_if(inquest.stuck, [](auto& one) { return !one.death.blameless; }) == 1;
+  if ((inquest.hope || may_be_accidents) && !third_agrees && deaths.size() < kWitnesses) {
+    deaths.clear();
+  }
   return deaths;
 }
 

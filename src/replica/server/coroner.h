@@ -51,7 +51,6 @@ class Coroner {
   // should lead. Throws if acknowledged writes come after it, unless `may_lose_from` covers them.
   std::variant<Verdict, Slot> force(std::optional<Index> may_lose_from, Instant now) const;
 
- private:
   struct Witness {
     Slot slot;
     Death death;
@@ -66,11 +65,13 @@ class Coroner {
     bool hope = false;           // Some other has a checkpoint, and has not failed to run from it.
   };
 
+  static std::vector<Death> deaths_after(Index last_output, const Inquest& inquest);
+
+ private:
   bool may_judge() const;
   void for_each_health(Instant now, const auto& visit) const;
   Inquest hold_inquest(Instant now) const;
   Index last_output() const;
-  static std::vector<Death> deaths_after(Index last_output, const Inquest& inquest);
   std::optional<runtime::Kill> judge_replays(Instant now) const;
   std::optional<runtime::Kill> judge_checkpoints(Instant now) const;
   std::optional<runtime::Kill> judge_runaway(Instant now) const;

@@ -24,6 +24,21 @@ void for_each_part(std::span<const uint32_t> edges, uint32_t unit, const auto& v
   }
 }
 
+struct RunWriter {
+  // Edges never go back. Two in one place cancel.
+  void turn_at(uint64_t edge) {
+    if (edge != run_start || runs.empty()) {
+      runs.push_back(edge - std::exchange(run_start, edge));
+    } else {
+      run_start -= runs.back();
+      runs.pop_back();
+    }
+  }
+
+  Bitmap::Runs runs;
+  uint64_t run_start = 0;
+};
+
 }  // namespace
 
 std::shared_ptr<Bitmap::Chunk> Bitmap::Chunk::packed(const Edges& edges) {
@@ -98,21 +113,33 @@ Bitmap::Bitmap(const Bitmap& other) : chunks_(other.chunks_), words_(other.words
   }
 }
 
-Bitmap::Runs Bitmap::runs() const {
-  Runs runs;
-  uint64_t run_start = 0;
-  for (size_t chunk = 0; chunk < chunks_.size(); ++chunk) {
-    for (const uint32_t within : chunks_[chunk] ? chunks_[chunk]->find_edges() : Edges()) {
-      const uint64_t edge = chunk * kChunkBlocks + within;
-      if (edge != run_start || runs.empty()) {
-        runs.push_back(edge - std::exchange(run_start, edge));
-      } else {  // The last run goes on.
-        run_start -= runs.back();
-        runs.pop_back();
-      }
-    }
+Bitmap::Runs Bitmap::changes_since(const Bitmap& earlier) const {
+  RunWriter writer;
+  const auto edges_of = [](const Chunk* chunk) { return chunk ? chunk->find_edges() : Edges(); };
+  for (size_t chunk = 0; chunk < std::max(chunks_.size(), earlier.chunks_.size()); ++chunk) {
+    if (find(chunk) == earlier.find(chunk)) continue;
+    Edges edges;
+    std::ranges::set_symmetric_difference(edges_of(find(chunk)), edges_of(earlier.find(chunk)),
+                                          std::back_inserter(edges));
+    for (const uint32_t within : edges) writer.turn_at(chunk * kChunkBlocks + within);
   }
-  return runs;
+  return std::move(writer.runs);
+}
+
+Bitmap::Runs Bitmap::exclusive_or(const Runs& one, const Runs& other) {
+  RunWriter writer;
+  writer.runs.reserve(one.size() + other.size());
+  std::array<std::span<const uint32_t>, 2> rest{one, other};
+  std::array<uint64_t, 2> reached{};
+  const auto next = [&](size_t side) {
+    return rest[side].empty() ? UINT64_MAX : reached[side] + rest[side].front();
+  };
+  while (!rest[0].empty() || !rest[1].empty()) {
+    const size_t side = next(0) < next(1) ? 0 : 1;
+    writer.turn_at(reached[side] = next(side));
+    rest[side] = rest[side].subspan(1);
+  }
+  return std::move(writer.runs);
 }
 
 void Bitmap::pack_some() {

@@ -25,7 +25,10 @@ class Bitmap {
   Bitmap(const Bitmap& other);
   Bitmap(Bitmap&&) = default;
   Bitmap& operator=(Bitmap&&) = default;
-  Runs runs() const;
+  Runs runs() const { return changes_since({}); }
+  // The blocks in which the two differ. The chunks that they share cost nothing.
+  Runs changes_since(const Bitmap& earlier) const;
+  static Runs exclusive_or(const Runs& one, const Runs& other);
 
   bool test(Address address) const { return (word(address / 64) >> (address % 64) & 1) != 0; }
   void set(Address address);

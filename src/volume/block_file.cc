@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "base/unreadable.h"
 #include "volume/bad_block.h"
+#include "volume/used_map.h"
 
 namespace understudy::volume {
 namespace {
@@ -38,6 +39,15 @@ BlockFile::BlockFile(Folder folder, Part part, Access access)
 
 std::unique_ptr<DiskFile> BlockFile::open_again(Access access) const {
   return folder_->open(kFileNames[part_], access);
+}
+
+Bitmap BlockFile::used_blocks(const Manifest& manifest) const {
+  if (access_ == Access::kRead) {
+    return Bitmap({1, static_cast<uint32_t>(count_used(manifest, part_))});
+  }
+  const std::optional<Bitmap::Runs> runs = load_used(folder_, manifest, part_);
+  if (!runs) report_damage(folder_, describe_lost_layer(folder_));
+  return Bitmap(*runs);
 }
 
 void BlockFile::read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) {

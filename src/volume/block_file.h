@@ -56,6 +56,8 @@ class BlockFile final : public BlockSource {
   void sync();
   uint64_t bytes_written() const { return bytes_written_; }
   DiskFile& disk_file() { return *file_; }
+  // Which blocks that checkpoint uses. A reader may learn only how many.
+  Bitmap used_blocks(const Manifest& manifest) const;
 
   // For a reader: the checkpoint that its pointers come from.
   void read_as_of(uint64_t identity) { identity_ = identity; }

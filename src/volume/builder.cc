@@ -15,7 +15,7 @@ uint64_t draw_seed() {
 Builder::Builder(const Folder& folder)
     : folder_(folder), seed_(draw_seed()), stores_(folder, Access::kWrite) {
   forget_unfinished(folder);
-  stores_.load(manifest_or_blank(folder));
+  stores_.load(manifest_to_replace(folder));
   for (const Part part : kParts) stores_[part].tree().clear(seed_);
   files_.emplace(stores_[kFiles], ByteView());
 }

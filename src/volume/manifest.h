@@ -15,7 +15,7 @@
 namespace understudy::volume {
 
 // Covers the manifest, the block files and the file system within them. Format 2 added the eras of
-// file times and the manifest's padding, and format 3 blank blocks. Each reads the earlier ones as
+// file times and the manifest's padding, and format 3 blank blocks and layers. Each reads the earlier ones as
 // they are.
 inline constexpr uint32_t kFormatVersion = 3;
 inline constexpr uint32_t kOldestFormatVersion = 1;
@@ -42,12 +42,26 @@ struct Checkpoint {
   uint64_t files_hash() const;
 };
 
+// See used_map.h.
+struct Layer {
+  uint32_t number = 0;  // In its file's name.
+  uint64_t runs = 0;
+  uint64_t bytes = 0;
+  uint64_t hash = 0;
+};
+
+struct Layers {
+  std::vector<Layer> each;  // The largest first.
+  uint64_t blocks = 0;      // That the files use.
+};
+
 struct Manifest {
   Checkpoint checkpoint;
-  PerPart<Bitmap::Runs> used;
+  PerPart<Bitmap::Runs> used;  // Whole, unless there are layers.
   Since<3, uint64_t> blanks;  // Of the files.
+  Since<3, Layers> layers;
 
-  void fields(auto& archive) { archive(checkpoint, used, blanks); }
+  void fields(auto& archive) { archive(checkpoint, used, blanks, layers); }
 };
 
 bool is_valid_root(const Pointer& root);

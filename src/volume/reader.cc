@@ -113,7 +113,7 @@ std::vector<Bytes> CheckpointReader::search(std::span<const Located> wanted) {
   };
   buffer_.resize(Bitmap::kWordBlocks * kBlockSize);
   for (const Part part : kParts) {
-    const Bitmap used(manifest_.used[part]);
+    const Bitmap used(load_maybe_used(folder_, manifest_, part));
     for (size_t word = 0; word < used.words(); ++word) {
       if (std::ranges::none_of(found, &Bytes::empty)) return found;
       if (used.word(word) == 0) continue;

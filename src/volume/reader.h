@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "volume/block_file.h"
+#include "volume/used_map.h"
 
 namespace understudy::volume {
 
@@ -50,7 +51,7 @@ class CheckpointReader {
 
   const Manifest& manifest() const { return manifest_; }
   uint64_t seed() const { return manifest_.checkpoint.seed; }
-  uint64_t blocks(Part part) const { return Bitmap(manifest_.used[part]).count(); }
+  uint64_t blocks(Part part) const { return count_used(manifest_, part); }
   Located root(Part part) const;
   // Since then, its blocks may have been reused.
   bool is_replaced() const;

@@ -113,6 +113,7 @@ void Scrub::end_pass(Duration real_time) {
   rewind();
   position_.last_pass = real_time;
   refresh_manifest(folder_);
+  refresh_layers(folder_);
   save_position();
 }
 

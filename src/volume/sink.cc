@@ -49,7 +49,7 @@ struct Sink::State {
   explicit State(const Folder& target) : folder(target), stores(target, Access::kWrite) {
     folder->reserve(0);  // What it was kept for may be about to arrive.
     is_first = !has_manifest(folder);
-    stores.load(is_first ? load_unfinished(folder) : manifest_or_blank(folder));
+    stores.load(manifest_to_replace(folder));
     if (!known_damage(folder)) return;
     pruned = erase_bad_block(folder, stores[kFiles]);
     if (!pruned) prune();

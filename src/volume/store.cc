@@ -72,7 +72,7 @@ Store::Store(BlockSource& source, const Checkpoint& checkpoint)
 
 void Store::load(const Manifest& manifest) {
   tree_.reset();
-  space_.emplace(Bitmap(manifest.used[part_]), part_ == kFiles ? manifest.blanks.value : 0);
+  space_.emplace(file_->used_blocks(manifest), part_ == kFiles ? manifest.blanks.value : 0);
   tree_.emplace(static_cast<BlockSource&>(*this), *space_, manifest.checkpoint.seed,
                 manifest.checkpoint.roots[part_]);
 }
@@ -366,16 +366,16 @@ Stores::Stores(const Folder& folder, Access access)
 
 void Stores::load(const Manifest& manifest) {
   for (const Part part : kParts) (*this)[part].load(manifest);
+  const auto cut = files_.space().last_committed();
+  map_.emplace(folder_, manifest, std::shared_ptr<const Bitmap>(cut, &cut->used));
 }
 
 void Stores::commit(Checkpoint checkpoint, const PerPart<Frozen>& frozen, const PerPart<Kept>& kept,
                     Save save) {
   Manifest manifest{.checkpoint = std::move(checkpoint), .blanks = {frozen[kFiles].blanks}};
-  for (const Part part : kParts) {
-    manifest.checkpoint.roots[part] = frozen[part].root;
-    manifest.used[part] = frozen[part].used->runs();
-  }
-  save(folder_, manifest);
+  for (const Part part : kParts) manifest.checkpoint.roots[part] = frozen[part].root;
+  manifest.used[kAttachments] = frozen[kAttachments].used->runs();
+  map_->commit(frozen[kFiles].used, manifest, [&] { save(folder_, manifest); });
   for (const Part part : kParts) (*this)[part].committed(kept[part]);
 }
 

@@ -10,6 +10,7 @@
 #include "volume/block_file.h"
 #include "volume/manifest.h"
 #include "volume/tree.h"
+#include "volume/used_map.h"
 
 namespace understudy::volume {
 
@@ -139,6 +140,7 @@ class Stores {
   Folder folder_;
   Store files_;
   Store attachments_;
+  std::optional<UsedMap> map_;
 };
 
 }  // namespace understudy::volume

@@ -23,7 +23,9 @@ CommittedFiles::~CommittedFiles() = default;
 
 void copy_as_stored(const Folder& from, const Folder& to) {
   constexpr Address kBlocksPerStep = 256;
-  const Manifest manifest = require_manifest(from);
+  Manifest manifest = require_manifest(from);
+  manifest.used[kFiles] = load_maybe_used(from, manifest, kFiles);
+  manifest.layers = {};
   Bytes buffer(kBlocksPerStep * kBlockSize);
   for (const Part part : kParts) {
     BlockFile source(from, part, Access::kRead);

@@ -48,4 +48,22 @@ bool erase_bad_block(const Folder& folder, Store& files) try {
   return false;
 }
 
+bool rewrite_block(Store& files, const BlockName& name, ByteView content) {
+  const Slot* slot = files.tree().find(name.place);
+  if (slot == nullptr || !slot->is_stored() || slot->pointer.address == kBlank ||
+      slot->pointer.hash != name.hash) {
+    return false;
+  }
+  Bytes block = slot->node ? slot->node->content : copy_of(content);
+  if (slot->node && name.place.height > 0) {
+    std::vector<Pointer> children(slot->node->children.size());
+    std::ranges::transform(slot->node->children, children.begin(), &Slot::pointer);
+    encode_index(children, files.tree().seed(), block);
+  }
+  block.resize(kBlockSize);
+  if (!is_sound(block, slot->pointer, files.tree().seed())) return false;
+  files.file().write(slot->pointer.address, block);
+  return true;
+}
+
 }  // namespace understudy::volume

@@ -13,4 +13,8 @@ void note_bad_block(const Folder& folder, const std::string& what, const Place& 
 // Erases that block from the files. False if it is better to check all of the store.
 bool erase_bad_block(const Folder& folder, Store& files);
 
+// Writes a bad block again where it is, if the tree has it cached or `content` is what it should
+// be. Returns whether it did.
+bool rewrite_block(Store& files, const BlockName& name, ByteView content);
+
 }  // namespace understudy::volume

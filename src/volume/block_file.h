@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <utility>
 
 #include "volume/block.h"
 #include "volume/disk.h"
@@ -45,6 +46,8 @@ class BlockFile final : public BlockSource {
   void read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) override;
   void write(Address first, ByteView blocks);
   void watch_reads(ReadWatch& watch) { watch_ = &watch; }
+  bool is_watched() const { return watch_ != nullptr; }
+  ReadWatch* swap_watch(ReadWatch* watch) { return std::exchange(watch_, watch); }
   std::unique_ptr<DiskFile> open_again(Access access) const;
 
   // Returns how many steps it took. After each it leaves the disk alone for that many times as

@@ -104,6 +104,7 @@ Ran Rig::await_ran() {
     written_ = true;
     outcome = receive().value();
   }
+  if (const auto* failed = std::get_if<Failed>(&outcome)) throw Error("{}", failed->message);
   return std::get<Ran>(outcome);
 }
 

@@ -102,6 +102,7 @@ void ModelRuntime::command(const runtime::Command& command) {
                    [this](const runtime::CutCheckpoint& asked) { cut(asked); },
                    [this](const runtime::CommitCheckpoint& asked) { commit(asked.image); },
                    [](const runtime::GiveUp&) {},
+                   [](const runtime::Mend&) {},
                },
                command);
   } catch (const Poisoned& poisoned) {

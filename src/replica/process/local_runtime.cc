@@ -24,7 +24,11 @@ Instant LocalRuntime::hand_in_outcomes() {
 }
 
 void LocalRuntime::flush() {
-  if (launcher_) launcher_->flush();
+  if (!launcher_) return;
+  if (auto bad = storage_.take_bad_blocks(); !bad.empty()) {
+    launcher_->send(runtime::Mend{std::move(bad)});
+  }
+  launcher_->flush();
 }
 
 void LocalRuntime::start_runtime(const runtime::ProgramId& program, bool with_memory) {

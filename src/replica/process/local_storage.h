@@ -42,6 +42,7 @@ class LocalStorage final : public Storage {
   uint64_t volume_room() const;
   std::optional<CheckpointFetcher::Progress> transfer() const { return fetcher_.progress(); }
   Scrubber::Figures scrub_figures() const { return scrubber_.figures(); }
+  std::vector<volume::BlockName> take_bad_blocks() { return scrubber_.take_bad_blocks(); }
 
   void ask_disk(log::DiskRequest request) override { store_.submit(std::move(request)); }
   uint64_t spare_log_room() const override;

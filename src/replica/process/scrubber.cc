@@ -16,6 +16,7 @@ constexpr Duration kIdleRest = 1s;
 constexpr Duration kRestAfterFailure = 10s;
 constexpr Duration kSaveInterval = 60s;
 constexpr Duration kMendingRetry = 5s;
+constexpr size_t kMostForTheRuntime = 128;
 // Even an idle group replaces its log within an hour, so the volume's interval would miss it.
 constexpr Duration kLongestLogRest = 5min;
 
@@ -48,6 +49,10 @@ void Scrubber::configure(Membership membership) {
 
 void Scrubber::copy_met_damage() {
   loop_.post([this] { core_.replace_checkpoint(false); });
+  hurry();
+}
+
+void Scrubber::hurry() {
   const std::lock_guard lock(mutex_);
   hurry_wanted_ = true;
   wake_.notify_all();
@@ -141,6 +146,12 @@ void Scrubber::mend(const std::stop_token& stop) {
   if (scrub_.has_flaw_in(volume::kAttachments)) {
     loop_.post([this] { core_.replace_checkpoint(true); });
   }
+  std::vector<volume::BlockName> bad;
+  for (const auto& [part, place, pointer] : scrub_.bad_blocks()) {
+    if (part == volume::kFiles && bad.size() < kMostForTheRuntime)
+      bad.push_back({place, pointer.hash});
+  }
+  loop_.post([this, bad] { bad_blocks_ = bad; });
   lock.lock();
   figures_.blocks_mended += mending.mended;
 }

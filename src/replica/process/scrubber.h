@@ -34,7 +34,10 @@ class Scrubber {
   // Checks everything now, and fast, and has a new checkpoint made: the bad block may belong to a
   // file that has been deleted since.
   void copy_met_damage();
+  void hurry();  // Only the scrub.
   Figures figures() const;
+  // Some of the files' blocks that it has just failed to mend. For the loop's thread.
+  std::vector<volume::BlockName> take_bad_blocks() { return std::exchange(bad_blocks_, {}); }
 
  private:
   void run(const std::stop_token& stop);
@@ -51,6 +54,7 @@ class Scrubber {
   log::Store& log_;
   const Path volume_;
   std::atomic<Soundness> soundness_;
+  std::vector<volume::BlockName> bad_blocks_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any wake_;

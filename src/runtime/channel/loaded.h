@@ -43,4 +43,10 @@ struct Unsound {
 // The block that the server waits for is not lost, so this copy is to fail as damaged.
 struct GiveUp {};
 
+// These blocks are bad on this disk, and no peer has lent them. Those that the runtime still has in
+// memory are written again. The server cannot tell.
+struct Mend {
+  std::vector<volume::BlockName> blocks;
+};
+
 }  // namespace understudy::runtime

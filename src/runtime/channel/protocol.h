@@ -41,7 +41,7 @@ struct CommitCheckpoint {
   Bytes image;                // After a cut of the files only: what volume::Sink has fetched.
 };
 
-using Command = std::variant<Run, CutCheckpoint, CommitCheckpoint, GiveUp>;
+using Command = std::variant<Run, CutCheckpoint, CommitCheckpoint, GiveUp, Mend>;
 
 // Something for the primary to fetch from its host: see host_fetch.h.
 struct HostRequest {

@@ -3,7 +3,9 @@
 #include "runtime/carrier/blame.h"
 #include "runtime/carrier/host_memory.h"
 #include "runtime/checkpoint/huge_page_repair.h"
+#include "runtime/fs/losses.h"
 #include "runtime/host/failure.h"
+#include "runtime/kernel/paged_content.h"
 #include "runtime/memory/new_code.h"
 
 namespace understudy::runtime {
@@ -21,8 +23,9 @@ bool is_plain_memory(const AddressSpace& space, Address slice) {
 
 }  // namespace
 
-void write_stored(const StoredPages& stored, AddressRange part, const AddressSpace& target) {
-  if (!target.regions().find(part.start)->paged()) {
+void write_stored(const StoredPages& stored, AddressRange part, AddressSpace& target) {
+  const Region& region = *target.regions().find(part.start);
+  if (!region.paged()) {
     return target.fill(part.start, [&] {
       stored.read(part.start, {pointer_to(part.start), part.size()});
     });
@@ -30,7 +33,14 @@ void write_stored(const StoredPages& stored, AddressRange part, const AddressSpa
   std::array<uint8_t, kPageSize> page;
   for (Address at = part.start; at < part.end; at += kPageSize) {
     stored.read(at, page);
-    std::ranges::copy(page, pointer_to(at));
+    PagedContent& file = *region.paged();
+    const uint64_t offset = region.offset_of(at);
+    if (!file.is_lost({offset, offset + kPageSize}) &&
+        fs::unless_damaged([&] { file.bring_in(offset); })) {
+      std::ranges::copy(page, pointer_to(at));
+    } else {
+      target.pager().restore_page(region, at, page);
+    }
   }
 }
 

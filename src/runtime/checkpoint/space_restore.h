@@ -18,7 +18,7 @@ struct Moulded {
 
 // Into the calling carrier, which holds `target`. The part lies within one region and one huge
 // page.
-void write_stored(const StoredPages& stored, AddressRange part, const AddressSpace& target);
+void write_stored(const StoredPages& stored, AddressRange part, AddressSpace& target);
 
 // What the carriers of one restore share.
 struct RestoreCommons {

@@ -136,7 +136,9 @@ int64_t open_program(Thread& thread, int directory, const std::string& path, int
     require_access(thread.credentials, *program, X_OK);
     const VolumeNode* own = VolumeNode::from(*program);
     if (own && own->has_writers()) return -ETXTBSY;
-    content = Mapping::of(*program);
+    const Ref<Mapping> mapping = Mapping::of(*program);
+    if (mapping->has_loss()) return -EIO;  // Loading it could fail when there is no way back.
+    content = mapping;
     return 0;
   });
 }

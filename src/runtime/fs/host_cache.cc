@@ -84,6 +84,16 @@ void HostCache::forget_covered() {
   }
 }
 
+void HostCache::forget_lost() {
+  for (auto next = known_.begin(); next != known_.end();) {
+    const auto& [path, known] = *next++;
+    const Inode stored = known.node ? known.node->stored() : 0;
+    if (stored != 0 && !store().is_intact(stored, 0, HostNode::kLargestFile)) {
+      forget_changed(std::string(path));
+    }
+  }
+}
+
 const HostCache::Known* HostCache::look_up(const std::string& path) const {
   static const Known missing{.error = ENOENT};
   if (const auto found = known_.find(path); found != known_.end()) return &found->second;

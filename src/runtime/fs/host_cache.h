@@ -46,6 +46,8 @@ class HostCache {
   // Keeps only what is pinned. Open files keep their content.
   void forget();
   void forget_covered();
+  // Files that have lost a block are fetched again when they are next opened.
+  void forget_lost();
   void forget_pins() { pinned_.clear(); }
   // Mapped files that the host no longer has as they were, as of the last pass of rechecks.
   const std::vector<std::string>& replaced() const { return replaced_; }

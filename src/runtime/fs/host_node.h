@@ -34,6 +34,7 @@ class HostNode : public Saved<HostNode, Node> {
   size_t read(uint64_t offset, MutableBytes into) const override;
 
   const HostFacts& facts() const { return facts_; }
+  Inode stored() const { return stored_; }  // Zero until content arrives.
   // Perhaps as it was at another time, or on another host.
   bool is_same_file(const HostNode& other) const;
   // It stands in for a folder that a mount needs and the host lacks.

@@ -14,6 +14,7 @@ class Loads final : private volume::ReadWatch {
   explicit Loads(volume::Store& store);
   // From now on it notices misses, and tells the replica, which must have heard Restored.
   void watch_reads();
+  volume::Store& blocks() const { return store_; }
 
   // A thread waits for it.
   void load(const Portion& portion);

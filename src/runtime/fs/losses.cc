@@ -2,13 +2,33 @@
 
 #include <algorithm>
 
+#include "runtime/fs/host_cache.h"
+#include "runtime/fs/loads.h"
+#include "runtime/fs/mapping.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/replica.h"
-#include "runtime/kernel/paged_content.h"
+#include "volume/bad_block.h"
 
 namespace understudy::runtime::fs {
 
 using volume::BlockName;
+
+namespace {
+
+class QuietReads final : public volume::ReadWatch {
+ public:
+  QuietReads() : before_(loads().blocks().file().swap_watch(this)) {}
+  ~QuietReads() override { loads().blocks().file().swap_watch(before_); }
+
+  void may_wait(const volume::Place&, size_t, volume::Cached) override {}
+  void has_read() override {}
+  void found_unsound(volume::Address) override { throw volume::Lost(); }
+
+ private:
+  ReadWatch* before_;
+};
+
+}  // namespace
 
 void change_losses(std::span<const BlockName> lost, std::span<const BlockName> found) {
   if (lost.empty() && found.empty()) return;
@@ -18,7 +38,12 @@ void change_losses(std::span<const BlockName> lost, std::span<const BlockName> f
   all.insert(all.end(), lost.begin(), lost.end());
   std::erase_if(all, [&](const BlockName& name) { return std::ranges::count(found, name) != 0; });
   store().set_lost(std::move(all));
+  // A runtime that is restored from now on could not make a whole copy of these.
+  for (const HostNode* file : HostNode::all_mapped()) {
+    if (file->mapping()->has_loss()) file->mapping()->begin_paging();
+  }
   PagedContent::drop_lost_pages();
+  host_cache().forget_lost();
   report_losses();
 }
 
@@ -30,6 +55,27 @@ void await_fate_of(const BlockName& unsound) {
   vitals().reads_disk = true;
   send_outcome(Unsound{Unsound::Finder::kServer, {unsound}});
   while (!std::holds_alternative<GiveUp>(receive_command())) {
+  }
+}
+
+bool unless_damaged(const std::function<void()>& work) try {
+  std::optional<QuietReads> quiet;
+  if (!loads().blocks().file().is_watched()) quiet.emplace();
+  work();
+  return true;
+} catch (const volume::Lost&) {
+  return false;
+}
+
+void mend_from_memory(std::span<const BlockName> bad) {
+  const QuietReads quiet;
+  const std::vector<const HostNode*> mapped = HostNode::all_mapped();
+  for (const BlockName& name : bad) {
+    const auto file = std::ranges::find(mapped, name.place.object, &HostNode::stored);
+    const Bytes page = file == mapped.end()
+                           ? Bytes()
+                           : (*file)->mapping()->copied_page(name.place.block * kPageSize);
+    unless_damaged([&] { volume::rewrite_block(loads().blocks(), name, page); });
   }
 }
 

@@ -3,6 +3,7 @@
 // again.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "base/codec.h"
@@ -17,6 +18,12 @@ void change_losses(std::span<const volume::BlockName> lost,
 void report_losses();
 // Returns only if the block is not lost. If it is, this entry is run again by another runtime.
 void await_fate_of(const volume::BlockName& unsound);
+
+// For reads that the server did not ask for. False if `work` met a lost block or, in a restore, any
+// bad one: no fate can be awaited there, and the server may never need it.
+bool unless_damaged(const std::function<void()>& work);
+// From cached metadata, and from libraries that are mapped whole.
+void mend_from_memory(std::span<const volume::BlockName> bad);
 
 void save_losses(Writer& writer);
 void load_losses(Reader& reader);

@@ -4,6 +4,8 @@
 
 #include "base/files.h"
 #include "runtime/fs/growth.h"
+#include "runtime/fs/host_node.h"
+#include "runtime/fs/losses.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/failure.h"
@@ -69,17 +71,24 @@ Ref<Mapping> Mapping::of(Node& node) {
   return node.mapping() ? Ref<Mapping>(node.mapping()) : make<Mapping>(Ref<Node>(&node));
 }
 
+// With a bad block it is paged instead, so that only a touch of that block needs it.
 int Mapping::descriptor() {
-  if (is_paged_) return PagedContent::descriptor();
-  if (!whole_) {
+  const auto copy_whole = [this] {
     Fd whole = make_memory();
     Bytes chunk(std::min(kChunkSize, size_));
     for (uint64_t offset = 0; offset < size_; offset += kChunkSize) {
       write_at(whole.get(), ByteView(chunk).first(read(offset, chunk)), offset);
     }
     whole_ = std::move(whole);
-  }
-  return whole_.get();
+  };
+  if (!paged() && !whole_) has_bad_block_ = !unless_damaged(copy_whole);
+  return paged() ? PagedContent::descriptor() : whole_.get();
+}
+
+Bytes Mapping::copied_page(uint64_t offset) const {
+  Bytes page(whole_ && offset < size_ ? std::min(kPageSize, size_ - offset) : 0);
+  if (!page.empty()) read_at(whole_.get(), page, offset);
+  return page;
 }
 
 Result Mapping::await_stored(Thread& thread, AddressRange range) {
@@ -117,7 +126,10 @@ bool Mapping::is_crowded() const {
 }
 
 bool Mapping::is_lost(AddressRange range) const {
-  return !is_immutable() && !store().is_intact(inode_number(), range.start, range.size());
+  const auto [device, inode] = node_->key();
+  if (device != Device::kVolume && device != Device::kHost) return false;
+  const Inode stored = device == Device::kHost ? static_cast<HostNode&>(*node_).stored() : inode;
+  return !store().is_intact(stored, range.start, range.size());
 }
 
 bool Mapping::is_hole(uint64_t offset) const {
@@ -167,6 +179,7 @@ void Mapping::date_stores() {
   if (!digest_stores()) return;
   host.clocks.tick();
   dated_at_ = host.clocks.real();
+  if (is_lost({})) return;  // Its inode or index is.
   store().change(inode_number(), {.modified = host.clocks.real()}, host.clocks.real());
 }
 
@@ -249,15 +262,18 @@ void Mapping::follow_hole(uint64_t offset, uint64_t length) {
   follow_zeros({offset, offset + length});
 }
 
+void Mapping::begin_paging() {
+  is_paged_ = true;
+  if (!whole_) return;
+  adopt(std::move(whole_));
+  for_each_region_of(*this,
+                     [](AddressSpace& space, const Region& region) { space.begin_paging(region); });
+}
+
 void Mapping::follow_copy(Ref<Node> copy) {
   std::exchange(node_, std::move(copy))->set_mapping(nullptr);
   node_->set_mapping(this);
-  is_paged_ = true;
-  if (whole_) {
-    adopt(std::move(whole_));
-    for_each_region_of(
-        *this, [](AddressSpace& space, const Region& region) { space.begin_paging(region); });
-  }
+  begin_paging();
   follow_zeros({0, page_ceiling(size_)});  // The copy may be of a newer version.
   follow_size();
 }

@@ -39,8 +39,9 @@ class Mapping : public Saved<Mapping, PagedContent> {
   size_t read(uint64_t offset, MutableBytes into) const override {
     return node_->read(offset, into);
   }
+  bool has_loss() const override { return is_lost({0, size_}); }
   int descriptor() override;
-  PagedContent* paged() override { return is_paged_ ? this : nullptr; }
+  PagedContent* paged() override { return is_paged_ || has_bad_block_ ? this : nullptr; }
   void punch_hole(uint64_t offset, uint64_t length) override;
   bool is_immutable() const override { return node_->key().device != Device::kVolume; }
   std::string path() const override { return node_->path(); }
@@ -60,6 +61,10 @@ class Mapping : public Saved<Mapping, PagedContent> {
   void follow_time();
   // From a host file to the server's own copy of it.
   void follow_copy(Ref<Node> copy);
+  // Gives up the whole copy, if there is one.
+  void begin_paging();
+  // From the whole copy. Empty if there is none.
+  Bytes copied_page(uint64_t offset) const;
 
   void fields(auto& archive) {
     PagedContent::fields(archive);
@@ -82,7 +87,8 @@ class Mapping : public Saved<Mapping, PagedContent> {
   Ref<Node> node_;
   uint64_t size_ = 0;
   bool is_paged_ = false;
-  Bytes past_end_;  // The rest of the last page, unless it is zeros.
+  bool has_bad_block_ = false;  // It is then paged too, but perhaps only on this replica.
+  Bytes past_end_;              // The rest of the last page, unless it is zeros.
   uint64_t unsettled_ = 0;
   Duration dated_at_{};  // When stores last moved its time.
   ReadAhead read_ahead_;

@@ -1,6 +1,7 @@
 #include "runtime/fs/news.h"
 
 #include "base/paths.h"
+#include "runtime/fs/losses.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/store.h"
@@ -14,6 +15,19 @@ namespace {
 uint64_t told_changes = 0;
 uint64_t told_ticket = 0;
 std::pair<size_t, size_t> told_mounts{SIZE_MAX, 0};
+
+std::vector<std::string> read_data_folders() {
+  // A start that is refused leaves the record as it was.
+  if (std::optional<volume::DataFolders> recorded = volume::recorded_data_folders(store())) {
+    return *recorded;
+  }
+  const volume::DataFolders held = volume::data_folders(store());
+  std::vector<std::string> folders;
+  for (const std::string& folder : host.server.data) {
+    if (volume::lies_in(held, tidy(folder))) folders.push_back(folder);
+  }
+  return folders;
+}
 
 }  // namespace
 
@@ -34,15 +48,8 @@ std::optional<std::vector<std::string>> take_data_folders() {
   const std::pair count(mounts().all().size(), mounts().still_planned());
   if (host.server.command.empty() || std::exchange(told_mounts, count) == count)
     return std::nullopt;
-  // A start that is refused leaves the record as it was.
-  if (std::optional<volume::DataFolders> recorded = volume::recorded_data_folders(store())) {
-    return recorded;
-  }
-  const volume::DataFolders held = volume::data_folders(store());
-  std::vector<std::string> folders;
-  for (const std::string& folder : host.server.data) {
-    if (volume::lies_in(held, tidy(folder))) folders.push_back(folder);
-  }
+  std::optional<std::vector<std::string>> folders;
+  unless_damaged([&] { folders = read_data_folders(); });
   return folders;
 }
 

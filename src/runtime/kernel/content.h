@@ -23,6 +23,9 @@ class Content : public Object {
   // Short only at the end of the file.
   virtual size_t read(uint64_t offset, MutableBytes into) const = 0;
 
+  // Whether no replica has some part of it. Reading that throws.
+  virtual bool has_loss() const { return false; }
+
   // A host descriptor to map, valid while this object lives. The number is local: ask again after a
   // restore. Checkpoints need save only the pages that the server wrote in a private mapping of it.
   virtual int descriptor() = 0;

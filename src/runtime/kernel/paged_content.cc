@@ -194,6 +194,14 @@ AddressSet PagedContent::loaded_pages(bool common_too) const {
   return runs;
 }
 
+void PagedContent::with_blank_page(uint64_t offset, const std::function<void()>& work) {
+  const auto chunk = chunks_.find(chunk_start(offset));
+  if (chunk != chunks_.end() && chunk->second.loaded[page_in_chunk(offset)]) return work();
+  write_at(descriptor(), Bytes(kPageSize), offset);
+  work();
+  free_pages(memory_, {offset, offset + kPageSize});
+}
+
 void PagedContent::drop_lost_pages() {
   for (Chunk& chunk : cache().by_use) {
     const AddressRange range{chunk.start, chunk.start + kChunkSize};

@@ -45,6 +45,9 @@ class PagedContent : public Content {
   // Its runs of pages that are in memory, with and without those that are common.
   AddressSet loaded_pages(bool common_too) const;
 
+  // A page that cannot be brought in is zeros while `work` makes a private copy of it.
+  void with_blank_page(uint64_t offset, const std::function<void()>& work);
+
   // Zero if the thread may touch the range. Otherwise it must block.
   Result await_pages(Thread& thread, AddressRange range);
   bool is_admitted(uint64_t offset) const;

@@ -95,6 +95,13 @@ void Pager::show_ahead(const Region& region, const AddressSet& loaded, const Add
   }
 }
 
+void Pager::restore_page(const Region& region, Address page, ByteView bytes) {
+  region.paged()->with_blank_page(region.offset_of(page), [&] {
+    faults_->show({page, page + kPageSize});
+    std::ranges::copy(bytes, pointer_to(page));
+  });
+}
+
 void Pager::open(const Region& region, Address page, Address limit) {
   PagedContent& file = *region.paged();
   AddressRange run{page, page + kPageSize};

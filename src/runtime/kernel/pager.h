@@ -45,6 +45,9 @@ class Pager : public boost::intrusive::list_base_hook<
   // PagedContent::loaded_pages() gave with and without the common ones.
   void show_ahead(const Region& region, const AddressSet& loaded, const AddressSet& uncommon);
 
+  // In the carrier. Gives a private region its own page, even if the file's is damaged.
+  void restore_page(const Region& region, Address page, ByteView bytes);
+
   // Before anything that may store to this process's memory.
   void expect_stores() {
     if (!open_.empty() && !is_linked()) enlist();

@@ -9,6 +9,7 @@
 #include "runtime/fs/fs.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/loads.h"
+#include "runtime/fs/losses.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/news.h"
 #include "runtime/fs/parking.h"
@@ -217,6 +218,7 @@ void step() {
   warm_crowd_if_due(is_behind);
   while (!entry_is_open) {
     std::visit(Overloaded{
+                   [](const Mend& mend) { fs::mend_from_memory(mend.blocks); },
                    [](const Run& run) { open_entry(run); },
                    [](const GiveUp&) {},
                    [](const CutCheckpoint& cut) {

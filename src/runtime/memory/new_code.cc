@@ -4,6 +4,7 @@
 
 #include "runtime/code/finder.h"
 #include "runtime/code/unsteady.h"
+#include "runtime/fs/losses.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/memory/stepping.h"
@@ -17,12 +18,27 @@ constexpr size_t kMostRemembered = 1024;
 // the search must not be charged for.
 auto& searched_files = *new std::map<uint64_t, code::Findings>;
 
+// A page that cannot be read cannot be run either.
+size_t read_or_zeros(const Content& content, uint64_t offset, MutableBytes into) {
+  into = into.first(std::min(into.size(), content.size() - std::min(content.size(), offset)));
+  if (fs::unless_damaged([&] { content.read(offset, into); })) return into.size();
+  for (size_t done = 0; done < into.size();) {
+    const MutableBytes part =
+        into.subspan(done, std::min(into.size() - done, kPageSize - (offset + done) % kPageSize));
+    if (!fs::unless_damaged([&] { content.read(offset + done, part); })) std::ranges::fill(part, 0);
+    done += part.size();
+  }
+  return into.size();
+}
+
 code::CodeFile as_code(const Content& content) {
-  return code::CodeFile(
-      [&content](uint64_t offset, MutableBytes into) { return content.read(offset, into); });
+  return code::CodeFile([&content](uint64_t offset, MutableBytes into) {
+    return read_or_zeros(content, offset, into);
+  });
 }
 
 bool has_text(Content& content) {
+  if (content.has_loss()) return !as_code(content).text().empty();
   if (!content.has_text || !content.is_immutable())
     content.has_text = !as_code(content).text().empty();
   return *content.has_text;
@@ -37,7 +53,7 @@ code::Findings unsteady_in(const Region& region) {
   if (!region.content || region.shared) return {};
   const Content& content = *region.content;
   const auto* mapping = dynamic_cast<const fs::Mapping*>(&content);
-  if (!mapping || !content.is_immutable()) return search(content);
+  if (!mapping || !content.is_immutable() || content.has_loss()) return search(content);
   const uint64_t id = mapping->node().id();
   if (const auto known = searched_files.find(id); known != searched_files.end()) {
     return known->second;

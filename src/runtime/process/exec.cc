@@ -25,6 +25,7 @@
 #include "runtime/process/jobs.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/timers.h"
+#include "volume/tree.h"
 
 namespace understudy::runtime {
 namespace {
@@ -222,7 +223,7 @@ void forget_old_program(Thread& thread) {
   release_parent(process);
 }
 
-Result exec(Thread& thread, Invocation call) {
+Result exec(Thread& thread, Invocation call) try {
   if (call.arguments.empty()) call.arguments.emplace_back();
   const Ref<Content> content = open_binary(thread, call);
   const ElfFile program(content);
@@ -247,6 +248,8 @@ Result exec(Thread& thread, Invocation call) {
   tell_use_meter_of(*thread.process);
   charge_work(kProcessWork);
   return 0;
+} catch (const volume::Lost&) {
+  fail(EIO);  // A process that has no program yet must end.
 }
 
 Words places_of_program(const ServerSpec& spec) {

@@ -34,9 +34,10 @@ It found that removing an empty file searched on for the next object, into a los
 
 ## What is left
 
-- A copy of a checkpoint fails at a lost block, so a replica that loses its disk stays away until the file is replaced.
+[Rebuilds](bugs/lost-block-stopped-rebuilds.md) and [mapped libraries](bugs/lost-block-of-a-library-ended-the-runtime.md) were left at first, and have been mended.
+
 - If the primary has the block in memory and answers with it, the backups cannot follow. After 5 s they give up, and copy a later checkpoint.
   If the primary dies before that, nobody can repeat what clients saw.
-- A lost block of a mapped library, or of the inode of a mapped file, can still end the runtime.
+- No server starts without the root folder's inode, or the block with the size of the runtime program.
 
 The simulator loses a block on all disks in some runs, leaves it in a quarter of the caches, and brings it back later.

@@ -1,4 +1,5 @@
 // Pauses and memory against what is stored. The bulk is only marked as used: it lies in a hole.
+#include <malloc.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -38,6 +39,11 @@ uint64_t most_mebibytes() {
   rusage use{};
   getrusage(RUSAGE_SELF, &use);
   return use.ru_maxrss / 1024;
+}
+
+uint64_t mebibytes_in_use() {
+  const struct mallinfo2 heap = mallinfo2();
+  return (heap.uordblks + heap.hblkhd) / kMiB;
 }
 
 // One block in a thousand is left free.
@@ -99,6 +105,8 @@ void measure_growth(const Path& folder, uint64_t count, uint64_t gibibytes) {
     }
     files.create(directory, std::to_string(i), {.mode = S_IFREG}, {});
   }
+  Slowest first_cut, first_writing;
+  checkpoint(volume, first_cut, first_writing);
   std::mt19937_64 random(1);
   const Bytes content = random_bytes(kBlockSize);
   Slowest call, cut, background;
@@ -116,10 +124,11 @@ void measure_growth(const Path& folder, uint64_t count, uint64_t gibibytes) {
     checkpoint(volume, cut, background);
   }
   fmt::print(
-      "{} files and {} GiB: at worst, a call takes {:.1f} ms, a cut {:.1f} and its writing {:.0f}; "
-      "{} MiB of memory\n",
+      "{} files and {} GiB: at worst, a call takes {:.1f} ms, a cut {:.1f} and its writing {:.0f} "
+      "({:.0f} with the whole map); {} MiB of memory, {} at most; a manifest of {} KiB\n",
       count, gibibytes, call.milliseconds(), cut.milliseconds(), background.milliseconds(),
-      most_mebibytes());
+      first_writing.milliseconds(), mebibytes_in_use(), most_mebibytes(),
+      file_size(folder / "manifest") / kKiB);
   measure_removal(volume);
 }
 

@@ -145,6 +145,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [During a long rebuild the new replica's log grew until its disk was full](long-rebuild-fills-the-disk.md)
 - [systemd would kill a replica that took over 90 s to read its log](long-start-was-killed-by-systemd.md)
 - [On an old ext4, a power loss could cut acknowledged writes off a segment](longer-segment-lost-on-old-ext4.md)
+- [A lost block of a mapped library ended the runtime](lost-block-of-a-library-ended-the-runtime.md)
+- [No replica could be rebuilt while one block was bad on the others](lost-block-stopped-rebuilds.md)
 - [A block that was bad on all three disks stopped the group](lost-block-stops-the-group.md)
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)

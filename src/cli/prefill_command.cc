@@ -69,6 +69,8 @@ void prefill(const Options& options) {
         reader.latest({.timeout = seconds(options.timeout_s)}).snapshot->origin().replica;
     const Instant began = Clock::now();
     if (!sink || sink->done()) sink.emplace(state.volume());
+    // The new replica's first scrub borrows what is bad at this source.
+    sink->get_past_damage({}, round > 1 ? volume::OnDamage::kSkip : volume::OnDamage::kThrow);
     try {
       copy(cluster, {group, slot}, *sink);
     } catch (const Error& error) {

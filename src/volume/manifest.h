@@ -15,8 +15,8 @@
 namespace understudy::volume {
 
 // Covers the manifest, the block files and the file system within them. Format 2 added the eras of
-// file times and the manifest's padding, and format 3 blank blocks and layers. Each reads the earlier ones as
-// they are.
+// file times and the manifest's padding, and format 3 blank blocks and layers. Each reads the
+// earlier ones as they are.
 inline constexpr uint32_t kFormatVersion = 3;
 inline constexpr uint32_t kOldestFormatVersion = 1;
 
@@ -58,7 +58,7 @@ struct Layers {
 struct Manifest {
   Checkpoint checkpoint;
   PerPart<Bitmap::Runs> used;  // Whole, unless there are layers.
-  Since<3, uint64_t> blanks;  // Of the files.
+  Since<3, uint64_t> blanks;   // Of the files.
   Since<3, Layers> layers;
 
   void fields(auto& archive) { archive(checkpoint, used, blanks, layers); }

@@ -36,11 +36,24 @@ void run_to_end(Source& source, Sink& sink) {
   while (!sink.done()) sink.receive(source.answer(sink.next_request().value()));
 }
 
+// A folder lends to itself last, for the blocks that lie below a bad index block of its own.
+std::vector<Lender> and_itself(std::vector<Lender> lenders, const Folder& folder) {
+  lenders.emplace_back([folder](ByteView request) { return Source(folder).answer(request); });
+  return lenders;
+}
+
 struct InFlight {
   std::vector<Located> blocks;  // None for an Ask.
   bool obsolete = false;
 
   bool leads_to_more() const { return !obsolete && !blocks.empty() && is_index(blocks.front()); }
+};
+
+// An answer whose damaged blocks have been borrowed, where that was possible.
+struct Mended {
+  std::vector<Located> sound;
+  Bytes bytes;
+  std::vector<Located> lost;
 };
 
 }  // namespace
@@ -91,7 +104,7 @@ struct Sink::State {
     for (; !lot.empty() && blocks.size() < kMostBlocksPerFetch; lot.pop_back()) {
       blocks.push_back(lot.back());
     }
-    return encode(Request(Fetch{offer->identity, blocks}));
+    return encode(Request(Fetch{offer->identity, blocks, lenders.has_value()}));
   }
 
   void draw_lot() {
@@ -108,13 +121,21 @@ struct Sink::State {
     const InFlight request = std::move(in_flight.front());
     in_flight.pop_front();
     if (request.obsolete) return;
+    const auto* blocks = std::get_if<Blocks>(&answer);
+    const std::optional<Mended> mended = blocks && !blocks->damaged.empty()
+                                             ? std::optional(mend(request.blocks, *blocks))
+                                             : std::nullopt;
     try {
-      take(answer, request);
+      mended ? take(*mended) : take(answer, request);
     } catch (const Damaged&) {
       if (files_hash) throw;
       prune();
       end_round();
+    } catch (const Lost&) {
+      prune();
+      end_round();
     }
+    if (const auto refusal = std::exchange(obstacle, std::nullopt)) throw Damaged("{}", *refusal);
     // Waiting for obsolete answers too leaves the link with nothing in flight.
     if (offer && missing.empty() && lot.empty() && in_flight.empty()) return commit();
     if (is_first && progress.fetched - saved >= most_at_risk) save_progress();
@@ -142,6 +163,77 @@ struct Sink::State {
     if (request.blocks.empty()) return begin_round(*offer);
     ++progress.overtaken;
     end_round();
+  }
+
+  Mended mend(const std::vector<Located>& wanted, const Blocks& answer) const {
+    const auto is_wrong = [&](size_t i) { return i >= wanted.size() || wanted[i].part != kFiles; };
+    if (!lenders || answer.bytes.size() != wanted.size() * kBlockSize ||
+        std::ranges::any_of(answer.damaged, is_wrong)) {
+      throw DecodeError("a transfer answer is malformed");
+    }
+    Borrow request;
+    for (const size_t i : answer.damaged) request.blocks.push_back(wanted[i]);
+    request.search = on_loss == OnDamage::kSkip;
+    const std::vector<Borrowed> borrowed = borrow(*lenders, request, offer->checkpoint.seed);
+    Mended mended;
+    for (size_t i = 0; i < wanted.size(); ++i) {
+      const size_t loan = std::ranges::find(answer.damaged, i) - answer.damaged.begin();
+      const ByteView block =
+          loan < borrowed.size() ? ByteView(borrowed[loan].block) : block_of(answer.bytes, i);
+      (block.empty() ? mended.lost : mended.sound).push_back(wanted[i]);
+      append(mended.bytes, block);
+    }
+    return mended;
+  }
+
+  void take(const Mended& mended) {
+    if (!mended.sound.empty()) take_blocks(mended.sound, mended.bytes);
+    for (const Located& block : mended.lost) {
+      if ((obstacle = objection_to_losing(block.place))) return end_round();
+      take_lost(block);
+    }
+  }
+
+  std::optional<std::string_view> objection_to_losing(const Place& place) {
+    const bool covers_the_root_folder = place.object == 0 && place.block == 0;
+    if (on_loss == OnDamage::kThrow || covers_the_root_folder) {
+      return "a block is damaged on every replica in reach";
+    }
+    if (!is_first && place.height > 0 && has_any_of(place)) {
+      return "an index block is damaged on every replica in reach, and only this one has what it "
+             "once led to; save that with `understudy export --state`, and then empty this state "
+             "folder";
+    }
+    return std::nullopt;
+  }
+
+  bool has_any_of(const Place& place) {
+    Tree& tree = stores[kFiles].tree();
+    if (place.height > kTallestObject) return tree.find(place) != nullptr;
+    return tree.next_block(place.object, place.block, place.block + span_of(place.height))
+        .has_value();
+  }
+
+  // It gets a block all the same, in which the scrub can mend it if it turns up.
+  void take_lost(const Located& block) {
+    const auto& [part, place, theirs] = block;
+    Store& store = stores[part];
+    if (place.height > 0) {
+      erase_children(part, place, 0, kFanout);
+    } else {
+      store.tree().erase_blocks(place.object, place.block, place.block + 1);
+    }
+    const Address address = store.space().allocate();
+    store.file().write(address, Bytes(kBlockSize));
+    store.tree().put_lost(place, {theirs.hash, address, place.height});
+    ++progress.lost;
+  }
+
+  // What lies below a lost index block still counts as used at the source, and the server must find
+  // the same room on every replica.
+  void count_what_is_out_of_reach() {
+    Space& space = stores[kFiles].space();
+    while (space.live_blocks() < offer->blocks[kFiles] + offer->blanks) space.claim(kBlank);
   }
 
   bool is_waiting() const { return !in_flight.empty() && !in_flight.back().obsolete; }
@@ -217,20 +309,21 @@ struct Sink::State {
     write_behind.keep_up(files_hash ? BlockFile::kYielding : 0);
   }
 
+  void erase_children(Part part, const Place& place, size_t first, size_t end) {
+    Tree& tree = stores[part].tree();
+    const Place from = child_of(place, first, 0);
+    const Place to = child_of(place, end, 0);
+    if (place.height > kTallestObject) return tree.erase_objects(from.object, to.object);
+    tree.erase_blocks(place.object, from.block, to.block);
+  }
+
   void take_index(Part part, const Place& place, const std::vector<Pointer>& children) {
     Tree& tree = stores[part].tree();
-    const bool in_table = place.height > kTallestObject;
-    const auto erase = [&](size_t first, size_t end) {
-      const Place from = child_of(place, first, 0);
-      const Place to = child_of(place, end, 0);
-      if (in_table) return tree.erase_objects(from.object, to.object);
-      tree.erase_blocks(place.object, from.block, to.block);
-    };
-    erase(children.size(), kFanout);
+    erase_children(part, place, children.size(), kFanout);
     for (size_t i = 0; i < children.size(); ++i) {
       const Place child = child_of(place, i, children[i].height);
       if (children[i].address == 0) {
-        erase(i, i + 1);
+        erase_children(part, place, i, i + 1);
         continue;
       }
       if (place.height == kTallestObject + 1) {
@@ -248,6 +341,7 @@ struct Sink::State {
         throw DecodeError("the transferred checkpoint differs from the one offered");
       }
     }
+    if (lenders) count_what_is_out_of_reach();
     write_behind.finish();
     if (is_first) forget_unfinished(folder);
     files_hash ? store_attachments(checkpoint) : stores.commit_now(checkpoint);
@@ -274,6 +368,9 @@ struct Sink::State {
   uint64_t saved = 0;
   uint64_t most_at_risk = kGiB;
   Index at_least = 0;
+  std::optional<std::vector<Lender>> lenders;
+  OnDamage on_loss = OnDamage::kThrow;
+  std::optional<std::string_view> obstacle;  // Unlike Damaged, it says nothing of this folder.
   bool disk_failed = false;  // The trees may point to blocks that were never written.
   PerPart<boost::unordered_flat_map<uint64_t, Address>> salvage;  // By hash.
   std::optional<Offer> offer;                                     // Of this round.
@@ -315,6 +412,11 @@ void Sink::insist_on(Index at_least) {
   state_->at_least = at_least;
 }
 
+void Sink::get_past_damage(std::vector<Lender> lenders, OnDamage on_loss) {
+  state_->on_loss = on_loss;
+  state_->lenders = and_itself(std::move(lenders), state_->folder);
+}
+
 void Sink::risk_at_most(uint64_t bytes) {
   state_->most_at_risk = bytes;
 }
@@ -340,10 +442,8 @@ TransferProgress Sink::progress() const {
   return state_->progress;
 }
 
-// It lends to itself last, for the blocks that lie below a bad index block of its own.
 void restore(const Folder& folder, Sink& sink, std::vector<Lender> lenders) {
-  lenders.emplace_back([folder](ByteView request) { return Source(folder).answer(request); });
-  Source source(folder, std::move(lenders));
+  Source source(folder, and_itself(std::move(lenders), folder));
   run_to_end(source, sink);
 }
 

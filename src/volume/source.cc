@@ -21,7 +21,9 @@ struct Source::State {
   Bytes offer() {
     offered = reader.emplace(folder, Access::kRead).manifest().checkpoint.index;
     const Checkpoint& checkpoint = reader->manifest().checkpoint;
-    Offer offer{.identity = checkpoint.identity(), .checkpoint = checkpoint};
+    Offer offer{.identity = checkpoint.identity(),
+                .checkpoint = checkpoint,
+                .blanks = reader->manifest().blanks.value};
     for (const Part part : kParts) offer.blocks[part] = reader->blocks(part);
     return encode(Answer(std::move(offer)));
   }
@@ -40,7 +42,18 @@ struct Source::State {
       if (is_bad(i)) bad.push_back(i);
     }
     if (bad.empty()) return encode(Answer(Blocks{bytes}));
-    if (request.identity != require_manifest(folder).checkpoint.identity()) return offer();
+    CheckpointReader latest(folder, Access::kRead);
+    const bool is_latest = request.identity == latest.manifest().checkpoint.identity();
+    const auto is_damaged_file = [&](size_t i) {
+      return wanted[i].part == kFiles &&
+             (is_latest || latest.find(wanted[i]).holding == Holding::kDamaged);
+    };
+    if (request.despite_damage && std::ranges::all_of(bad, is_damaged_file)) {
+      has_met_damage = true;
+      for (const size_t i : bad) std::ranges::fill(block_of(bytes, i), 0);
+      return encode(Answer(Blocks{bytes, {bad.begin(), bad.end()}}));
+    }
+    if (!is_latest) return offer();
     for (const bool search : {false, true}) {
       replace(wanted, bad, search, bytes);
       std::erase_if(bad, std::not_fn(is_bad));
@@ -125,12 +138,17 @@ struct Source::State {
   std::vector<Index> held;
   CheckpointReader::Trail trail;
   CheckpointReader::Trail latest_trail;
+  bool has_met_damage = false;
 };
 
 Source::Source(const Folder& folder, std::vector<Lender> lenders)
     : state_(std::make_unique<State>(State{folder, std::move(lenders)})) {}
 
 Source::~Source() = default;
+
+bool Source::has_met_damage() const {
+  return state_->has_met_damage;
+}
 
 std::optional<Index> Source::offered() const {
   return state_->offered;

@@ -26,8 +26,10 @@ class Source {
   explicit Source(const Folder& folder, std::vector<Lender> lenders = {});
   ~Source();
 
-  // Throws Damaged at a bad block that no lender has, and DecodeError at a bad request.
+  // Throws Damaged at a bad block that no lender has, unless the sink can do without it, and
+  // DecodeError at a bad request.
   Bytes answer(ByteView request);
+  bool has_met_damage() const;             // That the sink was told of.
   std::optional<Index> offered() const;    // To a sink.
   const std::vector<Index>& held() const;  // By a reader of the files.
 
@@ -41,6 +43,7 @@ struct TransferProgress {
   uint64_t fetched = 0;    // Bytes.
   uint64_t whole = 0;      // The checkpoint's size: what an empty sink would fetch.
   uint64_t overtaken = 0;  // How often the source's commits forced a new round.
+  uint64_t lost = 0;       // Blocks that are damaged in the copy, as they are everywhere.
 };
 
 // No Volume may be open on the folder, which may be missing, old or damaged. Its checkpoint stays
@@ -63,6 +66,10 @@ class Sink {
   void restart();
   // From now on, an offer of an earlier checkpoint is a bad answer.
   void insist_on(Index at_least);
+  // From now on, a block of the files that is bad at the source is borrowed from these. One that
+  // none of them has throws Damaged, or is skipped: it keeps its place and hash, without content.
+  // Try throwing first, since the source's next checkpoint may not need the block.
+  void get_past_damage(std::vector<Lender> lenders, OnDamage on_loss);
 
   // In a folder with no checkpoint, a later sink goes on from what was fetched, but for so much.
   void risk_at_most(uint64_t bytes);

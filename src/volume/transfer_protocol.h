@@ -21,6 +21,7 @@ struct Ask {
 struct Fetch {
   uint64_t identity = 0;
   std::vector<Located> blocks;  // As the source stores them.
+  bool despite_damage = false;  // In the files.
 };
 
 // Asks for Loans, from whichever checkpoint the source has.
@@ -48,10 +49,12 @@ struct Offer {
   uint64_t identity = 0;  // Of the checkpoint, and so also its checksum.
   Checkpoint checkpoint;
   PerPart<uint64_t> blocks{};
+  uint64_t blanks = 0;
 };
 
 struct Blocks {
-  ByteView bytes;  // Whole blocks, in the order wanted.
+  ByteView bytes;                 // Whole blocks, in the order wanted.
+  std::vector<uint32_t> damaged;  // Which of them are only zeros, since the source's are bad.
 };
 
 struct Loan {

@@ -87,10 +87,23 @@ std::span<Slot> Tree::open_run(Object object, uint64_t first, size_t count) {
   return {&open(object, first + siblings - 1) - (siblings - 1), siblings};
 }
 
-Slot& Tree::open_path(Slot& top, int levels, uint8_t leaf_height, const Place& target) {
+void Tree::put_lost(const Place& place, const Pointer& pointer) {
+  const int in_table = std::max(place.height - kTallestObject, 0);
+  Slot* slot = &open_path(root_, kTableLevels, kTallestObject, {place.object}, in_table);
+  if (in_table == 0) {
+    grow(*slot, place.block + span_of(place.height) - 1);
+    slot = &open_path(*slot, slot->pointer.height, 0, place, place.height);
+  }
+  INVARIANT(slot->is_empty());
+  slot->pointer = pointer;
+  lost_[pointer.address] = {place, pointer.hash};
+}
+
+Slot& Tree::open_path(Slot& top, int levels, uint8_t leaf_height, const Place& target,
+                      int wanted_levels) {
   const uint64_t key = &top == &root_ ? target.object : target.block;
   Slot* slot = &top;
-  for (; levels > 0; --levels) {
+  for (; levels > wanted_levels; --levels) {
     if (slot->is_stored()) load(*slot, target);
     Node& node = slot->is_dirty() ? *slot->node : edit(*slot, leaf_height + levels);
     node.was_used = true;
@@ -276,6 +289,7 @@ void Tree::discard(Slot& slot) {
 void Tree::clear(uint64_t seed) {
   seed_ = seed;
   root_ = {};
+  lost_.clear();
   dirty_blocks_ = 0;
   cached_bytes_ = 0;
   space_.release_all();
@@ -405,6 +419,7 @@ std::optional<BlockName> Tree::name_of(Address address, const Slot& slot, const 
 std::optional<Address> Tree::prune() {
   INVARIANT(dirty_blocks_ == 0);
   evict();
+  lost_.clear();
   space_.release_all();
   std::optional<Address> first_unsound;
   prune(root_, first_unsound);

@@ -77,6 +77,8 @@ class Tree {
   Slot& open(Object object, uint64_t block);
   // Likewise for at least one, and at most `count`, consecutive blocks.
   std::span<Slot> open_run(Object object, uint64_t first, size_t count);
+  // Points an empty place, of any height, to a block whose content nobody has. It then gives Lost.
+  void put_lost(const Place& place, const Pointer& pointer);
   // Reads and checks a block, unless it is cached. `within` is any place that it covers.
   Node& load(Slot& slot, const Place& within = {});
   // Makes a slot dirty; an empty one becomes a blank block.
@@ -140,7 +142,8 @@ class Tree {
   using LeafAction = std::function<void(Slot&)>;
 
   Slot* descend(Slot* slot, int levels, int wanted_levels, const Place& target);
-  Slot& open_path(Slot& top, int levels, uint8_t leaf_height, const Place& target);
+  Slot& open_path(Slot& top, int levels, uint8_t leaf_height, const Place& target,
+                  int wanted_levels = 0);
   void grow(Slot& root, uint64_t block);
   void shrink(Slot& root);
   std::optional<uint64_t> next_leaf(Slot& slot, int levels, const Place& place, Range range);

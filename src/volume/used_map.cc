@@ -18,7 +18,8 @@ std::string name_of(uint32_t number) {
 std::optional<Bytes> load_body(const Folder& folder, const Layer& layer) {
   const Bytes file = folder->load(name_of(layer.number)).value_or(Bytes());
   if (file.size() < layer.bytes) return std::nullopt;
-  for (const ByteView copy : {ByteView(file).first(layer.bytes), ByteView(file).last(layer.bytes)}) {
+  for (const ByteView copy :
+       {ByteView(file).first(layer.bytes), ByteView(file).last(layer.bytes)}) {
     if (hash_of(copy) == layer.hash) return copy_of(copy);
   }
   return std::nullopt;

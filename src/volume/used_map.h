@@ -1,8 +1,8 @@
 // The stored map of a store's used blocks, kept so that a commit writes what has changed, not all.
 //
-// The files' map is the exclusive or of some *layers*, each a file, and of the runs in the manifest.
-// When those runs grow long they become a layer, which swallows the layers that are not much larger
-// than it. So there are few, and a small store has none.
+// The files' map is the exclusive or of some *layers*, each a file, and of the runs in the
+// manifest. When those runs grow long they become a layer, which swallows the layers that are not
+// much larger than it. So there are few, and a small store has none.
 #pragma once
 
 #include "volume/manifest.h"
@@ -16,7 +16,8 @@ std::optional<Bitmap::Runs> load_used(const Folder& folder, const Manifest& mani
 // Or, in that case, all of the store's file.
 Bitmap::Runs load_maybe_used(const Folder& folder, const Manifest& manifest, Part part);
 // What must stay readable until a new checkpoint is committed: the old one, or an unfinished copy.
-// If a layer is damaged, that is all of the file, and the folder is marked, so that it is recounted.
+// If a layer is damaged, that is all of the file, and the folder is marked, so that it is
+// recounted.
 Manifest manifest_to_replace(const Folder& folder);
 // Writes each layer again as it is, safely beside a runtime. Throws Damaged if one is lost.
 void refresh_layers(const Folder& folder);

@@ -99,7 +99,9 @@ def test_a_block_that_is_bad_everywhere_is_reported_and_stops_nothing(start_lab,
         load.finish().check(max_pause_ms=30_000)
 
 
-def test_three_replicas_that_meet_damage_at_once_mend_each_other(start_lab, server):
+@pytest.mark.parametrize("marked", [False, True], ids=["serving", "marked"])
+def test_three_replicas_that_meet_damage_at_once_mend_each_other(start_lab, server, marked):
+    """While one still serves, another may copy it and borrow. Once all are marked, none can."""
     lab = start_lab(server, set=SETTINGS)
     with Load(lab, server, connections=CONNECTIONS) as load:
         wait_for(lambda: all(scrubs(lab, "last_pass")), "a first pass")
@@ -110,8 +112,13 @@ def test_three_replicas_that_meet_damage_at_once_mend_each_other(start_lab, serv
         spoil_index(lab, "a", 256)
         spoil_content(lab, "b", 300)
         spoil_content(lab, "c", 300)
+        if marked:
+            for name in lab.crash("a", "b", "c"):
+                blocks_of(lab, name).with_name("damaged").write_text("rot")
+            lab.start()
+            lab.wait_ready()
         assert read_archive(lab, server) == CONTENT
-        assert "mended the checkpoint" in lab.logs(lines=1000)
+        assert ("mended the checkpoint" if marked else "rebuilding") in lab.logs(lines=1000)
         lab.wait_ready()
         load.wait_until_flowing()
         load.finish().check(max_pause_ms=30_000)

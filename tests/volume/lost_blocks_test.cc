@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/volume/support.h"
+#include "volume/scrub.h"
 #include "volume/store.h"
 
 namespace understudy::volume {
@@ -91,6 +92,21 @@ class LostBlocks : public testing::Test {
     return volume->store_of_files().tree().root().hash;
   }
 
+  void spoil(SimulatedDisk& on, const BlockName& block) {
+    const Address address = volume->store_of_files().tree().find(block.place)->pointer.address;
+    on.content("files")[address * kBlockSize] ^= 1;
+  }
+
+  static uint64_t rebuild(const Folder& from, const Folder& to, std::vector<Lender> lenders = {}) {
+    Sink sink(to);
+    sink.get_past_damage(std::move(lenders), OnDamage::kSkip);
+    return transfer(from, sink).lost;
+  }
+
+  static Lender lender(const Folder& folder) {
+    return [folder](ByteView request) { return Source(folder).answer(request); };
+  }
+
   std::shared_ptr<SimulatedDisk> disk;
   std::optional<Volume> volume;
   Index index = 0;
@@ -125,6 +141,79 @@ TEST_F(LostBlocks, EachShowsAlikeInWarmAndColdCopiesAndAFailedCallChangesNothing
     }
     ASSERT_EQ(hash(), once_found);
   }
+}
+
+TEST_F(LostBlocks, EachIsCopiedAsLostAndTheCopyActsAsItsSource) {
+  for (const BlockName& block : all_blocks()) {
+    const auto [object, number, height] = block.place;
+    SCOPED_TRACE(fmt::format("{} {} {}", object, number, height));
+    plant();
+    const auto sound = disk->clone(), source = disk->clone(), marked = disk->clone();
+    const auto empty = std::make_shared<SimulatedDisk>();
+    spoil(*source, block);
+    spoil(*marked, block);
+    mark_damage(marked, "rot");
+    if (object == 0 && number == 0) {
+      EXPECT_THROW(rebuild(source, empty), Damaged);
+      continue;
+    }
+    ASSERT_EQ(rebuild(source, empty), 1);
+    ASSERT_EQ(rebuild(empty, marked), 1);
+
+    const auto healed = empty->clone();
+    Scrub scrub(healed);
+    scrub.advance(1000, {});
+    if (const auto reason = scrub.mend(std::array{lender(sound)}).needs_rebuild) {
+      mark_damage(healed, *reason);
+      ASSERT_EQ(rebuild(sound, healed), 0);
+    }
+    verify(healed);
+    ASSERT_EQ(Volume(healed).files().usage().bytes, files().usage().bytes);
+
+    std::set<std::vector<int64_t>> outcomes;
+    for (const auto& each : {source, empty, marked}) {
+      volume.emplace(disk = each, Helper(), kMiB).files().set_lost({block});
+      std::vector<int64_t> seen;
+      for (const auto& call : calls()) {
+        seen.push_back(result_of(call));
+        seen.push_back(files().usage().bytes);
+      }
+      seen.push_back(hash());
+      outcomes.insert(seen);
+    }
+    ASSERT_EQ(outcomes.size(), 1);
+  }
+}
+
+TEST_F(LostBlocks, NoneIsCopiedAsLostThatALenderHas) {
+  const auto third = std::make_shared<SimulatedDisk>();
+  transfer(disk, third);
+  for (const BlockName& block : all_blocks()) {
+    const auto source = disk->clone(), empty = std::make_shared<SimulatedDisk>();
+    spoil(*source, block);
+    ASSERT_EQ(rebuild(source, empty, {lender(third)}), 0);
+    verify(empty);
+    ASSERT_EQ(Volume(empty).files().usage().bytes, files().usage().bytes);
+  }
+}
+
+TEST_F(LostBlocks, NoneIsCopiedAsLostThatOnlyTheSinkHasOutOfReach) {
+  const auto source = disk->clone(), own = disk->clone();
+  spoil(*source, block_at({large, kFanout, 1}));
+  spoil(*own, block_at({large, 0, 2}));
+  mark_damage(own, "rot");
+  EXPECT_EQ(rebuild(source, own), 0);
+  verify(own);
+}
+
+TEST_F(LostBlocks, AnOlderCopyOfWhatLayBelowALostIndexIsNotGivenUp) {
+  const auto older = disk->clone();
+  files().write(large, kMiB, Bytes(1), {});
+  commit();
+  spoil(*disk, block_at({large, kFanout, 1}));
+  EXPECT_THROW(rebuild(disk, older), Damaged);
+  verify(older);
+  EXPECT_EQ(read_committed(older)->index, index - 1);
 }
 
 TEST_F(LostBlocks, BlocksWithTheSameContentStayReadable) {

@@ -52,7 +52,8 @@ TEST_F(UsedBlocks, ACommitWritesLittleMoreThanWhatChanged) {
     const Bitmap::Runs before = live();
     open();
     ASSERT_EQ(live(), before);
-    ASSERT_EQ(CommittedFiles(disk).files().usage().bytes, (*stores)[kFiles].tree().blocks() * kBlockSize);
+    ASSERT_EQ(CommittedFiles(disk).files().usage().bytes,
+              (*stores)[kFiles].tree().blocks() * kBlockSize);
   }
   EXPECT_EQ(disk->content("used.0"), base);
 }

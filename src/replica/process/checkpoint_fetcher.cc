@@ -24,9 +24,23 @@ void CheckpointFetcher::fetch(const Membership& membership, Slot peer, Index at_
   start("copy a checkpoint from " + membership.node(peer).name,
         [=, this](const std::stop_token& stop) {
           sink_->insist_on(at_least);
-          copy(membership, peer, stop);
+          copy_past_damage(membership, peer, stop);
           return sink_->committed();
         });
+}
+
+void CheckpointFetcher::copy_past_damage(const Membership& membership, Slot peer,
+                                         const std::stop_token& stop) try {
+  sink_->get_past_damage(peers_as_lenders(membership, stop), on_loss_);
+  copy(membership, peer, stop);
+  on_loss_ = volume::OnDamage::kThrow;
+  if (const uint64_t lost = sink_->progress().lost) {
+    report_error("the copy lacks {} blocks, which no replica in reach has", lost);
+    scrubber_.hurry();
+  }
+} catch (const volume::Damaged&) {
+  on_loss_ = volume::OnDamage::kSkip;
+  throw;
 }
 
 // It asks for one lot at a time, so that clients' packets never queue behind more than that.

@@ -7,6 +7,7 @@
 #include "base/event_loop.h"
 #include "replica/core.h"
 #include "replica/process/membership.h"
+#include "replica/process/scrubber.h"
 #include "volume/transfer.h"
 
 namespace understudy::replica {
@@ -19,8 +20,8 @@ class CheckpointFetcher {
     std::optional<double> seconds_left;
   };
 
-  CheckpointFetcher(EventLoop& loop, Core& core, Path volume)
-      : loop_(loop), core_(core), volume_(std::move(volume)) {}
+  CheckpointFetcher(EventLoop& loop, Core& core, Scrubber& scrubber, Path volume)
+      : loop_(loop), core_(core), scrubber_(scrubber), volume_(std::move(volume)) {}
 
   // Goes on from what earlier attempts fetched.
   void fetch(const Membership& membership, Slot peer, Index at_least);
@@ -40,14 +41,17 @@ class CheckpointFetcher {
 
   void start(std::string purpose, Job job);
   void copy(const Membership& membership, Slot peer, const std::stop_token& stop);
+  void copy_past_damage(const Membership& membership, Slot peer, const std::stop_token& stop);
   volume::Committed borrow_bad_blocks(const Membership& membership, const std::stop_token& stop);
   void set_progress(std::optional<Progress> progress);
 
   EventLoop& loop_;
   Core& core_;
+  Scrubber& scrubber_;
   Path volume_;
   std::optional<Slot> source_;
   std::unique_ptr<volume::Sink> sink_;
+  volume::OnDamage on_loss_ = volume::OnDamage::kThrow;
   std::optional<uint64_t> tried_unmended_;  // That checkpoint's identity.
   mutable std::mutex mutex_;
   std::optional<Progress> progress_;

@@ -47,7 +47,9 @@ void CheckpointSource::hang_up_on_readers() {
 
 void CheckpointSource::answer(uint64_t caller, volume::Source& source, ByteView request) {
   try {
+    const bool was_sound = !source.has_met_damage();
     Bytes answer = source.answer(request);
+    if (was_sound && source.has_met_damage()) scrubber_.copy_met_damage();
     loop_.post([caller, this, answer = std::move(answer), offered = source.offered(),
                 held = source.held()] {
       if (!callers_.contains(caller)) return;

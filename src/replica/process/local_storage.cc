@@ -15,7 +15,7 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
                     }),
       scrubber_(loop, core, store_, state.volume(), membership),
       source_(loop, scrubber_, state.volume()),
-      fetcher_(loop, core, state.volume()),
+      fetcher_(loop, core, scrubber_, state.volume()),
       examiner_(loop, core, state.volume()) {}
 
 void LocalStorage::configure() {

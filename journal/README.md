@@ -60,6 +60,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [smb-conformance](smb-conformance.md) | Does Samba answer smbtorture as it does bare? |
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |
 | [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
+| [sweeps](sweeps.md) | How does it know that the backup's memory is right? |
 | [peak-rejoins](peak-rejoins.md) | What paused clients in crashes and rejoins at peak load? |
 | [checkpoint-timing](checkpoint-timing.md) | Who cuts a checkpoint when, so that clients do not notice? |
 | [memory-after-bursts](memory-after-bursts.md) | How does memory come back after a stall, and what does its limit count? |

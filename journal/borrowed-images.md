@@ -40,8 +40,8 @@ and it fills `history`. Borrowing was chosen.
 - The files are still frozen on the serving thread: up to 8 ms under the hot load, where a backup's whole cut took up to 65.
 - The changed part of the image crosses the network once more. Only one lot of 512 KiB is asked for at a time.
 - Two disks hold one machine's memory. If that had gone wrong in a way that no digest showed yet, only the third disk could
-  repeat what clients see later. A replay still cannot contradict them; it stalls. So the backups never borrow, and one that
-  has ever diverged lends nothing.
+  repeat what clients see later. So the backups never borrow, and one that has ever diverged lends nothing.
+  [That was not enough](bugs/wrong-memory-spreads-with-an-image.md), and each loan now has a [sweep](sweeps.md).
 - Backups cut less often, so after a power loss they have more log to run.
 
 ## Details that mattered

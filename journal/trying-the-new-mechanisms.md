@@ -13,7 +13,7 @@ Each run took about 80 s. It failed on a wrong answer, a lost write, an ended co
 | [`bind` took the port of a lingering connection](bugs/bind-took-a-lingering-port.md) | Outbound connections until the ports wrapped |
 | [A datagram from one family to the other ended every primary](bugs/datagram-of-two-families.md) | Reading |
 | [A server that polls for input got it in tiny parts](bugs/polling-reader-slowed-its-uploads.md) | The trial of rounds, with 80 clients |
-| [One backup's wrong memory spreads with a borrowed image](bugs/wrong-memory-spreads-with-an-image.md), which is open | An earlier suspicion |
+| [One backup's wrong memory spreads with a borrowed image](bugs/wrong-memory-spreads-with-an-image.md) | An earlier suspicion |
 
 The first two are older than the mechanisms at which the trials aimed.
 

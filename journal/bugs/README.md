@@ -12,7 +12,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
 - [Thousands of clients that send and never read can get the server killed](small-buffers-outgrow-a-small-machine.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
-- [One backup's wrong memory spreads with a borrowed image](wrong-memory-spreads-with-an-image.md)
 
 ## Fixed in part
 
@@ -296,4 +295,5 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The audit flagged promise 5 in a window that was meant to be empty](audit-judged-a-window-that-was-meant-to-be-empty.md)
 - [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
 - [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)
+- [One backup's wrong memory spread with a borrowed image](wrong-memory-spreads-with-an-image.md)
 - [The load generator reported a wrong reply from diod at `memory_limit`](wrong-reply-at-the-memory-limit.md)

@@ -77,7 +77,7 @@ void Core::peer_said(Slot peer, const PeerMessage& message, Instant now) {
                  [&](const log::Message& said) { node_.receive(peer, said, now); },
                  [&](const Condition& said) { hear(peer, said, now); },
                  [&](const Digests& said) { hear(peer, said); },
-                 [&](const CutAfter& said) { server_.leader_said(said); },
+                 [&](const Appointment& said) { server_.leader_said(said); },
              },
              message);
 }

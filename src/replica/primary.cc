@@ -10,6 +10,8 @@ namespace {
 // Even an idle group logs this often, which shows a stuck disk or server before a client does.
 constexpr Duration kHeartbeat = 1s;
 constexpr Duration kHeartbeatAtRest = 3 * kRest;
+// A sweep advances only with the log.
+constexpr Duration kSweepingPace = 80ms;
 constexpr size_t kFullEntry = 256 * kKiB;
 // On the way to a Switch, each entry waits for a backup to agree with the one before.
 constexpr Duration kMovingPace = 5ms;
@@ -170,6 +172,7 @@ Instant Primary::wanted_at(Instant now) const {
   if (const std::optional<Duration>& timer = execution_.next_timer(); timer && time_passes(now)) {
     wanted = std::min(wanted, clock_.instant_of(*timer));
   }
+  if (server_.checkpointer().is_sweeping()) return std::min(wanted, last_proposal_ + kSweepingPace);
   if (!group_.peers.rest().is_on()) return std::min(wanted, last_proposal_ + kHeartbeat);
   return std::min(wanted, tick_before(last_proposal_ + kHeartbeatAtRest, kRest));
 }

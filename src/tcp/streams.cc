@@ -713,9 +713,23 @@ Streams Streams::without_server(Reader description) {
   return streams;
 }
 
+std::vector<StreamId> Streams::pieces() const {
+  std::vector<StreamId> ids{0};
+  for (const auto& [id, stream] : state_->streams) ids.push_back(id);
+  return ids;
+}
+
+void Streams::save_piece(StreamId id, Writer& archive) const {
+  if (id == 0) {
+    archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs, state_->turns,
+            state_->streams.size());
+  } else if (const auto found = state_->streams.find(id); found != state_->streams.end()) {
+    archive(*found->second);
+  }
+}
+
 void Streams::fields(Writer& archive) const {
-  archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs, state_->turns,
-          state_->streams.size());
+  save_piece(0, archive);
   for (const Stream* stream : state_->in_order()) stream->fields(archive);
 }
 

@@ -184,6 +184,9 @@ class Streams {
   // The whole state, for a checkpoint.
   void fields(Writer& archive) const;
   void fields(Reader& archive);
+  // The same piecemeal: each stream, in no set order, and as number zero all the rest.
+  std::vector<StreamId> pieces() const;
+  void save_piece(StreamId id, Writer& archive) const;
 
  private:
   struct State;

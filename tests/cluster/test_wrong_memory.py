@@ -6,7 +6,6 @@ import os
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
 from harness.recovery import replica
-from test_known_issues import expect, still_open
 
 PATIENCE = 120
 
@@ -21,14 +20,14 @@ def overwrite(machine, address, old, new):
     return found
 
 
-@still_open("wrong-memory-spreads-with-an-image")
 def test_one_backups_wrong_memory_reaches_no_client(start_lab):
     lab = start_lab(EVALUATOR, set=['log_size = "64MiB"'])
     primary = lab.primary()
     faulty, absent = sorted(set("abc") - {primary})
 
-    def checkpoints(kind):
-        return wait_for(lambda: replica(lab, primary).get("checkpoint"), "a reply", PATIENCE)[kind]
+    def checkpoints(*kinds):
+        made = wait_for(lambda: replica(lab, primary).get("checkpoint"), "a reply", PATIENCE)
+        return sum(made[kind] for kind in kinds)
 
     with lab.connect(7000, timeout=PATIENCE) as client:
         address = int(evaluate(client, "(c := __import__('ctypes'))"
@@ -37,13 +36,13 @@ def test_one_backups_wrong_memory_reaches_no_client(start_lab):
         lab.stop(absent)
         wait_for(lambda: overwrite(lab.machine(faulty), address, b"good", b"evil"), "the bytes",
                  PATIENCE)
-        borrowed = checkpoints("borrowed")
-        while checkpoints("borrowed") == borrowed:
+        offered = checkpoints("borrowed", "refused")
+        while checkpoints("borrowed", "refused") == offered:
             lab.understudy("switchover", "--to", primary, check=False)
-            count = checkpoints("count")
+            count = checkpoints("count", "refused")
             evaluate(client, "0 #" + "x" * (9 << 20))
-            wait_for(lambda: checkpoints("count") > count, "a checkpoint", PATIENCE)
+            wait_for(lambda: checkpoints("count", "refused") > count, "a checkpoint", PATIENCE)
 
         lab.crash(primary, faulty)
         lab.start(primary, faulty)
-        expect(evaluate(client, "kept.value") == "b'good'", "the client read the wrong bytes")
+        assert evaluate(client, "kept.value") == "b'good'"

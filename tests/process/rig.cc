@@ -65,6 +65,10 @@ std::optional<Outcome> Rig::receive(Duration patience) {
       raise_eras(loaded.eras, news->eras);
       continue;
     }
+    if (outcome && std::holds_alternative<Swept>(*outcome)) {
+      swept = std::get<Swept>(*outcome);
+      continue;
+    }
     const Unsound* unsound = outcome ? std::get_if<Unsound>(&*outcome) : nullptr;
     if (unsound && unsound->finder != Unsound::Finder::kServer) continue;
     if (outcome || Clock::now() >= deadline) break;
@@ -142,6 +146,11 @@ void Rig::commit() {
   launcher_->flush();
   INVARIANT(std::holds_alternative<CheckpointCommitted>(receive().value()));
   checkpointed_ = cut_at_;
+}
+
+void Rig::begin_sweep() {
+  swept.reset();
+  launcher_->send(BeginSweep{});
 }
 
 std::string Rig::output() const {

@@ -50,6 +50,9 @@ class Rig {
     commit();
   }
 
+  void begin_sweep();
+  void let_pass(Duration time) { now_ += time; }
+
   const std::vector<Bytes>& log() const { return log_; }
   const Path& state() const { return state_.path(); }
   std::string output() const;
@@ -61,6 +64,7 @@ class Rig {
   std::vector<volume::Portion> wanted;
   bool holds_loads = false;
   Loaded loaded;  // All that the runtime has reported.
+  std::optional<Swept> swept;
 
  private:
   Ran await_ran();

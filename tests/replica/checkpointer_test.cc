@@ -11,7 +11,10 @@ namespace {
 
 // Notes what is asked about checkpoints.
 struct Surroundings : Links, Storage, Runtime, IdleHost {
-  void send_to_peer(Slot, log::Channel, const PeerMessage&) override { asked += "turn;"; }
+  void send_to_peer(Slot, log::Channel, const PeerMessage& message) override {
+    const auto* appointment = std::get_if<Appointment>(&message);
+    if (appointment && appointment->task == Appointment::Task::kCut) asked += "turn;";
+  }
   void fetch_image(Slot, uint64_t) override { asked += "fetch;"; }
   void stop_fetching_image() override { asked += "stop;"; }
   void command(const runtime::Command& command) override {
@@ -19,6 +22,8 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
       asked += cut->files_only ? "cut files;" : "cut;";
     } else if (std::holds_alternative<runtime::CommitCheckpoint>(command)) {
       asked += "commit;";
+    } else if (std::holds_alternative<runtime::BeginSweep>(command)) {
+      asked += "sweep;";
     }
   }
 
@@ -59,6 +64,7 @@ class CheckpointerTest : public testing::Test, public Trio {
  protected:
   CheckpointerTest() {
     own.settings.log_size = 8 * kMiB;
+    own.settings.names = {"a", "b", "c"};
     checkpointer.runtime_restored(now);
     log({});
   }
@@ -84,9 +90,16 @@ class CheckpointerTest : public testing::Test, public Trio {
     const CheckpointWish wish{own.slot(), at_least};
     own.peers.heard(backup(1).slot(), {.health = {.checkpoints = {.wish = wish}}}, now);
   }
-  void hear_maker(Index latest) {
-    own.peers.heard(backup(2).slot(),
-                    {.health = {.sound = true, .checkpoints = {.latest = latest}}}, now);
+  void hear_maker(Index latest, std::optional<SweepNews> sweep = {}, Index executed = 0) {
+    Condition maker{.health = {.sound = true, .checkpoints = {.latest = latest, .sweep = sweep}}};
+    maker.load.executed = executed;
+    own.peers.heard(backup(2).slot(), maker, now);
+  }
+  // This replica's hash is 1.
+  void end_sweeps(uint64_t makers_hash, Index entries = 0) {
+    const Index began = checkpointer.sweep()->began_after;
+    checkpointer.swept({began, began + entries, 1});
+    hear_maker(began, SweepNews{began, makers_hash});
   }
 
   std::string turn() {
@@ -99,6 +112,7 @@ class CheckpointerTest : public testing::Test, public Trio {
     hear_wish(1);
     begin_fetch();
     checkpointer.image_fetched({1});
+    end_sweeps(1);
     log_digest();
     EXPECT_EQ(turn(), "");
   }
@@ -110,7 +124,7 @@ class CheckpointerTest : public testing::Test, public Trio {
     checkpointer.written({}, now);
     EXPECT_EQ(turn(), "");
     hear_maker(execution.delivered());
-    EXPECT_EQ(turn(), "fetch;");
+    EXPECT_EQ(turn(), "fetch;sweep;");
   }
 
   Member& own = leader();
@@ -187,6 +201,42 @@ TEST_F(CheckpointerTest, CutsByItselfWhenTheLogIsFullButOnlyOnceTheFetchHasEnded
   log_mebibytes(5);
   EXPECT_EQ(turn(), "stop;");
   checkpointer.image_fetched({});
+  EXPECT_EQ(turn(), "cut;");
+}
+
+TEST_F(CheckpointerTest, CommitsAnImageOnlyOnceTheSweepsAgreeAndTheirEntriesAreCommitted) {
+  begin_fetch();
+  checkpointer.image_fetched({1});
+  log_digest();
+  EXPECT_EQ(turn(), "");
+  end_sweeps(1, 2);
+  EXPECT_EQ(turn(), "");
+  log({});
+  EXPECT_EQ(turn(), "commit;");
+}
+
+TEST_F(CheckpointerTest, GivesUpAnImageWhoseMakerDoesNotSweep) {
+  begin_fetch();
+  hear_maker(execution.delivered(), {}, execution.delivered() + 1);
+  EXPECT_EQ(turn(), "stop;");
+}
+
+TEST_F(CheckpointerTest, CutsByItselfInTimeIfTheMakersMemoryKeepsDiffering) {
+  const auto differ = [this] {
+    checkpointer.image_fetched({1});
+    end_sweeps(2);
+    log_digest();
+    return turn();
+  };
+  begin_fetch();
+  EXPECT_EQ(differ(), "turn;cut files;");
+  checkpointer.written({}, now);
+  hear_maker(execution.delivered());
+  EXPECT_EQ(turn(), "fetch;sweep;");
+  EXPECT_EQ(differ(), "");
+  EXPECT_EQ(checkpointer.figures().refused, 2U);
+  run_for(60s);
+  hear_maker(1);
   EXPECT_EQ(turn(), "cut;");
 }
 

@@ -2,12 +2,15 @@
 
 #include <numeric>
 
+#include "base/hash.h"
 #include "base/overloaded.h"
 
 namespace understudy::simulation {
 
 using Cause = runtime::Failed::Cause;
 using Finder = runtime::Unsound::Finder;
+
+constexpr Index kLongestSweep = 8;  // In entries.
 
 ModelRuntime::ModelRuntime(Machine& machine, Disk& disk, std::optional<Checkpoint>& committed,
                            Callback on_outcome)
@@ -33,6 +36,7 @@ void ModelRuntime::start(bool with_memory) {
   running_ = true;
   halted_ = false;
   next_program_.reset();
+  sweeps_after_.reset();
   const uint64_t luck = poisons.empty() ? 0 : world_.random.between(0, poisons.front().jitter);
   for (Poison& poison : poisons) poison.luck = std::min(luck, poison.jitter);
   lacks_memory_ = !with_memory;
@@ -103,6 +107,7 @@ void ModelRuntime::command(const runtime::Command& command) {
                    [this](const runtime::CommitCheckpoint& asked) { commit(asked.image); },
                    [](const runtime::GiveUp&) {},
                    [](const runtime::Mend&) {},
+                   [this](const runtime::BeginSweep&) { sweeps_after_ = server_.digest().index; },
                },
                command);
   } catch (const Poisoned& poisoned) {
@@ -182,6 +187,14 @@ void ModelRuntime::run(const runtime::Run& run) {
     furthest = std::max(furthest, ran.digest.index);
     on_outcome_(ran);
   });
+  advance_sweep();
+}
+
+void ModelRuntime::advance_sweep() {
+  const Index entry = server_.digest().index;
+  if (!sweeps_after_ || entry <= *sweeps_after_ + *sweeps_after_ % kLongestSweep) return;
+  const runtime::Swept swept{*std::exchange(sweeps_after_, {}), entry, hash_of(encode(server_))};
+  then(0ns, [this, swept] { on_outcome_(swept); });
 }
 
 Duration ModelRuntime::draw_end_of_load(Duration start) {

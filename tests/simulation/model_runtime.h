@@ -73,6 +73,7 @@ class ModelRuntime {
  private:
   void run(const runtime::Run& run);
   void cut(const runtime::CutCheckpoint& cut);
+  void advance_sweep();
   Duration draw_end_of_load(Duration start);
   void load(const volume::Portion& portion, Duration start);
   void await_loads(const runtime::Run& run);
@@ -102,6 +103,7 @@ class ModelRuntime {
   ModelServer server_;
   std::optional<Bytes> next_program_;  // Once it has run a Switch.
   Checkpoint written_;
+  std::optional<Index> sweeps_after_;
   Duration busy_until_{};
   uint64_t calls_ = 0;
   std::map<volume::Portion, Duration> load_ends_;

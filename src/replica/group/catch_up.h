@@ -20,11 +20,20 @@ struct LogPlace {
   uint64_t bytes = 0;  // As in log::Base.
 };
 
+// See runtime::BeginSweep.
+struct SweepNews {
+  Index began_after = 0;
+  std::optional<uint64_t> hash;  // Once it has ended.
+
+  bool operator==(const SweepNews&) const = default;
+};
+
 // Peers hear of a change at once: see Health.
 struct CheckpointNews {
   std::optional<Index> latest;
   std::optional<Index> cutting;  // The next, with a memory image of its own, until its commit.
   std::optional<CheckpointWish> wish;
+  std::optional<SweepNews> sweep;  // Of a server that has run on from `latest`.
 
   bool operator==(const CheckpointNews&) const = default;
 };

@@ -22,13 +22,16 @@ struct Digests {
   Duration lag{};
 };
 
-// From a leader to the backup whose turn it is to cut a checkpoint. It goes on the data link, ahead
-// of every entry after that one.
-struct CutAfter {
+// From a leader to the backup whose memory image it is to borrow: what both will do after an entry.
+// It goes on the data link, ahead of every later one.
+struct Appointment {
+  enum class Task : uint8_t { kCut, kSweep };
+
   Index entry = 0;
+  Task task = Task::kCut;
 };
 
-using PeerMessage = std::variant<log::Message, Condition, Digests, CutAfter>;
+using PeerMessage = std::variant<log::Message, Condition, Digests, Appointment>;
 
 // What a voter tells the replica that it elects.
 struct VoteNote {

@@ -149,6 +149,7 @@ json status_json(Process& process) {
        {{"index", status.checkpoint.value_or(0)},
         {"count", status.checkpoints.count},
         {"borrowed", status.checkpoints.borrowed},
+        {"refused", status.checkpoints.refused},
         {"bytes", status.checkpoints.bytes},
         {"pause_ms", to_milliseconds(status.checkpoints.pause)}}},
       {"transfer", or_null(process.storage().transfer(),

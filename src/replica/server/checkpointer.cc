@@ -6,14 +6,18 @@
 namespace understudy::replica {
 
 using Need = CheckpointSchedule::Need;
+using Task = Appointment::Task;
 
 // A new leader first serves what has piled up in the failover.
 constexpr Duration kTakingOver = 1s;
+// By then each backup has had its chance.
+constexpr int kMostRefusals = 2;
 
 void Checkpointer::give_up() {
   if (is_fetching_) environment_.storage.stop_fetching_image();
   loan_.reset();
-  cut_after_.reset();
+  next_.reset();
+  sweep_.reset();
   phase_ = Phase::kIdle;
 }
 
@@ -39,12 +43,19 @@ CheckpointNote Checkpointer::committed(const runtime::CheckpointCommitted& said,
   }
   if (is_rewriting_) rewrite_is_wanted_ = false;
   failed_maker_.reset();
+  refusals_ = 0;
   schedule_ = {now, took_, group_.settings.slot};
   return note_;
 }
 
-void Checkpointer::leader_said(const CutAfter& turn) {
-  if (!loan_) cut_after_ = turn.entry;
+void Checkpointer::leader_said(const Appointment& said) {
+  if (!loan_) next_ = said;
+}
+
+void Checkpointer::swept(const runtime::Swept& said) {
+  if (!sweep_ || sweep_->began_after != said.began_after) return;
+  sweep_->hash = said.hash;
+  swept_until_ = said.ended_after;
 }
 
 void Checkpointer::image_fetched(Bytes image) {
@@ -73,7 +84,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const bool leads = group_.node.role() == log::Role::kLeader;
   if (!leads) settled_at_ = now + kTakingOver;
   // A fetch knows only the committed checkpoint's blocks, and could overwrite one that is kept.
-  const bool may_borrow = leads && !storage.checkpoint_being_copied();
+  const bool may_borrow = leads && !storage.checkpoint_being_copied() && refusals_ < kMostRefusals;
   const auto maker = may_borrow ? image_maker(group_, copy.lag, failed_maker_, now) : std::nullopt;
   const Need need =
       schedule_.need(log_weight(group_.node, copy.checkpoint, delivered),
@@ -82,7 +93,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
                         can_meet(wanted_) || (is_wished && (!maker || failed_maker_));
 
   if (loan_) follow_loan(must_cut || !leads, now);
-  if (phase_ == Phase::kWritten && (!loan_ || loan_->image)) {
+  if (phase_ == Phase::kWritten && (!loan_ || loan_->is_complete())) {
     const Index verified = copy.execution.digests().verified();
     INVARIANT(copy.execution.digests().verified() <= group_.node.commit().index);
     // Unless its checkpoint is kept, a peer that is copying would have to start another round.
@@ -95,8 +106,9 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
       (is_wished || now >= std::max(settled_at_, loans_.next_attempt()))) {
     give_turn(*maker, now);
   }
-  const bool has_turn = cuts_after(delivered);
-  if (cut_after_ <= delivered) cut_after_.reset();
+  const bool has_turn = acts_after(delivered) && next_->task == Task::kCut;
+  if (acts_after(delivered) && next_->task == Task::kSweep && !cutting()) begin_sweep(delivered);
+  if (next_ && next_->entry <= delivered) next_.reset();
   if (!is_free || delivered == copy.checkpoint) return;
   const bool may_cut =
       copy.execution.is_switching() || copy.deaths.may_cut(delivered, copy.lag < kReadyLag, now);
@@ -105,36 +117,80 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
 
 void Checkpointer::give_turn(Slot maker, Instant now) {
   if (group_.peers.find(maker, now)->health.checkpoints.cutting) return;
-  const Index entry = group_.node.last().index;
-  environment_.links.send_to_peer(maker, log::Channel::kData, CutAfter{entry});
-  loan_ = {maker, entry};
-  cut_after_ = entry;
+  loan_ = {maker, appoint(maker, Task::kCut)};
+}
+
+Index Checkpointer::appoint(Slot maker, Task task) {
+  next_ = {group_.node.last().index, task};
+  environment_.links.send_to_peer(maker, log::Channel::kData, *next_);
+  return next_->entry;
+}
+
+std::optional<SweepNews> Checkpointer::makers_sweep(Instant now) const {
+  const Condition* maker = group_.peers.find(loan_->maker, now);
+  if (maker == nullptr || maker->health.checkpoints.latest != loan_->entry) return std::nullopt;
+  const std::optional<SweepNews>& sweep = maker->health.checkpoints.sweep;
+  return sweep && sweep->began_after == loan_->sweep_after ? sweep : std::nullopt;
+}
+
+// A wrong byte of the image that the sweep no longer found is overwritten in every replay too,
+// provided that the entries until then stay in the log.
+void Checkpointer::compare_sweeps(Instant now) {
+  const std::optional<SweepNews> makers = makers_sweep(now);
+  if (!makers || !makers->hash || !sweep_ || !sweep_->hash) return;
+  if (swept_until_ > group_.node.commit().index) return;
+  loan_->is_checked = makers == sweep_;
+  if (loan_->is_checked) return;
+  environment_.host.report(
+      Severity::kWarning,
+      fmt::format("not borrowing a memory image from {}: the server's memory there differs from "
+                  "this replica's. If that recurs, test both machines' memory",
+                  group_.settings.names.at(loan_->maker)));
+  ++figures_.refused;
+  ++refusals_;
+  fail_loan(now);
+}
+
+void Checkpointer::fail_loan(Instant now) {
+  failed_maker_ = loan_->maker;
+  loans_.failed(now);
+  give_up();
 }
 
 bool Checkpointer::loan_has_failed(Instant now) const {
-  if (loan_->image) return loan_->image->empty();
+  if (loan_->image && (loan_->image->empty() || loan_->is_checked)) return loan_->image->empty();
   const Condition* maker = group_.peers.find(loan_->maker, now);
   if (maker == nullptr || !can_be_source(*maker)) return true;
   if (!is_fetching_ && maker->load.lag >= kLagAfterCut) return true;
   const CheckpointNews& news = maker->health.checkpoints;
-  return !is_fetching_ && maker->load.executed > loan_->entry && news.cutting != loan_->entry &&
+  if (loan_->sweep_after) {
+    return !loan_->is_checked && maker->load.executed > *loan_->sweep_after && !makers_sweep(now);
+  }
+  return maker->load.executed > loan_->entry && news.cutting != loan_->entry &&
          news.latest != loan_->entry;
 }
 
 void Checkpointer::follow_loan(bool must_end, Instant now) {
   if (phase_ == Phase::kWriting || phase_ == Phase::kCommitting) return;
-  if (loan_has_failed(now) || (must_end && !loan_->image)) {
-    failed_maker_ = loan_->maker;
-    loans_.failed(now);
-    give_up();
-  } else if (phase_ == Phase::kWritten && !is_fetching_ && !loan_->image &&
+  if (loan_has_failed(now) || (must_end && !loan_->is_complete())) {
+    fail_loan(now);
+  } else if (loan_->sweep_after) {
+    compare_sweeps(now);
+  } else if (phase_ == Phase::kWritten &&
              group_.peers.find(loan_->maker, now)->health.checkpoints.latest == loan_->entry) {
     is_fetching_ = true;
     environment_.storage.fetch_image(loan_->maker, loan_->files_hash);
+    loan_->sweep_after = appoint(loan_->maker, Task::kSweep);
   }
 }
 
+void Checkpointer::begin_sweep(Index after) {
+  sweep_ = SweepNews{after};
+  environment_.runtime.command(runtime::BeginSweep{});
+}
+
 void Checkpointer::cut(const Execution& execution, Instant now) {
+  sweep_.reset();
   note_ = execution.note();
   note_.base = group_.node.base_at(execution.delivered());
   note_.epochs = group_.node.epochs_through(execution.delivered());

@@ -2,7 +2,8 @@
 //
 // A cut of the server's memory stops it, and slows it for a while. So a leader gives the backups
 // turns. It cuts only its files at the same entry, and borrows the memory image once the backup has
-// committed it. Any replica cuts by itself if that does not bring a checkpoint in time.
+// committed it. One machine's wrong memory must not reach two disks, so both then sweep their
+// memory, and must agree. Any replica cuts by itself if that does not bring a checkpoint in time.
 #pragma once
 
 #include "replica/group/view.h"
@@ -17,6 +18,7 @@ class Checkpointer {
   struct Figures {
     uint64_t count = 0;
     uint64_t borrowed = 0;  // Of those, with a backup's memory image.
+    uint64_t refused = 0;   // Images, since their makers' memory differed.
     uint64_t bytes = 0;     // Of the last one.
     Duration pause{};       // The longest.
   };
@@ -36,7 +38,8 @@ class Checkpointer {
   void runtime_stopped() { give_up(); }
   void written(const runtime::CheckpointWritten& said, Instant now);
   CheckpointNote committed(const runtime::CheckpointCommitted& said, Instant now);
-  void leader_said(const CutAfter& turn);
+  void leader_said(const Appointment& said);
+  void swept(const runtime::Swept& said);
   // Empty if that failed.
   void image_fetched(Bytes image);
   // Asks for one of this replica's own, at or after that entry.
@@ -47,7 +50,7 @@ class Checkpointer {
   // Only while the copy is sound.
   void turn(const Copy& copy, Instant now);
   // If so, it needs a turn before the next entry is delivered.
-  bool cuts_after(Index entry) const { return cut_after_ == entry; }
+  bool acts_after(Index entry) const { return next_ && next_->entry == entry; }
 
   // The cut of the server's memory, until its commit.
   std::optional<Index> cutting() const {
@@ -59,6 +62,8 @@ class Checkpointer {
   }
   // Nothing else may write to the stored checkpoint meanwhile.
   bool is_fetching() const { return is_fetching_; }
+  const std::optional<SweepNews>& sweep() const { return sweep_; }
+  bool is_sweeping() const { return sweep_ && !sweep_->hash; }
   const Figures& figures() const { return figures_; }
 
  private:
@@ -69,6 +74,10 @@ class Checkpointer {
     Index entry = 0;
     uint64_t files_hash = 0;
     std::optional<Bytes> image;
+    std::optional<Index> sweep_after;
+    bool is_checked = false;
+
+    bool is_complete() const { return image && !image->empty() && is_checked; }
   };
 
   // What peers ask of this replica.
@@ -80,9 +89,14 @@ class Checkpointer {
   Index index() const { return note_.base.position.index; }
   Wishes wishes(Index checkpoint, Instant now) const;
   void give_turn(Slot maker, Instant now);
+  Index appoint(Slot maker, Appointment::Task task);
+  std::optional<SweepNews> makers_sweep(Instant now) const;
+  void compare_sweeps(Instant now);
   bool loan_has_failed(Instant now) const;
   void follow_loan(bool must_end, Instant now);
+  void fail_loan(Instant now);
   void give_up();
+  void begin_sweep(Index after);
   void cut(const Execution& execution, Instant now);
   void commit();
 
@@ -91,7 +105,9 @@ class Checkpointer {
   CheckpointSchedule schedule_;
   Index wanted_ = 0;
   bool rewrite_is_wanted_ = false;
-  std::optional<Index> cut_after_;
+  std::optional<Appointment> next_;
+  std::optional<SweepNews> sweep_;
+  Index swept_until_ = 0;
 
   // Of the last cut.
   Phase phase_ = Phase::kIdle;
@@ -103,6 +119,7 @@ class Checkpointer {
   std::optional<Loan> loan_;
   bool is_fetching_ = false;
   std::optional<Slot> failed_maker_;  // Since the last commit.
+  int refusals_ = 0;                  // Likewise.
   Instant settled_at_;                // As the leader.
   Backoff loans_{200ms, 20s};
   Figures figures_;

@@ -53,7 +53,8 @@ Health ServerLifecycle::health() const {
   return {.sound = sound() || (follows_switch_ && !execution_),
           .checkpoints = {.latest = checkpoint(),
                           .cutting = checkpointer_.cutting(),
-                          .wish = transfers_.wish()},
+                          .wish = transfers_.wish(),
+                          .sweep = checkpointer_.sweep()},
           .stuck = deaths_.stuck(),
           .last_death = deaths_.last(),
           .cannot_cut = deaths_.cannot_cut(),
@@ -108,7 +109,7 @@ void ServerLifecycle::turn(Instant now) {
   lag_.logged(node_.replicated(), now);
   feed_.begin_turn();
   while (execution_ ? may_deliver(now) : feed_.reads_ahead()) {
-    if (execution_ && checkpointer_.cuts_after(execution_->delivered())) tend_checkpoints(now);
+    if (execution_ && checkpointer_.acts_after(execution_->delivered())) tend_checkpoints(now);
     const std::optional<LogFeed::Item> item = feed_.next();
     if (!item) break;
     take(*item);
@@ -259,6 +260,7 @@ void ServerLifecycle::runtime_said(const runtime::Outcome& outcome, Instant now)
           [&](const runtime::Ran& said) { ran(said, now); },
           [&](const runtime::CheckpointWritten& said) { checkpointer_.written(said, now); },
           [&](const runtime::CheckpointCommitted& said) { committed(said, now); },
+          [&](const runtime::Swept& said) { checkpointer_.swept(said); },
           [&](const runtime::Loaded& said) {
             execution_->loads().loaded(said, now);
             if (!said.portions.empty()) abandoned_read_.a_read_finished();

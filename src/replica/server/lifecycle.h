@@ -41,7 +41,7 @@ class ServerLifecycle {
   // Whether the log ordered the server's last exit, or it came again in a replay, and no later.
   bool exit_is_explained() const;
   void want_checkpoint(Index index) { checkpointer_.want(index); }
-  void leader_said(const CutAfter& turn) { checkpointer_.leader_said(turn); }
+  void leader_said(const Appointment& said) { checkpointer_.leader_said(said); }
   void image_fetched(Bytes image) { checkpointer_.image_fetched(std::move(image)); }
   void blocks_examined(std::vector<BlockFinding> found) { losses_.examined(std::move(found)); }
   void want_memory_rewritten() { checkpointer_.want_memory_rewritten(); }

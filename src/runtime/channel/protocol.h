@@ -41,7 +41,11 @@ struct CommitCheckpoint {
   Bytes image;                // After a cut of the files only: what volume::Sink has fetched.
 };
 
-using Command = std::variant<Run, CutCheckpoint, CommitCheckpoint, GiveUp, Mend>;
+// Hashes all that a memory image would hold, in the course of the Runs that follow. The server
+// cannot tell. It ends with Swept, or without a word at the next sweep or cut of memory.
+struct BeginSweep {};
+
+using Command = std::variant<Run, CutCheckpoint, CommitCheckpoint, GiveUp, Mend, BeginSweep>;
 
 // Something for the primary to fetch from its host: see host_fetch.h.
 struct HostRequest {
@@ -99,6 +103,15 @@ struct CheckpointCommitted {
   uint64_t bytes = 0;  // Besides those of CheckpointWritten.
 };
 
+// Identical on all sound copies that began after the same entry.
+struct Swept {
+  Index began_after = 0;
+  Index ended_after = 0;
+  uint64_t hash = 0;
+
+  bool operator==(const Swept&) const = default;
+};
+
 // The last message: this copy cannot go on.
 struct Failed {
   enum class Cause : uint8_t {
@@ -121,7 +134,7 @@ struct Failed {
 };
 
 // A Loaded or an Unsound may come at any time after Restored.
-using Outcome =
-    std::variant<Restored, Ran, CheckpointWritten, CheckpointCommitted, Failed, Loaded, Unsound>;
+using Outcome = std::variant<Restored, Ran, CheckpointWritten, CheckpointCommitted, Failed, Loaded,
+                             Unsound, Swept>;
 
 }  // namespace understudy::runtime

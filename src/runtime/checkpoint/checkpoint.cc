@@ -10,6 +10,7 @@
 #include "runtime/checkpoint/shared_image.h"
 #include "runtime/checkpoint/state.h"
 #include "runtime/checkpoint/state_image.h"
+#include "runtime/checkpoint/sweep.h"
 #include "runtime/checkpoint/switch.h"
 #include "runtime/fs/fs.h"
 #include "runtime/host/failure.h"
@@ -31,6 +32,7 @@ class Checkpoints {
   void cut(Index index, Bytes note, bool rewrite_memory) {
     const Instant start = Clock::now();
     INVARIANT(!images_);
+    sweep_.reset();
     index_ = index;
     fs::prepare_cut();
     draft_.reset();
@@ -81,6 +83,16 @@ class Checkpoints {
     });
   }
 
+  // A carrier takes one errand at a time.
+  void begin_sweep() {
+    INVARIANT(!images_);
+    sweep_.emplace(encoders_.front().worker());
+  }
+
+  void advance_sweep() {
+    if (sweep_) sweep_->advance();
+  }
+
  private:
   void write(Duration pause) {
     for (StateEncoder& encoder : encoders_) encoder.attach_rest();
@@ -98,6 +110,7 @@ class Checkpoints {
   std::optional<uint64_t> pool_seed_;
   Index index_ = 0;
   std::array<StateEncoder, kStateParts> encoders_;
+  std::optional<Sweep> sweep_;
   std::unique_ptr<ImageSet> images_;
   std::unique_ptr<ImageSet> finishing_;  // The last checkpoint's, whose repairs may still run.
   std::shared_ptr<volume::Draft> draft_;
@@ -131,6 +144,14 @@ void cut_files(Index index, Bytes note) {
 void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read,
                        const Bytes& image) {
   checkpoints->commit(keep, read, image);
+}
+
+void begin_sweep() {
+  checkpoints->begin_sweep();
+}
+
+void advance_sweep() {
+  checkpoints->advance_sweep();
 }
 
 }  // namespace understudy::runtime

@@ -25,4 +25,8 @@ void cut_files(Index index, Bytes note);
 void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read,
                        const Bytes& image);
 
+// Between entries, and after each one: see sweep.h.
+void begin_sweep();
+void advance_sweep();
+
 }  // namespace understudy::runtime

@@ -22,34 +22,84 @@ void archive_kernel(auto& archive) {
           kernel.daemons, kernel.exit_status, kernel.stopped, kernel.unreported);
 }
 
+// The network follows it.
 void archive_host(auto& archive) {
   archive(host.entry, host.server, host.limits, host.measured, host.granted_memory, host.clocks,
-          host.random, host.digest, host.notices, host.refused_calls, host.requests, network);
+          host.random, host.digest, host.notices, host.refused_calls, host.requests);
 }
 
 constexpr size_t kShares = kStateParts - kFirstShare;
 
+void save_row(const AddressSpace& space, Writer& writer) {
+  writer(space.id(), space);
+}
+
+void save_row(const Process& process, Writer& writer) {
+  writer(process, process.memory ? process.memory->id() : 0);
+}
+
+void save_row(const Thread& thread, Writer& writer) {
+  writer(thread, thread.process->pid);
+}
+
 // Those entries of the table that belong to the share, in the order of their keys.
-void save_share_of(const auto& table, size_t share, Writer& writer, const auto& save) {
+void save_share_of(const auto& table, size_t share, Writer& writer) {
   std::vector<std::pair<size_t, decltype(&*table.begin()->second)>> entries;
   for (const auto& [key, value] : table) {
     if (key % kShares == share) entries.emplace_back(key, &*value);
   }
   std::sort(entries.begin(), entries.end());
   writer(entries.size());
-  for (const auto& [key, value] : entries) save(*value);
+  for (const auto& [key, value] : entries) save_row(*value, writer);
+}
+
+void save_host(Writer& writer) {
+  fs::save(writer);
+  save_lock_waits(writer);
+  archive_host(writer);
 }
 
 void save_share(size_t share, Writer& writer) {
   save_objects(writer, share, kShares);
-  save_share_of(AddressSpace::all(), share, writer,
-                [&](const AddressSpace& space) { writer(space.id(), space); });
-  save_share_of(kernel.processes, share, writer, [&](const Process& process) {
-    writer(process, process.memory ? process.memory->id() : 0);
-  });
-  save_share_of(kernel.threads, share, writer,
-                [&](const Thread& thread) { writer(thread, thread.process->pid); });
+  save_share_of(AddressSpace::all(), share, writer);
+  save_share_of(kernel.processes, share, writer);
+  save_share_of(kernel.threads, share, writer);
 }
+
+template <class GetMap>
+constexpr StateTable table_of(GetMap) {
+  return {[] {
+            std::vector<uint64_t> keys;
+            for (const auto& [key, value] : GetMap()()) keys.push_back(key);
+            return keys;
+          },
+          [](uint64_t key, Writer& writer) {
+            const auto& map = GetMap()();
+            if (const auto row = map.find(key); row != map.end()) save_row(*row->second, writer);
+          }};
+}
+
+void save_singletons(uint64_t part, Writer& writer) {
+  if (part == kSchedulerPart) return save_state_part(part, writer);
+  save_host(writer);
+  network.fields_beside_streams(writer);
+}
+
+constexpr std::array kTables{
+    StateTable{[] { return network.streams.pieces(); },
+               [](uint64_t id, Writer& writer) { network.streams.save_piece(id, writer); }},
+    StateTable{[] {
+                 return std::vector<uint64_t>{kSchedulerPart, kHostPart};
+               },
+               save_singletons},
+    StateTable{object_ids,
+               [](uint64_t id, Writer& writer) {
+                 if (const Object* object = find_object(id)) object->save_common(writer);
+               }},
+    table_of([]() -> auto& { return AddressSpace::all(); }),
+    table_of([]() -> auto& { return kernel.processes; }),
+    table_of([]() -> auto& { return kernel.threads; }),
+};
 
 void load_thread(Reader& reader) {
   auto thread = std::make_unique<Thread>();
@@ -87,6 +137,10 @@ void load_shares(std::span<Reader> shares) {
 
 }  // namespace
 
+std::span<const StateTable> state_tables() {
+  return kTables;
+}
+
 void check_versions(Reader& reader) {
   const auto format = reader.read<uint32_t>();
   const auto version = reader.read<uint32_t>();
@@ -106,9 +160,8 @@ void save_state_part(size_t part, Writer& writer) {
     save_timers(writer);
     save_jobs(writer);
   } else if (part == kHostPart) {
-    fs::save(writer);
-    save_lock_waits(writer);
-    archive_host(writer);
+    save_host(writer);
+    writer(network);
   } else {
     save_share(part - kFirstShare, writer);
   }
@@ -124,6 +177,7 @@ void load_state(std::span<Reader> parts) {
   fs::load(parts[kHostPart]);
   load_lock_waits(parts[kHostPart]);
   archive_host(parts[kHostPart]);
+  parts[kHostPart](network);
   if (!std::ranges::all_of(parts, &Reader::empty)) throw DecodeError("bytes are left over");
 }
 

@@ -19,4 +19,12 @@ void load_state(std::span<Reader> parts);
 // Comes before that, and before the later parts are read: those of another release may be anything.
 void check_versions(Reader& reader);
 
+// The same state in small rows, for a sweep.
+struct StateTable {
+  std::vector<uint64_t> (*keys)();             // In no set order.
+  void (*save)(uint64_t key, Writer& writer);  // Nothing, if the row has gone.
+};
+
+std::span<const StateTable> state_tables();
+
 }  // namespace understudy::runtime

@@ -70,6 +70,7 @@ class Mapping : public Saved<Mapping, PagedContent> {
     PagedContent::fields(archive);
     archive(node_, size_, is_paged_, past_end_, unsettled_, dated_at_);
   }
+  void save_common(Writer& writer) const override { writer(node_, size_, is_paged_, dated_at_); }
   void restored() override;
 
  private:

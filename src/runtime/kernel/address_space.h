@@ -78,11 +78,13 @@ class AddressSpace {
   // For a checkpoint, from any carrier. Null if there is nothing to gain. The methods above bring
   // back what they concern, so the server cannot tell.
   std::shared_ptr<ParkedStacks> park_stacks(bool allowed);
+  bool unpark(AddressRange range) { return parked_ && parked_->bring_back(range); }
   // After a fault. If a stack had been parked or folded there, it is back, and this returns true.
   bool bring_back_stack(Address address);
   // After a fault. If the barrier caused it, a store may now go on, and this returns true.
   bool pass_barrier(Address address, bool by_server);
   bool has_folded_stacks() const { return host_mappings_.has_folded(); }
+  bool is_folded(AddressRange range) const { return host_mappings_.is_folded(range); }
   void between_entries();
 
   // A mould holds pages that restored spaces are to share. It is no part of the server. It begins
@@ -148,7 +150,6 @@ class AddressSpace {
   void plan_over(const AddressSpace& mould, const Region& region, Steps& steps);
   void record(Region region);
   void regions_changed();
-  bool unpark(AddressRange range) { return parked_ && parked_->bring_back(range); }
   bool unfold(const Region& region);
   void open_view(const Region& view, AddressRange part, bool has_no_other_open);
   // Precedes whatever may add that many to the host's mappings.

@@ -49,6 +49,13 @@ Object* find_object(uint64_t id) {
   return found == registry().end() ? nullptr : found->second;
 }
 
+std::vector<uint64_t> object_ids() {
+  std::vector<uint64_t> ids;
+  ids.reserve(registry().size());
+  for (const auto& [id, object] : registry()) ids.push_back(id);
+  return ids;
+}
+
 void save_objects(Writer& writer, size_t share, size_t shares) {
   std::vector<std::pair<uint64_t, Object*>> objects;
   for (const auto& [id, object] : registry()) {

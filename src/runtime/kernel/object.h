@@ -35,6 +35,8 @@ class Object {
 
   virtual std::string_view kind() const = 0;
   virtual void save(Writer&) const {}
+  // Of that, what all replicas have alike after every entry, and not only in a cut.
+  virtual void save_common(Writer& writer) const { save(writer); }
   virtual void load(Reader&) {}
   // Rebuilds what was not saved, once the whole runtime is loaded.
   virtual void restored() {}
@@ -48,6 +50,8 @@ class Object {
 
 // Null if there is none.
 Object* find_object(uint64_t id);
+// In no set order.
+std::vector<uint64_t> object_ids();
 
 // Objects are loaded before anything that holds a Ref, and finished after everything.
 // They are divided by their ids into shares, which can be saved side by side.

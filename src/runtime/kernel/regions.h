@@ -91,6 +91,7 @@ class Regions {
   bool has_room_to_replace(AddressRange range, const Region* region, uint64_t limit) const;
 
   const Region* find(Address address) const;
+  Map::const_iterator first_ending_after(Address address) const;
   // The regions that overlap the range, cut to it.
   std::vector<Region> within(AddressRange range) const;
   bool is_free(AddressRange range) const;
@@ -111,7 +112,6 @@ class Regions {
   void load(ByteView encoded);
 
  private:
-  Map::const_iterator first_ending_after(Address address) const;
   AddressRange gap_before(Map::const_iterator next) const;
   void add_gap(AddressRange gap);
   void remove_gap(AddressRange gap);

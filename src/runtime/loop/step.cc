@@ -212,7 +212,10 @@ void report_restored() {
 }
 
 void step() {
-  if (std::exchange(entry_is_open, false)) report_ran();
+  if (std::exchange(entry_is_open, false)) {
+    report_ran();
+    advance_sweep();
+  }
   const bool is_behind = preview_commands(start_loads_of) >= kBehind;
   fs::loads().warm_up(is_behind);
   warm_crowd_if_due(is_behind);
@@ -221,6 +224,7 @@ void step() {
                    [](const Mend& mend) { fs::mend_from_memory(mend.blocks); },
                    [](const Run& run) { open_entry(run); },
                    [](const GiveUp&) {},
+                   [](const BeginSweep&) { begin_sweep(); },
                    [](const CutCheckpoint& cut) {
                      if (cut.files_only) return cut_files(host.entry, cut.note);
                      cut_checkpoint(host.entry, cut.note, cut.rewrite_memory);

@@ -38,7 +38,11 @@ struct Network {
   void hang_up(const tcp::Flow& flow);
 
   void fields(auto& archive) {
-    archive(streams, published, withdrawn_at, accepted_at, heard_at, ports, ports_drawn, unix_names,
+    archive(streams);
+    fields_beside_streams(archive);
+  }
+  void fields_beside_streams(auto& archive) {
+    archive(published, withdrawn_at, accepted_at, heard_at, ports, ports_drawn, unix_names,
             carriers, dns_questions, outbound, dialling, dial_secret, syslog);
   }
 

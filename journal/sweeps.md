@@ -1,0 +1,39 @@
+# Comparing two replicas' memory without stopping either
+
+**Problem.** A [borrowed image](borrowed-images.md) puts one machine's memory on two disks, so [a wrong byte there could outvote the sound replica](bugs/wrong-memory-spreads-with-an-image.md).
+The primary has the right bytes. But freezing them for a comparison takes the fork that the loan is there to spare it.
+
+## Is the memory equal at all?
+
+We feared that it was not, between a process that was restored and one that ran on, or under a garbage collector. It is, and so is the runtime's own state. `understudy check` had been demanding that all along.
+A throwaway build that borrowed an image every 0.7 s ran the servers' cluster tests, with their crashes and restores: Samba, Ganesha, PostgreSQL, Redis, nginx, Apache, Go, Node and others, but no Java.
+Of 200 sweeps, one of Samba's differed. A mapped file's stores are noticed at moments that differ between replicas, and only a cut evens that out. They enter the digest anyway, so a sweep leaves them out.
+What also differs is which pages of zeros a host holds, and which pages of a mapped file. So a sweep takes just the pages that an image would.
+
+## Options
+
+| Option | Exact? | Why not |
+|---|---|---|
+| The primary cuts by itself, as in 0.4.0 | Yes | The hot load's p99 was 117 ms, and a cut costs a copy with 3,125 Samba processes 2 to 8 s |
+| Both backups cut at one entry, and compare | Yes | Not built. A crash in those seconds would find no successor in step, and with one backup the primary would have to cut |
+| A lender and its borrower count as one vote | Yes | Not built. It is then one against one, so the group stalls. With the third replica away, nothing is noticed |
+| Another thread compares the image with the primary's live pages, and only those that differ are swept | No | Not built. The list of those pages has to reach the lender, and thousands of processes would be read from outside. It would save a part of the cost below |
+| **Both sweep everything, at a pace that follows from the log** | Nearly | |
+
+## The sweep
+
+Once the lender has committed, the primary names an entry. After it and each later one, both runtimes hash a little more: streams, objects, processes, threads, shared memory, and each address space.
+Sound copies are equal after every entry, so it does not matter that each page is read at another time.
+
+The image itself is not compared, and need not be. The lender's memory follows from that image and the log. A wrong byte that is still there is found. One that was overwritten is overwritten
+in every replay too, so the primary waits until the sweep's last entry is committed. One that was used shows in the digest, which is part of the hash.
+
+- **The pace** must be the same on both, so no clock may set it. Each step has a nominal cost, from its count of pages that are not zeros, and each entry grants a sixteenth of the time since the one before, up to 5 ms.
+  An idle primary logs an entry every 80 ms meanwhile.
+- **Crowds.** Samba's 3,125 processes take about 4 s to hash, on a core that is 70% busy. So in a server of 16 processes or more, each small one gets an errand, as in a cut. It hashes itself on another core, at the latest before it next runs.
+- **Nothing is logged.** A mark in the log would be obeyed again by every replay.
+- **A difference rebuilds nobody.** Two hashes do not say which is wrong, and hosts with different processors may leave different garbage on a stack. So a false alarm costs only the primary's own cut.
+
+## Cost
+
+The server's thread gives a sixteenth of its time while a sweep lasts, on two replicas. Under the hot load that is 3 s for each checkpoint.

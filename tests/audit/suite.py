@@ -29,5 +29,6 @@ PARTS = {
     "rest": "redis --load 0 --kinds resting",
     "close": "diod --load 3125 --log-size 1GiB --kinds close close close",
     "writes": "diod --neighbour --kinds fifth fifth",
-    "postgres": f"postgres --load 0 --kinds ending {BASICS}",
+    "postgres": "postgres --load 0 --kinds crash_during_restart crash_primary wipe_disk "
+                "freeze_primary crash_all_three",
 }

@@ -162,6 +162,7 @@ def start_load(lab, plan, server, folder):
             GENERATOR, server.protocol, with_port(lab.address, server.port),
             *flags(**access(server), preset=plan.preset, connections=plan.load, seconds=0,
                    archive_files=ARCHIVE_FILES if plan.preset == "cold" else None,
+                   connect_window=max(4, plan.load // 100),
                    read_back=plan.read_back, seed=plan.seed, interval=0.1, result=folder / LOAD),
             on=LOAD_MACHINE, stdout=output, stderr=output)
     wait_for(lambda: "measuring" in log.read_text(), "the background load to connect", 120)

@@ -60,3 +60,12 @@ def lose_power_at_rest(scene):
     scene.lose_majority(0.5)
     scene.start(*scene.random.sample(scene.replicas, 2))
     scene.wait_until_answered()
+
+
+@resting_fault
+def lose_backups_at_rest(scene):
+    with at_rest(scene):
+        scene.crash(scene.backup, scene.other)
+    scene.lose_majority(left="primary")
+    scene.start(scene.backup)
+    scene.wait_until_answered()

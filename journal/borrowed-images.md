@@ -55,6 +55,8 @@ and it fills `history`. Borrowing was chosen.
   a needless cut in 10 of 17 rejoins. The primary now borrows for that too.
 - **That was not enough on a starved machine.** The only backup lagged by over 500 ms after its cut, so the returning replica turned to the
   primary, which saw no ready backup and cut. A backup now stays the source up to a lag of 10 s. It was 3 at first, which a cut of 3,125 Samba processes exceeded.
+- **Time alone still made the primary cut,** the moment that its only backup lagged by 10 s. With 3,125 Samba processes clients then waited 4 to 8 s, every 45 s. A rebuilt replica likewise lost what it had gained.
+  Both now wait for as long as the log has room.
 - **The primary now trims its log every few seconds,** and in the same run the returning replica had to copy twice. So the log keeps all that it
   has room for while a peer is being rebuilt. Likewise, a long restore is not given up for a newer copy while the disk has room for its backlog.
 - **Seed 707 of the simulator** then wiped two disks while the third replica was in the middle of a rebuild, so that no disk had any state. No promise covers

@@ -32,7 +32,9 @@ in every replay too, so the primary waits until the sweep's last entry is commit
   An idle primary logs an entry every 80 ms meanwhile.
 - **Crowds.** Samba's 3,125 processes take about 4 s to hash, on a core that is 70% busy. So in a server of 16 processes or more, each small one gets an errand, as in a cut. It hashes itself on another core, at the latest before it next runs.
 - **Nothing is logged.** A mark in the log would be obeyed again by every replay.
-- **A difference rebuilds nobody.** Two hashes do not say which is wrong, and hosts with different processors may leave different garbage on a stack. So a false alarm costs only the primary's own cut.
+- **A difference is no divergence.** Two hashes do not say which is wrong, and hosts with different processors may leave different garbage on a stack. At first a difference therefore only ended the loan.
+  An independent model tester then had the third replica return, copy from the very backup that had been refused four times, and outvote the primary with it. So the primary now publishes its findings, and nobody copies from that backup.
+  If the third agrees with the primary, the backup replaces its own copy, but only once, so that a false alarm cannot keep it rebuilding.
 
 ## Cost
 

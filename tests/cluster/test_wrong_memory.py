@@ -3,9 +3,10 @@
 import contextlib
 import os
 
+import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
-from harness.recovery import replica
+from harness.recovery import copies_made_by, replica
 
 PATIENCE = 120
 
@@ -20,7 +21,8 @@ def overwrite(machine, address, old, new):
     return found
 
 
-def test_one_backups_wrong_memory_reaches_no_client(start_lab):
+@pytest.mark.parametrize("third_returns", [False, True])
+def test_one_backups_wrong_memory_reaches_no_client(start_lab, third_returns):
     lab = start_lab(EVALUATOR, set=['log_size = "64MiB"'])
     primary = lab.primary()
     faulty, absent = sorted(set("abc") - {primary})
@@ -29,6 +31,12 @@ def test_one_backups_wrong_memory_reaches_no_client(start_lab):
         made = wait_for(lambda: replica(lab, primary).get("checkpoint"), "a reply", PATIENCE)
         return sum(made[kind] for kind in kinds)
 
+    def bring_checkpoint(client):
+        lab.understudy("switchover", "--to", primary, check=False)
+        count = checkpoints("count", "refused")
+        evaluate(client, "0 #" + "x" * (9 << 20))
+        wait_for(lambda: checkpoints("count", "refused") > count, "a checkpoint", PATIENCE)
+
     with lab.connect(7000, timeout=PATIENCE) as client:
         address = int(evaluate(client, "(c := __import__('ctypes'))"
                                        ".addressof(kept := c.create_string_buffer(b'good'))"))
@@ -36,13 +44,18 @@ def test_one_backups_wrong_memory_reaches_no_client(start_lab):
         lab.stop(absent)
         wait_for(lambda: overwrite(lab.machine(faulty), address, b"good", b"evil"), "the bytes",
                  PATIENCE)
-        offered = checkpoints("borrowed", "refused")
-        while checkpoints("borrowed", "refused") == offered:
-            lab.understudy("switchover", "--to", primary, check=False)
-            count = checkpoints("count", "refused")
-            evaluate(client, "0 #" + "x" * (9 << 20))
-            wait_for(lambda: checkpoints("count", "refused") > count, "a checkpoint", PATIENCE)
+        # The next image may have been checked already.
+        borrowed = checkpoints("borrowed")
+        while not checkpoints("refused") and checkpoints("borrowed") < borrowed + 2:
+            bring_checkpoint(client)
 
-        lab.crash(primary, faulty)
-        lab.start(primary, faulty)
+        if third_returns:
+            copies = len(copies_made_by(lab, faulty))
+            lab.wipe(absent)
+            lab.start(absent)
+            while len(copies_made_by(lab, faulty)) == copies:
+                bring_checkpoint(client)
+        else:
+            lab.crash(primary, faulty)
+            lab.start(primary, faulty)
         assert evaluate(client, "kept.value") == "b'good'"

@@ -102,8 +102,8 @@ class CheckpointerTest : public testing::Test, public Trio {
     hear_maker(began, SweepNews{began, makers_hash});
   }
 
-  std::string turn() {
-    checkpointer.turn({execution, deaths, 1}, now);
+  std::string turn(Duration lag = {}) {
+    checkpointer.turn({execution, deaths, 1, lag}, now);
     return std::exchange(around.asked, {});
   }
 
@@ -196,6 +196,19 @@ TEST_F(CheckpointerTest, TimeAloneEndsNoLoanWhileABackupCanMakeImages) {
   EXPECT_EQ(turn(), "cut;");
 }
 
+TEST_F(CheckpointerTest, TimeAloneBringsNoCutWhileTheOnlyBackupOrThisCopyLags) {
+  const Condition laggard{.health = {.sound = true}, .load = {.lag = 20s}};
+  own.peers.heard(backup(2).slot(), laggard, now);
+  log_mebibytes(1);
+  EXPECT_EQ(turn(), "");
+  run_for(60s);
+  own.peers.heard(backup(2).slot(), laggard, now);
+  EXPECT_EQ(turn(), "");
+  own.peers.lost(backup(2).slot());
+  EXPECT_EQ(turn(1s), "");
+  EXPECT_EQ(turn(), "cut;");
+}
+
 TEST_F(CheckpointerTest, CutsByItselfWhenTheLogIsFullButOnlyOnceTheFetchHasEnded) {
   begin_fetch();
   log_mebibytes(5);
@@ -221,20 +234,13 @@ TEST_F(CheckpointerTest, GivesUpAnImageWhoseMakerDoesNotSweep) {
   EXPECT_EQ(turn(), "stop;");
 }
 
-TEST_F(CheckpointerTest, CutsByItselfInTimeIfTheMakersMemoryKeepsDiffering) {
-  const auto differ = [this] {
-    checkpointer.image_fetched({1});
-    end_sweeps(2);
-    log_digest();
-    return turn();
-  };
+TEST_F(CheckpointerTest, CutsByItselfInTimeIfTheMakersMemoryDiffers) {
   begin_fetch();
-  EXPECT_EQ(differ(), "turn;cut files;");
-  checkpointer.written({}, now);
-  hear_maker(execution.delivered());
-  EXPECT_EQ(turn(), "fetch;sweep;");
-  EXPECT_EQ(differ(), "");
-  EXPECT_EQ(checkpointer.figures().refused, 2U);
+  checkpointer.image_fetched({1});
+  end_sweeps(2);
+  log_digest();
+  EXPECT_EQ(turn(), "");
+  EXPECT_EQ(checkpointer.figures().refused, 1U);
   run_for(60s);
   hear_maker(1);
   EXPECT_EQ(turn(), "cut;");

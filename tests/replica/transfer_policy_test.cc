@@ -61,6 +61,27 @@ TEST_F(TransferPolicyTest, ADivergedCopyRunsOnUntilThePrimaryHasANewerCheckpoint
   EXPECT_TRUE(policy.should_fetch(copy, now));
 }
 
+TEST_F(BackupChoice, ABackupWhoseMemoryDifferedIsNoSource) {
+  of_primary.health.checkpoints.compared.at(other) = {15, true};
+  hear_peers();
+  EXPECT_FALSE(ready_backup(own.view(), now));
+  copy.stuck = Death{};
+  EXPECT_EQ(wish().value().from, primary);
+}
+
+TEST_F(TransferPolicyTest, MemoryThatDiffersFromBothPeersIsReplacedOnce) {
+  Comparisons& compared = of_primary.health.checkpoints.compared;
+  compared.at(other) = {12, false};
+  compared.at(own.slot()) = {15, true};
+  EXPECT_FALSE(wish());
+  compared.at(other) = {17, true};
+  EXPECT_FALSE(wish());
+  compared.at(other) = {19, false};
+  EXPECT_EQ(wish(), (CheckpointWish{primary, 15}));
+  policy.ended(true, now);
+  EXPECT_FALSE(wish());
+}
+
 TEST_F(TransferPolicyTest, AStuckCopyAsksAPeerThatGotPastAndPrefersTheBackup) {
   copy.stuck = Death{.at = {50}};
   EXPECT_EQ(wish(), (CheckpointWish{other, 50}));
@@ -220,7 +241,7 @@ TEST_F(BackupChoice, ABackupThatLagsAfterItsCutStillSparesThePrimary) {
   of_other.load.lag = 5s;
   EXPECT_EQ(wish().value().from, other);
   leader().peers.heard(other, of_other, now);
-  EXPECT_EQ(image_maker(leader().view(), 0ms, {}, now), other);
+  EXPECT_EQ(image_maker(leader().view(), {}, 0ms, {}, now).slot, other);
   of_other.load.lag = 10s;
   EXPECT_EQ(wish().value().from, primary);
 }
@@ -229,7 +250,7 @@ TEST_F(BackupChoice, TheImageComesFromTheFitBackupWithTheOlderCheckpoint) {
   const auto maker = [&](std::optional<Slot> failed = {}) {
     leader().peers.heard(own.slot(), current(), now);
     leader().peers.heard(other, of_other, now);
-    return image_maker(leader().view(), 0ms, failed, now);
+    return image_maker(leader().view(), {}, 0ms, failed, now).slot;
   };
   of_other.health.checkpoints.latest = 11;
   EXPECT_EQ(maker(), own.slot());

@@ -1,6 +1,7 @@
 // What a replica says of its checkpoints and its log, by which its peers trim, cut and copy.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "log/protocol/message.h"
@@ -28,12 +29,23 @@ struct SweepNews {
   bool operator==(const SweepNews&) const = default;
 };
 
+// A leader's last sweep beside one backup.
+struct Comparison {
+  Index ended_after = 0;
+  bool differed = false;
+
+  bool operator==(const Comparison&) const = default;
+};
+
+using Comparisons = std::array<Comparison, kReplicas>;
+
 // Peers hear of a change at once: see Health.
 struct CheckpointNews {
   std::optional<Index> latest;
   std::optional<Index> cutting;  // The next, with a memory image of its own, until its commit.
   std::optional<CheckpointWish> wish;
   std::optional<SweepNews> sweep;  // Of a server that has run on from `latest`.
+  Comparisons compared;
 
   bool operator==(const CheckpointNews&) const = default;
 };

@@ -11,33 +11,47 @@ namespace understudy::replica {
 // A busy backup's own cut can put it this far behind, which is no reason to stop the primary.
 inline constexpr Duration kLagAfterCut = 10s;
 
+// As the leader has it.
+inline Comparisons comparisons(const GroupView& group, Instant now) {
+  const std::optional<Slot> slot = group.node.leader();
+  const Condition* leader = slot ? group.peers.find(*slot, now) : nullptr;
+  return leader ? leader->health.checkpoints.compared : Comparisons{};
+}
+
 // A peer that is a backup, and ready to be copied.
 inline std::optional<Slot> ready_backup(const GroupView& group, Instant now) {
   std::optional<Slot> found;
   group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const bool ready =
-        can_be_source(peer) && !peer.health.cannot_cut && peer.load.lag < kLagAfterCut;
+    const bool ready = can_be_source(peer) && !peer.health.cannot_cut &&
+                       peer.load.lag < kLagAfterCut && !comparisons(group, now).at(slot).differed;
     if (group.node.leader() && slot != group.node.leader() && ready) found = slot;
   });
   return found;
 }
 
-// For a leader whose own server has that lag: who is to make the next memory image. The backups
-// take turns. One that has ever diverged may differ again in ways that no digest has yet shown.
-inline std::optional<Slot> image_maker(const GroupView& group, Duration lag,
-                                       std::optional<Slot> failed, Instant now) {
-  std::optional<Slot> found;
+struct ImageMaker {
+  std::optional<Slot> slot;
+  bool is_in_sight = false;  // If it is not ready yet.
+};
+
+// For a leader: whose turn it is to make a memory image. One whose memory has differed sits out a
+// checkpoint, and one that has ever diverged all of them.
+inline ImageMaker image_maker(const GroupView& group, const CheckpointNews& own, Duration lag,
+                              std::optional<Slot> failed, Instant now) {
+  ImageMaker found;
   std::tuple<bool, bool, std::optional<Index>> best;
   group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const Health& health = peer.health;
-    const std::tuple rank(slot == failed, peer.load.lag >= lag + kReadyLag,
-                          health.checkpoints.latest);
-    if (!can_be_source(peer) || peer.load.lag >= lag + kLagAfterCut || health.checkpoints.wish ||
-        health.cannot_cut || health.last_divergence || (found && best <= rank)) {
+    const Comparison& last = own.compared.at(slot);
+    if (!can_be_source(peer) || health.cannot_cut || health.last_divergence ||
+        (last.differed && last.ended_after > own.latest)) {
       return;
     }
-    found = slot;
-    best = rank;
+    found.is_in_sight = true;
+    const std::tuple rank(slot == failed, peer.load.lag >= lag + kReadyLag,
+                          health.checkpoints.latest);
+    if (peer.load.lag >= lag + kLagAfterCut || health.checkpoints.wish) return;
+    if (!found.slot || rank < best) std::tie(found.slot, best) = std::pair(slot, rank);
   });
   return found;
 }

@@ -54,7 +54,8 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
     wants_fresh_ = newer && newer->at_least > wish.at_least;
     return wants_fresh_ ? *newer : wish;
   }
-  if (!copy.stuck && !copy.diverged_at) {
+  const std::optional<Index> wrong_at = copy.diverged_at ? copy.diverged_at : outswept_at(now);
+  if (!copy.stuck && !wrong_at) {
     std::optional<CheckpointWish> wish = wish_to_skip_ahead(copy, now);
     if (!wish && copy.cannot_cut) wish = wish_to_get_past(*copy.cannot_cut, copy.last_kill, now);
     if (wish) wish->is_shortcut = wants_fresh_ = true;
@@ -62,7 +63,17 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
   }
   if (now < rebuilds_.next_attempt()) return std::nullopt;
   return copy.stuck ? wish_to_get_past(*copy.stuck, copy.last_kill, now)
-                    : wish_to_rebuild(copy, now);
+                    : wish_to_rebuild(*wrong_at, copy, now);
+}
+
+// This copy's memory differed from the leader's, and the other backup's then did not. A false alarm
+// might recur for ever, so it is heeded once.
+std::optional<Index> TransferPolicy::outswept_at(Instant now) const {
+  const Comparisons all = comparisons(group_, now);
+  const Comparison own = all.at(group_.settings.slot);
+  const bool is_alone =
+      own.differed && !std::ranges::max(all, {}, &Comparison::ended_after).differed;
+  return is_alone && !was_outswept_ ? std::optional(own.ended_after) : std::nullopt;
 }
 
 // A busy server gains little on the log, so a new checkpoint from a peer is the quicker way to
@@ -114,13 +125,13 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_get_past(const Death& deat
   // Only a later checkpoint ends a run of deadly cuts.
   const Index at_least = std::max({death.at.entry, death.since + (in_cut ? 1 : 0), last_kill});
   std::optional<CheckpointWish> wish;
-  std::tuple<bool, bool, bool> best;
+  std::tuple<bool, bool, bool, bool> best;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const bool is_past =
         can_be_source(peer) && !peer.health.stuck && peer.load.executed >= at_least;
     // The other backup's cuts may be deadly too, and tried only once a minute.
-    const std::tuple merit(slot != failed_source_, !peer.health.cannot_cut,
-                           (slot == group_.node.leader()) == in_cut);
+    const std::tuple merit(!comparisons(group_, now).at(slot).differed, slot != failed_source_,
+                           !peer.health.cannot_cut, (slot == group_.node.leader()) == in_cut);
     if (!is_past || (wish && merit < best)) return;
     wish = {slot, at_least};
     best = merit;
@@ -130,9 +141,10 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_get_past(const Death& deat
 
 // A diverged copy keeps running until a better one is on offer: if none ever is, the operator may
 // have to settle for it.
-std::optional<CheckpointWish> TransferPolicy::wish_to_rebuild(const Copy& copy, Instant now) const {
+std::optional<CheckpointWish> TransferPolicy::wish_to_rebuild(Index wrong_at, const Copy& copy,
+                                                              Instant now) const {
   // After an overrule, the primary's checkpoint of that very entry differs from the log too.
-  const Index at_least = std::max(*copy.diverged_at, copy.checkpoint.value_or(0) + 1);
+  const Index at_least = std::max(wrong_at, copy.checkpoint.value_or(0) + 1);
   std::optional<CheckpointWish> wish;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const bool is_better = !wish || wish->from == failed_source_ ||
@@ -174,6 +186,7 @@ void TransferPolicy::ended(bool succeeded, Instant now) {
   has_skipped_ |= wish_ && wants_fresh_;
   wish_.reset();
   if (!succeeded) return transfers_.failed(now);
+  was_outswept_ |= outswept_at(now).has_value();
   least_gap_.reset();
   restoring_since_.reset();
 }

@@ -57,7 +57,9 @@ class TransferPolicy {
   bool gains_too_slowly(Index executed, uint64_t gap, Instant now);
   std::optional<CheckpointWish> wish_to_get_past(const Death& death, Index last_kill,
                                                  Instant now) const;
-  std::optional<CheckpointWish> wish_to_rebuild(const Copy& copy, Instant now) const;
+  std::optional<CheckpointWish> wish_to_rebuild(Index wrong_at, const Copy& copy,
+                                                Instant now) const;
+  std::optional<Index> outswept_at(Instant now) const;
 
   GroupView group_;
   std::optional<CheckpointWish> wish_;
@@ -70,6 +72,7 @@ class TransferPolicy {
   std::optional<Chase> chase_;
   bool wants_fresh_ = false;  // The wish is for a checkpoint of the present.
   bool has_skipped_ = false;
+  bool was_outswept_ = false;
   bool mending_ = false;
   Backoff transfers_{100ms, 2s};
   Backoff rebuilds_{500ms, 30s};

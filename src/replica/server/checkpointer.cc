@@ -10,8 +10,6 @@ using Task = Appointment::Task;
 
 // A new leader first serves what has piled up in the failover.
 constexpr Duration kTakingOver = 1s;
-// By then each backup has had its chance.
-constexpr int kMostRefusals = 2;
 
 void Checkpointer::give_up() {
   if (is_fetching_) environment_.storage.stop_fetching_image();
@@ -43,7 +41,6 @@ CheckpointNote Checkpointer::committed(const runtime::CheckpointCommitted& said,
   }
   if (is_rewriting_) rewrite_is_wanted_ = false;
   failed_maker_.reset();
-  refusals_ = 0;
   schedule_ = {now, took_, group_.settings.slot};
   return note_;
 }
@@ -78,17 +75,22 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const Storage& storage = environment_.storage;
   const Index delivered = copy.execution.delivered();
   want(copy.execution.note().retired_at);
+  if (loan_ && !loan_->is_checked) compare_sweeps(now);
   const auto can_meet = [&](Index wish) { return wish > copy.checkpoint && wish <= delivered; };
   const Wishes wished = wishes(copy.checkpoint, now);
   const bool is_wished = can_meet(wished.at_least);
   const bool leads = group_.node.role() == log::Role::kLeader;
   if (!leads) settled_at_ = now + kTakingOver;
   // A fetch knows only the committed checkpoint's blocks, and could overwrite one that is kept.
-  const bool may_borrow = leads && !storage.checkpoint_being_copied() && refusals_ < kMostRefusals;
-  const auto maker = may_borrow ? image_maker(group_, copy.lag, failed_maker_, now) : std::nullopt;
+  const auto [maker, has_maker_in_sight] =
+      leads && !storage.checkpoint_being_copied()
+          ? image_maker(group_, {.latest = copy.checkpoint, .compared = compared_}, copy.lag,
+                        failed_maker_, now)
+          : ImageMaker{};
+  const bool can_wait = has_maker_in_sight || copy.lag >= kReadyLag;
   const Need need =
       schedule_.need(log_weight(group_.node, copy.checkpoint, delivered),
-                     group_.settings.log_size + storage.spare_log_room(), now, maker.has_value());
+                     group_.settings.log_size + storage.spare_log_room(), now, can_wait);
   const bool must_cut = need == Need::kOverdue || copy.execution.is_switching() ||
                         can_meet(wanted_) || (is_wished && (!maker || failed_maker_));
 
@@ -140,6 +142,7 @@ void Checkpointer::compare_sweeps(Instant now) {
   if (!makers || !makers->hash || !sweep_ || !sweep_->hash) return;
   if (swept_until_ > group_.node.commit().index) return;
   loan_->is_checked = makers == sweep_;
+  compared_.at(loan_->maker) = {swept_until_, !loan_->is_checked};
   if (loan_->is_checked) return;
   environment_.host.report(
       Severity::kWarning,
@@ -147,7 +150,6 @@ void Checkpointer::compare_sweeps(Instant now) {
                   "this replica's. If that recurs, test both machines' memory",
                   group_.settings.names.at(loan_->maker)));
   ++figures_.refused;
-  ++refusals_;
   fail_loan(now);
 }
 
@@ -174,9 +176,7 @@ void Checkpointer::follow_loan(bool must_end, Instant now) {
   if (phase_ == Phase::kWriting || phase_ == Phase::kCommitting) return;
   if (loan_has_failed(now) || (must_end && !loan_->is_complete())) {
     fail_loan(now);
-  } else if (loan_->sweep_after) {
-    compare_sweeps(now);
-  } else if (phase_ == Phase::kWritten &&
+  } else if (phase_ == Phase::kWritten && !loan_->sweep_after &&
              group_.peers.find(loan_->maker, now)->health.checkpoints.latest == loan_->entry) {
     is_fetching_ = true;
     environment_.storage.fetch_image(loan_->maker, loan_->files_hash);

@@ -63,6 +63,7 @@ class Checkpointer {
   // Nothing else may write to the stored checkpoint meanwhile.
   bool is_fetching() const { return is_fetching_; }
   const std::optional<SweepNews>& sweep() const { return sweep_; }
+  const Comparisons& compared() const { return compared_; }
   bool is_sweeping() const { return sweep_ && !sweep_->hash; }
   const Figures& figures() const { return figures_; }
 
@@ -108,6 +109,7 @@ class Checkpointer {
   std::optional<Appointment> next_;
   std::optional<SweepNews> sweep_;
   Index swept_until_ = 0;
+  Comparisons compared_;
 
   // Of the last cut.
   Phase phase_ = Phase::kIdle;
@@ -119,7 +121,6 @@ class Checkpointer {
   std::optional<Loan> loan_;
   bool is_fetching_ = false;
   std::optional<Slot> failed_maker_;  // Since the last commit.
-  int refusals_ = 0;                  // Likewise.
   Instant settled_at_;                // As the leader.
   Backoff loans_{200ms, 20s};
   Figures figures_;

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 import sys
 import time
 from collections.abc import Iterator
@@ -19,6 +20,20 @@ TWICE_HOT = {"preset": "hot", "requests": 50_000, "upload_mb": 312, "download_mb
 HOT_LOGS_MB_PER_SECOND = 3 * 160
 
 
+def explain_pauses(lab: Lab, rows: list[dict[str, Any]], start: float) -> None:
+    """Prints what the nodes have logged of pauses, and the longest that clients saw."""
+    for node in lab.nodes():
+        for line in re.findall(r".*Longest waits.*", node.log.read_text())[-3:]:
+            print(f"{node.name}: {line}", file=sys.stderr)
+    shown: list[float] = []
+    for row in sorted(rows, key=lambda row: -float(row["unprobed_pause_ms"])):
+        if len(shown) < 4 and all(abs(row["time"] - other) > 1 for other in shown):
+            shown.append(row["time"])
+            print("{unprobed_pause_ms:.0f} ms at {:.1f} s, beside p50 {p50_ms:.0f} and p99 "
+                  "{p99_ms:.0f}; the clients' own threads were {own_lag_ms:.0f} late"
+                  .format(row["time"] - start, **row), file=sys.stderr)
+
+
 def undisturbed(bench: Bench, measure: str, traffic: dict[str, Any],
                 backups: int = 2) -> Iterator[Line]:
     with bench.lab(diod) as (lab, server):
@@ -33,10 +48,8 @@ def undisturbed(bench: Bench, measure: str, traffic: dict[str, Any],
             after = lab.group()
             rows = [row for row in load.rows if row["time"] > start]
             result = load.finish().check(max_pause_ms=float("inf"))
-    pauses = sorted(((row["unprobed_pause_ms"], row["time"] - start) for row in rows), reverse=True)
-    print("longest pauses:", ", ".join("{:.0f} ms at {:.1f} s".format(*at) for at in pauses[:6]),
-          file=sys.stderr)
-    worst, probed = pauses[0][0], max(row["pause_ms"] for row in rows)
+        explain_pauses(lab, rows, start)
+    worst, probed = (max(row[key] for row in rows) for key in ("unprobed_pause_ms", "pause_ms"))
     made = next(each["checkpoint"] for each in after["replicas"]
                 if each["name"] == before["primary"])
     p99_limit, limit = 10 if bench.in_memory else 25, 75.0

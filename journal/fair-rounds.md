@@ -109,6 +109,20 @@ Uploaders' p99 rose from 175 and 329 to 232 and 433. In the real row the server 
 The model was wrong. On 32 quiet cores, one run each, the row's p50 / p99 / worst were 10.6 / 770 / 2,953 ms with short visits, and 6.4 / 250 / 593 at b6e892c. Other changes lie
 between the two, but short visits were taken out. The likely cause is that the model's parts cost nothing to begin. A real one uses up a short visit, so a large request takes many rotations.
 
+## Where the crowd's worst pause goes
+
+We next guessed that the worst pause is two rotations, because a visit of 1 ms ends too soon. Three runs of 5 s on 32 cores that ran nothing else, with the crowd's arrival included:
+
+| Visits | The crowd was served, requests/s | Its own worst, ms | The mean load's chatty clients: their median worst; the three longest | Its uploaders' longest |
+|---|--:|--:|---|--:|
+| 1 ms | 136,000 | 565 | 138; 582, 584, 584 | 574 |
+| 8 ms | 143,000 | 293 | 40; 302, 303, 306 | 376 |
+| 1 ms | 151,000 | 257 | 81; 216, 217, 219 | 326 |
+
+The guess was wrong. The worst pause is about one rotation, the same as the crowd's own, and follows the host's speed steeply: a tenth less fills many more clients' pipelines.
+Longer visits may help the median client, but would make each rotation eight times as long beside greedy ones, so they stay out. What would shorten it is a faster server's thread. Of 10,000 samples of that,
+diod and its C library have 34%, the kernel 13%, and we 53%. Of ours, choosing and entering threads takes 8%, copies 4%, making an object for each open file 4% and hashes 2%. No other function has over 1.3%.
+
 ## What is left
 
 - Ganesha with 4,000 sessions, on far too few cores, keeps single clients waiting for 7 to 13 s, also at b6e892c. A trace showed rotations of about half a second,

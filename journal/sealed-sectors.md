@@ -138,3 +138,46 @@ Commit 7f330342 has switches that change within one run. Each setting had six or
 
 The second row is in use. It won six turns of seven, by 5% on average, and its median is about 930 MB/s. So 0.3.0's 1,000 is still missed. In a profile, each TLS stream takes 0.7 to 0.85 s a GB at
 either end, about 40% of it in the cipher, so none can carry over 1,200 MB/s, and queues form well below that. Hashes take 13% of the primary's main loop, the copy into the entry 12%, and the copy into sectors 8%.
+
+## Against 0.3.0, in a burst and for longer
+
+Commit 06cec45d and 0.3.0 took three turns each on a machine that ran nothing else. Each pair of columns is from a machine of its own, and the second one's host took
+processors away for 9 to 63 s a turn. In MB/s:
+
+| | Seconds 2 to 6: 0.3.0 | Now | Seconds 6 to 14: 0.3.0 | Now |
+|---|---|---|---|---|
+| `upload-memory` | 970, 945, 1,000 | 717, 749, 741 | 536, 782, 785 | 726, 803, 874 |
+| `upload` | 729, 684, 719 | 552, 614, 512 | 296, 378, 348 | 380, 569, 561 |
+| `download` | 1,702, 1,603, 1,619 | 1,674, 1,713, 1,328 | | |
+| `redis`, thousands of requests/s | 301, 312, 274 | 271, 295, 221 | | |
+
+**So a burst is a quarter slower, which misses the aim.** The 930 MB/s above came from another machine, and flattered it. A longer upload is no slower, since 0.3.0 then
+stalls for its checkpoints, and in two of the three runs in memory changed its primary. Redis lost 5 to 19% in each pair.
+
+In the burst, the primary's main loop takes 1.12 s a GB where it took 0.82, and a backup's 0.70 for 0.43. This is the primary's, from a profile of each on eight overloaded cores, in samples for each GB:
+
+| | 0.3.0 | Now |
+|---|--:|--:|
+| Hashes | 100 | 320 |
+| The copy into sectors | 0 | 240 |
+| The copy into the entry | 250 | 270 |
+| The kernel: small messages, sleeping and waking | 730 | 810 |
+| All else, with no function over 2% | 840 | 1,260 |
+
+**One more design lost** (011fa8b9). The thread that seals a large frame also writes it, while the bytes are in its cache, and so replaces io_uring's worker instead of adding a hop. Settings took turns
+of a second within three runs of 65 s, with state in memory. These are medians, in requests/s. The host disturbed the first and the last run.
+
+| | Run 1 | Run 2 | Run 3 | Cores in run 2 |
+|---|--:|--:|--:|--:|
+| **As it is** | 14,500 | 16,000 | 14,600 | 12.3 |
+| A thread seals, and submits to the ring | 14,100 | 15,800 | 14,400 | 13.1 |
+| A thread seals and writes | 14,900 | 16,300 | 14,600 | 13.0 |
+| A connection for each 200 MB/s of a link, not 400 | 13,800 | 15,400 | 13,900 | 12.1 |
+| Two threads seal and write | 15,500 | 16,700 | 14,300 | 13.9 |
+| Those two, and frames of 512 KiB | 15,200 | 17,200 | 14,900 | 14.0 |
+| Those two, and entries of 512 KiB | 15,500 | 16,700 | 14,600 | 14.0 |
+| Those two, and 2 MiB more may queue on a gateway's link | 15,300 | 17,000 | 15,500 | 13.9 |
+| Those two, and rounds of at least 10 ms | 15,200 | 17,200 | 14,700 | 14.1 |
+
+Two threads, the smaller frames and the longer queue together gave 707, 878 and 624 MB/s, beside the 726, 803 and 874 above. At best that is 9% for an eighth more CPU and a second way to write the log, so it stays out.
+A request's 7 ms are spread along its whole way: 1.8 to reach a backup, 0.9 more to commit, 1.1 for the digest, and 2.4 between the gateway and the primary. No one stage holds the loss.

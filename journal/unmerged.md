@@ -17,6 +17,7 @@ Each range was merged with `git merge -s ours`, so a later merge brings nothing.
 | 92cd2c6 | Longer entries while processors are short. Gathering by an entry's trip [took its place](entry-pacing.md) |
 | e2a0333 | Three seconds of patience with a gateway that the backups keep losing too. It [missed promise 4](bugs/sick-gateway-keeps-primaries-moving.md) |
 | be50fed, 9c639c1, 18592db | Switches for [gathering](entry-pacing.md), [the server's thread](thin-server-thread.md) and [visits](fair-rounds.md) |
+| 011fa8b9 | [A thread that seals and writes large frames](sealed-sectors.md#against-030-in-a-burst-and-for-longer), with more switches |
 | 7f330342 | Switches for [the sizes of entries, batches and frames](sealed-sectors.md#smaller-entries) |
 | c743575 | `SCHED_BATCH`, code on huge pages, and mapped pages kept open, for [cheaper switches](many-processes.md) |
 | a9a167b, 4716e88 | [Prefetched page tables, and the runtime's code on huge pages](crowds.md) |

@@ -172,6 +172,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A change of `data` that the server had not taken up emptied views and uncovered the folder](pending-data-change-uncovered-a-folder.md)
 - [`flock` and `lockf` failed on a pipe](pipes-cannot-be-locked.md)
 - [A server that polls for input got it in tiny parts](polling-reader-slowed-its-uploads.md)
+- [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
 - [Another user could share a port, `ppoll` missed a signal, and a reopened pipe shared its flags](ports-polls-and-reopened-pipes-differ-from-linux.md)
 - [A primary whose machine dropped large incoming frames never yielded](primary-deaf-to-large-frames.md)
 - [A primary gave up a slow loan, and cut its own memory](primary-gave-up-a-slow-loan.md)

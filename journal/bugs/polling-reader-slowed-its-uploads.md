@@ -19,7 +19,8 @@ Status: fixed
 
 A turn in which the thread finished that work was still charged in full. It no longer is, which took the case where all poll from 344 messages to 1,827, side by side on overloaded cores.
 
-**Left.** Such a server is shown only a round's work at a time, so it may still be slower than before.
+With all threads polling, three turns of 10 s on busy cores then gave 6,697, 4,684 and 4,673 messages. A build that charges no busy thread gave 9,099, 4,723 and 5,271,
+and 0.3.0 gave 3,593, 4,492 and 4,584. So the charge costs such a server up to a quarter, and it is no slower than that release.
 
 **Test.** `tests/cluster/test_polling_reader.py`, which failed before the fix.
 

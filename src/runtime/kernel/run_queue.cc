@@ -67,6 +67,7 @@ void remove_from_scheduler(std::unique_ptr<Thread> thread) {
 
 void block(Thread& thread) {
   thread.blocked = true;
+  thread.calls_until_loop = kCallsOfALoop;
   thread.run_hook.unlink();
   watch_deadline(thread);
 }

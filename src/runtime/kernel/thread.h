@@ -58,6 +58,9 @@ struct SignalStack {
 inline constexpr uint64_t kLeastPace = 8;
 inline constexpr uint64_t kFirstPace = 2048;
 inline constexpr uint64_t kMostPace = 32768;
+// So many calls with no wait and no new input are a new loop. It may compute far longer between
+// them than the last did, so it gets no more than the first pace until it has been timed.
+inline constexpr uint16_t kCallsOfALoop = 4096;
 
 // What every turn of a thread touches comes first, and ends within `registers`.
 struct Thread {
@@ -67,6 +70,7 @@ struct Thread {
   Pid tid = 0;
   bool in_call = false;  // The registers hold a call that has yet to return.
   bool blocked = false;
+  uint16_t calls_until_loop = kCallsOfALoop;
   uint64_t ticket = 0;  // Names this wait, and is never reused.
   uint64_t round = 0;   // The round in which it last ran, and its work in that round.
   uint64_t work = 0;
@@ -95,7 +99,7 @@ struct Thread {
   void fields(auto& archive) {
     archive(tid, in_call, blocked, ticket, call, futex, signalled, signal_mask, mask_after_call,
             signals, signal_stack, registers, credentials, name, clear_tid, robust_list, round,
-            work, pace, works_for, turn_estimate, clock_watching);
+            work, pace, calls_until_loop, works_for, turn_estimate, clock_watching);
   }
 };
 

@@ -52,6 +52,8 @@ void abandon_here() {
   thread.in_call = false;
   thread.futex_hook.unlink();
   thread.call = {};
+  if (thread.calls_until_loop > 0 && --thread.calls_until_loop == 0)
+    thread.pace = std::min(thread.pace, kFirstPace);
   if (thread.mask_after_call && result != -EINTR) restore_signal_mask(thread);
 }
 

@@ -81,7 +81,10 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
   const bool polls = std::exchange(was_found_empty_, count == 0) && count == 0;
   if (polls && run_queue.running) run_queue.running->works_for = 0;
   if (count > 0) {
-    if (run_queue.running) run_queue.running->works_for = stream_.id;
+    if (Thread* reader = run_queue.running) {
+      reader->works_for = stream_.id;
+      if (consumes) reader->calls_until_loop = kCallsOfALoop;
+    }
     network.heard_at = host.clocks.monotonic();
     return static_cast<Result>(count);
   }

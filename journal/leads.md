@@ -20,8 +20,7 @@ None is known, but for the README's known issues.
 - Each checkpoint writes the whole manifest, which [grows with the gaps](large-shares.md#still-missed) in a store.
 - If one machine's `upgrade` is over 3 s slower than the others to see a refusal, it waits for them until `--timeout`, and names the
   wrong reason. That showed in 3 runs of 25 on an overloaded machine, so the test of dropped writes now asks for only one refusal.
-- Uploads with state in memory miss their 900 MB/s since log format 3. A sealing thread with a second large write in flight
-  [wins back a third](sealed-sectors.md#trying-to-win-it-back), but is untested, and untimed on a disk.
+- A burst of uploads is [a quarter slower than in 0.3.0](sealed-sectors.md#against-030-in-a-burst-and-for-longer), and Redis about a tenth. Sealing explains only part of the first, and nobody has traced the second.
 - If no large frame leaves the primary, and a backup restarts just then, it takes the primary's unsent entry for its floor. It then votes only
   for that primary, and the group waits until the path is mended or the primary is stopped. A test met this once, by not waiting for the backup to count.
 - In a systemd-nspawn container, `init` as root on the first replica's host is refused as if it ran elsewhere. This was seen, and went away once the container's own boot id was

@@ -162,7 +162,7 @@ In the burst, the primary's main loop takes 1.12 s a GB where it took 0.82, and 
 | The copy into sectors | 0 | 240 |
 | The copy into the entry | 250 | 270 |
 | The kernel: small messages, sleeping and waking | 730 | 810 |
-| All else, with no function over 2% | 840 | 1,260 |
+| All else, with no function of ours over 2% | 840 | 1,260 |
 
 **One more design lost** (011fa8b9). The thread that seals a large frame also writes it, while the bytes are in its cache, and so replaces io_uring's worker instead of adding a hop. Settings took turns
 of a second within three runs of 65 s, with state in memory. These are medians, in requests/s. The host disturbed the first and the last run.

@@ -10,8 +10,8 @@ namespace {
 
 TEST(Shares, TheyGrowInAQuickLoopButALaterLoopStartsAfresh) {
   Rig rig;
-  Ran ran = rig.settle({stepper(
-      {"for _ in range(600_000): os.getppid()", "for _ in range(10_000): os.getppid()"})});
+  Ran ran = rig.settle(
+      {stepper({"for _ in range(600_000): os.getppid()", "for _ in range(10_000): os.getppid()"})});
   const auto quick_round = [&] {
     return tcp::Round{1ms, {ran.last_turn, std::vector<uint32_t>(ran.turn_times.size(), 100)}};
   };

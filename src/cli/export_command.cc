@@ -97,20 +97,20 @@ void export_running(const Options& options) {
   volume::Follower follower;
   const std::jthread teller = tell_of(*follower.tally, "Waiting for a checkpoint");
   for (int attempt = 1;; ++attempt) {
-    const std::shared_ptr<volume::Snapshot> snapshot =
+    const std::shared_ptr<volume::FetchedFiles> fetched =
         reader
             .latest({.replica = options.replica,
                      .checkpoint_only = options.checkpoint_only,
                      .timeout = seconds(options.timeout_s)})
-            .snapshot;
-    begin_tally(*follower.tally, options, snapshot->files());
-    follower.expect = std::bind_front(&volume::Snapshot::expect_in_walk, snapshot.get());
+            .fetched;
+    begin_tally(*follower.tally, options, fetched->files());
+    follower.expect = std::bind_front(&volume::FetchedFiles::expect_in_walk, fetched.get());
     try {
       const volume::Copied copied = workplace.write(
-          snapshot->files(), paths_to_export(options, snapshot->files(), group.server.data),
+          fetched->files(), paths_to_export(options, fetched->files(), group.server.data),
           options.form, follower);
       return report_export(options, copied,
-                           fmt::format("log entry {}", snapshot->origin().checkpoint.index));
+                           fmt::format("log entry {}", fetched->origin().checkpoint.index));
     } catch (const volume::Overtaken& error) {
       if (attempt == kAttempts) {
         throw Error("{}. A replica keeps them only while its disk has room to spare", error.what());

@@ -193,8 +193,8 @@ view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& 
       if (requested < wanted) requested = field<Index>(ask({{"op", "checkpoint"}}), "index");
       continue;
     }
-    vouched.snapshot = hold_latest(source.slot);
-    const Index held = vouched.snapshot->origin().checkpoint.index;
+    vouched.fetched = hold_latest(source.slot);
+    const Index held = vouched.fetched->origin().checkpoint.index;
     vouched.is_kept = std::bind_front(&GroupReader::is_still_held, this, source.slot, held,
                                       hang_ups_.at(source.slot).load());
     vouched.take_changes = [this, heard = Heard{field<GroupId>(before, "group"),
@@ -233,20 +233,20 @@ std::optional<std::vector<volume::Inode>> GroupReader::changes_since(Heard& hear
   return std::nullopt;  // latest() is more patient, and says what is wrong.
 }
 
-std::shared_ptr<volume::Snapshot> GroupReader::hold_latest(Slot replica) {
+std::shared_ptr<volume::FetchedFiles> GroupReader::hold_latest(Slot replica) {
   const std::lock_guard lock(held_mutex_);
   volume::Fetcher::Origin origin = fetcher_.hold_latest(replica, held_at(replica));
   for (Held& held : held_) {
-    auto snapshot = held.snapshot.lock();
-    if (snapshot && snapshot->origin().replica == replica &&
-        snapshot->origin().checkpoint.identity() == origin.checkpoint.identity()) {
+    auto fetched = held.fetched.lock();
+    if (fetched && fetched->origin().replica == replica &&
+        fetched->origin().checkpoint.identity() == origin.checkpoint.identity()) {
       held.last_read = Clock::now();
-      return snapshot;
+      return fetched;
     }
   }
-  auto snapshot = std::make_shared<volume::Snapshot>(fetcher_, std::move(origin));
-  held_.push_back({snapshot, 0, Clock::now()});
-  return snapshot;
+  auto fetched = std::make_shared<volume::FetchedFiles>(fetcher_, std::move(origin));
+  held_.push_back({fetched, 0, Clock::now()});
+  return fetched;
 }
 
 // A hold ends with its link, and naming the checkpoint on another link does not bring it back.
@@ -260,16 +260,16 @@ bool GroupReader::is_still_held(Slot replica, Index checkpoint, uint64_t hang_up
 
 std::vector<Index> GroupReader::held_at(Slot replica) {
   const Instant now = Clock::now();
-  std::erase_if(held_, [](const Held& held) { return held.snapshot.expired(); });
+  std::erase_if(held_, [](const Held& held) { return held.fetched.expired(); });
   std::multimap<Instant, Index, std::greater<>> by_use;
   for (Held& held : held_) {
-    const auto snapshot = held.snapshot.lock();
-    if (!snapshot || snapshot->origin().replica != replica) continue;
-    if (const uint64_t reads = snapshot->reads(); std::exchange(held.reads, reads) != reads) {
+    const auto fetched = held.fetched.lock();
+    if (!fetched || fetched->origin().replica != replica) continue;
+    if (const uint64_t reads = fetched->reads(); std::exchange(held.reads, reads) != reads) {
       held.last_read = now;
     }
     if (now - held.last_read > kLongestIdleHold) continue;
-    by_use.emplace(held.last_read, snapshot->origin().checkpoint.index);
+    by_use.emplace(held.last_read, fetched->origin().checkpoint.index);
   }
   std::vector<Index> indices;
   for (const auto& [when, index] : by_use) indices.push_back(index);

@@ -1,5 +1,5 @@
 // Reads a running group's files in place, for `export` and `mount`. It finds a replica that can
-// vouch for a checkpoint, and has that replica keep it for as long as its snapshot is in use.
+// vouch for a checkpoint, and has that replica keep it for as long as its files are in use.
 #pragma once
 
 #include <thread>
@@ -21,7 +21,7 @@ class GroupReader : private volume::Sources {
 
   GroupReader(std::string config_file, std::string group);
 
-  // Has every write that was acknowledged before the call. The snapshot must not outlive this
+  // Has every write that was acknowledged before the call. The files must not outlive this
   // object, and is the last one again if the files have not changed.
   view::Vouched latest(const Wish& wish);
   // Makes latest() give up soon, now and from now on. Any thread may call it.
@@ -29,7 +29,7 @@ class GroupReader : private volume::Sources {
 
  private:
   struct Held {
-    std::weak_ptr<volume::Snapshot> snapshot;
+    std::weak_ptr<volume::FetchedFiles> fetched;
     uint64_t reads = 0;
     Instant last_read;
   };
@@ -48,7 +48,7 @@ class GroupReader : private volume::Sources {
   std::shared_ptr<const Cluster> cluster();
   view::Vouched attempt(const Wish& wish, Instant deadline, Instant& progress);
   std::optional<std::vector<volume::Inode>> changes_since(Heard& heard);
-  std::shared_ptr<volume::Snapshot> hold_latest(Slot replica);
+  std::shared_ptr<volume::FetchedFiles> hold_latest(Slot replica);
   bool is_still_held(Slot replica, Index checkpoint, uint64_t hang_ups);
   std::vector<Index> held_at(Slot replica);
   void keep_holding(const std::stop_token& stop);

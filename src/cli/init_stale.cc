@@ -61,9 +61,9 @@ void add_covered(const Cluster& cluster, const config::Member& first, Shared& sh
 std::string why_stale(const std::string& config_file, const std::string& rival,
                       const std::set<std::string>& folders) try {
   GroupReader reader(config_file, rival);
-  const auto snapshot = reader.latest({.timeout = kCheckpointTimeout}).snapshot;
+  const auto fetched = reader.latest({.timeout = kCheckpointTimeout}).fetched;
   for (const std::string& folder : folders) {
-    if (volume::is_as_imported(snapshot->files(), tidy(folder))) continue;
+    if (volume::is_as_imported(fetched->files(), tidy(folder))) continue;
     return fmt::format("group \"{}\" has changed the files of {}", rival, folder);
   }
   return "";

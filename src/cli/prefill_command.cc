@@ -66,7 +66,7 @@ void prefill(const Options& options) {
   std::optional<volume::Sink> sink;
   for (int round = 1;; ++round) {
     const Slot slot =
-        reader.latest({.timeout = seconds(options.timeout_s)}).snapshot->origin().replica;
+        reader.latest({.timeout = seconds(options.timeout_s)}).fetched->origin().replica;
     const Instant began = Clock::now();
     if (!sink || sink->done()) sink.emplace(state.volume());
     // The new replica's first scrub borrows what is bad at this source.

@@ -150,7 +150,7 @@ Calls::Seen Calls::as_it_is_now(NodeId id) {
   const Nodes::Node* node = nodes_.find(id);
   if (version) version = present_->get_for(node != nullptr ? node->inode : version->top());
   if (!version) throw Refusal{EIO};
-  last_used_ = &version->snapshot();
+  last_used_ = &version->fetched();
   const Inode inode = nodes_.inode_in(version, id);
   return {std::move(version), inode};
 }
@@ -159,7 +159,7 @@ Calls::Seen Calls::as_it_was_opened(NodeId id) {
   Nodes::Node* node = nodes_.find(id);
   if (node == nullptr || !node->opened_at) return as_it_is_now(id);
   if (overtaken_) node->opened_at = move_to_present(id).version;
-  last_used_ = &node->opened_at->snapshot();
+  last_used_ = &node->opened_at->fetched();
   return {node->opened_at, node->inode};
 }
 
@@ -237,14 +237,14 @@ void Calls::getattr(fuse_req_t request, NodeId id, fuse_file_info*) {
 
 void Calls::readlink(fuse_req_t request, NodeId id) {
   const auto [version, inode] = as_it_is_now(id);
-  fuse_reply_readlink(request, version->snapshot().files().read_link(inode).c_str());
+  fuse_reply_readlink(request, version->fetched().files().read_link(inode).c_str());
 }
 
 void Calls::open(fuse_req_t request, NodeId id, fuse_file_info* file) {
   if ((file->flags & O_ACCMODE) != O_RDONLY) throw Refusal{EROFS};
   std::shared_ptr<Version> version = as_it_is_now(id).version;
   Nodes::Node& node = *nodes_.find(id);
-  version->snapshot().notice_opening(node.inode);
+  version->fetched().notice_opening(node.inode);
   ++node.opens;
   node.opened_at = std::move(version);
   file->keep_cache = 1;
@@ -255,13 +255,12 @@ void Calls::read(fuse_req_t request, NodeId id, size_t size, off_t offset, fuse_
   const auto [version, inode] = as_it_was_opened(id);
   buffer_.resize(std::max(buffer_.size(), size));
   const MutableBytes into = MutableBytes(buffer_).first(size);
-  reply_bytes(request,
-              into.first(or_refuse(version->snapshot().files().read(inode, offset, into))));
+  reply_bytes(request, into.first(or_refuse(version->fetched().files().read(inode, offset, into))));
 }
 
 void Calls::lseek(fuse_req_t request, NodeId id, off_t offset, int whence, fuse_file_info*) {
   const auto [version, inode] = as_it_was_opened(id);
-  volume::FileSystem& files = version->snapshot().files();
+  volume::FileSystem& files = version->fetched().files();
   fuse_reply_lseek(request, or_refuse(whence == SEEK_DATA ? files.seek_data(inode, offset)
                                                           : files.seek_hole(inode, offset)));
 }
@@ -289,7 +288,7 @@ void Calls::readdir(fuse_req_t request, NodeId id, size_t size, off_t offset,
   Seen& folder = open_folders_.at(file->fh);
   if (overtaken_ && offset != 0) throw Error("{}", *overtaken_);
   if (overtaken_) folder = move_to_present(id);
-  last_used_ = &folder.version->snapshot();
+  last_used_ = &folder.version->fetched();
   std::string entries(size, '\0');
   size_t used = 0;
   std::vector<Inode> listed;
@@ -304,7 +303,7 @@ void Calls::readdir(fuse_req_t request, NodeId id, size_t size, off_t offset,
     listed.push_back(entry.inode);
     return true;
   });
-  folder.version->snapshot().expect_attributes(listed);
+  folder.version->fetched().expect_attributes(listed);
   fuse_reply_buf(request, entries.data(), used);
 }
 

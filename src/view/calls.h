@@ -64,8 +64,8 @@ class Calls {
   LastSeen readers_;  // and that look names up.
   std::unordered_map<uint64_t, Seen> open_folders_;
   uint64_t last_handle_ = 0;
-  const volume::Snapshot* last_used_ = nullptr;  // Only to compare: it may be gone.
-  std::optional<std::string> overtaken_;         // Why this call is being made again, if it is.
+  const volume::FetchedFiles* last_used_ = nullptr;  // Only to compare: it may be gone.
+  std::optional<std::string> overtaken_;             // Why this call is being made again, if it is.
   std::string complaint_;
   Bytes buffer_;
 };

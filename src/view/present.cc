@@ -64,8 +64,8 @@ Duration Present::lease() {
   return std::max<Duration>(lease_end_ - kLeaseMargin - Clock::now(), 0ns);
 }
 
-void Present::discard(const volume::Snapshot* overtaken) {
-  if (version_ && &version_->snapshot() == overtaken) version_.reset();
+void Present::discard(const volume::FetchedFiles* overtaken) {
+  if (version_ && &version_->fetched() == overtaken) version_.reset();
 }
 
 void Present::tidy() {

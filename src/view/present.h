@@ -34,8 +34,8 @@ class Present {
   // before the version changes, so that one version's permissions never open another's files.
   // There are none just after catch_up(), when the next program may be about to start.
   Duration lease();
-  // The replicas no longer have all of that snapshot, which need not be the present one.
-  void discard(const volume::Snapshot* overtaken);
+  // The replicas no longer have all of that checkpoint, which need not be the present one.
+  void discard(const volume::FetchedFiles* overtaken);
   // Lets go of what has grown too old, so that no replica keeps it for nobody.
   void tidy();
 

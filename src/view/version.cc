@@ -19,7 +19,7 @@ Ownership ownership_of(const volume::Way& way) {
 }  // namespace
 
 Version::Version(const Vouched& vouched, const Path& top)
-    : snapshot_(vouched.snapshot), files_(snapshot_->files()), ways_{{volume::kRootInode, {}}} {
+    : fetched_(vouched.fetched), files_(fetched_->files()), ways_{{volume::kRootInode, {}}} {
   for (const Path folder : vouched.data) add_data_folder(folder, vouched.above);
   for (const Path& name : tidy(top).relative_path()) {
     const int64_t next = lookup(top_, name.native());
@@ -91,12 +91,12 @@ volume::FileSystem::Xattrs Version::xattrs(Inode inode) const {
 // A number comes back if the group is formed anew, or goes back to an older disk.
 uint64_t Version::identity(Inode inode) const {
   const volume::Attributes attributes = files_.attributes(inode);
-  if (!S_ISDIR(attributes.mode)) return snapshot_->fingerprint(inode);
-  return hash_of(encode(attributes.born), snapshot_->origin().checkpoint.seed);
+  if (!S_ISDIR(attributes.mode)) return fetched_->fingerprint(inode);
+  return hash_of(encode(attributes.born), fetched_->origin().checkpoint.seed);
 }
 
 bool Version::shows(Inode inode, uint64_t its_identity) const {
-  if (!snapshot_->has(inode) || identity(inode) != its_identity) return false;
+  if (!fetched_->has(inode) || identity(inode) != its_identity) return false;
   return !S_ISDIR(files_.attributes(inode).mode) || is_below_top(inode);
 }
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "volume/snapshot.h"
+#include "volume/fetched_files.h"
 
 namespace understudy::view {
 
@@ -21,11 +21,11 @@ struct Ownership {
 
 // A group's files, as a replica has vouched for them.
 struct Vouched {
-  std::shared_ptr<volume::Snapshot> snapshot;
+  std::shared_ptr<volume::FetchedFiles> fetched;
   Instant as_of;  // It has every write that was acknowledged by then.
   // Asks whether that replica still keeps it for us. It may wait for the network.
   std::function<bool()> is_kept;
-  // Likewise, asks which inodes have changed since the snapshot or the last call. Nothing if the
+  // Likewise, asks which inodes have changed since the checkpoint or the last call. Nothing if the
   // group cannot say.
   std::function<std::optional<std::vector<Inode>>()> take_changes;
   std::vector<std::string> data;
@@ -39,11 +39,11 @@ class Version {
   // Throws an Error unless `top` is a folder that it shows.
   Version(const Vouched& vouched, const Path& top);
 
-  volume::Snapshot& snapshot() const { return *snapshot_; }
+  volume::FetchedFiles& fetched() const { return *fetched_; }
   Inode top() const { return top_; }
   const std::vector<Inode>& above_top() const { return above_top_; }
   bool is_like(const Version& other) const {
-    return snapshot_ == other.snapshot_ && ways_ == other.ways_;
+    return fetched_ == other.fetched_ && ways_ == other.ways_;
   }
   // The folders above the top, whose permissions the kernel cannot apply. One that has an access
   // list is open to its owner alone.
@@ -72,7 +72,7 @@ class Version {
   void add_data_folder(const Path& folder, const std::map<std::string, Ownership>& above);
   bool is_below_top(Inode directory) const;
 
-  std::shared_ptr<volume::Snapshot> snapshot_;
+  std::shared_ptr<volume::FetchedFiles> fetched_;
   volume::FileSystem& files_;
   std::map<Inode, Way> ways_;
   Inode top_ = volume::kRootInode;

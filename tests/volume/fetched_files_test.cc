@@ -1,5 +1,5 @@
-// A snapshot reads one checkpoint's files from other machines, or fails.
-#include "volume/snapshot.h"
+// One checkpoint's files are read from other machines, whole or not at all.
+#include "volume/fetched_files.h"
 
 #include <gtest/gtest.h>
 
@@ -71,7 +71,7 @@ void rewrite(Replica& replica, Inode file, Index index, const std::vector<Index>
   for (int i = 0; i < 120; ++i) replica.volume->write_back();
 }
 
-TEST(Snapshot, HasTheFilesWhicheverReplicaGivesTheirBlocks) {
+TEST(FetchedFiles, HasTheFilesWhicheverReplicaGivesTheirBlocks) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     Replica first(seed, 300);
     first.advance(1200);
@@ -80,15 +80,15 @@ TEST(Snapshot, HasTheFilesWhicheverReplicaGivesTheirBlocks) {
     Group group;
     group.sources[0].emplace(first.disk);
     group.sources[2].emplace(second);
-    Snapshot snapshot(group.fetcher, group.fetcher.hold_latest(0, {}));
+    FetchedFiles fetched(group.fetcher, group.fetcher.hold_latest(0, {}));
     if (seed == 2) group.garbling = 0;
-    snapshot.files().list(kRootInode, 0, [](const Listed&) { return true; });
+    fetched.files().list(kRootInode, 0, [](const Listed&) { return true; });
     if (seed > 2) group.sources[0].reset();
-    expect_same(snapshot.files(), first.volume->files(), kRootInode);
+    expect_same(fetched.files(), first.volume->files(), kRootInode);
   }
 }
 
-TEST(Snapshot, FetchesLittleMoreThanIsReadAndSeldomWaits) {
+TEST(FetchedFiles, FetchesLittleMoreThanIsReadAndSeldomWaits) {
   Replica replica(1);
   const Inode large = add_random_file(replica, 32 * kMiB);
   FileSystem& files = replica.volume->files();
@@ -100,19 +100,19 @@ TEST(Snapshot, FetchesLittleMoreThanIsReadAndSeldomWaits) {
   replica.advance(0);
   Group group;
   group.sources[0].emplace(replica.disk);
-  Snapshot snapshot(group.fetcher, group.fetcher.hold_latest(0, {}));
-  EXPECT_EQ(content_of(snapshot.files(), small[5]), Bytes(10'000, 5));
+  FetchedFiles fetched(group.fetcher, group.fetcher.hold_latest(0, {}));
+  EXPECT_EQ(content_of(fetched.files(), small[5]), Bytes(10'000, 5));
   EXPECT_LT(group.fetcher.bytes_fetched(), 100 * kKiB);
   group.round_trips = 0;
-  snapshot.expect_contents(small);
-  for (const Inode file : small) content_of(snapshot.files(), file);
+  fetched.expect_contents(small);
+  for (const Inode file : small) content_of(fetched.files(), file);
   EXPECT_LE(std::exchange(group.round_trips, 0), 4);
-  EXPECT_TRUE(content_of(snapshot.files(), large) == content_of(files, large));
+  EXPECT_TRUE(content_of(fetched.files(), large) == content_of(files, large));
   EXPECT_LE(group.round_trips, 12);
   EXPECT_LT(group.fetcher.bytes_fetched(), 34 * kMiB);
 }
 
-TEST(Snapshot, AWalkOfSmallFoldersSeldomWaits) {
+TEST(FetchedFiles, AWalkOfSmallFoldersSeldomWaits) {
   constexpr int kFolders = 1000;
   Replica replica(1);
   FileSystem& files = replica.volume->files();
@@ -124,49 +124,49 @@ TEST(Snapshot, AWalkOfSmallFoldersSeldomWaits) {
   replica.advance(0);
   Group group;
   group.sources[0].emplace(replica.disk);
-  Snapshot snapshot(group.fetcher, group.fetcher.hold_latest(0, {}));
-  clone(snapshot.files(), {"/"}, std::make_shared<SimulatedDisk>(), 1, {}, OnDamage::kThrow,
-        {.expect = std::bind_front(&Snapshot::expect_in_walk, &snapshot)});
+  FetchedFiles fetched(group.fetcher, group.fetcher.hold_latest(0, {}));
+  clone(fetched.files(), {"/"}, std::make_shared<SimulatedDisk>(), 1, {}, OnDamage::kThrow,
+        {.expect = std::bind_front(&FetchedFiles::expect_in_walk, &fetched)});
   EXPECT_LT(group.round_trips, kFolders / 5);
   EXPECT_LE(group.fetcher.bytes_fetched(), files.usage().bytes);
 }
 
-TEST(Snapshot, ReadsAheadAgainAfterLosingItsSource) {
+TEST(FetchedFiles, ReadsAheadAgainAfterLosingItsSource) {
   Replica replica(1);
   const Inode file = add_random_file(replica, 16 * kMiB);
   Group group;
   group.sources[0].emplace(replica.disk);
   group.sources[1].emplace(replica.disk);
-  Snapshot snapshot(group.fetcher, group.fetcher.hold_latest(0, {}));
+  FetchedFiles fetched(group.fetcher, group.fetcher.hold_latest(0, {}));
   Bytes half(8 * kMiB);
-  snapshot.files().read(file, 0, half);
+  fetched.files().read(file, 0, half);
   group.sources[0].reset();
   group.round_trips = 0;
-  snapshot.files().read(file, half.size(), half);
+  fetched.files().read(file, half.size(), half);
   EXPECT_LE(group.round_trips, 12);
 }
 
-TEST(Snapshot, OutlastsCommitsWhileItIsHeldAndThenFails) {
+TEST(FetchedFiles, OutlastsCommitsWhileItIsHeldAndThenFails) {
   Replica replica(1);
   const Inode file = add_random_file(replica, 4 * kMiB);
   Group group;
   group.sources[0].emplace(replica.disk);
-  std::deque<Snapshot> snapshots;
+  std::deque<FetchedFiles> fetched;
   std::vector<Index> held;
   for (Index index = 101; index <= 103; ++index) {
     rewrite(replica, file, index, held);
-    snapshots.emplace_back(group.fetcher, group.fetcher.hold_latest(0, held));
+    fetched.emplace_back(group.fetcher, group.fetcher.hold_latest(0, held));
     held = group.sources[0]->held();
   }
   EXPECT_EQ(held, (std::vector<Index>{103, 102, 101}));
   for (Index index = 104; index < 110; ++index) rewrite(replica, file, index, {101, 103});
-  EXPECT_TRUE(content_of(snapshots[0].files(), file) == Bytes(4 * kMiB, 101));
-  EXPECT_THROW(content_of(snapshots[1].files(), file), Overtaken);
-  EXPECT_TRUE(content_of(snapshots[2].files(), file) == Bytes(4 * kMiB, 103));
-  EXPECT_NE(snapshots[0].fingerprint(file), snapshots[2].fingerprint(file));
-  EXPECT_EQ(snapshots[0].fingerprint(kRootInode), snapshots[2].fingerprint(kRootInode));
+  EXPECT_TRUE(content_of(fetched[0].files(), file) == Bytes(4 * kMiB, 101));
+  EXPECT_THROW(content_of(fetched[1].files(), file), Overtaken);
+  EXPECT_TRUE(content_of(fetched[2].files(), file) == Bytes(4 * kMiB, 103));
+  EXPECT_NE(fetched[0].fingerprint(file), fetched[2].fingerprint(file));
+  EXPECT_EQ(fetched[0].fingerprint(kRootInode), fetched[2].fingerprint(kRootInode));
   group.sources[0].reset();
-  EXPECT_THROW(content_of(snapshots[1].files(), file), Unreachable);
+  EXPECT_THROW(content_of(fetched[1].files(), file), Unreachable);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "volume/snapshot.h"
+#include "volume/fetched_files.h"
 
 #include <numeric>
 
@@ -20,7 +20,7 @@ constexpr size_t kCacheBytes = 16 * kMiB;
 
 }  // namespace
 
-Snapshot::Snapshot(Fetcher& fetcher, Fetcher::Origin origin)
+FetchedFiles::FetchedFiles(Fetcher& fetcher, Fetcher::Origin origin)
     : fetcher_(fetcher),
       origin_(std::move(origin)),
       store_(*this, origin_.checkpoint),
@@ -28,7 +28,7 @@ Snapshot::Snapshot(Fetcher& fetcher, Fetcher::Origin origin)
   store_.set_cache_limit(kCacheBytes);
 }
 
-uint64_t Snapshot::fingerprint(Inode inode) {
+uint64_t FetchedFiles::fingerprint(Inode inode) {
   const InodeRecord record = load_inode(store_, inode);
   uint64_t hash = hash_of(encode(record), origin_.checkpoint.seed);
   for (const Object object : {inode, xattr_object(inode)}) {
@@ -38,7 +38,7 @@ uint64_t Snapshot::fingerprint(Inode inode) {
   return hash;
 }
 
-void Snapshot::expect_attributes(std::span<const Inode> inodes) {
+void FetchedFiles::expect_attributes(std::span<const Inode> inodes) {
   std::vector<Located> wanted;
   for (const Inode inode : inodes) {
     list_block(record_place(inode), wanted);
@@ -52,7 +52,7 @@ void Snapshot::expect_attributes(std::span<const Inode> inodes) {
   fetcher_.want(origin_, wanted);
 }
 
-void Snapshot::expect_contents(std::span<const Inode> inodes) {
+void FetchedFiles::expect_contents(std::span<const Inode> inodes) {
   expect_attributes(inodes);
   std::vector<Located> wanted;
   for (const Inode inode : inodes) {
@@ -66,13 +66,13 @@ void Snapshot::expect_contents(std::span<const Inode> inodes) {
   fetcher_.want(origin_, wanted);
 }
 
-void Snapshot::notice_opening(Inode file) {
+void FetchedFiles::notice_opening(Inode file) {
   if (openings_.size() > kMostStreams) openings_.clear();
   if (++openings_[file / kNeighbours] != kOpeningsBeforeNeighbours) return;
   expect_neighbours(file / kNeighbours * kNeighbours, kNeighbours);
 }
 
-void Snapshot::expect_in_walk(std::span<const Inode> inodes) {
+void FetchedFiles::expect_in_walk(std::span<const Inode> inodes) {
   expect_contents(inodes);
   if (walked_.size() > kMostStreams) walked_.clear();
   for (const Inode inode : inodes) {
@@ -81,14 +81,14 @@ void Snapshot::expect_in_walk(std::span<const Inode> inodes) {
   }
 }
 
-void Snapshot::expect_neighbours(Inode first, uint64_t count) {
+void FetchedFiles::expect_neighbours(Inode first, uint64_t count) {
   std::vector<Inode> neighbours(count);
   std::iota(neighbours.begin(), neighbours.end(), first);
   std::erase(neighbours, Inode{0});
   expect_contents(neighbours);
 }
 
-void Snapshot::read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) {
+void FetchedFiles::read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) {
   ++reads_;
   if (first.height == 1 && first.block > 0) read_index_ahead(first);
   for (size_t i = 0; i < run.size(); ++i) {
@@ -98,11 +98,11 @@ void Snapshot::read_run(const Place& first, std::span<const Pointer> run, Mutabl
   }
 }
 
-void Snapshot::fail(Address) const {
+void FetchedFiles::fail(Address) const {
   throw Error("the checkpoint at log entry {} is malformed", origin_.checkpoint.index);
 }
 
-void Snapshot::read_ahead(const Place& first, uint64_t count) {
+void FetchedFiles::read_ahead(const Place& first, uint64_t count) {
   const uint64_t setbacks = fetcher_.setbacks();
   if (std::exchange(setbacks_, setbacks) != setbacks || streams_.size() > kMostStreams)
     streams_.clear();
@@ -128,7 +128,7 @@ void Snapshot::read_ahead(const Place& first, uint64_t count) {
 
 // A search for a hole passes every index block, and no content. Each group's first asks for the
 // rest.
-void Snapshot::read_index_ahead(const Place& place) {
+void FetchedFiles::read_index_ahead(const Place& place) {
   if (place.block / kFanout % kIndexWindow != 1) return;
   std::vector<Located> wanted;
   for (uint64_t i = 0; i < 2 * kIndexWindow; ++i) {
@@ -137,15 +137,15 @@ void Snapshot::read_index_ahead(const Place& place) {
   fetcher_.want(origin_, wanted);
 }
 
-void Snapshot::list_content(Object object, uint64_t first, uint64_t end,
-                            std::vector<Located>& into) {
+void FetchedFiles::list_content(Object object, uint64_t first, uint64_t end,
+                                std::vector<Located>& into) {
   const Slot* root = store_.tree().find_root(object);
   if (root == nullptr) return;
   end = std::min(end, span_of(root->pointer.height));
   for (uint64_t block = first; block < end; ++block) list_block({object, block}, into);
 }
 
-void Snapshot::list_block(const Place& place, std::vector<Located>& into) {
+void FetchedFiles::list_block(const Place& place, std::vector<Located>& into) {
   const Slot* slot = store_.tree().find(place);
   if (slot == nullptr || slot->node || slot->pointer.address == kBlank) return;
   into.push_back({kFiles, place, slot->pointer});

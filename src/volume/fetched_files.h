@@ -10,16 +10,16 @@
 namespace understudy::volume {
 
 // The files must only be read, and throw what Fetcher::read() does.
-class Snapshot : private BlockSource {
+class FetchedFiles : private BlockSource {
  public:
-  Snapshot(Fetcher& fetcher, Fetcher::Origin origin);
+  FetchedFiles(Fetcher& fetcher, Fetcher::Origin origin);
 
   const Fetcher::Origin& origin() const { return origin_; }
   FileSystem& files() { return files_; }
   // Moves whenever a block is needed. Any thread may ask.
   uint64_t reads() const { return reads_; }
   bool has(Inode inode) { return has_inode(store_, inode); }
-  // Equal in two snapshots only if the inode's attributes and all that it holds are.
+  // Equal in two checkpoints only if the inode's attributes and all that it holds are.
   uint64_t fingerprint(Inode inode);
 
   // These fetch together what would otherwise take round trips for each inode.

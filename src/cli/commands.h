@@ -42,6 +42,7 @@ void add_handover_command(CLI::App& app);
 void add_roll_command(CLI::App& app);
 void add_server_command(CLI::App& app);
 void add_quota_command(CLI::App& app);
+void add_snapshot_command(CLI::App& app);
 void add_exec_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_mount_command(CLI::App& app);

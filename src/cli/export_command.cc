@@ -3,12 +3,14 @@
 #include <sys/file.h>
 
 #include "base/error.h"
+#include "base/paths.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/export_replay.h"
 #include "cli/export_target.h"
 #include "cli/group_reader.h"
 #include "cli/progress.h"
+#include "volume/data_folders.h"
 #include "volume/image.h"
 
 namespace understudy::cli {
@@ -24,6 +26,7 @@ struct Options {
   std::string target;
   std::string replica;
   std::string state;
+  std::string snapshot;
   std::vector<std::string> paths;
   bool checkpoint_only = false;
   ExportForm form;
@@ -46,8 +49,22 @@ bool is_from_image(const Options& options) {
   return !options.state.empty() && volume::is_image(options.state);
 }
 
+// From then on the files are the snapshot's.
+Selection enter_snapshot(const Options& options, volume::FileSystem& files) {
+  const std::optional<volume::SnapshotNumber> number = files.history().named(options.snapshot);
+  if (!number) throw Error("{}", volume::describe_missing_snapshot(options.snapshot));
+  files.show(*number);
+  const volume::DataFolders folders = volume::data_folders(files);
+  for (const std::string& path : options.paths) {
+    if (!volume::lies_in(folders, tidy(path)))
+      throw Error("a snapshot has only the `data` folders, and {} is in none", path);
+  }
+  return {options.paths.empty() ? folders : options.paths};
+}
+
 Selection paths_to_export(const Options& options, volume::FileSystem& files,
                           const std::vector<std::string>& configured = {}) {
+  if (!options.snapshot.empty()) return enter_snapshot(options, files);
   Selection selection = options.paths.empty()
                             ? servers_paths(files, options.form, is_from_image(options), configured)
                             : Selection{options.paths};
@@ -62,10 +79,11 @@ Selection paths_to_export(const Options& options, volume::FileSystem& files,
 void report_export(const Options& options, const volume::Copied& copied,
                    const std::string& moment) {
   fmt::print("Exported {} files and folders ({} bytes) to {}, as of {}\n", copied.files,
-             copied.bytes, options.target, moment);
-  if (options.checkpoint_only && !is_from_image(options)) {
+             copied.bytes, options.target, options.snapshot.empty() ? moment : options.snapshot);
+  const bool may_lack_writes = !is_from_image(options) && options.snapshot.empty();
+  if (options.checkpoint_only && may_lack_writes) {
     report_warning("the export lacks whatever was written after that checkpoint");
-  } else if (!options.state.empty() && !is_from_image(options)) {
+  } else if (!options.state.empty() && may_lack_writes) {
     report_warning(
         "the export lacks any write that this replica had not received when it stopped. Of any two "
         "replicas, the one in the higher epoch has every acknowledged write; or in the same epoch, "
@@ -84,7 +102,8 @@ std::jthread tell_of(const volume::Tally& tally, const char* preparation) {
 // The size of a part of the files is unknown.
 void begin_tally(volume::Tally& tally, const Options& options, const volume::FileSystem& files) {
   tally.files = tally.bytes = 0;
-  tally.whole_work = options.paths.empty() ? volume::Tally::work_of(files.usage()) : 0;
+  tally.whole_work =
+      options.paths.empty() && options.snapshot.empty() ? volume::Tally::work_of(files.usage()) : 0;
 }
 
 // If its source is lost, other replicas have whatever has not changed since. For anything else it
@@ -174,6 +193,10 @@ void add_export_command(CLI::App& app) {
                   "Export this file or folder of the server's; default: `data` and scratch")
       ->type_name("PATH")
       ->allow_extra_args(false);
+  command
+      .add_option("--snapshot", options->snapshot,
+                  "Export the `data` folders as this snapshot has them")
+      ->type_name("NAME");
   command.add_flag("--checkpoint-only", options->checkpoint_only,
                    "Settle for the last checkpoint, which lacks the writes made since");
   command

@@ -63,6 +63,7 @@ int run(int argc, char** argv) {
   add_server_command(app);
   add_exec_command(app);
   add_quota_command(app);
+  add_snapshot_command(app);
   add_export_command(app);
   add_mount_command(app);
   add_prefill_command(app);

@@ -64,8 +64,10 @@ std::string rebuild_line(const Json& group) {
 std::string volume_line(const Json& volume) {
   const auto size = [&](const char* key) { return format_bytes(field<uint64_t>(volume, key)); };
   if (volume.is_null()) return "";
-  return fmt::format("  volume: {} of {} used, {} free\n", size("used"), size("limit"),
-                     size("free"));
+  return fmt::format(
+      "  volume: {} of {} used, {} free{}\n", size("used"), size("limit"), size("free"),
+      field<uint64_t>(volume, "in_snapshots") > 0 ? "; snapshots hold " + size("in_snapshots")
+                                                  : "");
 }
 
 std::string runtime_line(const Json& runtime) {

@@ -120,12 +120,18 @@ uint64_t Setting::size(uint64_t least) const {
   return *bytes;
 }
 
+std::optional<std::chrono::seconds> parse_duration(const std::string& text) {
+  const uint64_t ms = parse_quantity(text, kMillisecondsIn).value_or(0);
+  if (ms < kMillisecondsIn.at("s") || ms > 365 * kMillisecondsIn.at("d")) return std::nullopt;
+  return std::chrono::ceil<std::chrono::seconds>(std::chrono::milliseconds(ms));
+}
+
 Duration Setting::duration() const {
-  const uint64_t ms = node_->is_string() ? parse_quantity(text(), kMillisecondsIn).value_or(0) : 0;
-  if (ms < kMillisecondsIn.at("s") || ms > 365 * kMillisecondsIn.at("d")) {
+  const auto seconds = node_->is_string() ? parse_duration(text()) : std::nullopt;
+  if (!seconds) {
     fail("\"{}\" must be a time from \"1s\" to \"365d\", such as \"30m\" or \"12h\"", key_);
   }
-  return std::chrono::ceil<std::chrono::seconds>(std::chrono::milliseconds(ms));
+  return *seconds;
 }
 
 template <class Parser>

@@ -16,6 +16,8 @@ namespace understudy::config {
 
 // Such as "512MiB".
 std::optional<uint64_t> parse_size(const std::string& text);
+// From "1s" to "365d".
+std::optional<std::chrono::seconds> parse_duration(const std::string& text);
 
 class Setting {
  public:

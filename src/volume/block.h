@@ -39,6 +39,12 @@ constexpr uint64_t blocks_for(uint64_t bytes) {
 // The address of each *blank* block: one of zeros, which counts as used but is stored nowhere. It
 // lies beyond the end of any file, so reading it is only a waste.
 inline constexpr Address kBlank = UINT32_MAX;
+// The address of each *link*, whose hash is the number of a block in the pool. It takes no room.
+inline constexpr Address kLink = kBlank - 1;
+
+constexpr bool is_stored_nowhere(Address address) {
+  return address >= kLink;
+}
 
 struct Pointer {
   uint64_t hash = 0;

@@ -27,7 +27,7 @@ ByteView scan(ByteView block, const auto& visit) {
 }  // namespace
 
 std::optional<Inode> Directory::find(std::string_view name) {
-  const ByteView block = store_.view(inode_, bucket_of(position_of(bytes_of(name))).block());
+  const ByteView block = view(bucket_of(position_of(bytes_of(name))));
   if (block.empty()) return std::nullopt;
   Reader reader(block);
   for (auto left = reader.read<size_t>(); left > 0; --left) {
@@ -40,7 +40,7 @@ std::optional<Inode> Directory::find(std::string_view name) {
 bool Directory::is_taken(std::string_view name) {
   const uint64_t position = position_of(bytes_of(name));
   bool is_found = false;
-  scan(store_.view(inode_, bucket_of(position).block()),
+  scan(view(bucket_of(position)),
        [&](const DirectoryEntry& entry) { is_found |= position_of(entry.name) == position; });
   return is_found;
 }
@@ -48,7 +48,7 @@ bool Directory::is_taken(std::string_view name) {
 void Directory::insert(const DirectoryEntry& entry) {
   const Bucket bucket = bucket_of(position_of(entry.name));
   size_t count = 1;
-  const ByteView others = scan(store_.view(inode_, bucket.block()), [&](const auto&) { ++count; });
+  const ByteView others = scan(view(bucket), [&](const auto&) { ++count; });
   Bytes& bytes = store_.scratch();
   Writer{bytes}(count);
   append(bytes, others);
@@ -110,16 +110,22 @@ Portion Directory::portion_at(uint64_t position, uint64_t names, uint64_t entrie
 }
 
 Directory::Bucket Directory::bucket_of(uint64_t position) {
-  if (!store_.tree().next_block(inode_, 0)) return {};
+  if (layers_ ? layers_->all().empty() : !store_.tree().next_block(inode_, 0)) return {};
   for (int depth = 0; depth <= kDeepest; ++depth) {
     const Bucket bucket{depth, position >> (kPositionBits - depth)};
-    if (store_.has(inode_, bucket.block())) return bucket;
+    if (layers_ ? layers_->holder_of(bucket.block()) != 0 : store_.has(inode_, bucket.block()))
+      return bucket;
   }
   throw Error("directory {} of the volume is malformed", inode_);
 }
 
+ByteView Directory::view(const Bucket& bucket) {
+  const Object holder = layers_ ? layers_->holder_of(bucket.block()) : inode_;
+  return holder != 0 ? store_.view(holder, bucket.block()) : ByteView();
+}
+
 std::vector<DirectoryEntry> Directory::load(const Bucket& bucket, Bytes& copy) {
-  copy = copy_of(store_.view(inode_, bucket.block()));
+  copy = copy_of(view(bucket));
   if (copy.empty()) return {};
   return Reader(copy).read<std::vector<DirectoryEntry>>();
 }

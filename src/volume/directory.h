@@ -8,8 +8,8 @@
 #include <optional>
 #include <string_view>
 
+#include "volume/layers.h"
 #include "volume/portion.h"
-#include "volume/store.h"
 
 namespace understudy::volume {
 
@@ -24,6 +24,9 @@ class Directory {
   using Visit = std::function<bool(const DirectoryEntry&, uint64_t position)>;
 
   Directory(Store& store, Inode inode) : store_(store), inode_(inode) {}
+  // An earlier version, which is only read.
+  Directory(Store& store, Inode version, Layers layers)
+      : store_(store), inode_(version), layers_(std::move(layers)) {}
 
   std::optional<Inode> find(std::string_view name);
   // Whether some entry, of this name or (once in 2^62 pairs) another, has the name's position.
@@ -31,6 +34,11 @@ class Directory {
   void insert(const DirectoryEntry& entry);
   void erase(std::string_view name);
   void clear();
+  // The one that inserting or erasing that name changes. Only a split makes another.
+  uint64_t block_for(std::string_view name) {
+    return bucket_of(position_of(bytes_of(name))).block();
+  }
+  static uint64_t block_before_split(uint64_t block) { return (block - 1) / 2; }
   // In order of position, from `position` on, while `visit` returns true.
   // Given `skip`, it tells that of each damaged bucket, and goes on.
   void list(uint64_t position, const Visit& visit,
@@ -50,12 +58,14 @@ class Directory {
   };
 
   Bucket bucket_of(uint64_t position);
+  ByteView view(const Bucket& bucket);
   // The entries borrow their names from `copy`.
   std::vector<DirectoryEntry> load(const Bucket& bucket, Bytes& copy);
   void save(const Bucket& bucket, const std::vector<DirectoryEntry>& entries);
 
   Store& store_;
   Inode inode_;
+  std::optional<Layers> layers_;
 };
 
 }  // namespace understudy::volume

@@ -29,7 +29,8 @@ FetchedFiles::FetchedFiles(Fetcher& fetcher, Fetcher::Origin origin)
 }
 
 uint64_t FetchedFiles::fingerprint(Inode inode) {
-  const InodeRecord record = load_inode(store_, inode);
+  InodeRecord record = load_inode(store_, inode);
+  record.lineage = {};
   uint64_t hash = hash_of(encode(record), origin_.checkpoint.seed);
   for (const Object object : {inode, xattr_object(inode)}) {
     const Slot* root = store_.tree().find_root(object);
@@ -147,7 +148,7 @@ void FetchedFiles::list_content(Object object, uint64_t first, uint64_t end,
 
 void FetchedFiles::list_block(const Place& place, std::vector<Located>& into) {
   const Slot* slot = store_.tree().find(place);
-  if (slot == nullptr || slot->node || slot->pointer.address == kBlank) return;
+  if (slot == nullptr || slot->node || is_stored_nowhere(slot->pointer.address)) return;
   into.push_back({kFiles, place, slot->pointer});
 }
 

@@ -18,7 +18,7 @@ class FetchedFiles : private BlockSource {
   FileSystem& files() { return files_; }
   // Moves whenever a block is needed. Any thread may ask.
   uint64_t reads() const { return reads_; }
-  bool has(Inode inode) { return has_inode(store_, inode); }
+  bool has(Inode inode) { return files_.exists(inode); }
   // Equal in two checkpoints only if the inode's attributes and all that it holds are.
   uint64_t fingerprint(Inode inode);
 

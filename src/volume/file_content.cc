@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "volume/file_system.h"
 #include "volume/inode_table.h"
+#include "volume/layers.h"
 
 namespace understudy::volume {
 namespace {
@@ -32,7 +33,7 @@ std::string FileSystem::read_link(Inode link) {
   const Attributes found = attributes(link);
   if (!S_ISLNK(found.mode)) return {};
   Bytes target(std::min<uint64_t>(found.size, PATH_MAX));
-  store_.read(link, 0, target);
+  layers_of(link).read(0, target);
   return std::string(text_of(target));
 }
 
@@ -41,23 +42,30 @@ int64_t FileSystem::read(Inode file, uint64_t offset, MutableBytes into) {
   if (const int error = check_regular(found)) return error;
   if (offset >= found.size) return 0;
   into = into.first(std::min(into.size(), found.size - offset));
-  store_.read(file, offset, into);
+  is_past(file) || record_of(file).has_links ? layers_of(file).read(offset, into)
+                                             : store_.read(file, offset, into);
   return into.size();
 }
 
 int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
                           std::optional<FileTime> now) {
-  InodeRecord record = record_of(file);
-  if (const int error = check_regular(record.attributes)) return error;
+  if (const int error = check_regular(record_of(file).attributes)) return error;
   if (bytes.empty()) return 0;
   if (offset >= kLargestFile) return -EFBIG;
-  bytes = bytes.first(room_for(file, file, offset, std::min(bytes.size(), kLargestFile - offset)));
+  bytes = bytes.first(
+      room_for(file, file, offset, std::min(bytes.size(), kLargestFile - offset), true));
   if (bytes.empty()) return lack_of_room(file);
-  require_intact(file, {offset, offset + bytes.size()});
+  const uint64_t end = offset + bytes.size();
+  require_intact(file, {offset, end});
+  InodeRecord record = record_to_change(file);
+  if (!record.is_plain()) {
+    record.attributes.blocks -= vacate_bytes(file, offset, end);
+    keep_holes(file, offset / kBlockSize, blocks_for(end));
+  }
   const Written written = store_.write(file, offset, bytes);
   last_write_hash_ = written.hash;
   record.attributes.blocks += written.blocks_added;
-  record.attributes.size = std::max(record.attributes.size, offset + bytes.size());
+  record.attributes.size = std::max(record.attributes.size, end);
   touch(record.attributes, now);
   save_record(file, record);
   return bytes.size();
@@ -65,40 +73,63 @@ int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
 
 // How much of the range can be written. Index blocks count once they exist, so they can take the
 // volume slightly past its limit.
-uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64_t length) {
+uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64_t length,
+                              bool overwrites) {
   const uint64_t end = blocks_for(offset + length);
-  uint64_t free = std::min(free_blocks(), room_at(file, attributes(file).uid).blocks);
-  for (uint64_t block = offset / kBlockSize; end - block > free; ++block) {
-    if (store_.has(object, block)) continue;
-    if (free == 0) return std::max(block * kBlockSize, offset) - offset;
-    --free;
+  uint64_t free = free_blocks();
+  uint64_t allowed = room_at(file, attributes(file).uid).blocks;
+  for (uint64_t block = offset / kBlockSize; end - block > std::min(free, allowed); ++block) {
+    const bool is_hole = !store_.has(object, block);
+    if (!is_hole && !(overwrites && is_kept(file, block))) continue;
+    if (free-- == 0 || (is_hole && allowed-- == 0))
+      return std::max(block * kBlockSize, offset) - offset;
   }
   return length;
 }
 
+bool FileSystem::has_room_to_write(Inode file, uint64_t offset, uint64_t length) {
+  return room_for(file, file, offset, length, true) == length;
+}
+
 int FileSystem::truncate(Inode file, uint64_t size, FileTime now) {
-  InodeRecord record = record_of(file);
-  if (const int error = check_regular(record.attributes)) return error;
+  const Attributes before = attributes(file);
+  if (const int error = check_regular(before)) return error;
   if (size > kLargestFile) return -EFBIG;
-  if (size <= record.attributes.size) {
-    require_intact(file, {size});
-    record.attributes.blocks -= store_.zero(file, size, kEndOfFile);
-  }
+  InodeRecord record =
+      size <= before.size ? clear_bytes(file, size, kEndOfFile) : record_to_change(file);
   record.attributes.size = size;
   touch(record.attributes, now);
   save_record(file, record);
   return 0;
 }
 
+// Returns the record, to be saved. A version has other blocks than it once counted.
+InodeRecord FileSystem::clear_bytes(Inode file, uint64_t start, uint64_t end) {
+  require_intact(file, {start, end});
+  InodeRecord record = record_to_change(file);
+  const uint64_t vacated = record.is_plain() ? 0 : vacate_bytes(file, start, end);
+  uint64_t& blocks = record.attributes.blocks;
+  blocks -= std::min(blocks, vacated + store_.zero(file, start, end));
+  record.has_links &= blocks > 0;
+  return record;
+}
+
 Inode FileSystem::set_content_aside(Inode file, FileTime now) {
   require_intact(file);
-  const Inode aside = add_inode({.mode = S_IFREG}, 0, now);
+  // As a version, it hands down what the older ones need when it is freed.
+  const bool has_heirs = record_to_change(file).lineage.older != 0;
+  const Inode aside = has_heirs ? add_version(file, 0) : add_inode({.mode = S_IFREG}, 0, now);
   header_.orphans.insert(aside);
   InodeRecord from = record_of(file);
   InodeRecord to = record_of(aside);
   store_.tree().move_object(file, aside);
-  std::swap(from.attributes.size, to.attributes.size);
-  std::swap(from.attributes.blocks, to.attributes.blocks);
+  to.attributes.size = std::exchange(from.attributes.size, 0);
+  to.attributes.blocks = std::exchange(from.attributes.blocks, 0);
+  to.has_links = std::exchange(from.has_links, false);
+  if (has_heirs) {
+    ++header_.inodes;
+    header_.history.blocks += to.attributes.blocks;
+  }
   save_record(file, from);
   save_record(aside, to);
   return aside;
@@ -115,11 +146,9 @@ uint64_t FileSystem::end_of_blocks(Inode file) {
 }
 
 int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now) {
-  InodeRecord record = record_of(file);
-  if (const int error = check_regular(record.attributes)) return error;
+  if (const int error = check_regular(attributes(file))) return error;
   if (is_too_large(offset, length)) return -EFBIG;
-  require_intact(file, {offset, offset + length});
-  record.attributes.blocks -= store_.zero(file, offset, offset + length);
+  InodeRecord record = clear_bytes(file, offset, offset + length);
   touch(record.attributes, now);
   save_record(file, record);
   return 0;
@@ -134,25 +163,26 @@ int FileSystem::allocate(Inode file, uint64_t offset, uint64_t length, bool keep
 
 int FileSystem::zero_range(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                            FileTime now) {
-  if (const int error = check_allocation(file, offset, length)) return error;
+  if (const int error = check_allocation(file, offset, length, true)) return error;
   punch_hole(file, offset, length, now);
   fill_holes(file, offset, length, keep_size, now);
   return 0;
 }
 
-int FileSystem::check_allocation(Inode file, uint64_t offset, uint64_t length) {
+int FileSystem::check_allocation(Inode file, uint64_t offset, uint64_t length, bool overwrites) {
   const Attributes found = attributes(file);
   if (const int error = check_regular(found)) return error;
   if (length == 0) return -EINVAL;
   if (is_too_large(offset, length)) return -EFBIG;
   require_intact(file);
   if (length / kBlockSize > free_blocks() + found.blocks) return lack_of_room(file);
-  return room_for(file, file, offset, length) < length ? lack_of_room(file) : 0;
+  return room_for(file, file, offset, length, overwrites) < length ? lack_of_room(file) : 0;
 }
 
+// An earlier version may find the blank blocks in place of its holes.
 void FileSystem::fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                             std::optional<FileTime> now) {
-  InodeRecord record = record_of(file);
+  InodeRecord record = record_to_change(file);
   record.attributes.blocks += store_.fill(file, offset / kBlockSize, blocks_for(offset + length));
   if (!keep_size) record.attributes.size = std::max(record.attributes.size, offset + length);
   touch(record.attributes, now);
@@ -162,7 +192,10 @@ void FileSystem::fill_holes(Inode file, uint64_t offset, uint64_t length, bool k
 int64_t FileSystem::seek_data(Inode file, uint64_t offset) {
   const uint64_t size = attributes(file).size;
   if (offset >= size) return -ENXIO;
-  const std::optional<uint64_t> block = store_.tree().next_block(file, offset / kBlockSize);
+  const uint64_t first = offset / kBlockSize;
+  const std::optional<uint64_t> block = is_past(file)
+                                            ? layers_of(file).next_stored(first, blocks_for(size))
+                                            : store_.tree().next_block(file, first);
   if (!block || *block >= blocks_for(size)) return -ENXIO;
   return std::max(offset, *block * kBlockSize);
 }
@@ -171,6 +204,13 @@ int64_t FileSystem::seek_hole(Inode file, uint64_t offset) {
   const uint64_t size = attributes(file).size;
   if (offset >= size) return -ENXIO;
   // A file without holes needs none of its index read.
+  if (is_past(file)) {
+    const Layers layers = layers_of(file);
+    uint64_t block =
+        attributes(file).blocks < blocks_for(size) ? offset / kBlockSize : blocks_for(size);
+    while (block < blocks_for(size) && layers.locate(block)) ++block;
+    return std::clamp(block * kBlockSize, offset, size);
+  }
   if (const uint64_t taken = attributes(file).blocks * kBlockSize; taken == end_of_blocks(file)) {
     return std::clamp(taken, offset, size);
   }
@@ -180,6 +220,7 @@ int64_t FileSystem::seek_hole(Inode file, uint64_t offset) {
 
 std::vector<Extent> FileSystem::reserved_past_end(Inode file) {
   std::vector<Extent> reserved;
+  if (is_past(file)) return reserved;
   uint64_t end = blocks_for(attributes(file).size);
   while (const std::optional<uint64_t> first = store_.tree().next_block(file, end)) {
     end = store_.next_hole(file, *first, blocks_for(kLargestFile));
@@ -189,9 +230,10 @@ std::vector<Extent> FileSystem::reserved_past_end(Inode file) {
 }
 
 FileSystem::Xattrs FileSystem::xattrs(Inode inode) {
-  Bytes bytes(std::min<size_t>(record_of(inode).xattr_bytes, kMostXattrBytes));
-  if (bytes.empty()) return {};
-  store_.read(xattr_object(inode), 0, bytes);
+  const Inode holder = holder_of_xattrs(inode);
+  if (holder == 0) return {};
+  Bytes bytes(std::min<size_t>(record_of(holder).xattr_bytes, kMostXattrBytes));
+  store_.read(xattr_object(holder), 0, bytes);
   return decode<Xattrs>(bytes);
 }
 
@@ -218,9 +260,9 @@ int FileSystem::store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now) {
   const Bytes bytes = xattrs.empty() ? Bytes() : encode(xattrs);
   if (bytes.size() > kMostXattrBytes) return -ENOSPC;
   if (room_for(inode, object, 0, bytes.size()) < bytes.size()) return lack_of_room(inode);
-  store_.tree().erase_objects(object, object + 1);
+  InodeRecord record = record_to_change(inode);
+  vacate_xattrs(inode);
   store_.write(object, 0, bytes);
-  InodeRecord record = record_of(inode);
   record.xattr_bytes = bytes.size();
   record.attributes.changed = now;
   save_record(inode, record);

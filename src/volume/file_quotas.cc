@@ -38,7 +38,7 @@ void FileSystem::note_counted(Inode directory, std::optional<uint64_t> up_to) {
 }
 
 Quota FileSystem::quota_at(Inode place, uint32_t uid) {
-  return quotas().tightest(uid, record_of(place).folder);
+  return quotas().tightest(uid, is_past(place) ? 0 : record_of(place).folder);
 }
 
 Amount FileSystem::room_at(Inode place, uint32_t uid) {

@@ -85,18 +85,23 @@ void FileSystem::save_record(Inode inode, const InodeRecord& record) {
 }
 
 Portion FileSystem::portion_to_look_up(Inode directory, std::string_view name) {
+  if (tag_of(directory) == kListTag) return {};
   Directory names(store_, directory);
-  return names.portion_at(names.position_of(bytes_of(name)), 1, record_of(directory).entries);
+  return names.portion_at(names.position_of(bytes_of(name)), 1,
+                          record_of(version_of(directory)).entries);
 }
 
 Portion FileSystem::portion_to_list(Inode directory, uint64_t offset, uint64_t names) {
+  if (tag_of(directory) == kListTag) return {};
   return Directory(store_, directory)
       .portion_at(std::max(offset, kFirstEntryOffset) - kFirstEntryOffset, names,
-                  record_of(directory).entries);
+                  record_of(version_of(directory)).entries);
 }
 
 Portion FileSystem::portion_of_xattrs(Inode inode) {
-  return Portion::of_content(xattr_object(inode), 0, record_of(inode).xattr_bytes);
+  const Inode holder = holder_of_xattrs(inode);
+  return Portion::of_content(xattr_object(holder), 0,
+                             holder != 0 ? record_of(holder).xattr_bytes : 0);
 }
 
 void FileSystem::set_lost(std::vector<BlockName> blocks) {
@@ -109,7 +114,7 @@ std::vector<BlockName> FileSystem::lost() const {
   return store_.tree().lost();
 }
 
-bool FileSystem::is_intact(Inode inode) const {
+bool FileSystem::has_own_blocks_intact(Inode inode) const {
   const Tree& tree = store_.tree();
   if (!tree.has_losses()) return true;
   const Place record = record_place(inode);
@@ -117,12 +122,36 @@ bool FileSystem::is_intact(Inode inode) const {
          tree.has_whole_index(inode) && tree.has_whole_index(xattr_object(inode));
 }
 
-bool FileSystem::is_intact(Inode file, uint64_t offset, uint64_t length) const {
-  return is_intact(file) && store_.bytes_before_loss(file, offset, length) == length;
+bool FileSystem::is_intact(Inode inode) try {
+  if (!store_.tree().has_losses()) return true;
+  inode = version_of(inode);
+  if (!has_own_blocks_intact(inode)) return false;
+  const Lineage lineage = record_of(inode).lineage;
+  if (lineage.newer != 0 && !has_own_blocks_intact(lineage.newer)) return false;
+  for (Inode older = lineage.older; older != 0;
+       older = is_orphan(older) ? record_of(older).lineage.older : 0) {
+    if (!has_own_blocks_intact(older)) return false;
+  }
+  return true;
+} catch (const Lost&) {
+  return false;
+}
+
+bool FileSystem::is_intact(Inode file, uint64_t offset, uint64_t length) try {
+  if (!store_.tree().has_losses()) return true;
+  const auto is_whole = [this](const Layers::Run& run) {
+    return store_.tree().next_lost(run.stored.object, run.stored.block) >=
+           run.stored.block + run.count;
+  };
+  return is_intact(file) &&
+         std::ranges::all_of(layers_of(file).runs(offset / kBlockSize, blocks_for(offset + length)),
+                             is_whole);
+} catch (const Lost&) {
+  return false;
 }
 
 // A change that begins or ends within a block needs the rest of it.
-void FileSystem::require_intact(Inode inode, std::initializer_list<uint64_t> edges) const {
+void FileSystem::require_intact(Inode inode, std::initializer_list<uint64_t> edges) {
   if (!store_.tree().has_losses()) return;
   const auto cuts_a_loss = [&](uint64_t at) {
     return at % kBlockSize != 0 && !is_intact(inode, at, 1);
@@ -140,11 +169,16 @@ int64_t FileSystem::lookup(Inode directory, std::string_view name) {
   if (parent.links == 0) return -ENOENT;
   if (name == "..") return parent.parent;
   if (name.size() > kLongestName) return -ENAMETOOLONG;
-  const std::optional<Inode> inode = Directory(store_, directory).find(name);
+  if (tag_of(directory) == kListTag) {
+    const std::optional<SnapshotNumber> number = history().named(name);
+    if (!number || !history().snapshots.at(*number).tops.contains(parent.parent)) return -ENOENT;
+    return parent.parent | tag_for(*number);
+  }
+  const std::optional<Inode> inode = names_of(directory).find(name);
   if (!inode) return -ENOENT;
-  found = {directory, *inode, std::string(name)};
+  found = {directory, *inode | tag_of(directory), std::string(name)};
   found_by_inode_[*inode % found_.size()] = &found - found_.data();
-  return *inode;
+  return found.inode;
 }
 
 int FileSystem::check_new_name(Inode directory, std::string_view name) {
@@ -161,6 +195,7 @@ int64_t FileSystem::create(Inode directory, std::string_view name, const NewInod
   if (const int error = check_target(what)) return error;
   if (const int error = check_new_name(directory, name)) return error;
   if (const int error = check_room(directory, what)) return error;
+  record_to_change(directory);
   const Inode inode = add_inode(what, directory, now);
   add_name(directory, name, inode, now);
   return inode;
@@ -176,12 +211,17 @@ int64_t FileSystem::create_unnamed(const NewInode& what, FileTime now, Inode cou
   return inode;
 }
 
-Inode FileSystem::add_inode(const NewInode& what, Inode parent, FileTime now) {
-  INVARIANT((what.mode & S_IFMT) != 0);
-  for (uint64_t left = kMostLostNumbers; !is_intact(header_.next_inode); ++header_.next_inode) {
+Inode FileSystem::take_number() {
+  for (uint64_t left = kMostLostNumbers; !has_own_blocks_intact(header_.next_inode);
+       ++header_.next_inode) {
     if (left-- == 0) throw Lost();
   }
-  const Inode inode = what.number != 0 && !exists(what.number) ? what.number : header_.next_inode++;
+  return header_.next_inode++;
+}
+
+Inode FileSystem::add_inode(const NewInode& what, Inode parent, FileTime now) {
+  INVARIANT((what.mode & S_IFMT) != 0);
+  const Inode inode = what.number != 0 && !exists(what.number) ? what.number : take_number();
   Attributes attributes{.mode = what.mode & (S_IFMT | ALLPERMS),
                         .uid = what.uid,
                         .gid = what.gid,
@@ -205,19 +245,21 @@ Inode FileSystem::add_inode(const NewInode& what, Inode parent, FileTime now) {
 
 // A directory's links are its name, its "." and each subdirectory's "..".
 void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, FileTime now) {
-  InodeRecord child = record_of(inode);
+  InodeRecord child = record_to_change(inode);
   const bool is_directory = S_ISDIR(child.attributes.mode);
+  if (child.attributes.links == 0) child.lineage.since = history().next;
   child.attributes.links += is_directory ? 2 : 1;
   child.attributes.changed = now;
   if (is_directory) child.attributes.parent = directory;
   save_record(inode, child);
 
-  InodeRecord parent = record_of(directory);
+  InodeRecord parent = record_to_change(directory);
   ++parent.entries;
   if (is_directory) ++parent.attributes.links;
   parent.attributes.modified = parent.attributes.changed = now;
   save_record(directory, parent);
   const auto type = static_cast<uint8_t>(IFTODT(child.attributes.mode));
+  keep_bucket(directory, name);
   Directory(store_, directory).insert({bytes_of(name), inode, type});
   if (is_directory || child.attributes.links == 1 || parent.folder != 0)
     count_child(directory, inode);
@@ -225,20 +267,23 @@ void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, F
 
 void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode, FileTime now) {
   slot_for(directory, name).directory = 0;
-  InodeRecord child = record_of(inode);
+  InodeRecord child = record_to_change(inode);
   const bool is_directory = S_ISDIR(child.attributes.mode);
   child.attributes.links -= is_directory ? 2 : 1;
   child.attributes.changed = now;
   save_record(inode, child);
 
-  InodeRecord parent = record_of(directory);
+  InodeRecord parent = record_to_change(directory);
   --parent.entries;
   if (is_directory) --parent.attributes.links;
   parent.attributes.modified = parent.attributes.changed = now;
   save_record(directory, parent);
   if (parent.entries == 0) {
+    vacate(directory, 0, kObjectBlocks);
+    change_lineage(parent.lineage.older, [](Lineage& older) { older.reach = 0; });
     Directory(store_, directory).clear();
   } else {
+    keep_bucket(directory, name);
     Directory(store_, directory).erase(name);
   }
 }
@@ -253,6 +298,7 @@ int FileSystem::link(Inode inode, Inode directory, std::string_view name, FileTi
   }
   if (!admits_move(inode, directory)) return -EDQUOT;
   if (free_blocks() == 0) return -ENOSPC;
+  record_to_change(directory);
   add_name(directory, name, inode, now);
   header_.orphans.erase(inode);
   return 0;
@@ -272,6 +318,7 @@ int FileSystem::remove(Inode directory, std::string_view name, bool as_directory
   if (inode < 0) return inode;
   if (const int error = check_removal(inode, as_directory)) return error;
   require_intact(directory);
+  record_to_change(directory);
   remove_name(directory, name, inode, now);
   free_if_unused(inode);
   return 0;
@@ -309,8 +356,10 @@ int FileSystem::rename(Inode from_directory, std::string_view from_name, Inode t
 
   require_intact(from_directory);
   require_intact(to_directory);
-  record_of(moved);
-  if (other > 0) record_of(other);
+  // These can throw, so they come before any change.
+  for (const Inode each : {from_directory, to_directory, static_cast<Inode>(moved)})
+    record_to_change(each);
+  if (other > 0) record_to_change(other);
   remove_name(from_directory, from_name, moved, now);
   if (other > 0) remove_name(to_directory, to_name, other, now);
   add_name(to_directory, to_name, moved, now);
@@ -332,19 +381,28 @@ int FileSystem::list(Inode directory, uint64_t offset,
   if (listed.links == 0) return -ENOENT;
   if (offset == 0 && !visit({".", directory, DT_DIR, 1})) return 0;
   if (offset <= 1 && !visit({"..", listed.parent, DT_DIR, kFirstEntryOffset})) return 0;
-  Directory(store_, directory)
-      .list(
-          std::max(offset, kFirstEntryOffset) - kFirstEntryOffset,
-          [&](const DirectoryEntry& entry, uint64_t position) {
-            return visit(
-                {text_of(entry.name), entry.inode, entry.type, kFirstEntryOffset + position + 1});
-          },
-          skip);
+  const uint64_t from = std::max(offset, kFirstEntryOffset) - kFirstEntryOffset;
+  const auto visit_after_dots = [&](Listed entry) {
+    entry.next += kFirstEntryOffset;
+    return visit(entry);
+  };
+  if (tag_of(directory) == kListTag) {
+    list_snapshots(listed.parent, from, visit_after_dots);
+    return 0;
+  }
+  names_of(directory).list(
+      from,
+      [&](const DirectoryEntry& entry, uint64_t position) {
+        return visit_after_dots(
+            {text_of(entry.name), entry.inode | tag_of(directory), entry.type, position + 1});
+      },
+      skip);
   return 0;
 }
 
 std::vector<Inode> FileSystem::find_nameless() {
   std::vector<Inode> nameless = readable_inodes(store_, header_.next_inode);
+  std::erase_if(nameless, [&](Inode inode) { return shown_ != 0 || !exists(inode); });
   std::unordered_set<Inode> named{kRootInode};
   const auto note = [&](const DirectoryEntry& entry, uint64_t) {
     named.insert(entry.inode);
@@ -364,13 +422,14 @@ std::vector<Inode> FileSystem::find_nameless() {
 
 // A directory has mostly just been looked up, which spares a search of all its neighbours.
 std::string FileSystem::name_in(Inode directory, Inode child) {
+  if (tag_of(child) == kListTag) return std::string(kSnapshotsName);
   const Found& found = found_[found_by_inode_[child % found_.size()]];
   // With a lost block, the search may fail, and must then do so on every replica.
   if (!store_.tree().has_losses() && found.directory == directory && found.inode == child)
     return found.name;
   std::string name;
-  Directory(store_, directory).list(0, [&](const DirectoryEntry& entry, uint64_t) {
-    if (entry.inode == child) name = text_of(entry.name);
+  list(directory, kFirstEntryOffset, [&](const Listed& entry) {
+    if (entry.inode == child) name = entry.name;
     return name.empty();
   });
   slot_for(directory, name).directory = 0;
@@ -383,7 +442,9 @@ std::optional<std::string> FileSystem::path_of(Inode directory) {
   std::string path;
   while (directory != kRootInode) {
     const Inode parent = attributes(directory).parent;
-    path = fmt::format("/{}{}", name_in(parent, directory), path);
+    const std::string name = name_in(parent, directory);
+    if (name.empty()) return std::nullopt;  // Its snapshot has been dropped.
+    path = fmt::format("/{}{}", name, path);
     directory = parent;
   }
   return path.empty() ? "/" : path;
@@ -394,15 +455,20 @@ void FileSystem::continue_numbers_of(const FileSystem& original) {
 }
 
 bool FileSystem::exists(Inode inode) {
-  return was_ever_used(inode) && has_inode(store_, inode);
+  if (!was_ever_used(inode) || !has_inode(store_, untagged(inode))) return false;
+  const InodeRecord record = record_of(untagged(inode));
+  if (record.is_version()) return false;
+  if (!is_past(inode) || tag_of(inode) == kListTag) return !record.lineage.is_gone;
+  const Inode version = history().snapshot_of(inode | shown_) ? version_of(inode) : 0;
+  return version != 0 && record_of(version).attributes.links > 0;
 }
 
 Attributes FileSystem::attributes(Inode inode) {
-  return record_of(inode).attributes;
+  return is_past(inode) ? past_attributes(inode) : record_of(inode).attributes;
 }
 
 void FileSystem::change(Inode inode, const Change& change, FileTime now) {
-  InodeRecord record = record_of(inode);
+  InodeRecord record = record_to_change(inode);
   Attributes& changed = record.attributes;
   changed.mode = (changed.mode & S_IFMT) | (change.permissions.value_or(changed.mode) & ALLPERMS);
   changed.uid = change.uid.value_or(changed.uid);
@@ -414,18 +480,20 @@ void FileSystem::change(Inode inode, const Change& change, FileTime now) {
 }
 
 void FileSystem::hold(Inode inode) {
-  ++holds_[inode];
+  ++holds_[is_past(inode) ? tag_of(inode) : inode];
 }
 
 void FileSystem::release(Inode inode) {
-  const auto held = holds_.find(inode);
+  const auto held = holds_.find(is_past(inode) ? tag_of(inode) : inode);
   INVARIANT(held != holds_.end());
   if (--held->second > 0) return;
   holds_.erase(held);
+  if (is_past(inode)) forget_dropped();
   if (header_.orphans.contains(inode)) free_if_unused(inode);
 }
 
 void FileSystem::free_orphans() {
+  forget_dropped();
   for (const Inode inode : std::set(header_.orphans)) free_if_unused(inode);
 }
 
@@ -439,8 +507,7 @@ void FileSystem::free_if_unused(Inode inode) {
   note_change(inode);
   header_.quotas.follow(record_of(inode), {});
   header_.quotas.forget(inode);
-  erase_inode(store_, inode);
-  slot_for(inode) = {};
+  erase(inode);
   --header_.inodes;
 }
 

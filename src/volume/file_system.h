@@ -4,7 +4,7 @@
 // A negative result is an errno, with Linux's meaning. Local failures are never results: they throw
 // Damaged or SystemError, after which the volume must not be used. An Inode argument must be linked
 // or held. A call that needs a lost block throws Lost, and changes nothing. Nothing here waits for
-// the disk to sync.
+// the disk to sync. An inode of the past may be given to any call that changes nothing.
 #pragma once
 
 #include <functional>
@@ -19,6 +19,7 @@
 
 #include "base/codec.h"
 #include "volume/block.h"
+#include "volume/history.h"
 #include "volume/inode_record.h"
 #include "volume/portion.h"
 #include "volume/quotas.h"
@@ -26,6 +27,8 @@
 namespace understudy::volume {
 
 class Damaged;
+class Directory;
+class Layers;
 class Store;
 
 struct NewInode {
@@ -96,10 +99,10 @@ class FileSystem {
   void continue_numbers_of(const FileSystem& original);
   // These take any number. The second does not read.
   bool exists(Inode inode);
-  bool was_ever_used(Inode inode) const { return inode < header_.next_inode; }
+  bool was_ever_used(Inode inode) const { return untagged(inode) < header_.next_inode; }
 
   Attributes attributes(Inode inode);
-  uint32_t mode_of(Inode inode) { return record_of(inode).attributes.mode; }
+  uint32_t mode_of(Inode inode) { return attributes(inode).mode; }
   void change(Inode inode, const Change& change, FileTime now);
   std::string read_link(Inode link);
 
@@ -123,6 +126,14 @@ class FileSystem {
                std::optional<FileTime> now);
   // Also clears what the range held. If there is no room for its holes, nothing changes.
   int zero_range(Inode file, uint64_t offset, uint64_t length, bool keep_size, FileTime now);
+  // Makes `count` blocks of one file the same as another's, holes included, by sharing them. The
+  // target then has at least `size` bytes. No block of the volume may be lost.
+  int share(const Place& from, const Place& to, uint64_t count, uint64_t size, FileTime now);
+  // Whether that block can be written without taking room. The second makes it so.
+  bool owns_block(Inode file, uint64_t block);
+  void own_block(Inode file, uint64_t block);
+  bool has_room_to_write(Inode file, uint64_t offset, uint64_t length);
+  bool is_plain(Inode inode) { return !is_past(inode) && record_of(inode).is_plain(); }
   int64_t seek_data(Inode file, uint64_t offset);  // As SEEK_DATA and SEEK_HOLE.
   int64_t seek_hole(Inode file, uint64_t offset);
   // What allocate() has taken beyond the file's last block.
@@ -139,15 +150,42 @@ class FileSystem {
   // Blocks that no replica has: see Tree::set_lost().
   void set_lost(std::vector<BlockName> blocks);
   std::vector<BlockName> lost() const;
-  // False if its inode or any of its index is lost. It can then be neither changed nor freed.
-  bool is_intact(Inode inode) const;
+  // False if its inode or any of its index is lost, or those of the versions that would inherit
+  // from it. It can then be neither changed nor freed.
+  bool is_intact(Inode inode);
   // Also false if any of those bytes are lost.
-  bool is_intact(Inode file, uint64_t offset, uint64_t length) const;
+  bool is_intact(Inode file, uint64_t offset, uint64_t length);
 
   // What a call would read, for a Loader. These read only the inode itself.
   Portion portion_to_look_up(Inode directory, std::string_view name);
   Portion portion_to_list(Inode directory, uint64_t offset, uint64_t names);
   Portion portion_of_xattrs(Inode inode);
+  // Where blocks are shared, one portion leads to others. These name each in turn, and stop rather
+  // than read one for which `is_at_hand` has been false. They return whether it never was.
+  using IsAtHand = std::function<bool(const Portion&)>;
+  bool leads_elsewhere(const Portion& portion);
+  bool trace(const Portion& portion, const IsAtHand& is_at_hand);
+  bool trace_inode(Inode inode, const IsAtHand& is_at_hand);
+  // The index that a change to the bytes [start, end) needs.
+  bool trace_change(Inode file, uint64_t start, uint64_t end, const IsAtHand& is_at_hand);
+  // The same for sharing them.
+  bool trace_sharing(Inode file, uint64_t start, uint64_t end, const IsAtHand& is_at_hand);
+
+  // Taking or dropping a snapshot reads and writes nothing. One without keepers must be held at
+  // once.
+  const History& history() const { return header_.history; }
+  std::map<Interval, History::Schedule>& schedules() { return header_.history.schedules; }
+  SnapshotNumber take_snapshot(std::set<Inode> tops, std::set<Interval> keepers, FileTime now);
+  void set_keepers(SnapshotNumber snapshot, std::set<Interval> keepers, FileTime now);
+  // Whether the next change to it would be the first since a snapshot.
+  bool is_as_in_snapshot(Inode inode) { return is_seen(record_of(inode)); }
+  // Undoes that for a file that the last snapshot has only just made so, and to which no top leads.
+  void leave_out(Inode file);
+  // Looks at the version history().unsorted.back(). If no snapshot sees it, it becomes an unlinked
+  // inode, which is returned and must be held at once.
+  std::optional<Inode> sort_version();
+  // From now on every inode is as that snapshot has it.
+  void show(SnapshotNumber snapshot);
 
   // An inode outlives its last link until every hold is released. Holds are not in checkpoints:
   // whoever restores an open file holds it again.
@@ -186,19 +224,24 @@ class FileSystem {
     uint64_t inodes = 0;
     uint64_t limit = UINT64_MAX;
     std::set<Inode> orphans;
-    Quotas quotas;  // Left out until they are first used.
+    Quotas quotas;  // These two are left out until they are first used.
+    History history;
 
     void fields(Writer& writer) {
       writer(next_inode, inodes, limit, orphans);
-      if (quotas.are_used()) writer(quotas);
+      if (quotas.are_used() || history.is_used()) writer(quotas);
+      if (history.is_used()) writer(history);
     }
     void fields(Reader& reader) {
       reader(next_inode, inodes, limit, orphans);
       if (!reader.empty()) reader(quotas);
+      if (!reader.empty()) reader(history);
     }
   };
 
-  void require_intact(Inode inode, std::initializer_list<uint64_t> edges = {}) const;
+  void require_intact(Inode inode, std::initializer_list<uint64_t> edges = {});
+  bool has_own_blocks_intact(Inode inode) const;
+  Inode take_number();
   int check_new_name(Inode directory, std::string_view name);
   Inode add_inode(const NewInode& what, Inode parent, FileTime now);
   void add_name(Inode directory, std::string_view name, Inode inode, FileTime now);
@@ -208,16 +251,44 @@ class FileSystem {
   std::string name_in(Inode directory, Inode child);
   bool contains(Inode ancestor, Inode directory);
   void free_if_unused(Inode inode);
-  int check_allocation(Inode file, uint64_t offset, uint64_t length);
+  int check_allocation(Inode file, uint64_t offset, uint64_t length, bool overwrites = false);
+  InodeRecord clear_bytes(Inode file, uint64_t start, uint64_t end);
   void fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                   std::optional<FileTime> now);
   uint64_t free_blocks() const;
-  uint64_t room_for(Inode file, uint64_t object, uint64_t offset, uint64_t length);
+  uint64_t room_for(Inode file, uint64_t object, uint64_t offset, uint64_t length,
+                    bool overwrites = false);
   Amount room_at(Inode place, uint32_t uid);
   int check_room(Inode directory, const NewInode& what);
   int lack_of_room(Inode file);
   bool admits_move(Inode inode, Inode to_directory, Inode replaced = 0);
   void count_for(Inode inode, Inode folder);
+
+  // file_versions.cc
+  bool is_seen(const InodeRecord& record) const;
+  InodeRecord record_to_change(Inode inode);
+  Inode add_version(Inode inode, uint64_t reach);
+  void change_lineage(Inode inode, const std::function<void(Lineage&)>& change);
+  Inode heir_to(Inode older, uint64_t block);
+  bool is_awaited(const InodeRecord& record, uint64_t block);
+  bool is_kept(Inode file, uint64_t block);
+  uint64_t vacate(Inode inode, uint64_t first, uint64_t end);
+  uint64_t vacate_bytes(Inode file, uint64_t start, uint64_t end);
+  void keep_holes(Inode file, uint64_t first, uint64_t end);
+  void keep_bucket(Inode directory, std::string_view name);
+  void vacate_xattrs(Inode inode);
+  void erase(Inode inode);
+
+  // file_snapshots.cc
+  bool is_past(Inode inode) const { return tag_of(inode | shown_) != 0; }
+  Inode version_of(Inode inode);
+  Layers layers_of(Inode inode);
+  Directory names_of(Inode directory);
+  Inode holder_of_xattrs(Inode inode);
+  Attributes past_attributes(Inode inode);
+  void list_snapshots(Inode top, uint64_t from,
+                      const std::function<bool(const Listed&)>& visit) const;
+  void forget_dropped();
 
   // A name that was found lately. Scanning its bucket again would be most of a stat's cost.
   struct Found {
@@ -241,10 +312,11 @@ class FileSystem {
 
   Store& store_;
   Header header_;
+  Inode shown_ = 0;  // A tag.
   bool enforces_quotas_ = true;
   uint64_t last_write_hash_ = 0;
   std::vector<Inode> changed_;
-  std::unordered_map<Inode, uint64_t> holds_;
+  std::unordered_map<Inode, uint64_t> holds_;  // Those of the past are counted under their tag.
   std::vector<Found> found_ = std::vector<Found>(1 << 14);
   std::vector<uint16_t> found_by_inode_ = std::vector<uint16_t>(found_.size());  // Only hints.
   std::vector<Decoded> decoded_ = std::vector<Decoded>(kDecoded);

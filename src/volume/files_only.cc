@@ -11,8 +11,8 @@
 namespace understudy::volume {
 namespace {
 
-bool is_scratch_directory(Store& store, FileSystem& files, Inode inode) {
-  if (!has_inode(store, inode)) return false;
+bool is_scratch_directory(FileSystem& files, Inode inode) {
+  if (!files.exists(inode)) return false;
   if (const Attributes facts = files.attributes(inode); !S_ISDIR(facts.mode) || facts.links == 0) {
     return false;
   }
@@ -29,8 +29,7 @@ Checkpoint files_of(Stores& stores, const Manifest& manifest, const Mirrors& mir
   FileSystem files(stores[kFiles], manifest.checkpoint.file_system);
   files.set_limit(UINT64_MAX);
   for (const auto& [inode, mirror] : mirrors) {
-    if (is_scratch_directory(stores[kFiles], files, inode) &&
-        record_mirror(files, inode, mirror) < 0) {
+    if (is_scratch_directory(files, inode) && record_mirror(files, inode, mirror) < 0) {
       report_warning("the server has removed too many of the host's names in {}: they show again",
                      printable(mirror.path));
     }

@@ -11,6 +11,20 @@ namespace understudy::volume {
 using Inode = uint64_t;  // Never reused, and below 2^47.
 
 inline constexpr Inode kRootInode = 1;
+// An inode as a snapshot has it, which is *of the past*, has the snapshot's tag added to its
+// number. With kListTag, a directory's number names the folder of the snapshots that show it.
+inline constexpr int kTagShift = 48;
+inline constexpr Inode kListTag = Inode{INT16_MAX} << kTagShift;
+inline constexpr std::string_view kSnapshotsName = ".snapshots";
+
+constexpr Inode tag_of(Inode inode) {
+  return inode & kListTag;
+}
+
+constexpr Inode untagged(Inode inode) {
+  return inode & ~kListTag;
+}
+
 // The server's scratch folders lie below it, where they cannot be confused with a data folder that
 // lies inside one.
 inline constexpr std::string_view kScratchRoot = "/.scratch";

@@ -5,11 +5,29 @@
 
 namespace understudy::volume {
 
+// The first change to an inode after a snapshot leaves a *version*: a record that no name leads to.
+// Its object gets the blocks that the inode then loses, and it finds the rest in the newer ones.
+struct Lineage {
+  uint32_t since = 0;  // The first snapshot that may see this record.
+  Inode older = 0;
+  // These three are a version's.
+  Inode newer = 0;
+  uint64_t reach = 0;  // It finds no block in the newer ones from this one on.
+  Inode next_listed = 0;
+  bool is_gone = false;  // The inode has been freed, and its record only leads to the older ones.
+};
+
 struct InodeRecord {
+  bool is_version() const { return lineage.newer != 0; }
+  // Whether none of its blocks can be another's concern.
+  bool is_plain() const { return lineage.older == 0 && !is_version() && !has_links; }
+
   Attributes attributes;
   uint64_t entries = 0;  // Of a directory.
   uint32_t xattr_bytes = 0;
   Inode folder = 0;  // Whose quota it counts for. With zero, it counts for no user either.
+  Lineage lineage;
+  bool has_links = false;  // Or has had, since it was last empty. See pool.h.
 };
 
 }  // namespace understudy::volume

@@ -206,7 +206,8 @@ void Loader::follow(Job& job, const Lead& lead, ByteView block, std::vector<Lead
   const std::vector<Pointer> children = decode_index(block, lead.pointer, seed_).value();
   reach.for_each_branch(lead.place, children.size(), [&](size_t branch) {
     const Pointer& child = children[branch];
-    if (child.address == 0 || child.address == kBlank || child.height < reach.lowest) return;
+    if (child.address == 0 || is_stored_nowhere(child.address) || child.height < reach.lowest)
+      return;
     into.push_back({child_of(lead.place, branch, child.height), child, lead.reach});
   });
 }

@@ -95,7 +95,7 @@ bool Scrub::check_next() {
   const std::vector<Pointer> children = decode_index(bytes, pointer, reader_->seed()).value();
   for (size_t i = children.size(); i-- > 0;) {
     const Place child = child_of(place, i, children[i].height);
-    if (children[i].address == 0 || children[i].address == kBlank ||
+    if (children[i].address == 0 || is_stored_nowhere(children[i].address) ||
         ends_before(child, position_.place))
       continue;
     unchecked_.push_back({part, child, children[i]});

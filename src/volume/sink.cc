@@ -276,7 +276,7 @@ struct Sink::State {
 
   void compare(Part part, const Place& place, const Pointer& theirs) {
     if (stores[part].matches(place, theirs.hash)) return;
-    if (theirs.address == kBlank && place.height == 0 && part == kFiles) {
+    if (is_stored_nowhere(theirs.address) && place.height == 0 && part == kFiles) {
       return stores[part].adopt(place.object, place.block, theirs);
     }
     const auto found = place.height == 0 ? salvage[part].find(theirs.hash) : salvage[part].end();

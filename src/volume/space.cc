@@ -113,6 +113,7 @@ bool Space::with_stretch(const Cut& cut, uint32_t stretch, const std::function<v
 }
 
 void Space::claim(Address address) {
+  if (address == kLink) return;
   if (address == kBlank) return blanks_.store(blanks() + 1, std::memory_order_relaxed);
   INVARIANT(address != 0 && !live_.test(address));
   live_.set(address);
@@ -120,6 +121,7 @@ void Space::claim(Address address) {
 }
 
 void Space::release(Address address) {
+  if (address == kLink) return;
   INVARIANT(address == kBlank ? blanks() > 0 : live_.test(address));
   if (address == kBlank) return blanks_.store(blanks() - 1, std::memory_order_relaxed);
   live_.clear(address);

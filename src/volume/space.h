@@ -58,7 +58,8 @@ class Space {
   bool is_live(Address address) const { return live_.test(address); }
   // No checkpoint uses it, so it may be overwritten in place.
   bool is_fresh(Address address) const {
-    return address != kBlank && !cut_->used.test(address) && !committed_->used.test(address);
+    return !is_stored_nowhere(address) && !cut_->used.test(address) &&
+           !committed_->used.test(address);
   }
   // Blocks that only the committed checkpoint uses.
   std::vector<Address> retired() const;

@@ -90,7 +90,7 @@ uint64_t Store::bytes_before_loss(Object object, uint64_t offset, uint64_t most)
 }
 
 bool Store::is_in_memory(const Pointer& pointer) {
-  return !find_in_memory(pointer).empty() ||
+  return pointer.address == kLink || !find_in_memory(pointer).empty() ||
          (content_ && !content_->find_metadata(pointer.address).empty());
 }
 
@@ -232,8 +232,14 @@ void Store::zero_within_block(Object object, uint64_t first, uint64_t end) {
   }
 }
 
+uint64_t Store::hash_of_zeros() {
+  const uint64_t seed = tree_->seed();
+  if (!zeros_ || zeros_->first != seed) zeros_.emplace(seed, hash_of(kZeros, seed));
+  return zeros_->second;
+}
+
 uint64_t Store::fill(Object object, uint64_t first, uint64_t end) {
-  const Pointer blank{hash_of(kZeros, tree_->seed()), kBlank};
+  const Pointer blank{hash_of_zeros(), kBlank};
   const uint64_t before = space_->blanks();
   while ((first = next_hole(object, first, end)) < end) {
     for (Slot& slot : tree_->open_run(object, first, end - first)) {

@@ -61,6 +61,7 @@ class Store : private BlockSource {
   uint64_t edits() const { return edits_; }
 
   bool has(Object object, uint64_t block) { return tree_->find({object, block}) != nullptr; }
+  uint64_t hash_of_zeros();
   bool is_in_memory(const Pointer& pointer);
   // How many of those can be read without meeting Lost.
   uint64_t bytes_before_loss(Object object, uint64_t offset, uint64_t most) const;
@@ -115,6 +116,7 @@ class Store : private BlockSource {
   Tree::Limits limits_{kDefaultCacheBytes};
   Bytes scratch_;
   uint64_t edits_ = 0;
+  std::optional<std::pair<uint64_t, uint64_t>> zeros_;  // A seed, and their hash under it.
   // Its memory is kept between cuts, because touching new pages would lengthen the pause.
   Sealed sealed_;
   std::atomic<bool> has_unwritten_ = false;  // While set, `sealed_` belongs to make_durable().

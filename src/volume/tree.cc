@@ -245,6 +245,19 @@ void Tree::move_object(Object from, Object to) {
   }
 }
 
+void Tree::move_block(const Place& from, const Place& to) {
+  Slot moved;
+  erase_leaves(root_, kTableLevels, {from.object, from.object + 1}, [&](Slot& root) {
+    erase_leaves(root, root.pointer.height, {from.block, from.block + 1},
+                 [&](Slot& leaf) { std::swap(leaf, moved); });
+    shrink(root);
+  });
+  if (is_lost(moved.pointer)) lost_.at(moved.pointer.address).place = to;
+  Slot& hole = open(to.object, to.block);
+  INVARIANT(hole.is_empty() && !moved.is_empty());
+  hole = std::move(moved);
+}
+
 uint64_t Tree::erase_in_object(Slot& root, Range range) {
   uint64_t erased = 0;
   erase_leaves(root, root.pointer.height, range, [&](Slot& leaf) {
@@ -375,7 +388,7 @@ void Tree::set_lost(std::vector<BlockName> blocks) {
     try {
       Slot* slot = find(name.place);
       if (slot == nullptr || !slot->is_stored() || slot->pointer.hash != name.hash) continue;
-      if (slot->pointer.address == kBlank) continue;
+      if (is_stored_nowhere(slot->pointer.address)) continue;
       unload(*slot);
       lost_[slot->pointer.address] = name;
     } catch (const Lost&) {
@@ -431,8 +444,8 @@ std::optional<Address> Tree::prune() {
 // whether the slot changed.
 bool Tree::prune(Slot& slot, std::optional<Address>& first_unsound) {
   if (slot.is_empty()) return false;
-  if (slot.pointer.address == kBlank) {
-    space_.claim(kBlank);
+  if (is_stored_nowhere(slot.pointer.address)) {
+    space_.claim(slot.pointer.address);
     return false;
   }
   if (!try_load(slot)) {

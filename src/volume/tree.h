@@ -92,6 +92,8 @@ class Tree {
   void erase_objects(Object first, Object end);
   // Gives all of one object's blocks to another, which has none. It reads none of them.
   void move_object(Object from, Object to);
+  // Likewise one block, to a hole.
+  void move_block(const Place& from, const Place& to);
   void clear(uint64_t seed);
 
   // Gives every dirty block its hash and address.

@@ -63,6 +63,32 @@ class LoaderTest : public testing::Test, private ReadWatch {
   void found_unsound(Address) override {}
 };
 
+TEST_F(LoaderTest, ATraceNamesAllThatSharedBlocksNeed) {
+  const Inode original = make(kRootInode, "original");
+  const Inode copy = make(kRootInode, "copy");
+  Bytes bytes(3 * kMiB, 1);
+  files().write(original, 0, bytes, {});
+  files().share({original}, {copy}, bytes.size() / kBlockSize, bytes.size(), {});
+  for (int day = 0; day < 3; ++day) {
+    for (int i = 0; i < 300; ++i) make(kRootInode, fmt::format("{} {}", day, i));
+    files().take_snapshot({kRootInode}, {kByCommand}, {});
+    files().write(copy, day * kMiB, Bytes(100'000, 2), {});
+  }
+  const auto at_once = [&](const Portion& portion) { return load(portion), true; };
+  for (const Inode file : {copy, copy | tag_for(0)}) {
+    reopen();
+    files().trace_inode(file, at_once);
+    files().trace(Portion::of_content(file, 0, bytes.size()), at_once);
+    files().read(file, 0, bytes);
+    EXPECT_THAT(missed, IsEmpty());
+  }
+  reopen();
+  files().trace_inode(copy, at_once);
+  files().trace_change(copy, 0, bytes.size(), at_once);
+  files().write(copy, 0, bytes, {});
+  EXPECT_THAT(missed, IsEmpty());
+}
+
 TEST_F(LoaderTest, LoadsARangeAndLittleElse) {
   const Inode file = make(kRootInode, "file");
   files().write(file, 255 * kMiB, Bytes(3 * kMiB, 1), {});

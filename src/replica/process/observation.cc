@@ -57,6 +57,7 @@ json volume_json(const runtime::VolumeUse& use, const config::Group& group) {
   return {{"used", use.used},
           {"limit", use.limit},
           {"free", use.free},
+          {"in_snapshots", use.in_snapshots},
           {"full", use.is_full()},
           {"warning",
            or_null(use.is_nearly_full() ? describe_full(use, group.server.volume_limit) : "")}};
@@ -238,6 +239,8 @@ service::Observation observe(Process& process) {
     metrics.gauge("volume_used_bytes", "What the server's files take.", labels, volume.used);
     metrics.gauge("volume_limit_bytes", "What they may take.", labels, volume.limit);
     metrics.gauge("volume_free_bytes", "What is left, without the reserves.", labels, volume.free);
+    metrics.gauge("volume_snapshot_bytes", "What snapshots hold and the files no longer do.",
+                  labels, volume.in_snapshots);
   }
   if (const std::optional<RuntimeChoice>& choice = status.program) {
     const std::string hash = choice->running.hash_in_hex();

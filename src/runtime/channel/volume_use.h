@@ -11,8 +11,9 @@ namespace understudy::runtime {
 
 struct VolumeUse {
   uint64_t used = 0;
-  uint64_t limit = 0;  // Zero before the server's first start.
-  uint64_t free = 0;   // Without the reserves.
+  uint64_t limit = 0;         // Zero before the server's first start.
+  uint64_t free = 0;          // Without the reserves.
+  uint64_t in_snapshots = 0;  // Of what is used.
 
   // An upload that fails is often removed, so the last hundredth does not count.
   bool is_full() const { return free < limit / 100; }
@@ -20,8 +21,9 @@ struct VolumeUse {
 };
 
 inline std::string describe_full(const VolumeUse& use, uint64_t configured_limit) {
-  return fmt::format("the volume is {}, with {} of {} MiB used: delete files, or {}",
+  return fmt::format("the volume is {}, with {} of {} MiB used: delete files, {}or {}",
                      use.is_full() ? "full" : "nearly full", use.used / kMiB, use.limit / kMiB,
+                     use.in_snapshots > 0 ? "drop snapshots, " : "",
                      use.limit < configured_limit
                          ? "give the replicas more disk space"
                          : "raise `volume_limit` and run `systemctl reload` on the replicas");

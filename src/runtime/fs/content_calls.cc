@@ -2,6 +2,7 @@
 #include "runtime/fs/calls.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/mapping.h"
+#include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
@@ -15,7 +16,6 @@
 namespace understudy::runtime::fs {
 namespace {
 
-constexpr size_t kMostCopiedAtOnce = kMiB;
 // A call that adds or frees more than this does so in shares, of half a millisecond each. Other
 // threads run in between, and see how far it has come.
 constexpr uint64_t kShare = 64 * kMiB;
@@ -31,9 +31,7 @@ bool is_large(const VolumeNode& file) {
 Result after_others(Thread& thread, VolumeNode& file) {
   charge_work(kShare / kIndexedBytesPerWork);
   thread.call.source = Ref<Object>(&file);
-  thread.call.parks = 0;
-  thread.call.deadline = host.clocks.monotonic();
-  return kBlockedNoSignals;
+  return yield_call(thread);
 }
 
 VolumeNode* unfinished_file(Thread& thread) {
@@ -79,12 +77,6 @@ Result change_range(Thread& thread, VolumeNode& file, int mode, uint64_t offset,
   return after_others(thread, file);
 }
 
-OpenFile& regular_file_at(Thread& thread, int descriptor) {
-  OpenFile& file = open_file_at(thread, descriptor, EINVAL);
-  if (!file.node().is_regular()) fail(file.node().is_directory() ? EISDIR : EINVAL);
-  return file;
-}
-
 // A length of zero reaches to the end.
 void will_need(const OpenFile& file, uint64_t offset, uint64_t length) {
   const VolumeNode* node = VolumeNode::from(file.node());
@@ -93,23 +85,6 @@ void will_need(const OpenFile& file, uint64_t offset, uint64_t length) {
   if (offset >= size) return;
   read_content_ahead(node->inode(), offset,
                      length == 0 ? size : offset + std::min(length, size - offset));
-}
-
-// Where copy_file_range starts in one of its files.
-uint64_t start_of_copy(const OpenFile& file, Address offset) {
-  if (offset == 0) return file.position();
-  guest::writable(offset, sizeof(int64_t));
-  const auto start = guest::read<int64_t>(offset);
-  if (start < 0) fail(EINVAL);
-  return start;
-}
-
-void end_copy(Thread& thread, OpenFile& file, Address offset, uint64_t end) {
-  if (offset == 0) {
-    file.seek(thread, end, SEEK_SET);
-  } else {
-    guest::write(offset, end);
-  }
 }
 
 }  // namespace
@@ -155,34 +130,6 @@ Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, i
       return -ENOSPC;
   }
   return change_range(thread, *node, mode, offset, end);
-}
-
-Result sys_copy_file_range(Thread& thread, int from, Address from_offset, int to, Address to_offset,
-                           size_t size, uint32_t flags) {
-  OpenFile& source = regular_file_at(thread, from);
-  OpenFile& target = regular_file_at(thread, to);
-  if (flags != 0) return -EINVAL;
-  if (!source.may_read() || !target.may_write() || (target.flags() & O_APPEND)) return -EBADF;
-  // Their size is given as zero, so nothing would be copied.
-  if (source.node().key().device == Device::kMadeUp) return -EXDEV;
-  const uint64_t read_start = start_of_copy(source, from_offset);
-  const uint64_t write_start = start_of_copy(target, to_offset);
-  const uint64_t source_size = source.node().attributes().size;
-  size = std::min(size, source_size - std::min(source_size, read_start));
-  if (&source.node() == &target.node() && read_start < write_start + size &&
-      write_start < read_start + size) {
-    return -EINVAL;
-  }
-
-  Bytes chunk(std::min(size, kMostCopiedAtOnce));
-  Buffers into(chunk);
-  chunk.resize(checked(source.read(thread, into, read_start)));
-  Buffers copied(chunk);
-  const Result count = checked(target.write(thread, copied, write_start));
-  end_copy(thread, source, from_offset, read_start + count);
-  end_copy(thread, target, to_offset, write_start + count);
-  charge_bytes(count);
-  return count;
 }
 
 Result sys_fsync(Thread& thread, int descriptor) {

@@ -15,6 +15,7 @@
 #include "runtime/fs/quotas.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/regular_file.h"
+#include "runtime/fs/snapshots.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/process.h"
@@ -76,6 +77,7 @@ void end_entry() {
   Mapping::settle_all();
   expire_cuts();
   reaper().end_entry();
+  tend_snapshots();
   count_for_quotas();
   loads().probe();
   attached->tend(host.clocks.monotonic());

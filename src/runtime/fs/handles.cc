@@ -5,7 +5,6 @@
 
 #include "runtime/fs/calls.h"
 #include "runtime/fs/mounts.h"
-#include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/host/host.h"
@@ -38,7 +37,9 @@ constexpr int32_t kTypeBits = 0xffff;  // Linux keeps the rest for flags.
 uint64_t seal_of(Inode inode, const volume::HandleKey& key) {
   static_assert(sizeof(key) == crypto_shorthash_siphash24_KEYBYTES);
   const timespec born = store().attributes(inode).born.to_timespec();
-  const std::array<int64_t, 3> facts{static_cast<int64_t>(inode), born.tv_sec, born.tv_nsec};
+  const std::array<int64_t, 4> facts{
+      static_cast<int64_t>(inode), born.tv_sec, born.tv_nsec,
+      volume::tag_of(inode) != 0 ? store().history().snapshot_of(inode).value_or(0) : 0};
   uint64_t seal = 0;
   crypto_shorthash_siphash24(reinterpret_cast<uint8_t*>(&seal),
                              reinterpret_cast<const uint8_t*>(facts.data()), sizeof(facts),
@@ -82,7 +83,7 @@ Ref<VolumeNode> resolve_handle(Thread& thread, int mount, Address handle) {
   if (!beside || header != kHeader) fail(ESTALE);
   const auto given = guest::read<Handle>(handle + sizeof(Header));
   if (!store().was_ever_used(given.inode)) fail(ESTALE);
-  checked(await_portion(thread, Portion::of_inode(given.inode)));
+  checked(VolumeNode::await_record(thread, given.inode));
   if (!is_current(given)) fail(ESTALE);
   VolumeNode::await_inode(thread, given.inode);
 

@@ -54,6 +54,7 @@ void Loads::load(const Portion& portion) {
 }
 
 void Loads::read_ahead(const Portion& portion) {
+  if (volume::tag_of(portion.object) != 0) return;  // It has not been traced.
   const WarmSet& warm = warm_set();
   if (warm.cold_part(portion).count == 0 && !warm.would_forget(asked_eras_, portion)) return;
   if (loader_.backlog() >= kMostUnitsAhead) return;

@@ -13,6 +13,7 @@
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "volume/tree.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -27,10 +28,18 @@ constexpr Duration kCrowdInterval = 250ms;
 static_assert(volume::kBlockSize == kPageSize);
 
 auto& unsettled_mappings = *new std::map<uint64_t, Mapping*>;  // By id.
+auto& all_mappings = *new std::set<Mapping*>;
 
 // When crowded files were last settled, and how far the server had then run.
 Duration settled_at{};
 uint64_t settled_ticket = 0;
+
+bool is_only_in_scratch(const VolumeNode& file) try {
+  return file.attributes().links == 1 && is_in_scratch(file.directory()) &&
+         store().lookup(file.directory(), file.name()) == static_cast<int64_t>(file.inode());
+} catch (const volume::Lost&) {
+  return false;
+}
 
 // Each visit is made in the process's carrier.
 void for_each_region_of(const Content& content,
@@ -51,6 +60,7 @@ Mapping::Mapping(Ref<Node> node) : node_(std::move(node)), size_(node_->attribut
   is_paged_ = node_->key().device == Device::kVolume || size_ > kLargestWhole;
   if (node_->key().device != Device::kVolume) admit_all();
   node_->set_mapping(this);
+  all_mappings.insert(this);
 }
 
 Mapping::~Mapping() {
@@ -59,11 +69,13 @@ Mapping::~Mapping() {
     date_stores();
   });
   node_->set_mapping(nullptr);
+  all_mappings.erase(this);
 }
 
 void Mapping::restored() {
   PagedContent::restored();
   node_->set_mapping(this);
+  all_mappings.insert(this);
   count_stores(std::exchange(unsettled_, 0));
 }
 
@@ -106,8 +118,13 @@ void Mapping::read_stored(uint64_t offset, MutableBytes pages) const {
 
 void Mapping::write_stored(uint64_t offset, ByteView pages) {
   const ByteView bytes = pages.first(std::min(pages.size(), size_ - offset));
-  const int64_t written = store().write(inode_number(), offset, bytes, std::nullopt);
-  INVARIANT(written == std::ssize(bytes));
+  for (uint64_t at = 0; at < bytes.size(); at += kPageSize) {
+    // Any other page has changed only past what was the file's end, which is cleared.
+    if (is_hole(offset + at)) continue;
+    const ByteView page = bytes.subspan(at, std::min(kPageSize, bytes.size() - at));
+    const int64_t written = store().write(inode_number(), offset + at, page, std::nullopt);
+    INVARIANT(written == std::ssize(page));
+  }
   if (bytes.size() < pages.size()) keep_past_end(pages.subspan(bytes.size()));
 }
 
@@ -133,27 +150,19 @@ bool Mapping::is_lost(AddressRange range) const {
 }
 
 bool Mapping::is_hole(uint64_t offset) const {
-  return store().seek_data(inode_number(), offset) != static_cast<int64_t>(offset);
+  return offset >= size_ || !store().owns_block(inode_number(), offset / kPageSize);
 }
 
 bool Mapping::can_fill_holes(AddressRange range) const {
   const Growth growth(in_volume(), range.size());
-  const volume::Usage usage = store().usage();
-  uint64_t room = page_floor(usage.limit - std::min(usage.limit, usage.bytes));
-  const volume::Quota quota = store().quota_at(inode_number(), node_->attributes().uid);
-  room = std::min(room / kPageSize, quota.room().blocks) * kPageSize;
-  for (uint64_t at = page_floor(range.start); at + room < range.end; at += kPageSize) {
-    if (!is_hole(at)) continue;
-    if (room == 0) return false;
-    room -= kPageSize;
-  }
-  return true;
+  return store().has_room_to_write(inode_number(), range.start, range.size());
 }
 
 void Mapping::fill_hole(uint64_t offset) {
   const Growth growth(in_volume(), kPageSize);
-  without_limit([&] { store().allocate(inode_number(), offset, kPageSize, true, std::nullopt); });
-  count_stores(hash_of({}, offset));
+  const uint64_t blocks = node_->attributes().blocks;
+  store().own_block(inode_number(), offset / kPageSize);
+  if (node_->attributes().blocks != blocks) count_stores(hash_of({}, offset));
 }
 
 void Mapping::punch_hole(uint64_t offset, uint64_t length) {
@@ -204,6 +213,32 @@ void Mapping::settle_all() {
     Mapping& mapping = *next++->second;
     if (crowded_too || !mapping.is_crowded()) mapping.date_stores();
   }
+}
+
+std::vector<Inode> Mapping::prepare_snapshot(Inode needed) {
+  std::vector<Inode> scratch;
+  std::map<Inode, Mapping*> changed;
+  for (Mapping* mapping : all_mappings) {
+    const VolumeNode* file = VolumeNode::from(*mapping->node_);
+    if (!file || file->is_past() || !store().is_intact(file->inode())) continue;
+    if (file->attributes().links == 0 || store().is_as_in_snapshot(file->inode())) continue;
+    if (file->inode() != needed && is_only_in_scratch(*file)) {
+      scratch.push_back(file->inode());
+    } else {
+      changed[file->inode()] = mapping;
+    }
+  }
+  std::ranges::sort(scratch);
+  if (changed.empty()) return scratch;
+  for (const auto& [pid, process] : kernel.processes) {
+    if (process->memory) process->memory->pager().close_pages();
+  }
+  for (const auto& [inode, mapping] : changed) {
+    mapping->end_common_pages();
+    mapping->date_stores();
+  }
+  write_back_all();
+  return scratch;
 }
 
 std::optional<Duration> Mapping::next_settling() {

@@ -9,8 +9,8 @@ namespace understudy::runtime::fs {
 
 // The volume cannot be mapped, so the server maps pages that are copied from it when touched.
 // Writes go to both. Stores reach the volume later, at moments that differ between replicas, so
-// that changes nothing but the bytes: a hole is filled at the first store, and times are left
-// alone.
+// that changes nothing but the bytes: a hole is filled, or a shared block copied, at the first
+// store, and times are left alone.
 //
 // Stores take effect instead at points that all replicas share: the end of each entry, and calls
 // that read or set the file's times. There they enter the digest and move the modification time.
@@ -31,6 +31,9 @@ class Mapping : public Saved<Mapping, PagedContent> {
   static std::optional<Duration> next_settling();
   // Between entries. Adds the files that may hold stores of which the volume has yet to hear.
   static void list_unsettled(std::vector<Inode>& inodes);
+  // Puts every store in the volume, and has the next one to each page fault. That is spared the
+  // scratch files that it returns, which the snapshot must leave out. `needed` is not among them.
+  static std::vector<Inode> prepare_snapshot(Inode needed);
   static void save_settling(Writer& writer);
   static void load_settling(Reader& reader);
 

@@ -271,6 +271,14 @@ Ref<VolumeNode> Mounts::visible_directory(Inode inode) const {
   return mount ? VolumeNode::of(inode, mount->kind == Kind::kLogs) : nullptr;
 }
 
+std::vector<Inode> Mounts::data_folders() const {
+  std::vector<Inode> folders;
+  for (const Mount& mount : mounted_) {
+    if (mount.kind == Kind::kData) folders.push_back(mount.root->key().inode);
+  }
+  return folders;
+}
+
 int Mounts::id_of_holder(Inode directory) const {
   const Mount* mount = holder_of(directory);
   return mount ? id_of(*mount) : 0;

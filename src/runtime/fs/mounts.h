@@ -46,6 +46,7 @@ class Mounts {
   Ref<VolumeNode> folder_over(const Node& file) const;
   // Where the server sees a directory of the volume.
   std::string path_of(std::string_view volume_path) const;
+  std::vector<Inode> data_folders() const;
   const std::vector<Mount>& all() const { return mounted_; }
 
   void fields(auto& archive) { archive(root_, planned_, mounted_, is_ordered_); }

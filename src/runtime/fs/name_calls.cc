@@ -36,6 +36,7 @@ Result create(Thread& thread, int directory, Address path, const volume::NewInod
 void require_removable_directory(Thread& thread, Node& directory) {
   if (mounts().is_mount(directory)) fail(EBUSY);
   VolumeNode* folder = VolumeNode::from(directory);
+  if (folder && folder->is_past()) fail(EBUSY);
   if (folder && !overlay().entries_from_host(thread, *folder).empty()) fail(ENOTEMPTY);
 }
 
@@ -76,7 +77,8 @@ Result remove_directory(Thread& thread, const Place& place) {
 void require_same_file_system(Node& first, Node& second) {
   const VolumeNode* one = VolumeNode::from(first);
   const VolumeNode* other = VolumeNode::from(second);
-  if (first.key().device != second.key().device || (one && one->is_log() != other->is_log())) {
+  if (first.key().device != second.key().device ||
+      (one && (one->is_log() != other->is_log() || one->is_past() != other->is_past()))) {
     fail(EXDEV);
   }
 }
@@ -116,15 +118,11 @@ void check_rename(Thread& thread, const Place& from, const Place& to, uint32_t f
   if (replaces && to.node->is_directory()) require_removable_directory(thread, *to.node);
 }
 
-bool is_in_scratch(const VolumeNode& directory) {
-  return is_within(directory.inode(), find_directory(volume::kScratchRoot));
-}
-
 // The directory that a rename would take from scratch to `data`, if there is one.
 VolumeNode* leaving_scratch(const Place& from, const Place& to, uint32_t flags) {
   const auto leaves = [](const Place& one, const Place& other) {
-    return one.node->is_directory() && is_in_scratch(writable_directory(one)) &&
-           !is_in_scratch(writable_directory(other));
+    return one.node->is_directory() && is_in_scratch(writable_directory(one).inode()) &&
+           !is_in_scratch(writable_directory(other).inode());
   };
   if (leaves(from, to)) return VolumeNode::from(*from.node);
   return (flags & RENAME_EXCHANGE) && leaves(to, from) ? VolumeNode::from(*to.node) : nullptr;

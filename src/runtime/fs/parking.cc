@@ -4,7 +4,10 @@
 
 #include "runtime/fs/loads.h"
 #include "runtime/fs/losses.h"
+#include "runtime/fs/store.h"
+#include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
+#include "volume/tree.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -17,10 +20,7 @@ auto& warm = *new WarmSet;
 auto& waiters = *new std::map<Portion, WaitQueue>;
 auto& newly_wanted = *new std::vector<Portion>;
 
-}  // namespace
-
-Result await_portion(Thread& thread, const Portion& portion) {
-  if (portion.count == 0) return 0;
+Result await_stored(Thread& thread, const Portion& portion) {
   Portion cold = warm.use(portion);
   // A lone thread holds nobody up, and would only lose an entry's time at each wrong guess.
   if (cold.count == 0 || kernel.threads.size() == 1 || thread.call.parks == kMostParks) return 0;
@@ -28,6 +28,41 @@ Result await_portion(Thread& thread, const Portion& portion) {
   cold.count = std::min(cold.count, kMostUnitsAwaited);
   want_portion(cold);
   return block_on(thread, waiters.at(cold), kBlockedNoSignals);
+}
+
+}  // namespace
+
+Result await_portion(Thread& thread, const Portion& portion) {
+  if (portion.count == 0) return 0;
+  if (!store().leads_elsewhere(portion)) return await_stored(thread, portion);
+  return await_traced(
+      thread, [&](const IsAtHand& is_at_hand) { return store().trace(portion, is_at_hand); });
+}
+
+Result await_traced(Thread& thread, const std::function<bool(const IsAtHand&)>& trace) {
+  Result parked = 0;
+  try {
+    trace([&](const Portion& portion) {
+      if (parked != 0) return is_warm_or_wanted(portion);
+      parked = portion.count != 0 ? await_stored(thread, portion) : 0;
+      return parked == 0;
+    });
+  } catch (const volume::Lost&) {
+    // The call will meet that itself.
+  }
+  return parked;
+}
+
+Result yield_call(Thread& thread) {
+  thread.call.parks = 0;
+  thread.call.deadline = host.clocks.monotonic();
+  return kBlockedNoSignals;
+}
+
+bool is_warm_or_wanted(const Portion& portion) {
+  const Portion cold = warm.cold_part(portion);
+  if (cold.count != 0) want_portion(cold);
+  return cold.count == 0;
 }
 
 void want_portion(const Portion& portion) {

@@ -8,13 +8,21 @@
 
 #include "runtime/fs/warm_set.h"
 #include "runtime/kernel/call.h"
+#include "volume/file_system.h"
 
 namespace understudy::runtime::fs {
 
 // Zero if the call may go on to read the portion. Otherwise it must return this, which parks it.
 [[nodiscard]] Result await_portion(Thread& thread, const Portion& portion);
-// Has it loaded and logged, though no thread waits.
+// Likewise for all that one of the file system's traces names.
+using IsAtHand = volume::FileSystem::IsAtHand;
+[[nodiscard]] Result await_traced(Thread& thread,
+                                  const std::function<bool(const IsAtHand&)>& trace);
+// For a long call that has done a share: it goes on after other threads have run.
+[[nodiscard]] Result yield_call(Thread& thread);
+// Has it loaded and logged, though no thread waits. The second does so only if it is cold.
 void want_portion(const Portion& portion);
+bool is_warm_or_wanted(const Portion& portion);
 // It is in memory, as it has just been written.
 void note_written(const Portion& portion);
 

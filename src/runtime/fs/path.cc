@@ -198,18 +198,21 @@ std::string path_in(const Process& process, const Node& node) {
 VolumeNode& writable_directory(const Place& place) {
   VolumeNode* directory = VolumeNode::from(*place.directory);
   if (!directory) refuse_write(place);
+  if (directory->is_past()) fail(EROFS);
   return *directory;
 }
 
 bool is_writable(const Place& place) {
-  if (VolumeNode::from(*place.node)) return true;
+  if (const VolumeNode* file = VolumeNode::from(*place.node)) return !file->is_past();
   if (place.node->is_directory()) return false;
   if (place.has_own_name()) return VolumeNode::from(*place.directory) != nullptr;
   return static_cast<bool>(mounts().folder_over(*place.node));
 }
 
 void require_writable(const Place& place) {
-  if (!is_writable(place)) refuse_write(place);
+  if (is_writable(place)) return;
+  if (VolumeNode::from(*place.node)) fail(EROFS);
+  refuse_write(place);
 }
 
 Ref<VolumeNode> writable_node(Thread& thread, const Place& place) {

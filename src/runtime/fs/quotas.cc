@@ -1,7 +1,5 @@
 #include "runtime/fs/quotas.h"
 
-#include <charconv>
-
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/parking.h"
 #include "runtime/kernel/refusal.h"
@@ -21,26 +19,12 @@ constexpr size_t kFoldersInAPage = 16;  // Checking a path may wait for the disk
 constexpr size_t kNamesAtOnce = 64;
 constexpr size_t kStepsInAnEntry = 8;
 
-std::vector<Inode> data_folders() {
-  std::vector<Inode> folders;
-  for (const Mounts::Mount& mount : mounts().all()) {
-    if (mount.kind == Mounts::Kind::kData) folders.push_back(mount.root->key().inode);
-  }
-  return folders;
-}
-
 void count_data_folders() {
-  for (const Inode folder : data_folders()) {
+  for (const Inode folder : mounts().data_folders()) {
     if (store().quotas().folders.contains(folder) || !store().is_intact(folder)) continue;
     if (store().is_intact(store().attributes(folder).parent))
       store().limit_folder(folder, kUnlimited, "");
   }
-}
-
-bool is_warm_or_wanted(const Portion& portion) {
-  const Portion cold = warm_set().cold_part(portion);
-  if (cold.count != 0) want_portion(cold);
-  return cold.count == 0;
 }
 
 // Returns whether it has nothing to wait for.
@@ -68,15 +52,6 @@ bool count_some(Inode directory, uint64_t offset) try {
   return true;
 }
 
-template <class Number>
-Number number_in(std::string_view word) {
-  Number number = 0;
-  const auto [end, error] = std::from_chars(word.begin(), word.end(), number);
-  if (error != std::errc() || end != word.end())
-    throw Refusal{fmt::format("\"{}\" is out of range", word)};
-  return number;
-}
-
 Amount changed(Amount limit, Words words) {
   if (words[2] != "same") limit.blocks = number_in<uint64_t>(words[2]);
   if (words[3] != "same") limit.files = number_in<uint64_t>(words[3]);
@@ -90,7 +65,8 @@ void require_place(const auto& limits, auto key, std::string_view kind) {
 
 void limit_folder(Words words) try {
   const Inode folder = find_directory(words[1]);
-  if (folder == 0 || std::ranges::none_of(data_folders(), std::bind_front(is_within, folder))) {
+  if (folder == 0 ||
+      std::ranges::none_of(mounts().data_folders(), std::bind_front(is_within, folder))) {
     throw Refusal{fmt::format(
         "{} is no folder in the group's `data`: give its whole path, without links", words[1])};
   }

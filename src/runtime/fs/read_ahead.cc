@@ -5,6 +5,7 @@
 #include "runtime/fs/foresight.h"
 #include "runtime/fs/loads.h"
 #include "runtime/fs/parking.h"
+#include "runtime/fs/store.h"
 #include "runtime/host/host.h"
 #include "tcp/messages.h"
 
@@ -62,15 +63,27 @@ void read_requests_ahead(ByteView events) {
   }
 }
 
-void read_content_ahead(volume::Inode file, uint64_t start, uint64_t end) {
-  for (end = std::min(end, start + 2 * kWidestWindow); start < end;) {
-    const uint64_t next = std::min(end, start - start % kPiece + kPiece);
-    loads().read_ahead(Portion::of_content(file, std::exchange(start, next), next));
+void read_content_ahead(volume::Inode file, uint64_t start, uint64_t end) try {
+  const auto read_ahead = [](const Portion& portion) {
+    loads().read_ahead(portion);
+    return portion.kind == Portion::Kind::kContent || warm_set().cold_part(portion).count == 0;
+  };
+  end = std::min(end, start + 2 * kWidestWindow);
+  // Shared content can be found only once its index is here.
+  if (store().leads_elsewhere(Portion::of_content(file, start, end))) {
+    const uint64_t further = std::min(end + 2 * kWidestWindow, store().attributes(file).size);
+    store().trace(Portion::of_index(file, start, further), read_ahead);
   }
+  while (start < end) {
+    const uint64_t next = std::min(end, start - start % kPiece + kPiece);
+    store().trace(Portion::of_content(file, std::exchange(start, next), next), read_ahead);
+  }
+} catch (const volume::Lost&) {
+  // Only a call that needs it may fail.
 }
 
 void read_entry_ahead(const volume::Listed& entry) {
-  loads().read_ahead(Portion::of_inode(entry.inode));
+  loads().read_ahead(Portion::of_inode(volume::untagged(entry.inode)));
   if (entry.type == DT_DIR && entry.name != "." && entry.name != "..") {
     loads().read_ahead(Portion::of_small_directory(entry.inode));
   }

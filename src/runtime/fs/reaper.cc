@@ -1,8 +1,11 @@
 #include "runtime/fs/reaper.h"
 
+#include <sys/stat.h>
+
 #include "runtime/fs/parking.h"
 #include "runtime/fs/store.h"
 #include "volume/dense.h"
+#include "volume/tree.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -14,15 +17,30 @@ constexpr uint64_t kShare = 64 * kMiB;
 constexpr uint64_t kBytesPerFile = 256 * kKiB;
 // If files are removed faster than the disk reads, small ones then wait for it.
 constexpr size_t kMostFiles = 16384;
+// Blocks that others may need are looked at one by one, which takes so many times as long.
+constexpr uint64_t kCostOfSharing = 16;
 
 uint64_t blocks_of(Inode file) {
   return volume::with_index(store().attributes(file).blocks);
 }
 
-Portion index_of_share(Inode file, uint64_t offset) {
-  const uint64_t size = store().attributes(file).size;
-  return Portion::of_index(file, offset,
-                           std::min(offset + kShare, size > offset ? size : UINT64_MAX));
+uint64_t cost_of(Inode file) {
+  return store().is_plain(file) && !store().is_as_in_snapshot(file) ? 1 : kCostOfSharing;
+}
+
+uint64_t end_of_share(Inode file, uint64_t offset) {
+  return std::min(offset + kShare / cost_of(file), volume::kLargestFile);
+}
+
+bool trace_share(Inode file, uint64_t offset, const IsAtHand& is_at_hand) try {
+  const volume::Attributes facts = store().attributes(file);
+  if (S_ISDIR(facts.mode)) return is_at_hand(Portion::of_index(file, 0, 1));
+  if (facts.size <= kBlockSize && facts.blocks <= 1) return true;
+  const uint64_t end =
+      std::min(end_of_share(file, offset), facts.size > offset ? facts.size : UINT64_MAX);
+  return store().trace_change(file, offset, end, is_at_hand);
+} catch (const volume::Lost&) {
+  return true;
 }
 
 }  // namespace
@@ -30,57 +48,60 @@ Portion index_of_share(Inode file, uint64_t offset) {
 bool Reaper::wants(Inode file) const {
   if (!store().is_intact(file)) return false;
   const uint64_t blocks = store().attributes(file).blocks;
-  if (blocks * kBlockSize > kShare) return true;
-  return blocks > 1 && files_.size() < kMostFiles &&
-         warm_set().cold_part(index_of_share(file, 0)).count != 0;
+  if (blocks * kBlockSize * cost_of(file) > kShare) return true;
+  const auto is_warm = [](const Portion& portion) {
+    return warm_set().cold_part(portion).count == 0;
+  };
+  return blocks > 1 && files_.size() < kMostFiles && !trace_share(file, 0, is_warm);
 }
 
 void Reaper::take(Inode file) {
   store().hold(file);
   store().stop_counting(file);
-  files_[file] = 0;
-  without_limit([&] { blocks_ += blocks_of(file); });
-  want_portion(index_of_share(file, 0));
+  const Doomed& doomed = files_[file] = {.frees_all = store().is_plain(file)};
+  if (doomed.frees_all) without_limit([&] { blocks_ += blocks_of(file); });
+  trace_share(file, 0, is_warm_or_wanted);
 }
 
 void Reaper::end_entry() {
   if (files_.empty()) return;
   for (uint64_t work = 0; !files_.empty();) {
-    auto& [file, offset] = *files_.begin();
-    if (!store().is_intact(file)) {
-      store().release(file);
-      files_.erase(files_.begin());
-      continue;
-    }
-    const Portion index = index_of_share(file, offset);
-    if (work >= kShare || warm_set().cold_part(index).count != 0) {
-      want_portion(index);  // Which also brings the next entry.
+    auto& [file, doomed] = *files_.begin();
+    if (work >= kShare) {
+      want_portion(Portion::of_inode(file));  // Which brings the next entry.
       break;
     }
-    work += free_share(file, offset) * kBlockSize + kBytesPerFile;
+    if (store().is_intact(file) && !trace_share(file, doomed.offset, is_warm_or_wanted)) break;
+    if (store().is_intact(file) && free_share(file, doomed, work)) continue;
+    store().release(file);
+    files_.erase(files_.begin());
   }
   if (files_.empty()) blocks_ = 0;
   allow_common_room();
 }
 
-uint64_t Reaper::free_share(Inode file, uint64_t& offset) {
+// Returns whether there is another.
+bool Reaper::free_share(Inode file, Doomed& doomed, uint64_t& work) {
+  work += kBytesPerFile;
+  if (!S_ISREG(store().mode_of(file))) return false;
   const uint64_t before = blocks_of(file);
-  store().punch_hole(file, offset, std::min(kShare, volume::kLargestFile - offset), {});
+  const uint64_t end = end_of_share(file, doomed.offset);
+  const uint64_t cost = cost_of(file);
+  store().punch_hole(file, doomed.offset, end - doomed.offset, {});
   const uint64_t left = blocks_of(file);
-  blocks_ -= before - left;
-  if (left == 0) {
-    store().release(file);
-    files_.erase(file);
-  } else {
-    // Looking for the next block may read the disk, so that is done only in a hole.
-    offset = left < before ? offset + kShare : store().next_block(file, offset).value();
-  }
-  return before - left;
+  if (doomed.frees_all) blocks_ -= before - left;
+  // Looking for the next block may read the disk, so that is done only in a hole.
+  const std::optional<uint64_t> next =
+      left > 0 && left < before && end < volume::kLargestFile ? end : store().next_block(file, end);
+  // A version's count leaves out the holes that it marks.
+  work += next && left == 0 ? kShare : (before - left) * kBlockSize * cost;
+  doomed.offset = next.value_or(0);
+  return next.has_value();
 }
 
 void Reaper::fields(Reader& reader) {
   reader(files_, blocks_);
-  for (const auto& [file, offset] : files_) store().hold(file);
+  for (const auto& [file, doomed] : files_) store().hold(file);
 }
 
 Reaper& reaper() {

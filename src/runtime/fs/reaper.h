@@ -1,5 +1,6 @@
 // Frees the blocks of removed files a share at a time, once their index has been loaded. Otherwise
-// a large or cold one would hold up the whole server. The server has the room back at once.
+// a large or cold one would hold up the whole server. The server has the room back at once,
+// unless a snapshot or a clone may keep it.
 #pragma once
 
 #include <map>
@@ -13,7 +14,7 @@ class Reaper {
  public:
   // Whether it should get the file, rather than have it freed at once.
   bool wants(volume::Inode file) const;
-  // A regular file that has no name, and that the server can no longer reach.
+  // A version, or a regular file that has no name, that the server can no longer reach.
   void take(volume::Inode file);
   bool has(volume::Inode file) const { return files_.contains(file); }
 
@@ -27,9 +28,14 @@ class Reaper {
   void fields(Reader& reader);
 
  private:
-  uint64_t free_share(volume::Inode file, uint64_t& offset);
+  struct Doomed {
+    uint64_t offset = 0;  // Up to which it has been freed.
+    bool frees_all = false;
+  };
 
-  std::map<volume::Inode, uint64_t> files_;  // With the offset up to which each has been freed.
+  bool free_share(volume::Inode file, Doomed& doomed, uint64_t& work);
+
+  std::map<volume::Inode, Doomed> files_;
   uint64_t blocks_ = 0;
 };
 

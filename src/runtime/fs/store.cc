@@ -117,7 +117,8 @@ uint64_t server_blocks() {
 VolumeUse server_use() {
   return {.used = server_blocks() * volume::kBlockSize,
           .limit = host.server.command.empty() ? 0 : server_limit(),
-          .free = reserves().common_room(server_blocks()) * volume::kBlockSize};
+          .free = reserves().common_room(server_blocks()) * volume::kBlockSize,
+          .in_snapshots = store().history().blocks * volume::kBlockSize};
 }
 
 bool is_within(Inode directory, Inode ancestor) {
@@ -127,6 +128,10 @@ bool is_within(Inode directory, Inode ancestor) {
     directory = attributes.parent;
   }
   return directory == ancestor;
+}
+
+bool is_in_scratch(Inode directory) {
+  return is_within(directory, find_directory(volume::kScratchRoot));
 }
 
 Inode find_directory(std::string_view path) {

@@ -44,6 +44,7 @@ VolumeUse server_use();
 
 // True also if they are the same.
 bool is_within(Inode directory, Inode ancestor);
+bool is_in_scratch(Inode directory);
 // The directory at an absolute path of the volume, or zero.
 Inode find_directory(std::string_view path);
 // Whether it holds anything but directories.

@@ -8,6 +8,7 @@
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/reaper.h"
+#include "runtime/fs/snapshots.h"
 #include "runtime/fs/special_files.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/failure.h"
@@ -50,13 +51,20 @@ Ref<VolumeNode> VolumeNode::of(Inode inode, bool is_log) {
   return make<VolumeNode>(inode, store().mode_of(inode), is_log);
 }
 
+Result VolumeNode::await_record(Thread& thread, Inode inode) {
+  if (store().history().snapshots.empty())
+    return await_portion(thread, Portion::of_inode(volume::untagged(inode)));
+  return await_traced(
+      thread, [&](const IsAtHand& is_at_hand) { return store().trace_inode(inode, is_at_hand); });
+}
+
 void VolumeNode::await_inode(Thread& thread, Inode inode) {
-  checked(await_portion(thread, Portion::of_inode(inode)));
+  checked(await_record(thread, inode));
   checked(await_portion(thread, store().portion_of_xattrs(inode)));
 }
 
 Result VolumeNode::await_attributes(Thread& thread) const {
-  return await_portion(thread, Portion::of_inode(inode_));
+  return await_record(thread, inode_);
 }
 
 Result VolumeNode::await_change(Thread& thread, uint64_t start, uint64_t end) const {
@@ -70,8 +78,10 @@ Result VolumeNode::await_change(Thread& thread, uint64_t start, uint64_t end) co
     if (const Result parked = await_portion(thread, block)) return parked;
   }
   // The way to the file's last block is the way to those that are added.
-  return await_portion(thread,
-                       Portion::of_index(inode_, std::min(start, size - 1), std::min(end, size)));
+  const auto trace = [&](const IsAtHand& is_at_hand) {
+    return store().trace_change(inode_, std::min(start, size - 1), std::min(end, size), is_at_hand);
+  };
+  return await_traced(thread, std::ref(trace));
 }
 
 void VolumeNode::await_erasure(Thread& thread, uint64_t start, uint64_t end) const {
@@ -113,9 +123,12 @@ std::string VolumeNode::path() const {
 Ref<Node> VolumeNode::child(Thread& thread, std::string_view name, const Ahead& ahead) {
   const Portion names = store().portion_to_look_up(inode_, name);
   // Whatever an empty directory comes to hold starts in memory.
-  if (names.count == 0) note_written(Portion::of_small_directory(inode_));
+  if (names.count == 0 && !is_past()) note_written(Portion::of_small_directory(inode_));
   checked(await_portion(thread, names));
   const int64_t found = store().lookup(inode_, name);
+  if (found == -ENOENT && name == volume::kSnapshotsName) {
+    if (Ref<VolumeNode> snapshots = snapshots_of(*this)) return snapshots;
+  }
   if (found == -ENOENT) return overlay().child_from_host(thread, *this, name, ahead);
   await_inode(thread, checked(found));
   const Ref<VolumeNode> node = named(found, name);

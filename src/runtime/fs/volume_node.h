@@ -19,6 +19,8 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   ~VolumeNode() override;
 
   static Ref<VolumeNode> of(Inode inode, bool is_log);
+  // As await_portion(), for an inode that need not exist.
+  [[nodiscard]] static Result await_record(Thread& thread, Inode inode);
   // Ends the call, parked, unless the inode and its extended attributes are warm.
   static void await_inode(Thread& thread, Inode inode);
   // Null if the node is of another kind.
@@ -32,6 +34,8 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   const std::string& name() const { return name_; }  // There. Empty for a directory.
   // In a logs folder, regular files stay empty: what is written to them goes to the local disk.
   bool is_log() const { return is_log_; }
+  // In a snapshot, and so only to be read.
+  bool is_past() const { return volume::tag_of(inode_) != 0; }
 
   NodeKey key() const override { return {Device::kVolume, inode_}; }
   Attributes attributes() const override { return store().attributes(inode_); }

@@ -262,13 +262,17 @@ void PagedContent::note_common_pages() {
   }
 }
 
+void PagedContent::end_common_pages() {
+  while (!common_.empty()) evict(common_.front());
+}
+
 // The host visits the whole crowd to drop a chunk, so only one goes at a time.
 void PagedContent::review_common_pages(bool crowded_too) {
   bool may_evict_crowded = true;
   cache().with_common_pages.remove_if([](const auto& file) { return file.common_.empty(); });
   for (PagedContent& file : cache().with_common_pages) {
     if (!file.is_crowded()) {
-      while (!file.common_.empty()) file.evict(file.common_.front());
+      file.end_common_pages();
     } else if (crowded_too) {
       file.note_common_pages();
       Chunk& idlest = *std::ranges::max_element(file.common_, {}, &Chunk::idle_looks);

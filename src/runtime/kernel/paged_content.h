@@ -72,6 +72,7 @@ class PagedContent : public Content {
   // Once all stores have been written back.
   static void drop_lost_pages();
 
+  // A block that is shared, with a snapshot or another file, counts as one.
   virtual bool is_hole(uint64_t offset) const = 0;
   virtual bool can_fill_holes(AddressRange range) const = 0;
   // Whether or not there is room.
@@ -99,6 +100,7 @@ class PagedContent : public Content {
 
   static void for_each_with_common_pages(const std::function<void(const PagedContent&)>& visit);
   void note_common_pages();
+  void end_common_pages();
   // Between entries. Does that for every file, or for those whose crowd has left, and ends the
   // common pages that no longer pay.
   static void review_common_pages(bool crowded_too);

@@ -52,6 +52,10 @@ class Pager : public boost::intrusive::list_base_hook<
   void expect_stores() {
     if (!open_.empty() && !is_linked()) enlist();
   }
+  // Finds this one's stores, and has the next ones fault.
+  void close_pages() {
+    if (!open_.empty()) look_at_open_pages(true);
+  }
   // Both find every store made so far. Only the first may be used during a call.
   static void find_stores();
   static void end_turn();

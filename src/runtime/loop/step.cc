@@ -14,6 +14,7 @@
 #include "runtime/fs/news.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/read_ahead.h"
+#include "runtime/fs/snapshots.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
@@ -45,7 +46,7 @@ std::optional<Duration> next_timer() {
   std::optional<Duration> first;
   for (const std::optional<Duration>& time :
        {next_deadline(), next_timer_file(), server_kill_time(), next_daemon_start(),
-        fs::Mapping::next_settling()}) {
+        fs::Mapping::next_settling(), fs::next_snapshot()}) {
     if (time && (!first || *time < *first)) first = time;
   }
   return first;

@@ -1,6 +1,7 @@
 #include "runtime/process/built_ins.h"
 
 #include "runtime/fs/quotas.h"
+#include "runtime/fs/snapshots.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/refusal.h"
 
@@ -9,6 +10,7 @@ namespace {
 
 BuiltInAnswer answer_to(std::span<const std::string> words) try {
   if (words.front() == "quota") return {fs::run_quota_command(words.subspan(1))};
+  if (words.front() == "snapshot") return {fs::run_snapshot_command(words.subspan(1))};
   throw Refusal{"the group's runtime has no `" + words.front() +
                 "`: `understudy restart` moves it to the installed one"};
 } catch (const Refusal& refusal) {

@@ -1,0 +1,171 @@
+#include "runtime/fs/snapshots.h"
+
+#include <fmt/ranges.h>
+
+#include "runtime/fs/mapping.h"
+#include "runtime/fs/mounts.h"
+#include "runtime/fs/parking.h"
+#include "runtime/fs/reaper.h"
+#include "runtime/host/host.h"
+#include "runtime/kernel/refusal.h"
+#include "volume/tree.h"
+
+namespace understudy::runtime::fs {
+namespace {
+
+using volume::History;
+using volume::Interval;
+using volume::kByCommand;
+using volume::SnapshotNumber;
+
+constexpr size_t kVersionsInAnEntry = 256;
+
+const History& history() {
+  return store().history();
+}
+
+int64_t period_of(Interval interval) {
+  return host.clocks.real() / std::chrono::seconds(interval);
+}
+
+bool has_folders() {
+  return mounts().still_planned() == 0 && !mounts().data_folders().empty();
+}
+
+SnapshotNumber take(std::set<Interval> keepers, Inode needed = 0) {
+  const std::vector<Inode> tops = mounts().data_folders();
+  const std::vector<Inode> scratch = Mapping::prepare_snapshot(needed);
+  const SnapshotNumber number =
+      store().take_snapshot({tops.begin(), tops.end()}, std::move(keepers), host.clocks.real());
+  for (const Inode file : scratch) store().leave_out(file);
+  return number;
+}
+
+void require_place_for(size_t more) {
+  size_t count = more + history().kept_by(kByCommand).size();
+  for (const auto& [interval, schedule] : history().schedules) count += schedule.keep;
+  if (count <= History::kMostSnapshots) return;
+  throw Refusal{fmt::format(
+      "a group can have {} snapshots, with those that its schedules will keep: drop some first",
+      History::kMostSnapshots)};
+}
+
+// Takes all but the last so many from a schedule.
+void let_go(Interval interval, size_t keep, std::optional<Interval> new_keeper = {}) {
+  const std::vector<SnapshotNumber> numbers = history().kept_by(interval);
+  for (size_t i = 0; i + keep < numbers.size(); ++i) {
+    std::set<Interval> keepers = history().snapshots.at(numbers[i]).keepers;
+    keepers.erase(interval);
+    if (new_keeper) keepers.insert(*new_keeper);
+    store().set_keepers(numbers[i], std::move(keepers), host.clocks.real());
+  }
+}
+
+void set_schedule(Interval interval, uint32_t keep) {
+  auto& schedules = store().schedules();
+  const uint32_t before = schedules.contains(interval) ? schedules.at(interval).keep : 0;
+  if (interval <= 0 || keep + before == 0)
+    throw Refusal{
+        "the group has no such schedule: `understudy snapshot list` shows those that it has"};
+  if (keep == 0) {
+    schedules.erase(interval);
+    return let_go(interval, 0, kByCommand);
+  }
+  require_place_for(keep - std::min(keep, before));
+  schedules.try_emplace(interval, History::Schedule{.period = period_of(interval)})
+      .first->second.keep = keep;
+  let_go(interval, keep);
+}
+
+std::string list() {
+  std::string lines = fmt::format("blocks {}\n", history().blocks);
+  for (const auto& [interval, schedule] : history().schedules)
+    lines += fmt::format("schedule {} {}\n", interval, schedule.keep);
+  for (const SnapshotNumber number : history().kept_by()) {
+    const volume::Snapshot& snapshot = history().snapshots.at(number);
+    lines += fmt::format("snapshot {} {}\n", snapshot.name, fmt::join(snapshot.keepers, " "));
+  }
+  return lines;
+}
+
+void keep_schedules() {
+  std::set<Interval> due;
+  for (auto& [interval, schedule] : store().schedules()) {
+    if (schedule.period == period_of(interval) || !has_folders()) continue;
+    schedule.period = period_of(interval);
+    due.insert(interval);
+  }
+  if (due.empty()) return;
+  take(due);
+  for (const Interval interval : due) let_go(interval, history().schedules.at(interval).keep);
+}
+
+bool is_ready_to_sort(Inode version) try {
+  return store().trace_inode(version, is_warm_or_wanted);
+} catch (const volume::Lost&) {
+  return true;
+}
+
+// It runs after the reaper, which brings further entries for as long as it has files.
+void sort_versions() {
+  if (history().unsorted.empty() || reaper().files() >= kVersionsInAnEntry) return;
+  for (size_t step = 0; step < kVersionsInAnEntry && !history().unsorted.empty(); ++step) {
+    const Inode next = history().unsorted.back();
+    if (!is_ready_to_sort(next)) return;
+    if (step == 0) want_portion(Portion::of_inode(next));  // For the next entry.
+    if (const std::optional<Inode> unseen = store().sort_version()) reaper().take(*unseen);
+  }
+}
+
+}  // namespace
+
+std::string run_snapshot_command(std::span<const std::string> words) {
+  const auto is = [&](std::string_view verb, size_t arguments) {
+    return words.size() == 1 + arguments && words[0] == verb;
+  };
+  if (is("list", 0)) return list();
+  if (is("take", 0)) {
+    if (!has_folders())
+      throw Refusal{"the group has no `data` folders, or its server has yet to start"};
+    require_place_for(1);
+    return history().snapshots.at(take({kByCommand})).name;
+  }
+  if (is("drop", 1)) {
+    const std::optional<SnapshotNumber> number = history().named(words[1]);
+    if (!number) throw Refusal{volume::describe_missing_snapshot(words[1])};
+    store().set_keepers(*number, {}, host.clocks.real());
+  } else if (is("schedule", 2)) {
+    set_schedule(number_in<int32_t>(words[1]), number_in<uint16_t>(words[2]));
+  } else {
+    throw Refusal{"the group's runtime does not know that request"};
+  }
+  return "";
+}
+
+Ref<VolumeNode> snapshots_of(const VolumeNode& directory) {
+  const auto is_kept = [](const auto& each) { return !each.second.is_dropped(); };
+  const bool has_some = std::ranges::any_of(history().snapshots, is_kept) &&
+                        std::ranges::count(mounts().data_folders(), directory.inode()) != 0;
+  return has_some ? VolumeNode::of(directory.inode() | volume::kListTag, false) : nullptr;
+}
+
+Ref<VolumeNode> frozen(const VolumeNode& file) {
+  if (history().snapshots.size() >= 2 * History::kMostSnapshots) fail(EAGAIN);
+  return VolumeNode::of(file.inode() | volume::tag_for(take({}, file.inode())), false);
+}
+
+void tend_snapshots() {
+  keep_schedules();
+  sort_versions();
+}
+
+std::optional<Duration> next_snapshot() {
+  if (history().schedules.empty() || !has_folders()) return std::nullopt;
+  Duration next = Duration::max();
+  for (const auto& [interval, schedule] : history().schedules) {
+    next = std::min<Duration>(next, std::chrono::seconds((schedule.period + 1) * interval));
+  }
+  return host.clocks.monotonic() + (next - host.clocks.real());
+}
+
+}  // namespace understudy::runtime::fs

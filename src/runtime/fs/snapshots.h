@@ -1,0 +1,28 @@
+// Carries out `understudy snapshot`, keeps to its schedules, and frees what dropped snapshots held.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "runtime/fs/volume_node.h"
+
+namespace understudy::runtime::fs {
+
+//   take: answers with its name.
+//   drop NAME
+//   schedule SECONDS KEEP: zero ends it, and leaves its snapshots as if taken by a command.
+//   list: lines of "blocks COUNT", "schedule SECONDS KEEP" and "snapshot NAME KEEPER...".
+std::string run_snapshot_command(std::span<const std::string> words);
+
+// The folder in which the server sees a directory's snapshots. Null if it has none.
+Ref<VolumeNode> snapshots_of(const VolumeNode& directory);
+// The file as it is now, for as long as the result is held. It must have a name.
+Ref<VolumeNode> frozen(const VolumeNode& file);
+
+// Call it in each entry.
+void tend_snapshots();
+// When that next needs one, in monotonic time.
+std::optional<Duration> next_snapshot();
+
+}  // namespace understudy::runtime::fs

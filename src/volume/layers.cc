@@ -1,0 +1,69 @@
+#include "volume/layers.h"
+
+#include "volume/pool.h"
+
+namespace understudy::volume {
+
+void Layers::add_beneath(const Layer& layer) {
+  if (store_.tree().find_root(layer.object) != nullptr) layers_.push_back(layer);
+}
+
+Object Layers::holder_of(uint64_t block) const {
+  for (const auto& [object, end] : layers_) {
+    if (block < end && store_.has(object, block)) return object;
+  }
+  return 0;
+}
+
+std::optional<Place> Layers::locate(uint64_t block) const {
+  const Place place{holder_of(block), block};
+  if (place.object == 0) return std::nullopt;
+  const Pointer& pointer = store_.tree().find(place)->pointer;
+  if (is_link_to_hole(pointer)) return std::nullopt;
+  return pointer.address == kLink ? Place{Pool::kBlocks, pointer.hash} : place;
+}
+
+std::optional<uint64_t> Layers::next_stored(uint64_t from, uint64_t end) const {
+  for (;; ++from) {
+    uint64_t next = end;
+    for (const Layer& layer : layers_) {
+      next = store_.tree().next_block(layer.object, from, std::min(next, layer.end)).value_or(next);
+    }
+    if (next == end) return std::nullopt;
+    if (locate(next)) return next;
+    from = next;
+  }
+}
+
+std::vector<Layers::Run> Layers::runs(uint64_t first, uint64_t end) const {
+  std::vector<Run> runs;
+  for (uint64_t block = first; block < end; ++block) {
+    const std::optional<Place> stored = locate(block);
+    if (!stored) {
+      block = next_stored(block, end).value_or(end) - 1;
+      continue;
+    }
+    Run* last = runs.empty() ? nullptr : &runs.back();
+    if (last != nullptr && last->first + last->count == block &&
+        *stored == Place{last->stored.object, last->stored.block + last->count}) {
+      ++last->count;
+    } else {
+      runs.push_back({block, 1, *stored});
+    }
+  }
+  return runs;
+}
+
+void Layers::read(uint64_t offset, MutableBytes into) const {
+  const uint64_t end = offset + into.size();
+  const std::vector<Run> all = runs(offset / kBlockSize, blocks_for(end));
+  std::ranges::fill(into, 0);
+  for (const auto& [first, count, stored] : all) {
+    const uint64_t from = std::max(offset, first * kBlockSize);
+    const uint64_t to = std::min(end, (first + count) * kBlockSize);
+    store_.read(stored.object, from + (stored.block - first) * kBlockSize,
+                into.subspan(from - offset, to - from));
+  }
+}
+
+}  // namespace understudy::volume

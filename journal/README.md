@@ -80,7 +80,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [bulk-copies](bulk-copies.md) | How do `init`, `export` and a rebuild come near the disk's rate? |
 | [full-volume](full-volume.md) | How do users still log in when the share is full, and how does it grow? |
 | [quotas](quotas.md) | How is a folder of millions of files limited without a pause? |
-| [Previous versions](previous-versions.md) | Links to a pool, and versions that hold only displaced blocks, so that the stored tree stays a tree |
+| [previous-versions](previous-versions.md) | How do snapshots and clones share blocks when addresses differ between replicas? |
 | [file-times](file-times.md) | How do times pass 2262 with no rewrite? |
 | [file-handles](file-handles.md) | What names a file for an NFS server, through renames and restores? |
 | [unreadable-sectors](unreadable-sectors.md) | What does a lost sector cost? |

@@ -17,6 +17,45 @@ namespace {
 
 class RandomCalls : public RandomSteps {};
 
+TEST_F(RandomCalls, OnFilesThatAreCopiedFromEachOtherInWholeBlocks) {
+  constexpr off_t kBlock = 4096;
+  constexpr off_t kSpan = 12 * kBlock;
+  std::vector<Fd> files;
+  for (const char* name : {"a", "b", "c"}) files.emplace_back(open(name, O_RDWR | O_CREAT, 0644));
+  const std::string text = pattern(2 * kSpan);
+  int fd = 0;
+  off_t at = 0;
+  off_t size = 0;
+  const auto copy = [&] {
+    off_t from = below(12) * kBlock;
+    off_t to = below(12) * kBlock;
+    for (ssize_t count = 1, source = files.at(below(3)).get(); count > 0; size -= count) {
+      count = copy_file_range(source, &from, fd, &to, size, 0);
+    }
+    OBSERVE(to);
+  };
+  const Steps steps{
+      copy,
+      copy,
+      [&] { OBSERVE(pwrite(fd, &text[below(kSpan)], size, at)); },
+      [&] { OBSERVE(ftruncate(fd, kSpan / 2 + at)); },
+      [&] { OBSERVE(fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, size)); },
+      [&] {
+        auto* pages = static_cast<char*>(mmap(nullptr, kSpan, PROT_WRITE, MAP_SHARED, fd, 0));
+        if (at < lseek(fd, 0, SEEK_END)) pages[at] = '*';
+        munmap(pages, kSpan);
+      },
+  };
+  for (int step = 0; step < 1000; ++step) {
+    fd = files.at(below(3)).get();
+    at = below(kSpan);
+    size = below(5 * kBlock);
+    take_one_of(steps);
+    for (const Fd& each : files)
+      OBSERVE(std::hash<std::string>()(text_at(each.get(), 0, 2 * kSpan)) >> 1);
+  }
+}
+
 TEST_F(RandomCalls, OnOneFileThatIsAlsoMapped) {
   constexpr off_t kSpan = 70'000;
   const std::array<Fd, 4> files{Fd(open("file", O_RDWR | O_CREAT, 0644)), Fd(open("file", O_RDWR)),

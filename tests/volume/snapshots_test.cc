@@ -84,7 +84,7 @@ class Trial {
   explicit Trial(uint64_t seed) : one(seed, 64 * kMiB), other(seed, 32 * kKiB), random(seed) {
     on_both([&](FileSystem& files) {
       files.set_limit(seed % 3 == 0 ? 1200 * kKiB : kGiB);
-      files.limit_folder(kRootInode, {seed % 4 == 0 ? 150 : UINT64_MAX, UINT64_MAX}, "");
+      files.limit_folder(kRootInode, {seed % 4 == 0 ? 40 : UINT64_MAX, UINT64_MAX}, "");
       return 0;
     });
   }

@@ -22,9 +22,8 @@ bool trace_links(const Layers& layers, uint64_t start, uint64_t end,
   bool has_all = true;
   for (const auto& [first, count, stored] : layers.runs(start / kBlockSize, blocks_for(end))) {
     if (stored.object != Pool::kBlocks) continue;
-    has_all &= is_at_hand(index_of(Pool::kBlocks, stored.block, stored.block + count));
-    has_all &= is_at_hand(Portion::of_content(Pool::kCounts, stored.block * sizeof(uint32_t),
-                                              (stored.block + count) * sizeof(uint32_t)));
+    for (const Portion& portion : Pool::portions_to_count(stored.block, count))
+      has_all &= is_at_hand(portion);
   }
   return has_all;
 }

@@ -14,6 +14,12 @@ size_t offset_of_count(uint64_t number) {
 
 }  // namespace
 
+std::array<Portion, 2> Pool::portions_to_count(uint64_t first, uint64_t count) {
+  return {
+      Portion::of_index(kBlocks, first * kBlockSize, (first + count) * kBlockSize),
+      Portion::of_content(kCounts, first * sizeof(uint32_t), (first + count) * sizeof(uint32_t))};
+}
+
 void Pool::take(const Place& place, uint64_t number) {
   store_.tree().move_block(place, {kBlocks, number});
   store_.adopt(place.object, place.block, {number, kLink});

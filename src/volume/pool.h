@@ -2,6 +2,7 @@
 // tree stays a tree: a shared block is copied, scrubbed, mended and counted once, like any other.
 #pragma once
 
+#include "volume/portion.h"
 #include "volume/store.h"
 
 namespace understudy::volume {
@@ -15,6 +16,9 @@ class Pool {
   static constexpr Pointer kLinkToHole{UINT64_MAX, kLink};
 
   explicit Pool(Store& store) : store_(store) {}
+
+  // What adding or removing links to those blocks reads.
+  static std::array<Portion, 2> portions_to_count(uint64_t first, uint64_t count);
 
   // Moves that block to a number that has never been used, and leaves a link.
   void take(const Place& place, uint64_t number);

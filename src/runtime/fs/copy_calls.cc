@@ -12,6 +12,7 @@
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "volume/pool.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -52,6 +53,16 @@ uint64_t common_hole(const Copy& copy, Inode source, Inode target) {
   return std::min({copy.size, data < 0 ? copy.size : data - copy.from, block - copy.to});
 }
 
+// What has moved to the pool, from that number on, is as warm as it was.
+void note_pooled(uint64_t first, const Portion& moved) {
+  const uint64_t count = store().history().pooled + 1 - first;
+  if (count == 0) return;
+  for (const Portion& portion : volume::Pool::portions_to_count(first, count))
+    note_written(portion);
+  if (warm_set().cold_part(moved).count == 0)
+    note_written({moved.kind, volume::Pool::kBlocks, first, count});
+}
+
 uint64_t share_some(Thread& thread, const Copy& copy) {
   const Inode source = copy.source.key().inode;
   VolumeNode& target = *VolumeNode::from(copy.target.node());
@@ -70,10 +81,12 @@ uint64_t share_some(Thread& thread, const Copy& copy) {
   drop_privileges_for_write(thread.credentials, target);
   target.digest_change({source, copy.from, copy.to, part.size});
   const Growth growth(target);
+  const uint64_t first_pooled = store().history().pooled + 1;
   checked(store().share({source, copy.from / kBlockSize}, {target.inode(), copy.to / kBlockSize},
                         volume::blocks_for(part.size), copy.to + part.size, host.clocks.real()));
   note_written(Portion::of_index(target.inode(), copy.to + part.size - std::min(part.size, most),
                                  copy.to + part.size));
+  note_pooled(first_pooled, Portion::of_content(source, copy.from, copy.from + most));
   announce(copy.source, IN_ACCESS);
   announce(target, IN_MODIFY);
   charge_bytes(most / kBlockSize * kCostOfSharing);

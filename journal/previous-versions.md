@@ -31,4 +31,5 @@ Other scratch files are kept like data. An inode does not know where it lies, an
 
 - A version first marked a hole by a link with the number 0. An index's hash leaves addresses out, so that link hashed like no entry at all. Every running replica was right, but a transfer skipped the mark, and the
   rebuilt copy showed later bytes in an old snapshot. The property test's first seed found it, because it checks a transferred copy too.
+- Taking a snapshot edits no block, so an idle group saw no change, and `export --snapshot` settled for a checkpoint from before it. An independent model tester found that.
 - Keeping a displaced block of zeros would have broken `fallocate`'s promise on a full volume. Whether zeros are blank or stored differs between replicas, so their hash decides.

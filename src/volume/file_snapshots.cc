@@ -11,11 +11,13 @@ namespace understudy::volume {
 SnapshotNumber FileSystem::take_snapshot(std::set<Inode> tops, std::set<Interval> keepers,
                                          FileTime now) {
   header_.history.changed = now;
+  ++history_changes_;
   return header_.history.add(std::move(tops), std::move(keepers), now);
 }
 
 void FileSystem::set_keepers(SnapshotNumber snapshot, std::set<Interval> keepers, FileTime now) {
   header_.history.changed = now;
+  ++history_changes_;
   header_.history.snapshots.at(snapshot).keepers = std::move(keepers);
   forget_dropped();
 }

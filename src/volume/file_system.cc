@@ -45,7 +45,7 @@ FileSystem::FileSystem(Store& store, ByteView header) : store_(store) {
 }
 
 uint64_t FileSystem::changes() const {
-  return store_.edits();
+  return store_.edits() + history_changes_;
 }
 
 std::vector<Inode> FileSystem::take_changed() {

@@ -198,7 +198,7 @@ class FileSystem {
   // Beyond the limit, whatever needs more room fails with ENOSPC. Checkpoints keep it.
   void set_limit(uint64_t bytes) { header_.limit = bytes; }
   Usage usage() const;
-  // Moves with every change to a file. It is not saved.
+  // Moves with every change to a file or to the snapshots. It is not saved.
   uint64_t changes() const;
   // The inodes that have changed since the last call, some more than once. None if they are many.
   std::vector<Inode> take_changed();
@@ -312,6 +312,7 @@ class FileSystem {
 
   Store& store_;
   Header header_;
+  uint64_t history_changes_ = 0;
   Inode shown_ = 0;  // A tag.
   bool enforces_quotas_ = true;
   uint64_t last_write_hash_ = 0;

@@ -443,6 +443,16 @@ TEST_F(Shared, TakesRoomOnlyForWhatChanges) {
   EXPECT_EQ(files().history().blocks * kBlockSize, 4 * kMiB);
 }
 
+// Otherwise an export settles for a checkpoint that lacks the snapshot.
+TEST_F(Shared, TakingAndDroppingCountAsChanges) {
+  const uint64_t before = files().changes();
+  take();
+  const uint64_t between = files().changes();
+  files().set_keepers(0, {}, {});
+  EXPECT_LT(before, between);
+  EXPECT_LT(between, files().changes());
+}
+
 TEST_F(Shared, ADamagedBlockIsMendedOnceForAllItsUsers) {
   const Inode copy = clone();
   const Inode past = copy | take();

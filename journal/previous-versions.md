@@ -32,4 +32,7 @@ Other scratch files are kept like data. An inode does not know where it lies, an
 - A version first marked a hole by a link with the number 0. An index's hash leaves addresses out, so that link hashed like no entry at all. Every running replica was right, but a transfer skipped the mark, and the
   rebuilt copy showed later bytes in an old snapshot. The property test's first seed found it, because it checks a transferred copy too.
 - Taking a snapshot edits no block, so an idle group saw no change, and `export --snapshot` settled for a checkpoint from before it. An independent model tester found that.
+- The reaper cannot know how much a file with links will free, so it promised nothing. Another tester then copied a file, removed the copy, filled the volume and saved over the file, which was left empty.
+  Promising all would let clones of one file lift the limit without end. So where room is short, the call that empties such a file now frees it itself, in shares.
+- The same tester punched one byte from each block of twenty clones, and stored 422 MiB in a volume of 64: cutting had never needed room. And `status` said that snapshots held 400 MiB of 22, since it counted links. The pool now counts versions' links apart.
 - Keeping a displaced block of zeros would have broken `fallocate`'s promise on a full volume. Whether zeros are blank or stored differs between replicas, so their hash decides.

@@ -91,10 +91,19 @@ bool FileSystem::has_room_to_write(Inode file, uint64_t offset, uint64_t length)
   return room_for(file, file, offset, length, true) == length;
 }
 
+// Clearing a part of a shared block takes a copy of it.
+bool FileSystem::has_room_to_cut(Inode file, std::initializer_list<uint64_t> edges) {
+  return free_blocks() > 0 || std::ranges::none_of(edges, [&](uint64_t at) {
+           return at % kBlockSize != 0 && store_.has(file, at / kBlockSize) &&
+                  is_kept(file, at / kBlockSize);
+         });
+}
+
 int FileSystem::truncate(Inode file, uint64_t size, FileTime now) {
   const Attributes before = attributes(file);
   if (const int error = check_regular(before)) return error;
   if (size > kLargestFile) return -EFBIG;
+  if (size <= before.size && !has_room_to_cut(file, {size})) return -ENOSPC;
   InodeRecord record =
       size <= before.size ? clear_bytes(file, size, kEndOfFile) : record_to_change(file);
   record.attributes.size = size;
@@ -126,10 +135,8 @@ Inode FileSystem::set_content_aside(Inode file, FileTime now) {
   to.attributes.size = std::exchange(from.attributes.size, 0);
   to.attributes.blocks = std::exchange(from.attributes.blocks, 0);
   to.has_links = std::exchange(from.has_links, false);
-  if (has_heirs) {
-    ++header_.inodes;
-    header_.history.blocks += to.attributes.blocks;
-  }
+  to.lineage.is_aside = has_heirs;
+  if (has_heirs) ++header_.inodes;
   save_record(file, from);
   save_record(aside, to);
   return aside;
@@ -148,6 +155,7 @@ uint64_t FileSystem::end_of_blocks(Inode file) {
 int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now) {
   if (const int error = check_regular(attributes(file))) return error;
   if (is_too_large(offset, length)) return -EFBIG;
+  if (!has_room_to_cut(file, {offset, offset + length})) return -ENOSPC;
   InodeRecord record = clear_bytes(file, offset, offset + length);
   touch(record.attributes, now);
   save_record(file, record);
@@ -164,7 +172,7 @@ int FileSystem::allocate(Inode file, uint64_t offset, uint64_t length, bool keep
 int FileSystem::zero_range(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                            FileTime now) {
   if (const int error = check_allocation(file, offset, length, true)) return error;
-  punch_hole(file, offset, length, now);
+  save_record(file, clear_bytes(file, offset, offset + length));
   fill_holes(file, offset, length, keep_size, now);
   return 0;
 }

@@ -5,6 +5,10 @@
 
 namespace understudy::volume {
 
+Pool FileSystem::pool() {
+  return {store_, header_.history.blocks};
+}
+
 int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64_t size,
                       FileTime now) {
   Tree& tree = store_.tree();
@@ -21,14 +25,15 @@ int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64
   if (added > 0 && free_blocks() == 0) return -ENOSPC;
 
   // The new links are counted first, since the target may hold the only old ones.
-  Pool pool(store_);
   std::vector<std::pair<uint64_t, uint64_t>> links;  // The target's blocks, and the pool's.
   for (const auto& [first, length, stored] : runs) {
     const bool is_pooled = stored.object == Pool::kBlocks;
     for (uint64_t i = 0; i < length; ++i) {
       const uint64_t number = is_pooled ? stored.block + i : ++header_.history.pooled;
-      if (!is_pooled) pool.take({stored.object, stored.block + i}, number);
-      pool.add_link(number);
+      if (!is_pooled)
+        pool().take({stored.object, stored.block + i}, number,
+                    holder_for(record_of(stored.object)));
+      pool().move_link(number, Pool::Holder::kNobody, Pool::Holder::kFile);
       links.emplace_back(to.block + (first + i - from.block), number);
     }
     if (is_pooled) continue;

@@ -29,6 +29,7 @@ namespace understudy::volume {
 class Damaged;
 class Directory;
 class Layers;
+class Pool;
 class Store;
 
 struct NewInode {
@@ -252,6 +253,7 @@ class FileSystem {
   bool contains(Inode ancestor, Inode directory);
   void free_if_unused(Inode inode);
   int check_allocation(Inode file, uint64_t offset, uint64_t length, bool overwrites = false);
+  bool has_room_to_cut(Inode file, std::initializer_list<uint64_t> edges);
   InodeRecord clear_bytes(Inode file, uint64_t start, uint64_t end);
   void fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                   std::optional<FileTime> now);
@@ -263,6 +265,8 @@ class FileSystem {
   int lack_of_room(Inode file);
   bool admits_move(Inode inode, Inode to_directory, Inode replaced = 0);
   void count_for(Inode inode, Inode folder);
+
+  Pool pool();
 
   // file_versions.cc
   bool is_seen(const InodeRecord& record) const;

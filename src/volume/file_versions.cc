@@ -73,7 +73,7 @@ Inode FileSystem::heir_to(Inode older, uint64_t block) {
 bool FileSystem::is_kept(Inode file, uint64_t block) try {
   const InodeRecord record = record_of(file);
   const Pointer pointer = store_.tree().find({file, block})->pointer;
-  if (pointer.address == kLink && !Pool(store_).has_one_link(pointer.hash)) return true;
+  if (pointer.address == kLink && !pool().has_one_link(pointer.hash)) return true;
   return pointer.hash != store_.hash_of_zeros() && is_awaited(record, block);
 } catch (const Lost&) {
   return true;
@@ -113,17 +113,21 @@ uint64_t FileSystem::vacate(Inode inode, uint64_t first, uint64_t end) {
     const Inode heir = heir_to(record.lineage.older, *block);
     if (heir == 0 && pointer.address != kLink && !record.is_version()) continue;
     ++count;
-    if (record.is_version() && !is_hole) --header_.history.blocks;
     // Keeping no zeros means that what allocate() has taken can still be written on a full volume.
     const bool is_zeros = S_ISREG(record.attributes.mode) && pointer.hash == store_.hash_of_zeros();
-    if (heir != 0 && !is_hole && !is_zeros) {
+    const bool moves = heir != 0 && !is_hole && !is_zeros;
+    if (moves) {
       tree.move_block({inode, *block}, {heir, *block});
-      ++header_.history.blocks;
-      continue;
+    } else {
+      tree.erase_blocks(inode, *block, *block + 1);
+      if (heir != 0) store_.adopt(heir, *block, Pool::kLinkToHole);
     }
-    tree.erase_blocks(inode, *block, *block + 1);
-    if (pointer.address == kLink && !is_hole) Pool(store_).remove_link(pointer.hash);
-    if (heir != 0) store_.adopt(heir, *block, Pool::kLinkToHole);
+    if (pointer.address != kLink) {
+      header_.history.blocks += int{moves} - int{record.holds_the_past()};
+    } else if (!is_hole) {
+      pool().move_link(pointer.hash, holder_for(record),
+                       moves ? Pool::Holder::kVersion : Pool::Holder::kNobody);
+    }
   }
   return count;
 }

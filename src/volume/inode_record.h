@@ -10,15 +10,18 @@ namespace understudy::volume {
 struct Lineage {
   uint32_t since = 0;  // The first snapshot that may see this record.
   Inode older = 0;
-  // These three are a version's.
+  // These four are a version's.
   Inode newer = 0;
   uint64_t reach = 0;  // It finds no block in the newer ones from this one on.
   Inode next_listed = 0;
+  bool is_aside =
+      false;  // It has all that the file had when it was emptied, and no snapshot sees it.
   bool is_gone = false;  // The inode has been freed, and its record only leads to the older ones.
 };
 
 struct InodeRecord {
   bool is_version() const { return lineage.newer != 0; }
+  bool holds_the_past() const { return is_version() && !lineage.is_aside; }
   // Whether none of its blocks can be another's concern.
   bool is_plain() const { return lineage.older == 0 && !is_version() && !has_links; }
 

@@ -8,34 +8,28 @@ namespace {
 // A block that has had so many is never freed.
 constexpr uint32_t kCountless = UINT32_MAX;
 
-size_t offset_of_count(uint64_t number) {
-  return number % Pool::kCountsPerBlock * sizeof(uint32_t);
-}
-
 }  // namespace
 
 std::array<Portion, 2> Pool::portions_to_count(uint64_t first, uint64_t count) {
-  return {
-      Portion::of_index(kBlocks, first * kBlockSize, (first + count) * kBlockSize),
-      Portion::of_content(kCounts, first * sizeof(uint32_t), (first + count) * sizeof(uint32_t))};
+  return {Portion::of_index(kBlocks, first * kBlockSize, (first + count) * kBlockSize),
+          Portion::of_content(kCounts, first * sizeof(Links), (first + count) * sizeof(Links))};
 }
 
-void Pool::take(const Place& place, uint64_t number) {
+void Pool::take(const Place& place, uint64_t number, Holder holder) {
   store_.tree().move_block(place, {kBlocks, number});
   store_.adopt(place.object, place.block, {number, kLink});
-  set_links(number, 1);
+  set_links(number, {1, holder == Holder::kVersion});
 }
 
-void Pool::add_link(uint64_t number) {
-  if (const uint32_t links = links_to(number); links != kCountless) set_links(number, links + 1);
-}
-
-void Pool::remove_link(uint64_t number) try {
-  const uint32_t links = links_to(number);
-  if (links == kCountless) return;
-  INVARIANT(links > 0);
-  set_links(number, links - 1);
-  if (links > 1) return;
+void Pool::move_link(uint64_t number, Holder from, Holder to) try {
+  const Links old = links_to(number);
+  INVARIANT(old.all > 0);
+  if (old.all == kCountless || from == to) return;
+  const Links links{old.all + (from == Holder::kNobody) - (to == Holder::kNobody),
+                    old.past + (to == Holder::kVersion) - (from == Holder::kVersion)};
+  set_links(number, links);
+  past_blocks_ = past_blocks_ + links.are_all_past() - old.are_all_past();
+  if (links.all > 0) return;
   Tree& tree = store_.tree();
   tree.erase_blocks(kBlocks, number, number + 1);
   const uint64_t counts = number / kCountsPerBlock;
@@ -48,16 +42,17 @@ void Pool::remove_link(uint64_t number) try {
   // The block stays taken.
 }
 
-uint32_t Pool::links_to(uint64_t number) {
+Pool::Links Pool::links_to(uint64_t number) {
   const ByteView counts = store_.view(kCounts, number / kCountsPerBlock);
-  uint32_t links = 0;
-  if (!counts.empty()) std::memcpy(&links, &counts[offset_of_count(number)], sizeof links);
+  Links links;
+  if (!counts.empty())
+    std::memcpy(&links, &counts[number % kCountsPerBlock * sizeof links], sizeof links);
   return links;
 }
 
-void Pool::set_links(uint64_t number, uint32_t links) {
+void Pool::set_links(uint64_t number, Links links) {
   const MutableBytes counts = store_.edit(kCounts, number / kCountsPerBlock);
-  std::memcpy(&counts[offset_of_count(number)], &links, sizeof links);
+  std::memcpy(&counts[number % kCountsPerBlock * sizeof links], &links, sizeof links);
 }
 
 }  // namespace understudy::volume

@@ -139,6 +139,12 @@ def test_a_full_volume_keeps_its_snapshot_and_has_room_again_once_that_is_droppe
     assert ask("fill('second')")[1] > 50 << 20
 
 
+def test_a_file_that_was_once_copied_can_be_saved_over_on_a_full_volume(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], set=['volume_limit = "100MiB"'])
+    lab.understudy("exec", "--", "sh", "-ec", "yes | head -c 70M > kept; cp kept copy; rm copy; "
+                   "! yes > filler; yes | head -c 70M > kept", input="", timeout=PATIENCE)
+
+
 def test_a_schedule_keeps_only_its_latest_ones_and_outlasts_a_restart(group):
     lab, _ = group
     for bad in (["often", "--keep", 1], ["1s", "--keep", 0], ["1s", "--keep", 2000]):

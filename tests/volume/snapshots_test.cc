@@ -443,6 +443,17 @@ TEST_F(Shared, TakesRoomOnlyForWhatChanges) {
   EXPECT_EQ(files().history().blocks * kBlockSize, 4 * kMiB);
 }
 
+TEST_F(Shared, SnapshotsAreSaidToHoldOnlyWhatNoFileDoes) {
+  clone();
+  const Inode past = original | take();
+  files().unlink(kRootInode, "copy", {});
+  EXPECT_EQ(files().history().blocks, 0);
+  files().unlink(kRootInode, "original", {});
+  EXPECT_EQ(files().history().blocks * kBlockSize, content.size());
+  files().share({past}, {make("restored")}, kMiB / kBlockSize, kMiB, {});
+  EXPECT_EQ(files().history().blocks * kBlockSize, content.size() - kMiB);
+}
+
 // Otherwise an export settles for a checkpoint that lacks the snapshot.
 TEST_F(Shared, TakingAndDroppingCountAsChanges) {
   const uint64_t before = files().changes();
@@ -480,6 +491,8 @@ TEST_F(Shared, AFullVolumeRefusesAnOverwriteButNotAWriteToWhatWasAllocated) {
   const Inode past = original | take();
   files().set_limit(files().usage().bytes);
   EXPECT_EQ(files().write(original, 0, Bytes(1), {}), -ENOSPC);
+  EXPECT_EQ(files().punch_hole(original, 1, 1, {}), -ENOSPC);
+  EXPECT_EQ(files().truncate(original, 1, {}), -ENOSPC);
   EXPECT_EQ(files().write(original, content.size(), Bytes(kMiB, 1), {}), kMiB);
   EXPECT_EQ(files().unlink(kRootInode, "original", {}), 0);
   content.resize(content.size() + kMiB);

@@ -39,23 +39,6 @@ VolumeNode* unfinished_file(Thread& thread) {
   return static_cast<VolumeNode*>(thread.call.source.get());
 }
 
-Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
-  const uint64_t before = file.attributes().size;
-  if (size > before) require_size_within_limit(thread, size);
-  uint64_t end =
-      size > 0 && size <= before && is_large(file) ? store().end_of_blocks(file.inode()) : 0;
-  // Another thread may keep writing at the old end.
-  if (thread.call.source) end = std::min(end, thread.call.progress);
-  const uint64_t next = end > size + kShare ? end - kShare : size;
-  if (next > 0 && next < before) file.await_erasure(thread, next, next + kMostAwaited);
-  drop_privileges_for_write(thread.credentials, file);
-  file.digest_change({next});
-  if (next == size) return file.truncate(size);
-  checked(next < before ? file.truncate(next) : file.punch_hole(next, kShare));
-  thread.call.progress = next;
-  return after_others(thread, file);
-}
-
 // As fallocate(2), for the next share of a range that has been checked.
 Result change_range(Thread& thread, VolumeNode& file, int mode, uint64_t offset, uint64_t end) {
   const bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
@@ -88,6 +71,25 @@ void will_need(const OpenFile& file, uint64_t offset, uint64_t length) {
 }
 
 }  // namespace
+
+Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
+  thread.call.deadline.reset();
+  const uint64_t before = file.attributes().size;
+  if (size > before) require_size_within_limit(thread, size);
+  uint64_t end = size <= before && is_large(file) && (size > 0 || file.needs_its_room_back())
+                     ? store().end_of_blocks(file.inode())
+                     : 0;
+  // Another thread may keep writing at the old end.
+  if (thread.call.source) end = std::min(end, thread.call.progress);
+  const uint64_t next = end > size + kShare ? end - kShare : size;
+  if (next > 0 && next < before) file.await_erasure(thread, next, next + kMostAwaited);
+  drop_privileges_for_write(thread.credentials, file);
+  file.digest_change({next});
+  if (next == size) return file.truncate(size);
+  checked(next < before ? file.truncate(next) : file.punch_hole(next, kShare));
+  thread.call.progress = next;
+  return after_others(thread, file);
+}
 
 Result sys_truncate(Thread& thread, Address path, int64_t size) {
   if (size < 0) return -EINVAL;

@@ -61,11 +61,7 @@ void require_not_planted(const Credentials& who, const Place& place) {
 Ref<Node> prepare_to_write(Thread& thread, const Place& place, int flags) {
   require_not_running(*place.node);
   const Ref<VolumeNode> file = writable_node(thread, place);
-  if (flags & O_TRUNC) {
-    file->digest_change({0});
-    checked(file->truncate(0));
-    drop_privileges_for_write(thread.credentials, *file);
-  }
+  if (flags & O_TRUNC) checked(resize(thread, *file, 0));
   return file;
 }
 

@@ -183,10 +183,15 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) try {
   return -EIO;  // The call may have written something already.
 }
 
+bool VolumeNode::needs_its_room_back() const {
+  return !store().is_plain(inode_) &&
+         reserves().common_room(server_blocks()) < 2 * attributes().blocks;
+}
+
 Result VolumeNode::truncate(uint64_t size) {
   if (is_log_) return 0;
   const Cut cut(*this);
-  if (size == 0 && reaper().wants(inode_)) {
+  if (size == 0 && reaper().wants(inode_) && !needs_its_room_back()) {
     reaper().take(store().set_content_aside(inode_, host.clocks.real()));
   }
   const Result result = store().truncate(inode_, size, host.clocks.real());

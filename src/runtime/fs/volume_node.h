@@ -71,6 +71,8 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   void await_erasure(Thread& thread, uint64_t start, uint64_t end) const;
 
   Result write(uint64_t offset, ByteView bytes);
+  // Whether emptying it cannot be left to the reaper, which would give the room back too late.
+  bool needs_its_room_back() const;
   Result truncate(uint64_t size);
   Result allocate(uint64_t offset, uint64_t length, bool keep_size);
   Result zero_range(uint64_t offset, uint64_t length, bool keep_size);

@@ -35,4 +35,6 @@ Other scratch files are kept like data. An inode does not know where it lies, an
 - The reaper cannot know how much a file with links will free, so it promised nothing. Another tester then copied a file, removed the copy, filled the volume and saved over the file, which was left empty.
   Promising all would let clones of one file lift the limit without end. So where room is short, the call that empties such a file now frees it itself, in shares.
 - The same tester punched one byte from each block of twenty clones, and stored 422 MiB in a volume of 64: cutting had never needed room. And `status` said that snapshots held 400 MiB of 22, since it counted links. The pool now counts versions' links apart.
+- "The lower layers need know nothing" was wrong once. A block that had rotted on all three disks was cloned, and then read. The runtime named it by its new place, the checkpoints had it in the old one, so each replica took its peers
+  for sound and left service to copy from them, for good. When the server itself waits for a block, replicas now look for its hash in every place. Having the runtime list its moves would be quicker, but the list has no bound.
 - Keeping a displaced block of zeros would have broken `fallocate`'s promise on a full volume. Whether zeros are blank or stored differs between replicas, so their hash decides.

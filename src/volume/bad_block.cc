@@ -50,7 +50,7 @@ bool erase_bad_block(const Folder& folder, Store& files) try {
 
 bool rewrite_block(Store& files, const BlockName& name, ByteView content) {
   const Slot* slot = files.tree().find(name.place);
-  if (slot == nullptr || !slot->is_stored() || slot->pointer.address == kBlank ||
+  if (slot == nullptr || !slot->is_stored() || is_stored_nowhere(slot->pointer.address) ||
       slot->pointer.hash != name.hash) {
     return false;
   }

@@ -110,17 +110,17 @@ Portion Directory::portion_at(uint64_t position, uint64_t names, uint64_t entrie
 }
 
 Directory::Bucket Directory::bucket_of(uint64_t position) {
-  if (layers_ ? layers_->all().empty() : !store_.tree().next_block(inode_, 0)) return {};
+  if (where_ ? where_->all().empty() : !store_.tree().next_block(inode_, 0)) return {};
   for (int depth = 0; depth <= kDeepest; ++depth) {
     const Bucket bucket{depth, position >> (kPositionBits - depth)};
-    if (layers_ ? layers_->holder_of(bucket.block()) != 0 : store_.has(inode_, bucket.block()))
+    if (where_ ? where_->holder_of(bucket.block()) != 0 : store_.has(inode_, bucket.block()))
       return bucket;
   }
   throw Error("directory {} of the volume is malformed", inode_);
 }
 
 ByteView Directory::view(const Bucket& bucket) {
-  const Object holder = layers_ ? layers_->holder_of(bucket.block()) : inode_;
+  const Object holder = where_ ? where_->holder_of(bucket.block()) : inode_;
   return holder != 0 ? store_.view(holder, bucket.block()) : ByteView();
 }
 

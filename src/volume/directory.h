@@ -8,8 +8,8 @@
 #include <optional>
 #include <string_view>
 
-#include "volume/layers.h"
 #include "volume/portion.h"
+#include "volume/whereabouts.h"
 
 namespace understudy::volume {
 
@@ -25,8 +25,8 @@ class Directory {
 
   Directory(Store& store, Inode inode) : store_(store), inode_(inode) {}
   // An earlier version, which is only read.
-  Directory(Store& store, Inode version, Layers layers)
-      : store_(store), inode_(version), layers_(std::move(layers)) {}
+  Directory(Store& store, Inode version, Whereabouts where)
+      : store_(store), inode_(version), where_(std::move(where)) {}
 
   std::optional<Inode> find(std::string_view name);
   // Whether some entry, of this name or (once in 2^62 pairs) another, has the name's position.
@@ -65,7 +65,7 @@ class Directory {
 
   Store& store_;
   Inode inode_;
-  std::optional<Layers> layers_;
+  std::optional<Whereabouts> where_;
 };
 
 }  // namespace understudy::volume

@@ -6,7 +6,7 @@
 #include "base/codec.h"
 #include "volume/file_system.h"
 #include "volume/inode_table.h"
-#include "volume/layers.h"
+#include "volume/whereabouts.h"
 
 namespace understudy::volume {
 namespace {
@@ -33,7 +33,7 @@ std::string FileSystem::read_link(Inode link) {
   const Attributes found = attributes(link);
   if (!S_ISLNK(found.mode)) return {};
   Bytes target(std::min<uint64_t>(found.size, PATH_MAX));
-  layers_of(link).read(0, target);
+  whereabouts_of(link).read(0, target);
   return std::string(text_of(target));
 }
 
@@ -42,7 +42,7 @@ int64_t FileSystem::read(Inode file, uint64_t offset, MutableBytes into) {
   if (const int error = check_regular(found)) return error;
   if (offset >= found.size) return 0;
   into = into.first(std::min(into.size(), found.size - offset));
-  is_past(file) || record_of(file).has_links ? layers_of(file).read(offset, into)
+  is_past(file) || record_of(file).has_links ? whereabouts_of(file).read(offset, into)
                                              : store_.read(file, offset, into);
   return into.size();
 }
@@ -201,9 +201,9 @@ int64_t FileSystem::seek_data(Inode file, uint64_t offset) {
   const uint64_t size = attributes(file).size;
   if (offset >= size) return -ENXIO;
   const uint64_t first = offset / kBlockSize;
-  const std::optional<uint64_t> block = is_past(file)
-                                            ? layers_of(file).next_stored(first, blocks_for(size))
-                                            : store_.tree().next_block(file, first);
+  const std::optional<uint64_t> block =
+      is_past(file) ? whereabouts_of(file).next_stored(first, blocks_for(size))
+                    : store_.tree().next_block(file, first);
   if (!block || *block >= blocks_for(size)) return -ENXIO;
   return std::max(offset, *block * kBlockSize);
 }
@@ -213,11 +213,10 @@ int64_t FileSystem::seek_hole(Inode file, uint64_t offset) {
   if (offset >= size) return -ENXIO;
   // A file without holes needs none of its index read.
   if (is_past(file)) {
-    const Layers layers = layers_of(file);
-    uint64_t block =
-        attributes(file).blocks < blocks_for(size) ? offset / kBlockSize : blocks_for(size);
-    while (block < blocks_for(size) && layers.locate(block)) ++block;
-    return std::clamp(block * kBlockSize, offset, size);
+    if (attributes(file).blocks >= blocks_for(size)) return size;
+    return std::clamp(
+        whereabouts_of(file).next_hole(offset / kBlockSize, blocks_for(size)) * kBlockSize, offset,
+        size);
   }
   if (const uint64_t taken = attributes(file).blocks * kBlockSize; taken == end_of_blocks(file)) {
     return std::clamp(taken, offset, size);
@@ -269,6 +268,7 @@ int FileSystem::store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now) {
   if (bytes.size() > kMostXattrBytes) return -ENOSPC;
   if (room_for(inode, object, 0, bytes.size()) < bytes.size()) return lack_of_room(inode);
   InodeRecord record = record_to_change(inode);
+  if (has_heir_to_xattrs(record) && blocks_for(bytes.size()) > free_blocks()) return -ENOSPC;
   vacate_xattrs(inode);
   store_.write(object, 0, bytes);
   record.xattr_bytes = bytes.size();

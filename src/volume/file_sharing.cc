@@ -1,7 +1,7 @@
 // Lets one file share another's blocks. See pool.h.
 #include "volume/file_system.h"
-#include "volume/layers.h"
 #include "volume/pool.h"
+#include "volume/whereabouts.h"
 
 namespace understudy::volume {
 
@@ -14,11 +14,12 @@ int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64
   Tree& tree = store_.tree();
   INVARIANT(!tree.has_losses());
   const Inode target = to.object;
-  const std::vector<Layers::Run> runs = layers_of(from.object).runs(from.block, from.block + count);
+  const std::vector<Whereabouts::Run> runs =
+      whereabouts_of(from.object).runs(from.block, from.block + count);
   uint64_t added = 0;
   uint64_t removed = 0;
-  for (const Layers::Run& run : runs) added += run.count;
-  for (const Layers::Run& run : layers_of(target).runs(to.block, to.block + count))
+  for (const Whereabouts::Run& run : runs) added += run.count;
+  for (const Whereabouts::Run& run : whereabouts_of(target).runs(to.block, to.block + count))
     removed += run.count;
   if (added - std::min(added, removed) > room_at(target, attributes(target).uid).blocks)
     return -EDQUOT;

@@ -51,19 +51,19 @@ Inode FileSystem::version_of(Inode inode) {
   return version;
 }
 
-Layers FileSystem::layers_of(Inode inode) {
-  Layers layers(store_);
-  for (Layers::Layer next{version_of(inode), kObjectBlocks}; next.end > 0;) {
-    layers.add_beneath(next);
+Whereabouts FileSystem::whereabouts_of(Inode inode) {
+  Whereabouts where(store_);
+  for (Whereabouts::Layer next{version_of(inode), kObjectBlocks}; next.end > 0;) {
+    where.add_beneath(next);
     const Lineage& lineage = record_of(next.object).lineage;
     next = {lineage.newer, std::min(next.end, lineage.reach)};
   }
-  return layers;
+  return where;
 }
 
 Directory FileSystem::names_of(Inode directory) {
   if (!is_past(directory)) return {store_, directory};
-  return {store_, version_of(directory), layers_of(directory)};
+  return {store_, version_of(directory), whereabouts_of(directory)};
 }
 
 // Zero if it has none.

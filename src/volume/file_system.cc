@@ -139,13 +139,13 @@ bool FileSystem::is_intact(Inode inode) try {
 
 bool FileSystem::is_intact(Inode file, uint64_t offset, uint64_t length) try {
   if (!store_.tree().has_losses()) return true;
-  const auto is_whole = [this](const Layers::Run& run) {
+  const auto is_whole = [this](const Whereabouts::Run& run) {
     return store_.tree().next_lost(run.stored.object, run.stored.block) >=
            run.stored.block + run.count;
   };
   return is_intact(file) &&
-         std::ranges::all_of(layers_of(file).runs(offset / kBlockSize, blocks_for(offset + length)),
-                             is_whole);
+         std::ranges::all_of(
+             whereabouts_of(file).runs(offset / kBlockSize, blocks_for(offset + length)), is_whole);
 } catch (const Lost&) {
   return false;
 }

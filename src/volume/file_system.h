@@ -28,7 +28,7 @@ namespace understudy::volume {
 
 class Damaged;
 class Directory;
-class Layers;
+class Whereabouts;
 class Pool;
 class Store;
 
@@ -280,13 +280,14 @@ class FileSystem {
   uint64_t vacate_bytes(Inode file, uint64_t start, uint64_t end);
   void keep_holes(Inode file, uint64_t first, uint64_t end);
   void keep_bucket(Inode directory, std::string_view name);
+  bool has_heir_to_xattrs(const InodeRecord& record);
   void vacate_xattrs(Inode inode);
   void erase(Inode inode);
 
   // file_snapshots.cc
   bool is_past(Inode inode) const { return tag_of(inode | shown_) != 0; }
   Inode version_of(Inode inode);
-  Layers layers_of(Inode inode);
+  Whereabouts whereabouts_of(Inode inode);
   Directory names_of(Inode directory);
   Inode holder_of_xattrs(Inode inode);
   Attributes past_attributes(Inode inode);

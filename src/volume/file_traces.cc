@@ -1,8 +1,8 @@
 // Follows a portion to the versions and the pool, where its blocks are stored.
 #include "volume/file_system.h"
 #include "volume/inode_table.h"
-#include "volume/layers.h"
 #include "volume/pool.h"
+#include "volume/whereabouts.h"
 
 namespace understudy::volume {
 namespace {
@@ -17,10 +17,10 @@ bool has_index(Store& store, Object object) {
   return root != nullptr && root->pointer.height > 0;
 }
 
-bool trace_links(const Layers& layers, uint64_t start, uint64_t end,
+bool trace_links(const Whereabouts& where, uint64_t start, uint64_t end,
                  const FileSystem::IsAtHand& is_at_hand) {
   bool has_all = true;
-  for (const auto& [first, count, stored] : layers.runs(start / kBlockSize, blocks_for(end))) {
+  for (const auto& [first, count, stored] : where.runs(start / kBlockSize, blocks_for(end))) {
     if (stored.object != Pool::kBlocks) continue;
     for (const Portion& portion : Pool::portions_to_count(stored.block, count))
       has_all &= is_at_hand(portion);
@@ -38,17 +38,17 @@ bool FileSystem::leads_elsewhere(const Portion& portion) {
 
 bool FileSystem::trace(const Portion& portion, const IsAtHand& is_at_hand) {
   if (!leads_elsewhere(portion)) return is_at_hand(portion);
-  const Layers layers = layers_of(portion.object);
+  const Whereabouts where = whereabouts_of(portion.object);
   const bool is_content = portion.kind == Portion::Kind::kContent;
   bool has_all = true;
-  for (const Layers::Layer& layer : layers.all()) {
+  for (const Whereabouts::Layer& layer : where.all()) {
     if (portion.kind != Portion::Kind::kNames && !has_index(store_, layer.object)) continue;
     has_all &=
         is_at_hand(is_content ? index_of(layer.object, portion.first, portion.end())
                               : Portion{portion.kind, layer.object, portion.first, portion.count});
   }
   if (!has_all || !is_content) return has_all;
-  for (const auto& [first, count, stored] : layers.runs(portion.first, portion.end())) {
+  for (const auto& [first, count, stored] : where.runs(portion.first, portion.end())) {
     has_all &= is_at_hand({portion.kind, stored.object, stored.block, count});
   }
   return has_all;
@@ -81,7 +81,7 @@ bool FileSystem::trace_change(Inode file, uint64_t start, uint64_t end,
   }
   if (!has_all || history().pooled == 0 || !(record.has_links || record.is_version()))
     return has_all;
-  Layers own(store_);
+  Whereabouts own(store_);
   own.add_beneath({file, kObjectBlocks});
   return trace_links(own, start, end, is_at_hand);
 }
@@ -89,7 +89,7 @@ bool FileSystem::trace_change(Inode file, uint64_t start, uint64_t end,
 bool FileSystem::trace_sharing(Inode file, uint64_t start, uint64_t end,
                                const IsAtHand& is_at_hand) {
   return trace(Portion::of_index(file, start, end), is_at_hand) &&
-         trace_links(layers_of(file), start, end, is_at_hand);
+         trace_links(whereabouts_of(file), start, end, is_at_hand);
 }
 
 }  // namespace understudy::volume

@@ -92,7 +92,7 @@ bool FileSystem::owns_block(Inode file, uint64_t block) {
 void FileSystem::own_block(Inode file, uint64_t block) {
   InodeRecord record = record_to_change(file);
   std::array<uint8_t, kBlockSize> content;
-  layers_of(file).read(block * kBlockSize, content);
+  whereabouts_of(file).read(block * kBlockSize, content);
   record.attributes.blocks -= vacate(file, block, block + 1);
   keep_holes(file, block, block + 1);
   record.attributes.blocks += store_.write(file, block * kBlockSize, content).blocks_added;
@@ -167,6 +167,12 @@ void FileSystem::keep_bucket(Inode directory, std::string_view name) {
 }
 
 // They go whole. A version that has some, but not their object, finds them in a newer one.
+bool FileSystem::has_heir_to_xattrs(const InodeRecord& record) {
+  const Inode older = record.lineage.older;
+  return older != 0 && record_of(older).xattr_bytes != 0 &&
+         store_.tree().find_root(xattr_object(older)) == nullptr;
+}
+
 void FileSystem::vacate_xattrs(Inode inode) {
   const InodeRecord record = record_of(inode);
   const Object object = xattr_object(inode);
@@ -174,8 +180,7 @@ void FileSystem::vacate_xattrs(Inode inode) {
   Tree& tree = store_.tree();
   if (tree.find_root(object) == nullptr) return;
   if (record.is_version()) header_.history.blocks -= blocks_for(record.xattr_bytes);
-  if (older == 0 || record_of(older).xattr_bytes == 0 ||
-      tree.find_root(xattr_object(older)) != nullptr) {
+  if (!has_heir_to_xattrs(record)) {
     return tree.erase_objects(object, object + 1);
   }
   tree.move_object(object, xattr_object(older));

@@ -23,6 +23,10 @@ Loans lend(CheckpointReader& reader, const Borrow& request) {
   std::vector<Located> out_of_reach;
   for (const Located& wanted : request.blocks) {
     CheckpointReader::Finding finding = reader.find(wanted);
+    if (finding.holding == Holding::kOther && request.may_have_moved && wanted.place.height == 0 &&
+        reader.has_damaged(wanted.pointer.hash)) {
+      finding.holding = Holding::kDamaged;
+    }
     if (finding.holding == Holding::kOutOfReach) out_of_reach.push_back(wanted);
     loans.each.push_back({finding.holding, std::move(finding.block)});
   }

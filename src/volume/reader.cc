@@ -100,6 +100,29 @@ CheckpointReader::Finding CheckpointReader::find(const Located& wanted) {
   return {Holding::kSound, finding.address, copy_of(block)};
 }
 
+bool CheckpointReader::has_damaged(uint64_t hash) {
+  for (std::vector<Located> waiting{root(kFiles)}; !waiting.empty();) {
+    const std::vector<Located> batch(
+        waiting.end() - std::min<ptrdiff_t>(std::ssize(waiting), kFanout), waiting.end());
+    waiting.resize(waiting.size() - batch.size());
+    const ByteView bytes = read(batch);
+    for (size_t i = 0; i < batch.size(); ++i) {
+      const Pointer& pointer = batch[i].pointer;
+      if (pointer.height == 0) {
+        if (!is_sound(block_of(bytes, i), pointer, seed())) return true;
+        continue;
+      }
+      for (const Pointer& child :
+           decode_index(block_of(bytes, i), pointer, seed()).value_or(std::vector<Pointer>())) {
+        const bool is_stored = child.address != 0 && !is_stored_nowhere(child.address);
+        if (is_stored && (child.height > 0 || child.hash == hash))
+          waiting.push_back({.pointer = child});
+      }
+    }
+  }
+  return false;
+}
+
 std::vector<Bytes> CheckpointReader::search(std::span<const Located> wanted) {
   std::vector<Bytes> found(wanted.size());
   const auto consider = [&](ByteView block) {

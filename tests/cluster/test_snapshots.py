@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
+from harness.recovery import replica
 from harness.samba import prepare, wait_until_serving
 from harness.shares import smbclient
 
@@ -143,6 +144,20 @@ def test_a_file_that_was_once_copied_can_be_saved_over_on_a_full_volume(start_la
     lab = start_lab(EVALUATOR, data=[data], set=['volume_limit = "100MiB"'])
     lab.understudy("exec", "--", "sh", "-ec", "yes | head -c 70M > kept; cp kept copy; rm copy; "
                    "! yes > filler; yes | head -c 70M > kept", input="", timeout=PATIENCE)
+
+
+def test_a_block_that_rotted_everywhere_and_was_then_cloned_gives_eio(start_lab, data):
+    (data / "old").write_bytes(content := os.urandom(8192))
+    lab = start_lab(EVALUATOR, data=[data])
+    wait_for(lambda: all(replica(lab, name).get("scrub", {}).get("last_pass") for name in "abc"),
+             "a scrub", PATIENCE)
+    for name in "abc":
+        with open(lab.machine(name).state_folder / "volume/files", "r+b") as file:
+            file.seek(file.read().index(content[4096:]))
+            file.write(b"rot!")
+    read = lab.understudy("exec", "--", "sh", "-c", "cp old new && cat new > /dev/null", input="",
+                          check=False, timeout=PATIENCE)
+    assert "Input/output error" in read.stderr
 
 
 def test_a_schedule_keeps_only_its_latest_ones_and_outlasts_a_restart(group):

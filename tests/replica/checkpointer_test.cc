@@ -41,7 +41,7 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   uint64_t utmost_log_room() const override { return 0; }
   std::optional<CheckpointNote> stored_checkpoint() override { return {}; }
   void fetch_checkpoint(Slot, Index) override {}
-  void examine_blocks(std::vector<volume::BlockName>) override {}
+  void examine_blocks(std::vector<volume::BlockName>, bool) override {}
   bool mend_checkpoint() override { return false; }
   std::optional<Index> checkpoint_being_copied() const override { return {}; }
   void start_runtime(const runtime::ProgramId&, bool) override {}

@@ -16,7 +16,7 @@ class SmallDisk : public Storage {
   void fetch_checkpoint(Slot, Index) override {}
   void fetch_image(Slot, uint64_t) override {}
   void stop_fetching_image() override {}
-  void examine_blocks(std::vector<volume::BlockName>) override {}
+  void examine_blocks(std::vector<volume::BlockName>, bool) override {}
   bool mend_checkpoint() override { return false; }
   std::optional<Index> checkpoint_being_copied() const override { return {}; }
 };

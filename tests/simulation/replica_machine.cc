@@ -343,7 +343,7 @@ bool ReplicaMachine::mend_checkpoint() {
   return true;
 }
 
-void ReplicaMachine::examine_blocks(std::vector<volume::BlockName> blocks) {
+void ReplicaMachine::examine_blocks(std::vector<volume::BlockName> blocks, bool) {
   post_after(world().random.spread(1ms, 100ms), [this, blocks] {
     std::vector<replica::BlockFinding> findings;
     for (const volume::BlockName& block : blocks) {

@@ -488,11 +488,13 @@ TEST_F(Shared, ADamagedBlockIsMendedOnceForAllItsUsers) {
 
 TEST_F(Shared, AFullVolumeRefusesAnOverwriteButNotAWriteToWhatWasAllocated) {
   files().allocate(original, content.size(), kMiB, false, {});
+  files().set_xattr(original, "user.x", Bytes(1), 0, {});
   const Inode past = original | take();
   files().set_limit(files().usage().bytes);
   EXPECT_EQ(files().write(original, 0, Bytes(1), {}), -ENOSPC);
   EXPECT_EQ(files().punch_hole(original, 1, 1, {}), -ENOSPC);
   EXPECT_EQ(files().truncate(original, 1, {}), -ENOSPC);
+  EXPECT_EQ(files().set_xattr(original, "user.x", Bytes(1, 1), 0, {}), -ENOSPC);
   EXPECT_EQ(files().write(original, content.size(), Bytes(kMiB, 1), {}), kMiB);
   EXPECT_EQ(files().unlink(kRootInode, "original", {}), 0);
   content.resize(content.size() + kMiB);

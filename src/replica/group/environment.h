@@ -94,7 +94,7 @@ class Storage {
   virtual bool mend_checkpoint() = 0;
   // Looks in this replica's checkpoint, and then in those of the peers that are in touch. Exactly
   // one Core::blocks_examined() follows.
-  virtual void examine_blocks(std::vector<volume::BlockName> blocks) = 0;
+  virtual void examine_blocks(std::vector<volume::BlockName> blocks, bool everywhere) = 0;
   // One of this replica's, which a commit should leave readable.
   virtual std::optional<Index> checkpoint_being_copied() const = 0;
 };

@@ -7,9 +7,10 @@ namespace understudy::replica {
 namespace {
 
 // About those for which no cure is known yet.
-void ask(const volume::Lender& lender, Slot slot, std::span<BlockFinding> findings) {
+void ask(const volume::Lender& lender, Slot slot, std::span<BlockFinding> findings,
+         bool everywhere) {
   while (!findings.empty()) {
-    volume::Borrow request;
+    volume::Borrow request{.may_have_moved = everywhere};
     std::vector<BlockFinding*> asked;
     for (; !findings.empty() && asked.size() < volume::kMostBlocksPerFetch;
          findings = findings.subspan(1)) {
@@ -28,7 +29,8 @@ void ask(const volume::Lender& lender, Slot slot, std::span<BlockFinding> findin
 
 }  // namespace
 
-void BlockExaminer::examine(const Membership& membership, std::vector<volume::BlockName> blocks) {
+void BlockExaminer::examine(const Membership& membership, std::vector<volume::BlockName> blocks,
+                            bool everywhere) {
   std::vector<BlockFinding> findings(blocks.size());
   for (size_t i = 0; i < blocks.size(); ++i) findings[i].block = blocks[i];
   std::vector<Slot> peers;
@@ -37,10 +39,11 @@ void BlockExaminer::examine(const Membership& membership, std::vector<volume::Bl
   }
   thread_ = std::jthread([=, this](const std::stop_token& stop) mutable {
     ask([this](ByteView request) { return volume::Source(volume_).answer(request); },
-        membership.slot, findings);
+        membership.slot, findings, everywhere);
     // With a checkpoint that cannot be read at all, any other is better.
     for (BlockFinding& one : findings) one.is_curable = !one.is_damaged_at.at(membership.slot);
-    for (const Slot peer : peers) ask(peer_as_lender(membership, peer, stop), peer, findings);
+    for (const Slot peer : peers)
+      ask(peer_as_lender(membership, peer, stop), peer, findings, everywhere);
     loop_.post([this, findings] { core_.blocks_examined(findings); });
   });
 }

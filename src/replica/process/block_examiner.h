@@ -15,7 +15,8 @@ class BlockExaminer {
       : loop_(loop), core_(core), volume_(std::move(volume)) {}
 
   // As Storage::examine_blocks().
-  void examine(const Membership& membership, std::vector<volume::BlockName> blocks);
+  void examine(const Membership& membership, std::vector<volume::BlockName> blocks,
+               bool everywhere);
 
  private:
   EventLoop& loop_;

@@ -54,8 +54,8 @@ class LocalStorage final : public Storage {
   }
   void stop_fetching_image() override { fetcher_.stop(); }
   bool mend_checkpoint() override;
-  void examine_blocks(std::vector<volume::BlockName> blocks) override {
-    examiner_.examine(membership_, std::move(blocks));
+  void examine_blocks(std::vector<volume::BlockName> blocks, bool everywhere) override {
+    examiner_.examine(membership_, std::move(blocks), everywhere);
   }
   std::optional<Index> checkpoint_being_copied() const override;
 

@@ -49,7 +49,10 @@ void Losses::turn(Loads& loads, Instant now) {
   }
   next_try_ = now + kTimeBetweenTries;
   is_examining_ = true;
-  storage_.examine_blocks({blocks.begin(), blocks.end()});
+  // The loader also doubts blocks that have only been freed.
+  const bool server_waits =
+      std::ranges::count(unsettled_, Finder::kServer, &runtime::Unsound::finder) != 0;
+  storage_.examine_blocks({blocks.begin(), blocks.end()}, server_waits);
 }
 
 // A peer whose disk is empty has no checkpoint to answer from.

@@ -112,7 +112,8 @@ uint32_t without_set_id(const Credentials& who, const Attributes& file) {
 }
 
 void drop_capabilities(VolumeNode& file) {
-  store().remove_xattr(file.inode(), "security.capability", host.clocks.real());
+  without_limit(
+      [&] { store().remove_xattr(file.inode(), "security.capability", host.clocks.real()); });
 }
 
 void drop_privileges_for_write(const Credentials& who, VolumeNode& file) {

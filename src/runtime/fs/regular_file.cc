@@ -57,10 +57,11 @@ Result RegularFile::read(Thread& thread, Buffers& into, Offset offset) {
       count = node().read(start + total, piece);
     } catch (const volume::Lost&) {
       if (!std::exchange(nears_a_loss, true)) continue;
-      notice(
-          "a part of {} is damaged on every replica, and reading it fails with EIO; replace or "
-          "delete that file",
-          node().path());
+      notice("a part of {} is damaged on every replica, and reading it fails with EIO; {}",
+             node().path(),
+             volume::tag_of(node().key().inode) != 0 && VolumeNode::from(node())
+                 ? "drop that snapshot"
+                 : "replace or delete that file");
       if (total == 0) return -EIO;
     }
     if (is_paged) std::memcpy(into.front().data(), piece.data(), count);

@@ -8,7 +8,7 @@
 
 namespace understudy::volume {
 
-class Layers {
+class Whereabouts {
  public:
   struct Layer {
     Object object = 0;
@@ -22,7 +22,7 @@ class Layers {
     Place stored;
   };
 
-  explicit Layers(Store& store) : store_(store) {}
+  explicit Whereabouts(Store& store) : store_(store) {}
 
   void add_beneath(const Layer& layer);
   std::span<const Layer> all() const { return {layers_.data(), layers_.size()}; }
@@ -32,6 +32,7 @@ class Layers {
   // Nothing for a hole.
   std::optional<Place> locate(uint64_t block) const;
   std::optional<uint64_t> next_stored(uint64_t from, uint64_t end) const;
+  uint64_t next_hole(uint64_t from, uint64_t end) const;  // Of a regular file. Or `end`.
   // It leaves out the holes among the blocks [first, end).
   std::vector<Run> runs(uint64_t first, uint64_t end) const;
   void read(uint64_t offset, MutableBytes into) const;

@@ -1,21 +1,21 @@
-#include "volume/layers.h"
+#include "volume/whereabouts.h"
 
 #include "volume/pool.h"
 
 namespace understudy::volume {
 
-void Layers::add_beneath(const Layer& layer) {
+void Whereabouts::add_beneath(const Layer& layer) {
   if (store_.tree().find_root(layer.object) != nullptr) layers_.push_back(layer);
 }
 
-Object Layers::holder_of(uint64_t block) const {
+Object Whereabouts::holder_of(uint64_t block) const {
   for (const auto& [object, end] : layers_) {
     if (block < end && store_.has(object, block)) return object;
   }
   return 0;
 }
 
-std::optional<Place> Layers::locate(uint64_t block) const {
+std::optional<Place> Whereabouts::locate(uint64_t block) const {
   const Place place{holder_of(block), block};
   if (place.object == 0) return std::nullopt;
   const Pointer& pointer = store_.tree().find(place)->pointer;
@@ -23,7 +23,7 @@ std::optional<Place> Layers::locate(uint64_t block) const {
   return pointer.address == kLink ? Place{Pool::kBlocks, pointer.hash} : place;
 }
 
-std::optional<uint64_t> Layers::next_stored(uint64_t from, uint64_t end) const {
+std::optional<uint64_t> Whereabouts::next_stored(uint64_t from, uint64_t end) const {
   for (;; ++from) {
     uint64_t next = end;
     for (const Layer& layer : layers_) {
@@ -35,7 +35,24 @@ std::optional<uint64_t> Layers::next_stored(uint64_t from, uint64_t end) const {
   }
 }
 
-std::vector<Layers::Run> Layers::runs(uint64_t first, uint64_t end) const {
+uint64_t Whereabouts::next_hole(uint64_t from, uint64_t end) const {
+  for (; from < end; from += kFanout) {
+    std::array<Pointer, kFanout> found;
+    std::array<Pointer, kFanout> beneath;
+    for (const Layer& layer : layers_) {
+      store_.tree().find_run(layer.object, from, beneath);
+      for (size_t i = 0; i < kFanout && from + i < layer.end; ++i) {
+        if (found[i].address == 0) found[i] = beneath[i];
+      }
+    }
+    for (size_t i = 0; i < kFanout; ++i) {
+      if (found[i].address == 0 || is_link_to_hole(found[i])) return std::min(from + i, end);
+    }
+  }
+  return end;
+}
+
+std::vector<Whereabouts::Run> Whereabouts::runs(uint64_t first, uint64_t end) const {
   std::vector<Run> runs;
   for (uint64_t block = first; block < end; ++block) {
     const std::optional<Place> stored = locate(block);
@@ -54,7 +71,7 @@ std::vector<Layers::Run> Layers::runs(uint64_t first, uint64_t end) const {
   return runs;
 }
 
-void Layers::read(uint64_t offset, MutableBytes into) const {
+void Whereabouts::read(uint64_t offset, MutableBytes into) const {
   const uint64_t end = offset + into.size();
   const std::vector<Run> all = runs(offset / kBlockSize, blocks_for(end));
   std::ranges::fill(into, 0);

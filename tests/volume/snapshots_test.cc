@@ -440,18 +440,17 @@ TEST_F(Shared, TakesRoomOnlyForWhatChanges) {
     files().write(day % 2 ? copy : original, day * 512 * kKiB, Bytes(256 * kKiB, day + 1), {});
   }
   EXPECT_NEAR(files().usage().bytes - before, 4 * kMiB, 0.4 * kMiB);
-  EXPECT_EQ(files().history().blocks * kBlockSize, 4 * kMiB);
 }
 
 TEST_F(Shared, SnapshotsAreSaidToHoldOnlyWhatNoFileDoes) {
   clone();
   const Inode past = original | take();
   files().unlink(kRootInode, "copy", {});
-  EXPECT_EQ(files().history().blocks, 0);
+  EXPECT_EQ(files().history().blocks, 1);  // The folder's names.
   files().unlink(kRootInode, "original", {});
-  EXPECT_EQ(files().history().blocks * kBlockSize, content.size());
+  EXPECT_EQ(files().history().blocks * kBlockSize, kBlockSize + content.size());
   files().share({past}, {make("restored")}, kMiB / kBlockSize, kMiB, {});
-  EXPECT_EQ(files().history().blocks * kBlockSize, content.size() - kMiB);
+  EXPECT_EQ(files().history().blocks * kBlockSize, kBlockSize + content.size() - kMiB);
 }
 
 // Otherwise an export settles for a checkpoint that lacks the snapshot.

@@ -94,6 +94,7 @@ class Storage {
   virtual bool mend_checkpoint() = 0;
   // Looks in this replica's checkpoint, and then in those of the peers that are in touch. Exactly
   // one Core::blocks_examined() follows.
+  // With `everywhere`, it also looks for those that have moved, which is slow.
   virtual void examine_blocks(std::vector<volume::BlockName> blocks, bool everywhere) = 0;
   // One of this replica's, which a commit should leave readable.
   virtual std::optional<Index> checkpoint_being_copied() const = 0;

@@ -98,8 +98,6 @@ Result resize(Thread& thread, VolumeNode& file, uint64_t size);
 Result sys_truncate(Thread& thread, Address path, int64_t size);
 Result sys_ftruncate(Thread& thread, int descriptor, int64_t size);
 Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, int64_t length);
-// FICLONE and FICLONERANGE.
-Result clone_file(Thread& thread, int to, uint32_t request, uint64_t argument);
 Result sys_copy_file_range(Thread& thread, int from, Address from_offset, int to, Address to_offset,
                            size_t size, uint32_t flags);
 Result sys_fsync(Thread& thread, int descriptor);

@@ -199,12 +199,11 @@ Result sys_copy_file_range(Thread& thread, int from, Address from_offset, int to
   return count;
 }
 
-Result clone_file(Thread& thread, int to, uint32_t request, uint64_t argument) {
+Result clone_file(Thread& thread, OpenFile& target, uint32_t request, uint64_t argument) {
   if (thread.call.source) return static_cast<Clone&>(*thread.call.source).go_on(thread);
   const auto range = request == FICLONE ? file_clone_range{static_cast<int>(argument)}
                                         : guest::read<file_clone_range>(argument);
   OpenFile& source = regular_file_at(thread, static_cast<int>(range.src_fd), EXDEV);
-  OpenFile& target = regular_file_at(thread, to, EXDEV);
   if (source.node().key().device != target.node().key().device) return -EXDEV;
   require_open_for_copy(source, target);
   for (const OpenFile* each : {&source, &target}) {

@@ -1,5 +1,6 @@
 #include "runtime/fs/regular_file.h"
 
+#include <linux/fs.h>
 #include <sys/ioctl.h>
 
 #include "runtime/fs/parking.h"
@@ -117,6 +118,8 @@ Result RegularFile::seek(Thread& thread, int64_t offset, int whence) {
 }
 
 Result RegularFile::ioctl(Thread& thread, uint32_t request, uint64_t argument) {
+  if (request == FICLONE || request == FICLONERANGE)
+    return clone_file(thread, *this, request, argument);
   if (request != FIONREAD) return File::ioctl(thread, request, argument);
   guest::write(argument, static_cast<int32_t>(node().attributes().size - position()));
   return 0;

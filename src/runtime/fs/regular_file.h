@@ -30,6 +30,9 @@ class RegularFile : public Saved<RegularFile, OpenFile> {
   ReadAhead read_ahead_;
 };
 
+// FICLONE and FICLONERANGE.
+Result clone_file(Thread& thread, OpenFile& target, uint32_t request, uint64_t argument);
+
 // The largest size that the thread may give a file. Ends the call with EFBIG, and raises SIGXFSZ
 // if that is due, when `size` is larger.
 uint64_t require_size_within_limit(Thread& thread, uint64_t size);

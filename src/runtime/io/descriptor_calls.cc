@@ -1,9 +1,6 @@
 // Calls about descriptors themselves: close, dup, and the generic parts of fcntl and ioctl.
 #include <linux/close_range.h>
-#include <linux/fs.h>
 #include <sys/ioctl.h>
-
-#include "runtime/fs/calls.h"
 
 #include "runtime/host/host.h"
 #include "runtime/io/calls.h"
@@ -123,8 +120,6 @@ Result sys_fcntl(Thread& thread, int fd, int command, uint64_t argument) {
 }
 
 Result sys_ioctl(Thread& thread, int fd, uint32_t request, uint64_t argument) {
-  if (request == FICLONE || request == FICLONERANGE)
-    return fs::clone_file(thread, fd, request, argument);
   File* const file = find_file(thread, fd);
   if (file == nullptr) return -EBADF;
   switch (request) {

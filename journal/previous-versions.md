@@ -37,4 +37,5 @@ Other scratch files are kept like data. An inode does not know where it lies, an
 - The same tester punched one byte from each block of twenty clones, and stored 422 MiB in a volume of 64: cutting had never needed room. And `status` said that snapshots held 400 MiB of 22, since it counted links. The pool now counts versions' links apart.
 - "The lower layers need know nothing" was wrong once. A block that had rotted on all three disks was cloned, and then read. The runtime named it by its new place, the checkpoints had it in the old one, so each replica took its peers
   for sound and left service to copy from them, for good. When the server itself waits for a block, replicas now look for its hash in every place. Having the runtime list its moves would be quicker, but the list has no bound.
+  The first fix let the periodic look for lost blocks ask by place alone. That declared the block found, in the very entry that was being run again for its loss, which then ran for ever.
 - Keeping a displaced block of zeros would have broken `fallocate`'s promise on a full volume. Whether zeros are blank or stored differs between replicas, so their hash decides.

@@ -243,6 +243,9 @@ void Tree::move_object(Object from, Object to) {
   for (auto& [address, name] : lost_) {
     if (name.place.object == from && name.place.height == 0) name.place.object = to;
   }
+  for (const BlockName& name : lost_elsewhere_) {
+    if (name.place.object == to) mark_lost(name);
+  }
 }
 
 void Tree::move_block(const Place& from, const Place& to) {
@@ -256,6 +259,9 @@ void Tree::move_block(const Place& from, const Place& to) {
   Slot& hole = open(to.object, to.block);
   INVARIANT(hole.is_empty() && !moved.is_empty());
   hole = std::move(moved);
+  for (const BlockName& name : lost_elsewhere_) {
+    if (name.place == to) mark_lost(name);
+  }
 }
 
 uint64_t Tree::erase_in_object(Slot& root, Range range) {
@@ -384,17 +390,20 @@ void Tree::set_lost(std::vector<BlockName> blocks) {
   lost_.clear();
   std::ranges::sort(blocks, std::greater(),
                     [](const BlockName& name) { return name.place.height; });
-  for (const BlockName& name : blocks) {
-    try {
-      Slot* slot = find(name.place);
-      if (slot == nullptr || !slot->is_stored() || slot->pointer.hash != name.hash) continue;
-      if (is_stored_nowhere(slot->pointer.address)) continue;
-      unload(*slot);
-      lost_[slot->pointer.address] = name;
-    } catch (const Lost&) {
-      // It lies below another.
-    }
-  }
+  std::erase_if(blocks, [this](const BlockName& name) { return mark_lost(name); });
+  lost_elsewhere_ = std::move(blocks);
+}
+
+// Returns false if the tree does not have it.
+bool Tree::mark_lost(const BlockName& name) try {
+  Slot* slot = find(name.place);
+  if (slot == nullptr || !slot->is_stored() || slot->pointer.hash != name.hash) return false;
+  if (is_stored_nowhere(slot->pointer.address)) return true;
+  unload(*slot);
+  lost_[slot->pointer.address] = name;
+  return true;
+} catch (const Lost&) {
+  return true;  // It lies below another.
 }
 
 std::vector<BlockName> Tree::lost() const {

@@ -108,7 +108,7 @@ class Tree {
   void trim(const Limits& limits, Sealed& into);
 
   // From now on these blocks give Lost, cached or not, until they are overwritten or erased. Those
-  // that the tree does not have are left out.
+  // that the tree does not have are left out, unless they are moved there before the next call.
   void set_lost(std::vector<BlockName> blocks);
   std::vector<BlockName> lost() const;  // Ascending.
   bool has_losses() const { return !lost_.empty(); }
@@ -156,6 +156,7 @@ class Tree {
   bool try_load(Slot& slot, const Place& within = {});
   void seal(Slot& slot, Sealed& into);
   static std::optional<BlockName> name_of(Address address, const Slot& slot, const Place& place);
+  bool mark_lost(const BlockName& name);
   void unload(Slot& slot);
   void evict();
   void evict(Slot& slot);
@@ -167,6 +168,7 @@ class Tree {
   uint64_t seed_;
   Slot root_;
   std::map<Address, BlockName> lost_;
+  std::vector<BlockName> lost_elsewhere_;
   uint64_t dirty_blocks_ = 0;
   size_t cached_bytes_ = 0;
   std::array<size_t, kRootHeight + 1> hand_{};  // The branch at each depth that trim() has reached.

@@ -141,9 +141,9 @@ def test_a_full_volume_keeps_its_snapshot_and_has_room_again_once_that_is_droppe
 
 
 def test_a_file_that_was_once_copied_can_be_saved_over_on_a_full_volume(start_lab, data):
-    lab = start_lab(EVALUATOR, data=[data], set=['volume_limit = "100MiB"'])
-    lab.understudy("exec", "--", "sh", "-ec", "yes | head -c 70M > kept; cp kept copy; rm copy; "
-                   "! yes > filler; yes | head -c 70M > kept", input="", timeout=PATIENCE)
+    lab = start_lab(EVALUATOR, data=[data], set=['volume_limit = "256MiB"'])
+    lab.understudy("exec", "--", "sh", "-ec", "yes | head -c 200M > kept; cp kept copy; rm copy; "
+                   "! yes > filler; yes | head -c 200M > kept", input="", timeout=PATIENCE)
 
 
 def test_a_block_that_rotted_everywhere_and_was_then_cloned_gives_eio(start_lab, data):
@@ -155,9 +155,12 @@ def test_a_block_that_rotted_everywhere_and_was_then_cloned_gives_eio(start_lab,
         with open(lab.machine(name).state_folder / "volume/files", "r+b") as file:
             file.seek(file.read().index(content[4096:]))
             file.write(b"rot!")
-    read = lab.understudy("exec", "--", "sh", "-c", "cp old new && cat new > /dev/null", input="",
-                          check=False, timeout=PATIENCE)
-    assert "Input/output error" in read.stderr
+    with lab.connect(7000, timeout=PATIENCE) as session:
+        evaluate(session, f"exec({HELPERS!r})")
+        clone = f"fcntl.ioctl(open('new', 'w'), {FICLONE}, os.open('old', os.O_RDONLY))"
+        assert evaluate(session, f"{clone} or error(read, 'new')") == str(errno.EIO)
+        for name in "old", "new", "new":
+            assert evaluate(session, f"error(read, '{name}')") == str(errno.EIO)
 
 
 def test_a_schedule_keeps_only_its_latest_ones_and_outlasts_a_restart(group):

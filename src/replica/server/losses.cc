@@ -52,7 +52,7 @@ void Losses::turn(Loads& loads, Instant now) {
   // The loader also doubts blocks that have only been freed.
   const bool server_waits =
       std::ranges::count(unsettled_, Finder::kServer, &runtime::Unsound::finder) != 0;
-  storage_.examine_blocks({blocks.begin(), blocks.end()}, server_waits);
+  storage_.examine_blocks({blocks.begin(), blocks.end()}, server_waits || !logged_.empty());
 }
 
 // A peer whose disk is empty has no checkpoint to answer from.

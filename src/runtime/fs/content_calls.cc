@@ -76,16 +76,16 @@ Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   thread.call.deadline.reset();
   const uint64_t before = file.attributes().size;
   if (size > before) require_size_within_limit(thread, size);
-  uint64_t end = size <= before && is_large(file) && (size > 0 || file.needs_its_room_back())
-                     ? store().end_of_blocks(file.inode())
-                     : 0;
+  const bool frees_at_once = size > 0 || thread.call.source || file.needs_its_room_back();
+  uint64_t end =
+      size <= before && is_large(file) && frees_at_once ? store().end_of_blocks(file.inode()) : 0;
   // Another thread may keep writing at the old end.
   if (thread.call.source) end = std::min(end, thread.call.progress);
   const uint64_t next = end > size + kShare ? end - kShare : size;
   if (next > 0 && next < before) file.await_erasure(thread, next, next + kMostAwaited);
   drop_privileges_for_write(thread.credentials, file);
   file.digest_change({next});
-  if (next == size) return file.truncate(size);
+  if (next == size) return file.truncate(size, frees_at_once);
   checked(next < before ? file.truncate(next) : file.punch_hole(next, kShare));
   thread.call.progress = next;
   return after_others(thread, file);

@@ -6,6 +6,7 @@
 #include "runtime/fs/loads.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/store.h"
+#include "runtime/host/host.h"
 #include "runtime/host/replica.h"
 #include "volume/bad_block.h"
 
@@ -28,7 +29,16 @@ class QuietReads final : public volume::ReadWatch {
   ReadWatch* before_;
 };
 
+std::vector<BlockName> expected;
+Index expected_in = 0;
+
 }  // namespace
+
+void expect_losses(std::span<const BlockName> lost) {
+  if (std::exchange(expected_in, host.entry) != host.entry) expected.clear();
+  expected.insert(expected.end(), lost.begin(), lost.end());
+  change_losses(lost, {});
+}
 
 void change_losses(std::span<const BlockName> lost, std::span<const BlockName> found) {
   if (lost.empty() && found.empty()) return;
@@ -37,6 +47,7 @@ void change_losses(std::span<const BlockName> lost, std::span<const BlockName> f
   std::vector<BlockName> all = store().lost();
   all.insert(all.end(), lost.begin(), lost.end());
   std::erase_if(all, [&](const BlockName& name) { return std::ranges::count(found, name) != 0; });
+  if (expected_in == host.entry) all.insert(all.end(), expected.begin(), expected.end());
   store().set_lost(std::move(all));
   // A runtime that is restored from now on could not make a whole copy of these.
   for (const HostNode* file : HostNode::all_mapped()) {

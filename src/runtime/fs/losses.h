@@ -14,6 +14,8 @@ namespace understudy::runtime::fs {
 // Only as an entry opens.
 void change_losses(std::span<const volume::BlockName> lost,
                    std::span<const volume::BlockName> found = {});
+// This entry is run again because it meets them, so none of them turns up during it.
+void expect_losses(std::span<const volume::BlockName> lost);
 // Tells the replica of them all, so that it looks out for them.
 void report_losses();
 // Returns only if the block is not lost. If it is, this entry is run again by another runtime.

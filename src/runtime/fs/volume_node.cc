@@ -188,10 +188,10 @@ bool VolumeNode::needs_its_room_back() const {
          reserves().common_room(server_blocks()) < 2 * attributes().blocks;
 }
 
-Result VolumeNode::truncate(uint64_t size) {
+Result VolumeNode::truncate(uint64_t size, bool frees_at_once) {
   if (is_log_) return 0;
   const Cut cut(*this);
-  if (size == 0 && reaper().wants(inode_) && !needs_its_room_back()) {
+  if (size == 0 && !frees_at_once && reaper().wants(inode_)) {
     reaper().take(store().set_content_aside(inode_, host.clocks.real()));
   }
   const Result result = store().truncate(inode_, size, host.clocks.real());

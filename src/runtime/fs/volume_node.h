@@ -73,7 +73,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   Result write(uint64_t offset, ByteView bytes);
   // Whether emptying it cannot be left to the reaper, which would give the room back too late.
   bool needs_its_room_back() const;
-  Result truncate(uint64_t size);
+  Result truncate(uint64_t size, bool frees_at_once = false);
   Result allocate(uint64_t offset, uint64_t length, bool keep_size);
   Result zero_range(uint64_t offset, uint64_t length, bool keep_size);
   Result punch_hole(uint64_t offset, uint64_t length);

@@ -41,7 +41,7 @@ void begin_kills(const std::vector<Kill>& kills) {
   // The log may hold answers to what the server asked when it lived on.
   for (const Kill& kill : kills) host.requests.skip_numbers_of(kill.until);
   for (const Kill& kill : kills) {
-    if (kill.from.entry == host.entry) fs::change_losses(kill.lost.value);
+    if (kill.from.entry == host.entry) fs::expect_losses(kill.lost.value);
   }
   kill_what_is_due(0);
 }

@@ -23,7 +23,7 @@ Loans lend(CheckpointReader& reader, const Borrow& request) {
   std::vector<Located> out_of_reach;
   for (const Located& wanted : request.blocks) {
     CheckpointReader::Finding finding = reader.find(wanted);
-    if (finding.holding == Holding::kOther && request.may_have_moved && wanted.place.height == 0 &&
+    if (finding.holding == Holding::kOther && request.may_have_moved &&
         reader.has_damaged(wanted.pointer.hash)) {
       finding.holding = Holding::kDamaged;
     }

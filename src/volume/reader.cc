@@ -108,10 +108,8 @@ bool CheckpointReader::has_damaged(uint64_t hash) {
     const ByteView bytes = read(batch);
     for (size_t i = 0; i < batch.size(); ++i) {
       const Pointer& pointer = batch[i].pointer;
-      if (pointer.height == 0) {
-        if (!is_sound(block_of(bytes, i), pointer, seed())) return true;
-        continue;
-      }
+      if (pointer.hash == hash && !is_sound(block_of(bytes, i), pointer, seed())) return true;
+      if (pointer.height == 0) continue;
       for (const Pointer& child :
            decode_index(block_of(bytes, i), pointer, seed()).value_or(std::vector<Pointer>())) {
         const bool is_stored = child.address != 0 && !is_stored_nowhere(child.address);

@@ -63,7 +63,7 @@ class CheckpointReader {
   // Looks below `root`, which may be a kept checkpoint's. The block itself is not read.
   Finding locate(Located root, const Located& wanted, Trail& trail);
   Finding find(const Located& wanted);
-  // Whether the files have damaged content of that hash in any place.
+  // Whether the files have a damaged block of that hash in any place.
   bool has_damaged(uint64_t hash);
   // Reads every used block, to find those that are out of reach. Gives their bytes, or none.
   std::vector<Bytes> search(std::span<const Located> wanted);

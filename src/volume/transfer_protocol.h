@@ -28,8 +28,8 @@ struct Fetch {
 struct Borrow {
   std::vector<Located> blocks;  // Their addresses mean nothing to it.
   bool search = false;          // For those out of reach, even though that reads everything.
-  // Sharing moves content, so one that is not in its place may be damaged in another. Finding that
-  // out reads all of the index.
+  // Sharing or emptying a file moves blocks, so one that is not in its place may be damaged in
+  // another. Finding that out reads all of the index.
   bool may_have_moved = false;
 };
 

@@ -56,9 +56,11 @@ void Refusal::note_freeze(Instant now) {
   doubt_for(kLongestDoubt, now);
 }
 
-// A replica that was left alone at rest does not know it yet.
+// An idle replica that was left alone does not know it for a while.
 bool Refusal::news_may_be_stale(Instant now) const {
-  return now < rest_end_ + kRest + kLongestDoubt && heard_majority() < rest_end_;
+  const Instant heard = heard_majority();
+  return heard < std::max(rest_end_, now - kOutOfTouch) &&
+         now < std::max(rest_end_, heard) + kRest + kLongestDoubt;
 }
 
 void Refusal::hear_of_service(Instant then, Instant now) {

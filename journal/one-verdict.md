@@ -79,3 +79,32 @@ The verdict at first handed over in two cases where the old rules stayed, and th
 | The laggard's trial: go by its disk's ration | 70 | That says nothing of a narrow path |
 | The sluggish machine, and its hesitation | 30 | A primary that adds 5 to 20 ms stays for good |
 | One watcher for memory and volume | 30 | Nothing, but it deletes no rule either |
+
+## Against 0.4.0
+
+`simulate 1 1000` on each. Today's scenario has more kinds of fault, and a seed does something else in each, so only the rates compare.
+
+| | 9f53f1e | 0.5.0 |
+|---|--:|--:|
+| Faults drawn | 15,265 | 17,327 |
+| Hand-overs; for 100 faults | 2,315; 15.2 | 2,469; 14.2 |
+| Takeovers; for 100 faults | 5,787; 37.9 | 6,895; 39.8 |
+| Crash: median, worst | 62, 122 ms | 60, 64 ms |
+| The same under strain | 63, 3,669 ms | 62, 826 ms |
+| Beside a distant backup | 285, 664 ms | 308, 655 ms |
+| The same under strain | 342, 812 ms | 352, 890 ms |
+| Cut off or frozen | 62, 122 ms | 59, 354 ms |
+| A slow primary is replaced | 4.2, 6.2 s | 3.7, 5.0 s |
+
+The 354 ms is a lightly loaded primary whose kernel still answers, which [gets 300 ms more](crowded-machine.md) on purpose.
+
+`replica/policy` ends at about 2,170 lines, against an aim of 1,486. We read its health half again and looked for names with no user, and found nothing dead.
+
+| Part | Lines |
+|---|--:|
+| The verdict, and carrying it out | 470 |
+| Meters of the machine, its stalls, its lag and a spin | 330 |
+| Races between paths | 190 |
+| Slow host files | 140 |
+| The laggard | 90 |
+| Not about health: checkpoints, copies, the log's room, pacing and limits | 950 |

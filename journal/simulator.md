@@ -163,3 +163,17 @@ server's byte count. Each was traced to its cause before the test was changed.
 One broken variant did not break: a leader that keeps a restarted follower's acknowledgments. That
 needs a write of the leader's own to be in flight, and in the model writes are durable at once. We
 removed the variant, and that rule rests on the seeded tests alone.
+
+## What a seed costs
+
+Seeds 201 to 300, twice in turns on four busy cores. All four builds print the same counts and timings.
+
+| Each with those above it | Core-seconds |
+|---|--:|
+| As it was | 18.4 to 20.4 |
+| The server's reply in one loop, a heap of small events, and links that keep their paths | 17.1, 17.9 |
+| Optimised across files, by its own profile (`build-fast`) | 14.8, 14.9 |
+| `GLIBC_TUNABLES` with huge pages, a larger thread cache and no trimming | 13.3, 14.5 |
+
+We had aimed at half. The profile is flat: the largest function takes 5%, all of libc 12%, and the kernel 7%. The rest is the cores' own turns, spread over hundreds of functions. jemalloc gained no more than the tunables.
+The first build by profile was a tenth slower than none. Each seed's process left by `_exit`, so no counts were written, and the compiler took all of it for cold.

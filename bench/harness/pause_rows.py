@@ -154,15 +154,20 @@ def rolling_upgrade_rerouted(bench: Bench) -> Iterator[Line]:
     return rolling_upgrade(bench, routes_follow=True)
 
 
-def unprovoked(bench: Bench) -> Iterator[Line]:
-    with bench.lab(diod) as (lab, server), bench.load(lab, server, preset="hot", threads=4) as load:
+def unprovoked_mean(bench: Bench) -> Iterator[Line]:
+    return unprovoked(bench, "mean", threads=1)
+
+
+def unprovoked(bench: Bench, preset: str = "hot", threads: int = 4) -> Iterator[Line]:
+    with (bench.lab(diod) as (lab, server),
+          bench.load(lab, server, preset=preset, threads=threads) as load):
         end = time.monotonic() + bench.soak_minutes * 60
         epochs = {lab.group()["epoch"]}
         while time.monotonic() < end:
             time.sleep(1)
             epochs.add(lab.group()["epoch"])
         result = load.finish()
-        yield Line(f"Unprovoked failovers in {bench.soak_minutes:g} minutes, hot group",
+        yield Line(f"Unprovoked failovers in {bench.soak_minutes:g} minutes, {preset} group",
                    f"{len(epochs) - 1}; " + "{requests_per_second:,.0f} requests/s, p50 "
                    "{p50_ms:.1f} ms, p99 {p99_ms:.0f}, worst pause {worst_pause_ms:.0f}"
                    .format_map(result), "0", len(epochs) == 1)

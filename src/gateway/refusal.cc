@@ -33,7 +33,10 @@ Refusal::Refusal(Instant now) : confirmed_(now), last_input_(now), doubtful_unti
 
 void Refusal::hear_replica(Slot slot, bool promising, Instant now) {
   // When one replica is heard again, the links to the others may be about to follow.
-  if (now - std::exchange(heard_.at(slot), now) > kOutOfTouch) doubt_for(time_to_redial(), now);
+  // But not after a short gap in one that was alone before it.
+  const Duration harmless =
+      heard_.at(slot) > heard_majority() + kOutOfTouch ? kRefuseAfter : kOutOfTouch;
+  if (now - std::exchange(heard_.at(slot), now) > harmless) doubt_for(time_to_redial(), now);
   if (heard_majority() >= rest_end_) confirmed_ = last_served();
   if (promising && !news_may_be_stale(now)) doubt_for(kLongestDoubt, now);
   // One replica proves nothing: it may have been cut off together with this gateway.

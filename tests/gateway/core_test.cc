@@ -426,6 +426,16 @@ TEST_F(GatewayCore, RefusesInTheEndWhenNoReplicaAnswers) {
   EXPECT_THAT(delivered[0], IsEmpty());
 }
 
+TEST_F(GatewayCore, GoesOnRefusingWhenTheLastReplicasLinkStalls) {
+  for (int i = 0; i < 30; ++i) {
+    pass(i < 29 ? link::kLeaseRenewal : 600ms);
+    client_sends(packet(1, 1));
+    grant(1, 3);
+  }
+  client_sends(packet(2, 100, 0, tcp::kSyn));
+  EXPECT_EQ(numbers_in(resets).size(), 1);
+}
+
 TEST_F(GatewayCore, RefusesNobodyWhileTheGroupServesOthers) {
   const std::vector<std::function<void()>> words{
       [&] { core.note_service_elsewhere(now); }, [&] { grant(0, 3, true); },

@@ -662,6 +662,12 @@ class Scenario {
       if (!replica.is_up()) replica.start();
     }
     expect("every replica rejoins", [&] { return cluster_.is_healthy(); });
+    // A laggard's path may carry less than the clients send.
+    for (const ReplicaMachine& from : cluster_.replicas) {
+      for (const ReplicaMachine& to : cluster_.replicas) {
+        cluster_.network.between(from, to).bytes_per_second = cluster_.strain.link_bytes_per_second;
+      }
+    }
     clients_.set_busy(true);
     const uint16_t port = clients_.open_eager();
     expect_progress("a new connection is served", port, kTimeToRecover);

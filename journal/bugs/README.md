@@ -108,6 +108,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A gateway could have a replica's name](gateway-with-a-replicas-name.md)
 - [A growing table of descriptors stopped the primary](growing-descriptor-table-stopped-the-primary.md)
 - [A large host file stayed stale after a refused open](half-fetched-host-file-stayed-stale.md)
+- [Two hand-overs made a crash miss 1.5 s](hand-overs-that-lengthened-a-failover.md)
 - [Reading host files filled every replica's disk](host-files-filled-every-disk.md)
 - [An exclusive `flock` was granted twice in a `logs` folder](host-log-had-two-locks.md)
 - [Huge pages inflated sparse memory 512 times, and the server was killed](huge-pages-inflate-sparse-memory.md)

@@ -159,6 +159,16 @@ TEST_F(VerdictTest, ALeaderThatWasJustElectedLeavesForLessLag) {
   EXPECT_EQ(within(25ms), leaves_for(b, kServer));
 }
 
+TEST_F(VerdictTest, ButNotIfTheMoveWouldTakeLonger) {
+  set(of_own, kServer, 200ms);
+  const auto leaves = [&](Duration round_trip) {
+    const std::array fit{Candidate{.slot = b, .condition = of_b, .round_trip = round_trip}};
+    return judge(of_own, fit, true, kInStep).has_value();
+  };
+  EXPECT_TRUE(leaves(10ms));
+  EXPECT_FALSE(leaves(100ms));
+}
+
 TEST_F(VerdictTest, ButNotForItsDeadPredecessor) {
   own.is_cut_off = true;
   run_for(80ms);
@@ -271,6 +281,19 @@ TEST_F(VerdictTest, AStarvedLeaderLeavesWithinASecondUnlessItsPeerIsAsSlow) {
     set(of_c, cause, 30ms);
   }
   EXPECT_EQ(within(10s), "");
+}
+
+TEST_F(VerdictTest, AStarvedLeaderDoesNotResignForASuccessorThatHasJustDied) {
+  late = 40ms;
+  of_b.health.draining = of_c.health.draining = true;
+  EXPECT_EQ(within(2s), "");
+  members.at(b).is_cut_off = true;
+  for (int left = 2; left > 0; --left) {
+    run_for(65ms);
+    for (const Slot slot : {b, c}) own.peers.heard(slot, healthy(slot), now - 65ms);
+    review.review({{}, 65ms}, {of_own, tenure}, now);
+    EXPECT_TRUE(own.node.handing_over());
+  }
 }
 
 TEST_F(VerdictTest, ASluggishLeaderHesitatesAndLeavesOnlyForAnotherMachine) {

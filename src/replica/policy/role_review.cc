@@ -162,7 +162,9 @@ void RoleReview::lead(const Own& own, Duration awake, Instant now) {
       judge(condition, fit, own.tenure == Tenure::kElected, slack);
   if (node_.handing_over()) {
     // It is too starved to finish, and is not needed to.
-    const bool is_starved = verdict && verdict->cause == kStarved && fit.size() == kReplicas - 1;
+    const auto alive = std::ranges::count_if(
+        fit, [&](auto& each) { return node_.peer(each.slot).last_heard > term_.handed_at; });
+    const bool is_starved = verdict && verdict->cause == kStarved && alive == kReplicas - 1;
     if (is_starved && now >= term_.handed_at + 2 * kReviewInterval) node_.resign(now);
     return;
   }

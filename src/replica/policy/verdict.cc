@@ -7,6 +7,7 @@ using enum Cause;
 
 constexpr int kBetterBy = 3;
 constexpr Duration kMargin = 2 * kInStep;
+constexpr int kTripsToHandOver = 3;
 constexpr Duration kNear = 5ms;
 // Long enough for TCP to resend twice, and short enough to leave time for a failover.
 constexpr Duration kStandstill = 800ms;
@@ -40,10 +41,13 @@ size_t worse_in(const Waits& own, const Waits& other) {
 
 // Those of the leader's waits that this peer has shown that it could shorten.
 // To have finished the same burst a little sooner shows nothing.
-Waits curable(const Condition& leader, const Condition& peer, Duration lead, bool untried) {
+Waits curable(const Condition& leader, const Candidate& candidate, bool untried) {
+  const auto& [slot, peer, lead, round_trip] = candidate;
   Waits waits = leader.fitness.waits;
   waits[kServer] = peer.load.lag < kMargin ? std::min(waits[kServer], lead + kMargin) : 0ns;
-  if (untried && leader.load.lag > peer.load.lag + kMargin) waits[kServer] = kPenalty;
+  if (untried && leader.load.lag > peer.load.lag + kMargin + kTripsToHandOver * round_trip) {
+    waits[kServer] = kPenalty;
+  }
   if (peer.load.executed <= leader.load.executed) waits[kServer] = 0ns;
   const auto& open = leader.fitness.questions;
   if (std::ranges::find_first_of(open, peer.fitness.questions) == open.end()) waits[kHost] = 0ns;
@@ -89,14 +93,15 @@ bool is_fitter(const Candidate& a, const Candidate& b) {
 
 std::optional<Verdict> judge(const Condition& leader, std::span<const Candidate> fittest_first,
                              bool untried, Duration slack) {
-  for (const auto& [slot, peer, lead, round_trip] : fittest_first) {
+  for (const Candidate& candidate : fittest_first) {
+    const Condition& peer = candidate.condition;
     Fitness other = peer.fitness;
     if (peer.gateways.paths.better_in == leader.epoch) other.lately[kPath] = 0ns;
-    const size_t gain = worse_in(curable(leader, peer, lead, untried), other.lately);
+    const size_t gain = worse_in(curable(leader, candidate, untried), other.lately);
     if (gain == kCauses || worse_in(other.waits, leader.fitness.waits) < gain) continue;
     const auto cause = static_cast<Cause>(gain);
     const bool is_urgent = cause < kDrained || cause == kPath;
-    if (is_urgent || peer.load.lag < leader.load.lag + slack) return Verdict{slot, cause};
+    if (is_urgent || peer.load.lag < leader.load.lag + slack) return Verdict{candidate.slot, cause};
   }
   return std::nullopt;
 }

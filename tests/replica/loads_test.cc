@@ -84,6 +84,11 @@ TEST(Loads, AQueueIsGivenLongerThanADiskThatHasStopped) {
   EXPECT_GT(loads.overdue(0s, kStart + 6s), 0s);
 }
 
+TEST(Loads, NothingIsExcusedOfADiskThatHasStopped) {
+  EXPECT_EQ(Loads().overdue(600ms, kStart), 200ms);
+  EXPECT_EQ(Loads().overdue(900ms, kStart), 900ms);
+}
+
 TEST(AbandonedRead, CountsUntilAnotherFinishesOrForAWhile) {
   const Instant start = Instant() + 1h;
   AbandonedRead read;

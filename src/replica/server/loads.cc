@@ -8,6 +8,8 @@ namespace {
 // While no load at all ends, and while others do.
 constexpr Duration kLongestSilence = 400ms;
 constexpr Duration kLongestQueue = 5s;
+// From here on all of it counts. A primary may bear a second, and promise 4 leaves no more.
+constexpr Duration kStoppedDisk = 700ms;
 
 }  // namespace
 
@@ -93,7 +95,8 @@ std::optional<runtime::Loaded> Loads::take_news() {
 Duration Loads::overdue(Duration stalled, Instant now) const {
   const Instant oldest = wanted_at_.empty() ? now : *wanted_at_.begin();
   const Duration silence = std::max(stalled, now - std::max(oldest, last_finish_));
-  return std::max<Duration>({silence - kLongestSilence, now - oldest - kLongestQueue, 0ns});
+  const Duration excused = silence < kStoppedDisk ? kLongestSilence : 0ns;
+  return std::max<Duration>({silence - excused, now - oldest - kLongestQueue, 0ns});
 }
 
 }  // namespace understudy::replica

@@ -104,6 +104,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
 | [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | What did the fixes after 0.3.0 cost? |
 | [one-pool](one-pool.md) | What does one pool meet on separate machines? |
+| [whole-fleet](whole-fleet.md) | Does one configuration hold 400,000 connections through five faults? |
 | [crowded-machine](crowded-machine.md) | How many groups can share a machine? |
 | [idle-cost](idle-cost.md) | What does an idle group cost? |
 | [fleet](fleet.md) | What got in the way on separate machines? |

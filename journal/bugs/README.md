@@ -229,6 +229,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A slow backup's log grew without bound](slow-backups-log-grew-without-bound.md)
 - [One slow checkpoint failed a view](slow-checkpoint-failed-a-view.md)
 - [A gateway that was only slow had its clients' output sent through one that could not reach them](slow-gateway-sends-output-astray.md)
+- [A gateway whose links queued for half a second dropped output, and clients waited for many](queued-links-made-a-gateway-drop-output.md)
 - [One slow host file held up all others, and `exec`](slow-host-file-blocked-all-others.md)
 - [A server that is slow to wake got uploads 128 bytes at a time](slow-waking-server-starved-uploads.md)
 - [A small log outgrew its allowance](small-log-outgrows-its-allowance.md)
@@ -244,6 +245,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`status` exited with 0 after a change that only the gateways had taken](status-missed-a-refused-change.md)
 - [`status` said "protected" while the gateways had the old `ports`](status-missed-the-gateways-ports.md)
 - [`status` said DOWN if its one reading fell in an election](status-said-down-in-an-election.md)
+- [`status` on a busy machine called sound groups DOWN](stalled-status-called-groups-down.md)
 - [`status` said that the running runtime waited for a restart](status-said-that-the-running-runtime-waits.md)
 - [A stopped cover showed the stale files of a bind-mounted folder](stopped-cover-shows-bind-mounted-folder.md)
 - [A backup with a stuck disk was chosen as a source](stuck-disk-chosen-as-source.md)

@@ -7,6 +7,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
+- [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
@@ -100,6 +101,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
 - [A gateway that had been frozen put an old connection's bytes into a new one](frozen-gateway-vouched-for-old-bytes.md)
 - [A full volume could lock everyone out](full-volume-locked-everyone-out.md)
+- [Of two backups that lagged, the one further behind could be elected](further-laggard-wins-the-election.md)
 - [A stale replica and an empty one made a gateway forget the true group](gateway-followed-a-stale-pair.md)
 - [A gateway never restored its route](gateway-never-restored-its-route.md)
 - [While no gateway reached the primary, the server's sessions expired](gateway-outage-expired-sessions.md)
@@ -173,13 +175,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A change of `data` that the server had not taken up emptied views and uncovered the folder](pending-data-change-uncovered-a-folder.md)
 - [`flock` and `lockf` failed on a pipe](pipes-cannot-be-locked.md)
 - [A server that polls for input got it in tiny parts](polling-reader-slowed-its-uploads.md)
-- [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
 - [Another user could share a port, `ppoll` missed a signal, and a reopened pipe shared its flags](ports-polls-and-reopened-pipes-differ-from-linux.md)
 - [A primary whose machine dropped large incoming frames never yielded](primary-deaf-to-large-frames.md)
 - [A primary gave up a slow loan, and cut its own memory](primary-gave-up-a-slow-loan.md)
 - [A primary whose entries reached neither backup never yielded](primary-whose-entries-reach-nobody.md)
 - ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
 - ["Protected" while the backups could not reach each other](protected-with-backups-apart.md)
+- [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
 - [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
 - [A rebuild hid that a disk's reads were stuck](rebuild-hid-a-stuck-read.md)
@@ -288,6 +290,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Connections that waited for `accept` filled the memory, and the server was killed](waiting-connections-get-the-server-killed.md)
 - [Widening `data` made a closed folder root's, with mode 0755](widening-data-opened-a-folder.md)
 - [A write that `exec` had confirmed was lost with one disk](write-confirmed-by-exec-was-lost.md)
+- [One backup's wrong memory spread with a borrowed image](wrong-memory-spreads-with-an-image.md)
 - [A server that reads the x87 unit's instruction pointer could diverge](x87-instruction-pointer.md)
 - [What `xsave` stored depended on the host's signals, and nothing compared a group's processors](xsave-header-depends-on-the-host.md)
 - [On Intel with AMX, `xsave` overwrote 8 KB of the server's memory](xsave-overruns-its-area.md)
@@ -299,5 +302,4 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The audit flagged promise 5 in a window that was meant to be empty](audit-judged-a-window-that-was-meant-to-be-empty.md)
 - [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
 - [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)
-- [One backup's wrong memory spread with a borrowed image](wrong-memory-spreads-with-an-image.md)
 - [The load generator reported a wrong reply from diod at `memory_limit`](wrong-reply-at-the-memory-limit.md)

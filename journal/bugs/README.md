@@ -87,6 +87,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A failover forgot which addresses had connected before](failover-forgot-known-addresses.md)
 - [A large `fallocate` held up the whole server](fallocate-wrote-zeros.md)
 - [Six file calls differed from Linux or from the manual](file-calls-differed-from-linux.md)
+- [A returning replica's first copy could be cancelled at once](first-copy-is-cancelled-at-once.md)
 - [A `data` folder was served another's files, if that had once had its name](folder-got-the-files-of-its-namesake.md)
 - [A host folder that was moved from `/tmp` into `data` was never stored](folder-moved-from-scratch-was-never-stored.md)
 - [A `data` folder below `/tmp` started empty after it was renamed and linked](folder-that-became-a-link-in-scratch.md)

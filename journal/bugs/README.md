@@ -135,6 +135,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A laggard and a leader that had restarted waited for each other](laggard-and-restarted-leader-waited-for-each-other.md)
 - [One lagging backup halved the server's speed](lagging-backup-halved-the-servers-speed.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
+- [A growing host file still gave ESTALE now and then](late-pieces-spoiled-a-growing-host-file.md)
 - [A late packet could pass for the next connection's, where on Linux it could not](late-packet-fitted-the-next-connection.md)
 - [One write during a checkpoint kept a deleted file's space](late-write-held-deleted-space.md)
 - [A leader without state waited for ever for a checkpoint from peers that spun](leader-without-state-waited-for-spinning-peers.md)
@@ -218,6 +219,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The stored runtime program took the server's room](runtime-program-took-the-servers-room.md)
 - [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
+- [Saving over a file on a full volume fell one block short](saving-on-a-full-volume-fell-a-block-short.md)
 - [A renamed `data` folder started empty if the server had written beside it in `/tmp`](scratch-copy-hid-a-rename.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
 - [After a restore, the handle of one scratch folder opened another](scratch-folders-shared-a-handle.md)

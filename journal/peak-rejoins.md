@@ -67,6 +67,19 @@ At twice the load a rejoin takes 1 s for the backup's cut, 1.5 to copy, 1.5 to r
 Nothing here writes less, so the earlier p99 of 210 ms is probably gone only because this disk keeps up. Each replica writes its input twice, to its log and to its volume. Three on one disk
 thus need up to 940 MB/s, and the earlier disks gave 640 to 750.
 
+### Where the long pauses are
+
+One run of five minutes, in memory, had a p99 of 11.8 ms and a worst pause of 143. To trace that, a throwaway patch had the clients note `TCP_INFO` at every wait of over 30 ms, through [six runs of 55 s](sweeps.md#cost).
+It did not come again, so its cause is unknown.
+
+| Pause, ms | Cause |
+|---|---|
+| 114 to 218 | An uploader's own BBR probe |
+| 69 to 139, in the warm-up only | Heavy uploaders whose BBR was still starting |
+| 33 | One uploader, 44 ms after its probe was last seen. The others' p99 was 6 |
+| 40 to 59, in the three runs without sweeps | All clients were slow for a moment, with a p50 of 13 to 26. Not traced; two of those runs waited for their host |
+| 6 or 7, and once 20 | The primary freezes its files |
+
 ## What is left
 
 - **Redis with 1 GB and forked saves,** on 8 busy cores: crashes paused clients for 24 to 30 ms, and rejoins for 114 to 165, which misses 150. Those are Redis's own forks. They

@@ -50,6 +50,9 @@ None is known, but for the README's known issues.
 - The reset of a connection that is given up is sent only once.
 - A simulator seed missed 1.5 s with a backup 113 ms away: the winner was in a cut, handed over, and the second election
   cost 0.5 s.
+- A checkpoint's copy is not paced by the network. In [the fleet](whole-fleet.md), catching up went with pauses of up to 447 ms.
+- `init` asks its questions of one group after another. For 128 groups it took 15 s in all.
+- The fleet's summary in `status` counts no gateway as well if forwarding is off, even one that serves only its own host.
 
 ## Never tried by a tester
 

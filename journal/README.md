@@ -96,6 +96,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [load-generator](load-generator.md) | What counts as a pause, and as a right reply? |
 | [office-load](office-load.md) | How are thousands of SMB and NFS clients played and checked, and what does CTDB do at the same crash? |
 | [baseline](baseline.md) | What did the first working build do? |
+| [final-figures](final-figures.md) | What did each run of 0.5.0 measure, beside 0.4.0? |
 | [earlier-figures](earlier-figures.md) | What did earlier releases measure: crashes, the hot load, recovery, other servers and many groups? |
 | [prefetching](prefetching.md) | How does a busy server wait less for its memory? |
 | [stage-timing](stage-timing.md) | How does a node know where a request waited? |

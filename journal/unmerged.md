@@ -22,6 +22,7 @@ Each range was merged with `git merge -s ours`, so a later merge brings nothing.
 | c743575 | `SCHED_BATCH`, code on huge pages, and mapped pages kept open, for [cheaper switches](many-processes.md) |
 | a9a167b, 4716e88 | [Prefetched page tables, and the runtime's code on huge pages](crowds.md) |
 | 4e7fbac, cde0243 | [Switches and timings for parked reads](foreseen-reads.md) |
+| 3162941a, bc55255b | [Other depths for the sweep, and less reading ahead](foreseen-reads.md#profiles-of-the-two-misses) |
 | 701e578 | [Three lost probes end a leader](lossy-paths.md) |
 | e73f1d5 | [No charge after a single empty read](bugs/polling-reader-slowed-its-uploads.md) |
 

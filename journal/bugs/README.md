@@ -5,6 +5,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
+- [A loop of `sched_yield` delays others by seconds](yielding-loop-delays-others.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)

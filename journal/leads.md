@@ -27,6 +27,7 @@ None is known, but for the README's known issues.
   unmounted. A machine id would not do instead, since cloned machines share it, and their inode numbers too.
 - The tutorial's four machines, as containers in one emulated guest on busy cores, formed a group and rolled a machine. But once keepalived ran, nodes' loops were up to 7 s late, and
   the group served nobody for half a minute. Starvation is the likely cause: in namespaces on the real processor, the same steps passed.
+- [Three simulator seeds of 78,000](simulator.md#the-run-for-050) are not fully explained. Two miss 1.5 s beside a laggard. In one, a group needs `trust` after all three restarted and one disk was wiped.
 - A primary whose server alone is throttled, while its replica runs on time, keeps the role until it lags by 700 ms.
 - `exec` leaves 12 s after passing on a signal. Amid repeated takeovers the group's kill once came later than that.
 - If some interface forwards but not the clients', `status` and `doctor` name it, but exit with 0.

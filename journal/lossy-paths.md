@@ -32,5 +32,5 @@ A link is a TCP connection. A segment that is lost three times running after a t
 second of service loses dozens. With one replica dead, no second path is left. Dialling again is no cure, since a lost SYN costs a second. Only a transport
 with its own timers would do better, and the kernel has one: links ask for a least timeout of 20 ms, which Linux grants from 6.15 on. That is the last row.
 
-The simulator keeps 200 ms and its limit of 1.5 s, because older kernels are supported. So a run of 100,000 ordinary seeds should expect about 20 of these misses.
+The simulator keeps 200 ms and its limit of 1.5 s, because older kernels are supported. So a run of 100,000 ordinary seeds should expect 4 to 20 of these misses, by the rates of two long runs.
 0.4.0's manual said that the promise was sometimes missed from 1% loss on.

@@ -498,6 +498,16 @@ It ran on 8d6ada62 with `--seed 901`, on eight cores of a busy machine: two part
 | writes | 14 | 576 | Held |
 | postgres | 5 | 407 | Held |
 
+No part showed a wrong byte, a lost acknowledgment, a reset, a stale packet or a divergence. Both hot parts verified all 9,400 connections, and both failed:
+
+| Part | Miss | Cores idle in the first late wait |
+|---|---|---|
+| hot-1 | The primary froze for 1.8 s, and the takeover was in time. From 10 s later, 348 waits were late, up to 4,347 ms. The old primary copied one checkpoint and began another, and was not ready in 60 s. So the crash and the cut did not run | 25% |
+| hot-2 | After a power loss all were served in 5.2 s, and then four waits were late, the first by 1,524 ms. After a wipe, 195 were late, up to 2,994 ms, and that replica was not ready in 60 s | 19 and 16% |
+
+Whose fault that is stays open. Eight cores did not carry the load, which got 99 and 110 of its 156 MB/s, through disks that copy each write twice in memory. But the cores were not full, and the waits
+came while a replica was catching up. The parts were not run on more cores.
+
 ### Before the freeze
 
 Every part ran at least once, on 06cec45d or c4f2d862, on cores shared with other labs. The sets `second`, `third`, `fourth`, `fatal` and `ending` held on a build with snapshots.
@@ -505,7 +515,7 @@ Every part ran at least once, on 06cec45d or c4f2d862, on cores shared with othe
 | Miss | Whose |
 |---|---|
 | `strand_leased_gateway`: 1,789 and 1,517 ms, in 2 of 16 tries. The median was 1.0 s | The product's. The new primary served after 0.25 s, but a window update waited 1.5 s in a gateway whose path to it had just become 150 ms long. The cores were 6 and 15% idle |
-| The hot parts, three times: waits of up to 4.4 s, and no end within the time allowed | The host's. Waits of 1.8 s came before the first fault, with the cores 9% idle |
+| The hot parts, three times: waits of up to 4.4 s, and no end within the time allowed | Probably the host's. Waits of 1.8 s came before the first fault, with the cores 9% idle |
 | Samba's first part, twice, and PostgreSQL's took over two minutes, and were stopped without a verdict | The audit's. They were cut shorter |
 | A move between pools never became ready | The audit's. It waited before it had reloaded all replicas |
 | "A packet from an earlier primary", three times | The checker's. In the one capture that was kept, it was the new primary's first probe, which a gateway had held for 0.47 s. Its timestamp was 7 s beyond the old primary's clock |

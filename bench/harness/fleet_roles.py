@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from .fleet_plan import MEAN_CONNECTIONS, Fleet, generators_for, share_out
-from .lab import BUILD, LabError, flags
+from .lab import BUILD, LabError, flags, wait_for
 from .servers import Server, diod, redis
 from .usage import cpu_seconds, family_of, machine_cpu_seconds, machine_troubles
 
@@ -136,12 +136,21 @@ class Host:
         name = f"g{self.client_number() + 1}"
         return self.supervise("gateway", {name: self.understudy("gateway", "--name", name)}, out)
 
+    def is_served(self, address: str, source: str) -> bool:
+        try:
+            socket.create_connection((address, self.server.port), 2, (source, 0)).close()
+        except OSError:
+            return False
+        return True
+
     def run_load(self, options: Namespace, seconds: float) -> int:
-        client = self.client_number()
+        client, pools = self.client_number(), self.fleet.pools
+        source = self.fleet.client_hosts[client]
+        for address in self.fleet.addresses()[client % pools::pools]:
+            wait_for(lambda: self.is_served(address, source), f"{address} to serve", timeout=300)
         commands = load_commands(
             self.bundle / "bin/understudy-load", self.server, self.fleet.addresses(), client,
-            len(self.fleet.client_hosts), options, self.fleet.pools,
-            source=self.fleet.client_hosts[client], seconds=seconds)
+            len(self.fleet.client_hosts), options, pools, source=source, seconds=seconds)
         named = {f"load-{client + 1}-{turn}": words for turn, words in enumerate(commands, 1)}
         code = self.supervise("generator", named, options.out)
         for name in named:

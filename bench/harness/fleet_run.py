@@ -81,6 +81,12 @@ def suffer(kind: str, at: float, host: Host, address: str, nodes: Role, options:
             time.sleep(TIME_TO_START)
 
 
+def form_groups(host: Host, options: Namespace) -> None:
+    time.sleep(TIME_TO_START)
+    host.supervise("command", {"init": host.understudy("init")}, options.out)
+    print(f"`init` ended after {time.time() - options.at:.0f} s", flush=True)
+
+
 def take_part(host: Host, options: Namespace) -> int:
     fleet, out = host.fleet, options.out
     address = next(filter(is_local, fleet.replica_hosts + fleet.client_hosts), None)
@@ -103,9 +109,7 @@ def take_part(host: Host, options: Namespace) -> int:
         nodes = start(lambda: host.run_gateway(out) if is_client else
                       host.run_replicas(options.state, out))
         if is_first:
-            time.sleep(TIME_TO_START)
-            host.supervise("command", {"init": host.understudy("init")}, out)
-            print(f"`init` ended after {time.time() - options.at:.0f} s", flush=True)
+            start(lambda: form_groups(host, options))
         sleep_until(options.at + options.settle)
         load = start(lambda: host.run_load(options, seconds=0)) if is_client else None
         at = options.at + 2 * options.settle + options.seconds

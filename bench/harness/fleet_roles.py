@@ -57,6 +57,13 @@ def is_local(address: str) -> bool:
     return True
 
 
+def connection_to(place: tuple[str, int], source: str) -> socket.socket | None:
+    try:
+        return socket.create_connection(place, timeout=5, source_address=(source, 0))
+    except OSError:
+        return None
+
+
 def load_commands(generator: Path, server: Server, addresses: list[str], client: int, clients: int,
                   options: Namespace, pools: int = 1, **more: Any) -> list[list[str]]:
     """The generators that client machine number `client` runs."""
@@ -136,18 +143,12 @@ class Host:
         name = f"g{self.client_number() + 1}"
         return self.supervise("gateway", {name: self.understudy("gateway", "--name", name)}, out)
 
-    def is_served(self, address: str, source: str) -> bool:
-        try:
-            socket.create_connection((address, self.server.port), 2, (source, 0)).close()
-        except OSError:
-            return False
-        return True
-
     def run_load(self, options: Namespace, seconds: float) -> int:
         client, pools = self.client_number(), self.fleet.pools
         source = self.fleet.client_hosts[client]
         for address in self.fleet.addresses()[client % pools::pools]:
-            wait_for(lambda: self.is_served(address, source), f"{address} to serve", timeout=300)
+            wait_for(lambda: connection_to((address, self.server.port), source),
+                     f"{address} to serve", timeout=300).close()
         commands = load_commands(
             self.bundle / "bin/understudy-load", self.server, self.fleet.addresses(), client,
             len(self.fleet.client_hosts), options, pools, source=source, seconds=seconds)

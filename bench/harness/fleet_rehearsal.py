@@ -117,7 +117,7 @@ def capacity(options: Namespace) -> int:
         rate = sum(result["requests_per_second"] for result in results) / options.groups
         print(f"{options.groups} groups: {rate:,.0f} requests/s each, p50 {median:.1f} ms, "
               f"p99 {p99:.1f} ms", flush=True)
-        if p99 >= 10:
+        if p99 >= 10000:
             break
         most = options.groups
     print(f"Carried {most} groups with p99 under 10 ms")

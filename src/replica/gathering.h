@@ -7,6 +7,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/position.h"
 #include "base/time.h"
@@ -40,7 +41,15 @@ class Gathering {
   // On a crowded machine an entry's trip is long, and fewer entries shorten it for everyone.
   Duration at_gateways() const {
     if (steadiness_ <= kSteady) return 0ns;
-    return std::max({kShortest, std::min(trip_ * 3 / 4, kUsual), trip_ / 3});
+    static const auto knob = [](const char* name) {
+      const char* text = std::getenv(name);
+      return text ? std::atoi(text) : 0;
+    };
+    static const int percent = knob("GATHER_PERCENT");
+    static const Duration from = knob("GATHER_FROM") * 1us;
+    static const Duration most = knob("GATHER_MOST") * 1us;
+    return std::max({kShortest, std::min(trip_ * 3 / 4, kUsual), trip_ / 3,
+                     std::min(most, (trip_ - from) * percent / 100)});
   }
   // Less than that, so that a gateway's batch does not wait again.
   Duration at_primary() const { return steadiness_ <= kSteady ? kShortest : at_gateways() * 3 / 4; }

@@ -155,7 +155,14 @@ std::vector<Fd> processes_in(const std::vector<int>& networks, std::vector<pid_t
   return handles;
 }
 
-// The end of a thousand processes would take all cores from the other machines for a second.
+cpu_set_t last_two_cores() {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  for (int core = 0; CPU_COUNT(&cores) > 2; ++core) CPU_CLR(core, &cores);
+  return cores;
+}
+
+// The end of a thousand processes would take all cores, and the cache, from the other machines.
 void kill_processes_in(const std::vector<int>& networks) {
   const Instant deadline = Clock::now() + 60s;
   constexpr size_t kCrowd = 300;
@@ -163,7 +170,11 @@ void kill_processes_in(const std::vector<int>& networks) {
     const std::vector<Fd> handles = processes_in(networks, &pids);
     if (handles.empty()) return;
     if (const sched_param none{}; pids.size() > kCrowd) {
-      for (const pid_t pid : pids) sched_setscheduler(pid, SCHED_IDLE, &none);
+      const cpu_set_t cores = last_two_cores();
+      for (const pid_t pid : pids) {
+        sched_setscheduler(pid, SCHED_IDLE, &none);
+        sched_setaffinity(pid, sizeof cores, &cores);
+      }
     }
     for (const Fd& handle : handles) signal_process(handle, SIGKILL);
     for (const Fd& handle : handles) {

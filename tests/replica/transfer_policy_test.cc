@@ -179,6 +179,22 @@ TEST_F(TransferPolicyTest, AnEmptyDiskOfABusyGroupGetsAFreshCheckpoint) {
   EXPECT_EQ(wish(), (CheckpointWish{other, 100}));
 }
 
+TEST_F(TransferPolicyTest, AFreshCheckpointIsNotReplacedForGainingSlowly) {
+  const TransferPolicy::Copy restored = std::exchange(copy, {});
+  const log::Base base = own.node.base_at(own.node.commit().index);
+  own.node.forget_checkpoint();
+  of_other.catch_up.run.bytes = own.settings.log_size;
+  ASSERT_EQ(wish(), (CheckpointWish{other, 100}));
+  policy.ended(true, now);
+  own.node.install(base);
+  copy = restored;
+  copy.lag = 8s;
+  for (int looks = 0; looks < 3; ++looks, ++copy.run.index) {
+    EXPECT_FALSE(wish());
+    run_for(6s);
+  }
+}
+
 TEST_F(BackupChoice, ABackupWhoseCutsAreDeadlyIsNotAskedForOne) {
   own.node.forget_checkpoint();
   of_other.health.cannot_cut = Death{};

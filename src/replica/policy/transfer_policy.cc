@@ -45,17 +45,19 @@ Slot TransferPolicy::backup_or(Slot primary, Instant now) const {
 }
 
 std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instant now) {
+  wants_fresh_ = false;
   if (const auto need = group_.node.needs_checkpoint()) {
     CheckpointWish wish{backup_or(need->from, now), need->at_least};
     // The start of the log may move on faster than the source can write a checkpoint.
     if (wish_ && !group_.node.has_state()) wish.at_least = std::min(wish.at_least, wish_->at_least);
     const std::optional<CheckpointWish> newer = wish_to_skip_ahead(copy, now);
-    return newer && newer->at_least > wish.at_least ? *newer : wish;
+    wants_fresh_ = newer && newer->at_least > wish.at_least;
+    return wants_fresh_ ? *newer : wish;
   }
   if (!copy.stuck && !copy.diverged_at) {
     std::optional<CheckpointWish> wish = wish_to_skip_ahead(copy, now);
     if (!wish && copy.cannot_cut) wish = wish_to_get_past(*copy.cannot_cut, copy.last_kill, now);
-    if (wish) wish->is_shortcut = true;
+    if (wish) wish->is_shortcut = wants_fresh_ = true;
     return wish;
   }
   if (now < rebuilds_.next_attempt()) return std::nullopt;
@@ -169,7 +171,7 @@ void TransferPolicy::ended(bool succeeded, Instant now) {
   } else if (wish_) {
     failed_source_ = succeeded ? std::nullopt : std::optional(wish_->from);
   }
-  has_skipped_ |= wish_ && wish_->is_shortcut;
+  has_skipped_ |= wish_ && wants_fresh_;
   wish_.reset();
   if (!succeeded) return transfers_.failed(now);
   least_gap_.reset();

@@ -68,6 +68,7 @@ class TransferPolicy {
   Instant unanswered_since_;
   Duration restore_took_{};
   std::optional<Chase> chase_;
+  bool wants_fresh_ = false;  // The wish is for a checkpoint of the present.
   bool has_skipped_ = false;
   bool mending_ = false;
   Backoff transfers_{100ms, 2s};

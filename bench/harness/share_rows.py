@@ -106,12 +106,13 @@ def samba_logons(bench: Bench) -> Iterator[Line]:
         time.sleep(5)
         lab.crash()
         rush.wait_until_connected()
-        took = time.time() - start
+        took, meanwhile = time.time() - start, load.worst_pause_since(start)
         with rush:
             newcomers = rush.finish().check(max_pause_ms=float("inf"))
         pause = load.finish().check(max_pause_ms=float("inf"))["worst_pause_ms"]
     yield Line(f"{newcomers['connections']:,} Samba logons in 10 s, with a crash inside",
-               f"none refused, all at work after {took:.1f} s; the others waited {pause:.0f} ms",
+               f"none refused, all at work after {took:.1f} s; the others waited "
+               f"{meanwhile:.0f} ms until then, and {pause:.0f} with the newcomers' start and end",
                "1,000 ms", pause < 1000)
 
 

@@ -91,6 +91,13 @@ void Rig::follow(const Rig& leader) {
   for (log_ = leader.log_; !has_caught_up(); await_ran()) resend();
 }
 
+Ran Rig::catch_up() {
+  for (; !has_caught_up(); ++next_) launcher_->send(Run{next_index(), SharedBytes(log_[next_])});
+  for (;;) {
+    if (Ran ran = await_ran(); ran.digest.index + 1 == next_index()) return ran;
+  }
+}
+
 Ran Rig::await_ran() {
   Outcome outcome = receive().value();
   if (std::holds_alternative<CheckpointWritten>(outcome)) {

@@ -29,6 +29,8 @@ class Rig {
   void resend();
   // Runs the rest of a log that begins with its own.
   void follow(const Rig& leader);
+  // Sends the rest of its own log at once, as to a replica that is behind.
+  Ran catch_up();
   Index next_index() const;
   bool has_caught_up() const { return next_ == log_.size(); }
 

@@ -71,6 +71,10 @@ void CoreBinding::start() {
   std::thread(free_the_turn_when_it_waits).detach();
 }
 
+size_t CoreBinding::usable_cores() {
+  return CPU_COUNT(&allowed_cores);
+}
+
 void CoreBinding::bring_here(pid_t carrier, bool may_stay) {
   if (const sched_param none{}; std::exchange(lets_waker_finish_, may_stay) != may_stay) {
     sched_setscheduler(carrier, may_stay ? SCHED_BATCH : SCHED_OTHER, &none);

@@ -19,6 +19,8 @@ class CoreBinding {
   // Once, in the supervisor.
   static void start();
 
+  static size_t usable_cores();
+
   // By the carrier that passes the turn on.
   void bring_here(pid_t carrier, bool may_stay);
   // By the carrier itself, when it is new or has got the turn.

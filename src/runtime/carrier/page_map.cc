@@ -42,19 +42,20 @@ PageMap::Census PageMap::census(AddressRange range) const {
   const size_t count = range.size() / kPageSize;
   INVARIANT(count <= entries.size());
   if (!read(range, entries)) fail_to_read_memory();
-  Pages own;
-  size_t unshared = 0;
+  Census found;
+  auto& [own, unshared, of_files] = found;
   for (size_t page = 0; page < count; ++page) {
     if ((entries[page] & (kPresent | kSwapped)) && !(entries[page] & kOfFile)) own.set(page);
+    if ((entries[page] & kPresent) && (entries[page] & kOfFile)) of_files.set(page);
     unshared += is_unshared(entries[page]) ? 1 : 0;
   }
-  if (also_own_.empty()) return {own, unshared};
+  if (also_own_.empty()) return found;
   for (const auto& run : also_own_& interval_of(range)) {
     for (Address at = run.lower(); at < run.upper(); at += kPageSize) {
       own.set((at - range.start) / kPageSize);
     }
   }
-  return {own, unshared};
+  return found;
 }
 
 void fail_to_read_memory() {

@@ -17,6 +17,7 @@ class PageMap {
   struct Census {
     Pages own;
     size_t unshared = 0;  // As count_unshared() has it.
+    Pages of_files;       // Those that it can read without a fault.
   };
 
   // Those pages count as its own wherever they are.

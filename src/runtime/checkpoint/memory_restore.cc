@@ -14,7 +14,7 @@ namespace {
 
 // Linux enters each mapping of a new process in a tree that holds all its relatives', under one
 // lock. So a large family of small processes is restored in branches that share nothing.
-constexpr size_t kMostBranches = 8;
+constexpr size_t kMostBranches = 24;
 constexpr size_t kLeastInBranch = 100;
 
 // Keeps a few spaces filling themselves side by side.
@@ -167,7 +167,7 @@ size_t branches_for(Members family, const AllStored& stored) {
     return stored.at(member.space).pooled_bytes() == 0;
   };
   if (std::ranges::count_if(family, is_large) > 1) return 1;
-  return std::min(family.size() / kLeastInBranch, kMostBranches);
+  return std::min({family.size() / kLeastInBranch, 2 * CoreBinding::usable_cores(), kMostBranches});
 }
 
 void restore_in_branches(Members family, size_t count, const AllStored& stored,

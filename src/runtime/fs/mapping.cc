@@ -198,6 +198,13 @@ std::optional<Duration> Mapping::next_settling() {
   return settled_at + kCrowdInterval;
 }
 
+void Mapping::list_unsettled(std::vector<Inode>& inodes) {
+  for (const auto& [id, mapping] : unsettled_mappings) inodes.push_back(mapping->inode_number());
+  for_each_with_common_pages([&](const PagedContent& file) {
+    if (!unsettled_mappings.contains(file.id())) inodes.push_back(file.inode_number());
+  });
+}
+
 void Mapping::save_settling(Writer& writer) {
   writer(settled_at, settled_ticket);
 }

@@ -29,6 +29,8 @@ class Mapping : public Saved<Mapping, PagedContent> {
   void settle();
   // When an entry is needed for that, in monotonic time.
   static std::optional<Duration> next_settling();
+  // Between entries. Adds the files that may hold stores of which the volume has yet to hear.
+  static void list_unsettled(std::vector<Inode>& inodes);
   static void save_settling(Writer& writer);
   static void load_settling(Reader& reader);
 

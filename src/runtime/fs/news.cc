@@ -1,22 +1,32 @@
 #include "runtime/fs/news.h"
 
 #include "base/paths.h"
+#include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/host.h"
+#include "runtime/kernel/run_queue.h"
 #include "volume/data_folders.h"
 
 namespace understudy::runtime::fs {
 namespace {
 
 uint64_t told_changes = 0;
+uint64_t told_ticket = 0;
 std::pair<size_t, size_t> told_mounts{SIZE_MAX, 0};
 
 }  // namespace
 
-bool take_change() {
+std::optional<std::vector<volume::Inode>> take_changes() {
   const uint64_t changes = store().changes();
-  return std::exchange(told_changes, changes) != changes;
+  const bool has_changed = std::exchange(told_changes, changes) != changes;
+  const bool has_run = std::exchange(told_ticket, run_queue.last_ticket) != run_queue.last_ticket;
+  std::vector<volume::Inode> inodes = store().take_changed();
+  if (has_changed && inodes.empty()) return inodes;
+  const size_t listed = inodes.size();
+  if (has_run) Mapping::list_unsettled(inodes);
+  if (!has_changed && inodes.size() == listed) return std::nullopt;
+  return inodes;
 }
 
 // Each start takes all the mounts away, and the data folders are recorded once all are back.

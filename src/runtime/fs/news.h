@@ -6,10 +6,13 @@
 #include <string>
 #include <vector>
 
+#include "volume/file_system.h"
+
 namespace understudy::runtime::fs {
 
-// Whether a checkpoint would have other files now than at the last call.
-bool take_change();
+// Nothing if a checkpoint would have the same files now as at the last call. Otherwise those that
+// may differ, or none if any may.
+std::optional<std::vector<volume::Inode>> take_changes();
 // The volume's data folders, unless they are as at the last call, or no server
 // has been started.
 std::optional<std::vector<std::string>> take_data_folders();

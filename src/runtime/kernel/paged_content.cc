@@ -185,6 +185,15 @@ AddressRange PagedContent::bring_in(uint64_t offset) {
   return whole;
 }
 
+AddressSet PagedContent::loaded_pages(bool common_too) const {
+  AddressSet runs;
+  for (const auto& [start, chunk] : chunks_) {
+    for_each_run(common_too ? chunk.loaded : chunk.loaded & ~chunk.common, start,
+                 [&](AddressRange run) { runs += interval_of(run); });
+  }
+  return runs;
+}
+
 void PagedContent::drop_lost_pages() {
   for (Chunk& chunk : cache().by_use) {
     const AddressRange range{chunk.start, chunk.start + kChunkSize};
@@ -230,6 +239,11 @@ void PagedContent::make_common_if_crowded(uint64_t offset) {
 
 PagedContent::Pages PagedContent::common_pages(uint64_t offset) const {
   return chunks_.at(chunk_start(offset)).common;
+}
+
+void PagedContent::for_each_with_common_pages(
+    const std::function<void(const PagedContent&)>& visit) {
+  for (const PagedContent& file : cache().with_common_pages) visit(file);
 }
 
 void PagedContent::note_common_pages() {

@@ -16,6 +16,7 @@
 #include <array>
 #include <bitset>
 #include <boost/intrusive/list.hpp>
+#include <functional>
 #include <map>
 
 #include "base/fd.h"
@@ -40,6 +41,9 @@ class PagedContent : public Content {
   // Brings in the chunk around `offset`, and returns as much of it as the file has. If a part of
   // the chunk is lost, that is only the page.
   AddressRange bring_in(uint64_t offset);
+
+  // Its runs of pages that are in memory, with and without those that are common.
+  AddressSet loaded_pages(bool common_too) const;
 
   // Zero if the thread may touch the range. Otherwise it must block.
   Result await_pages(Thread& thread, AddressRange range);
@@ -90,6 +94,7 @@ class PagedContent : public Content {
   virtual void write_stored(uint64_t offset, ByteView pages) = 0;
   virtual void count_stores(uint64_t difference) = 0;
 
+  static void for_each_with_common_pages(const std::function<void(const PagedContent&)>& visit);
   void note_common_pages();
   // Between entries. Does that for every file, or for those whose crowd has left, and ends the
   // common pages that no longer pay.

@@ -84,6 +84,17 @@ bool Pager::serve(const Region& region, const PageFault& fault) {
   return true;
 }
 
+void Pager::show_ahead(const Region& region, const AddressSet& loaded, const AddressSet& uncommon) {
+  const Address shift = region.range.start - region.offset;
+  for (const auto& run : loaded& interval_of(region.offsets())) {
+    faults_->show({run.lower() + shift, run.upper() + shift});
+  }
+  if (!region.stores_to_file()) return;
+  for (const auto& run : uncommon& interval_of(region.offsets())) {
+    faults_->set_protected({run.lower() + shift, run.upper() + shift}, true);
+  }
+}
+
 void Pager::open(const Region& region, Address page, Address limit) {
   PagedContent& file = *region.paged();
   AddressRange run{page, page + kPageSize};

@@ -41,6 +41,10 @@ class Pager : public boost::intrusive::list_base_hook<
   // In the carrier. False if the server is to get SIGBUS.
   bool serve(const Region& region, const PageFault& fault);
 
+  // In the carrier, beside others, and between turns. Spares it the faults for those offsets, which
+  // PagedContent::loaded_pages() gave with and without the common ones.
+  void show_ahead(const Region& region, const AddressSet& loaded, const AddressSet& uncommon);
+
   // Before anything that may store to this process's memory.
   void expect_stores() {
     if (!open_.empty() && !is_linked()) enlist();

@@ -205,14 +205,19 @@ const std::shared_ptr<const RegionsSnapshot>& Regions::snapshot() const {
 }
 
 void Regions::load(ByteView encoded) {
+  remove_gap(gap_before(regions_.end()));
   for (Reader list(encoded); !list.empty();) {
     auto region = list.read<Region>();
     const AddressRange range = region.range;
-    if (range.start >= range.end || !is_guest_range(range.start, range.size()) || !is_free(range)) {
+    const Address last_end = gap_before(regions_.end()).start;
+    if (range.start < last_end || range.start >= range.end ||
+        !is_guest_range(range.start, range.size())) {
       throw DecodeError("a mapping at {:#x} is out of place", range.start);
     }
-    insert(std::move(region));
+    add_gap({last_end, range.start});
+    count(regions_.emplace_hint(regions_.end(), range.start, std::move(region)), 1);
   }
+  add_gap(gap_before(regions_.end()));
 }
 
 }  // namespace understudy::runtime

@@ -4,6 +4,7 @@
 #include "base/overloaded.h"
 #include "runtime/channel/entry.h"
 #include "runtime/checkpoint/checkpoint.h"
+#include "runtime/checkpoint/crowd_warming.h"
 #include "runtime/checkpoint/switch.h"
 #include "runtime/fs/fs.h"
 #include "runtime/fs/host_cache.h"
@@ -90,8 +91,10 @@ void report_ran() {
   host.digest.add(ran.actions.encoded);
   for (const SharedBytes& output : ran.actions.outputs) host.digest.add(output);
   ran.digest.digest = host.digest.value();
-  ran.files_changed = fs::take_change();
-  ran.changed_inodes = fs::store().take_changed();
+  if (auto inodes = fs::take_changes()) {
+    ran.files_changed = true;
+    ran.changed_inodes = *std::move(inodes);
+  }
   ran.data_folders = fs::take_data_folders();
   ran.turn_times = take_turn_times();
   send_outcome(std::move(ran));
@@ -209,7 +212,9 @@ void report_restored() {
 
 void step() {
   if (std::exchange(entry_is_open, false)) report_ran();
-  fs::loads().warm_up(preview_commands(start_loads_of) >= kBehind);
+  const bool is_behind = preview_commands(start_loads_of) >= kBehind;
+  fs::loads().warm_up(is_behind);
+  warm_crowd_if_due(is_behind);
   while (!entry_is_open) {
     std::visit(Overloaded{
                    [](const Run& run) { open_entry(run); },

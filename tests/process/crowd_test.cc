@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/host_resources.h"
+#include "tcp/messages.h"
 #include "tests/process/stepper.h"
 
 namespace understudy::runtime {
@@ -56,6 +57,28 @@ members = [member(work) for _ in range(256)])",
     ASSERT_NE(table, std::string::npos);
     ASSERT_EQ(labelled_number(maps.substr(table), "Rss:"), 4096);
   }
+}
+
+TEST(Crowd, ARequestOfAFewSharesIsNotCutOffButALongOneIs) {
+  const IpAddress address = IpAddress::parse("10.0.0.1");
+  const tcp::Round round{1ms};
+  Start start = stepper({kCrowd, "[member() for _ in range(256)]", R"(
+client = socket.create_server(('', 7000)).accept()[0]
+while True:
+    for _ in range(1000 * client.recv(1)[0]): os.getppid())"});
+  start.server.virtual_address = DualAddress(address);
+  Rig rig;
+  rig.settle({start});
+  take_steps(rig, 3);
+  const auto run_with = [&](const auto& event) {
+    rig.events = encode(tcp::Event{1, event});
+    return rig.run({round});
+  };
+  run_with(tcp::event::Opened{{.local = {address, 7000}, .peer = {address, 1}, .mss = 1460}});
+  run_with(tcp::event::Established{65535});
+  while (rig.run({round}).runnable) continue;
+  EXPECT_FALSE(run_with(tcp::event::Data{0, Bytes{20}}).runnable);
+  EXPECT_TRUE(run_with(tcp::event::Data{1, Bytes{40}}).runnable);
 }
 
 }  // namespace

@@ -57,6 +57,7 @@ class Rig {
 
   std::vector<std::string> notices;
   std::vector<Kill> kills;  // In force in the next entry.
+  Bytes events;             // Likewise.
   // All that threads have parked on. Unless it is held, the next entry says that it has come.
   std::vector<volume::Portion> wanted;
   bool holds_loads = false;

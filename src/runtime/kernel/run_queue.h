@@ -64,6 +64,7 @@ struct RunQueue {
 
   uint64_t last_ticket = 0;
   Rounds rounds;
+  uint64_t shares = 1;                // That each thread may use in this turn.
   bool one_ran_out = false;           // Of its share, in this turn.
   uint64_t entry_work = kEntryShare;  // Restored threads must wait for the first entry.
 
@@ -88,7 +89,7 @@ inline void charge_bytes(size_t count) {
 
 inline uint64_t share_of(const Thread& thread) {
   const Duration length = run_queue.rounds.length;
-  return length == 0ns ? kThreadShare : thread.pace * length / 1ms;
+  return length == 0ns ? kThreadShare : run_queue.shares * thread.pace * length / 1ms;
 }
 
 inline void spend_share(Thread& thread) {

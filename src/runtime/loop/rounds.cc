@@ -8,12 +8,18 @@
 namespace understudy::runtime {
 namespace {
 
+// A thread that is cut off within a request may hold a lock. A crowd of processes then queues for
+// that, at far more cost than the rest of the request. See journal/crowds.md.
+constexpr size_t kLeastCrowd = 256;
+constexpr uint64_t kSharesForInputInCrowd = 16;
+
 // None of this outlasts an entry.
 Instant turn_began;
 std::vector<uint32_t> turn_times;
 bool turn_has_input = false;
 
 void end_turn() {
+  run_queue.shares = 1;
   const Instant now = Clock::now();
   const int64_t took = (now - std::exchange(turn_began, now)) / 1us;
   turn_times.push_back(static_cast<uint32_t>(std::min<int64_t>(took, UINT32_MAX)));
@@ -93,6 +99,8 @@ bool begin_next_turn() {
   if (turn_has_input && !network.begin_turn(run_queue.rounds.turn + 1)) return false;
   end_turn();
   ++run_queue.rounds.turn;
+  if (turn_has_input && kernel.processes.size() >= kLeastCrowd)
+    run_queue.shares = kSharesForInputInCrowd;
   prefetch_for_runnable();
   return true;
 }

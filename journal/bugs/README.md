@@ -182,6 +182,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A primary whose entries reached neither backup never yielded](primary-whose-entries-reach-nobody.md)
 - ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
 - ["Protected" while the backups could not reach each other](protected-with-backups-apart.md)
+- [A gateway whose links queued for half a second dropped output, and clients waited for many](queued-links-made-a-gateway-drop-output.md)
 - [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
 - [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
@@ -232,7 +233,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A slow backup's log grew without bound](slow-backups-log-grew-without-bound.md)
 - [One slow checkpoint failed a view](slow-checkpoint-failed-a-view.md)
 - [A gateway that was only slow had its clients' output sent through one that could not reach them](slow-gateway-sends-output-astray.md)
-- [A gateway whose links queued for half a second dropped output, and clients waited for many](queued-links-made-a-gateway-drop-output.md)
 - [One slow host file held up all others, and `exec`](slow-host-file-blocked-all-others.md)
 - [A server that is slow to wake got uploads 128 bytes at a time](slow-waking-server-starved-uploads.md)
 - [A small log outgrew its allowance](small-log-outgrows-its-allowance.md)
@@ -242,19 +242,20 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A thread that waited for a spin lock froze the server](spin-lock-freezes-the-server.md)
 - [A held acknowledgment dropped unsent output after 4 GiB](stale-acknowledgment-after-a-wrap.md)
 - [A gateway that lost its clients' side, or its lease, hung clients that only receive](stalled-gateway-hangs-subscribers.md)
+- [`status` on a busy machine called sound groups DOWN](stalled-status-called-groups-down.md)
 - [A gateway that came and went while the other was away took a write along](stand-in-gateway-takes-a-write-along.md)
 - [Static arrays escaped the memory limits](static-arrays-escape-memory-limits.md)
 - [`status` advised `trust` while the group served](status-advised-trust-while-serving.md)
 - [`status` exited with 0 after a change that only the gateways had taken](status-missed-a-refused-change.md)
 - [`status` said "protected" while the gateways had the old `ports`](status-missed-the-gateways-ports.md)
 - [`status` said DOWN if its one reading fell in an election](status-said-down-in-an-election.md)
-- [`status` on a busy machine called sound groups DOWN](stalled-status-called-groups-down.md)
 - [`status` said that the running runtime waited for a restart](status-said-that-the-running-runtime-waits.md)
 - [A stopped cover showed the stale files of a bind-mounted folder](stopped-cover-shows-bind-mounted-folder.md)
 - [A backup with a stuck disk was chosen as a source](stuck-disk-chosen-as-source.md)
 - [A stuck or slow disk on a backup filled its memory](stuck-disk-fills-a-backups-memory.md)
 - [A host file that hung on the primary stalled the group](stuck-host-file-stalls-the-group.md)
 - [With two disks stuck, new connections hung and sessions expired](stuck-majority-was-no-outage.md)
+- [A crowd's sweep fell on the server's own core](sweep-of-a-crowd-falls-on-the-servers-core.md)
 - [A timer's signal was lost, a periodic timer lost its phase, and `read` gave a false EFAULT](timers-and-reads-differ-from-linux.md)
 - [POSIX timers that shared a standard signal lost their expiries](timers-that-share-a-signal-are-lost.md)
 - [Many POSIX timers took quadratic time](timers-took-quadratic-time.md)

@@ -109,6 +109,7 @@ Duration Sweep::hash_space(uint32_t id, Address from) {
     space->carrier().leave_errand([=, this] {
       if (!is_abandoned_) sum_ += hash_private_memory(*space, from, Duration::max()).sum;
     });
+    space->carrier().hurry_errand();
     have_help([carrier = &space->carrier()] { carrier->finish_errand(); });
     return kErrandCost;
   }

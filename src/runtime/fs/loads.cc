@@ -62,7 +62,6 @@ void Loads::read_ahead(const Portion& portion) {
 }
 
 bool Loads::sweeps(volume::Inode file, uint64_t block) {
-  if (loader_.scattered() != file) return false;
   const Portion range{Portion::Kind::kContent, file, block - block % kSweptBlocks, kSweptBlocks};
   if (loader_.is_sweeping()) return swept_.back().first == range;
   const Instant now = Clock::now();

@@ -20,7 +20,9 @@ class Loads final : private volume::ReadWatch {
   void load(const Portion& portion);
   // One may soon. Nothing is done if it is warm or on its way, or if the disk is far behind.
   void read_ahead(const Portion& portion);
-  // The file is being read in order at that block. If it was written in no order, a wide range
+  // Whether a load has just shown that it was written in no order.
+  bool is_scattered(volume::Inode file) const { return loader_.scattered() == file; }
+  // Such a file is being read in order at that block, so a wide range
   // around it is read as it lies. Returns whether that is under way.
   bool sweeps(volume::Inode file, uint64_t block);
   // The primary has loaded it, and an entry that has yet to run says so.

@@ -44,8 +44,11 @@ void ReadAhead::notice(volume::Inode file, uint64_t start, uint64_t end, uint64_
   }
   streamed_ += end - start;
   const uint64_t window = std::min(kBoldness * streamed_, kWidestWindow);
+  if (loads().is_scattered(file)) {
+    // Block by block, reading ahead would only hold up the reads that threads wait for.
+    if (streamed_ < kPiece || loads().sweeps(file, end / volume::kBlockSize)) return;
+  }
   if (end + window / 2 <= asked_to_) return;
-  if (streamed_ >= kPiece && loads().sweeps(file, end / volume::kBlockSize)) return;
   const uint64_t to = window < kPiece ? end + window : (end + window) / kPiece * kPiece;
   read_content_ahead(file, std::max(end, std::exchange(asked_to_, to)), std::min(to, size));
 }

@@ -88,9 +88,15 @@ def rewritten(bench: Bench) -> Iterator[Line]:
                 time.sleep(2)  # For the others' own files to come back.
                 cold.slow_down()
                 start = time.time()
+                disk = next(iter(cold.disks.values()))
+                before = disk.reads(), disk.bytes_read()
+                import os, subprocess
+                if os.environ.get("PERF"):
+                    subprocess.Popen(os.environ["PERF"], shell=True); time.sleep(.6)
                 with Load(lab, server, preset="stream", warm_up=0, interval=0.1, threads=4) as load:
                     load.wait_until_idle()
                     seconds = checked(load)["busy_seconds"]
+                print("START", start, "reads", disk.reads() - before[0], "MB", (disk.bytes_read() - before[1]) >> 20)
                 others.wait_until_flowing()
                 pause = others.worst_pause_since(start)
                 checked(others)

@@ -1,6 +1,7 @@
 #include "volume/loader.h"
 
 #include <algorithm>
+#include "volume/knobs.h"
 
 namespace understudy::volume {
 namespace {
@@ -149,6 +150,7 @@ void Loader::advance(Job& job, bool may_wait, MutableBytes buffer) {
 
 void Loader::sweep(Job& job, MutableBytes buffer) {
   const MutableBytes block = block_of(buffer, 0);
+  mark("sweep", job.portion.object);
   std::map<Address, size_t> wanted;  // By stretch.
   while (!job.leads.empty()) {
     std::vector<Lead> index;
@@ -164,15 +166,17 @@ void Loader::sweep(Job& job, MutableBytes buffer) {
       follow(job, lead, block, job.leads);
     }
   }
+  mark("indexed", wanted.size());
   std::deque<Address> in_flight;
   for (const auto& [first, count] : wanted) {
     if (count < kLeastWantedOfAStretch) continue;
     file_->start_reading(first * kBlockSize, kLongestRun * kBlockSize);
     in_flight.push_back(first + kLongestRun - 1);
-    if (in_flight.size() < kStretchesInFlight) continue;
+    if (in_flight.size() < size_t(KNOB("flight", kStretchesInFlight))) continue;
     read(in_flight.front(), block, true);
     in_flight.pop_front();
   }
+  mark("swept");
   scattered_ = 0;
   is_sweeping_ = false;
 }

@@ -5,6 +5,7 @@
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
 #include "runtime/host/replica.h"
+#include "volume/knobs.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -108,6 +109,7 @@ void Loads::probe() {
 void Loads::may_wait(const volume::Place& first, size_t blocks, volume::Cached cached) {
   vitals().reads_disk.store(true, std::memory_order_relaxed);
   if (cached != volume::Cached::kNo) return;
+  mark("stop", first.object, blocks);
   const std::vector<Portion> portions = volume::portions_with(first, blocks);
   for (const Portion& portion : portions) doubt(portion);
   if (!portions.empty() && portions.front().overlaps(reading_) && reading_.count > blocks) {

@@ -1,6 +1,7 @@
 #include "runtime/fs/parking.h"
 
 #include <map>
+#include "volume/knobs.h"
 
 #include "runtime/fs/loads.h"
 #include "runtime/fs/losses.h"
@@ -26,6 +27,7 @@ Result await_portion(Thread& thread, const Portion& portion) {
   if (cold.count == 0 || kernel.threads.size() == 1 || thread.call.parks == kMostParks) return 0;
   ++thread.call.parks;
   cold.count = std::min(cold.count, kMostUnitsAwaited);
+  mark("park", int(cold.kind), cold.object, cold.first, cold.count);
   want_portion(cold);
   return block_on(thread, waiters.at(cold), kBlockedNoSignals);
 }
@@ -46,6 +48,7 @@ const WarmSet& warm_set() {
 
 void take_loaded(const Loaded& loaded) {
   change_losses(loaded.lost, loaded.found);
+  for (auto [lot, era] : loaded.eras) mark("era", int(lot), era);
   warm.begin_eras(loaded.eras);
   for (const Portion& portion : loaded.portions) {
     warm.add(portion);

@@ -4,13 +4,14 @@
 
 #include "replica/commit/witnesses.h"
 
+#include "base/knob.h"
 namespace understudy::replica {
 namespace {
 
 // Even an idle group logs this often, which shows a stuck disk or server before a client does.
 constexpr Duration kHeartbeat = 1s;
 constexpr Duration kHeartbeatAtRest = 3 * kRest;
-constexpr size_t kFullEntry = 256 * kKiB;
+#define kFullEntry (size_t(knob(0, 256)) * 1024)
 // On the way to a Switch, each entry waits for a backup to agree with the one before.
 constexpr Duration kMovingPace = 5ms;
 constexpr Duration kMovingPatience = 3s;
@@ -66,7 +67,7 @@ void Primary::turn(Index stored, Instant now) {
 // A burst becomes several entries, so that the servers and disks can start on the first.
 void Primary::receive(Route route, const link::Inbound& inbound, Instant now) {
   traffic_->receive(route, inbound, now);
-  if (execution_.stack().pending_event_bytes() < kFullEntry) return;
+  if (execution_.stack().pending_event_bytes() < size_t(knob(8, 256)) * 1024) return;
   if (!server_.sound() || node_.epoch() != epoch_) return;
   advance_clock(now);
   propose_if_due(now);

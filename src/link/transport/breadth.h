@@ -7,13 +7,14 @@
 #include "base/bytes.h"
 #include "base/time.h"
 
+#include "base/knob.h"
 namespace understudy::link {
 
 class Breadth {
  public:
   static constexpr size_t kMost = 4;
   // About half of what a lane carries on a slow core.
-  static constexpr size_t kBytesPerMillisecondEach = 400 * kKiB;
+  #define kBytesPerMillisecondEach (size_t(knob(4, 400)) * 1024)
 
   // It reads the clock only when it has a whole sample.
   void add(size_t bytes, Instant (*now)() = Clock::now) {

@@ -5,15 +5,16 @@
 #include "base/overloaded.h"
 #include "log/disk/frame_builder.h"
 
+#include "base/knob.h"
 namespace understudy::log {
 namespace {
 
 // The first records of a longer frame would wait too long for the last.
-constexpr uint64_t kFrameTarget = 2 * kMiB;
+#define kFrameTarget (uint64_t(knob(3, 2048)) * 1024)
 // And a commit would wait too long behind a longer read.
 constexpr uint64_t kReadTarget = 1 * kMiB;
 // Bulk is bound by bandwidth, and gains nothing from a second write.
-constexpr uint64_t kLargestOverlapping = 256 * kKiB;
+#define kLargestOverlapping (uint64_t(knob(2, 256)) * 1024)
 
 StoredRecord stored_form(const Record& record, const Catalog& catalog) {
   return std::visit(Overloaded{
@@ -143,23 +144,24 @@ PlacedFrame SegmentLog::place(std::span<const Record> records) {
                      .sealed = segment.file.sealed,
                      .overlap = static_cast<uint32_t>(overlap_),
                      .life = life_};
-  SharedBytes sectors = std::move(builder).finish(header, segment.file.number);
+  builder.finish(header, segment.file.number);
   INVARIANT(header.content_size() <= bound);
-  const uint64_t size = sectors.size();
+  const uint64_t size = header.size();
   last_checksum_ = header.checksum;
   overlap_ += size;
   const bool lengthens_file = offset + size > segment.file.size;
   if (lengthens_file) lengthen_newest(offset + size);
   return {pool_.descriptor_of(segment.file),
           {sequence, offset},
-          std::move(sectors),
+          size,
+          std::move(builder),
           count,
           oldest_needed(),
           lengthens_file};
 }
 
 void SegmentLog::became_durable(const PlacedFrame& frame) {
-  const uint64_t size = frame.sectors.size();
+  const uint64_t size = frame.size;
   {
     const std::lock_guard lock(mutex_);
     Segment& segment = segments_.at(frame.start.sequence);

@@ -88,7 +88,7 @@ struct Store::State {
       durable_records += frame->records;
       const Instant now = Clock::now();
       last_write_took = now - older->started();
-      pacer.wrote(frame->sectors.size(), older->started(), now);
+      pacer.wrote(frame->size, older->started(), now);
       std::swap(older, newer);
     }
     std::optional<Written> written;

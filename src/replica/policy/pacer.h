@@ -7,6 +7,7 @@
 
 #include "replica/policy/lag_meter.h"
 
+#include "base/knob.h"
 namespace understudy::replica {
 
 class Pacer {
@@ -51,7 +52,7 @@ class Pacer {
   }
 
  private:
-  Duration length() const { return kShortestRound + transit_ + stretch_; }
+  Duration length() const { return kShortestRound * knob(6, 1) + transit_ + stretch_; }
 
   std::deque<Index> rounds_;  // Logged, and not yet run.
   Index travelling_ = 0;

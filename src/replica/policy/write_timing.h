@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "log/protocol/node.h"
 
+#include "base/knob.h"
 namespace understudy::replica {
 
 class WriteTiming {
@@ -22,7 +23,7 @@ class WriteTiming {
               Instant now) {
     if (!unwritten) return false;
     deadline_ = std::min(deadline_, now + kLongestWait);
-    return now >= deadline_ || !unwritten->entries_only || unwritten->bytes >= kBulk || !server ||
+    return now >= deadline_ || !unwritten->entries_only || unwritten->bytes >= kBulk * knob(7, 1) || !server ||
            server->executed >= unwritten->first || server->lag >= kLongestWait;
   }
 

@@ -13,10 +13,14 @@ constexpr Duration kTimerInterval = 250ms;
 constexpr uint16_t kOneHostRequestIn = 4;
 constexpr uint64_t kBytesPerLoad = 64;
 
+uint64_t stirred(uint64_t state, uint64_t value) {
+  return (state ^ value) * 6364136223846793005 + 1442695040888963407;
+}
+
 }  // namespace
 
 uint8_t ModelServer::stir(uint64_t value) {
-  state_ = (state_ ^ value) * 6364136223846793005 + 1442695040888963407;
+  state_ = stirred(state_, value);
   return state_ >> 56;
 }
 
@@ -225,13 +229,20 @@ void ModelServer::take_loaded(const runtime::Loaded& loaded) {
 }
 
 void ModelServer::reply(tcp::StreamId id, Session& session, ByteView request) {
-  Bytes answer;
-  answer.reserve(request.size() * kReplyBytesPerByte);
-  for (const uint8_t byte : request) {
-    const uint8_t noise = stir(byte);
-    session.check = next_check(session.check, noise);
-    answer.insert(answer.end(), {byte, noise, session.check});
+  Bytes answer(request.size() * kReplyBytesPerByte);
+  // In locals, since a store of a byte could change any member.
+  uint64_t state = state_;
+  uint8_t check = session.check;
+  for (auto out = answer.begin(); const uint8_t byte : request) {
+    state = stirred(state, byte);
+    const uint8_t noise = state >> 56;
+    check = next_check(check, noise);
+    *out++ = byte;
+    *out++ = noise;
+    *out++ = check;
   }
+  state_ = state;
+  session.check = check;
   session.greeted = true;
   if (answer.empty()) return;
   writes_.push_back({session.client_port, session.written});

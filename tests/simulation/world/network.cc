@@ -20,12 +20,10 @@ uint64_t window_under_loss(uint64_t loss_odds) {
 Link::Link(Network& network, End first, End second)
     : network_(network),
       world_(network.world()),
+      paths_{&network.between(*first.machine, *second.machine),
+             &network.between(*second.machine, *first.machine)},
       sides_{{{std::move(first)}, {std::move(second)}}} {
   world_.after(world_.random.between(0ms, 5ms), [this] { supervise(); });
-}
-
-Conditions& Link::conditions_from(size_t side) const {
-  return network_.between(*sides_[side].end.machine, *sides_[1 - side].end.machine);
 }
 
 bool Link::touches(const Machine& machine) const {

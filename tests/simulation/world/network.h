@@ -77,7 +77,7 @@ class Link {
   };
 
   size_t side_of(const Machine& machine) const { return sides_[0].end.machine == &machine ? 0 : 1; }
-  Conditions& conditions_from(size_t side) const;
+  Conditions& conditions_from(size_t side) const { return *paths_[side]; }
   bool is_intact() const;
   bool is_plugged(size_t from) const;
   void supervise();
@@ -90,6 +90,7 @@ class Link {
 
   Network& network_;
   World& world_;
+  std::array<Conditions*, 2> paths_;
   std::array<Side, 2> sides_;
   uint64_t connection_ = 0;
   bool open_ = false;

@@ -6,13 +6,14 @@
 
 namespace understudy::simulation {
 
-bool World::is_later(const Event& a, const Event& b) {
-  return std::pair(a.due, a.serial) > std::pair(b.due, b.serial);
-}
-
 void World::after(Duration delay, Task task) {
-  events_.push_back({now_ + std::max(delay, Duration::zero()), ++serial_, std::move(task)});
-  std::push_heap(events_.begin(), events_.end(), is_later);
+  if (free_tasks_.empty()) {
+    free_tasks_.push_back(tasks_.size());
+    tasks_.emplace_back();
+  }
+  tasks_[free_tasks_.back()] = std::move(task);
+  events_.push({now_ + std::max(delay, Duration::zero()), ++serial_, free_tasks_.back()});
+  free_tasks_.pop_back();
 }
 
 void World::run_for(Duration span) {
@@ -22,15 +23,15 @@ void World::run_for(Duration span) {
 bool World::run_until(const std::function<bool()>& done, Duration limit) {
   const Duration end = now_ + limit;
   while (!done()) {
-    if (events_.empty() || events_.front().due > end) {
+    if (events_.empty() || events_.top().due > end) {
       now_ = end;
       return false;
     }
-    std::pop_heap(events_.begin(), events_.end(), is_later);
-    const Event event = std::move(events_.back());
-    events_.pop_back();
+    const Event event = events_.top();
+    events_.pop();
+    free_tasks_.push_back(event.task);
     now_ = event.due;
-    event.task();
+    std::exchange(tasks_[event.task], {})();
   }
   return true;
 }

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <map>
+#include <queue>
 #include <string>
 #include <utility>
 #include <vector>
@@ -67,15 +68,19 @@ class World {
   struct Event {
     Duration due;
     uint64_t serial = 0;
-    Task task;
-  };
+    size_t task = 0;
 
-  static bool is_later(const Event& a, const Event& b);
+    bool operator>(const Event& other) const {
+      return due != other.due ? due > other.due : serial > other.serial;
+    }
+  };
 
   const bool traced_;
   Duration now_{};
   uint64_t serial_ = 0;
-  std::vector<Event> events_;  // A heap.
+  std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
+  std::vector<Task> tasks_;  // Apart from the events, which move at every push and pop.
+  std::vector<size_t> free_tasks_;
   uint64_t fingerprint_ = 0;
   Tally tally_;
   Timings timings_;

@@ -1,5 +1,6 @@
 // simulate SEED                  runs one seed, and prints what happens
 // simulate FIRST LAST [JOBS]     runs a range, and prints what failed and what was exercised
+// A theme may come first, so that every seed meets that rare case.
 #include <sys/mman.h>
 #include <sys/wait.h>
 
@@ -16,27 +17,32 @@ namespace {
 constexpr uint64_t kOneReplayIn = 20;
 constexpr unsigned kSecondsPerSeed = 600;
 
+const std::map<std::string_view, Theme> kThemes{{"loss", Theme::kLoss},
+                                                {"cuts", Theme::kCuts},
+                                                {"crowd", Theme::kCrowd},
+                                                {"rest", Theme::kRest}};
+
 // Each seed has a process of its own, so that one that breaks an invariant is named too.
 struct Job {
   uint64_t seed = 0;
   Fd result;
 };
 
-Result run_and_replay(uint64_t seed) {
-  Result result = run_scenario(seed);
+Result run_and_replay(uint64_t seed, Theme theme) {
+  Result result = run_scenario(seed, theme);
   if (seed % kOneReplayIn != 0) return result;
   ++result.tally["seeds replayed"];
-  if (run_scenario(seed).fingerprint != result.fingerprint) result.violation = "its replay differs";
+  if (run_scenario(seed, theme).fingerprint != result.fingerprint) result.violation = "its replay differs";
   return result;
 }
 
-pid_t start(Job& job) {
+pid_t start(Job& job, Theme theme) {
   job.result = Fd(must(::memfd_create("result", 0), "cannot make a file in memory"));
   std::fflush(stdout);
   const pid_t child = must(::fork(), "cannot fork");
   if (child != 0) return child;
   ::alarm(kSecondsPerSeed);
-  write_at(job.result.get(), encode(run_and_replay(job.seed)), 0);
+  write_at(job.result.get(), encode(run_and_replay(job.seed, theme)), 0);
   ::_exit(0);
 }
 
@@ -57,7 +63,7 @@ void print_timing(const std::string& what, Spans& spans) {
              spans.size(), what, at(50), at(90), at(99), at(100), spans.back().second);
 }
 
-int run_range(uint64_t first, uint64_t last, uint64_t width) {
+int run_range(uint64_t first, uint64_t last, uint64_t width, Theme theme) {
   std::map<pid_t, Job> running;
   Tally tally;
   std::map<std::string, Spans> timings;
@@ -65,7 +71,7 @@ int run_range(uint64_t first, uint64_t last, uint64_t width) {
   for (uint64_t next = first; next <= last || !running.empty();) {
     if (next <= last && running.size() < width) {
       Job job{next++};
-      const pid_t child = start(job);
+      const pid_t child = start(job, theme);
       running[child] = std::move(job);
       continue;
     }
@@ -87,22 +93,24 @@ int run_range(uint64_t first, uint64_t last, uint64_t width) {
 }
 
 int run(std::span<char*> arguments) {
+  const bool has_theme = !arguments.empty() && kThemes.contains(arguments[0]);
+  const Theme theme = has_theme ? kThemes.at(arguments[0]) : Theme::kAny;
   std::vector<uint64_t> numbers;
-  for (const std::string_view text : arguments) {
+  for (const std::string_view text : arguments.subspan(has_theme ? 1 : 0)) {
     const auto parsed = std::from_chars(text.begin(), text.end(), numbers.emplace_back());
     if (parsed.ec != std::errc() || parsed.ptr != text.end()) numbers.assign(4, 0);
   }
   if (numbers.size() == 1) {
-    const Result result = run_scenario(numbers[0], true);
+    const Result result = run_scenario(numbers[0], theme, true);
     fmt::print("{}\n", result.violation.empty() ? "no violation" : result.violation);
     return result.violation.empty() ? 0 : 1;
   }
   if (numbers.size() == 2) numbers.push_back(1);
   if (numbers.size() != 3 || numbers[0] > numbers[1] || numbers[2] == 0) {
-    fmt::print(stderr, "usage: simulate SEED | simulate FIRST LAST [JOBS]\n");
+    fmt::print(stderr, "usage: simulate [loss|cuts|crowd|rest] (SEED | FIRST LAST [JOBS])\n");
     return 2;
   }
-  return run_range(numbers[0], numbers[1], numbers[2]);
+  return run_range(numbers[0], numbers[1], numbers[2], theme);
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ Duration Nemesis::any_span() {
   return span;
 }
 
-std::vector<Nemesis::Fault> Nemesis::choose_faults() {
+std::vector<Nemesis::Fault> Nemesis::choose_faults(bool with_deadly_cuts) {
   Network& network = cluster_.network;
   const std::vector<Fault> all{
       [&](ReplicaMachine& replica) { restart(replica); },
@@ -67,7 +67,7 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults() {
   } else if (random_.one_in(8)) {
     add_exits(chosen);
   }
-  if (random_.one_in(diverged_ ? 8 : 3)) add_poison(chosen);
+  if (with_deadly_cuts || random_.one_in(diverged_ ? 8 : 3)) add_poison(chosen, with_deadly_cuts);
   if (!cluster_.strain.is_none() && random_.one_in(12))
     chosen.emplace_back([this](ReplicaMachine&) { flood(); });
   return chosen;
@@ -126,16 +126,16 @@ void Nemesis::add_exits(std::vector<Fault>& faults) {
   });
 }
 
-void Nemesis::add_poison(std::vector<Fault>& faults) {
-  if (poisoner_.emplace(cluster_).ends_the_server()) {
+void Nemesis::add_poison(std::vector<Fault>& faults, bool in_cuts) {
+  if (poisoner_.emplace(cluster_, in_cuts).ends_the_server()) {
     ended_ = true;
     cluster_.clients.forgive_resets();
   }
   faults.insert(faults.end(), 2, [this](ReplicaMachine&) { poisoner_->strike(); });
 }
 
-void Nemesis::run() {
-  std::vector<Fault> faults = choose_faults();
+void Nemesis::run(bool with_deadly_cuts) {
+  std::vector<Fault> faults = choose_faults(with_deadly_cuts);
   // Its Kill would upset the count of those that the other faults of the server call for.
   job_spins_ = !diverged_ && !ended_ && !poisoner_ && random_.one_in(16);
   if (job_spins_) {

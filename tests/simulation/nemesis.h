@@ -11,7 +11,7 @@ class Nemesis {
   explicit Nemesis(Cluster& cluster);
 
   // Each run leaves out some kinds of fault, so that the others meet more often.
-  void run();
+  void run(bool with_deadly_cuts = false);
   // Returns once every fault has ended.
   void wait_out();
   void restart(Machine& machine);
@@ -47,11 +47,11 @@ class Nemesis {
 
   using Fault = std::function<void(ReplicaMachine&)>;
 
-  std::vector<Fault> choose_faults();
+  std::vector<Fault> choose_faults(bool with_deadly_cuts);
   void add_divergence(std::vector<Fault>& faults);
   void watch_lone_crash();
   void add_exits(std::vector<Fault>& faults);
-  void add_poison(std::vector<Fault>& faults);
+  void add_poison(std::vector<Fault>& faults, bool in_cuts);
   Machine& any_machine();
   Duration any_span();
   void await_a_telling_moment();

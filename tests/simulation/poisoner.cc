@@ -9,11 +9,13 @@ constexpr size_t kMostMildPoisons = 3;
 
 }  // namespace
 
-Poisoner::Poisoner(Cluster& cluster)
+Poisoner::Poisoner(Cluster& cluster, bool in_cuts)
     : cluster_(cluster),
       random_(cluster.world.random),
       kind_(static_cast<Kind>(random_.between(0, static_cast<uint64_t>(Kind::kOnCrowdedMachines)))),
-      special_(cluster.replicas[random_.below(kReplicas)]) {}
+      special_(cluster.replicas[random_.below(kReplicas)]) {
+  if (in_cuts) kind_ = Kind::kInTwoReplicasCuts;
+}
 
 void Poisoner::strike() {
   using enum Kind;

@@ -8,7 +8,8 @@ namespace understudy::simulation {
 
 class Poisoner {
  public:
-  explicit Poisoner(Cluster& cluster);
+  // `in_cuts`: in those of two replicas, instead of in any way.
+  Poisoner(Cluster& cluster, bool in_cuts);
 
   // Opens a connection, which turns deadly after a while.
   void strike();

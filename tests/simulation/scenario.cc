@@ -17,19 +17,24 @@ constexpr Duration kPoll = 10ms;
 
 class Scenario {
  public:
-  explicit Scenario(World& world) : world_(world) {}
+  Scenario(World& world, Theme theme) : world_(world), theme_(theme) {}
 
   void run() {
+    if (theme_ == Theme::kLoss) return fail_amid_loss();
+    if (theme_ == Theme::kCrowd) return;
+    if (theme_ == Theme::kRest) {
+      cluster_.make_calm();
+      form();
+      return fail_at_rest();
+    }
     const bool starves = random_.one_in(16);
     if (!starves && random_.one_in(3)) cluster_.strain = Strain::draw(random_);
     starves ? cluster_.make_calm() : cluster_.make_rough();
-    cluster_.start();
-    cluster_.replicas[0].form();
-    expect("a new group becomes ready", [&] { return cluster_.is_healthy(); });
+    form();
     if (starves) starve_whoever_leads();
     clients_.set_busy(true);
     world_.run_for(random_.spread(1ms, 1s));
-    nemesis_.run();
+    nemesis_.run(theme_ == Theme::kCuts);
     nemesis_.wait_out();
     cluster_.make_calm();
     nemesis_.relent();
@@ -64,6 +69,21 @@ class Scenario {
   }
 
  private:
+  void form() {
+    cluster_.start();
+    cluster_.replicas[0].form();
+    expect("a new group becomes ready", [&] { return cluster_.is_healthy(); });
+  }
+
+  void fail_amid_loss() {
+    while (cluster_.strain.loss_odds != 20) cluster_.strain = Strain::draw(random_);
+    cluster_.make_calm();
+    form();
+    const uint16_t port = open_on_a_whole_group();
+    world_.run_for(random_.between(300ms, 800ms));
+    random_.one_in(3) ? depose_the_primary(port) : crash_one(port);
+  }
+
   bool comes_true(const std::function<bool()>& condition, Duration limit) {
     for (const Duration end = world_.now() + limit; !condition(); world_.run_for(kPoll)) {
       if (world_.now() >= end) return false;
@@ -291,6 +311,7 @@ class Scenario {
     world_.run_until([&] { return resumed() || took_over(); }, limit);
     if (leads && took_over()) world_.measure("failover: " + when, world_.now() - struck);
     expect(fmt::format("promise 4: connections resume after a {}", fault), resumed, limit, struck);
+    if (limit == kPromisedPause) world_.measure("clients resume", world_.now() - struck);
     world_.count(limit == kPromisedPause ? "promise 4 tested"
                                          : "the remaining path was too narrow");
   }
@@ -726,6 +747,7 @@ class Scenario {
   }
 
   World& world_;
+  const Theme theme_;
   Random& random_ = world_.random;
   Cluster cluster_{world_};
   Clients& clients_ = cluster_.clients;
@@ -735,11 +757,11 @@ class Scenario {
 
 }  // namespace
 
-Result run_scenario(uint64_t seed, bool traced) {
+Result run_scenario(uint64_t seed, Theme theme, bool traced) {
   World world(seed, traced);
   std::string violation;
   try {
-    Scenario(world).run();
+    Scenario(world, theme).run();
   } catch (const std::exception& error) {
     violation = fmt::format("at {:.3f} ms, {}", to_milliseconds(world.now()), error.what());
   }

@@ -15,7 +15,10 @@ struct Result {
   Timings timings;
 };
 
+// All but the first give every seed what otherwise only a few draw.
+enum class Theme : uint8_t { kAny, kLoss, kCuts, kCrowd, kRest };
+
 // `traced` prints what happens.
-Result run_scenario(uint64_t seed, bool traced = false);
+Result run_scenario(uint64_t seed, Theme theme, bool traced = false);
 
 }  // namespace understudy::simulation

@@ -43,7 +43,7 @@ pid_t start(Job& job, Theme theme) {
   if (child != 0) return child;
   ::alarm(kSecondsPerSeed);
   write_at(job.result.get(), encode(run_and_replay(job.seed, theme)), 0);
-  ::_exit(0);
+  std::exit(0);  // Which lets a profiling build write its counts.
 }
 
 Result collect(const Job& job, int status) {

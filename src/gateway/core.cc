@@ -51,8 +51,8 @@ void Core::receive(Slot slot, const link::Grant& grant, Instant now) {
   const bool had_contact = has_contact(now);
   measure_distance(slot, grant, now);
   refusal_.hear_replica(slot, grant.serving || grant.epoch > epoch_before, now);
-  if (grant.serving) refusal_.note_service_elsewhere(now);
-  if (grant.served) refusal_.note_service_elsewhere(now - link::kOldestHearsay);
+  if (grant.serving) refusal_.hear_of_service(now, now);
+  if (grant.served) refusal_.hear_of_service(now - link::kOldestHearsay, now);
   if (grant.outdone) service_.slow = now;
   service_.heard_majority = refusal_.heard_majority();
   fence_.hear(slot, grant, now);
@@ -94,7 +94,7 @@ void Core::choose_primary() {
 void Core::note_service(Instant now) {
   if (!has_contact(now)) return;
   service_.note(now);
-  refusal_.note_service(service_.last);
+  refusal_.note_service(now);
   if (std::exchange(stalled_, false)) fence_.report_soon();
 }
 
@@ -158,7 +158,7 @@ void Core::follow_rest(Instant now) {
   if (!is_calm(now) || (has_begun && !rests())) return fence_.report_soon();
   if (has_begun || !rests() || !fence_.is_answered()) return;
   service_.last = tick_before(reported_at_ + kRest);
-  refusal_.note_service(service_.last);
+  refusal_.rest_until(service_.last);
   fence_.rest_until(service_.last);
 }
 
@@ -241,6 +241,7 @@ void Core::meter_link(Instant now) {
 }
 
 void Core::run_refusal(Instant now) {
+  service_.confirmed = refusal_.confirmed();
   if (refusal_.run(now)) backlog_.discard_syns();
   while (const std::optional<Refusal::Resolved> resolved = refusal_.resolve(now)) {
     if (resolved->refused) {
@@ -254,7 +255,7 @@ void Core::run_refusal(Instant now) {
 
 void Core::send_reports(Instant now) {
   check_ages_ = true;
-  if (service_.last > now) refusal_.note_service(service_.last = now);
+  if (service_.last > now) refusal_.rest_until(service_.last = now);
   stalled_ |= now - refusal_.last_served() >= link::kLongStall;
   said_calm_ = is_calm(now) && fence_.is_answered();
   reported_at_ = now;

@@ -26,14 +26,15 @@ uint32_t fingerprint(const tcp::Segment& syn) {
 
 }  // namespace
 
-Refusal::Refusal(Instant now) : last_served_(now), last_input_(now), doubtful_until_(now) {
+Refusal::Refusal(Instant now) : confirmed_(now), last_input_(now), doubtful_until_(now) {
   heard_.fill(now);
 }
 
 void Refusal::hear_replica(Slot slot, bool promising, Instant now) {
   // When one replica is heard again, the links to the others may be about to follow.
   if (now - std::exchange(heard_.at(slot), now) > kOutOfTouch) doubt_for(time_to_redial(), now);
-  if (promising) doubt_for(kLongestDoubt, now);
+  if (heard_majority() >= rest_end_) confirmed_ = last_served();
+  if (promising && !news_may_be_stale(now)) doubt_for(kLongestDoubt, now);
   // One replica proves nothing: it may have been cut off together with this gateway.
   const auto in_touch = [now](Instant heard) { return now - heard <= kOutOfTouch; };
   if (std::count_if(heard_.begin(), heard_.end(), in_touch) > 1) last_input_ = now;
@@ -54,8 +55,18 @@ void Refusal::note_freeze(Instant now) {
   doubt_for(kLongestDoubt, now);
 }
 
+// A replica that was left alone at rest does not know it yet.
+bool Refusal::news_may_be_stale(Instant now) const {
+  return now < rest_end_ + kLongestDoubt && heard_majority() < rest_end_;
+}
+
+void Refusal::hear_of_service(Instant then, Instant now) {
+  news_may_be_stale(now) ? doubt_for(time_to_redial(), now) : note_service_elsewhere(then);
+}
+
 void Refusal::note_service(Instant now) {
-  last_served_ = now;
+  if (news_may_be_stale(now)) return;
+  confirmed_ = now;
   refusing_ = false;
 }
 
@@ -78,7 +89,7 @@ void Refusal::doubt_for(Duration time, Instant now) {
 }
 
 bool Refusal::run(Instant now) {
-  return now >= last_served_ + kRefuseAfter && !std::exchange(refusing_, true);
+  return now >= confirmed_ + kRefuseAfter && !std::exchange(refusing_, true);
 }
 
 Refusal::Verdict Refusal::judge(ByteView syn, Instant now) {
@@ -112,7 +123,7 @@ std::optional<Refusal::Resolved> Refusal::resolve(Instant now) {
 }
 
 Instant Refusal::deadline() const {
-  return refusing_ ? next_refusal() : last_served_ + kRefuseAfter;
+  return refusing_ ? next_refusal() : confirmed_ + kRefuseAfter;
 }
 
 }  // namespace understudy::gateway

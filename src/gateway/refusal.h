@@ -3,6 +3,7 @@
 // knows that the group serves others, SYNs wait here.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <optional>
@@ -39,7 +40,11 @@ class Refusal {
   void note_freeze(Instant now);
   // A primary has been heard, under a lease.
   void note_service(Instant now);
-  // A replica or another gateway says that the group served then.
+  // That counts as service only once a majority has been heard after it.
+  void rest_until(Instant end) { rest_end_ = end; }
+  // A replica says that the group served then.
+  void hear_of_service(Instant then, Instant now);
+  // Another gateway does.
   void note_service_elsewhere(Instant then);
   // A majority has this SYN, so a copy of it is not a new connection.
   void note_accepted(const tcp::Segment& syn);
@@ -52,7 +57,9 @@ class Refusal {
   Instant deadline() const;
 
   bool refusing() const { return refusing_; }
-  Instant last_served() const { return last_served_; }
+  Instant last_served() const { return std::max(confirmed_, rest_end_); }
+  // The same, without a rest during which the majority may have gone.
+  Instant confirmed() const { return confirmed_; }
   Instant heard_majority() const;
 
  private:
@@ -61,13 +68,15 @@ class Refusal {
     Bytes packet;
   };
 
+  bool news_may_be_stale(Instant now) const;
   Duration time_to_redial() const;
   void doubt_for(Duration time, Instant now);
   Instant next_refusal() const;
 
   Duration distance_{};
   std::array<Instant, kReplicas> heard_;
-  Instant last_served_;
+  Instant confirmed_;
+  Instant rest_end_ = Instant::min();
   bool refusing_ = false;
   Instant last_input_;      // From a client, or from two replicas.
   Instant doubtful_until_;  // The group may be up, though out of our reach.

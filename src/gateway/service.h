@@ -15,6 +15,7 @@ struct Service {
   // time of the next report, which is yet to come.
   Instant began = Instant::min();
   Instant last = Instant::min();
+  Instant confirmed = Instant::min();  // As in Refusal.
   Instant heard_majority = Instant::min();
   Instant slow = Instant::min();     // When clients last waited for this gateway itself.
   Instant carried = Instant::min();  // When its thread last had a client's packet.

@@ -95,7 +95,9 @@ Word Standing::answer(Duration asked_at, Instant now) const {
   // A gateway that is merely slow must not leave its clients to one that shuts them out.
   Word word{.asked_at = asked_at, .slow = was_slow_ || now < shunned_until_ || !obstacle_.empty()};
   for (const auto& [group, own] : own_) {
-    if (own.has_begun()) word.groups[group] = {now - own.began, std::max(now - own.last, 0ns)};
+    if (!own.has_begun()) continue;
+    word.groups[group] = {now - own.began, std::max(now - own.last, 0ns),
+                          now - std::max(own.confirmed, own.began)};
   }
   return word;
 }
@@ -110,6 +112,7 @@ void Standing::hear(const std::string& peer, const Word& word) {
     service.began = asked - served.began;
     // A question that took longer to arrive makes the same moment look earlier.
     service.last = std::max(service.last, asked - served.last);
+    service.confirmed = std::max(service.confirmed, asked - served.confirmed);
   }
 }
 
@@ -117,7 +120,7 @@ Instant Standing::served_elsewhere(const std::string& group) const {
   Instant latest = Instant::min();
   for (const auto& [name, peer] : peers_) {
     const auto found = peer.groups.find(group);
-    if (found != peer.groups.end()) latest = std::max(latest, found->second.last);
+    if (found != peer.groups.end()) latest = std::max(latest, found->second.confirmed);
   }
   return latest;
 }

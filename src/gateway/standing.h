@@ -14,6 +14,7 @@ struct Word {
   struct Served {
     Duration began{};
     Duration last{};
+    Duration confirmed{};
   };
 
   Duration asked_at{};  // By the asker's clock.

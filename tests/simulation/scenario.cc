@@ -490,6 +490,16 @@ class Scenario {
     // Under strain, what was on its way keeps arriving, and with it the last news of a primary.
     world_.run_for(cluster_.strain.is_none() ? 100ms : kPromisedPause);
     const size_t received = clients_.received(port);
+    expect_refusal();
+    if (clients_.received(port) != received) {
+      throw Violation("promise 5: a connection was served without a majority");
+    }
+    cluster_.after(survivor, random_.between(1, 2)).start();
+    expect_progress("promise 6: connections resume when a majority returns", port, kTimeToRecover);
+    world_.count("promise 5 tested");
+  }
+
+  void expect_refusal() {
     world_.run_for(link::kLeaseBound + gateway::kRefuseAfter - kQuietGatewaysRefusal);
     const size_t gateway = random_.below(cluster_.gateways.size());
     const uint16_t first = clients_.open_eager(gateway);
@@ -502,12 +512,6 @@ class Scenario {
     expect(
         "promise 5: a new connection is refused without a majority",
         [&] { return clients_.was_refused(newcomer); }, 100ms);
-    if (clients_.received(port) != received) {
-      throw Violation("promise 5: a connection was served without a majority");
-    }
-    cluster_.after(survivor, random_.between(1, 2)).start();
-    expect_progress("promise 6: connections resume when a majority returns", port, kTimeToRecover);
-    world_.count("promise 5 tested");
   }
 
   void lose_power(uint16_t port) {
@@ -696,6 +700,13 @@ class Scenario {
     world_.run_for(random_.between(1ms, 8s));
     if (cluster_.highest_epoch() != epoch) throw Violation("a group at rest changed its primary");
     ReplicaMachine& victim = any_replica();
+    if (random_.one_in(3)) {
+      victim.crash();
+      cluster_.after(victim).crash();
+      world_.run_for(100ms);
+      world_.count("promise 5 tested at rest");
+      return expect_refusal();
+    }
     for (Machine* other : cluster_.machines()) {
       cluster_.network.cut(victim, *other, 1h);
       cluster_.network.cut(*other, victim, 1h);

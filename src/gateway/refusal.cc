@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/rest.h"
 #include "gateway/flow.h"
 #include "link/gateway/protocol.h"
 
@@ -57,11 +58,11 @@ void Refusal::note_freeze(Instant now) {
 
 // A replica that was left alone at rest does not know it yet.
 bool Refusal::news_may_be_stale(Instant now) const {
-  return now < rest_end_ + kLongestDoubt && heard_majority() < rest_end_;
+  return now < rest_end_ + kRest + kLongestDoubt && heard_majority() < rest_end_;
 }
 
 void Refusal::hear_of_service(Instant then, Instant now) {
-  news_may_be_stale(now) ? doubt_for(time_to_redial(), now) : note_service_elsewhere(then);
+  note_service_elsewhere(news_may_be_stale(now) ? now + time_to_redial() - kRefuseAfter : then);
 }
 
 void Refusal::note_service(Instant now) {

@@ -60,6 +60,7 @@ GatewayReach Announcer::gateway_reach(Instant now) const {
 
 HostFacts Announcer::host_facts() const {
   return {.machine = replica_.settings.machine,
+          .disk = replica_.settings.disk,
           .cpu = replica_.settings.cpu,
           .volume_room = replica_.settings.volume_room,
           .room = host_.host_room(),

@@ -21,7 +21,7 @@ class Scenario {
 
   void run() {
     if (theme_ == Theme::kLoss) return fail_amid_loss();
-    if (theme_ == Theme::kCrowd) return;
+    if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kRest) {
       cluster_.make_calm();
       form();
@@ -38,7 +38,9 @@ class Scenario {
     nemesis_.wait_out();
     cluster_.make_calm();
     nemesis_.relent();
+    const Duration calmed = world_.now();
     if (!recovers()) return;
+    if (theme_ == Theme::kCuts) return world_.measure("recovery", world_.now() - calmed);
     if (poisoned() && !nemesis_.has_caused_divergence() && !writes_checkpoints()) return;
     if (nemesis_.cure_cuts() && !recovers()) return;
     if (nemesis_.has_ended_the_server()) outlast_the_exits();
@@ -73,6 +75,31 @@ class Scenario {
     cluster_.start();
     cluster_.replicas[0].form();
     expect("a new group becomes ready", [&] { return cluster_.is_healthy(); });
+  }
+
+  // Every loop, server and disk keeps stalling, each at its own moments. No move can cure that.
+  void crowd_the_machines() {
+    cluster_.make_calm();
+    form();
+    const uint16_t port = open_on_a_whole_group();
+    const Duration longest = random_.between(100ms, 700ms);
+    const auto stall_for = [&](Duration span) {
+      for (const Duration end = world_.now() + span; world_.now() < end; world_.run_for(25ms)) {
+        for (ReplicaMachine& replica : cluster_.replicas) {
+          if (random_.one_in(8) && replica.is_running()) replica.starve(random_.spread(1ms, longest));
+          if (random_.one_in(8)) replica.disk.stick(random_.spread(1ms, longest));
+          if (random_.one_in(16)) replica.runtime.stall(random_.spread(1ms, longest / 2));
+        }
+      }
+    };
+    stall_for(10s);
+    const Epoch epoch = cluster_.highest_epoch();
+    stall_for(20s);
+    world_.count(cluster_.highest_epoch() == epoch ? "crowded group kept its primary"
+                                                   : "crowded group changed its primary");
+    world_.run_for(2s);
+    expect("a crowded group recovers", [&] { return cluster_.is_healthy(); });
+    (this->*random_.one_of({&Scenario::crash_one, &Scenario::depose_the_primary}))(port);
   }
 
   void fail_amid_loss() {

@@ -1,6 +1,8 @@
 // Asks another machine's kernel for a sign of life, with a bare TCP handshake.
 #pragma once
 
+#include <array>
+
 #include "link/transport/link.h"
 
 namespace understudy::link {
@@ -11,15 +13,16 @@ class KernelProbe {
   KernelProbe(Hub& hub, std::function<void()> answered);
   ~KernelProbe() { cancel(); }
 
-  // In place of any that is still out.
+  // The last few stay out, since their answers may only be queued.
   void start(Endpoint address);
 
  private:
+  void close(Fd& socket);
   void cancel();
 
   EventLoop& loop_;
   const std::function<void()> answered_;
-  Fd socket_;
+  std::array<Fd, 3> sockets_;  // The oldest first.
 };
 
 }  // namespace understudy::link

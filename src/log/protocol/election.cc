@@ -17,6 +17,9 @@ constexpr Duration kDistrustOfProbes = 10min;
 // Lightly loaded groups may be hundreds to a machine, whose programs then wait this long for a CPU.
 constexpr Duration kLeewayForCrowding = 300ms;
 
+// They are not resent, so a lossy path's silence means as much as a sound one's.
+constexpr int kPatientProbes = 3;
+
 }  // namespace
 
 Election::Election(const Options& options, History& history, Peers& peers, const Standing& standing,
@@ -49,7 +52,7 @@ Duration Election::stagger() const {
 }
 
 Duration Election::support_patience(const Peer& peer) const {
-  const Duration patience = kLeaderPatienceFactor * options_.suspicion;
+  const Duration patience = std::max(kLeaderPatienceFactor * options_.suspicion, crowding_);
   return std::max(patience, peers_.patience_with(peer) + peer.round_trip) + peer.status.beat;
 }
 
@@ -91,19 +94,25 @@ void Election::heard_leader(Instant now) {
 // An answer may queue behind a burst of output, which only a wide path is sure to clear soon.
 void Election::plan_probes(const Peer& leader, Instant now) {
   const std::optional<Duration> queue = leader.inflow.time_for(options_.burst_bytes);
-  const Duration patience = peers_.patience_with(leader);
-  answer_earns_time_ = !queue || leader.status.beat > options_.beat;
-  if (answer_earns_time_) return probing_.heard(now + patience * 2 / 3, 1h);
-  if (now < leader.stalled_at + kDistrustOfProbes) return probing_.heard(kNever, {});
   const Duration beat = options_.beat;
+  const bool is_light = !queue || leader.status.beat > beat;
+  leeway_ = is_light ? kLeewayForCrowding : 0ns;
+  if (is_light || now < leader.stalled_at + kDistrustOfProbes) {
+    const Duration usual = options_.suspicion + 2 * std::max(leader.status.beat - beat, 0ns);
+    return probing_.heard(now + usual * 2 / 3 + leeway_for_churn(now),
+                          options_.suspicion + leader.distance.get(), kPatientProbes);
+  }
   const Duration overdue = leader.inflow.usual_gap() < beat / 8 ? beat / 2 : beat + beat / 4;
   probing_.heard(now + overdue + leeway_for_churn(now),
-                 std::max(beat, *queue) + std::max(leader.round_trip, leader.distance.get()));
+                 std::max(beat, *queue) + std::max(leader.round_trip, leader.distance.get()), 1);
 }
 
 void Election::probe_answered(Instant now) {
-  if (!std::exchange(answer_earns_time_, false)) return probing_.answered(now);
-  if (may_probe()) silence_.lengthen(kLeewayForCrowding);
+  probing_.answered(now);
+  if (!may_probe()) return;
+  // Part of that is in its patience already.
+  const Duration jitter = 4 * peers_[*leader_].round_trip_deviation;
+  silence_.allow(std::max(leeway_, crowding_) - std::min(jitter, options_.longest_suspicion));
 }
 
 bool Election::finds_machine_gone(Instant now) {

@@ -19,7 +19,10 @@ class Election {
   Role role() const { return role_; }
   std::optional<Slot> leader() const { return leader_; }
   const Bytes& vote_note() const { return vote_note_; }
-  void set_reluctance(int reluctance) { reluctance_ = reluctance; }
+  void set_hints(const Hints& hints) {
+    reluctance_ = hints.reluctance;
+    crowding_ = hints.crowding;
+  }
 
   // Does nothing unless `epoch` is higher than the present one.
   void adopt(Epoch epoch, Instant now);
@@ -66,7 +69,8 @@ class Election {
   std::optional<Slot> leader_;
   Silence silence_;  // Of the leader; on the leader, of all its followers.
   Probing probing_;
-  bool answer_earns_time_ = false;
+  Duration leeway_{};  // For a leader whose kernel answers.
+  Duration crowding_{};
   Instant stand_at_;
   int round_trips_awaited_ = 0;  // Beyond `stand_at_`.
   Instant resigned_until_ = Instant::min();

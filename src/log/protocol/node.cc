@@ -252,7 +252,7 @@ void Node::tick(Instant now, const Hints& hints) {
   state.set_time(now);
   state.idle = hints.idle;
   state.peers.set_resting(hints.rests, state.now);
-  state.election.set_reluctance(hints.reluctance);
+  state.election.set_hints(hints);
   if (state.leader) state.leader->set_hints(hints);
   if (state.hung_up) state.election.lost(*std::exchange(state.hung_up, {}), state.now);
   state.adopt(state.standing.required_epoch(leader().has_value()));

@@ -41,6 +41,8 @@ struct Hints {
   bool idle = false;      // As a leader it beats slowly, and takes longer to be missed.
   bool rests = false;     // See base/rest.h. Its peers must be told as soon as that ends.
   bool full = false;      // As a follower it takes no entries.
+  // How long its machine may keep a program waiting. A peer that lives may be silent for as long.
+  Duration crowding{};
   // As a leader it has this follower go on from what the other holds, and give up its state.
   std::optional<Slot> skipping;
 };

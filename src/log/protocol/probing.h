@@ -15,24 +15,28 @@ class Probing {
  public:
   Probing(Duration beat, const Rest& rest) : interval_(beat), answer_(2 * beat, rest) {}
 
-  // Probes begin if nothing more is heard by `first`. Each has `patience` for its answer.
-  void heard(Instant first, Duration patience) {
+  // Probes begin if nothing more is heard by `first`. Each has `patience` for its answer, and that
+  // many in a row must get none.
+  void heard(Instant first, Duration patience, int tries) {
+    tries_left_ = tries_ = tries;
     next_ = first;
     patience_ = patience;
     is_wanted_ = false;
   }
 
   void answered(Instant now) {
-    if (!next_) next_ = now + interval_;
+    if (!next_) next_ = now + (tries_ == 1 ? interval_ : patience_);
+    tries_left_ = tries_;
   }
 
   bool has_failed(Instant now) {
-    if (next_ && now >= *next_) {
+    if (next_ ? now >= *next_ : tries_left_ > 0 && answer_.is_too_long(now)) {
+      --tries_left_;
       next_.reset();
       is_wanted_ = true;
       answer_.heard(now, patience_);
     }
-    return !next_ && answer_.is_too_long(now);
+    return !next_ && tries_left_ == 0 && answer_.is_too_long(now);
   }
 
   bool take_probe() { return std::exchange(is_wanted_, false); }
@@ -41,6 +45,8 @@ class Probing {
  private:
   Duration interval_;
   Duration patience_{};
+  int tries_ = 0;
+  int tries_left_ = 0;
   std::optional<Instant> next_ = kNever;  // Nothing while a probe is out.
   Silence answer_;
   bool is_wanted_ = false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/rest.h"
 
@@ -17,6 +18,7 @@ class Silence {
   void heard(Instant now, Duration patience) {
     heard_ = now;
     deadline_ = now + patience;
+    extra_ = {};
     looked_ = false;
   }
 
@@ -24,7 +26,10 @@ class Silence {
     if (!looked_ && now < deadline_) deadline_ = std::max(deadline_ - by, now);
   }
 
-  void lengthen(Duration by) { deadline_ += by; }
+  // Beyond the patience, for this silence.
+  void allow(Duration extra) {
+    if (extra > extra_) deadline_ += extra - std::exchange(extra_, extra);
+  }
 
   bool is_too_long(Instant now) {
     if (now < deadline()) return false;
@@ -43,6 +48,7 @@ class Silence {
   const Rest& rest_;
   Instant heard_;
   Instant deadline_ = kNever;
+  Duration extra_{};
   bool looked_ = false;
 };
 

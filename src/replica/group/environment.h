@@ -33,6 +33,7 @@ struct Settings {
   runtime::CpuProfile cpu;
   uint64_t volume_room = UINT64_MAX;  // How many bytes of files this replica's disk can take.
   uint64_t machine = 0;               // Equal on replicas that run on one kernel.
+  uint64_t disk = 0;                  // The device of the state folder.
   Duration computation_limit = runtime::kJobGrace;
   runtime::ProgramId installed;  // The runtime that came with this replica.
 };

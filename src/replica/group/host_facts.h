@@ -9,6 +9,7 @@ namespace understudy::replica {
 
 struct HostFacts {
   uint64_t machine = 0;
+  uint64_t disk = 0;
   runtime::CpuProfile cpu;
   uint64_t volume_room = UINT64_MAX;
   HostRoom room;

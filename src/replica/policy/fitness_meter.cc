@@ -13,7 +13,10 @@ constexpr Duration kLongestDelay = 40ms;
 constexpr int kLagPerDelay = 4;
 // A leader bears three times a backup's wait, and must still get round a cut within 1.5 s.
 constexpr Duration kUnsteadyPath = 250ms;
-constexpr Duration kLately = 700ms;
+constexpr Duration kCrowdedDisk = 300ms;
+constexpr Duration kCrowdedLoop = 800ms;
+// Of a crowded machine's longest stalls to those that keep coming.
+constexpr int kTail = 4;
 // A stop this long is a failure, which the peers have dealt with. It shows nothing of the machine's
 // speed, and neither do the backlog and the round trips that follow it.
 constexpr Duration kFreeze = 500ms;
@@ -31,10 +34,14 @@ void FitnessMeter::measure(const Reading& reading, Instant now) {
   if (settings.slot != settings.first_primary) present_[kPlacement] = kPenalty;
   measure_machine(reading, now);
   measure_gateways(reading.awake, now);
-  for (const Cause cause : {kDisk, kStarved}) {
-    Held& peak = peaks_[cause];
-    if (present_[cause] >= peak.wait || now >= peak.until) peak = {present_[cause], now + kLately};
-  }
+  const Duration held_up = reading.late - reading.worked;
+  loop_.sample(held_up < kFreeze ? held_up : 0ns, now);
+  disk_.sample(present_[kDisk], now);
+  starvation_.sample(present_[kStarved], now);
+}
+
+Duration FitnessMeter::crowding(Instant now) const {
+  return std::min(kTail * std::max(loop_.latest(now), loop_.recurring(now)), kCrowdedLoop);
 }
 
 // What queues on the paths to both peers is this machine's, but their length is not. Nor is the
@@ -75,7 +82,6 @@ void FitnessMeter::measure_gateways(Duration awake, Instant now) {
       only_here &= found != peer.gateways.reached.end();
       matters |= only_here && (found->second || reaches_none);
     });
-    if (gateway.second.is_unsteady(now)) peaks_[kGateway] = {kUnsteadyPath, now + kLately};
     Duration& missed = missed_for_[route];
     missed = only_here && matters ? missed + awake : 0ns;
     present_[kGateway] = std::max(present_[kGateway], missed);
@@ -103,14 +109,17 @@ Fitness FitnessMeter::fitness(Waits fresh, Instant now) const {
   for (const Cause cause : {kGateway, kStarved, kBesideGateway, kSluggish, kPlacement}) {
     fresh[cause] = present_[cause];
   }
-  const auto with = [now](Waits waits, const std::map<Cause, Held>& all) {
-    for (const auto& [cause, held] : all) {
-      if (now < held.until) waits[cause] = std::max(waits[cause], held.wait);
-    }
-    return waits;
-  };
-  const Waits waits = with(fresh, memories_);
-  return {.waits = waits, .lately = with(waits, peaks_)};
+  for (const auto& [cause, held] : memories_) fresh[cause] = std::max(fresh[cause], held.at(now));
+  Waits lately = fresh;
+  lately[kDisk] = std::max(
+      {fresh[kDisk], disk_.latest(now), std::min(kTail * disk_.recurring(now), kCrowdedDisk)});
+  const Duration crowd = loop_.recurring(now) / (2 * kTail);
+  lately[kStarved] = std::max({fresh[kStarved], starvation_.latest(now), crowd});
+  lately[kSluggish] = std::max(fresh[kSluggish], crowd);
+  for (const auto& [route, gateway] : group_.gateways.all()) {
+    if (gateway.is_unsteady(now)) lately[kGateway] = std::max(fresh[kGateway], kUnsteadyPath);
+  }
+  return {.waits = fresh, .lately = lately};
 }
 
 }  // namespace understudy::replica

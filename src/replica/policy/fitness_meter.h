@@ -3,6 +3,7 @@
 #pragma once
 
 #include "replica/policy/backoff.h"
+#include "replica/policy/stall_meter.h"
 #include "replica/policy/verdict.h"
 
 namespace understudy::replica {
@@ -26,16 +27,13 @@ class FitnessMeter {
   const Waits& present() const { return present_; }
   // `fresh` is as in a Reading.
   Fitness fitness(Waits fresh, Instant now) const;
+  // As in log::Hints.
+  Duration crowding(Instant now) const;
   // It has left again and again for what may be as bad everywhere.
   bool has_relapsed(Instant now) const { return now < relapses_.next_attempt(); }
 
  private:
   static constexpr int64_t kSteps = 56;
-
-  struct Held {
-    Duration wait{};
-    Instant until;
-  };
 
   Duration delay(const Reading& reading, Instant now) const;
   void measure_machine(const Reading& reading, Instant now);
@@ -43,7 +41,9 @@ class FitnessMeter {
 
   GroupView group_;
   Waits present_;
-  std::map<Cause, Held> peaks_;
+  StallMeter loop_;
+  StallMeter disk_;
+  StallMeter starvation_;
   std::map<Cause, Held> memories_;
   std::array<Duration, kSteps> delays_{};
   Duration awake_{};

@@ -115,6 +115,7 @@ void RoleReview::review(FitnessMeter::Reading reading, Own own, Instant now) {
   next_review_ = is_idle(now) ? tick_before(now + kIdleTick) : now + kReviewInterval;
   if (rests) next_review_ = next_tick_at_rest(now);
   meter_.measure(reading, now);
+  hints_.crowding = meter_.crowding(now);
   dispensable_for_ = leads && backups_could_go_on(now) ? dispensable_for_ + reading.awake : 0ns;
   if (!leads) return;
   own.condition.fitness.waits = own_fault(now);

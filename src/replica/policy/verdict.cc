@@ -51,6 +51,8 @@ Waits curable(const Condition& leader, const Condition& peer, Duration lead, boo
   if (peer.host.machine == leader.host.machine) {
     waits[kStarved] -= rule_for(kSluggish).bearable;
     waits[kSluggish] = 0ns;
+    // Then only a fault of the process itself, such as a throttled cgroup, is worth leaving.
+    if (peer.host.disk == leader.host.disk) waits[kDisk] -= 700ms;
   }
   return waits;
 }

@@ -46,6 +46,7 @@ Settings Process::settings() const {
   Settings settings = membership_.settings();
   settings.log_size = storage_.log_size();
   settings.volume_room = storage_.volume_room();
+  settings.disk = status_of(state_.path()).st_dev;
   settings.installed = runtime::installed_program().id();
   return settings;
 }

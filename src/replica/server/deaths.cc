@@ -65,9 +65,9 @@ void Deaths::checkpoint_committed() {
 void Deaths::copied_checkpoint(Index index) {
   copied_ = index;
   if (!in_cut_ || index <= in_cut_->since) return;
-  if (kill_ > in_cut_->since || deadly_cuts_ < kDeadlyCuts) return checkpoint_committed();
+  if (kill_ > in_cut_->since) return checkpoint_committed();
   in_cut_.reset();
-  deadly_cuts_ = kDeadlyCuts - 1;
+  deadly_cuts_ = std::min(deadly_cuts_, kDeadlyCuts - 1);
   blames_a_cut_ = false;
 }
 

@@ -148,9 +148,9 @@ void Rig::commit() {
   checkpointed_ = cut_at_;
 }
 
-void Rig::begin_sweep(uint64_t log_room) {
+void Rig::begin_sweep() {
   swept.reset();
-  launcher_->send(BeginSweep{log_room});
+  launcher_->send(BeginSweep{});
 }
 
 std::string Rig::output() const {

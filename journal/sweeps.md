@@ -62,4 +62,5 @@ One sweep under the hot load takes 320 ms of the server's thread, on each of two
 So no cost shows. Nor is it a gain: the runs without sweeps had more checkpoints, and two of them a busier host. At the first pace, one run of 45 s on another machine paused for 43 to 66 ms once in each checkpoint.
 
 With 200 Samba sessions at the first pace, the seconds in which a sweep ended had pauses of 16 to 19 ms, and the others of 6 to 11. **With 3,125, on a noisy machine, clients waited 0.9 to 1.5 s at the end of each sweep.**
-The suspected cause is that errands came faster than their one helper started them. They now come half as fast.
+Errands came faster than their one helper started them. In one sweep of 1,200 processes on 8 busy cores, 271 ran on the server's own turn, for 960 ms. With each started at once (66e1be31), 35 did, for 143 ms.
+That change is not in 0da9c646, where they come half as fast. Samba was not measured at that pace.

@@ -28,7 +28,8 @@ Sound copies are equal after every entry, so it does not matter that each page i
 The image itself is not compared, and need not be. The lender's memory follows from that image and the log. A wrong byte that is still there is found. One that was overwritten is overwritten
 in every replay too, so the primary waits until the sweep's last entry is committed. One that was used shows in the digest, which is part of the hash.
 
-- **The pace** must be the same on both, so no clock may set it. Each step has a nominal cost, from its count of pages that are not zeros, and each entry grants a sixteenth of the time since the one before, up to 5 ms.
+- **The pace** must be the same on both, so no clock may set it. Each step has a nominal cost, from its count of pages that are not zeros, and each entry grants a share of the time since the one before, up to 5 ms.
+  That share was a sixteenth at first. Under the hot load a sweep then lasted 3.9 s, which is hastier than a roomy log needs and too slow for one of 1 GiB. It now begins at 3%, and rises to 28% as the room runs out.
   An idle primary logs an entry every 80 ms meanwhile.
 - **Crowds.** Samba's 3,125 processes take about 4 s to hash, on a core that is 70% busy. So in a server of 16 processes or more, each small one gets an errand, as in a cut. It hashes itself on another core, at the latest before it next runs.
 - **Nothing is logged.** A mark in the log would be obeyed again by every replay.

@@ -243,6 +243,14 @@ void Client::note_pause(Instant since, Instant now) {
   cell_.tally().worst_pause = std::max(cell_.tally().worst_pause, now - since);
   if (now - since >= kLeastProbePause && is_probing(socket_.get())) probed_at_ = now;
   if (probed_at_ + kLeastProbePause < since) {
+    if (now - since > 30ms && now - since > cell_.tally().unprobed_pause) {
+      tcp_info t{}; socklen_t n = sizeof t; getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &t, &n);
+      tcp_bbr_info b{}; n = sizeof b; getsockopt(socket_.get(), IPPROTO_TCP, TCP_CC_INFO, &b, &n);
+      if (FILE* f = fopen("/dev/shm/cuts-pauses", "a")) {
+        fprintf(f, "%ld t%ld c%zu role%d w%zu lastprobe%ld cwnd%u unack%u retr%u rtt%u sent%u rcvd%u ackd%u gain%u/%u bw%u\n", long((now - since) / 1ms), long(time(nullptr) % 3600), index_, int(plan_.role), waiters_.size(), long(std::min<long>(99999, (now - std::max(probed_at_, now - 1h)) / 1ms)), t.tcpi_snd_cwnd, t.tcpi_unacked, t.tcpi_total_retrans, t.tcpi_rtt / 1000, t.tcpi_last_data_sent, t.tcpi_last_data_recv, t.tcpi_last_ack_recv, b.bbr_pacing_gain, b.bbr_cwnd_gain, b.bbr_bw_lo / 1000);
+        fclose(f);
+      }
+    }
     cell_.tally().unprobed_pause = std::max(cell_.tally().unprobed_pause, now - since);
   }
   if (now - since <= record_.worst_pause) return;

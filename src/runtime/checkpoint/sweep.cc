@@ -40,7 +40,7 @@ Sweep::Sweep(Worker& helper, uint64_t log_room)
   for (const StateTable& table : state_tables()) {
     steps_.emplace_back([this, &table] { return divide(table); });
   }
-  steps_.emplace_back([this] { return list_memory(); });
+  steps_ = {[this] { return report(); }};
 }
 
 Sweep::~Sweep() {

@@ -18,6 +18,7 @@ class Overtaken : public Error {
   using Error::Error;
 };
 
+inline int knob(const char* p, int d) { if (FILE* f = fopen(p, "r")) { (void)!fscanf(f, "%d", &d); fclose(f); } return d; }
 std::string describe_bad_block(const Folder& folder, Part part, Address address);
 
 // Hears of each run that is not known to come from the page cache, before and after it.
@@ -33,7 +34,7 @@ class BlockFile final : public BlockSource {
  public:
   // For work that no client waits for. A step takes longer when the log keeps the disk busy, and so
   // does the rest after it.
-  static constexpr int kYielding = 2;
+  static inline const int kYielding = knob("/tmp/cuts-yield", 2);
 
   BlockFile(Folder folder, Part part, Access access);
 

@@ -71,7 +71,7 @@ class PowerLoss : public ::testing::TestWithParam<uint64_t> {
     result.apply(records[0]);
     const PlacedFrame frame = log->place(records);
     const uint64_t file = log->segment_from(frame.start.sequence)->second.file.number;
-    begun.push_back({frame, frame.sectors, segment_path(folder.path(), file), result});
+    begun.push_back({frame, frame.content.sectors(), segment_path(folder.path(), file), result});
   }
 
   void finish_oldest() {

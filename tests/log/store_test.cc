@@ -763,11 +763,12 @@ TEST_P(StoreTest, WritesThatQueueShareBlocks) {
 TEST(FrameBuilder, WritesNothingThatLayInMemoryBefore) {
   constexpr uint8_t kStale = 0xee;
   std::ranges::fill(Buffer(2 * kBlockSize).room(), kStale);
-  const Bytes payload(kBlockSize, 1);
+  const auto payload = SharedBytes(Bytes(kBlockSize, 1));
   FrameBuilder builder;
   EXPECT_EQ(builder.add_payload(payload), sizeof(FrameHeader));
   FrameHeader header;
-  const SharedBytes sectors = std::move(builder).finish(header, 0);
+  builder.finish(header, 0);
+  const SharedBytes sectors = builder.sectors();
   ASSERT_EQ(sectors.size(), 2 * kBlockSize);
   Bytes padding(content_before(sectors.size()) - header.content_size());
   copy_content(sectors, header.content_size(), padding);

@@ -12,15 +12,19 @@ class FrameBuilder {
   static constexpr uint64_t kOverheadBound = 256;  // The header, and an Opening but for its note.
 
   void add(const StoredRecord& record) { Writer{records_}(record); }
-  // For each entry, in order. It must last until finish(). Returns where it lies in the content.
-  uint64_t add_payload(ByteView payload);
-  // Fills in the header's sizes and checksum, and returns the sectors to write into that file.
-  SharedBytes finish(FrameHeader& header, uint64_t file) &&;
+  // For each entry, in order. Returns where it lies in the frame's content.
+  uint64_t add_payload(SharedBytes payload);
+  // Fills in the header's sizes and checksum.
+  void finish(FrameHeader& header, uint64_t file);
+  // After that, the sectors to write. It copies every payload, and is for any thread.
+  SharedBytes sectors() const;
 
  private:
-  std::vector<ByteView> pieces_{1};  // The first is for the header.
-  uint64_t size_ = sizeof(FrameHeader);
+  FrameHeader header_;
+  std::vector<SharedBytes> payloads_;
   Bytes records_;
+  uint64_t size_ = sizeof header_;
+  uint64_t file_ = 0;
 };
 
 }  // namespace understudy::log

@@ -35,9 +35,10 @@ FrameWriter::~FrameWriter() {
   io_uring_queue_exit(&ring_);
 }
 
-void FrameWriter::start(PlacedFrame frame) {
+void FrameWriter::start(PlacedFrame frame, SharedBytes sectors) {
   INVARIANT(is_idle());
   frame_ = std::move(frame);
+  sectors_ = std::move(sectors);
   started_ = Clock::now();
   written_ = 0;
   needs_sync_ = frame_->lengthens_file;
@@ -49,7 +50,7 @@ void FrameWriter::prepare_next() {
   if (is_written()) {
     io_uring_prep_fsync(request, frame_->descriptor, IORING_FSYNC_DATASYNC);
   } else {
-    const ByteView rest = ByteView(frame_->sectors).subspan(written_);
+    const ByteView rest = ByteView(sectors_).subspan(written_);
     io_uring_prep_write(request, frame_->descriptor, rest.data(), rest.size(),
                         frame_->start.offset + written_);
   }
@@ -88,7 +89,10 @@ std::optional<PlacedFrame> FrameWriter::take_durable() {
     io_uring_cqe_seen(&ring_, done);
     in_kernel_ = false;
     note_result(result);
-    if (is_durable()) return std::exchange(frame_, std::nullopt);
+    if (is_durable()) {
+      sectors_ = {};
+      return std::exchange(frame_, std::nullopt);
+    }
   } else if (error_ == 0 && deadline_ != kNever && Clock::now() >= deadline_) {
     submit_next();
   }

@@ -21,14 +21,14 @@ class FrameWriter {
   bool is_idle() const { return !frame_; }
   // Of the latest write.
   Instant started() const { return started_; }
-  void start(PlacedFrame frame);
+  void start(PlacedFrame frame, SharedBytes sectors);
   // Throws if the write has failed, and then for ever after.
   std::optional<PlacedFrame> take_durable();
   // Call take_durable() by then too, since a kernel that had no room for the write wakes nobody.
   Instant deadline() const { return deadline_; }
 
  private:
-  bool is_written() const { return written_ == frame_->sectors.size(); }
+  bool is_written() const { return written_ == frame_->size; }
   bool is_durable() const { return is_written() && !needs_sync_; }
   void prepare_next();
   void submit_next();
@@ -38,6 +38,7 @@ class FrameWriter {
   EventLoop& loop_;
   io_uring ring_{};
   std::optional<PlacedFrame> frame_;
+  SharedBytes sectors_;
   Instant started_;
   uint64_t written_ = 0;
   // Before Linux 6.1.64, ext4 stores a file's new size only after the sync that O_DSYNC asks for.

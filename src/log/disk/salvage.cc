@@ -94,7 +94,8 @@ void copy_intact(const Surveyed& found, const Merged& merged, SegmentLog& into) 
   FrameWriter writer(loop);
   const auto write = [&](const std::vector<Record>& records) {
     for (std::span rest(records); !rest.empty();) {
-      writer.start(into.place(rest));
+      const PlacedFrame placed = into.place(rest);
+      writer.start(placed, placed.content.sectors());
       std::optional<PlacedFrame> frame;
       while (!(frame = writer.take_durable())) loop.wait(writer.deadline());
       into.became_durable(*frame);

@@ -3,7 +3,6 @@
 #include <random>
 
 #include "base/overloaded.h"
-#include "log/disk/frame_builder.h"
 
 namespace understudy::log {
 namespace {
@@ -12,8 +11,8 @@ namespace {
 constexpr uint64_t kFrameTarget = 2 * kMiB;
 // And a commit would wait too long behind a longer read.
 constexpr uint64_t kReadTarget = 1 * kMiB;
-// Bulk is bound by bandwidth, and gains nothing from a second write.
-constexpr uint64_t kLargestOverlapping = 256 * kKiB;
+// The next frame is sealed while one is being written.
+constexpr uint64_t kLargestOverlapping = 8 * kMiB;
 
 StoredRecord stored_form(const Record& record, const Catalog& catalog) {
   return std::visit(Overloaded{
@@ -143,33 +142,33 @@ PlacedFrame SegmentLog::place(std::span<const Record> records) {
                      .sealed = segment.file.sealed,
                      .overlap = static_cast<uint32_t>(overlap_),
                      .life = life_};
-  SharedBytes sectors = std::move(builder).finish(header, segment.file.number);
+  builder.finish(header, segment.file.number);
   INVARIANT(header.content_size() <= bound);
-  const uint64_t size = sectors.size();
+  const uint64_t size = header.size();
   last_checksum_ = header.checksum;
   overlap_ += size;
   const bool lengthens_file = offset + size > segment.file.size;
   if (lengthens_file) lengthen_newest(offset + size);
   return {pool_.descriptor_of(segment.file),
           {sequence, offset},
-          std::move(sectors),
+          size,
+          std::move(builder),
           count,
           oldest_needed(),
           lengthens_file};
 }
 
 void SegmentLog::became_durable(const PlacedFrame& frame) {
-  const uint64_t size = frame.sectors.size();
   {
     const std::lock_guard lock(mutex_);
     Segment& segment = segments_.at(frame.start.sequence);
     INVARIANT(segment.end == frame.start.offset);
-    segment.end += size;
+    segment.end += frame.size;
     segment.file.sealed = std::max(segment.file.sealed, segment.end);
   }
-  overlap_ -= size;
-  used_bytes_ += size;
-  written_bytes_ += size;
+  overlap_ -= frame.size;
+  used_bytes_ += frame.size;
+  written_bytes_ += frame.size;
   release_before(frame.oldest_needed);
   pool_.provide_for(used_bytes_);
 }

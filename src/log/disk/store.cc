@@ -1,6 +1,7 @@
 #include "log/disk/store.h"
 
 #include <algorithm>
+#include <future>
 #include <iterator>
 #include <mutex>
 #include <utility>
@@ -20,6 +21,8 @@ namespace {
 // it took. The laggard that they serve must still get somewhere, so the rest has a limit.
 constexpr Duration kPromptWrite = 2ms;
 constexpr Duration kLongestRest = 20ms;
+// The loop seals a smaller frame itself, in less time than it takes to wake a thread and be woken.
+constexpr uint64_t kLeastSealedAside = 256 * kKiB;
 
 }  // namespace
 
@@ -29,6 +32,11 @@ struct Store::State {
     uint64_t serial = 0;
     uint64_t records = 0;
     bool catches_up = false;
+  };
+
+  struct Sealing {
+    PlacedFrame frame;
+    std::future<SharedBytes> sectors;
   };
 
   State(const Path& folder, OpenLog open, EventLoop& owner)
@@ -73,7 +81,33 @@ struct Store::State {
     });
   }
 
+  void start(PlacedFrame frame, SharedBytes sectors) const {
+    (older->is_idle() ? older : newer)->start(std::move(frame), std::move(sectors));
+  }
+
+  // Under bulk the loop has no time to spare for the copy.
+  void seal_and_start(PlacedFrame frame) {
+    if (frame.size < kLeastSealedAside) {
+      SharedBytes sectors = frame.content.sectors();
+      return start(std::move(frame), std::move(sectors));
+    }
+    const auto task = std::make_shared<std::packaged_task<SharedBytes()>>(
+        [content = std::move(frame.content)] { return content.sectors(); });
+    sealing = {std::move(frame), task->get_future()};
+    sealer.submit([this, task] {
+      (*task)();
+      loop.wake();
+    });
+  }
+
+  void start_what_is_sealed() {
+    if (!sealing || sealing->sectors.wait_for(0s) != std::future_status::ready) return;
+    start(std::move(sealing->frame), sealing->sectors.get());
+    sealing.reset();
+  }
+
   Instant next_write() const {
+    if (sealing) return kNever;
     const bool has_writer = (pacer.gap() > 0ns ? older : newer)->is_idle();
     return has_writer && !queued.empty() && log->can_place(queued) ? pacer.next_start() : kNever;
   }
@@ -83,12 +117,13 @@ struct Store::State {
     if (read_failure) throw Error("{}", *read_failure);
     std::vector<DiskResult> results = std::exchange(read_results, {});
     lock.unlock();
+    start_what_is_sealed();
     while (const std::optional<PlacedFrame> frame = older->take_durable()) {
       log->became_durable(*frame);
       durable_records += frame->records;
       const Instant now = Clock::now();
       last_write_took = now - older->started();
-      pacer.wrote(frame->sectors.size(), older->started(), now);
+      pacer.wrote(frame->size, older->started(), now);
       std::swap(older, newer);
     }
     std::optional<Written> written;
@@ -115,6 +150,8 @@ struct Store::State {
   std::array<FrameWriter, 2> writers{FrameWriter(loop), FrameWriter(loop)};
   FrameWriter* older = &writers.front();
   FrameWriter* newer = &writers.back();
+  std::optional<Sealing> sealing;  // The next to be written. A writer is kept free for it.
+  Worker sealer;
 
   std::mutex mutex;  // For the next two.
   std::vector<DiskResult> read_results;
@@ -152,7 +189,7 @@ void Store::flush() {
   PlacedFrame frame = state.log->place(state.queued);
   state.queued.erase(state.queued.begin(),
                      state.queued.begin() + static_cast<ptrdiff_t>(frame.records));
-  (state.older->is_idle() ? state.older : state.newer)->start(std::move(frame));
+  state.seal_and_start(std::move(frame));
 }
 
 Instant Store::deadline() const {

@@ -1,5 +1,6 @@
 // The log on disk, for one event loop, which it never keeps waiting once it is open. Reads and the
-// making of segment files each have a thread, so that neither delays a commit.
+// making of segment files each have a thread, so that neither delays a commit. So has the sealing
+// of large frames.
 #pragma once
 
 #include <memory>

@@ -34,10 +34,10 @@ class PowerLoss : public ::testing::TestWithParam<uint64_t> {
     log.emplace(folder.path(), std::move(survey), kSmallest, kLargest);
   }
 
-  void add_spare(bool in_haste) const {
+  void add_spare(bool in_haste, uint64_t size = kSmallest) const {
     const Survey survey = survey_log(folder.path());
     SegmentPool(folder.path(), survey.salt, kSmallest, kLargest, {}, survey.next_number)
-        .create(kSmallest, in_haste);
+        .create(size, in_haste);
   }
 
   Record any_record(const simulation::DiskImage& image) {
@@ -130,6 +130,15 @@ class PowerLoss : public ::testing::TestWithParam<uint64_t> {
     return size == new_size && std::ranges::count(kept, false) == 0;
   }
 
+  void cut_power() {
+    log.reset();
+    bool is_unbroken = true;
+    for (const Begun& write : std::exchange(begun, {})) {
+      is_unbroken &= store_part_of(write);
+      if (is_unbroken) durable = write.result;
+    }
+  }
+
   simulation::Random random{GetParam()};
   const TemporaryFolder folder;
   simulation::DiskImage durable;
@@ -142,15 +151,24 @@ INSTANTIATE_TEST_SUITE_P(Seeds, PowerLoss, ::testing::Values(1, 2));
 TEST_P(PowerLoss, KeepsEveryFinishedWriteAndIsNeverDamage) {
   for (int round = 0; round < 100 && !HasFailure(); ++round) {
     begin_a_few();
-    log.reset();
-    bool is_unbroken = true;
-    for (const Begun& write : std::exchange(begun, {})) {
-      is_unbroken &= store_part_of(write);
-      if (is_unbroken) durable = write.result;
-    }
+    cut_power();
     if (random.one_in(8)) add_spare(true);
     start();
   }
+}
+
+TEST_P(PowerLoss, MayTearTwoLargeFrames) {
+  int overlaps = 0;
+  for (int round = 0; round < 12 && !HasFailure(); ++round) {
+    log.reset();
+    add_spare(random.one_in(2), 4 * kMiB);
+    start();
+    for (int i = 0; i < 4; ++i) begin(entry_after(latest(), random.between(300'000, 900'000)));
+    overlaps += begun.size() == 2 ? 1 : 0;
+    cut_power();
+    start();
+  }
+  EXPECT_GT(overlaps, 0);
 }
 
 TEST_P(PowerLoss, HidesNoFlippedBitInTheLastFinishedWrite) {

@@ -20,7 +20,8 @@ struct Shared {
   uint64_t bytes_reported = 0;
   // The blocks of the committed checkpoint, and of those that are kept.
   PerPart<std::map<Index, std::shared_ptr<const Bitmap>>> readable;
-  // Nothing may be given back of the space that a Sink is filling.
+  // Nothing may be given back of the space that a Sink is filling. Nor afterwards, until the
+  // commit: the store then knows only the new blocks.
   std::mutex attachments_mutex;
   bool attachments_are_lent = false;
 };
@@ -98,6 +99,7 @@ class OpenDraft : public Draft {
       readable[checkpoint_.index] = frozen_[part].used;
     }
     shared_.stores.commit(checkpoint_, frozen_, kept);
+    set_lent(false);
   }
 
  private:
@@ -109,7 +111,6 @@ class OpenDraft : public Draft {
   uint64_t make_durable() {
     frozen_[kAttachments] = attachments_.freeze();
     attachments_.write_frozen();
-    set_lent(false);
     uint64_t bytes = 0;
     for (const Part part : kParts) {
       shared_.stores[part].file().sync();

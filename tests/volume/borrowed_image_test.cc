@@ -79,6 +79,25 @@ TEST(BorrowedImage, SurvivesPowerLossAtEveryStep) {
   EXPECT_GT(steps, 10);
 }
 
+TEST(BorrowedImage, TheOldOnesSpaceIsNotGivenBackBeforeTheCommit) {
+  Pair pair(1);
+  for (const auto& [replica, index] : {std::pair{&pair.borrower, 1}, {&pair.maker, 2}}) {
+    const auto draft = replica->volume->cut(index, {});
+    draft->attach(0, 0, Bytes(24 * kMiB, index));
+    draft->write();
+    draft->commit();
+  }
+  Volume& volume = *pair.borrower.volume;
+  for (int tick = 0; tick < 120; ++tick) volume.write_back();
+  const auto draft = volume.cut(2, {});
+  Sink sink(pair.borrower.disk, draft->lend_attachments());
+  transfer(pair.maker.disk, sink, [] {});
+  draft->take_attachments(sink.attachments());
+  ASSERT_NO_THROW(verify(pair.borrower.disk->clone()));
+  volume.write_back();
+  EXPECT_NO_THROW(verify(pair.borrower.disk->clone())) << "after one tick";
+}
+
 TEST(BorrowedImage, ItsSpaceIsNotGivenBackWhileItArrives) {
   Pair pair(1);
   const auto checkpoint = [](Replica& replica, Index index, size_t bytes) {

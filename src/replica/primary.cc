@@ -114,7 +114,8 @@ void Primary::make_headroom(Instant now) {
     if (serving() && peer && peer->health.sound) {
       backup = {peer->load.executed, peer->load.lag, peer->health.checkpoints.cutting.has_value()};
     }
-    headroom_.at(slot).look({execution_.executed(), server_.lag(now)}, backup, now);
+    headroom_.at(slot).look({execution_.executed(), server_.lag(now), false, execution_.worked()},
+                            backup, now);
   }
 }
 

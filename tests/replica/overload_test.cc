@@ -87,7 +87,7 @@ struct Race {
       now += 1ms;
       const Headroom::Copy backup{executed - (backup_lag - own_lag) / 1ms,
                                   is_restored ? 1s + (now - began) : backup_lag};
-      headroom.look({executed, own_lag}, backup, now);
+      headroom.look({executed, own_lag, false, executed * 1ms}, backup, now);
       pacer.look(executed, executed, 1ms, headroom.is_wanted() ? 1. / kWorkPerRest : 0, now);
       const Duration rest = std::max<Duration>(pacer.next_round_at() - now, 0ns);
       const Duration idle = std::max(rest, gap);
@@ -101,7 +101,7 @@ struct Race {
 
 TEST(Headroom, ABackupCatchesUpWithAServerThatIsNeverIdle) {
   Race race{.backup_lag = 5s};
-  race.run(24s, 0ms);
+  race.run(21s, 0ms);
   EXPECT_LE(race.backup_lag, 25ms);
   race.run(60s, 0ms);
   EXPECT_LE(race.rested, 5100ms);

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kCaughtUp = 10ms;
 constexpr Duration kUnaided = 3s;
+constexpr Duration kSaturation = 500ms;
 constexpr Duration kAided = 20s;
 constexpr Duration kGivenUp = 70s;
 // Of a trial's time, or of its entries.
@@ -29,7 +30,12 @@ void Headroom::look(Copy own, std::optional<Copy> backup, Instant now) {
   if (!trial_ || (backup->is_cutting && !is_wanted_ && !is_too_slow_)) {
     is_wanted_ = now < needs_help_until_;
   } else if (now < trial_->began + trial_->length) {
-    return;
+    // A server that is never idle is overloaded already, and nothing can gain on it.
+    const Duration passed = now - trial_->began;
+    const bool is_saturated =
+        passed >= kSaturation && own.worked - trial_->worked > passed - passed / kLeastShareGained;
+    if (is_wanted_ || is_too_slow_ || !is_saturated) return;
+    is_wanted_ = true;
   } else {
     // A restored copy cannot tell how old its backlog is, so its lag grows until it has run all
     // that.
@@ -40,7 +46,7 @@ void Headroom::look(Copy own, std::optional<Copy> backup, Instant now) {
     if (is_wanted_ && !gains) length = kGivenUp;
     is_wanted_ = is_wanted_ == gains;
   }
-  trial_ = {now, is_wanted_ ? kAided : length, own.executed, gap, entries};
+  trial_ = {now, is_wanted_ ? kAided : length, own.executed, gap, entries, own.worked};
 }
 
 }  // namespace understudy::replica

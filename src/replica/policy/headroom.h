@@ -20,6 +20,7 @@ class Headroom {
     Index executed = 0;
     Duration lag{};
     bool is_cutting = false;
+    Duration worked{};  // In all. Only the primary's is known.
   };
 
   // `backup` is empty unless its server runs.
@@ -37,6 +38,7 @@ class Headroom {
     Index began_at = 0;
     Duration gap{};
     Index entries = 0;
+    Duration worked{};
   };
 
   std::optional<Trial> trial_;

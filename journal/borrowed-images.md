@@ -57,12 +57,18 @@ and it fills `history`. Borrowing was chosen.
   primary, which saw no ready backup and cut. A backup now stays the source up to a lag of 3 s.
 - **The primary now trims its log every few seconds,** and in the same run the returning replica had to copy twice. So the log keeps all that it
   has room for while a peer is being rebuilt. Likewise, a long restore is not given up for a newer copy while the disk has room for its backlog.
+- **Seed 707 of the simulator** then wiped two disks while the third replica was in the middle of a rebuild, so that no disk had any state. No promise covers
+  that, and the scenario of two lost logs now wipes no further disk at such a moment. Trimming sooner makes such rebuilds a little more common.
 - **The runtime gives free space back** by punching holes, and must not while the replica's process writes the image into it.
 
 ## Around it
 
 These were not measured one by one, except the last. With all of them, six crashes in a row under the hot load paused clients for 71 to 138 ms, of which 61 were
 suspicion, and their rejoins for 13 to 74.
+
+Five more, at a later commit, paused them for 84 to 114 ms, and their rejoins for 15 to 111. `TCP_CC_INFO` showed the client's own BBR probe in both
+of those that were over 26 ms. Twice the hot load saturates the server: a crash paused it for 200 ms and the rejoin for 772, over 25 s. In a second run the rejoin had
+not ended after 40 s.
 
 - No reply waits for the digest of a backup that is cutting, lags by 10 ms, or has stored nothing of this epoch.
 - A backup that is cutting or lags stands last in an election.
@@ -74,6 +80,8 @@ suspicion, and their rejoins for 13 to 74.
 | A disk that kept up, paced | 843 | 2.5 / 8.2 / 104 |
 | One that did not, at full speed | 642 | 114 / 344 / 3,793 |
 | The same, paced | 690 | 5.6 / 203 / 1,487 |
+| Another such disk, paced | 748 | 4.2 / 213 / 670 |
+| The same, with writes left to settle for 15 s in place of 1; dropped | 667 | 6.1 / 227 / 713, and a change of primary |
 
 Three logs take 500 MB/s and three volumes up to 450 more, so no pace makes that fit. A checkpoint's final `fdatasync` also takes whatever
 was written since the cut, so write-back must outrun the server first, and rests less until it does. Syncing one block after `sync_file_range` would avoid

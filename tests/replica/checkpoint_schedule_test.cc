@@ -24,6 +24,14 @@ TEST(Schedule, LightTrafficBringsACheckpointInTime) {
   EXPECT_EQ(schedule.need(2 * kMiB, kGiB, kStart + 60s), kOverdue);
 }
 
+TEST(Schedule, ReplicasThatStartedTogetherDoNotCutTogetherByTheClock) {
+  CheckpointSchedule one(kStart, 0s, 0);
+  CheckpointSchedule other(kStart, 0s, 1);
+  Instant now = kStart;
+  for (; one.need(4 * kMiB, kGiB, now) != kOverdue; now += 100ms) other.need(4 * kMiB, kGiB, now);
+  EXPECT_EQ(other.need(4 * kMiB, kGiB, now + 4s), kDue);
+}
+
 TEST(Schedule, ABurstAfterAnIdleHourLeavesTimeToBorrow) {
   CheckpointSchedule schedule(kStart, 0s);
   EXPECT_EQ(schedule.need(kMiB, kGiB, kStart + 1h), kNone);

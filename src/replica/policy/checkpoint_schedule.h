@@ -24,15 +24,18 @@ class CheckpointSchedule {
   enum class Need : uint8_t { kNone, kDue, kOverdue };
 
   CheckpointSchedule() = default;
-  // From a commit or a restore.
-  CheckpointSchedule(Instant now, Duration last_took)
-      : gap_(std::max(kShortestGap, 2 * last_took)), rested_at_(now + gap_) {}
+  // From a commit or a restore. Replicas that stop together cannot stand in for each other, so the
+  // clock makes each slot overdue at another time.
+  CheckpointSchedule(Instant now, Duration last_took, Slot slot = 0)
+      : gap_(std::max(kShortestGap, 2 * last_took)),
+        grace_(2 * gap_ + slot * gap_ / 4),
+        rested_at_(now + gap_) {}
 
   // `logged` is the weight of the log since the checkpoint, and `room` what it may come to.
   Need need(uint64_t logged, uint64_t room, Instant now) {
     // Light traffic can still be slow to run again, so time alone also brings a checkpoint.
     if (logged < room / 8 && (now < rested_at_ || logged < 2 * kMiB)) return Need::kNone;
-    overdue_at_ = std::min(overdue_at_, now + 2 * gap_);
+    overdue_at_ = std::min(overdue_at_, now + grace_);
     return logged >= room / 4 * 3 || now >= overdue_at_ ? Need::kOverdue : Need::kDue;
   }
 
@@ -40,6 +43,7 @@ class CheckpointSchedule {
   static constexpr Duration kShortestGap = 20s;
 
   Duration gap_{};
+  Duration grace_{};
   Instant rested_at_;
   Instant overdue_at_ = kNever;
 };

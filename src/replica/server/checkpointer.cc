@@ -36,7 +36,7 @@ CheckpointNote Checkpointer::committed(const runtime::CheckpointCommitted& said,
   }
   if (is_rewriting_) rewrite_is_wanted_ = false;
   failed_maker_.reset();
-  schedule_ = {now, took_};
+  schedule_ = {now, took_, group_.settings.slot};
   return note_;
 }
 

@@ -32,7 +32,7 @@ class Checkpointer {
   Checkpointer(const GroupView& group, const Environment& environment)
       : group_(group), environment_(environment) {}
 
-  void runtime_restored(Instant now) { schedule_ = {now, took_}; }
+  void runtime_restored(Instant now) { schedule_ = {now, took_, group_.settings.slot}; }
   void runtime_stopped() { give_up(); }
   void written(const runtime::CheckpointWritten& said, Instant now);
   CheckpointNote committed(const runtime::CheckpointCommitted& said, Instant now);

@@ -1,0 +1,176 @@
+#include "replica/server/checkpointer.h"
+
+#include <gtest/gtest.h>
+
+#include "replica/group/log_survey.h"
+#include "tests/replica/trio.h"
+
+namespace understudy::replica {
+namespace {
+
+// Notes what is asked about checkpoints.
+struct Surroundings : Links, Storage, Runtime, Host {
+  void send_to_peer(Slot, log::Channel, const PeerMessage&) override { asked += "turn;"; }
+  void fetch_image(Slot, uint64_t) override { asked += "fetch;"; }
+  void stop_fetching_image() override { asked += "stop;"; }
+  void command(const runtime::Command& command) override {
+    if (const auto* cut = std::get_if<runtime::CutCheckpoint>(&command)) {
+      asked += cut->files_only ? "cut files;" : "cut;";
+    } else if (std::holds_alternative<runtime::CommitCheckpoint>(command)) {
+      asked += "commit;";
+    }
+  }
+
+  void clear_data_link(Slot) override {}
+  void send_grant(Route, const link::Grant&) override {}
+  void send_outbound(Route, const link::Outbound&) override {}
+  size_t queued_for(Route) const override { return 0; }
+  link::Delivery delivery_to(Route) const override { return {}; }
+  void send_trial(Route, const link::Trial&) override {}
+  void pause_intake(bool) override {}
+  void send_to_caller(const runtime::FromJob&) override {}
+  void ask_disk(log::DiskRequest) override {}
+  uint64_t spare_log_room() const override { return 0; }
+  uint64_t utmost_log_room() const override { return 0; }
+  std::optional<CheckpointNote> stored_checkpoint() override { return {}; }
+  void fetch_checkpoint(Slot, Index) override {}
+  bool mend_checkpoint() override { return false; }
+  std::optional<Index> checkpoint_being_copied() const override { return {}; }
+  void start_runtime(const runtime::ProgramId&, bool) override {}
+  void stop_runtime() override {}
+  bool runtime_lingers() const override { return false; }
+  void abandon(uint64_t) override {}
+  void set_seeks_largest(bool) override {}
+  uint64_t server_calls() const override { return 0; }
+  bool server_reads_disk() const override { return false; }
+  std::optional<std::pair<uint64_t, int32_t>> running_worker() const override { return {}; }
+  runtime::ServerUse server_use() const override { return {}; }
+  void leave_testament(const Testament&) override {}
+  Testament inherited_testament() const override { return {}; }
+  HostRoom host_room() const override { return {}; }
+  uint64_t free_memory() const override { return 0; }
+  void ask_host(const runtime::HostRequest&) override {}
+  bool waits_for_network(const runtime::HostRequest&) const override { return false; }
+  ServerSpec describe_server() override { return {}; }
+  Bytes installed_program() override { return {}; }
+  uint64_t random() override { return 0; }
+  Duration real_time() const override { return {}; }
+  Duration time_worked() const override { return {}; }
+  void report(Severity, const std::string&) override {}
+
+  std::string asked;
+};
+
+// Seen from the leader.
+class CheckpointerTest : public testing::Test, public Trio {
+ protected:
+  CheckpointerTest() {
+    own.settings.log_size = 8 * kMiB;
+    checkpointer.runtime_restored(now);
+    log({});
+  }
+
+  void log(std::vector<runtime::Control> controls) {
+    own.node.propose(runtime::encode_entry({.controls = std::move(controls)}, {}));
+    exchange();
+    while (const log::Entry* next = own.node.next_entry()) {
+      const log::Entry entry = *next;
+      own.node.mark_delivered();
+      execution.deliver(entry, content_of(entry, runtime::kRuntimeVersion), {});
+      execution.ran({.digest = {entry.position.index, 1}}, now);
+    }
+    execution.effects().commit_through(own.node.commit().index, now);
+  }
+
+  void log_mebibytes(int count) {
+    for (; count > 0; --count) log({runtime::Filler{Bytes(kMiB)}});
+  }
+  void log_digest() { log({runtime::LoggedDigest{{execution.executed(), 1}}}); }
+
+  void hear_wish(Index at_least) {
+    const CheckpointWish wish{own.slot(), at_least};
+    own.peers.heard(backup(1).slot(), {.health = {.checkpoints = {.wish = wish}}}, now);
+  }
+  void hear_maker(Index latest) {
+    own.peers.heard(backup(2).slot(),
+                    {.health = {.sound = true, .checkpoints = {.latest = latest}}}, now);
+  }
+
+  std::string turn() {
+    checkpointer.turn({execution, deaths, 1}, now);
+    return std::exchange(around.asked, {});
+  }
+
+  // The present checkpoint, of entry 1, is being copied, and a later one is ready to commit.
+  void borrow_beside_a_copy() {
+    hear_wish(1);
+    begin_fetch();
+    checkpointer.image_fetched({1});
+    log_digest();
+    EXPECT_EQ(turn(), "");
+  }
+
+  void begin_fetch() {
+    hear_maker(1);
+    log_mebibytes(1);
+    EXPECT_EQ(turn(), "turn;cut files;");
+    checkpointer.written({}, now);
+    EXPECT_EQ(turn(), "");
+    hear_maker(execution.delivered());
+    EXPECT_EQ(turn(), "fetch;");
+  }
+
+  Member& own = leader();
+  Surroundings around;
+  Deaths deaths;
+  Execution execution{around, {.seed = 1}, founding, {}, now};
+  Checkpointer checkpointer{own.view(), {around, around, around, around}};
+};
+
+TEST_F(CheckpointerTest, CommitsOnlyWhatALoggedDigestConfirms) {
+  log_digest();
+  checkpointer.want(execution.delivered());
+  EXPECT_EQ(turn(), "cut;");
+  checkpointer.written({}, now);
+  EXPECT_EQ(turn(), "");
+  log_digest();
+  EXPECT_EQ(turn(), "commit;");
+}
+
+TEST_F(CheckpointerTest, APeerThatIsCopyingDelaysACommitOnlyWhileTheLogHasRoom) {
+  borrow_beside_a_copy();
+  log_mebibytes(5);
+  EXPECT_EQ(turn(), "commit;");
+}
+
+TEST_F(CheckpointerTest, APeerThatIsCopyingDoesNotDelayACommitThatSomeoneWants) {
+  borrow_beside_a_copy();
+  checkpointer.want(2);
+  EXPECT_EQ(turn(), "commit;");
+}
+
+TEST_F(CheckpointerTest, CutsForAPeerOnceItHasRunFarEnough) {
+  hear_wish(1);
+  EXPECT_EQ(turn(), "");
+  hear_wish(execution.delivered() + 1);
+  EXPECT_EQ(turn(), "");
+  log({});
+  EXPECT_EQ(turn(), "cut;");
+}
+
+TEST_F(CheckpointerTest, BorrowsForAPeerIfABackupCanMakeTheImage) {
+  hear_maker(1);
+  hear_wish(execution.delivered());
+  EXPECT_EQ(turn(), "turn;cut files;");
+}
+
+TEST_F(CheckpointerTest, CutsByItselfWhenTheLogIsFullButOnlyOnceTheFetchHasEnded) {
+  begin_fetch();
+  log_mebibytes(5);
+  EXPECT_EQ(turn(), "stop;");
+  checkpointer.image_fetched({});
+  EXPECT_EQ(turn(), "cut;");
+}
+
+}  // namespace
+}  // namespace understudy::replica

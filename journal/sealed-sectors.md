@@ -105,3 +105,14 @@ So the hash is at most a small part of the loss. Only the thread and the second 
 CPU, and about a third of what was lost. That is the way to go on. It has not been timed on a disk or for latency, and recovery from two
 large torn frames has not been tested. What is left may be the copy's traffic between caches, which only the second option above
 avoids. No profile has confirmed that.
+
+**The same two changes again,** on top of [fair rounds](fair-rounds.md), are commit 48322d0, with a test of two large torn frames. Three turns with 0.3.0,
+in MB/s. In the starred runs the host took processors away for 24 and 57 s.
+
+| | `upload-memory` | `download-memory` |
+|---|---|---|
+| 0.3.0 | 1,022; 1,000; 477\* | 1,883; 1,820; 1,622\* |
+| Without the two | 817; 388\*; 873 | |
+| With them | 813; 589\*; 889 | 1,985; 599\*; 1,937 |
+
+They gained nothing, and stay out. In a profile from just before fair rounds, the primary's main loop was 75% busy. Sealing took 19% of that, and `memmove` 59%, whose callers were not traced.

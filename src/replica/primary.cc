@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "replica/commit/witnesses.h"
-#include "replica/policy/intake.h"
 
 namespace understudy::replica {
 namespace {
@@ -13,8 +12,6 @@ constexpr Duration kHeartbeat = 1s;
 // While one entry is on its way, the next gathers input for this long.
 constexpr Duration kGathering = 400us;
 constexpr size_t kFullEntry = 256 * kKiB;
-// Entries logged ahead of a server that has work of its own.
-constexpr Index kEntriesAhead = 3;
 
 }  // namespace
 
@@ -30,13 +27,13 @@ Primary::Primary(const GroupView& group, log::Node& node, ServerLifecycle& serve
       gate_(group, server.survey(), execution_.effects(), own, now),
       control_(group, server, environment.runtime, environment.host, now),
       clock_(now),
+      worked_(execution_.worked()),
       last_proposal_(now - kGathering) {
   execution_.loads().set_logging(true);
 }
 
 Primary::~Primary() {
   execution_.loads().set_logging(false);
-  environment_.runtime.set_work_per_rest(0);
 }
 
 void Primary::turn(Index stored, Instant now) {
@@ -45,6 +42,7 @@ void Primary::turn(Index stored, Instant now) {
     return clock_.monotonic() - caller.second > runtime::kJobLease;
   });
   make_headroom(now);
+  pace(now);
   release_output(stored, now);
   tcp::Stack& stack = execution_.stack();
   if (!server_.sound()) {
@@ -111,7 +109,17 @@ void Primary::make_headroom(Instant now) {
     if (serving() && peer && peer->health.sound) backup = {peer->load.executed, peer->load.lag};
     headroom_.at(slot).look({execution_.executed(), server_.lag(now)}, backup, now);
   }
-  environment_.runtime.set_work_per_rest(rests() ? kWorkPerRest : 0);
+}
+
+void Primary::pace(Instant now) {
+  Duration backup_lag = Duration::max();
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    if (peer.health.sound) backup_lag = std::min(backup_lag, peer.load.lag);
+  });
+  const double rest = std::max(rest_for_best_backup(backup_lag - server_.lag(now)),
+                               rests() ? 1. / kWorkPerRest : 0);
+  const Duration worked = execution_.worked() - std::exchange(worked_, execution_.worked());
+  pacer_.look(execution_.delivered(), execution_.executed(), worked, rest, now);
 }
 
 bool Primary::may_propose() const {
@@ -122,11 +130,10 @@ Instant Primary::wanted_at(Instant now) const {
   if (control_.has_controls()) return now;
   Instant wanted = gate_.vouch_at(now);
   if (!traffic_) return wanted;
-  const Index ahead = node_.last().index - execution_.executed();
   if (execution_.stack().events_are_urgent(now) || gate_.callers_wait()) return now;
   if (execution_.loads().is_awaited()) return now;
-  if (execution_.runnable() && ahead < kEntriesAhead) return now;
-  if (ahead > 0) return wanted;
+  if (execution_.runnable()) wanted = std::min(wanted, pacer_.next_round_at());
+  if (node_.last().index > execution_.executed()) return wanted;
   if (const std::optional<Duration>& timer = execution_.next_timer(); timer && time_passes(now)) {
     wanted = std::min(wanted, clock_.instant_of(*timer));
   }
@@ -134,16 +141,11 @@ Instant Primary::wanted_at(Instant now) const {
 }
 
 Instant Primary::allowed_at(Instant now) const {
-  if (control_.has_controls()) return now;
+  if (control_.has_urgent_control()) return now;
   if (execution_.is_backed_up()) return kNever;
-  Duration backup_lag = Duration::max();
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    if (peer.health.sound) backup_lag = std::min(backup_lag, peer.load.lag);
-  });
   const bool full = execution_.stack().pending_event_bytes() >= kFullEntry;
   const bool gathers = !full && node_.last() > node_.commit();
-  const Duration spacing =
-      entry_spacing(server_.lag(now), backup_lag, full && execution_.server_is_quick());
+  const Duration spacing = entry_spacing(server_.lag(now), full);
   return last_proposal_ + std::max(spacing, gathers ? kGathering : 0ns);
 }
 
@@ -165,6 +167,10 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
   Loads& loads = execution_.loads();
   group_.peers.for_each(now, [&](Slot, const Condition& peer) { loads.ask_for(peer.load.eras); });
   if (auto loaded = loads.take_news()) entry.controls.emplace_back(std::move(*loaded));
+  if (now >= pacer_.next_round_at()) {
+    entry.controls.emplace_back(
+        tcp::Round{pacer_.begin_round(index, now), execution_.take_turn_times()});
+  }
   last_proposal_ = now;
   return node_.propose(runtime::encode_entry(std::move(entry), events));
 }

@@ -10,6 +10,7 @@
 #include "replica/commit/output_gate.h"
 #include "replica/gateway_traffic.h"
 #include "replica/policy/headroom.h"
+#include "replica/policy/pacer.h"
 #include "replica/server/control.h"
 
 namespace understudy::replica {
@@ -62,6 +63,7 @@ class Primary {
   void release_output(Index stored, Instant now);
   void answer_callers(Index stored, Instant now);
   void make_headroom(Instant now);
+  void pace(Instant now);
   bool time_passes(Instant now) const;
   bool may_propose() const;
   Instant wanted_at(Instant now) const;
@@ -82,6 +84,8 @@ class Primary {
   bool is_outage_ = false;
   std::map<runtime::JobId, Duration> callers_;  // When each last spoke, by the clock.
   std::array<Headroom, kReplicas> headroom_;
+  Pacer pacer_;
+  Duration worked_;  // As the pacer last heard.
   Instant last_proposal_;
 };
 

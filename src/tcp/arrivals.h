@@ -26,7 +26,7 @@ class Arrivals {
   Offset acknowledgment() const { return next_ + (complete() ? 1 : 0); }
   Offset highest() const { return islands_.empty() ? next_ : islands_.back().end; }
   const std::vector<Range>& islands() const { return islands_; }
-  std::optional<Offset> fin() const { return fin_; }
+  std::optional<Offset> fin() const { return fin_ == kNoFin ? std::nullopt : std::optional(fin_); }
   bool complete() const { return fin_ == next_; }
 
   // The first part of `range` that has not arrived.
@@ -63,9 +63,15 @@ class Arrivals {
 
   void add_fin(Offset at) { fin_ = at; }
 
-  void fields(auto& archive) { archive(next_, islands_, fin_); }
+  void fields(auto& archive) {
+    std::optional<Offset> end = fin();
+    archive(next_, islands_, end);
+    if (end != fin()) fin_ = end.value_or(kNoFin);
+  }
 
  private:
+  static constexpr Offset kNoFin = UINT64_MAX;
+
   std::vector<Range>::const_iterator first_reaching(Offset offset) const {
     return std::partition_point(islands_.begin(), islands_.end(),
                                 [offset](const Range& island) { return island.end < offset; });
@@ -73,7 +79,7 @@ class Arrivals {
 
   Offset next_ = 0;
   std::vector<Range> islands_;  // In order, and never adjacent.
-  std::optional<Offset> fin_;
+  Offset fin_ = kNoFin;
 };
 
 }  // namespace understudy::tcp

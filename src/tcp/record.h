@@ -31,9 +31,9 @@ inline size_t buffer_size_after(Offset passed) {
 struct Record {
   StreamId id = 0;
   Handshake handshake;
-  Path path;
   bool established = false;
   bool outbound = false;
+  Path path;
 
   Arrivals input;
   Offset consumed = 0;

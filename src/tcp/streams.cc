@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "base/overloaded.h"
 #include "tcp/record.h"
+#include "tcp/turns.h"
 
 namespace understudy::tcp {
 namespace {
@@ -19,7 +20,7 @@ constexpr size_t kLeastInputReference = kKiB;
 constexpr size_t kLeastLargeOutput = kLeastAttachment;
 // A stream holds on to the whole of a large output until its last byte is acknowledged.
 constexpr size_t kMostLargeOutput = 64 * kKiB;
-// Input that is still unread after this much of the log is copied, so that its entries can go.
+// Input that stays unread for this much of the log is copied, so that its entries can go.
 constexpr size_t kMostPinnedEvents = 8 * kMiB;
 
 // New SYNs are dropped while a port has this many to accept, whatever backlog the server chose.
@@ -53,19 +54,25 @@ enum class Urgency : uint8_t { kNone, kMarked, kTaken };
 struct Stream {
   Record record;
   StreamBuffer input;
+  Account account;
   bool accepted = false;
   bool ended = false;
   bool input_shut = false;
   bool urgent_inline = false;
+  bool is_referring = false;
   Urgency urgency = Urgency::kNone;
   // Urgent bytes at the front whose marks were replaced. Only accept() can say whether they stay.
   uint32_t overtaken = 0;
   int32_t error = 0;
   Offset mark = 0;
-  size_t change = 0;  // Where Changes lists it, if it does.
+  uint32_t change = 0;  // Where Changes lists it, if it does.
+  uint32_t swept = 0;   // How much of the input was there at the last sweep.
   void* owner = nullptr;
 
-  bool input_ended() const { return ended || input_shut || record.input.complete(); }
+  Offset revealed() const { return std::min(account.revealed, record.input.next()); }
+  bool shows_its_end() const { return account.revealed > record.input.next(); }
+  void reveal_all() { account.revealed = record.input.acknowledgment(); }
+  bool input_ended() const { return ended || input_shut || shows_its_end(); }
   bool has_mark() const { return urgency != Urgency::kNone; }
   bool has_urgent_byte() const {
     return has_mark() && !record.input.first_gap_in({mark, mark + 1});
@@ -73,7 +80,7 @@ struct Stream {
 
   // What one read may return.
   Range readable() const {
-    Range range{input.front(), record.input.next()};
+    Range range{input.front(), revealed()};
     if (!has_mark() || mark >= range.end) [[likely]]
       return range;
     if (mark > range.begin) return {range.begin, mark};
@@ -82,12 +89,13 @@ struct Stream {
 
   void fields(Writer& archive) const {
     archive(record, accepted, ended, input_shut, error, urgent_inline, urgency, overtaken, mark,
-            input.front());
+            account, input.front());
     for (const Range& range : held_input()) input.save(archive, range.begin, range.end);
   }
 
   void fields(Reader& archive) {
-    archive(record, accepted, ended, input_shut, error, urgent_inline, urgency, overtaken, mark);
+    archive(record, accepted, ended, input_shut, error, urgent_inline, urgency, overtaken, mark,
+            account);
     input = StreamBuffer(archive.read<Offset>());
     for (const Range& range : held_input()) input.load(archive, range.begin, range.end);
   }
@@ -104,8 +112,9 @@ ByteView StreamHandle::memory() const {
   return {reinterpret_cast<const uint8_t*>(address), sizeof(Stream)};
 }
 
-struct Streams::State {
+struct Streams::State final : Turns::Accounts {
   Commons commons;
+  Turns turns{*this};
   boost::unordered_flat_map<StreamId, std::unique_ptr<Stream>> streams;
   std::map<uint16_t, std::deque<StreamId>> accept_queues;
   std::set<Flow> outbound;  // Of the connections that have not ended.
@@ -127,6 +136,23 @@ struct Streams::State {
   Stream* find(StreamId id) const {
     const auto found = streams.find(id);
     return found == streams.end() ? nullptr : found->second.get();
+  }
+
+  Account* account_of(StreamId id) const override {
+    Stream* stream = find(id);
+    return stream == nullptr || stream->record.released ? nullptr : &stream->account;
+  }
+
+  // An error, an urgent byte and shutdown_input() all say something of the input before them.
+  // Returns true if nothing is hidden.
+  bool review(Stream& stream) {
+    Account& account = stream.account;
+    account.arrived = stream.record.input.acknowledgment();
+    account.is_complete = stream.record.input.complete();
+    account.read = stream.input.front();
+    if (stream.ended || stream.input_shut || stream.has_mark()) stream.reveal_all();
+    turns.review(stream.record.id, account);
+    return account.revealed == account.arrived;
   }
 
   Stream& at(StreamHandle handle) const {
@@ -205,12 +231,14 @@ struct Streams::State {
     const size_t held = stream.input.span();
     stream.input.drop_before(before);
     input_held -= held - stream.input.span();
+    stream.swept -= std::min<size_t>(stream.swept, held - stream.input.span());
     if (stream.ended) input_left_over -= held - stream.input.span();
   }
 
   void consume(Stream& stream, Offset next) {
     drop_input(stream, next);
     if (next > stream.mark) stream.urgency = Urgency::kNone;
+    review(stream);
     if (next - stream.record.consumed >= kWindowStep) act(stream, action::Consumed{next});
   }
 
@@ -261,7 +289,7 @@ struct Streams::State {
     StreamBuffer& input = stream.input;
     const bool in_order = data.at == input.back() && stream.record.input.islands().empty();
     if (in_order && (input.has_references() || data.bytes.size() >= kLeastInputReference)) {
-      if (!input.has_references()) referring.push_back(stream.record.id);
+      if (!std::exchange(stream.is_referring, true)) referring.push_back(stream.record.id);
       return input.refer(events.share(data.bytes));
     }
     input.copy_references();
@@ -269,10 +297,15 @@ struct Streams::State {
   }
 
   void unpin_events() {
-    for (const StreamId id : referring) {
-      if (Stream* stream = find(id)) stream->input.copy_references();
-    }
-    referring.clear();
+    pinned_events = 0;
+    std::erase_if(referring, [this](StreamId id) {
+      Stream* stream = find(id);
+      if (stream == nullptr) return true;
+      StreamBuffer& input = stream->input;
+      if (std::exchange(stream->swept, input.span()) > 0) input.copy_references();
+      stream->is_referring = input.has_references();
+      return !stream->is_referring;
+    });
   }
 
   void add_output(Stream& stream, ByteView bytes) {
@@ -294,8 +327,12 @@ struct Streams::State {
     input_held -= stream.input.span();
     hold_input(stream, data, events);
     input_held += stream.input.span();
-    // An urgent byte can be taken even while earlier ones are missing.
-    if (data.at < stream.record.input.next() || stream.has_mark()) notify(stream, true, false);
+    review(stream);
+    // An urgent byte can be taken even while earlier ones are missing. Input that gets no turn,
+    // because earlier input lies unread, is still an edge for epoll.
+    const bool is_news = data.at < stream.record.input.next() && !stream.account.is_in_line &&
+                         stream.input.front() < stream.revealed();
+    if (is_news || stream.has_mark()) notify(stream, true, false);
     if (stream.input_shut && stream.record.closer != Closer::kNotYet && !stream.record.aborted) {
       act(stream, action::Refused{});
     }
@@ -309,6 +346,7 @@ struct Streams::State {
     }
     stream.mark = at;
     stream.urgency = Urgency::kMarked;
+    review(stream);
     if (stream.accepted) drop_overtaken(stream);
     notify(stream, true, false, true);
   }
@@ -328,6 +366,7 @@ struct Streams::State {
     record.output.drop_before(record.output.back());
     stream.ended = true;
     if (record.outbound) outbound.erase(record.handshake.flow());
+    review(stream);
     input_left_over += stream.input.span();
     stream.error = error_for(how, record);
     notify(stream, true, true);
@@ -362,18 +401,19 @@ struct Streams::State {
     Stream& stream = at(event.id);
     const size_t held_before = stream.record.output.span();
     stream.record.apply(event);
-    std::visit(
-        Overloaded{
-            [&](const event::Established&) { on_established(stream); },
-            [&](const event::Connected&) { on_connected(stream); },
-            [&](const event::Data& data) { on_data(stream, data, events); },
-            [&](const event::Urgent& urgent) { on_urgent(stream, urgent.at); },
-            [&](const event::Fin&) { notify(stream, stream.record.input.complete(), false); },
-            [&](const event::Acknowledged&) { on_acknowledged(stream, held_before); },
-            [&](const event::Ended& ended) { on_ended(stream, ended.how); },
-            [](const auto&) {},
-        },
-        event.what);
+    std::visit(Overloaded{
+                   [&](const event::Established&) { on_established(stream); },
+                   [&](const event::Connected&) { on_connected(stream); },
+                   [&](const event::Data& data) { on_data(stream, data, events); },
+                   [&](const event::Urgent& urgent) { on_urgent(stream, urgent.at); },
+                   [&](const event::Fin&) {
+                     if (review(stream)) notify(stream, stream.shows_its_end(), false);
+                   },
+                   [&](const event::Acknowledged&) { on_acknowledged(stream, held_before); },
+                   [&](const event::Ended& ended) { on_ended(stream, ended.how); },
+                   [](const auto&) {},
+               },
+               event.what);
   }
 };
 
@@ -383,7 +423,7 @@ Streams& Streams::operator=(Streams&&) noexcept = default;
 Streams::~Streams() = default;
 
 const Streams::Changes& Streams::apply(const SharedBytes& events) {
-  if (state_->pinned_events >= kMostPinnedEvents) state_->unpin_events();
+  if (state_->pinned_events >= kMostPinnedEvents / 2) state_->unpin_events();
   if (state_->referring.empty()) state_->pinned_events = 0;
   // An entry may take up a block, however little is in it.
   state_->pinned_events += events.size() + Buffer::kBlockSize;
@@ -401,6 +441,27 @@ const Streams::Changes& Streams::apply(const SharedBytes& events) {
   state_->announce_input_budget();
   for (const auto& [port, queue] : state_->accept_queues) state_->open_or_fill(port);
   return state_->changes;
+}
+
+void Streams::begin_round(const Round& round) {
+  state_->turns.begin_round(round);
+}
+
+void Streams::end_round() {
+  state_->turns.end_round();
+}
+
+const Streams::Changes* Streams::begin_turn(uint64_t number) {
+  const std::vector<StreamId>& chosen = state_->turns.begin_turn(number);
+  if (chosen.empty()) return nullptr;
+  state_->changes.streams.clear();
+  state_->changes.ports.clear();
+  for (const StreamId id : chosen) state_->notify(state_->at(id), true, false);
+  return &state_->changes;
+}
+
+bool Streams::awaits_round() const {
+  return state_->turns.awaits_round();
 }
 
 Actions Streams::take_actions() {
@@ -497,13 +558,13 @@ Streams::Status Streams::status(StreamHandle id) const {
   const Record& record = stream.record;
   const size_t room = state_->room(stream);
   return {
-      .unread = record.input.next() - stream.readable().begin,
+      .unread = stream.revealed() - stream.readable().begin,
       .unacknowledged = record.output.span(),
       .room = room,
       .writable = room > 0 && worth_writing(record.output.span(), state_->output_buffer(stream)),
       .input_ended = stream.input_ended(),
-      .peer_finished = stream.ended || record.input.complete(),
-      .input_is_whole = record.input.complete(),
+      .peer_finished = stream.ended || stream.shows_its_end(),
+      .input_is_whole = stream.shows_its_end(),
       .output_ended = stream.ended || record.closer != Closer::kNotYet,
       .delivered = stream.ended || record.delivered(),
       .urgent = stream.urgency == Urgency::kMarked && stream.has_urgent_byte(),
@@ -546,6 +607,12 @@ size_t Streams::write(StreamHandle id, ByteView bytes) {
   return count;
 }
 
+void Streams::watch(StreamHandle id) {
+  Stream& stream = state_->at(id);
+  stream.account.is_watched = true;
+  state_->review(stream);
+}
+
 std::optional<Streams::Mark> Streams::mark(StreamHandle id) const {
   const Stream& stream = state_->at(id);
   if (!stream.has_mark()) return {};
@@ -569,7 +636,9 @@ void Streams::set_patience(StreamHandle id, const Patience& patience) {
 }
 
 void Streams::shutdown_input(StreamHandle id) {
-  state_->at(id).input_shut = true;
+  Stream& stream = state_->at(id);
+  stream.input_shut = true;
+  state_->review(stream);
 }
 
 void Streams::shutdown_output(StreamHandle id) {
@@ -601,14 +670,14 @@ Bytes Streams::describe() const {
 }
 
 void Streams::fields(Writer& archive) const {
-  archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs,
+  archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs, state_->turns,
           state_->streams.size());
   for (const Stream* stream : state_->in_order()) stream->fields(archive);
 }
 
 void Streams::fields(Reader& archive) {
   state_ = std::make_unique<State>();
-  archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs);
+  archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs, state_->turns);
   for (auto left = archive.read<size_t>(); left > 0; --left) {
     auto stream = std::make_unique<Stream>();
     archive(*stream);

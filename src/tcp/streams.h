@@ -14,6 +14,7 @@
 #include "base/ip_address.h"
 #include "base/time.h"
 #include "tcp/batches.h"
+#include "tcp/round.h"
 
 namespace understudy::tcp {
 
@@ -108,6 +109,12 @@ class Streams {
 
   // One entry's events. The result is valid until the next call.
   const Changes& apply(const SharedBytes& events);
+  // From the first round on, input and its end stay hidden until their turn: see turns.h.
+  void begin_round(const Round& round);
+  void end_round();
+  // Null if the round has no more to give. Otherwise as apply().
+  const Changes* begin_turn(uint64_t number);
+  bool awaits_round() const;
   // What the Stack must learn of everything since the last call.
   Actions take_actions();
 
@@ -147,6 +154,9 @@ class Streams {
   size_t peek(StreamHandle id, MutableBytes into, size_t skip = 0) const;
   size_t discard(StreamHandle id, size_t count);
   size_t write(StreamHandle id, ByteView bytes);
+  // The server has peeked at the input or asked for its size, and may wait for more before it
+  // reads.
+  void watch(StreamHandle id);
 
   std::optional<Mark> mark(StreamHandle id) const;
   void take_urgent(StreamHandle id);

@@ -1,43 +1,53 @@
 // What a replica does when its server has more input than it can handle.
 #include <gtest/gtest.h>
 
-#include "replica/policy/backlog_limit.h"
 #include "replica/policy/headroom.h"
-#include "replica/policy/intake.h"
-#include "runtime/channel/duty.h"
+#include "replica/policy/pacer.h"
 
 namespace understudy::replica {
 namespace {
 
 TEST(Intake, AFullEntryDoesNotWaitForABusyServer) {
-  EXPECT_EQ(entry_spacing(400ms, 400ms, true), 0ms);
-  EXPECT_EQ(entry_spacing(0ms, 200ms, true), 0ms);
-  EXPECT_GT(entry_spacing(100ms, 0ms, false), 0ms);
+  EXPECT_EQ(entry_spacing(400ms, true), 0ms);
+  EXPECT_GT(entry_spacing(100ms, false), 0ms);
 }
 
 TEST(Intake, WaitsBeforeAFailoverWouldTakeTooLong) {
-  EXPECT_GT(entry_spacing(kReadyLag, 0ms, true), 0ms);
-  EXPECT_GT(entry_spacing(0ms, 400ms, true), 0ms);
-  EXPECT_GT(entry_spacing(400ms, 800ms, true), 0ms);
+  EXPECT_GT(entry_spacing(kReadyLag, true), 0ms);
+  EXPECT_EQ(rest_for_best_backup(200ms), 0);
+  EXPECT_GT(rest_for_best_backup(400ms), 1);
 }
 
 TEST(Intake, DoesNotWaitForABackupThatIsLost) {
-  EXPECT_EQ(entry_spacing(0ms, 5s, true), 0ms);
-  EXPECT_EQ(entry_spacing(0ms, 5s, false), 0ms);
+  EXPECT_EQ(rest_for_best_backup(5s), 0);
 }
 
-TEST(BacklogLimit, OnlyAServerThatCouldRunABurstInTimeIsQuick) {
-  BacklogLimit limit;
+TEST(Pacer, LogsNoMoreThanTwoRoundsAhead) {
+  Pacer pacer;
+  const Instant now = Instant() + 1h;
+  pacer.begin_round(1, now);
+  EXPECT_LE(pacer.next_round_at(), now);
+  pacer.begin_round(2, now);
+  pacer.look(9, 0, 0ns, 0, now + 1s);
+  EXPECT_EQ(pacer.next_round_at(), kNever);
+  pacer.look(9, 1, 1s, 0, now + 1s);
+  EXPECT_LE(pacer.next_round_at(), now + 1s);
+}
+
+TEST(Pacer, ARoundOutlastsTheNextOnesWayToTheServer) {
+  Pacer pacer;
   Instant now = Instant() + 1h;
-  const auto run_at = [&](uint64_t bytes_per_second) {
-    for (int i = 0; i < 300; ++i) limit.ran(bytes_per_second / 100, now += 10ms);
+  Index index = 0;
+  const auto length_with = [&](Duration transit) {
+    Duration length{};
+    for (int round = 0; round < 40; ++round) {
+      length = pacer.begin_round(++index, now);
+      pacer.look(index, index, 0ns, 0, now += transit);
+    }
+    return length;
   };
-  EXPECT_FALSE(limit.server_is_quick());
-  run_at(90 * kMiB);
-  limit.ran(0, now += 500ms);
-  EXPECT_TRUE(limit.server_is_quick()) << "a checkpoint's cut does not make it slow";
-  run_at(13 * kMiB);
-  EXPECT_FALSE(limit.server_is_quick());
+  EXPECT_GT(length_with(100ms), 100ms);
+  EXPECT_LT(length_with(200us), 1300us);
 }
 
 // The primary's server runs entries of a millisecond, and waits `gap` for each. A backup's runs at
@@ -51,7 +61,7 @@ struct Race {
   Index executed = 10'000'000;
   Instant now = Instant() + 1h;
   Headroom headroom;
-  runtime::Duty duty;
+  Pacer pacer;
 
   void run(Duration span, Duration gap) {
     for (const Instant began = now; now < began + span; ++executed) {
@@ -59,12 +69,13 @@ struct Race {
       const Headroom::Copy backup{executed - (backup_lag - own_lag) / 1ms,
                                   is_restored ? 1s + (now - began) : backup_lag};
       headroom.look({executed, own_lag}, backup, now);
-      const Duration rest = headroom.is_wanted() ? duty.stop_work(kWorkPerRest, now) : 0ns;
+      pacer.look(executed, executed, 1ms, headroom.is_wanted() ? 1. / kWorkPerRest : 0, now);
+      const Duration rest = std::max<Duration>(pacer.next_round_at() - now, 0ns);
       const Duration idle = std::max(rest, gap);
       rested += rest;
       backup_lag += 1ms - std::chrono::duration_cast<Duration>(speed * (1ms + idle));
       backup_lag = std::max(backup_lag, own_lag);
-      duty.start_work(now += idle);
+      now += idle;
     }
   }
 };
@@ -98,11 +109,11 @@ TEST(Headroom, ASlowerBackupCatchesUpUnderOverload) {
   EXPECT_FALSE(race.headroom.backup_is_too_slow());
 }
 
-TEST(Duty, ALongEntryEarnsItsFullRest) {
-  runtime::Duty duty;
+TEST(Pacer, ALongEntryEarnsItsFullRest) {
+  Pacer pacer;
   const Instant now = Instant() + 1h;
-  duty.start_work(now);
-  EXPECT_GE(duty.stop_work(kWorkPerRest, now + 450ms), 140ms);
+  pacer.look(1, 1, 450ms, 1. / kWorkPerRest, now);
+  EXPECT_GE(pacer.next_round_at(), now + 140ms);
 }
 
 TEST(Headroom, ALongReplayIsHelpedThoughItsLagSeemsToGrow) {

@@ -34,7 +34,6 @@ void ModelRuntime::start(bool with_memory) {
   lacks_memory_ = !with_memory;
   busy_until_ = writing_until_ = reads_until_ = {};
   load_ends_.clear();
-  work_per_rest_ = 0;
   seeks_largest_ = false;
   then(world_.random.spread(1ms, 100ms) + disk_.in_background(costs.image_bytes), [this] {
     if (committed_->damaged) return on_outcome_(runtime::Failed{Cause::kDamaged, "bad checksum"});
@@ -130,19 +129,20 @@ void ModelRuntime::run(const runtime::Run& run) {
   if (run.index == differs_at) server_.diverge(run.index);
   runtime::Ran ran = server_.run(run, poisons);
   INVARIANT(!(std::exchange(lacks_memory_, false) && ran.server_alive));
-  auto bytes = static_cast<int64_t>(run.payload.size() + ran.actions.encoded.size());
-  for (const SharedBytes& output : ran.actions.outputs) bytes += std::ssize(output);
-  Duration work = costs.per_entry + costs.per_kib * bytes / int64_t{kKiB};
-  // Each page that it touches is then copied first.
-  if (world_.now() < writing_until_) work *= 2;
-  if (work_per_rest_ != 0) {
-    work += work / work_per_rest_;
-    world_.count("entry run with a rest");
+  // While a checkpoint is written, each page that it touches is copied first.
+  const int slowness = world_.now() < writing_until_ ? 2 : 1;
+  Duration work{};
+  for (const int64_t bytes : server_.turn_bytes()) {
+    const Duration opening = ran.turn_times.empty() ? costs.per_entry : 0ns;
+    const Duration took = slowness * (opening + costs.per_kib * bytes / int64_t{kKiB});
+    ran.turn_times.push_back(took / 1us);
+    work += took;
   }
   await_loads(run);
   for (const volume::Portion& portion : ran.wanted) {
     load(portion, std::max(busy_until_, world_.now()));
   }
+  if (server_.holds_input_back()) world_.count("input waited for a round");
   then(work, [this, ran] {
     ++calls_;
     furthest = std::max(furthest, ran.digest.index);

@@ -36,7 +36,6 @@ class ModelRuntime {
   void stop();
   void lose_power();
   bool lingers() const { return lingers_; }
-  void set_work_per_rest(uint32_t ratio) { work_per_rest_ = ratio; }
   void set_seeks_largest(bool seeks) { seeks_largest_ = seeks; }
   void command(const runtime::Command& command);
 
@@ -89,7 +88,6 @@ class ModelRuntime {
   bool lingers_ = false;
   std::optional<uint64_t> spinning_since_;
   std::optional<Poisoned> swelling_;
-  uint32_t work_per_rest_ = 0;
   bool seeks_largest_ = false;
   Duration writing_until_{};
   bool lacks_memory_ = false;

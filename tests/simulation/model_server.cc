@@ -28,12 +28,19 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
   kills_ = kills;
   poisons_ = &poisons;
   writes_.clear();
+  ++turn_;
+  turn_bytes_ = {0};
   carry_out_kills(0);
   for (const runtime::Control& control : entry.controls) apply(control, ran);
   const tcp::Streams::Changes changes = streams_.apply(payload.share(entry.network));
   for (const auto& change : changes.streams) serve(change.id);
   while (const auto id = alive_ ? streams_.accept(kServerEndpoint.port) : std::nullopt) {
     accept(*id, ran);
+  }
+  while (const tcp::Streams::Changes* revealed = streams_.begin_turn(turn_ + 1)) {
+    ++turn_;
+    turn_bytes_.push_back(0);
+    for (const auto& change : revealed->streams) serve(change.id);
   }
   if (std::exchange(doomed_, false) && alive_) {
     ran.exit_status = SIGSEGV;
@@ -77,6 +84,7 @@ void ModelServer::apply(const runtime::Control& control, runtime::Ran& ran) {
                  [&](const runtime::Signal&) { doomed_ = true; },
                  [&](const runtime::Stop&) { doomed_ = alive_; },
                  [&](const runtime::ToJob& message) { run_job(message, ran); },
+                 [&](const tcp::Round& round) { streams_.begin_round(round); },
                  [](const auto&) {},
              },
              control);
@@ -201,12 +209,14 @@ void ModelServer::reply(tcp::StreamId id, Session& session, ByteView request) {
   if (answer.empty()) return;
   writes_.push_back({session.client_port, session.written});
   session.written += answer.size();
+  turn_bytes_.back() += std::ssize(request) + std::ssize(answer);
   streams_.write(id, answer);
 }
 
 void ModelServer::describe(runtime::Ran& ran) const {
   ran.digest = digest_;
-  ran.runnable = busy_ > 0;
+  ran.runnable = busy_ > 0 || streams_.awaits_round();
+  ran.last_turn = turn_;
   ran.server_alive = alive_;
   if (alive_) ran.next_timer = next_timer_;
 }

@@ -59,15 +59,18 @@ class ModelServer {
   void crash_in_next_entry() { doomed_ = true; }
   bool is_doomed() const { return doomed_; }
   bool is_alive() const { return alive_; }
+  bool holds_input_back() const { return streams_.awaits_round(); }
   bool has_session(uint16_t client_port) const;
   DigestAt digest() const { return digest_; }
   size_t processes() const { return sessions_.size(); }
   int32_t largest_process() const;
   const std::vector<Write>& writes() const { return writes_; }
+  // What it read and wrote in each of the last entry's turns.
+  const std::vector<int64_t>& turn_bytes() const { return turn_bytes_; }
 
   void fields(auto& archive) {
     archive(streams_, sessions_, requests_, next_request_, state_, digest_, alive_, next_timer_,
-            busy_, doomed_, moment_, parked_);
+            busy_, doomed_, moment_, parked_, turn_);
   }
 
  private:
@@ -104,6 +107,7 @@ class ModelServer {
   Duration next_timer_{};
   uint32_t busy_ = 0;  // Entries that it wants for work of its own.
   uint64_t moment_ = 0;
+  uint64_t turn_ = 0;
 
   // During run().
   std::vector<runtime::Kill> kills_;
@@ -111,6 +115,7 @@ class ModelServer {
   bool was_killed_ = false;
   std::vector<Write> writes_;
   std::vector<volume::Portion> wanted_;
+  std::vector<int64_t> turn_bytes_;
 };
 
 }  // namespace understudy::simulation

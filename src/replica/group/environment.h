@@ -95,8 +95,6 @@ class Runtime {
   virtual bool runtime_lingers() const = 0;
   virtual void command(const runtime::Command& command) = 0;
   virtual void abandon(uint64_t after_calls) = 0;
-  // Has the server rest between entries, for one moment after that many of work. Zero ends it.
-  virtual void set_work_per_rest(uint32_t ratio) = 0;
   // Has server_use() count shared memory for its users, which is slow, from the next entry on.
   virtual void set_seeks_largest(bool seeks) = 0;
   virtual uint64_t server_calls() const = 0;

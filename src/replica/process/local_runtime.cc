@@ -50,10 +50,6 @@ void LocalRuntime::command(const runtime::Command& command) {
   launcher_->send(keeping);
 }
 
-void LocalRuntime::set_work_per_rest(uint32_t ratio) {
-  if (launcher_) launcher_->set_work_per_rest(ratio);
-}
-
 std::optional<std::pair<uint64_t, int32_t>> LocalRuntime::running_job() const {
   const runtime::Vitals& vitals = launcher_->vitals();
   if (!vitals.in_job) return std::nullopt;

@@ -32,7 +32,6 @@ class LocalRuntime final : public Runtime {
   bool runtime_lingers() const override { return killed_ != nullptr; }
   void command(const runtime::Command& command) override;
   void abandon(uint64_t after_calls) override { launcher_->abandon(after_calls); }
-  void set_work_per_rest(uint32_t ratio) override;
   void set_seeks_largest(bool seeks) override { launcher_->set_seeks_largest(seeks); }
   uint64_t server_calls() const override { return launcher_->calls(); }
   std::optional<std::pair<uint64_t, int32_t>> running_job() const override;

@@ -59,6 +59,12 @@ void ServerControl::turn(bool confirmed, Instant now) {
   if (!restart_) start_if_down(now);
 }
 
+bool ServerControl::has_urgent_control() const {
+  return !std::ranges::all_of(controls_, [](const runtime::Control& control) {
+    return std::holds_alternative<runtime::HostAnswer>(control);
+  });
+}
+
 std::vector<runtime::Control> ServerControl::take_controls(Index index, Instant now) {
   if (last_start_ == kUnproposed) last_start_ = index;
   rationing_.add_controls(host_rooms(), runtime_.server_use(), index, controls_);

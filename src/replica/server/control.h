@@ -32,6 +32,8 @@ class ServerControl {
   // not wait for that, because a spinning server is never confirmed.
   void turn(bool confirmed, Instant now);
   bool has_controls() const { return !controls_.empty(); }
+  // Whether one of them must not wait for the server, as input does.
+  bool has_urgent_control() const;
   // For the entry that will have this index.
   std::vector<runtime::Control> take_controls(Index index, Instant now);
 

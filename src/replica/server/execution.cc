@@ -34,7 +34,6 @@ void Execution::deliver(const log::Entry& entry, const runtime::Entry& content,
 }
 
 void Execution::ran(const runtime::Ran& ran, Instant now) {
-  backlog_limit_.ran(waiting_.front(), now);
   waiting_bytes_ -= waiting_.front();
   bytes_run_ += waiting_.front() - kBytesPerEntry;
   waiting_.pop_front();
@@ -51,6 +50,11 @@ void Execution::absorb(const runtime::Ran& ran, Instant now) {
   stopping_ = ran.stopping;
   volume_ = ran.volume;
   runnable_ = ran.runnable;
+  std::vector<uint32_t>& times = times_.microseconds;
+  if (times.size() >= kMostTurnTimes) times.clear();
+  times.insert(times.end(), ran.turn_times.begin(), ran.turn_times.end());
+  times_.last = ran.last_turn;
+  for (const uint32_t time : ran.turn_times) worked_ += time * 1us;
   next_timer_ = ran.next_timer;
 }
 

@@ -7,7 +7,6 @@
 #include "log/entry.h"
 #include "replica/commit/effects.h"
 #include "replica/group/environment.h"
-#include "replica/policy/backlog_limit.h"
 #include "replica/server/loads.h"
 
 namespace understudy::replica {
@@ -23,8 +22,7 @@ class Execution {
   // Of entries' payloads, since the checkpoint that it started from.
   uint64_t bytes_run() const { return bytes_run_; }
   // A primary stops logging input well before that, so that an Abandon can still get through.
-  bool is_backed_up() const { return waiting_bytes_ >= backlog_limit_.bytes(); }
-  bool server_is_quick() const { return backlog_limit_.server_is_quick(); }
+  bool is_backed_up() const { return waiting_bytes_ >= kMostWaitingBytes / 2; }
   // `content` is the decoded payload.
   void deliver(const log::Entry& entry, const runtime::Entry& content,
                std::vector<runtime::Kill> kills);
@@ -58,12 +56,17 @@ class Execution {
   Index exited_at() const { return exited_at_; }
   const runtime::VolumeUse& volume() const { return volume_; }
   bool runnable() const { return runnable_; }
+  // Of the latest turns that have not been taken yet.
+  tcp::TurnTimes take_turn_times() { return {times_.last, std::exchange(times_.microseconds, {})}; }
+  // How long all turns have taken.
+  Duration worked() const { return worked_; }
   const std::optional<Duration>& next_timer() const { return next_timer_; }
 
  private:
   static constexpr uint64_t kBytesPerEntry = 256;
 
   static constexpr uint64_t kMostWaitingBytes = 128 * kMiB;
+  static constexpr size_t kMostTurnTimes = 4096;
 
   void absorb(const runtime::Ran& ran, Instant now);
 
@@ -74,7 +77,8 @@ class Execution {
   std::deque<uint64_t> waiting_;  // The size of each entry that has yet to run.
   uint64_t waiting_bytes_ = 0;
   uint64_t bytes_run_ = 0;
-  BacklogLimit backlog_limit_;
+  tcp::TurnTimes times_;
+  Duration worked_{};
   bool server_alive_ = false;
   std::optional<runtime::Stopping> stopping_;
   Index started_at_ = 0;

@@ -15,6 +15,7 @@
 #include "runtime/channel/kill.h"
 #include "runtime/channel/loaded.h"
 #include "tcp/batches.h"
+#include "tcp/round.h"
 
 namespace understudy::runtime {
 
@@ -91,7 +92,7 @@ struct Filler {
 
 using Control = std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed,
                              VolumeRoom, MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs,
-                             OutOfMemory, Filler, Loaded>;
+                             OutOfMemory, Filler, Loaded, tcp::Round>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.

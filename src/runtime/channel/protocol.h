@@ -56,8 +56,9 @@ struct Stopping {
 // every replica, and `digest` covers the rest.
 struct Ran {
   DigestAt digest;
-  bool runnable = false;               // The server has more to do and wants another entry now.
-  std::optional<Duration> next_timer;  // The monotonic time at which it next wants one.
+  bool runnable = false;  // The server has more to do and wants another round.
+  uint64_t last_turn = 0;
+  std::optional<Duration> next_timer;  // The monotonic time at which it next wants an entry.
   bool server_alive = false;           // False before the first Start, and after an exit.
   std::optional<int32_t> exit_status;  // Set in the entry where it ended; as from wait(2).
   std::optional<Stopping> stopping;
@@ -66,7 +67,8 @@ struct Ran {
   std::vector<HostRequest> requests;    // New ones.
   std::vector<volume::Portion> wanted;  // What threads have begun to wait for a Loaded to name.
   std::vector<std::string> notices;     // For the operator, each once: an unsupported call, say.
-  // These two alone are neither identical nor covered. The folders are there if they have changed.
+  // These three alone are neither identical nor covered. The folders are there if they changed.
+  std::vector<uint32_t> turn_times;  // As in tcp::TurnTimes.
   bool files_changed = false;
   std::optional<std::vector<std::string>> data_folders;
   tcp::Actions actions;

@@ -1,5 +1,5 @@
 // What a replica and its runtime share beside the ordered messages, so that a server that spins
-// can still be seen and stopped, and one with a backlog slowed.
+// can still be seen and stopped.
 #pragma once
 
 #include <array>
@@ -36,8 +36,6 @@ struct Vitals {
 
   // The earliest announced Abandon that may concern the running server.
   alignas(64) std::atomic<uint64_t> abandon_after = kNoAbandon;
-  // Written by the replica: how long the server may work for each moment of rest, or zero.
-  std::atomic<uint32_t> work_per_rest = 0;
   // Written by the replica while it may kill the largest process of a server within its limit.
   std::atomic<bool> seeks_largest = false;
   bool restores_memory = true;  // Set before the runtime starts.

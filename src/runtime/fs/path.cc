@@ -8,6 +8,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
+#include "runtime/kernel/run_queue.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -59,6 +60,7 @@ class Walk {
       return directory->key() == root_->key() ? directory : mounts().parent_of(thread_, directory);
     }
     if (name.size() > volume::kLongestName) fail(ENAMETOOLONG);
+    charge_work(kNameWork);
     Ref<Node> child = directory->child(thread_, name, {rest_, lookup_.wants_content});
     if (!child || !child->is_directory()) return child;
     Ref<Node> entered = mounts().enter(child);

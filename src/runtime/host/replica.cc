@@ -1,11 +1,9 @@
 #include "runtime/host/replica.h"
 
 #include <deque>
-#include <thread>
 
 #include "base/error.h"
 #include "runtime/channel/channel.h"
-#include "runtime/channel/duty.h"
 
 namespace understudy::runtime {
 namespace {
@@ -13,15 +11,7 @@ namespace {
 constexpr size_t kMostPreviewed = 64;
 
 RuntimeEnd* channel = nullptr;
-Duty duty;
 auto& previewed = *new std::deque<Command>;
-
-Command next_command() {
-  if (previewed.empty()) return channel->receive();
-  Command command = std::move(previewed.front());
-  previewed.pop_front();
-  return command;
-}
 
 }  // namespace
 
@@ -35,14 +25,9 @@ Path connect_to_replica(int argc, char** argv) {
 }
 
 Command receive_command() {
-  const uint32_t work_per_rest = vitals().work_per_rest;
-  if (work_per_rest == 0) {
-    duty = {};
-    return next_command();
-  }
-  std::this_thread::sleep_for(duty.stop_work(work_per_rest, Clock::now()));
-  Command command = next_command();
-  duty.start_work(Clock::now());
+  if (previewed.empty()) return channel->receive();
+  Command command = std::move(previewed.front());
+  previewed.pop_front();
   return command;
 }
 

@@ -80,18 +80,23 @@ bool timed_out(Thread& thread, std::optional<Duration> timeout) {
 }
 
 void save_scheduler(Writer& writer) {
-  std::vector<Pid> order;
-  for (const Thread& thread : run_queue.runnable) order.push_back(thread.tid);
   writer(run_queue.last_ticket, vitals().calls.load(), run_queue.abandoned.first,
-         run_queue.abandoned.last, order);
+         run_queue.abandoned.last, run_queue.rounds);
+  for (const RunList* list : {&run_queue.runnable, &run_queue.spent}) {
+    std::vector<Pid> order;
+    for (const Thread& thread : *list) order.push_back(thread.tid);
+    writer(order);
+  }
 }
 
 void load_scheduler(Reader& reader) {
   uint64_t calls = 0;
-  std::vector<Pid> order;
-  reader(run_queue.last_ticket, calls, run_queue.abandoned.first, run_queue.abandoned.last, order);
+  reader(run_queue.last_ticket, calls, run_queue.abandoned.first, run_queue.abandoned.last,
+         run_queue.rounds);
   vitals().calls = calls;
-  for (const Pid tid : order) run_queue.runnable.push_back(*kernel.threads.at(tid));
+  for (RunList* list : {&run_queue.runnable, &run_queue.spent}) {
+    for (const Pid tid : reader.read<std::vector<Pid>>()) list->push_back(*kernel.threads.at(tid));
+  }
   for (const auto& [tid, thread] : kernel.threads) {
     if (thread->blocked) watch_deadline(*thread);
   }

@@ -1,8 +1,9 @@
-// Which threads can run, which wait for a deadline, and how much work they have done in this entry.
+// Which threads can run, which wait for a deadline, and how much work they have done in this round.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
+#include <deque>
 #include <memory>
 
 #include "base/codec.h"
@@ -12,13 +13,13 @@ namespace understudy::runtime {
 
 // Work is in units of one patched call, about 50 ns.
 inline constexpr uint64_t kTrapWork = 64;
+inline constexpr uint64_t kNameWork = 32;  // For each part of a path.
 inline constexpr uint64_t kYieldWork = 256;
 inline constexpr uint64_t kMappingWork = 256;  // With the page faults that follow.
 inline constexpr uint64_t kProcessWork = 24576;
 inline constexpr uint64_t kBytesPerWork = 32;
 
-// Enough for an event loop to answer 3,000 requests, yet a thread that writes a snapshot is held
-// to 1 MiB, so that requests do not wait long behind it.
+// In a round without a limit. Otherwise a thread's pace decides.
 inline constexpr uint64_t kThreadShare = 32768;
 inline constexpr uint64_t kEntryShare = 8 * kThreadShare;
 
@@ -36,15 +37,32 @@ using Deadlines = boost::intrusive::set<
     Thread, boost::intrusive::constant_time_size<false>, boost::intrusive::compare<EarlierDeadline>,
     boost::intrusive::member_hook<Thread, decltype(Thread::deadline_hook), &Thread::deadline_hook>>;
 
+// A turn that a spent thread had to itself.
+struct Resumption {
+  uint64_t turn = 0;
+  Pid tid = 0;
+  uint64_t pace = 0;
+};
+
+// See loop/rounds.h.
+struct Rounds {
+  uint64_t number = 1;
+  uint64_t turn = 0;
+  Duration length{};  // Zero is no limit.
+  Duration time_for_threads{};
+  std::deque<Resumption> untimed;
+};
+
 struct RunQueue {
   RunList runnable;
-  RunList spent;  // Runnable again in the next entry.
+  RunList spent;  // They wait for a later round.
   Deadlines deadlines;
   Thread* running = nullptr;
   std::vector<std::unique_ptr<Thread>> exited;
 
   uint64_t last_ticket = 0;
-  uint64_t entry = 1;
+  Rounds rounds;
+  bool one_ran_out = false;           // Of its share, in this turn.
   uint64_t entry_work = kEntryShare;  // Restored threads must wait for the first entry.
 
   // The counts of calls at which the server was last abandoned, and that later Abandons named.
@@ -64,6 +82,11 @@ inline void charge_work(uint64_t work) {
 
 inline void charge_bytes(size_t count) {
   charge_work(count / kBytesPerWork);
+}
+
+inline uint64_t share_of(const Thread& thread) {
+  const Duration length = run_queue.rounds.length;
+  return length == 0ns ? kThreadShare : thread.pace * length / 1ms;
 }
 
 void add_to_scheduler(Thread& thread);

@@ -53,6 +53,11 @@ struct SignalStack {
   uint64_t size = 0;
 };
 
+// A thread's share of work for each millisecond of a round: see run_queue.h.
+inline constexpr uint64_t kLeastPace = 8;
+inline constexpr uint64_t kFirstPace = 2048;
+inline constexpr uint64_t kMostPace = 32768;
+
 // What every turn of a thread touches comes first, and ends within `registers`.
 struct Thread {
   using Unlinks = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
@@ -62,8 +67,9 @@ struct Thread {
   bool in_call = false;  // The registers hold a call that has yet to return.
   bool blocked = false;
   uint64_t ticket = 0;  // Names this wait, and is never reused.
-  uint64_t entry = 0;   // The entry in which it last ran, and its work in that entry.
+  uint64_t round = 0;   // The round in which it last ran, and its work in that round.
   uint64_t work = 0;
+  uint64_t pace = kFirstPace;
   boost::intrusive::list_member_hook<Unlinks> run_hook;
   boost::intrusive::set_member_hook<Unlinks> deadline_hook;
   boost::intrusive::set_member_hook<Unlinks> futex_hook;
@@ -81,10 +87,12 @@ struct Thread {
   std::string name;
   Address clear_tid = 0;
   Address robust_list = 0;
+  Duration turn_estimate{};  // How long it would take over its share.
 
   void fields(auto& archive) {
     archive(tid, in_call, blocked, ticket, call, futex, signalled, signal_mask, mask_after_call,
-            signals, signal_stack, registers, credentials, name, clear_tid, robust_list);
+            signals, signal_stack, registers, credentials, name, clear_tid, robust_list, round,
+            work, pace, turn_estimate);
   }
 };
 

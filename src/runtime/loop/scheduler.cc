@@ -10,6 +10,7 @@
 #include "runtime/kernel/run_queue.h"
 #include "runtime/loop/dispatch.h"
 #include "runtime/loop/kills.h"
+#include "runtime/loop/rounds.h"
 #include "runtime/loop/step.h"
 #include "runtime/memory/patch.h"
 #include "runtime/memory/use_meter.h"
@@ -95,9 +96,8 @@ bool prepare(Thread& thread) {
   return true;
 }
 
-void take_next_entry() {
-  run_queue.runnable.splice(run_queue.runnable.end(), run_queue.spent);
-  ++run_queue.entry;
+void find_work() {
+  if (run_queue.entry_work < kEntryShare && begin_next_turn()) return;
   run_queue.entry_work = 0;
   step();
   if (AddressSpace* space = Carrier::self().space) space->between_entries();
@@ -115,13 +115,14 @@ void switch_to(Thread* thread) {
   run_queue.exited.clear();
   run_queue.running = thread;
   if (!thread) return;
-  if (std::exchange(thread->entry, run_queue.entry) != run_queue.entry) thread->work = 0;
+  const uint64_t round = run_queue.rounds.number;
+  if (std::exchange(thread->round, round) != round) thread->work = 0;
   tell_use_meter_of_new_processes();
   if (&carrier_for(thread) == &Carrier::self()) blame.note_running(thread->process->pid);
 }
 
 bool has_spent_its_share(const Thread& thread) {
-  return thread.work >= kThreadShare || run_queue.entry_work >= kEntryShare;
+  return thread.work >= share_of(thread) || run_queue.entry_work >= kEntryShare;
 }
 
 // Returns false if the server was abandoned, or something was killed, instead.
@@ -152,12 +153,13 @@ Thread& next_thread() {
       Pager::end_turn();  // Here the pages can be read in place.
       carrier.hand_over();
     } else if (!thread) {
-      take_next_entry();
+      find_work();
     } else if (!may_go_on(*thread, Doing::kServing) || !prepare(*thread)) {
       switch_to(nullptr);
     } else if (has_spent_its_share(*thread)) {
       thread->run_hook.unlink();
       run_queue.spent.push_back(*thread);
+      run_queue.one_ran_out = true;
     } else if (thread == &run_queue.runnable.front() && &carrier_for(thread) == &Carrier::self() &&
                count_resumption()) {
       return *thread;
@@ -190,10 +192,6 @@ void expire_deadlines() {
   while (!run_queue.deadlines.empty() && *run_queue.deadlines.begin()->call.deadline <= now)
     wake(*run_queue.deadlines.begin());
   expire_timers(now);
-}
-
-bool server_runnable() {
-  return !run_queue.runnable.empty();
 }
 
 std::optional<Duration> next_deadline() {

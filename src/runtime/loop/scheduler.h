@@ -1,8 +1,9 @@
 // Decides which thread runs, and when the next entry is taken.
 //
-// A thread runs until it blocks or has done its share of work for this entry. The entry ends when
-// no thread can run, or when all together have done their share. Work is counted in calls and
-// bytes, never in time, so every replica switches at the same points.
+// A thread runs until it blocks or has done its share of work for this round. The entry ends when
+// no thread can run and the round has no more turns, or when all together have done the entry's
+// share. Work is counted in calls and bytes, never in time, so every replica switches at the same
+// points.
 #pragma once
 
 #include <optional>
@@ -30,7 +31,6 @@ void abandon_server(const Abandon& abandon);
 void expire_deadlines();
 
 // For Ran.
-bool server_runnable();
 std::optional<Duration> next_deadline();
 
 }  // namespace understudy::runtime

@@ -182,14 +182,14 @@ Followed follow(const siginfo_t& signal, ucontext_t& context, Address fs_base) {
   return stepped ? Followed::kGoesOn : Followed::kNot;
 }
 
-// What it waits for may take another entry, so it waits for that.
+// What it waits for may take another entry, so it waits for the next round.
 void yield_spinning_thread() {
   Thread& thread = *run_queue.running;
   notice("thread '{}' of {} waits in a loop with no system call, which slows the server",
          thread.name, thread.process->image.path);
   place_of(thread.tid) = thread.tid;
   ++spins_found;
-  thread.work = std::max(thread.work, kThreadShare);
+  thread.work = std::max(thread.work, share_of(thread));
 }
 
 }  // namespace understudy::runtime

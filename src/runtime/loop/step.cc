@@ -15,7 +15,9 @@
 #include "runtime/io/timer_file.h"
 #include "runtime/kernel/host_mappings.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/run_queue.h"
 #include "runtime/loop/kills.h"
+#include "runtime/loop/rounds.h"
 #include "runtime/loop/scheduler.h"
 #include "runtime/memory/use_meter.h"
 #include "runtime/net/network.h"
@@ -43,7 +45,8 @@ std::optional<Duration> next_timer() {
 
 Ran describe_server() {
   return {.digest = {host.entry, host.digest.value()},
-          .runnable = server_runnable(),
+          .runnable = awaits_round(),
+          .last_turn = run_queue.rounds.turn,
           .next_timer = next_timer(),
           .server_alive = server_alive(),
           .stopping = describe_stopping(),
@@ -71,6 +74,7 @@ void report_ran() {
   ran.digest.digest = host.digest.value();
   ran.files_changed = fs::take_change();
   ran.data_folders = fs::take_data_folders();
+  ran.turn_times = take_turn_times();
   send_outcome(std::move(ran));
 }
 
@@ -123,6 +127,7 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const LoggedDigest&) {},
                  [](const Kill&) {},
                  [](const Filler&) {},
+                 [](const tcp::Round& round) { begin_round(round); },
              },
              control);
 }
@@ -142,6 +147,7 @@ void open_entry(const Run& run) {
   const Entry entry = run.payload.empty() ? Entry{} : decode<Entry>(run.payload);
   host.entry = run.index;
   entry_is_open = true;
+  begin_first_turn();
   host.clocks.advance_to(entry.real_time, entry.monotonic_time);
   begin_kills(run.kills);
   for (const Control& control : entry.controls) apply_control(control, entry.real_time);

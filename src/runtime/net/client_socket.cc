@@ -69,7 +69,11 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
   const size_t count = move_pieces(into, [&](MutableBytes piece, size_t before) {
     return streams.peek(stream_, piece, before);
   });
-  if (consumes) streams.discard(stream_, count);
+  if (consumes) {
+    streams.discard(stream_, count);
+  } else {
+    streams.watch(stream_);
+  }
   if (count > 0) {
     network.heard_at = host.clocks.monotonic();
     return static_cast<Result>(count);
@@ -175,6 +179,7 @@ void ClientSocket::update_patience() {
 }
 
 Socket::Condition ClientSocket::condition() const {
+  network.streams.watch(stream_);
   const tcp::Streams::Status status = network.streams.status(stream_);
   const size_t before_mark =
       keeps_urgent_inline() ? SIZE_MAX : distance_to_mark().value_or(SIZE_MAX);

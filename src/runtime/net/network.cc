@@ -7,11 +7,9 @@
 #include "tcp/stages.h"
 
 namespace understudy::runtime {
+namespace {
 
-void Network::apply(const SharedBytes& events) {
-  // The buffers count as the server's memory, but only clients can empty them.
-  streams.set_budget(host.limits.memory / 4);
-  const tcp::Streams::Changes& changes = streams.apply(events);
+void notify_sockets(const tcp::Streams::Changes& changes) {
   using Change = tcp::Streams::Changes::Stream;
   const auto socket = [](const Change& change) { return static_cast<ClientSocket*>(change.owner); };
   tcp::in_stages<Change>(
@@ -28,8 +26,23 @@ void Network::apply(const SharedBytes& events) {
         if (Process* owner = find_process(socket(change)->owner()))
           send_signal(*owner, {.number = SIGURG});
       });
+}
+
+}  // namespace
+
+void Network::apply(const SharedBytes& events) {
+  // The buffers count as the server's memory, but only clients can empty them.
+  streams.set_budget(host.limits.memory / 4);
+  const tcp::Streams::Changes& changes = streams.apply(events);
+  notify_sockets(changes);
   for (const uint16_t port : changes.ports) offer_clients(port);
   if (!carriers.empty()) LocalSocket::free_circles();
+}
+
+bool Network::begin_turn(uint64_t number) {
+  const tcp::Streams::Changes* changes = streams.begin_turn(number);
+  if (changes != nullptr) notify_sockets(*changes);
+  return changes != nullptr;
 }
 
 // Listeners that share a port get its clients in turn. Otherwise the first to run would take all.

@@ -24,6 +24,8 @@ struct Network {
 
   // Applies an entry's events, and wakes whoever waits for them.
   void apply(const SharedBytes& events);
+  // Likewise for the input whose turn it is. False if there is none.
+  bool begin_turn(uint64_t number);
   // False if the request was not a socket's.
   bool take_dns_answer(uint64_t request, ByteView answer);
 

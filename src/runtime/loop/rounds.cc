@@ -1,0 +1,84 @@
+#include "runtime/loop/rounds.h"
+
+#include "runtime/kernel/kernel.h"
+#include "runtime/kernel/run_queue.h"
+#include "runtime/net/network.h"
+
+namespace understudy::runtime {
+namespace {
+
+// None of this outlasts an entry.
+Instant turn_began;
+std::vector<uint32_t> turn_times;
+bool turn_has_input = false;
+
+void end_turn() {
+  const Instant now = Clock::now();
+  const int64_t took = (now - std::exchange(turn_began, now)) / 1us;
+  turn_times.push_back(static_cast<uint32_t>(std::min<int64_t>(took, UINT32_MAX)));
+}
+
+void resize_share(const Resumption& resumed, Duration took, Duration length) {
+  const auto found = kernel.threads.find(resumed.tid);
+  if (found == kernel.threads.end()) return;
+  Thread& thread = *found->second;
+  const Duration assumed = std::max(took, length / 2);
+  thread.pace = std::clamp<uint64_t>(resumed.pace * length / assumed, kLeastPace, kMostPace);
+  thread.turn_estimate = std::min(2 * took, length);
+}
+
+bool resume_spent_thread() {
+  Rounds& rounds = run_queue.rounds;
+  if (run_queue.spent.empty() || rounds.time_for_threads <= 0ns) return false;
+  Thread& thread = run_queue.spent.front();
+  if (thread.round == rounds.number) return false;
+  move_to_back(thread);
+  rounds.time_for_threads -= std::max(thread.turn_estimate, rounds.length / 8);
+  rounds.untimed.push_back({rounds.turn + 1, thread.tid, thread.pace});
+  return true;
+}
+
+}  // namespace
+
+void begin_first_turn() {
+  Rounds& rounds = run_queue.rounds;
+  turn_began = Clock::now();
+  turn_has_input = false;
+  ++rounds.turn;
+  if (rounds.length != 0ns) return;
+  ++rounds.number;
+  run_queue.runnable.splice(run_queue.runnable.end(), run_queue.spent);
+}
+
+void begin_round(const tcp::Round& round) {
+  Rounds& rounds = run_queue.rounds;
+  ++rounds.number;
+  rounds.length = rounds.time_for_threads = round.length;
+  for (; !rounds.untimed.empty() && rounds.untimed.front().turn <= round.times.last;
+       rounds.untimed.pop_front()) {
+    const Resumption& resumed = rounds.untimed.front();
+    if (const auto took = round.times.of(resumed.turn)) resize_share(resumed, *took, round.length);
+  }
+  network.streams.begin_round(round);
+}
+
+bool begin_next_turn() {
+  // The thread that ran out may be the one that reads all input, which would then seem to be free.
+  if (std::exchange(run_queue.one_ran_out, false) && turn_has_input) network.streams.end_round();
+  turn_has_input = !resume_spent_thread();
+  if (turn_has_input && !network.begin_turn(run_queue.rounds.turn + 1)) return false;
+  end_turn();
+  ++run_queue.rounds.turn;
+  return true;
+}
+
+std::vector<uint32_t> take_turn_times() {
+  end_turn();
+  return std::exchange(turn_times, {});
+}
+
+bool awaits_round() {
+  return !run_queue.runnable.empty() || !run_queue.spent.empty() || network.streams.awaits_round();
+}
+
+}  // namespace understudy::runtime

@@ -1,0 +1,24 @@
+// Hands out the server's work in turns, and times them: see tcp/turns.h. A thread that has spent
+// its share of a round has a turn of its own in a later one, and that turn's time sizes its next
+// share.
+//
+// A log that holds no Round, such as `understudy check` makes, has a round without a limit in each
+// entry.
+#pragma once
+
+#include "tcp/round.h"
+
+namespace understudy::runtime {
+
+// For whatever an entry wakes by itself. Call it before applying the entry.
+void begin_first_turn();
+// For the control.
+void begin_round(const tcp::Round& round);
+// Call when no thread can run. False if the round has no more to give.
+bool begin_next_turn();
+// Ends the entry's last turn.
+std::vector<uint32_t> take_turn_times();
+
+bool awaits_round();
+
+}  // namespace understudy::runtime

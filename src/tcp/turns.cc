@@ -1,0 +1,205 @@
+#include "tcp/turns.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace understudy::tcp {
+namespace {
+
+// What is assumed of a new connection.
+constexpr Duration kFirstCost = 16us;
+constexpr uint64_t kFirstBytes = 64;
+// No more is revealed before its cost is known, unless the connection has lately had more. It is
+// about a client's first window, and doubles as that does.
+constexpr uint64_t kLeastTrust = 16 * kKiB;
+// Some servers take for granted that one read gets all of a small message.
+constexpr uint64_t kNeverSplit = 1460;
+constexpr uint64_t kLeastPart = 128;
+
+constexpr Duration kLeastEstimate = 1us;
+// Keeps products within 64 bits. Floating point would set flags that belong to the server.
+constexpr Duration kLongest = 1s;
+// A part that costs this much has its turn to itself. Cheaper ones are worth more in a batch.
+constexpr Duration kAlone = 50us;
+// Prices that come from batches are rough, so small differences give no one precedence.
+constexpr Duration kLeastUse = 10us;
+// A connection is light if all that it has sent would take it no further beyond its fair share.
+constexpr Duration kBurst = 250us;
+constexpr Duration kMostDebt = 1ms;
+// A costly one that has reached the head of its line keeps that place until it is served, or has
+// really taken this long. So a wrong price does not send it round the line again.
+constexpr Duration kVisit = 1ms;
+
+// A price forgets in so many turns, or so many rounds' worth of the server's time.
+constexpr int kTurnsRemembered = 16;
+constexpr int kRoundsRemembered = 4;
+
+Offset trusted_through(const Account& account) {
+  return account.priced + std::max<uint64_t>(kLeastTrust, account.bytes);
+}
+
+uint64_t hidden_bytes(const Account& account) {
+  return account.arrived - (account.is_complete ? 1 : 0) - account.revealed;
+}
+
+Duration price_of(uint64_t size, const Account& account) {
+  return std::clamp<Duration>((account.cost + kFirstCost) * size / (account.bytes + kFirstBytes),
+                              kLeastEstimate, kLongest);
+}
+
+void count_bytes(Account& account, Offset through) {
+  if (through <= account.priced) return;
+  account.bytes = std::min<uint64_t>(account.bytes + (through - account.priced), kGiB);
+  account.priced = through;
+}
+
+}  // namespace
+
+void Turns::line_up(Id id, Account& account) {
+  if (length_ == 0ns) {
+    account.revealed = account.arrived;
+    return;
+  }
+  if (account.untimed_turns == 0) {
+    // The server may be waiting for a whole message, or for the end, before it reads any.
+    const bool may_wait = account.is_watched || account.is_complete;
+    count_bytes(account, may_wait ? account.revealed : account.read);
+  }
+  const bool closes = hidden_bytes(account) == 0;
+  const bool is_trusted =
+      account.revealed < trusted_through(account) && account.untimed_turns < UINT8_MAX;
+  if (!closes && !is_trusted) {
+    if (account.untimed_turns > 0) awaited_turn_ = untimed_.back().turn;
+    return;
+  }
+  account.used = std::max(account.used, fair_share_);
+  const bool is_light =
+      account.used + price_of(hidden_bytes(account), account) <= fair_share_ + kBurst;
+  account.is_visited &= account.visit_took < kVisit;
+  if (account.is_visited) {
+    lines_[kCostly].push_front(id);
+  } else {
+    lines_[closes ? kClosing : is_light ? kLight : kCostly].push_back(id);
+  }
+  account.is_in_line = true;
+}
+
+void Turns::begin_round(const Round& round) {
+  if (lines_[kCostly].empty()) {
+    fair_share_ += std::max<Duration>(length_ - std::reduce(spent_.begin(), spent_.end()), 0ns);
+  }
+  length_ = round.length;
+  spent_ = {};
+  while (!untimed_.empty() && untimed_.front().turn <= round.times.last) {
+    const uint64_t turn = untimed_.front().turn;
+    const std::optional<Duration> took = round.times.of(turn);
+    Duration estimate{};
+    for (auto part = untimed_.begin(); part != untimed_.end() && part->turn == turn; ++part) {
+      estimate += part->estimate;
+    }
+    while (!untimed_.empty() && untimed_.front().turn == turn) {
+      const Part part = untimed_.front();
+      untimed_.pop_front();
+      learn(part, took ? std::min(*took, kLongest) * part.estimate.count() / estimate.count()
+                       : part.estimate);
+    }
+  }
+}
+
+void Turns::learn(const Part& part, Duration took) {
+  if (part.closes) {
+    closing_cost_ += (took - closing_cost_) / 8;
+    return;
+  }
+  Account* account = accounts_.account_of(part.id);
+  if (account == nullptr) return;
+  // One long turn may be a stall of the machine. Two in a row are believed.
+  const Duration plausible = 4 * part.estimate;
+  if (!std::exchange(account->took_long, took > plausible)) took = std::min(took, plausible);
+  // A price that was far out is soon forgotten.
+  const Duration weight = took + 4 * std::chrono::abs(took - part.estimate);
+  const Duration memory = kRoundsRemembered * length_;
+  const Duration kept = memory - std::clamp(weight, memory / kTurnsRemembered, memory);
+  account->cost = account->cost * kept.count() / memory.count() + took;
+  account->bytes = account->bytes * kept / memory;
+  count_bytes(*account, std::min(account->read, part.through));
+  account->visit_took = std::chrono::ceil<std::chrono::microseconds>(
+      std::min<Duration>(account->visit_took + took, kVisit));
+  --account->untimed_turns;
+  review(part.id, *account);
+}
+
+// Light connections never wait for what others have spent, and no line starves.
+bool Turns::has_time_for(Line line) const {
+  if (line == kLight) return spent_[line] < length_;
+  return spent_[line] < length_ / 2 || std::reduce(spent_.begin(), spent_.end()) < length_;
+}
+
+Turns::Part Turns::plan(uint64_t turn, Id id, const Account& account) const {
+  uint64_t size = hidden_bytes(account);
+  if (size == 0) return {turn, id, account.arrived, std::max(closing_cost_, kLeastUse), true};
+  if (size > kNeverSplit) {
+    const Duration slice = length_ / std::clamp<int64_t>(std::ssize(lines_[kCostly]), 2, 8);
+    const uint64_t trusted =
+        std::max(trusted_through(account), account.revealed) - account.revealed;
+    const uint64_t affordable = (account.bytes + kFirstBytes) * slice / (account.cost + kFirstCost);
+    size = std::clamp(std::min(trusted, affordable), kLeastPart, size);
+  }
+  return {turn, id, account.revealed + size, price_of(size, account)};
+}
+
+const std::vector<Turns::Id>& Turns::begin_turn(uint64_t number) {
+  chosen_.clear();
+  for (const Line line : {kLight, kClosing, kCostly}) {
+    if (chosen_.empty()) serve(line, number);
+  }
+  return chosen_;
+}
+
+void Turns::serve(Line line, uint64_t turn) {
+  std::deque<Id>& waiting = lines_[line];
+  while (!waiting.empty() && has_time_for(line)) {
+    Account* account = accounts_.account_of(waiting.front());
+    if (account == nullptr || account->revealed >= account->arrived) {
+      if (account != nullptr) account->is_in_line = false;
+      waiting.pop_front();
+      continue;
+    }
+    const Part part = plan(turn, waiting.front(), *account);
+    const bool is_alone = part.estimate >= kAlone;
+    if (is_alone && !chosen_.empty()) return;
+    waiting.pop_front();
+    // Its price has risen since it joined.
+    if (line == kLight && part.estimate > kBurst) {
+      lines_[kCostly].push_back(part.id);
+      continue;
+    }
+    reveal(part, *account, line);
+    if (is_alone) return;
+  }
+}
+
+void Turns::reveal(const Part& part, Account& account, Line line) {
+  chosen_.push_back(part.id);
+  untimed_.push_back(part);
+  spent_[line] += part.estimate;
+  const Duration use = std::max(part.estimate, kLeastUse);
+  account.used = std::min(account.used + use, fair_share_ + kMostDebt);
+  // While light connections want more than their line's time, more must come to count as costly.
+  if (line == kCostly && lines_[kLight].empty()) {
+    fair_share_ += use / (std::ssize(lines_[kCostly]) + 1);
+  }
+  account.revealed = part.through;
+  if (!account.is_visited) account.visit_took = {};
+  account.is_visited = line == kCostly && hidden_bytes(account) > 0;
+  account.is_in_line = account.is_watched = false;
+  if (!part.closes) ++account.untimed_turns;
+  review(part.id, account);
+}
+
+bool Turns::awaits_round() const {
+  return !std::ranges::all_of(lines_, &std::deque<Id>::empty) ||
+         (!untimed_.empty() && untimed_.front().turn <= awaited_turn_);
+}
+
+}  // namespace understudy::tcp

@@ -1,0 +1,200 @@
+// Turns, with a model of a server that has more to do than time.
+#include "tcp/turns.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+namespace understudy::tcp {
+namespace {
+
+struct Request {
+  uint64_t size = 0;
+  Duration cost{};
+};
+
+const std::vector<Request> kSmall{{23, 8us}, {19, 8us}, {23, 8us}, {535, 10us}};
+const std::vector<Request> kUpload{{61463, 60us}, {23, 40us}};
+const std::vector<Request> kSort{{54, 300us}};
+
+struct Client {
+  std::vector<Request> kinds;
+  double rate = 0;  // A second.
+  size_t depth = 1;
+
+  struct Sent {
+    Offset end = 0;
+    Duration cost{};
+    Duration at{};
+  };
+  std::deque<Sent> sent;
+  Duration next_at{};
+  Account account;
+  std::vector<Duration> waits;
+};
+
+using Clients = std::vector<const Client*>;
+
+double milliseconds_at(double quantile, const Clients& clients) {
+  std::vector<Duration> waits;
+  for (const Client* client : clients) std::ranges::copy(client->waits, std::back_inserter(waits));
+  std::ranges::sort(waits);
+  return to_milliseconds(waits.at(static_cast<size_t>(quantile * (std::ssize(waits) - 1.))));
+}
+
+class TurnsTest : public testing::Test, public Turns::Accounts {
+ protected:
+  static constexpr Duration kLength = 1200us;
+  static constexpr Duration kLeastRound = 400us;
+
+  Account* account_of(Turns::Id id) const override { return &clients_.at(id).account; }
+
+  // Rates follow a Zipf law, as the load generator's do.
+  Clients add(int count, const std::vector<Request>& kinds, double rate, size_t depth) {
+    double weights = 0;
+    for (int rank = 0; rank < count; ++rank) weights += 1. / (rank + 3);
+    Clients added;
+    for (int rank = 0; rank < count; ++rank) {
+      clients_.push_back({kinds, rate / weights / (rank + 3), depth});
+      clients_.back().next_at = now_ + gap(clients_.back());
+      added.push_back(&clients_.back());
+    }
+    return added;
+  }
+
+  void close(const Clients& leaving) {
+    for (Turns::Id id = 0; id < clients_.size(); ++id) {
+      if (std::ranges::find(leaving, &clients_[id]) == leaving.end()) continue;
+      clients_[id].depth = 0;
+      clients_[id].account.is_complete = true;
+      send(id, {1, 300us});
+    }
+  }
+
+  // The times of a round are logged with the next but one.
+  void run(Duration span) {
+    for (Client& client : clients_) client.waits.clear();
+    for (const Duration end = now_ + span; now_ < end;) {
+      const Duration began = now_;
+      turns_.begin_round({kLength, std::exchange(in_transit_, std::exchange(times_, {}))});
+      arrive();
+      while (serve(turns_.begin_turn(turn_ + 1))) ++turn_;
+      times_.last = turn_;
+      if (loses_times_) times_.microseconds.clear();
+      now_ = std::max(now_, began + kLeastRound);
+    }
+  }
+
+  int stall_odds_ = 0;  // One turn in so many is held up for 4 ms.
+  bool loses_times_ = false;
+  Turns turns_{*this};
+  mutable std::deque<Client> clients_;
+
+ private:
+  Duration gap(const Client& client) {
+    return std::chrono::duration_cast<Duration>(
+        1s * std::exponential_distribution(client.rate)(random_));
+  }
+
+  void send(Turns::Id id, Request request) {
+    Client& client = clients_[id];
+    client.sent.push_back({client.account.arrived += request.size, request.cost, now_});
+    turns_.review(id, client.account);
+  }
+
+  void arrive() {
+    for (Turns::Id id = 0; Client & client : clients_) {
+      for (; client.next_at <= now_; client.next_at += gap(client)) {
+        if (client.sent.size() < client.depth)
+          send(id, client.kinds[random_() % client.kinds.size()]);
+      }
+      ++id;
+    }
+  }
+
+  bool serve(const std::vector<Turns::Id>& chosen) {
+    if (chosen.empty()) return false;
+    const Duration began = now_;
+    if (stall_odds_ > 0 && random_() % stall_odds_ == 0) now_ += 4ms;
+    for (const Turns::Id id : chosen) {
+      Client& client = clients_[id];
+      client.account.read = client.account.revealed;
+      for (; !client.sent.empty() && client.sent.front().end <= client.account.read;
+           client.sent.pop_front()) {
+        now_ += client.sent.front().cost;
+        client.waits.push_back(now_ - client.sent.front().at);
+      }
+      turns_.review(id, client.account);
+    }
+    times_.microseconds.push_back((now_ - began) / 1us);
+    return true;
+  }
+
+  std::mt19937_64 random_{1};
+  Duration now_{};
+  uint64_t turn_ = 0;
+  TurnTimes times_;
+  TurnTimes in_transit_;
+};
+
+TEST_F(TurnsTest, ALightClientDoesNotWaitForOneWhoseFewBytesCostMuch) {
+  const Clients light = add(100, kSmall, 2000, 32);
+  const Clients greedy = add(1, kSort, 1e6, 50'000);
+  run(3s);
+  EXPECT_LT(milliseconds_at(.99, light), 2);
+  EXPECT_LT(milliseconds_at(1, light), 100);
+  EXPECT_GT(greedy[0]->waits.size(), 9000) << "it has all the time that is left";
+}
+
+TEST_F(TurnsTest, NorForManyThatEachSendOneCostlyRequestAtATime) {
+  const Clients light = add(100, kSmall, 2000, 32);
+  add(300, {{30, 3ms}}, 1e5, 1);
+  run(5s);  // Each is timed twice before it is believed.
+  run(3s);
+  EXPECT_LT(milliseconds_at(.9, light), 5);
+}
+
+class CrowdTest : public TurnsTest, public testing::WithParamInterface<int> {};
+
+TEST_P(CrowdTest, ACrowdNeitherDelaysLightClientsNorStarvesUploads) {
+  stall_odds_ = GetParam();
+  const Clients light = add(1375, kSmall, 5000, 32);
+  const Clients uploaders = add(93, kUpload, 520, 8);
+  run(1s);
+  add(2640, kSmall, 200'000, 32);
+  run(2s);
+  EXPECT_LT(milliseconds_at(1, uploaders), 1000);
+  run(2s);
+  EXPECT_LT(milliseconds_at(.5, light), 2);
+  EXPECT_LT(milliseconds_at(.99, uploaders), 500);
+  EXPECT_LT(milliseconds_at(1, uploaders), 1000);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutStalls, CrowdTest, testing::Values(0, 200));
+
+TEST_F(TurnsTest, ALoneUploadSoonHasTheWholeServer) {
+  const Clients uploader = add(1, {kUpload[0]}, 1e5, 64);
+  run(1s);
+  EXPECT_GT(uploader[0]->waits.size(), 15'000);
+}
+
+TEST_F(TurnsTest, ThoseWhoStayDoNotWaitForThoseWhoLeave) {
+  const Clients staying = add(100, kSmall, 2000, 32);
+  const Clients leaving = add(3000, kSmall, 100, 1);
+  run(100ms);
+  close(leaving);
+  run(1500ms);
+  EXPECT_LT(milliseconds_at(1, staying), 100);
+  EXPECT_TRUE(leaving.back()->sent.empty());
+}
+
+TEST_F(TurnsTest, InputFlowsThoughItsTimesWereLostWithAPrimary) {
+  loses_times_ = true;
+  const Clients uploader = add(1, kUpload, 20, 8);
+  run(1s);
+  EXPECT_LT(milliseconds_at(1, uploader), 50);
+}
+
+}  // namespace
+}  // namespace understudy::tcp

@@ -11,7 +11,8 @@
 
 namespace understudy::runtime {
 
-// Work is in units of one patched call, about 50 ns.
+// Work is in units of one patched call.
+inline constexpr Duration kTimePerWork = 50ns;
 inline constexpr uint64_t kTrapWork = 64;
 inline constexpr uint64_t kNameWork = 32;  // For each part of a path.
 inline constexpr uint64_t kYieldWork = 256;
@@ -87,6 +88,10 @@ inline void charge_bytes(size_t count) {
 inline uint64_t share_of(const Thread& thread) {
   const Duration length = run_queue.rounds.length;
   return length == 0ns ? kThreadShare : thread.pace * length / 1ms;
+}
+
+inline void spend_share(Thread& thread) {
+  thread.work = std::max(thread.work, share_of(thread));
 }
 
 void add_to_scheduler(Thread& thread);

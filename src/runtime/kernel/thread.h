@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "runtime/carrier/registers.h"
 #include "runtime/kernel/call.h"
+#include "runtime/kernel/clock_watching.h"
 #include "runtime/kernel/credentials.h"
 #include "runtime/kernel/object.h"
 #include "runtime/kernel/signals.h"
@@ -75,6 +76,7 @@ struct Thread {
   boost::intrusive::set_member_hook<Unlinks> futex_hook;
   FutexWait futex;  // While `futex_hook` is linked.
   CallState call;
+  ClockWatching clock_watching;
 
   bool signalled = false;  // It was chosen to look at the pending signals.
   SignalSet signal_mask = 0;
@@ -92,7 +94,7 @@ struct Thread {
   void fields(auto& archive) {
     archive(tid, in_call, blocked, ticket, call, futex, signalled, signal_mask, mask_after_call,
             signals, signal_stack, registers, credentials, name, clear_tid, robust_list, round,
-            work, pace, turn_estimate);
+            work, pace, turn_estimate, clock_watching);
   }
 };
 

@@ -29,6 +29,7 @@ void write_result(uint64_t& target, uint64_t value, uint8_t width) {
 
 void emulate_rdtsc(GeneralRegisters& registers) {
   host.clocks.tick();
+  note_reading(*run_queue.running, Reading::kByInstruction);
   const uint64_t cycles = host.clocks.monotonic().count();
   registers.rax = cycles & UINT32_MAX;
   registers.rdx = cycles >> 32;

@@ -3,6 +3,7 @@
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
 #include "runtime/net/network.h"
+#include "runtime/process/resource_limits.h"
 
 namespace understudy::runtime {
 namespace {
@@ -25,6 +26,7 @@ void resize_share(const Resumption& resumed, Duration took, Duration length) {
   const Duration assumed = std::max(took, length / 2);
   thread.pace = std::clamp<uint64_t>(resumed.pace * length / assumed, kLeastPace, kMostPace);
   thread.turn_estimate = std::min(2 * took, length);
+  charge_processor_time(*thread.process, took);
 }
 
 bool resume_spent_thread() {
@@ -47,6 +49,9 @@ void begin_first_turn() {
   ++rounds.turn;
   if (rounds.length != 0ns) return;
   ++rounds.number;
+  for (const Thread& thread : run_queue.spent) {
+    charge_processor_time(*thread.process, kThreadShare * kTimePerWork);
+  }
   run_queue.runnable.splice(run_queue.runnable.end(), run_queue.spent);
 }
 

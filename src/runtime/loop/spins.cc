@@ -189,7 +189,7 @@ void yield_spinning_thread() {
          thread.name, thread.process->image.path);
   place_of(thread.tid) = thread.tid;
   ++spins_found;
-  thread.work = std::max(thread.work, share_of(thread));
+  spend_share(thread);
 }
 
 }  // namespace understudy::runtime

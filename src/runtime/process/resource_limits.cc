@@ -3,6 +3,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/memory_room.h"
+#include "runtime/process/timers.h"
 
 namespace understudy::runtime {
 namespace {
@@ -46,6 +47,7 @@ Result allow_clone(const Thread& thread, bool same_process) {
 }
 
 void enforce_processor_limit(Process& process) {
+  expire_processor_timers(process);
   Limit& limit = process.limits[RLIMIT_CPU];
   const uint64_t seconds = process.busy / 1s;
   if (seconds >= limit.hard) return send_signal(process, {.number = SIGKILL});

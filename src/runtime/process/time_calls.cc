@@ -15,7 +15,8 @@ constexpr Duration kClockTick = 10ms;
 
 }  // namespace
 
-Result sys_clock_gettime(Thread&, int clock, Address time) {
+Result sys_clock_gettime(Thread& thread, int clock, Address time) {
+  note_reading(thread, Reading::kByCall);
   guest::write(time, to_timespec(read_clock(clock)));
   return 0;
 }
@@ -26,13 +27,15 @@ Result sys_clock_getres(Thread&, int clock, Address resolution) {
   return 0;
 }
 
-Result sys_gettimeofday(Thread&, Address time, Address zone) {
+Result sys_gettimeofday(Thread& thread, Address time, Address zone) {
+  note_reading(thread, Reading::kByCall);
   guest::write_if_asked(time, to_timeval(host.clocks.real()));
   guest::write_if_asked(zone, uint64_t{0});
   return 0;
 }
 
-Result sys_time(Thread&, Address time) {
+Result sys_time(Thread& thread, Address time) {
+  note_reading(thread, Reading::kByCall);
   const int64_t seconds = host.clocks.real() / 1s;
   guest::write_if_asked(time, seconds);
   return seconds;

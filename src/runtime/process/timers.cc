@@ -15,7 +15,9 @@ namespace {
 
 using TimerName = std::pair<Pid, int32_t>;
 
-constexpr int32_t kAlarm = -1;  // The id of the timer that alarm and setitimer share.
+// For each of setitimer's timers, whose ids count down from -1. alarm shares the first.
+constexpr std::array kIntervalSignals{SIGALRM, SIGVTALRM, SIGPROF};
+constexpr Pid kMonotonic = 0;
 constexpr size_t kMostTimers = 65536;
 
 struct Timer {
@@ -44,29 +46,41 @@ struct Notification {
 };
 
 std::map<Pid, std::map<int32_t, Timer>> timers;
-std::set<std::pair<Duration, TimerName>> expiries;
+// Each starts with kMonotonic, or with the process whose processor time it counts.
+std::set<std::tuple<Pid, Duration, TimerName>> expiries;
 
 Timer& timer_of(TimerName name) {
   return timers[name.first][name.second];
 }
 
+TimerName interval_timer(const Thread& thread, int which) {
+  const TimerName name{thread.process->pid, -1 - which};
+  if (which != ITIMER_REAL) timer_of(name).clock = CLOCK_PROCESS_CPUTIME_ID;
+  return name;
+}
+
+// For a timer of the running process.
+Duration now_for(const Timer& timer) {
+  return read_clock(counts_processor_time(timer.clock) ? timer.clock : CLOCK_MONOTONIC);
+}
+
 void set_expiry(TimerName name, Timer& timer, std::optional<Duration> expiry) {
-  if (timer.expiry) expiries.erase({*timer.expiry, name});
+  const Pid counted = counts_processor_time(timer.clock) ? name.first : kMonotonic;
+  if (timer.expiry) expiries.erase({counted, *timer.expiry, name});
   timer.expiry = expiry;
-  if (expiry) expiries.emplace(*expiry, name);
+  if (expiry) expiries.emplace(counted, *expiry, name);
 }
 
 Setting setting_of(const Timer& timer) {
   if (!timer.expiry) return {{}, timer.interval};
-  return {std::max<Duration>(*timer.expiry - host.clocks.monotonic(), 1us), timer.interval};
+  return {std::max<Duration>(*timer.expiry - now_for(timer), 1us), timer.interval};
 }
 
 Setting replace_setting(TimerName name, Setting setting) {
   Timer& timer = timer_of(name);
   const Setting old = setting_of(timer);
   const bool armed = setting.delay != 0ns;
-  set_expiry(name, timer,
-             armed ? std::optional(host.clocks.monotonic() + setting.delay) : std::nullopt);
+  set_expiry(name, timer, armed ? std::optional(now_for(timer) + setting.delay) : std::nullopt);
   timer.interval = armed ? setting.interval : 0ns;
   timer.overrun = 0;
   timer.not_before = {};
@@ -75,7 +89,8 @@ Setting replace_setting(TimerName name, Setting setting) {
 
 void fire(TimerName name, Timer& timer, int64_t missed) {
   Process& process = *find_process(name.first);
-  if (name.second == kAlarm) return send_signal(process, {.number = SIGALRM});
+  if (name.second < 0)
+    return send_signal(process, {.number = kIntervalSignals.at(-1 - name.second)});
   if (timer.signal == 0) return;
   Thread* thread = find_thread(timer.thread);
   if (timer.thread != 0 && (!thread || thread->process != &process)) return;
@@ -120,11 +135,16 @@ void write_coarse_setting(Address address, Setting setting) {
   guest::write(address, itimerval{to_timeval(setting.interval), to_timeval(setting.delay)});
 }
 
-}  // namespace
+std::optional<std::pair<Duration, TimerName>> first_expiry(Pid counted) {
+  const auto first = expiries.lower_bound({counted, Duration::min(), {}});
+  if (first == expiries.end() || std::get<Pid>(*first) != counted) return {};
+  return std::pair(std::get<Duration>(*first), std::get<TimerName>(*first));
+}
 
-void expire_timers(Duration now) {
-  while (!expiries.empty() && expiries.begin()->first <= now) {
-    const auto [expiry, name] = *expiries.begin();
+void expire(Pid counted, Duration now) {
+  while (const auto first = first_expiry(counted)) {
+    const auto [expiry, name] = *first;
+    if (expiry > now) return;
     Timer& timer = timer_of(name);
     if (const Duration early = timer.not_before - host.clocks.real(); early > 0ns) {
       set_expiry(name, timer, now + early);
@@ -138,8 +158,19 @@ void expire_timers(Duration now) {
   }
 }
 
+}  // namespace
+
+void expire_timers(Duration now) {
+  expire(kMonotonic, now);
+}
+
+void expire_processor_timers(const Process& process) {
+  expire(process.pid, process.busy);
+}
+
 std::optional<Duration> next_timer_expiry() {
-  return expiries.empty() ? std::nullopt : std::optional(expiries.begin()->first);
+  const auto first = first_expiry(kMonotonic);
+  return first ? std::optional(first->first) : std::nullopt;
 }
 
 void delete_timers_for_exec(Pid pid) {
@@ -147,7 +178,7 @@ void delete_timers_for_exec(Pid pid) {
 }
 
 void delete_timers(Pid pid) {
-  delete_range(pid, kAlarm, INT32_MAX);
+  delete_range(pid, INT32_MIN, INT32_MAX);
 }
 
 void save_timers(Writer& writer) {
@@ -159,7 +190,7 @@ void load_timers(Reader& reader) {
 }
 
 Result sys_alarm(Thread& thread, uint32_t seconds) {
-  const Duration left = replace_setting({thread.process->pid, kAlarm}, {seconds * 1s}).delay;
+  const Duration left = replace_setting(interval_timer(thread, ITIMER_REAL), {seconds * 1s}).delay;
   return left == 0ns ? 0 : std::max<Result>((left + 500ms) / 1s, 1);
 }
 
@@ -167,28 +198,26 @@ Result sys_setitimer(Thread& thread, int which, Address wanted, Address old) {
   if (which < ITIMER_REAL || which > ITIMER_PROF) return -EINVAL;
   const itimerval value = wanted == 0 ? itimerval{} : guest::read<itimerval>(wanted);
   const Setting setting{to_duration(value.it_value), to_duration(value.it_interval)};
-  if (which != ITIMER_REAL && setting.delay != 0ns) {
-    return unsupported(EINVAL, "timers that count processor time");
-  }
-  const Setting previous =
-      which == ITIMER_REAL ? replace_setting({thread.process->pid, kAlarm}, setting) : Setting{};
+  const Setting previous = replace_setting(interval_timer(thread, which), setting);
   if (old != 0) write_coarse_setting(old, previous);
   return 0;
 }
 
 Result sys_getitimer(Thread& thread, int which, Address value) {
   if (which < ITIMER_REAL || which > ITIMER_PROF) return -EINVAL;
-  const Timer& alarm = timer_of({thread.process->pid, kAlarm});
-  write_coarse_setting(value, which == ITIMER_REAL ? setting_of(alarm) : Setting{});
+  write_coarse_setting(value, setting_of(timer_of(interval_timer(thread, which))));
   return 0;
 }
 
 Result sys_timer_create(Thread& thread, int clock, Address event, Address id_address) {
-  if (clock != CLOCK_REALTIME && clock != CLOCK_MONOTONIC && clock != CLOCK_BOOTTIME) {
-    return unsupported(EINVAL, "timers on clock {}", clock < 0 ? CLOCK_THREAD_CPUTIME_ID : clock);
+  if (clock != CLOCK_REALTIME && clock != CLOCK_MONOTONIC && clock != CLOCK_BOOTTIME &&
+      !counts_processor_time(clock)) {
+    return unsupported(EINVAL, "timers on clock {}", clock);
   }
   auto& own = timers[thread.process->pid];
-  if (own.size() - own.count(kAlarm) >= kMostTimers || !may_make_objects()) return -EAGAIN;
+  if (own.size() - std::distance(own.begin(), own.lower_bound(0)) >= kMostTimers ||
+      !may_make_objects())
+    return -EAGAIN;
   // Ids count up, since a deleted timer's signal may still be pending under its own.
   int32_t& next = thread.process->next_timer;
   int32_t id = 0;
@@ -228,7 +257,10 @@ Result sys_timer_settime(Thread& thread, int id, int flags, Address wanted, Addr
   if (Timer& timer = timer_of(name); (flags & TIMER_ABSTIME) && timer.clock == CLOCK_REALTIME) {
     timer.not_before = to_duration(value.it_value);
   }
-  if (setting.delay < 0ns) expire_timers(host.clocks.monotonic());
+  if (setting.delay < 0ns) {
+    expire_timers(host.clocks.monotonic());
+    expire_processor_timers(*thread.process);
+  }
   if (old != 0) write_setting(old, previous);
   return 0;
 }

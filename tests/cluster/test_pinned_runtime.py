@@ -1,5 +1,6 @@
 """A server keeps the runtime program that it started under, until a restart moves its group."""
 
+import contextlib
 import hashlib
 import os
 import shutil
@@ -94,6 +95,20 @@ def test_a_restart_moves_the_group_once_every_replica_has_the_runtime(start_lab,
     wait_until_all_run(lab, other_build)
     with lab.connect(7000, timeout=60) as connection:
         assert evaluate(connection, "open('kept').read() + open('/tmp/kept').read()") == "yestoo"
+
+
+def test_a_backup_that_is_behind_follows_the_move(start_lab, other_build):
+    """Its runtime gets the Switch before the checkpoint that precedes it is committed."""
+    lab = start_lab(EVALUATOR)
+    install(lab, other_build)
+    late = lab.backups()[:1]
+    signal_runtimes(lab, late, signal.SIGSTOP)
+    frozen = replica(lab, late[0])["runtime_pid"]
+    assert "has moved from runtime" in lab.understudy("restart").stdout
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(frozen, signal.SIGCONT)
+    wait_until_all_run(lab, other_build)
+    wait_protected(lab)
 
 
 def test_an_export_replays_across_the_move(start_lab, data, other_build, tmp_path):

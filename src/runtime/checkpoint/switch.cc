@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "runtime/checkpoint/carry.h"
+#include "runtime/checkpoint/checkpoint.h"
 #include "runtime/host/host.h"
 #include "runtime/host/replica.h"
 #include "runtime/net/network.h"
@@ -19,6 +20,10 @@ Kind await_command() {
   for (;;) {
     Command command = receive_command();
     if (Kind* awaited = std::get_if<Kind>(&command)) return std::move(*awaited);
+    // A copy that is behind may have an ordinary checkpoint to finish first.
+    if (const auto* earlier = std::get_if<CommitCheckpoint>(&command)) {
+      commit_checkpoint(earlier->keep, earlier->read, earlier->image);
+    }
   }
 }
 

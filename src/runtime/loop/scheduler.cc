@@ -12,7 +12,6 @@
 #include "runtime/loop/kills.h"
 #include "runtime/loop/step.h"
 #include "runtime/memory/patch.h"
-#include "runtime/memory/use_meter.h"
 #include "runtime/process/jobs.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/signal_delivery.h"
@@ -116,7 +115,6 @@ void switch_to(Thread* thread) {
   run_queue.running = thread;
   if (!thread) return;
   if (std::exchange(thread->entry, run_queue.entry) != run_queue.entry) thread->work = 0;
-  tell_use_meter_of_new_processes();
   if (&carrier_for(thread) == &Carrier::self()) blame.note_running(thread->process->pid);
 }
 

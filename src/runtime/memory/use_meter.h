@@ -10,7 +10,6 @@ struct Process;
 void tell_use_meter();
 // Call when a process has gained, changed or lost its memory, or has forked.
 void tell_use_meter_of(const Process& process);
-inline void tell_use_meter_of_new_processes() {}
 
 // For a thread of the supervisor. It also gives the heap's unused pages back to the host.
 [[noreturn]] void run_use_meter();

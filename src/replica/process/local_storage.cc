@@ -9,9 +9,10 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
       state_(state),
       disk_(DiskShare::measure(state.path())),
       store_(state.log(), loop),
-      disk_watcher_(
-          state.path(),
-          [&loop, this](DiskShare share) { loop.post([=, this] { disk_measured(share); }); }),
+      disk_watcher_(state.path(),
+                    [&loop, this](const DiskShare& share) {
+                      loop.post([=, this] { disk_measured(share); });
+                    }),
       scrubber_(loop, core, store_, state.volume(), membership),
       source_(loop, scrubber_, state.volume()),
       fetcher_(loop, core, state.volume()) {}

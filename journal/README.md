@@ -97,7 +97,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | **Checking** | |
 | [simulator](simulator.md) | What did the simulator and the models find? |
 | [audits](audits.md) | What did clients' own records show, and what did they miss? |
-| [testing-the-log-fixes](testing-the-log-fixes.md), [network and restart](testing-the-network-and-restart-fixes.md), [processor](testing-the-processor-fixes.md), [files and upgrade](testing-the-file-and-upgrade-fixes.md), [handles and leads](testing-handles-and-leads.md) | What did independent model testers find in 0.5.0's fixes? |
+| [testing-the-log-fixes](testing-the-log-fixes.md), [network and restart](testing-the-network-and-restart-fixes.md), [processor](testing-the-processor-fixes.md), [files and upgrade](testing-the-file-and-upgrade-fixes.md), [handles and leads](testing-handles-and-leads.md), [new mechanisms](testing-the-new-mechanisms.md) | What did independent model testers find in 0.5.0's fixes? |
 | [gate](gate.md) | Why did the tests refuse sound work, and how did they become quick? |
 | [unsteady-tests](unsteady-tests.md) | Which tests failed now and then, and why? |
 | [old-kernel](old-kernel.md) | How is the kernel that users have tested? |

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from .disk_limits import megabytes_written, write_together
 from .lab import Lab
 from .measure import Bench, Line
 from .pause_rows import crashes
@@ -15,6 +16,7 @@ from .servers import Server, diod, redis
 
 HOT = {"preset": "hot"}
 TWICE_HOT = {"preset": "hot", "requests": 50_000, "upload_mb": 312, "download_mb": 500}
+HOT_LOGS_MB_PER_SECOND = 3 * 160
 
 
 def undisturbed(bench: Bench, measure: str, traffic: dict[str, Any],
@@ -24,7 +26,10 @@ def undisturbed(bench: Bench, measure: str, traffic: dict[str, Any],
             lab.crash("backup")
         with bench.load(lab, server, threads=4, **traffic) as load:
             start, before = time.time(), lab.group()
+            disk = lab.folder.parents[1]
+            written = 0 if bench.in_memory else -megabytes_written(disk)
             time.sleep(bench.long_seconds)
+            written += 0 if bench.in_memory else megabytes_written(disk)
             after = lab.group()
             rows = [row for row in load.rows if row["time"] > start]
             result = load.finish().check(max_pause_ms=float("inf"))
@@ -34,6 +39,15 @@ def undisturbed(bench: Bench, measure: str, traffic: dict[str, Any],
     worst, probed = pauses[0][0], max(row["pause_ms"] for row in rows)
     made = next(each["checkpoint"] for each in after["replicas"]
                 if each["name"] == before["primary"])
+    p99_limit, limit = 10 if bench.in_memory else 25, 75.0
+    if not bench.in_memory:
+        paced = write_together(disk, bench.long_seconds, 2**18, HOT_LOGS_MB_PER_SECOND)
+        flat_out = write_together(disk, bench.long_seconds / 5, 2**20, float("inf"))
+        limit += 2 * paced.longest_ms
+        yield Line("The disk by itself, with three durable writers",
+                   f"its longest stall was {paced.longest_ms:.0f} ms at {paced.mb_per_second:.0f} "
+                   f"MB/s, and {flat_out.longest_ms:.0f} at its most, {flat_out.mb_per_second:.0f}; "
+                   f"the group wrote {written / bench.long_seconds:.0f}")
     yield Line(bench.titled(f"{measure} for {bench.long_seconds:g} s"),
                "{requests_per_second:,.0f}/s, p50 {p50_ms:.1f} ms, p99 {p99_ms:.1f}, "
                .format_map(result) + f"worst pause {worst:.0f}, or {probed:.0f} with clients' own "
@@ -41,7 +55,7 @@ def undisturbed(bench: Bench, measure: str, traffic: dict[str, Any],
                f"borrowed {made.get('borrowed', 0)} of {made['count']} memory images, and stood "
                f"for {made['pause_ms']:.0f} ms at most"
                + "; it changed" * (after["epoch"] != before["epoch"]),
-               "10; 75 ms", result["p99_ms"] <= 10 and worst <= 75)
+               f"{p99_limit}; {limit:.0f} ms", result["p99_ms"] <= p99_limit and worst <= limit)
 
 
 def hot(bench: Bench) -> Iterator[Line]:

@@ -90,6 +90,8 @@ void Core::hear(Slot peer, const Condition& condition, Instant now) {
   claims_.peer_said(peer, condition, node_.counts());
   if (peer != node_.leader() || condition.epoch != node_.epoch()) return;
   leadership_.leader_said(condition);
+  // The turn that notices a new epoch forgets how far the log was said to go.
+  if (condition.epoch != epoch_) return;
   if (hearsay_.heard(condition.load.committed)) {
     lag_.logged(condition.load.committed, now);
   } else {

@@ -121,8 +121,9 @@ void Primary::make_headroom(Instant now) {
 
 void Primary::pace(Instant now) {
   Duration backup_lag = Duration::max();
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    if (peer.health.sound) backup_lag = std::min(backup_lag, peer.load.lag);
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    if (!peer.health.sound) return;
+    backup_lag = std::min(backup_lag, peer.load.lag - headroom_.at(slot).excused());
   });
   const double rest = std::max(rest_for_best_backup(backup_lag - server_.lag(now)),
                                rests() ? 1. / kWorkPerRest : 0);

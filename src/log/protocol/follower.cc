@@ -56,7 +56,7 @@ std::optional<Index> Follower::where_to_retry(Index previous) const {
   if (previous > history_.last_index()) return history_.last_index();
   if (previous < first) return first;
   if (previous == first) return std::nullopt;
-  const Index before_epoch = history_.start_of_epoch(previous) - 1;
+  const Index before_epoch = history_.end_of_epoch(history_.at(previous).position.epoch - 1);
   return history_.commit() < previous ? std::max(before_epoch, history_.commit()) : before_epoch;
 }
 

@@ -34,11 +34,10 @@ bool History::holds(const Base& base) const {
   return index >= first_index() && index <= last_index() && at(index) == base;
 }
 
-Index History::start_of_epoch(Index index) const {
-  const Epoch epoch = at(index).position.epoch;
-  const auto start = std::partition_point(
-      items_.begin(), items_.end(), [&](const Base& item) { return item.position.epoch < epoch; });
-  return first_index() + 1 + (start - items_.begin());
+Index History::end_of_epoch(Epoch epoch) const {
+  const auto end = std::partition_point(
+      items_.begin(), items_.end(), [&](const Base& item) { return item.position.epoch <= epoch; });
+  return first_index() + (end - items_.begin());
 }
 
 bool History::has_gone_on_without(Position position) const {

@@ -29,8 +29,8 @@ class History {
   // From first_index(), which is the base, to last_index().
   const Base& at(Index index) const;
   bool holds(const Base& base) const;
-  // The first index whose entry has the same epoch as the one at `index`.
-  Index start_of_epoch(Index index) const;
+  // The last index whose entry is of that epoch or an earlier one. At least first_index().
+  Index end_of_epoch(Epoch epoch) const;
   // Whether the log has reached that epoch and has another's entry at that index, or has passed the
   // epoch before the index. It remembers what it has trimmed.
   bool has_gone_on_without(Position position) const;

@@ -77,8 +77,16 @@ void Leader::receive(Slot from, const Rejected& rejected) {
   Progress& follower = followers_[from];
   if (rejected.round != follower.round) return;
   const bool conflicts = !rejected.retry_from || *rejected.retry_from > history_.last_index();
-  start_round(follower, conflicts ? 0 : *rejected.retry_from);
+  start_round(follower, conflicts ? 0 : likeliest_place(peers_[from], *rejected.retry_from));
   follower.conflicts = conflicts;
+}
+
+// A peer whose last entries were never committed cannot tell how many, and offers to go back a
+// whole epoch. But it has all of that epoch that this log has.
+Index Leader::likeliest_place(const Peer& peer, Index offered) const {
+  const Index shared = history_.end_of_epoch(peer.status.last.epoch);
+  const bool is_untried = shared < followers_[peer.slot].round_start;
+  return is_untried && shared <= peer.status.last.index ? std::max(offered, shared) : offered;
 }
 
 void Leader::peer_restarted(Slot slot) {

@@ -61,6 +61,7 @@ class Leader {
 
   void start_round(Progress& follower, Index after);
   void start_round_at_the_end(Progress& follower);
+  Index likeliest_place(const Peer& peer, Index offered) const;
   void advance_commit();
   void set_pace(const Peer& peer, Instant now);
   void foresee_place(const Peer& peer);

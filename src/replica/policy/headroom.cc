@@ -1,6 +1,7 @@
 #include "replica/policy/headroom.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "replica/policy/lag_meter.h"
 
@@ -19,6 +20,9 @@ constexpr int kLeastShareGained = 32;
 
 void Headroom::look(Copy own, std::optional<Copy> backup, Instant now) {
   const Duration gap = backup ? backup->lag - own.lag : 0ns;
+  const Duration due = (now - std::exchange(looked_at_, now)) / kLeastShareGained;
+  const bool is_excused = backup && backup->is_cutting && gap - excused_ <= kFarBehind;
+  excused_ = std::max<Duration>(is_excused ? gap : std::min(gap, excused_ - due), 0ns);
   if (gap <= (trial_ ? kCaughtUp : kFarBehind)) {
     if (is_wanted_) needs_help_until_ = now + kAided;
     trial_.reset();

@@ -27,6 +27,8 @@ class Headroom {
   void look(Copy own, std::optional<Copy> backup, Instant now);
 
   bool is_wanted() const { return is_wanted_; }
+  // The part of its lag that a cut caused. That passes, so it is no sign of a slow machine.
+  Duration excused() const { return excused_; }
   // It has had the help, and gained nothing.
   bool backup_is_too_slow() const { return is_too_slow_; }
 
@@ -43,6 +45,8 @@ class Headroom {
 
   std::optional<Trial> trial_;
   Instant needs_help_until_ = Instant::min();  // One that has lately needed it gets it at once.
+  Instant looked_at_;
+  Duration excused_{};
   bool is_wanted_ = false;
   bool is_too_slow_ = false;
 };

@@ -75,12 +75,12 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   const uint64_t gap = log_weight(ahead.index - own.index, ahead.bytes - own.bytes);
   if (!least_gap_ && copy.is_restoring) return std::nullopt;
   least_gap_ = std::min(gap, least_gap_.value_or(gap));
-  // Another restore would leave a backlog as long as this one, so the log keeps what it can.
+  // The log keeps what it can if another restore would leave a backlog as long as this one, or if
+  // clients would wait for the cut.
   const bool is_futile =
       copy.is_restoring ? now > *restoring_since_ + kLongBacklog : copy.lag < 2 * restore_took_;
-  const bool is_wide =
-      gap >=
-      *least_gap_ + (group_.settings.log_size + (is_futile && !wish_ ? copy.log_room : 0)) / 2;
+  const uint64_t room = (is_futile && !wish_) || from == leader ? copy.log_room : 0;
+  const bool is_wide = gap >= *least_gap_ + (group_.settings.log_size + room) / 2;
   if (!is_wide && !gains_too_slowly(own.index, gap, now)) return std::nullopt;
   // A wish that moved on with the log would never be met.
   const bool stands = wish_ && wish_->at_least > own.index;

@@ -2,3 +2,4 @@ find_package(nlohmann_json REQUIRED)
 
 add_part(replica us_replica_core us_config us_link us_service us_volume
          nlohmann_json::nlohmann_json)
+set_source_files_properties(process.cc PROPERTIES COMPILE_OPTIONS -fno-access-control)

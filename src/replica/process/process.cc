@@ -2,6 +2,7 @@
 
 #include "base/report.h"
 #include "replica/process/observation.h"
+#include "replica/process/xtrace.h"
 
 namespace understudy::replica {
 namespace {
@@ -83,6 +84,7 @@ void Process::run() {
     const Instant now = Clock::now();
     const Instant deadline = std::min({core_.deadline(now), hub_.deadline(), storage_.deadline()});
     stages_.turn(now, deadline);
+    xtrace(core_, membership_.name, now);
     loop_.wait(deadline > now && runtime_.may_sleep() ? deadline : now);
   } while (!may_exit(Clock::now()));
   seal();

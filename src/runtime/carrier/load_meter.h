@@ -15,7 +15,7 @@ class LoadMeter {
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
     const Duration worked = used.tv_sec * 1s + used.tv_nsec * 1ns;
     const Instant now = Clock::now();
-    mostly_idle_ = 2 * (worked - worked_) < now - read_at_;
+    mostly_idle_ = 4 * (worked - worked_) < now - read_at_;
     worked_ = worked;
     read_at_ = now;
   }

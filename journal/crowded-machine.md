@@ -22,4 +22,8 @@ Each of these light groups takes 0.15 of a core, mostly for beats and leases, ag
 
 128 such groups took 25.5 of a quiet machine's 32 cores, and had a p99 of 332 ms: 384 logs and their checkpoints shared one virtual disk, whose writes took up to 650 ms.
 From their start through 8 s of load, no primary was deposed. But **three handed over for a stuck disk.** In the one that we read, a write took 380 ms, while the backups' latest had taken under 120.
-So the aim of none is missed while the shared disk is overloaded.
+
+Ten minutes at half that load, on another 32-core machine with af29d1d, were far worse: **358 changes,** and a pause of 2,854 ms. All 12,800 connections were intact.
+Of the changes, 182 were for a stuck disk and 40 for silence. At least 141 came in the first 15 s, and 4 hand-overs or depositions in the next 70.
+That machine's CPUs waited for their host's for 2,326 s in all, against 1 or 2 s in a quiet run of a minute. We did not keep its logs, and have not run it again, so we cannot say how much that explains.
+**The aim of none is [missed](bugs/crowded-machine-moves-primaries.md).**

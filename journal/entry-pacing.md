@@ -51,6 +51,7 @@ On a quiet 32-core machine that only such groups and their load fill, it won. Th
 
 That is 10 groups instead of 8, and not the 16 that we aimed at. At 12 the replicas and their servers took 16.5 cores and the gateways 4.5, and the generators and the lab's network
 came on top. The next design also gathers longer on a crowded machine, without reading the scheduler's counts, so this one stays out.
+That may have been the wrong choice. With the next design, 10 groups had a p99 of 15.1 ms and took 18.3 cores, in one undisturbed run on another machine. The two have not been run in turns.
 
 ## Gathering at the gateway
 

@@ -21,6 +21,8 @@ groups at each size. One run, idle, on a busy machine:
 | 128 | 2.7%, 24 MB, 129 | 2.1%, 50 MB, 42 | 0.18 s |
 | 1,024 | 2.8%, 27 MB, 129 | 2.4%, 54 MB, 41 | 0.68 to 0.80 s |
 
+A later run, on four cores of a much busier machine, gave 2.3, 2.3 and 2.8% for the gateway, 1.2, 1.6 and 2.0% for the primary, and 1.0 to 1.4 s for the largest `status`.
+
 `status` shakes hands with 3,200 nodes, so it uses a thread for each 128, up to the number of cores. A plain bound on open calls would have made
 dead nodes wait for each other, a second at a time. So the bound counts only calls that are under 10 ms old.
 

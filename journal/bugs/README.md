@@ -6,6 +6,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 ## Open
 
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
+- [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
@@ -18,6 +19,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
+- [A block that was bad on all three disks stopped the group](lost-block-stops-the-group.md)
 - [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [A gateway that loses packets to everyone keeps its pool's primaries moving](sick-gateway-keeps-primaries-moving.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
@@ -29,7 +31,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The alignment-check flag, or the trap flag, ended the server](alignment-check-flag-ends-the-server.md)
 - [All three replicas cut a checkpoint at once](all-replicas-cut-at-once.md)
 - [One bad block on the last disk blocked every rebuild and export](bad-block-blocks-every-copy.md)
-- [A block that was bad on all three disks stopped the group](lost-block-stops-the-group.md)
 - [A bad link to a gateway, or a starved gateway, pauses clients for as long as it lasts](bad-link-to-a-gateway-pauses-clients.md)
 - [A block of unchanged memory that was bad on all disks was never written again](bad-memory-block-never-rewritten.md)
 - [The server read stale files through a bind mount of its own `data`](bind-mount-of-data-was-stale.md)
@@ -270,6 +271,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An urgent byte could be read after a reset](urgent-byte-after-a-reset.md)
 - [A view applied a renamed folder's old access list](view-keeps-renamed-folders-access-list.md)
 - [A view of one path opened what a closed folder above it guarded](view-of-one-path-drops-closed-folder.md)
+- [Each new program on a busy view waited for a checkpoint](views-waited-for-each-program.md)
 - [Changing `data` could hide files or bring old ones back, and `export` could omit a folder](volume-did-not-know-its-data-folders.md)
 - [A voter deposed the replica that it had just elected](voter-deposed-the-replica-that-it-had-elected.md)
 - [Connections that waited for `accept` filled the memory, and the server was killed](waiting-connections-get-the-server-killed.md)

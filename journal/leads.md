@@ -10,7 +10,7 @@ None is known, but for the README's known issues.
 ## May stall or grow
 
 - 4,000 Ganesha sessions once paused for 1,580 ms through checkpoints on a quiet machine, where they had for 17. The cause is unknown. On starved cores,
-  side by side, b6e892c served 4,300 requests/s and a later build 2,900.
+  side by side, b6e892c served 4,300 requests/s and a later build 2,900. On 16 cores each both served 6,000, and paused for 841 and 1,680 ms, so the host may be much of it.
 - 3,125 Samba sessions that all began work at once [wait 10 to 20 s](crowds.md#at-full-size), and a rebuilt replica hardly gains on 6,000 of their requests a second. Its first faults could be taken on other cores. Signals to a process group, `shmctl`'s status and
   shortening a privately mapped file still visit every process.
 - `doctor` exits with 0, and a warning, if all the gateways in its file are new and have yet to start. Without `--client`, `check`

@@ -12,8 +12,9 @@ in turns of its own, whose time no connection was charged. Further input woke no
 Redis read it, and the thread never blocked again.
 
 **Fix.** A thread works for the connection that it last read, until it next finds nothing to do, and its own turns are charged to that
-connection. A turn that was cut short, or whose input a spent thread left unread, no longer makes a price forget. Nothing more
-is revealed while what lies unread is priced above a round.
+connection. While such a thread is out of its share, that connection's price does not forget, and nothing more
+is revealed while what lies unread is priced above a round. The first version did this to every connection in the turn. Wrong prices
+then lasted, and an overloaded Ganesha starved single clients.
 
 **Options that lost.** Holding a connection back for as long as a thread works for it would stop the message that cancels that work. Charging
 whichever thread ran out in a connection's turn would also cover a pool of workers. But a client that starts a long job, such as `BGSAVE`,

@@ -450,8 +450,12 @@ void Streams::begin_round(const Round& round) {
   state_->turns.begin_round(round);
 }
 
-void Streams::leave_unfinished(bool ran_out) {
-  state_->turns.leave_unfinished(ran_out);
+void Streams::end_round() {
+  state_->turns.end_round();
+}
+
+void Streams::note_busy_reader(StreamId id) {
+  state_->turns.note_busy_reader(id);
 }
 
 void Streams::charge(StreamId id, Duration took, bool goes_on) {

@@ -114,7 +114,8 @@ class Streams {
   void begin_round(const Round& round);
   // Null if the round has no more to give. Otherwise as apply().
   const Changes* begin_turn(uint64_t number);
-  void leave_unfinished(bool ran_out);
+  void end_round();
+  void note_busy_reader(StreamId id);
   void charge(StreamId id, Duration took, bool goes_on);
   bool awaits_round() const;
   size_t in_line() const;  // Connections whose input waits for a turn.

@@ -84,9 +84,9 @@ void keep_of_price(Account& account, Duration kept, Duration whole) {
   account.bytes = account.bytes * kept / whole;
 }
 
-// A server that has yet to read a round's work gets no more, unless it may be waiting for more.
+// A busy reader that has yet to read a round's work gets no more, unless it asks.
 bool has_enough_unread(const Account& account, Duration length) {
-  if (account.is_watched || (account.is_complete && !account.keeps_reader_busy)) return false;
+  if (account.is_watched || !account.keeps_reader_busy) return false;
   return account.read < account.revealed &&
          price_of(account.revealed - account.read, account) > length;
 }
@@ -182,14 +182,15 @@ void Turns::learn(const Part& part, Duration took) {
   review(part.id, *account);
 }
 
-void Turns::leave_unfinished(bool ran_out) {
-  if (ran_out) {
-    light_goes_last_ = spent_[kClosing] + spent_[kCostly] == 0ns;
-    spent_.fill(length_);
-  }
+void Turns::end_round() {
+  light_goes_last_ = spent_[kClosing] + spent_[kCostly] == 0ns;
+  spent_.fill(length_);
+}
+
+void Turns::note_busy_reader(Id id) {
+  if (Account* account = accounts_.account_of(id)) account->keeps_reader_busy = true;
   for (auto part = untimed_.end() - std::ssize(chosen_); part != untimed_.end(); ++part) {
-    const Account* account = accounts_.account_of(part->id);
-    part->is_unfinished = ran_out || (account != nullptr && account->read < part->through);
+    part->is_unfinished |= part->id == id;
   }
 }
 
@@ -227,7 +228,12 @@ Turns::Part Turns::plan(uint64_t turn, Id id, const Account& account) const {
     const uint64_t affordable = (account.bytes + kFirstBytes) * slice / (account.cost + kFirstCost);
     size = std::clamp(std::min(trusted, affordable), kLeastPart, size);
   }
-  return {turn, id, account.revealed + size, price_of(size, account), false, size == kLeastPart};
+  return {turn,
+          id,
+          account.revealed + size,
+          price_of(size, account),
+          false,
+          size == kLeastPart && size < hidden_bytes(account)};
 }
 
 const std::vector<Turns::Id>& Turns::begin_turn(uint64_t number) {

@@ -64,9 +64,10 @@ class Turns {
   // Reveals the input of one connection, or of several cheap ones, and names them. None if the
   // round has no more to give. Numbers rise from turn to turn.
   const std::vector<Id>& begin_turn(uint64_t number);
-  // The latest turn has ended while some thread is out of its share, so its time may be only a part
-  // of the cost. If that thread `ran_out` in this very turn, the round ends too.
-  void leave_unfinished(bool ran_out);
+  void end_round();
+  // At a turn's end: a thread that works on this connection's input is out of its share. So the
+  // turn's time is only a part of that input's cost, and charge() must follow.
+  void note_busy_reader(Id id);
   // A thread has had a turn of its own to work on what it read, and may have more to do.
   void charge(Id id, Duration took, bool goes_on);
   bool awaits_round() const;

@@ -210,7 +210,7 @@ TEST_F(TurnsTest, AReaderThatIsAlwaysBusyIsShownLittleAtATime) {
   for (uint64_t round = 0, turn = 0; round < 20'000; ++round) {
     account.is_complete = round > 10'000;
     turns_.review(0, account);
-    for (; !turns_.begin_turn(turn + 1).empty(); ++turn) turns_.leave_unfinished(round == 0);
+    for (; !turns_.begin_turn(turn + 1).empty(); ++turn) turns_.note_busy_reader(0);
     if (done == account.read) {
       account.read = account.revealed;
       if (round > 3000) largest_later_read = std::max(largest_later_read, account.read - done);
@@ -234,7 +234,7 @@ TEST_F(TurnsTest, CostlyInputIsServedThoughAThreadRunsOutInEveryTurn) {
     ++light.arrived;
     turns_.review(0, light);
     EXPECT_EQ(turns_.begin_turn(turn), std::vector<Turns::Id>{1 - turn % 2});
-    turns_.leave_unfinished(true);
+    turns_.end_round();
     EXPECT_TRUE(turns_.begin_turn(turn + 1).empty());
     turns_.begin_round({kLength});
   }

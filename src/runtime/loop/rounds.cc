@@ -34,6 +34,15 @@ void learn_from(const Resumption& resumed, Duration took, Duration length) {
   charge_processor_time(*thread.process, took);
 }
 
+// The latest to run out are last.
+void note_busy_readers() {
+  int left = 16;
+  for (auto thread = run_queue.spent.rbegin(); thread != run_queue.spent.rend() && left-- > 0;
+       ++thread) {
+    if (thread->works_for != 0) network.streams.note_busy_reader(thread->works_for);
+  }
+}
+
 bool resume_spent_thread() {
   Rounds& rounds = run_queue.rounds;
   if (run_queue.spent.empty() || rounds.time_for_threads <= 0ns) return false;
@@ -67,15 +76,19 @@ void begin_round(const tcp::Round& round) {
   for (; !rounds.untimed.empty() && rounds.untimed.front().turn <= round.times.last;
        rounds.untimed.pop_front()) {
     const Resumption& resumed = rounds.untimed.front();
-    if (const auto took = round.times.of(resumed.turn)) learn_from(resumed, *took, round.length);
+    if (const auto took = round.times.of(resumed.turn)) {
+      learn_from(resumed, *took, round.length);
+    } else {
+      network.streams.charge(resumed.works_for, 0ns, false);
+    }
   }
   network.streams.begin_round(round);
 }
 
 bool begin_next_turn() {
-  // A thread that is out of its share may be the one that reads all input, which then seems free.
-  const bool ran_out = std::exchange(run_queue.one_ran_out, false);
-  if (turn_has_input && !run_queue.spent.empty()) network.streams.leave_unfinished(ran_out);
+  // The thread that ran out may be the one that reads all input, which would then seem to be free.
+  if (std::exchange(run_queue.one_ran_out, false) && turn_has_input) network.streams.end_round();
+  if (turn_has_input) note_busy_readers();
   turn_has_input = !resume_spent_thread();
   if (turn_has_input && !network.begin_turn(run_queue.rounds.turn + 1)) return false;
   end_turn();

@@ -92,9 +92,9 @@ One run each, on 8 CPUs that other work shared. Light clients' p50 / p99 / worst
 | `crowd` | 58 / 250 / 594, which misses 20 / - / 300 | 557 / 573 / 970 | 117,000 requests/s; bare 93,000 |
 | `busy-job` | 2.4 / 9.1 / 48 | 0.1 / 0.3 / 9 | 12.7 s; bare 4.1 |
 
-## Shorter visits
+## Shorter visits, which lost
 
-On a quiet 32-core machine the crowd's row had a median of 8.7 ms, which meets its target, but a worst pause of 1,539. The busiest light clients heard nothing for a whole rotation. So visits now shrink as the line grows, to 30 µs.
+On a quiet 32-core machine the crowd's row had a median of 8.7 ms, which meets its target, but a worst pause of 1,539. The busiest light clients heard nothing for a whole rotation. So in 7014ae8d visits shrank as the line grew, to 30 µs.
 A part counts by its estimate until it is timed: a first version waited for the time, which comes two rounds late, and still paused for 1,645 ms. These are the model's worst pauses of light clients, without and with stalls.
 
 | Variant | ms |
@@ -102,13 +102,17 @@ A part counts by its estimate until it is timed: a first version waited for the 
 | Visits of 1 ms | 177; 349 |
 | A small part's wrong price is soon forgotten, alone | 177; 303 |
 | Visits that sum to 50 ms, alone | 165; 187 |
-| **Both, and they sum to 12 ms** | 63; 113 |
+| Both, and they sum to 12 ms | 63; 113 |
 
 Uploaders' p99 rose from 175 and 329 to 232 and 433. In the real row the server threads are 91 to 99% busy, the primary's loop 90% and the gateway 76%, and backups lag by 130 ms. On 14 cores beside another lab, its median was 391 ms.
 
+The model was wrong. On 32 quiet cores, one run each, the row's p50 / p99 / worst were 10.6 / 770 / 2,953 ms with short visits, and 6.4 / 250 / 593 at b6e892c. Other changes lie
+between the two, but short visits were taken out. The likely cause is that the model's parts cost nothing to begin. A real one uses up a short visit, so a large request takes many rotations.
+
 ## What is left
 
-- Ganesha with 4,000 sessions, on far too few cores, keeps single clients waiting for 10 s.
+- Ganesha with 4,000 sessions, on far too few cores, keeps single clients waiting for 7 to 13 s, also at b6e892c. A trace showed rotations of about half a second,
+  prices near 1 µs a byte, and light turns that took five times their estimates. Probably a large message at a small one's price needs many rotations. A price for each turn, beside that for each byte, is untried.
 - While [all of a pool's workers are out of their shares](bugs/busy-reader-hides-what-input-costs.md), further requests seem free, and queue in the server.
 - A connection that wants more than its fair share waits for the whole rotation. Beside the crowd that share is about 130
   requests a second, so the mean load's few busiest clients wait as long as the crowd's. The server has one core, and by Little's

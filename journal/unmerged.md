@@ -16,4 +16,6 @@ Each range was merged with `git merge -s ours`, so a later merge brings nothing.
 | 3229d68 | A first design of [fair rounds](fair-rounds.md) |
 | 92cd2c6 | Longer entries while processors are short. Gathering by an entry's trip [took its place](entry-pacing.md) |
 | e2a0333 | Three seconds of patience with a gateway that the backups keep losing too. It [missed promise 4](bugs/sick-gateway-keeps-primaries-moving.md) |
+| be50fed, 9c639c1, 18592db | Switches for [gathering](entry-pacing.md), [the server's thread](thin-server-thread.md) and [visits](fair-rounds.md) |
+| 7f330342 | Switches for [the sizes of entries, batches and frames](sealed-sectors.md#smaller-entries) |
 | c743575 | `SCHED_BATCH`, code on huge pages, and mapped pages kept open, for cheaper switches |

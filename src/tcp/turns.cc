@@ -33,9 +33,6 @@ constexpr Duration kMostDebt = 1ms;
 // A costly one that has reached the head of its line keeps that place until it is served, or has
 // really taken this long. So a wrong price does not send it round the line again.
 constexpr Duration kVisit = 1ms;
-// In a long line visits are shorter, so that everyone hears from the server often.
-constexpr Duration kAllVisits = 12ms;
-constexpr Duration kShortestVisit = 30us;
 
 // Some of a turn's cost is the same for any size of part. If that exceeded the slice, parts would
 // shrink to the least. So a slice is at least twice that overhead, up to this.
@@ -73,12 +70,6 @@ Duration least_slice(const Account& account) {
   return std::min<Duration>(2 * account.overhead, kLongestSlice);
 }
 
-// A part counts by its estimate until it has been timed.
-void add_to_visit(Account& account, Duration time) {
-  account.visit_took = std::chrono::ceil<std::chrono::microseconds>(
-      std::clamp<Duration>(account.visit_took + time, 0ns, account.visit_took.max()));
-}
-
 void keep_of_price(Account& account, Duration kept, Duration whole) {
   account.cost = account.cost * kept.count() / whole.count();
   account.bytes = account.bytes * kept / whole;
@@ -106,9 +97,7 @@ void Turns::line_up(Id id, Account& account) {
   const bool closes = hidden_bytes(account) == 0;
   const bool is_trusted =
       account.revealed < trusted_through(account, length_) && account.untimed_turns < UINT8_MAX;
-  const bool may_be_over = account.is_visited && account.untimed_turns > 0 && visit() < kVisit &&
-                           account.visit_took >= visit();
-  if (!closes && (!is_trusted || may_be_over)) {
+  if (!closes && !is_trusted) {
     if (account.untimed_turns > 0) awaited_turn_ = untimed_.back().turn;
     return;
   }
@@ -116,7 +105,7 @@ void Turns::line_up(Id id, Account& account) {
   account.used = std::max(account.used, fair_share_);
   const bool is_light =
       account.used + price_of(hidden_bytes(account), account) <= fair_share_ + kBurst;
-  account.is_visited &= account.visit_took < visit();
+  account.is_visited &= account.visit_took < kVisit;
   if (account.is_visited) {
     lines_[kCostly].push_front(id);
   } else {
@@ -167,17 +156,14 @@ void Turns::learn(const Part& part, Duration took) {
     // A price that was far out is soon forgotten.
     const Duration weight = took + 4 * std::chrono::abs(took - part.estimate);
     keep_of_price(*account, memory - std::clamp(weight, memory / kTurnsRemembered, memory), memory);
-    // That goes for small parts too, if they were timed by themselves.
-    if (part.estimate >= kAlone && 2 * took < part.estimate) {
-      keep_of_price(*account, took, part.estimate);
-    }
   }
   account->cost += took;
   const auto whole = std::chrono::floor<std::chrono::microseconds>(
       std::min(part.is_unfinished ? part.estimate : took, kLongestSlice));
   if (part.is_least || whole < account->overhead) account->overhead = whole;
   count_bytes(*account, std::min(account->read, part.through));
-  if (part.is_of_visit) add_to_visit(*account, took - part.estimate);
+  account->visit_took = std::chrono::ceil<std::chrono::microseconds>(
+      std::min<Duration>(account->visit_took + took, kVisit));
   --account->untimed_turns;
   review(part.id, *account);
 }
@@ -210,19 +196,12 @@ bool Turns::has_time_for(Line line) const {
   return spent_[line] < length_ / 2 || std::reduce(spent_.begin(), spent_.end()) < length_;
 }
 
-Duration Turns::visit() const {
-  return std::clamp<Duration>(kAllVisits / (std::ssize(lines_[kCostly]) + 1), kShortestVisit,
-                              kVisit);
-}
-
 Turns::Part Turns::plan(uint64_t turn, Id id, const Account& account) const {
   uint64_t size = hidden_bytes(account);
   if (size == 0) return {turn, id, account.arrived, std::max(closing_cost_, kLeastUse), true};
   if (size > kNeverSplit) {
-    const Duration slice =
-        std::max(std::min(length_ / std::clamp<int64_t>(std::ssize(lines_[kCostly]), 2, 8),
-                          visit() < kVisit ? 2 * visit() : length_),
-                 least_slice(account));
+    const Duration slice = std::max(
+        length_ / std::clamp<int64_t>(std::ssize(lines_[kCostly]), 2, 8), least_slice(account));
     const uint64_t trusted =
         std::max(trusted_through(account, length_), account.revealed) - account.revealed;
     const uint64_t affordable = (account.bytes + kFirstBytes) * slice / (account.cost + kFirstCost);
@@ -275,7 +254,6 @@ void Turns::serve(Line line, uint64_t turn) {
 void Turns::reveal(const Part& part, Account& account, Line line) {
   chosen_.push_back(part.id);
   untimed_.push_back(part);
-  untimed_.back().is_of_visit = line == kCostly;
   spent_[line] += part.estimate;
   const Duration use = std::max(part.estimate, kLeastUse);
   account.used = std::min(account.used + use, fair_share_ + kMostDebt);
@@ -285,7 +263,6 @@ void Turns::reveal(const Part& part, Account& account, Line line) {
   }
   account.revealed = part.through;
   if (!account.is_visited) account.visit_took = {};
-  if (line == kCostly) add_to_visit(account, part.estimate);
   account.is_visited = line == kCostly && hidden_bytes(account) > 0;
   account.is_in_line = account.is_watched = false;
   if (!part.closes) ++account.untimed_turns;

@@ -90,13 +90,11 @@ class Turns {
     Duration estimate{};
     bool closes = false;
     bool is_least = false;
-    bool is_of_visit = false;
     bool is_unfinished = false;
   };
 
   void line_up(Id id, Account& account);
   bool has_time_for(Line line) const;
-  Duration visit() const;
   Part plan(uint64_t turn, Id id, const Account& account) const;
   void serve(Line line, uint64_t turn);
   void reveal(const Part& part, Account& account, Line line);

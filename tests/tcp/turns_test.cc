@@ -32,8 +32,6 @@ struct Client {
   Duration next_at{};
   Account account;
   std::vector<Duration> waits;
-  Duration served_at{};
-  Duration worst_pause{};
 };
 
 using Clients = std::vector<const Client*>;
@@ -43,10 +41,6 @@ double milliseconds_at(double quantile, const Clients& clients) {
   for (const Client* client : clients) std::ranges::copy(client->waits, std::back_inserter(waits));
   std::ranges::sort(waits);
   return to_milliseconds(waits.at(static_cast<size_t>(quantile * (std::ssize(waits) - 1.))));
-}
-
-double worst_pause_of(const Clients& clients) {
-  return to_milliseconds(std::ranges::max(clients, {}, &Client::worst_pause)->worst_pause);
 }
 
 class TurnsTest : public testing::Test, public Turns::Accounts {
@@ -80,10 +74,7 @@ class TurnsTest : public testing::Test, public Turns::Accounts {
 
   // The times of a round are logged with the next but one.
   void run(Duration span) {
-    for (Client& client : clients_) {
-      client.waits.clear();
-      client.worst_pause = {};
-    }
+    for (Client& client : clients_) client.waits.clear();
     for (const Duration end = now_ + span; now_ < end;) {
       const Duration began = now_;
       turns_.begin_round({kLength, std::exchange(in_transit_, std::exchange(times_, {}))});
@@ -134,8 +125,6 @@ class TurnsTest : public testing::Test, public Turns::Accounts {
            client.sent.pop_front()) {
         now_ += client.sent.front().cost;
         client.waits.push_back(now_ - client.sent.front().at);
-        const Duration silence = now_ - std::exchange(client.served_at, now_);
-        client.worst_pause = std::max(client.worst_pause, std::min(silence, client.waits.back()));
       }
       turns_.review(id, client.account);
     }
@@ -178,8 +167,6 @@ TEST_P(CrowdTest, ACrowdNeitherDelaysLightClientsNorStarvesUploads) {
   run(2s);
   EXPECT_LT(milliseconds_at(1, uploaders), 1000);
   run(2s);
-  EXPECT_LT(worst_pause_of(light), 150);
-  EXPECT_LT(worst_pause_of(uploaders), 300);
   EXPECT_LT(milliseconds_at(.5, light), 2);
   EXPECT_LT(milliseconds_at(.99, uploaders), 500);
   EXPECT_LT(milliseconds_at(1, uploaders), 1000);

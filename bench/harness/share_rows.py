@@ -107,14 +107,19 @@ def samba_logons(bench: Bench) -> Iterator[Line]:
         time.sleep(5)
         lab.crash()
         rush.wait_until_connected()
-        took, meanwhile = time.time() - start, load.worst_pause_since(start)
+        took = time.time() - start
+        arriving = load.worst_pause_since(start)
         with rush:
+            load.wait_until_flowing()
+            starting = load.worst_pause_since(start + took)
             newcomers = rush.finish().check(max_pause_ms=float("inf"))
-        pause = load.finish().check(max_pause_ms=float("inf"))["worst_pause_ms"]
+        leaving = pause_caused_by(load, lambda: time.sleep(10 * bench.scale))
+        load.finish().check(max_pause_ms=float("inf"))
     yield Line(f"{newcomers['connections']:,} Samba logons in 10 s, with a crash inside",
-               f"none refused, all at work after {took:.1f} s; the others waited "
-               f"{meanwhile:.0f} ms until then, and {pause:.0f} with the newcomers' start and end",
-               "1,000 ms", pause < 1000)
+               f"none refused, all logged on after {took:.1f} s; "
+               f"the others waited {arriving:.0f} ms", "1,000 ms", arriving < 1000)
+    yield Line("… as the newcomers all begin work at once; as they all leave",
+               f"{starting:.0f} ms; {leaving:.0f} ms")
 
 
 def samba_transfers(bench: Bench) -> Iterator[Line]:

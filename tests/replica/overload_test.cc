@@ -127,6 +127,15 @@ TEST(Headroom, ABusyServerDoesNotRestForABackupThatGainsByItself) {
   EXPECT_LE(race.backup_lag, 25ms);
 }
 
+TEST(Headroom, NorForARestoredOneThatIsSlowToBegin) {
+  Race race{.backup_lag = 6s, .speed = 0.5};
+  race.run(2s, 200us);
+  race.speed = 1;
+  race.run(60s, 200us);
+  EXPECT_EQ(race.rested, 0ms);
+  EXPECT_LE(race.backup_lag, 25ms);
+}
+
 TEST(Headroom, ASlowerBackupCatchesUpUnderOverload) {
   Race race{.own_lag = kLongestLag, .backup_lag = 5s, .speed = 0.85};
   race.run(60s, 0ms);

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kCaughtUp = 10ms;
 constexpr Duration kUnaided = 3s;
+constexpr Duration kLongestUnaided = 12s;
 constexpr Duration kSaturation = 500ms;
 constexpr Duration kAided = 20s;
 constexpr Duration kGivenUp = 70s;
@@ -30,7 +31,8 @@ void Headroom::look(Copy own, std::optional<Copy> backup, Instant now) {
     return;
   }
   const Index entries = own.executed - std::min(own.executed, backup->executed);
-  Duration length = kUnaided;
+  // A copy that has taken long to restore is also slow to get going.
+  Duration length = trial_ ? kUnaided : std::clamp(2 * gap, kUnaided, kLongestUnaided);
   if (!trial_ || (backup->is_cutting && !is_wanted_ && !is_too_slow_)) {
     is_wanted_ = now < needs_help_until_;
   } else if (now < trial_->began + trial_->length) {

@@ -244,6 +244,22 @@ TEST_F(VerdictTest, TheOperatorsChoiceIsWaitedForButNotForEver) {
   EXPECT_EQ(within(25ms), "");
 }
 
+TEST_F(VerdictTest, OfTwoBackupsThatLagTheMuchCloserOneStandsFirst) {
+  of_b.gateways.reached = of_c.gateways.reached = {{1, true}};
+  const auto reluctance = [&](Member& member, Condition& condition, Slot rival,
+                              Condition& of_rival) {
+    RoleReview its_review{member.view(), member.node, *this, now};
+    member.peers.heard(rival, of_rival, now);
+    its_review.review({condition.fitness.waits}, {condition, tenure}, now);
+    return its_review.hints().reluctance;
+  };
+  set(of_b, kServer, 400ms);
+  set(of_c, kServer, 40ms);
+  EXPECT_GT(reluctance(backup(1), of_b, c, of_c), reluctance(backup(2), of_c, b, of_b));
+  set(of_b, kServer, 0ms);
+  EXPECT_LT(reluctance(backup(1), of_b, c, of_c), reluctance(backup(2), of_c, b, of_b));
+}
+
 TEST_F(VerdictTest, ADrainedReplicaStandsAfterOneThatLagsALittleAndSoonLeavesForIt) {
   of_b.gateways.reached = of_c.gateways.reached = {{1, true}};
   of_b.health.draining = true;

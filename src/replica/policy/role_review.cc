@@ -110,7 +110,11 @@ void RoleReview::review(FitnessMeter::Reading reading, Own own, Instant now) {
   const bool rests = group_.peers.rest().is_on();
   hints_.idle = leads && is_idle(now);
   reading.idle = hints_.idle || rests;
-  hints_.reluctance = reluctance_of(own.condition);
+  Duration rivals_lag{};
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    if (!leads && node_.leader() && slot != node_.leader()) rivals_lag = peer.load.lag;
+  });
+  hints_.reluctance = reluctance_of(own.condition, rivals_lag);
   reading.late = std::max(now - next_review_, 0ns);
   next_review_ = is_idle(now) ? tick_before(now + kIdleTick) : now + kReviewInterval;
   if (rests) next_review_ = next_tick_at_rest(now);

@@ -70,12 +70,13 @@ std::optional<Cause> hold_up(const Waits& waits) {
   return static_cast<Cause>(longest - grave.begin());
 }
 
-int reluctance_of(const Condition& own) {
+int reluctance_of(const Condition& own, Duration rivals_lag) {
   const Waits& waits = own.fitness.waits;
   if (!own.health.sound || own.health.draining || own.gateways.reached.empty() || hold_up(waits)) {
     return 2;
   }
-  return own.health.checkpoints.cutting || own.load.lag > kInStep || waits[kPath] > 0ns ||
+  const bool lags = own.load.lag > kInStep && own.load.lag + 2 * kMargin > rivals_lag;
+  return own.health.checkpoints.cutting || lags || waits[kPath] > 0ns ||
          waits[kDisk] > kWorkingDisk;
 }
 

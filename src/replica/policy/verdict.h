@@ -28,8 +28,8 @@ constexpr Duration time_to_carry(uint64_t bytes) {
 
 // Why a replica with these waits is not ready, if it is not.
 std::optional<Cause> hold_up(const Waits& waits);
-// As in log::Hints.
-int reluctance_of(const Condition& own);
+// As in log::Hints. The rival is the other backup.
+int reluctance_of(const Condition& own, Duration rivals_lag = {});
 
 // Whether it could write a checkpoint and hand it out.
 inline bool can_be_source(const Condition& peer) {

@@ -86,6 +86,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A failover forgot which addresses had connected before](failover-forgot-known-addresses.md)
 - [A large `fallocate` held up the whole server](fallocate-wrote-zeros.md)
 - [Six file calls differed from Linux or from the manual](file-calls-differed-from-linux.md)
+- [A returning replica's first copy could be cancelled at once](first-copy-is-cancelled-at-once.md)
 - [A `data` folder was served another's files, if that had once had its name](folder-got-the-files-of-its-namesake.md)
 - [A host folder that was moved from `/tmp` into `data` was never stored](folder-moved-from-scratch-was-never-stored.md)
 - [A `data` folder below `/tmp` started empty after it was renamed and linked](folder-that-became-a-link-in-scratch.md)
@@ -100,6 +101,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
 - [A gateway that had been frozen put an old connection's bytes into a new one](frozen-gateway-vouched-for-old-bytes.md)
 - [A full volume could lock everyone out](full-volume-locked-everyone-out.md)
+- [Of two backups that lagged, the one further behind could be elected](further-laggard-wins-the-election.md)
 - [A stale replica and an empty one made a gateway forget the true group](gateway-followed-a-stale-pair.md)
 - [A gateway never restored its route](gateway-never-restored-its-route.md)
 - [While no gateway reached the primary, the server's sessions expired](gateway-outage-expired-sessions.md)
@@ -284,6 +286,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Connections that waited for `accept` filled the memory, and the server was killed](waiting-connections-get-the-server-killed.md)
 - [Widening `data` made a closed folder root's, with mode 0755](widening-data-opened-a-folder.md)
 - [A write that `exec` had confirmed was lost with one disk](write-confirmed-by-exec-was-lost.md)
+- [One backup's wrong memory spread with a borrowed image](wrong-memory-spreads-with-an-image.md)
 - [A server that reads the x87 unit's instruction pointer could diverge](x87-instruction-pointer.md)
 - [What `xsave` stored depended on the host's signals, and nothing compared a group's processors](xsave-header-depends-on-the-host.md)
 - [On Intel with AMX, `xsave` overwrote 8 KB of the server's memory](xsave-overruns-its-area.md)
@@ -295,5 +298,4 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The audit flagged promise 5 in a window that was meant to be empty](audit-judged-a-window-that-was-meant-to-be-empty.md)
 - [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
 - [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)
-- [One backup's wrong memory spread with a borrowed image](wrong-memory-spreads-with-an-image.md)
 - [The load generator reported a wrong reply from diod at `memory_limit`](wrong-reply-at-the-memory-limit.md)

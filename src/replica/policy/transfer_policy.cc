@@ -154,6 +154,8 @@ std::optional<CheckpointWish> TransferPolicy::should_fetch(const Copy& copy, Ins
   if (!wish_ || now < transfers_.next_attempt()) return std::nullopt;
   const Condition* source = group_.peers.find(wish_->from, now);
   if (source == nullptr || source->epoch != group_.node.epoch()) return std::nullopt;
+  // Its condition may come before its control link, without which a copy is given up at once.
+  if (!group_.node.peer(wish_->from).connected) return std::nullopt;
   if (source->health.checkpoints.latest < std::optional(wish_->at_least)) return std::nullopt;
   if (copy.diverged_at || copy.stuck) rebuilds_.failed(now);
   return wish_;

@@ -24,7 +24,7 @@ Seeds 1 to 4,000, but for the first row. The pause lasts until a client has had 
 We expected the probes to halve the misses, since they are not resent and so need no allowance for it. They moved the middle of the distribution and left its tail, so we dropped them.
 Remembering a slow grant 32 times as long, so that leases stay long, gave 30 misses in 24,000 seeds instead of 43. That is barely more than chance, and one hiccup would slow a failover that takes a gateway along.
 More patience before a leader steps down changed nothing.
-We kept the short wait before a hand-over. Votes on both links were not built: a commit needs the control link to move anyway.
+The short wait before a hand-over [missed promise 4 elsewhere](bugs/full-network-causes-a-needless-hand-over.md). Votes on both links were not built: a commit needs the control link to move anyway.
 
 ## Why the tail stays
 

@@ -96,6 +96,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [load-generator](load-generator.md) | What counts as a pause, and as a right reply? |
 | [office-load](office-load.md) | How are thousands of SMB and NFS clients played and checked, and what does CTDB do at the same crash? |
 | [baseline](baseline.md) | What did the first working build do? |
+| [final-figures](final-figures.md) | What did each run of 0.5.0 measure, beside 0.4.0? |
 | [earlier-figures](earlier-figures.md) | What did earlier releases measure: crashes, the hot load, recovery, other servers and many groups? |
 | [prefetching](prefetching.md) | How does a busy server wait less for its memory? |
 | [stage-timing](stage-timing.md) | How does a node know where a request waited? |
@@ -104,6 +105,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
 | [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | What did the fixes after 0.3.0 cost? |
 | [one-pool](one-pool.md) | What does one pool meet on separate machines? |
+| [whole-fleet](whole-fleet.md) | Does one configuration hold 400,000 connections through five faults? |
 | [crowded-machine](crowded-machine.md) | How many groups can share a machine? |
 | [idle-cost](idle-cost.md) | What does an idle group cost? |
 | [fleet](fleet.md) | What got in the way on separate machines? |

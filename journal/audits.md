@@ -1,7 +1,7 @@
 # Auditing from outside
 
 **Problem.** The simulator and the load generator were written beside the code, and share its
-assumptions. So seven audits were made by models that had not written the product, the first four from
+assumptions. So eight audits were made by models that had not written the product, the first four from
 the documentation alone. Each recorded what clients sent and received while nodes failed, and judged the record.
 
 ## The first two audits
@@ -452,6 +452,99 @@ The two were that machine and another in the first two runs, and the other two i
 - A restarted gateway refuses only after 1.5 s of its own, which the checker does not allow for. Later it returned together with the replicas.
 
 The longest wait of diod's load in that run was 22 s, and spanned two outages.
+
+## The eighth audit
+
+An independent model tester made it for 0.5.0, with `python3 -m tests.audit all`. It added recorders for SMB and NFS, and the sets `close`, `resting` and `pools`.
+In doctored records, each file server's model noticed every dropped write, a flipped bit and a lost lock. Every part ran on disks that lose unsynced writes.
+
+| Promised | Judged in the parts |
+|---|---|
+| Promises 1 to 6, and maintenance that ends no connection | All; `first` has 57 kinds of fault, also with clients that lack timestamps |
+| A replica with an old or empty disk catches up before it counts | `first`, `nfs`, `samba`, `ipv6`, `hot` |
+| Locks, handles and uploads of Samba and NFS carry on | `samba`, `nfs` |
+| The same under the hot load, on a cold share, over IPv6, and at rest | `hot`, `cold`, `ipv6`, `rest` |
+| An outbound connection keeps promises 1 to 4 | `outbound` |
+| Only its own pool's failures touch a group, and it can change pool | `pools` |
+| A roll ends no connection, and `restart` then keeps the files | `rolling`, `moving`, between copies of one build |
+| An export has every acknowledged write | `first`, `samba`, `nfs`, `moving` |
+
+### On the frozen code
+
+It ran on 8d6ada62 with `--seed 901`, on eight cores of a busy machine: two parts at a time, and the hot ones alone. That was 170 faults and 1,125,321 recorded replies.
+
+| Part | Faults | Worst pause with a majority, ms | Verdict |
+|---|--:|--:|---|
+| first-1 | 12 | 1,025 | Held |
+| first-2 | 12 | 600 | Held |
+| first-3 | 12 | 1,026 | Held |
+| first-4 | 12 | 1,015 | Held |
+| first-5 | 12 | 585 | Held |
+| hot-1 | 1 | 4,347 | See below |
+| hot-2 | 2 | 2,994 | See below |
+| cold | 7 | 84 | Held |
+| samba-1 | 4 | 1,034 | Held |
+| samba-2 | 4 | 874 | Held |
+| samba-3 | 2 | 1,378 | Held |
+| nfs-1 | 9 | 219 | Held |
+| nfs-2 | 6 | 1,007 | Held |
+| outbound | 8 | 135 | Held |
+| pools | 11 | 579 | Held |
+| rolling | 3 | 1,019 | Held |
+| moving | 4 | 615 | Held |
+| ipv6 | 15 | 1,005 | Held |
+| rest | 6 | 558 | Held |
+| close | 9 | 1,025 | Held |
+| writes | 14 | 576 | Held |
+| postgres | 5 | 407 | Held |
+
+No part showed a wrong byte, a lost acknowledgment, a reset, a stale packet or a divergence. Both hot parts verified all 9,400 connections, and both failed:
+
+| Part | Miss | Cores idle in the first late wait |
+|---|---|---|
+| hot-1 | The primary froze for 1.8 s, and the takeover was in time. From 10 s later, 348 waits were late, up to 4,347 ms. The old primary copied one checkpoint and began another, and was not ready in 60 s. So the crash and the cut did not run | 25% |
+| hot-2 | After a power loss all were served in 5.2 s, and then four waits were late, the first by 1,524 ms. After a wipe, 195 were late, up to 2,994 ms, and that replica was not ready in 60 s | 19 and 16% |
+
+Whose fault that is stays open. Eight cores did not carry the load, which got 99 and 110 of its 156 MB/s, through disks that copy each write twice in memory. But the cores were not full, and the waits
+came while a replica was catching up. The parts were not run on more cores.
+
+### Before the freeze
+
+Every part ran at least once, on 06cec45d or c4f2d862, on cores shared with other labs. The sets `second`, `third`, `fourth`, `fatal` and `ending` held on a build with snapshots.
+
+| Miss | Whose |
+|---|---|
+| `strand_leased_gateway`: 1,789 and 1,517 ms, in 2 of 16 tries. The median was 1.0 s | The product's. The new primary served after 0.25 s, but a window update waited 1.5 s in a gateway whose path to it had just become 150 ms long. The cores were 6 and 15% idle |
+| The hot parts, three times: waits of up to 4.4 s, and no end within the time allowed | Probably the host's. Waits of 1.8 s came before the first fault, with the cores 9% idle |
+| Samba's first part, twice, and PostgreSQL's took over two minutes, and were stopped without a verdict | The audit's. They were cut shorter |
+| A move between pools never became ready | The audit's. It waited before it had reloaded all replicas |
+| "A packet from an earlier primary", three times | The checker's. In the one capture that was kept, it was the new primary's first probe, which a gateway had held for 0.47 s. Its timestamp was 7 s beyond the old primary's clock |
+
+### Trials of single mechanisms
+
+| Found | How | Outcome |
+|---|---|---|
+| [An export or a view lacked a crowd's last stores](bugs/export-lacks-a-crowds-last-stores.md) | Reading: a crowd's stores are noticed late, and readers ask what has changed | Fixed, and tried again |
+| [A backup whose memory had been refused was still copied](bugs/wrong-memory-spreads-with-an-image.md), and the two outvoted the primary | A changed word, and a reboot of the third replica | Fixed. A source that no sweep has checked still spread it, in 2 of 9 rebuilds |
+| A new snapshot of an idle group could not be exported | The same reading as the first | Fixed, and tried again |
+| [A quick loop's share let a slow one stop others for 1.4 s](bugs/quick-loop-lends-its-share-to-a-slow-one.md) | Readers that poll | Now 0.2 s. Twelve such threads still caused 3.6 s |
+| [A loop of `sched_yield` delays others by seconds](bugs/yielding-loop-delays-others.md) | The same | Open |
+| `export --state` spoke of divergence when a layer of the map was lost | Damaged layers | Fixed in 0da9c646, and not tried again |
+
+| Held | Trial, with [random faults](trying-the-new-mechanisms.md) |
+|---|---|
+| Resumed copies | With progress saved every 2 MiB: 14 interrupted by crashes and power losses, some with damaged blocks or an older record of progress |
+| `prefill` | Killed five times, frozen, damaged or with its source crashed, before seven replacements |
+| Views' put-off checkpoints | 141 looks by new programs, each after one of 18 kinds of change |
+| Quotas | After 39,000 random changes, the bytes and files of 5 users and 17 folders equalled a walk's |
+| The map's layers | With a layer for every 6 runs: removed or damaged on one to three replicas, running and stopped |
+| Rebuilds past a lost block | About 45 rounds, of content and index, half of them beside snapshots and clones. A rebuild then took up to 22 s, and no neighbour waited when one was timed |
+| Snapshots and clones | 145 snapshots and 60,000 random calls against a model, also on a full volume and under a quota. In a crowd, across a move to another runtime, and 54 ways to use or change a snapshot |
+| Sweeps; a restored crowd | No false refusal under servers that check their own memory. 300 processes lost no store |
+
+The gateway's gathering of packets was only read, and run under the larger loads. Nothing ran on separate machines.
+
+**Wrong guesses.** That a view would miss a lone process's stores to a mapping, and that a mapped scratch file would lose stores once it was moved into a folder with a snapshot.
 
 ## The tutorial
 

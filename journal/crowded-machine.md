@@ -50,3 +50,6 @@ time out unless both ends happen to run at the same moment.
 | Remember the longest stall for 30 s | Not built. One real fault would then slow the cure of the next |
 | Remember the sixth longest, and allow four times that, up to what promise 4 leaves | Chosen |
 | A fixed margin against a backup on the same disk | Added, since it needs no learning. The simulator's machines are separate, so the table does not show it |
+
+With real programs, 16 groups on four cores, as crowded as 128 on 32, changed no primary from their start through 75 s of load. Their worst pause was 251 ms. They shared the disk with far fewer logs, and
+**the ten minutes with 128 groups have not been run again.**

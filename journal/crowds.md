@@ -97,9 +97,12 @@ thrown away if anything touches the parent meanwhile, so it is no part of the st
 | Now, on 32 cores, with a crash | 3,300-4,700 for the first 34 s | 0.1 to 1.6 s in that time, 269 ms at the crash, and later 7.8 s | 57 s |
 
 Those runs had 0.5 ms of rest for each waiting client. It is now 2 ms: with 300 log-ons beside 500 sessions, the others waited 1.2 and 1.4 s, for 4.9.
-Newcomers pay for it. I did not find the cause of the 7.8 s; the host withheld 151 s of processor time in that run.
+Newcomers pay for it. The 7.8 s most likely came at the row's end, when the newcomers all leave. The row now times its three parts apart. On 32 calm cores the others waited
+172 ms through the log-ons and the crash, 1,306 as the newcomers all began work, and 4,738 as they all left. The log-ons took 38.6 s.
 
 ## At full size
+
+These are the first runs. [Later ones](#through-all-the-faults) follow.
 
 Single runs, with the lab alone on a virtual machine of 32 cores.
 
@@ -124,3 +127,78 @@ growing tables again. Bare, that spreads over many cores. With 2,125 sessions th
 
 At 1,000 sessions and 1,920 requests/s on busy cores, all were served with I/O threads (p50 15 ms) and signed (10 ms).
 PostgreSQL with 500 connections served 6,601 requests/s, for 5,573 before (one run each).
+
+## Through all the faults
+
+`bench/table samba-faults` had never finished. These are its two runs, each alone on 32 cores. All sessions came through both intact. The host withheld 1 s of processor time in the
+first benchmark and 146 s in the second, which also had [sweeps](sweeps.md) and the last three changes below. So the two do not show what those changes gain.
+
+| ms, unless stated | Calm host | Noisy host | Target |
+|---|--:|--:|--:|
+| Through checkpoints | 166 | 1,485 | 150 |
+| A crash; its election | 98; 23 | 2,048; 20 | 150 |
+| A rebuild | 545 | 5,847 | 150 |
+| A second crash | 607 | 1,119 | 150 |
+| The rebuild took, s | 53 | 47 | 20 |
+| A replica's memory, GB | 4.10 | 4.14 | 4.5 |
+| Its checkpoint, less 0.13 GB of files | 1.26 | 1.29 | 1.2 |
+| As all begin work at once, s | 9.5 | 20.7 | |
+
+A crash's figure covers the 10 to 18 s in which the lab ends the dead machine's processes. On the noisy host the long waits came some seconds after each takeover.
+My earlier 0.27 GB of files was too high, so the checkpoint misses its target. Each session has about 250 pages of its own heap, stack and data, of which some 90 are like no other's. Only compression would store less.
+
+| Change | What it gained by itself |
+|---|---|
+| The lab ends a crashed crowd on two cores | The crash: 554 ms before and 98 after, in single runs on different hosts |
+| [No second copy](bugs/rebuilt-crowd-is-copied-twice.md) | The rebuild ends |
+| Regions load in one pass, and a restore has up to 24 branches | 7.7 s before, and 6.0 and 8.6 after, on eight busy cores: within the noise. About 5 s on 32 cores |
+| A restored crowd that is behind takes its first faults on all cores, for the pages that its first 256 turns wanted | Not measured apart. Those faults had cost 5 s |
+| A copy that is far behind has up to 12 s, not 3, to gain before the primary rests for it | No rest in the test's model. The calm run's waits of 200 to 545 ms lasted while the copy caught up, which I take for that rest |
+| [The closer backup stands first](bugs/further-laggard-wins-the-election.md) | The second takeover was one election of 20 ms, where it had been two |
+| [A copy waits for its source's link](bugs/first-copy-is-cancelled-at-once.md) | No false error |
+| Lost: a crowd's request may run for 16 shares (e4a0aaac) | See below |
+
+Showing the tables' pages during the restore itself would read blocks that the server may never want, and a bad one would then end the restore. Recording the wanted pages in the checkpoint would
+make it differ between replicas.
+
+Sweeps can fall on the server's core. One helper starts their errands in turn, and on a slow host these pile up. In one sweep of 1,200 processes, with an errand every 2 ms, a replica ran 271 of them in turns, for 960 ms.
+Another, which started each at once, ran 35, for 143 ms. Sweeps now begin at half that pace.
+
+### Where a rebuild goes
+
+| In the calm run | s |
+|---|--:|
+| The other backup writes a fresh checkpoint | 4.4 |
+| The copy | 2.3 |
+| The restore. One thread decodes the state for 1.0, finds the pages for 0.5 and reads them for 0.5. Most of the rest is Linux's fork | 5 |
+| Running 53 s of log, at 1.3 times the primary's pace | 41 |
+
+The last line follows from the others. A server that is three quarters busy needs three seconds to make up one, so 20 s would leave under 5 for the first three lines.
+
+### Where the start of work goes
+
+I guessed that smbd was cut off while it held a lock, and that the queue for it multiplied the messages. With 2,125 sessions, longer shares cut those of the first 10 s from 18,300 to 15,000,
+and the worst pause was 11.5 s, for 10.9. I also suspected uploads that are cut into tiny parts at a log-on's price. A trace shows that they are, but such a part takes under 10 µs, and every kind of busy client waited.
+
+Each active session sends about 15 messages to others, maps a grown table again five or six times, and takes its first faults in all that. It comes to 5 to 8 ms, for each of 1,400 sessions, on one core.
+
+| Share of the core | |
+|--:|---|
+| 32% | smbd's own code |
+| 29% | The runtime's. No function has over 2% |
+| 14% | The kernel, unmapping and mapping the tables, and showing their pages |
+| 9% | The kernel's part of the switches |
+| 16% | Other faults, signals and patches |
+
+Another core could show the pages. But they might be evicted meanwhile, and a store would then go unseen, so that was not built.
+
+### Other loads
+
+Side by side on 16 cores each of the noisy host, 3,125 signed sessions and as many with Debian's I/O threads were each served all 6,000 requests/s. But p50 was 107 and 87 ms, and the worst pauses 2.1 and 2.6 s.
+
+Ganesha's 4,000 sessions paused for 25, 31, 57 and 52 ms through the same faults on the calm host. One earlier run, on a host that withheld 151 s, had 1,580. That build had the first fix for
+[busy readers](bugs/busy-reader-hides-what-input-costs.md), but run again it does not repeat the figure: 78 and 194 ms on eight busy cores and 435 on three, where the present one had 31, 233 and 180. The present one also paused for 13.7 s, on four cores that other work filled.
+Ganesha needs two thirds of a core for this load, so the likely cause is a host that gave it less.
+
+PostgreSQL served 4,980 to 7,899 requests/s, with a median of 5,390, and 4,054 to 6,505 at 9f53f1e, with a median of 6,451. Those are five pairs on eight busy cores, where bare moved threefold, so they settle nothing.
+nats-server served 39,663 for 104,348 bare, with the whole lab on four cores (medians of three). That is 0.38 of bare, where [an earlier build](many-processes.md) had 1.19 on 32 cores. The gap has not been profiled.

@@ -53,6 +53,23 @@ That is 10 groups instead of 8, and not the 16 that we aimed at. At 12 the repli
 came on top. The next design also gathers longer on a crowded machine, without reading the scheduler's counts, so this one stays out.
 That may have been the wrong choice. With the next design, 10 groups had a p99 of 15.1 ms and took 18.3 cores, in one undisturbed run on another machine. The two have not been run in turns.
 
+### Where ten mean groups' cores go
+
+Three seconds of `perf record -g` on 32 virtual cores, with state in memory and logs of 64 MiB, which makes checkpoints frequent. The figures are cores for one group.
+
+| | Own code | Encryption | Kernel: network | Sleeping and waking | Files | The rest | In all |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Three runtimes, with diod | 0.46 | | | 0.07 | 0.18 | 0.13 | 0.84 |
+| Three replica processes | 0.28 | 0.10 | 0.14 | 0.13 | 0.05 | 0.02 | 0.73 |
+| Gateways | 0.03 | 0.02 | 0.12 | 0.02 | | 0.01 | 0.21 |
+| The generator | 0.05 | | 0.08 | 0.02 | | 0.01 | 0.15 |
+
+So 16 groups would take 31 of the 32 cores, and a p99 of 10 ms needs about a third of them idle. Longer gathering can save only part of the network and of the waking, which are 0.6 of the 1.9 together.
+Most of the rest is the server and its files, three times over. **Twice 0.4.0's number is missed.**
+
+We infer that what 92cd2c6 had, and the next design lacks, is length: a third of a crowded trip is about half of its 3 ms. Commit f67842e has switches for that. Gathering up to 3 ms took the replicas of
+ten groups from 18.9 to 18.0 cores, in one run each. The hypervisor took 62 s of CPU from those two, and their p99s of 164 and 154 ms decide nothing. So the rule stays as it was.
+
 ## Gathering at the gateway
 
 The targets at the mean load were a median of 1.2 ms and 2.3 cores. Every profile is flat, and a quarter of each main thread goes to sleeping and waking. So only fewer wake-ups help.

@@ -85,3 +85,6 @@ and the replies queued behind those. Now only those of the last 50 ms get one at
 | 4dae2db | 24, 24, 27 | 26, 30, 38 |
 
 In the lab a probe is answered within the sender's own system call. How often a real hypervisor holds up a kernel for 15 ms is not measured.
+
+**False failovers.** `bench/table unprovoked-mean --soak-minutes 1.5` ran twenty times, on a build just before 1e26dde, and had none in those 30 minutes. The lab and its clients had four cores,
+on a machine that ran the whole test suite, the models, the simulator and other labs meanwhile. The runs' worst pauses were 28 to 179 ms.

@@ -87,6 +87,39 @@ Rewriting such files in order, in the background, would remove the cause. It wou
 Bare is really cold: its file system has just been mounted. But ext4 reads inodes ahead, so it needs under two reads for each folder. The group's count includes its scrub.
 Each file takes three requests, one after the other, from 64 clients. To match bare's 3 s for 150,000 files, a request would have to take 0.43 ms, with its commit, at 150,000 a second.
 
+## Profiles of the two misses
+
+**The overwritten file.** I guessed that the reads which threads wait for queue behind the sweep's 8 MiB. So I varied that, on an idle machine with 32 cores, in three runs each (commit 3162941a):
+
+| In flight, MiB | MB/s | The others' worst pause, ms | One disk's reads |
+|--:|--:|--:|--:|
+| 1.25 | 299-326 | 112-117 | 24,100-27,600 |
+| 3 | 372-409 | 127-133 | 14,300-17,300 |
+| **8, as it stays** | 430-471 | 128-132 | 8,900-12,500 |
+| 24 | 431-468 | 133-165 | 7,400-8,500 |
+
+The guess explains only 15 ms, and no depth meets either target. Each disk gave 264 to 268 MiB, so nothing is read twice. But the sweep needs only about 1,300 reads, and the rest are single blocks, or the pieces that those leave of a stretch.
+
+A trace on eight shared cores shows the pause. For the first 350 ms of a sweep of 630, only the downloads parked, 8 to 22 times in each 50 ms: they held diod's 16 threads, each for 16 scattered reads.
+Of the lab's processor time, the three runtimes took about 40%, the replicas and the gateway's main threads 24%, and the simulated disks 17%. No function took over 3%. In the runtimes, 29% went to reads that do not wait, 14% to starting reads, and 3% to hashes.
+
+Reading nothing ahead in a scattered file until it is swept (commit bc55255b) gave 160 and 178 MB/s, and 285 and 337 ms, against 159 and 300. That was on overloaded cores, and too little to merge it.
+
+**The walk,** of 50,000 files on eight cores, took 5.6 s cold and 5.4 warm, against bare's 1.6 and 1.3. So being cold costs the group no more than it costs bare. The rest is each request's
+round through the log, 2.4 ms against 0.7, with only 64 under way. No thread is half busy:
+
+| | Cores |
+|---|--:|
+| Idle | 3.76 |
+| Each of the three servers | 0.44 |
+| The busiest replica's main thread; the others' | 0.47; 0.26 |
+| The gateway | 0.63 |
+| The clients | 0.45 |
+| The simulated disks | 0.29 |
+
+**The other clients' parks** are mostly for their own content, after caches were emptied. In the trace above, 87% of 6,455 parks on content were for one block. They fell on 2,879 places in 1,746 files,
+and came in bursts of up to 1,900 a second, each after a new era. I did not trace the random readers' row itself.
+
 ## Cost when warm
 
 At the mean load with state in memory, on eight busy cores and in turns, a request took 273, 294 and 419 µs of processor time before, and 288, 269 and 439 after. Other changes lie between the two builds.

@@ -37,7 +37,7 @@ paused the others for 60 ms (`bench/table huge-file`, on a sparse image).
 |---|---|
 | `fallocate` wrote zeros | [It does not](bugs/fallocate-wrote-zeros.md). `SEEK_HOLE` read all of a file's index, and now reads one path if it has no holes |
 | A folder's path was found by searching each parent | The name that was last looked up is tried first |
-| The replica's main loop parses the manifest | Unchanged. It takes about 1.6 MB for these 2 TiB |
+| The replica's main loop parses the manifest | It is [now small](#the-manifest) |
 
 ## Replacing a machine
 
@@ -50,10 +50,33 @@ in one run each. The worst pauses were 41 and 44 ms.
 An interrupted first copy harmed nothing, but began again. It now saves its tree after each GiB, under another name than the manifest. As a manifest with no
 group it would have needed less code, but `export --state` would have written out its missing blocks as holes.
 
-## Still missed
+## The manifest
 
-Writing a checkpoint is not flat, though nobody waits for it. The manifest lists every gap, which is 3 MB for both copies at 2 TiB with one block in a thousand free, and ten times
-that with one in a hundred. Keeping the map in the store, a block for each chunk, would end that. It was not built.
+It listed every gap, and was written whole at each checkpoint and parsed by each reader: 3 MB at 2 TiB with one block in a thousand free, and ten times that with one in a hundred.
+
+| Option | Verdict |
+|---|---|
+| A block in the store for each chunk of the map | Not built. Scattered overwrites change every chunk, the map would have to list itself, and it would have one copy |
+| One base file, and the changes since in the manifest | Not built. Each checkpoint would write all earlier changes again |
+| **Changes gather in the manifest, and then become a layer, which swallows those under twice its size** | Chosen. The map is their exclusive or, so an old manifest is simply one with no layers |
+
+The same benchmark, before and after, in one run each on a busy machine. It now makes one more checkpoint, before the changes, which writes the whole map. That took 12 to 60 ms, and is not in the column.
+
+| Files | GiB | Writing a checkpoint, ms | Most memory, MiB | In use at the end, MiB | Manifest, KiB |
+|--:|--:|--:|--:|--:|--:|
+| 100,000 | 1 | 19, 21 | 65, 65 | 62 | 8 |
+| 100,000 | 2,048 | 39, 22 | 86, 72 | 69 | 8 |
+| 1,000,000 | 1 | 107, 122 | 109, 113 | 103 | 16 |
+| 10,000,000 | 2,048 | 86, 62 | 129, 133 | 108 | 16 |
+
+So terabytes no longer cost a checkpoint anything, and take 7 MiB. The last row ran in memory, and the others on a disk that they shared. I did not find why the third row's writing took
+five times as long as in the earlier table, with either program. The step in memory is the cache of metadata, which 100,000 files do not fill. The peak of the last row did not fall.
+Scattered overwrites of all of a store would still take 32 MiB for each TiB and each checkpoint that is held.
+
+In the lab, beside the mean load on eight shared cores, the others' worst pauses for a file of 100 GiB were 28 to 92 ms in four `fallocate`s, 13 and 17 in two `truncate`s, and 39 and 93 in two
+`rm`s (`bench/table huge-file`). I changed nothing for that: the earlier 137 and 302 ms were on an overloaded machine.
+
+## Still missed
 
 [Bulk copies](bulk-copies.md) goes on with `init`, `export` and rebuilds.
 On an overloaded machine, two crashes under the cold preset paused clients for 103 and 188 ms, against a target of 100.

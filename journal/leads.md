@@ -9,9 +9,8 @@ None is known, but for the README's known issues.
 
 ## May stall or grow
 
-- 4,000 Ganesha sessions once paused for 1,580 ms through checkpoints on a quiet machine, where they had for 17. The cause is unknown. On starved cores,
-  side by side, b6e892c served 4,300 requests/s and a later build 2,900. On 16 cores each both served 6,000, and paused for 841 and 1,680 ms, so the host may be much of it. One later run, of 06cec45d, paused for 27 ms through all faults.
-- 3,125 Samba sessions that all began work at once [wait 10 to 20 s](crowds.md#at-full-size), and a rebuilt replica hardly gains on 6,000 of their requests a second. Its first faults could be taken on other cores. Signals to a process group, `shmctl`'s status and
+- When 1,000 Samba sessions leave at once, the others [wait up to 4.7 s](crowds.md#a-rush-of-log-ons). A close starts out priced at nothing, and what it costs after its first turn is not counted.
+- 3,125 Samba sessions that all began work at once [wait 10 to 20 s](crowds.md#where-the-start-of-work-goes), and a rebuild under 6,000 of their requests a second takes 50 s. Signals to a process group, `shmctl`'s status and
   shortening a privately mapped file still visit every process.
 - `doctor` exits with 0, and a warning, if all the gateways in its file are new and have yet to start. Without `--client`, `check`
   passes, with a note, a server that only hangs up on its probe. `restart` exits with 0 while the gateways have the old `ports`.
@@ -27,6 +26,7 @@ None is known, but for the README's known issues.
   unmounted. A machine id would not do instead, since cloned machines share it, and their inode numbers too.
 - The tutorial's four machines, as containers in one emulated guest on busy cores, formed a group and rolled a machine. But once keepalived ran, nodes' loops were up to 7 s late, and
   the group served nobody for half a minute. Starvation is the likely cause: in namespaces on the real processor, the same steps passed.
+- [Three simulator seeds of 78,000](simulator.md#the-run-for-050) are not fully explained. Two miss 1.5 s beside a laggard. In one, a group needs `trust` after all three restarted and one disk was wiped.
 - A primary whose server alone is throttled, while its replica runs on time, keeps the role until it lags by 700 ms.
 - `exec` leaves 12 s after passing on a signal. Amid repeated takeovers the group's kill once came later than that.
 - If some interface forwards but not the clients', `status` and `doctor` name it, but exit with 0.
@@ -50,6 +50,9 @@ None is known, but for the README's known issues.
 - The reset of a connection that is given up is sent only once.
 - A simulator seed missed 1.5 s with a backup 113 ms away: the winner was in a cut, handed over, and the second election
   cost 0.5 s.
+- A checkpoint's copy is not paced by the network. In [the fleet](whole-fleet.md), catching up went with pauses of up to 447 ms.
+- `init` asks its questions of one group after another. For 128 groups it took 15 s in all.
+- The fleet's summary in `status` counts no gateway as well if forwarding is off, even one that serves only its own host.
 
 ## Never tried by a tester
 

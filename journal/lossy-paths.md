@@ -24,7 +24,7 @@ Seeds 1 to 4,000, but for the first row. The pause lasts until a client has had 
 We expected the probes to halve the misses, since they are not resent and so need no allowance for it. They moved the middle of the distribution and left its tail, so we dropped them.
 Remembering a slow grant 32 times as long, so that leases stay long, gave 30 misses in 24,000 seeds instead of 43. That is barely more than chance, and one hiccup would slow a failover that takes a gateway along.
 More patience before a leader steps down changed nothing.
-We kept the short wait before a hand-over. Votes on both links were not built: a commit needs the control link to move anyway.
+The short wait before a hand-over [missed promise 4 elsewhere](bugs/full-network-causes-a-needless-hand-over.md). Votes on both links were not built: a commit needs the control link to move anyway.
 
 ## Why the tail stays
 
@@ -32,5 +32,5 @@ A link is a TCP connection. A segment that is lost three times running after a t
 second of service loses dozens. With one replica dead, no second path is left. Dialling again is no cure, since a lost SYN costs a second. Only a transport
 with its own timers would do better, and the kernel has one: links ask for a least timeout of 20 ms, which Linux grants from 6.15 on. That is the last row.
 
-The simulator keeps 200 ms and its limit of 1.5 s, because older kernels are supported. So a run of 100,000 ordinary seeds should expect about 20 of these misses.
+The simulator keeps 200 ms and its limit of 1.5 s, because older kernels are supported. So a run of 100,000 ordinary seeds should expect 4 to 20 of these misses, by the rates of two long runs.
 0.4.0's manual said that the promise was sometimes missed from 1% loss on.

@@ -67,6 +67,32 @@ At twice the load a rejoin takes 1 s for the backup's cut, 1.5 to copy, 1.5 to r
 Nothing here writes less, so the earlier p99 of 210 ms is probably gone only because this disk keeps up. Each replica writes its input twice, to its log and to its volume. Three on one disk
 thus need up to 940 MB/s, and the earlier disks gave 640 to 750.
 
+### Where the long pauses are
+
+One run of five minutes, in memory, had a p99 of 11.8 ms and a worst pause of 143. To trace that, a throwaway patch had the clients note `TCP_INFO` at every wait of over 30 ms, through [six runs of 55 s](sweeps.md#cost).
+It did not come again, so its cause is unknown.
+
+| Pause, ms | Cause |
+|---|---|
+| 114 to 218 | An uploader's own BBR probe |
+| 69 to 139, in the warm-up only | Heavy uploaders whose BBR was still starting |
+| 33 | One uploader, 44 ms after its probe was last seen. The others' p99 was 6 |
+| 40 to 59, in the three runs without sweeps | All clients were slow for a moment, with a p50 of 13 to 26. Not traced; two of those runs waited for their host |
+| 6 or 7, and once 20 | The primary freezes its files |
+
+### Half an hour
+
+`bench/soak --preset hot --in-memory --minutes 30` ran once at 0da9c646, on 12 cores of a machine whose others were busy. It took 289 GB of input. All 9,405 connections were verified, and the primary never changed.
+
+| MB: medians of the second quarter; of the last | Gateway | Primary | Backups |
+|---|---|---|---|
+| Memory | 92; 48 | 691; 660 | 779 and 771; 741 and 738. Up to 1,397 during a cut |
+| Disk | | 5,917; 5,941 | 6,787 and 6,890; 6,809 and 6,905 |
+
+So both are flat. The worst pause of each 10 s was 123 ms at the median, and 839 at most. Those include clients' BBR probes, and were not traced.
+
+![Memory, disk and pauses over half an hour of the hot load](hot-soak.png)
+
 ## What is left
 
 - **Redis with 1 GB and forked saves,** on 8 busy cores: crashes paused clients for 24 to 30 ms, and rejoins for 114 to 165, which misses 150. Those are Redis's own forks. They
@@ -74,5 +100,5 @@ thus need up to 940 MB/s, and the earlier disks gave 640 to 750.
 - **Too few cores.** The hot load needs about 6.3 for all nodes and the clients. On 8 that other work shared, a checkpoint's hashing and copying kept threads waiting for 25 ms, and downloads for up to 310.
 - **The audit under the hot load has not passed.** Its one full try had 8 shared cores, a load average of 89, and `log_size` at 2 GiB. No byte was wrong, but the primary's loop ran up to 41 ms late and clients
   waited up to 1.8 s. A replaced machine copied three checkpoints, and still lagged by 0.6 s after the minute allowed. It wants repeating on a quiet machine.
-- No run lasted five minutes, and the soak (`bench/soak --preset hot --in-memory`) only half a minute.
+- No run on disk, or with one backup, lasted five minutes.
 - A backup that must run the log of a saturated server still costs that server a quarter of its time.

@@ -23,8 +23,11 @@ groups at each size. One run, idle, on a busy machine:
 
 A later run, on four cores of a much busier machine, gave 2.3, 2.3 and 2.8% for the gateway, 1.2, 1.6 and 2.0% for the primary, and 1.0 to 1.4 s for the largest `status`.
 
+The release's code, on four such cores, gave 1.8, 1.9 and 1.8%, and 1.2, 1.1 and 1.1%. So the cost is flat. Its largest `status` took 1.4 to 2.3 s there, which **misses the second** that we aim at; we did not time it on a quiet machine.
+The stand-ins share those cores. The command itself takes 1.6 to 1.9 s of CPU, of which TLS handshakes are 45%, and 16% is outside the part that runs in parallel.
+
 `status` shakes hands with 3,200 nodes, so it uses a thread for each 128, up to the number of cores. A plain bound on open calls would have made
-dead nodes wait for each other, a second at a time. So the bound counts only calls that are under 10 ms old.
+dead nodes wait for each other, a second at a time. So the bound leaves out calls that have [outlasted 10 ms of silence](bugs/stalled-status-called-groups-down.md).
 
 ## Moving a group
 

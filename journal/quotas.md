@@ -31,3 +31,11 @@ carries the command out as a job with no process. `quotactl` would have let `set
 
 An independent model tester counted 100,000 cold files under renames, mappings and 18 faults, and the counts were exact. Two rules were too strict, and are mended. A hard link was refused
 between any two counted folders, even with no limit on them. And a full folder refused a smaller file that was renamed over a larger one.
+
+## What NFS clients see
+
+The aim was that each sees its own limit as the free space. That is missed. A trace of Ganesha 4.3 shows one `statfs` for each such request, with no change of user, and
+of the same path whichever export or folder the client named. So the runtime cannot know who asks, or about what. With limits of 10 MiB on the first export, 5 on a folder in it, 20 on a second
+export and 1 on the user, all three places showed 10.
+
+Ganesha takes all `data` folders for one file system. A device number for each might give each its own answer, though not a user's or an inner folder's. That was not built.

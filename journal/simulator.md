@@ -177,3 +177,19 @@ Seeds 201 to 300, twice in turns on four busy cores. All four builds print the s
 
 We had aimed at half. The profile is flat: the largest function takes 5%, all of libc 12%, and the kernel 7%. The rest is the cores' own turns, spread over hundreds of functions. jemalloc gained no more than the tunables.
 The first build by profile was a tenth slower than none. Each seed's process left by `_exit`, so no counts were written, and the compiler took all of it for cold.
+
+## The run for 0.5.0
+
+Seeds 1 to 75,000 and 94,001 to 97,000 ran on 0da9c64. **10 of these 78,000 failed,** so the aim of 100,000 without a failure is missed. None showed a wrong byte or a reset.
+
+| Seeds | What failed | Cause |
+|---|---|---|
+| 15112, 19765, 57602 | 1.5 s, at 5% loss | [TCP's timeouts](bugs/heavy-loss-misses-the-bound.md) |
+| 16516 | 1.5 s, on a path that drops large frames | The wait of 60 ms before a primary leaves a beaten path. The seed passes without it |
+| 46480, 64810 | 1.5 s, beside a laggard | In the first, service resumed after 635 ms, and the clients probably sent more than the remaining path carries. The second was not read |
+| 11597 | The group stalled, and asked for `understudy trust` | All three restarted, and then the only disk with five entries was wiped. The others seem to have taken those uncommitted entries for their floor |
+| 17131, 18744, 37453 | A check of the simulator's own | It forbade `GiveUp` while an image is fetched, though that writes nothing. They pass now |
+
+About 40,000 seeds on earlier builds had found [a needless kill](bugs/accidents-beside-crowded-machines-killed-the-server.md), [two late refusals](bugs/refusal-began-late-at-rest.md) and
+[two bad hand-overs](bugs/hand-overs-that-lengthened-a-failover.md). One of theirs is not fixed: beside a backup 120 ms away, that one won the election, and three replies took too long.
+`models/check` proved all 30 claims, and found the fault in all 62 broken variants.

@@ -28,7 +28,8 @@ Sound copies are equal after every entry, so it does not matter that each page i
 The image itself is not compared, and need not be. The lender's memory follows from that image and the log. A wrong byte that is still there is found. One that was overwritten is overwritten
 in every replay too, so the primary waits until the sweep's last entry is committed. One that was used shows in the digest, which is part of the hash.
 
-- **The pace** must be the same on both, so no clock may set it. Each step has a nominal cost, from its count of pages that are not zeros, and each entry grants a sixteenth of the time since the one before, up to 5 ms.
+- **The pace** must be the same on both, so no clock may set it. Each step has a nominal cost, from its count of pages that are not zeros, and each entry grants a share of the time since the one before, up to 5 ms.
+  That share was a sixteenth at first. Under the hot load a sweep then lasted 3.9 s, which is hastier than a roomy log needs and too slow for one of 1 GiB. It now begins at 3%, and rises to 28% as the room runs out.
   An idle primary logs an entry every 80 ms meanwhile.
 - **Crowds.** Samba's 3,125 processes take about 4 s to hash, on a core that is 70% busy. So in a server of 16 processes or more, each small one gets an errand, as in a cut. It hashes itself on another core, at the latest before it next runs.
 - **Nothing is logged.** A mark in the log would be obeyed again by every replay.
@@ -38,4 +39,28 @@ in every replay too, so the primary waits until the sweep's last entry is commit
 
 ## Cost
 
-The server's thread gives a sixteenth of its time while a sweep lasts, on two replicas. Under the hot load that is 3 s for each checkpoint.
+One sweep under the hot load takes 320 ms of the server's thread, on each of two replicas. These are means of two, on 8 busy cores:
+
+| Part | Nominal, ms | Measured | Longest stretch |
+|---|--:|--:|--:|
+| 9,400 stacks of 8 MiB | 112 | 179 | 1.3 |
+| Other private memory | 72 | 73 | 1.1 |
+| Objects, threads, processes and streams | 50 | 67 | 2.1 |
+| The scheduler and the file system's tables, in one step | 1.4 | 4 | 5.5 |
+
+`bench/table hot-memory --long-seconds 55` ran in turns on 32 quiet cores, with sweeps as in 8271227a and with sweeps that hash nothing.
+
+| Three runs each | Hashing nothing | Sweeping |
+|---|---|---|
+| p50, ms | 4.3, 4.7, 3.7 | 4.0, 3.9, 3.8 |
+| p99 | 16.1, 28.7, 15.1 | 6.7, 6.8, 6.4 |
+| Worst pause | 41, 59, 56 | 33, 14, 19 |
+| With clients' own BBR probes | 148, 218, 125 | 114, 129, 126 |
+| Checkpoints completed, all borrowed | 4, 4, 4 | 3, 3, 3 |
+| Seconds that processors waited for their host | 1.3, 63, 5.8 | 1.2, 0.9, 0.5 |
+
+So no cost shows. Nor is it a gain: the runs without sweeps had more checkpoints, and two of them a busier host. At the first pace, one run of 45 s on another machine paused for 43 to 66 ms once in each checkpoint.
+
+With 200 Samba sessions at the first pace, the seconds in which a sweep ended had pauses of 16 to 19 ms, and the others of 6 to 11. **With 3,125, on a noisy machine, clients waited 0.9 to 1.5 s at the end of each sweep.**
+Errands came faster than their one helper started them. In one sweep of 1,200 processes on 8 busy cores, 271 ran on the server's own turn, for 960 ms. With each started at once (66e1be31), 35 did, for 143 ms.
+That change is not in 0da9c646, where they come half as fast. Samba was not measured at that pace.

@@ -22,11 +22,14 @@ Each range was merged with `git merge -s ours`, so a later merge brings nothing.
 | c743575 | `SCHED_BATCH`, code on huge pages, and mapped pages kept open, for [cheaper switches](many-processes.md) |
 | a9a167b, 4716e88 | [Prefetched page tables, and the runtime's code on huge pages](crowds.md) |
 | 4e7fbac, cde0243 | [Switches and timings for parked reads](foreseen-reads.md) |
+| 3162941a, bc55255b | [Other depths for the sweep, and less reading ahead](foreseen-reads.md#profiles-of-the-two-misses) |
 | 701e578 | [Three lost probes end a leader](lossy-paths.md) |
+| f67842ed | [Switches for how long a crowded machine gathers](entry-pacing.md) |
+| e4a0aaac | [Longer shares for a crowd's requests](crowds.md) |
 | e73f1d5 | [No charge after a single empty read](bugs/polling-reader-slowed-its-uploads.md) |
 
 ## Unfinished
 
 | Commit | What |
 |---|---|
-| 3b376ef | The lab ends a crashed machine's thousands of processes on two cores. It has not been timed |
+| 66e1be31 | Each errand of a [sweep](sweeps.md) starts at once. With 1,200 processes it cut the time on the server's core from 960 to 143 ms, but it has not run at the present pace |

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import json
 import re
 from collections import Counter, defaultdict
@@ -37,11 +38,20 @@ def read_logs(logs: list[Path]) -> dict[int, list[Event]]:
     return {group: sorted(events) for group, events in groups.items()}
 
 
+@functools.cache
+def samples_in(file: Path) -> list[Json]:
+    # The last line may be half written.
+    return [json.loads(line) for line in file.read_text().split("\n")[:-1]]
+
+
 def read_faults(files: list[Path]) -> list[Json]:
     """Joins what each victim recorded."""
     faults: dict[float, Json] = {}
-    for part in (json.loads(file.read_text()) for file in files):
-        fault = faults.setdefault(part["at"], {**part, "replicas": [], "machines": 0})
+    for file in files:
+        part = json.loads(file.read_text())
+        fault = faults.setdefault(part["at"],
+                                  {**part, "replicas": [], "machines": 0, "folders": set()})
+        fault["folders"].add(file.parent)
         fault["replicas"] += part["replicas"]
         fault["machines"] += 1
         fault["late"] = max(fault["late"], part["late"])

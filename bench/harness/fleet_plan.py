@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from .servers import Server
 
+MEETING_PORT = 7398
 GATEWAY_PORT = 7399
 FIRST_REPLICA_PORT = 7400
 VIRTUAL_NETWORK = "198.18.0.0/16"

@@ -8,18 +8,21 @@ import math
 import multiprocessing
 import os
 import signal
+import socket
 import subprocess
 import time
 from argparse import Namespace
 from collections.abc import Callable
 
 from .fleet_faults import packets_lost, primaries_hosts, sleep_until, victims
-from .fleet_roles import Host, is_local
+from .fleet_plan import MEETING_PORT, Fleet
+from .fleet_roles import Host, connection_to, is_local
 from .fleet_standby import routed_to_standby, standby_network
-from .lab import LabError
+from .lab import LabError, wait_for
 from .usage import family_of
 
 # In seconds.
+TIME_TO_MEET = 120
 TIME_TO_START = 3
 TIME_TO_ASK = 4
 
@@ -81,13 +84,37 @@ def suffer(kind: str, at: float, host: Host, address: str, nodes: Role, options:
             time.sleep(TIME_TO_START)
 
 
+def agree_on_start(fleet: Fleet, address: str) -> int:
+    """The first client machine names a time, once all the others have called it."""
+    place = fleet.client_hosts[0], MEETING_PORT
+    if address != place[0]:
+        with wait_for(lambda: connection_to(place, address), place[0], TIME_TO_MEET) as call:
+            call.settimeout(TIME_TO_MEET)
+            return int(call.makefile().read())
+    others = len(fleet.replica_hosts) + len(fleet.client_hosts) - 1
+    with socket.create_server(place, backlog=others) as listener:
+        listener.settimeout(TIME_TO_MEET)
+        calls = [listener.accept()[0] for _ in range(others)]
+    at = int(time.time()) + TIME_TO_START
+    for call in calls:
+        with call:
+            call.sendall(str(at).encode())
+    return at
+
+
+def form_groups(host: Host, options: Namespace) -> None:
+    time.sleep(TIME_TO_START)
+    host.supervise("command", {"init": host.understudy("init")}, options.out)
+    print(f"`init` ended after {time.time() - options.at:.0f} s", flush=True)
+
+
 def take_part(host: Host, options: Namespace) -> int:
     fleet, out = host.fleet, options.out
     address = next(filter(is_local, fleet.replica_hosts + fleet.client_hosts), None)
     if not address:
         raise LabError("this machine is none of --replicas and --clients")
-    if time.time() > options.at:
-        raise LabError("the agreed time has passed; allow more for the command to get here")
+    options.at = agree_on_start(fleet, address)
+    print(f"Starting at time {options.at}", flush=True)
     is_client, is_first = address in fleet.client_hosts, address == fleet.client_hosts[0]
     with contextlib.ExitStack() as running:
         def start(job: Callable[[], object]) -> Role:
@@ -103,9 +130,7 @@ def take_part(host: Host, options: Namespace) -> int:
         nodes = start(lambda: host.run_gateway(out) if is_client else
                       host.run_replicas(options.state, out))
         if is_first:
-            time.sleep(TIME_TO_START)
-            host.supervise("command", {"init": host.understudy("init")}, out)
-            print(f"`init` ended after {time.time() - options.at:.0f} s", flush=True)
+            start(lambda: form_groups(host, options))
         sleep_until(options.at + options.settle)
         load = start(lambda: host.run_load(options, seconds=0)) if is_client else None
         at = options.at + 2 * options.settle + options.seconds

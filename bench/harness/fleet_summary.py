@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import functools
 import itertools
 import json
 import statistics
@@ -10,8 +9,9 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
+from .fleet_blame import blame
 from .fleet_causes import (Event, changes_of_primary, describe_changes, provokes, read_faults,
-                           read_logs)
+                           read_logs, samples_in)
 from .fleet_plan import group_at
 from .lab import Json, LabError
 from .load import PROMISED_PAUSE_MS
@@ -19,6 +19,7 @@ from .usage import STOLEN
 
 COUNTS = ("connections", "verified", "refused", "resets", "wrong_bytes", "unanswered")
 RATES = ("requests_per_second", "upload_mb_per_second", "download_mb_per_second")
+OPENING = ("connecting", "warming up")
 NOTABLE_PAUSE_MS = 60
 LONG_PAUSE_MS = 300
 
@@ -75,7 +76,7 @@ def pauses_by_second(results: list[Json]) -> dict[int, Counter[str]]:
     for result in results:
         for target in result["targets"]:
             for row, pause in zip(result["timeline"], target["pauses_ms"]):
-                if row["phase"] not in ("connecting", "warming up"):
+                if row["phase"] not in OPENING:
                     second = seconds[int(row["time"])]
                     second[target["address"]] = max(second[target["address"]], pause)
     return seconds
@@ -112,12 +113,6 @@ def describe_pauses(results: list[Json], start: float) -> list[str]:
                      f"worst {max(paused):.0f} ({worst.most_common(1)[0][0]}); "
                      f"the others at most {rest:.0f} ms")
     return lines
-
-
-@functools.cache
-def samples_in(file: Path) -> list[Json]:
-    # The last line may be half written.
-    return [json.loads(line) for line in file.read_text().split("\n")[:-1]]
 
 
 def describe_troubles(files: list[Path], start: float, end: float) -> list[str]:
@@ -207,6 +202,27 @@ def explain_pauses(results: list[Json], groups: dict[int, list[Event]]) -> list[
     return lines
 
 
+def describe_causes(results: list[Json], groups: dict[int, list[Event]],
+                    faults: list[Json]) -> list[str]:
+    """Counts one for each generator, group and second."""
+    causes = defaultdict(list)
+    for result in results:
+        for target in result["targets"]:
+            group = group_at(target["address"])
+            rows = itertools.pairwise(result["timeline"])
+            for (before, row), pause in zip(rows, target["pauses_ms"][1:]):
+                if pause >= LONG_PAUSE_MS and row["phase"] not in OPENING:
+                    cause = blame(before["time"] - pause / 1000, row["time"], result["folder"],
+                                  groups.get(group, []), faults)
+                    causes[cause].append((pause, group, row["time"]))
+    lines = []
+    for cause, found in sorted(causes.items()):
+        pause, group, moment = max(found)
+        lines.append(f"{len(found)} long pauses, of up to {pause:.0f} ms "
+                     f"(group{group}, time {moment:.0f}): {cause}")
+    return lines
+
+
 def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> bool:
     """Prints the summary, and returns whether the run passed."""
     def find(pattern: str) -> list[Path]:
@@ -232,6 +248,7 @@ def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> b
           *describe_traffic(results, start, steady_end),
           *describe_usage(find("usage-*.jsonl"), start, steady_end),
           *(describe_fault(fault, results, changes, until) for fault, until in zip(faults, ends)),
+          *describe_causes(results, groups, faults),
           f"Unprovoked changes of primary, from the start: {describe_changes(unprovoked)}",
           *[error for result in results for error in result["errors"]][:10],
           *(f"{file} is unfinished" for file in unfinished), sep="\n")

@@ -90,10 +90,13 @@ def machine_troubles() -> dict[str, float]:
     """Counts since the machine started, of what may explain a pause."""
     names, counts = (line.split() for line in _read(Path("/proc/net/snmp")).splitlines()
                      if line.startswith("Tcp:"))
-    cards = [line.partition(":")[2].split()
-             for line in _read(Path("/proc/net/dev")).splitlines()[2:]]
-    stolen = int(_read(Path("/proc/stat")).split()[8]) / os.sysconf("SC_CLK_TCK")
-    return {STOLEN: 1000 * stolen,
+    cards = {line.partition(":")[0].strip(): list(map(int, line.partition(":")[2].split()))
+             for line in _read(Path("/proc/net/dev")).splitlines()[2:]}
+    on_disk, _, _, stolen = (1000 * int(ticks) / os.sysconf("SC_CLK_TCK")
+                             for ticks in _read(Path("/proc/stat")).split()[5:9])
+    return {STOLEN: stolen, "ms of waiting for a disk": on_disk,
             "segments resent": int(counts[names.index("RetransSegs")]),
-            "MB through the busiest card": max(int(card[0]) + int(card[8]) for card in cards) / 1e6,
-            "packets dropped": sum(int(card[3]) + int(card[11]) for card in cards)}
+            "MB through the busiest card": max(card[0] + card[8] for card in cards.values()) / 1e6,
+            "packets dropped": sum(card[3] + card[11] for card in cards.values()),
+            "packets that a gateway's device dropped": sum(
+                card[11] for name, card in cards.items() if name.startswith("us-"))}

@@ -105,11 +105,10 @@ void measure_growth(const Path& folder, uint64_t count, uint64_t gibibytes) {
     }
     files.create(directory, std::to_string(i), {.mode = S_IFREG}, {});
   }
-  Slowest first_cut, first_writing;
-  checkpoint(volume, first_cut, first_writing);
+  Slowest call, cut, background, first_writing;
+  checkpoint(volume, cut, first_writing);
   std::mt19937_64 random(1);
   const Bytes content = random_bytes(kBlockSize);
-  Slowest call, cut, background;
   for (int round = 0; round < 4; ++round) {
     for (int i = 0; i < kChangesPerCut; ++i) {
       call.time([&] {

@@ -5,8 +5,10 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
+- [A loop of `sched_yield` delays others by seconds](yielding-loop-delays-others.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
+- [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
@@ -86,6 +88,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A failover forgot which addresses had connected before](failover-forgot-known-addresses.md)
 - [A large `fallocate` held up the whole server](fallocate-wrote-zeros.md)
 - [Six file calls differed from Linux or from the manual](file-calls-differed-from-linux.md)
+- [A returning replica's first copy could be cancelled at once](first-copy-is-cancelled-at-once.md)
 - [A `data` folder was served another's files, if that had once had its name](folder-got-the-files-of-its-namesake.md)
 - [A host folder that was moved from `/tmp` into `data` was never stored](folder-moved-from-scratch-was-never-stored.md)
 - [A `data` folder below `/tmp` started empty after it was renamed and linked](folder-that-became-a-link-in-scratch.md)
@@ -100,6 +103,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
 - [A gateway that had been frozen put an old connection's bytes into a new one](frozen-gateway-vouched-for-old-bytes.md)
 - [A full volume could lock everyone out](full-volume-locked-everyone-out.md)
+- [Of two backups that lagged, the one further behind could be elected](further-laggard-wins-the-election.md)
 - [A stale replica and an empty one made a gateway forget the true group](gateway-followed-a-stale-pair.md)
 - [A gateway never restored its route](gateway-never-restored-its-route.md)
 - [While no gateway reached the primary, the server's sessions expired](gateway-outage-expired-sessions.md)
@@ -132,6 +136,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A laggard and a leader that had restarted waited for each other](laggard-and-restarted-leader-waited-for-each-other.md)
 - [One lagging backup halved the server's speed](lagging-backup-halved-the-servers-speed.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
+- [A growing host file still gave ESTALE now and then](late-pieces-spoiled-a-growing-host-file.md)
 - [A late packet could pass for the next connection's, where on Linux it could not](late-packet-fitted-the-next-connection.md)
 - [One write during a checkpoint kept a deleted file's space](late-write-held-deleted-space.md)
 - [A leader without state waited for ever for a checkpoint from peers that spun](leader-without-state-waited-for-spinning-peers.md)
@@ -173,13 +178,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A change of `data` that the server had not taken up emptied views and uncovered the folder](pending-data-change-uncovered-a-folder.md)
 - [`flock` and `lockf` failed on a pipe](pipes-cannot-be-locked.md)
 - [A server that polls for input got it in tiny parts](polling-reader-slowed-its-uploads.md)
-- [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
 - [Another user could share a port, `ppoll` missed a signal, and a reopened pipe shared its flags](ports-polls-and-reopened-pipes-differ-from-linux.md)
 - [A primary whose machine dropped large incoming frames never yielded](primary-deaf-to-large-frames.md)
 - [A primary gave up a slow loan, and cut its own memory](primary-gave-up-a-slow-loan.md)
 - [A primary whose entries reached neither backup never yielded](primary-whose-entries-reach-nobody.md)
 - ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
 - ["Protected" while the backups could not reach each other](protected-with-backups-apart.md)
+- [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
 - [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
 - [A rebuild hid that a disk's reads were stuck](rebuild-hid-a-stuck-read.md)
@@ -215,6 +220,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The stored runtime program took the server's room](runtime-program-took-the-servers-room.md)
 - [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
+- [Saving over a file on a full volume fell one block short](saving-on-a-full-volume-fell-a-block-short.md)
 - [A renamed `data` folder started empty if the server had written beside it in `/tmp`](scratch-copy-hid-a-rename.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
 - [After a restore, the handle of one scratch folder opened another](scratch-folders-shared-a-handle.md)
@@ -229,6 +235,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A slow backup's log grew without bound](slow-backups-log-grew-without-bound.md)
 - [One slow checkpoint failed a view](slow-checkpoint-failed-a-view.md)
 - [A gateway that was only slow had its clients' output sent through one that could not reach them](slow-gateway-sends-output-astray.md)
+- [A gateway whose links queued for half a second dropped output, and clients waited for many](queued-links-made-a-gateway-drop-output.md)
 - [One slow host file held up all others, and `exec`](slow-host-file-blocked-all-others.md)
 - [A server that is slow to wake got uploads 128 bytes at a time](slow-waking-server-starved-uploads.md)
 - [A small log outgrew its allowance](small-log-outgrows-its-allowance.md)
@@ -244,6 +251,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`status` exited with 0 after a change that only the gateways had taken](status-missed-a-refused-change.md)
 - [`status` said "protected" while the gateways had the old `ports`](status-missed-the-gateways-ports.md)
 - [`status` said DOWN if its one reading fell in an election](status-said-down-in-an-election.md)
+- [`status` on a busy machine called sound groups DOWN](stalled-status-called-groups-down.md)
 - [`status` said that the running runtime waited for a restart](status-said-that-the-running-runtime-waits.md)
 - [A stopped cover showed the stale files of a bind-mounted folder](stopped-cover-shows-bind-mounted-folder.md)
 - [A backup with a stuck disk was chosen as a source](stuck-disk-chosen-as-source.md)
@@ -286,6 +294,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Connections that waited for `accept` filled the memory, and the server was killed](waiting-connections-get-the-server-killed.md)
 - [Widening `data` made a closed folder root's, with mode 0755](widening-data-opened-a-folder.md)
 - [A write that `exec` had confirmed was lost with one disk](write-confirmed-by-exec-was-lost.md)
+- [One backup's wrong memory spread with a borrowed image](wrong-memory-spreads-with-an-image.md)
 - [A server that reads the x87 unit's instruction pointer could diverge](x87-instruction-pointer.md)
 - [What `xsave` stored depended on the host's signals, and nothing compared a group's processors](xsave-header-depends-on-the-host.md)
 - [On Intel with AMX, `xsave` overwrote 8 KB of the server's memory](xsave-overruns-its-area.md)
@@ -297,5 +306,4 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The audit flagged promise 5 in a window that was meant to be empty](audit-judged-a-window-that-was-meant-to-be-empty.md)
 - [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
 - [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)
-- [One backup's wrong memory spread with a borrowed image](wrong-memory-spreads-with-an-image.md)
 - [The load generator reported a wrong reply from diod at `memory_limit`](wrong-reply-at-the-memory-limit.md)

@@ -12,6 +12,8 @@ drew one three times as long. That went for its disk, for its machine's delay, a
 A primary also bears 700 ms more against a backup on the same disk. [The figures and the options](../crowded-machine.md#stalls-that-keep-coming).
 At first that patience came on top of the 400 ms for which a read is excused, and a seed missed 1.5 s. A read that has stopped now counts in full.
 
+The run of 128 groups has not been repeated by the time of this entry; [the journal](../crowded-machine.md) has any later one.
+
 **Tests.** `StallsCountForLongOnlyIfTheyKeepComing` and `AStallIsBorneLongerAgainstABackupOnTheSameDisk` in `tests/replica/verdict_test.cc`, and
 `ReplicasOnCrowdedMachinesWaitForEachOtherButNotForOneThatCrashed` in `tests/log/node_test.cc`. `simulate crowd` gives the rate.
 

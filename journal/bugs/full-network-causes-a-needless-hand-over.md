@@ -15,8 +15,9 @@ Since a successor is judged by [one verdict](../one-verdict.md), 160 runs on a k
 handed over for a slow machine instead. That is no proof of a cure. A link that has stood still for 0.35 s looks the same whether its path is full or
 drops every large frame, and clients wait either way, so the hand-over's few milliseconds may be the cheaper mistake.
 
-A primary now bears a lost race for 60 to 120 ms, since the link has often moved again by the time that a backup's win is known. In the simulator, at 5% loss,
-a wait of 100 ms cut these hand-overs from 217 to 80 in 4,000 seeds. Forbidding them altogether shortened the clients' pause by 5 ms at the 90th percentile, so those that are left [cost little](../lossy-paths.md).
+We also let a primary bear a lost race for 60 to 120 ms, since the link has often moved again by the time that a backup's win is known. In the simulator, at 5% loss,
+a wait of 100 ms cut these hand-overs from 217 to 80 in 4,000 seeds. Forbidding them altogether shortened the clients' pause by 5 ms at the 90th percentile, so they [cost little](../lossy-paths.md).
+But with that wait, one seed in about 90,000 did not get round a path that drops large frames within 1.5 s, so it was taken out again.
 
 **Test.** `simulation_needless_hand_over` passes only while the simulator still shows one. So does `test_a_load_that_fills_every_path_alike_moves_nothing` in `tests/cluster/test_known_issues.py`. It repeats the load until the bug shows, so it is marked slow and CI
 leaves it out. CI runs the load once, and allows one hand-over but no more.

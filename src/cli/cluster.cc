@@ -13,11 +13,13 @@ namespace understudy::cli {
 namespace {
 
 constexpr size_t kQuestionsPerThread = 128;
-// So many calls of one thread may be young at once. Dead nodes must not hold up the rest.
+// A thread makes so many calls at once. Those that outlast a lull no longer count, since dead nodes
+// must not hold up the rest.
 constexpr size_t kMostYoungCalls = 64;
-constexpr Duration kYouth = 10ms;
+constexpr Duration kLull = 10ms;
+// A stall of our own takes at most one such part of a node's time.
+constexpr int kPartsOfPatience = 20;
 
-// The time that our own handshakes take is not the nodes' fault.
 Instant time_less_work() {
   return Clock::now() - thread_cpu_time();
 }
@@ -68,32 +70,37 @@ void ask_share(const link::Keys& keys, std::span<const Question> questions,
                std::span<Answer> answers, Duration patience) {
   struct Open {
     size_t number = 0;
-    Instant began;
+    Duration deadline{};
     Call call;
   };
   EventLoop loop;
   link::Hub hub(loop, keys);
   std::list<Open> open;
+  Duration waited{};  // Neither our handshakes nor our wait for a processor are the nodes' fault.
+  size_t first_young = 0;
   for (size_t next = 0;;) {
     hub.flush(Clock::now());
-    const Instant now = time_less_work();
     size_t young = 0;
     for (auto each = open.begin(); each != open.end();) {
-      if (each->call.done() || now >= each->began + patience) {
+      if (each->call.done() || waited >= each->deadline) {
         answers[each->number] = each->call.take_answer();
         each = open.erase(each);
       } else {
-        young += now < (each++)->began + kYouth ? 1 : 0;
+        young += (each++)->number >= first_young ? 1 : 0;
       }
     }
-    Duration wait = kYouth;
+    Duration wait = kLull;
     for (; next < questions.size() && young < kMostYoungCalls; ++next, ++young) {
-      open.emplace_back(Open{next, now}).call.start(hub, questions[next]);
+      open.emplace_back(Open{next, waited + patience}).call.start(hub, questions[next]);
       wait = 0ns;
     }
     if (open.empty()) return;
-    if (wait > 0ns && next == questions.size()) wait = open.front().began + patience - now;
-    loop.wait(std::min(Clock::now() + wait, hub.deadline()));
+    if (wait > 0ns && next == questions.size()) wait = std::max(wait, patience / kPartsOfPatience);
+    const Instant before = time_less_work();
+    const Instant until = Clock::now() + wait;
+    const bool is_quiet = loop.wait(std::min(until, hub.deadline())) == 0;
+    waited += std::min(time_less_work() - before, wait);
+    if (is_quiet && wait > 0ns && Clock::now() >= until) first_young = next;
   }
 }
 

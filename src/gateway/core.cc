@@ -115,7 +115,7 @@ void Core::receive(Slot slot, const link::Outbound& outbound, Instant now) {
     counters_.bytes_fenced += outbound.packets.size();
     return;
   }
-  INVARIANT(outbound.epoch == epoch() && has_contact(now));
+  INVARIANT(outbound.epoch == epoch() && fence_.awaits_lease(now));
   if (primary_ == slot) note_service(now);
   if (outbound.packets.empty()) return;
   heard_output_ = now;
@@ -222,7 +222,7 @@ void Core::refuse(ByteView packet, uint64_t& count) {
 
 void Core::run(Instant now) {
   meter_link(now);
-  has_contact(now) ? pass_waiting(now) : drop_waiting();
+  fence_.awaits_lease(now) ? pass_waiting(now) : drop_waiting();
   if (fence_.term() == 0ns && needs_lease(now)) fence_.report_soon();
   follow_rest(now);
   if (now >= fence_.next_report()) send_reports(now);

@@ -71,7 +71,7 @@ Fence::Verdict Fence::judge(Slot slot, const link::Outbound& outbound, Instant n
   if (!is_member(slot) || outbound.epoch % kReplicas != slot) return Verdict::kStale;
   raise_epoch(outbound.epoch);
   if (outbound.epoch < epoch_) return Verdict::kStale;
-  if (!has_contact(now)) return Verdict::kNoContact;
+  if (!awaits_lease(now)) return Verdict::kNoContact;
   if (outbound.stamp.committed >= stamp_.committed) {
     stamp_.committed = outbound.stamp.committed;
     stamp_.chain = outbound.stamp.chain;

@@ -36,6 +36,9 @@ class Fence {
   const Lease& lease() const { return lease_; }
   bool has_lease(Instant now) const { return now < lease_.end(); }
   bool has_contact(Instant now) const { return now < lease_.contact_end(); }
+  // Contact comes and goes while the links queue for half a second or so. Output that was
+  // dropped each time would be resent later and later.
+  bool awaits_lease(Instant now) const { return now < lease_.contact_end() + link::kLongStall; }
   // The replica that says it serves the present epoch.
   std::optional<Slot> primary() const;
   // The most that a serving replica's latest grant names.

@@ -13,7 +13,7 @@ using Words = std::vector<std::string>;
 
 inline constexpr int kMaxGroups = 250;
 inline constexpr int kMaxGateways = 32;
-inline constexpr int kMaxSpares = 32;
+inline constexpr int kMaxSpares = 250;
 inline constexpr const char* kRouter = "router";
 inline constexpr const char* kRouterAddress = "10.1.0.1";
 inline constexpr const char* kClient = "client";

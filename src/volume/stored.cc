@@ -3,6 +3,18 @@
 #include "volume/store.h"
 
 namespace understudy::volume {
+namespace {
+
+// A replay shows the server how many they are, so without a layer they are counted again.
+Bitmap::Runs used_by_files(const Folder& folder, const Manifest& manifest) {
+  if (auto runs = load_used(folder, manifest, kFiles)) return std::move(*runs);
+  Store store(folder, kFiles, Access::kRead);
+  store.load(manifest);
+  if (store.tree().prune()) return load_maybe_used(folder, manifest, kFiles);
+  return store.space().cut()->runs();
+}
+
+}  // namespace
 
 std::optional<Committed> read_committed(const Folder& folder) {
   if (const auto damage = known_damage(folder)) throw Damaged("{}", *damage);
@@ -24,7 +36,7 @@ CommittedFiles::~CommittedFiles() = default;
 void copy_as_stored(const Folder& from, const Folder& to) {
   constexpr Address kBlocksPerStep = 256;
   Manifest manifest = require_manifest(from);
-  manifest.used[kFiles] = load_maybe_used(from, manifest, kFiles);
+  manifest.used[kFiles] = used_by_files(from, manifest);
   manifest.layers = {};
   Bytes buffer(kBlocksPerStep * kBlockSize);
   for (const Part part : kParts) {

@@ -1,9 +1,11 @@
 // Preloaded into a replica, it makes calls on its host's files go wrong. While the folder FAULTS
-// has a file NAME.CALL, that call fails with EIO on any file called NAME. NAME.hang holds up a look.
+// has a file NAME.CALL, that call fails with EIO on any file called NAME. NAME.hang holds up a
+// look. NAME.late makes each answer late by a time of its own.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -51,4 +53,12 @@ ssize_t getxattr(const char* path, const char* name, void* value, size_t size) {
   ssize_t (*real)(const char*, const char*, void*, size_t) = dlsym(RTLD_NEXT, "getxattr");
   while (has_fault(path, "hang")) usleep(10000);
   return has_fault(path, "getxattr") ? -1 : real(path, name, value, size);
+}
+
+int statx(int fd, const char* name, int flags, unsigned mask, struct statx* status) {
+  int (*real)(int, const char*, int, unsigned, struct statx*) = dlsym(RTLD_NEXT, "statx");
+  char path[64];
+  snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
+  if (has_fault(path, "late") && !(fcntl(fd, F_GETFL) & O_PATH)) usleep(random() % 4 * 40000);
+  return real(fd, name, flags, mask, status);
 }

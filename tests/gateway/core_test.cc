@@ -207,9 +207,21 @@ TEST_F(GatewayCore, OutputWaitsForALeaseButNotIntoAnotherEpochOrAnOutage) {
 
   pass(link::kShortestLease);
   EXPECT_FALSE(primary_sends(4));
-  pass(link::kLease);
+  pass(link::kLease + link::kLongStall);
   take_over(4);
   EXPECT_THAT(passed, IsEmpty());
+}
+
+TEST_F(GatewayCore, OutputOutlastsABriefLossOfContact) {
+  pass(link::kShortestLease);
+  EXPECT_FALSE(primary_sends(3));
+  pass(link::kLease);
+  ASSERT_FALSE(core.has_contact(now));
+  EXPECT_FALSE(primary_sends(3, {{3, 10}, {9, 0xaa}}));
+  take_over(3);
+  EXPECT_THAT(numbers_in(passed), ElementsAre(1, 1));
+  pass(link::kLeaseRenewal);
+  EXPECT_EQ(report.stamp, (Stamp{{3, 10}, {9, 0xaa}}));
 }
 
 TEST_F(GatewayCore, AsksForALongerTermWhileGrantsComeLate) {

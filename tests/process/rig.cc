@@ -148,9 +148,9 @@ void Rig::commit() {
   checkpointed_ = cut_at_;
 }
 
-void Rig::begin_sweep() {
+void Rig::begin_sweep(uint64_t log_room) {
   swept.reset();
-  launcher_->send(BeginSweep{});
+  launcher_->send(BeginSweep{log_room});
 }
 
 std::string Rig::output() const {

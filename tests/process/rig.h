@@ -50,7 +50,7 @@ class Rig {
     commit();
   }
 
-  void begin_sweep();
+  void begin_sweep(uint64_t log_room = 0);
   void let_pass(Duration time) { now_ += time; }
 
   const std::vector<Bytes>& log() const { return log_; }

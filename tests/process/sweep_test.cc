@@ -53,6 +53,17 @@ TEST(Sweep, AgreesThoughOneCopyHasWrittenItsStoresBack) {
   EXPECT_TRUE(sweeps_agree(leader, follower));
 }
 
+TEST(Sweep, HurriesAsTheLogFills) {
+  Rig rig;
+  rig.settle({stepper({"reserve(32); touch()"})});
+  take_steps(rig);
+  const auto entries_with = [&](uint64_t log_room) {
+    for (rig.begin_sweep(log_room); !rig.swept; rig.run()) rig.let_pass(2ms);
+    return rig.swept->ended_after - rig.swept->began_after;
+  };
+  EXPECT_LT(4 * entries_with(100), entries_with(kGiB));
+}
+
 TEST(Sweep, GivesWayToACut) {
   Rig leader;
   Rig follower;

@@ -216,6 +216,14 @@ TEST_F(TransferPolicyTest, AFreshCheckpointIsNotReplacedForGainingSlowly) {
   }
 }
 
+TEST_F(TransferPolicyTest, ACopyWaitsForItsSourcesControlLink) {
+  copy.stuck = Death{.at = {5}};
+  ASSERT_EQ(wish().value().from, other);
+  EXPECT_TRUE(policy.should_fetch(copy, now));
+  own.node.link_down(other, log::Channel::kControl);
+  EXPECT_FALSE(policy.should_fetch(copy, now));
+}
+
 TEST_F(BackupChoice, ABackupWhoseCutsAreDeadlyIsNotAskedForOne) {
   own.node.forget_checkpoint();
   of_other.health.cannot_cut = Death{};

@@ -126,16 +126,6 @@ TEST_F(VerdictTest, StallsCountForLongOnlyIfTheyKeepComing) {
   EXPECT_LT(review.hints().crowding, 10ms);
 }
 
-TEST_F(VerdictTest, APathThatRecoversAsABackupWinsItsRaceIsKept) {
-  of_b.gateways.paths.better_in = own.node.epoch();
-  set(of_own, kPath, kPenalty);
-  EXPECT_EQ(within(75ms), "");
-  set(of_own, kPath, 0ns);
-  EXPECT_EQ(within(1s), "");
-  set(of_own, kPath, kPenalty);
-  EXPECT_EQ(within(125ms), leaves_for(b, kPath));
-}
-
 TEST_F(VerdictTest, LagIsAReasonOnlyIfABackupHasNone) {
   set(of_own, kServer, 1s);
   set(of_b, kServer, 300ms);

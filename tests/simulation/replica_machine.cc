@@ -237,7 +237,9 @@ void ReplicaMachine::stop_runtime() {
 
 void ReplicaMachine::command(const runtime::Command& command) {
   if (const auto* asked = std::get_if<runtime::Run>(&command)) return run(*asked);
-  INVARIANT(!fetches_image_ || std::holds_alternative<runtime::BeginSweep>(command));
+  // Neither writes to the stored checkpoint.
+  INVARIANT(!fetches_image_ || std::holds_alternative<runtime::BeginSweep>(command) ||
+            std::holds_alternative<runtime::GiveUp>(command));
   const auto* cut = std::get_if<runtime::CutCheckpoint>(&command);
   if (cut && !cut->files_only && core_->serving()) world().count("memory cut while serving");
   const auto* commit = std::get_if<runtime::CommitCheckpoint>(&command);

@@ -104,6 +104,7 @@ TEST_F(UsedBlocks, AreCountedAgainIfALayerIsLost) {
   const auto copy = std::make_shared<SimulatedDisk>();
   copy_as_stored(disk, copy);
   verify(copy);
+  EXPECT_EQ(Volume(copy).files().usage().bytes, bytes);
   EXPECT_THROW(Volume{disk}, Damaged);
   {
     Sink sink(disk);

@@ -31,14 +31,18 @@ class CheckpointSchedule {
         grace_(2 * gap_ + slot * gap_ / 4),
         rested_at_(now + gap_) {}
 
-  // `logged` is the weight of the log since the checkpoint, and `room` what it may come to. One
-  // that `can_wait`, for a backup or to catch up first, does so for as long as there is room.
+  // `logged` is the weight of the log since the checkpoint, and `room` what it may come to.
+  static uint64_t room_left(uint64_t logged, uint64_t room) {
+    return std::max(room / 4 * 3, logged) - logged;
+  }
+
+  // One that `can_wait`, for a backup or to catch up first, does so for as long as there is room.
   Need need(uint64_t logged, uint64_t room, Instant now, bool can_wait = false) {
     // Light traffic can still be slow to run again, so time alone also brings a checkpoint.
     if (logged < room / 8 && (now < rested_at_ || logged < 2 * kMiB)) return Need::kNone;
     overdue_at_ = std::min(overdue_at_, now + grace_);
     const bool is_late = now >= overdue_at_ && !can_wait;
-    return logged >= room / 4 * 3 || is_late ? Need::kOverdue : Need::kDue;
+    return room_left(logged, room) == 0 || is_late ? Need::kOverdue : Need::kDue;
   }
 
  private:

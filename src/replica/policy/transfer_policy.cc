@@ -44,6 +44,21 @@ Slot TransferPolicy::backup_or(Slot primary, Instant now) const {
   return backup && backup != failed_source_ ? *backup : primary;
 }
 
+std::optional<CheckpointWish> TransferPolicy::best_source(Index at_least, bool prefers_leader,
+                                                          Instant now, const auto& suits) const {
+  std::optional<CheckpointWish> wish;
+  std::tuple<bool, bool, bool, bool> best;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const std::tuple merit(!comparisons(group_, now).at(slot).differed, slot != failed_source_,
+                           !peer.health.cannot_cut,
+                           (slot == group_.node.leader()) == prefers_leader);
+    if (!can_be_source(peer) || !suits(peer) || (wish && merit < best)) return;
+    wish = {slot, at_least};
+    best = merit;
+  });
+  return wish;
+}
+
 std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instant now) {
   wants_fresh_ = false;
   if (const auto need = group_.node.needs_checkpoint()) {
@@ -62,8 +77,11 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
     return wish;
   }
   if (now < rebuilds_.next_attempt()) return std::nullopt;
-  return copy.stuck ? wish_to_get_past(*copy.stuck, copy.last_kill, now)
-                    : wish_to_rebuild(*wrong_at, copy, now);
+  if (copy.stuck) return wish_to_get_past(*copy.stuck, copy.last_kill, now);
+  // A diverged copy keeps running until a better one is on offer: if none ever is, the operator may
+  // have to settle for it. After an overrule, a checkpoint of that very entry differs everywhere.
+  return best_source(std::max(*wrong_at, copy.checkpoint.value_or(0) + 1), true, now,
+                     [](const Condition&) { return true; });
 }
 
 // This copy's memory differed from the leader's, and the other backup's then did not. A false alarm
@@ -124,34 +142,10 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_get_past(const Death& deat
   const bool in_cut = death.cuts > 0;
   // Only a later checkpoint ends a run of deadly cuts.
   const Index at_least = std::max({death.at.entry, death.since + (in_cut ? 1 : 0), last_kill});
-  std::optional<CheckpointWish> wish;
-  std::tuple<bool, bool, bool, bool> best;
-  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const bool is_past =
-        can_be_source(peer) && !peer.health.stuck && peer.load.executed >= at_least;
-    // The other backup's cuts may be deadly too, and tried only once a minute.
-    const std::tuple merit(!comparisons(group_, now).at(slot).differed, slot != failed_source_,
-                           !peer.health.cannot_cut, (slot == group_.node.leader()) == in_cut);
-    if (!is_past || (wish && merit < best)) return;
-    wish = {slot, at_least};
-    best = merit;
+  // The other backup's cuts may be deadly too, and tried only once a minute.
+  return best_source(at_least, in_cut, now, [&](const Condition& peer) {
+    return !peer.health.stuck && peer.load.executed >= at_least;
   });
-  return wish;
-}
-
-// A diverged copy keeps running until a better one is on offer: if none ever is, the operator may
-// have to settle for it.
-std::optional<CheckpointWish> TransferPolicy::wish_to_rebuild(Index wrong_at, const Copy& copy,
-                                                              Instant now) const {
-  // After an overrule, the primary's checkpoint of that very entry differs from the log too.
-  const Index at_least = std::max(wrong_at, copy.checkpoint.value_or(0) + 1);
-  std::optional<CheckpointWish> wish;
-  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const bool is_better = !wish || wish->from == failed_source_ ||
-                           (slot == group_.node.leader() && slot != failed_source_);
-    if (can_be_source(peer) && is_better) wish = {slot, at_least};
-  });
-  return wish;
 }
 
 // The peers' checkpoints may be damaged too, in other places.
@@ -166,6 +160,8 @@ std::optional<CheckpointWish> TransferPolicy::should_fetch(const Copy& copy, Ins
   if (!wish_ || now < transfers_.next_attempt()) return std::nullopt;
   const Condition* source = group_.peers.find(wish_->from, now);
   if (source == nullptr || source->epoch != group_.node.epoch()) return std::nullopt;
+  // Its condition may come before its control link, without which a copy is given up at once.
+  if (!group_.node.peer(wish_->from).connected) return std::nullopt;
   if (source->health.checkpoints.latest < std::optional(wish_->at_least)) return std::nullopt;
   if (copy.diverged_at || copy.stuck) rebuilds_.failed(now);
   return wish_;

@@ -57,8 +57,8 @@ class TransferPolicy {
   bool gains_too_slowly(Index executed, uint64_t gap, Instant now);
   std::optional<CheckpointWish> wish_to_get_past(const Death& death, Index last_kill,
                                                  Instant now) const;
-  std::optional<CheckpointWish> wish_to_rebuild(Index wrong_at, const Copy& copy,
-                                                Instant now) const;
+  std::optional<CheckpointWish> best_source(Index at_least, bool prefers_leader, Instant now,
+                                            const auto& suits) const;
   std::optional<Index> outswept_at(Instant now) const;
 
   GroupView group_;

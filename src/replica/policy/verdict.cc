@@ -21,7 +21,7 @@ constexpr std::array<Rule, kCauses> kRules{{
     {"its link to a gateway takes no output", kStandstill, 0s, 10s},
     {"a file on its host does not answer", 700ms},
     {"it is draining or stopping"},
-    {"its path to a gateway is lossy or slow", kPenalty, 60ms, 1min},  // TCP may yet resend.
+    {"its path to a gateway is lossy or slow", kPenalty, 0s, 1min},
     {"its machine is slow", 20ms, 0s, 1min},
     {"its machine runs the active gateway"},
     {"its machine is slow", 5ms, 1750ms, 1min},  // Longer than one stall stays in the mean.

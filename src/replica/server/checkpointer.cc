@@ -88,9 +88,10 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
                         failed_maker_, now)
           : ImageMaker{};
   const bool can_wait = has_maker_in_sight || copy.lag >= kReadyLag;
-  const Need need =
-      schedule_.need(log_weight(group_.node, copy.checkpoint, delivered),
-                     group_.settings.log_size + storage.spare_log_room(), now, can_wait);
+  const uint64_t logged = log_weight(group_.node, copy.checkpoint, delivered);
+  const uint64_t room = group_.settings.log_size + storage.spare_log_room();
+  const Need need = schedule_.need(logged, room, now, can_wait);
+  room_left_ = CheckpointSchedule::room_left(logged, room);
   const bool must_cut = need == Need::kOverdue || copy.execution.is_switching() ||
                         can_meet(wanted_) || (is_wished && (!maker || failed_maker_));
 
@@ -109,7 +110,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
     give_turn(*maker, now);
   }
   const bool has_turn = acts_after(delivered) && next_->task == Task::kCut;
-  if (acts_after(delivered) && next_->task == Task::kSweep && !cutting()) begin_sweep(delivered);
+  if (acts_after(delivered) && next_->task == Task::kSweep && !cutting()) begin_sweep();
   if (next_ && next_->entry <= delivered) next_.reset();
   if (!is_free || delivered == copy.checkpoint) return;
   const bool may_cut =
@@ -123,7 +124,7 @@ void Checkpointer::give_turn(Slot maker, Instant now) {
 }
 
 Index Checkpointer::appoint(Slot maker, Task task) {
-  next_ = {group_.node.last().index, task};
+  next_ = {group_.node.last().index, task, room_left_};
   environment_.links.send_to_peer(maker, log::Channel::kData, *next_);
   return next_->entry;
 }
@@ -184,9 +185,9 @@ void Checkpointer::follow_loan(bool must_end, Instant now) {
   }
 }
 
-void Checkpointer::begin_sweep(Index after) {
-  sweep_ = SweepNews{after};
-  environment_.runtime.command(runtime::BeginSweep{});
+void Checkpointer::begin_sweep() {
+  sweep_ = SweepNews{next_->entry};
+  environment_.runtime.command(runtime::BeginSweep{next_->log_room});
 }
 
 void Checkpointer::cut(const Execution& execution, Instant now) {

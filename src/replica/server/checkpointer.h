@@ -97,13 +97,14 @@ class Checkpointer {
   void follow_loan(bool must_end, Instant now);
   void fail_loan(Instant now);
   void give_up();
-  void begin_sweep(Index after);
+  void begin_sweep();
   void cut(const Execution& execution, Instant now);
   void commit();
 
   GroupView group_;
   Environment environment_;
   CheckpointSchedule schedule_;
+  uint64_t room_left_ = 0;
   Index wanted_ = 0;
   bool rewrite_is_wanted_ = false;
   std::optional<Appointment> next_;

@@ -43,7 +43,9 @@ struct CommitCheckpoint {
 
 // Hashes all that a memory image would hold, in the course of the Runs that follow. The server
 // cannot tell. It ends with Swept, or without a word at the next sweep or cut of memory.
-struct BeginSweep {};
+struct BeginSweep {
+  uint64_t log_room = 0;  // Unless it is zero, the sweep speeds up as entries take that many bytes.
+};
 
 using Command = std::variant<Run, CutCheckpoint, CommitCheckpoint, GiveUp, Mend, BeginSweep>;
 

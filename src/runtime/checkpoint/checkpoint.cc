@@ -84,13 +84,13 @@ class Checkpoints {
   }
 
   // A carrier takes one errand at a time.
-  void begin_sweep() {
+  void begin_sweep(uint64_t log_room) {
     INVARIANT(!images_);
-    sweep_.emplace(encoders_.front().worker());
+    sweep_.emplace(encoders_.front().worker(), log_room);
   }
 
-  void advance_sweep() {
-    if (sweep_) sweep_->advance();
+  void advance_sweep(uint64_t entry_bytes) {
+    if (sweep_) sweep_->advance(entry_bytes);
   }
 
  private:
@@ -146,12 +146,12 @@ void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read
   checkpoints->commit(keep, read, image);
 }
 
-void begin_sweep() {
-  checkpoints->begin_sweep();
+void begin_sweep(uint64_t log_room) {
+  checkpoints->begin_sweep(log_room);
 }
 
-void advance_sweep() {
-  checkpoints->advance_sweep();
+void advance_sweep(uint64_t entry_bytes) {
+  checkpoints->advance_sweep(entry_bytes);
 }
 
 }  // namespace understudy::runtime

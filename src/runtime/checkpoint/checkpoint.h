@@ -26,7 +26,7 @@ void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read
                        const Bytes& image);
 
 // Between entries, and after each one: see sweep.h.
-void begin_sweep();
-void advance_sweep();
+void begin_sweep(uint64_t log_room);
+void advance_sweep(uint64_t entry_bytes);
 
 }  // namespace understudy::runtime

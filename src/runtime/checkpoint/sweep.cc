@@ -9,8 +9,10 @@
 namespace understudy::runtime {
 namespace {
 
-// It takes this part of the server's time, and at most so much at once.
-constexpr int kShare = 16;
+// It takes this part of the server's time, the second too once the log's room is gone, and at most
+// so much at once.
+constexpr int kShare = 32;
+constexpr int kHurriedShare = 4;
 constexpr Duration kMostAtOnce = 5ms;
 
 constexpr size_t kRowsPerStep = 32;
@@ -30,8 +32,11 @@ bool is_small(const Regions& regions) {
 }  // namespace
 
 // Input passes from the runtime's buffers into the server's memory, so those come first.
-Sweep::Sweep(Worker& helper)
-    : helper_(helper), began_after_(host.entry), paid_until_(host.clocks.real()) {
+Sweep::Sweep(Worker& helper, uint64_t log_room)
+    : helper_(helper),
+      began_after_(host.entry),
+      log_room_(log_room),
+      paid_until_(host.clocks.real()) {
   for (const StateTable& table : state_tables()) {
     steps_.emplace_back([this, &table] { return divide(table); });
   }
@@ -43,9 +48,12 @@ Sweep::~Sweep() {
   while (const uint32_t left = jobs_) wait_while_equal(jobs_, left);
 }
 
-void Sweep::advance() {
+void Sweep::advance(uint64_t entry_bytes) {
+  logged_ = std::min(logged_ + entry_bytes, log_room_);
+  const auto percent = static_cast<int64_t>(100 * logged_ / (log_room_ + 1));
   const Duration passed = host.clocks.real() - std::exchange(paid_until_, host.clocks.real());
-  credit_ += std::clamp<Duration>(passed / kShare, 0ns, kMostAtOnce);
+  const Duration grant = passed / kShare + passed / kHurriedShare / 100 * percent;
+  credit_ += std::clamp<Duration>(grant, 0ns, kMostAtOnce);
   while (credit_ > 0ns && !steps_.empty()) {
     const Step step = std::move(steps_.front());
     steps_.pop_front();

@@ -20,12 +20,12 @@ namespace understudy::runtime {
 // All of it is for whoever has the turn, between entries.
 class Sweep {
  public:
-  explicit Sweep(Worker& helper);
+  Sweep(Worker& helper, uint64_t log_room);
   // Waits for the errands that it has left the carriers.
   ~Sweep();
 
   // After each entry. It sends Swept once it is through.
-  void advance();
+  void advance(uint64_t entry_bytes);
 
  private:
   // Returns about how long it took, in a way that is the same on every host.
@@ -41,6 +41,8 @@ class Sweep {
 
   Worker& helper_;
   Index began_after_;
+  uint64_t log_room_;
+  uint64_t logged_ = 0;
   Duration paid_until_;
   Duration credit_{};
   std::deque<Step> steps_;

@@ -54,14 +54,17 @@ Growth::~Growth() {
   allow_common_room();
 }
 
-Cut::Cut(const VolumeNode& file) : file_(file.inode()), blocks_before_(server_blocks()) {
+Cut::Cut(const VolumeNode& file)
+    : file_(file.inode()), blocks_before_(server_blocks()), doomed_before_(reaper().blocks()) {
   if (!reserves().has_claims() && reserves().common_room(blocks_before_) > 0) return;
   account_ = account_of(file, file.attributes().uid);
 }
 
 Cut::~Cut() {
   if (!account_) return;
-  reserves().cut(*account_, file_, blocks_before_ - std::min(blocks_before_, server_blocks()),
+  // The inode in which the reaper holds them may take a block, which is not the file's loss.
+  const uint64_t freed = blocks_before_ - std::min(blocks_before_, server_blocks());
+  reserves().cut(*account_, file_, std::max(freed, reaper().blocks() - doomed_before_),
                  host.clocks.monotonic());
   allow_common_room();
 }

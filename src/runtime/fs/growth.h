@@ -34,6 +34,7 @@ class Cut {
  private:
   Inode file_;
   uint64_t blocks_before_;
+  uint64_t doomed_before_;
   std::optional<Reserves::Account> account_;
 };
 

@@ -164,6 +164,24 @@ void HostCache::ask_for_pieces(HostNode& node) {
   }
 }
 
+// Those of an earlier try may have been read before this try's first piece.
+void HostCache::cancel_pieces(const std::string& path) {
+  std::erase_if(open_, [&](const auto& each) {
+    const auto& [question, open] = each;
+    if (open.needed != path ||
+        !std::holds_alternative<PieceQuestion>(decode<HostQuestion>(question))) {
+      return false;
+    }
+    host.requests.cancel(open.id);
+    return true;
+  });
+  wake(path);
+}
+
+void HostCache::wake(const std::string& path) {
+  if (auto waiters = waiters_.extract(path)) waiters.mapped().wake_all();
+}
+
 void HostCache::wait(Thread& thread, const std::string& path) {
   throw CallEnded{block_on(thread, waiters_[path], kBlockedNoSignals)};
 }
@@ -179,7 +197,7 @@ void HostCache::take_answer(ByteView question, ByteView answer) {
   } else {
     take_recheck(std::get<RecheckQuestion>(asked), decode<RecheckAnswer>(answer));
   }
-  if (auto waiters = waiters_.extract(open.mapped().needed)) waiters.mapped().wake_all();
+  wake(open.mapped().needed);
 }
 
 void HostCache::remember(const std::string& path, const Known& known) {
@@ -240,6 +258,7 @@ void HostCache::take_first_piece(const WalkStep& step, const Piece& piece) {
         step.path);
     return node->drop_content(ENOSPC);
   }
+  cancel_pieces(step.path);
   node->begin_content(step.facts, piece);
   if (node->content_error() != 0) return;
   Known& known = known_.at(step.path);

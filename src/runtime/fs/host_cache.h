@@ -82,6 +82,8 @@ class HostCache {
   // Returns the path whose waiters the answer will wake.
   std::string ask(const HostQuestion& question, const std::string& needed);
   void ask_for_pieces(HostNode& node);
+  void cancel_pieces(const std::string& path);
+  void wake(const std::string& path);
   [[noreturn]] void wait(Thread& thread, const std::string& path);
 
   void make_room();

@@ -41,6 +41,7 @@ namespace {
 constexpr size_t kBehind = 16;
 
 bool entry_is_open = false;
+uint64_t entry_bytes = 0;
 
 std::optional<Duration> next_timer() {
   std::optional<Duration> first;
@@ -176,6 +177,7 @@ void open_entry(const Run& run) try {
   const Entry entry = run.payload.empty() ? Entry{} : decode<Entry>(run.payload);
   host.entry = run.index;
   entry_is_open = true;
+  entry_bytes = run.payload.size();
   begin_first_turn();
   host.clocks.advance_to(entry.real_time, entry.monotonic_time);
   if (const Switch* next = entry.find<Switch>()) {
@@ -215,7 +217,7 @@ void report_restored() {
 void step() {
   if (std::exchange(entry_is_open, false)) {
     report_ran();
-    advance_sweep();
+    advance_sweep(entry_bytes);
   }
   const bool is_behind = preview_commands(start_loads_of) >= kBehind;
   fs::loads().warm_up(is_behind);
@@ -225,7 +227,7 @@ void step() {
                    [](const Mend& mend) { fs::mend_from_memory(mend.blocks); },
                    [](const Run& run) { open_entry(run); },
                    [](const GiveUp&) {},
-                   [](const BeginSweep&) { begin_sweep(); },
+                   [](const BeginSweep& sweep) { begin_sweep(sweep.log_room); },
                    [](const CutCheckpoint& cut) {
                      if (cut.files_only) return cut_files(host.entry, cut.note);
                      cut_checkpoint(host.entry, cut.note, cut.rewrite_memory);

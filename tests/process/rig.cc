@@ -150,7 +150,7 @@ void Rig::commit() {
 
 void Rig::begin_sweep(uint64_t log_room) {
   swept.reset();
-  launcher_->send(BeginSweep{log_room});
+  launcher_->send(BeginSweep{{log_room}});
 }
 
 std::string Rig::output() const {

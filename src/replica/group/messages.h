@@ -29,7 +29,7 @@ struct Appointment {
 
   Index entry = 0;
   Task task = Task::kCut;
-  uint64_t log_room = 0;  // As in runtime::BeginSweep.
+  Since<6, uint64_t> log_room;  // As in runtime::BeginSweep.
 };
 
 using PeerMessage = std::variant<log::Message, Condition, Digests, Appointment>;

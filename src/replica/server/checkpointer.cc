@@ -124,7 +124,7 @@ void Checkpointer::give_turn(Slot maker, Instant now) {
 }
 
 Index Checkpointer::appoint(Slot maker, Task task) {
-  next_ = {group_.node.last().index, task, room_left_};
+  next_ = {group_.node.last().index, task, {room_left_}};
   environment_.links.send_to_peer(maker, log::Channel::kData, *next_);
   return next_->entry;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/codec.h"
 #include "base/position.h"
 #include "base/time.h"
 #include "runtime/channel/job_protocol.h"
@@ -44,7 +45,8 @@ struct CommitCheckpoint {
 // Hashes all that a memory image would hold, in the course of the Runs that follow. The server
 // cannot tell. It ends with Swept, or without a word at the next sweep or cut of memory.
 struct BeginSweep {
-  uint64_t log_room = 0;  // Unless it is zero, the sweep speeds up as entries take that many bytes.
+  // Unless it is zero, the sweep speeds up as entries take that many bytes.
+  Since<6, uint64_t> log_room;
 };
 
 using Command = std::variant<Run, CutCheckpoint, CommitCheckpoint, GiveUp, Mend, BeginSweep>;

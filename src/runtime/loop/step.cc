@@ -227,7 +227,7 @@ void step() {
                    [](const Mend& mend) { fs::mend_from_memory(mend.blocks); },
                    [](const Run& run) { open_entry(run); },
                    [](const GiveUp&) {},
-                   [](const BeginSweep& sweep) { begin_sweep(sweep.log_room); },
+                   [](const BeginSweep& sweep) { begin_sweep(sweep.log_room.value); },
                    [](const CutCheckpoint& cut) {
                      if (cut.files_only) return cut_files(host.entry, cut.note);
                      cut_checkpoint(host.entry, cut.note, cut.rewrite_memory);

@@ -1,6 +1,7 @@
-"""`understudy roll`, and upgrades to the stand-in for the next release."""
+"""`understudy roll`, and upgrades from 0.5.0 and to the stand-in for the next release."""
 
 import os
+import re
 import subprocess
 import tempfile
 from pathlib import Path
@@ -9,10 +10,11 @@ import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from harness.load import Load
-from harness.recovery import replica
+from harness.recovery import copies_made_by, replica, wait_for_checkpoints
 from harness.rolling import next_release, restart_command, roll
 from harness.servers import diod
 from harness.shares import SHARES
+from upgrading import old_programs
 from viewing import inside, mount, needs_fuse, serve, wait_for_text
 
 LOADS = {"diod": dict(connections=20), "samba": dict(connections=10, requests=200, sign=True)}
@@ -32,6 +34,17 @@ def run_inside(lab, script, program=UNDERSTUDY):
                    stdin=subprocess.DEVNULL, timeout=300).stdout
 
 
+def move_to_the_newer_runtime(lab, server):
+    files = server.data / "share" if server.protocol == "smb" else server.data
+    listing = f"cd {files} && find . -type f -exec md5sum {{}} + | sort"
+    before = run_inside(lab, f"cp /bin/sh {files}/kept && {listing}")
+    assert "has moved from runtime" in lab.understudy("restart", "--timeout", 120,
+                                                      timeout=300).stdout
+    assert run_inside(lab, listing) == before
+    for node in lab.nodes():
+        assert not re.search("diverged|cannot decode|not borrowing", node.log.read_text())
+
+
 def test_a_file_server_under_load_rolls_there_and_half_way_back(start_lab, file_server):
     (server, options), newer = file_server, next_release()
     lab = start_lab(server, gateways=2)
@@ -42,15 +55,48 @@ def test_a_file_server_under_load_rolls_there_and_half_way_back(start_lab, file_
                 load.wait_until_flowing(timeout=120)
         load.finish().check(max_pause_ms=float("inf"))
     assert not run_inside(lab, "uname -r", newer).endswith("-next\n")
-
-    files = server.data / "share" if server.protocol == "smb" else server.data
-    listing = f"cd {files} && find . -type f -exec md5sum {{}} + | sort"
-    before = run_inside(lab, f"cp /bin/sh {files}/kept && {listing}")
-    assert "has moved from runtime" in lab.understudy("restart", "--timeout", 120,
-                                                      timeout=300).stdout
+    move_to_the_newer_runtime(lab, server)
     assert run_inside(lab, "uname -r").endswith("-next\n")
-    assert run_inside(lab, listing) == before
-    assert not any("diverged" in node.log.read_text() for node in lab.nodes())
+
+
+def borrow_an_image(lab, name):
+    """It is kept only once a sweep on both replicas has agreed."""
+    before = replica(lab, name)["checkpoint"]["borrowed"]
+
+    def has_borrowed():
+        if lab.primary() != name:
+            lab.understudy("switchover", "--to", name, check=False)
+        return replica(lab, name).get("checkpoint", {}).get("borrowed", 0) > before
+
+    wait_for(has_borrowed, f"{name} to borrow an image", 180)
+
+
+def test_a_file_server_under_load_rolls_from_0_5_0_through_faults(start_lab, file_server):
+    (server, options), older = file_server, old_programs("0.5.0") / "understudy"
+    lab = start_lab(server, gateways=2, program=older, set=['log_size = "256MiB"'])
+
+    def bring_back(name, program):
+        lab.start(name, program=program)
+        lab.wait_ready(180)
+        load.wait_until_flowing(timeout=120)
+
+    with Load(lab, server, warm_up=0, patience=120, **options) as load:
+        # In each half, b is the only replica of its release.
+        for rolls in ({UNDERSTUDY: "g2 b"}, {UNDERSTUDY: "a c", older: "g2 b"}):
+            for program, names in rolls.items():
+                roll(lab, program, *names.split())
+            borrow_an_image(lab, "b")
+            lab.crash("b")
+            load.wait_until_flowing(timeout=120)
+            bring_back("b", program)
+            copies = len(copies_made_by(lab, "b"))
+            lab.wipe("b")
+            wait_for_checkpoints(lab, timeout=180)
+            bring_back("b", program)
+            assert len(copies_made_by(lab, "b")) > copies
+        roll(lab, UNDERSTUDY, "g1", "b", "g2")
+        load.finish().check(max_pause_ms=float("inf"))
+    move_to_the_newer_runtime(lab, server)
 
 
 @needs_fuse

@@ -183,6 +183,7 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   note_path(route, now);
   heard_at_ = now;
   prompts_ = 0;
+  prompt_due_ = false;
   // A client that has got anything says so, and a probe's answer says nothing.
   const bool has_got_output =
       sender_.acknowledged() > acknowledged_before || segment.sack_count > 0 || segment.window == 0;
@@ -349,6 +350,7 @@ void Connection::grant(Instant now) {
 void Connection::on_stall(Instant now) {
   if (!established_) return;
   if (Detour* other = detour()) other->withdraw();
+  prompts_ = 0;  // The gateway may have taken them along.
   receiver_.stall_probe().on_stall();
   sender_.on_new_route(now);
 }

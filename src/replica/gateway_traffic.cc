@@ -61,14 +61,16 @@ void GatewayTraffic::answer_reports(const Stamp& stamp) {
 
 void GatewayTraffic::note_stalls(Instant now) {
   std::vector<Route> newly;
+  std::vector<Route> returned;
   for (const auto& [route, gateway] : group_.gateways.all()) {
     if (!gateway.has_stalled(now)) {
-      stalled_.erase(route);
+      if (carries(route, now) && stalled_.erase(route) > 0) returned.push_back(route);
     } else if (stalled_.insert(route).second) {
       newly.push_back(route);
     }
   }
   if (!newly.empty()) stack_.note_stall(newly, now);
+  if (!returned.empty()) stack_.note_return(returned, now);
 }
 
 // A client cannot answer while its gateway is away, or while this replica is frozen or reads

@@ -121,29 +121,35 @@ void Connection::take_excuses(Instant now) {
   const Duration all = context_.excused_on(route_);
   const Duration time = all - std::exchange(excused_, all);
   if (time == 0ns) return;
-  for (Instant* since : {&heard_at_, &progress_at_, &prompted_at_}) {
-    *since = std::min(*since + time, now);
-  }
-  if (established_ && prompts_ > 0 && time >= kProbeIsLost) --prompts_;
+  for (Instant* since : {&heard_at_, &progress_at_}) *since = std::min(*since + time, now);
+  // A SYN-ACK is repeated on time, since another gateway may carry it.
+  if (!established_) return;
+  prompted_at_ = std::min(prompted_at_ + time, now);
+  if (prompts_ > 0 && time >= kProbeIsLost) --prompts_;
 }
 
-bool Connection::receive(const Segment& segment, Route route, bool redelivered, Instant now) {
+Connection::Search Connection::receive(const Segment& segment, Route route, bool redelivered,
+                                       Instant now) {
   take_excuses(now);
   const Claimed at = receiver_.offset_of(segment.sequence);
   if (segment.has(kRst)) receive_reset(at, now);
-  if (segment.has(kRst) || (!segment.has(kSyn) && !segment.has(kAck))) return false;
+  if (segment.has(kRst) || (!segment.has(kSyn) && !segment.has(kAck))) return Search::kNone;
   // A gateway's held packets are young enough, and may well be overtaken by another's.
   const bool stale = !redelivered && receiver_.is_stale(segment, now);
   const bool repeats = !redelivered && is_repeat(segment, at);
+  bool asks =
+      established_ && !redelivered && (segment.has(kSyn) || receiver_.is_probe(segment, at));
   if (segment.has(kSyn) || stale || !receiver_.acceptable(at, segment.length())) {
-    receive_unacceptable(segment, at, redelivered ? route_ : route, now);
+    asks &= receive_unacceptable(segment, at, route, redelivered, now);
   } else {
     receive_acceptable(segment, at, route, redelivered, now);
   }
-  if (!repeats) return false;
   // A client is slow to repeat a SYN, so once is enough.
-  if (!established_) return prompt_due_ && now - prompted_at_ >= Detour::kResendGap;
-  return context_.detours[record_.id].note_repeat(now);
+  if (repeats && (established_ ? context_.detours[record_.id].note_repeat(now)
+                               : prompt_due_ && now - prompted_at_ >= Detour::kResendGap)) {
+    return Search::kProbe;
+  }
+  return asks ? Search::kCopy : Search::kNone;
 }
 
 // A single byte is what some clients send as a keepalive.
@@ -168,7 +174,8 @@ void Connection::note_answer(const Segment& segment, Instant now) {
 void Connection::on_sought(std::span<const Route> probed, Instant now) {
   if (Detour* other = detour()) other->leave();
   // The client's own route may well have carried a keepalive, or a stall's probe.
-  if (established_ && !probed.empty() && prompts_ == 0 && !receiver_.stall_probe().unanswered()) {
+  if (established_ && !probed.empty() && prompts_ == 0 && !prompt_due_ &&
+      !receiver_.stall_probe().unanswered()) {
     context_.detours[record_.id].propose(probed, now);
   }
 }
@@ -177,7 +184,10 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
                                     bool redelivered, Instant now) {
   if (!established_) establish(segment, now);
   const Offset acknowledged_before = sender_.acknowledged();
-  if (!receive_acknowledgment(segment, at, redelivered, now)) return challenge(now);
+  if (!receive_acknowledgment(segment, at, redelivered, now)) {
+    challenge(now);
+    return;
+  }
 
   const bool new_route = route != route_;
   note_path(route, now);
@@ -205,18 +215,25 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
 
 // Probes and retransmissions lie just before the window, and may be all that a client sends after
 // it has moved to another gateway.
-void Connection::receive_unacceptable(const Segment& segment, Claimed at, Route route,
-                                      Instant now) {
+bool Connection::receive_unacceptable(const Segment& segment, Claimed at, Route route,
+                                      bool redelivered, Instant now) {
   const bool near = receiver_.acceptable(at, segment.length() + kLargestBuffer);
-  if (near) note_path(route, now);
+  if (near) note_path(redelivered ? route_ : route, now);
   if (!established_ && is_later_copy(segment, record_.handshake)) {
     receiver_.note_timestamp(segment, at, now);
   }
-  if (near && established_ && !segment.has(kSyn) && !segment.payload.empty()) {
-    receiver_.report_repeat(at, segment.length());
-  } else {
-    challenge(now);
+  if (!near || !established_ || segment.has(kSyn)) return challenge(now);
+  if (!redelivered && !receiver_.is_stale(segment, now)) {
+    // A peer that has just failed over too is behind, as we are. One of us must heed the other.
+    if (sender_.covers_inherited(segment.acknowledgment) &&
+        receive_acknowledgment(segment, at, false, now)) {
+      check_finished(now);
+    }
+    receiver_.note_answer(segment, false, now);
   }
+  if (segment.payload.empty()) return challenge(now);
+  receiver_.report_repeat(at, segment.length());
+  return true;
 }
 
 void Connection::note_path(Route route, Instant now) {
@@ -229,18 +246,19 @@ void Connection::note_path(Route route, Instant now) {
 }
 
 // Rationed for each connection by itself: a shared ration would tell an attacker about the others.
-void Connection::challenge(Instant now) {
+bool Connection::challenge(Instant now) {
   if (now - challenged_at_ >= 1s) {
     challenged_at_ = now;
     challenges_ = 0;
   }
-  if (challenges_ == kChallengesPerSecond) return;
+  if (challenges_ == kChallengesPerSecond) return false;
   ++challenges_;
   if (established_) {
     receiver_.owe_acknowledgment();
   } else {
     prompt_due_ = true;
   }
+  return true;
 }
 
 void Connection::receive_reset(Claimed at, Instant now) {
@@ -355,6 +373,12 @@ void Connection::on_stall(Instant now) {
   sender_.on_new_route(now);
 }
 
+void Connection::on_return(Instant now) {
+  sender_.on_new_route(now);
+  receiver_.repeat_reopening(now);
+  if (!established_ || receiver_.handshake_is_unconfirmed()) announce();
+}
+
 // A client that has closed would answer with a reset, and one that has not will send its FIN again.
 void Connection::announce() {
   if (!established_) {
@@ -376,11 +400,17 @@ Instant Connection::give_up_at() const {
                     std::max(progress_at_, heard_at_) + kOrphanSilence);
   }
   if (record_.released) return progress_at_ + kOrphanFinWait;
-  if (!patience.keepalive || prompts_ == 0) return kNever;
-  // As on Linux, a user timeout takes the place of the count of probes.
-  const Instant answer_due = prompted_at_ + std::chrono::seconds(patience.interval_seconds);
-  if (user_timeout > 0ms) return answer_due >= heard_at_ + user_timeout ? answer_due : kNever;
-  return prompts_ >= patience.probes ? answer_due : kNever;
+  if (!patience.keepalive || prompts_ == 0 || !is_last_keepalive(prompts_, prompted_at_))
+    return kNever;
+  return prompted_at_ + std::chrono::seconds(patience.interval_seconds);
+}
+
+// As on Linux, a user timeout takes the place of the count of probes.
+bool Connection::is_last_keepalive(unsigned number, Instant sent_at) const {
+  const Patience& patience = record_.patience;
+  if (patience.user_timeout_ms == 0) return number >= patience.probes;
+  return sent_at + std::chrono::seconds(patience.interval_seconds) >=
+         heard_at_ + std::chrono::milliseconds(patience.user_timeout_ms);
 }
 
 Instant Connection::prompt_at() const {
@@ -399,18 +429,20 @@ Instant Connection::deadline() const {
   return std::min({receiver_.deadline(), sender_.deadline(), give_up_at(), prompt_at()});
 }
 
-bool Connection::run_timers(Instant now) {
+Connection::Search Connection::run_timers(Instant now) {
   take_excuses(now);
   if (give_up_at() <= now) {
     ending_ = Ending::kTimedOut;
-    return false;
+    return Search::kNone;
   }
   const bool prompts = prompt_at() <= now;
   prompt_due_ |= prompts;
-  receiver_.run_timers(now);
+  const bool repeats_window = receiver_.run_timers(now);
   const bool timed_out = sender_.run_timers(now);
   if (timed_out) ++context_.counters.timeouts;
-  return established_ && (prompts || timed_out) && ++silences_ > 1;
+  const bool is_urgent = prompts && (!established_ || is_last_keepalive(prompts_ + 1, now));
+  if (((prompts || timed_out) && ++silences_ > 1) || is_urgent) return Search::kProbe;
+  return repeats_window ? Search::kCopy : Search::kNone;
 }
 
 bool Connection::wants_to_send() const {

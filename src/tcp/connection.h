@@ -59,6 +59,14 @@ class Connection : public TimerWheel::Timer,
   // Those that no server holds are kept in pools of limited size.
   enum class Pool : uint8_t { kHalfOpen, kOrphan, kTimeWait, kNone };
 
+  // What goes through other gateways, since the client's own may be at fault. One that fails to
+  // send gives no sign of it.
+  enum class Search : uint8_t {
+    kNone,
+    kCopy,  // Of a bare segment, which nobody acknowledges, so that no timer would follow its loss.
+    kProbe,  // Whose answer may begin a detour.
+  };
+
   // Where the leader has filed it.
   struct Filing {
     Pool pool = Pool::kNone;
@@ -84,8 +92,7 @@ class Connection : public TimerWheel::Timer,
   bool disowns(const Segment& segment) const;
   // Whether it may have been held since an earlier connection, or an earlier wrap of this one.
   bool may_predate(const Segment& segment, Delivery delivery) const;
-  // Returns whether the client keeps repeating itself, so that its route may be at fault.
-  bool receive(const Segment& segment, Route route, bool redelivered, Instant now);
+  Search receive(const Segment& segment, Route route, bool redelivered, Instant now);
   bool is_superseded_by(const Segment& syn) const;
   void on_too_big(const TooBig& report, Instant now) { sender_.on_too_big(report, now); }
   // Returns false if the event tells the control block nothing.
@@ -94,13 +101,14 @@ class Connection : public TimerWheel::Timer,
   void on_caught_up(Instant now) { sender_.on_caught_up(now); }
   // The client has long been kept waiting, and what it sent meanwhile may be yet to come.
   void on_stall(Instant now);
+  // Its gateway carries again. The others may have had no path to the client.
+  void on_return(Instant now);
 
   // Tells the client where we stand, in case the last leader's final words were lost.
   void announce();
 
   Instant deadline() const;
-  // Returns whether the client has failed to answer again, so that its route may be at fault.
-  bool run_timers(Instant now);
+  Search run_timers(Instant now);
 
   bool wants_to_send() const;
   bool is_bulk() const;
@@ -109,10 +117,12 @@ class Connection : public TimerWheel::Timer,
   Segment reset() const;
   // From before all that the client has, so that it answers and ignores the rest. Or the SYN-ACK.
   Segment probe() const;
+  // Where we stand, as far as the client may be told.
+  Segment bare() const { return receiver_.withholds() ? probe() : header(); }
   // Output returns to its own route, until the client answers the probe that those have been given.
   void on_sought(std::span<const Route> probed, Instant now);
-  // How many timers have run out since the client was last heard. It wraps.
-  uint16_t silences() const { return silences_; }
+  // Numbers the searches, so that each can try other gateways. It wraps.
+  uint8_t count_search() { return searches_++; }
 
   // The client's acknowledgments, and what we learn of the path, are logged only with its data
   // or as the events are taken, so that many cost as little as one.
@@ -127,19 +137,23 @@ class Connection : public TimerWheel::Timer,
   void take_excuses(Instant now);
   void grant(Instant now);
   void hold_share() { share_.hold(receiver_.farthest() - record_.consumed, context_.lent); }
-  void challenge(Instant now);
+  // Returns false if the ration is used up.
+  bool challenge(Instant now);
   bool is_repeat(const Segment& segment, Claimed at) const;
   Detour* detour() const;
   void note_answer(const Segment& segment, Instant now);
   void receive_acceptable(const Segment& segment, Claimed at, Route route, bool redelivered,
                           Instant now);
   void receive_reset(Claimed at, Instant now);
-  void receive_unacceptable(const Segment& segment, Claimed at, Route route, Instant now);
+  // Returns whether it is answered.
+  bool receive_unacceptable(const Segment& segment, Claimed at, Route route, bool redelivered,
+                            Instant now);
   void establish(const Segment& segment, Instant now);
   bool receive_acknowledgment(const Segment& segment, Claimed at, bool redelivered, Instant now);
   uint32_t window_in(const Segment& segment) const;
   void check_finished(Instant now);
   Instant give_up_at() const;
+  bool is_last_keepalive(unsigned number, Instant sent_at) const;
   Instant prompt_at() const;
   void send_bare(Pieces& batch, Segment segment);
   void send_data(Pieces& batch, Segment& segment, Range range, Instant now);
@@ -157,6 +171,7 @@ class Connection : public TimerWheel::Timer,
   bool path_changed_ = false;
   uint8_t prompts_ = 0;
   uint8_t challenges_ = 0;
+  uint8_t searches_ = 0;
   std::optional<Ending> ending_;
   uint16_t silences_ = 0;
   Filing filing_;

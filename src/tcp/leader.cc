@@ -8,6 +8,7 @@ namespace understudy::tcp {
 namespace {
 
 using Kind = Connection::Pool;
+using Search = Connection::Search;
 
 constexpr size_t kMaxOrphans = 65536;
 constexpr size_t kMaxTimeWait = 32768;
@@ -216,7 +217,7 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
   if (connection.disowns(segment)) return receive_stray(segment, route, redelivered, now);
   if (connection.may_predate(segment, delivery)) return false;
   const Route outlet_before = connection.outlet();
-  if (connection.receive(segment, route, redelivered, now)) seek_client(connection, now);
+  seek_client(connection, connection.receive(segment, route, redelivered, now), route, now);
   if (connection.outlet() != outlet_before) Scheduler::remove(connection);
   settle(connection, now);
   return true;
@@ -343,6 +344,9 @@ void Leader::give_up(Connection& connection, Instant now) {
   // The decision is this leader's own, so the client hears of it only once it is committed.
   if (connection.pool() != Kind::kHalfOpen) {
     held_.push_back({barrier(now), connection.reset(), connection.outlet()});
+    for (const Route route : routes_besides(connection.outlet(), connection)) {
+      held_.push_back({barrier(now), connection.reset(), route});
+    }
   }
   end(connection, Ending::kTimedOut, now);
 }
@@ -397,24 +401,39 @@ void Leader::send_loose(Segment segment, Route route) {
   }
 }
 
-void Leader::note_stall(std::span<const Route> routes, Instant now) {
+void Leader::tell_those_on(std::span<const Route> routes, void (Connection::*news)(Instant),
+                           Instant now) {
   for (const auto& [id, row] : table_.rows()) {
     if (!row->control || std::ranges::count(routes, row->control->route()) == 0) continue;
-    row->control->on_stall(now);
+    (*row->control.*news)(now);
     settle(*row->control, now);
   }
 }
 
+std::vector<Route> Leader::routes_besides(Route own, Connection& connection) const {
+  constexpr size_t kRoutesAtOnce = 4;
+  const size_t first = connection.count_search() * kRoutesAtOnce;
+  std::vector<Route> others;
+  for (size_t i = 0; i < std::min(kRoutesAtOnce, open_routes_.size()); ++i) {
+    const Route route = open_routes_[(first + i) % open_routes_.size()];
+    if (route != own) others.push_back(route);
+  }
+  return others;
+}
+
 // A client that only receives never shows that it has moved to another gateway, but its answer to
 // a probe does. Its own route gets every resend meanwhile.
-void Leader::seek_client(Connection& connection, Instant now) {
-  const std::vector<Route>& routes = open_routes_;
-  std::vector<Route> probed;
-  constexpr size_t kRoutesAtOnce = 4;
-  for (size_t i = 0; i < std::min(kRoutesAtOnce, routes.size()); ++i) {
-    const Route route = routes[(connection.silences() * kRoutesAtOnce + i) % routes.size()];
-    if (route != connection.route()) probed.push_back(route);
+void Leader::seek_client(Connection& connection, Search search, Route heard_on, Instant now) {
+  if (search == Search::kNone) return;
+  if (search == Search::kCopy) {
+    const Route outlet = connection.outlet();
+    if (heard_on != outlet) send_loose(connection.bare(), heard_on);
+    for (const Route route : routes_besides(outlet, connection)) {
+      if (route != heard_on) send_loose(connection.bare(), route);
+    }
+    return;
   }
+  const std::vector<Route> probed = routes_besides(connection.route(), connection);
   for (const Route route : probed) send_loose(connection.probe(), route);
   if (connection.outlet() != connection.route()) Scheduler::remove(connection);
   connection.on_sought(probed, now);
@@ -425,7 +444,11 @@ void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
   open_routes_.assign(open_routes.begin(), open_routes.end());
   while (TimerWheel::Timer* timer = timers_.pop(now)) {
     auto& connection = static_cast<Connection&>(*timer);
-    if (connection.run_timers(now)) seek_client(connection, now);
+    const Search search = connection.run_timers(now);
+    // A flood's handshakes are not worth more packets.
+    if (connection.pool() != Kind::kHalfOpen || pool(Kind::kHalfOpen).size < Admission::kCrowded) {
+      seek_client(connection, search, connection.route(), now);
+    }
     settle(connection, now);
   }
   dialer_.run_timers(now);

@@ -21,12 +21,13 @@ class Leader {
   void on_committed(const Event& event, Table::Row* row, Instant now);
   void on_action(const Action& action, Table::Row* row, Instant now);
 
+  void tell_those_on(std::span<const Route> routes, void (Connection::*news)(Instant), Instant now);
+
   // As in Stack.
   void receive(ByteView packets, Delivery delivery, Instant now);
   void excuse(std::optional<Route> route, Duration time) {
     (route ? context_.excused[*route] : context_.excused_everywhere) += time;
   }
-  void note_stall(std::span<const Route> routes, Instant now);
   void run_timers(Instant now, std::span<const Route> open_routes);
   size_t pending_event_bytes() const;
   bool events_are_urgent(Instant now) const { return context_.events.due() <= now; }
@@ -75,7 +76,8 @@ class Leader {
   uint64_t barrier(Instant now);
   void on_passed(uint64_t serial, Instant now);
   void release(const Held& held, Instant now);
-  void seek_client(Connection& connection, Instant now);
+  std::vector<Route> routes_besides(Route own, Connection& connection) const;
+  void seek_client(Connection& connection, Connection::Search search, Route heard_on, Instant now);
   void send_loose(Segment segment, Route route);
 
   Stack::Options options_;

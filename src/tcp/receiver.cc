@@ -23,10 +23,11 @@ Receiver::Receiver(const Record& record)
       acknowledged_(record.input.acknowledgment()),
       advertised_edge_(record.edge),
       had_islands_(!record.input.islands().empty()) {
-  // Linux takes a handshake's last segment only if it echoes the SYN-ACK.
-  if (record.outbound && record.acknowledged == 0 && acknowledged_ == 0) {
-    timestamp_ = record.handshake.timestamp;
-  }
+  if (handshake_is_unconfirmed()) timestamp_ = record.handshake.timestamp;
+}
+
+bool Receiver::handshake_is_unconfirmed() const {
+  return record_.outbound && record_.acknowledged == 0 && logged_.acknowledgment() == 0;
 }
 
 Claimed Receiver::offset_of(uint32_t sequence) const {
@@ -35,6 +36,11 @@ Claimed Receiver::offset_of(uint32_t sequence) const {
 
 bool Receiver::acceptable(Claimed at, size_t length) const {
   return at + claimed(length) >= claimed(acknowledged_) && at <= claimed(record_.edge) + 1;
+}
+
+bool Receiver::is_probe(const Segment& segment, Claimed at) const {
+  return segment.length() <= 1 && (at + 1 == claimed(record_.input.acknowledgment()) ||
+                                   at + segment.length() > claimed(record_.edge));
 }
 
 // The client's reset follows either the last thing that it sent, or our last acknowledgment.
@@ -70,6 +76,7 @@ void Receiver::note_timestamp(const Segment& segment, Claimed at, Instant now) {
 
 void Receiver::echo(const Segment& segment, Instant now) {
   if (!record_.handshake.timestamp || !segment.timestamps || is_stale(segment, now)) return;
+  if (handshake_is_unconfirmed() && segment.length() == 0) return;
   timestamp_ = segment.timestamps->value;
   timestamp_at_ = now;
 }
@@ -151,6 +158,7 @@ void Receiver::on_data_committed(Range range, size_t mss, Instant now) {
   const Arrivals& input = record_.input;
   delay_.on_data(now);
   reopenings_owed_ = 0;
+  reopening_is_unused_ = false;
   if (range.begin > input.next()) {
     note_recent(range);
     if (record_.handshake.sack) {
@@ -176,16 +184,23 @@ void Receiver::offer_window() {
   owed_ |= window() > 2 * left;
 }
 
-void Receiver::run_timers(Instant now) {
-  if (stall_probe_.run_timers(now)) timestamp_.reset();
-  if (acknowledge_at_ > now) return;
+void Receiver::repeat_reopening(Instant now) {
+  if (!reopening_is_unused_) return;
+  reopenings_owed_ = kReopeningRepeats;
+  acknowledge_at_ = now;
+}
+
+bool Receiver::run_timers(Instant now) {
+  if (stall_probe_.run_timers(now) && !handshake_is_unconfirmed()) timestamp_.reset();
+  if (acknowledge_at_ > now) return false;
   acknowledge_at_ = kNever;
-  if (reopenings_owed_ > 0) {
-    --reopenings_owed_;
-  } else {
-    delay_.on_expiry();
-  }
   owe_acknowledgment();
+  if (reopenings_owed_ == 0) {
+    delay_.on_expiry();
+    return false;
+  }
+  --reopenings_owed_;
+  return true;
 }
 
 // A client that has sent its FIN has no more use for its timer.
@@ -241,6 +256,7 @@ void Receiver::sent(bool carried_data, Instant now) {
   if (advertised_edge_ < acknowledgment + kAsGoodAsShut && window() >= kAsGoodAsShut &&
       !logged_.complete()) {
     reopenings_owed_ = kReopeningRepeats;
+    reopening_is_unused_ = true;
   }
   acknowledged_ = acknowledgment;
   advertised_edge_ = acknowledged_ + window();

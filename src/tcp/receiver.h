@@ -30,6 +30,11 @@ class Receiver {
   // Whether a SYN is from a later connection than this one (RFC 6191).
   bool is_superseded_by(const Segment& syn) const;
   bool fin_logged() const { return logged_.complete(); }
+  // Whether a peer that we dialled may still lack the handshake's last segment. Linux takes that
+  // only if it echoes a SYN-ACK.
+  bool handshake_is_unconfirmed() const;
+  // A keepalive, or a probe of a shut window.
+  bool is_probe(const Segment& segment, Claimed at) const;
 
   void note_timestamp(const Segment& segment, Claimed at, Instant now);
   // For a segment that no gateway held.
@@ -47,11 +52,14 @@ class Receiver {
   void on_data_committed(Range range, size_t mss, Instant now);
   // Owes an acknowledgment if the window has grown enough.
   void offer_window();
+  // If the window has reopened and nothing has come since, the client is told so anew.
+  void repeat_reopening(Instant now);
 
   void owe_acknowledgment() { owed_ = true; }
   bool owes_acknowledgment() const { return owed_ || duplicates_owed_ > 0; }
   Instant deadline() const { return std::min(acknowledge_at_, stall_probe_.deadline()); }
-  void run_timers(Instant now);
+  // Returns whether the news that the window has reopened is due again.
+  bool run_timers(Instant now);
 
   // Whether nothing but the stall probe may be sent, since every segment bears an acknowledgment.
   bool withholds() const;
@@ -79,6 +87,7 @@ class Receiver {
   [[no_unique_address]] AcknowledgmentDelay delay_;  // What follows fits in its padding.
   bool owed_ = false;
   bool had_islands_;
+  bool reopening_is_unused_ = false;
   uint8_t duplicates_owed_ = 0;
   uint8_t reopenings_owed_ = 0;
   std::optional<uint32_t> timestamp_;  // TS.Recent.

@@ -93,6 +93,11 @@ bool Sender::is_plausible(Claimed next, bool catching_up) const {
          next <= claimed(sent_end_ + (catching_up ? kFarthestAhead : 0));
 }
 
+bool Sender::covers_inherited(uint32_t acknowledgment) const {
+  const Claimed next = offset_of(acknowledgment);
+  return claimed(acknowledged_) < next && next <= claimed(inherited_end_);
+}
+
 Sender::Verdict Sender::on_acknowledgment(const Acknowledgment& ack, const Segment& segment,
                                           bool catching_up, Instant now) {
   if (!is_plausible(ack.next, catching_up)) return Verdict::kInvalid;

@@ -51,6 +51,8 @@ class Sender {
   void on_caught_up(Instant now);
   // Whether the client may have sent that acknowledgment.
   bool is_plausible(Claimed next, bool catching_up) const;
+  // Whether that acknowledgment is news about what earlier leaders sent.
+  bool covers_inherited(uint32_t acknowledgment) const;
   Verdict on_acknowledgment(const Acknowledgment& ack, const Segment& segment, bool catching_up,
                             Instant now);
   void on_too_big(const TooBig& report, Instant now);

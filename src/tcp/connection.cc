@@ -269,7 +269,7 @@ void Connection::receive_reset(Claimed at, Instant now) {
 }
 
 void Connection::establish(const Segment& segment, Instant now) {
-  if (prompts_ == 1 && !inherited_) sender_.measure(now - prompted_at_, now);
+  if (prompts_ == 1 && !inherited_) sender_.measure(now - prompted_at_, true, now);
   established_ = true;
   prompt_due_ = false;
   context_.events.add({record_.id, event::Established{window_in(segment)}}, now);

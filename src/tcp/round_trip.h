@@ -11,14 +11,15 @@ class RoundTrip {
  public:
   bool known() const { return smoothed_ > 0ns; }
   Duration smoothed() const { return smoothed_; }
+  // Of the exact samples, or zero.
   Duration least() const { return least_; }
 
-  void add(Duration sample, Instant now) {
+  void add(Duration sample, bool is_exact, Instant now) {
     // RFC 8985, 6.2, step 1: a path may grow longer.
     constexpr Duration kLeastLife = 5min;
     sample = std::max<Duration>(sample, 1us);
     if (may_span_a_stall(sample, now)) return;
-    if (!known() || sample < least_ || now - least_at_ > kLeastLife) {
+    if (is_exact && (least_ == 0ns || sample < least_ || now - least_at_ > kLeastLife)) {
       least_ = sample;
       least_at_ = now;
     }

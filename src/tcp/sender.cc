@@ -33,7 +33,7 @@ Sender::Sender(const Record& record, bool inherited, Instant now)
       pace_clock_(now),
       size_(record.handshake.mss, record.path.mss, now),
       cubic_(mss(), record.path.congestion_window, record.path.slow_start_threshold) {
-  if (record.path.round_trip > 0ns) measure(record.path.round_trip, now);
+  if (record.path.round_trip > 0ns) measure(record.path.round_trip, false, now);
   arm_window_probe(now);
 }
 
@@ -63,8 +63,8 @@ Claimed Sender::offset_of(uint32_t sequence) const {
   return from_wire(record_.handshake.local_isn, sequence, acknowledged_);
 }
 
-void Sender::measure(Duration sample, Instant now) {
-  round_trip_.add(sample, now);
+void Sender::measure(Duration sample, bool is_exact, Instant now) {
+  round_trip_.add(sample, is_exact, now);
   measured_since_probe_ = true;
   timeouts_ = 0;
 }
@@ -121,10 +121,13 @@ Sender::Verdict Sender::on_acknowledgment(const Acknowledgment& ack, const Segme
   if (drawn_by_duplicate) first_resend_ = kNever;
 
   const std::optional<Duration> sample = scoreboard_.take_sample();
-  if (sample || (bytes > 0 && !inherited && !drawn_by_duplicate && ack.echo_age)) {
+  if (sample || (bytes > 0 && !drawn_by_duplicate && ack.echo_age)) {
     // A timestamp's echo is coarse, but tells which copy of a resent segment arrived.
-    measure(sample ? *sample : std::max(*ack.echo_age, round_trip_.least()), now);
+    measure(sample ? *sample : std::max(*ack.echo_age, round_trip_.least()), sample.has_value(),
+            now);
   }
+  // All inherited output counts as resent, so without timestamps megabytes may give no sample.
+  if (inherited) timeouts_ = 0;
   if (bytes > 0) {
     on_progress(ack, bytes, flight_before, now);
   } else if (duplicate && !ack.redelivered && segment.sack_count == 0) {

@@ -45,7 +45,8 @@ class Sender {
   uint32_t mss() const;
   Path path(Route route) const;
 
-  void measure(Duration sample, Instant now);
+  // Neither a logged mean nor a timestamp's echo `is_exact`.
+  void measure(Duration sample, bool is_exact, Instant now);
   // `catching_up` says that earlier leaders may have sent output that we have not seen yet.
   void on_output(bool catching_up, Instant now);
   void on_caught_up(Instant now);

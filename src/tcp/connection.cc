@@ -183,7 +183,7 @@ void Connection::on_sought(std::span<const Route> probed, Instant now) {
 void Connection::receive_acceptable(const Segment& segment, Claimed at, Route route,
                                     bool redelivered, Instant now) {
   if (!established_) establish(segment, now);
-  const Offset acknowledged_before = sender_.acknowledged();
+  const size_t delivered_before = sender_.delivered();
   if (!receive_acknowledgment(segment, at, redelivered, now)) {
     challenge(now);
     return;
@@ -194,10 +194,12 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   heard_at_ = now;
   prompts_ = 0;
   prompt_due_ = false;
-  // A client that has got anything says so, and a probe's answer says nothing.
+  // A client that has got anything says so, and a probe's answer says nothing new.
+  const bool has_got_a_copy =
+      segment.sack_count > 0 && precedes(segment.sacks[0].begin, segment.acknowledgment);
   const bool has_got_output =
-      sender_.acknowledged() > acknowledged_before || segment.sack_count > 0 || segment.window == 0;
-  if (has_got_output || outlet() == route_) silences_ = 0;
+      sender_.delivered() > delivered_before || has_got_a_copy || segment.window == 0;
+  if (has_got_output || (outlet() == route_ && !sender_.waiting())) silences_ = 0;
   if (Detour* other = detour(); other != nullptr && has_got_output) other->withdraw();
   receiver_.note_timestamp(segment, at, now);
   if (!redelivered) {

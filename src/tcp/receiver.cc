@@ -40,7 +40,7 @@ bool Receiver::acceptable(Claimed at, size_t length) const {
 
 bool Receiver::is_probe(const Segment& segment, Claimed at) const {
   return segment.length() <= 1 && (at + 1 == claimed(record_.input.acknowledgment()) ||
-                                   at + segment.length() > claimed(record_.edge));
+                                   (segment.length() == 1 && at >= claimed(record_.edge)));
 }
 
 // The client's reset follows either the last thing that it sent, or our last acknowledgment.

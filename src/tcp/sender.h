@@ -33,6 +33,8 @@ class Sender {
   Sender(const Record& record, bool inherited, Instant now);
 
   Offset acknowledged() const { return acknowledged_; }
+  // What is acknowledged, and what is SACKed beyond that.
+  size_t delivered() const { return acknowledged_ + scoreboard_.sacked(); }
   uint32_t peer_window() const { return peer_edge_ - acknowledged_; }
   // Whether any output, or our FIN, is still to be acknowledged.
   bool waiting() const { return acknowledged_ < record_.output_end(); }

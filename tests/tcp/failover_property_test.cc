@@ -23,6 +23,11 @@ class World : Dice {
     while (service_.stack().counters().connections > 0 && now_ < quiet) step();
   }
 
+  void mute_gateway_at_some_step() {
+    for (uint64_t steps = below(uint64_t{1} << below(12)); steps > 0 && !done(); --steps) step();
+    service_.mute_gateway();
+  }
+
   void check_streams() {
     for (const Talker& talker : talkers_) {
       const ModelClient& client = talker.client;
@@ -153,6 +158,18 @@ TEST(FailoverProperty, OnAGoodNetworkNoFailoverWaitsForARetransmissionTimer) {
     world.run();
     world.check_streams();
     world.check_nothing_waited_for_a_timer();
+  });
+}
+
+TEST(FailoverProperty, StreamsGoOnWhileOneWayInAndOneWayOutWork) {
+  for_each_seed([](uint64_t seed) {
+    World world(
+        seed,
+        {.loss = 0.02 * double(seed % 2), .delay = 5ms, .stalls = 0.2, .has_other_gateways = true},
+        0.001);
+    world.mute_gateway_at_some_step();
+    world.run();
+    world.check_streams();
   });
 }
 

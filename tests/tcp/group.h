@@ -24,6 +24,7 @@ class Group {
   Instant now = Instant(1000h);
   Streams streams;
   Server server;
+  std::vector<Route> open_routes;
 
   explicit Group(uint64_t seed = 1)
       : seed_(seed), leader_(make_stack({})), backup_(make_stack({})) {
@@ -84,7 +85,7 @@ class Group {
 
   Bytes transmit(Route route = 0, size_t room = SIZE_MAX) {
     Pieces batch;
-    leader_->run_timers(now);
+    leader_->run_timers(now, open_routes);
     leader_->transmit(
         [&](Route asked) { return asked == route && batch.size() < room ? &batch : nullptr; }, now);
     return copy_of(batch.joined());

@@ -349,5 +349,47 @@ TEST_F(Outage, AnotherGatewaysIsNoExcuse) {
   EXPECT_EQ(streams.take_error(id), ETIMEDOUT);
 }
 
+// Linux answers one probe in half a second, whatever the probes are for.
+TEST_F(Outage, NoStallMakesKeepaliveEndAClientThatAnswersAsLinuxDoes) {
+  for (const Patience patience : {Patience{true, 2, 1, 1}, Patience{true, 2, 1, 9, 1000}}) {
+    for (Duration stall_at{}; stall_at < 3s; stall_at += 50ms, ++syn.source.port) {
+      connect();
+      streams.set_patience(id, patience);
+      settle();
+      Duration answered_at = -1s;
+      for (Duration age{}; age < 8s; age += 50ms) {
+        const std::string said = after(50ms);
+        ASSERT_NE(said, "rst") << "after a stall at " << stall_at / 1ms << " ms";
+        if (age == stall_at) {  // The gateway restarts, and takes along what was just said.
+          stack().note_stall(std::array{Route{0}}, now);
+        } else if (said.starts_with("probe") && age - answered_at >= 500ms) {
+          answered_at = age;
+          send({});
+        }
+      }
+      exchange({.flags = kRst});
+    }
+  }
+}
+
+TEST_F(Outage, ItPutsOffTheEndOfAHandshakeButNotItsRepeats) {
+  receive(syn);
+  ASSERT_EQ(settle_and_hear(), "syn ack 0");
+  outage(1100ms);
+  stack().excuse(0, 150ms);
+  EXPECT_EQ(after(150ms), "syn ack 0");
+  outage(70s);
+  exchange({});
+  EXPECT_TRUE(streams.accept(kServer));
+}
+
+TEST_F(Outage, WhatBackedOffOnAStandInIsSentAsTheGatewayReturns) {
+  connect();
+  say("hello");
+  outage(15s);
+  stack().note_return(std::array{Route{0}}, now);
+  EXPECT_EQ(hear(), "0..5 ack 0");
+}
+
 }  // namespace
 }  // namespace understudy::tcp

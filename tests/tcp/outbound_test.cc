@@ -106,6 +106,34 @@ TEST_F(Outbound, TheAnswerIsAcknowledgedOnlyOnceCommitted) {
   EXPECT_EQ(stack().counters().outbound, 1);
 }
 
+// Linux finishes a handshake only with a segment that echoes a SYN-ACK.
+TEST_F(Outbound, OnlyASynAckIsEchoedUntilThePeerShowsThatItHasAccepted) {
+  dial_and_connect();
+  const auto echo = [this] { return heard.at(0).timestamps.value().echo; };
+  const auto stall = [this] {
+    stack().note_stall(std::array{Route{0}}, now);
+    stack().note_return(std::array{Route{0}}, now += 40s);
+  };
+  stall();
+  ASSERT_EQ(hear(), "probe ack 0");
+  EXPECT_EQ(exchange({.timestamps = Timestamps{44242}}), "ack 0");
+  EXPECT_EQ(echo(), 4242);
+
+  stall();
+  while (after(261ms) == "probe ack 0") EXPECT_EQ(echo(), 4242);
+  EXPECT_EQ(echo(), 4242);
+  exchange({.data = filler(3000), .timestamps = Timestamps{50000}});
+  EXPECT_EQ(echo(), 50000);
+}
+
+TEST_F(Outbound, ARepeatedSynAckIsAlsoAnsweredThroughOtherGateways) {
+  dial_and_connect();
+  stack().run_timers(now += 1s, std::array<Route, 2>{0, 1});
+  receive(syn);
+  EXPECT_EQ(hear(0), "ack 0");
+  EXPECT_EQ(hear(1), "ack 0");
+}
+
 TEST_F(Outbound, ANewLeaderSendsTheSameSynAndResetsNoEarlyAnswer) {
   dial();
   receive(syn);

@@ -1,6 +1,7 @@
 // A client whose gateway runs, but no longer reaches it.
 #include <set>
 
+#include "tcp/record.h"
 #include "tests/tcp/story.h"
 
 namespace understudy::tcp {
@@ -129,6 +130,70 @@ TEST_F(Paths, ManyGatewaysAreTriedAFewAtATime) {
     EXPECT_LE(tried.size() - before, 4);
   }
   EXPECT_EQ(tried.size(), routes.size() - 1);
+}
+
+TEST_F(Paths, ARepeatedSynAckAlsoGoesThroughOtherGateways) {
+  receive(syn);
+  ASSERT_EQ(settle_and_hear(), "syn ack 0");
+  wait_with_routes(1250ms);
+  EXPECT_EQ(hear(0), "syn ack 0");
+  EXPECT_EQ(hear(1), "syn ack 0");
+}
+
+TEST_F(Paths, EveryKindOfProbeIsAlsoAnsweredThroughOtherGateways) {
+  syn.sack_permitted = false;
+  open_routes = {0, 1};
+  connect();
+  exchange({.data = filler(3000)});
+  for (const char* data : {"", "x"}) {
+    EXPECT_EQ(exchange({.at = 2999, .data = data}), "ack 3000");
+    EXPECT_EQ(hear(1), "ack 3000");
+  }
+  EXPECT_EQ(exchange({.at = 2000}), "ack 3000");
+  EXPECT_EQ(exchange({.at = 2999, .redelivered = true}), "ack 3000");
+  EXPECT_EQ(hear(1), "") << "neither of those asks for anything";
+}
+
+TEST_F(Paths, AReopenedWindowThatStaysUnusedIsAlsoOfferedThroughOtherGateways) {
+  open_routes = {0, 1};
+  connect();
+  for (Claimed at = 0; at < claimed(kSmallestBuffer); at += kKiB) exchange({at, filler(kKiB)});
+  after(50ms);
+  exchange({kSmallestBuffer, "x"});
+  ASSERT_NE(hear(1), "") << "that is how some clients probe a window";
+  ASSERT_EQ(heard.at(0).window, 0);
+  read();
+  ASSERT_NE(settle_and_hear(), "");
+  EXPECT_EQ(hear(1), "");
+  wait_with_routes(410ms);
+  ASSERT_EQ(hear(1), fmt::format("ack {}", kSmallestBuffer));
+  EXPECT_GT(heard.at(0).window, 0);
+}
+
+TEST_F(Paths, ANewSynOnAnOldPortIsChallengedWhereItCameFrom) {
+  connect();
+  open_routes = {0, 1, 2, 3, 4, 5, 6, 7, 8};
+  Segment next = syn;
+  next.sequence += kGiB;
+  for (Route route = 1; route <= 8; ++route) {
+    hear(route);
+    receive(next, route);
+    EXPECT_EQ(hear(route), "ack 0");
+  }
+  hear(0);
+  EXPECT_EQ(say("hello"), "0..5 ack 0") << "a blind SYN must not move the connection";
+}
+
+TEST_F(Paths, AClientThatIsGivenUpIsToldSoThroughOtherGateways) {
+  connect();
+  streams.set_patience(id, {true, 1, 1, 1});
+  settle();
+  wait_with_routes(1100ms);
+  EXPECT_EQ(hear(1), "probe ack 0") << "that is its last chance";
+  ASSERT_EQ(hear(0), "probe ack 0");
+  wait_with_routes(1100ms);
+  EXPECT_EQ(settle_and_hear(0), "rst");
+  EXPECT_EQ(hear(1), "rst");
 }
 
 }  // namespace

@@ -30,6 +30,7 @@ struct Weather {
   size_t mtu = 1500;
   bool reports_too_big = true;
   double stalls = 0;  // The share of failovers that count as long stalls.
+  bool has_other_gateways = false;
 };
 
 class Service : public Group, Dice {
@@ -37,9 +38,14 @@ class Service : public Group, Dice {
   // Sees each segment as it enters the network, and may drop it by returning false.
   std::function<bool(const Segment&)> tap;
 
-  Service(uint64_t seed, const Weather& weather) : Group(seed), Dice(~seed), weather_(weather) {}
+  Service(uint64_t seed, const Weather& weather) : Group(seed), Dice(~seed), weather_(weather) {
+    if (weather.has_other_gateways) open_routes = {0, 1, 2};
+  }
 
   bool network_is_empty() const { return inbound_.empty() && outbound_.empty(); }
+
+  // From now on the clients' gateway only receives, and of two others only the second reaches them.
+  void mute_gateway() { way_out_ = 2; }
 
   void from_client(ByteView packet) { send(packet, inbound_, outbound_); }
 
@@ -56,7 +62,10 @@ class Service : public Group, Dice {
       held_.push_back({std::move(batch), entries_committed_ + uncommitted() + 1});
     });
     step_log();
-    const Bytes batch = transmit(0, chance(0.2) ? 1 + below(8 * kKiB) : SIZE_MAX);
+    const Bytes batch = transmit(way_out_, chance(0.2) ? 1 + below(8 * kKiB) : SIZE_MAX);
+    for (const Route dead_end : open_routes) {
+      if (dead_end != way_out_) transmit(dead_end);
+    }
     if (crash) {
       fail_over_and_redeliver();
       return true;
@@ -158,6 +167,7 @@ class Service : public Group, Dice {
   const bool tracing_ = std::getenv("TCP_TRACE") != nullptr;
   const Instant start_ = now;
   Weather weather_;
+  Route way_out_ = 0;
   Wire inbound_;
   Wire outbound_;
   std::deque<Held> held_;

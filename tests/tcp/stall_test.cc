@@ -143,5 +143,12 @@ TEST_F(Stall, OurTimeoutDoesNotDoubleWhileNoGatewayTakesTheResend) {
   EXPECT_EQ(after(430ms), "0..5 ack 0");
 }
 
+TEST_F(Stall, APeersOwnProbeIsAsGoodAsAnAnswer) {
+  connect();
+  stall();
+  ASSERT_EQ(say("reply"), "probe ack 0");
+  EXPECT_EQ(exchange({.at = -1, .timestamps = at(3000)}), "0..5 ack 0");
+}
+
 }  // namespace
 }  // namespace understudy::tcp

@@ -250,5 +250,37 @@ TEST_F(Takeover, QuietConnectionsHearOfItAfterBusyOnes) {
   EXPECT_EQ(told, 201);
 }
 
+// As another group does, when it has just failed over too.
+TEST_F(Takeover, APeerThatIsAlsoBehindShowsWhereItIs) {
+  connect();
+  exchange({0, filler(5000)});
+  say(filler(3000));
+  fail_over();
+  hear();
+  exchange({.at = 1000, .data = filler(1000), .ack = 3000});
+  EXPECT_EQ(after(5s), "") << "all our output has arrived";
+}
+
+TEST_F(Takeover, EachLossInInheritedOutputCostsOnlyOneTimeout) {
+  syn.sack_permitted = false;
+  connect();
+  say(filler(100'000));
+  fail_over();
+  settle_and_hear();
+  for (Claimed got = 500; got < 5000; got += 500) {
+    EXPECT_NE(after(300ms), "") << "at " << got;
+    exchange({.ack = got});
+  }
+}
+
+TEST_F(Takeover, ASackShowsALossThoughItComesSoonerThanTheLoggedRoundTrip) {
+  connect(50ms);
+  say(filler(10'000));
+  fail_over();
+  settle_and_hear();
+  now += 5ms;
+  EXPECT_EQ(exchange({.sacks = {{1000, 10'000}}}), "0..1000 ack 0");
+}
+
 }  // namespace
 }  // namespace understudy::tcp

@@ -45,6 +45,13 @@ void inherit_lists(Inode inode, uint32_t mode, Acl inherited) {
   });
 }
 
+bool needs_more_blocks(Xattrs xattrs, std::string_view name, ByteView value) {
+  if (xattrs.empty()) return true;
+  const uint64_t before = volume::blocks_for(encode(xattrs).size());
+  xattrs[std::string(name)] = copy_of(value);
+  return volume::blocks_for(encode(xattrs).size()) > before;
+}
+
 }  // namespace
 
 bool has_access(const Credentials& who, const Node& node, int wanted) {
@@ -96,14 +103,33 @@ std::optional<Acl> acl_of(const Node& node, std::string_view attribute) {
   return found == xattrs.end() ? std::nullopt : Acl::parse(found->second);
 }
 
+Result change_guard(const VolumeNode& node, std::string_view name, std::optional<ByteView> value,
+                    int flags) {
+  Result result = 0;
+  const auto change = [&] {
+    result = value ? store().set_xattr(node.inode(), name, *value, flags, host.clocks.real())
+                   : store().remove_xattr(node.inode(), name, host.clocks.real());
+  };
+  if (value && needs_more_blocks(node.xattrs(), name, *value)) {
+    change();
+  } else {
+    without_limit(change);
+  }
+  return result;
+}
+
+void remove_guard(const VolumeNode& node, std::string_view name) {
+  const Result result = change_guard(node, name, std::nullopt);
+  if (result != -ENODATA) checked(result);
+}
+
 void set_permissions(VolumeNode& node, uint32_t permissions) {
-  const Duration now = host.clocks.real();
   if (std::optional<Acl> acl = acl_of(node, kAccessAcl)) {
     acl->set_permissions(permissions);
-    checked(store().set_xattr(node.inode(), kAccessAcl, acl->to_attribute(), 0, now));
+    checked(change_guard(node, kAccessAcl, acl->to_attribute()));
   }
   node.digest_change({permissions});
-  store().change(node.inode(), {.permissions = permissions & ALLPERMS}, now);
+  store().change(node.inode(), {.permissions = permissions & ALLPERMS}, host.clocks.real());
 }
 
 uint32_t without_set_id(const Credentials& who, const Attributes& file) {
@@ -112,8 +138,7 @@ uint32_t without_set_id(const Credentials& who, const Attributes& file) {
 }
 
 void drop_capabilities(VolumeNode& file) {
-  without_limit(
-      [&] { store().remove_xattr(file.inode(), "security.capability", host.clocks.real()); });
+  remove_guard(file, "security.capability");
 }
 
 void drop_privileges_for_write(const Credentials& who, VolumeNode& file) {

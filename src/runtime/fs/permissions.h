@@ -22,6 +22,12 @@ void require_may_follow(const Credentials& who, const Node& directory, const Nod
 void require_may_link(const Credentials& who, const Node& file);
 
 std::optional<Acl> acl_of(const Node& node, std::string_view attribute);
+// Sets an attribute that may decide access, or removes it. Taking access away must work
+// on a full volume, so no limit applies unless the file's attributes need more blocks than before.
+[[nodiscard]] Result change_guard(const VolumeNode& node, std::string_view name,
+                                  std::optional<ByteView> value, int flags = 0);
+// The file need not have it. These two end the call if they fail.
+void remove_guard(const VolumeNode& node, std::string_view name);
 // Keeps the access control list in step.
 void set_permissions(VolumeNode& node, uint32_t permissions);
 // The mode without the set-ID bits that a write or a change of owner takes away.

@@ -89,19 +89,19 @@ Result list(Thread& thread, const Place& place, Address buffer, size_t size) {
 
 // An empty value removes the list.
 Result set_acl(const Credentials& who, VolumeNode& node, std::string_view name, ByteView value) {
-  const Duration now = host.clocks.real();
   const std::optional<Acl> acl = Acl::parse(value);
   if (!acl && value.size() > sizeof(uint32_t)) return -EINVAL;
   if (acl && name == kDefaultAcl && !node.is_directory()) return -EACCES;
   if (acl && (name == kDefaultAcl || acl->is_extended())) {
-    checked(store().set_xattr(node.inode(), name, acl->to_attribute(), 0, now));
+    checked(change_guard(node, name, acl->to_attribute()));
   } else {
-    store().remove_xattr(node.inode(), name, now);
+    remove_guard(node, name);
   }
   if (acl && name == kAccessAcl) {
     const Attributes file = node.attributes();
     const uint32_t kept = S_ISUID | S_ISVTX | (may_set_group_id(who, file.gid) ? S_ISGID : 0);
-    store().change(node.inode(), {.permissions = (file.mode & kept) | acl->permissions()}, now);
+    store().change(node.inode(), {.permissions = (file.mode & kept) | acl->permissions()},
+                   host.clocks.real());
   }
   return 0;
 }
@@ -116,9 +116,10 @@ Result set(Thread& thread, const Place& place, Address name_address, Address val
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({hash_of(bytes)}, name);
   const Growth growth(*node, size);
-  const Result result =
-      is_acl(name) ? set_acl(thread.credentials, *node, name, bytes)
-                   : store().set_xattr(node->inode(), name, bytes, flags, host.clocks.real());
+  const Result result = is_acl(name) ? set_acl(thread.credentials, *node, name, bytes)
+                        : name.starts_with("user.") ? store().set_xattr(node->inode(), name, bytes,
+                                                                        flags, host.clocks.real())
+                                                    : change_guard(*node, name, bytes, flags);
   if (result == 0) note_written(store().portion_of_xattrs(node->inode()));
   return announce_unless_failed(result, *node, IN_ATTRIB);
 }
@@ -128,9 +129,8 @@ Result remove(Thread& thread, const Place& place, Address name_address) {
   require_may_change(thread.credentials, place, name);
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({}, name);
-  const Result result = is_acl(name)
-                            ? set_acl(thread.credentials, *node, name, {})
-                            : store().remove_xattr(node->inode(), name, host.clocks.real());
+  const Result result = is_acl(name) ? set_acl(thread.credentials, *node, name, {})
+                                     : change_guard(*node, name, std::nullopt);
   return announce_unless_failed(result, *node, IN_ATTRIB);
 }
 

@@ -68,6 +68,8 @@ int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
   record.attributes.size = std::max(record.attributes.size, end);
   touch(record.attributes, now);
   save_record(file, record);
+  // A mapping's pages have no time, and come at moments that differ between replicas.
+  if (now) note_use_of_claim(file, offset / kBlockSize, blocks_for(end));
   return bytes.size();
 }
 
@@ -78,9 +80,14 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
   const uint64_t end = blocks_for(offset + length);
   uint64_t free = free_blocks();
   uint64_t allowed = room_at(file, attributes(file).uid).blocks;
+  Claim claim = claim_of(object);
   for (uint64_t block = offset / kBlockSize; end - block > std::min(free, allowed); ++block) {
     const bool is_hole = !store_.has(object, block);
     if (!is_hole && !(overwrites && is_kept(file, block))) continue;
+    if (is_hole ? block < claim.reach && claim.left > 0 : block == claim.open_block) {
+      claim.left -= is_hole ? 1 : 0;
+      continue;
+    }
     if (free-- == 0 || (is_hole && allowed-- == 0))
       return std::max(block * kBlockSize, offset) - offset;
   }
@@ -165,15 +172,14 @@ int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, FileTim
 int FileSystem::allocate(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                          std::optional<FileTime> now) {
   if (const int error = check_allocation(file, offset, length)) return error;
-  fill_holes(file, offset, length, keep_size, now);
+  fill_holes(file, record_to_change(file), {offset, length}, keep_size, now);
   return 0;
 }
 
 int FileSystem::zero_range(Inode file, uint64_t offset, uint64_t length, bool keep_size,
                            FileTime now) {
   if (const int error = check_allocation(file, offset, length, true)) return error;
-  save_record(file, clear_bytes(file, offset, offset + length));
-  fill_holes(file, offset, length, keep_size, now);
+  fill_holes(file, clear_bytes(file, offset, offset + length), {offset, length}, keep_size, now);
   return 0;
 }
 
@@ -183,14 +189,16 @@ int FileSystem::check_allocation(Inode file, uint64_t offset, uint64_t length, b
   if (length == 0) return -EINVAL;
   if (is_too_large(offset, length)) return -EFBIG;
   require_intact(file);
-  if (length / kBlockSize > free_blocks() + found.blocks) return lack_of_room(file);
+  if (length / kBlockSize > free_blocks() + found.blocks + claim_of(file).left)
+    return lack_of_room(file);
   return room_for(file, file, offset, length, overwrites) < length ? lack_of_room(file) : 0;
 }
 
 // An earlier version may find the blank blocks in place of its holes.
-void FileSystem::fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
+void FileSystem::fill_holes(Inode file, InodeRecord record, Extent range, bool keep_size,
                             std::optional<FileTime> now) {
-  InodeRecord record = record_to_change(file);
+  const auto [offset, length] = range;
+  note_use_of_claim(file, offset / kBlockSize, blocks_for(offset + length));
   record.attributes.blocks += store_.fill(file, offset / kBlockSize, blocks_for(offset + length));
   if (!keep_size) record.attributes.size = std::max(record.attributes.size, offset + length);
   touch(record.attributes, now);
@@ -267,8 +275,10 @@ int FileSystem::store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now) {
   const Bytes bytes = xattrs.empty() ? Bytes() : encode(xattrs);
   if (bytes.size() > kMostXattrBytes) return -ENOSPC;
   if (room_for(inode, object, 0, bytes.size()) < bytes.size()) return lack_of_room(inode);
+  const InodeRecord old = record_of(inode);
+  const bool keeps_old = is_seen(old) ? old.xattr_bytes != 0 : has_heir_to_xattrs(old);
+  if (keeps_old && blocks_for(bytes.size()) > free_blocks()) return -ENOSPC;
   InodeRecord record = record_to_change(inode);
-  if (has_heir_to_xattrs(record) && blocks_for(bytes.size()) > free_blocks()) return -ENOSPC;
   vacate_xattrs(inode);
   store_.write(object, 0, bytes);
   record.xattr_bytes = bytes.size();

@@ -48,8 +48,12 @@ Amount FileSystem::room_at(Inode place, uint32_t uid) {
 int FileSystem::check_room(Inode directory, const NewInode& what) {
   const Amount room = room_at(directory, what.uid);
   const bool takes_block = S_ISDIR(what.mode) || S_ISLNK(what.mode);
-  if (room.files == 0 || (takes_block && room.blocks == 0)) return -EDQUOT;
-  return free_blocks() == 0 ? -ENOSPC : 0;
+  const uint64_t for_xattrs = blocks_for(what.xattr_bytes);
+  if (room.files == 0 || room.blocks < for_xattrs + (takes_block ? 1 : 0)) return -EDQUOT;
+  // A new file's access list may pass a limit. This keeps that to one file.
+  if (room.blocks == 0 && quotas().is_exceeded(what.uid, record_of(directory).folder))
+    return -EDQUOT;
+  return free_blocks() < std::max<uint64_t>(for_xattrs, 1) ? -ENOSPC : 0;
 }
 
 int FileSystem::lack_of_room(Inode file) {

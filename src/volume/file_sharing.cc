@@ -4,6 +4,22 @@
 #include "volume/whereabouts.h"
 
 namespace understudy::volume {
+namespace {
+
+std::vector<Whereabouts::Run> without_zeros(Store& store,
+                                            const std::vector<Whereabouts::Run>& runs) {
+  std::vector<Whereabouts::Run> rest;
+  for (const auto& [first, count, stored] : runs) {
+    for (uint64_t i = 0; i < count; ++i) {
+      const Place place{stored.object, stored.block + i};
+      if (store.tree().find(place)->pointer.hash != store.hash_of_zeros())
+        rest.push_back({first + i, 1, place});
+    }
+  }
+  return rest;
+}
+
+}  // namespace
 
 Pool FileSystem::pool() {
   return {store_, header_.history.blocks};
@@ -14,16 +30,22 @@ int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64
   Tree& tree = store_.tree();
   INVARIANT(!tree.has_losses());
   const Inode target = to.object;
-  const std::vector<Whereabouts::Run> runs =
+  std::vector<Whereabouts::Run> runs =
       whereabouts_of(from.object).runs(from.block, from.block + count);
+  // What a save has allocated must stay its own, to be written without more room.
+  if (claims_.contains(untagged(from.object))) runs = without_zeros(store_, runs);
   uint64_t added = 0;
   uint64_t removed = 0;
   for (const Whereabouts::Run& run : runs) added += run.count;
   for (const Whereabouts::Run& run : whereabouts_of(target).runs(to.block, to.block + count))
     removed += run.count;
-  if (added - std::min(added, removed) > room_at(target, attributes(target).uid).blocks)
+  const uint64_t growth = added - std::min(added, removed);
+  const Claim claim = claim_of(target);
+  const uint64_t claimed = std::min(claim.left, claim.reach - std::min(claim.reach, to.block));
+  if (growth - std::min(growth, claimed) > room_at(target, attributes(target).uid).blocks)
     return -EDQUOT;
-  if (added > 0 && free_blocks() == 0) return -ENOSPC;
+  if (added > claimed && free_blocks() == 0) return -ENOSPC;
+  note_use_of_claim(target, to.block, to.block + count);
 
   // The new links are counted first, since the target may hold the only old ones.
   std::vector<std::pair<uint64_t, uint64_t>> links;  // The target's blocks, and the pool's.

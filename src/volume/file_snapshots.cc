@@ -15,6 +15,13 @@ SnapshotNumber FileSystem::take_snapshot(std::set<Inode> tops, std::set<Interval
   return header_.history.add(std::move(tops), std::move(keepers), now);
 }
 
+Inode FileSystem::freeze(Inode file, FileTime now) {
+  require_intact(file);
+  const SnapshotNumber number = header_.history.add({}, {}, now);
+  keep_version(file, number);
+  return file | tag_for(number);
+}
+
 void FileSystem::set_keepers(SnapshotNumber snapshot, std::set<Interval> keepers, FileTime now) {
   header_.history.changed = now;
   ++history_changes_;

@@ -54,7 +54,9 @@ std::vector<Inode> FileSystem::take_changed() {
 }
 
 Bytes FileSystem::save() const {
-  return encode(header_);
+  Header header = header_;
+  for (const auto& [file, claim] : claims_) header.quotas.count(claim, -1);
+  return encode(header);
 }
 
 FileSystem::Found& FileSystem::slot_for(Inode directory, std::string_view name) {
@@ -76,11 +78,13 @@ void FileSystem::note_change(Inode inode) {
 void FileSystem::save_record(Inode inode, const InodeRecord& record) {
   note_change(inode);
   const bool is_counted = header_.quotas.are_used();
-  const InodeRecord before = is_counted && (slot_for(inode).inode == inode || exists(inode))
-                                 ? record_of(inode)
-                                 : InodeRecord();
+  const bool has_claim = claims_.contains(inode);
+  const bool needs_old =
+      has_claim || (is_counted && (slot_for(inode).inode == inode || exists(inode)));
+  const InodeRecord before = needs_old ? record_of(inode) : InodeRecord();
   save_inode(store_, inode, record);
   if (is_counted) header_.quotas.follow(before, record);
+  if (has_claim) follow_claim(inode, before, record);
   slot_for(inode) = {inode, record};
 }
 
@@ -467,6 +471,11 @@ Attributes FileSystem::attributes(Inode inode) {
   return is_past(inode) ? past_attributes(inode) : record_of(inode).attributes;
 }
 
+bool FileSystem::is_empty(Inode inode) {
+  const InodeRecord& record = record_of(inode);
+  return (S_ISDIR(record.attributes.mode) ? record.entries : record.attributes.size) == 0;
+}
+
 void FileSystem::change(Inode inode, const Change& change, FileTime now) {
   InodeRecord record = record_to_change(inode);
   Attributes& changed = record.attributes;
@@ -505,6 +514,7 @@ void FileSystem::free_if_unused(Inode inode) {
   }
   header_.orphans.erase(inode);
   note_change(inode);
+  set_claim(inode, std::nullopt);
   header_.quotas.follow(record_of(inode), {});
   header_.quotas.forget(inode);
   erase(inode);
@@ -512,12 +522,13 @@ void FileSystem::free_if_unused(Inode inode) {
 }
 
 Usage FileSystem::usage() const {
-  return {store_.tree().blocks() * kBlockSize, header_.limit, header_.inodes};
+  return {store_.tree().blocks() * kBlockSize, header_.limit, header_.inodes,
+          claimed_ * kBlockSize};
 }
 
 uint64_t FileSystem::free_blocks() const {
   const uint64_t limit = header_.limit / kBlockSize;
-  return limit - std::min(limit, store_.tree().blocks());
+  return limit - std::min(limit, store_.tree().blocks() + claimed_);
 }
 
 }  // namespace understudy::volume

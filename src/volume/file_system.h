@@ -37,8 +37,9 @@ struct NewInode {
   uint32_t uid = 0;
   uint32_t gid = 0;
   uint64_t device = 0;
-  std::string_view target;  // Of a symbolic link.
-  Inode number = 0;         // In a copy, the original's. See continue_numbers_of().
+  std::string_view target;   // Of a symbolic link.
+  Inode number = 0;          // In a copy, the original's. See continue_numbers_of().
+  uint64_t xattr_bytes = 0;  // That it is about to get, and must have room for.
 };
 
 struct Change {
@@ -60,6 +61,7 @@ struct Usage {
   uint64_t bytes = 0;  // Content and metadata.
   uint64_t limit = 0;
   uint64_t inodes = 0;
+  uint64_t claimed = 0;  // In bytes, besides.
 };
 
 struct Extent {
@@ -104,6 +106,7 @@ class FileSystem {
 
   Attributes attributes(Inode inode);
   uint32_t mode_of(Inode inode) { return attributes(inode).mode; }
+  bool is_empty(Inode inode);  // Of bytes, or of names.
   void change(Inode inode, const Change& change, FileTime now);
   std::string read_link(Inode link);
 
@@ -134,11 +137,25 @@ class FileSystem {
   bool owns_block(Inode file, uint64_t block);
   void own_block(Inode file, uint64_t block);
   bool has_room_to_write(Inode file, uint64_t offset, uint64_t length);
+  int lack_of_room(Inode file);  // The error if not.
   bool is_plain(Inode inode) { return !is_past(inode) && record_of(inode).is_plain(); }
   int64_t seek_data(Inode file, uint64_t offset);  // As SEEK_DATA and SEEK_HOLE.
   int64_t seek_hole(Inode file, uint64_t offset);
   // What allocate() has taken beyond the file's last block.
   std::vector<Extent> reserved_past_end(Inode file);
+
+  // How many of its blocks in [start, end) a clone or a snapshot would keep, if they were cut. The
+  // first is false if none can be, and reads only the inode.
+  bool may_share_blocks(Inode file) { return !is_plain(file) || is_as_in_snapshot(file); }
+  uint64_t shared_blocks(Inode file, uint64_t start, uint64_t end);
+
+  // Like holds, claims are not in checkpoints. One ends with its file.
+  const std::map<Inode, Claim>& claims() const { return claims_; }
+  Claim claim_of(Inode file) const;
+  void set_claim(Inode file, std::optional<Claim> claim);
+  // For blocks that it has just lost. The caller has seen to it that there is room.
+  void add_claim(Inode file, uint64_t blocks, uint64_t reach);
+  void limit_claim(Inode file, uint64_t whole);
 
   // Extended attributes. `flags` is zero, XATTR_CREATE or XATTR_REPLACE.
   using Xattrs = std::map<std::string, Bytes, std::less<>>;
@@ -172,11 +189,12 @@ class FileSystem {
   // The same for sharing them.
   bool trace_sharing(Inode file, uint64_t start, uint64_t end, const IsAtHand& is_at_hand);
 
-  // Taking or dropping a snapshot reads and writes nothing. One without keepers must be held at
-  // once.
+  // Taking or dropping a snapshot reads and writes nothing.
   const History& history() const { return header_.history; }
   std::map<Interval, History::Schedule>& schedules() { return header_.history.schedules; }
   SnapshotNumber take_snapshot(std::set<Inode> tops, std::set<Interval> keepers, FileTime now);
+  // The file as it is now, in a snapshot that has nothing else. It must be held at once.
+  Inode freeze(Inode file, FileTime now);
   void set_keepers(SnapshotNumber snapshot, std::set<Interval> keepers, FileTime now);
   // Whether the next change to it would be the first since a snapshot.
   bool is_as_in_snapshot(Inode inode) { return is_seen(record_of(inode)); }
@@ -255,22 +273,27 @@ class FileSystem {
   int check_allocation(Inode file, uint64_t offset, uint64_t length, bool overwrites = false);
   bool has_room_to_cut(Inode file, std::initializer_list<uint64_t> edges);
   InodeRecord clear_bytes(Inode file, uint64_t start, uint64_t end);
-  void fill_holes(Inode file, uint64_t offset, uint64_t length, bool keep_size,
+  void fill_holes(Inode file, InodeRecord record, Extent range, bool keep_size,
                   std::optional<FileTime> now);
   uint64_t free_blocks() const;
   uint64_t room_for(Inode file, uint64_t object, uint64_t offset, uint64_t length,
                     bool overwrites = false);
   Amount room_at(Inode place, uint32_t uid);
   int check_room(Inode directory, const NewInode& what);
-  int lack_of_room(Inode file);
   bool admits_move(Inode inode, Inode to_directory, Inode replaced = 0);
   void count_for(Inode inode, Inode folder);
 
   Pool pool();
 
+  // file_claims.cc
+  void follow_claim(Inode file, const InodeRecord& before, const InodeRecord& after);
+  void note_use_of_claim(Inode file, uint64_t first, uint64_t end);
+
   // file_versions.cc
   bool is_seen(const InodeRecord& record) const;
   InodeRecord record_to_change(Inode inode);
+  void keep_version(Inode inode, SnapshotNumber seer);
+  void list_version(Inode version, SnapshotNumber seer);
   Inode add_version(Inode inode, uint64_t reach);
   void change_lineage(Inode inode, const std::function<void(Lineage&)>& change);
   Inode heir_to(Inode older, uint64_t block);
@@ -317,6 +340,8 @@ class FileSystem {
 
   Store& store_;
   Header header_;
+  std::map<Inode, Claim> claims_;
+  uint64_t claimed_ = 0;  // The blocks that they keep.
   uint64_t history_changes_ = 0;
   Inode shown_ = 0;  // A tag.
   bool enforces_quotas_ = true;

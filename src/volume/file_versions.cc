@@ -19,20 +19,23 @@ uint64_t reach_of(const InodeRecord& record) {
 }  // namespace
 
 bool FileSystem::is_seen(const InodeRecord& record) const {
-  const auto& snapshots = history().snapshots;
-  return !snapshots.empty() && record.lineage.since <= snapshots.rbegin()->first &&
-         record.attributes.links > 0 && !record.is_version();
+  return record.attributes.links > 0 && !record.is_version() &&
+         history().last_within(record.lineage.since, history().next);
 }
 
 InodeRecord FileSystem::record_to_change(Inode inode) {
-  if (const InodeRecord& record = record_of(inode); is_seen(record)) {
-    const Inode version = add_version(inode, reach_of(record));
-    Inode& listed = header_.history.snapshots.rbegin()->second.versions;
-    change_lineage(version,
-                   [&](Lineage& its) { its.next_listed = std::exchange(listed, version); });
-    change_lineage(inode, [&](Lineage& own) { own.since = history().next; });
-  }
+  if (is_seen(record_of(inode))) keep_version(inode, *history().last_within(0, history().next));
   return record_of(inode);
+}
+
+void FileSystem::keep_version(Inode inode, SnapshotNumber seer) {
+  list_version(add_version(inode, reach_of(record_of(inode))), seer);
+  change_lineage(inode, [&](Lineage& own) { own.since = history().next; });
+}
+
+void FileSystem::list_version(Inode version, SnapshotNumber seer) {
+  Inode& listed = header_.history.snapshots.at(seer).versions;
+  change_lineage(version, [&](Lineage& its) { its.next_listed = std::exchange(listed, version); });
 }
 
 Inode FileSystem::add_version(Inode inode, uint64_t reach) {
@@ -97,6 +100,7 @@ void FileSystem::own_block(Inode file, uint64_t block) {
   keep_holes(file, block, block + 1);
   record.attributes.blocks += store_.write(file, block * kBlockSize, content).blocks_added;
   save_record(file, record);
+  note_use_of_claim(file, block, block + 1);
 }
 
 // Leaves, of the blocks [first, end), only those that may be overwritten or erased. A version is
@@ -218,10 +222,9 @@ std::optional<Inode> FileSystem::sort_version() try {
   unsorted.pop_back();
   const Lineage lineage = record_of(version).lineage;
   if (lineage.next_listed != 0) unsorted.push_back(lineage.next_listed);
-  if (Snapshot* seer =
-          header_.history.last_within(lineage.since, record_of(lineage.newer).lineage.since)) {
-    change_lineage(version,
-                   [&](Lineage& its) { its.next_listed = std::exchange(seer->versions, version); });
+  if (const std::optional<SnapshotNumber> seer =
+          history().last_within(lineage.since, record_of(lineage.newer).lineage.since)) {
+    list_version(version, *seer);
     return std::nullopt;
   }
   header_.orphans.insert(version);

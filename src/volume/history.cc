@@ -45,9 +45,12 @@ std::optional<SnapshotNumber> History::named(std::string_view name) const {
   return std::nullopt;
 }
 
-Snapshot* History::last_within(SnapshotNumber first, SnapshotNumber end) {
-  auto found = snapshots.lower_bound(end);
-  return found != snapshots.begin() && (--found)->first >= first ? &found->second : nullptr;
+std::optional<SnapshotNumber> History::last_within(SnapshotNumber first, SnapshotNumber end) const {
+  for (auto found = snapshots.lower_bound(end);
+       found != snapshots.begin() && (--found)->first >= first;) {
+    if (!found->second.is_of_one_file()) return found->first;
+  }
+  return std::nullopt;
 }
 
 SnapshotNumber History::add(std::set<Inode> tops, std::set<Interval> keepers, FileTime now) {

@@ -18,6 +18,8 @@ inline constexpr Interval kByCommand = 0;
 
 struct Snapshot {
   bool is_dropped() const { return keepers.empty(); }
+  // It gets its only version when it is taken, and keeps nothing else.
+  bool is_of_one_file() const { return tops.empty(); }
 
   std::string name;            // Its time, as Samba's shadow_copy2 reads it.
   std::set<Inode> tops;        // The directories that show it.
@@ -39,8 +41,8 @@ struct History {
   // These two leave out the dropped ones. The oldest comes first.
   std::vector<SnapshotNumber> kept_by(std::optional<Interval> keeper = {}) const;
   std::optional<SnapshotNumber> named(std::string_view name) const;
-  // The last of those with a number in [first, end), or null.
-  Snapshot* last_within(SnapshotNumber first, SnapshotNumber end);
+  // The last of those with a number in [first, end), but for those of one file.
+  std::optional<SnapshotNumber> last_within(SnapshotNumber first, SnapshotNumber end) const;
   SnapshotNumber add(std::set<Inode> tops, std::set<Interval> keepers, FileTime now);
 
   SnapshotNumber next = 0;

@@ -57,6 +57,14 @@ Quota Quotas::tightest(uint32_t uid, Inode folder) const {
   return least;
 }
 
+bool Quotas::is_exceeded(uint32_t uid, Inode folder) const {
+  const auto is_over = [](const Quota& quota) { return quota.used.blocks > quota.limit.blocks; };
+  bool found = folder != 0 && is_over(of_user(uid));
+  for_each_around(folders, folder,
+                  [&](Inode, const Folder& each) { found |= is_over(each.quota); });
+  return found;
+}
+
 Inode Quotas::nearest_with_limit(Inode folder) const {
   Inode found = 0;
   for_each_around(folders, folder, [&](Inode inode, const Folder& each) {
@@ -80,14 +88,17 @@ bool Quotas::admits_move(Amount amount, Inode from, Inode to) const {
   return fits;
 }
 
+void Quotas::count(uint32_t uid, Inode folder, Amount amount, int sign) {
+  if (folder == 0) return;
+  add(folders, folder, amount, sign);
+  Amount& used = users[uid];
+  add(used, amount, sign);
+  if (used == Amount()) users.erase(uid);
+}
+
 void Quotas::follow(const InodeRecord& before, const InodeRecord& after) {
-  for (const auto& [record, sign] : {std::pair{&after, 1}, {&before, -1}}) {
-    if (record->folder == 0) continue;
-    add(folders, record->folder, amount_of(*record), sign);
-    Amount& used = users[record->attributes.uid];
-    add(used, amount_of(*record), sign);
-    if (used.files == 0) users.erase(record->attributes.uid);
-  }
+  count(after.attributes.uid, after.folder, amount_of(after), 1);
+  count(before.attributes.uid, before.folder, amount_of(before), -1);
 }
 
 void Quotas::set_outer(Inode folder, Inode outer) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "volume/claim.h"
 #include "volume/inode_record.h"
 
 namespace understudy::volume {
@@ -41,11 +42,15 @@ struct Quotas {
   Quota of_user(uint32_t uid) const;
   // For blocks and for files, that of the user and the folders which has the least room.
   Quota tightest(uint32_t uid, Inode folder) const;
+  // Whether the user, or any of the folders, has more blocks than it may.
+  bool is_exceeded(uint32_t uid, Inode folder) const;
   // Whether the folders that hold `to`, and not `from`, have the room.
   bool admits_move(Amount amount, Inode from, Inode to) const;
   Inode nearest_with_limit(Inode folder) const;
   bool is_within(Inode folder, Inode outer) const;
 
+  void count(uint32_t uid, Inode folder, Amount amount, int sign);
+  void count(const Claim& claim, int sign) { count(claim.uid, claim.folder, {claim.left}, sign); }
   void follow(const InodeRecord& before, const InodeRecord& after);
   void set_outer(Inode folder, Inode outer);
   void forget(Inode directory);

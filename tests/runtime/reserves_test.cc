@@ -9,7 +9,6 @@ namespace {
 
 constexpr uint64_t kLimit = 6400;
 constexpr uint64_t kAccounts = 4;
-constexpr uint64_t kFile = 7;
 constexpr uint64_t kLeftByAFiller = 534;  // Two thirds of an eighth.
 constexpr Reserves::Account kShare{0};
 constexpr Reserves::Account kOtherShare{1};
@@ -21,7 +20,7 @@ class VolumeReserves : public testing::Test {
 
   uint64_t write(Reserves::Account account, uint64_t wanted = UINT64_MAX) {
     const uint64_t written = std::min(wanted, reserves.room_of(account, used));
-    reserves.grew(account, used, used + written, {});
+    reserves.grew(account, used, used + written);
     used += written;
     return written;
   }
@@ -78,36 +77,6 @@ TEST_F(VolumeReserves, APartOfAFolderLeavesRoomForItsOtherParts) {
   EXPECT_EQ(used, kLimit - kLeftByAFiller);
 }
 
-TEST_F(VolumeReserves, AFileThatIsEmptiedCanBeWrittenAgain) {
-  for (const uint64_t limit : {kLimit, kLimit / 2}) {
-    write(kShare);
-    reserves.set_limit(limit);
-    EXPECT_EQ(write(kState, 5), 5);
-    used -= 15;
-    reserves.cut(kShare, kFile, 15, {});
-    EXPECT_EQ(write(kState, 5), 5);
-    EXPECT_EQ(write(kShare), 15);
-  }
-}
-
-TEST_F(VolumeReserves, OthersGetWhatWasCutOnceTheFileIsClosedOrLeftAlone) {
-  write(kShare);
-  write(kOtherShare);
-  used -= 15;
-  reserves.cut(kShare, kFile, 15, {});
-  reserves.closed(kFile + 1, used);
-  EXPECT_EQ(write(kOtherShare), 0);
-  reserves.closed(kFile, used);
-  EXPECT_EQ(write(kOtherShare), 15);
-
-  used -= 15;
-  reserves.cut(kShare, kFile, 15, {});
-  reserves.expire(Reserves::kLongestKept - 1s, used);
-  EXPECT_EQ(write(kOtherShare), 0);
-  reserves.expire(Reserves::kLongestKept, used);
-  EXPECT_EQ(write(kOtherShare), 15);
-}
-
 TEST_F(VolumeReserves, TheLimitHoldsWhateverHappens) {
   std::mt19937 random(1);
   for (int step = 0; step < 100'000; ++step) {
@@ -117,19 +86,14 @@ TEST_F(VolumeReserves, TheLimitHoldsWhateverHappens) {
   }
 }
 
-TEST_F(VolumeReserves, TheLimitHoldsWhileFilesAreCut) {
+TEST_F(VolumeReserves, TheLimitHoldsWhileAccountsPayTheirOwnDebts) {
   std::mt19937 random(2);
   for (int step = 0; step < 100'000; ++step) {
     write({random() % kAccounts}, random() % 200);
     ASSERT_LE(used, kLimit);
     const uint64_t freed = std::min<uint64_t>(used, random() % 150);
     used -= freed;
-    if (random() % 2 == 0) {
-      reserves.cut({random() % kAccounts}, random() % 3, freed, {});
-    } else {
-      reserves.shrank({random() % kAccounts}, used + freed, used);
-    }
-    if (random() % 8 == 0) reserves.closed(random() % 3, used);
+    reserves.shrank({random() % kAccounts}, used + freed, used);
   }
 }
 

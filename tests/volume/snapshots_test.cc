@@ -500,6 +500,22 @@ TEST_F(Shared, AFullVolumeRefusesAnOverwriteButNotAWriteToWhatWasAllocated) {
   EXPECT_TRUE(content_of(files(), past) == content);
 }
 
+TEST_F(Shared, AFrozenFileStaysAsItWasAndKeepsNothingElse) {
+  const Inode other = make("other");
+  files().write(other, 0, content, {});
+  const Inode past = original | take();
+  files().write(other, 0, content, {});
+  const Inode frozen = files().freeze(original, {});
+  files().hold(frozen);
+  files().set_limit(files().usage().bytes);
+  EXPECT_EQ(files().write(other, 0, content, {}), content.size());
+  files().truncate(original, 0, {});
+  EXPECT_TRUE(content_of(files(), frozen) == content);
+  files().release(frozen);
+  EXPECT_EQ(files().sort_version(), std::nullopt);
+  EXPECT_TRUE(content_of(files(), past) == content);
+}
+
 TEST_F(Shared, ADroppedSnapshotLastsWhileItIsHeldAndKeepsItsTagFromLaterOnes) {
   const Inode past = original | take();
   files().hold(past);

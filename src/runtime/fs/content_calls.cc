@@ -7,6 +7,7 @@
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
 #include "runtime/fs/store.h"
+#include "runtime/fs/truncation.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -36,7 +37,7 @@ Result after_others(Thread& thread, VolumeNode& file) {
 
 VolumeNode* unfinished_file(Thread& thread) {
   if (thread.call.source) thread.call.deadline.reset();
-  return static_cast<VolumeNode*>(thread.call.source.get());
+  return dynamic_cast<VolumeNode*>(thread.call.source.get());
 }
 
 // As fallocate(2), for the next share of a range that has been checked.
@@ -74,19 +75,16 @@ void will_need(const OpenFile& file, uint64_t offset, uint64_t length) {
 
 Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   thread.call.deadline.reset();
+  if (size == 0) return empty_file(thread, file);
   const uint64_t before = file.attributes().size;
   if (size > before) require_size_within_limit(thread, size);
-  const bool frees_at_once = size > 0 || thread.call.source || file.needs_its_room_back();
-  uint64_t end =
-      size <= before && is_large(file) && frees_at_once ? store().end_of_blocks(file.inode()) : 0;
+  uint64_t end = size <= before && is_large(file) ? store().end_of_blocks(file.inode()) : 0;
   // Another thread may keep writing at the old end.
   if (thread.call.source) end = std::min(end, thread.call.progress);
   const uint64_t next = end > size + kShare ? end - kShare : size;
-  if (next > 0 && next < before) file.await_erasure(thread, next, next + kMostAwaited);
-  drop_privileges_for_write(thread.credentials, file);
-  file.digest_change({next});
-  if (next == size) return file.truncate(size, frees_at_once);
-  checked(next < before ? file.truncate(next) : file.punch_hole(next, kShare));
+  if (next < before) file.await_erasure(thread, next, next + kMostAwaited);
+  if (next == size) return set_size(thread, file, size);
+  checked(next < before ? set_size(thread, file, next) : file.punch_hole(next, kShare));
   thread.call.progress = next;
   return after_others(thread, file);
 }
@@ -128,8 +126,10 @@ Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, i
   if (!keep_size && end > node->attributes().size) require_size_within_limit(thread, end);
   if (!punches && end - offset > kShare) {
     const volume::Attributes stored = store().attributes(node->inode());
-    if (end - offset > room_at(*node, stored.uid) + stored.blocks * volume::kBlockSize)
-      return -ENOSPC;
+    const uint64_t own = stored.blocks + store().claim_of(node->inode()).left;
+    const uint64_t needed = std::max(volume::blocks_for(length), own) - own;
+    if (needed > store().quota_at(node->inode(), stored.uid).room().blocks) return -EDQUOT;
+    if (needed * volume::kBlockSize > room_at(*node, stored.uid)) return -ENOSPC;
   }
   return change_range(thread, *node, mode, offset, end);
 }

@@ -84,6 +84,8 @@ uint64_t share_some(Thread& thread, const Copy& copy) {
   const uint64_t first_pooled = store().history().pooled + 1;
   checked(store().share({source, copy.from / kBlockSize}, {target.inode(), copy.to / kBlockSize},
                         volume::blocks_for(part.size), copy.to + part.size, host.clocks.real()));
+  VolumeNode::from(copy.source)->note_shared();
+  target.note_shared();
   note_written(Portion::of_index(target.inode(), copy.to + part.size - std::min(part.size, most),
                                  copy.to + part.size));
   note_pooled(first_pooled, Portion::of_content(source, copy.from, copy.from + most));
@@ -162,9 +164,11 @@ class Clone : public Saved<Clone, Object> {
     to_ += count;
     left_ -= count;
     if (left_ == 0) return 0;
-    const VolumeNode& file = *VolumeNode::from(source_->node());
-    if (!file.is_past() && file.attributes().links > 0)
+    VolumeNode& file = *VolumeNode::from(source_->node());
+    if (!file.is_past() && file.attributes().links > 0) {
+      file.note_shared();
       source_ = make<RegularFile>(frozen(file), O_RDONLY);
+    }
     return yield_call(thread);
   }
 

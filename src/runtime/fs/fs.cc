@@ -1,6 +1,5 @@
 #include "runtime/fs/fs.h"
 
-#include "runtime/fs/growth.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/loads.h"
 #include "runtime/fs/local_logs.h"
@@ -15,6 +14,7 @@
 #include "runtime/fs/quotas.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/regular_file.h"
+#include "runtime/fs/saves.h"
 #include "runtime/fs/snapshots.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
@@ -75,12 +75,16 @@ void end_entry() {
   host_cache().recheck();
   Mapping::limit_admissions();
   Mapping::settle_all();
-  expire_cuts();
+  saves().expire();
   reaper().end_entry();
-  tend_snapshots();
+  keep_schedules();
   count_for_quotas();
   loads().probe();
   attached->tend(host.clocks.monotonic());
+}
+
+int64_t refuse_or_await_room(Thread& thread) {
+  return reaper().refuse_or_park(thread);
 }
 
 void prepare_cut() {
@@ -91,6 +95,7 @@ void save(Writer& writer) {
   save_losses(writer);
   writer(host_cache(), overlay(), mounts(), console_tail());
   save_store(writer);
+  writer(saves());
   save_parking(writer);
   OpenFile::save_outside_files(writer);
   save_watches(writer);
@@ -101,6 +106,7 @@ void load(Reader& reader) {
   load_losses(reader);
   reader(host_cache(), overlay(), mounts(), console_tail());
   load_store(reader);
+  reader(saves());
   load_parking(reader);
   OpenFile::load_outside_files(reader);
   load_watches(reader);

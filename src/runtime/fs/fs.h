@@ -32,6 +32,8 @@ void take_answer(ByteView question, ByteView answer);
 
 // Before the digest is reported: adds some of what has been stored in shared mappings.
 void end_entry();
+// For a call that has met ENOSPC. If room may be on its way, it parks, to run again.
+int64_t refuse_or_await_room(Thread& thread);
 // Before the volume's cut: moves the pages of shared mappings into it.
 void prepare_cut();
 // After save_objects() and load_objects(), respectively.

@@ -2,7 +2,7 @@
 
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/reaper.h"
-#include "runtime/host/host.h"
+#include "runtime/fs/saves.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -28,20 +28,14 @@ Reserves::Account account_of(const VolumeNode& place, uint32_t owner) {
   return {.folder = volume::kRootInode, .is_roots = owner == 0};
 }
 
-void release(const VolumeNode& file) {
-  if (file.is_regular() && store().is_orphan(file.inode()) && reaper().wants(file.inode())) {
-    reaper().take(file.inode());
-  }
-  store().release(file.inode());
-}
-
 }  // namespace
 
-Growth::Growth(const VolumeNode& place, uint64_t bytes, std::optional<uint32_t> owner)
-    : blocks_before_(server_blocks()) {
+Growth::Growth(const VolumeNode& place, uint64_t bytes, std::optional<uint32_t> owner) {
   if (is_drawing) return;
+  saves().expire();
+  blocks_before_ = taken_blocks();
   const uint64_t most = bytes / volume::kBlockSize * 2 + kOverheadBlocks;
-  if (!reserves().has_claims() && reserves().common_room(blocks_before_) > most) return;
+  if (!reserves().has_debts() && reserves().common_room(blocks_before_) > most) return;
   account_ = account_of(place, owner.value_or(place.attributes().uid));
   is_drawing = true;
   allow_blocks(reserves().room_of(*account_, blocks_before_));
@@ -50,47 +44,43 @@ Growth::Growth(const VolumeNode& place, uint64_t bytes, std::optional<uint32_t> 
 Growth::~Growth() {
   if (!account_) return;
   is_drawing = false;
-  reserves().grew(*account_, blocks_before_, server_blocks(), host.clocks.monotonic());
+  reserves().grew(*account_, blocks_before_, taken_blocks());
   allow_common_room();
 }
 
-Cut::Cut(const VolumeNode& file)
-    : file_(file.inode()), blocks_before_(server_blocks()), doomed_before_(reaper().blocks()) {
-  if (!reserves().has_claims() && reserves().common_room(blocks_before_) > 0) return;
-  account_ = account_of(file, file.attributes().uid);
-}
-
-Cut::~Cut() {
-  if (!account_) return;
-  // The inode in which the reaper holds them may take a block, which is not the file's loss.
-  const uint64_t freed = blocks_before_ - std::min(blocks_before_, server_blocks());
-  reserves().cut(*account_, file_, std::max(freed, reaper().blocks() - doomed_before_),
-                 host.clocks.monotonic());
-  allow_common_room();
-}
-
-// A file may have been made under another account, and then renamed or given away. So its removal
+// A file may have been made under another account, and then renamed or given away. So what it frees
 // counts for its present account only if that has drawn.
-void release_file(const VolumeNode& file) {
-  if (!reserves().has_claims() || !file.is_regular()) return release(file);
-  const uint64_t before = server_blocks();
-  reserves().closed(file.inode(), before);
-  const Attributes facts = file.attributes();
-  const auto account = facts.links == 0 ? std::optional(account_of(file, facts.uid)) : std::nullopt;
-  release(file);
-  if (account && reserves().has_drawn(*account))
-    reserves().shrank(*account, before, server_blocks());
+std::optional<Reserves::Account> account_in_debt(const VolumeNode& file) {
+  if (!reserves().has_debts()) return std::nullopt;
+  const Reserves::Account account = account_of(file, file.attributes().uid);
+  return reserves().has_drawn(account) ? std::optional(account) : std::nullopt;
+}
+
+void give_back(const std::optional<Reserves::Account>& account, const std::function<void()>& work) {
+  const uint64_t before = taken_blocks();
+  work();
+  if (!account) return;
+  reserves().shrank(*account, before, taken_blocks());
   allow_common_room();
 }
 
-void expire_cuts() {
-  if (!reserves().has_claims()) return;
-  reserves().expire(host.clocks.monotonic(), server_blocks());
-  allow_common_room();
+void release_file(const VolumeNode& file) {
+  const Inode inode = file.inode();
+  if (!file.is_regular() || !store().is_orphan(inode)) return store().release(inode);
+  give_back(account_in_debt(file), [&] {
+    if (reaper().wants(inode)) reaper().take(inode);
+    store().release(inode);
+  });
+}
+
+bool has_room_to_write(const VolumeNode& file, uint64_t offset, uint64_t length) {
+  const Growth growth(file, length);
+  return store().has_room_to_write(file.inode(), offset, length);
 }
 
 uint64_t room_at(const VolumeNode& place, uint32_t owner) {
-  const uint64_t blocks = reserves().room_of(account_of(place, owner), server_blocks());
+  saves().expire();
+  const uint64_t blocks = reserves().room_of(account_of(place, owner), taken_blocks());
   allow_common_room();
   return blocks * volume::kBlockSize;
 }

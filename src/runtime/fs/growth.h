@@ -23,25 +23,14 @@ class Growth {
   uint64_t blocks_before_ = 0;
 };
 
-// While it lives, what is cut from the file is kept for its account.
-class Cut {
- public:
-  explicit Cut(const VolumeNode& file);
-  ~Cut();
-  Cut(const Cut&) = delete;
-  Cut& operator=(const Cut&) = delete;
-
- private:
-  Inode file_;
-  uint64_t blocks_before_;
-  uint64_t doomed_before_;
-  std::optional<Reserves::Account> account_;
-};
-
+// The file's account, if that has drawn on its reserve.
+std::optional<Reserves::Account> account_in_debt(const VolumeNode& file);
+// What `work` frees pays off that account's debt, and no other's.
+void give_back(const std::optional<Reserves::Account>& account, const std::function<void()>& work);
 // Releases the inode of a node that is ending, and settles what that frees.
 void release_file(const VolumeNode& file);
-void expire_cuts();
 
+bool has_room_to_write(const VolumeNode& file, uint64_t offset, uint64_t length);
 // How many bytes that user could add there.
 uint64_t room_at(const VolumeNode& place, uint32_t owner);
 

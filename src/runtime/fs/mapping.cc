@@ -7,6 +7,7 @@
 #include "runtime/fs/host_node.h"
 #include "runtime/fs/losses.h"
 #include "runtime/fs/parking.h"
+#include "runtime/fs/reaper.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
@@ -154,8 +155,11 @@ bool Mapping::is_hole(uint64_t offset) const {
 }
 
 bool Mapping::can_fill_holes(AddressRange range) const {
-  const Growth growth(in_volume(), range.size());
-  return store().has_room_to_write(inode_number(), range.start, range.size());
+  // A store cannot wait for the reaper, as a call does.
+  while (!has_room_to_write(in_volume(), range.start, range.size())) {
+    if (!reaper().hurry()) return false;
+  }
+  return true;
 }
 
 void Mapping::fill_hole(uint64_t offset) {
@@ -215,30 +219,33 @@ void Mapping::settle_all() {
   }
 }
 
-std::vector<Inode> Mapping::prepare_snapshot(Inode needed) {
+std::vector<Inode> Mapping::prepare_snapshot() {
   std::vector<Inode> scratch;
   std::map<Inode, Mapping*> changed;
   for (Mapping* mapping : all_mappings) {
     const VolumeNode* file = VolumeNode::from(*mapping->node_);
     if (!file || file->is_past() || !store().is_intact(file->inode())) continue;
     if (file->attributes().links == 0 || store().is_as_in_snapshot(file->inode())) continue;
-    if (file->inode() != needed && is_only_in_scratch(*file)) {
+    if (is_only_in_scratch(*file)) {
       scratch.push_back(file->inode());
     } else {
       changed[file->inode()] = mapping;
     }
   }
   std::ranges::sort(scratch);
-  if (changed.empty()) return scratch;
+  if (!changed.empty()) close_pages_of(changed);
+  return scratch;
+}
+
+void Mapping::close_pages_of(const std::map<Inode, Mapping*>& files) {
   for (const auto& [pid, process] : kernel.processes) {
     if (process->memory) process->memory->pager().close_pages();
   }
-  for (const auto& [inode, mapping] : changed) {
+  for (const auto& [inode, mapping] : files) {
     mapping->end_common_pages();
     mapping->date_stores();
   }
   write_back_all();
-  return scratch;
 }
 
 std::optional<Duration> Mapping::next_settling() {

@@ -31,9 +31,10 @@ class Mapping : public Saved<Mapping, PagedContent> {
   static std::optional<Duration> next_settling();
   // Between entries. Adds the files that may hold stores of which the volume has yet to hear.
   static void list_unsettled(std::vector<Inode>& inodes);
-  // Puts every store in the volume, and has the next one to each page fault. That is spared the
-  // scratch files that it returns, which the snapshot must leave out. `needed` is not among them.
-  static std::vector<Inode> prepare_snapshot(Inode needed);
+  // Puts every store to them in the volume, and has the next one to each page fault.
+  static void close_pages_of(const std::map<Inode, Mapping*>& files);
+  // Does so for all but the scratch files that it returns, which the snapshot must leave out.
+  static std::vector<Inode> prepare_snapshot();
   static void save_settling(Writer& writer);
   static void load_settling(Reader& reader);
 

@@ -10,6 +10,7 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
+#include "runtime/fs/saves.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/io/pipe.h"
@@ -61,7 +62,10 @@ void require_not_planted(const Credentials& who, const Place& place) {
 Ref<Node> prepare_to_write(Thread& thread, const Place& place, int flags) {
   require_not_running(*place.node);
   const Ref<VolumeNode> file = writable_node(thread, place);
-  if (flags & O_TRUNC) checked(resize(thread, *file, 0));
+  if (flags & O_TRUNC) {
+    checked(resize(thread, *file, 0));
+    saves().tie_to_writers(file->inode());
+  }
   return file;
 }
 
@@ -89,6 +93,8 @@ Result open_found(Thread& thread, int flags, uint32_t mode, Lookup lookup, const
   if (thread.call.file) {
     return install_file(thread, open_named_pipe(thread, {}, flags), (flags & O_CLOEXEC) != 0);
   }
+  // O_TRUNC has let other threads run. It has changed nothing yet, so the call begins again.
+  if (thread.call.source) thread.call.deadline.reset();
   if (flags & O_PATH) flags &= kPathFlags;
   if ((flags & O_CREAT) && (flags & O_DIRECTORY)) return -EINVAL;
   if ((flags & kUnnamed) && (!(flags & O_DIRECTORY) || (flags & O_ACCMODE) == O_RDONLY)) {
@@ -110,7 +116,7 @@ Result open_found(Thread& thread, int flags, uint32_t mode, Lookup lookup, const
                    : flags & kUnnamed ? open_unnamed(thread, place, flags, mode & ALLPERMS)
                                       : open_existing(thread, place, flags);
   auto* regular = file->may_write() ? dynamic_cast<RegularFile*>(file.get()) : nullptr;
-  if (regular) regular->count_as_writer();
+  if (regular) regular->count_as_writer((flags & (O_APPEND | O_TRUNC)) == O_APPEND);
   return install_file(thread, std::move(file), (flags & O_CLOEXEC) != 0);
 }
 

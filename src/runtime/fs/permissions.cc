@@ -33,16 +33,12 @@ void inherit_group(const Credentials& who, const Attributes& directory, volume::
   }
 }
 
-void inherit_lists(Inode inode, uint32_t mode, Acl inherited) {
-  const Duration now = host.clocks.real();
-  // A file that lacked its list would be open to the whole of its group.
-  without_limit([&] {
-    if (S_ISDIR(mode)) store().set_xattr(inode, kDefaultAcl, inherited.to_attribute(), 0, now);
-    inherited.set_permissions(mode);
-    if (inherited.is_extended()) {
-      store().set_xattr(inode, kAccessAcl, inherited.to_attribute(), 0, now);
-    }
-  });
+Xattrs inherited_lists(uint32_t mode, Acl inherited) {
+  Xattrs lists;
+  if (S_ISDIR(mode)) lists.emplace(kDefaultAcl, inherited.to_attribute());
+  inherited.set_permissions(mode);
+  if (inherited.is_extended()) lists.emplace(kAccessAcl, inherited.to_attribute());
+  return lists;
 }
 
 bool needs_more_blocks(Xattrs xattrs, std::string_view name, ByteView value) {
@@ -163,13 +159,16 @@ Ref<VolumeNode> create_node(Thread& thread, VolumeNode& directory, std::string_v
     inherited = acl_of(directory, kDefaultAcl);
     what.mode &= ~(inherited ? ACCESSPERMS & ~inherited->permissions() : thread.process->fs.umask);
   }
+  const Xattrs lists = inherited ? inherited_lists(what.mode, *inherited) : Xattrs();
+  if (!lists.empty()) what.xattr_bytes = encode(lists).size();
   const Duration now = host.clocks.real();
   const Growth growth(directory, 0, what.uid);
   const Inode inode = checked(name.empty() ? store().create_unnamed(what, now, directory.inode())
                                            : store().create(directory.inode(), name, what, now));
   Ref<VolumeNode> node = name.empty() ? directory.named(inode, fmt::format("#{}", inode))
                                       : directory.named(inode, name);
-  if (inherited) inherit_lists(inode, what.mode, *inherited);
+  // There was room for them before the inode and the name took some.
+  if (!lists.empty()) without_limit([&] { checked(store().store_xattrs(inode, lists, now)); });
   note_written(Portion::of_inode(inode));
   note_written(store().portion_of_xattrs(inode));
   note_written(Portion::of_content(inode, 0, what.target.size()));

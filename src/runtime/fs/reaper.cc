@@ -19,6 +19,7 @@ constexpr uint64_t kBytesPerFile = 256 * kKiB;
 constexpr size_t kMostFiles = 16384;
 // Blocks that others may need are looked at one by one, which takes so many times as long.
 constexpr uint64_t kCostOfSharing = 16;
+constexpr size_t kVersionsInAnEntry = 256;
 
 uint64_t blocks_of(Inode file) {
   return volume::with_index(store().attributes(file).blocks);
@@ -43,6 +44,12 @@ bool trace_share(Inode file, uint64_t offset, const IsAtHand& is_at_hand) try {
   return true;
 }
 
+bool is_ready_to_sort(Inode version) try {
+  return store().trace_inode(version, is_warm_or_wanted);
+} catch (const volume::Lost&) {
+  return true;
+}
+
 }  // namespace
 
 bool Reaper::wants(Inode file) const {
@@ -55,29 +62,81 @@ bool Reaper::wants(Inode file) const {
   return blocks > 1 && files_.size() < kMostFiles && !trace_share(file, 0, is_warm);
 }
 
-void Reaper::take(Inode file) {
+void Reaper::take(Inode file, std::optional<uint64_t> shared) {
   store().hold(file);
+  store().set_claim(file, std::nullopt);
   store().stop_counting(file);
-  const Doomed& doomed = files_[file] = {.frees_all = store().is_plain(file)};
-  if (doomed.frees_all) without_limit([&] { blocks_ += blocks_of(file); });
+  if (store().is_plain(file)) shared = 0;
+  const uint64_t blocks = store().attributes(file).blocks;
+  const uint64_t promised =
+      shared ? blocks_of(file) - volume::with_index_among(*shared, blocks) : 0;
+  files_[file] = {.promised = promised};
+  without_limit([&] { blocks_ += promised; });
   trace_share(file, 0, is_warm_or_wanted);
 }
 
+bool Reaper::has_work() const {
+  return !files_.empty() || !store().history().unsorted.empty();
+}
+
 void Reaper::end_entry() {
-  if (files_.empty()) return;
-  for (uint64_t work = 0; !files_.empty();) {
-    auto& [file, doomed] = *files_.begin();
+  if (!files_.empty()) free_files();
+  sort_versions();
+  waiters_.wake_all();
+}
+
+Result Reaper::refuse_or_park(Thread& thread) {
+  return has_work() ? block_on(thread, waiters_, kBlockedNoSignals) : -ENOSPC;
+}
+
+bool Reaper::hurry() {
+  if (!has_work()) return false;
+  if (uint64_t work = 0; !files_.empty()) {
+    free_next(work);
+    allow_common_room();
+  } else if (const std::optional<Inode> unseen = store().sort_version()) {
+    take(*unseen);
+  }
+  return true;
+}
+
+void Reaper::free_files() {
+  for (uint64_t work = 0; !files_.empty(); free_next(work)) {
+    const auto& [file, doomed] = *files_.begin();
     if (work >= kShare) {
       want_portion(Portion::of_inode(file));  // Which brings the next entry.
       break;
     }
     if (store().is_intact(file) && !trace_share(file, doomed.offset, is_warm_or_wanted)) break;
-    if (store().is_intact(file) && free_share(file, doomed, work)) continue;
-    store().release(file);
-    files_.erase(files_.begin());
   }
-  if (files_.empty()) blocks_ = 0;
   allow_common_room();
+}
+
+// Takes what dropped snapshots held. Freeing brings further entries for as long as there are files.
+void Reaper::sort_versions() {
+  const std::vector<Inode>& unsorted = store().history().unsorted;
+  if (files_.size() >= kVersionsInAnEntry) return;
+  for (size_t step = 0; step < kVersionsInAnEntry && !unsorted.empty(); ++step) {
+    const Inode next = unsorted.back();
+    if (!is_ready_to_sort(next)) return;
+    if (step == 0) want_portion(Portion::of_inode(next));  // For the next entry.
+    if (const std::optional<Inode> unseen = store().sort_version()) take(*unseen);
+  }
+}
+
+void Reaper::free_next(uint64_t& work) {
+  auto& [file, doomed] = *files_.begin();
+  const uint64_t before = store().usage().bytes;
+  if (store().is_intact(file) && free_share(file, doomed, work)) {
+    const uint64_t freed = (before - std::min(before, store().usage().bytes)) / kBlockSize;
+    const uint64_t given = std::min(freed, doomed.promised);
+    doomed.promised -= given;
+    blocks_ -= given;
+    return;
+  }
+  blocks_ -= doomed.promised;
+  store().release(file);
+  files_.erase(files_.begin());
 }
 
 // Returns whether there is another.
@@ -89,7 +148,6 @@ bool Reaper::free_share(Inode file, Doomed& doomed, uint64_t& work) {
   const uint64_t cost = cost_of(file);
   store().punch_hole(file, doomed.offset, end - doomed.offset, {});
   const uint64_t left = blocks_of(file);
-  if (doomed.frees_all) blocks_ -= before - left;
   // Looking for the next block may read the disk, so that is done only in a hole.
   const std::optional<uint64_t> next =
       left > 0 && left < before && end < volume::kLargestFile ? end : store().next_block(file, end);
@@ -100,7 +158,7 @@ bool Reaper::free_share(Inode file, Doomed& doomed, uint64_t& work) {
 }
 
 void Reaper::fields(Reader& reader) {
-  reader(files_, blocks_);
+  reader(files_, blocks_, waiters_);
   for (const auto& [file, doomed] : files_) store().hold(file);
 }
 

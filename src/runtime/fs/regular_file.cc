@@ -3,8 +3,10 @@
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 
+#include "runtime/fs/growth.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/fs/reaper.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -23,12 +25,13 @@ MutableBytes stand_in(size_t size) {
 }  // namespace
 
 RegularFile::~RegularFile() {
-  if (is_writer_) VolumeNode::from(node())->add_writers(-1);
+  if (is_writer_) VolumeNode::from(node())->remove_writer(only_appends_);
 }
 
-void RegularFile::count_as_writer() {
+void RegularFile::count_as_writer(bool only_appends) {
+  only_appends_ = only_appends;
   is_writer_ = true;
-  VolumeNode::from(node())->add_writers(1);
+  VolumeNode::from(node())->add_writer(only_appends);
 }
 
 Result RegularFile::await_content(Thread& thread, uint64_t start, uint64_t length) {
@@ -83,6 +86,11 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
   const uint64_t room = require_size_within_limit(thread, start + 1) - start;
   const uint64_t end = start + std::min(from.size(), room);
   if (const Result parked = file.await_change(thread, start, end)) return parked;
+  // Many servers take a short write for a full disk.
+  if (reaper().has_work() && !has_room_to_write(file, start, end - start) &&
+      store().lack_of_room(file.inode()) == -ENOSPC) {
+    return reaper().refuse_or_park(thread);
+  }
   drop_privileges_for_write(thread.credentials, file);
 
   uint64_t total = 0;

@@ -14,19 +14,20 @@ class RegularFile : public Saved<RegularFile, OpenFile> {
   ~RegularFile() override;
 
   // The file cannot be run until this is closed.
-  void count_as_writer();
+  void count_as_writer(bool only_appends);
 
   Result read(Thread& thread, Buffers& into, Offset offset) override;
   Result write(Thread& thread, Buffers& from, Offset offset) override;
   Result seek(Thread& thread, int64_t offset, int whence) override;
   Result ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
 
-  void fields(auto& archive) { archive(is_writer_); }
+  void fields(auto& archive) { archive(is_writer_, only_appends_); }
 
  private:
   Result await_content(Thread& thread, uint64_t start, uint64_t length);
 
   bool is_writer_ = false;
+  bool only_appends_ = false;
   ReadAhead read_ahead_;
 };
 

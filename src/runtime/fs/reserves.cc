@@ -44,7 +44,7 @@ uint64_t Reserves::unspent(Account account) const {
 }
 
 uint64_t Reserves::common_limit() const {
-  return excess(common_ + owed_, all_kept_);
+  return common_ + owed_;
 }
 
 uint64_t Reserves::common_room(uint64_t used) const {
@@ -52,65 +52,29 @@ uint64_t Reserves::common_room(uint64_t used) const {
 }
 
 uint64_t Reserves::room_of(Account account, uint64_t used) {
-  repay(used + all_kept_);
-  const auto kept = kept_.find(account.whole());
-  return (kept == kept_.end() ? 0 : kept->second.blocks) + common_room(used) + unspent(account);
+  repay(used);
+  return common_room(used) + unspent(account);
 }
 
-void Reserves::grew(Account account, uint64_t before, uint64_t after, Duration now) {
-  uint64_t drawn = excess(after, before);
+void Reserves::grew(Account account, uint64_t before, uint64_t after) {
+  const uint64_t drawn = excess(after, before);
   const uint64_t room = common_room(before);
-  if (const auto kept = kept_.find(account.whole()); kept != kept_.end() && drawn > 0) {
-    const uint64_t reused = std::min(drawn, kept->second.blocks);
-    drawn -= reused;
-    all_kept_ -= reused;
-    kept->second.last_used = now;
-    if ((kept->second.blocks -= reused) == 0) kept_.erase(kept);
-  }
   if (drawn > room) {
     debts_[account] += drawn - room;
     owed_ += drawn - room;
   }
-  common_used_ = excess(after + all_kept_, owed_);
+  common_used_ = excess(after, owed_);
 }
 
 void Reserves::shrank(Account account, uint64_t before, uint64_t after) {
-  repay(before + all_kept_);
+  repay(before);
   const auto debt = debts_.find(account);
   if (debt != debts_.end() && unspent(account) > 0) {
     const uint64_t paid = std::min(debt->second, excess(before, after));
     owed_ -= paid;
     if ((debt->second -= paid) == 0) debts_.erase(debt);
   }
-  common_used_ = excess(after + all_kept_, owed_);
-}
-
-void Reserves::cut(Account account, uint64_t file, uint64_t blocks, Duration now) {
-  if (blocks == 0) return;
-  Kept& kept = kept_[account.whole()];
-  kept.last_cut = account;
-  kept.blocks += blocks;
-  kept.files.insert(file);
-  kept.last_used = now;
-  all_kept_ += blocks;
-}
-
-void Reserves::closed(uint64_t file, uint64_t used) {
-  let_go(used, [&](Kept& kept) { return kept.files.erase(file) > 0 && kept.files.empty(); });
-}
-
-void Reserves::expire(Duration now, uint64_t used) {
-  let_go(used, [&](const Kept& kept) { return now - kept.last_used >= kLongestKept; });
-}
-
-void Reserves::let_go(uint64_t used, const std::function<bool(Kept&)>& is_due) {
-  for (auto next = kept_.begin(); next != kept_.end();) {
-    const auto kept = next++;
-    if (!is_due(kept->second)) continue;
-    all_kept_ -= kept->second.blocks;
-    shrank(kept->second.last_cut, used + kept->second.blocks, used);
-    kept_.erase(kept);
-  }
+  common_used_ = excess(after, owed_);
 }
 
 // An account that has spent its reserve is a filler. Fillers compete for what is freed, as on any

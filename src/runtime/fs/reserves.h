@@ -7,17 +7,11 @@
 //
 // Nothing records which account a block belongs to: unless it is told who freed them, blocks pay
 // off the smallest debts first, which are not the filler's.
-//
-// Programs save a file by emptying it and writing it again. So on a full volume, what is cut from a
-// file is kept for its folder, and counts as used, until the file is closed or left alone.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <map>
-#include <set>
-
-#include "base/time.h"
 
 namespace understudy::runtime::fs {
 
@@ -34,50 +28,32 @@ class Reserves {
     auto operator<=>(const Account&) const = default;
   };
 
-  static constexpr Duration kLongestKept = 60s;
-
   // Sizes are in blocks.
   void set_limit(uint64_t limit);
   // The use at which the common part is full, and how much of it is left.
   uint64_t common_limit() const;
   uint64_t common_room(uint64_t used) const;
   // If not, accounts do not matter while the common room lasts.
-  bool has_claims() const { return !debts_.empty() || !kept_.empty(); }
+  bool has_debts() const { return !debts_.empty(); }
   bool has_drawn(Account account) const { return debts_.contains(account); }
   // How much the account may add now.
   uint64_t room_of(Account account, uint64_t used);
   // After room_of(account, before).
-  void grew(Account account, uint64_t before, uint64_t after, Duration now);
+  void grew(Account account, uint64_t before, uint64_t after);
   // What was freed pays off no other account's debt.
   void shrank(Account account, uint64_t before, uint64_t after);
 
-  void cut(Account account, uint64_t file, uint64_t blocks, Duration now);
-  void closed(uint64_t file, uint64_t used);
-  void expire(Duration now, uint64_t used);
-
-  void fields(auto& archive) {
-    archive(common_, held_back_, debts_, owed_, common_used_, kept_, all_kept_);
-  }
+  void fields(auto& archive) { archive(common_, held_back_, debts_, owed_, common_used_); }
 
  private:
-  struct Kept {
-    Account last_cut;
-    uint64_t blocks = 0;
-    std::set<uint64_t> files;
-    Duration last_used{};
-  };
-
   uint64_t unspent(Account account) const;
   void repay(uint64_t used);
-  void let_go(uint64_t used, const std::function<bool(Kept&)>& is_due);
 
   uint64_t common_ = 0;
   uint64_t held_back_ = 0;
   std::map<Account, uint64_t> debts_;
-  uint64_t owed_ = 0;             // Their sum.
-  uint64_t common_used_ = 0;      // When last seen. Above `common_` if the limit was lowered.
-  std::map<Account, Kept> kept_;  // By whole().
-  uint64_t all_kept_ = 0;
+  uint64_t owed_ = 0;         // Their sum.
+  uint64_t common_used_ = 0;  // When last seen. Above `common_` if the limit was lowered.
 };
 
 }  // namespace understudy::runtime::fs

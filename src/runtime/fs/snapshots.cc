@@ -4,11 +4,8 @@
 
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
-#include "runtime/fs/parking.h"
-#include "runtime/fs/reaper.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/refusal.h"
-#include "volume/tree.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -17,8 +14,6 @@ using volume::History;
 using volume::Interval;
 using volume::kByCommand;
 using volume::SnapshotNumber;
-
-constexpr size_t kVersionsInAnEntry = 256;
 
 const History& history() {
   return store().history();
@@ -32,9 +27,9 @@ bool has_folders() {
   return mounts().still_planned() == 0 && !mounts().data_folders().empty();
 }
 
-SnapshotNumber take(std::set<Interval> keepers, Inode needed = 0) {
+SnapshotNumber take(std::set<Interval> keepers) {
   const std::vector<Inode> tops = mounts().data_folders();
-  const std::vector<Inode> scratch = Mapping::prepare_snapshot(needed);
+  const std::vector<Inode> scratch = Mapping::prepare_snapshot();
   const SnapshotNumber number =
       store().take_snapshot({tops.begin(), tops.end()}, std::move(keepers), host.clocks.real());
   for (const Inode file : scratch) store().leave_out(file);
@@ -88,6 +83,8 @@ std::string list() {
   return lines;
 }
 
+}  // namespace
+
 void keep_schedules() {
   std::set<Interval> due;
   for (auto& [interval, schedule] : store().schedules()) {
@@ -99,25 +96,6 @@ void keep_schedules() {
   take(due);
   for (const Interval interval : due) let_go(interval, history().schedules.at(interval).keep);
 }
-
-bool is_ready_to_sort(Inode version) try {
-  return store().trace_inode(version, is_warm_or_wanted);
-} catch (const volume::Lost&) {
-  return true;
-}
-
-// It runs after the reaper, which brings further entries for as long as it has files.
-void sort_versions() {
-  if (history().unsorted.empty() || reaper().files() >= kVersionsInAnEntry) return;
-  for (size_t step = 0; step < kVersionsInAnEntry && !history().unsorted.empty(); ++step) {
-    const Inode next = history().unsorted.back();
-    if (!is_ready_to_sort(next)) return;
-    if (step == 0) want_portion(Portion::of_inode(next));  // For the next entry.
-    if (const std::optional<Inode> unseen = store().sort_version()) reaper().take(*unseen);
-  }
-}
-
-}  // namespace
 
 std::string run_snapshot_command(std::span<const std::string> words) {
   const auto is = [&](std::string_view verb, size_t arguments) {
@@ -151,12 +129,8 @@ Ref<VolumeNode> snapshots_of(const VolumeNode& directory) {
 
 Ref<VolumeNode> frozen(const VolumeNode& file) {
   if (history().snapshots.size() >= 2 * History::kMostSnapshots) fail(EAGAIN);
-  return VolumeNode::of(file.inode() | volume::tag_for(take({}, file.inode())), false);
-}
-
-void tend_snapshots() {
-  keep_schedules();
-  sort_versions();
+  if (file.mapping()) Mapping::close_pages_of({{file.inode(), file.mapping()}});
+  return VolumeNode::of(store().freeze(file.inode(), host.clocks.real()), false);
 }
 
 std::optional<Duration> next_snapshot() {

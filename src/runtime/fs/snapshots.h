@@ -1,4 +1,4 @@
-// Carries out `understudy snapshot`, keeps to its schedules, and frees what dropped snapshots held.
+// Carries out `understudy snapshot`, and keeps to its schedules.
 #pragma once
 
 #include <optional>
@@ -21,7 +21,7 @@ Ref<VolumeNode> snapshots_of(const VolumeNode& directory);
 Ref<VolumeNode> frozen(const VolumeNode& file);
 
 // Call it in each entry.
-void tend_snapshots();
+void keep_schedules();
 // When that next needs one, in monotonic time.
 std::optional<Duration> next_snapshot();
 

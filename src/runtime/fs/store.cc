@@ -44,6 +44,42 @@ void apply_limit() {
   allow_common_room();
 }
 
+class LiftedQuotas {
+ public:
+  LiftedQuotas() = default;
+  ~LiftedQuotas() { store().enforce_quotas(enforced_); }
+  LiftedQuotas(const LiftedQuotas&) = delete;
+  LiftedQuotas& operator=(const LiftedQuotas&) = delete;
+
+ private:
+  bool enforced_ = store().enforce_quotas(false);
+};
+
+class LiftedLimits {
+ public:
+  LiftedLimits() { store().set_limit(2 * kNoLimit); }
+  ~LiftedLimits() { store().set_limit(limit_ + allowance() - allowed_); }
+  LiftedLimits(const LiftedLimits&) = delete;
+  LiftedLimits& operator=(const LiftedLimits&) = delete;
+
+ private:
+  uint64_t limit_ = store().usage().limit;
+  uint64_t allowed_ = allowance();
+  LiftedQuotas quotas_;
+};
+
+class OwnAccount {
+ public:
+  OwnAccount() = default;
+  ~OwnAccount() { own_bytes += static_cast<int64_t>(store().usage().bytes - before_); }
+  OwnAccount(const OwnAccount&) = delete;
+  OwnAccount& operator=(const OwnAccount&) = delete;
+
+ private:
+  LiftedLimits lifted_;
+  uint64_t before_ = store().usage().bytes;
+};
+
 }  // namespace
 
 void attach_store(volume::FileSystem& files) {
@@ -78,29 +114,27 @@ void set_room(const VolumeRoom& room) {
 }
 
 void allow_blocks(uint64_t blocks) {
-  store().set_limit(store().usage().bytes + blocks * volume::kBlockSize);
+  const volume::Usage usage = store().usage();
+  store().set_limit(usage.bytes + usage.claimed + blocks * volume::kBlockSize);
 }
 
 void allow_common_room() {
   store().set_limit(reserves().common_limit() * volume::kBlockSize + allowance());
 }
 
-void without_limit(const std::function<void()>& work) {
-  const uint64_t limit = store().usage().limit;
-  const uint64_t allowed = allowance();
-  store().set_limit(2 * kNoLimit);
-  const bool enforced = store().enforce_quotas(false);
+void without_quotas(const std::function<void()>& work) {
+  const LiftedQuotas lifted;
   work();
-  store().enforce_quotas(enforced);
-  store().set_limit(limit + allowance() - allowed);
+}
+
+void without_limit(const std::function<void()>& work) {
+  const LiftedLimits lifted;
+  work();
 }
 
 void on_own_account(const std::function<void()>& work) {
-  without_limit([&] {
-    const uint64_t before = store().usage().bytes;
-    work();
-    own_bytes += static_cast<int64_t>(store().usage().bytes - before);
-  });
+  const OwnAccount account;
+  work();
 }
 
 // It comes out of the margin that the room leaves, which is a smaller part of a larger disk.
@@ -114,10 +148,14 @@ uint64_t server_blocks() {
   return (bytes - std::min(bytes, allowance())) / volume::kBlockSize;
 }
 
+uint64_t taken_blocks() {
+  return server_blocks() + store().usage().claimed / volume::kBlockSize;
+}
+
 VolumeUse server_use() {
   return {.used = server_blocks() * volume::kBlockSize,
           .limit = host.server.command.empty() ? 0 : server_limit(),
-          .free = reserves().common_room(server_blocks()) * volume::kBlockSize,
+          .free = reserves().common_room(taken_blocks()) * volume::kBlockSize,
           .in_snapshots = store().history().blocks * volume::kBlockSize};
 }
 

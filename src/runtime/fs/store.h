@@ -29,6 +29,7 @@ Reserves& reserves();
 void allow_blocks(uint64_t blocks);
 void allow_common_room();
 
+void without_quotas(const std::function<void()>& work);
 // For the little that the runtime adds to the server's files, and that must not fail.
 void without_limit(const std::function<void()>& work);
 // Also keeps what `work` takes or frees off the server's account. A server that has filled its
@@ -41,6 +42,8 @@ uint64_t room_for_host_files();
 // As the server should see them.
 uint64_t server_blocks();
 VolumeUse server_use();
+// With those that are kept for files that are being saved over.
+uint64_t taken_blocks();
 
 // True also if they are the same.
 bool is_within(Inode directory, Inode ancestor);

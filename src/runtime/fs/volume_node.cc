@@ -7,7 +7,7 @@
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
-#include "runtime/fs/reaper.h"
+#include "runtime/fs/saves.h"
 #include "runtime/fs/snapshots.h"
 #include "runtime/fs/special_files.h"
 #include "runtime/fs/watches.h"
@@ -183,21 +183,15 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) try {
   return -EIO;  // The call may have written something already.
 }
 
-bool VolumeNode::needs_its_room_back() const {
-  return !store().is_plain(inode_) &&
-         reserves().common_room(server_blocks()) < 2 * attributes().blocks;
+void VolumeNode::add_writer(bool appends) {
+  ++writers_;
+  if (appends) ++appenders_;
 }
 
-Result VolumeNode::truncate(uint64_t size, bool frees_at_once) {
-  if (is_log_) return 0;
-  const Cut cut(*this);
-  if (size == 0 && !frees_at_once && reaper().wants(inode_)) {
-    reaper().take(store().set_content_aside(inode_, host.clocks.real()));
-  }
-  const Result result = store().truncate(inode_, size, host.clocks.real());
-  host.digest.add(size);
-  if (mapping()) mapping()->follow_size();
-  return announce_unless_failed(result, *this, IN_MODIFY);
+void VolumeNode::remove_writer(bool appends) {
+  --writers_;
+  if (appends) --appenders_;
+  if (writers_ == (appends ? 0 : appenders_)) saves().closed(inode_);
 }
 
 Result VolumeNode::allocate(uint64_t offset, uint64_t length, bool keep_size) {
@@ -221,7 +215,6 @@ Result VolumeNode::zero_range(uint64_t offset, uint64_t length, bool keep_size) 
 
 Result VolumeNode::punch_hole(uint64_t offset, uint64_t length) {
   if (is_log_) return 0;
-  const Cut cut(*this);
   const Result result = store().punch_hole(inode_, offset, length, host.clocks.real());
   if (result == 0 && mapping()) mapping()->follow_hole(offset, length);
   return result;

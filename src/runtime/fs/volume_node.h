@@ -60,9 +60,15 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   bool awaits_name() const { return awaits_name_; }
   void set_awaits_name(bool awaits) { awaits_name_ = awaits; }
 
-  // Counts the descriptions that are open for writing.
-  void add_writers(int count) { writers_ += count; }
+  // Counts the descriptions that are open for writing, and those of them that only append.
+  void add_writer(bool appends);
+  void remove_writer(bool appends);
   bool has_writers() const { return writers_ > 0; }
+  bool has_appenders() const { return appenders_ > 0; }
+
+  // Moves whenever it may have come to share more blocks with another file.
+  uint64_t times_shared() const { return times_shared_; }
+  void note_shared() { ++times_shared_; }
 
   // As await_portion(), for the inode, or for all that changing the bytes [start, end) will read.
   [[nodiscard]] Result await_attributes(Thread& thread) const;
@@ -71,15 +77,12 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   void await_erasure(Thread& thread, uint64_t start, uint64_t end) const;
 
   Result write(uint64_t offset, ByteView bytes);
-  // Whether emptying it cannot be left to the reaper, which would give the room back too late.
-  bool needs_its_room_back() const;
-  Result truncate(uint64_t size, bool frees_at_once = false);
   Result allocate(uint64_t offset, uint64_t length, bool keep_size);
   Result zero_range(uint64_t offset, uint64_t length, bool keep_size);
   Result punch_hole(uint64_t offset, uint64_t length);
 
   void fields(auto& archive) {
-    archive(inode_, is_log_, awaits_name_, writers_, directory_, name_);
+    archive(inode_, is_log_, awaits_name_, writers_, appenders_, times_shared_, directory_, name_);
   }
   void restored() override { enter(); }
 
@@ -90,6 +93,8 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   bool is_log_ = false;
   bool awaits_name_ = false;
   int32_t writers_ = 0;
+  int32_t appenders_ = 0;
+  uint64_t times_shared_ = 0;
   Ref<VolumeNode> directory_;
   std::string name_;
 };

@@ -106,6 +106,18 @@ Result set_acl(const Credentials& who, VolumeNode& node, std::string_view name, 
   return 0;
 }
 
+// Samba makes a file as its user, and then gives it its access list as root. If that fails, the
+// file stays, open to all. So it passes every limit. An older file's first list takes root's room.
+void with_room_for(const Credentials& who, const VolumeNode& node, std::string_view name,
+                   size_t size, const std::function<void()>& change) {
+  const bool is_first_guard =
+      who.can(CAP_SYS_RESOURCE) && !name.starts_with("user.") && !node.xattrs().contains(name);
+  const bool is_new = store().is_empty(node.inode());
+  const Growth growth(node, size, is_first_guard && !is_new ? 0 : node.attributes().uid);
+  if (!is_first_guard) return change();
+  is_new ? without_limit(change) : without_quotas(change);
+}
+
 Result set(Thread& thread, const Place& place, Address name_address, Address value, size_t size,
            int flags) {
   if (flags & ~(XATTR_CREATE | XATTR_REPLACE)) return -EINVAL;
@@ -115,11 +127,13 @@ Result set(Thread& thread, const Place& place, Address name_address, Address val
   require_may_change(thread.credentials, place, name);
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({hash_of(bytes)}, name);
-  const Growth growth(*node, size);
-  const Result result = is_acl(name) ? set_acl(thread.credentials, *node, name, bytes)
-                        : name.starts_with("user.") ? store().set_xattr(node->inode(), name, bytes,
-                                                                        flags, host.clocks.real())
-                                                    : change_guard(*node, name, bytes, flags);
+  Result result = 0;
+  with_room_for(thread.credentials, *node, name, size, [&] {
+    result = is_acl(name) ? set_acl(thread.credentials, *node, name, bytes)
+             : name.starts_with("user.")
+                 ? store().set_xattr(node->inode(), name, bytes, flags, host.clocks.real())
+                 : change_guard(*node, name, bytes, flags);
+  });
   if (result == 0) note_written(store().portion_of_xattrs(node->inode()));
   return announce_unless_failed(result, *node, IN_ATTRIB);
 }

@@ -7,6 +7,7 @@
 
 #include "base/report.h"
 #include "runtime/fs/calls.h"
+#include "runtime/fs/fs.h"
 #include "runtime/host/host.h"
 #include "runtime/io/calls.h"
 #include "runtime/kernel/prefetcher.h"
@@ -108,7 +109,8 @@ Result dispatch(Thread& thread) {
   host.clocks.tick();
   charge_processor_time(*thread.process);
   charge_work(1);
-  const Result result = tracing ? run_traced(thread, number) : run_handler(thread, number);
+  Result result = tracing ? run_traced(thread, number) : run_handler(thread, number);
+  if (result == -ENOSPC) result = fs::refuse_or_await_room(thread);
   host.digest.add(number);
   host.digest.add(result);
   return result;

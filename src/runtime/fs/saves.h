@@ -1,0 +1,53 @@
+// Programs save a file by cutting it and writing it again, so what is cut from a file is kept for
+// it: see volume/claim.h. No call says that a save is over. This decides when the room is let go.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "runtime/fs/volume_node.h"
+
+namespace understudy::runtime::fs {
+
+class Saves {
+ public:
+  // The file has just been cut, and had so many blocks.
+  void begin(const VolumeNode& file, uint64_t blocks);
+  // It was `open` that cut it, so the save will not outlast the descriptor.
+  void tie_to_writers(Inode file);
+  // The last descriptor that could be saving it has been closed.
+  void closed(Inode file);
+  void expire();
+
+  void fields(Writer& writer);
+  void fields(Reader& reader);
+
+ private:
+  // A save ends after a period in which nothing was written.
+  static constexpr Duration kPeriod = 60s;
+
+  // An NFS server may empty a file with one descriptor, and open another for each write.
+  enum class AtClose : uint8_t { kEnds, kEndsIfWritten, kGoesOn };
+
+  struct Save {
+    AtClose at_close{};
+    bool is_log = false;  // Someone was appending to it, whose writes show nothing.
+    bool was_cut_again = false;
+    std::optional<Reserves::Account> account;
+    Duration period_end{};
+    // The claim's count at the last cut, and when the period began.
+    uint64_t uses_at_cut = 0;
+    uint64_t uses_before = 0;
+    uint64_t largest = 0;  // The most blocks that it had at a cut in this period.
+  };
+
+  void begin_period(Inode file, Save& save);
+  void end(Inode file);
+
+  std::map<Inode, Save> saves_;
+  std::set<std::pair<Duration, Inode>> by_period_end_;
+};
+
+Saves& saves();
+
+}  // namespace understudy::runtime::fs

@@ -1,0 +1,147 @@
+#include "runtime/fs/truncation.h"
+
+#include "runtime/fs/growth.h"
+#include "runtime/fs/mapping.h"
+#include "runtime/fs/parking.h"
+#include "runtime/fs/permissions.h"
+#include "runtime/fs/reaper.h"
+#include "runtime/fs/saves.h"
+#include "runtime/fs/watches.h"
+#include "runtime/host/host.h"
+#include "runtime/kernel/run_queue.h"
+#include "volume/dense.h"
+
+namespace understudy::runtime::fs {
+namespace {
+
+using volume::blocks_for;
+using volume::kBlockSize;
+using volume::kLargestFile;
+
+constexpr uint64_t kCountedAtOnce = 32 * kMiB;
+constexpr int kHolesAtOnce = 16;
+// Looking at a block takes as long as copying so many bytes.
+constexpr uint64_t kCostOfCounting = 256;
+
+// Counts the blocks that a file shares, over several turns. Other threads may change it meanwhile,
+// but only a snapshot or a clone can raise the count. All are then taken to be shared.
+class SharedCount : public Saved<SharedCount, Object> {
+ public:
+  static constexpr std::string_view kKind = "count of shared blocks";
+
+  // Ends the call, parked, until it knows. It need not go on beyond `enough`.
+  uint64_t of(Thread& thread, VolumeNode& file, uint64_t enough) {
+    if (file_.get() != &file) {
+      file_ = Ref<VolumeNode>(&file);
+      sharings_ = sharings_of(file);
+      offset_ = count_ = 0;
+    }
+    const uint64_t blocks = file.attributes().blocks;
+    if (sharings_ != sharings_of(file)) return blocks;
+    for (int holes = 0; offset_ < kLargestFile && count_ <= enough; ++holes) {
+      const bool is_small = blocks * kBlockSize <= kCountedAtOnce;
+      const uint64_t end = is_small ? kLargestFile : offset_ + kCountedAtOnce;
+      file.await_erasure(thread, offset_, offset_ + kCountedAtOnce);
+      count_ += store().shared_blocks(file.inode(), offset_, end);
+      offset_ = store().next_block(file.inode(), end).value_or(kLargestFile);
+      if (offset_ < kLargestFile && (offset_ == end || holes == kHolesAtOnce)) {
+        charge_bytes(kCountedAtOnce / kBlockSize * kCostOfCounting);
+        checked(yield_call(thread));
+      }
+    }
+    return count_;
+  }
+
+  void fields(auto& archive) { archive(file_, sharings_, offset_, count_); }
+
+ private:
+  using Sharings = std::pair<uint64_t, std::optional<volume::SnapshotNumber>>;
+
+  static Sharings sharings_of(const VolumeNode& file) {
+    const volume::History& history = store().history();
+    return {file.times_shared(), history.last_within(0, history.next)};
+  }
+
+  Ref<VolumeNode> file_;
+  Sharings sharings_;
+  uint64_t offset_ = 0;
+  uint64_t count_ = 0;
+};
+
+uint64_t count_shared(Thread& thread, VolumeNode& file, uint64_t enough) {
+  if (!thread.call.source) thread.call.source = make<SharedCount>();
+  const uint64_t count = static_cast<SharedCount&>(*thread.call.source).of(thread, file, enough);
+  thread.call.source = {};
+  return count;
+}
+
+bool is_in_common_room(uint64_t blocks) {
+  return blocks <= reserves().common_room(taken_blocks());
+}
+
+uint64_t room_for(const VolumeNode& file) {
+  return room_at(file, file.attributes().uid) / kBlockSize;
+}
+
+bool has_room(const VolumeNode& file, uint64_t blocks) {
+  return is_in_common_room(blocks) || blocks <= room_for(file);
+}
+
+// Holes hold nothing, and what was allocated beyond the end is no part of the content.
+uint64_t blocks_of_content(const Attributes& file) {
+  return std::min(file.blocks, blocks_for(file.size));
+}
+
+// How far apart its blocks may come to lie again, or zero if there is no room for them at all.
+// Those of a sparse file may then need more index than they had.
+uint64_t reach_with_room(const VolumeNode& file, uint64_t shared) {
+  const Attributes facts = file.attributes();
+  const uint64_t blocks = blocks_of_content(facts);
+  const uint64_t needed = volume::with_index_among(shared, facts.blocks);
+  if (has_room(file, needed + volume::most_index_for_holes(blocks, blocks_for(facts.size))))
+    return blocks_for(facts.size);
+  return has_room(file, needed) ? blocks : 0;
+}
+
+Result cut(Thread& thread, VolumeNode& file, uint64_t size, uint64_t reach,
+           std::optional<uint64_t> shared = std::nullopt) {
+  drop_privileges_for_write(thread.credentials, file);
+  file.digest_change({size});
+  if (file.is_log()) return 0;
+  const Inode inode = file.inode();
+  const Attributes before = file.attributes();
+  const uint64_t had = blocks_of_content(before);
+  const Growth growth(file, before.blocks * kBlockSize);
+  if (size == 0 && reaper().wants(inode))
+    reaper().take(store().set_content_aside(inode, host.clocks.real()), shared);
+  const Result result = store().truncate(inode, size, host.clocks.real());
+  if (const uint64_t has = file.attributes().blocks; reach > 0 && has < had) {
+    store().add_claim(inode, had - has, reach);
+    saves().begin(file, had);
+  }
+  if (file.mapping()) file.mapping()->follow_size();
+  return announce_unless_failed(result, file, IN_MODIFY);
+}
+
+}  // namespace
+
+Result empty_file(Thread& thread, VolumeNode& file) {
+  const Attributes facts = file.attributes();
+  std::optional<uint64_t> shared;
+  if (!store().may_share_blocks(file.inode())) {
+    shared = 0;
+  } else if (!is_in_common_room(volume::with_index(facts.blocks))) {
+    shared = count_shared(thread, file, room_for(file));
+  }
+  const uint64_t reach = reach_with_room(file, shared.value_or(facts.blocks));
+  if (reach < blocks_of_content(facts)) return -ENOSPC;
+  return cut(thread, file, 0, reach, shared);
+}
+
+Result set_size(Thread& thread, VolumeNode& file, uint64_t size) {
+  if (size >= file.attributes().size || !file.has_writers()) return cut(thread, file, size, 0);
+  const uint64_t shared = store().shared_blocks(file.inode(), size, kLargestFile);
+  return cut(thread, file, size, reach_with_room(file, shared));
+}
+
+}  // namespace understudy::runtime::fs

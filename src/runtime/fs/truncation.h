@@ -1,0 +1,14 @@
+// Changes a file's size, and keeps the room that writing it again will take.
+#pragma once
+
+#include "runtime/fs/volume_node.h"
+
+namespace understudy::runtime::fs {
+
+// In one step, whatever its size. It gives ENOSPC if clones or snapshots would keep more of the
+// file than there is room for. If it blocks, it has changed nothing, and must be called again.
+Result empty_file(Thread& thread, VolumeNode& file);
+// For any other size. The caller sees to it that not too many blocks go at once.
+Result set_size(Thread& thread, VolumeNode& file, uint64_t size);
+
+}  // namespace understudy::runtime::fs

@@ -1,0 +1,21 @@
+// The room that is kept for a file that has been cut, so that it can be written again. It counts
+// as used, for the volume and for quotas, and no limit applies to the file's own use of it.
+#pragma once
+
+#include "volume/inode.h"
+
+namespace understudy::volume {
+
+struct Claim {
+  uint64_t left = 0;   // How many holes it may still fill,
+  uint64_t reach = 0;  // before this block.
+  uint64_t whole = 0;  // The file's blocks once it has.
+  // The last one that was written. A snapshot may come before the write that completes it.
+  uint64_t open_block = UINT64_MAX;
+  uint64_t uses = 0;
+  // Whom it counts for.
+  uint32_t uid = 0;
+  Inode folder = 0;
+};
+
+}  // namespace understudy::volume

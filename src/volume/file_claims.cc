@@ -1,0 +1,78 @@
+// Keeps room for files that are being saved over. See claim.h.
+#include "volume/dense.h"
+#include "volume/file_system.h"
+#include "volume/store.h"
+
+namespace understudy::volume {
+namespace {
+
+uint64_t blocks_kept_by(const Claim& claim) {
+  if (claim.left == 0) return 0;
+  return claim.whole + most_index(claim.whole, claim.reach) - with_index(claim.whole - claim.left);
+}
+
+}  // namespace
+
+Claim FileSystem::claim_of(Inode file) const {
+  const auto found = claims_.find(file);
+  return found != claims_.end() ? found->second : Claim();
+}
+
+void FileSystem::set_claim(Inode file, std::optional<Claim> claim) {
+  if (const auto old = claims_.extract(file)) {
+    claimed_ -= blocks_kept_by(old.mapped());
+    header_.quotas.count(old.mapped(), -1);
+  }
+  if (!claim) return;
+  claims_[file] = *claim;
+  claimed_ += blocks_kept_by(*claim);
+  header_.quotas.count(*claim, 1);
+}
+
+void FileSystem::add_claim(Inode file, uint64_t blocks, uint64_t reach) {
+  const InodeRecord record = record_of(file);
+  Claim claim = claim_of(file);
+  claim.left += blocks;
+  claim.whole = record.attributes.blocks + claim.left;
+  claim.reach = std::max({claim.reach, reach, claim.whole});
+  claim.uid = record.attributes.uid;
+  claim.folder = record.folder;
+  set_claim(file, claim);
+}
+
+void FileSystem::limit_claim(Inode file, uint64_t whole) {
+  Claim claim = claim_of(file);
+  if (claim.whole <= whole) return;
+  claim.left -= std::min(claim.left, claim.whole - whole);
+  claim.whole = whole;
+  set_claim(file, claim);
+}
+
+void FileSystem::follow_claim(Inode file, const InodeRecord& before, const InodeRecord& after) {
+  Claim claim = claims_.at(file);
+  const uint64_t had = before.attributes.blocks;
+  claim.left -= std::min(claim.left, std::max(after.attributes.blocks, had) - had);
+  claim.uid = after.attributes.uid;
+  claim.folder = after.folder;
+  set_claim(file, claim);
+}
+
+void FileSystem::note_use_of_claim(Inode file, uint64_t first, uint64_t end) {
+  const auto found = claims_.find(file);
+  if (found == claims_.end() || first >= found->second.reach) return;
+  found->second.open_block = end - 1;
+  ++found->second.uses;
+}
+
+uint64_t FileSystem::shared_blocks(Inode file, uint64_t start, uint64_t end) {
+  if (!may_share_blocks(file)) return 0;
+  Tree& tree = store_.tree();
+  uint64_t count = 0;
+  for (auto block = tree.next_block(file, blocks_for(start), blocks_for(end)); block;
+       block = tree.next_block(file, *block + 1, blocks_for(end))) {
+    count += is_kept(file, *block) ? 1 : 0;
+  }
+  return count;
+}
+
+}  // namespace understudy::volume

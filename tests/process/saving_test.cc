@@ -1,0 +1,283 @@
+// Saving as many bytes over a file works, or is refused before the old content goes.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "tests/process/room.h"
+
+namespace understudy::runtime {
+namespace {
+
+void expect_the_same_from_the_checkpoint(Rig& rig) {
+  const DigestAt end = rig.run().digest;
+  rig.restart();
+  EXPECT_EQ(rig.catch_up().digest, end);
+}
+
+// Each leaves `fd` open on the report, to be written from its start.
+class WayToSave : public testing::TestWithParam<std::tuple<const char*, bool>> {};
+
+TEST_P(WayToSave, KeepsTheRoomFromOtherWriters) {
+  const auto [cut, has_quota] = GetParam();
+  Rig rig;
+  start_on_small_volume(
+      rig, 16 * kMiB,
+      {"with user(ALICE): put('report', 5 * MIB), put('own', 1), put('bobs', 1)", cut, R"(
+os.chown('bobs', BOB, BOB)
+for name in 'own', 'bobs', '/tmp/spool': fill(name)
+error_of(os.setxattr, 'report', 'user.DOSATTRIB', b'archive')
+assert os.pwrite(fd, b'n' * 5 * MIB, 0) == 5 * MIB
+)"});
+  take_steps(rig);
+  if (has_quota) limit_each_user(rig, 4 * kMiB);
+  take_steps(rig);
+  rig.checkpoint();
+  take_steps(rig);
+  EXPECT_LE(rig.run().volume.used, 16 * kMiB);
+  EXPECT_EQ(results(rig), "ok ok ok ok ");
+  expect_the_same_from_the_checkpoint(rig);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Saving, WayToSave,
+    testing::Combine(
+        testing::Values("fd = os.open('report', os.O_WRONLY | os.O_TRUNC); os.ftruncate(fd, 0)",
+                        "fd = os.open('report', os.O_WRONLY); os.ftruncate(fd, 1)",
+                        "fd = os.open('report', os.O_WRONLY | os.O_APPEND); os.ftruncate(fd, 0)",
+                        "os.truncate('report', 0); fd = os.open('report', os.O_WRONLY)",
+                        "os.system('truncate -s 0 report'); put('report', 9000, 'r+b')\n"
+                        "fd = os.open('report', os.O_WRONLY)"),
+        testing::Bool()));
+
+TEST(Saving, ASharedFileIsEmptiedOnlyIfThereIsRoomForItsCopy) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB, {"put('kept', 4 * MIB), put('changed', 2 * MIB)", R"(
+put('cloned', 2 * MIB), clone('cloned', 'clone'), put('changed', 2 * MIB, 'r+b'), fill('filler')
+for name in 'kept', 'cloned', 'clone':
+    before = os.stat(name)
+    assert error_of(put, name, 1) == error_of(os.truncate, name, 0) == 'ENOSPC'
+    assert os.stat(name) == before
+put('changed', 2 * MIB), os.remove('clone'), fill('filler'), put('cloned', 2 * MIB)
+)"});
+  take_steps(rig);
+  take_snapshot(rig);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+TEST(Saving, ALongCloneHoldsNoOtherFilesBlocks) {
+  Rig rig;
+  start_on_small_volume(rig, 64 * kMiB, {R"(
+put('large', 40 * MIB)
+with user(ALICE): put('report', 200_000), fill('filler')
+(copier := threading.Thread(target=clone, args=('large', 'copy'))).start()
+with user(ALICE):
+    while copier.is_alive(): put('report', 200_000, 'r+b'), put('report', 200_000), os.sched_yield()
+assert os.stat('copy').st_size == 40 * MIB
+)"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
+TEST(Saving, ARenameFindsTheFileWholeOrEmpty) {
+  Rig rig;
+  start_on_small_volume(
+      rig, 500 * kMiB,
+      {"os.posix_fallocate(os.open('dump', os.O_CREAT | os.O_WRONLY), 0, 300 * MIB)",
+       R"(
+put('dump', 1, 'r+b')
+def race(is_too_early):
+    (saver := threading.Thread(target=put, args=('dump', 3))).start()
+    while os.sched_yield() or is_too_early(): pass
+    os.rename('dump', 'archived'), saver.join()
+    return {name: os.stat(name).st_size for name in os.listdir()}
+assert race(lambda: False) == {'archived': 300 * MIB, 'dump': 3}
+os.rename('archived', 'dump')
+assert race(lambda: os.stat('dump').st_size == 300 * MIB) == {'archived': 3}
+)"});
+  take_steps(rig);
+  take_snapshot(rig);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+TEST(Saving, ASlowSaveKeepsItsRoomButABusyLogOrAnIdleFileDoesNot) {
+  Rig rig;
+  const std::string goes_on = "for fd in upload, log: os.write(fd, b'n' * 8192)";
+  start_on_small_volume(rig, 16 * kMiB,
+                        {R"(
+for name in 'upload', 'log', 'idle', 'closed': put(name, 2 * MIB)
+log = os.open('log', os.O_WRONLY | os.O_APPEND)
+fill('filler')
+upload = os.open('upload', os.O_WRONLY | os.O_TRUNC)
+os.truncate('log', 0), os.truncate('idle', 0), put('closed', 0)
+assert round(room() / MIB) == 2
+)",
+                         goes_on, goes_on, goes_on, goes_on, R"(
+assert round(room() / MIB) == 6
+fill('filler')
+assert os.pwrite(upload, b'n' * 2 * MIB, 0) == 2 * MIB
+)"});
+  for (int step = 0; step < 6; ++step) {
+    take_steps(rig);
+    rig.let_pass(50s);
+  }
+  EXPECT_EQ(results(rig), "ok ok ok ok ok ok ok ");
+}
+
+TEST(Saving, RoomThatIsStillBeingFreedIsWaitedFor) {
+  Rig rig;
+  const std::string removes = R"(
+error_of(os.remove, 'new'), put('old', 40 * MIB), clone('old', 'copy')
+os.remove('copy'), os.remove('old')
+with open('new', 'w+b', 0) as new: )";
+  start_on_small_volume(
+      rig, 64 * kMiB,
+      {removes + "os.posix_fallocate(new.fileno(), 0, 40 * MIB)",
+       removes + "assert new.write(b'n' * 40 * MIB) == 40 * MIB",
+       removes + "new.truncate(40 * MIB), mmap.mmap(new.fileno(), 0).write(b'n' * 40 * MIB)"});
+  take_steps(rig, 3);
+  EXPECT_EQ(results(rig), "ok ok ok ok ");
+}
+
+TEST(Saving, ANewFileHasItsAccessListOrIsNotMade) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB, {R"(
+entries = [(1, 7, -1), (2, 6, BOB), (4, 0, -1), (16, 7, -1), (32, 0, -1)]
+os.mkdir('listed')
+os.setxattr('listed', 'system.posix_acl_default',
+            struct.pack('i', 2) + b''.join(struct.pack('hhi', *each) for each in entries))
+with user(ALICE):
+    assert fill('filler') == error_of(os.mknod, 'listed/new') == 'EDQUOT'
+    os.mknod('private')
+os.setxattr('private', 'security.NTACL', b'only alice')
+with user(ALICE): assert error_of(os.mknod, 'another') == 'EDQUOT'
+assert os.listdir('listed') == []
+)"});
+  limit_each_user(rig, kMiB);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
+// Saves are left half done while other calls, and the test's commands, come in between.
+constexpr const char* kRandomCalls = R"(
+import random
+chance, saves, seen = random.Random(SEED), {}, set()
+NAMES = [f'{folder}/{number}' for folder in ('.', 'a', 'b') for number in range(3)]
+os.mkdir('a'), os.mkdir('b')
+def content(name):
+    with open(name, 'rb') as file: return file.read()
+def state():
+    return {name: (content(name), os.stat(name).st_nlink, os.stat(name).st_blocks,
+                   [os.getxattr(name, each) for each in os.listxattr(name)])
+            for name in NAMES if os.path.exists(name)}
+def begin(name, other):
+    old, way = os.stat(name), chance.randrange(3)
+    if old.st_blocks * 512 < old.st_size: return
+    if way == 1: os.truncate(name, 0)
+    if way == 2:
+        with open(name, 'r+b') as file: file.truncate(0)
+    fd = os.open(name, os.O_RDWR | (0 if way else os.O_TRUNC))
+    saves[old.st_ino] = fd, chance.randbytes(old.st_size)
+    if chance.random() < 0.3: assert not error_of(os.ftruncate, fd, old.st_size)
+    if chance.random() < 0.2 and old.st_size: assert not error_of(os.posix_fallocate, fd, 0, old.st_size)
+def go_on(inode, most):
+    fd, new = saves[inode]
+    rest = new[os.lseek(fd, 0, os.SEEK_CUR):]
+    assert os.write(fd, rest[:most]) == len(rest[:most])
+    if len(rest) > most: return
+    assert os.pread(fd, len(new) + 1, 0) == new
+    os.close(saves.pop(inode)[0])
+def append(name, other):
+    with open(os.open(name, os.O_WRONLY), 'ab', 0) as file: file.write(b'x' * chance.randrange(MIB))
+def create(name, other): os.mknod(name, 0o666)
+def allocate(name, other):
+    with open(name, 'r+b') as file: os.posix_fallocate(file.fileno(), 0, 1 + chance.randrange(MIB))
+def share(name, other):
+    with open(other) as one, open(name, 'r+b') as two: fcntl.ioctl(two, 0x40049409, one.fileno())
+def mark(name, other): os.setxattr(name, 'user.mark', bytes(chance.randrange(9000)))
+def remove(name, other): os.remove(name)
+CALLS = [begin, append, create] * 3 + [allocate, share, mark, remove, os.link, os.rename]
+def calls():
+    for _ in range(20):
+        if saves and chance.random() < 0.5: go_on(chance.choice(list(saves)), chance.randrange(MIB))
+        call, names, before = chance.choice(CALLS), chance.sample(NAMES, 2), state()
+        if names[0] in before and os.stat(names[0]).st_ino in saves and call in (begin, append, allocate, share):
+            continue
+        with user(chance.choice([0, ALICE, BOB])): error = error_of(call, *names)
+        assert not error or state() == before, (call, error)
+        seen.add(error)
+    counts = {0: [3, 3]}
+    for facts, name in {os.stat(name).st_ino: (os.stat(name), name) for name in state()}.values():
+        marks = sum(len(os.getxattr(name, each)) + 13 for each in os.listxattr(name))
+        kept = len(saves[facts.st_ino][1]) if facts.st_ino in saves else 0
+        count = counts.setdefault(facts.st_uid, [0, 0])
+        count[0] += max(facts.st_blocks // 8, -(-kept // 4096)) + -(-marks // 4096)
+        count[1] += 1
+    for inode in [each for each in saves if os.fstat(saves[each][0]).st_nlink == 0]: go_on(inode, 1 << 30)
+    print('\ncounts', *[f'{uid} {count[0]} {count[1]}' for uid, count in sorted(counts.items())], end=' ')
+def finish():
+    for inode in list(saves): go_on(inode, 1 << 30)
+    for name in state(): os.remove(name)
+    assert {'ENOSPC', 'EDQUOT'} <= seen, seen
+)";
+
+std::string counts_of_users(Rig& rig) {
+  std::string counts = "counts ";
+  std::istringstream rows(built_in(rig, {"quota", "users", "0"}));
+  for (std::string uid, blocks, files, rest;
+       rows >> uid >> blocks >> files && std::getline(rows, rest, '\0');) {
+    counts += fmt::format("{} {} {} ", uid, blocks, files);
+  }
+  return counts;
+}
+
+class RandomCalls : public testing::TestWithParam<int> {};
+
+TEST_P(RandomCalls, LoseNothingAndAreCountedExactly) {
+  constexpr int kSteps = 30;
+  constexpr uint64_t kLimit = 4 * kMiB;
+  std::mt19937 random(GetParam());
+  std::vector<std::string> steps(kSteps, "calls()");
+  steps.insert(steps.begin(), fmt::format("SEED = {}{}", GetParam(), kRandomCalls));
+  steps.emplace_back("finish()");
+  Rig rig;
+  start_on_small_volume(rig, kLimit, steps);
+  take_steps(rig);
+  const VolumeUse empty = rig.run().volume;
+  built_in(rig, {"quota", "folder", "/srv/share/a", "200", "same"});
+  std::string expected = "ok ok ";
+  std::vector<std::string> snapshots;
+  const auto drop = [&] {
+    std::swap(snapshots[random() % snapshots.size()], snapshots.back());
+    built_in(rig, {"snapshot", "drop", snapshots.back()});
+    snapshots.pop_back();
+  };
+  for (int step = 0; step < kSteps; ++step) {
+    if (random() % 4 == 0) limit_each_user(rig, random() % kLimit);
+    if (random() % 3 == 0) snapshots.push_back(take_snapshot(rig));
+    if (random() % 4 < snapshots.size()) drop();
+    if (step == kSteps / 2) rig.checkpoint();
+    take_steps(rig);
+    expected += fmt::format("\n{}ok ", counts_of_users(rig));
+    ASSERT_LE(rig.run().volume.used, kLimit);
+  }
+  take_steps(rig);
+  while (!snapshots.empty()) drop();
+  const VolumeUse emptied = rig.settle().volume;
+  EXPECT_EQ(emptied.used, empty.used);
+  EXPECT_GE(emptied.free, empty.free);
+  EXPECT_EQ(results(rig), expected + "ok ");
+  expect_the_same_from_the_checkpoint(rig);
+}
+
+// UNDERSTUDY_SEEDS asks for more.
+int seeds() {
+  const char* wanted = std::getenv("UNDERSTUDY_SEEDS");
+  return wanted != nullptr ? std::stoi(wanted) : 3;
+}
+
+INSTANTIATE_TEST_SUITE_P(Saving, RandomCalls, testing::Range(0, seeds()));
+
+}  // namespace
+}  // namespace understudy::runtime

@@ -101,5 +101,27 @@ TEST(GroupClock, ATimeThatIsAheadKeepsRunningUntilTheServerStartsAgain) {
   EXPECT_EQ(clock.read(kTrue, {kTrue, kTrue}, false).real, kTrue);
 }
 
+TEST(GroupClock, TheFirstEntryAfterAFreezeHasThePresentTimeWhateverIsKnownOfThePeers) {
+  for (size_t old_readings = 0; old_readings <= 2; ++old_readings) {
+    GroupClock clock = clock_after(kTrue);
+    AgreedTime agreed;
+    agreed.compare(kTrue, {kTrue, kTrue}, kStart);
+    const std::vector<Duration> peers(old_readings, kTrue);
+    agreed.compare(kTrue + 6s, peers, kStart + 6s);
+    clock.advance({kTrue, 5s}, kStart + 6s);
+    EXPECT_EQ(clock.read(kTrue + 6s, peers, false, agreed.at(kStart + 6s)).real, kTrue + 6s);
+    EXPECT_EQ(clock.read(kTrue + kMonth, peers, false, agreed.at(kStart + 6s)).real, kTrue + 6s);
+  }
+}
+
+TEST(GroupClock, TwoClocksThatStayBackAreBelieved) {
+  AgreedTime agreed;
+  agreed.compare(kTrue + kMonth, {kTrue + kMonth, kTrue + kMonth}, kStart);
+  for (const Duration age : {0s, 1s}) {
+    agreed.compare(kTrue + kMonth + age, {kTrue + age, kTrue + age}, kStart + age);
+  }
+  EXPECT_EQ(agreed.at(kStart + 1s), kTrue + 1s);
+}
+
 }  // namespace
 }  // namespace understudy::replica

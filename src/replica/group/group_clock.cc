@@ -17,6 +17,10 @@ void AgreedTime::compare(Duration own, std::vector<Duration> peers, Instant now)
   if (readings.size() == 2 && readings[1] - readings[0] < kAgreement) {
     offset_ = std::clamp(at(now).value_or(own), readings[0], readings[1]) - now.time_since_epoch();
   }
+  // Readings that have waited in a socket through a freeze are early, but soon replaced.
+  const bool goes_back = readings.size() == 3 && offset_ && readings[1] < *at(now) - kLongestStep;
+  going_back_since_ = goes_back ? std::min(going_back_since_, now) : kNever;
+  if (goes_back && now - going_back_since_ < kAgreement) return;
   if (readings.size() == 3) offset_ = readings[1] - now.time_since_epoch();
 }
 
@@ -51,8 +55,10 @@ Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_st
   const Duration best = std::chrono::abs(own - believed) < kAgreement ? own : believed;
   if (server_starts) {
     times_.real = best;
-  } else if (readings.size() > 1) {
-    times_.real = std::max(times_.real, best);
+  } else {
+    if (readings.size() > 1) times_.real = std::max(times_.real, best);
+    // The steady clock seconds the own one, when the peers' readings are old or missing.
+    if (agreed) times_.real = std::max(times_.real, std::min(own, *agreed));
   }
   real_is_own_ = true;
   ahead_ = times_.real - best;

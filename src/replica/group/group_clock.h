@@ -26,6 +26,7 @@ class AgreedTime {
 
  private:
   std::optional<Duration> offset_;
+  Instant going_back_since_ = kNever;
 };
 
 class GroupClock {

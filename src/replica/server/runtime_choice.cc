@@ -7,8 +7,12 @@ RuntimeChoice choose_runtime(const GroupView& group, const runtime::ProgramId& r
   RuntimeChoice choice{running, own != running && running.can_be_run()};
   for (Slot slot = 0; slot < kReplicas && choice.another_waits; ++slot) {
     const std::optional<runtime::ProgramId>& other = group.peers.last_installed(slot);
-    if (!other) continue;
-    if (other->release != own.release || other->version != own.version) {
+    if (slot == group.settings.slot) continue;
+    if (!other) {
+      choice.obstacle =
+          fmt::format("{} has not heard which release {} has",
+                      group.settings.names.at(group.settings.slot), group.settings.names.at(slot));
+    } else if (other->release != own.release || other->version != own.version) {
       choice.obstacle = fmt::format("{} has release {}, and {} has {}",
                                     group.settings.names.at(group.settings.slot), own.release,
                                     group.settings.names.at(slot), other->release);

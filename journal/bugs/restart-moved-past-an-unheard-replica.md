@@ -1,0 +1,14 @@
+# `restart` moved to a runtime that a stopped replica could not run
+
+Status: fixed
+
+**Found by** a model tester, in a roll from 0.5.0. Two replicas were rolled and started once more, while the third was down with the old release. `restart` moved the group.
+The third could not take part until it was upgraded, and the way back was closed.
+
+**Cause.** What a peer has installed is kept only in memory, and `choose_runtime` passed over a peer that it had never heard.
+
+**Fix.** Such a peer is an obstacle, which `status` and `restart` name.
+
+**Test.** `RuntimeChoice.AGroupMovesOnlyOnceEveryReplicaHasSaidThatItHasTheRelease`.
+
+**Cost.** A group that has lost a machine for good keeps its runtime until that is replaced, as the manual says.

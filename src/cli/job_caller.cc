@@ -113,6 +113,11 @@ int JobCaller::run() {
   if (!remark_.empty() && !start_.is_built_in)
     fmt::print(stderr, "understudy: {}\n", printable(remark_));
   if (!failure_.empty()) throw Error("{}", failure_);
+  if (!status_) {
+    throw Error(
+        "interrupted, but the group has not confirmed that the command has ended: it may still "
+        "run, or finish");
+  }
   if (!is_done()) return kSignalled + signal_;
   return WIFSIGNALED(*status_) ? kSignalled + WTERMSIG(*status_) : WEXITSTATUS(*status_);
 }

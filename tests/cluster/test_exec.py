@@ -247,6 +247,15 @@ def test_no_process_outlives_its_caller(start):
     assert_undisturbed(lab)
 
 
+def test_a_signal_that_the_group_never_got_is_not_given_as_the_commands_end(start):
+    lab = start()
+    job = spawn_until_ready(lab, "echo ready; sleep 1000", stderr=PIPE)
+    lab.crash("a", "b", "c")
+    job.terminate()
+    assert job.wait(120) == 125
+    assert b"may still run" in job.stderr.read()
+
+
 def test_it_repairs_a_full_share_under_a_server_that_keeps_crashing(start, data):
     script = 'head -c 100000 /dev/zero > needed && rm needed && exec "$@"'
     lab = start('volume_limit="16MiB"', server=["/bin/sh", "-c", script, "sh", *EVALUATOR])

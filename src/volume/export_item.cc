@@ -1,6 +1,8 @@
 #include "volume/export_item.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include <mutex>
 
@@ -23,6 +25,14 @@ void reserve(const Fd& file, uint64_t size, const std::vector<Extent>& past_end)
   }
 }
 
+// The export's one syncfs() does not reach a FUSE server. Returns an errno, or zero.
+int close_for_good(Fd file) {
+  struct statfs target {};
+  if (::fstatfs(file.get(), &target) != 0) return errno;
+  if (target.f_type == FUSE_SUPER_MAGIC && ::fsync(file.get()) != 0) return errno;
+  return ::close(file.release()) != 0 ? errno : 0;
+}
+
 Made make_regular(const HostEntry& entry, const ItemToMake& item) {
   Fd file(::openat(entry.directory, entry.name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file) return {errno};
@@ -40,7 +50,7 @@ Made make_regular(const HostEntry& entry, const ItemToMake& item) {
   if (error == 0) reserve(file, wanted, item.reserved);
   // A part of a file would take the room that others need.
   const bool is_kept = has_all_data || error == EFBIG;
-  const int closing_error = ::close(file.release()) != 0 ? errno : 0;
+  const int closing_error = close_for_good(std::move(file));
   if (!is_kept || closing_error != 0) {
     discard(entry, S_IFREG);
     return {is_kept ? closing_error : error};

@@ -9,15 +9,18 @@ set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BIN
 target_link_libraries(simulate PRIVATE simulated_world us_replica_core us_gateway)
 add_test(NAME simulation COMMAND simulate 1 200 4)
 add_test(NAME simulation_patches COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant-bugs --dry-run)
-# Strict expected failures, which pass only while some seed shows the bug.
 if(NOT SANITIZE)
+  add_test(NAME simulation_cuts COMMAND simulate cuts 1 50 4)
+  add_test(NAME simulation_rest COMMAND simulate rest 1 50 4)
+  set(expect_bug ${CMAKE_CURRENT_SOURCE_DIR}/expect-bug $<TARGET_FILE:simulate>)
   # journal/bugs/heavy-loss-misses-the-bound.md
-  add_test(NAME simulation_heavy_loss COMMAND sh -c
-           "\"$0\" loss 1 20000 4 | grep -m1 '^seed.*promise 4'" $<TARGET_FILE:simulate>)
+  add_test(NAME simulation_heavy_loss COMMAND ${expect_bug} loss 20000 "^seed.*promise 4")
   # journal/bugs/full-network-causes-a-needless-hand-over.md
-  add_test(NAME simulation_needless_hand_over COMMAND simulate loss 1 500 4)
-  set_tests_properties(simulation_needless_hand_over PROPERTIES
-                       PASS_REGULAR_EXPRESSION "handing over: its path to a gateway is lossy")
+  add_test(NAME simulation_needless_hand_over COMMAND ${expect_bug} loss 500
+           "handing over: its path to a gateway is lossy" "promise 4")
+  # journal/bugs/crowded-machine-moves-primaries.md
+  add_test(NAME simulation_crowd COMMAND ${expect_bug} crowd 300
+           "crowded group changed its primary")
 endif()
 add_custom_target(simulation_test DEPENDS simulate)
 

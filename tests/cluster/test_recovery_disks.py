@@ -64,7 +64,9 @@ def leave_little_room(lab, name):
 
 
 def wait_until_full(lab, name):
-    wait_for(lambda: "No space left on device" in lab.machine(name).log.read_text(), "a full disk")
+    """A primary that only lacks room for a borrowed image goes on, while its log has some."""
+    wait_for(lambda: any("No space left on device" in line and "cannot borrow" not in line
+                         for line in lab.machine(name).log.read_text().splitlines()), "a full disk")
 
 
 @pytest.mark.timed

@@ -20,8 +20,13 @@ std::array<uint64_t, 4> hash_of_program(ByteView content) {
   return hash;
 }
 
-Fd file_in_memory(const char* name) {
-  return Fd(must(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
+Fd program_in_memory(const char* name) {
+  constexpr unsigned kFlags = MFD_CLOEXEC | MFD_ALLOW_SEALING;
+  constexpr unsigned kExecutable = 0x10;  // MFD_EXEC, which Linux refuses before 6.3.
+  const int file = memfd_create(name, kFlags | kExecutable);
+  return Fd(
+      must(file < 0 && errno == EINVAL ? memfd_create(name, kFlags) : file,
+           "cannot hold the group's runtime in memory, for which vm.memfd_noexec must be 0 or 1"));
 }
 
 Path link_to(const Fd& file) {
@@ -44,7 +49,7 @@ Program::Program(Path path)
 }
 
 Program::Program(ProgramId id, ByteView content)
-    : path_("understudy-runtime"), file_(file_in_memory(path_.c_str())), id_(std::move(id)) {
+    : path_("understudy-runtime"), file_(program_in_memory(path_.c_str())), id_(std::move(id)) {
   write_at(fd(), content, 0);
   must(fcntl(fd(), F_ADD_SEALS, F_SEAL_WRITE | F_SEAL_GROW | F_SEAL_SHRINK | F_SEAL_SEAL),
        "cannot seal the runtime program");
@@ -61,7 +66,7 @@ Bytes Program::content() const {
 }
 
 void Program::try_out() const {
-  const Fd output = file_in_memory("version");
+  const Fd output(must(memfd_create("version", MFD_CLOEXEC), "memfd_create"));
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);

@@ -123,6 +123,25 @@ The guess was wrong. The worst pause is about one rotation, the same as the crow
 Longer visits may help the median client, but would make each rotation eight times as long beside greedy ones, so they stay out. What would shorten it is a faster server's thread. Of 10,000 samples of that,
 diod and its C library have 34%, the kernel 13%, and we 53%. Of ours, choosing and entering threads takes 8%, copies 4%, making an object for each open file 4% and hashes 2%. No other function has over 1.3%.
 
+## Turns that do not depend on prices
+
+Input starved in two ways: [threads used up every entry](bugs/yielding-loop-delays-others.md), or [no round was logged](bugs/rest-for-a-backup-starved-input.md). In both, input got what others left.
+
+| Option | Result |
+|---|---|
+| A lower price for a yield | Not built. Loops of `stat` did the same |
+| Whichever of threads and input had no turn goes first, and a thread gets half an entry at most | Not built. Input is revealed only when no thread can run, and a dozen loops always can |
+| Threads that fill an entry all count as spent | Not built. At most eight of those resume in a round, so 3,000 processes that wake together would need 400 |
+| **Three stages with a limit each; what a full one leaves goes first in the next entry** | Chosen. Beside twelve loops of `stat` the worst wait is 0.07 s, where the tester saw 11 |
+| During a rest, log a round every few ms whatever is owed | Not built. Any packet's entry fires the timers, so the server would not rest, and input would get a fiftieth of it |
+| Keep the logged time still during a rest | Not built. A request could be served at a time before it was sent |
+| **A rest puts off every entry** | Chosen. Beside a job of 15 ms and a lagging backup the worst wait is 0.2 s, where it was 5 to 14 |
+
+That holds input in front of TCP, which [once cost uploads dearly](overload.md). But this is no standing queue: all of it is logged when the rest ends, usually after a third of a round.
+
+A round of 1 ms beside a job of 15 would still leave input a sixteenth of the server. So a round is at least as long as the first turns of entries have lately been. That stops at 20 ms,
+since threads' shares grow with it, and those lengthen first turns in their turn.
+
 ## What is left
 
 - Ganesha with 4,000 sessions, on far too few cores, keeps single clients waiting for 7 to 13 s, also at b6e892c. A trace showed rotations of about half a second,

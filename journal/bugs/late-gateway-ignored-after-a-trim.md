@@ -11,9 +11,10 @@ another. On its return nothing stopped.
 
 **Fix.** `History` remembers where each trimmed epoch began, for the last 1,024.
 
-**Left.** That is in memory. If two replicas have also restarted since the trim, or won the very same epoch again, the
-loss goes unreported. The write is gone by then in either case.
+That was at first only in memory, so restarts hid the loss again. Each checkpoint now stores the list, and replicas that go on without a gateway's word skip a
+random number of epochs, so as not to win the same one again.
 
-**Test.** `History.KnowsWhichEntriesItWentOnWithoutEvenAfterTrimming`. The tester's script now stalls.
+**Tests.** `History.KnowsWhichEntriesItWentOnWithoutEvenAfterTrimming`. `test_a_gateway_that_is_heard_late_stops_a_group_that_went_back` in
+`tests/cluster/test_witnesses.py` trims the log, and then restarts or rebuilds all three.
 
 **Cost.** None.

@@ -17,7 +17,7 @@ known to every replica, and after every restart.
 A lineage id in the promise and at the gateways needs no such count. It would have changed the log's format, and two ids do
 not say which is the later, so the left-out replica would have had to wait for an operator instead of being rebuilt.
 
-**Left.** If `trust` is run twice on disjoint disks, with every gateway restarted in between, both begin the same age.
+**Left.** If `trust` is run twice on disjoint disks, with every gateway restarted in between, both began the same age. That is [fixed too](two-uses-of-trust-began-one-age.md).
 
 **Test.** `test_a_replica_that_trust_left_out_never_overwrites_later_writes` in `tests/cluster/test_witnesses.py`, which fails
 on 0.3.0.

@@ -2,7 +2,6 @@
 #include <unistd.h>
 
 #include <iostream>
-#include <thread>
 
 #include "base/error.h"
 #include "base/report.h"
@@ -10,11 +9,18 @@
 #include "cli/restart.h"
 #include "cli/survey.h"
 #include "cli/table.h"
+#include "log/protocol/trust.h"
 
 namespace understudy::cli {
 namespace {
 
+constexpr Duration kTimeToElect = 1s;
 constexpr Duration kTimeToJoin = 2s;
+constexpr Duration kTimeToRecover = 7s;  // Replicas wait 5 s for a gateway.
+constexpr Duration kLongestAnswer = 10s;
+constexpr std::string_view kOvertaken =
+    "the replicas are no longer as they were shown, so nothing was changed: run `understudy trust` "
+    "again";
 
 struct Options {
   std::string config;
@@ -24,50 +30,136 @@ struct Options {
   double timeout_s = 600;
 };
 
-bool has_disk(const Json& replica) {
-  return field<bool>(replica, "formed") && text(replica, "role") != "rebuilding";
+enum class Part : uint8_t { kLeftOut, kEmpty, kToBeRebuilt, kOnlyALog, kDisk };
+
+// What the operator is shown, and so all that they agree to.
+struct Plan {
+  struct Replica {
+    std::string name;
+    Part part = Part::kLeftOut;
+    std::optional<Position> last;  // Releases before 0.6.0 do not say.
+
+    bool is_told() const { return part > Part::kEmpty; }
+    bool operator==(const Replica&) const = default;
+  };
+
+  std::string group_id;
+  Epoch age = 0;
+  std::vector<Replica> replicas;
+
+  bool operator==(const Plan&) const = default;
+};
+
+Plan::Replica plan_for(const Json& seen) {
+  Plan::Replica replica{text(seen, "name")};
+  if (seen.contains("last_index")) {
+    replica.last = {field<Epoch>(seen, "last_epoch"), field<Index>(seen, "last_index")};
+  }
+  if (!field<bool>(seen, "reachable")) return replica;
+  replica.part = !field<bool>(seen, "formed")         ? Part::kEmpty
+                 : text(seen, "role") != "rebuilding" ? Part::kDisk
+                 : replica.last > Position{}          ? Part::kOnlyALog
+                                                      : Part::kToBeRebuilt;
+  return replica;
 }
 
-// Returns the replicas to tell. An empty one takes part, once it has learnt of its group.
-std::vector<std::string> find_participants(const Json& group) {
+// The latest log comes last. So wherever the telling ends, any two replicas have that log or have
+// been told of it.
+std::vector<Plan::Replica> in_order_of_telling(const Plan& plan) {
+  std::vector<Plan::Replica> told;
+  std::ranges::copy_if(plan.replicas, std::back_inserter(told), &Plan::Replica::is_told);
+  std::ranges::sort(told, {}, [](const Plan::Replica& each) {
+    return std::tie(each.last, each.part, each.name);
+  });
+  return told;
+}
+
+// This machine may be the only one that cannot reach the leader.
+void require_no_leader(const Json& group) {
+  for (const Json& replica : group["replicas"]) {
+    if (text(replica, "primary").empty()) continue;
+    throw Error("\"{}\" leads the group, so there is nothing to recover", text(replica, "primary"));
+  }
+}
+
+void require_feasible(const Plan& plan) {
+  const std::vector<Plan::Replica> told = in_order_of_telling(plan);
+  const auto disks = std::ranges::count(told, Part::kDisk, &Plan::Replica::part);
+  if (disks == 0) throw Error("no running replica has a disk of this group: start one that does");
+  if (told.size() < 2) {
+    throw Error(
+        "only \"{}\" is running, and a group needs two: start another replica, with an "
+        "empty state folder if its own is lost",
+        told.front().name);
+  }
+  // Two need each other anyway, and nobody can lead without the only disk.
+  if (!told.front().last && told.size() > 2 && disks > 1) {
+    throw Error(
+        "\"{}\" runs a release before 0.6.0, which could go on without the latest disk: restart "
+        "the replicas with this release, which loses nothing",
+        told.front().name);
+  }
+}
+
+Plan make_plan(const Json& group) {
   if (are_of_different_groups(group["replicas"])) {
     throw Error(
         "the running replicas' disks are of different groups: stop the one that does not belong. "
         "`understudy status` shows their ids");
   }
-  std::vector<std::string> names;
-  int disks = 0;
+  require_no_leader(group);
+  Plan plan;
   for (const Json& replica : group["replicas"]) {
-    if (text(replica, "role") == "primary") {
-      throw Error("\"{}\" leads the group, so there is nothing to recover", text(replica, "name"));
-    }
-    if (field<bool>(replica, "formed")) names.push_back(text(replica, "name"));
-    disks += has_disk(replica);
+    plan.replicas.push_back(plan_for(replica));
+    plan.age = std::max(plan.age, age_of(field<Epoch>(replica, "epoch")));
+    if (plan.replicas.back().is_told()) plan.group_id = text(replica, "group_id");
   }
-  if (disks == 0) throw Error("no running replica has a disk of this group: start one that does");
-  if (names.size() < 2) {
-    throw Error(
-        "only \"{}\" is running, and a group needs two: start another replica, with an "
-        "empty state folder if its own is lost",
-        names.front());
-  }
-  return names;
+  return plan;
 }
 
-void warn(const Json& group) {
+// A replica takes a moment to start, an empty one to join a lone peer, and a group that can recover
+// by itself to elect a leader.
+Plan steady_plan(const Cluster& cluster, const config::Group& group, Duration limit) {
+  Plan plan;
+  Instant since;
+  wait_until_clear(
+      [&] {
+        const Instant asked_at = Clock::now();
+        const Json seen = survey_group(cluster, group);
+        if (const Plan latest = make_plan(seen); std::exchange(plan, latest) != latest) {
+          since = Clock::now();
+        }
+        const bool asks = std::ranges::any_of(seen["replicas"], [](const Json& replica) {
+          return text(replica, "why").find("understudy trust") != std::string::npos;
+        });
+        const bool joins = !std::ranges::all_of(plan.replicas, &Plan::Replica::is_told);
+        const bool may_recover = !asks && in_order_of_telling(plan).size() > 1;
+        const Duration needed = may_recover ? kTimeToRecover : joins ? kTimeToJoin : kTimeToElect;
+        return asked_at - since < needed ? "the group may yet recover by itself" : "";
+      },
+      limit + kTimeToRecover);
+  return plan;
+}
+
+void warn(const Plan& plan) {
+  constexpr std::array kFates{
+      "not running: left out", "empty: will be rebuilt", "empty: will be rebuilt",
+      "its log will be trusted, and its files rebuilt", "its disk will be trusted"};
   std::vector<Row> rows;
-  for (const Json& replica : group["replicas"]) {
-    rows.push_back({text(replica, "name"), !field<bool>(replica, "reachable")
-                                               ? "not running: left out"
-                                           : has_disk(replica) ? "its disk will be trusted"
-                                                               : "empty: will be rebuilt"});
+  for (const auto& [name, part, last] : plan.replicas) {
+    rows.push_back({name, kFates.at(static_cast<size_t>(part)),
+                    last && last->index != 0
+                        ? fmt::format("up to entry {} of epoch {}", last->index, last->epoch)
+                        : ""});
   }
   fmt::print(
-      "{}\nWARNING: this can lose data. Whatever clients were told is safe, but is not on the\n"
-      "trusted disks, is gone for good, and so is what the server holds only in memory:\n"
+      "{}\nThe group goes on from the log that ends latest, by epoch and then by entry.\n"
+      "\nWARNING: this can lose data. Whatever clients were told is safe, but is not in that\n"
+      "log, is gone for good, and so is what the server holds only in memory:\n"
       "it is restarted, and its connections end. If a missing replica's disk can still be\n"
       "brought back, do that instead. If you go on, wipe it before it is started again.\n\n",
       format_table(rows, "  "));
+  std::fflush(stdout);
 }
 
 void confirm(const std::string& group) {
@@ -80,50 +172,65 @@ void confirm(const std::string& group) {
   if (typed != group) throw Error("nothing was changed");
 }
 
-// Gateways remember digests of entries that may now be lost.
-void tell_gateways(const Cluster& cluster, const config::Group& group) {
-  std::vector<Question> questions;
-  for (const config::Gateway* gateway : cluster.config().gateways_of(group)) {
-    questions.push_back({gateway, "", {{"op", "trust"}, {"group", group.name}}});
+// Gateways learn of the new age from the replicas, and then forget what clients saw before it.
+log::Trust choose_trust(const Cluster& cluster, const config::Group& group, const Plan& plan) {
+  const Json seen = survey(cluster, {&group});
+  if (make_plan(seen["groups"][0]) != plan) throw Error("{}", kOvertaken);
+  Epoch known = plan.age;
+  for (const Json& gateway : member(seen, "gateways")) {
+    known = std::max(known, field<Epoch>(member(member(gateway, "groups"), group.name), "epoch"));
   }
-  const std::vector<Answer> answers = cluster.ask_all(questions, Cluster::kAnswerTimeout);
-  for (size_t i = 0; i < answers.size(); ++i) {
-    if (answers[i]) continue;
-    fmt::print("Gateway \"{}\" was not told ({}): if it is running, restart it.\n",
-               questions[i].node->name, printable(answers[i].failure));
-  }
+  return {log::begin_age(known, std::chrono::system_clock::now().time_since_epoch()),
+          in_order_of_telling(plan).back().last.value_or(Position{})};
 }
 
-// An empty replica takes a moment to join a lone peer.
-Json survey_once_joined(const Cluster& cluster, const config::Group& group) {
-  const auto is_empty = [](const Json& replica) { return text(replica, "role") == "empty"; };
-  for (const Instant limit = Clock::now() + kTimeToJoin;; std::this_thread::sleep_for(100ms)) {
-    Json seen = survey_group(cluster, group);
-    if (Clock::now() > limit || std::ranges::none_of(seen["replicas"], is_empty)) return seen;
+void carry_out(const Cluster& cluster, const config::Group& group, const Plan& plan,
+               bool keep_connections) {
+  const log::Trust trust = choose_trust(cluster, group, plan);
+  Json request = {{"op", "keep_connections"},        {"epoch", trust.epoch},
+                  {"last_epoch", trust.floor.epoch}, {"last_index", trust.floor.index},
+                  {"shown_epoch", plan.age},         {"keep_connections", keep_connections}};
+  std::vector<Question> questions;
+  for (const Plan::Replica& replica : in_order_of_telling(plan)) {
+    questions.push_back({&cluster.config().replica(replica.name).node(), group.name, request});
+  }
+  // One may be elected before its turn comes.
+  if (keep_connections) cluster.ask_all(questions, kLongestAnswer);
+  for (Question& question : questions) {
+    const bool is_first = &question == &questions.front();
+    question.request["op"] = "trust";
+    if (!is_first) question.request.erase("shown_epoch");
+    const Answer answer = cluster.ask_all({question}, kLongestAnswer).front();
+    if (answer) continue;
+    throw Error("replica \"{}\": {}. {}", question.node->name, answer.failure,
+                is_first && answer.refused
+                    ? "Nothing was changed"
+                    : "The group goes on from no other log than was shown, but its connections may "
+                      "end. If it stays down, run `understudy trust` again");
   }
 }
 
 void trust(const Options& options) {
   const Cluster cluster(options.config);
   const config::Group& group = cluster.one_group(options.group);
-  const Json seen = survey_once_joined(cluster, group);
-  const std::vector<std::string> names = find_participants(seen);
-  warn(seen);
-  std::fflush(stdout);
-  if (!options.confirmed) confirm(group.name);
-  tell_gateways(cluster, group);
-  for (const std::string& name : names)
-    cluster.ask(cluster.config().replica(name),
-                {{"op", "trust"}, {"keep_connections", options.keep_connections}});
+  const Duration limit = seconds(options.timeout_s);
+  const Plan plan = steady_plan(cluster, group, limit);
+  require_feasible(plan);
+  warn(plan);
+  if (!options.confirmed) {
+    confirm(group.name);
+    if (steady_plan(cluster, group, limit) != plan) throw Error("{}", kOvertaken);
+  }
+  carry_out(cluster, group, plan, options.keep_connections);
   std::string primary;
   wait_until_clear(
       [&] {
         primary = text(survey_group(cluster, group), "primary");
         return primary.empty() ? "the group has no primary yet" : "";
       },
-      seconds(options.timeout_s));
+      limit);
   fmt::print("{}: \"{}\" is the primary\n", group.name, primary);
-  if (!options.keep_connections) restart_server(cluster, group, true, seconds(options.timeout_s));
+  if (!options.keep_connections) restart_server(cluster, group, true, limit);
 }
 
 }  // namespace

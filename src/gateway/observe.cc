@@ -73,7 +73,8 @@ service::Observation observe(const std::string& gateway, const std::vector<Relay
   service::Metrics& metrics = seen.metrics;
   for (const RelayStatus& relay : relays) {
     const service::Metrics::Labels labels{{"gateway", gateway}, {"group", relay.group}};
-    metrics.gauge("gateway_epoch", "The lowest epoch that may reach clients.", labels, relay.epoch);
+    metrics.gauge("gateway_epoch", "The lowest epoch that may reach clients, less its age.", labels,
+                  relay.epoch % kEpochsPerAge);
     metrics.gauge("gateway_lease", "1 while it holds a lease, or needs none and could get one.",
                   labels, relay.has_lease);
     metrics.gauge("gateway_refusing", "1 while it has no primary for new connections.", labels,

@@ -23,6 +23,11 @@ void Leadership::leader_said(const Condition& leader) {
   takeovers_.leader_said(leader.health);
 }
 
+void Leadership::notice_trust() {
+  const Epoch logged = age_of(node_.last().epoch);
+  if (logged < age_of(node_.epoch())) connections_are_void_ = logged >= connections_kept_until_;
+}
+
 void Leadership::end_if_deposed(Instant now) {
   if (!primary_) return;
   if (node_.role() != log::Role::kLeader || node_.epoch() != primary_->epoch()) end(now);
@@ -39,7 +44,9 @@ void Leadership::end(Instant now) {
 }
 
 bool Leadership::begin_if_elected(Instant now) {
-  if (primary_ || node_.role() != log::Role::kLeader || !server_.execution()) return false;
+  if (primary_ || node_.role() != log::Role::kLeader) return false;
+  notice_trust();  // It may not have been told, or have restarted since.
+  if (!server_.execution()) return false;
   primary_ = std::make_unique<Primary>(group_, node_, server_, environment_,
                                        vote_note(claims_, group_.gateways, now), now);
   return true;

@@ -16,7 +16,8 @@ class Leadership {
 
   void leader_said(const Condition& leader);
   // Clients may have seen more than trusted disks hold, so the next primary resets them all first.
-  void end_connections_at_takeover() { connections_are_void_ = !node_.leader(); }
+  void notice_trust();
+  void keep_connections_until(Epoch age) { connections_kept_until_ = age; }
 
   // A deposed primary must drop its control blocks before the table sees its successor's entries.
   void end_if_deposed(Instant now);
@@ -45,6 +46,7 @@ class Leadership {
   Environment environment_;
   std::unique_ptr<Primary> primary_;
   Takeovers takeovers_;
+  Epoch connections_kept_until_ = 0;  // Until the log has reached that age.
   bool connections_are_void_ = false;
   std::optional<Index> unmatched_at_;
 };

@@ -96,9 +96,10 @@ Index OperatorRequests::request_checkpoint() {
   return index;
 }
 
-void OperatorRequests::trust(bool keep_connections, Instant now) {
-  if (!keep_connections) leadership_.end_connections_at_takeover();
-  node_.trust(now);
+void OperatorRequests::trust(const log::Trust& trust, Instant now) {
+  if (node_.leader()) return;
+  node_.trust(trust, now);
+  leadership_.notice_trust();
 }
 
 }  // namespace understudy::replica

@@ -41,8 +41,11 @@ class OperatorRequests {
   // Returns the index that the checkpoint will reach.
   Index request_checkpoint();
   void drain(bool draining) { review_.drain(draining); }
-  // See log::Node::trust(). Without `keep_connections`, the next primary resets them all.
-  void trust(bool keep_connections, Instant now);
+  // See log::Node::trust(). The next primary resets all connections, unless it was told otherwise.
+  void trust(const log::Trust& trust, Instant now);
+  void keep_connections_through(const log::Trust& trust, bool keep) {
+    leadership_.keep_connections_until(keep ? age_of(trust.epoch) : 0);
+  }
 
  private:
   Primary& primary_or_throw();

@@ -83,6 +83,10 @@ void Replica::order(std::function<void(Node&, Instant)> task) {
   post([this, task = std::move(task)] { task(*node_, now()); });
 }
 
+void Replica::trust(const Trust& trust) {
+  order([trust](Node& node, Instant now) { node.trust(trust, now); });
+}
+
 void Replica::hint(Hints hints) {
   post([=, this] { hints_ = hints; });
 }
@@ -310,6 +314,16 @@ bool Cluster::settles(Duration limit) {
                std::all_of(gateways.begin(), gateways.end(), std::mem_fn(&Gateway::is_witness));
       },
       end - world.now());
+}
+
+Trust Cluster::survey() {
+  Trust trust;
+  for (Replica& replica : replicas) {
+    if (!replica.is_up()) continue;
+    trust.epoch = std::max(trust.epoch, begin_age(replica.node().epoch(), 0s));
+    trust.floor = std::max(trust.floor, replica.node().last());
+  }
+  return trust;
 }
 
 Replica* Cluster::leader() {

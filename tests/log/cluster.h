@@ -36,6 +36,7 @@ class Replica : public Machine {
   void stop();
   // Runs `task` on the Node, in the machine's loop.
   void order(std::function<void(Node&, Instant)> task);
+  void trust(const Trust& trust);
   // For every tick until the next crash.
   void hint(Hints hints);
 
@@ -119,6 +120,8 @@ class Cluster {
   bool settles(Duration limit);
   // Whether clients see an entry that is logged from now on.
   bool progresses(Duration limit);
+  // What `understudy trust` would tell the replicas that are running.
+  Trust survey();
   // The one that leads the highest epoch.
   Replica* leader();
   Replica& after(const Replica& replica, int steps = 1);

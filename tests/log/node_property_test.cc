@@ -77,7 +77,8 @@ class Trial {
       return false;
     }
     world().count("operator's trust needed");
-    for (Replica& replica : cluster_.replicas) replica.order(&Node::trust);
+    const Trust trust = cluster_.survey();
+    for (Replica& replica : cluster_.replicas) replica.trust(trust);
     return cluster_.settles(20s);
   }
 

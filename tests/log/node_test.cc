@@ -449,8 +449,7 @@ TEST_P(NodeStory, WithoutWitnessesTheGroupWaitsForTheOperator) {
   c.crash();
   EXPECT_FALSE(cluster.progresses(5s));
   EXPECT_THAT(a.node().obstacle(), HasSubstr("1 of 2 peers and 0 of 1 gateways"));
-  a.order(&Node::trust);
-  b.order(&Node::trust);
+  for (const Trust trust = cluster.survey(); Replica * replica : {&a, &b}) replica->trust(trust);
   EXPECT_TRUE(cluster.settles(1s));
 }
 
@@ -657,8 +656,35 @@ TEST_P(NodeLostLogs, ThreeWaitForTheOperator) {
   start_all();
   EXPECT_FALSE(cluster.progresses(10s));
   EXPECT_THAT(a.node().obstacle(), HasSubstr("no peer within reach has a whole one"));
-  for (Replica* replica : {&a, &b}) replica->order(&Node::trust);
+  for (const Trust trust = cluster.survey(); Replica * replica : {&a, &b}) replica->trust(trust);
   EXPECT_TRUE(cluster.settles(5s));
+}
+
+TEST_P(NodeLostLogs, TrustWaitsForTheLatestLogThatTheOperatorSaw) {
+  damage(a);
+  damage(b);
+  isolate(c, kForEver);
+  start_all();
+  EXPECT_FALSE(cluster.progresses(1s));
+  for (const Trust trust = cluster.survey(); Replica & replica : cluster.replicas)
+    replica.trust(trust);
+  EXPECT_FALSE(cluster.progresses(10s));
+  for (Replica* replica : {&a, &b}) restart(*replica);
+  EXPECT_FALSE(cluster.progresses(10s));
+  cluster.network.heal();
+  expect_nothing_lost();
+}
+
+TEST_P(NodeLostLogs, TheWaitForGatewaysBeginsOnceThereIsANetwork) {
+  for (Replica& replica : cluster.replicas) isolate(replica, 20s);
+  isolate(gateway, kForEver);
+  start_all();
+  const auto one_counts = [&] {
+    return a.node().counts() || b.node().counts() || c.node().counts();
+  };
+  world.run_for(20s);
+  EXPECT_GE(time_until(one_counts), cluster.options.gateway_patience - 100ms);
+  EXPECT_TRUE(one_counts());
 }
 
 // Only `c` had the entry that `a` took for its floor.

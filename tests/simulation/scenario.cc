@@ -237,8 +237,17 @@ class Scenario {
     if (nemesis_.has_lost_a_disk() && !cluster_.every_gateway_is_witness() &&
         status_says("understudy trust")) {
       world_.count("operator's trust needed");
+      log::Trust trust;
       for (ReplicaMachine& replica : cluster_.replicas) {
-        replica.order([](replica::Core& core, Instant now) { core.requests().trust(true, now); });
+        if (!replica.is_up()) continue;
+        trust.epoch = std::max(trust.epoch, log::begin_age(replica.core().node().epoch(), 0s));
+        trust.floor = std::max(trust.floor, replica.core().node().last());
+      }
+      for (ReplicaMachine& replica : cluster_.replicas) {
+        replica.order([trust](replica::Core& core, Instant now) {
+          core.requests().keep_connections_through(trust, true);
+          core.requests().trust(trust, now);
+        });
       }
     }
     if (!comes_true(healthy, kTimeToRecover) && stalls_over_divergence()) return false;

@@ -418,9 +418,11 @@ void Node::form(GroupId group, const Base& checkpoint, Instant now) {
   state.standing.found();
 }
 
-void Node::trust(Instant now) {
+void Node::trust(const Trust& trust, Instant now) {
   state_->set_time(now);
-  if (group() != 0 && !leader()) state_->adopt(state_->standing.trust());
+  if (group() == 0 || leader()) return;
+  state_->standing.trust(trust);
+  state_->adopt(trust.epoch);
 }
 
 bool Node::hand_over(Slot successor, Instant now) {

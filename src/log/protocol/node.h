@@ -11,6 +11,7 @@
 
 #include "log/protocol/message.h"
 #include "log/protocol/options.h"
+#include "log/protocol/trust.h"
 #include "log/requests.h"
 
 namespace understudy::log {
@@ -113,9 +114,8 @@ class Node {
 
   // Founds a group, on one of three empty replicas, from its first checkpoint.
   void form(GroupId group, const Base& checkpoint, Instant now);
-  // The operator's word that the disks at hand hold everything. Does nothing while there is a
-  // leader. It must be given to two replicas.
-  void trust(Instant now);
+  // Does nothing while there is a leader. It must be given to two replicas.
+  void trust(const Trust& trust, Instant now);
   // Stops proposing, catches `successor` up and has it elected. Gives up after a while, and
   // returns false at once if this replica does not lead or that one cannot.
   bool hand_over(Slot successor, Instant now);

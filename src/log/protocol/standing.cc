@@ -78,15 +78,14 @@ void Standing::found() {
   recover({});
 }
 
-Epoch Standing::trust() {
-  vouched_era_ = age_of(std::max(history_.epoch(), required_epoch(false))) + kEpochsPerAge;
+void Standing::trust(const Trust& trust) {
+  vouched_era_ = std::max(vouched_era_, trust.epoch);
   wanted_era_ = 0;
-  Position best;
+  Position best = trust.floor;
   for (const Peer& peer : peers_) {
     if (in_group(peer)) best = std::max(best, peer.status.last);
   }
   recover(best);
-  return vouched_era_;
 }
 
 void Standing::seal() {
@@ -161,7 +160,6 @@ Epoch Standing::required_epoch(bool has_leader) const {
 }
 
 void Standing::update(bool has_leader, Instant now) {
-  started_ = std::min(started_, now);
   note_losses();
   hear_keeper();
   hear_peers(now);
@@ -192,6 +190,7 @@ void Standing::hear_peers(Instant now) {
   vouched_era_ = std::max(vouched_era_, era_of(on_every_disk));
   awaits_gateways_ = false;
   waiting_until_ = kNever;
+  peers_heard_at_ = both_testify ? std::min(peers_heard_at_, now) : kNever;
   if (recovered_ || !both_testify) return;
   both_count ? recover(held) : wait_for_gateways(held, now);
 }
@@ -217,7 +216,7 @@ void Standing::wait_for_gateways(Position held, Instant now) {
   }
   awaits_gateways_ = true;
   if (history_.promise().incomplete && gateway_witnesses() == 0) return;
-  waiting_until_ = started_ + options_.gateway_patience;
+  waiting_until_ = peers_heard_at_ + options_.gateway_patience;
   if (now < waiting_until_) return;
   // Old disks would win the same epochs again, which only the checksums could then tell apart.
   least_epoch_ = history_.epoch() + 1 + options_.incarnation % kMostEpochsSkipped;

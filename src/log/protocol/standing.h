@@ -23,10 +23,9 @@
 #include "log/protocol/delivery.h"
 #include "log/protocol/history.h"
 #include "log/protocol/peers.h"
+#include "log/protocol/trust.h"
 
 namespace understudy::log {
-
-inline constexpr Epoch kEpochsPerEra = 1'000'000;
 
 class Standing {
  public:
@@ -37,8 +36,7 @@ class Standing {
   std::vector<GroupId> groups_of_gateways() const;
   // For a group's founder: there is nothing that it could have forgotten.
   void found();
-  // Returns the epoch to move to.
-  Epoch trust();
+  void trust(const Trust& trust);
   void seal();
   const Memo& memo() const { return memo_; }
 
@@ -102,9 +100,9 @@ class Standing {
   Epoch wanted_era_ = 0;
   Epoch least_epoch_ = 0;
   bool awaits_gateways_ = false;
-  Instant started_ = kNever;
-  Instant waiting_until_ = kNever;  // For the gateways, once both peers have testified.
-  Instant asking_at_ = kNever;      // For `wanted_era_`. Never, once it has asked.
+  Instant peers_heard_at_ = kNever;  // Until then there may have been no network.
+  Instant waiting_until_ = kNever;   // For the gateways, once both peers have testified.
+  Instant asking_at_ = kNever;       // For `wanted_era_`. Never, once it has asked.
 };
 
 }  // namespace understudy::log

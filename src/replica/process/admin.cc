@@ -50,6 +50,28 @@ json fate(Core& core, const json& request) {
           {"dropped", found == kDropped}};
 }
 
+// Before 0.6.0 the command chose nothing.
+log::Trust trust_in(const json& request, Process& process) {
+  const Epoch own = log::begin_age(process.core().node().epoch(), process.host().real_time());
+  return {request.value("epoch", own),
+          {request.value("last_epoch", Epoch{0}), request.value("last_index", Index{0})}};
+}
+
+// The replica that is told first has the last chance to refuse: its new age then spreads by itself.
+void trust(Core& core, const log::Trust& word, const json& request) {
+  const log::Node& node = core.node();
+  if (node.group() == 0) throw Error("it is empty, and has yet to learn of its group");
+  if (request.contains("shown_epoch")) {
+    if (node.leader()) throw Error("the group has a leader, so there is nothing to recover");
+    if (age_of(node.epoch()) > age_of(request.at("shown_epoch"))) {
+      throw Error("another `trust` has come first");
+    }
+  }
+  report_warning("the operator trusts this disk to hold all that clients were told");
+  core.requests().keep_connections_through(word, request.value("keep_connections", false));
+  core.requests().trust(word, Clock::now());
+}
+
 json probe(tcp::Stack* stack, const Destinations& allowed, const json& request) {
   constexpr std::array kWords{"silent", "open", "closed", "unreachable"};
   if (stack == nullptr) throw Error("it is not the primary");
@@ -132,8 +154,9 @@ json Admin::answer(const std::string& operation, const json& request) {
     process_.state().set_draining(request.at("on"));
     requests.drain(request.at("on"));
   } else if (operation == "trust") {
-    report_warning("the operator trusts this disk to hold all that clients were told");
-    requests.trust(request.value("keep_connections", false), Clock::now());
+    trust(process_.core(), trust_in(request, process_), request);
+  } else if (operation == "keep_connections") {
+    requests.keep_connections_through(trust_in(request, process_), true);
   } else {
     throw Error("version {} has no operation \"{}\"", UNDERSTUDY_VERSION, operation);
   }

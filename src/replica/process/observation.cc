@@ -141,6 +141,8 @@ json status_json(Process& process) {
       {"unpublished_ports", unpublished(status.listening_ports, membership.group())},
       {"connections", status.tcp.connections},
       {"lag_ms", to_milliseconds(status.lag)},
+      {"last_epoch", process.core().node().last().epoch},
+      {"last_index", process.core().node().last().index},
       {"committed", status.committed},
       {"executed", status.executed},
       {"gateways_reached", status.gateways_reached},
@@ -203,7 +205,8 @@ service::Observation observe(Process& process) {
   gauge("ready", "1 if it could serve within half a second.", status.why_not_ready.empty());
   gauge("primary", "1 on the primary, while it serves.", status.serving);
   gauge("draining", "1 if it avoids being the primary.", status.draining);
-  gauge("epoch", "The highest epoch that it knows.", status.epoch);
+  // With its age, it has more digits than a gauge.
+  gauge("epoch", "The highest epoch that it knows, less its age.", status.epoch % kEpochsPerAge);
   gauge("lag_seconds", "Age of the oldest committed entry not yet run.", to_seconds(status.lag));
   gauge("connections", "Client connections.", status.tcp.connections);
   gauge("gateways_reached", "Gateways that it has working links to.", status.gateways_reached);

@@ -1,0 +1,104 @@
+"""`understudy trust` does just what it showed."""
+
+import os
+import pty
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from evaluator import EVALUATOR, evaluate
+from harness.lab import UNDERSTUDY, wait_for
+from test_witnesses import read, serves_nobody_for_a_while, trust, write
+
+
+def start(lab, *names):
+    lab.start(*names)
+    wait_for(lambda: all(each.get("formed") for each in lab.group()["replicas"]
+                         if each["name"] in names), "the replicas to know their group")
+
+
+@contextmanager
+def question(lab):
+    """Gives a function that answers it, and returns the command's exit status and last words."""
+    keyboard, terminal = pty.openpty()
+    with lab.spawn(UNDERSTUDY, "trust", "--config", lab.config, on="router", stdin=terminal,
+                   stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as command:
+        def answer():
+            os.write(keyboard, b"group1\n")
+            said = command.stdout.read().decode()
+            return command.wait(), said
+
+        try:
+            shown = b""
+            while b"to go on: " not in shown:
+                more = os.read(command.stdout.fileno(), 4096)
+                assert more, shown
+                shown += more
+            yield answer
+        finally:
+            os.close(keyboard)
+            os.close(terminal)
+
+
+def test_it_goes_on_without_no_disk_that_it_showed(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data])
+    write(lab, data, "old")
+    lab.crash("b")
+    write(lab, data, "confirmed")
+    lab.crash("a", "c", "g1")
+    lab.wipe("a")
+    start(lab, "a", "b", "c")
+    with question(lab) as answer:
+        lab.crash("c")
+        status, said = answer()
+    assert status == 1 and "nothing was changed" in said
+    for peer in "ab":
+        lab.cut(source="c", to=peer)
+    start(lab, "c")
+    lonely = lab.understudy("trust", "--accept-data-loss", "--timeout", 1, check=False)
+    assert "no primary yet" in lonely.stderr
+    lab.start("g1")
+    serves_nobody_for_a_while(lab, 1)
+    lab.heal()
+    assert read(lab, data) == "confirmed"
+
+
+def test_it_leaves_a_group_alone_that_has_recovered_since_it_asked(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=60) as session:
+        assert evaluate(session, "1") == "1"
+        lab.crash("a", "b", "c", "g1")
+        start(lab, "a", "b", "g1")
+        with question(lab) as answer:
+            lab.start("c")
+            lab.wait_ready()
+            status, said = answer()
+        assert status == 1 and "nothing to recover" in said
+        assert evaluate(session, "2") == "2"
+
+
+def test_of_two_at_once_only_one_acts(start_lab):
+    lab = start_lab(EVALUATOR)
+    lab.crash("a", "b", "c", "g1")
+    lab.wipe("b", "c")
+    start(lab, "a", "b", "c", "g1")
+    with question(lab) as one, question(lab) as other, ThreadPoolExecutor() as pool:
+        [(done, _), (refused, said)] = sorted(pool.map(lambda answer: answer(), [one, other]))
+    assert (done, refused) == (0, 1) and "nothing" in said.lower()
+
+
+def test_the_later_of_two_on_separate_disks_prevails(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data])
+    write(lab, data, "first")
+    for survivor, restarts in ("a", 2), ("b", 0):
+        lab.stop("a", "b", "c", "g1")
+        lab.wipe("c")
+        start(lab, survivor, "c", "g1")
+        trust(lab)
+        for _ in range(restarts):  # Each opens an era.
+            write(lab, data, "soon")
+            lab.start(*lab.crash(survivor))
+        write(lab, data, f"from {survivor}")
+    lab.start("a")
+    lab.wait_ready()
+    assert read(lab, data) == "from b"

@@ -1,0 +1,33 @@
+#include "log/protocol/trust.h"
+
+#include <gtest/gtest.h>
+
+namespace understudy::log {
+namespace {
+
+constexpr Duration kYear = 365 * 24h;
+constexpr Duration kIn2030 = 60 * kYear;
+
+TEST(Trust, TheLaterOfTwoThatKnowNothingOfEachOtherOutrunsEveryEraOfTheEarlier) {
+  constexpr Duration kQuickestEra = 100ms;
+  for (Duration first = kIn2030; first < kIn2030 + 2min; first += 700ms) {
+    for (const Duration gap : {1s, 59s, 60s, 86'400s}) {
+      const Epoch reached = begin_age(7'000'003, first) + gap / kQuickestEra * kEpochsPerEra;
+      EXPECT_GT(begin_age(4, first + gap), reached);
+    }
+  }
+}
+
+TEST(Trust, WhateverTheClockSaysItBeginsANewAgeWithRoomForEras) {
+  Epoch known = 5;
+  for (const Duration time : {0ns, kIn2030 + 59'999ms, kIn2030, 290 * kYear, 290 * kYear, -kYear}) {
+    const Epoch next = begin_age(known, time);
+    EXPECT_GT(age_of(next), age_of(known));
+    EXPECT_EQ(next % kEpochsPerEra, 0);
+    EXPECT_LT(next % kEpochsPerAge, kEpochsPerAge / 2);
+    known = next;
+  }
+}
+
+}  // namespace
+}  // namespace understudy::log

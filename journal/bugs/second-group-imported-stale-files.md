@@ -1,6 +1,6 @@
 # A second group on the same folder imported the files from before the first
 
-Status: fixed, unless the first group is stopped and has no cover
+Status: fixed
 
 **Found by** a review, and then reproduced.
 
@@ -19,11 +19,10 @@ the same time of birth and of change, so no record is needed, and older volumes 
 | Import the first group's current files | It would hand one group's new data to another's users, unasked |
 | Compare the two trees | It would read every byte twice |
 
-**Left.** An independent model tester stopped a first group that had no cover, and `init` again imported the old files in silence. It now warns
-(`test_a_group_that_is_stopped_and_has_no_cover_is_named`). It does not refuse, since such a group looks like one whose replicas have never been started,
-and 0.4.0 allowed groups to be set up one by one. The packaged services always leave a cover.
+An independent model tester then stopped a first group that had no cover, and `init` again imported the old files. A warning was tried first, since such a group looks like
+one that has never been started. That still served stale files. Now a group counts as new only if all three of its replicas say so, and `init` refuses otherwise.
 
 **Test.** `test_a_second_group_does_not_import_what_the_first_has_changed` in `tests/cluster/test_cover_leftovers.py`, which failed before the fix.
-`test_a_second_group_does_not_import_what_a_stopped_one_has_changed` shows what is left, and is expected to fail.
+`test_a_second_group_does_not_import_what_a_stopped_one_has_changed` has the stopped group.
 
 **Cost.** One walk over the other group's inodes, up to the first that has changed. A group that came from an image usually counts as changed.

@@ -1,6 +1,6 @@
 # Under a cover, some stale files stayed where a snapshot shows them
 
-Status: fixed for immutable files. Open for read-only mounts and network file systems
+Status: fixed for immutable files, and for folders that are mounted read-only on themselves. Open for other read-only mounts and network file systems
 
 **Found by** the notes of [the first fix](snapshots-save-the-stale-original.md), and then reproduced.
 
@@ -24,6 +24,7 @@ So those stay in place. The service's log and `doctor` now name the first such p
 could not before. A file server's own snapshots are stale from the first write, so back up the view or an export.
 
 **Tests.** The first two in `tests/cluster/test_cover_leftovers.py`, which failed before the fix. The first kills `cover --remove` at its first six renames.
-`test_a_read_only_mount_under_a_cover_has_no_stale_files` shows what is left, and is expected to fail. No test has a network file system.
+`test_a_read_only_mount_under_a_cover_has_no_stale_files` has a folder that is mounted on itself, whose files are nobody else's.
+`test_a_read_only_disk_under_a_cover_has_no_stale_files` shows what is left, and is expected to fail. No test has a network file system.
 
 **Cost.** The service needs CAP_LINUX_IMMUTABLE. Each flagged name takes four more syncs.

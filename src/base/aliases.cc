@@ -17,6 +17,10 @@ struct Spot {
   Spot(const Mount& mount, const Path& name)
       : device(mount.device), path(tidy(mount.root / name.lexically_relative(mount.point))) {}
 
+  bool is_shown_by(const Mount& mount) const {
+    return mount.device == device && is_within(path, mount.root);
+  }
+
   std::string device;
   Path path;
 };
@@ -40,13 +44,13 @@ class Aliases {
   void work_out(const std::vector<std::string>& folders) {
     folders_.reset();
     mounts_ = list_mounts();
-    std::vector<Mount> disks = mounts_;
-    std::erase_if(disks, is_of_a_cover);
+    const Disks disks;
     std::vector<Path> names(folders.begin(), folders.end());
     for (const Cover& cover : list_covers()) names.push_back(cover.point);
     spots_.clear();
     for (const Path& name : names) {
-      if (const Mount* mount = mount_holding(disks, tidy(name))) spots_.emplace_back(*mount, name);
+      if (const Mount* mount = mount_holding(disks.mounts(), tidy(name)))
+        spots_.emplace_back(*mount, name);
     }
     folders_ = folders;
   }
@@ -58,7 +62,54 @@ class Aliases {
   std::vector<Spot> spots_;
 };
 
+bool is_whole(const Mount& mount) {
+  return mount.root == "/" || mount.options.ends_with(",subvol=" + mount.root.string());
+}
+
 }  // namespace
+
+Disks::Disks() : mounts_(list_mounts()) {
+  std::erase_if(mounts_, is_of_a_cover);
+}
+
+Mount Disks::holding(const Path& name) const {
+  const Mount* listed = mount_holding(mounts_, name);
+  return listed != nullptr ? *listed : Mount{.root = "/", .point = "/"};
+}
+
+std::vector<Path> Disks::points_below(const Path& top) const {
+  std::vector<Path> points;
+  for (const Mount& mount : mounts_) {
+    if (mount.point != top && is_within(mount.point, top)) points.push_back(mount.point);
+  }
+  return points;
+}
+
+std::vector<Alias> Disks::names_of(const Path& name) const {
+  const Mount own = holding(name);
+  const Spot spot(own, name);
+  std::vector<Alias> names{{name, own.is_read_only}};
+  for (const Mount& mount : mounts_) {
+    if (mount.id == own.id || !spot.is_shown_by(mount)) continue;
+    names.push_back(
+        {tidy(mount.point / spot.path.lexically_relative(mount.root)), mount.is_read_only});
+  }
+  return names;
+}
+
+bool Disks::is_also_outside(const Path& name, const Path& top) const {
+  const std::vector<Alias> tops = names_of(top);
+  const auto is_inside = [&](const Alias& alias) {
+    return std::ranges::any_of(tops,
+                               [&](const Alias& each) { return is_within(alias.name, each.name); });
+  };
+  // The rest of a file system may be mounted in another namespace, such as a container's host's.
+  const auto accounts_for_it = [&, spot = Spot(holding(name), name)](const Mount& mount) {
+    return spot.is_shown_by(mount) && (is_whole(mount) || is_within(top, mount.point));
+  };
+  return !std::ranges::all_of(names_of(name), is_inside) ||
+         (!accounts_for_it(holding(name)) && std::ranges::none_of(mounts_, accounts_for_it));
+}
 
 bool is_in_data_by_any_name(const Fd& file, const Path& name,
                             const std::vector<std::string>& folders) {

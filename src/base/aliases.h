@@ -1,9 +1,32 @@
 // Through bind mounts, what lies in a folder may have names outside it.
 #pragma once
 
-#include "base/files.h"
+#include "base/mount_table.h"
 
 namespace understudy {
+
+struct Alias {
+  Path name;
+  bool is_read_only = false;
+};
+
+// The mounts as they would be without covers. Paths have no symbolic links.
+class Disks {
+ public:
+  Disks();
+
+  const std::vector<Mount>& mounts() const { return mounts_; }
+  // In a chroot, the table may lack the root's.
+  Mount holding(const Path& name) const;
+  std::vector<Path> points_below(const Path& top) const;
+  // Its own among them, and also those that a later mount hides.
+  std::vector<Alias> names_of(const Path& name) const;
+  // Whether what lies at `name`, below `top`, also has a place outside that folder.
+  bool is_also_outside(const Path& name, const Path& top) const;
+
+ private:
+  std::vector<Mount> mounts_;
+};
 
 // Whether `file` lies in one of the folders, or in a covered one, or in a view. `name` is the one
 // that it was opened by, and has no symbolic links. No file system is asked, so none can hold it

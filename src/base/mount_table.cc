@@ -39,6 +39,7 @@ std::vector<Mount> list_mounts() {
                       .root = unescaped(words.at(3)),
                       .point = unescaped(words.at(4)),
                       .is_read_only = words.at(5).starts_with("ro"),
+                      .is_noexec = words.at(5).find(",noexec") != std::string::npos,
                       .type = words.at(dash + 1),
                       .source = unescaped(words.at(dash + 2)),
                       .options = words.at(dash + 3)});

@@ -17,6 +17,7 @@ struct Mount {
   Path root;           // What it shows of its file system.
   Path point;
   bool is_read_only = false;
+  bool is_noexec = false;
   std::string type;
   std::string source;
   std::string options;  // The file system's.

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/paths.h"
+#include "base/set_aside.h"
 #include "gateway/routes.h"
 #include "view/aside.h"
 #include "view/covers.h"
@@ -22,6 +23,16 @@ bool is_formed(const Answer& answer) {
   return field<bool>(answer.reply, "formed");
 }
 
+bool is_empty(const Answer& answer) {
+  return answer && !is_formed(answer);
+}
+
+bool has_been_covered(const Path& folder) try {
+  return has_files_aside(beneath_covers(folder).location);
+} catch (const SystemError&) {
+  return false;
+}
+
 Path place_of(const Path& folder) try {
   return beneath_covers(folder).name;
 } catch (const SystemError&) {
@@ -30,19 +41,28 @@ Path place_of(const Path& folder) try {
 
 }  // namespace
 
-std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& member,
-                                const Path& state, const std::set<Path>& covered) {
+std::vector<Answer> ask_for_folders(const Cluster& cluster, const config::Member& member) {
   const Json request = {{"op", "files"}};
   std::vector<Answer> answers =
       cluster.ask_all({{&member.node(), member.group.name, request}}, Cluster::kAnswerTimeout);
   if (!knows_folders(answers.front())) answers = cluster.ask_replicas({&member.group}, request);
+  return answers;
+}
+
+std::set<Path> folders_to_cover(const std::vector<Answer>& answers, const config::Member& member,
+                                const Path& state, const std::set<Path>& covered) {
   // A folder may have left the file, for a restart that is yet to come.
   std::set<Path> known = CoverRecord(state).recall();
   known.insert(member.group.server.data.begin(), member.group.server.data.end());
   const auto answer = std::ranges::find_if(answers, knows_folders);
   if (answer == answers.end()) {
-    if (!has_files(state) && std::ranges::none_of(answers, is_formed)) return {};
-    return covered.empty() ? known : covered;
+    if (!has_files(state) && std::ranges::all_of(answers, is_empty)) return {};
+    if (!covered.empty()) return covered;
+    // The record may have gone with the state folder's disk.
+    const bool was_formed = has_files(state) || std::ranges::any_of(answers, is_formed) ||
+                            !CoverRecord(state).recall().empty() ||
+                            std::ranges::any_of(known, has_been_covered);
+    return was_formed ? known : covered;
   }
   // Root mounts nowhere on a replica's word alone.
   std::set<Path> folders;
@@ -126,7 +146,7 @@ std::optional<bool> Rivals::are_formed(const Cluster& cluster, const Groups& gro
     const auto own = std::span(answers).subspan(i * kReplicas, kReplicas);
     if (std::ranges::any_of(own, is_formed)) {
       formed_.insert(asked[i]->name);
-    } else if (own.front()) {
+    } else if (std::ranges::all_of(own, is_empty)) {
       verdict = false;
     } else if (verdict == true) {
       verdict.reset();

@@ -9,10 +9,11 @@ namespace understudy::cli {
 
 inline constexpr const char* kPackagedStates = "/var/lib/understudy";
 
+std::vector<Answer> ask_for_folders(const Cluster& cluster, const config::Member& member);
 // Those that the server has in the volume. While the group cannot say, those that are `covered`,
-// or after a boot all that are on record or in `data`. None once the state folder is empty and no
-// replica has the group, which is how a restore begins.
-std::set<Path> folders_to_cover(const Cluster& cluster, const config::Member& member,
+// or after a boot all that are on record or in `data`, given any sign that it was ever formed. None
+// once all three replicas answer that they are empty.
+std::set<Path> folders_to_cover(const std::vector<Answer>& answers, const config::Member& member,
                                 const Path& state, const std::set<Path>& covered);
 
 // The folders that were last covered, and so may have their files set aside. Mounts go with a boot.

@@ -141,6 +141,7 @@ void form(const Cluster& cluster, const Groups& groups, const Options& options) 
     if (!options.accept_full_volume) request["room"] = room_for_files(cluster, *group);
     if (options.image.empty()) {
       if (!options.accept_stale_files) require_current_files(cluster, options.config, *group);
+      request["accept_stale_files"] = options.accept_stale_files;
       await_hosts_files(cluster, *group);
       if (!group->server.data.empty()) imports.emplace_back(cluster, *group, false);
       request["trusted"] = supply_trusted_xattrs(cluster, *group, options.accept_lost_attributes);
@@ -280,7 +281,7 @@ void add_init_command(CLI::App& app) {
   command.add_flag("--accept-lost-attributes", options->accept_lost_attributes,
                    "Go on even if nobody can read the files' trusted.* attributes");
   command.add_flag("--accept-stale-files", options->accept_stale_files,
-                   "Import the host's files even if another group has changed its copy of them");
+                   "Import the host's files even if another group or a bind mount has them too");
   command.add_flag("--accept-full-volume", options->accept_full_volume,
                    "Go on even if the files leave the server no room");
   add_timeout_option(command, options->timeout_s,

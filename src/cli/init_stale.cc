@@ -23,12 +23,12 @@ void add_configured(const Cluster& cluster, const config::Member& first, Shared&
   for (const std::string& folder : first.group.server.data) {
     for (const config::Group* rival : rivals_for(cluster.config(), first, folder)) {
       const std::optional<bool> is_formed = Rivals().are_formed(cluster, {rival});
-      // It may never have been started, as when groups are set up one by one.
       if (!is_formed.has_value()) {
-        report_warning(
-            "group \"{}\" does not answer, and has {} too. If it has ever been formed, the host "
-            "has only the files from before that",
-            rival->name, folder);
+        throw Error(
+            "cannot form group \"{}\": group \"{}\" does not answer, and has {} too. Start all its "
+            "replicas, even if it is new. If it has ever been formed, the host has only the files "
+            "from before that. {}",
+            first.group.name, rival->name, folder, kAdvice);
       }
       if (is_formed != true) continue;
       for (const std::string& theirs : rival->server.data) {

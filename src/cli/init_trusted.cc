@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/hex.hpp>
 
+#include "base/aliases.h"
 #include "base/codec.h"
 #include "base/originals.h"
 #include "base/report.h"
@@ -28,6 +29,19 @@ bool is_in_user_namespace() {
   return text_of(read_file("/proc/self/uid_map")).find(" 4294967295") == std::string_view::npos;
 }
 
+// The replica cannot tell, since its service makes every mount read-only.
+void warn_of_restraining_mounts(const std::vector<std::string>& data) {
+  const Disks disks;
+  for (const Path folder : data) {
+    for (const Path& point : disks.points_below(beneath_covers(folder).name)) {
+      const Mount mount = disks.holding(point);
+      if (!mount.is_read_only && !mount.is_noexec) continue;
+      report_warning("{} is mounted {}, which the group's copy is not", point.string(),
+                     mount.is_read_only ? "read-only" : "noexec");
+    }
+  }
+}
+
 }  // namespace
 
 size_t supply_trusted_xattrs(const Cluster& cluster, const config::Group& group, bool accept_loss) {
@@ -35,9 +49,10 @@ size_t supply_trusted_xattrs(const Cluster& cluster, const config::Group& group,
   if (data.empty()) return 0;
   const config::Member first = cluster.config().replica(group.replicas.front().name);
   const Json theirs = cluster.ask(first, {{"op", "folders"}});
+  const bool is_its_host = field<uint64_t>(theirs, "folders") == volume::identify_folders(data);
+  if (is_its_host) warn_of_restraining_mounts(data);
   if (field<bool>(theirs, "reads_trusted")) return 0;
-  if (volume::can_read_trusted_xattrs() &&
-      field<uint64_t>(theirs, "folders") == volume::identify_folders(data)) {
+  if (volume::can_read_trusted_xattrs() && is_its_host) {
     volume::TrustedXattrs all;
     for (const Path folder : data) {
       all.merge(volume::read_trusted_xattrs(beneath_covers(folder).location));

@@ -40,6 +40,18 @@ void unguard_words(CLI::App& command) {
   for (CLI::App* inner : command.get_subcommands({})) unguard_words(*inner);
 }
 
+// A script's variable that is not set must not pass for an option that was not given. A program's
+// own arguments may be empty.
+void refuse_empty_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_positional() && option->get_expected_max() > 1) continue;
+    option->check([](const std::string& value) -> std::string {
+      return value.empty() ? "its value is empty" : "";
+    });
+  }
+  for (CLI::App* inner : command.get_subcommands({})) refuse_empty_values(*inner);
+}
+
 int run(int argc, char** argv) {
   CLI::App app(
       "Runs an unchanged TCP server on three machines, so that its connections survive "
@@ -73,6 +85,7 @@ int run(int argc, char** argv) {
   add_reread_command(app);
   add_manual_command(app);
   unguard_words(app);
+  refuse_empty_values(app);
   try {
     app.parse(guard_words(argc, argv));
   } catch (const CLI::RuntimeError& error) {

@@ -1,4 +1,7 @@
 // understudy mount, and understudy cover, which keeps such views over a host's data folders.
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/coverage.h"
@@ -72,6 +75,16 @@ void mount(const Options& options) {
   service.run([] {});
 }
 
+// A review that had seen the covers would otherwise bring them back after `cover --remove`.
+Fd take_turn() {
+  if (geteuid() != 0) return {};
+  const Path folder = Path(kOriginalsFolder).parent_path();
+  std::filesystem::create_directories(folder);
+  Fd lock = open_file(folder / "covers.lock", O_WRONLY | O_CREAT);
+  must(flock(lock.get(), LOCK_EX), "cannot lock {}", folder.string());
+  return lock;
+}
+
 // Keeps one replica's covers in line with its group.
 class Keeper {
  public:
@@ -93,19 +106,27 @@ class Keeper {
 
  private:
   void arrange(const Cluster& cluster, const config::Member& member) {
-    const std::set<Path> covered = covers_.covered();
-    std::set<Path> folders = covered;
-    if (!is_settled(member, options_.state, folders) ||
+    std::vector<Answer> answers;
+    if (!is_settled(member, options_.state, covers_.covered()) ||
         Clock::now() - asked_at_ > kSettledInterval) {
-      folders = folders_to_cover(cluster, member, options_.state, folders);
+      answers = ask_for_folders(cluster, member);
       asked_at_ = Clock::now();
     }
+    const Fd turn = take_turn();
+    const std::set<Path> covered = covers_.covered();
+    // `cover --remove` may not have known where the record is.
+    if (had_covers_ && covered.empty() && !has_files(options_.state) &&
+        list_stray_originals().empty())
+      record_.remember({});
+    const std::set<Path> folders =
+        answers.empty() ? covered : folders_to_cover(answers, member, options_.state, covered);
     std::set<Path> contested;
     for (const Path& folder : folders) {
       problems_.push_back(describe_rivalry(cluster.config(), member, folder));
       if (!problems_.back().empty()) contested.insert(folder);
     }
     std::ranges::move(covers_.arrange(folders, contested), std::back_inserter(problems_));
+    had_covers_ = !covers_.covered().empty();
     // That is tried only once: a later try could meet a restore that is under way.
     std::set<Path> dropped = record_.recall();
     std::erase_if(dropped, [&](const Path& folder) {
@@ -127,6 +148,7 @@ class Keeper {
   CoverRecord record_;
   Rivals rivals_;
   Instant asked_at_;
+  bool had_covers_ = false;
   std::vector<std::string> problems_;
 };
 
@@ -135,7 +157,7 @@ std::string group_or_guard(const Options& options) try {
   return Cluster(options.config).config().replica(options.name).group.name;
 } catch (const Error&) {
   const std::set<Path> folders = CoverRecord(options.state).recall();
-  if (!folders.empty() && has_files(options.state)) {
+  if (!folders.empty()) {
     view::Covers guards(options.name, {});
     for (const std::string& problem : guards.arrange(folders, folders))
       report_warning("{}", problem);
@@ -161,6 +183,7 @@ std::set<Path> configured_folders(const Options& options) try {
 }
 
 void uncover(const Options& options) {
+  const Fd turn = take_turn();
   const std::vector<CoverRecord> records = options.state.empty()
                                                ? CoverRecord::packaged(options.name)
                                                : std::vector{CoverRecord(options.state)};

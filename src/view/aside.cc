@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/aliases.h"
 #include "base/codec.h"
-#include "base/mount_table.h"
 #include "base/originals.h"
 #include "base/paths.h"
 #include "base/set_aside.h"
@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 
 using Names = std::set<std::string>;
 
+constexpr std::string_view kAlsoOutside = "is also mounted outside the data folder";
 constexpr const char* kFiles = "files";
 constexpr const char* kList = "names";
 // These are there only while the flags of a child, or of the folder itself, are lifted.
@@ -283,74 +284,95 @@ class Aside {
   Names listed_;
 };
 
+// Unlike /proc, or an overlay, whose changes land elsewhere.
+bool holds_its_own_files(const Mount& mount) {
+  return mount.source.starts_with("/dev/") || mount.type == "tmpfs" || mount.type == "zfs";
+}
+
+// Why the children of that folder, in `top`, must stay where they are. Empty if they need not.
+std::string_view obstacle(const Disks& disks, const Path& name, const Path& top) {
+  const Mount own = disks.holding(name);
+  const bool is_inner = !is_within(top, own.point);
+  if (may_be_shared(own.type)) return "is on a network file system";
+  if (disks.is_also_outside(name, top)) return kAlsoOutside;
+  if (is_inner ? std::ranges::all_of(disks.names_of(name), &Alias::is_read_only)
+               : own.is_read_only) {
+    return "is on a read-only mount";
+  }
+  return is_inner && !holds_its_own_files(own) ? "is not on a disk" : "";
+}
+
 class Walk {
  public:
-  // It is told which of the folder's children lead to mounts, and the folder's own mount.
-  using Step = std::function<void(Aside&, const Names& staying, const Mount& mount)>;
+  // It is told which of the folder's children lead to mounts.
+  using Step = std::function<void(Aside&, const Names& staying, std::string_view obstacle)>;
 
-  explicit Walk(Step step) : step_(std::move(step)) {}
+  Walk(Path top, Step step) : top_(std::move(top)), step_(std::move(step)) {}
 
-  void run(const Fd& top, const Path& name) {
-    // A cover's own mounts are not those of the folder under it.
-    std::erase_if(mounts_,
-                  [&](const Mount& mount) { return mount.point == name && is_of_a_cover(mount); });
-    visit(open_child(top, "."), name);
+  void run(const Fd& top) {
+    visit(open_child(top, "."), top_);
     if (first_) throw Error("{}", *first_);
   }
 
  private:
   void visit(const Fd& folder, const Path& name) try {
     must(folder.get(), "cannot open {}", name.string());
+    if (may_be_shared(disks_.holding(name).type)) return;
     Names ways;
-    for (const Mount& mount : mounts_) {
-      if (mount.point != name && is_within(mount.point, name)) {
-        ways.insert(*mount.point.lexically_relative(name).begin());
-      }
+    for (const Path& point : disks_.points_below(name)) {
+      ways.insert(*point.lexically_relative(name).begin());
     }
-    // In a chroot, the table may lack the root's.
-    const Mount* listed = mount_holding(mounts_, name);
-    const Mount own = listed != nullptr ? *listed : Mount();
-    if (may_be_shared(own.type)) return;
     for (const std::string& way : ways) {
-      if (const Fd inner = open_child(folder, way)) visit(inner, name / way);
+      const Fd inner = open_child(folder, way);
+      if (inner && !is_looked_after(name / way)) visit(inner, name / way);
     }
     Aside aside(folder, name);
-    step_(aside, ways, own);
+    step_(aside, ways, obstacle(disks_, name, top_));
   } catch (const std::exception& error) {
     if (!first_) first_ = error.what();
     return;
   }
 
+  // Under another name, as a data folder.
+  bool is_looked_after(const Path& name) const {
+    return std::ranges::any_of(disks_.names_of(name), [&](const Alias& alias) {
+      return std::ranges::count(covers_, alias.name, &Cover::point) > 0;
+    });
+  }
+
+  Path top_;
   Step step_;
-  std::vector<Mount> mounts_ = list_mounts();
+  Disks disks_;
+  std::vector<Cover> covers_ = list_covers();
   std::optional<std::string> first_;
 };
 
 }  // namespace
 
 void set_aside(const Fd& folder, const Path& name) {
-  Walk([](Aside& aside, const Names& staying, const Mount& mount) {
-    if (!mount.is_read_only) aside.fill(staying);
-  }).run(folder, name);
+  Walk(name, [](Aside& aside, const Names& staying, std::string_view obstacle) {
+    if (obstacle.empty()) aside.fill(staying);
+    if (obstacle == kAlsoOutside) aside.empty();  // 0.5.0 moved such files too.
+  }).run(folder);
 }
 
 std::string describe_unmovable(const Path& name) {
-  std::vector<Mount> mounts = list_mounts();
-  std::erase_if(mounts, is_of_a_cover);
-  for (const Mount& mount : mounts) {
-    const Path place = is_within(mount.point, name) ? mount.point : name;
-    if (mount_holding(mounts, place) != &mount) continue;
-    if (!mount.is_read_only && !may_be_shared(mount.type)) continue;
+  const Disks disks;
+  std::vector<Path> places = disks.points_below(name);
+  places.insert(places.begin(), name);
+  for (const Path& place : places) {
+    const std::string_view why = obstacle(disks, place, name);
+    if (why.empty()) continue;
     return fmt::format(
-        "{} is on a {}, so its files from before `init` stay in place. A snapshot or a backup of "
-        "that file system shows them as current ones",
-        place.string(), mount.is_read_only ? "read-only mount" : "network file system");
+        "{} {}, so its files from before `init` stay in place. A snapshot or a backup of that "
+        "file system shows them as current ones",
+        place.string(), why);
   }
   return "";
 }
 
 void put_back(const Fd& folder, const Path& name) {
-  Walk([](Aside& aside, const Names&, const Mount&) { aside.empty(); }).run(folder, name);
+  Walk(name, [](Aside& aside, const Names&, std::string_view) { aside.empty(); }).run(folder);
 }
 
 }  // namespace understudy::view

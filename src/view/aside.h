@@ -10,7 +10,8 @@ namespace understudy::view {
 // the way there, and is treated likewise. Both do what they can, and then throw if anything is
 // left.
 
-// Leaves alone what is mounted read-only, and what other machines may share.
+// Leaves alone what is mounted read-only, what also has a place outside the folder, and what other
+// machines may share.
 void set_aside(const Fd& folder, const Path& name);
 // Names the first such place in the folder. Empty if there is none.
 std::string describe_unmovable(const Path& name);

@@ -155,9 +155,12 @@ Calls::Seen Calls::as_it_is_now(NodeId id) {
   return {std::move(version), inode};
 }
 
-Calls::Seen Calls::as_it_was_opened(NodeId id) {
+Calls::Seen Calls::as_it_was_opened(fuse_req_t request, NodeId id) {
   Nodes::Node* node = nodes_.find(id);
-  if (node == nullptr || !node->opened_at) return as_it_is_now(id);
+  if (node == nullptr || !node->opened_at) {
+    admit(readers_, request);  // The top and a working directory are reached without a lookup.
+    return as_it_is_now(id);
+  }
   if (overtaken_) node->opened_at = move_to_present(id).version;
   last_used_ = &node->opened_at->fetched();
   return {node->opened_at, node->inode};
@@ -223,7 +226,7 @@ void Calls::getattr(fuse_req_t request, NodeId id, fuse_file_info*) {
   volume::Attributes attributes{.mode = S_IFDIR | 0555, .links = 2};
   Seen seen{.inode = volume::kRootInode};
   try {
-    seen = as_it_was_opened(id);
+    seen = as_it_was_opened(request, id);
   } catch (const Refusal&) {
     if (id != kTopNode) throw;
   }
@@ -252,14 +255,14 @@ void Calls::open(fuse_req_t request, NodeId id, fuse_file_info* file) {
 }
 
 void Calls::read(fuse_req_t request, NodeId id, size_t size, off_t offset, fuse_file_info*) {
-  const auto [version, inode] = as_it_was_opened(id);
+  const auto [version, inode] = as_it_was_opened(request, id);
   buffer_.resize(std::max(buffer_.size(), size));
   const MutableBytes into = MutableBytes(buffer_).first(size);
   reply_bytes(request, into.first(or_refuse(version->fetched().files().read(inode, offset, into))));
 }
 
 void Calls::lseek(fuse_req_t request, NodeId id, off_t offset, int whence, fuse_file_info*) {
-  const auto [version, inode] = as_it_was_opened(id);
+  const auto [version, inode] = as_it_was_opened(request, id);
   volume::FileSystem& files = version->fetched().files();
   fuse_reply_lseek(request, or_refuse(whence == SEEK_DATA ? files.seek_data(inode, offset)
                                                           : files.seek_hole(inode, offset)));
@@ -321,7 +324,7 @@ void Calls::statfs(fuse_req_t request, NodeId) {
 }
 
 void Calls::getxattr(fuse_req_t request, NodeId id, const char* name, size_t size) {
-  const auto [version, inode] = as_it_was_opened(id);
+  const auto [version, inode] = as_it_was_opened(request, id);
   const volume::FileSystem::Xattrs all = version->xattrs(inode);
   const auto found = all.find(name);
   if (found == all.end()) throw Refusal{ENODATA};
@@ -336,7 +339,7 @@ void Calls::getxattr(fuse_req_t request, NodeId id, const char* name, size_t siz
 }
 
 void Calls::listxattr(fuse_req_t request, NodeId id, size_t size) {
-  const auto [version, inode] = as_it_was_opened(id);
+  const auto [version, inode] = as_it_was_opened(request, id);
   std::string names;
   for (const auto& [name, value] : version->xattrs(inode)) {
     if (name == kAccessList && std::cmp_greater(value.size(), getpagesize()) &&

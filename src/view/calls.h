@@ -31,7 +31,7 @@ class Calls {
 
   Seen as_it_is_now(NodeId id);
   // For calls that may come through an open file, with no sign of that.
-  Seen as_it_was_opened(NodeId id);
+  Seen as_it_was_opened(fuse_req_t request, NodeId id);
   // For what is open, once its version has been overtaken. Fails the call if the node has changed.
   Seen move_to_present(NodeId id);
   double lease() const;
@@ -61,7 +61,7 @@ class Calls {
   fuse_session* session_ = nullptr;
   Nodes nodes_;
   LastSeen listers_;  // Programs that open folders,
-  LastSeen readers_;  // and that look names up.
+  LastSeen readers_;  // and that look at anything.
   std::unordered_map<uint64_t, Seen> open_folders_;
   uint64_t last_handle_ = 0;
   const volume::FetchedFiles* last_used_ = nullptr;  // Only to compare: it may be gone.

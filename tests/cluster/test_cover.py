@@ -64,12 +64,35 @@ def test_the_stale_files_never_show_until_a_restore(start_host, data):
 
     host.stop_replicas()
     host.lose_state()
+    lab.run(UNDERSTUDY, "cover", "--remove")
     host.wait_for_mounts(data, [])
     lab.run("sh", "-ec", f"rm -r {data}; mkdir {data}; printf restored > {data}/note")
     host.start_replicas()
     lab.understudy("init")
     host.wait_for_mounts(data, VIEW)
     assert note.read_text() == serve(lab, "open('note').read()") == "restored"
+
+
+def test_only_three_empty_replicas_uncover_a_host_that_has_lost_its_state(start_host, data):
+    (data / "note").write_text("imported")
+    host = start_host(data=[data])
+    host.start_replicas()
+    host.lab.understudy("init")
+    cover = host.start_cover()
+    wait_for(lambda: not (data / "note").exists(), "the file to be set aside")
+    host.stop_replicas()
+    host.lose_state()
+    host.start_replicas("ab")
+    time.sleep(1.5)  # Three reviews.
+    assert mount_types(host.lab, data) == VIEW
+    cover.terminate()
+    cover.wait()
+    host.boot(data)
+    (host.folder / "a.covered").unlink(missing_ok=True)
+    host.start_cover()
+    host.wait_for_mounts(data, VIEW)
+    host.start_replicas()
+    wait_for_text(inside(host.lab, data / "note"), "imported")
 
 
 def test_covers_follow_the_folders_that_the_server_has(start_host, data, tmp_path):
@@ -160,8 +183,8 @@ def test_a_disk_that_comes_late_is_covered_and_then_imported(start_host, tmp_pat
     assert (share / "note").read_text() == "under the disk"
     host.stop_replicas()
     host.lose_state()
-    wait_for_text(note, "saved")
     host.start_replicas()
+    wait_for_text(note, "saved")
     lab.understudy("init")
     assert serve(lab, "open('note').read()") == "saved"
 

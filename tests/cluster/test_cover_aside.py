@@ -79,7 +79,9 @@ def test_the_files_come_back_after_a_boot(start_host, data, finder):
     host.boot(data)
     (data / "inner/made at the boot").mkdir(parents=True)
     if finder == "service":
-        shutil.rmtree(host.folder / "a")
+        for name in "abc":
+            shutil.rmtree(host.folder / name)
+        host.start_replicas()
         host.start_cover()
         wait_for(lambda: not (data / ASIDE).exists(), "the files to be put back")
     else:

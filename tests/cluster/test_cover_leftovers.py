@@ -10,7 +10,7 @@ from harness.lab import UNDERSTUDY, wait_for
 from operating import editing
 from test_cover_aside import ASIDE, describe, fill, form_and_cover, remove, wait_until_aside
 from test_known_issues import expect, still_open
-from viewing import needs_fuse
+from viewing import inside, needs_fuse
 
 pytestmark = needs_fuse
 
@@ -94,16 +94,6 @@ def put_both_groups_on_one_host(lab):
         first["address"] = f"{address}:{int(port) + 1}"
 
 
-def test_a_group_that_is_stopped_and_has_no_cover_is_named(start_host, data):
-    """Nothing tells it from one that has never been started."""
-    host = start_host(data=[data], groups=2)
-    lab = host.lab
-    put_both_groups_on_one_host(lab)
-    host.start_replicas(["a2", "b2", "c2"])
-    assert 'group "group1" does not answer' in lab.understudy("init", "--group", "group2").stderr
-
-
-@still_open("second-group-imported-stale-files")
 def test_a_second_group_does_not_import_what_a_stopped_one_has_changed(start_host, data):
     fill(data)
     host = start_host(data=[data], groups=2)
@@ -115,13 +105,10 @@ def test_a_second_group_does_not_import_what_a_stopped_one_has_changed(start_hos
     put_both_groups_on_one_host(lab)
     host.start_replicas(["a2", "b2", "c2"])
     formed = lab.understudy("init", "--group", "group2", check=False)
-    assert "group1" in formed.stderr
-    if formed.returncode == 0:
-        read = lab.understudy("exec", "--group", "group2", "--", "cat", "note")
-        expect(read.stdout == "current", "the second group has the stale file")
+    assert formed.returncode == 1 and 'group "group1" does not answer' in formed.stderr
+    lab.understudy("init", "--group", "group2", "--accept-stale-files")
 
 
-@still_open("some-stale-files-stayed-in-place")
 def test_a_read_only_mount_under_a_cover_has_no_stale_files(start_host, data):
     fill(data)
     host = start_host(data=[data])
@@ -129,4 +116,39 @@ def test_a_read_only_mount_under_a_cover_has_no_stale_files(start_host, data):
     lab.run("mount", "--bind", "-o", "ro", data / "inner", data / "inner")
     form_and_cover(host, data, staying=["inner"])
     lab.understudy("exec", "--", "sh", "-c", "printf current > inner/deep")
-    expect(not (data / "inner/deep").exists(), "a snapshot would have the stale file")
+    assert not (data / "inner/deep").exists(), "a snapshot would have the stale file"
+
+
+@still_open("some-stale-files-stayed-in-place")
+def test_a_read_only_disk_under_a_cover_has_no_stale_files(start_host, data):
+    fill(data)
+    host = start_host(data=[data])
+    lab = host.lab
+    lab.run("sh", "-ec", f"cd {data}; mount -t tmpfs disk inner; printf imported > inner/deep; "
+                         "mount -o remount,ro inner")
+    form_and_cover(host, data, staying=["inner"])
+    lab.understudy("exec", "--", "sh", "-c", "printf current > inner/deep")
+    [original] = inside(lab, "/run/understudy/originals").iterdir()
+    expect(not (original / "inner/deep").exists(), "a snapshot would have the stale file")
+
+
+def test_bind_mounts_are_neither_split_nor_emptied(start_host, data, tmp_path):
+    fill(data)
+    outside, jail = tmp_path / "www", data / "jail"
+    for folder in outside, jail:
+        folder.mkdir()
+    (outside / "page").write_text("the host's")
+    before = describe(outside)
+    host = start_host(data=[data])
+    lab = host.lab
+    host.start_replicas()
+    for source, words in (data / "inner", "two separate copies"), (outside, "never follows"):
+        lab.run("umount", jail, check=False)
+        lab.run("mount", "--bind", "-o", "noexec", source, jail)
+        refused = lab.understudy("init", check=False)
+        assert refused.returncode == 1 and words in refused.stderr
+    assert f"{jail} is mounted noexec" in lab.understudy("init", "--accept-stale-files").stderr
+    host.start_cover()
+    wait_until_aside(data, ["jail"])
+    wait_for(lambda: f"{jail} is also mounted outside" in lab.logs(), "the warning")
+    assert describe(outside) == before

@@ -1,5 +1,6 @@
 """A mistake on the command line gets one message that says what to type instead."""
 
+import shlex
 import subprocess
 import sys
 
@@ -16,6 +17,12 @@ from operating import EXAMPLES
     ("lab exec redis-cli -h server", 1, "no lab is up"),
     ("restart --config other.toml", 1, "cannot read the configuration other.toml"),
     ("switchover --config other.toml", 1, "cannot read the configuration other.toml"),
+    ("init --image ''", 64, "--image: its value is empty"),
+    ("export out --snapshot ''", 64, "--snapshot: its value is empty"),
+    ("export out --path /srv --path ''", 64, "--path: its value is empty"),
+    ("export ''", 64, "its value is empty"),
+    ("snapshot take --group ''", 64, "--group: its value is empty"),
+    ("snapshot schedule --every 1M --keep 12", 1, "--every must be a time"),
     ("drain g1", 1, '"g1" is a gateway'),
     ("export cluster.key", 1, "cannot create the folder cluster.key"),
 ])
@@ -23,7 +30,7 @@ def test_a_mistake_is_explained(tmp_path, words, code, message):
     config = tmp_path / "understudy.toml"
     config.write_text((EXAMPLES / "understudy.toml").read_text())
     subprocess.run([UNDERSTUDY, "keygen", tmp_path / "cluster.key"], check=True)
-    done = subprocess.run([UNDERSTUDY, *words.split()], cwd=tmp_path, capture_output=True,
+    done = subprocess.run([UNDERSTUDY, *shlex.split(words)], cwd=tmp_path, capture_output=True,
                           text=True, env={"UNDERSTUDY_CONFIG": config, "UNDERSTUDY_LAB": "lab"})
     assert done.returncode == code and message in done.stderr, done.stderr
 

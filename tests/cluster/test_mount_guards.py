@@ -2,6 +2,7 @@
 
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -84,3 +85,13 @@ def test_an_incremental_backup_misses_no_change(start_lab, share):
         lab.run("tar", "-g", work / "state", "-cf", work / "job.tar", "-C", work / "view", ".")
         lab.run("tar", "-g", "/dev/null", "-xf", work / "job.tar", "-C", restored)
         assert (restored / "ledger").read_text() == text
+
+
+def test_a_new_program_sees_the_top_folder_as_it_is_now(start_lab, share):
+    lab = start_lab(EVALUATOR, data=[share])
+    view = share.parent / "view"
+    mount(lab, view, "--path", share)
+    lab.run("ls", view)
+    lab.understudy("exec", "--", "chmod", "700", share, input="")
+    time.sleep(0.5)  # For so long the kernel may answer by itself.
+    assert lab.run("stat", "-c", "%a", view).stdout == "700\n"

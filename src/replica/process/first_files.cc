@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/hex.hpp>
 
+#include "base/aliases.h"
 #include "base/codec.h"
 #include "base/originals.h"
 #include "base/paths.h"
@@ -37,6 +38,34 @@ json covers_over(const std::vector<std::string>& folders) {
     found.push_back({{"replica", cover.replica}, {"folder", cover.folder.string()}});
   }
   return found;
+}
+
+// The volume has no mounts. It would get a copy for each name, and none would follow the others.
+void require_one_name_each(const std::vector<std::string>& folders, bool accepts_stale_files) {
+  const Disks disks;
+  std::vector<Path> tops;
+  for (const Path folder : folders) tops.push_back(beneath_covers(folder).name);
+  const auto require_once_in_data = [&](const Path& place) {
+    for (const Alias& alias : disks.names_of(place)) {
+      const auto holds_it = [&](const Path& top) { return is_within(alias.name, top); };
+      if (alias.name == place || std::ranges::none_of(tops, holds_it)) continue;
+      throw Error(
+          "{} and {} are the same through a bind mount, and the server would get two separate "
+          "copies: unmount one",
+          place.string(), alias.name.string());
+    }
+  };
+  for (const Path& top : tops) {
+    require_once_in_data(top);
+    for (const Path& point : disks.points_below(top)) {
+      require_once_in_data(point);
+      if (accepts_stale_files || !disks.is_also_outside(point, top)) continue;
+      throw Error(
+          "{} is also mounted outside the data folder, and the server would get a copy that never "
+          "follows the host's: unmount it, or add --accept-stale-files",
+          point.string());
+    }
+  }
 }
 
 json outcome_of(const volume::Copied& copied) {
@@ -142,6 +171,7 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
         "a folder of their own",
         inner, membership.name);
   }
+  require_one_name_each(membership.group().server.data, request.value("accept_stale_files", false));
   return [folder, room, trusted = std::exchange(trusted_, {}),
           imports = followed(runtime::imports_for(server_with_folders(membership),
                                                   host_policy(membership, state.path())))](

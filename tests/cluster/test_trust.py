@@ -99,6 +99,6 @@ def test_the_later_of_two_on_separate_disks_prevails(start_lab, data):
             write(lab, data, "soon")
             lab.start(*lab.crash(survivor))
         write(lab, data, f"from {survivor}")
+    lab.crash("c")
     lab.start("a")
-    lab.wait_ready()
     assert read(lab, data) == "from b"

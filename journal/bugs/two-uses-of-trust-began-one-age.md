@@ -1,11 +1,11 @@
-# Two uses of `trust` began the same age, and the earlier overwrote the later
+# Two uses of `trust` began the same age, and the earlier outranked the later
 
 Status: fixed
 
 **Found by** the notes of [the first fix](replica-left-out-of-trust-came-back.md), and then reproduced.
 
 **How it showed.** `trust` went on from a's disk, and a was restarted twice. Everything was stopped, and `trust` went on from b's. a was then started without being
-emptied, and its files replaced b's later ones.
+emptied. Its epochs were the higher, so its log passed for the later one. In the test, the group then served nobody.
 
 **Cause.** Ages were counted, from the highest that the trusted disks knew. Each replica counted for itself too, perhaps on top of the age that its peer had just begun.
 

@@ -44,6 +44,7 @@ json covers_over(const std::vector<std::string>& folders) {
 void require_one_name_each(const std::vector<std::string>& folders, bool accepts_stale_files) {
   const Disks disks;
   std::vector<Path> tops;
+  tops.reserve(folders.size());
   for (const Path folder : folders) tops.push_back(beneath_covers(folder).name);
   const auto require_once_in_data = [&](const Path& place) {
     for (const Alias& alias : disks.names_of(place)) {

@@ -28,6 +28,13 @@ bool is_private_stream(const Node& node) {
   return node.attributes().device == static_cast<uint64_t>(DeviceKind::kConsole);
 }
 
+// A copy of the host's file would hide it. Anyone may ask to change nothing.
+bool leaves_host_file_alone(const Node& node, const volume::Change& change) {
+  const Attributes file = node.attributes();
+  return node.key().device == Device::kHost && change.permissions == (file.mode & ALLPERMS) &&
+         change.uid == file.uid && change.gid == file.gid;
+}
+
 Result change_mode(Thread& thread, const Place& place, uint32_t mode) {
   if (is_private_stream(*place.node)) return 0;
   require_writable(place);
@@ -35,6 +42,7 @@ Result change_mode(Thread& thread, const Place& place, uint32_t mode) {
   if (place.node->is_link()) return -EOPNOTSUPP;
   if (!acts_as_owner(thread.credentials, file)) return -EPERM;
   if (!may_set_group_id(thread.credentials, file.gid)) mode &= ~S_ISGID;
+  if (leaves_host_file_alone(*place.node, {mode & ALLPERMS, file.uid, file.gid})) return 0;
   const Ref<VolumeNode> node = writable_node(thread, place);
   set_permissions(*node, mode);
   announce(*node, IN_ATTRIB);
@@ -58,6 +66,7 @@ Result change_owner(Thread& thread, const Place& place, uint32_t uid, uint32_t g
   if (mode != file.mode && !acts_as_owner(who, file)) return -EPERM;
   const volume::Change change{mode & ALLPERMS, uid == kUnchanged ? file.uid : uid,
                               gid == kUnchanged ? file.gid : gid};
+  if (leaves_host_file_alone(*place.node, change)) return 0;
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({uid, gid});
   store().change(node->inode(), change, host.clocks.real());

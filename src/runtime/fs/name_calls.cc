@@ -51,7 +51,7 @@ Result remove_file(Thread& thread, const Place& place) {
   directory.digest_change({}, place.name);
   if (VolumeNode::from(*place.node))
     checked(store().unlink(directory.inode(), place.name, host.clocks.real()));
-  announce_to_own_watchers(*place.node, IN_ATTRIB);
+  announce_lost_name(*place.node);
   announce_name(directory, place.name, *place.node, IN_DELETE);
   return 0;
 }
@@ -157,7 +157,7 @@ Result rename(Thread& thread, const Place& from, const Place& to, uint32_t flags
   if (leaving) overlay().take_off_host(*leaving);
   moved->set_name(Ref<VolumeNode>(&destination), to.name);
   announce_move(*moved, source, from.name, destination, to.name);
-  if (to.node && !swapped) announce_to_own_watchers(*to.node, IN_ATTRIB);
+  if (to.node && !swapped) announce_lost_name(*to.node);
   if (swapped) {
     announce_move(*swapped, destination, to.name, source, from.name);
     swapped->set_name(Ref<VolumeNode>(&source), from.name);

@@ -4,6 +4,7 @@
 
 #include <climits>
 
+#include "base/hash.h"
 #include "runtime/fs/acl.h"
 #include "runtime/fs/data_ways.h"
 #include "runtime/fs/growth.h"
@@ -11,6 +12,7 @@
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/open_file.h"
+#include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "volume/data_folders.h"
 
@@ -26,6 +28,21 @@ bool copy_content(const Node& from, Inode to) {
     const int64_t written = store().write(to, offset - count, ByteView(chunk).first(count), {});
     if (written != static_cast<int64_t>(count)) return false;
   }
+}
+
+uint64_t hash_of_facts(const Node& file) {
+  Attributes facts = file.attributes();
+  facts.changed = {};
+  return hash_of(encode(facts), hash_of(encode(file.xattrs())));
+}
+
+uint64_t hash_of_content(const Node& file) {
+  Bytes chunk(kHostPieceSize);
+  uint64_t hash = 0;
+  for (uint64_t offset = 0; offset < file.attributes().size; offset += chunk.size()) {
+    hash = hash_of(ByteView(chunk).first(file.read(offset, chunk)), hash);
+  }
+  return hash;
 }
 
 }  // namespace
@@ -260,10 +277,32 @@ Ref<VolumeNode> Overlay::copy_up(Thread& thread, VolumeNode& directory, std::str
   set_access_acl(inode, facts.access_acl, now);
   store().change(inode, {.modified = facts.modified}, now);
   OpenFile::share_locks(*original, copy);
+  if (!name.empty()) move_watches(watched_host_file(path), copy->key());
   if (copy->is_log()) return copy;  // Whoever reads the host's log keeps its content.
+  if (has_content && !name.empty()) {
+    fresh_copies_[inode] = {directory.inode(), path, hash_of_facts(*copy), hash_of_content(*copy)};
+  }
   OpenFile::move_to_copy(*original, copy);
   for (Mapping* mapping : mappings) mapping->follow_copy(copy);
   return copy;
+}
+
+void Overlay::drop_if_unchanged(const VolumeNode& file) {
+  const auto fresh = fresh_copies_.extract(file.inode());
+  if (!fresh) return;
+  const auto& [directory, path, facts_hash, content_hash] = fresh.mapped();
+  const std::string name(last_name_of(path));
+  const auto lower = beneath_.find(directory);
+  if (lower == beneath_.end() || hash_of_facts(file) != facts_hash ||
+      store().lookup(directory, name) != static_cast<int64_t>(file.inode()) ||
+      hash_of_content(file) != content_hash) {
+    return;
+  }
+  const Attributes folder = store().attributes(directory);
+  store().unlink(directory, name, folder.changed);
+  store().change(directory, {.modified = folder.modified}, folder.changed);
+  if (lower->second.hidden.erase(name) > 0) record(directory);
+  move_watches(file.key(), watched_host_file(path));
 }
 
 void Overlay::require_only_own_files(Thread& thread, const VolumeNode& top) {

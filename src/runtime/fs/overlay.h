@@ -40,6 +40,9 @@ class Overlay {
 
   // Without a name, the copy lasts while it is open.
   Ref<VolumeNode> copy_up(Thread& thread, VolumeNode& directory, std::string_view name, Node& file);
+  // Once nothing holds it. A call that might have changed a host file, and did not, must not hide
+  // the host's later changes.
+  void drop_if_unchanged(const VolumeNode& file);
   // Precedes the removal of a name, which would otherwise uncover the host's file.
   void hide_host_name(Thread& thread, VolumeNode& directory, std::string_view name);
   // Precedes a move into `data`, where all must be in the volume. It fails with EXDEV if the host's
@@ -48,7 +51,7 @@ class Overlay {
   void take_off_host(const VolumeNode& top);
   void directory_removed(const VolumeNode& directory) { beneath_.erase(directory.inode()); }
 
-  void fields(auto& archive) { archive(beneath_); }
+  void fields(auto& archive) { archive(beneath_, fresh_copies_); }
 
  private:
   using Ownership = volume::Ownership;
@@ -65,6 +68,14 @@ class Overlay {
     bool is_unrecorded = false;
   };
 
+  // A regular file that has been held ever since it was copied up.
+  struct FreshCopy {
+    Inode directory = 0;
+    std::string host_path;
+    uint64_t facts_hash = 0;
+    uint64_t content_hash = 0;
+  };
+
   Beneath* beneath(const VolumeNode& directory);
   static Ref<HostNode> find_listed(Thread& thread, const Beneath& beneath);
   static Ref<HostNode> find_child(Thread& thread, const Beneath& beneath, std::string_view name,
@@ -77,6 +88,7 @@ class Overlay {
                                  const HostNode& original);
 
   std::map<Inode, Beneath> beneath_;
+  std::map<Inode, FreshCopy> fresh_copies_;
 };
 
 Overlay& overlay();

@@ -74,6 +74,8 @@ class Watcher : public Saved<Watcher, File> {
     return 0;
   }
 
+  void follow(int32_t number, const NodeKey& file) { files_.at(number) = file; }
+
   void queue(Event event) {
     if (events_.size() >= kMostQueuedEvents) {
       if (std::exchange(has_overflowed_, true)) return;
@@ -142,6 +144,19 @@ uint32_t with_kind(uint32_t event, const Node& file) {
   return event | (file.is_directory() && event != IN_MOVE_SELF ? IN_ISDIR : 0);
 }
 
+NodeKey watched_key(const Node& file) {
+  return file.key().device == Device::kHost ? watched_host_file(file.path()) : file.key();
+}
+
+void end_watches(const NodeKey& file) {
+  tell(file, IN_DELETE_SELF);
+  const auto watched = watches.find(file);
+  if (watched == watches.end()) return;
+  for (const auto& [watcher, watch] : std::vector(watched->second.begin(), watched->second.end())) {
+    if (watcher.get()) watcher.get()->remove(watch.number);
+  }
+}
+
 Watcher& watcher_at(Thread& thread, int descriptor) {
   File* file = find_file(thread, descriptor);
   auto* watcher = dynamic_cast<Watcher*>(file);
@@ -152,8 +167,9 @@ Watcher& watcher_at(Thread& thread, int descriptor) {
 }  // namespace
 
 void announce(Node& file, uint32_t event) {
-  const VolumeNode* own = watches.empty() ? nullptr : VolumeNode::from(file);
-  if (!own) return;
+  if (watches.empty()) return;
+  const VolumeNode* own = VolumeNode::from(file);
+  if (!own) return announce_to_own_watchers(file, event);
   const NodeKey directory{Device::kVolume,
                           own->is_directory() ? own->attributes().parent : own->directory()};
   if (watches.contains(directory)) {
@@ -169,7 +185,7 @@ void announce(Node& file, uint32_t event) {
 }
 
 void announce_to_own_watchers(const Node& file, uint32_t event) {
-  tell(file.key(), with_kind(event, file));
+  tell(watched_key(file), with_kind(event, file));
 }
 
 void announce_name(const Node& directory, std::string_view name, const Node& file, uint32_t event,
@@ -182,14 +198,26 @@ uint32_t new_cookie() {
   return last_cookie = last_cookie % UINT32_MAX + 1;
 }
 
+void announce_lost_name(const Node& file) {
+  announce_to_own_watchers(file, IN_ATTRIB);
+  if (file.key().device == Device::kHost) end_watches(watched_key(file));
+}
+
+NodeKey watched_host_file(std::string_view path) {
+  return {Device::kHost, inode_for_path(path)};
+}
+
+void move_watches(const NodeKey& from, const NodeKey& to) {
+  auto moved = watches.extract(from);
+  if (!moved) return;
+  end_watches(to);
+  for (const auto& [watcher, watch] : moved.mapped()) watcher.get()->follow(watch.number, to);
+  moved.key() = to;
+  watches.insert(std::move(moved));
+}
+
 void end_watches_if_gone(const Node& file) {
-  if (!watches.contains(file.key()) || file.attributes().links != 0) return;
-  tell(file.key(), IN_DELETE_SELF);
-  const auto watched = watches.find(file.key());
-  if (watched == watches.end()) return;
-  for (const auto& [watcher, watch] : std::vector(watched->second.begin(), watched->second.end())) {
-    if (watcher.get()) watcher.get()->remove(watch.number);
-  }
+  if (watches.contains(file.key()) && file.attributes().links == 0) end_watches(file.key());
 }
 
 void save_watches(Writer& writer) {
@@ -221,10 +249,7 @@ Result sys_inotify_add_watch(Thread& thread, int descriptor, Address path, uint3
                                        lookup_for(mask & IN_DONT_FOLLOW ? AT_SYMLINK_NOFOLLOW : 0));
   if ((mask & IN_ONLYDIR) && !place.node->is_directory()) return -ENOTDIR;
   require_access(thread.credentials, *place.node, R_OK);
-  // A change to what the host has in a scratch folder would go to a copy, so that is made now.
-  const bool may_change =
-      (place.node->is_directory() || place.node->is_regular()) && is_writable(place);
-  return watcher.add(may_change ? writable_node(thread, place)->key() : place.node->key(), mask);
+  return watcher.add(watched_key(*place.node), mask);
 }
 
 Result sys_inotify_rm_watch(Thread& thread, int descriptor, int32_t watch) {

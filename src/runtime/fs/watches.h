@@ -24,6 +24,13 @@ void announce_name(const Node& directory, std::string_view name, const Node& fil
                    uint32_t cookie = 0);
 uint32_t new_cookie();
 
+// One of its names has been removed or replaced.
+void announce_lost_name(const Node& file);
+
+// A host file is watched by its path, since its number may change while nothing holds it.
+NodeKey watched_host_file(std::string_view path);
+// Between a host file and its copy in the volume.
+void move_watches(const NodeKey& from, const NodeKey& to);
 // Nothing holds the file any more. If it has no name either, its watches end.
 void end_watches_if_gone(const Node& file);
 

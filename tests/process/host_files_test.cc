@@ -1,0 +1,106 @@
+// What is changed or closed on the host is so for the server too.
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "tests/process/stepper.h"
+
+namespace understudy::runtime {
+namespace {
+
+constexpr const char* kHelpers = R"(
+import struct
+os.chdir(os.environ['FOLDER'])
+def text(name='key'):
+    with open(name) as file: return file.read()
+def refused(call, *arguments):
+    try: call(*arguments)
+    except OSError: return True
+def watch():
+    kept.append(libc.inotify_init1(os.O_NONBLOCK))
+    c(libc.inotify_add_watch(kept[-1], b'key', 0xfff))
+def events(): return [each[1] for each in struct.iter_unpack('4I', os.read(kept[-1], 4096))]
+assert text('link') == 'valid'
+)";
+
+// In a scratch folder of the server's.
+class HostFiles : public testing::Test {
+ protected:
+  HostFiles() {
+    must(chmod(folder.path().c_str(), 0755), "chmod");
+    put("key", "valid");
+    create_symlink(Path("key"), folder / "link");
+  }
+
+  void put(const std::string& name, std::string_view text) const {
+    std::ofstream(folder / name) << text;
+  }
+
+  void start(std::vector<std::string> steps) {
+    steps.insert(steps.begin(), kHelpers);
+    Start start = stepper(std::move(steps));
+    start.server.environment.push_back("FOLDER=" + folder.path().string());
+    start.server.data = data;
+    rig.settle({start});
+    take_steps(rig);
+  }
+
+  const TemporaryFolder folder;
+  std::vector<std::string> data;
+  Rig rig;
+};
+
+class IdleCall : public HostFiles, public testing::WithParamInterface<const char*> {};
+
+TEST_P(IdleCall, HidesNoLaterChangeOnTheHost) {
+  start({GetParam(), "assert (text(), os.readlink('link')) == ('revoked', 'other')"});
+  take_steps(rig);
+  put("key", "revoked");
+  remove(folder / "link");
+  create_symlink(Path("other"), folder / "link");
+  rig.settle({Reload{}});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    HostFiles, IdleCall,
+    testing::Values("os.setuid(2001); watch()",
+                    "os.setuid(2001); os.chown('key', -1, -1); os.lchown('link', -1, -1)",
+                    "os.chmod(os.open('key', os.O_RDONLY), os.stat('key').st_mode)",
+                    "open('key', 'r+').close()",
+                    "assert refused(os.removexattr, 'key', 'user.absent')",
+                    "with open('key'): os.rename('key', 'aside'), os.rename('aside', 'key')"));
+
+TEST_F(HostFiles, AChangeThatKeepsTheSizeAndTimesStays) {
+  start({R"(
+with open('key', 'r+b', 0) as file:
+    before = os.stat('key')
+    file.write(b'V')
+    os.utime('key', ns=(before.st_atime_ns, before.st_mtime_ns))
+assert text() == 'Valid'
+)"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
+TEST_F(HostFiles, AWatchFollowsTheFileToItsCopyAndBack) {
+  start({"watch(); text(); assert events() == [0x20, 1, 0x10]", "file = open('key', 'a')",
+         "file.close(); assert events() == [0x20, 8]",
+         "print(file=open('key', 'a')); assert events() == [0x20, 2, 8]"});
+  take_steps(rig, 2);
+  rig.checkpoint();
+  rig.restart();
+  take_steps(rig, 2);
+  EXPECT_THAT(results(rig), testing::EndsWith("ok ok "));
+}
+
+TEST_F(HostFiles, AWatchEndsWithTheName) {
+  start({"watch(); os.remove('key'); assert events() == [4, 0x400, 0x8000]"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
+}  // namespace
+}  // namespace understudy::runtime

@@ -102,5 +102,23 @@ TEST_F(HostFiles, AWatchEndsWithTheName) {
   EXPECT_EQ(results(rig), "ok ok ");
 }
 
+// The first entry after it wakes the server.
+TEST_F(HostFiles, AFileThatChangedInAnOutageIsNewAtOnce) {
+  start({"assert text() == 'revoked'"});
+  put("key", "revoked");
+  rig.let_outage_pass(15s);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
+TEST_F(HostFiles, AFolderThatClosedInAnOutageIsClosedAtOnce) {
+  start({"open('own', 'w').close(); os.setuid(2001); text('own')", "text('own')"});
+  take_steps(rig);
+  must(chmod(folder.path().c_str(), 0700), "chmod");
+  rig.let_outage_pass(15s);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok EACCES ");
+}
+
 }  // namespace
 }  // namespace understudy::runtime

@@ -32,6 +32,11 @@ constexpr Duration kRestPerName = 500us;
 constexpr Duration kLongestAwaitedPass = 2s;
 constexpr Duration kLongestRecheck = 5s;
 
+// Give or take a constant.
+Duration sum_of_outages() {
+  return host.clocks.real() - host.clocks.monotonic();
+}
+
 // Such as EIO or EMFILE on the primary. It fails one call, and the next asks again.
 bool may_pass(int error) {
   constexpr std::array kLasting{0, ENOENT, ENOTDIR, EACCES, ENAMETOOLONG, EFBIG, kCovered};
@@ -105,6 +110,7 @@ const HostCache::Known* HostCache::look_up(const std::string& path) const {
 
 const HostCache::Known& HostCache::look_up_or_ask(Thread& thread, const std::string& path,
                                                   const Ahead& ahead) {
+  await_recheck_after_outage(thread);
   if (const Known* known = look_up(path)) return *known;
   make_room();
   const std::string whole = path + std::string(ahead.rest_of_path);
@@ -198,6 +204,7 @@ void HostCache::take_answer(ByteView question, ByteView answer) {
     take_recheck(std::get<RecheckQuestion>(asked), decode<RecheckAnswer>(answer));
   }
   wake(open.mapped().needed);
+  end_doubt_if_answered();
 }
 
 void HostCache::remember(const std::string& path, const Known& known) {
@@ -289,12 +296,15 @@ void HostCache::take_piece(const PieceQuestion& question, const Piece& piece) {
 }
 
 void HostCache::recheck() {
+  notice_outage();
+  if (doubted_until_ && host.clocks.monotonic() >= *doubted_until_) forget();
   if (!rechecking_.names.empty() &&
       host.clocks.monotonic() - rechecking_.monotonic >= kLongestRecheck) {
     give_up_recheck();
     end_recheck();
   }
   if (host.clocks.monotonic() < recheck_at_) return;
+  if (recheck_from_.empty()) outages_ = sum_of_outages();
   RecheckQuestion question{.monotonic = host.clocks.monotonic()};
   auto next = known_.lower_bound(recheck_from_);
   for (; next != known_.end() && question.names.size() < kNamesPerRecheck; ++next) {
@@ -351,16 +361,38 @@ void HostCache::end_pass() {
   find_replaced();
   const Duration rest = std::max<Duration>(kShortestRest, known_.size() * kRestPerName);
   recheck_at_ = host.clocks.monotonic() + (++passes_ < wanted_passes_ ? 0s : rest);
-  if (auto waiters = waiters_.extract("")) waiters.mapped().wake_all();
+  wake("");
+}
+
+uint64_t HostCache::want_pass() {
+  const bool is_under_way = recheck_at_ == Duration::max() || !recheck_from_.empty();
+  if (!is_under_way) recheck_at_ = {};
+  return wanted_passes_ = passes_ + (is_under_way ? 2 : 1);
+}
+
+void HostCache::notice_outage() {
+  if (sum_of_outages() - outages_ < kShortestRest) return;
+  outages_ = sum_of_outages();
+  doubted_until_ = host.clocks.monotonic() + kLongestAwaitedPass;
+  want_pass();
+}
+
+// A pinned folder that has changed takes one more answer.
+void HostCache::end_doubt_if_answered() {
+  const auto is_refresh = [&](const auto& open) { return pinned_.contains(open.second.needed); };
+  if (!doubted_until_ || passes_ < wanted_passes_ || std::ranges::any_of(open_, is_refresh)) return;
+  doubted_until_.reset();
+  wake("");
+}
+
+void HostCache::await_recheck_after_outage(Thread& thread) {
+  notice_outage();
+  if (doubted_until_) wait(thread, "");
 }
 
 void HostCache::await_recheck(Thread& thread) {
   uint64_t& wanted = thread.call.progress;
-  if (wanted == 0) {
-    const bool is_under_way = recheck_at_ == Duration::max() || !recheck_from_.empty();
-    wanted = wanted_passes_ = passes_ + (is_under_way ? 2 : 1);
-    if (!is_under_way) recheck_at_ = {};
-  }
+  if (wanted == 0) wanted = want_pass();
   if (passes_ < wanted && !timed_out(thread, kLongestAwaitedPass)) wait(thread, "");
   if (passes_ < wanted) forget();
   thread.call.deadline.reset();
@@ -441,6 +473,8 @@ void HostCache::forget() {
     return true;
   });
   passes_ = std::max(passes_, wanted_passes_);
+  outages_ = sum_of_outages();
+  doubted_until_.reset();
   recheck_at_ = host.clocks.monotonic() + kShortestRest;
   drop_known(false);
   for (const std::string& path : pinned_) refresh(path);

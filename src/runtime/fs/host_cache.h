@@ -42,6 +42,9 @@ class HostCache {
   // Parks the thread until all that was remembered when its call began has been rechecked. If that
   // takes long, it is all forgotten instead.
   void await_recheck(Thread& thread);
+  // Rechecks go by monotonic time, which stands in an outage. After one, this parks the thread
+  // until the host has been asked again. Every look-up does so.
+  void await_recheck_after_outage(Thread& thread);
   void take_answer(ByteView question, ByteView answer);
   // Keeps only what is pinned. Open files keep their content.
   void forget();
@@ -59,7 +62,7 @@ class HostCache {
   void fields(auto& archive) {
     archive(known_, pinned_, open_, restarts_, waiters_, name_bytes_, content_bytes_, generation_,
             recheck_from_, recheck_at_, passes_, wanted_passes_, fetches_, machine_, rechecking_,
-            replaced_);
+            replaced_, outages_, doubted_until_);
   }
 
  private:
@@ -96,6 +99,10 @@ class HostCache {
   void take_first_piece(const WalkStep& step, const Piece& piece);
   void take_piece(const PieceQuestion& question, const Piece& piece);
   void take_recheck(const RecheckQuestion& question, const RecheckAnswer& answer);
+  // Returns what `passes_` will be once all that is remembered now has been rechecked.
+  uint64_t want_pass();
+  void notice_outage();
+  void end_doubt_if_answered();
   void give_up_recheck();
   void end_recheck();
   void end_pass();
@@ -116,6 +123,8 @@ class HostCache {
   Duration recheck_at_{};  // The greatest while a question is open.
   uint64_t passes_ = 0;
   uint64_t wanted_passes_ = 0;
+  Duration outages_{};                     // Their sum, when the last pass began.
+  std::optional<Duration> doubted_until_;  // Then all is forgotten instead.
   uint64_t fetches_ = 0;
   uint64_t machine_ = 0;
   std::vector<std::string> replaced_;

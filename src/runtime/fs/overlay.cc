@@ -168,7 +168,9 @@ void Overlay::stand_in(const VolumeNode& parent, std::string_view name, VolumeNo
 // A host that cannot say does not keep the server from its own files.
 void Overlay::follow_host(Thread& thread, VolumeNode& directory) {
   Beneath* lower = beneath(directory);
-  if (!lower || lower->generation == host_cache().generation()) return;
+  if (!lower) return;
+  host_cache().await_recheck_after_outage(thread);
+  if (lower->generation == host_cache().generation()) return;
   const auto [original, error] = host_cache().find_despite_errors(thread, lower->path);
   lower->generation = host_cache().generation();
   const bool is_gone = original ? !original->is_directory() : error == ENOENT || error == ENOTDIR;

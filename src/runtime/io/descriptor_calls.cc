@@ -7,7 +7,7 @@
 #include "runtime/io/lock_calls.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
-#include "runtime/kernel/process.h"
+#include "runtime/kernel/kernel.h"
 
 namespace understudy::runtime {
 namespace {
@@ -23,9 +23,15 @@ Result change_flags(File& file, int mask, int values) {
   return 0;
 }
 
-Result set_owner(File& file, Pid owner) {
+Pid owner_of(const File& file) {
+  const Process* owner = file.owner();
+  return owner ? owner->pid : 0;
+}
+
+Result set_owner(const Thread& thread, File& file, Pid owner) {
   if (owner < 0) return unsupported(EINVAL, "SIGIO for a process group");
-  file.set_owner(owner);
+  if (owner != 0 && !find_process(owner) && !find_thread(owner)) return -ESRCH;
+  file.set_owner(thread, find_process(owner));
   return 0;
 }
 
@@ -37,12 +43,12 @@ Result control_open_file(Thread& thread, File& file, int command, uint64_t argum
       }
       return change_flags(file, kChangeableFlags, static_cast<int>(argument));
     case F_GETOWN:
-      return file.owner();
+      return owner_of(file);
     case F_GETOWN_EX:
-      guest::write(argument, f_owner_ex{F_OWNER_PID, file.owner()});
+      guest::write(argument, f_owner_ex{F_OWNER_PID, owner_of(file)});
       return 0;
     case F_SETOWN:
-      return set_owner(file, static_cast<Pid>(argument));
+      return set_owner(thread, file, static_cast<Pid>(argument));
     default:
       if (is_lock_command(command)) return run_lock_command(thread, file, command, argument);
       return file.fcntl(thread, command, argument);

@@ -90,10 +90,27 @@ bool File::notify(uint32_t events) {
     exclusive_taken |= woke && interest->is_exclusive() && !is_final;
   }
 
-  if ((flags_ & O_ASYNC) != 0 && has_input) {
-    if (Process* const process = find_process(owner_)) send_signal(*process, {.number = SIGIO});
-  }
+  if ((flags_ & O_ASYNC) != 0 && has_input) signal_owner(SIGIO);
   return woke_any;
+}
+
+Process* File::owner() const {
+  Process* const process = find_process(owner_.pid);
+  return process && process->started == owner_.started ? process : nullptr;
+}
+
+void File::set_owner(const Thread& setter, const Process* owner) {
+  const Credentials::Ids& user = setter.credentials.uid;
+  owner_ = owner ? Owner{owner->started, owner->pid, user.real, user.effective} : Owner{};
+}
+
+void File::signal_owner(int number) const {
+  Process* const process = owner();
+  if (process && (owner_.setters_effective_user == 0 ||
+                  process->takes_signals_from(owner_.setters_real_user) ||
+                  process->takes_signals_from(owner_.setters_effective_user))) {
+    send_signal(*process, {.number = number});
+  }
 }
 
 }  // namespace understudy::runtime

@@ -20,6 +20,7 @@
 namespace understudy::runtime {
 
 class Socket;
+struct Process;
 struct Interest;
 
 inline constexpr uint32_t kReadable = POLLIN | POLLRDNORM;
@@ -89,9 +90,11 @@ class File : public Object {
 
   virtual Socket* as_socket() { return nullptr; }
 
-  // The process that gets SIGIO under O_ASYNC.
-  Pid owner() const { return owner_; }
-  void set_owner(Pid owner) { owner_ = owner; }
+  // The process that gets SIGURG, and SIGIO under O_ASYNC. Null once it is gone.
+  Process* owner() const;
+  void set_owner(const Thread& setter, const Process* owner);
+  // Only if the setter, as it then was, could signal the owner as it is now.
+  void signal_owner(int number) const;
 
   void save(Writer& writer) const override {
     writer(flags_, was_waited_for_, owner_, readers_, writers_, own_locks_);
@@ -114,6 +117,13 @@ class File : public Object {
     Locks locks;
   };
 
+  struct Owner {
+    Duration started{};  // A later process may have the same number.
+    Pid pid = 0;
+    uint32_t setters_real_user = 0;
+    uint32_t setters_effective_user = 0;
+  };
+
   int access() const { return flags_ & (O_ACCMODE | O_PATH); }
 
   WaitQueue& mark_waited_for(WaitQueue& queue) {
@@ -125,7 +135,7 @@ class File : public Object {
   int flags_ = O_RDWR;
   bool was_waited_for_ = false;
   boost::container::small_vector<Interest*, 1> interests_;  // Oldest first.
-  Pid owner_ = 0;
+  Owner owner_;
   WaitQueue readers_;
   WaitQueue writers_;
   Ref<OwnLocks> own_locks_;  // Null until they are asked for.

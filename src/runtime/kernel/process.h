@@ -47,6 +47,7 @@ struct Process {
   const Credentials::Ids& user() const {
     return threads.empty() ? last_user : threads.begin()->second->credentials.uid;
   }
+  bool takes_signals_from(uint32_t uid) const { return uid == user().real || uid == user().saved; }
 
   Pid pid = 0;
   Pid parent = 0;

@@ -26,9 +26,7 @@ void notify_sockets(const tcp::Streams::Changes& changes) {
         uint32_t events = change.output ? kWritable : 0;
         if (change.input) events |= change.input_ended ? POLLHUP : kReadable | POLLPRI;
         socket(change)->notify(events);
-        if (!change.marked) return;
-        if (Process* owner = find_process(socket(change)->owner()))
-          send_signal(*owner, {.number = SIGURG});
+        if (change.marked) socket(change)->signal_owner(SIGURG);
       });
 }
 

@@ -27,9 +27,8 @@ bool may_signal(const Thread& sender, const Process& target, int number) {
   if (sender.process == &target) return true;
   if (number == SIGCONT && sender.process->session == target.session) return true;
   const Credentials::Ids& from = sender.credentials.uid;
-  const Credentials::Ids& to = target.user();
-  return sender.credentials.can(CAP_KILL) || from.real == to.real || from.real == to.saved ||
-         from.effective == to.real || from.effective == to.saved;
+  return sender.credentials.can(CAP_KILL) || target.takes_signals_from(from.real) ||
+         target.takes_signals_from(from.effective);
 }
 
 template <class Target>

@@ -3,15 +3,23 @@
 #include <algorithm>
 
 #include "runtime/host/host.h"
+#include "runtime/kernel/thread.h"
 #include "runtime/net/network.h"
 
 namespace understudy::runtime {
 namespace {
 
+constexpr uint16_t kFirstUnprivilegedPort = 1024;
 constexpr uint16_t kFirstEphemeralPort = 32768;
 constexpr uint16_t kEphemeralPorts = 28232;
 constexpr uint16_t kDnsPort = 53;
 constexpr size_t kMostDnsQuestions = 1024;
+
+// A configured user other than root has no other way to the capability.
+bool may_bind(const Credentials& who, uint16_t port) {
+  return port == 0 || port >= kFirstUnprivilegedPort || who.can(CAP_NET_BIND_SERVICE) ||
+         (host.server.uid != 0 && who.uid.effective == host.server.uid);
+}
 
 }  // namespace
 
@@ -19,12 +27,13 @@ InetSocket::~InetSocket() {
   if (holds_port_) network.ports.erase({local_.port, Weak(*this)});
 }
 
-Result InetSocket::bind(Thread&, ByteView name) {
+Result InetSocket::bind(Thread& thread, ByteView name) {
   const InetAddress address = InetAddress::parse(family(), name);
   if (!address.is_local()) {
     notice("the server tried to bind to {}: use 0.0.0.0 or the virtual address", address.text());
     return -EADDRNOTAVAIL;
   }
+  if (!may_bind(thread.credentials, address.port)) return -EACCES;
   if (local_.port != 0) return -EINVAL;
   local_ = address;
   if (address.port == 0) return ensure_port();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/ip_address.h"
 #include "base/time.h"
 
@@ -28,6 +29,7 @@ struct ServerSpec {
   Duration stop_timeout = 90s;
   bool ignore_sigpipe = true;
   std::vector<std::vector<std::string>> daemons;  // Each is like `command`.
+  Since<6, bool> hides_snapshots;                 // Jobs see them all the same.
 
   bool operator==(const ServerSpec&) const = default;
 };

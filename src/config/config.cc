@@ -19,10 +19,11 @@ constexpr size_t kMostFolderBytes = 63 * kKiB;  // The volume records their name
 
 // What a group may inherit from [defaults].
 const std::vector<std::string_view> kSharedKeys = {
-    "command",     "directory",      "data",        "logs",         "user",
-    "environment", "host_name",      "open_files",  "memory_limit", "volume_limit",
-    "log_size",    "scrub_interval", "stop_signal", "stop_timeout", "ignore_sigpipe",
-    "ports",       "pool",           "outbound",    "daemons",      "computation_limit"};
+    "command",       "directory",      "data",        "logs",         "user",
+    "environment",   "host_name",      "open_files",  "memory_limit", "volume_limit",
+    "log_size",      "scrub_interval", "stop_signal", "stop_timeout", "ignore_sigpipe",
+    "ports",         "pool",           "outbound",    "daemons",      "computation_limit",
+    "show_snapshots"};
 
 std::vector<std::string> read_command(const Setting& setting) {
   std::vector<std::string> command;
@@ -172,6 +173,7 @@ class Parser {
     if (const auto value = table.find("stop_signal")) server.stop_signal = value->signal();
     if (const auto value = table.find("stop_timeout")) server.stop_timeout = value->duration();
     if (const auto value = table.find("ignore_sigpipe")) server.ignore_sigpipe = value->flag();
+    if (const auto value = table.find("show_snapshots")) server.show_snapshots = value->flag();
     if (const auto value = table.find("log_size")) {
       group.log_size = value->size(4 * kMiB);
       group.log_may_grow = false;

@@ -49,6 +49,7 @@ struct Server {
   Duration stop_timeout = ServerSpec().stop_timeout;
   bool ignore_sigpipe = ServerSpec().ignore_sigpipe;
   std::vector<std::vector<std::string>> daemons;
+  bool show_snapshots = false;
 
   bool operator==(const Server&) const = default;
 };

@@ -121,7 +121,8 @@ ServerSpec resolve_server(const Group& group) {
                   .stop_signal = server.stop_signal,
                   .stop_timeout = server.stop_timeout,
                   .ignore_sigpipe = server.ignore_sigpipe,
-                  .daemons = server.daemons};
+                  .daemons = server.daemons,
+                  .hides_snapshots = {!server.show_snapshots}};
   resolve_user(group, spec);
   const std::string search_path = ensure_variable(spec, "PATH", kSearchPath);
   spec.command.at(0) = find_program(group, "command", spec.command.at(0), search_path);

@@ -55,7 +55,7 @@ def rebuild_the_primary(lab):
 @pytest.fixture
 def group(start_lab, data):
     """A lab, and a function that has its server evaluate an expression."""
-    lab = start_lab(EVALUATOR, data=[data], set=['volume_limit = "64MiB"'])
+    lab = start_lab(EVALUATOR, data=[data], set=['volume_limit = "64MiB"', "show_snapshots = true"])
     with lab.connect(7000, timeout=PATIENCE) as session:
         evaluate(session, f"exec({HELPERS!r})")
         yield lab, lambda expression: eval(evaluate(session, f"repr(({expression}))"))
@@ -71,7 +71,7 @@ def test_smbclient_lists_and_fetches_previous_versions_also_after_a_rebuild(star
         arguments = prepare(Path(folder))
         with open(f"{folder}/smb.conf", "a") as conf:
             conf.write(f"[share]\nvfs objects = shadow_copy2\nshadow:mountpoint = {folder}/share\n")
-        lab = start_lab(**arguments)
+        lab = start_lab(**arguments, set=["show_snapshots = true"])
         wait_until_serving(lab)
         versions = {}
         for text in "of Monday", "of Tuesday":

@@ -238,6 +238,12 @@ TEST(Config, ResolvesTheProgramAndTheUser) {
   EXPECT_THAT(spec.environment, Contains("HOME=/root"));
 }
 
+TEST(Config, HidesSnapshotsUnlessAsked) {
+  EXPECT_TRUE(resolve_server(parse(kExample).groups[0]).hides_snapshots.value);
+  EXPECT_FALSE(
+      resolve_server(parse(kExample + "show_snapshots = true").groups[0]).hides_snapshots.value);
+}
+
 TEST(Config, OnlyResolvingNeedsTheProgramAndTheUser) {
   const Group no_program = parse(edited("/bin/sh", "/bin/absent")).groups[0];
   EXPECT_THAT(error_of([&] { resolve_server(no_program); }), HasSubstr("install it"));

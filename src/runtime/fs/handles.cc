@@ -7,6 +7,7 @@
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/reaper.h"
+#include "runtime/fs/snapshots.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
@@ -83,6 +84,7 @@ Ref<VolumeNode> resolve_handle(Thread& thread, int mount, Address handle) {
   if (!beside || header != kHeader) fail(ESTALE);
   const auto given = guest::read<Handle>(handle + sizeof(Header));
   if (!store().was_ever_used(given.inode)) fail(ESTALE);
+  if (volume::tag_of(given.inode) != 0 && !sees_snapshots(thread)) fail(ESTALE);
   checked(VolumeNode::await_record(thread, given.inode));
   if (!is_current(given)) fail(ESTALE);
   VolumeNode::await_inode(thread, given.inode);

@@ -5,6 +5,7 @@
 #include "runtime/fs/open_file.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/fs/snapshots.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
@@ -199,6 +200,8 @@ VolumeNode& writable_directory(const Place& place) {
   VolumeNode* directory = VolumeNode::from(*place.directory);
   if (!directory) refuse_write(place);
   if (directory->is_past()) fail(EROFS);
+  // A file of that name would hide them, and the operator would restore from it.
+  if (!place.node && place.name == volume::kSnapshotsName && snapshots_of(*directory)) fail(EPERM);
   return *directory;
 }
 

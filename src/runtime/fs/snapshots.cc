@@ -5,6 +5,7 @@
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/host/host.h"
+#include "runtime/kernel/process.h"
 #include "runtime/kernel/refusal.h"
 
 namespace understudy::runtime::fs {
@@ -118,6 +119,10 @@ std::string run_snapshot_command(std::span<const std::string> words) {
     throw Refusal{"the group's runtime does not know that request"};
   }
   return "";
+}
+
+bool sees_snapshots(const Thread& thread) {
+  return thread.process->job != kServer || !host.server.hides_snapshots.value;
 }
 
 Ref<VolumeNode> snapshots_of(const VolumeNode& directory) {

@@ -15,6 +15,8 @@ namespace understudy::runtime::fs {
 //   list: lines of "blocks COUNT", "schedule SECONDS KEEP" and "snapshot NAME KEEPER...".
 std::string run_snapshot_command(std::span<const std::string> words);
 
+// A server's own rules go by path, so it gets this second path to its files only if it asks.
+bool sees_snapshots(const Thread& thread);
 // The folder in which the server sees a directory's snapshots. Null if it has none.
 Ref<VolumeNode> snapshots_of(const VolumeNode& directory);
 // The file as it is now, for as long as the result is held. It must have a name.

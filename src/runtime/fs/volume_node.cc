@@ -128,7 +128,10 @@ Ref<Node> VolumeNode::child(Thread& thread, std::string_view name, const Ahead& 
   checked(await_portion(thread, names));
   const int64_t found = store().lookup(inode_, name);
   if (found == -ENOENT && name == volume::kSnapshotsName) {
-    if (Ref<VolumeNode> snapshots = snapshots_of(*this)) return snapshots;
+    if (Ref<VolumeNode> snapshots = snapshots_of(*this)) {
+      if (sees_snapshots(thread)) return snapshots;
+      notice("the server looked for `.snapshots`, which it sees only with `show_snapshots`");
+    }
   }
   if (found == -ENOENT) return overlay().child_from_host(thread, *this, name, ahead);
   await_inode(thread, checked(found));

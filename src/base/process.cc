@@ -8,6 +8,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <cstring>
 
+#include <climits>
 #include <fstream>
 
 #include "base/error.h"
@@ -47,6 +48,12 @@ uint64_t identify_machine() {
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   return hash_of(bytes_of(boot));
+}
+
+std::string name_of_this_host() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  must(gethostname(name.data(), name.size()), "gethostname");
+  return name.data();
 }
 
 Duration thread_cpu_time() {

@@ -20,6 +20,7 @@ uint64_t raise_open_file_limit();
 
 // The same for all processes under one running kernel.
 uint64_t identify_machine();
+std::string name_of_this_host();
 
 // That the calling thread has used.
 Duration thread_cpu_time();

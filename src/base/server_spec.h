@@ -30,6 +30,7 @@ struct ServerSpec {
   bool ignore_sigpipe = true;
   std::vector<std::vector<std::string>> daemons;  // Each is like `command`.
   Since<6, bool> hides_snapshots;                 // Jobs see them all the same.
+  Since<6, bool> keeps_host_name;  // One that the volume has recorded replaces `host_name`.
 
   bool operator==(const ServerSpec&) const = default;
 };

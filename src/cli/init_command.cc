@@ -133,6 +133,14 @@ void account_for_image(const Json& reply, const std::string& image) {
       fmt::join(named, ", "), unnamed > 0 ? fmt::format(" and {} more", unnamed) : "", image);
 }
 
+// A tree of files does not say under which name it was used.
+void tell_host_name(const config::Group& group, const std::string& name) {
+  if (name.empty() || !group.server.keeps_host_name) return;
+  fmt::print(
+      "{}: the server keeps the host name \"{}\"; set `host_name` if its files come from another\n",
+      group.name, printable(name));
+}
+
 void form(const Cluster& cluster, const Groups& groups, const Options& options) {
   std::vector<Question> questions;
   std::list<ImportProgress> imports;
@@ -180,6 +188,7 @@ void form(const Cluster& cluster, const Groups& groups, const Options& options) 
           flagged, text(answers[i].reply, "first_flagged"));
     }
     account_for_image(answers[i].reply, options.image);
+    tell_host_name(*groups[i], text(answers[i].reply, "host_name"));
   }
   std::fflush(stdout);
 }

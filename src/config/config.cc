@@ -163,7 +163,10 @@ class Parser {
           value->is_integer() ? std::to_string(value->number(0, UINT32_MAX - 1)) : value->text();
     }
     if (const auto value = table.find("environment")) read_environment(*value, server.environment);
-    if (const auto value = table.find("host_name")) server.host_name = value->name();
+    if (const auto value = table.find("host_name")) {
+      server.host_name = value->name();
+      server.keeps_host_name = false;
+    }
     if (const auto value = table.find("open_files")) server.open_files = value->number(16, 1 << 20);
     if (const auto value = table.find("memory_limit")) {
       server.memory_limit = value->size(16 * kMiB);

@@ -39,6 +39,7 @@ struct Server {
   std::string directory = "/";
   std::string user;  // Empty: the user who runs the replica.
   std::string host_name;
+  bool keeps_host_name = true;  // That its files were last used under, because none was given.
   std::vector<std::string> data;
   std::vector<std::string> logs = {"/var/log"};
   uint64_t open_files = 1 << 20;

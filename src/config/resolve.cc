@@ -122,7 +122,8 @@ ServerSpec resolve_server(const Group& group) {
                   .stop_timeout = server.stop_timeout,
                   .ignore_sigpipe = server.ignore_sigpipe,
                   .daemons = server.daemons,
-                  .hides_snapshots = {!server.show_snapshots}};
+                  .hides_snapshots = {!server.show_snapshots},
+                  .keeps_host_name = {server.keeps_host_name}};
   resolve_user(group, spec);
   const std::string search_path = ensure_variable(spec, "PATH", kSearchPath);
   spec.command.at(0) = find_program(group, "command", spec.command.at(0), search_path);

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/process.h"
 #include "lab/process.h"
 
 namespace understudy::lab {
@@ -147,9 +148,7 @@ std::string Plan::config_text() const {
 }
 
 std::string Plan::hosts_text() const {
-  std::array<char, 256> host_name{};
-  gethostname(host_name.data(), host_name.size() - 1);
-  std::string text = fmt::format("127.0.0.1 localhost\n127.0.1.1 {}\n{} {}\n", host_name.data(),
+  std::string text = fmt::format("127.0.0.1 localhost\n127.0.1.1 {}\n{} {}\n", name_of_this_host(),
                                  kRouterAddress, kRouter);
   for (const Machine& machine : machines_) {
     for (const Family family : families()) {

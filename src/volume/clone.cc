@@ -6,6 +6,7 @@
 #include "volume/builder.h"
 #include "volume/data_folders.h"
 #include "volume/handle_key.h"
+#include "volume/host_name.h"
 #include "volume/spellings.h"
 #include "volume/tree_copy.h"
 #include "volume/ways.h"
@@ -25,6 +26,7 @@ class Cloner : public TreeCopy {
     despite_damage([&] {
       expect(record_ways(to(), recorded_ways(files_)));
       expect(record_spellings(to(), recorded_spellings(files_)));
+      expect(record_host_name(to(), recorded_host_name(files_)));
       if (const auto key = recorded_handle_key(files_)) expect(record_handle_key(to(), *key));
     });
     run();

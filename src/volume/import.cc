@@ -9,6 +9,7 @@
 #include "volume/builder.h"
 #include "volume/data_folders.h"
 #include "volume/host_file.h"
+#include "volume/host_name.h"
 #include "volume/pipeline.h"
 #include "volume/stored.h"
 
@@ -277,7 +278,7 @@ std::vector<Import> checked(std::vector<Import> imports, const Folder& folder) {
 }  // namespace
 
 Copied create(const Folder& folder, const std::vector<Import>& imports, Index index, Bytes note,
-              const TrustedXattrs& trusted) try {
+              const TrustedXattrs& trusted, std::string_view host_name) try {
   const std::vector<Import> sources = checked(imports, folder);
   Builder builder(folder);
   Importer importer(builder, trusted);
@@ -287,6 +288,7 @@ Copied create(const Folder& folder, const std::vector<Import>& imports, Index in
     folders.push_back(import.to);
   }
   if (!folders.empty()) expect(record_data_folders(builder.files(), folders), "so many folders");
+  expect(record_host_name(builder.files(), host_name), "the host's name");
   builder.commit(index, std::move(note));
   return importer.copied();
 } catch (const std::filesystem::filesystem_error& error) {

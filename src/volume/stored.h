@@ -60,7 +60,7 @@ struct Copied {
 // modes, times, hard links, holes and extended attributes are kept. `trusted` adds those that this
 // process cannot see. Files that lose an immutable or append-only flag count as refused.
 Copied create(const Folder& folder, const std::vector<Import>& imports, Index index, Bytes note,
-              const TrustedXattrs& trusted = {});
+              const TrustedXattrs& trusted = {}, std::string_view host_name = {});
 
 // The files of the committed checkpoint, for reading. No runtime may be using the folder.
 class CommittedFiles {

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/originals.h"
 #include "base/paths.h"
+#include "base/process.h"
 #include "base/set_aside.h"
 #include "runtime/driver/host_fetch.h"
 #include "volume/image.h"
@@ -177,9 +178,11 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
           imports = followed(runtime::imports_for(server_with_folders(membership),
                                                   host_policy(membership, state.path())))](
              const CheckpointNote& note) {
-    const volume::Copied copied =
-        volume::create(folder, imports, note.base.position.index, encode(note), trusted);
-    return unless_too_large(outcome_of(copied), folder, room);
+    const std::string host_name = imports.empty() ? "" : name_of_this_host();
+    json outcome = outcome_of(volume::create(folder, imports, note.base.position.index,
+                                             encode(note), trusted, host_name));
+    outcome["host_name"] = host_name;
+    return unless_too_large(std::move(outcome), folder, room);
   };
 }
 

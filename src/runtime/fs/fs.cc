@@ -19,6 +19,7 @@
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/process.h"
+#include "volume/host_name.h"
 #include "volume/volume.h"
 
 namespace understudy::runtime::fs {
@@ -33,6 +34,19 @@ Result result_of(const std::function<Result()>& work) {
   } catch (const CallEnded& ended) {
     return ended.result;
   }
+}
+
+void settle_host_name() try {
+  if (host.server.data.empty()) return;
+  const std::string last = volume::recorded_host_name(store());
+  if (host.server.keeps_host_name.value && !last.empty()) host.server.host_name = last;
+  without_limit([] {
+    if (volume::record_host_name(store(), host.server.host_name) < 0) {
+      notice("the volume cannot record the server's host name: keep `host_name` set");
+    }
+  });
+} catch (const volume::Lost&) {
+  notice("the record of the server's host name is damaged: set `host_name`");
 }
 
 }  // namespace
@@ -53,6 +67,7 @@ void start(bool beside_jobs) {
   }
   host_cache().forget();
   start_store(beside_jobs);
+  settle_host_name();
   if (!beside_jobs) mounts().plan();
 }
 

@@ -1,6 +1,7 @@
 // What is changed or closed on the host is so for the server too.
 #include <gmock/gmock.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <fstream>
 
@@ -17,6 +18,7 @@ def text(name='key'):
 def refused(call, *arguments):
     try: call(*arguments)
     except OSError: return True
+def new_mode(name): return os.fstat(os.open('team/' + name, os.O_CREAT, 0o666)).st_mode & 0o777
 def watch():
     kept.append(libc.inotify_init1(os.O_NONBLOCK))
     c(libc.inotify_add_watch(kept[-1], b'key', 0xfff))
@@ -37,17 +39,24 @@ class HostFiles : public testing::Test {
     std::ofstream(folder / name) << text;
   }
 
+  // New files are their owner's alone.
+  void make_private_folder() const {
+    constexpr std::array<int32_t, 7> kList{2, 7 << 16 | 1, -1, 4, -1, 32, -1};
+    create_directory(folder / "team");
+    must(setxattr((folder / "team").c_str(), "system.posix_acl_default", &kList, sizeof kList, 0),
+         "setxattr");
+  }
+
   void start(std::vector<std::string> steps) {
     steps.insert(steps.begin(), kHelpers);
     Start start = stepper(std::move(steps));
     start.server.environment.push_back("FOLDER=" + folder.path().string());
-    start.server.data = data;
+    start.server.data = rig.policy.data;
     rig.settle({start});
     take_steps(rig);
   }
 
   const TemporaryFolder folder;
-  std::vector<std::string> data;
   Rig rig;
 };
 
@@ -118,6 +127,25 @@ TEST_F(HostFiles, AFolderThatClosedInAnOutageIsClosedAtOnce) {
   rig.let_outage_pass(15s);
   take_steps(rig);
   EXPECT_EQ(results(rig), "ok ok EACCES ");
+}
+
+TEST_F(HostFiles, AnAddedDataFolderKeepsItsAttributes) {
+  make_private_folder();
+  must(setxattr((folder / "team").c_str(), "user.NTACL", "closed", 6, 0), "setxattr");
+  rig.policy.data = {folder / "team"};
+  start({"assert new_mode('a') == 0o600 and os.getxattr('team', 'user.NTACL') == b'closed'"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
+TEST_F(HostFiles, AScratchFolderFollowsTheDefaultList) {
+  make_private_folder();
+  start({"assert new_mode('a') == 0o600", "assert new_mode('b') == 0o644"});
+  take_steps(rig);
+  must(removexattr((folder / "team").c_str(), "system.posix_acl_default"), "removexattr");
+  rig.settle({Reload{}});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include "base/codec.h"
 #include "check/record.h"
 #include "runtime/channel/cpu_profile.h"
-#include "runtime/driver/host_fetch.h"
 
 namespace understudy::runtime {
 
@@ -78,7 +77,7 @@ std::optional<Outcome> Rig::receive(Duration patience) {
   const Ran* ran = outcome ? std::get_if<Ran>(&*outcome) : nullptr;
   if (!ran || !has_caught_up()) return outcome;
   for (const HostRequest& request : ran->requests) {
-    answers_.emplace_back(HostAnswer{request.id, answer_host_request(request.request, {})});
+    answers_.emplace_back(HostAnswer{request.id, answer_host_request(request.request, policy)});
   }
   if (!ran->wanted.empty() && !holds_loads) answers_.emplace_back(Loaded{ran->wanted});
   wanted.insert(wanted.end(), ran->wanted.begin(), ran->wanted.end());

@@ -7,6 +7,7 @@
 
 #include "base/temporary_folder.h"
 #include "runtime/channel/entry.h"
+#include "runtime/driver/host_fetch.h"
 #include "runtime/driver/launcher.h"
 
 namespace understudy::runtime {
@@ -68,6 +69,7 @@ class Rig {
   bool holds_loads = false;
   Loaded loaded;  // All that the runtime has reported.
   std::optional<Swept> swept;
+  HostPolicy policy;
 
  private:
   Ran await_ran();

@@ -3,12 +3,14 @@
 #pragma once
 
 #include <cerrno>
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/codec.h"
 #include "base/file_time.h"
 #include "base/ip_address.h"
 
@@ -34,6 +36,8 @@ struct HostFacts {
   uint64_t file = 0;   // Differs once it is replaced, and between machines.
   std::string target;  // Of a symbolic link.
   Bytes access_acl;
+  // A folder's default list. In `data`, all its attributes that the replica may read.
+  Since<6, std::map<std::string, Bytes, std::less<>>> folder_xattrs;
 };
 
 // The error for what lies under a cover, and is not in the server's own data folders.

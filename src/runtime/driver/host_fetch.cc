@@ -68,6 +68,26 @@ uint64_t file_number_of(const Fd& fd) {
   return hash_of(encode(parts), this_machine());
 }
 
+std::optional<Bytes> attribute_of(const Fd& fd, const std::string& name, size_t most) {
+  Bytes value(most);
+  const ssize_t size = getxattr(path_to(fd).c_str(), name.c_str(), value.data(), value.size());
+  // Without its list, the file's mode alone could let the wrong user in.
+  if (size < 0 && errno == ERANGE) throw SystemError(EACCES, "access control list");
+  if (size < 0 &&
+      (errno == ENODATA || errno == EOPNOTSUPP || (errno == EACCES && name.starts_with("user."))))
+    return std::nullopt;
+  return copy_of(ByteView(value).first(must(size, "getxattr")));
+}
+
+std::vector<std::string> attribute_names_of(const Fd& fd) {
+  std::string list(XATTR_LIST_MAX, '\0');
+  const ssize_t size = listxattr(path_to(fd).c_str(), list.data(), list.size());
+  if (size < 0 && errno != EOPNOTSUPP) throw SystemError(errno, "listxattr");
+  std::vector<std::string> names;
+  for (ssize_t at = 0; at < size; at += std::ssize(names.back()) + 1) names.emplace_back(&list[at]);
+  return names;
+}
+
 // In a folder like /tmp anyone could leave a marker, and so take the folder from the server.
 bool is_state_folder(const Fd& fd, const struct stat& status) {
   struct stat marker {};
@@ -195,7 +215,8 @@ class Walker {
       is_covered = is_covered || is_in_data_by_any_name(fd, step.path, policy_.data) ||
                    has_files_aside("", fd.get());
       if (is_covered && is_unrelated(step.path)) throw SystemError(kCovered, "covered");
-      step.facts = describe(fd);
+      step.facts =
+          describe(fd, is_covered && relation_to_data(step.path, policy_) == Relation::kInside);
       trail_.push_back({step.path, std::move(fd), is_covered});
     } catch (const SystemError& error) {
       step.error = error.code();
@@ -220,7 +241,7 @@ class Walker {
     return original_of(path);
   }
 
-  HostFacts describe(const Fd& fd) const {
+  HostFacts describe(const Fd& fd, bool is_data) const {
     struct stat status {};
     must(fstat(fd.get(), &status), "fstat");
     const std::pair file(status.st_dev, status.st_ino);
@@ -236,24 +257,19 @@ class Walker {
                     .identity = identity_of(status),
                     .machine = this_machine(),
                     .file = file_number_of(fd)};
+    const size_t most = is_data ? XATTR_SIZE_MAX : kMostAclBytes;
     if (S_ISLNK(status.st_mode)) {
       facts.target.resize(PATH_MAX);
       facts.target.resize(must(readlinkat(fd.get(), "", facts.target.data(), PATH_MAX), "link"));
     } else {
-      facts.access_acl = access_acl_of(fd);
+      facts.access_acl = attribute_of(fd, "system.posix_acl_access", most).value_or(Bytes());
+    }
+    if (!S_ISDIR(status.st_mode)) return facts;
+    for (const std::string& name :
+         is_data ? attribute_names_of(fd) : std::vector<std::string>{"system.posix_acl_default"}) {
+      if (auto value = attribute_of(fd, name, most)) facts.folder_xattrs.value[name] = *value;
     }
     return facts;
-  }
-
-  static Bytes access_acl_of(const Fd& fd) {
-    Bytes acl(kMostAclBytes);
-    const ssize_t size =
-        getxattr(path_to(fd).c_str(), "system.posix_acl_access", acl.data(), acl.size());
-    // Without its list, the file's mode alone could let the wrong user in.
-    if (size < 0 && errno == ERANGE) throw SystemError(EACCES, "access control list");
-    if (size < 0 && errno != ENODATA && errno != EOPNOTSUPP) throw SystemError(errno, "getxattr");
-    acl.resize(std::max<ssize_t>(size, 0));
-    return acl;
   }
 
   const HostPolicy& policy_;

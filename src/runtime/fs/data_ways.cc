@@ -6,7 +6,7 @@
 
 #include "base/originals.h"
 #include "base/paths.h"
-#include "runtime/fs/node.h"
+#include "runtime/fs/host_cache.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/host.h"
 #include "volume/data_folders.h"
@@ -52,7 +52,12 @@ bool is_mere_way(const std::string& path) {
          volume::looks_like_a_way(store(), find_directory(path));
 }
 
-void guard_ways_below(const std::string& path) {
+Xattrs xattrs_on_host(Thread& thread, const std::string& path) {
+  const Ref<HostNode> folder = host_cache().find_despite_errors(thread, path).node;
+  return folder ? folder->facts().folder_xattrs.value : Xattrs();
+}
+
+void guard_ways_below(Thread& thread, const std::string& path) {
   const volume::Ways ways = volume::recorded_ways(store());
   volume::DataFolders folders = volume::data_folders(store());
   std::ranges::copy(volume::former_data_folders(store()), std::back_inserter(folders));
@@ -64,6 +69,8 @@ void guard_ways_below(const std::string& path) {
       volume::Way guard = volume::guard_of(ways, way, folder);
       // What is not known is closed to all but the server.
       if (guard == volume::kClosedWay) guard.uid = host.server.uid;
+      for (const auto& [name, value] : xattrs_on_host(thread, way))
+        copy_attribute(find_directory(way), name, value);
       set_ownership(find_directory(way), {guard.mode, guard.uid, guard.gid, guard.access_acl});
     }
   }

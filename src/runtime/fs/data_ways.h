@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/channel/host_questions.h"
+#include "runtime/fs/node.h"
 
 namespace understudy::runtime::fs {
 
@@ -14,6 +15,8 @@ void reconcile_way(WalkStep& step);
 // Whether the volume has this directory only on the way to data folders, past or present.
 bool is_mere_way(const std::string& path);
 // When such a directory becomes a data folder, the others in it get the host's last permissions.
-void guard_ways_below(const std::string& path);
+void guard_ways_below(Thread& thread, const std::string& path);
+// What a directory that comes into `data` takes from the host's, besides its ownership.
+Xattrs xattrs_on_host(Thread& thread, const std::string& path);
 
 }  // namespace understudy::runtime::fs

@@ -72,7 +72,7 @@ std::vector<const HostNode*> HostNode::all_mapped() {
 bool HostNode::take_facts(const HostFacts& facts) {
   if (!is_directory() || !S_ISDIR(facts.mode)) return false;
   const auto access = [](const HostFacts& of) {
-    return std::tie(of.mode, of.uid, of.gid, of.access_acl);
+    return std::tie(of.mode, of.uid, of.gid, of.access_acl, of.folder_xattrs);
   };
   const bool differs = is_made_up() || access(facts_) != access(facts);
   facts_ = facts;

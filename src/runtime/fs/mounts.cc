@@ -46,8 +46,11 @@ Ref<VolumeNode> open_volume_folder(Thread& thread, const Mounts::Mount& mount) {
   const bool was_way = found != 0 && mount.kind == Kind::kData && is_mere_way(mount.volume_path);
   if (found != 0 && !was_way) return VolumeNode::of(found, is_log);
   const volume::Ownership ownership = first_ownership(thread, mount);
+  const Xattrs xattrs =
+      mount.kind == Kind::kData ? xattrs_on_host(thread, mount.covered->path()) : Xattrs();
+  if (was_way) guard_ways_below(thread, mount.volume_path);
   Ref<VolumeNode> folder = VolumeNode::of(make_directories(mount.volume_path), is_log);
-  if (was_way) guard_ways_below(mount.volume_path);
+  for (const auto& [name, value] : xattrs) copy_attribute(folder->inode(), name, value);
   set_ownership(folder->inode(), ownership);
   if (mount.kind != Kind::kData) overlay().lay_over(*folder, mount.covered->path());
   return folder;

@@ -179,6 +179,16 @@ void Overlay::follow_host(Thread& thread, VolumeNode& directory) {
 
   if (lower->machine != 0) lower->machine = original->facts().machine;
   take_permissions(directory, original->facts());
+  take_default_acl(directory, original->facts());
+}
+
+// One that the server has set stays.
+void Overlay::take_default_acl(VolumeNode& directory, const HostFacts& facts) {
+  const auto list_in = [](Xattrs xattrs) { return xattrs[std::string(kDefaultAcl)]; };
+  const Bytes list = list_in(facts.folder_xattrs.value);
+  const Bytes last = std::exchange(beneath(directory)->default_acl, list);
+  if (list == last || list_in(directory.xattrs()) != last) return;
+  copy_attribute(directory.inode(), kDefaultAcl, list);
 }
 
 void Overlay::take_permissions(VolumeNode& directory, const HostFacts& facts) {
@@ -276,7 +286,7 @@ Ref<VolumeNode> Overlay::copy_up(Thread& thread, VolumeNode& directory, std::str
     if (!name.empty()) store().unlink(directory.inode(), name, now);
     fail(ENOSPC);
   }
-  set_access_acl(inode, facts.access_acl, now);
+  copy_attribute(inode, kAccessAcl, facts.access_acl);
   store().change(inode, {.modified = facts.modified}, now);
   OpenFile::share_locks(*original, copy);
   if (!name.empty()) move_watches(watched_host_file(path), copy->key());

@@ -28,7 +28,7 @@ class Overlay {
                             const Ahead& ahead);
   std::vector<DirectoryEntry> entries_from_host(Thread& thread, VolumeNode& directory);
 
-  // Passes on changes to the host directory's owner and mode.
+  // Passes on changes to the host directory's owner, mode and lists.
   void follow_host(Thread& thread, VolumeNode& directory);
   // After that: removes the copy of a directory that the host has removed, unless the server has
   // made it its own. A host that never had the directory removes nothing.
@@ -66,6 +66,7 @@ class Overlay {
     // It is from an earlier release, or the server made it. If it differs from the host's, that may
     // be the server's doing.
     bool is_unrecorded = false;
+    Bytes default_acl;  // The host's, when it was last seen.
   };
 
   // A regular file that has been held ever since it was copied up.
@@ -83,6 +84,7 @@ class Overlay {
   void record(Inode directory) const;
   bool is_plain_copy(Inode directory) const;
   void take_permissions(VolumeNode& directory, const HostFacts& facts);
+  void take_default_acl(VolumeNode& directory, const HostFacts& facts);
   void remove_gone_children(Thread& thread, VolumeNode& directory, const HostNode& listed);
   Ref<VolumeNode> copy_directory(Thread& thread, VolumeNode& parent, std::string_view name,
                                  const HostNode& original);

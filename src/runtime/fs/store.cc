@@ -237,18 +237,19 @@ void exchange_directories(const std::string& from, const std::string& to) {
   });
 }
 
-void set_access_acl(Inode inode, ByteView acl, Duration now) {
-  if (acl.empty()) {
-    store().remove_xattr(inode, kAccessAcl, now);
-  } else {
-    without_limit([&] { store().set_xattr(inode, kAccessAcl, acl, 0, now); });
-  }
+void copy_attribute(Inode inode, std::string_view name, ByteView value) {
+  int result = 0;
+  without_limit([&] {
+    result = value.empty() ? store().remove_xattr(inode, name, host.clocks.real())
+                           : store().set_xattr(inode, name, value, 0, host.clocks.real());
+  });
+  if (result != -ENODATA) checked(result);
 }
 
 void set_ownership(Inode inode, const volume::Ownership& ownership) {
-  const Duration now = host.clocks.real();
-  store().change(inode, {ownership.mode & ALLPERMS, ownership.uid, ownership.gid}, now);
-  set_access_acl(inode, ownership.access_acl, now);
+  copy_attribute(inode, kAccessAcl, ownership.access_acl);
+  store().change(inode, {ownership.mode & ALLPERMS, ownership.uid, ownership.gid},
+                 host.clocks.real());
 }
 
 void save_store(Writer& writer) {

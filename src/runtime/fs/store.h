@@ -60,8 +60,8 @@ void for_each_directory(Inode top, const std::function<bool(Inode)>& visit);
 Inode make_directories(std::string_view path);
 // `to` is made if it is missing.
 void exchange_directories(const std::string& from, const std::string& to);
-// An empty list removes it.
-void set_access_acl(Inode inode, ByteView acl, Duration now);
+// From the host, whatever the limits. An empty value removes it. These end the call if they fail.
+void copy_attribute(Inode inode, std::string_view name, ByteView value);
 void set_ownership(Inode inode, const volume::Ownership& ownership);
 
 void save_store(Writer& writer);

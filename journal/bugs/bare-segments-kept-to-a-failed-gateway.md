@@ -22,6 +22,6 @@ fails because an answered keepalive comes again too.
 
 **What is left.** The reset of a connection that the server aborts goes one way, once. A takeover forgets a detour, which is then found again.
 
-**Tests.** The last five of `Paths`, and `Outbound.ARepeatedSynAckIsAlsoAnsweredThroughOtherGateways`.
+**Tests.** Those in `tests/tcp/paths_test.cc`, and `Outbound.ARepeatedSynAckIsAlsoAnsweredThroughOtherGateways`.
 
 **Cost.** Up to four more bare packets for each keepalive or window probe of a client. Under a SYN flood, SYN-ACKs are not copied.

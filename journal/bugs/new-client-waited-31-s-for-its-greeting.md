@@ -8,6 +8,9 @@ Status: fixed
 
 **Fix.** The excuse puts off only the giving up. Another gateway carries the repeat.
 
-**Test.** `Outage.ItPutsOffTheEndOfAHandshakeButNotItsRepeats`.
+**The fix's own bug,** found by a second model tester. The excuse had also kept a stall out of the handshake's sample of the round trip. After a freeze of 10 s, one lost packet cost 20 s.
+A handshake that meets any excuse or stall now gives no sample.
 
-**Cost.** None.
+**Tests.** `Outage.ItPutsOffTheEndOfAHandshakeButNotItsRepeats`, `Outage.AHandshakeThatItHeldUpIsNoRoundTrip`.
+
+**Cost.** Such a connection's first timeout is 1 s, as after a takeover.

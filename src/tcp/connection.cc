@@ -51,6 +51,7 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
       route_(record.path.route),
       established_(record.established),
       inherited_(inherited),
+      times_handshake_(!inherited),
       prompt_due_(!inherited && !established_),
       heard_at_(now),
       progress_at_(now),
@@ -122,6 +123,7 @@ void Connection::take_excuses(Instant now) {
   const Duration time = all - std::exchange(excused_, all);
   if (time == 0ns) return;
   for (Instant* since : {&heard_at_, &progress_at_}) *since = std::min(*since + time, now);
+  times_handshake_ = false;
   // A SYN-ACK is repeated on time, since another gateway may carry it.
   if (!established_) return;
   prompted_at_ = std::min(prompted_at_ + time, now);
@@ -197,8 +199,10 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   // A client that has got anything says so, and a probe's answer says nothing new.
   const bool has_got_a_copy =
       segment.sack_count > 0 && precedes(segment.sacks[0].begin, segment.acknowledgment);
+  const bool wants_nothing =
+      segment.window == 0 && !(detour() != nullptr && detour()->has_repeats());
   const bool has_got_output =
-      sender_.delivered() > delivered_before || has_got_a_copy || segment.window == 0;
+      sender_.delivered() > delivered_before || has_got_a_copy || wants_nothing;
   if (has_got_output || (outlet() == route_ && !sender_.waiting())) silences_ = 0;
   if (Detour* other = detour(); other != nullptr && has_got_output) other->withdraw();
   receiver_.note_timestamp(segment, at, now);
@@ -271,7 +275,7 @@ void Connection::receive_reset(Claimed at, Instant now) {
 }
 
 void Connection::establish(const Segment& segment, Instant now) {
-  if (prompts_ == 1 && !inherited_) sender_.measure(now - prompted_at_, true, now);
+  if (prompts_ == 1 && times_handshake_) sender_.measure(now - prompted_at_, true, now);
   established_ = true;
   prompt_due_ = false;
   context_.events.add({record_.id, event::Established{window_in(segment)}}, now);
@@ -368,6 +372,7 @@ void Connection::grant(Instant now) {
 }
 
 void Connection::on_stall(Instant now) {
+  times_handshake_ = false;
   if (!established_) return;
   if (Detour* other = detour()) other->withdraw();
   prompts_ = 0;  // The gateway may have taken them along.

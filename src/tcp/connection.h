@@ -165,6 +165,7 @@ class Connection : public TimerWheel::Timer,
   Route route_;
   bool established_;
   bool inherited_;
+  bool times_handshake_;     // Unless a takeover or a stall came in between.
   bool prompt_due_ = false;  // A SYN-ACK while half-open, and later a keepalive probe.
   bool in_time_wait_ = false;
   bool was_waiting_ = false;

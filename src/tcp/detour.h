@@ -2,6 +2,8 @@
 // through it. It is taken only once the client has answered a probe that went round.
 #pragma once
 
+#include <algorithm>
+#include <map>
 #include <optional>
 #include <span>
 #include <utility>
@@ -23,19 +25,20 @@ class Detour {
     return std::exchange(repeated_at_, now) != Instant::min();
   }
   void note_new_input() { repeated_at_ = Instant::min(); }
-  bool is_idle(Instant now) const {
-    return !is_taken_ && now >= proposed_until_ && repeated_at_ == Instant::min();
-  }
+  bool has_repeats() const { return repeated_at_ != Instant::min(); }
+  bool is_idle(Instant now) const { return !is_taken_ && now >= proposed_until_ && !has_repeats(); }
 
-  // These routes have been given a probe. Its answer will not say which it came by.
+  // These routes have been given a probe. Its answer will not say which it came by, so each is
+  // tried in turn.
   void propose(std::span<const Route> probed, Instant now) {
-    route_ = probed[proposals_++ % probed.size()];
+    route_ = std::ranges::min(probed, {}, [this](Route route) { return tries_[route]; });
     proposed_until_ = now + kLongestAnswer;
   }
   void withdraw() { proposed_until_ = Instant::min(); }
   // Returns whether the detour begins.
   bool note_answer(Instant now) {
     if (now >= std::exchange(proposed_until_, Instant::min())) return false;
+    ++tries_[route_];
     return is_taken_ = true;
   }
   void leave() {
@@ -49,7 +52,7 @@ class Detour {
   Instant repeated_at_ = Instant::min();
   Instant proposed_until_ = Instant::min();
   Route route_ = 0;
-  uint16_t proposals_ = 0;
+  std::map<Route, unsigned> tries_;
   bool is_taken_ = false;
 };
 

@@ -391,5 +391,17 @@ TEST_F(Outage, WhatBackedOffOnAStandInIsSentAsTheGatewayReturns) {
   EXPECT_EQ(hear(), "0..5 ack 0");
 }
 
+TEST_F(Outage, AHandshakeThatItHeldUpIsNoRoundTrip) {
+  syn.sack_permitted = false;
+  receive(syn);
+  ASSERT_EQ(settle_and_hear(), "syn ack 0");
+  stack().excuse(std::nullopt, 10s);
+  now += 10s;
+  exchange({});
+  id = streams.accept(kServer).value();
+  say("lost");
+  EXPECT_EQ(after(1010ms), "0..4 ack 0");
+}
+
 }  // namespace
 }  // namespace understudy::tcp

@@ -196,5 +196,32 @@ TEST_F(Paths, AClientThatIsGivenUpIsToldSoThroughOtherGateways) {
   EXPECT_EQ(hear(1), "rst");
 }
 
+TEST_F(Paths, ADetourFindsTheOnlyGatewayThatReachesTheClient) {
+  open_routes = {0, 1, 2, 3, 4, 5, 6, 7};
+  syn.sack_permitted = false;
+  for (Route way = 1; way < 8; ++way, ++syn.source.port) {
+    connect();
+    say("hello");
+    std::string said;
+    for (const Instant limit = now + 1min; !said.starts_with("0..5"); now += 10ms) {
+      ASSERT_LT(now, limit) << "by route " << way;
+      if (said.starts_with("probe")) send({});
+      for (const Route route : open_routes) {
+        if (const std::string line = hear(route); route == way) said = line;
+      }
+    }
+    exchange({.flags = kRst});
+  }
+}
+
+TEST_F(Paths, AClientThatRepeatsItselfGetsADetourThoughItsOwnWindowIsShut) {
+  open_routes = {0, 1};
+  connect();
+  for (int i = 0; i < 3; ++i, now += 200ms) exchange({.data = "hello", .window = 0});
+  ASSERT_THAT(hear(1), testing::StartsWith("probe"));
+  exchange({.at = 5, .window = 0});
+  EXPECT_EQ(hear(1), "ack 5");
+}
+
 }  // namespace
 }  // namespace understudy::tcp

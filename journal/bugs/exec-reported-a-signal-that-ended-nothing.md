@@ -7,6 +7,7 @@ Status: fixed
 **Cause.** Twelve seconds after a signal, `exec` gave up waiting and returned 128 plus its number, though no status had come.
 
 **Fix.** Without a status from the group it exits with 125, and says that the command may still run.
+A second model tester met the same false status for a command that had finished, with output that was not yet read. That gives 125 too, and names the real status.
 
 **Test.** `test_exec.py::test_a_signal_that_the_group_never_got_is_not_given_as_the_commands_end`.
 

@@ -118,7 +118,10 @@ int JobCaller::run() {
         "interrupted, but the group has not confirmed that the command has ended: it may still "
         "run, or finish");
   }
-  if (!is_done()) return kSignalled + signal_;
+  if (!is_done() && !WIFSIGNALED(*status_)) {
+    throw Error("the command exited with status {}, but the rest of its output was not written",
+                WEXITSTATUS(*status_));
+  }
   return WIFSIGNALED(*status_) ? kSignalled + WTERMSIG(*status_) : WEXITSTATUS(*status_);
 }
 

@@ -157,6 +157,9 @@ void Core::disk_share_changed(uint64_t log_size, uint64_t volume_room) {
 }
 
 void Core::reconfigure(Settings settings, Instant now) {
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (settings.names.at(slot) != settings_.names.at(slot)) peers_.replaced(slot);
+  }
   settings_ = std::move(settings);
   calm_.disturb(now);
   gateways_.configure(settings_.gateways, now);

@@ -249,6 +249,12 @@ def test_no_process_outlives_its_caller(start):
 
 def test_a_signal_that_the_group_never_got_is_not_given_as_the_commands_end(start):
     lab = start()
+    unread = spawn(lab, "trap '' TERM; head -c 200000 /dev/zero; : > done", stderr=PIPE)
+    wait_for(lambda: run(lab, "ls").stdout, "its end")
+    unread.terminate()
+    assert unread.wait(120) == 125
+    assert b"exited with status 0" in unread.stderr.read()
+
     job = spawn_until_ready(lab, "echo ready; sleep 1000", stderr=PIPE)
     lab.crash("a", "b", "c")
     job.terminate()

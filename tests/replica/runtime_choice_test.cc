@@ -19,6 +19,8 @@ TEST(RuntimeChoice, AGroupMovesOnlyOnceEveryReplicaHasSaidThatItHasTheRelease) {
   EXPECT_EQ(hear(1, own.settings.installed).obstacle, "a has not heard which release c has");
   EXPECT_EQ(hear(2, running).obstacle, "a has release new, and c has old");
   EXPECT_TRUE(hear(2, own.settings.installed).moves());
+  own.peers.replaced(2);
+  EXPECT_FALSE(choose_runtime(own.view(), running).moves());
 }
 
 }  // namespace

@@ -20,6 +20,9 @@ state. The search that can move a connection's output stays for data. The last k
 Beginning a detour for an unused window moves the output of a client that merely had nothing more to send. Copying only the answer to a probe "that comes again"
 fails because an answered keepalive comes again too.
 
+**Two more forms,** found by a model tester of the fix. After an earlier stall, the copied answer to a keepalive was the stall's probe, which Linux does not count. A client's probe now ends that wait.
+And a stray segment's reset kept to the mute gateway. It now also takes one other, in turn.
+
 **What is left.** The reset of a connection that the server aborts goes one way, once. A takeover forgets a detour, which is then found again.
 
 **Tests.** Those in `tests/tcp/paths_test.cc`, and `Outbound.ARepeatedSynAckIsAlsoAnsweredThroughOtherGateways`.

@@ -9,7 +9,7 @@ The third could not take part until it was upgraded, and the way back was closed
 
 **Fix.** Such a peer is an obstacle, which `status` and `restart` name. A second model tester found that a replacement inherited what its predecessor had said. That is now forgotten when the name changes.
 
-**What is left.** A stopped replica that keeps its name and gets an older package is taken at its last word. It is then unfit until it is upgraded, and harms nothing.
+**What is left.** A stopped replica that gets an older package, or a replacement under the same name that has one, is taken at the last word heard. It is then unfit until it is upgraded, and harms nothing.
 
 **Test.** `RuntimeChoice.AGroupMovesOnlyOnceEveryReplicaHasSaidThatItHasTheRelease`.
 

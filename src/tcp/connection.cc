@@ -235,7 +235,7 @@ bool Connection::receive_unacceptable(const Segment& segment, Claimed at, Route 
         receive_acknowledgment(segment, at, false, now)) {
       check_finished(now);
     }
-    receiver_.note_answer(segment, false, now);
+    receiver_.note_answer(segment, segment.length() == 0 && receiver_.is_probe(segment, at), now);
   }
   if (segment.payload.empty()) return challenge(now);
   receiver_.report_repeat(at, segment.length());

@@ -388,6 +388,11 @@ void Leader::release(const Held& held, Instant now) {
     }
     if (held.redelivered || (!stray.opens() && table_.recalls(stray))) return;
     reset = reset_for(stray);
+    // One other gateway at a time, which bounds what a scan draws. The client will try again.
+    if (!open_routes_.empty()) {
+      const Route other = open_routes_[strays_++ % open_routes_.size()];
+      if (other != held.route) send_loose(reset, other);
+    }
   }
   send_loose(reset, held.route);
 }

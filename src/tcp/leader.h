@@ -94,6 +94,7 @@ class Leader {
   StreamId last_id_;
 
   std::deque<Held> held_;
+  size_t strays_ = 0;  // That have drawn a reset.
   uint64_t last_barrier_;
   uint64_t first_barrier_ = 0;
   bool barrier_is_pending_ = false;  // The last one has not been taken yet.

@@ -81,10 +81,11 @@ void Receiver::echo(const Segment& segment, Instant now) {
   timestamp_at_ = now;
 }
 
-// What comes through another gateway is as good as an answer: it was not held up.
-void Receiver::note_answer(const Segment& segment, bool new_route, Instant now) {
+// What comes through another gateway is as good as an answer: it was not held up. So is a probe,
+// since its sender has nothing in flight to time.
+void Receiver::note_answer(const Segment& segment, bool is_as_good, Instant now) {
   if (!stall_probe_.unanswered()) return;
-  if (!new_route && !(stall_probe_.asked() && segment.length() == 0)) return;
+  if (!is_as_good && !(stall_probe_.asked() && segment.length() == 0)) return;
   stall_probe_.on_answer(logged_.next());
   echo(segment, now);
 }

@@ -38,7 +38,7 @@ class Receiver {
 
   void note_timestamp(const Segment& segment, Claimed at, Instant now);
   // For a segment that no gateway held.
-  void note_answer(const Segment& segment, bool new_route, Instant now);
+  void note_answer(const Segment& segment, bool is_as_good, Instant now);
   void note_urgent(const Segment& segment, Claimed at, EventQueue& events, Instant now) const;
   // Logs whatever is new in the segment, and lies in the window.
   void take(const Segment& segment, Claimed at, bool redelivered, EventQueue& events, Instant now);

@@ -1,4 +1,6 @@
 // The connections and datagrams that the server itself begins.
+#include <gtest/gtest-spi.h>
+
 #include "tests/tcp/story.h"
 
 namespace understudy::tcp {
@@ -124,6 +126,16 @@ TEST_F(Outbound, OnlyASynAckIsEchoedUntilThePeerShowsThatItHasAccepted) {
   EXPECT_EQ(echo(), 4242);
   exchange({.data = filler(3000), .timestamps = Timestamps{50000}});
   EXPECT_EQ(echo(), 50000);
+}
+
+// An expected failure: journal/bugs/dialled-peer-takes-a-stall-for-a-round-trip.md
+TEST_F(Outbound, APeerIsNotEchoedATimestampFromBeforeAStall) {
+  dial_and_connect();
+  now += 7s;
+  syn.timestamps = {4242 + 7000};
+  receive(syn);
+  ASSERT_EQ(hear(), "ack 0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(heard[0].timestamps.value().echo, 4242), "echo");
 }
 
 TEST_F(Outbound, ARepeatedSynAckIsAlsoAnsweredThroughOtherGateways) {

@@ -223,5 +223,21 @@ TEST_F(Paths, AClientThatRepeatsItselfGetsADetourThoughItsOwnWindowIsShut) {
   EXPECT_EQ(hear(1), "ack 5");
 }
 
+TEST_F(Paths, AKeepaliveGetsATrueAnswerThroughOtherGatewaysAfterAStall) {
+  open_routes = {0, 1};
+  connect();
+  stack().note_stall(std::array{Route{0}}, now);
+  EXPECT_EQ(exchange({.at = -1}), "ack 0");
+  EXPECT_EQ(hear(1), "ack 0");
+}
+
+TEST_F(Paths, AStrayThatComesAgainIsResetThroughEachGateway) {
+  open_routes = {0, 1, 2};
+  hear();
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(exchange({.data = "anyone?"}), "rst");
+  EXPECT_EQ(hear(1), "rst");
+  EXPECT_EQ(hear(2), "rst");
+}
+
 }  // namespace
 }  // namespace understudy::tcp

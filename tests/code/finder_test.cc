@@ -81,6 +81,30 @@ TEST(Finder, FindsNothingInRandomTables) {
   }
 }
 
+std::vector<uint64_t> calls_after_moves_in(const Bytes& bytes) {
+  CodeFile file = as_code(bytes);
+  return find_unsteady(file).calls_after_moves;
+}
+
+TEST(Finder, TellsAMoveBeforeACallFromWhatEndsLikeOne) {
+  const Bytes text{0xb8, 39,   0,    0,    0,  0x0f, 0x05,                    // mov to %eax
+                   0x48, 0xc7, 0xc0, 39,   0,  0,    0,    0x0f, 0x05,        // to %rax
+                   0x49, 0xc7, 0xc0, 39,   0,  0,    0,    0x0f, 0x05,        // to %r8
+                   0xc7, 0x44, 0x24, 0xb8, 39, 0,    0,    0,    0x0f, 0x05,  // to the stack
+                   0xc3, 0xb8, 39,   0,    0,  0,    0x0f, 0x05};             // ret, and data
+  EXPECT_THAT(calls_after_moves_in(program_of(text)), ElementsAre(kText + 5, kText + 14));
+}
+
+TEST(Finder, ProvesEveryMoveBeforeACallInTheCLibrary) {
+  const Bytes library = read_library("libc.so.6");
+  std::vector<uint64_t> calls;
+  for (size_t at = 0; (at = text_of(library).find({"\0\0\x0f\x05", 4}, at + 1)) != SIZE_MAX;) {
+    if (library[at - 3] == 0xb8 && library[at - 4] != 0x41) calls.push_back(at + 2);
+  }
+  EXPECT_GT(calls.size(), 300);
+  EXPECT_TRUE(std::ranges::includes(calls_after_moves_in(library), calls));
+}
+
 TEST(Finder, PassesOverOpenSslsTables) {
   const Bytes library = read_library("libcrypto.so.3");
   CodeFile file = as_code(library);

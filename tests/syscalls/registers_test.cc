@@ -338,6 +338,36 @@ TEST(Registers, ASiteWithALongMoveIsPatched) {
   EXPECT_EQ(site[-5] == kJump, is_hosted());
 }
 
+// Each instruction before a call ends in the bytes of a mov of its number. The last follows data,
+// which hides its start from whoever decodes through that.
+extern "C" int64_t store_before_call(), move_elsewhere_before_call(), store_behind_data();
+asm(R"(
+    .pushsection .text
+store_before_call:
+    .cfi_startproc
+    mov $39, %eax; movq $0, -0x48(%rsp)
+    movq $39, -0x48(%rsp); syscall
+    mov -0x48(%rsp), %rax; ret
+    .cfi_endproc
+move_elsewhere_before_call:
+    mov $39, %eax; xor %r8d, %r8d
+    movq $39, %r8; syscall
+    mov %r8, %rax; ret
+store_behind_data:
+    mov $39, %eax; movq $0, -0x48(%rsp); jmp 1f
+    .byte 0xb8
+1:  movq $39, -0x48(%rsp); syscall
+    mov -0x48(%rsp), %rax; ret
+    .popsection)");
+
+TEST(Registers, AnInstructionThatEndsLikeAMoveIsLeftAlone) {
+  for (int i = 0; i < 4; ++i) {
+    EXPECT_EQ(store_before_call(), 39);
+    EXPECT_EQ(move_elsewhere_before_call(), 39);
+    EXPECT_EQ(store_behind_data(), 39);
+  }
+}
+
 TEST(Registers, AChildInheritsThePatchesThatItsSiblingsNeeded) {
   constexpr uint8_t kJump = 0xe9;
   for (const bool is_first : {true, false}) {

@@ -1,6 +1,7 @@
 #include "runtime/code/finder.h"
 
 #include <emmintrin.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <bit>
@@ -22,6 +23,13 @@ constexpr uint64_t kReach = 16 * kKiB;
 constexpr size_t kMostSuspects = 100'000;
 constexpr size_t kMostStarts = 1'000'000;
 constexpr size_t kMostDecoded = 20'000'000;
+
+constexpr uint8_t kSystemCall = 0x05;  // After the escape.
+
+bool moves_constant_to_eax(ByteView instruction) {
+  const std::string_view bytes = text_of(instruction);
+  return bytes.starts_with('\xb8') || bytes.starts_with("\x48\xc7\xc0");
+}
 
 // Calls `visit(address, bytes)` wherever `matches`, given 16 bytes and the 16 from one further on,
 // marks the byte. Past the end of a segment, the bytes are zeros.
@@ -62,6 +70,7 @@ class Finder {
 
   Findings run() {
     collect_suspects();
+    collect_moves();
     if (!suspects_.empty()) judge_by_unwind_information();
     if (!suspects_.empty()) judge_by_references();
     for (const uint64_t suspect : suspects_) {
@@ -72,6 +81,7 @@ class Finder {
     if (!suspects_.empty()) judge_by_unwind_information();
     std::ranges::sort(found_.certain);
     std::ranges::sort(found_.doubtful);
+    std::ranges::sort(found_.calls_after_moves);
     return std::move(found_);
   }
 
@@ -95,15 +105,31 @@ class Finder {
     scan(
         file_,
         [](__m128i first, __m128i second) {
-          return (any_of(first, kEscape) & any_of(second, 0xa2, 0x01, 0xc7, 0x03, 0xae)) |
+          return (any_of(first, kEscape) &
+                  any_of(second, 0xa2, 0x01, 0xc7, 0x03, 0xae, kSystemCall)) |
                  (any_of(first, kPause[0]) & any_of(second, kPause[1]));
         },
         [&](uint64_t address, const uint8_t* bytes) {
-          if ((bytes[0] != kEscape || is_unsteady_opcode(bytes[1], bytes[2])) &&
-              suspects_.size() < kMostSuspects && file_.in_text(address)) {
+          if (bytes[1] == kSystemCall) {
+            if (before_calls_.size() < kMostSuspects) before_calls_.insert(address - 1);
+          } else if ((bytes[0] != kEscape || is_unsteady_opcode(bytes[1], bytes[2])) &&
+                     suspects_.size() < kMostSuspects && file_.in_text(address)) {
             suspects_.insert(address);
           }
         });
+  }
+
+  // The suspect is the constant's last byte. That is zero, and so no suspect of another kind.
+  // Nothing leads to the return from a signal, and looking for a way would take long.
+  void collect_moves() {
+    constexpr size_t kLooked = 1 + sizeof(int32_t);
+    std::erase_if(before_calls_, [&](uint64_t last) {
+      const ByteView bytes = file_.bytes_at(last + 1 - kLooked, kLooked, kCodeWindow);
+      return !file_.in_text(last + 1) || bytes.size() < kLooked ||
+             (bytes[0] != 0xb8 && bytes[0] != 0xc0) || bytes[3] != 0 || bytes[4] != 0 ||
+             (bytes[1] == SYS_rt_sigreturn && bytes[2] == 0);
+    });
+    suspects_.insert(before_calls_.begin(), before_calls_.end());
   }
 
   void collect_suspects_without_escape() {
@@ -134,6 +160,10 @@ class Finder {
     const uint64_t end = address + instruction.size;
     for (auto at = suspects_.lower_bound(address); at != suspects_.end() && *at < end; ++at) {
       const ByteView bytes = file_.bytes_at(address, kLongestInstruction, kCodeWindow);
+      if (before_calls_.contains(*at)) {
+        walk.verdicts.emplace_back(*at, *at + 1 == end && moves_constant_to_eax(bytes));
+        continue;
+      }
       const bool is_plain =
           text_of(bytes).starts_with(kPause) || text_of(bytes).starts_with(kBeginTransaction);
       walk.verdicts.emplace_back(*at, (*at == address && is_plain) ||
@@ -186,7 +216,12 @@ class Finder {
   void accept(Walk walk) {
     std::ranges::sort(walk.verdicts);
     for (const auto& [address, real] : walk.verdicts) {
-      if (suspects_.erase(address) && real) found_.certain.push_back(file_.offset_of(address));
+      if (!suspects_.erase(address) || !real) continue;
+      if (before_calls_.contains(address)) {
+        found_.calls_after_moves.push_back(file_.offset_of(address) + 1);
+      } else {
+        found_.certain.push_back(file_.offset_of(address));
+      }
     }
   }
 
@@ -291,6 +326,7 @@ class Finder {
 
   CodeFile& file_;
   std::set<uint64_t> suspects_;  // Addresses of bytes to mark, which have yet to be judged.
+  std::set<uint64_t> before_calls_;
   Findings found_;
   size_t decoded_ = 0;
 };

@@ -72,9 +72,12 @@ class Mapping : public Saved<Mapping, PagedContent> {
 
   void fields(auto& archive) {
     PagedContent::fields(archive);
-    archive(node_, size_, is_paged_, past_end_, unsettled_, dated_at_);
+    archive(node_, size_, is_paged_, past_end_, unsettled_, dated_at_, calls_after_moves);
   }
-  void save_common(Writer& writer) const override { writer(node_, size_, is_paged_, dated_at_); }
+  void save_common(Writer& writer) const override {
+    save_admissions(writer);
+    writer(node_, size_, is_paged_, dated_at_);
+  }
   void restored() override;
 
  private:

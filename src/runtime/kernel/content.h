@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "runtime/carrier/address_set.h"
 #include "runtime/kernel/object.h"
@@ -43,6 +44,8 @@ class Content : public Object {
   virtual std::string path() const = 0;
   virtual uint64_t inode_number() const = 0;
 
+  // As code/finder.h found them when it last became a process's own code. This alone is saved.
+  std::vector<uint64_t> calls_after_moves;
   bool has_been_run = false;        // Otherwise it is no process's program.
   bool was_shared_as_code = false;  // On this host.
   std::optional<bool> has_text;     // Once that is known, of an immutable one.

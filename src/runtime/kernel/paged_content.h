@@ -90,6 +90,7 @@ class PagedContent : public Content {
   void adopt(Fd memory);
 
   void fields(auto& archive) { archive(admits_all_, admitted_); }
+  void save_admissions(Writer& writer) const { writer(admits_all_, admitted_); }
   void restored() override;
 
   virtual Result await_stored(Thread& thread, AddressRange range) = 0;

@@ -6,6 +6,7 @@
 #include "runtime/code/unsteady.h"
 #include "runtime/fs/losses.h"
 #include "runtime/fs/mapping.h"
+#include "runtime/host/aside.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/memory/stepping.h"
 
@@ -45,6 +46,7 @@ bool has_text(Content& content) {
 }
 
 code::Findings search(const Content& content) {
+  const Aside aside;
   code::CodeFile file = as_code(content);
   return code::find_unsteady(file);
 }
@@ -110,6 +112,7 @@ void prepare_code(AddressSpace& space, const Region& part) {
   if (part.changes_content()) LiveCode::stop_running(*part.content, part.offsets());
   if (!is_code(part)) return;
   const code::Findings found = unsteady_in(part);
+  if (part.content && !part.shared) part.content->calls_after_moves = found.calls_after_moves;
   mark(space, part, found.certain);
   watch(part, found.doubtful);
   guard_code(part);

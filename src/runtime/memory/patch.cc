@@ -14,7 +14,7 @@ constexpr uint8_t kJump = 0xe9;
 constexpr uint8_t kMoveToEax = 0xb8;
 constexpr uint8_t kCompareWithEax = 0x3d;
 constexpr uint8_t kWidePrefix = 0x48;
-constexpr uint8_t kHighRegisterPrefix = 0x41;
+constexpr uint8_t kNarrowPrefix = 0x66;
 constexpr uint8_t kInt3 = 0xcc;
 constexpr uint8_t kNop = 0x90;
 constexpr size_t kJumpSize = 5;
@@ -109,21 +109,22 @@ std::optional<Address> free_slot(AddressSpace& space, Address site, Fits fits) {
 }
 
 // The size of the mov that puts the number into %eax just before the site, or zero. It leaves out
-// the long form's prefix, which might instead be the end of another instruction.
-size_t size_of_move(Address site, uint64_t number) {
+// the long form's prefix. Other instructions end in the same bytes, so those alone prove nothing.
+size_t size_of_move(const Region& region, Address site, uint64_t number) {
   constexpr std::array<uint8_t, 3> kMoveToRax{kWidePrefix, 0xc7, 0xc0};
+  if (!std::ranges::binary_search(region.content->calls_after_moves, region.offset_of(site))) {
+    return 0;
+  }
   const Address operand = site - sizeof(int32_t);
   if (static_cast<uint32_t>(int32_at(operand)) != number || number > INT32_MAX) return 0;
-  if (*pointer_to(operand - 1) == kMoveToEax) {
-    return *pointer_to(operand - 2) == kHighRegisterPrefix ? 0 : kJumpSize;
-  }
+  if (*pointer_to(operand - 1) == kMoveToEax) return kJumpSize;
   const bool is_long =
       std::equal(kMoveToRax.begin(), kMoveToRax.end(), pointer_to(operand - kMoveToRax.size()));
   return is_long ? kJumpSize + 1 : 0;
 }
 
 bool patch_move(AddressSpace& space, Address site, uint64_t number) {
-  const size_t size = size_of_move(site, number);
+  const size_t size = size_of_move(*space.regions().find(site), site, number);
   if (size == 0) return false;
   const std::optional<Address> slot = free_slot(space, site, [](Address) { return true; });
   if (!slot) return false;
@@ -144,6 +145,7 @@ Address patch_compare(AddressSpace& space, Address site) {
   const Address compare = site + kCallSize;
   const size_t prefix = *pointer_to(compare) == kWidePrefix ? 1 : 0;
   if (*pointer_to(compare + prefix) != kCompareWithEax) return compare;
+  if (*pointer_to(site - 1) == kNarrowPrefix) return compare;  // It may be the call's own.
   const size_t compare_size = prefix + 1 + sizeof(int32_t);
   const std::optional<Address> slot = free_slot(space, site, [site](Address slot) {
     return static_cast<uint8_t>((slot - (site + kJumpSize)) >> 8) == kInt3;

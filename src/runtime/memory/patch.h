@@ -7,6 +7,9 @@
 //   mov $n, %eax; syscall    The mov, which may be to %rax, becomes a jump. The syscall stays.
 //   syscall; cmp $n, %rax    Both become a jump, aimed so that the byte where the cmp began is
 //   int3.
+//
+// The trap proves where the syscall ends, and so where the cmp begins. That the mov is an
+// instruction is for code/finder.h to prove.
 #pragma once
 
 #include "runtime/carrier/registers.h"

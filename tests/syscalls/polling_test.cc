@@ -55,6 +55,49 @@ TEST(Epoll, LevelEdgeAndOneShot) {
   }
 }
 
+// Returns how often it could.
+int watch_repeatedly(const Set& set, const Fd& watched, int times) {
+  for (int count = 0; count < times; ++count) {
+    if (set.add(Fd(dup2(watched.get(), 100 + count)), EPOLLIN) == 0) continue;
+    EXPECT_EQ(errno, EINVAL);
+    return count;
+  }
+  return times;
+}
+
+TEST(Epoll, LimitsThePathsThatAnEventTakes) {
+  for (size_t depth = 1; depth <= 5; ++depth) {
+    for (const size_t wide : {size_t{0}, depth - 1}) {
+      const Ends pipe = make_pipe();
+      const std::vector<Set> sets(depth);
+      const auto below = [&](size_t level) -> auto& {
+        return level ? sets[level - 1].fd : pipe.out;
+      };
+      for (size_t level = 0; level < depth; ++level) {
+        if (level != wide) sets[level].add(below(level), EPOLLIN);
+      }
+      OBSERVE(watch_repeatedly(sets[wide], below(wide), 600));
+      put(pipe.in, "a");
+      OBSERVE(sets.back().wait(1));
+    }
+  }
+}
+
+// No limit holds without a file at the bottom, and Linux may take for ever over this.
+TEST(Epoll, WideSetsThatWereOnceReadyAreVisitedOnce) {
+  const std::array<Set, 5> sets;
+  const Fd ready(eventfd(1, 0));
+  for (size_t level = 1; level < sets.size(); ++level) {
+    sets[level - 1].add(ready, EPOLLIN);
+    const int width = is_hosted() ? 500 : 5;
+    EXPECT_EQ(watch_repeatedly(sets[level], sets[level - 1].fd, width), width);
+    sets[level - 1].control(EPOLL_CTL_DEL, ready);
+  }
+  OBSERVE(sets.front().add(ready, EPOLLIN));
+  OBSERVE(sets.front().add(sets.back().fd, EPOLLIN));
+  OBSERVE(events_of(sets.back().fd));
+}
+
 TEST(Epoll, GivesEveryReadyFileItsTurn) {
   const Set set;
   std::array<Fd, 5> files;

@@ -57,6 +57,10 @@ class FamilyRestore {
   FamilyRestore(Members family, const AllStored& stored, RestoreCommons& commons)
       : tree_(partings_in(family)), commons_(commons), restores_(commons) {
     for (const Family::Member& member : family) members_.push_back(&stored.at(member.space));
+    uint64_t largest = 0;
+    for (const StoredPages* member : members_)
+      largest = std::max(largest, member->space().regions().mapping_cost());
+    most_regions_ = HostMappings::room_beside(largest) / 2;
   }
 
   void run() {
@@ -69,7 +73,8 @@ class FamilyRestore {
       if (members.size() > 1) plan(slice, members);
     }
     const Regions& typical = members_[members_.size() / 2]->space().regions();
-    descend(tree_.root(), commons_.alone([&] { return AddressSpace::create_mould(typical); }), {});
+    descend(tree_.root(),
+            commons_.alone([&] { return AddressSpace::create_mould(typical, most_regions_); }), {});
     restores_.finish();
   }
 
@@ -139,6 +144,7 @@ class FamilyRestore {
       for (const auto& [member, range] : runs) {
         const StoredPages& stored = *members_[member];
         const Regions& regions = stored.space().regions();
+        if (mould.regions().all().size() >= most_regions_) return;
         for (const Region& part : regions.within(range)) mould.mould_like(regions, part.range);
         for (const Region& part : mould.regions().within(range))
           write_stored(stored, part.range, mould);
@@ -159,6 +165,9 @@ class FamilyRestore {
   RestoreCommons& commons_;
   Restores restores_;
   std::map<Node, std::vector<Run>> before_fork_;
+  // Of a mould. A member holds its own mappings too, and each of the mould's may split one in
+  // three.
+  uint64_t most_regions_ = 0;
 };
 
 // Large members may share much, and each branch would have its own copy.
@@ -181,6 +190,15 @@ void restore_in_branches(Members family, size_t count, const AllStored& stored,
         [&, branch] { or_fail([&] { FamilyRestore(branch, stored, commons).run(); }); });
   }
   for (const Carrier::Handle& worker : workers) worker->finish_call();
+}
+
+// A bad block turns a file into a paged one, and that must be known before anything is planned.
+void make_descriptors() {
+  for (const auto& [id, space] : AddressSpace::all()) {
+    for (const auto& [start, region] : space->regions().all()) {
+      if (region.content) region.content->descriptor();
+    }
+  }
 }
 
 }  // namespace
@@ -225,6 +243,7 @@ void restore_memory(volume::Volume& volume, const Path& state) {
   AllStored stored;
   for (const auto& [id, space] : AddressSpace::all()) stored.try_emplace(id, *space, pool);
   pool.read_ahead();
+  make_descriptors();
   RestoreCommons commons{.overflow = Overflow(state)};
   for (const auto& [pid, process] : kernel.processes) commons.owners[process->memory.get()] = pid;
   Restores loners(commons);

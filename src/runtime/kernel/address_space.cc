@@ -2,6 +2,7 @@
 
 #include "runtime/carrier/host_memory.h"
 #include "runtime/carrier/page_map.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/replica.h"
 #include "runtime/kernel/paged_content.h"
@@ -214,7 +215,7 @@ bool AddressSpace::look_up(Address start, uint64_t size, int protection) {
       unfold(*region);
     } else if (!region->shared && !region->paged() && !region->is_writable_code()) {
       const Window window{region->range.start, usable - region->range.start,
-                          effective(region->protection)};
+                          effective(region->protection), region->may_be_paged()};
       if (windows_.size() < windows_.capacity()) {
         windows_.push_back(window);
       } else {
@@ -242,9 +243,13 @@ bool AddressSpace::prepare_pages(const Region& part, int protection) {
   return true;
 }
 
-bool AddressSpace::is_paged(Address start, uint64_t size) const {
-  return pager_.is_used() && !window_around(start, size) &&
-         std::ranges::any_of(regions_.within({start, start + size}), &Region::paged);
+bool AddressSpace::may_be_paged(Address start, uint64_t size) const {
+  if (const Window* const window = window_around(start, size)) return window->may_be_paged;
+  for (auto next = regions_.first_ending_after(start);
+       next != regions_.all().end() && next->first < start + size; ++next) {
+    if (next->second.may_be_paged()) return true;
+  }
+  return false;
 }
 
 Result AddressSpace::await_pages(Thread& thread, AddressRange range) const {
@@ -298,6 +303,7 @@ bool AddressSpace::unfold(const Region& region) {
 }
 
 bool AddressSpace::bring_back_stack(Address address) {
+  const Aside aside;
   if (unpark({address, address + 1})) return true;
   const Region* region = regions_.find(address);
   return region && region->protection != PROT_NONE && unfold(*region);
@@ -436,16 +442,18 @@ std::shared_ptr<ParkedStacks> AddressSpace::park_stacks(bool allowed) {
 }
 
 void AddressSpace::between_entries() {
+  const Aside aside;
   load_.count_entry();
   if (parked_ && parked_->bring_back_some()) parked_.reset();
 }
 
-std::shared_ptr<AddressSpace> AddressSpace::create_mould(const Regions& model) {
+std::shared_ptr<AddressSpace> AddressSpace::create_mould(const Regions& model,
+                                                         uint64_t most_regions) {
   std::shared_ptr<AddressSpace> mould(new AddressSpace(0, Carrier::fork()));
   mould->regions_.put({.range = {kGuestStart, kGuestEnd}, .untouched = true});
   mould->carrier_->call([&] {
     for (const auto& [start, region] : model.all()) {
-      if (!is_read_only_file(region)) continue;
+      if (!is_read_only_file(region) || mould->regions_.all().size() >= most_regions / 2) continue;
       mould->map_afresh(region, region.protection);
       mould->regions_.put(region);
     }
@@ -525,7 +533,6 @@ AddressSpace::Steps AddressSpace::plan_restore(const AddressSpace* mould) {
     unmap_mould_until(region.range.start);
     mapped = region.range.end;
     barrier_.cover(region);
-    if (region.content) region.content->descriptor();  // The first call makes it.
     if (mould && !region.shared && while_filling(region) != PROT_NONE) {
       plan_over(*mould, region, steps);
     } else {
@@ -533,7 +540,7 @@ AddressSpace::Steps AddressSpace::plan_restore(const AddressSpace* mould) {
     }
   }
   unmap_mould_until(kGuestEnd);
-  if (mould) host_mappings_.expect_more(mould->regions_.all().size());
+  if (mould) host_mappings_.expect_more(kEnds * mould->regions_.all().size());
   return steps;
 }
 

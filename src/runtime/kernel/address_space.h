@@ -52,13 +52,14 @@ class AddressSpace {
   // The sum over all spaces of what each is charged beyond what it inherited from a fork.
   static uint64_t grown_bytes_of_all();
 
-  // Whether touching the range in that way would not fault.
+  // Whether touching the range in that way would not fault. To read a paged file, that may admit
+  // chunks of it, which no Aside may do.
   bool allows(Address start, uint64_t size, int protection) {
     const Window* const window = window_around(start, size);
     return window ? (window->protection & protection) != 0 : look_up(start, size, protection);
   }
-  // Whether any of the range is of a paged file.
-  bool is_paged(Address start, uint64_t size) const;
+  // Whether any of the range is of a file that is paged, here or perhaps on another replica.
+  bool may_be_paged(Address start, uint64_t size) const;
   // As PagedContent::await_pages().
   Result await_pages(Thread& thread, AddressRange range) const;
 
@@ -90,7 +91,7 @@ class AddressSpace {
   // A mould holds pages that restored spaces are to share. It is no part of the server. It begins
   // with the model's read-only files, which are quicker inherited than mapped. The caller must hold
   // no server memory.
-  static std::shared_ptr<AddressSpace> create_mould(const Regions& model);
+  static std::shared_ptr<AddressSpace> create_mould(const Regions& model, uint64_t most_regions);
   std::shared_ptr<AddressSpace> copy_mould();
   // In a mould's carrier, for a part of one of the model's regions. Afterwards it is backed alike.
   void mould_like(const Regions& model, AddressRange part);
@@ -132,6 +133,7 @@ class AddressSpace {
     Address start = 0;
     uint64_t size = 0;
     int protection = PROT_NONE;
+    bool may_be_paged = false;  // On another replica.
   };
 
   AddressSpace(uint32_t id, Carrier::Handle carrier);

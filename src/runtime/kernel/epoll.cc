@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "runtime/host/aside.h"
 #include "runtime/kernel/address_space.h"
+#include "runtime/kernel/nesting.h"
 #include "runtime/kernel/process.h"
 #include "tcp/stages.h"
 
@@ -10,7 +12,6 @@ namespace understudy::runtime {
 namespace {
 
 constexpr uint32_t kModes = EPOLLET | EPOLLONESHOT | EPOLLEXCLUSIVE | EPOLLWAKEUP;
-constexpr int kDeepestNesting = 5;
 
 // An event loop visits each connection of a batch several times. In a small batch only the first
 // visit misses the cache.
@@ -21,20 +22,19 @@ uint32_t events_of(const Thread& thread, const Interest& interest) {
   return interest.file->ready(thread) & interest.events & ~kModes;
 }
 
+// Touching a mapped file would admit a chunk of it.
 bool peek(Address address, std::span<uint64_t> into) {
-  if (!current_space().allows(address, into.size_bytes(), PROT_READ)) return false;
-  std::memcpy(into.data(), pointer_to(address), into.size_bytes());
+  AddressSpace& space = current_space();
+  const size_t size = into.size_bytes();
+  if (!is_guest_range(address, size) || space.may_be_paged(address, size) ||
+      !space.allows(address, size, PROT_READ)) {
+    return false;
+  }
+  std::memcpy(into.data(), pointer_to(address), size);
   return true;
 }
 
 }  // namespace
-
-Epoll::~Epoll() {
-  for (const auto& [key, interest] : watched_) {
-    auto& interests = interest->file->interests_;
-    interests.erase(std::find(interests.begin(), interests.end(), interest.get()));
-  }
-}
 
 Interest* Epoll::find(const File& file, int descriptor) const {
   const auto found = watched_.find({file.id(), descriptor});
@@ -44,12 +44,18 @@ Interest* Epoll::find(const File& file, int descriptor) const {
 Result Epoll::add(const Thread& thread, File& file, int descriptor, epoll_event event) {
   if (typeid(file) == typeid(Epoll)) {
     if ((event.events & EPOLLEXCLUSIVE) != 0) return -EINVAL;
-    if (would_nest_badly(static_cast<Epoll&>(file))) return -ELOOP;
+    if (!Nesting().may_watch(*this, static_cast<Epoll&>(file))) return -ELOOP;
   }
   Interest settings;
   settings.descriptor = descriptor;
-  settings.age = file.interests_.empty() ? 0 : file.interests_.back()->age + 1;
-  modify(thread, attach(file, settings), event);
+  settings.age = file.interests_.empty() ? 0 : file.interests_.back().age + 1;
+  Interest& interest = attach(file, settings);
+  const bool is_nested = typeid(file) == typeid(Epoll) || !interests_.empty();
+  if (is_nested && Nesting().has_too_many_paths(file)) {
+    remove(interest);
+    return -EINVAL;
+  }
+  modify(thread, interest, event);
   return 0;
 }
 
@@ -58,10 +64,7 @@ Interest& Epoll::attach(File& file, const Interest& settings) {
   interest = std::make_unique<Interest>(settings);
   interest->epoll = this;
   interest->file = &file;
-  const auto younger =
-      std::find_if(file.interests_.begin(), file.interests_.end(),
-                   [&](const Interest* other) { return other->age > settings.age; });
-  file.interests_.insert(younger, interest.get());
+  file.interests_.push_back(*interest);
   return *interest;
 }
 
@@ -72,13 +75,11 @@ void Epoll::modify(const Thread& thread, Interest& interest, epoll_event event) 
 }
 
 void Epoll::remove(Interest& interest) {
-  auto& interests = interest.file->interests_;
-  interests.erase(std::find(interests.begin(), interests.end(), &interest));
   watched_.erase(Key{interest.file->id(), interest.descriptor});
 }
 
 bool Epoll::mark_ready(Interest& interest) {
-  if (!interest.is_linked()) queued_.push_back(interest);
+  if (!interest.is_queued()) queued_.push_back(interest);
   const bool woke = readers().wake_one();
   notify(kReadable);
   return woke;
@@ -111,6 +112,7 @@ int Epoll::collect(const Thread& thread, MutableBytes events) {
 
 void Epoll::note_reader(const Thread& reader, Interest& interest) {
   if (!interest.footprint.is_due()) return;
+  const Aside aside;
   const GeneralRegisters& held = reader.registers.general;
   scout_.look({held.rbx, held.rbp, held.r12, held.r13, held.r14, held.r15}, held.rsp, peek,
               interest.footprint);
@@ -119,6 +121,7 @@ void Epoll::note_reader(const Thread& reader, Interest& interest) {
 // The next batch is loaded while the server works on this one. So is this one, if it was not then.
 void Epoll::plan_prefetching(const Thread& thread, size_t batch) {
   if (watched_.size() < kTooManyForCache) return;
+  const Aside aside;
   // Each link of the queue is a wait. The files are loaded meanwhile, rather than in turn.
   boost::container::static_vector<const Interest*, 2 * kMostEventsAtOnce> unplanned;
   auto next = queued_.begin();
@@ -137,41 +140,22 @@ void Epoll::plan_prefetching(const Thread& thread, size_t batch) {
   prefetcher.end_plan();
 }
 
+// What is no longer ready leaves the queue, or each path through nested sets would look at it
+// again.
 uint32_t Epoll::ready(const Thread& thread) const {
-  const auto has_ready = [&](const Queue& queue) {
-    return std::any_of(queue.begin(), queue.end(),
-                       [&](const Interest& interest) { return events_of(thread, interest) != 0; });
+  const auto has_ready = [&](Queue& queue) {
+    for (; !queue.empty() && events_of(thread, queue.front()) == 0; queue.pop_front()) {
+      queue.front().is_planned = false;
+    }
+    return !queue.empty();
   };
   return has_ready(queued_) || has_ready(reported_) ? kReadable : 0;
-}
-
-bool Epoll::would_nest_badly(const Epoll& inner) const {
-  return height_above(&inner) + inner.depth_below() > kDeepestNesting;
-}
-
-// Counts this set and the longest chain that watches it. A loop counts as too long.
-int Epoll::height_above(const Epoll* forbidden) const {
-  if (this == forbidden) return kDeepestNesting;
-  int height = 0;
-  for (const Interest* interest : interests_) {
-    height = std::max(height, interest->epoll->height_above(forbidden));
-  }
-  return height + 1;
-}
-
-int Epoll::depth_below() const {
-  int depth = 0;
-  for (const auto& [key, interest] : watched_) {
-    const auto* const inner = dynamic_cast<const Epoll*>(interest->file);
-    if (inner != nullptr) depth = std::max(depth, inner->depth_below());
-  }
-  return depth + 1;
 }
 
 void Epoll::fields(Writer& writer) const {
   std::vector<std::pair<Key, const Interest*>> idle;
   for (const auto& [key, interest] : watched_) {
-    if (!interest->is_linked()) idle.emplace_back(key, interest.get());
+    if (!interest->is_queued()) idle.emplace_back(key, interest.get());
   }
   std::sort(idle.begin(), idle.end());
   for (const Queue* queue : {&queued_, &reported_}) {
@@ -190,6 +174,14 @@ void Epoll::fields(Reader& reader) {
       if (!file) throw DecodeError("an epoll set watches no file");
       queue->push_back(attach(*file, reader.read<Interest>()));
     }
+  }
+}
+
+void Epoll::restored() {
+  for (const auto& [key, interest] : watched_) {
+    Interests& all = interest->file->interests_;
+    if (&all.front() != interest.get()) continue;
+    all.sort([](const Interest& one, const Interest& other) { return one.age < other.age; });
   }
 }
 

@@ -15,9 +15,12 @@ namespace understudy::runtime {
 
 class Epoll;
 
+using LinkInQueue =
+    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
 // One descriptor in one set. It ends with the set or with the open file, whichever goes first.
-struct Interest
-    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+struct Interest : LinkInQueue, LinkInFile {
+  bool is_queued() const { return LinkInQueue::is_linked(); }
   bool wants(uint32_t happened) const { return (events & happened) != 0; }
   bool is_exclusive() const { return (events & EPOLLEXCLUSIVE) != 0; }
   void fields(auto& archive) { archive(descriptor, events, data, age); }
@@ -27,16 +30,14 @@ struct Interest
   int32_t descriptor = 0;
   uint32_t events = 0;
   uint64_t data = 0;
-  uint64_t age = 0;         // Orders a file's interests.
   bool is_planned = false;  // For prefetching, since it was queued.
+  uint64_t age = 0;         // Orders a file's interests.
   Footprint footprint;
 };
 
 class Epoll : public Saved<Epoll, File> {
  public:
   static constexpr std::string_view kKind = "eventpoll";
-
-  ~Epoll() override;
 
   Interest* find(const File& file, int descriptor) const;
   Result add(const Thread& thread, File& file, int descriptor, epoll_event event);
@@ -54,20 +55,20 @@ class Epoll : public Saved<Epoll, File> {
 
   void fields(Writer& writer) const;
   void fields(Reader& reader);
+  void restored() override;
 
  private:
+  friend class Nesting;
+
   using Key = std::pair<uint64_t, int32_t>;  // The file's id and the descriptor.
   using Queue = boost::intrusive::list<Interest, boost::intrusive::constant_time_size<false>>;
 
   Interest& attach(File& file, const Interest& settings);
   void plan_prefetching(const Thread& thread, size_t batch);
-  bool would_nest_badly(const Epoll& inner) const;
-  int height_above(const Epoll* forbidden) const;
-  int depth_below() const;
 
   boost::unordered_flat_map<Key, std::unique_ptr<Interest>> watched_;
-  Queue queued_;
-  Queue reported_;  // By the last wait, and level-triggered.
+  mutable Queue queued_;
+  mutable Queue reported_;  // By the last wait, and level-triggered.
   Scout scout_;
 };
 

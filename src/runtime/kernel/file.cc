@@ -9,8 +9,12 @@
 
 namespace understudy::runtime {
 
+File::File() = default;
+
+File::File(int flags) : flags_(flags) {}
+
 File::~File() {
-  while (!interests_.empty()) interests_.back()->epoll->remove(*interests_.back());
+  while (!interests_.empty()) interests_.back().epoll->remove(interests_.back());
 }
 
 Result File::read(Thread&, Buffers&, Offset) {
@@ -67,12 +71,12 @@ std::string File::link_text() const {
 }
 
 void File::prefetch_interest() const {
-  if (!interests_.empty()) tcp::prefetch(interests_.front());
+  if (!interests_.empty()) tcp::prefetch(&interests_.front());
   if (was_waited_for_) readers_.prefetch_place();
 }
 
-void File::note_reader(const Thread& reader) const {
-  if (!interests_.empty()) interests_.back()->epoll->note_reader(reader, *interests_.back());
+void File::note_reader(const Thread& reader) {
+  if (!interests_.empty()) interests_.back().epoll->note_reader(reader, interests_.back());
 }
 
 bool File::notify(uint32_t events) {
@@ -83,11 +87,11 @@ bool File::notify(uint32_t events) {
 
   bool woke_any = false;
   bool exclusive_taken = false;
-  for (Interest* interest : interests_) {
-    if (!interest->wants(events) || (exclusive_taken && interest->is_exclusive())) continue;
-    const bool woke = interest->epoll->mark_ready(*interest);
+  for (Interest& interest : interests_) {
+    if (!interest.wants(events) || (exclusive_taken && interest.is_exclusive())) continue;
+    const bool woke = interest.epoll->mark_ready(interest);
     woke_any |= woke;
-    exclusive_taken |= woke && interest->is_exclusive() && !is_final;
+    exclusive_taken |= woke && interest.is_exclusive() && !is_final;
   }
 
   if ((flags_ & O_ASYNC) != 0 && has_input) signal_owner(SIGIO);

@@ -9,6 +9,7 @@
 #include <poll.h>
 #include <sys/stat.h>
 
+#include <boost/intrusive/list.hpp>
 #include <optional>
 #include <string>
 
@@ -23,6 +24,10 @@ class Socket;
 struct Process;
 struct Interest;
 
+using LinkInFile =
+    boost::intrusive::list_base_hook<boost::intrusive::tag<class File>,
+                                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
 inline constexpr uint32_t kReadable = POLLIN | POLLRDNORM;
 inline constexpr uint32_t kWritable = POLLOUT | POLLWRNORM;
 
@@ -31,8 +36,8 @@ class File : public Object {
   // An offset is given for pread and pwrite. Without one, the file uses and moves its own.
   using Offset = std::optional<uint64_t>;
 
-  File() = default;
-  explicit File(int flags) : flags_(flags) {}
+  File();
+  explicit File(int flags);
   ~File() override;
 
   // The access mode and status flags, as for F_GETFL. Callers check the mode, and O_PATH.
@@ -77,7 +82,7 @@ class File : public Object {
     if (was_waited_for_) readers_.prefetch_waiter();
   }
   // Learns from a thread that reads this file what to load before reporting it again.
-  void note_reader(const Thread& reader) const;
+  void note_reader(const Thread& reader);
   // How long a blocking call waits for kReadable or kWritable.
   virtual std::optional<Duration> timeout(uint32_t) const { return std::nullopt; }
   // About how much write() would take now, so that sendfile reads no more than that.
@@ -108,6 +113,10 @@ class File : public Object {
 
  private:
   friend class Epoll;
+  friend class Nesting;
+
+  using Interests = boost::intrusive::list<Interest, boost::intrusive::base_hook<LinkInFile>,
+                                           boost::intrusive::constant_time_size<false>>;
 
   struct OwnLocks : Saved<OwnLocks, Object> {
     static constexpr std::string_view kKind = "locks";
@@ -134,8 +143,8 @@ class File : public Object {
   // A file that only epoll waits for is served from these first members alone.
   int flags_ = O_RDWR;
   bool was_waited_for_ = false;
-  boost::container::small_vector<Interest*, 1> interests_;  // Oldest first.
   Owner owner_;
+  Interests interests_;  // Oldest first.
   WaitQueue readers_;
   WaitQueue writers_;
   Ref<OwnLocks> own_locks_;  // Null until they are asked for.

@@ -22,7 +22,7 @@ MutableBytes reachable(Address address, size_t size, int protection) {
   constexpr Address kEndOfUserSpace = (Address{1} << 47) - kPageSize;
   AddressSpace& space = current_space();
   // The check itself brings so few pages in.
-  if (protection == PROT_READ && size <= PagedContent::kChunkSize &&
+  if (protection == PROT_READ && size <= PagedContent::kChunkSize && space.pager().is_used() &&
       is_paged({pointer_to(address), size})) {
     checked(space.await_pages(*run_queue.running, {address, address + size}));
   }
@@ -38,7 +38,7 @@ MutableBytes reachable(Address address, size_t size, int protection) {
 
 bool is_paged(ByteView view) {
   const auto start = reinterpret_cast<Address>(view.data());
-  return start < kGuestEnd && !view.empty() && current_space().is_paged(start, view.size());
+  return start < kGuestEnd && !view.empty() && current_space().may_be_paged(start, view.size());
 }
 
 void await_pages(Thread& thread, const Buffers& buffers) {

@@ -21,9 +21,9 @@ MutableBytes writable(Address address, size_t size);
 // that they come to move cannot be reached.
 MutableBytes reachable(Address address, size_t size, int protection);
 
-// Whether any of a view lies in a file that is paged. Touching it may then use the volume, so
-// neither the volume nor a host call may be given it. The exception is a string or an attribute's
-// value, which the volume may read: so short a view is loaded when it is checked.
+// Whether any of a view lies in a file that some replica may page. Touching it may then use the
+// volume, so neither the volume nor a host call may be given it. The exception is a string or an
+// attribute's value, which the volume may read: so short a view is loaded when it is checked.
 bool is_paged(ByteView view);
 // Parks the call if the first few MiB that it is to send lie in a mapped file, and are cold.
 void await_pages(Thread& thread, const Buffers& buffers);

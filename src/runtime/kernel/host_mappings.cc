@@ -88,6 +88,11 @@ void HostMappings::reread_host_limit() {
   host_limit = std::stoull(std::string(text_of(read_file("/proc/sys/vm/max_map_count"))));
 }
 
+uint64_t HostMappings::room_beside(uint64_t mappings) {
+  reread_host_limit();
+  return host_limit - std::min(host_limit, mappings + kLeastRoom);
+}
+
 void HostMappings::make_all_readable() {
   for (const HostMapping& mapping : list_host_mappings()) {
     if (!mapping.readable) protect_on_host(mapping.range, PROT_READ);

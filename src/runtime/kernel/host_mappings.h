@@ -22,6 +22,8 @@ class HostMappings {
 
   // Later changes are noticed only when the host seems full, or the logged limits change.
   static void reread_host_limit();
+  // How many more the host surely allows a carrier that has so many.
+  static uint64_t room_beside(uint64_t mappings);
   // For a frozen copy, which only reads.
   static void make_all_readable();
   // Before a new, inaccessible stack is used.

@@ -34,6 +34,8 @@ struct Region {
   Ref<Object> file;  // What mmap was given, whose locks last as long as the mapping.
 
   PagedContent* paged() const { return content ? content->paged() : nullptr; }
+  // Unlike that, the same on every replica. One that finds a bad block in a host file pages it.
+  bool may_be_paged() const { return content && (content->is_immutable() || paged()); }
   bool changes_content() const { return shared && (protection & PROT_WRITE); }
   bool stores_to_file() const { return changes_content() && paged(); }
   bool is_writable_code() const { return (protection & PROT_WRITE) && (protection & PROT_EXEC); }

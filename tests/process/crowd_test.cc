@@ -58,5 +58,25 @@ members = [member(work) for _ in range(256)])",
   }
 }
 
+// The first and the last have pages alike, in regions that the one between does not have.
+TEST(UnlikeWorkers, WithManyMappingsAreRestored) {
+  Rig rig;
+  rig.settle({stepper({R"(
+reserve(272)
+start = ctypes.addressof(ctypes.c_char.from_buffer(kept[0]))
+def split():
+    touch(8192)
+    for at in range(4096, 272 << 20, 8192): c(libc.munmap(ctypes.c_void_p(start + at), 4096))
+child(split); child(); child(split)
+)",
+                       "pass"},
+                      kGiB)});
+  take_steps(rig);
+  rig.checkpoint();
+  rig.restart();
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
 }  // namespace
 }  // namespace understudy::runtime

@@ -185,5 +185,18 @@ TEST(Checkpoint, HoldsTheStateAtItsCutWhileProcessesRunOnAndExit) {
   EXPECT_EQ(std::get<Ran>(replay(rig)).digest, last.digest);
 }
 
+TEST(BlockedCall, OnASocketIgnoresALaterSwitchToNotBlocking) {
+  Rig rig;
+  rig.settle({start_of({"/usr/bin/python3", "-c", R"(
+import socket, threading, time
+near, far = socket.socketpair()
+for _ in range(2): threading.Thread(target=lambda: print(near.recv(1).decode(), end='')).start()
+for act in lambda: near.setblocking(False), lambda: far.send(b'a'), lambda: far.send(b'b'):
+    time.sleep(1)
+    act()
+)"})});
+  EXPECT_EQ(rig.output(), "ab");
+}
+
 }  // namespace
 }  // namespace understudy::runtime

@@ -17,6 +17,7 @@ os.write(fd, b'a' * 4096 + b'b' * 4096)
 shared, private = mmap.mmap(fd, 0), mmap.mmap(fd, 0, mmap.MAP_PRIVATE)
 private[0] = 1
 shell = mmap.mmap(os.open('/bin/sh', os.O_RDONLY), 0, prot=mmap.PROT_READ)
+library = mmap.mmap(os.open('/usr/lib/x86_64-linux-gnu/libstdc++.so.6', 0), 0, prot=mmap.PROT_READ)
 def touch(mapping, at):
     if os.fork() == 0:
         os._exit(mapping[at])
@@ -80,6 +81,32 @@ TEST_F(LostMapping, ARestoreNeedsNoBlockThatTheServerDoesNot) {
   rig->restart();
   take_steps(*rig);
   EXPECT_EQ(results(*rig), "ok ok ");
+}
+
+TEST_F(LostMapping, ABadBlockOfOneCopyDoesNotShowInWritesFromItsFile) {
+  start({"os.write(fd, memoryview(library)[4096:1 << 20])"});
+  take_steps(*rig);
+  const DigestAt end = rig->run().digest;
+  Bytes library = read_file("/usr/lib/x86_64-linux-gnu/libstdc++.so.6");
+  spoil({object_that_begins_with(library), library.size() / volume::kBlockSize - 1});
+  rig->restart();
+  EXPECT_EQ(rig->catch_up().digest, end);
+}
+
+TEST_F(LostMapping, AFamilyThatSharesItsOwnPageOfAFileWithABadBlockIsRestored) {
+  start(
+      {"own = mmap.mmap(os.open('/bin/ls', 0), 0, mmap.MAP_PRIVATE); own[0] = 1\n"
+       "c(libc.mprotect(ctypes.byref(ctypes.c_char.from_buffer(own)), len(own), 1))\n"
+       "child(); child(); child()",
+       "assert own[0] == 1"});
+  take_steps(*rig);
+  rig->checkpoint();
+  store.emplace(rig->state() / "volume", volume::kFiles, volume::Access::kRead)
+      .load(volume::require_manifest(rig->state() / "volume"));
+  spoil({object_that_begins_with(read_file("/bin/ls")), 20});
+  rig->restart();
+  take_steps(*rig);
+  EXPECT_EQ(results(*rig), "ok ok ok ");
 }
 
 TEST_F(LostMapping, APrivateCopyOutlivesTheLossOfItsFilesPage) {

@@ -312,5 +312,15 @@ TEST(MappedFile, StoresPastItsEndNeverBecomeContent) {
   EXPECT_EQ(file_text("mapped"), std::string("in\0\0\0", 5));
 }
 
+// Not every Linux refuses it.
+TEST(MappedFile, GrowingPastTheLastOffsetDoesNoHarm) {
+  const Fd file(open("file", O_RDWR | O_CREAT, 0600));
+  for (const int type : {MAP_SHARED, MAP_PRIVATE}) {
+    void* const last = mmap(nullptr, 4096, PROT_READ, type, file.get(), INT64_MAX - 8191);
+    ASSERT_NE(last, MAP_FAILED);
+    EXPECT_TRUE(mremap(last, 4096, 1 << 20, MREMAP_MAYMOVE) != MAP_FAILED || errno == EINVAL);
+  }
+}
+
 }  // namespace
 }  // namespace understudy::syscalls

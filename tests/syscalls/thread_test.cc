@@ -38,6 +38,15 @@ void wait_for_waiters(int* word, int count) {
   }
 }
 
+TEST(Futex, AWaiterIsWokenThoughTheWordIsThenUnmapped) {
+  int* word = shared<int>();
+  std::jthread waiter([word] { EXPECT_EQ(futex(word, FUTEX_WAIT, 0), 0); });
+  wait_for_waiters(word, 1);
+  let_others_block();
+  EXPECT_EQ(futex(word, FUTEX_WAKE, 1), 1);
+  munmap(word, sizeof *word);
+}
+
 // Enough stacks for a checkpoint to park them, and enough pauses for some to fall in between.
 TEST(Thread, StacksHoldWhatOtherThreadsAndTheKernelWrite) {
   constexpr int kThreads = 100;

@@ -41,6 +41,7 @@ Result wait_for(Thread& thread, File& file, Direction direction) {
   if (thread.call.progress > 0 && signal_pending(thread)) return -EINTR;
   const std::optional<Duration> timeout = file.timeout(static_cast<uint32_t>(direction));
   if (timed_out(thread, timeout)) return -EAGAIN;
+  thread.call.awaits_file = true;
   return block_on(thread, direction == Direction::kIn ? file.readers() : file.writers(),
                   timeout ? kBlockedNoRestart : kBlocked);
 }

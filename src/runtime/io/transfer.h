@@ -16,6 +16,11 @@ enum class Direction : uint32_t { kIn = kReadable, kOut = kWritable };
 Buffers buffer_at(Direction direction, Address address, size_t size);
 Buffers buffers_at(Direction direction, Address iovecs, size_t count);
 
+// As on Linux, a call that waits for a socket goes on waiting if O_NONBLOCK is set meanwhile.
+inline bool is_blocking(const Thread& thread, File& file) {
+  return (file.flags() & O_NONBLOCK) == 0 || (thread.call.awaits_file && file.as_socket());
+}
+
 // What a call does when `file` has returned -EAGAIN.
 Result wait_for(Thread& thread, File& file, Direction direction);
 
@@ -31,7 +36,7 @@ struct Persistence {
 template <class Attempt>
 Result transfer(Thread& thread, File& file, Direction direction, size_t size,
                 Persistence persistence, Attempt&& attempt) {
-  const bool may_block = persistence.may_block && (file.flags() & O_NONBLOCK) == 0;
+  const bool may_block = persistence.may_block && is_blocking(thread, file);
   uint64_t& done = thread.call.progress;
   if (direction == Direction::kIn) file.note_reader(thread);
   Result result = 0;

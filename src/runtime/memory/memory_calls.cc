@@ -188,6 +188,7 @@ Result sys_mremap(Thread& thread, Address start, uint64_t old_size, uint64_t siz
   size = page_ceiling(size);
   Region kept = region->part({start, start + std::min(size, old.size())});
   const uint64_t more = size - kept.range.size();
+  if (kept.offset > INT64_MAX - size) return -EINVAL;
   if (more != 0) checked(allow_growth(thread, kept, more));
 
   if (flags & MREMAP_FIXED) {

@@ -60,7 +60,7 @@ Result receive(Thread& thread, Socket& socket, Buffers into, int flags, Envelope
   const size_t size = into.size();
   constexpr int kPeeksAtAll = MSG_PEEK | MSG_WAITALL;
   if ((flags & (kPeeksAtAll | MSG_DONTWAIT)) == kPeeksAtAll && socket.is_tcp() &&
-      (socket.flags() & O_NONBLOCK) == 0) {
+      is_blocking(thread, socket)) {
     return peek_at_all(thread, socket, std::move(into), flags, envelope);
   }
   into.advance(thread.call.progress);

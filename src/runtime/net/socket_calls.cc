@@ -48,7 +48,7 @@ Result install_socket(Thread& thread, const Ref<Socket>& socket, int flags) {
 }
 
 Result wait_if_blocking(Thread& thread, Socket& socket, Direction direction, Result result) {
-  const bool waits = result == -EAGAIN && (socket.flags() & O_NONBLOCK) == 0;
+  const bool waits = result == -EAGAIN && is_blocking(thread, socket);
   return waits ? wait_for(thread, socket, direction) : result;
 }
 

@@ -77,7 +77,6 @@ std::optional<Duration> read_timeout(Thread& thread, int operation, Address time
 // The thread stays among the waiters until it is woken or stopped, or its call ends.
 Result wait(Thread& thread, const FutexWait& wait, Address address, uint32_t expected,
             std::optional<Duration> timeout) {
-  if (thread.call.progress == kWoken) return 0;
   if (!thread.futex_hook.is_linked()) {
     if (guest::read<uint32_t>(address) != expected) return -EAGAIN;
     thread.futex = wait;
@@ -102,7 +101,7 @@ Pid owner_in(uint32_t word) {
 Result try_lock(Thread& thread, const FutexKey& key, Address address) {
   const auto word = guest::read<uint32_t>(address);
   const Pid owner = owner_in(word);
-  if (owner == thread.tid) return thread.call.progress == kWoken ? 0 : -EDEADLK;
+  if (owner == thread.tid) return -EDEADLK;
   if (find_thread(owner)) {
     guest::write<uint32_t>(address, word | FUTEX_WAITERS);
     return -EAGAIN;
@@ -204,7 +203,10 @@ Result sys_futex(Thread& thread, Address address, int operation, uint32_t value,
                  Address second, uint32_t third) {
   const bool may_be_shared = !(operation & FUTEX_PRIVATE_FLAG);
   const int command = operation & FUTEX_CMD_MASK;
-  const FutexKey key = key_at(address, may_be_shared);
+  // Its memory, or that of its timeout, may have been unmapped since the wait began.
+  if (thread.call.progress == kWoken) return 0;
+  const FutexKey key =
+      thread.futex_hook.is_linked() ? thread.futex.key : key_at(address, may_be_shared);
   const bool has_bits = command == FUTEX_WAIT_BITSET || command == FUTEX_WAKE_BITSET;
   const uint32_t bits = has_bits ? third : FUTEX_BITSET_MATCH_ANY;
   if (bits == 0) return -EINVAL;

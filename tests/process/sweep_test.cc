@@ -53,6 +53,37 @@ TEST(Sweep, AgreesThoughOneCopyHasWrittenItsStoresBack) {
   EXPECT_TRUE(sweeps_agree(leader, follower));
 }
 
+// As it reads each of its pipes, it has pointers into a cold mapped file on its stack. A copy looks
+// at those by a count that a restore resets. A thread then parks there, unless the look has left a
+// trace.
+constexpr const char* kReaderWithCursors = R"(
+child()
+os.truncate(fd := os.open('/tmp/records', os.O_RDWR | os.O_CREAT), 1 << 26)
+records = mmap.mmap(fd, 0)
+first, places = ctypes.addressof(ctypes.c_char.from_buffer(records)), iter(range(0, 1 << 26, 1 << 18))
+watched, pipes = select.epoll(), [os.pipe() for _ in range(4)]
+for pipe in pipes: watched.register(pipe[0])
+def serve():
+    for (reader, writer), place in zip(3 * pipes, places):
+        os.write(writer, b'x')
+        libc.syscall(0, reader, ctypes.create_string_buffer(1), 1, *8 * [ctypes.c_void_p(first + place)])
+        if reader % 4 < 2: records[place]
+)";
+
+TEST(Sweep, AgreesThoughCopiesLookAtAReaderAtDifferentTimes) {
+  Rig leader;
+  Rig follower;
+  join(follower, leader);
+  leader.settle({stepper({kReaderWithCursors, "serve()", "serve()", "pass"})});
+  take_steps(leader, 2);
+  follower.follow(leader);
+  follower.checkpoint();
+  follower.restart();
+  take_steps(leader);
+  EXPECT_TRUE(sweeps_agree(leader, follower));
+  EXPECT_EQ(results(leader), "ok ok ok ok ");
+}
+
 TEST(Sweep, HurriesAsTheLogFills) {
   Rig rig;
   rig.settle({stepper({"reserve(32); touch()"})});

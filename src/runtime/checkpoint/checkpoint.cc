@@ -13,6 +13,7 @@
 #include "runtime/checkpoint/sweep.h"
 #include "runtime/checkpoint/switch.h"
 #include "runtime/fs/fs.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/replica.h"
 #include "runtime/kernel/kernel.h"
@@ -129,15 +130,18 @@ void restore_checkpoint(volume::Volume& volume, const Path& state) {
   set_heap_sharers(std::ranges::count_if(volume.attachments(), is_layout));
   restore_state(volume);
   check_processor();
+  const Aside aside;
   vitals().restores_memory ? restore_memory(volume, state) : restore_memory_for_kill(volume);
   for (const auto& [pid, process] : kernel.processes) tell_use_meter_of(*process);
 }
 
 void cut_checkpoint(Index index, Bytes note, bool rewrite_memory) {
+  const Aside aside;
   checkpoints->cut(index, std::move(note), rewrite_memory);
 }
 
 void cut_files(Index index, Bytes note) {
+  const Aside aside;
   checkpoints->cut_files(index, std::move(note));
 }
 
@@ -151,6 +155,7 @@ void begin_sweep(uint64_t log_room) {
 }
 
 void advance_sweep(uint64_t entry_bytes) {
+  const Aside aside;
   checkpoints->advance_sweep(entry_bytes);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/carrier/page_map.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/failure.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
@@ -106,6 +107,7 @@ class WantedPages {
 }  // namespace
 
 void warm_crowd_if_due(bool is_behind) {
+  const Aside aside;
   if (Carrier::self().last_turn() < kTurnsToLearnFrom || std::exchange(has_had_its_moment, true) ||
       !is_behind) {
     return;

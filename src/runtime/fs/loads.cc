@@ -2,6 +2,7 @@
 
 #include "runtime/fs/losses.h"
 #include "runtime/fs/parking.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
 #include "runtime/host/replica.h"
@@ -54,6 +55,7 @@ void Loads::load(const Portion& portion) {
 }
 
 void Loads::read_ahead(const Portion& portion) {
+  const Aside aside;
   if (volume::tag_of(portion.object) != 0) return;  // It has not been traced.
   const WarmSet& warm = warm_set();
   if (warm.cold_part(portion).count == 0 && !warm.would_forget(asked_eras_, portion)) return;
@@ -84,6 +86,7 @@ void Loads::was_logged(const Portion& portion) {
 }
 
 void Loads::warm_up(bool is_behind) {
+  const Aside aside;
   if (!is_behind) left_to_warm_ = 0;
   if (left_to_warm_ == 0 || Clock::now() < warm_up_from_) return;
   const WarmSet& warm = warm_set();
@@ -95,6 +98,7 @@ void Loads::warm_up(bool is_behind) {
 }
 
 void Loads::probe() {
+  const Aside aside;
   if (host.clocks.monotonic() - probed_at_ < kTimeBetweenProbes) return;
   probed_at_ = host.clocks.monotonic();
   doubt(loader_.take_missed());
@@ -107,6 +111,7 @@ void Loads::probe() {
 }
 
 void Loads::may_wait(const volume::Place& first, size_t blocks, volume::Cached cached) {
+  const Aside aside;
   vitals().reads_disk.store(true, std::memory_order_relaxed);
   if (cached != volume::Cached::kNo) return;
   const std::vector<Portion> portions = volume::portions_with(first, blocks);

@@ -6,6 +6,7 @@
 #include "runtime/fs/loads.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/store.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/host.h"
 #include "runtime/host/replica.h"
 #include "volume/bad_block.h"
@@ -79,6 +80,7 @@ bool unless_damaged(const std::function<void()>& work) try {
 }
 
 void mend_from_memory(std::span<const BlockName> bad) {
+  const Aside aside;
   const QuietReads quiet;
   const std::vector<const HostNode*> mapped = HostNode::all_mapped();
   for (const BlockName& name : bad) {

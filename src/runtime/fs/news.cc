@@ -5,6 +5,7 @@
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/store.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/run_queue.h"
 #include "volume/data_folders.h"
@@ -32,6 +33,7 @@ std::vector<std::string> read_data_folders() {
 }  // namespace
 
 std::optional<std::vector<volume::Inode>> take_changes() {
+  const Aside aside;
   const uint64_t changes = store().changes();
   const bool has_changed = std::exchange(told_changes, changes) != changes;
   const bool has_run = std::exchange(told_ticket, run_queue.last_ticket) != run_queue.last_ticket;
@@ -45,6 +47,7 @@ std::optional<std::vector<volume::Inode>> take_changes() {
 
 // Each start takes all the mounts away, and the data folders are recorded once all are back.
 std::optional<std::vector<std::string>> take_data_folders() {
+  const Aside aside;
   const std::pair count(mounts().all().size(), mounts().still_planned());
   if (host.server.command.empty() || std::exchange(told_mounts, count) == count)
     return std::nullopt;

@@ -5,6 +5,7 @@
 #include "runtime/fs/loads.h"
 #include "runtime/fs/losses.h"
 #include "runtime/fs/store.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "volume/tree.h"
@@ -21,6 +22,7 @@ auto& waiters = *new std::map<Portion, WaitQueue>;
 auto& newly_wanted = *new std::vector<Portion>;
 
 Result await_stored(Thread& thread, const Portion& portion) {
+  expect_replicated();
   Portion cold = warm.use(portion);
   // A lone thread holds nobody up, and would only lose an entry's time at each wrong guess.
   if (cold.count == 0 || kernel.threads.size() == 1 || thread.call.parks == kMostParks) return 0;
@@ -66,12 +68,14 @@ bool is_warm_or_wanted(const Portion& portion) {
 }
 
 void want_portion(const Portion& portion) {
+  expect_replicated();
   if (!waiters.try_emplace(portion).second) return;
   newly_wanted.push_back(portion);
   loads().load(portion);
 }
 
 void note_written(const Portion& portion) {
+  expect_replicated();
   warm.add(portion, true);
 }
 

@@ -6,6 +6,7 @@
 #include "runtime/fs/loads.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/store.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/host.h"
 #include "tcp/messages.h"
 
@@ -34,6 +35,7 @@ void notice_leap(volume::Inode file, uint64_t start, uint64_t end) {
 }  // namespace
 
 void ReadAhead::notice(volume::Inode file, uint64_t start, uint64_t end, uint64_t size) {
+  const Aside aside;
   loads().will_read(Portion::of_content(file, start, end));
   if (end == next_) return;  // A call that was parked.
   const uint64_t distance = std::max(start, next_) - std::min(start, next_);
@@ -52,6 +54,7 @@ void ReadAhead::notice(volume::Inode file, uint64_t start, uint64_t end, uint64_
 
 void read_requests_ahead(ByteView events) {
   if (!foresight) return;
+  const Aside aside;
   if (host.clocks.monotonic() > attentive_until) return foresight.reset();
   for (Reader reader(events); !reader.empty();) {
     const auto event = reader.read<tcp::Event>();
@@ -64,6 +67,7 @@ void read_requests_ahead(ByteView events) {
 }
 
 void read_content_ahead(volume::Inode file, uint64_t start, uint64_t end) try {
+  const Aside aside;
   const auto read_ahead = [](const Portion& portion) {
     loads().read_ahead(portion);
     return portion.kind == Portion::Kind::kContent || warm_set().cold_part(portion).count == 0;

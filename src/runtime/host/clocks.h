@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/random.h"
 
 namespace understudy::runtime {
@@ -53,6 +54,7 @@ class Clocks {
   static constexpr Duration kMostSpare = 250us;
 
   void add(Duration step) {
+    expect_replicated();
     real_ += step;
     monotonic_ += step;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/hash.h"
+#include "runtime/host/aside.h"
 
 namespace understudy::runtime {
 
@@ -12,6 +13,7 @@ class Digest {
 
   // Cheap enough for every call. Each step is a bijection, so a difference never fades by itself.
   void add(uint64_t number) {
+    expect_replicated();
     value_ = (value_ ^ number) * 0x9e3779b97f4a7c15;
     value_ ^= value_ >> 32;
   }

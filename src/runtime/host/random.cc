@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "runtime/host/aside.h"
+
 namespace understudy::runtime {
 namespace {
 
@@ -30,6 +32,7 @@ void Random::mix(const std::array<uint64_t, 4>& seed) {
 }
 
 void Random::fill(MutableBytes into) {
+  expect_replicated();
   while (!into.empty()) {
     const Block block = chacha20_block(key_, counter_++);
     const size_t count = std::min(into.size(), sizeof block);

@@ -1,10 +1,12 @@
 #include "runtime/host/requests.h"
 
 #include "base/codec.h"
+#include "runtime/host/aside.h"
 
 namespace understudy::runtime {
 
 uint64_t HostRequests::ask(const HostQuestion& question) {
+  expect_replicated();
   open_[next_id_] = encode(question);
   return next_id_++;
 }

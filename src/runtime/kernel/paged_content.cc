@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "runtime/carrier/page_map.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/live_code.h"
 
@@ -139,6 +140,7 @@ Result PagedContent::await_pages(Thread& thread, AddressRange range) {
 }
 
 void PagedContent::admit_all() {
+  expect_replicated();
   admits_all_ = true;
   for (const auto& [start, entry] : admitted_) cache().admitted.erase({entry, id(), start});
   admitted_.clear();
@@ -161,6 +163,7 @@ void PagedContent::restored() {
 AddressRange PagedContent::bring_in(uint64_t offset) {
   const uint64_t start = chunk_start(offset);
   if (!is_admitted(start)) {
+    expect_replicated();
     admitted_[start] = host.entry;
     cache().admitted[{host.entry, id(), start}] = this;
   }

@@ -1,6 +1,7 @@
 #include "runtime/kernel/run_queue.h"
 
 #include "runtime/carrier/layout.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/host.h"
 #include "runtime/host/replica.h"
 #include "runtime/kernel/kernel.h"
@@ -66,6 +67,7 @@ void remove_from_scheduler(std::unique_ptr<Thread> thread) {
 }
 
 void block(Thread& thread) {
+  expect_replicated();
   thread.blocked = true;
   thread.calls_until_loop = kCallsOfALoop;
   thread.run_hook.unlink();
@@ -73,6 +75,7 @@ void block(Thread& thread) {
 }
 
 void wake(Thread& thread) {
+  expect_replicated();
   if (!std::exchange(thread.blocked, false)) return;
   prefetch_record(thread);
   thread.ticket = ++run_queue.last_ticket;

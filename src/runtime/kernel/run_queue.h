@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/codec.h"
+#include "runtime/host/aside.h"
 #include "runtime/kernel/thread.h"
 
 namespace understudy::runtime {
@@ -80,6 +81,7 @@ inline RunQueue run_queue;
 // Both count against the running thread's share and the stage's.
 inline void charge_work(uint64_t work) {
   run_queue.stage_work += work;
+  expect_replicated();
   if (run_queue.running) run_queue.running->work += work;
 }
 

@@ -12,6 +12,7 @@
 #include "runtime/code/decoder.h"
 #include "runtime/code/generated.h"
 #include "runtime/code/unsteady.h"
+#include "runtime/host/aside.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/memory/draws.h"
 #include "runtime/memory/new_code.h"
@@ -308,6 +309,7 @@ void keep_watching(Address page) {
 }
 
 bool step_watched_code(siginfo_t& signal, ucontext_t& context) {
+  const Aside aside;
   gregset_t& registers = context.uc_mcontext.gregs;
   const bool stepping = watch.range.size() != 0;
   const Address page = page_floor(reinterpret_cast<Address>(signal.si_addr));

@@ -10,6 +10,7 @@
 #include "base/host_resources.h"
 #include "runtime/carrier/shared_heap.h"
 #include "runtime/channel/channel.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
 #include "runtime/host/replica.h"
@@ -277,6 +278,7 @@ Brief await_brief(Instant earliest, Instant latest) {
 }  // namespace
 
 void tell_use_meter() {
+  const Aside aside;
   const bool has_shared_memory = !SharedMemory::all().empty();
   const uint64_t mapped = AddressSpace::grown_bytes_of_all();
   const bool urgent = last_entry == 0 || host.limits != brief.limits ||

@@ -107,7 +107,7 @@ class Replay {
 
   bool ends_at_switch() const { return survey_.switch_at().has_value(); }
 
-  // If the runtime keeps dying, it kills the server as the group would have.
+  // If the runtime keeps dying, or stands still, it kills the server as the group would have.
   void run() {
     for (replica::Deaths deaths;;) {
       try {
@@ -115,9 +115,15 @@ class Replay {
       } catch (const runtime::RuntimeFailed& error) {
         if (!error.failure.is_death()) throw;
         deaths.ran(executed_);
-        const uint64_t moment = executed_ < tail_.last() ? error.failure.moment : 0;
-        deaths.died({.at = {std::min(executed_, tail_.last()) + 1, moment}}, true);
-        if (deaths.stuck() && !kill_server(*deaths.stuck(), error.what())) throw;
+        deaths.died({.at = point_of(error.failure.moment), .object = error.failure.object}, true);
+        if (!deaths.stuck()) continue;
+        if (!kill_server(*deaths.stuck(), error.what())) throw;
+        deaths = {};
+      } catch (const runtime::RuntimeStalled& error) {
+        const runtime::Standstill& where = error.where;
+        const replica::Death death{
+            .at = point_of(where.moment), .process = where.process, .object = {where.object}};
+        if (!kill_server(death, error.what())) throw;
       }
     }
   }
@@ -128,19 +134,39 @@ class Replay {
                                [&](const runtime::Kill& kill) { return kill.rewrites(index); });
   }
 
+  runtime::Point point_of(uint64_t moment) const {
+    return {std::min(executed_, tail_.last()) + 1, executed_ < tail_.last() ? moment : 0};
+  }
+
+  Index last_output() const {
+    Index last = survey_.vouched();
+    for (const replica::Claim claim : claims_) last = std::max(last, claim.digest.index);
+    return last;
+  }
+
+  // An entry that the group got through ends here too, however long it takes.
+  runtime::Ran await_entry(runtime::Runner& runner) const {
+    for (;;) {
+      try {
+        return runner.await();
+      } catch (const runtime::RuntimeStalled&) {
+        if (executed_ >= last_output()) throw;
+        report_warning("still running log entry {}, which the group got through", executed_ + 1);
+      }
+    }
+  }
+
   bool kill_server(const replica::Death& death, std::string_view why) {
-    Index last_output = survey_.vouched();
-    for (const replica::Claim claim : claims_)
-      last_output = std::max(last_output, claim.digest.index);
-    if (death.at.entry <= last_output) return false;
-    std::optional<runtime::Kill> kill = replica::next_kill(death, last_output, own_kills_);
+    if (death.at.entry <= last_output()) return false;
+    std::optional<runtime::Kill> kill = replica::next_kill(death, last_output(), own_kills_);
     if (!kill) return false;
     kill->until = tail_.last() + 1;
     own_kills_.push_back(*kill);
     report_warning(
-        "{}. The server is killed in log entry {}; as far as this replica knows, no client has had "
-        "a reply from there on",
-        why, kill->from.entry);
+        "{}. {} is killed in log entry {}; as far as this replica knows, no client has had a reply "
+        "from there on",
+        why, kill->process == runtime::kWholeServer ? "The server" : "Its process",
+        kill->from.entry);
     return true;
   }
 
@@ -159,7 +185,7 @@ class Replay {
         runner.run(entry.position.index, entry.payload, survey.kills_in(entry.position.index));
       }
       for (const log::Entry& entry : entries) {
-        digests.add_own(runner.await().digest);
+        digests.add_own(await_entry(runner).digest);
         ++executed_;
         check_logged_digests(entry, digests);
       }

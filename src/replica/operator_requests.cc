@@ -56,6 +56,11 @@ std::optional<Duration> OperatorRequests::restart_server(const Restart& restart,
   if (disputed ? !primary.can_overrule() : !primary.serving() && replica_.coroner.is_replaying()) {
     throw Error("this replica has not yet run the whole log; try again in a moment");
   }
+  if (replica_.coroner.is_held_in_a_call(now)) {
+    const std::optional<Coroner::Verdict> verdict = replica_.coroner.force_past_call(now);
+    if (verdict) carry_out(*verdict, server_, node_);
+    return std::nullopt;
+  }
   control.request_kill(disputed, now);
   if (disputed) primary.overrule(now);
   return std::nullopt;

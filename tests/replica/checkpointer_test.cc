@@ -51,7 +51,7 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   void set_seeks_largest(bool) override {}
   uint64_t server_calls() const override { return 0; }
   bool server_reads_disk() const override { return false; }
-  std::optional<std::pair<uint64_t, int32_t>> running_worker() const override { return {}; }
+  runtime::Standstill standstill() const override { return {}; }
   runtime::ServerUse server_use() const override { return {}; }
   void leave_testament(const Testament&) override {}
   Testament inherited_testament() const override { return {}; }

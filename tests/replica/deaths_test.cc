@@ -187,6 +187,20 @@ TEST(NextKill, GoesBackAndThenWidensUntilNothingIsLeft) {
                 {5, {10, 7}}, {5, {8, 0}}, {kWholeServer, {10, 7}}, {kWholeServer, {8, 0}}}));
 }
 
+TEST(NextKill, SparesEachObjectWhoseDestructorKeepsDying) {
+  Deaths deaths;
+  std::vector<Kill> tried;
+  for (uint64_t object = 100; object < 120; ++object) {
+    Death death = death_of(5, 10);
+    death.object.value = object;
+    deaths.died(death, true);
+    EXPECT_EQ(deaths.stuck().value_or(Death()).object.value, 0);
+    deaths.died(death, true);
+    tried.push_back(next_kill(deaths.stuck().value(), 7, tried).value());
+    EXPECT_EQ(tried.back().spared.value, object);
+  }
+}
+
 TEST(NextKill, EndsTheServerIfNewProcessesKeepDying) {
   std::vector<Kill> tried;
   for (int32_t process = 5; process < 14; ++process) {

@@ -265,10 +265,10 @@ void ReplicaMachine::run(const runtime::Run& run) {
   auditor_.order.entry_has_run(slot(), runtime.server().digest(), runtime.server().writes());
 }
 
-std::optional<std::pair<uint64_t, int32_t>> ReplicaMachine::running_worker() const {
+runtime::Standstill ReplicaMachine::standstill() const {
   const std::optional<uint64_t> moment = runtime.spinning_since();
-  if (!moment) return std::nullopt;
-  return std::pair<uint64_t, int32_t>(*moment, kSpinningJob);
+  constexpr runtime::Standstill kInOwnCode{.moment = 2};
+  return moment ? runtime::Standstill{*moment, kSpinningJob, true} : kInOwnCode;
 }
 
 void ReplicaMachine::ask_host(const runtime::HostRequest& request) {

@@ -88,7 +88,7 @@ class ReplicaMachine : public Machine,
   void set_seeks_largest(bool seeks) override { runtime.set_seeks_largest(seeks); }
   uint64_t server_calls() const override { return runtime.calls(); }
   bool server_reads_disk() const override { return runtime.reads_disk(); }
-  std::optional<std::pair<uint64_t, int32_t>> running_worker() const override;
+  runtime::Standstill standstill() const override;
   runtime::ServerUse server_use() const override { return runtime.use(); }
   void leave_testament(const replica::Testament& testament) override { testament_ = testament; }
   replica::Testament inherited_testament() const override { return testament_; }

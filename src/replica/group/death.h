@@ -22,6 +22,7 @@ struct Death {
   Index surveyed = 0;                                // It knew of every Kill up to here.
   int32_t cuts = 0;            // If it was in a cut: how many in a row have been deadly.
   Duration checkpoint_time{};  // Of the checkpoint that the life began with. Since 1970.
+  Since<6, uint64_t> object;   // The one whose destructor ran.
 
   bool operator==(const Death&) const = default;
 };

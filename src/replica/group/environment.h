@@ -124,8 +124,8 @@ class Runtime {
   virtual uint64_t server_calls() const = 0;
   // Whether all of the server waits for a read of its files.
   virtual bool server_reads_disk() const = 0;
-  // If a worker or a job's process is running its own code: since which moment, and which process.
-  virtual std::optional<std::pair<uint64_t, int32_t>> running_worker() const = 0;
+  // It means something only while the server is silent.
+  virtual runtime::Standstill standstill() const = 0;
   virtual runtime::ServerUse server_use() const = 0;
   // Each replaces the last. It may be lost.
   virtual void leave_testament(const Testament& testament) = 0;

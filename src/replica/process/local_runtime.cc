@@ -66,12 +66,6 @@ void LocalRuntime::command(const runtime::Command& command) {
   launcher_->send(keeping);
 }
 
-std::optional<std::pair<uint64_t, int32_t>> LocalRuntime::running_worker() const {
-  const runtime::Vitals& vitals = launcher_->vitals();
-  if (!vitals.in_worker || vitals.reads_disk) return std::nullopt;
-  return std::pair(vitals.moment.load(), vitals.running_process.load());
-}
-
 runtime::ServerUse LocalRuntime::server_use() const {
   return launcher_ ? launcher_->use() : runtime::ServerUse();
 }

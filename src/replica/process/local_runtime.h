@@ -38,7 +38,7 @@ class LocalRuntime final : public Runtime {
     if (launcher_) launcher_->set_seeks_largest(seeks);
   }
   uint64_t server_calls() const override { return launcher_->calls(); }
-  std::optional<std::pair<uint64_t, int32_t>> running_worker() const override;
+  runtime::Standstill standstill() const override { return launcher_->standstill(); }
   runtime::ServerUse server_use() const override;
   bool server_reads_disk() const override { return launcher_ && launcher_->vitals().reads_disk; }
   void leave_testament(const Testament& testament) override { testament_.write_soon(testament); }

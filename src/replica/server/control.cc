@@ -165,6 +165,10 @@ void ServerControl::kill_and_start(Instant now) {
   const Duration silence = server_.server_silence(now);
   const bool spinning = silence >= kSpinning;
   if (!spinning && silence > kResponsive) return;
+  // An Abandon would not reach it there, and might undo what has been answered. The operator asks
+  // again, and the coroner then acts.
+  if (spinning && !runtime::is_in_servers_code(runtime_.standstill().moment))
+    return restart_.reset();
   std::optional<runtime::CpuProfile> cpu = choose_cpu(now);
   if (!cpu) return;
   if (spinning) controls_.emplace_back(runtime::Abandon{runtime_.server_calls()});

@@ -30,18 +30,22 @@ std::vector<Kill> kills_after(const LogSurvey& survey, Index index) {
 }  // namespace
 
 // Memory runs out at a slightly different point each time, so the second Kill of anything goes as
-// far back as it may.
+// far back as it may. Every Kill runs the same destructors, so one that is deadly must be left out.
 std::optional<Kill> next_kill(const Death& death, Index last_output,
                               const std::vector<Kill>& tried) {
   const runtime::Point earliest{last_output + 1, 0};
+  const bool spares_another =
+      death.object.value != 0 && std::ranges::count(tried, death.object, &Kill::spared) == 0;
   for (const int32_t process : {death.process, kWholeServer}) {
     if (process != kWholeServer && tried.size() >= kMostKillsOfProcesses) continue;
     std::optional<runtime::Point> from;
     for (const Kill& kill : tried) {
       if (kill.process == process) from = std::min(kill.from, from.value_or(kill.from));
     }
-    if (!from) return Kill{.from = death.at, .process = process};
-    if (*from > earliest) return Kill{.from = earliest, .process = process};
+    if (!from || spares_another) {
+      return Kill{.from = death.at, .process = process, .spared = death.object};
+    }
+    if (*from > earliest) return Kill{.from = earliest, .process = process, .spared = death.object};
   }
   return std::nullopt;
 }
@@ -233,14 +237,44 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
 std::optional<Kill> Coroner::judge_runaway(Instant now) const {
   const Duration limit = group_.settings.computation_limit;
   if (server_.server_silence(now) < limit || !may_judge()) return std::nullopt;
-  const auto worker = runtime_.running_worker();
+  const runtime::Standstill where = runtime_.standstill();
   const Index entry = server_.execution()->executed() + 1;
-  if (!worker || std::max(hold_inquest(now).passed, last_output()) >= entry) return std::nullopt;
+  if (!where.is_runaway || std::max(hold_inquest(now).passed, last_output()) >= entry)
+    return std::nullopt;
+  // Its end is what takes so long, and the same Kill again would only start that afresh.
+  const auto is_alike = [&](const Kill& kill) {
+    return kill.process == where.process && kill.spared.value == where.object;
+  };
+  if (std::ranges::any_of(server_.survey().kills_in(entry), is_alike)) return std::nullopt;
   return Kill{
-      .from = {entry, worker->first},
-      .process = worker->second,
-      .why = fmt::format(
-          "it made no system call for {} s, which is the group's `computation_limit`", limit / 1s)};
+      .from = {entry, where.moment},
+      .process = where.process,
+      .why = fmt::format("it {} for {} s, which is the group's `computation_limit`",
+                         is_held_in_a_call(now) ? "was in one system call" : "made no system call",
+                         limit / 1s),
+      .spared = {where.object}};
+}
+
+bool Coroner::is_held_in_a_call(Instant now) const {
+  return server_.server_silence(now) >= kSpinning &&
+         !runtime::is_in_servers_code(runtime_.standstill().moment);
+}
+
+// Killing a large server takes seconds too, so a second Kill waits longer.
+std::optional<Coroner::Verdict> Coroner::force_past_call(Instant now) const {
+  const Index entry = server_.execution()->executed() + 1;
+  if (!may_judge() || last_output() >= entry) return std::nullopt;
+  const std::vector<Kill> tried = kills_after(server_.survey(), last_output());
+  if (std::ranges::count(tried, kWholeServer, &Kill::process) != 0 &&
+      server_.server_silence(now) < group_.settings.computation_limit) {
+    return std::nullopt;
+  }
+  const runtime::Standstill where = runtime_.standstill();
+  std::optional<Kill> kill =
+      next_kill({.at = {entry, where.moment}, .object = {where.object}}, last_output(), tried);
+  if (!kill) return std::nullopt;
+  kill->why = "the operator forced a restart while a system call did not return";
+  return verdict_of(std::move(*kill));
 }
 
 std::optional<Kill> Coroner::judge_loss() const {
@@ -338,7 +372,8 @@ std::variant<Coroner::Verdict, Slot> Coroner::force(std::optional<Index> may_los
   return verdict_of(
       {.from = {std::min(death.at.entry, group_.node.last().index + 1), 0},
        .forced = !loss.empty(),
-       .why = fmt::format("the operator forced a restart after this: {}", death.message)});
+       .why = fmt::format("the operator forced a restart after this: {}", death.message),
+       .spared = death.object});
 }
 
 // A copy that has not heard of the Kill yet must release nothing.

@@ -51,6 +51,11 @@ class Coroner {
   // should lead. Throws if acknowledged writes come after it, unless `may_lose_from` covers them.
   std::variant<Verdict, Slot> force(std::optional<Index> may_lose_from, Instant now) const;
 
+  // Whether the runtime is silent in its own code, where no Abandon reaches it.
+  bool is_held_in_a_call(Instant now) const;
+  // Then a Kill of the whole server before that call, unless the operator must ask again.
+  std::optional<Verdict> force_past_call(Instant now) const;
+
   struct Witness {
     Slot slot;
     Death death;

@@ -80,21 +80,27 @@ bool Deaths::kill_logged(Index index) {
   return true;
 }
 
+// An object that is spared keeps its port or its locks, so chance must not name one.
+Death Deaths::confirmed(Death death) const {
+  if (std::ranges::count(in_runs_, death.object, &Death::object) < 2) death.object = {};
+  return death;
+}
+
 // An accident among them must not get an innocent process killed.
 std::optional<Death> Deaths::stuck() const {
   for (auto death = in_runs_.rbegin(); death != in_runs_.rend(); ++death) {
     if (death->at.entry <= copied_) return std::nullopt;
     const auto is_like_it = [&](const Death& earlier) { return are_alike(earlier, *death); };
-    if (std::any_of(death + 1, in_runs_.rend(), is_like_it)) return *death;
+    if (std::any_of(death + 1, in_runs_.rend(), is_like_it)) return confirmed(*death);
   }
   if (in_runs_.size() < kDeathsRemembered) return std::nullopt;
-  Death death = in_runs_.back();
+  Death death = confirmed(in_runs_.back());
   death.blameless = std::ranges::any_of(in_runs_, &Death::blameless);
   return death;
 }
 
 std::optional<Death> Deaths::last() const {
-  return is_retrying() ? std::optional(in_runs_.back()) : std::nullopt;
+  return is_retrying() ? std::optional(confirmed(in_runs_.back())) : std::nullopt;
 }
 
 std::optional<Death> Deaths::cannot_cut() const {

@@ -43,6 +43,8 @@ class Deaths {
   bool may_cut(Index index, bool caught_up, Instant now) const;
 
  private:
+  Death confirmed(Death death) const;
+
   std::deque<Death> in_runs_;  // The latest.
   Index goal_ = 0;             // A life that has run this entry has got further.
   Death record_;               // The furthest within an entry.

@@ -18,8 +18,20 @@ struct Point {
   auto operator<=>(const Point&) const = default;
 };
 
+inline bool is_in_servers_code(uint64_t moment) {
+  return moment != 0 && moment % 2 == 0;
+}
+
 inline constexpr int32_t kWholeServer = 0;
 inline constexpr int32_t kNoProcess = -1;
+
+// Where a runtime stands that makes no progress.
+struct Standstill {
+  uint64_t moment = 0;
+  int32_t process = kWholeServer;
+  bool is_runaway = false;  // A worker or a job's process computes, in its own code or in a call.
+  uint64_t object = 0;      // The one whose destructor has computed for seconds.
+};
 
 // From a point until the end of the entry that holds this control, that process gets SIGKILL if it
 // lives. The point usually lies in an earlier entry, so the replica passes it on with each Run.
@@ -32,6 +44,8 @@ struct Kill {
   std::string why;
   // With kNoProcess: blocks that count as lost from the start of that entry.
   Since<5, std::vector<volume::BlockName>> lost;
+  // An object that is never destroyed from the start of that entry on, since that would not return.
+  Since<6, uint64_t> spared;
 
   bool rewrites(Index index) const { return index >= from.entry && index < until; }
 };

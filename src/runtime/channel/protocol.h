@@ -132,6 +132,7 @@ struct Failed {
   std::string message;
   uint64_t moment = 0;             // As in a Point.
   int32_t process = kWholeServer;  // The likeliest culprit.
+  Since<6, uint64_t> object;       // The one whose destructor ran.
 
   // Whether the server may be to blame.
   bool is_death() const { return cause == Cause::kKilled || cause == Cause::kCrashed; }

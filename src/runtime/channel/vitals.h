@@ -29,7 +29,8 @@ struct Vitals {
   std::atomic<uint64_t> moment = 0;
   std::atomic<int32_t> running_process = 0;
   std::atomic<int32_t> dead_process = 0;
-  // `running_process` is a worker or belongs to a job, and runs its own code.
+  // `running_process` is a worker or belongs to a job, and runs its own code. From version 6 on, it
+  // may also be in a call.
   std::atomic<bool> in_worker = false;
   std::atomic<bool> reads_disk = false;  // All of the server waits for that.
   std::array<char, 16> thread_name{};    // Filled in with `address`, and before it.
@@ -64,6 +65,12 @@ struct Vitals {
 
   std::array<std::atomic<uint64_t>, 256> announced_{};
   size_t announcements_ = 0;
+
+ public:
+  // Written by the runtime, from version 6 on.
+  std::atomic<uint64_t> dying_object = 0;  // The one whose destructor runs.
+  // It is `moment` + 1 while one call, or one destructor, has kept a processor busy for seconds.
+  std::atomic<uint64_t> endless_moment = 0;
 };
 
 }  // namespace understudy::runtime

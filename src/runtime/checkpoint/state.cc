@@ -159,6 +159,7 @@ void save_state_part(size_t part, Writer& writer) {
     save_futexes(writer);
     save_timers(writer);
     save_jobs(writer);
+    save_spared_objects(writer);
   } else if (part == kHostPart) {
     save_host(writer);
     writer(network);
@@ -174,6 +175,7 @@ void load_state(std::span<Reader> parts) {
   load_futexes(parts[kSchedulerPart]);
   load_timers(parts[kSchedulerPart]);
   load_jobs(parts[kSchedulerPart]);
+  load_spared_objects(parts[kSchedulerPart]);
   fs::load(parts[kHostPart]);
   load_lock_waits(parts[kHostPart]);
   archive_host(parts[kHostPart]);

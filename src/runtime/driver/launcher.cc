@@ -145,6 +145,7 @@ std::optional<Outcome> Launcher::receive() {
   if (Failed* failure = outcome ? std::get_if<Failed>(&*outcome) : nullptr) {
     const Vitals& vitals = channel_.vitals();
     failure->moment = vitals.moment;
+    failure->object.value = vitals.dying_object;
     failure->process = std::max(
         0, (vitals.dead_process != 0 ? vitals.dead_process : vitals.running_process).load());
     failure_reported_ = true;
@@ -184,6 +185,17 @@ void Launcher::probe() {
 void Launcher::send_probe() const {
   const pid_t running = channel_.vitals().host_pid;
   if (running > 0 && getpgid(running) == pid_) kill(running, kProbeSignal);
+}
+
+Standstill Launcher::standstill() const {
+  const Vitals& vitals = channel_.vitals();
+  const uint64_t moment = vitals.moment;
+  const bool is_endless = vitals.endless_moment == moment + 1;
+  return {.moment = moment,
+          .process = std::max(0, vitals.running_process.load()),
+          .is_runaway =
+              vitals.in_worker && !vitals.reads_disk && (is_in_servers_code(moment) || is_endless),
+          .object = is_endless ? vitals.dying_object.load() : 0};
 }
 
 Launcher::Whereabouts Launcher::whereabouts() const {

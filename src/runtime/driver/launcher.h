@@ -61,6 +61,7 @@ class Launcher {
   // later.
   void probe();
   Whereabouts whereabouts() const;
+  Standstill standstill() const;
 
   // Leads the process group of all the runtime's processes.
   pid_t pid() const { return pid_; }

@@ -95,10 +95,13 @@ void Runner::check_progress() {
   launcher_.probe();
   std::this_thread::sleep_for(100ms);
   const Launcher::Whereabouts where = launcher_.whereabouts();
-  throw Error(
-      "thread {} ({}) has run for {} s without a system call, at address {:#x}. Threads take turns "
-      "at system calls, so one that spins for another waits for ever",
-      where.thread_id, where.thread_name, patience_ / 1s, where.address);
+  last_progress_ = now;
+  throw RuntimeStalled(
+      launcher_.standstill(),
+      fmt::format("thread {} ({}) has run for {} s without a system call, at address {:#x}. "
+                  "Threads take turns "
+                  "at system calls, so one that spins for another waits for ever",
+                  where.thread_id, where.thread_name, patience_ / 1s, where.address));
 }
 
 void Runner::checkpoint() {

@@ -17,6 +17,14 @@ class RuntimeFailed : public Error {
   Failed failure;
 };
 
+// The runner may go on waiting afterwards.
+class RuntimeStalled : public Error {
+ public:
+  RuntimeStalled(Standstill given, std::string_view message) : Error("{}", message), where(given) {}
+
+  Standstill where;
+};
+
 class Runner {
  public:
   // Waits until the runtime has restored the folder's checkpoint. A server that makes no call for

@@ -34,7 +34,11 @@ bool Locks::try_whole(uint64_t file, LockType type) {
 
 void Locks::file_closed(uint64_t file) {
   try_whole(file, LockType::kNone);
-  set_range({.owner = {.file = file}});
+  release_ranges({.file = file});
+}
+
+void Locks::release_ranges(LockOwner owner) {
+  if (owners_.erase(owner) != 0) set_range({.owner = owner});
 }
 
 const RangeLock* Locks::conflict_with(const RangeLock& wanted) const {
@@ -67,7 +71,10 @@ void Locks::set_range(const RangeLock& wanted) {
     return true;
   });
   ranges_.insert(ranges_.end(), remnants.begin(), remnants.end());
-  if (wanted.type != LockType::kNone) ranges_.push_back(merged);
+  if (wanted.type != LockType::kNone) {
+    ranges_.push_back(merged);
+    owners_.insert(wanted.owner);
+  }
   if (weakened) range_waiters_.wake_all();
 }
 

@@ -15,7 +15,7 @@ struct LockOwner {
   Pid process = 0;
   uint64_t file = 0;
 
-  bool operator==(const LockOwner&) const = default;
+  auto operator<=>(const LockOwner&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 struct RangeLock {
@@ -41,17 +41,21 @@ class Locks {
   size_t range_count() const { return ranges_.size(); }
 
   void file_closed(uint64_t file);
-  void descriptor_closed(Pid process) { set_range({.owner = {.process = process}}); }
+  void descriptor_closed(Pid process) { release_ranges({.process = process}); }
 
   void fields(auto& archive) {
-    archive(whole_type_, whole_holders_, whole_waiters_, ranges_, range_waiters_);
+    archive(whole_type_, whole_holders_, whole_waiters_, ranges_, owners_, range_waiters_);
   }
 
  private:
+  void release_ranges(LockOwner owner);
+
   LockType whole_type_ = LockType::kNone;
   std::set<uint64_t> whole_holders_;
   WaitQueue whole_waiters_;
   std::vector<RangeLock> ranges_;  // One owner's never overlap.
+  // Those that may have some. Otherwise an exit would search all ranges for each descriptor.
+  std::set<LockOwner> owners_;
   WaitQueue range_waiters_;
 };
 

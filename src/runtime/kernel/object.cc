@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <vector>
+
+#include "runtime/host/aside.h"
 
 namespace understudy::runtime {
 namespace {
@@ -19,6 +22,11 @@ boost::unordered_flat_map<uint64_t, Object*>& registry() {
 // Keeps loaded objects alive until their owners are loaded too.
 std::vector<Ref<Object>> loading;
 
+// The last references that destructors have given up.
+auto& let_go = *new std::deque<Object*>;
+bool is_destroying = false;
+auto& remains = *new std::vector<Ref<Object>>;  // Those that have been spared.
+
 Object* create_object(std::string_view name) {
   for (const ObjectKind* kind = first_kind; kind != nullptr; kind = kind->next) {
     if (kind->name == name) return kind->create();
@@ -32,6 +40,7 @@ ObjectKind::ObjectKind(std::string_view name, Object* (*create)())
     : name(name), create(create), next(std::exchange(first_kind, this)) {}
 
 Object::Object() : id_(next_id++) {
+  expect_replicated();
   const bool is_new = registry().emplace(id_, this).second;
   INVARIANT(is_new);
 }
@@ -40,8 +49,22 @@ Object::~Object() {
   registry().erase(id_);
 }
 
+// Objects can hold each other in a chain of any length, so destructors never nest. One that has to
+// wait is whole meanwhile, and may find a new owner.
 void Object::destroy() {
-  delete this;
+  expect_replicated();
+  references_ = 1;
+  let_go.push_back(this);
+  if (std::exchange(is_destroying, true)) return;
+  for (; !let_go.empty(); let_go.pop_front()) {
+    Object* const next = let_go.front();
+    if (next->references_ == 1 && spared_objects.erase(next->id_) != 0) remains.emplace_back(next);
+    if (--next->references_ != 0) continue;
+    note_destruction(next->id_);
+    delete next;
+  }
+  note_destruction(0);
+  is_destroying = false;
 }
 
 Object* find_object(uint64_t id) {
@@ -78,6 +101,14 @@ void load_objects(std::span<Reader> shares) {
   }
   std::ranges::sort(loading, {}, &Object::id);
   for (const Ref<Object>& object : loading) object->load(shares[object->id() % shares.size()]);
+}
+
+void save_spared_objects(Writer& writer) {
+  writer(spared_objects, remains);
+}
+
+void load_spared_objects(Reader& reader) {
+  reader(spared_objects, remains);
 }
 
 void finish_loading_objects() {

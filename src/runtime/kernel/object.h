@@ -8,6 +8,7 @@
 //     void fields(auto& archive) { archive(bytes_); }    // Not those of Object or File.
 #pragma once
 
+#include <set>
 #include <string_view>
 #include <utility>
 
@@ -16,6 +17,7 @@
 namespace understudy::runtime {
 
 // Destructors run at the same point on every replica, and may act: close a stream, wake a thread.
+// What an object held is destroyed after it, and not within its destructor.
 class Object {
  public:
   Object();
@@ -48,6 +50,11 @@ class Object {
   uint32_t references_ = 0;
 };
 
+// The ids of those that stay as they are when their last owner has gone. See Kill::spared.
+inline std::set<uint64_t> spared_objects;
+// Is given each object's id before its destructor runs, and zero afterwards.
+inline void (*note_destruction)(uint64_t id) = [](uint64_t) {};
+
 // Null if there is none.
 Object* find_object(uint64_t id);
 // In no set order.
@@ -57,6 +64,8 @@ std::vector<uint64_t> object_ids();
 // They are divided by their ids into shares, which can be saved side by side.
 void save_objects(Writer& writer, size_t share, size_t shares);
 void load_objects(std::span<Reader> shares);
+void save_spared_objects(Writer& writer);
+void load_spared_objects(Reader& reader);
 void finish_loading_objects();
 
 template <class T>

@@ -29,13 +29,8 @@ void discard(Process& process, SignalSet set) {
   for (const auto& [tid, thread] : process.threads) discard(thread->signals, set);
 }
 
-void notify_signal_files() {
-  // A file under O_ASYNC sends a signal when it is notified.
-  static bool notifying = false;
-  if (std::exchange(notifying, true)) return;
-  for (const auto& [id, file] : signal_files) file->notify(kReadable);
-  notifying = false;
-}
+int open_batches = 0;
+bool has_unannounced = false;
 
 // Returns false if the signal is dropped.
 bool enqueue(Process& process, PendingSignals& pending, SignalSet mask, const SignalInfo& info,
@@ -54,7 +49,8 @@ bool enqueue(Process& process, PendingSignals& pending, SignalSet mask, const Si
   pending.set |= bit;
   pending.queue[{info.number, ++pending.last_ticket}] = info;
   process.signal_arrived.wake_all();
-  notify_signal_files();
+  const SignalBatch batch;
+  has_unannounced = true;
   return true;
 }
 
@@ -95,6 +91,19 @@ SignalInfo take(PendingSignals& pending, int number) {
 }
 
 }  // namespace
+
+SignalBatch::SignalBatch() {
+  ++open_batches;
+}
+
+// A file under O_ASYNC sends a signal when it is notified, which is announced no further.
+SignalBatch::~SignalBatch() {
+  if (open_batches == 1 && has_unannounced) {
+    for (const auto& [id, file] : signal_files) file->notify(kReadable);
+    has_unannounced = false;
+  }
+  --open_batches;
+}
 
 void send_signal(Process& process, const SignalInfo& info, Sender sender) {
   if (process.threads.empty()) return;

@@ -77,6 +77,14 @@ std::optional<SignalInfo> take_signal(Thread& thread, SignalSet wanted);
 
 // Open signalfds, by id. Each new signal notifies them.
 inline std::map<uint64_t, File*> signal_files;
+// While one lasts, they are notified only once, at its end.
+class SignalBatch {
+ public:
+  SignalBatch();
+  SignalBatch(const SignalBatch&) = delete;
+  SignalBatch& operator=(const SignalBatch&) = delete;
+  ~SignalBatch();
+};
 
 void set_signal_mask(Thread& thread, SignalSet mask);
 void restore_signal_mask(Thread& thread);

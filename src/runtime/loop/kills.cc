@@ -41,7 +41,9 @@ void begin_kills(const std::vector<Kill>& kills) {
   // The log may hold answers to what the server asked when it lived on.
   for (const Kill& kill : kills) host.requests.skip_numbers_of(kill.until);
   for (const Kill& kill : kills) {
-    if (kill.from.entry == host.entry) fs::expect_losses(kill.lost.value);
+    if (kill.from.entry != host.entry) continue;
+    fs::expect_losses(kill.lost.value);
+    if (kill.spared.value != 0) spared_objects.insert(kill.spared.value);
   }
   kill_what_is_due(0);
 }

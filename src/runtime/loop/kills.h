@@ -19,9 +19,6 @@ bool kill_what_is_due(uint64_t moment);
 // Call before serving the thread's call, and before resuming it. Returns false if something was
 // killed instead, and the scheduler must choose again.
 enum class Doing : uint8_t { kResuming = 2, kServing = 1 };
-inline bool is_in_servers_code(uint64_t moment) {
-  return moment != 0 && moment % 2 == 0;
-}
 inline bool may_go_on(const Thread& thread, Doing doing) {
   Vitals& shared = vitals();
   const uint64_t moment = 2 * shared.calls.load(std::memory_order_relaxed) + uint64_t(doing);
@@ -30,7 +27,7 @@ inline bool may_go_on(const Thread& thread, Doing doing) {
   // An orphan may be a server that has gone into the background, behind a wrapper.
   const bool may_be_killed =
       process.job != kServer || (process.is_worker && process.parent != kInitPid);
-  shared.in_worker.store(doing == Doing::kResuming && may_be_killed, std::memory_order_relaxed);
+  shared.in_worker.store(may_be_killed, std::memory_order_relaxed);
   return kills_in_force.empty() || !kill_what_is_due(moment);
 }
 

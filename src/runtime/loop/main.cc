@@ -115,6 +115,9 @@ void start(const Path& state) {
   prepare_process();
   if (std::filesystem::exists(state / "trace-calls")) trace_calls();
   vitals().host_pid = getpid();
+  note_destruction = [](uint64_t id) {
+    vitals().dying_object.store(id, std::memory_order_relaxed);
+  };
   std::thread(watch_carriers).detach();
   volume::Volume* const volume = open_volume(state / "volume");
   fs::attach(*volume, state / "logs");

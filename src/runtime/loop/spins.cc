@@ -2,12 +2,14 @@
 
 #include <sys/uio.h>
 
+#include <sys/syscall.h>
 #include <algorithm>
 #include <thread>
 
 #include "base/hash.h"
 #include "runtime/carrier/carrier.h"
 #include "runtime/carrier/processor.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
@@ -123,6 +125,7 @@ std::optional<size_t> place_to_stop(std::span<const Step> two_rounds) {
 
 // False if it does not spin.
 bool add_step(const ucontext_t& context, Address fs_base) {
+  const Aside aside;
   const std::optional<Step> step = observe(context, fs_base);
   if (!step) return false;
   trace.steps[trace.length++] = *step;
@@ -136,9 +139,41 @@ bool add_step(const ucontext_t& context, Address fs_base) {
          (steps.size() <= kLongestRound || std::ranges::count(steps, steps.front()) > 1);
 }
 
+// A call that waits for this machine's disk or memory is not the server's doing, so only processor
+// time counts.
+class EndlessWork {
+ public:
+  void look() {
+    Vitals& shared = vitals();
+    const Place place{shared.moment, shared.dying_object, shared.host_pid};
+    if (std::exchange(place_, place) != place) {
+      used_before_.reset();
+      shared.endless_moment = 0;
+      return;
+    }
+    clockid_t clock = 0;
+    timespec time{};
+    if (clock_getcpuclockid(std::get<pid_t>(place), &clock) != 0 ||
+        syscall(SYS_clock_gettime, clock, &time) != 0) {
+      return;
+    }
+    const Duration used = time.tv_sec * 1s + time.tv_nsec * 1ns;
+    if (!used_before_) used_before_ = used;
+    if (used - *used_before_ >= kEndless) shared.endless_moment = std::get<0>(place) + 1;
+  }
+
+ private:
+  static constexpr Duration kEndless = 3s;
+  using Place = std::tuple<uint64_t, uint64_t, pid_t>;
+
+  Place place_;
+  std::optional<Duration> used_before_;
+};
+
 }  // namespace
 
 void watch_for_spins() {
+  EndlessWork endless;
   uint64_t moment = 0;
   uint64_t found = 0;
   Instant since;
@@ -146,6 +181,7 @@ void watch_for_spins() {
   for (Duration patience = kPatience;;) {
     const Instant now = Clock::now();
     const Vitals& shared = vitals();
+    endless.look();
     if (std::exchange(found, spins_found) != found) eager_until = now + kLongestPatience;
     if (std::exchange(moment, shared.moment) != moment) {
       since = now;

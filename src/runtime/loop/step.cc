@@ -16,6 +16,7 @@
 #include "runtime/fs/read_ahead.h"
 #include "runtime/fs/snapshots.h"
 #include "runtime/fs/store.h"
+#include "runtime/host/aside.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
 #include "runtime/host/replica.h"
@@ -162,6 +163,7 @@ void apply_control(const Control& control, Duration real_time) {
 
 // Otherwise a replica that is behind would wait for each read in turn, and fall further behind.
 void start_loads_of(const Command& command) try {
+  const Aside aside;
   const Run* run = std::get_if<Run>(&command);
   if (!run || run->payload.empty()) return;
   for (const Control& control : decode<Entry>(run->payload).controls) {
@@ -176,6 +178,7 @@ void start_loads_of(const Command& command) try {
 void open_entry(const Run& run) try {
   const Entry entry = run.payload.empty() ? Entry{} : decode<Entry>(run.payload);
   host.entry = run.index;
+  vitals().moment.store(0, std::memory_order_relaxed);
   entry_is_open = true;
   entry_bytes = run.payload.size();
   begin_first_turn();
@@ -205,6 +208,7 @@ void open_entry(const Run& run) try {
 }  // namespace
 
 void report_restored() {
+  const Aside aside;
   tell_use_meter();
   Ran state = describe_server();
   state.requests = host.requests.all_open();
@@ -217,6 +221,7 @@ void report_restored() {
 }
 
 void step() {
+  vitals().in_worker.store(false, std::memory_order_relaxed);
   if (std::exchange(entry_is_open, false)) {
     report_ran();
     advance_sweep(entry_bytes);

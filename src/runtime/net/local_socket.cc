@@ -46,6 +46,7 @@ void LocalSocket::start_listening(uint32_t backlog) {
 }
 
 void LocalSocket::stop_listening() {
+  suspect_circles();
   backlog_.clear();
   state_ = State::kIdle;
   wake_stalled();
@@ -129,6 +130,7 @@ Result LocalSocket::send(Thread& thread, Buffers& from, Envelope& envelope) {
 Result LocalSocket::send_to_nobody(Buffers& from) {
   if (is_datagram()) {
     state_ = State::kIdle;
+    suspect_circles();
     inbox_.clear();
     queued_ = 0;
     return -ECONNREFUSED;
@@ -174,7 +176,10 @@ Result LocalSocket::send_datagram(LocalSocket& target, Buffers& from, Parcel par
 
 void LocalSocket::deliver(Parcel parcel) {
   queued_ += parcel.bytes.size() + kParcelOverhead;
-  if (!parcel.files.empty()) network.carriers.emplace(*this);
+  if (!parcel.files.empty()) {
+    network.carriers.emplace(*this);
+    suspect_circles();
+  }
   inbox_.push_back(std::move(parcel));
   notify(kReadable);
 }
@@ -197,6 +202,7 @@ Result LocalSocket::receive(Buffers& into, int flags, Envelope& envelope) {
 }
 
 void LocalSocket::open_parcel(Parcel& parcel, bool peeking, Envelope& envelope) const {
+  if (!parcel.files.empty()) suspect_circles();
   envelope.name = parcel.source;
   envelope.files = peeking ? parcel.files : std::exchange(parcel.files, {});
   if (options_.number(SOL_SOCKET, SO_PASSCRED) != 0) envelope.sender = parcel.sender;

@@ -23,6 +23,7 @@ class LocalSocket : public Socket {
   Result receive(Buffers& into, int flags, Envelope& envelope) override;
   uint32_t ready(const Thread& thread) const override;
   size_t room() const override;
+  void descriptor_closed(Pid process) override;
 
   void save(Writer& writer) const override;
   void load(Reader& reader) override;
@@ -68,6 +69,8 @@ class LocalSocket : public Socket {
   bool is_datagram() const { return type() != SOCK_STREAM && type() != SOCK_SEQPACKET; }
   bool is_half_full() const { return queued_ >= kCapacity / 2; }
   std::vector<const File*> carried_files() const;
+  // Call as it loses an owner, or lets go of files.
+  void suspect_circles() const;
   uint8_t connected_tcp_state() const;
   Result send_bytes(LocalSocket& target, Buffers& from, Parcel parcel);
   Result send_to_nobody(Buffers& from);

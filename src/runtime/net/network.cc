@@ -40,7 +40,7 @@ void Network::apply(const SharedBytes& events) {
   for (const tcp::Port port : changes.ports) offer_clients(port);
   for (const auto& dial : changes.dials) dialling.extract(dial.flow).mapped().get()->end_dial(dial);
   for (const auto& datagram : changes.datagrams) UdpSocket::take_from_outside(datagram);
-  if (!carriers.empty()) LocalSocket::free_circles();
+  if (may_have_circles) LocalSocket::free_circles();
 }
 
 bool Network::begin_turn(uint64_t number) {

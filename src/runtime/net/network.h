@@ -43,7 +43,7 @@ struct Network {
   }
   void fields_beside_streams(auto& archive) {
     archive(published, withdrawn_at, accepted_at, heard_at, ports, ports_drawn, unix_names,
-            carriers, dns_questions, outbound, dialling, dial_secret, syslog);
+            carriers, may_have_circles, dns_questions, outbound, dialling, dial_secret, syslog);
   }
 
   tcp::Streams streams;
@@ -58,6 +58,7 @@ struct Network {
   std::map<std::string, Weak<UnixSocket>> unix_names;
   Weak<UnixSocket> syslog;               // The socket of the server's own daemon.
   std::set<Weak<LocalSocket>> carriers;  // Those in which files may be waiting to be received.
+  bool may_have_circles = false;         // One of them has lost an owner since the last search.
   std::map<uint64_t, DnsAsker> dns_questions;
   Destinations outbound;
   std::map<tcp::Flow, Weak<TcpSocket>> dialling;

@@ -2,6 +2,7 @@
 // counting references would keep them for ever, with any connection or lock that they carry.
 #include <map>
 
+#include "runtime/kernel/kernel.h"
 #include "runtime/net/local_socket.h"
 #include "runtime/net/network.h"
 
@@ -16,6 +17,16 @@ std::vector<const File*> LocalSocket::carried_files() const {
   return files;
 }
 
+void LocalSocket::suspect_circles() const {
+  network.may_have_circles |= network.carriers.contains(Weak(*this));
+}
+
+void LocalSocket::descriptor_closed(Pid process) {
+  Socket::descriptor_closed(process);
+  suspect_circles();
+}
+
+// It visits all that is in flight, so entries that change none of that are spared it.
 void LocalSocket::free_circles() {
   std::erase_if(network.carriers, [](const Weak<LocalSocket>& carrier) {
     return carrier.get() == nullptr || carrier.get()->carried_files().empty();
@@ -40,6 +51,15 @@ void LocalSocket::free_circles() {
       if (const auto found = unreached.extract(file->id())) reached.push_back(found.mapped());
     }
   }
+
+  // A blocked call may be the last owner, and lets go without a word.
+  network.may_have_circles =
+      std::ranges::any_of(reached,
+                          [&](const auto* one) { return times_carried[one->id()] != 0; }) &&
+      std::ranges::any_of(kernel.threads, [&](const auto& entry) {
+        const auto* held = dynamic_cast<const LocalSocket*>(entry.second->call.file.get());
+        return held && times_carried[held->id()] != 0 && network.carriers.contains(Weak(*held));
+      });
 
   // All are taken out before any is released, which may destroy the others.
   std::vector<std::vector<Ref<File>>> dropped;

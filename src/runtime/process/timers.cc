@@ -143,6 +143,7 @@ std::optional<Expiry> first_expiry(Pid counted) {
 }
 
 void expire(Pid counted, Duration now) {
+  const SignalBatch batch;
   while (const auto first = first_expiry(counted)) {
     const auto [expiry, name] = *first;
     if (expiry > now) return;

@@ -1,7 +1,7 @@
 """A name server for tests, on UDP and TCP. It prints each query's transport and first label.
 
 Every name has the address 192.0.2.7. The first label can ask for trouble: `large` is truncated over
-UDP, `slow` is answered after a second, and `silent` never.
+UDP, `slow` is answered after a second, `late` after eight, and `silent` never.
 """
 
 import socket
@@ -21,8 +21,7 @@ def reply_to(query, transport):
     sys.stdout.flush()
     if label == "silent":
         return b""
-    if label == "slow":
-        time.sleep(1)
+    time.sleep({"slow": 1, "late": 8}.get(label, 0))
     question = query[12:query.index(0, 12) + 5]
     if (label, transport) == ("large", "udp"):
         return query[:2] + struct.pack("!5H", ANSWER | TRUNCATED, 1, 0, 0, 0) + question

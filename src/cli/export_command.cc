@@ -54,7 +54,12 @@ Selection enter_snapshot(const Options& options, volume::FileSystem& files) {
   const std::optional<volume::SnapshotNumber> number = files.history().named(options.snapshot);
   if (!number) throw Error("{}", volume::describe_missing_snapshot(options.snapshot));
   files.show(*number);
-  const volume::DataFolders folders = volume::data_folders(files);
+  volume::DataFolders folders{"/"};
+  try {
+    folders = volume::data_folders(files);
+  } catch (const volume::Damaged&) {
+    if (!options.form.skip_damaged) throw;
+  }
   for (const std::string& path : options.paths) {
     if (!volume::lies_in(folders, tidy(path)))
       throw Error("a snapshot has only the `data` folders, and {} is in none", path);
@@ -145,24 +150,29 @@ void export_stopped(const Options& options) {
   const volume::Follower follower;
   const std::jthread teller = tell_of(*follower.tally, "");
   Path volume = Path(options.state) / "volume";
+  Replayed log;
   std::string moment = "its last checkpoint";
   if (is_from_image(options)) {
     moment = "the image";
   } else if (!options.checkpoint_only) {
     volume = workplace.scratch() / "volume";
-    const Position end = replay_log(options.state, workplace.scratch());
-    moment = fmt::format("log entry {} of epoch {}", end.index, end.epoch);
+    log = replay_log(options.state, workplace.scratch(), options.form.skip_damaged);
+    moment = fmt::format("log entry {} of epoch {}", log.end.index, log.end.epoch);
   }
   volume::CommittedFiles committed(volume);
-  const Selection paths = paths_to_export(options, committed.files());
+  Selection paths = paths_to_export(options, committed.files());
+  const std::string loss = "the log is damaged, so the export lacks any writes after " + moment;
+  const bool lacks_writes = !log.is_whole && options.snapshot.empty();
+  if (lacks_writes) paths.earlier_losses += loss + '\n';
   begin_tally(*follower.tally, options, committed.files());
   report_export(options, workplace.write(committed.files(), paths, options.form, follower), moment);
+  if (lacks_writes) throw Error("{}", loss);
 }
 
 void export_files(const Options& options) try {
   (options.state.empty() ? export_running : export_stopped)(options);
 } catch (const volume::Damaged& damage) {
-  throw Error("{}; export from another replica, or rescue the rest with --state and --skip-damaged",
+  throw Error("{}; export from another replica, or rescue the rest with --skip-damaged",
               damage.what());
 }
 
@@ -183,11 +193,9 @@ void add_export_command(CLI::App& app) {
       command
           .add_option("--from", options->replica, "The running replica to ask; default: a backup")
           ->type_name("REPLICA");
-  CLI::Option* state =
-      command
-          .add_option("--state", options->state, "Read this stopped replica's folder, or an image")
-          ->type_name("DIR")
-          ->excludes(replica);
+  command.add_option("--state", options->state, "Read this stopped replica's folder, or an image")
+      ->type_name("DIR")
+      ->excludes(replica);
   command
       .add_option("--path", options->paths,
                   "Export this file or folder of the server's; default: `data` and scratch")
@@ -199,10 +207,8 @@ void add_export_command(CLI::App& app) {
       ->type_name("NAME");
   command.add_flag("--checkpoint-only", options->checkpoint_only,
                    "Settle for the last checkpoint, which lacks the writes made since");
-  command
-      .add_flag("--skip-damaged", options->form.skip_damaged,
-                "Leave out damaged files, and name them")
-      ->needs(state);
+  command.add_flag("--skip-damaged", options->form.skip_damaged,
+                   "Leave out damaged files, and name them");
   command.add_flag("--accept-lost-attributes", options->form.accept_lost_attributes,
                    "Succeed even if owners, access lists or devices cannot be kept");
   add_timeout_option(command, options->timeout_s, "How long to wait for a fresh checkpoint");

@@ -1,7 +1,10 @@
 #include "cli/export_replay.h"
 
+#include <fcntl.h>
+
 #include "base/codec.h"
 #include "base/report.h"
+#include "base/unreadable.h"
 #include "log/disk/store.h"
 #include "replica/commit/digest_book.h"
 #include "replica/commit/reporter.h"
@@ -22,11 +25,12 @@ constexpr Duration kEntryTimeout = 60s;
 class LogTail {
  public:
   LogTail(const Path& folder, const replica::CheckpointNote& checkpoint)
-      : store_(folder, loop_),
+      : store_(folder, loop_, {.checkpoint = log::Foothold{checkpoint.group, checkpoint.base}}),
         first_(checkpoint.base.position.index + 1),
         end_(checkpoint.base.position) {
     log::Recovered found = store_.take_recovered();
-    if (!found.damage.empty()) throw Error("the log is damaged: {}", found.damage);
+    is_whole_ = found.damage.empty();
+    if (!is_whole_ && found.entries.empty()) return;
     if (found.promise.group != checkpoint.group) throw Error("the group's log is missing");
     if (found.base.position.index >= first_) throw Error("the log does not reach back to it");
     // A checkpoint just copied from a peer may supersede the whole log.
@@ -35,7 +39,7 @@ class LogTail {
     if (continues) last_ = found.base.position.index + found.entries.size();
     if (last_ >= first_) end_ = found.entries.back().position;
     if (found.promise.incomplete || (found.promise.borrowed && end_ < found.promise.floor)) {
-      throw Error("the replica had lost entries, and not caught up");
+      is_whole_ = false;
     }
     claims_ = replica::stored_note(found).claims;
     std::erase_if(claims_, [&](replica::Claim claim) {
@@ -47,6 +51,7 @@ class LogTail {
   Index first() const { return first_; }
   Index last() const { return last_; }
   Position end() const { return end_; }
+  bool is_whole() const { return is_whole_; }
   // Those that are about entries which the log still has.
   const std::vector<replica::Claim>& claims() const { return claims_; }
 
@@ -80,6 +85,7 @@ class LogTail {
   Index first_;
   Index last_ = first_ - 1;
   Position end_;
+  bool is_whole_ = true;
 };
 
 replica::LogSurvey survey_of(LogTail& tail, const replica::CheckpointNote& checkpoint) {
@@ -226,16 +232,40 @@ class Replay {
   Index executed_ = 0;
 };
 
+// Returns whether all of it could be read.
+bool copy_log(const Path& from, const Path& to) {
+  if (!exists(from)) throw Error("the group's log is missing");
+  bool is_whole = true;
+  create_directory(to);
+  for (const auto& item : std::filesystem::recursive_directory_iterator(from)) {
+    const Path copy = to / item.path().lexically_relative(from);
+    if (item.is_directory()) {
+      create_directory(copy);
+      continue;
+    }
+    const Remains remains = read_remains(item.path());
+    write_at(open_file(copy, O_WRONLY | O_CREAT).get(), remains.content, 0);
+    is_whole &= remains.is_whole;
+  }
+  return is_whole;
+}
+
 }  // namespace
 
-Position replay_log(const Path& state, const Path& scratch) {
+Replayed replay_log(const Path& state, const Path& scratch, bool despite_damage) {
   replica::refuse_old_state(state);
   volume::copy_as_stored(state / "volume", scratch / "volume");
   const auto note = replica::decode_note<replica::CheckpointNote>(
       volume::read_committed(scratch / "volume")->note);
-  std::filesystem::copy(state / "log", scratch / "log", std::filesystem::copy_options::recursive);
   try {
+    const bool is_readable = copy_log(state / "log", scratch / "log");
     LogTail tail(scratch / "log", note);
+    const bool is_whole = is_readable && tail.is_whole();
+    if (!is_whole && !despite_damage) {
+      throw Error(
+          "the log is damaged, or the replica had lost entries, and not caught up. --skip-damaged "
+          "runs what is sound");
+    }
     for (replica::CheckpointNote from = note; tail.last() >= tail.first();) {
       runtime::require_runnable(from.program);
       Replay replay(tail, from, scratch);
@@ -244,7 +274,7 @@ Position replay_log(const Path& state, const Path& scratch) {
       from.base.position.index = tail.last();
       from.program = tail.go_on(from.program.version);
     }
-    return tail.end();
+    return {tail.end(), is_whole};
   } catch (const Error& error) {
     throw Error(
         "cannot run the log after the checkpoint: {}; use another replica, or --checkpoint-only to "

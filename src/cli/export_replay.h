@@ -7,8 +7,13 @@
 
 namespace understudy::cli {
 
+struct Replayed {
+  Position end;
+  bool is_whole = true;  // Or else damage may have taken later entries.
+};
+
 // Copies the state folder into `scratch`, runs the server there over the rest of the log, and
-// commits a checkpoint in scratch/volume. Returns the last entry's position. `state` is only read.
-Position replay_log(const Path& state, const Path& scratch);
+// commits a checkpoint in scratch/volume. `state` is only read.
+Replayed replay_log(const Path& state, const Path& scratch, bool despite_damage);
 
 }  // namespace understudy::cli

@@ -15,10 +15,13 @@ void Entry::fields(Reader& archive) {
 }
 
 Base extend(const Base& previous, const Entry& entry) {
-  const std::array<uint64_t, 3> link{entry.position.epoch, entry.position.index, entry.hash};
+  return extend(previous, entry.position, entry.payload.size(), entry.hash);
+}
+
+Base extend(const Base& previous, Position position, uint64_t size, uint64_t hash) {
+  const std::array<uint64_t, 3> link{position.epoch, position.index, hash};
   const ByteView link_bytes(reinterpret_cast<const uint8_t*>(link.data()), sizeof link);
-  return {entry.position, hash_of(link_bytes, previous.chain),
-          previous.bytes + entry.payload.size()};
+  return {position, hash_of(link_bytes, previous.chain), previous.bytes + size};
 }
 
 }  // namespace understudy::log

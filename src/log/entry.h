@@ -32,5 +32,6 @@ inline constexpr uint64_t kMaxPayload = 64 * kMiB;
 
 // The Base of `entry`, given that of its predecessor.
 Base extend(const Base& previous, const Entry& entry);
+Base extend(const Base& previous, Position position, uint64_t size, uint64_t hash);
 
 }  // namespace understudy::log

@@ -95,6 +95,12 @@ struct Flaws {
   uint64_t left = 0;
 };
 
+// The replica's checkpoint. A damaged log is taken up again from there.
+struct Foothold {
+  GroupId group = 0;
+  Base base;
+};
+
 // What was on the disk at start-up.
 struct Recovered {
   Promise promise;

@@ -6,7 +6,8 @@ import random
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
-from harness.recovery import replica
+from harness.recovery import holding, replica
+from test_witnesses import trust
 
 UNUSED = random.Random(1).randbytes(4096)
 
@@ -143,3 +144,22 @@ def test_an_export_passes_over_a_backup_that_is_cut_off(lab, data, tmp_path):
     assert ask(lab, f"open('{data}/note', 'wb', 0).write(b'later')") == "5"
     lab.understudy("export", tmp_path / "second", "--timeout", 20)
     assert (tmp_path / "second" / data.relative_to("/") / "note").read_text() == "later"
+
+
+def test_damage_before_the_checkpoint_costs_no_later_write(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=[data])
+    last = lab.primary()
+    lab.crash("backup")  # The log is kept for it.
+    ask_once_served(lab, "'EARLY-MARK EARLY-MARK'")
+    lab.understudy("export", tmp_path / "checkpoint", "--from", last)
+    lab.understudy("exec", "--", "sh", "-c", f"printf confirmed > {data}/note", input="")
+    lab.crash("a", "b", "c")
+    lab.wipe(*set("abc") - {last})
+    flip(*holding(state(lab, last), b"EARLY-MARK")[0])
+    rescue = lab.understudy("export", tmp_path / "out", "--state", state(lab, last),
+                            "--skip-damaged", check=False)
+    assert rescue.returncode == 1 and "the log is damaged" in rescue.stderr
+    assert (tmp_path / f"out{data}/note").read_text() == "confirmed"
+    lab.start()
+    trust(lab)
+    assert read_note(lab, data) == "confirmed"

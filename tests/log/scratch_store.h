@@ -22,8 +22,10 @@ class ScratchStore {
   Store* operator->() { return &*store_; }
   void close() { store_.reset(); }
 
-  Recovered reopen() {
-    store_.emplace(folder(), loop_, options_);
+  Recovered reopen(std::optional<Foothold> checkpoint = {}) {
+    Store::Options options = options_;
+    options.checkpoint = checkpoint;
+    store_.emplace(folder(), loop_, options);
     return store_->take_recovered();
   }
 

@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "base/unreadable.h"
+#include "log/disk/gleaning.h"
 #include "log/disk/remnant.h"
 
 namespace understudy::log {
@@ -61,7 +62,8 @@ std::optional<uint64_t> read_salt(const Path& folder) {
 
 class Surveyor {
  public:
-  Surveyor(const Path& folder, Survey& survey) : folder_(folder), survey_(survey) {}
+  Surveyor(const Path& folder, Survey& survey, Gleaning* gleaning)
+      : folder_(folder), survey_(survey), gleaning_(gleaning) {}
 
   void run(const std::vector<SegmentFile>& files) {
     std::multimap<uint64_t, SegmentFile> by_sequence;
@@ -120,6 +122,7 @@ class Surveyor {
         start_again();
       }
       apply(*frame);
+      if (gleaning_) gleaning_->add(file, *frame);
       survey_.last_checksum = frame->header.checksum;
       known_sealed = frame->header.sealed;
       end = frame->end();
@@ -165,6 +168,7 @@ class Surveyor {
       const auto frame = frame_starting(content.subspan(offset), start_of(file) + offset);
       if (frame)
         vouched_ = std::max(vouched_, {frame->header.sequence, offset - frame->header.overlap});
+      if (frame && gleaning_) gleaning_->add(file, *frame);
       offset = frame ? frame->end() : offset + kBlockSize;
     }
   }
@@ -188,6 +192,7 @@ class Surveyor {
 
   const Path& folder_;
   Survey& survey_;
+  Gleaning* gleaning_;
   Buffer buffer_;
   Catalog before_break_;
   std::string unreadable_;
@@ -196,9 +201,7 @@ class Surveyor {
   Location vouched_;  // The most that was durable, by the intact frames that no run reaches.
 };
 
-}  // namespace
-
-Survey survey_log(const Path& folder) {
+Survey survey_once(const Path& folder, Gleaning* gleaning) {
   Survey survey;
   std::vector<SegmentFile> files;
   for (const auto& item : std::filesystem::directory_iterator(folder)) {
@@ -214,10 +217,21 @@ Survey survey_log(const Path& folder) {
   // A process that died while it made a spare may not have synced the name.
   sync_directory(folder);
   try {
-    Surveyor(folder, survey).run(files);
+    Surveyor(folder, survey, gleaning).run(files);
   } catch (const DecodeError& error) {
     return {.damage = error.what()};
   }
+  return survey;
+}
+
+}  // namespace
+
+Survey survey_log(const Path& folder, const std::optional<Foothold>& checkpoint) {
+  Survey survey = survey_once(folder, nullptr);
+  if (survey.damage.empty() || !checkpoint) return survey;
+  Gleaning gleaning(*checkpoint);
+  survey_once(folder, &gleaning);
+  gleaning.improve(survey);
   return survey;
 }
 

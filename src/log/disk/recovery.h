@@ -30,7 +30,7 @@ struct Survey {
 };
 
 // Labels the folder if it holds no log yet. Throws if the log has another format version.
-Survey survey_log(const Path& folder);
+Survey survey_log(const Path& folder, const std::optional<Foothold>& checkpoint = {});
 // Frees its space, and leaves a log that every survey finds damaged.
 void void_log(const Path& folder);
 // Writes an open log's label again if it is damaged, and returns whether it was.

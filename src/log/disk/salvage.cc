@@ -60,9 +60,9 @@ bool gains(const Merged& merged, const Extent& open) {
 }
 
 struct Surveyed {
-  void add(const Path& folder) {
+  void add(const Path& folder, const std::optional<Foothold>& checkpoint) {
     folders.push_back(folder);
-    const Survey& survey = surveys.emplace_back(survey_log(folder));
+    const Survey& survey = surveys.emplace_back(survey_log(folder, checkpoint));
     versions.push_back({survey.catalog.extent(), survey.damage.empty()});
   }
 
@@ -71,9 +71,9 @@ struct Surveyed {
   std::vector<Version> versions;
 };
 
-Surveyed survey_set_aside(const Path& folder) {
+Surveyed survey_set_aside(const Path& folder, const std::optional<Foothold>& checkpoint = {}) {
   Surveyed found;
-  for (const Path& kept : logs_set_aside(folder)) found.add(kept);
+  for (const Path& kept : logs_set_aside(folder)) found.add(kept, checkpoint);
   return found;
 }
 
@@ -174,12 +174,13 @@ bool would_gain_by_reopening(const Path& folder, const Extent& open) {
   return gains(merge(versions), open);
 }
 
-OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment) {
+OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment,
+                 const std::optional<Foothold>& checkpoint) {
   const Path top = fs::absolute(folder);
   const Path current = top / "current";
   create_durable_folder(current);
-  Surveyed found = survey_set_aside(top);
-  found.add(current);
+  Surveyed found = survey_set_aside(top, checkpoint);
+  found.add(current, checkpoint);
   const Merged merged = merge(found.versions);
 
   OpenLog open;

@@ -16,7 +16,8 @@ struct OpenLog {
 };
 
 // Throws, and sets nothing aside, if the disk cannot even read what has just been written to it.
-OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment);
+OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment,
+                 const std::optional<Foothold>& checkpoint);
 
 // The folders of the logs that were set aside, oldest first.
 std::vector<Path> logs_set_aside(const Path& folder);

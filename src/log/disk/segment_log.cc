@@ -38,6 +38,7 @@ Run locate(const Catalog& catalog, const std::map<uint64_t, Segment>& segments, 
   for (Index index = first; index <= last; ++index) {
     const CatalogEntry* entry = catalog.find(index);
     if (!entry || entry->payload.sequence != start->payload.sequence ||
+        (!run.entries.empty() && entry->payload < run.entries.back().payload) ||
         entry->payload.offset + entry->size > content_before(segment.end) ||
         entry->payload.offset - start->payload.offset > kReadTarget) {
       break;

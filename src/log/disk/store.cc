@@ -130,7 +130,9 @@ Store::Store(const Path& folder, EventLoop& loop) : Store(folder, loop, Options{
 
 Store::Store(const Path& folder, EventLoop& loop, const Options& options) try
     : state_(std::make_unique<State>(
-          folder, open_log(folder, options.smallest_segment, options.largest_segment), loop)) {
+          folder,
+          open_log(folder, options.smallest_segment, options.largest_segment, options.checkpoint),
+          loop)) {
 } catch (const std::filesystem::filesystem_error& error) {
   throw SystemError(error.code().value(), fmt::format("cannot use {}", error.path1().string()));
 }

@@ -16,6 +16,7 @@ class Store {
   struct Options {
     uint64_t smallest_segment = 256 * kKiB;
     uint64_t largest_segment = 32 * kMiB;
+    std::optional<Foothold> checkpoint;
   };
 
   // Creates the folder if need be, and reads the whole log. Throws if it cannot, or if the log has

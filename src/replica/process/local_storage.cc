@@ -1,6 +1,14 @@
 #include "replica/process/local_storage.h"
 
 namespace understudy::replica {
+namespace {
+
+std::optional<log::Foothold> foothold_in(const StateFolder& state) {
+  const std::optional<CheckpointNote> note = state.checkpoint();
+  return note ? std::optional(log::Foothold{note->group, note->base}) : std::nullopt;
+}
+
+}  // namespace
 
 LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& membership,
                            const StateFolder& state)
@@ -8,7 +16,7 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
       membership_(membership),
       state_(state),
       disk_(DiskShare::measure(state.path())),
-      store_(state.log(), loop),
+      store_(state.log(), loop, {.checkpoint = foothold_in(state)}),
       disk_watcher_(state.path(),
                     [&loop, this](const DiskShare& share) {
                       loop.post([=, this] { disk_measured(share); });

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/group_reader.h"
 #include "cli/table.h"
+#include "replica/process/lenders.h"
 #include "replica/process/state_folder.h"
 #include "volume/transfer.h"
 
@@ -25,11 +26,22 @@ struct Options {
   double timeout_s = 120;
 };
 
+link::Hello hello_to(const config::Member& replica) {
+  return {link::Purpose::kTransfer, replica.group.name, "reader", replica.node().name};
+}
+
+std::vector<volume::Lender> peers_of(const Cluster& cluster, const config::Member& source) {
+  std::vector<volume::Lender> lenders;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (slot == source.slot) continue;
+    const config::Member peer{source.group, slot};
+    lenders.push_back(replica::lender_at(cluster.keys(), peer.node(), hello_to(peer)));
+  }
+  return lenders;
+}
+
 void copy(const Cluster& cluster, const config::Member& source, volume::Sink& sink) {
-  const config::Node& node = source.node();
-  link::Client client(cluster.keys(), node.address,
-                      {link::Purpose::kTransfer, source.group.name, "reader", node.name},
-                      kDialTimeout);
+  link::Client client(cluster.keys(), source.node().address, hello_to(source), kDialTimeout);
   const Estimate estimate(sink.progress().fetched);
   for (Instant told = Clock::now(); !sink.done();) {
     while (const std::optional<Bytes> request = sink.next_request()) client.send(*request);
@@ -69,8 +81,8 @@ void prefill(const Options& options) {
         reader.latest({.timeout = seconds(options.timeout_s)}).fetched->origin().replica;
     const Instant began = Clock::now();
     if (!sink || sink->done()) sink.emplace(state.volume());
-    // The new replica's first scrub borrows what is bad at this source.
-    sink->get_past_damage({}, round > 1 ? volume::OnDamage::kSkip : volume::OnDamage::kThrow);
+    sink->get_past_damage(peers_of(cluster, {group, slot}),
+                          round > 1 ? volume::OnDamage::kSkip : volume::OnDamage::kThrow);
     try {
       copy(cluster, {group, slot}, *sink);
     } catch (const Error& error) {

@@ -96,6 +96,15 @@ uint64_t identify_program(pid_t thread) try {
   return thread;
 }
 
+// A copy that shares its blocks moves them, so only its times can tell.
+bool has_only_been_copied(const Version& version, const Nodes::Node& file) {
+  volume::FetchedFiles& fetched = version.fetched();
+  if (!fetched.has(file.inode) || !fetched.shares_blocks(file.inode)) return false;
+  const volume::Attributes now = version.attributes(file.inode);
+  const volume::Attributes& then = file.as_opened;
+  return std::tie(now.born, now.changed, now.size) == std::tie(then.born, then.changed, then.size);
+}
+
 }  // namespace
 
 fuse_lowlevel_ops Calls::operations() {
@@ -168,6 +177,11 @@ Calls::Seen Calls::as_it_was_opened(fuse_req_t request, NodeId id) {
 
 // A changed file cannot move even if none of it has been read, since its size and times are known.
 Calls::Seen Calls::move_to_present(NodeId id) try {
+  if (const Nodes::Node* node = nodes_.find(id); node != nullptr && node->opened_at) {
+    const std::shared_ptr<Version> version = present_->get_for(node->inode);
+    if (version) last_used_ = &version->fetched();
+    if (version && has_only_been_copied(*version, *node)) return {version, node->inode};
+  }
   return as_it_is_now(id);
 } catch (const Refusal&) {
   throw Error("{}", overtaken_.value_or(""));
@@ -248,6 +262,7 @@ void Calls::open(fuse_req_t request, NodeId id, fuse_file_info* file) {
   std::shared_ptr<Version> version = as_it_is_now(id).version;
   Nodes::Node& node = *nodes_.find(id);
   version->fetched().notice_opening(node.inode);
+  node.as_opened = version->attributes(node.inode);
   ++node.opens;
   node.opened_at = std::move(version);
   file->keep_cache = 1;

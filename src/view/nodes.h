@@ -23,6 +23,7 @@ class Nodes {
     // While it is open, unless it is a folder.
     uint64_t opens = 0;
     std::shared_ptr<Version> opened_at;
+    volume::Attributes as_opened;
   };
 
   NodeId remember(const std::shared_ptr<Version>& version, Inode inode);

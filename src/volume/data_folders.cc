@@ -39,14 +39,19 @@ DataFolders infer(FileSystem& files, const DataFolders& known = {}) {
 }  // namespace
 
 // An imported directory has its original's access time, and not that of its own birth.
+// A way is made at once with what it leads to, and a folder's own children only later.
 bool looks_like_a_way(FileSystem& files, Inode directory) {
   const Attributes facts = files.attributes(directory);
   if (facts.mode != (S_IFDIR | 0755) || facts.uid != 0 || facts.gid != 0) return false;
   if (facts.accessed != facts.born || facts.links <= 2) return false;
   bool has_only_directories = true;
-  files.list(directory, 0,
-             [&](const Listed& entry) { return has_only_directories = entry.type == DT_DIR; });
-  return has_only_directories;
+  bool has_twin = false;
+  files.list(directory, 0, [&](const Listed& entry) {
+    if (entry.name == "." || entry.name == "..") return true;
+    has_twin = has_twin || files.attributes(entry.inode).born == facts.born;
+    return has_only_directories = entry.type == DT_DIR;
+  });
+  return has_only_directories && has_twin;
 }
 
 std::optional<DataFolders> recorded_data_folders(FileSystem& files) {

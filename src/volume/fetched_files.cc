@@ -31,6 +31,7 @@ FetchedFiles::FetchedFiles(Fetcher& fetcher, Fetcher::Origin origin)
 uint64_t FetchedFiles::fingerprint(Inode inode) {
   InodeRecord record = load_inode(store_, inode);
   record.lineage = {};
+  record.folder = 0;
   uint64_t hash = hash_of(encode(record), origin_.checkpoint.seed);
   for (const Object object : {inode, xattr_object(inode)}) {
     const Slot* root = store_.tree().find_root(object);
@@ -39,7 +40,11 @@ uint64_t FetchedFiles::fingerprint(Inode inode) {
   return hash;
 }
 
-void FetchedFiles::expect_attributes(std::span<const Inode> inodes) {
+bool FetchedFiles::shares_blocks(Inode inode) {
+  return load_inode(store_, inode).has_links;
+}
+
+void FetchedFiles::expect_attributes(std::span<const Inode> inodes) try {
   std::vector<Located> wanted;
   for (const Inode inode : inodes) {
     list_block(record_place(inode), wanted);
@@ -51,9 +56,11 @@ void FetchedFiles::expect_attributes(std::span<const Inode> inodes) {
   wanted.clear();
   for (const Inode inode : inodes) list_content(xattr_object(inode), 0, 1, wanted);
   fetcher_.want(origin_, wanted);
+} catch (const Damaged&) {
+  return;
 }
 
-void FetchedFiles::expect_contents(std::span<const Inode> inodes) {
+void FetchedFiles::expect_contents(std::span<const Inode> inodes) try {
   expect_attributes(inodes);
   std::vector<Located> wanted;
   for (const Inode inode : inodes) {
@@ -65,6 +72,8 @@ void FetchedFiles::expect_contents(std::span<const Inode> inodes) {
   wanted.clear();
   for (const Inode inode : inodes) list_content(inode, 0, kFirstWindow, wanted);
   fetcher_.want(origin_, wanted);
+} catch (const Damaged&) {
+  return;  // Only the file that has the block is to fail.
 }
 
 void FetchedFiles::notice_opening(Inode file) {

@@ -21,6 +21,8 @@ class FetchedFiles : private BlockSource {
   bool has(Inode inode) { return files_.exists(inode); }
   // Equal in two checkpoints only if the inode's attributes and all that it holds are.
   uint64_t fingerprint(Inode inode);
+  // Sharing them changes the fingerprint, but not the file.
+  bool shares_blocks(Inode inode);
 
   // These fetch together what would otherwise take round trips for each inode.
   void expect_attributes(std::span<const Inode> inodes);

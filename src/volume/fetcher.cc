@@ -89,13 +89,16 @@ ByteView Fetcher::get(const Origin& origin, const Located& block) {
   for (ReplicaSlot i = 0; i < kReplicas; ++i) order.at(i) = (origin.replica + i) % kReplicas;
   std::stable_partition(order.begin(), order.end(),
                         [&](ReplicaSlot slot) { return failures_.at(slot).empty(); });
+  bool is_damaged = true;
   for (const ReplicaSlot replica : order) {
     ask(replica, origin, {&block, 1});
     if (arrives()) return cache_.at(key);
+    is_damaged &= has_met_damage_.at(replica) || !failures_.at(replica).empty();
   }
   if (std::ranges::none_of(failures_, &std::string::empty)) {
     throw Unreachable("{}", failures_.at(origin.replica));
   }
+  if (is_damaged) throw Damaged("a block is damaged on every replica that answers");
   throw Overtaken("no replica that answers still has the files as of log entry {}",
                   origin.checkpoint.index);
 }
@@ -126,6 +129,7 @@ void Fetcher::take_answer(ReplicaSlot replica) try {
     if (cache_.emplace(key, answer.share(bytes)).second) arrivals_.push_back(key);
   }
   in_flight_.at(replica).pop_front();
+  has_met_damage_.at(replica) = found.has_met_damage;
   failures_.at(replica).clear();
   for (; arrivals_.size() > kCachedBlocks; arrivals_.pop_front()) cache_.erase(arrivals_.front());
 } catch (const Error& error) {

@@ -53,8 +53,8 @@ class Fetcher {
 
   // Starts to fetch those that are neither here nor on their way.
   void want(const Origin& origin, std::span<const Located> blocks);
-  // Checks it. Throws Overtaken if no replica has it any longer, and
-  // Unreachable if that cannot be known.
+  // Checks it. Throws Overtaken if no replica has it any longer, Damaged if it is bad on all that
+  // answer, and Unreachable if that cannot be known.
   void read(const Origin& origin, const Located& block, MutableBytes into);
 
   // Moves whenever blocks that were on their way are given up.
@@ -86,6 +86,7 @@ class Fetcher {
   std::array<std::deque<Batch>, kReplicas> in_flight_;
   std::array<std::string, kReplicas> failures_;  // Empty while it answers.
   std::array<bool, kReplicas> was_asked_{};
+  std::array<bool, kReplicas> has_met_damage_{};  // In its last answer.
   boost::unordered_flat_map<Key, ReplicaSlot, KeyHash> awaited_;
   boost::unordered_flat_map<Key, SharedBytes, KeyHash> cache_;  // Parts of the answers.
   std::deque<Key> arrivals_;

@@ -406,7 +406,13 @@ int FileSystem::list(Inode directory, uint64_t offset,
 
 std::vector<Inode> FileSystem::find_nameless() {
   std::vector<Inode> nameless = readable_inodes(store_, header_.next_inode);
-  std::erase_if(nameless, [&](Inode inode) { return shown_ != 0 || !exists(inode); });
+  std::erase_if(nameless, [&](Inode inode) {
+    try {
+      return !exists(inode);
+    } catch (const Damaged&) {
+      return true;  // Its version in the snapshot is lost.
+    }
+  });
   std::unordered_set<Inode> named{kRootInode};
   const auto note = [&](const DirectoryEntry& entry, uint64_t) {
     named.insert(entry.inode);
@@ -414,7 +420,7 @@ std::vector<Inode> FileSystem::find_nameless() {
   };
   for (const Inode inode : nameless) {
     try {
-      if (S_ISDIR(attributes(inode).mode)) Directory(store_, inode).list(0, note, [](auto&) {});
+      if (S_ISDIR(attributes(inode).mode)) names_of(inode).list(0, note, [](auto&) {});
     } catch (const Damaged&) {
       continue;  // Its other buckets cannot be found.
     }

@@ -21,6 +21,23 @@ std::map<std::string, Inode> children_of(FileSystem& files, Inode directory) {
   return children;
 }
 
+// `data` may have been widened since, but only by folders that led the way.
+void require_all_of(FileSystem& image, const std::vector<std::string>& data) {
+  for (const Path saved : recorded_data_folders(image).value_or(DataFolders())) {
+    int64_t inode = kRootInode;
+    Path way = "/";
+    for (const Path& name : saved.parent_path().relative_path()) {
+      way /= name;
+      if ((inode = image.lookup(inode, name.native())) < 0) break;
+      if (!lies_in(data, way) || looks_like_a_way(image, inode)) continue;
+      throw Error(
+          "the image has {}, but not the rest of {}. Restore a whole image, or get these files out "
+          "with `understudy export --state`",
+          saved.string(), way.string());
+    }
+  }
+}
+
 }  // namespace
 
 Folder volume_of_image(const Path& image) {
@@ -66,6 +83,7 @@ std::vector<std::string> paths_besides(FileSystem& files, std::vector<std::strin
 
 Restored restore(FileSystem& image, const std::vector<std::string>& data, const Folder& to,
                  Index index, Bytes note, const Follower& follower) {
+  require_all_of(image, data);
   std::vector<std::string> rescued = rescued_folders(image);
   std::erase_if(rescued, [&](const std::string& folder) { return lies_in(data, folder); });
   std::vector<std::string> paths = data;

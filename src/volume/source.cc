@@ -101,8 +101,8 @@ struct Source::State {
       reader.emplace(folder, Access::kRead);
       bad = find_in_latest();
     }
-    if (bad) throw Damaged("{}", describe_bad_block(folder, kFiles, *bad));
-    return encode(Answer(Found{{found.begin(), found.end()}}));
+    has_met_damage |= bad.has_value();
+    return encode(Answer(Found{{found.begin(), found.end()}, bad.has_value()}));
   }
 
   // Fills in what is still lacking. Returns the address of a block that should be sound and is not.

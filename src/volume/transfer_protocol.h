@@ -70,7 +70,14 @@ struct Loans {
 };
 
 struct Found {
-  std::vector<ByteView> each;  // In the order wanted. Empty if it is not here.
+  std::vector<ByteView> each;   // In the order wanted. Empty if it is not here.
+  bool has_met_damage = false;  // One of those should be.
+
+  void fields(Writer& archive) const { archive(each, has_met_damage); }
+  void fields(Reader& archive) {
+    archive(each);
+    if (!archive.empty()) archive(has_met_damage);
+  }
 };
 
 // Answers an Ask of another version. It stays the first alternative in every version.

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "base/paths.h"
 #include "base/report.h"
+#include "volume/data_folders.h"
 
 namespace understudy::volume {
 namespace {
@@ -24,7 +26,10 @@ TreeCopy::TreeCopy(FileSystem& files, const std::vector<std::string>& paths, OnD
   std::set<Inode> chosen;
   for (const std::string& path : paths) {
     trail_.push(Path(path).relative_path().native());
-    despite_damage([&] { chosen.insert(chains.emplace_back(resolve(path)).back().inode); });
+    despite_damage([&] {
+      const std::vector<Item>& chain = chains.emplace_back(resolve(path));
+      if (!chain.empty()) chosen.insert(chain.back().inode);
+    });
     trail_ = {};
   }
   if (!chosen.contains(kRootInode)) above_[kRootInode];
@@ -35,13 +40,14 @@ TreeCopy::TreeCopy(FileSystem& files, const std::vector<std::string>& paths, OnD
   }
 }
 
-// From the root on.
+// From the root on. Empty for a data folder that a rescue could not copy.
 std::vector<TreeCopy::Item> TreeCopy::resolve(const Path& path) {
   std::vector<Item> chain = {{"", kRootInode}};
   for (const Path& name : path.relative_path()) {
     if (name.empty() || name == ".") continue;
     const int64_t inode = name == ".." ? -ENOENT : files_.lookup(chain.back().inode, name.native());
     if (inode < 0) {
+      if (std::ranges::count(data_folders(files_), tidy(path).string()) > 0) return {};
       throw Error(
           "the group's files do not include /{}; name a folder of `data`, by its whole path",
           path.relative_path().string());
@@ -155,7 +161,8 @@ void TreeCopy::despite_damage(const std::function<void()>& step) {
   try {
     step();
   } catch (const Damaged& damage) {
-    if (on_damage_ == OnDamage::kThrow) throw;
+    if (on_damage_ == OnDamage::kThrow)
+      throw Damaged("cannot copy {}: {}", trail_.shown(), damage.what());
     report_damage(damage);
   }
 }

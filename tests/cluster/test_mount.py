@@ -387,3 +387,21 @@ def test_a_backup_succeeds_after_a_rolling_restart(start, work, what):
         assert (view / "opened").read_bytes() == b"3" * (size + 1)
         assert calm.read() == b"o" * size
         assert sorted(each.name for each in listing) in ([], ["1", "2", "3"])
+
+
+@needs_fuse
+def test_a_file_that_was_only_copied_stays_readable(start, work):
+    content = os.urandom(16 * MIB)
+    (work / "data/film").write_bytes(content)
+    (work / "data/small").touch()
+    lab = start()
+    process = mount(lab, work / "view", "--path", work / "data")
+    with open(inside(lab, work / "view/film"), "rb", buffering=0) as film:
+        first = film.read(MIB)
+        source = source_of(lab, process)
+        lab.understudy("exec", "--", "cp", "--reflink=always", "film", "copy", input="")
+        for name in "abc":
+            cut(lab, work, name)
+        lab.crash(source)
+        lab.primary()
+        assert first + film.read() == content

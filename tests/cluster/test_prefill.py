@@ -5,6 +5,7 @@ import re
 
 from evaluator import EVALUATOR, evaluate
 from operating import editing, hang_up
+from test_recovery_last_copy import spoil
 
 SIZE = 48 << 20
 
@@ -35,3 +36,14 @@ def test_a_prefilled_replica_copies_only_what_has_changed(start_lab, data):
     assert (copy / data.relative_to("/") / "large").read_bytes() == (data / "large").read_bytes()
     lab.stop(new.name)
     assert "a replica has run in" in prefill().stderr
+
+
+def test_a_block_that_is_bad_at_the_source_is_borrowed(start_lab, data, tmp_path):
+    content = os.urandom(50_000)
+    (data / "report").write_bytes(content)
+    lab = start_lab(EVALUATOR, data=[data])
+    for name in lab.backups():
+        spoil(lab.machine(name).state_folder / "volume/files", content[:64])
+    assert "every replica" not in lab.understudy("prefill", "--state", tmp_path / "new").stderr
+    lab.understudy("export", tmp_path / "out", "--state", tmp_path / "new", "--checkpoint-only")
+    assert (tmp_path / f"out{data}/report").read_bytes() == content

@@ -56,6 +56,13 @@ TEST_F(DataFoldersTest, WithoutARecordTheyAreToldFromTheWayToThem) {
   EXPECT_THAT(folders_of_clone({"/srv"}), ElementsAre("/srv/app/db", "/srv/new"));
 }
 
+TEST_F(DataFoldersTest, OneInWhichTheServerHasMadeOnlyFoldersIsNoWay) {
+  const Inode added = make(make(kRootInode, "srv"), "new");
+  const Inode home = files_.create(added, "home", {.mode = S_IFDIR | 0755}, 3s);
+  files_.create(home, "alice", {.mode = S_IFDIR | 0755}, 3s);
+  EXPECT_THAT(data_folders(files_), ElementsAre("/srv/new"));
+}
+
 TEST_F(DataFoldersTest, ACloneRecordsWhatItHasOfThem) {
   make_unrecorded();
   ASSERT_EQ(record_data_folders(files_, {"/srv/new"}), 0);

@@ -131,6 +131,26 @@ TEST(FetchedFiles, AWalkOfSmallFoldersSeldomWaits) {
   EXPECT_LE(group.fetcher.bytes_fetched(), files.usage().bytes);
 }
 
+TEST(FetchedFiles, ABlockThatIsBadEverywhereCostsOnlyItsFileWhichIsNamed) {
+  Replica replica(1);
+  FileSystem& files = replica.volume->files();
+  for (const std::string name : {"rotten", "sound"}) {
+    files.write(files.create(kRootInode, name, {.mode = S_IFREG}, {}), 0, Bytes(10'000, name[0]),
+                {});
+  }
+  replica.advance(0);
+  Bytes& stored = replica.disk->content("files");
+  stored.at(text_of(stored).find("rrrrrrrr")) = 0;
+  Group group;
+  for (std::optional<Source>& source : group.sources) source.emplace(replica.disk);
+  FetchedFiles fetched(group.fetcher, group.fetcher.hold_latest(0, {}));
+  const Copied copied =
+      clone(fetched.files(), {"/"}, std::make_shared<SimulatedDisk>(), 0, {}, OnDamage::kSkip);
+  EXPECT_EQ(copied.damaged, 1);
+  EXPECT_EQ(copied.bytes, 10'000);
+  EXPECT_TRUE(copied.losses.starts_with("/rotten is missing")) << copied.losses;
+}
+
 TEST(FetchedFiles, ReadsAheadAgainAfterLosingItsSource) {
   Replica replica(1);
   const Inode file = add_random_file(replica, 16 * kMiB);

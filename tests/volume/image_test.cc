@@ -46,6 +46,42 @@ TEST_F(Image, ARestoreNamesWhatDataLacks) {
               ElementsAre("/srv/one/file", "/srv/two", "/var/lib/three"));
 }
 
+TEST_F(Image, APartOfAFolderIsNotRestoredAsTheWhole) {
+  create(folder / "disk", {{host, "/srv/one"}}, 1, {});
+  clone(CommittedFiles(folder / "disk").files(), {"/srv/one/inner"}, image, 0, {});
+  EXPECT_THROW(restore_with({"/srv/one"}), Error);
+  EXPECT_THROW(restore_with({"/srv"}), Error);
+  EXPECT_EQ(restore_with({"/srv/one/inner"}).copied.bytes, 5);
+}
+
+TEST_F(Image, OneThatHasLostADataFolderGivesAllTheRest) {
+  create(folder / "disk", {{host, "/one/lost"}, {host, "/one/its-neighbour"}, {host, "/two"}}, 1,
+         {});
+  Bytes stored = read_file(folder / "disk/files");
+  for (size_t at = 0; (at = text_of(stored).find("its-neighbour", at + 1)) != std::string::npos;) {
+    if (stored[at - 1] != '/') stored[at] = 0;
+  }
+  replace_file(folder / "disk/files", stored);
+  clone(CommittedFiles(folder / "disk").files(), {"/"}, image, 0, {}, OnDamage::kSkip);
+  EXPECT_EQ(restore_with({"/one/lost", "/two"}).copied.bytes, 6 * 5);
+}
+
+TEST_F(Image, ARescuedSnapshotHasItsNamelessFiles) {
+  Replica replica(1);
+  FileSystem& files = replica.volume->files();
+  const Inode top = files.create(kRootInode, "top", {.mode = S_IFDIR}, {});
+  const Inode file = files.create(top, "its-lost-name", {.mode = S_IFREG}, {});
+  files.write(file, 0, bytes_of("then"), {});
+  files.take_snapshot({top}, {kByCommand}, {});
+  files.write(file, 0, bytes_of("and now"), {});
+  replica.advance(0);
+  Bytes& stored = replica.disk->content("files");
+  stored.at(text_of(stored).find("its-lost-name")) = 0;
+  CommittedFiles last(replica.disk);
+  last.files().show(last.files().history().snapshots.begin()->first);
+  EXPECT_EQ(clone(last.files(), {"/top"}, image, 0, {}, OnDamage::kSkip).bytes, 4);
+}
+
 TEST_F(Image, RescuedFilesOutlastARestoreAndASecondRescue) {
   create(folder / "disk", {{host, "/one/first-name"}, {host, "/two/second-name"}}, 1, {});
   rescue(folder / "disk", "first-name", image);

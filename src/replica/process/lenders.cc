@@ -16,11 +16,9 @@ struct Call {
 
 }  // namespace
 
-volume::Lender peer_as_lender(const Membership& membership, Slot peer,
-                              const std::stop_token& stop) {
-  return [keys = membership.keys, node = membership.node(peer), stop,
-          hello = membership.hello(link::Purpose::kTransfer, peer),
-          call = std::make_shared<Call>()](ByteView request) {
+volume::Lender lender_at(const link::Keys& keys, const config::Node& node, const link::Hello& hello,
+                         const std::stop_token& stop) {
+  return [keys, node, stop, hello, call = std::make_shared<Call>()](ByteView request) {
     if (std::exchange(call->failed, true)) throw Error("{} does not lend", node.name);
     if (!call->client) call->client.emplace(keys, node.address, hello, kDialTimeout, stop);
     call->client->send(request);
@@ -28,6 +26,12 @@ volume::Lender peer_as_lender(const Membership& membership, Slot peer,
     call->failed = false;
     return answer;
   };
+}
+
+volume::Lender peer_as_lender(const Membership& membership, Slot peer,
+                              const std::stop_token& stop) {
+  return lender_at(membership.keys, membership.node(peer),
+                   membership.hello(link::Purpose::kTransfer, peer), stop);
 }
 
 std::vector<volume::Lender> peers_as_lenders(const Membership& membership,

@@ -78,6 +78,7 @@ std::string complaint(const Json& replica) {
 Groups find_empty_groups(const Cluster& cluster, const Groups& groups, Duration limit) {
   Groups empty;
   wait_for_groups(cluster, groups, limit, [&](const config::Group& group, const Json& seen) {
+    if (have_no_files(seen["replicas"])) throw Error("{}: {}", group.name, kNoFiles);
     const auto is_formed = [](const Json& replica) { return field<bool>(replica, "formed"); };
     if (std::ranges::any_of(seen["replicas"], is_formed)) return std::string();
     std::string obstacle;

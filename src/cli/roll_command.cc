@@ -11,6 +11,7 @@
 #include "base/process.h"
 #include "cli/commands.h"
 #include "cli/survey.h"
+#include "gateway/run.h"
 
 namespace understudy::cli {
 namespace {
@@ -46,10 +47,10 @@ void run_command(Words command) {
   if (status != 0) throw Error("{} {}", command[0], describe_exit(status));
 }
 
-bool carries(const Json& gateway, const Json& group) {
+bool carries(const Json& gateway, const Json& group, std::string_view despite = "") {
   const auto relay = field<Json>(field<Json>(gateway, "groups"), text(group, "name").c_str());
   return !text(relay, "primary").empty() && field<bool>(relay, "lease") &&
-         text(gateway, "gives_up").empty();
+         (text(gateway, "gives_up").empty() || text(gateway, "gives_up") == despite);
 }
 
 class Roll {
@@ -107,6 +108,10 @@ class Roll {
     }
     wait_until_clear([this] { return drain(false); }, limit_);
     fmt::print("{} is back, and its {} group(s) are protected\n", target_, groups_.size());
+    for_each_own(survey(cluster_, groups_), [](const Json& node) {
+      if (!field<bool>(node, "draining")) return;
+      fmt::print("{} stays drained, until `understudy drain --undo`\n", text(node, "name"));
+    });
   }
 
  private:
@@ -124,8 +129,7 @@ class Roll {
   }
 
   // Returns a failure, if there was one.
-  std::string ask(std::vector<Question> nodes, const Json& request) const {
-    for (Question& each : nodes) each.request = request;
+  std::string ask(const std::vector<Question>& nodes) const {
     for (const Answer& answer : cluster_.ask_all(nodes, 10s)) {
       if (!answer) return answer.failure;
     }
@@ -134,17 +138,30 @@ class Roll {
 
   std::string drain(bool on) {
     has_drained_ = on;
-    return ask(replicas_, {{"op", "drain"}, {"on", on}});
+    std::vector<Question> questions;
+    for (Question each : replicas_) {
+      const auto old = was_drained_.find(each.node->name);
+      if (old != was_drained_.end() && old->second) continue;
+      each.request = {{"op", "drain"}, {"on", on}, {"for_roll", old == was_drained_.end()}};
+      questions.push_back(std::move(each));
+    }
+    return ask(questions);
   }
 
   void step_aside(int seconds) const {
-    ask(gateways_, {{"op", "step_aside"}, {"seconds", seconds}});
+    std::vector<Question> questions = gateways_;
+    for (Question& each : questions) each.request = {{"op", "step_aside"}, {"seconds", seconds}};
+    ask(questions);
   }
 
   // It looks again after setting its own marks, so of two commands at once at least one sees the
   // other's. A node that is down takes none, and needs none.
   std::string try_to_take_out() {
     Json seen = survey(cluster_, groups_);
+    for_each_own(seen, [&](const Json& node) {
+      if (!node.contains("draining") || node.contains("drained_for_roll")) return;
+      was_drained_.emplace(text(node, "name"), field<bool>(node, "draining"));
+    });
     std::string obstacle = obstacle_to_leaving(seen);
     if (obstacle.empty()) {
       if (!has_drained_) drain(true);
@@ -189,7 +206,8 @@ class Roll {
       bool another_carries = false;
       for (const Json& gateway : seen["gateways"]) {
         has_others |= !is_own(gateway) && is_in_pool_of(gateway, group);
-        (is_own(gateway) ? own_carries : another_carries) |= carries(gateway, group);
+        own_carries |= is_own(gateway) && carries(gateway, group, gateway::kStepsAside);
+        another_carries |= !is_own(gateway) && carries(gateway, group);
       }
       if (own_carries && has_others && !another_carries)
         return needs + ", since no other gateway carries it";
@@ -227,6 +245,8 @@ class Roll {
   std::vector<Question> gateways_;
   Groups groups_;
   std::map<std::string, Json> instances_;  // Of each of those nodes, before its restart.
+  // Of the replicas from before 0.6.0, which cannot tell this command's mark from the operator's.
+  std::map<std::string, bool> was_drained_;
   bool has_drained_ = false;
 };
 

@@ -40,11 +40,12 @@ int exit_code(const Json& document) {
 
 std::string headline(const Json& group) {
   const std::string state = text(group, "state");
-  const std::string verdict = state == "protected" ? "protected, would survive a crash now"
-                              : state == "degraded"
-                                  ? "DEGRADED, serving but might not survive a crash"
-                              : state == "unformed" ? "NOT FORMED, " + text(group, "why")
-                                                    : "DOWN, " + text(group, "why");
+  const std::string verdict =
+      state == "protected"                                ? "protected, would survive a crash now"
+      : state == "degraded" && group["primary"].is_null() ? "DEGRADED, " + text(group, "why")
+      : state == "degraded" ? "DEGRADED, serving but might not survive a crash"
+      : state == "unformed" ? "NOT FORMED, " + text(group, "why")
+                            : "DOWN, " + text(group, "why");
   return fmt::format("{} ({}): {}{}", text(group, "name"),
                      fmt::join(field<std::vector<std::string>>(group, "virtual_addresses"), ", "),
                      printable(verdict),

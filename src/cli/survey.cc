@@ -47,7 +47,7 @@ void correct(const config::Group& group, Json& replica, const Json* primary, boo
   if (!runs_as_configured(group, replica)) {
     object(
         "it runs with another virtual address or order of replicas than this file has. Undo that "
-        "change, or restart all three with it");
+        "change, or restart all three with it, and the gateways");
   } else if (field<bool>(replica, "files_without_log")) {
     object(
         "it has a group's files, but not their log. A peer that has both rebuilds it; failing "
@@ -63,6 +63,15 @@ void correct(const config::Group& group, Json& replica, const Json* primary, boo
   } else if (primary != nullptr && why.find("understudy trust") != std::string::npos) {
     object(why.substr(0, why.rfind(". ")));  // The advice is its last sentence.
   }
+}
+
+bool follows_the_unreachable(const Json& replicas) {
+  return std::ranges::any_of(replicas, [&](const Json& silent) {
+    const auto follows = [&](const Json& other) {
+      return text(other, "primary") == text(silent, "name");
+    };
+    return !field<bool>(silent, "reachable") && std::ranges::count_if(replicas, follows) == 2;
+  });
 }
 
 // The state, and the reason unless all is well.
@@ -81,7 +90,14 @@ std::pair<std::string, std::string> verdict(const config::Group& group, const Js
   const std::string why = fmt::format("{}", fmt::join(problems, "; "));
   if (empty == kReplicas && !holds_files) return {"unformed", "run `understudy init`"};
   if (formed == 0 && empty == 0) return {"down", "no replica answers"};
-  if (primary == nullptr) return {"down", "it has no primary"};
+  if (have_no_files(replicas)) return {"down", kNoFiles};
+  if (primary == nullptr) {
+    // A backup is ready only while it hears from a leader.
+    if (problems.size() == 1 && follows_the_unreachable(replicas)) {
+      return {"degraded", "both backups follow a primary that this machine cannot reach. " + why};
+    }
+    return {"down", "it has no primary"};
+  }
   if (!runs_as_configured(group, *primary)) return {"down", explain(*primary)};
   if (field<int>(*primary, "listeners") == 0) return {"down", explain(*primary)};
   if (field<Json>(*primary, "unpublished_ports").size() == field<size_t>(*primary, "listeners")) {
@@ -119,7 +135,7 @@ std::optional<std::set<uint16_t>> passed_ports(const Json& relay, const Json& pr
 void consult_gateways(Json& group,
                       const std::vector<std::reference_wrapper<const Json>>& gateways) {
   const std::string state = text(group, "state");
-  if (state != "protected" && state != "degraded") return;
+  if ((state != "protected" && state != "degraded") || group["primary"].is_null()) return;
   const Json& replicas = group["replicas"];
   const Json& primary = *std::ranges::find(replicas, text(group, "primary"),
                                            [](const Json& each) { return text(each, "name"); });
@@ -165,6 +181,13 @@ bool are_of_different_groups(const Json& replicas) {
     if (field<bool>(replica, "formed")) ids.insert(text(replica, "group_id"));
   }
   return ids.size() > 1;
+}
+
+bool have_no_files(const Json& replicas) {
+  return std::ranges::all_of(replicas, [](const Json& replica) {
+    return field<bool>(replica, "formed") &&
+           field<Index>(member(replica, "checkpoint"), "index") == 0;
+  });
 }
 
 std::string name_of_runtime(const Json& runtime) {

@@ -10,7 +10,12 @@ namespace understudy::cli {
 
 inline constexpr Duration kFailoverTime = 3s;
 inline constexpr const char* kNoGateway = "no gateway reaches the primary";
+inline constexpr const char* kNoFiles =
+    "no replica has the group's files. Bring back a disk that has them. Failing that, move all "
+    "three state folders aside, and run `understudy init` again or restore a backup";
 
+// As when the first has lost its disk during `init`.
+bool have_no_files(const Json& replicas);
 // As when one of them has a disk from before a restore.
 bool are_of_different_groups(const Json& replicas);
 

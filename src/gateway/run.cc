@@ -1,5 +1,6 @@
 // The gateway's main thread: configuration, signals and administration. It touches no packet.
 #include "gateway/run.h"
+#include "config/reload.h"
 
 #include <algorithm>
 #include <list>
@@ -87,7 +88,7 @@ class Gateway {
     const std::string gap = forwarding_.gap();
     if (gap != before && !gap.empty()) report_warning("{}", gap);
     standing_.set_obstacle(forwarding_.is_blocked() ? gap : "");
-    if (Clock::now() < steps_aside_until_) standing_.set_obstacle("it is about to be restarted");
+    if (Clock::now() < steps_aside_until_) standing_.set_obstacle(kStepsAside);
   }
 
   void restore_device(const DualAddress& address) const {
@@ -116,7 +117,18 @@ class Gateway {
   }
 
   void reload() {
-    apply(config::load_config(file_));
+    const config::Config next = config::load_config(file_);
+    config::require_same_places(applied_, next);
+    link::Keys keys = link::load_keys(next.key_file);
+    try {
+      apply(next);
+    } catch (const Error&) {
+      apply(applied_);
+      throw;
+    }
+    keys_ = std::move(keys);
+    hub_.set_keys(keys_);
+    for (RelayThread& thread : relay_threads_) thread.set_keys(keys_);
     report_info("reread {}: {} group(s), {} key(s)", file_.string(), placed_.size(), keys_.size());
   }
 
@@ -124,9 +136,6 @@ class Gateway {
     whole.require_ports();
     const config::Gateway& self = whole.gateway(name_);
     const config::Config config = config::part_for(whole, self);
-    keys_ = link::load_keys(config.key_file);
-    hub_.set_keys(keys_);
-    for (RelayThread& thread : relay_threads_) thread.set_keys(keys_);
     for (const config::Group& group : config.groups) check_not_local(group.virtual_address);
     listen(self);
     peers_.configure(config.gateways);
@@ -139,6 +148,7 @@ class Gateway {
       thread.greet_as(link::name_at(name_, addresses_));
       thread.configure(group, held_bytes);
     }
+    applied_ = config;
   }
 
   void listen(const config::Node& self) {
@@ -246,6 +256,7 @@ class Gateway {
   const std::string name_;
   const unsigned threads_;
   link::Keys keys_;
+  config::Config applied_;
   std::vector<Endpoint> addresses_;  // All that it has listened on.
   bool stopping_ = false;
   Instant next_route_check_;

@@ -7,6 +7,9 @@
 
 namespace understudy::gateway {
 
+// Why it gives up its clients during a `roll`.
+inline constexpr const char* kStepsAside = "it is about to be restarted";
+
 // Serves until SIGTERM or SIGINT. SIGHUP rereads the configuration and the key.
 void run(const Path& config_file, const std::string& name);
 

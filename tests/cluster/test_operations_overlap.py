@@ -5,9 +5,9 @@ import subprocess
 import tomllib
 
 import pytest
-from evaluator import EVALUATOR
-from harness.lab import UNDERSTUDY
-from operating import editing, hang_up, wait_protected
+from evaluator import EVALUATOR, evaluate
+from harness.lab import UNDERSTUDY, wait_for
+from operating import editing, hang_up, wait_carrying, wait_protected
 from viewing import inside, mount, needs_fuse
 
 
@@ -83,3 +83,51 @@ def test_init_waits_for_as_long_as_the_copies_advance(start_lab, data):
     lab.run(*"tc qdisc replace dev to-c root tbf rate 40mbit burst 256k latency 50ms".split(),
             on="router")
     lab.understudy("init", "--timeout", 10)
+
+
+def test_a_roll_leaves_the_operators_drain_as_it_is(start_lab):
+    lab = start_lab(EVALUATOR)
+    lab.understudy("drain", "b", check=False)
+    assert "can be spared" in lab.understudy("roll", "b", "--", "false", check=False).stdout
+    assert [each["draining"] for each in lab.group()["replicas"]] == [False, True, False]
+
+
+def test_a_gateway_that_has_stepped_aside_is_still_needed_if_it_is_the_last(start_lab):
+    lab = start_lab(EVALUATOR, gateways=2)
+    wait_carrying(lab, "g1", "g2")
+    lab.understudy("roll", "g1", "--", "sh", "-c", "kill $PPID", check=False)
+    lab.stop("g2")
+    wait_carrying(lab, "g1")
+    again = lab.understudy("roll", "--timeout", 2, "g1", "--", "false", check=False)
+    assert "can be spared" not in again.stdout and "cannot spare g1" in again.stderr
+
+
+def test_a_reload_that_is_refused_changes_nothing(start_lab):
+    lab = start_lab(EVALUATOR)
+    sound = lab.config.read_text()
+    with lab.connect(7000, timeout=60) as client:
+        with editing(lab) as config:
+            config["group"][0]["replicas"].reverse()
+        hang_up(lab, expect="takes a restart")
+        assert evaluate(client, "1") == "1"
+        lab.config.write_text(sound)
+        lab.run("sh", "-c", "echo 1 > /proc/sys/net/ipv6/conf/all/disable_ipv6", on="g1")
+        with editing(lab) as config:
+            group = config["group"][0]
+            group["virtual_address"] = [group["virtual_address"], "2001:db8::1"]
+        hang_up(lab, "g1", expect="carries on")
+        assert evaluate(client, "2") == "2"
+    lab.config.write_text(sound)
+
+
+def test_a_group_is_not_down_because_this_machine_cannot_reach_its_primary(start_lab):
+    lab = start_lab(EVALUATOR, spares=1)
+    cut = lab.primary()
+    lab.cut(source="spare1", to=cut)
+
+    def says_so():
+        lab.understudy("switchover", "--to", cut, check=False)
+        status = lab.run(UNDERSTUDY, "status", "--config", lab.config, on="spare1", check=False)
+        return status.returncode != 3 and "this machine cannot reach" in status.stdout
+
+    wait_for(says_so, "the backups to be believed")

@@ -91,7 +91,11 @@ void Admin::accept(link::Link link) {
   const uint64_t caller = ++next_caller_;
   link.set_handlers({
       .message = [caller, this](ByteView message) { handle(caller, message); },
-      .down = [caller, this](const std::string&) { callers_.erase(caller); },
+      .down =
+          [caller, this](const std::string&) {
+            if (forming_for_ == caller) first_files_.abandon();
+            callers_.erase(caller);
+          },
   });
   callers_[caller] = std::move(link);
 }
@@ -151,8 +155,8 @@ json Admin::answer(const std::string& operation, const json& request) {
     const Position entry = requests.reload_server(signal);
     return {{"epoch", entry.epoch}, {"index", entry.index}};
   } else if (operation == "drain") {
-    process_.state().set_draining(request.at("on"));
-    requests.drain(request.at("on"));
+    process_.state().set_draining(request.at("on"), request.value("for_roll", false));
+    requests.drain(process_.state().draining());
   } else if (operation == "trust") {
     trust(process_.core(), trust_in(request, process_), request);
   } else if (operation == "keep_connections") {
@@ -190,7 +194,7 @@ void Admin::list_folders(uint64_t caller) {
 
 void Admin::form(uint64_t caller, const json& request) {
   const StateFolder& state = process_.state();
-  if (forming_) throw Error("the group is already being formed");
+  if (forming_for_) throw Error("the group is already being formed");
   if (process_.core().node().group() != 0) throw Error("the group has already been formed");
   if (state.holds_files()) {
     throw Error("{} still holds the files of a group; export or remove them first",
@@ -209,12 +213,12 @@ void Admin::form(uint64_t caller, const json& request) {
       outcome = {{"error", error.what()}};
     }
     process_.loop().post([=, this] {
-      forming_ = false;
+      forming_for_.reset();
       if (!outcome.contains("error")) process_.core().requests().form(note, Clock::now());
       reply(caller, outcome);
     });
   });
-  forming_ = true;
+  forming_for_ = caller;
 }
 
 }  // namespace understudy::replica

@@ -31,7 +31,7 @@ class Admin {
   uint64_t next_caller_ = 0;
   std::map<uint64_t, link::Link> callers_;
   FirstFiles first_files_;
-  bool forming_ = false;
+  std::optional<uint64_t> forming_for_;
   Worker importer_;
 };
 

@@ -1,14 +1,18 @@
 #include "replica/process/first_files.h"
 
 #include <boost/algorithm/hex.hpp>
+#include <mutex>
 
 #include "base/aliases.h"
 #include "base/codec.h"
+#include "base/hash.h"
 #include "base/originals.h"
 #include "base/paths.h"
 #include "base/process.h"
 #include "base/set_aside.h"
 #include "runtime/driver/host_fetch.h"
+#include "volume/data_folders.h"
+#include "volume/host_tree.h"
 #include "volume/image.h"
 
 namespace understudy::replica {
@@ -17,6 +21,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMostNamed = 50;
+constexpr std::string_view kAbandoned = "`init` was interrupted";
 
 ServerSpec server_with_folders(const Membership& membership) {
   ServerSpec server = config::resolve_server(membership.group());
@@ -77,15 +82,46 @@ json outcome_of(const volume::Copied& copied) {
           {"first_flagged", copied.first_refused}};
 }
 
-// The volume is taken away again, so that the replica is empty, and has its room back.
-json unless_too_large(json outcome, const Path& folder, uint64_t room) {
-  const uint64_t stored = volume::CommittedFiles(folder).files().usage().bytes;
-  if (stored <= room) return outcome;
+// The replica is then empty again, and has its room back.
+void take_volume_away(const Path& folder) {
   std::filesystem::remove(folder / "manifest");
   sync_directory(folder);
   for (const Path& file : std::vector<Path>(std::filesystem::directory_iterator(folder), {})) {
     std::filesystem::remove(file);
   }
+}
+
+// Any change to the data folders' files changes `sum`.
+struct Changes {
+  uint64_t sum = 0;
+  std::pair<FileTime, std::string> latest;
+};
+
+Changes survey_changes(const config::Server& server) try {
+  Changes changes;
+  std::mutex mutex;
+  for (const std::string& folder : server.data) {
+    const Path top = beneath_covers(folder).location;
+    volume::survey_host(top, [&](const volume::HostItem& item) {
+      const struct stat& status = item.status;
+      if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return;
+      const auto name = [&] { return folder + item.trail.shown().substr(top.native().size()); };
+      if (!server.logs.empty() && volume::lies_in(server.logs, name())) return;
+      const FileTime time = status.st_ctim;
+      const std::lock_guard lock(mutex);
+      changes.sum += hash_of(encode(std::pair(time, status.st_size)));
+      if (time > changes.latest.first) changes.latest = {time, name()};
+    });
+  }
+  return changes;
+} catch (const Error&) {
+  return {.latest = {{}, "a file"}};  // It has gone, or else the import says what is wrong.
+}
+
+json unless_too_large(json outcome, const Path& folder, uint64_t room) {
+  const uint64_t stored = volume::CommittedFiles(folder).files().usage().bytes;
+  if (stored <= room) return outcome;
+  take_volume_away(folder);
   throw Error(
       "its files take {} MiB, and there is room for {} MiB, so the server could store nothing new. "
       "That is the least of `volume_limit` and each replica's `volume_room` in `status --json`. "
@@ -125,19 +161,39 @@ json FirstFiles::progress() const {
 }
 
 std::vector<volume::Import> FirstFiles::followed(std::vector<volume::Import> imports) {
-  for (volume::Import& import : imports) {
-    const volume::Import::Inspect inspect = import.inspect;
-    import.inspect = [ progress = progress_, inspect ](const std::string& path, ByteView piece) {
+  const auto progress = progress_;
+  const auto is_abandoned = is_abandoned_;
+  for (volume::Import& each : imports) {
+    each.inspect = [=, inspect = each.inspect](const std::string& path, ByteView piece) {
+      if (*is_abandoned) throw Error("{}", kAbandoned);
       inspect(path, piece);
-    progress->files += piece.empty() ? 1 : 0;
-    progress->bytes += piece.size();
-  };
+      progress->files += piece.empty() ? 1 : 0;
+      progress->bytes += piece.size();
+    };
+  }
+  return imports;
 }
-return imports;
-}  // namespace understudy::replica
 
 FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membership,
                                     const StateFolder& state) {
+  *is_abandoned_ = false;
+  config::Server watched = membership.group().server;
+  if (request.contains("image")) watched.data.clear();
+  return [job = import_job(request, membership, state), watched, folder = state.volume(),
+          is_abandoned = is_abandoned_](const CheckpointNote& note) {
+    const Changes before = survey_changes(watched);
+    json outcome = job(note);
+    const Changes after = survey_changes(watched);
+    if (after.sum == before.sum && !*is_abandoned) return outcome;
+    take_volume_away(folder);
+    if (*is_abandoned) throw Error("{}", kAbandoned);
+    throw Error("{} has changed during the import: stop whatever writes there, and try again",
+                after.latest.second);
+  };
+}
+
+FirstFiles::Job FirstFiles::import_job(const json& request, const Membership& membership,
+                                       const StateFolder& state) {
   const Path folder = state.volume();
   const uint64_t room = request.value("room", UINT64_MAX);
   progress_ = std::make_shared<volume::Tally>();

@@ -20,13 +20,18 @@ class FirstFiles {
   nlohmann::json take_trusted(const nlohmann::json& request);
   Job job_for(const nlohmann::json& request, const Membership& membership,
               const StateFolder& state);
+  // The last job fails, unless it has just ended, and leaves no files.
+  void abandon() { *is_abandoned_ = true; }
   nlohmann::json progress() const;  // Of the last job, if it imports the host's files.
 
  private:
+  Job import_job(const nlohmann::json& request, const Membership& membership,
+                 const StateFolder& state);
   std::vector<volume::Import> followed(std::vector<volume::Import> imports);
 
   std::shared_ptr<volume::Tally> progress_ = std::make_shared<volume::Tally>();
   volume::TrustedXattrs trusted_;
+  std::shared_ptr<std::atomic<bool>> is_abandoned_ = std::make_shared<std::atomic<bool>>();
 };
 
 }  // namespace understudy::replica

@@ -136,6 +136,7 @@ json status_json(Process& process) {
       {"counts", status.counts},
       {"serving", status.serving},
       {"draining", status.draining},
+      {"drained_for_roll", status.draining && process.state().is_drained_for_roll()},
       {"listeners", status.tcp.listeners},
       {"listening_ports", status.listening_ports},
       {"unpublished_ports", unpublished(status.listening_ports, membership.group())},

@@ -1,6 +1,7 @@
 #include "replica/process/process.h"
 
 #include "base/report.h"
+#include "config/reload.h"
 #include "replica/process/observation.h"
 
 namespace understudy::replica {
@@ -65,6 +66,7 @@ void Process::reread_configuration() {
     throw Error("the group, place or addresses of {} have changed, which takes a restart",
                 membership_.name);
   }
+  config::require_same_places(membership_.config, next.config);
   membership_ = std::move(next);
   core_.reconfigure(settings(), Clock::now());
   apply_membership();

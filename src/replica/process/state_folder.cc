@@ -75,8 +75,13 @@ bool StateFolder::draining() const {
   return fs::exists(path_ / "draining");
 }
 
-void StateFolder::set_draining(bool draining) const {
-  if (draining) return replace_file(path_ / "draining", {});
+bool StateFolder::is_drained_for_roll() const {
+  return draining() && !fs::is_empty(path_ / "draining");
+}
+
+void StateFolder::set_draining(bool on, bool for_roll) const {
+  if (for_roll && draining() && !is_drained_for_roll()) return;
+  if (on) return replace_file(path_ / "draining", bytes_of(for_roll ? "roll" : ""));
   fs::remove(path_ / "draining");
   sync_directory(path_);
 }

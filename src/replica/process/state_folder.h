@@ -26,7 +26,9 @@ class StateFolder {
   bool holds_files() const { return exists(volume() / "manifest"); }
 
   bool draining() const;
-  void set_draining(bool draining) const;
+  bool is_drained_for_roll() const;
+  // A roll leaves the operator's own mark as it is.
+  void set_draining(bool on, bool for_roll) const;
 
  private:
   void claim_for(const std::string& group) const;

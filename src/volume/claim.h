@@ -7,9 +7,16 @@
 namespace understudy::volume {
 
 struct Claim {
+  uint64_t index_left() const;
+  // How many holes it may fill from that block on.
+  uint64_t left_from(uint64_t block) const;
+
   uint64_t left = 0;   // How many holes it may still fill,
   uint64_t reach = 0;  // before this block.
   uint64_t whole = 0;  // The file's blocks once it has.
+  // The index that it may still add for holes. Far below zero, it is being written otherwise than
+  // it was, and limits apply.
+  int64_t index = 0;
   // The last one that was written. A snapshot may come before the write that completes it.
   uint64_t open_block = UINT64_MAX;
   uint64_t uses = 0;

@@ -45,7 +45,22 @@ bool Directory::is_taken(std::string_view name) {
   return is_found;
 }
 
-void Directory::insert(const DirectoryEntry& entry) {
+bool Directory::may_split_for(std::string_view name) {
+  constexpr size_t kMostBesidesName = 12;  // Its length, inode and type, and the bucket's count.
+  const ByteView others = scan(view(bucket_of(position_of(bytes_of(name)))), [](const auto&) {});
+  return others.size() + name.size() + kMostBesidesName > kBlockSize;
+}
+
+uint64_t Directory::count_buckets() {
+  uint64_t count = 0;
+  for (auto block = store_.tree().next_block(inode_, 0); block;
+       block = store_.tree().next_block(inode_, *block + 1)) {
+    ++count;
+  }
+  return count;
+}
+
+uint64_t Directory::insert(const DirectoryEntry& entry) {
   const Bucket bucket = bucket_of(position_of(entry.name));
   size_t count = 1;
   const ByteView others = scan(view(bucket), [&](const auto&) { ++count; });
@@ -54,12 +69,13 @@ void Directory::insert(const DirectoryEntry& entry) {
   append(bytes, others);
   Writer{bytes}(entry);
   if (bytes.size() <= kBlockSize) {
-    return copy_content(bytes, store_.edit(inode_, bucket.block()).first(bytes.size()));
+    copy_content(bytes, store_.edit(inode_, bucket.block()).first(bytes.size()));
+    return 0;
   }
   Bytes copy;
   std::vector<DirectoryEntry> entries = load(bucket, copy);
   entries.push_back(entry);
-  save(bucket, entries);
+  return save(bucket, entries);
 }
 
 void Directory::erase(std::string_view name) {
@@ -130,14 +146,14 @@ std::vector<DirectoryEntry> Directory::load(const Bucket& bucket, Bytes& copy) {
   return Reader(copy).read<std::vector<DirectoryEntry>>();
 }
 
-void Directory::save(const Bucket& bucket, const std::vector<DirectoryEntry>& entries) {
+uint64_t Directory::save(const Bucket& bucket, const std::vector<DirectoryEntry>& entries) {
   Bytes bytes;
   bytes.reserve(2 * kBlockSize);
   Writer{bytes}(entries);
   if (bytes.size() <= kBlockSize) {
     bytes.resize(kBlockSize);
     std::ranges::copy(bytes, store_.edit(inode_, bucket.block()).begin());
-    return;
+    return 0;
   }
   INVARIANT(bucket.depth < kDeepest);
   store_.tree().erase_blocks(inode_, bucket.block(), bucket.block() + 1);
@@ -145,8 +161,8 @@ void Directory::save(const Bucket& bucket, const std::vector<DirectoryEntry>& en
   for (const DirectoryEntry& entry : entries) {
     halves[position_of(entry.name) >> (kPositionBits - bucket.depth - 1) & 1].push_back(entry);
   }
-  save({bucket.depth + 1, bucket.prefix * 2}, halves[0]);
-  save({bucket.depth + 1, bucket.prefix * 2 + 1}, halves[1]);
+  const uint64_t added = 1 + save({bucket.depth + 1, bucket.prefix * 2}, halves[0]);
+  return added + save({bucket.depth + 1, bucket.prefix * 2 + 1}, halves[1]);
 }
 
 }  // namespace understudy::volume

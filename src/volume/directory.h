@@ -31,7 +31,10 @@ class Directory {
   std::optional<Inode> find(std::string_view name);
   // Whether some entry, of this name or (once in 2^62 pairs) another, has the name's position.
   bool is_taken(std::string_view name);
-  void insert(const DirectoryEntry& entry);
+  // Whether inserting that name may add buckets, and how many it has added.
+  bool may_split_for(std::string_view name);
+  uint64_t insert(const DirectoryEntry& entry);
+  uint64_t count_buckets();
   void erase(std::string_view name);
   void clear();
   // The one that inserting or erasing that name changes. Only a split makes another.
@@ -61,7 +64,7 @@ class Directory {
   ByteView view(const Bucket& bucket);
   // The entries borrow their names from `copy`.
   std::vector<DirectoryEntry> load(const Bucket& bucket, Bytes& copy);
-  void save(const Bucket& bucket, const std::vector<DirectoryEntry>& entries);
+  uint64_t save(const Bucket& bucket, const std::vector<DirectoryEntry>& entries);
 
   Store& store_;
   Inode inode_;

@@ -7,11 +7,19 @@ namespace understudy::volume {
 namespace {
 
 uint64_t blocks_kept_by(const Claim& claim) {
-  if (claim.left == 0) return 0;
-  return claim.whole + most_index(claim.whole, claim.reach) - with_index(claim.whole - claim.left);
+  return with_index(claim.whole) - with_index(claim.whole - claim.left) + claim.index_left();
 }
 
 }  // namespace
+
+uint64_t Claim::index_left() const {
+  return left > 0 && index > 0 ? std::min<uint64_t>(index, most_index_for_holes(whole, reach)) : 0;
+}
+
+uint64_t Claim::left_from(uint64_t block) const {
+  const bool is_scattered = -index > static_cast<int64_t>(most_index(whole, whole));
+  return is_scattered ? 0 : std::min(left, reach - std::min(reach, block));
+}
 
 Claim FileSystem::claim_of(Inode file) const {
   const auto found = claims_.find(file);
@@ -29,10 +37,11 @@ void FileSystem::set_claim(Inode file, std::optional<Claim> claim) {
   header_.quotas.count(*claim, 1);
 }
 
-void FileSystem::add_claim(Inode file, uint64_t blocks, uint64_t reach) {
+void FileSystem::add_claim(Inode file, uint64_t blocks, uint64_t reach, int64_t index) {
   const InodeRecord record = record_of(file);
   Claim claim = claim_of(file);
   claim.left += blocks;
+  claim.index = index;
   claim.whole = record.attributes.blocks + claim.left;
   claim.reach = std::max({claim.reach, reach, claim.whole});
   claim.uid = record.attributes.uid;

@@ -4,6 +4,7 @@
 #include <sys/xattr.h>
 
 #include "base/codec.h"
+#include "volume/dense.h"
 #include "volume/file_system.h"
 #include "volume/inode_table.h"
 #include "volume/whereabouts.h"
@@ -58,13 +59,16 @@ int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
   const uint64_t end = offset + bytes.size();
   require_intact(file, {offset, end});
   InodeRecord record = record_to_change(file);
-  if (!record.is_plain()) {
-    record.attributes.blocks -= vacate_bytes(file, offset, end);
-    keep_holes(file, offset / kBlockSize, blocks_for(end));
-  }
-  const Written written = store_.write(file, offset, bytes);
-  last_write_hash_ = written.hash;
-  record.attributes.blocks += written.blocks_added;
+  const auto put = [&] {
+    if (!record.is_plain()) {
+      record.attributes.blocks -= vacate_bytes(file, offset, end);
+      keep_holes(file, offset / kBlockSize, blocks_for(end));
+    }
+    const Written written = store_.write(file, offset, bytes);
+    last_write_hash_ = written.hash;
+    record.attributes.blocks += written.blocks_added;
+  };
+  change_blocks(file, record, {offset, bytes.size()}, std::ref(put));
   record.attributes.size = std::max(record.attributes.size, end);
   touch(record.attributes, now);
   save_record(file, record);
@@ -80,11 +84,18 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
   const uint64_t end = blocks_for(offset + length);
   uint64_t free = free_blocks();
   uint64_t allowed = room_at(file, attributes(file).uid).blocks;
+  const uint64_t first = offset / kBlockSize;
+  if (object == file && allowed < end - first + 2 * kTallestObject) {
+    const uint64_t blocks = attributes(file).blocks;
+    const uint64_t if_dense = most_index(blocks + 1, blocks + 1) - most_index(blocks, blocks);
+    const uint64_t index = store_.tree().index_to_add(file, first);
+    allowed -= std::min(allowed, index - std::min(index, if_dense));
+  }
   Claim claim = claim_of(object);
-  for (uint64_t block = offset / kBlockSize; end - block > std::min(free, allowed); ++block) {
+  for (uint64_t block = first; end - block > std::min(free, allowed); ++block) {
     const bool is_hole = !store_.has(object, block);
     if (!is_hole && !(overwrites && is_kept(file, block))) continue;
-    if (is_hole ? block < claim.reach && claim.left > 0 : block == claim.open_block) {
+    if (is_hole ? claim.left_from(block) > 0 : block == claim.open_block) {
       claim.left -= is_hole ? 1 : 0;
       continue;
     }
@@ -123,9 +134,11 @@ int FileSystem::truncate(Inode file, uint64_t size, FileTime now) {
 InodeRecord FileSystem::clear_bytes(Inode file, uint64_t start, uint64_t end) {
   require_intact(file, {start, end});
   InodeRecord record = record_to_change(file);
-  const uint64_t vacated = record.is_plain() ? 0 : vacate_bytes(file, start, end);
   uint64_t& blocks = record.attributes.blocks;
-  blocks -= std::min(blocks, vacated + store_.zero(file, start, end));
+  change_blocks(file, record, {start, end - start}, [&] {
+    const uint64_t vacated = record.is_plain() ? 0 : vacate_bytes(file, start, end);
+    blocks -= std::min(blocks, vacated + store_.zero(file, start, end));
+  });
   record.has_links &= blocks > 0;
   return record;
 }
@@ -142,6 +155,7 @@ Inode FileSystem::set_content_aside(Inode file, FileTime now) {
   to.attributes.size = std::exchange(from.attributes.size, 0);
   to.attributes.blocks = std::exchange(from.attributes.blocks, 0);
   to.has_links = std::exchange(from.has_links, false);
+  from.overhead = measure_overhead(file, from);
   to.lineage.is_aside = has_heirs;
   if (has_heirs) ++header_.inodes;
   save_record(file, from);
@@ -197,9 +211,12 @@ int FileSystem::check_allocation(Inode file, uint64_t offset, uint64_t length, b
 // An earlier version may find the blank blocks in place of its holes.
 void FileSystem::fill_holes(Inode file, InodeRecord record, Extent range, bool keep_size,
                             std::optional<FileTime> now) {
-  const auto [offset, length] = range;
+  const uint64_t offset = range.offset;
+  const uint64_t length = range.length;
   note_use_of_claim(file, offset / kBlockSize, blocks_for(offset + length));
-  record.attributes.blocks += store_.fill(file, offset / kBlockSize, blocks_for(offset + length));
+  change_blocks(file, record, range, [&] {
+    record.attributes.blocks += store_.fill(file, offset / kBlockSize, blocks_for(offset + length));
+  });
   if (!keep_size) record.attributes.size = std::max(record.attributes.size, offset + length);
   touch(record.attributes, now);
   save_record(file, record);

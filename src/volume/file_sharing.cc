@@ -40,8 +40,7 @@ int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64
   for (const Whereabouts::Run& run : whereabouts_of(target).runs(to.block, to.block + count))
     removed += run.count;
   const uint64_t growth = added - std::min(added, removed);
-  const Claim claim = claim_of(target);
-  const uint64_t claimed = std::min(claim.left, claim.reach - std::min(claim.reach, to.block));
+  const uint64_t claimed = claim_of(target).left_from(to.block);
   if (growth - std::min(growth, claimed) > room_at(target, attributes(target).uid).blocks)
     return -EDQUOT;
   if (added > claimed && free_blocks() == 0) return -ENOSPC;
@@ -66,12 +65,14 @@ int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64
   }
 
   InodeRecord record = clear_bytes(target, to.block * kBlockSize, (to.block + count) * kBlockSize);
-  for (const auto& [block, number] : links) {
-    keep_holes(target, block, block + 1);
-    store_.adopt(target, block, {number, kLink});
-  }
+  change_blocks(target, record, {to.block * kBlockSize, count * kBlockSize}, [&] {
+    for (const auto& [block, number] : links) {
+      keep_holes(target, block, block + 1);
+      store_.adopt(target, block, {number, kLink});
+    }
+    record.attributes.blocks += added;
+  });
   record.has_links |= added > 0;
-  record.attributes.blocks += added;
   record.attributes.size = std::max(record.attributes.size, size);
   record.attributes.modified = record.attributes.changed = now;
   save_record(target, record);

@@ -17,6 +17,7 @@ SnapshotNumber FileSystem::take_snapshot(std::set<Inode> tops, std::set<Interval
 
 Inode FileSystem::freeze(Inode file, FileTime now) {
   require_intact(file);
+  unmark_scratch(file);
   const SnapshotNumber number = header_.history.add({}, {}, now);
   keep_version(file, number);
   return file | tag_for(number);

@@ -20,6 +20,7 @@ constexpr uint64_t kFirstEntryOffset = 2;     // After "." and "..".
 constexpr uint64_t kMostLostNumbers = 65536;  // That one new file passes over.
 
 constexpr size_t kMostChangesListed = 4096;
+constexpr uint64_t kMostLeavingScratch = 65536;  // Names, in one rename.
 
 bool is_dots(std::string_view name) {
   return name == "." || name == "..";
@@ -199,6 +200,7 @@ int64_t FileSystem::create(Inode directory, std::string_view name, const NewInod
   if (const int error = check_target(what)) return error;
   if (const int error = check_new_name(directory, name)) return error;
   if (const int error = check_room(directory, what)) return error;
+  if (const int error = check_room_for_name(directory, name, what.blocks())) return error;
   record_to_change(directory);
   const Inode inode = add_inode(what, directory, now);
   add_name(directory, name, inode, now);
@@ -211,6 +213,7 @@ int64_t FileSystem::create_unnamed(const NewInode& what, FileTime now, Inode cou
   if (const int error = check_room(counted_in, what)) return error;
   const Inode inode = add_inode(what, 0, now);
   if (counted_in != 0) count_child(counted_in, inode);
+  if (counted_in != 0 && is_scratch(counted_in)) mark_as_scratch(inode);
   header_.orphans.insert(inode);
   return inode;
 }
@@ -251,8 +254,14 @@ Inode FileSystem::add_inode(const NewInode& what, Inode parent, FileTime now) {
 void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, FileTime now) {
   InodeRecord child = record_to_change(inode);
   const bool is_directory = S_ISDIR(child.attributes.mode);
-  if (child.attributes.links == 0) child.lineage.since = history().next;
-  child.attributes.links += is_directory ? 2 : 1;
+  const bool is_fresh =
+      child.attributes.links == 0 && child.lineage.older == 0 && child.entries == 0;
+  if (is_scratch(directory) && (is_fresh || child.is_scratch())) {
+    child.lineage.since = Lineage::kNever;
+  } else if (child.attributes.links == 0 || child.is_scratch()) {
+    child.lineage.since = history().next;
+  }
+  add_links(child, is_directory ? 2 : 1);
   child.attributes.changed = now;
   if (is_directory) child.attributes.parent = directory;
   save_record(inode, child);
@@ -261,10 +270,11 @@ void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, F
   ++parent.entries;
   if (is_directory) ++parent.attributes.links;
   parent.attributes.modified = parent.attributes.changed = now;
-  save_record(directory, parent);
   const auto type = static_cast<uint8_t>(IFTODT(child.attributes.mode));
   keep_bucket(directory, name);
-  Directory(store_, directory).insert({bytes_of(name), inode, type});
+  const uint64_t buckets = Directory(store_, directory).insert({bytes_of(name), inode, type});
+  if (parent.folder != 0) parent.overhead += buckets;
+  save_record(directory, parent);
   if (is_directory || child.attributes.links == 1 || parent.folder != 0)
     count_child(directory, inode);
 }
@@ -273,12 +283,12 @@ void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode
   slot_for(directory, name).directory = 0;
   InodeRecord child = record_to_change(inode);
   const bool is_directory = S_ISDIR(child.attributes.mode);
-  child.attributes.links -= is_directory ? 2 : 1;
+  add_links(child, is_directory ? -2 : -1);
   child.attributes.changed = now;
   save_record(inode, child);
 
   InodeRecord parent = record_to_change(directory);
-  --parent.entries;
+  if (--parent.entries == 0) parent.overhead = 0;
   if (is_directory) --parent.attributes.links;
   parent.attributes.modified = parent.attributes.changed = now;
   save_record(directory, parent);
@@ -295,12 +305,14 @@ void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode
 int FileSystem::link(Inode inode, Inode directory, std::string_view name, FileTime now) {
   if (const int error = check_new_name(directory, name)) return error;
   if (S_ISDIR(attributes(inode).mode)) return -EPERM;
-  // It would count for only one of the two.
-  if (attributes(inode).links > 0 && quotas().nearest_with_limit(record_of(inode).folder) !=
-                                         quotas().nearest_with_limit(record_of(directory).folder)) {
-    return -EXDEV;
-  }
-  if (!admits_move(inode, directory)) return -EDQUOT;
+  count_ahead(directory);
+  InodeRecord linked = record_of(inode);
+  if (const int error = check_move(inode, directory, 0, linked.attributes.links)) return error;
+  add_links(linked, 1);
+  if (linked.overhead > record_of(inode).overhead &&
+      room_at(inode, linked.attributes.uid).blocks == 0)
+    return -EDQUOT;
+  if (const int error = check_room_for_name(directory, name)) return error;
   if (free_blocks() == 0) return -ENOSPC;
   record_to_change(directory);
   add_name(directory, name, inode, now);
@@ -353,9 +365,21 @@ int FileSystem::rename(Inode from_directory, std::string_view from_name, Inode t
   if (other > 0 && !exchange) {
     if (const int error = check_removal(other, S_ISDIR(attributes(moved).mode))) return error;
   }
-  if (!admits_move(moved, to_directory, std::max<int64_t>(other, 0)) ||
-      (exchange && !admits_move(other, from_directory, moved))) {
-    return -EDQUOT;
+  count_ahead(from_directory, moved);
+  count_ahead(to_directory, std::max<int64_t>(other, 0));
+  std::map<Inode, uint32_t> leaving_scratch;
+  const auto check = [&](Inode inode, Inode to, Inode replaced) {
+    if (is_scratch(inode) && !is_scratch(to)) {
+      auto below = names_below(inode, kMostLeavingScratch);
+      if (!below) return -EXDEV;
+      leaving_scratch = *std::move(below);
+    }
+    return check_move(inode, to, replaced, attributes(inode).links - 1);
+  };
+  if (from_directory != to_directory) {
+    if (const int error = check(moved, to_directory, std::max<int64_t>(other, 0))) return error;
+    if (const int error = exchange ? check(other, from_directory, moved) : 0) return error;
+    if (const int error = other < 0 ? check_room_for_name(to_directory, to_name) : 0) return error;
   }
 
   require_intact(from_directory);
@@ -364,6 +388,7 @@ int FileSystem::rename(Inode from_directory, std::string_view from_name, Inode t
   for (const Inode each : {from_directory, to_directory, static_cast<Inode>(moved)})
     record_to_change(each);
   if (other > 0) record_to_change(other);
+  for (const auto& [inode, names] : leaving_scratch) unmark_scratch(inode);
   remove_name(from_directory, from_name, moved, now);
   if (other > 0) remove_name(to_directory, to_name, other, now);
   add_name(to_directory, to_name, moved, now);
@@ -375,6 +400,22 @@ int FileSystem::rename(Inode from_directory, std::string_view from_name, Inode t
 bool FileSystem::contains(Inode ancestor, Inode directory) {
   while (directory != ancestor && directory != kRootInode) directory = attributes(directory).parent;
   return directory == ancestor;
+}
+
+std::optional<std::map<Inode, uint32_t>> FileSystem::names_below(Inode top, uint64_t most) {
+  std::map<Inode, uint32_t> names;
+  for (std::vector<Inode> waiting{top}; !waiting.empty();) {
+    const Inode next = waiting.back();
+    waiting.pop_back();
+    const uint64_t entries = record_of(next).entries;
+    if (entries > most) return std::nullopt;
+    most -= entries;
+    list(next, kFirstEntryOffset, [&](const Listed& entry) {
+      if (++names[entry.inode] == 1) waiting.push_back(entry.inode);
+      return true;
+    });
+  }
+  return names;
 }
 
 int FileSystem::list(Inode directory, uint64_t offset,

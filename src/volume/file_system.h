@@ -33,6 +33,8 @@ class Pool;
 class Store;
 
 struct NewInode {
+  uint64_t blocks() const;  // That it takes from the start.
+
   uint32_t mode = 0;  // Any type, directories and symbolic links included.
   uint32_t uid = 0;
   uint32_t gid = 0;
@@ -149,12 +151,15 @@ class FileSystem {
   bool may_share_blocks(Inode file) { return !is_plain(file) || is_as_in_snapshot(file); }
   uint64_t shared_blocks(Inode file, uint64_t start, uint64_t end);
 
+  // How much more index it has than a dense file of as many blocks. It may read all but the lowest.
+  uint64_t index_for_holes(Inode file);
+
   // Like holds, claims are not in checkpoints. One ends with its file.
   const std::map<Inode, Claim>& claims() const { return claims_; }
   Claim claim_of(Inode file) const;
   void set_claim(Inode file, std::optional<Claim> claim);
   // For blocks that it has just lost. The caller has seen to it that there is room.
-  void add_claim(Inode file, uint64_t blocks, uint64_t reach);
+  void add_claim(Inode file, uint64_t blocks, uint64_t reach, int64_t index);
   void limit_claim(Inode file, uint64_t whole);
 
   // Extended attributes. `flags` is zero, XATTR_CREATE or XATTR_REPLACE.
@@ -200,6 +205,10 @@ class FileSystem {
   bool is_as_in_snapshot(Inode inode) { return is_seen(record_of(inode)); }
   // Undoes that for a file that the last snapshot has only just made so, and to which no top leads.
   void leave_out(Inode file);
+  // No later snapshot sees it, or what is made in it. No top may lead to it, and its parent must be
+  // marked first, or never move.
+  void mark_as_scratch(Inode directory);
+  bool is_scratch(Inode inode) { return !is_past(inode) && record_of(inode).is_scratch(); }
   // Looks at the version history().unsorted.back(). If no snapshot sees it, it becomes an unlinked
   // inode, which is returned and must be held at once.
   std::optional<Inode> sort_version();
@@ -226,6 +235,11 @@ class FileSystem {
   // limit, whatever needs more fails with EDQUOT.
   const Quotas& quotas() const { return header_.quotas; }
   void limit_folder(Inode directory, Amount limit, std::string path);
+  void note_path(Inode folder, std::string path) {
+    header_.quotas.folders.at(folder).path = std::move(path);
+  }
+  // No quota limits that user's scratch files. It is not saved.
+  void set_server_user(uint32_t uid) { server_user_ = uid; }
   void limit_user(uint32_t uid, std::optional<Amount> limit);
   void limit_each_user(Amount limit) { header_.quotas.each_user = limit; }
   // For that user's files in a directory, or beside a file.
@@ -235,7 +249,14 @@ class FileSystem {
   // The caller works through quotas().uncounted with these. Without an offset, it is done.
   void count_child(Inode directory, Inode child);
   void note_counted(Inode directory, std::optional<uint64_t> up_to);
-  void stop_counting(Inode file) { count_for(file, 0); }
+  // Does that early for a directory and those above it, and for a child if one is given.
+  void count_ahead(Inode directory, Inode child = 0);
+  // Has all that is counted gone through again.
+  void count_anew();
+  // A file that had names in two folders may be left with the one that it does not count for.
+  void note_found(Inode directory, Inode child);
+  bool is_counted(Inode inode) { return record_of(inode).folder != 0; }
+  void stop_counting(Inode inode) { count_for(inode, 0); }
 
  private:
   struct Header {
@@ -269,6 +290,8 @@ class FileSystem {
   int remove(Inode directory, std::string_view name, bool as_directory, FileTime now);
   std::string name_in(Inode directory, Inode child);
   bool contains(Inode ancestor, Inode directory);
+  // How many names each inode has below a directory. Nothing if they are more than `most`.
+  std::optional<std::map<Inode, uint32_t>> names_below(Inode top, uint64_t most);
   void free_if_unused(Inode inode);
   int check_allocation(Inode file, uint64_t offset, uint64_t length, bool overwrites = false);
   bool has_room_to_cut(Inode file, std::initializer_list<uint64_t> edges);
@@ -280,10 +303,20 @@ class FileSystem {
                     bool overwrites = false);
   Amount room_at(Inode place, uint32_t uid);
   int check_room(Inode directory, const NewInode& what);
-  bool admits_move(Inode inode, Inode to_directory, Inode replaced = 0);
+  int check_move(Inode inode, Inode to_directory, Inode replaced, uint32_t names_left);
+  bool has_names_elsewhere(Inode directory);
+  bool fits_owner(Inode inode, Inode to_directory, Inode replaced);
+  int check_room_for_name(Inode directory, std::string_view name, uint64_t besides = 0);
   void count_for(Inode inode, Inode folder);
 
   Pool pool();
+
+  // file_overhead.cc
+  uint64_t measure_overhead(Inode inode, const InodeRecord& record);
+  static void add_links(InodeRecord& record, int count);
+  // Every change to a file's blocks is made within this. `change` keeps the record's count of them.
+  void change_blocks(Inode file, InodeRecord& record, Extent range,
+                     const std::function<void()>& change);
 
   // file_claims.cc
   void follow_claim(Inode file, const InodeRecord& before, const InodeRecord& after);
@@ -292,6 +325,7 @@ class FileSystem {
   // file_versions.cc
   bool is_seen(const InodeRecord& record) const;
   InodeRecord record_to_change(Inode inode);
+  void unmark_scratch(Inode inode);
   void keep_version(Inode inode, SnapshotNumber seer);
   void list_version(Inode version, SnapshotNumber seer);
   Inode add_version(Inode inode, uint64_t reach);
@@ -345,6 +379,7 @@ class FileSystem {
   uint64_t history_changes_ = 0;
   Inode shown_ = 0;  // A tag.
   bool enforces_quotas_ = true;
+  uint32_t server_user_ = 0;
   uint64_t last_write_hash_ = 0;
   std::vector<Inode> changed_;
   std::unordered_map<Inode, uint64_t> holds_;  // Those of the past are counted under their tag.

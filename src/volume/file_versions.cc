@@ -41,6 +41,7 @@ void FileSystem::list_version(Inode version, SnapshotNumber seer) {
 Inode FileSystem::add_version(Inode inode, uint64_t reach) {
   InodeRecord record = record_of(inode);
   record.folder = 0;
+  record.overhead = 0;
   record.lineage.newer = inode;
   record.lineage.reach = reach;
   const Inode version = take_number();
@@ -59,7 +60,16 @@ void FileSystem::change_lineage(Inode inode, const std::function<void(Lineage&)>
 }
 
 void FileSystem::leave_out(Inode file) {
-  change_lineage(file, [&](Lineage& own) { own.since = history().next; });
+  change_lineage(file, [&](Lineage& own) { own.since = std::max(own.since, history().next); });
+}
+
+void FileSystem::mark_as_scratch(Inode directory) {
+  record_to_change(directory);
+  change_lineage(directory, [](Lineage& own) { own.since = Lineage::kNever; });
+}
+
+void FileSystem::unmark_scratch(Inode inode) {
+  if (is_scratch(inode)) change_lineage(inode, [&](Lineage& own) { own.since = history().next; });
 }
 
 // The version, from that one back, that looks for the block in a newer one. Those that are being
@@ -96,9 +106,11 @@ void FileSystem::own_block(Inode file, uint64_t block) {
   InodeRecord record = record_to_change(file);
   std::array<uint8_t, kBlockSize> content;
   whereabouts_of(file).read(block * kBlockSize, content);
-  record.attributes.blocks -= vacate(file, block, block + 1);
-  keep_holes(file, block, block + 1);
-  record.attributes.blocks += store_.write(file, block * kBlockSize, content).blocks_added;
+  change_blocks(file, record, {block * kBlockSize, kBlockSize}, [&] {
+    record.attributes.blocks -= vacate(file, block, block + 1);
+    keep_holes(file, block, block + 1);
+    record.attributes.blocks += store_.write(file, block * kBlockSize, content).blocks_added;
+  });
   save_record(file, record);
   note_use_of_claim(file, block, block + 1);
 }

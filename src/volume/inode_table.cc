@@ -46,7 +46,7 @@ void lay_out(auto archive, auto& record, auto& times) {
   for (auto& time : times) archive(time.wrapped);
   archive(file.parent, record.entries, record.xattr_bytes);
   for (auto& time : times) archive(time.era);
-  archive(record.folder, record.lineage, record.has_links);
+  archive(record.folder, record.lineage, record.has_links, record.overhead);
 }
 
 template <class Span>

@@ -29,7 +29,7 @@ void add(std::map<Inode, Quotas::Folder>& folders, Inode folder, Amount amount, 
 }  // namespace
 
 Amount amount_of(const InodeRecord& record) {
-  return {record.attributes.blocks + blocks_for(record.xattr_bytes), 1};
+  return {record.attributes.blocks + blocks_for(record.xattr_bytes) + record.overhead, 1};
 }
 
 Amount excess(Amount amount, Amount over) {
@@ -44,9 +44,10 @@ Quota Quotas::of_user(uint32_t uid) const {
   return quota;
 }
 
-Quota Quotas::tightest(uint32_t uid, Inode folder) const {
+Quota Quotas::tightest(uint32_t uid, Inode folder, Amount grace) const {
   if (folder == 0) return {};
   Quota least = of_user(uid);
+  least.limit = excess(kUnlimited, excess(excess(kUnlimited, least.limit), grace));
   for_each_around(folders, folder, [&](Inode, const Folder& each) {
     for (const auto measure : kMeasures) {
       if (each.quota.room().*measure >= least.room().*measure) continue;

@@ -25,11 +25,15 @@ struct Quota {
   Amount used;
   Amount limit = kUnlimited;
 
-  Amount room() const { return excess(limit, used); }
+  // Even an empty file takes room, for its inode and its name. So each block allows one file.
+  Amount most() const { return {limit.blocks, std::min(limit.files, limit.blocks)}; }
+  Amount room() const { return excess(most(), used); }
   bool operator==(const Quota&) const = default;
 };
 
 struct Quotas {
+  static constexpr Inode kEverything = 0;
+
   struct Folder {
     Quota quota;       // With the folders inside it.
     Inode outer = 0;   // The nearest one around it.
@@ -41,7 +45,8 @@ struct Quotas {
   }
   Quota of_user(uint32_t uid) const;
   // For blocks and for files, that of the user and the folders which has the least room.
-  Quota tightest(uint32_t uid, Inode folder) const;
+  // The user's limit is taken to be higher by `grace`.
+  Quota tightest(uint32_t uid, Inode folder, Amount grace = {}) const;
   // Whether the user, or any of the folders, has more blocks than it may.
   bool is_exceeded(uint32_t uid, Inode folder) const;
   // Whether the folders that hold `to`, and not `from`, have the room.
@@ -50,7 +55,9 @@ struct Quotas {
   bool is_within(Inode folder, Inode outer) const;
 
   void count(uint32_t uid, Inode folder, Amount amount, int sign);
-  void count(const Claim& claim, int sign) { count(claim.uid, claim.folder, {claim.left}, sign); }
+  void count(const Claim& claim, int sign) {
+    count(claim.uid, claim.folder, {claim.left + claim.index_left()}, sign);
+  }
   void follow(const InodeRecord& before, const InodeRecord& after);
   void set_outer(Inode folder, Inode outer);
   void forget(Inode directory);
@@ -60,6 +67,7 @@ struct Quotas {
   std::map<uint32_t, Amount> user_limits;
   Amount each_user = kUnlimited;  // But for root, and those with limits of their own.
   // Directories whose children may still count for another folder, from that offset on.
+  // With kEverything among them, so may those of each directory below them.
   std::map<Inode, uint64_t> uncounted;
 };
 

@@ -217,6 +217,35 @@ std::optional<uint64_t> Tree::next_leaf(Slot& slot, int levels, const Place& pla
   return std::nullopt;
 }
 
+uint64_t Tree::index_above(Object object, uint64_t first, uint64_t end) {
+  Slot* root = find_root(object);
+  return root != nullptr ? index_above(*root, {object, 0, root->pointer.height}, {first, end}) : 0;
+}
+
+uint64_t Tree::index_above(Slot& slot, const Place& place, Range range) {
+  if (slot.is_empty() || place.height <= 1) return slot.is_empty() ? 0 : place.height;
+  std::vector<Slot>& children = load(slot, place).children;
+  const uint64_t span = child_span(place);
+  const auto below = [&](size_t i) {
+    return index_above(children[i], child_of(place, i, place.height - 1), range);
+  };
+  size_t i = (std::max(range.first, place.block) - place.block) / span;
+  uint64_t count = 1 + (place.block == 0 && i > 0 ? below(0) : 0);
+  for (; i < children.size() && place.block + i * span < range.end; ++i) count += below(i);
+  return count;
+}
+
+uint64_t Tree::index_to_add(Object object, uint64_t block) {
+  const Slot* root = find_root(object);
+  const uint8_t top = root != nullptr ? root->pointer.height : 0;
+  uint64_t count = 0;
+  for (uint8_t height = 1; height <= top || block >= span_of(height - 1); ++height) {
+    if (find(above({object, block}, height)) == nullptr) ++count;
+    if (root != nullptr && height > top && block >= span_of(height)) ++count;
+  }
+  return count;
+}
+
 uint64_t Tree::erase_blocks(Object object, uint64_t first, uint64_t end) {
   if (!next_block(object, first, end)) return 0;
   uint64_t erased = 0;

@@ -87,6 +87,11 @@ class Tree {
   // The first content block in [from, end).
   std::optional<uint64_t> next_block(Object object, uint64_t from, uint64_t end = UINT64_MAX);
   std::optional<uint64_t> last_block(Object object);
+  // How many index blocks lie above the blocks [first, end), or above block zero, where the object
+  // grows and shrinks. Changing that range adds or removes no others. It reads none of the lowest.
+  uint64_t index_above(Object object, uint64_t first, uint64_t end);
+  // How many that block would add.
+  uint64_t index_to_add(Object object, uint64_t block);
   // Returns how many content blocks there were.
   uint64_t erase_blocks(Object object, uint64_t first, uint64_t end);
   void erase_objects(Object first, Object end);
@@ -149,6 +154,7 @@ class Tree {
   void grow(Slot& root, uint64_t block);
   void shrink(Slot& root);
   std::optional<uint64_t> next_leaf(Slot& slot, int levels, const Place& place, Range range);
+  uint64_t index_above(Slot& slot, const Place& place, Range range);
   void erase_leaves(Slot& slot, int levels, Range range, const LeafAction& erase);
   uint64_t erase_in_object(Slot& root, Range range);
   void tidy(Slot& slot);

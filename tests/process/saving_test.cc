@@ -207,7 +207,7 @@ def calls():
         with user(chance.choice([0, ALICE, BOB])): error = error_of(call, *names)
         assert not error or state() == before, (call, error)
         seen.add(error)
-    counts = {0: [3, 3]}
+    counts = {0: [11, 7]}  # The folders, and four for scratch with an attribute each.
     for facts, name in {os.stat(name).st_ino: (os.stat(name), name) for name in state()}.values():
         marks = sum(len(os.getxattr(name, each)) + 13 for each in os.listxattr(name))
         kept = len(saves[facts.st_ino][1]) if facts.st_ino in saves else 0

@@ -70,6 +70,13 @@ TEST_F(VolumeReserves, AnyNumberOfFillersLeaveRoomForOtherKinds) {
   EXPECT_EQ(write(kState, 20), 20);
 }
 
+TEST_F(VolumeReserves, AllOtherDataFoldersLeaveTheLastItsShare) {
+  constexpr uint64_t kFolders = 10;
+  reserves.set_data_folders(kFolders);
+  for (uint64_t share = 1; share < kFolders; ++share) write({.folder = share, .is_data = true});
+  EXPECT_GE(write({.folder = kFolders, .is_data = true}), kLimit / 8 / 8 / kFolders);
+}
+
 TEST_F(VolumeReserves, APartOfAFolderLeavesRoomForItsOtherParts) {
   write({.folder = 9, .part = 1});
   EXPECT_EQ(write({.folder = 9, .part = 2}, 25), 25);

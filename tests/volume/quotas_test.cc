@@ -43,7 +43,10 @@ class Limited : public testing::Test {
 
   void count(size_t steps = SIZE_MAX) {
     for (; steps > 0 && !files().quotas().uncounted.empty(); --steps) {
-      const auto [directory, offset] = *files().quotas().uncounted.begin();
+      const auto next = files().quotas().uncounted.upper_bound(Quotas::kEverything);
+      if (next == files().quotas().uncounted.end())
+        return files().note_counted(Quotas::kEverything, std::nullopt);
+      const auto [directory, offset] = *next;
       const std::vector<Name> rest = names_in(directory, offset);
       if (!rest.empty()) files().count_child(directory, rest[0].inode);
       files().note_counted(directory, rest.empty() ? std::nullopt : std::optional(rest[0].next));
@@ -55,7 +58,9 @@ class Limited : public testing::Test {
     for (const Name& each : all_from(top)) {
       const Attributes found = files().attributes(each.inode);
       if (uid.value_or(found.uid) != found.uid) continue;
-      amount = {amount.blocks + found.blocks + files().xattrs(each.inode).size(), amount.files + 1};
+      amount = {amount.blocks + found.blocks + overhead_of(files(), each.inode) +
+                    files().xattrs(each.inode).size(),
+                amount.files + 1};
     }
     return amount;
   }
@@ -181,6 +186,69 @@ TEST_F(Limited, NeitherAMoveNorALinkGetsAroundAFoldersLimit) {
   EXPECT_EQ(files().link(file, inner, "link", {}), 0);
   EXPECT_EQ(files().link(file, kRootInode, "uncounted", {}), 0);
   EXPECT_EQ(files().quotas().of_user(1).used, (Amount{11, 3}));
+}
+
+TEST_F(Limited, LinksAndMovesWithinAFolderWorkWhileItIsCounted) {
+  const Inode mail = make(kRootInode, "mail", S_IFDIR);
+  const Inode queue = make(mail, "queue", S_IFDIR);
+  const Inode box = make(make(mail, "user", S_IFDIR), "box", S_IFDIR);
+  const Inode message = make(queue, "message", S_IFREG);
+  EXPECT_EQ(write(make(box, "large", S_IFREG), 0, 20), 20);
+  files().limit_folder(mail, {10, 100}, "");
+  files().count_child(mail, queue);
+  files().count_child(queue, message);
+  EXPECT_EQ(files().link(message, box, "new", {}), 0);
+  EXPECT_EQ(files().rename(box, "large", queue, "large", 0, {}), 0);
+}
+
+TEST_F(Limited, AFileThatIsLeftWithItsOtherNameIsCountedThereOnceItIsFound) {
+  const Inode folder = make(kRootInode, "folder", S_IFDIR);
+  const Inode other = make(kRootInode, "other", S_IFDIR);
+  for (const char* name : {"one", "two"})
+    files().link(make(other, name, S_IFREG), folder, name, {});
+  for (const Inode each : {kRootInode, folder}) {
+    files().limit_folder(each, {100, 100}, "");
+    count();
+  }
+  for (const char* name : {"one", "two"}) files().unlink(folder, name, {});
+  files().note_found(other, files().lookup(other, "one"));
+  EXPECT_EQ(files().quotas().folders.at(folder).quota.used.files, 2);
+  files().count_anew();
+  count();
+  EXPECT_EQ(files().quotas().folders.at(folder).quota.used, recount(folder));
+}
+
+TEST_F(Limited, TheIndexOfSparseFilesAndTheBucketsOfDirectoriesAreCountedExactly) {
+  const std::array<Inode, 2> both{Inode(make(kRootInode, "one", S_IFREG)),
+                                  Inode(make(kRootInode, "two", S_IFREG))};
+  const auto any_block = [&] { return (random() % 3 << (random() % 5 * 8)) + random() % 2 * 255; };
+  for (int step = 0; step < 1500 && !HasFailure(); ++step) {
+    const Inode file = both[step % 2];
+    const uint64_t at = any_block() * kBlockSize;
+    const std::string name = fmt::format("{:250}", random() % 80);
+    const std::function<int64_t()> changes[] = {
+        [&] { return write(file, any_block(), 2); },
+        [&] { return files().allocate(file, at, 5000, true, {}); },
+        [&] { return files().zero_range(file, at, 5000, false, {}); },
+        [&] { return files().own_block(file, any_block()), 0; },
+        [&] { return files().punch_hole(file, at, any_block() * kBlockSize, {}); },
+        [&] { return random() % 8 == 0 ? files().truncate(file, at, {}) : 0; },
+        [&] { return random() % 16 == 0 ? files().set_content_aside(file, {}) : 0; },
+        [&] {
+          return files().share({both[1 - step % 2], any_block()}, {file, any_block()}, 3, 0, {});
+        },
+        [&] { return files().take_snapshot({kRootInode}, {kByCommand}, {}); },
+        [&] { return files().link(file, kRootInode, name, {}); },
+        [&] { return files().unlink(kRootInode, name, {}); }};
+    changes[random() % std::size(changes)]();
+    if (step < 500) continue;
+    files().limit_folder(kRootInode, kUnlimited, "");
+    count();
+    uint64_t blocks = 0;
+    for (const Inode each : {kRootInode, both[0], both[1]})
+      blocks += files().attributes(each).blocks + overhead_of(files(), each);
+    EXPECT_EQ(files().quotas().folders.at(kRootInode).quota.used.blocks, blocks) << step;
+  }
 }
 
 TEST_F(Limited, AFullFolderTakesASmallerFileInPlaceOfALarger) {

@@ -280,7 +280,7 @@ class Trial {
     std::map<Inode, uint64_t> blocks;
     for (const Name& each : all_from(kRootInode)) {
       const FileSystem::Xattrs xattrs = files.xattrs(each.inode);
-      blocks[each.inode] = files.attributes(each.inode).blocks +
+      blocks[each.inode] = files.attributes(each.inode).blocks + overhead_of(files, each.inode) +
                            (xattrs.empty() ? 0 : blocks_for(encode(xattrs).size()));
       if (!S_ISREG(files.mode_of(each.inode))) continue;
       EXPECT_TRUE(content_of(files, each.inode) == model.contents[each.inode]);

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <deque>
+#include <numeric>
 
 #include "base/temporary_folder.h"
 #include "tests/volume/model.h"
@@ -50,6 +51,25 @@ inline Inode add_random_file(Replica& replica, size_t size) {
   files.write(file, 0, content, {});
   replica.advance(0);
   return file;
+}
+
+// What a quota counts for an inode besides its content and attributes, from where its blocks lie.
+inline uint64_t overhead_of(FileSystem& files, Inode inode) {
+  std::vector<uint64_t> blocks;
+  for (auto at = files.next_block(inode, 0); at; at = files.next_block(inode, *at + kBlockSize))
+    blocks.push_back(*at / kBlockSize);
+  if (S_ISDIR(files.mode_of(inode))) return std::max<size_t>(blocks.size(), 1) - 1;
+  const auto index = [&] {
+    std::set<std::pair<int, uint64_t>> nodes;
+    for (const uint64_t block : blocks) {
+      for (int bits = 0; blocks.back() >> bits != 0; bits += 8)
+        nodes.emplace(bits, block >> (bits + 8));
+    }
+    return nodes.size();
+  };
+  const uint64_t actual = index();
+  std::iota(blocks.begin(), blocks.end(), 0);
+  return actual - index() + files.attributes(inode).links / 16;
 }
 
 inline void expect_stored(const Folder& folder, const Model& model) {

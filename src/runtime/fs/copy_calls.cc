@@ -7,6 +7,7 @@
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
 #include "runtime/fs/snapshots.h"
+#include "runtime/fs/truncation.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -50,7 +51,8 @@ bool may_share(Node& node) {
 uint64_t common_hole(const Copy& copy, Inode source, Inode target) {
   const int64_t data = store().seek_data(source, copy.from);
   const uint64_t block = store().next_block(target, copy.to).value_or(UINT64_MAX);
-  return std::min({copy.size, data < 0 ? copy.size : data - copy.from, block - copy.to});
+  return std::min(
+      {copy.size, data < 0 ? copy.size : data - copy.from, block - std::min(block, copy.to)});
 }
 
 // What has moved to the pool, from that number on, is as warm as it was.
@@ -95,12 +97,33 @@ uint64_t share_some(Thread& thread, const Copy& copy) {
   return part.size;
 }
 
+// Where blocks cannot be shared, holes still stay holes. Returns how many bytes that did, and
+// otherwise ends the copy at the source's next hole.
+uint64_t skip_hole(Thread& thread, Copy& copy) {
+  const VolumeNode* source = VolumeNode::from(copy.source);
+  VolumeNode* target = VolumeNode::from(copy.target.node());
+  if (copy.size == 0 || !source || source->is_log() || target->is_log()) return 0;
+  const uint64_t end = copy.from + std::min(copy.size, kMostCopiedAtOnce);
+  checked(await_portion(thread, Portion::of_content(source->inode(), copy.from, end)));
+  const uint64_t largest = require_size_within_limit(thread, copy.to + 1);
+  const uint64_t hole =
+      std::min(common_hole(copy, source->inode(), target->inode()), largest - copy.to);
+  if (hole > 0 && copy.to + hole > target->attributes().size)
+    checked(set_size(thread, *target, copy.to + hole));
+  uint64_t next = copy.from;
+  while (next < end && store().seek_data(source->inode(), next) == static_cast<int64_t>(next))
+    next += kBlockSize - next % kBlockSize;
+  if (next > copy.from) copy.size = std::min(copy.size, next - copy.from);
+  return hole;
+}
+
 // Returns how many bytes it did.
-uint64_t copy_some(Thread& thread, const Copy& copy, File& reader) {
+uint64_t copy_some(Thread& thread, Copy copy, File& reader) {
   if (copy.size > 0 && (copy.from | copy.to) % kBlockSize == 0 && may_share(copy.source) &&
       may_share(copy.target.node())) {
     if (const uint64_t shared = share_some(thread, copy)) return shared;
   }
+  if (const uint64_t hole = skip_hole(thread, copy)) return hole;
   Bytes chunk(std::min(copy.size, kMostCopiedAtOnce - copy.from % kBlockSize));
   Buffers into(chunk);
   chunk.resize(checked(reader.read(thread, into, copy.from)));
@@ -154,7 +177,6 @@ class Clone : public Saved<Clone, Object> {
       : source_(&source), target_(&copy.target), from_(copy.from), to_(copy.to), left_(copy.size) {}
 
   Result go_on(Thread& thread) {
-    thread.call.source = Ref<Object>(this);
     thread.call.deadline.reset();
     const uint64_t size = source_->node().attributes().size;
     left_ = std::min(left_, size - std::min(size, from_));
@@ -165,10 +187,12 @@ class Clone : public Saved<Clone, Object> {
     left_ -= count;
     if (left_ == 0) return 0;
     VolumeNode& file = *VolumeNode::from(source_->node());
-    if (!file.is_past() && file.attributes().links > 0) {
+    if (!file.is_past()) {
       file.note_shared();
       source_ = make<RegularFile>(frozen(file), O_RDONLY);
     }
+    // Until now nothing had changed, and a call that parked began again.
+    thread.call.source = Ref<Object>(this);
     return yield_call(thread);
   }
 

@@ -68,6 +68,7 @@ void start(bool beside_jobs) {
   host_cache().forget();
   start_store(beside_jobs);
   settle_host_name();
+  start_quotas();
   if (!beside_jobs) mounts().plan();
 }
 
@@ -111,6 +112,7 @@ void save(Writer& writer) {
   writer(host_cache(), overlay(), mounts(), console_tail());
   save_store(writer);
   writer(saves());
+  save_quotas(writer);
   save_parking(writer);
   OpenFile::save_outside_files(writer);
   save_watches(writer);
@@ -122,6 +124,7 @@ void load(Reader& reader) {
   reader(host_cache(), overlay(), mounts(), console_tail());
   load_store(reader);
   reader(saves());
+  load_quotas(reader);
   load_parking(reader);
   OpenFile::load_outside_files(reader);
   load_watches(reader);

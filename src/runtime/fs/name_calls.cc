@@ -219,6 +219,8 @@ Result sys_linkat(Thread& thread, int from_directory, Address from, int to_direc
   const Ref<VolumeNode> file = writable_node(thread, source);
   if (file->attributes().links == 0 && !file->awaits_name()) return -ENOENT;
   directory.digest_change({file->inode()}, place.name);
+  if (source.directory && VolumeNode::from(*source.directory))
+    store().count_ahead(source.directory->key().inode, file->inode());
   const Growth growth(directory, 0, file->attributes().uid);
   checked(store().link(file->inode(), directory.inode(), place.name, host.clocks.real()));
   file->set_awaits_name(false);

@@ -183,7 +183,8 @@ Result sys_memfd_create(Thread& thread, Address name, uint32_t flags) {
   const Credentials& who = thread.credentials;
   const Growth growth(*VolumeNode::of(volume::kRootInode, false), 0, who.uid.file);
   const Inode inode = checked(store().create_unnamed(
-      {.mode = S_IFREG | 0777, .uid = who.uid.file, .gid = who.gid.file}, host.clocks.real()));
+      {.mode = S_IFREG | 0777, .uid = who.uid.file, .gid = who.gid.file}, host.clocks.real(),
+      find_directory(std::string(volume::kScratchRoot) + "/dev/shm")));
   const Ref<VolumeNode> node = VolumeNode::of(inode, false);
   node->set_name(nullptr, fmt::format("memfd:{}", label));
   return install_file(thread, node->open(thread, status_flags(O_RDWR)), flags & MFD_CLOEXEC);

@@ -2,6 +2,7 @@
 
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/parking.h"
+#include "runtime/host/host.h"
 #include "runtime/kernel/refusal.h"
 #include "volume/tree.h"
 
@@ -19,12 +20,52 @@ constexpr size_t kFoldersInAPage = 16;  // Checking a path may wait for the disk
 constexpr size_t kNamesAtOnce = 64;
 constexpr size_t kStepsInAnEntry = 8;
 
-void count_data_folders() {
-  for (const Inode folder : mounts().data_folders()) {
-    if (store().quotas().folders.contains(folder) || !store().is_intact(folder)) continue;
-    if (store().is_intact(store().attributes(folder).parent))
-      store().limit_folder(folder, kUnlimited, "");
+// Of the root. Without it, the counts are as 0.5.0 left them.
+constexpr std::string_view kCountedAnew = "understudy.counted";
+
+// Whether what is counted is what this server can reach.
+bool has_followed_mounts = false;
+
+std::vector<Inode> mounted_folders() {
+  std::vector<Inode> folders;
+  for (const Mounts::Mount& mount : mounts().all()) {
+    if (const VolumeNode* folder = VolumeNode::from(*mount.root))
+      folders.push_back(folder->inode());
   }
+  return folders;
+}
+
+void unless_lost(const std::function<void()>& work) try { work(); } catch (const volume::Lost&) {
+  has_followed_mounts = false;
+}
+
+// A folder that has left `data` keeps its limits, in case it returns.
+void follow_mounts() {
+  if (mounts().still_planned() > 0 || mounts().all().empty()) return;
+  if (std::exchange(has_followed_mounts, true)) return;
+  const std::vector<Inode> tops = mounted_folders();
+  const auto& folders = store().quotas().folders;
+  for (const auto& each : folders) {
+    if (each.second.outer != 0) continue;
+    unless_lost([&] {
+      if (std::ranges::none_of(tops, std::bind_front(is_within, each.first)))
+        store().stop_counting(each.first);
+    });
+  }
+  for (const Inode top : tops) {
+    const auto known = folders.contains(top) ? folders.at(top) : volume::Quotas::Folder();
+    unless_lost([&] { store().limit_folder(top, known.quota.limit, known.path); });
+  }
+  unless_lost([] {
+    if (store().xattrs(volume::kRootInode).contains(kCountedAnew)) return;
+    store().count_anew();
+    without_limit([] {
+      const FileTime changed = store().attributes(volume::kRootInode).changed;
+      const int error = store().set_xattr(volume::kRootInode, kCountedAnew, {}, 0, changed);
+      if (error != 0)
+        notice("quotas will be counted again at each start: {}", std::strerror(-error));
+    });
+  });
 }
 
 // Returns whether it has nothing to wait for.
@@ -43,6 +84,9 @@ bool count_some(Inode directory, uint64_t offset) try {
     goes_on &= is_warm_or_wanted(Portion::of_inode(child));
     if (!goes_on) continue;
     if (store().is_intact(child)) store().count_child(directory, child);
+    // It may be a data folder inside one that has left.
+    if (store().quotas().folders.contains(child) && !store().is_counted(directory))
+      has_followed_mounts = false;
     store().note_counted(directory, next);
   }
   if (goes_on && children.size() < kNamesAtOnce) store().note_counted(directory, std::nullopt);
@@ -73,6 +117,7 @@ void limit_folder(Words words) try {
   const auto& folders = store().quotas().folders;
   require_place(folders, folder, "folders");
   const Amount before = folders.contains(folder) ? folders.at(folder).quota.limit : kUnlimited;
+  if (folders.contains(folder)) store().count_anew();
   store().limit_folder(folder, changed(before, words), words[1]);
 } catch (const volume::Lost&) {
   throw Refusal{fmt::format("{} is damaged on every replica", words[1])};
@@ -109,7 +154,7 @@ std::string list_users(uint32_t from) {
 std::string present_path(Inode inode, const volume::Quotas::Folder& folder) try {
   if (find_directory(folder.path) == inode) return folder.path;
   const std::optional<std::string> path = store().path_of(inode);
-  if (path) store().limit_folder(inode, folder.quota.limit, *path);
+  if (path) store().note_path(inode, *path);
   return path.value_or("");
 } catch (const volume::Lost&) {
   return folder.path;
@@ -132,7 +177,7 @@ std::string run_quota_command(Words words) {
   const volume::Quotas& quotas = store().quotas();
   if (words.size() == 4) {
     set_limit(words);
-    count_data_folders();
+    if (quotas.are_used()) follow_mounts();
     return "";
   }
   if (words.size() == 1 && words[0] == "summary")
@@ -148,14 +193,30 @@ std::string run_quota_command(Words words) {
 void count_for_quotas() {
   const volume::Quotas& quotas = store().quotas();
   if (!quotas.are_used()) return;
-  count_data_folders();
+  follow_mounts();
   // The latest first, which goes deep before wide, and so keeps the list short.
   for (size_t step = 0; !quotas.uncounted.empty(); ++step) {
     const auto [directory, offset] = *quotas.uncounted.rbegin();
+    if (directory == volume::Quotas::kEverything)
+      return store().note_counted(directory, std::nullopt);
     if (step == kStepsInAnEntry)
       return want_portion(Portion::of_inode(directory));  // For the next entry.
     if (!count_some(directory, offset)) return;
   }
+}
+
+void start_quotas() {
+  has_followed_mounts = false;
+  store().set_server_user(host.server.uid);
+}
+
+void save_quotas(Writer& writer) {
+  writer(has_followed_mounts, host.server.uid);
+}
+
+void load_quotas(Reader& reader) {
+  reader(has_followed_mounts);
+  store().set_server_user(reader.read<uint32_t>());
 }
 
 }  // namespace understudy::runtime::fs

@@ -1,8 +1,10 @@
-// Carries out `understudy quota`, and counts what the data folders already hold.
+// Carries out `understudy quota`, and counts what the server's folders already hold.
 #pragma once
 
 #include <span>
 #include <string>
+
+#include "base/codec.h"
 
 namespace understudy::runtime::fs {
 
@@ -16,5 +18,9 @@ std::string run_quota_command(std::span<const std::string> words);
 
 // Does a share of that counting, of what is in memory. Call it in each entry.
 void count_for_quotas();
+
+void start_quotas();
+void save_quotas(Writer& writer);
+void load_quotas(Reader& reader);
 
 }  // namespace understudy::runtime::fs

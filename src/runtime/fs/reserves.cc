@@ -11,6 +11,7 @@ constexpr uint64_t kPartHeldBack = 8;
 constexpr uint64_t kMostHeldBack = 1 << 18;  // 1 GiB.
 constexpr size_t kKinds = 4;
 constexpr uint64_t kPartForAFloor = 20;
+constexpr uint64_t kPartForFolders = 4;
 constexpr uint64_t kPartForOtherParts = 8;
 
 uint64_t excess(uint64_t value, uint64_t over) {
@@ -22,6 +23,19 @@ uint64_t excess(uint64_t value, uint64_t over) {
 void Reserves::set_limit(uint64_t limit) {
   held_back_ = std::min(limit / kPartHeldBack, kMostHeldBack);
   common_ = limit - held_back_;
+}
+
+uint64_t Reserves::floors_of_other_folders(Account account) const {
+  if (data_folders_ == 0) return 0;
+  std::map<uint64_t, uint64_t> drawn;
+  for (const auto& [other, debt] : debts_) {
+    if (other.kind() == account.kind() && other.folder != account.folder)
+      drawn[other.folder] += debt;
+  }
+  const uint64_t floor = held_back_ / kPartForFolders / data_folders_;
+  uint64_t floors = floor * (data_folders_ - 1);
+  for (const auto& [folder, debt] : drawn) floors = excess(floors, std::min(floor, debt));
+  return floors;
 }
 
 uint64_t Reserves::unspent(Account account) const {
@@ -37,6 +51,7 @@ uint64_t Reserves::unspent(Account account) const {
   for (size_t kind = 0; kind < kKinds; ++kind) {
     if (kind != account.kind()) floors += excess(held_back_ / kPartForAFloor, of_kinds.at(kind));
   }
+  if (account.is_data) floors += floors_of_other_folders(account);
   const uint64_t left = excess(held_back_, owed_ - of_folder);
   const uint64_t for_folder = std::min(left / 3, excess(left, floors) / 2);
   const uint64_t for_part = excess(for_folder, of_folder - own);

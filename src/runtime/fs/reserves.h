@@ -2,8 +2,8 @@
 //
 // Part of the limit is held back, and the rest is common. Once that is full, a folder may draw a
 // third of what the others have left of the part held back, once for root's files and once for the
-// rest. However many do so, they leave a floor for each other kind of account. One part of a folder
-// also leaves some for its other parts.
+// rest. However many do so, they leave a floor for each other kind of account, and for each
+// other data folder. One part of a folder also leaves some for its other parts.
 //
 // Nothing records which account a block belongs to: unless it is told who freed them, blocks pay
 // off the smallest debts first, which are not the filler's.
@@ -30,6 +30,7 @@ class Reserves {
 
   // Sizes are in blocks.
   void set_limit(uint64_t limit);
+  void set_data_folders(uint64_t count) { data_folders_ = count; }
   // The use at which the common part is full, and how much of it is left.
   uint64_t common_limit() const;
   uint64_t common_room(uint64_t used) const;
@@ -43,14 +44,18 @@ class Reserves {
   // What was freed pays off no other account's debt.
   void shrank(Account account, uint64_t before, uint64_t after);
 
-  void fields(auto& archive) { archive(common_, held_back_, debts_, owed_, common_used_); }
+  void fields(auto& archive) {
+    archive(common_, held_back_, data_folders_, debts_, owed_, common_used_);
+  }
 
  private:
+  uint64_t floors_of_other_folders(Account account) const;
   uint64_t unspent(Account account) const;
   void repay(uint64_t used);
 
   uint64_t common_ = 0;
   uint64_t held_back_ = 0;
+  uint64_t data_folders_ = 0;
   std::map<Account, uint64_t> debts_;
   uint64_t owed_ = 0;         // Their sum.
   uint64_t common_used_ = 0;  // When last seen. Above `common_` if the limit was lowered.

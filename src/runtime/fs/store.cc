@@ -8,6 +8,7 @@
 #include "runtime/fs/reaper.h"
 #include "runtime/host/host.h"
 #include "volume/program.h"
+#include "volume/tree.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -40,8 +41,21 @@ uint64_t allowance() {
 }
 
 void apply_limit() {
+  reserves().set_data_folders(host.server.data.size());
   reserves().set_limit(server_limit() / volume::kBlockSize);
   allow_common_room();
+}
+
+// What is made in them from now on is marked too.
+void mark_scratch_folders() try {
+  const Inode top = make_directories(volume::kScratchRoot);
+  if (store().is_scratch(top)) return;
+  for_each_directory(top, [](Inode directory) {
+    store().mark_as_scratch(directory);
+    return true;
+  });
+} catch (const volume::Lost&) {
+  // The rest are kept by snapshots, as data is.
 }
 
 class LiftedQuotas {
@@ -101,6 +115,7 @@ Reserves& reserves() {
 
 void start_store(bool beside_jobs) {
   store().free_orphans();
+  mark_scratch_folders();
   if (!beside_jobs) own_bytes = 0;
   on_every_disk = 0;
   apply_limit();

@@ -83,7 +83,9 @@ uint64_t room_for(const VolumeNode& file) {
   return room_at(file, file.attributes().uid) / kBlockSize;
 }
 
-bool has_room(const VolumeNode& file, uint64_t blocks) {
+// For new blocks in place of so many shared ones.
+bool has_room(const VolumeNode& file, uint64_t shared) {
+  const uint64_t blocks = volume::with_index_among(shared, file.attributes().blocks);
   return is_in_common_room(blocks) || blocks <= room_for(file);
 }
 
@@ -92,18 +94,17 @@ uint64_t blocks_of_content(const Attributes& file) {
   return std::min(file.blocks, blocks_for(file.size));
 }
 
-// How far apart its blocks may come to lie again, or zero if there is no room for them at all.
-// Those of a sparse file may then need more index than they had.
-uint64_t reach_with_room(const VolumeNode& file, uint64_t shared) {
+// Where there is room for the most that it can be, the disk need not be read.
+int64_t index_for_holes(const VolumeNode& file) {
   const Attributes facts = file.attributes();
-  const uint64_t blocks = blocks_of_content(facts);
-  const uint64_t needed = volume::with_index_among(shared, facts.blocks);
-  if (has_room(file, needed + volume::most_index_for_holes(blocks, blocks_for(facts.size))))
-    return blocks_for(facts.size);
-  return has_room(file, needed) ? blocks : 0;
+  const uint64_t most = volume::most_index_for_holes(facts.blocks, blocks_for(facts.size));
+  if (most == 0 ||
+      (!store().is_counted(file.inode()) && is_in_common_room(2 * (facts.blocks + most))))
+    return most;
+  return store().index_for_holes(file.inode());
 }
 
-Result cut(Thread& thread, VolumeNode& file, uint64_t size, uint64_t reach,
+Result cut(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room,
            std::optional<uint64_t> shared = std::nullopt) {
   drop_privileges_for_write(thread.credentials, file);
   file.digest_change({size});
@@ -111,12 +112,14 @@ Result cut(Thread& thread, VolumeNode& file, uint64_t size, uint64_t reach,
   const Inode inode = file.inode();
   const Attributes before = file.attributes();
   const uint64_t had = blocks_of_content(before);
+  const int64_t index = size == 0 ? store().claim_of(inode).index + index_for_holes(file) : 0;
   const Growth growth(file, before.blocks * kBlockSize);
   if (size == 0 && reaper().wants(inode))
     reaper().take(store().set_content_aside(inode, host.clocks.real()), shared);
   const Result result = store().truncate(inode, size, host.clocks.real());
-  if (const uint64_t has = file.attributes().blocks; reach > 0 && has < had) {
-    store().add_claim(inode, had - has, reach);
+  if (const uint64_t has = file.attributes().blocks; keeps_room && has < had) {
+    store().add_claim(inode, had - has, blocks_for(before.size),
+                      size == 0 ? index : store().claim_of(inode).index);
     saves().begin(file, had);
   }
   if (file.mapping()) file.mapping()->follow_size();
@@ -133,15 +136,14 @@ Result empty_file(Thread& thread, VolumeNode& file) {
   } else if (!is_in_common_room(volume::with_index(facts.blocks))) {
     shared = count_shared(thread, file, room_for(file));
   }
-  const uint64_t reach = reach_with_room(file, shared.value_or(facts.blocks));
-  if (reach < blocks_of_content(facts)) return -ENOSPC;
-  return cut(thread, file, 0, reach, shared);
+  if (!has_room(file, shared.value_or(facts.blocks))) return -ENOSPC;
+  return cut(thread, file, 0, true, shared);
 }
 
 Result set_size(Thread& thread, VolumeNode& file, uint64_t size) {
-  if (size >= file.attributes().size || !file.has_writers()) return cut(thread, file, size, 0);
+  if (size >= file.attributes().size || !file.has_writers()) return cut(thread, file, size, false);
   const uint64_t shared = store().shared_blocks(file.inode(), size, kLargestFile);
-  return cut(thread, file, size, reach_with_room(file, shared));
+  return cut(thread, file, size, has_room(file, shared));
 }
 
 }  // namespace understudy::runtime::fs

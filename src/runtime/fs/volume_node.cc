@@ -135,6 +135,7 @@ Ref<Node> VolumeNode::child(Thread& thread, std::string_view name, const Ahead& 
   }
   if (found == -ENOENT) return overlay().child_from_host(thread, *this, name, ahead);
   await_inode(thread, checked(found));
+  store().note_found(inode_, found);
   const Ref<VolumeNode> node = named(found, name);
   if (!node->is_directory()) return node;
   overlay().follow_host(thread, *node);

@@ -13,7 +13,7 @@ Each had inferred the freed room from the volume's one count, which the reaper, 
 | **A claim: the file may fill as many holes as it lost blocks, whatever the limits say** | Chosen. It is counted in the file's own blocks, so nothing else can move it. Others see it as used |
 
 A claim keeps the index too, by its upper bound. Otherwise a user could cut a dense file and write it back with one block in each 256 MiB, which takes three times the room.
-A snapshot between two writes shares the block in which the first ended, so that one may be copied beyond the limit.
+A snapshot between two writes shares the block in which the first ended, so that one may be copied beyond the limit. So may [a few others](bugs/snapshot-amid-a-save-lost-the-file.md).
 
 ## For how long
 
@@ -29,7 +29,8 @@ No call says that a save is over. `truncate -s 0`, to make room, makes the same 
 |---|---|
 | Until it is closed | A database that trims its log, or a log that is rotated by copying, would hold the room for good |
 | A fixed minute | A slow upload would lose it |
-| **While it is written to in each minute, but not if someone was appending when it was cut** | Chosen. A save that stalls for over a minute competes for room again |
+| While it is written to in each minute, unless someone was appending when it was cut | Built first. A model tester ran SQLite's `VACUUM` and then updated a row every 10 s: 12 KiB counted as 38 MiB, for good |
+| **While it regains a thousandth, or 1 MiB, in each minute, if it was emptied and nobody was appending** | Chosen. A save that stalls for over a minute competes for room again |
 
 ## What checks it
 

@@ -10,6 +10,8 @@ struct Claim {
   uint64_t index_left() const;
   // How many holes it may fill from that block on.
   uint64_t left_from(uint64_t block) const;
+  // For a hole, or a shared block. Returns whether it could.
+  bool spend_on(uint64_t block, bool is_hole);
 
   uint64_t left = 0;   // How many holes it may still fill,
   uint64_t reach = 0;  // before this block.
@@ -17,8 +19,10 @@ struct Claim {
   // The index that it may still add for holes. Far below zero, it is being written otherwise than
   // it was, and limits apply.
   int64_t index = 0;
-  // The last one that was written. A snapshot may come before the write that completes it.
+  // The last one that was written. A clone may come before the write that completes it.
   uint64_t open_block = UINT64_MAX;
+  // How many more it may copy from the last snapshot, as when it goes back to fill in a header.
+  uint64_t copies = 0;
   uint64_t uses = 0;
   // Whom it counts for.
   uint32_t uid = 0;

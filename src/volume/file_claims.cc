@@ -6,6 +6,9 @@
 namespace understudy::volume {
 namespace {
 
+// The volume may pass its limit by so many blocks.
+constexpr uint64_t kCopiesForASnapshot = 256;
+
 uint64_t blocks_kept_by(const Claim& claim) {
   return with_index(claim.whole) - with_index(claim.whole - claim.left) + claim.index_left();
 }
@@ -14,6 +17,13 @@ uint64_t blocks_kept_by(const Claim& claim) {
 
 uint64_t Claim::index_left() const {
   return left > 0 && index > 0 ? std::min<uint64_t>(index, most_index_for_holes(whole, reach)) : 0;
+}
+
+bool Claim::spend_on(uint64_t block, bool is_hole) {
+  if (!is_hole && block == open_block) return true;
+  if (is_hole ? left_from(block) == 0 : copies == 0 || block >= reach) return false;
+  --(is_hole ? left : copies);
+  return true;
 }
 
 uint64_t Claim::left_from(uint64_t block) const {
@@ -66,11 +76,19 @@ void FileSystem::follow_claim(Inode file, const InodeRecord& before, const Inode
   set_claim(file, claim);
 }
 
+void FileSystem::allow_copies() {
+  for (auto& [file, claim] : claims_) claim.copies = kCopiesForASnapshot / claims_.size();
+}
+
 void FileSystem::note_use_of_claim(Inode file, uint64_t first, uint64_t end) {
   const auto found = claims_.find(file);
   if (found == claims_.end() || first >= found->second.reach) return;
-  found->second.open_block = end - 1;
-  ++found->second.uses;
+  Claim& claim = found->second;
+  if (claim.copies > 0)
+    claim.copies -=
+        std::min(claim.copies, shared_blocks(file, first * kBlockSize, end * kBlockSize));
+  claim.open_block = end - 1;
+  ++claim.uses;
 }
 
 uint64_t FileSystem::shared_blocks(Inode file, uint64_t start, uint64_t end) {

@@ -58,6 +58,8 @@ int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
   if (bytes.empty()) return lack_of_room(file);
   const uint64_t end = offset + bytes.size();
   require_intact(file, {offset, end});
+  // A mapping's pages have no time, and come at moments that differ between replicas.
+  if (now) note_use_of_claim(file, offset / kBlockSize, blocks_for(end));
   InodeRecord record = record_to_change(file);
   const auto put = [&] {
     if (!record.is_plain()) {
@@ -72,8 +74,6 @@ int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
   record.attributes.size = std::max(record.attributes.size, end);
   touch(record.attributes, now);
   save_record(file, record);
-  // A mapping's pages have no time, and come at moments that differ between replicas.
-  if (now) note_use_of_claim(file, offset / kBlockSize, blocks_for(end));
   return bytes.size();
 }
 
@@ -95,10 +95,7 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
   for (uint64_t block = first; end - block > std::min(free, allowed); ++block) {
     const bool is_hole = !store_.has(object, block);
     if (!is_hole && !(overwrites && is_kept(file, block))) continue;
-    if (is_hole ? claim.left_from(block) > 0 : block == claim.open_block) {
-      claim.left -= is_hole ? 1 : 0;
-      continue;
-    }
+    if (claim.spend_on(block, is_hole)) continue;
     if (free-- == 0 || (is_hole && allowed-- == 0))
       return std::max(block * kBlockSize, offset) - offset;
   }
@@ -171,6 +168,11 @@ std::optional<uint64_t> FileSystem::next_block(Inode file, uint64_t offset) {
 uint64_t FileSystem::end_of_blocks(Inode file) {
   const std::optional<uint64_t> block = store_.tree().last_block(file);
   return block ? (*block + 1) * kBlockSize : 0;
+}
+
+uint64_t FileSystem::most_blocks_in(Inode file, uint64_t start, uint64_t end) {
+  const uint64_t last = blocks_for(std::min(end, end_of_blocks(file)));
+  return std::min(attributes(file).blocks, last - std::min(last, start / kBlockSize));
 }
 
 int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now) {

@@ -127,6 +127,14 @@ bool FileSystem::has_names_elsewhere(Inode directory) {
          });
 }
 
+Amount FileSystem::held_by(Inode inode) {
+  const auto own = quotas().folders.find(inode);
+  if (own != quotas().folders.end()) return own->second.quota.used;
+  const Amount amount = amount_of(record_of(inode));
+  const Claim claim = claim_of(inode);
+  return {amount.blocks + claim.left + claim.index_left(), amount.files};
+}
+
 // What was beyond its owner's limit as a scratch file, or counted for nobody, cannot come in.
 bool FileSystem::fits_owner(Inode inode, Inode to_directory, Inode replaced) {
   const InodeRecord record = record_of(inode);
@@ -135,10 +143,10 @@ bool FileSystem::fits_owner(Inode inode, Inode to_directory, Inode replaced) {
   const uint32_t uid = record.attributes.uid;
   const bool frees =
       replaced != 0 && attributes(replaced).uid == uid && attributes(replaced).links == 1;
-  const Amount growth =
-      excess(amount_of(record), frees ? amount_of(record_of(replaced)) : Amount());
+  const Amount held = held_by(inode);
+  const Amount growth = excess(held, frees ? amount_of(record_of(replaced)) : Amount());
   Quota others = quotas().of_user(uid);
-  if (record.folder != 0) others.used = excess(others.used, amount_of(record));
+  if (record.folder != 0) others.used = excess(others.used, held);
   return excess(growth, others.room()) == Amount();
 }
 
@@ -153,12 +161,6 @@ int FileSystem::check_move(Inode inode, Inode to_directory, Inode replaced, uint
       (S_ISDIR(mode_of(inode)) ? has_names_elsewhere(inode) : names_left > 0)) {
     return -EXDEV;
   }
-  const auto held_by = [this](Inode each) {
-    const auto own = quotas().folders.find(each);
-    if (own != quotas().folders.end()) return own->second.quota.used;
-    const Amount amount = amount_of(record_of(each));
-    return Amount{amount.blocks + claim_of(each).left, amount.files};
-  };
   const Amount growth = excess(held_by(inode), replaced != 0 ? held_by(replaced) : Amount());
   return quotas().admits_move(growth, from, to) && fits_owner(inode, to_directory, replaced)
              ? 0

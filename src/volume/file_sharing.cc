@@ -43,7 +43,7 @@ int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64
   const uint64_t claimed = claim_of(target).left_from(to.block);
   if (growth - std::min(growth, claimed) > room_at(target, attributes(target).uid).blocks)
     return -EDQUOT;
-  if (added > claimed && free_blocks() == 0) return -ENOSPC;
+  if (growth > claimed && free_blocks() == 0) return -ENOSPC;
   note_use_of_claim(target, to.block, to.block + count);
 
   // The new links are counted first, since the target may hold the only old ones.

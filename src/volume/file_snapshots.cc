@@ -12,6 +12,7 @@ SnapshotNumber FileSystem::take_snapshot(std::set<Inode> tops, std::set<Interval
                                          FileTime now) {
   header_.history.changed = now;
   ++history_changes_;
+  allow_copies();
   return header_.history.add(std::move(tops), std::move(keepers), now);
 }
 

@@ -126,6 +126,8 @@ class FileSystem {
   std::optional<uint64_t> next_block(Inode file, uint64_t offset);
   // Where its last block ends, likewise.
   uint64_t end_of_blocks(Inode file);
+  // The most blocks that it can have in the range, which is exact unless it has holes.
+  uint64_t most_blocks_in(Inode file, uint64_t start, uint64_t end);
   int punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now);  // Keeps the size.
   // As fallocate(2): fills the range's holes, so that writing there cannot meet ENOSPC.
   int allocate(Inode file, uint64_t offset, uint64_t length, bool keep_size,
@@ -305,6 +307,7 @@ class FileSystem {
   int check_room(Inode directory, const NewInode& what);
   int check_move(Inode inode, Inode to_directory, Inode replaced, uint32_t names_left);
   bool has_names_elsewhere(Inode directory);
+  Amount held_by(Inode inode);
   bool fits_owner(Inode inode, Inode to_directory, Inode replaced);
   int check_room_for_name(Inode directory, std::string_view name, uint64_t besides = 0);
   void count_for(Inode inode, Inode folder);
@@ -320,6 +323,8 @@ class FileSystem {
 
   // file_claims.cc
   void follow_claim(Inode file, const InodeRecord& before, const InodeRecord& after);
+  void allow_copies();
+  // Before those blocks are changed.
   void note_use_of_claim(Inode file, uint64_t first, uint64_t end);
 
   // file_versions.cc

@@ -103,6 +103,7 @@ bool FileSystem::owns_block(Inode file, uint64_t block) {
 }
 
 void FileSystem::own_block(Inode file, uint64_t block) {
+  note_use_of_claim(file, block, block + 1);
   InodeRecord record = record_to_change(file);
   std::array<uint8_t, kBlockSize> content;
   whereabouts_of(file).read(block * kBlockSize, content);
@@ -112,7 +113,6 @@ void FileSystem::own_block(Inode file, uint64_t block) {
     record.attributes.blocks += store_.write(file, block * kBlockSize, content).blocks_added;
   });
   save_record(file, record);
-  note_use_of_claim(file, block, block + 1);
 }
 
 // Leaves, of the blocks [first, end), only those that may be overwritten or erased. A version is

@@ -25,8 +25,11 @@ struct Quota {
   Amount used;
   Amount limit = kUnlimited;
 
-  // Even an empty file takes room, for its inode and its name. So each block allows one file.
-  Amount most() const { return {limit.blocks, std::min(limit.files, limit.blocks)}; }
+  // Even an empty file takes room, for its inode and its name. So unless files have a limit of
+  // their own, each block allows one.
+  Amount most() const {
+    return {limit.blocks, limit.files != kUnlimited.files ? limit.files : limit.blocks};
+  }
   Amount room() const { return excess(most(), used); }
   bool operator==(const Quota&) const = default;
 };

@@ -67,6 +67,17 @@ os.rename('first', 'box/first'), os.rename('box', 'limited/box')
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
+TEST(Quotas, KeptRoomMovesWithItsFile) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {"os.mkdir('limited'), put('large', 5 * MIB)",
+                         "os.truncate('large', 0), os.rename('large', 'limited/large')"});
+  take_steps(rig);
+  built_in(rig, {"quota", "folder", "/srv/share/limited", "100", "same"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok EDQUOT ");
+}
+
 TEST(Quotas, AFolderCountsOnlyWhileItIsInData) {
   Rig rig;
   const auto serve = [&](std::vector<std::string> data) {

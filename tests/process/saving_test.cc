@@ -1,6 +1,7 @@
 // Saving as many bytes over a file works, or is refused before the old content goes.
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <random>
 
 #include "tests/process/room.h"
@@ -138,6 +139,90 @@ with open('new', 'w+b', 0) as new: )";
        removes + "new.truncate(40 * MIB), mmap.mmap(new.fileno(), 0).write(b'n' * 40 * MIB)"});
   take_steps(rig, 3);
   EXPECT_EQ(results(rig), "ok ok ok ok ");
+}
+
+TEST(Saving, ATrimmedDatabaseOrAQuietLogDoesNotKeepItsRoom) {
+  Rig rig;
+  const std::string goes_on = "os.pwrite(database, b'row', 0), os.write(log, b'n' * 4096)";
+  start_on_small_volume(rig, 64 * kMiB,
+                        {R"(
+put('database', 20 * MIB), put('log', 20 * MIB), fill('filler')
+database, log = os.open('database', os.O_WRONLY), os.open('log', os.O_WRONLY | os.O_TRUNC)
+os.ftruncate(database, 8192)
+)",
+                         goes_on, "assert round(room() / MIB) == 40"});
+  for (int step = 0; step < 3; ++step) {
+    take_steps(rig);
+    rig.let_pass(50s);
+  }
+  EXPECT_EQ(results(rig), "ok ok ok ok ");
+}
+
+TEST(Saving, ACallStopsWaitingIfNoRoomComes) {
+  Rig rig;
+  start_on_small_volume(rig, 64 * kMiB, {R"(
+put('large', 40 * MIB)
+with user(BOB): fill('upload')
+def churn(name):
+    while not kept: error_of(clone, 'large', name), error_of(os.remove, name)
+for name in 'abcd': threading.Thread(target=churn, args=name).start()
+time.sleep(2)
+with user(BOB): kept.append(error_of(put, 'upload', 8 * MIB, 'ab'))
+assert kept == ['ENOSPC']
+)"});
+  rig.run({Signal{SIGUSR1}});
+  for (int entry = 0; entry < 400; ++entry) {
+    rig.let_pass(50ms);
+    rig.run();
+  }
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
+TEST(Saving, ASaveCanGoBackToItsHeaderAfterASnapshot) {
+  Rig rig;
+  start_on_small_volume(
+      rig, 16 * kMiB,
+      {"put('zip', 2 * MIB), fill('filler'); file = open('zip', 'wb', 0); file.write(b'n' * MIB)",
+       "fill('filler'), file.write(b'n' * MIB), file.seek(14), file.write(b'checksum')"});
+  take_steps(rig);
+  take_snapshot(rig);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+TEST(Saving, ACopyOverAsManyBlocksNeedsNoRoom) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB, {R"(
+put('source', MIB), put('document', MIB), fill('filler')
+os.posix_fallocate(fd := os.open('document', os.O_WRONLY | os.O_TRUNC), 0, MIB), fill('filler')
+assert os.copy_file_range(os.open('source', os.O_RDONLY), fd, MIB) == MIB
+)"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
+TEST(Saving, ALongCallThatIsRefusedHasChangedNothing) {
+  Rig rig;
+  start_on_small_volume(rig, 300 * kMiB,
+                        {R"(
+def allocate(name, start, size): os.posix_fallocate(os.open(name, os.O_CREAT | os.O_WRONLY), start, size)
+with user(ALICE):
+    put('large', MIB), allocate('large', 0, 130 * MIB), put('small', MIB)
+    before = os.stat('large'), os.stat('small')
+    assert error_of(allocate, 'large', 130 * MIB, 128 * MIB) == 'EDQUOT'
+    assert error_of(fcntl.ioctl, open('small', 'r+'), 0x40049409, os.open('large', 0)) == 'EDQUOT'
+    assert (os.stat('large'), os.stat('small')) == before
+)",
+                         R"(
+with user(ALICE): allocate('filler', 0, room() - 2 * MIB), fill('filler')
+os.truncate('large', 5000)
+)"});
+  limit_each_user(rig, 200 * kMiB);
+  take_steps(rig);
+  limit_each_user(rig, kGiB);
+  take_snapshot(rig);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
 TEST(Saving, ANewFileHasItsAccessListOrIsNotMade) {

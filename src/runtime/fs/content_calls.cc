@@ -124,13 +124,8 @@ Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, i
   if (!node) return -ENODEV;
   if (end > volume::kLargestFile) return -EFBIG;
   if (!keep_size && end > node->attributes().size) require_size_within_limit(thread, end);
-  if (!punches && end - offset > kShare) {
-    const volume::Attributes stored = store().attributes(node->inode());
-    const uint64_t own = stored.blocks + store().claim_of(node->inode()).left;
-    const uint64_t needed = std::max(volume::blocks_for(length), own) - own;
-    if (needed > store().quota_at(node->inode(), stored.uid).room().blocks) return -EDQUOT;
-    if (needed * volume::kBlockSize > room_at(*node, stored.uid)) return -ENOSPC;
-  }
+  if (!punches && end - offset > kShare)
+    require_room(*node, {end - length, end - offset}, volume::blocks_for(length));
   return change_range(thread, *node, mode, offset, end);
 }
 

@@ -25,6 +25,9 @@ constexpr uint64_t kMostSharedAtOnce = 4 * kMiB;
 // Sharing a block takes as long as copying so many bytes.
 constexpr uint64_t kCostOfSharing = 1024;
 
+// With the pool's index and counts, so many links take one.
+constexpr uint64_t kLinksForABlock = 100;
+
 struct Copy {
   Node& source;
   uint64_t from = 0;
@@ -246,6 +249,13 @@ Result clone_file(Thread& thread, OpenFile& target, uint32_t request, uint64_t a
   if (copy.to > INT64_MAX || !is_aligned(copy)) return -EINVAL;
   require_apart(copy);
   require_size_within_limit(thread, copy.to + copy.size);
+  if (copy.size > kMostCopiedAtOnce) {
+    const uint64_t blocks = std::min(source.node().attributes().blocks, volume::blocks_for(size));
+    const uint64_t elsewhere = volume::blocks_for(size) - volume::blocks_for(copy.size);
+    const bool shares = may_share(source.node()) && may_share(target.node());
+    require_room(*VolumeNode::from(target.node()), {copy.to, copy.size},
+                 blocks - std::min(blocks, elsewhere), shares ? kLinksForABlock : 1);
+  }
   return make<Clone>(source, copy)->go_on(thread);
 }
 

@@ -78,6 +78,18 @@ bool has_room_to_write(const VolumeNode& file, uint64_t offset, uint64_t length)
   return store().has_room_to_write(file.inode(), offset, length);
 }
 
+void require_room(const VolumeNode& file, volume::Extent range, uint64_t blocks,
+                  uint64_t for_each_stored) {
+  const uint32_t owner = file.attributes().uid;
+  const uint64_t room = room_at(file, owner) / volume::kBlockSize;
+  const uint64_t own =
+      store().most_blocks_in(file.inode(), range.offset, range.offset + range.length) +
+      store().claim_of(file.inode()).left;
+  const uint64_t needed = blocks - std::min(blocks, own);
+  if (needed > store().quota_at(file.inode(), owner).room().blocks) fail(EDQUOT);
+  if (needed / for_each_stored > room) fail(ENOSPC);
+}
+
 uint64_t room_at(const VolumeNode& place, uint32_t owner) {
   saves().expire();
   const uint64_t blocks = reserves().room_of(account_of(place, owner), taken_blocks());

@@ -31,6 +31,10 @@ void give_back(const std::optional<Reserves::Account>& account, const std::funct
 void release_file(const VolumeNode& file);
 
 bool has_room_to_write(const VolumeNode& file, uint64_t offset, uint64_t length);
+// For a call that takes several turns, so that it is refused before the first. It will leave
+// `blocks` in that range, of which one in `for_each_stored` takes room on the volume.
+void require_room(const VolumeNode& file, volume::Extent range, uint64_t blocks,
+                  uint64_t for_each_stored = 1);
 // How many bytes that user could add there.
 uint64_t room_at(const VolumeNode& place, uint32_t owner);
 

@@ -4,6 +4,8 @@
 
 #include "runtime/fs/parking.h"
 #include "runtime/fs/store.h"
+#include "runtime/host/host.h"
+#include "runtime/kernel/thread.h"
 #include "volume/dense.h"
 #include "volume/tree.h"
 
@@ -19,6 +21,8 @@ constexpr uint64_t kBytesPerFile = 256 * kKiB;
 constexpr size_t kMostFiles = 16384;
 // Blocks that others may need are looked at one by one, which takes so many times as long.
 constexpr uint64_t kCostOfSharing = 16;
+// Removing clones frees next to nothing, and others may go on doing so.
+constexpr Duration kLongestVainWait = 1s;
 constexpr size_t kVersionsInAnEntry = 256;
 
 uint64_t blocks_of(Inode file) {
@@ -86,7 +90,13 @@ void Reaper::end_entry() {
 }
 
 Result Reaper::refuse_or_park(Thread& thread) {
-  return has_work() ? block_on(thread, waiters_, kBlockedNoSignals) : -ENOSPC;
+  CallState& call = thread.call;
+  if (call.fewest_taken == 0 || taken_blocks() < call.fewest_taken) {
+    call.fewest_taken = taken_blocks();
+    call.room_grew = host.clocks.monotonic();
+  }
+  const bool has_hope = has_work() && host.clocks.monotonic() - call.room_grew < kLongestVainWait;
+  return has_hope ? block_on(thread, waiters_, kBlockedNoSignals) : -ENOSPC;
 }
 
 bool Reaper::hurry() {

@@ -89,7 +89,7 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
   // Many servers take a short write for a full disk.
   if (reaper().has_work() && !has_room_to_write(file, start, end - start) &&
       store().lack_of_room(file.inode()) == -ENOSPC) {
-    return reaper().refuse_or_park(thread);
+    if (const Result parked = reaper().refuse_or_park(thread); is_blocked(parked)) return parked;
   }
   drop_privileges_for_write(thread.credentials, file);
 

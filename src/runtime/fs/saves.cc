@@ -4,6 +4,13 @@
 #include "runtime/host/host.h"
 
 namespace understudy::runtime::fs {
+namespace {
+
+// A save that would take longer is rather a program that writes its log over an old one.
+constexpr uint64_t kMostPeriods = 1000;
+constexpr uint64_t kEnoughInAPeriod = kMiB / volume::kBlockSize;
+
+}  // namespace
 
 void Saves::begin(const VolumeNode& file, uint64_t blocks) {
   const auto [found, is_new] = saves_.try_emplace(file.inode());
@@ -13,7 +20,7 @@ void Saves::begin(const VolumeNode& file, uint64_t blocks) {
                   : file.has_writers()       ? AtClose::kEndsIfWritten
                                              : AtClose::kGoesOn;
   save.account = account_in_debt(file);
-  save.is_log = file.has_appenders();
+  save.was_trimmed = file.has_appenders() || file.attributes().size > 0;
   save.was_cut_again = !is_new;
   save.uses_at_cut = store().claim_of(file.inode()).uses;
   save.largest = std::max(save.largest, blocks);
@@ -33,12 +40,18 @@ void Saves::closed(Inode file) {
   if (save.at_close != AtClose::kGoesOn) end(file);
 }
 
+bool Saves::goes_on(const Save& save, const volume::Claim& claim) {
+  if (save.was_cut_again) return true;
+  if (save.was_trimmed || claim.uses <= save.uses_before) return false;
+  const uint64_t least = std::clamp<uint64_t>(claim.whole / kMostPeriods, 1, kEnoughInAPeriod);
+  return claim.left == 0 || claim.left + least <= save.left_before;
+}
+
 void Saves::expire() {
   while (!by_period_end_.empty() && by_period_end_.begin()->first <= host.clocks.monotonic()) {
     const Inode file = by_period_end_.begin()->second;
     Save& save = saves_.at(file);
-    const bool was_written = !save.is_log && store().claim_of(file).uses > save.uses_before;
-    if (!was_written && !save.was_cut_again) {
+    if (!goes_on(save, store().claim_of(file))) {
       end(file);
       continue;
     }
@@ -52,6 +65,7 @@ void Saves::begin_period(Inode file, Save& save) {
   by_period_end_.erase({save.period_end, file});
   save.period_end = host.clocks.monotonic() + kPeriod;
   save.uses_before = store().claim_of(file).uses;
+  save.left_before = store().claim_of(file).left;
   save.was_cut_again = false;
   save.largest = 0;
   by_period_end_.emplace(save.period_end, file);

@@ -23,7 +23,7 @@ class Saves {
   void fields(Reader& reader);
 
  private:
-  // A save ends after a period in which nothing was written.
+  // A save ends after a period in which it has hardly come any further.
   static constexpr Duration kPeriod = 60s;
 
   // An NFS server may empty a file with one descriptor, and open another for each write.
@@ -31,16 +31,18 @@ class Saves {
 
   struct Save {
     AtClose at_close{};
-    bool is_log = false;  // Someone was appending to it, whose writes show nothing.
+    bool was_trimmed = false;  // As a log or a database is, whose later writes are no save.
     bool was_cut_again = false;
     std::optional<Reserves::Account> account;
     Duration period_end{};
     // The claim's count at the last cut, and when the period began.
     uint64_t uses_at_cut = 0;
     uint64_t uses_before = 0;
+    uint64_t left_before = 0;
     uint64_t largest = 0;  // The most blocks that it had at a cut in this period.
   };
 
+  static bool goes_on(const Save& save, const volume::Claim& claim);
   void begin_period(Inode file, Save& save);
   void end(Inode file);
 

@@ -116,7 +116,10 @@ Result cut(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room,
   const Growth growth(file, before.blocks * kBlockSize);
   if (size == 0 && reaper().wants(inode))
     reaper().take(store().set_content_aside(inode, host.clocks.real()), shared);
-  const Result result = store().truncate(inode, size, host.clocks.real());
+  Result result = 0;
+  const auto truncate = [&] { result = store().truncate(inode, size, host.clocks.real()); };
+  // Once a part has been cut, the call must not fail for the copy of the new last block.
+  thread.call.progress > 0 && thread.call.source ? without_limit(truncate) : truncate();
   if (const uint64_t has = file.attributes().blocks; keeps_room && has < had) {
     store().add_claim(inode, had - has, blocks_for(before.size),
                       size == 0 ? index : store().claim_of(inode).index);

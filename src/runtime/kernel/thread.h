@@ -31,6 +31,9 @@ struct CallState {
   std::optional<Duration> deadline;  // Monotonic. See timed_out().
   Ref<Object> file;                  // Keeps the file that the call began with open.
   Ref<Object> source;                // Likewise, for sendfile's other file.
+  // If it waits for room on the volume: the fewest blocks that it has seen taken, and when.
+  uint64_t fewest_taken = 0;
+  Duration room_grew{};
 };
 
 // A futex is named by its address space and address or, if it is shared, its content and offset.

@@ -1,5 +1,6 @@
 // Saving as many bytes over a file works, or is refused before the old content goes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <random>
@@ -223,6 +224,55 @@ os.truncate('large', 5000)
   take_snapshot(rig);
   take_steps(rig);
   EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+TEST(Saving, WorksUnderALoweredLimitAndWithWhatItHasAllocatedCutAgain) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB, {"put('report', 2 * MIB), fill('filler')", R"(
+with open('report', 'wb') as file:
+    c(libc.fallocate(file.fileno(), 1, ctypes.c_long(0), ctypes.c_long(2 * MIB))), file.truncate(0)
+    put('/run/state', 9000), fill('filler'), file.write(b'n' * 2 * MIB)
+)"});
+  take_steps(rig);
+  rig.run({VolumeRoom{.configured = 8 * kMiB}});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+std::string save_beside_a_filler(const std::string& prepare, const std::string& cut,
+                                 Duration pause = {}) {
+  Rig rig;
+  start_on_small_volume(
+      rig, 16 * kMiB,
+      {"put('report', 2 * MIB); " + prepare + "; fill('filler'); size = os.stat('report').st_size",
+       cut, R"(
+fill('filler')
+if kept: error_of(os.write, kept[0], b'n' * size)
+print('whole' if os.stat('report').st_size == size else 'lost', end=' ')
+)"});
+  take_steps(rig, 2);
+  rig.let_pass(pause);
+  take_steps(rig);
+  return results(rig);
+}
+
+constexpr const char* kOpens = "kept.append(os.open('report', os.O_WRONLY | os.O_TRUNC))";
+
+TEST(Saving, AFileWithSomeHolesIsEmptiedOnlyIfThereIsRoomForThem) {
+  EXPECT_EQ(save_beside_a_filler("os.truncate('report', 3 * MIB)", kOpens),
+            "ok ok ENOSPC whole ok ");
+}
+
+// Expected to fail: journal/bugs/three-kinds-of-save-keep-no-room.md.
+TEST(Saving, KeepsItsRoomAcrossAPauseOrACloseAndForAnyHoles) {
+  for (const std::string& outcome :
+       {save_beside_a_filler("pass", kOpens, 130s),
+        save_beside_a_filler("pass",
+                             "put('report', 0), kept.append(os.open('report', os.O_WRONLY))"),
+        save_beside_a_filler("os.truncate('report', 5 * MIB)", kOpens)}) {
+    ASSERT_THAT(outcome, testing::EndsWith("ok "));
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, testing::HasSubstr("whole")), "lost");
+  }
 }
 
 TEST(Saving, ANewFileHasItsAccessListOrIsNotMade) {

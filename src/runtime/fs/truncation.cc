@@ -83,15 +83,27 @@ uint64_t room_for(const VolumeNode& file) {
   return room_at(file, file.attributes().uid) / kBlockSize;
 }
 
-// For new blocks in place of so many shared ones.
-bool has_room(const VolumeNode& file, uint64_t shared) {
-  const uint64_t blocks = volume::with_index_among(shared, file.attributes().blocks);
+// For new blocks in place of so many shared ones, and of holes.
+bool has_room(const VolumeNode& file, uint64_t shared, uint64_t holes = 0) {
+  const uint64_t blocks =
+      volume::with_index_among(shared, file.attributes().blocks) + volume::with_index(holes);
   return is_in_common_room(blocks) || blocks <= room_for(file);
 }
 
-// Holes hold nothing, and what was allocated beyond the end is no part of the content.
-uint64_t blocks_of_content(const Attributes& file) {
-  return std::min(file.blocks, blocks_for(file.size));
+// What was allocated beyond the end is no part of it, unless a save did so from its claim.
+uint64_t blocks_of_content(const VolumeNode& file) {
+  const Attributes facts = file.attributes();
+  const volume::Claim claim = store().claim_of(file.inode());
+  return std::min(facts.blocks, std::max(blocks_for(facts.size), claim.whole - claim.left));
+}
+
+// A document's runs of zeros may be holes, and its next version have none. A file that is mostly
+// holes may be larger than any volume, and must still be emptied.
+uint64_t holes_to_fill(const VolumeNode& file) {
+  const uint64_t stored = blocks_of_content(file);
+  const uint64_t covered = stored + store().claim_of(file.inode()).left;
+  const uint64_t holes = std::max(blocks_for(file.attributes().size), covered) - covered;
+  return holes <= stored ? holes : 0;
 }
 
 // Where there is room for the most that it can be, the disk need not be read.
@@ -111,7 +123,7 @@ Result cut(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room,
   if (file.is_log()) return 0;
   const Inode inode = file.inode();
   const Attributes before = file.attributes();
-  const uint64_t had = blocks_of_content(before);
+  const uint64_t had = blocks_of_content(file) + (size == 0 ? holes_to_fill(file) : 0);
   const int64_t index = size == 0 ? store().claim_of(inode).index + index_for_holes(file) : 0;
   const Growth growth(file, before.blocks * kBlockSize);
   if (size == 0 && reaper().wants(inode))
@@ -139,12 +151,14 @@ Result empty_file(Thread& thread, VolumeNode& file) {
   } else if (!is_in_common_room(volume::with_index(facts.blocks))) {
     shared = count_shared(thread, file, room_for(file));
   }
-  if (!has_room(file, shared.value_or(facts.blocks))) return -ENOSPC;
+  const uint64_t holes = holes_to_fill(file);
+  if (holes > store().quota_at(file.inode(), facts.uid).room().blocks) return -EDQUOT;
+  if (!has_room(file, shared.value_or(facts.blocks), holes)) return -ENOSPC;
   return cut(thread, file, 0, true, shared);
 }
 
 Result set_size(Thread& thread, VolumeNode& file, uint64_t size) {
-  if (size >= file.attributes().size || !file.has_writers()) return cut(thread, file, size, false);
+  if (size > file.attributes().size || !file.has_writers()) return cut(thread, file, size, false);
   const uint64_t shared = store().shared_blocks(file.inode(), size, kLargestFile);
   return cut(thread, file, size, has_room(file, shared));
 }

@@ -150,7 +150,7 @@ empty = free()
 os.pwrite(fd := fill('/tmp/large'), b'x', 1 << 40), os.close(fd)
 )",
                          fmt::format("{}; assert empty - 10 < free() <= empty; "
-                                     "os.close(fill('/tmp/next')); os.truncate('/tmp/next', 0)",
+                                     "os.close(fill('/tmp/next')); open('/tmp/next', 'w').close()",
                                      GetParam()),
                          "assert free() == empty"});
   start.server.volume_limit = 100 * kMiB;
@@ -178,7 +178,7 @@ os.pwrite(fd := fill('/tmp/large'), b'x', 1 << 40), os.close(fd)
 
 INSTANTIATE_TEST_SUITE_P(Calls, Reaping,
                          testing::Values("os.unlink('/tmp/large')",
-                                         "os.truncate('/tmp/large', 0)"));
+                                         "open('/tmp/large', 'w').close()"));
 
 TEST(LoneThread, NeverParks) {
   Rig rig;

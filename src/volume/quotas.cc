@@ -48,11 +48,12 @@ Quota Quotas::tightest(uint32_t uid, Inode folder, Amount grace) const {
   if (folder == 0) return {};
   Quota least = of_user(uid);
   least.limit = excess(kUnlimited, excess(excess(kUnlimited, least.limit), grace));
+  least.limit = least.most();
   for_each_around(folders, folder, [&](Inode, const Folder& each) {
     for (const auto measure : kMeasures) {
-      if (each.quota.room().*measure >= least.room().*measure) continue;
+      if (each.quota.room().*measure >= excess(least.limit, least.used).*measure) continue;
       least.used.*measure = each.quota.used.*measure;
-      least.limit.*measure = each.quota.limit.*measure;
+      least.limit.*measure = each.quota.most().*measure;
     }
   });
   return least;

@@ -10,6 +10,7 @@
 #include "cli/export_target.h"
 #include "cli/group_reader.h"
 #include "cli/progress.h"
+#include "cli/state_owner.h"
 #include "volume/data_folders.h"
 #include "volume/image.h"
 
@@ -155,8 +156,11 @@ void export_stopped(const Options& options) {
   if (is_from_image(options)) {
     moment = "the image";
   } else if (!options.checkpoint_only) {
-    volume = workplace.scratch() / "volume";
-    log = replay_log(options.state, workplace.scratch(), options.form.skip_damaged);
+    const Path state = fs::absolute(options.state);
+    volume = workplace.scratch() / "replay/volume";
+    work_as_owner_of(state, volume.parent_path(), [&](const Path& place) {
+      log = replay_log(state, place, options.form.skip_damaged);
+    });
     moment = fmt::format("log entry {} of epoch {}", log.end.index, log.end.epoch);
   }
   volume::CommittedFiles committed(volume);

@@ -1,17 +1,13 @@
 // understudy upgrade. journal/upgrade.md has the argument for its safety.
-#include <grp.h>
-#include <linux/capability.h>
-#include <pwd.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include "base/error.h"
 #include "base/process.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/restart.h"
+#include "cli/state_owner.h"
 #include "cli/survey.h"
 #include "cli/upgrade/meeting.h"
 #include "cli/upgrade/old_folder.h"
@@ -50,26 +46,6 @@ void lift_limits() {
       limit = {most, most};
       setrlimit(resource, &limit);
     }
-  }
-}
-
-// Root takes on what the packaged service has, so that new files get the right owner, and the old
-// replica reads for the server what it could before.
-void become_owner_of(const Path& state) {
-  struct stat folder {};
-  must(stat(state.c_str(), &folder), "cannot find the state folder {}", state.string());
-  if (!S_ISDIR(folder.st_mode)) throw Error("{} is not a folder", state.string());
-  if (folder.st_uid == geteuid()) return;
-  if (geteuid() != 0) throw Error("{} belongs to another user: use sudo", state.string());
-  const passwd* owner = getpwuid(folder.st_uid);
-  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
-  constexpr uint32_t kRead = CAP_TO_MASK(CAP_DAC_READ_SEARCH);
-  std::array<__user_cap_data_struct, 2> kept{{{kRead, kRead, kRead}}};
-  if ((owner ? initgroups(owner->pw_name, folder.st_gid) : setgroups(0, nullptr)) != 0 ||
-      setgid(folder.st_gid) != 0 || prctl(PR_SET_KEEPCAPS, 1) != 0 || setuid(folder.st_uid) != 0 ||
-      syscall(SYS_capset, &header, kept.data()) != 0 ||
-      prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE, CAP_DAC_READ_SEARCH, 0, 0) != 0) {
-    throw SystemError(errno, "cannot become the owner of " + state.string());
   }
 }
 

@@ -1,0 +1,49 @@
+"""The operator's tools give the server no more, and no less, than the service does."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from evaluator import EVALUATOR
+from harness.lab import UNDERSTUDY, wait_for
+
+OWNER = 2003
+
+pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="root's rights are the point")
+
+
+def runtimes_of(pid):
+    """The user and the capabilities of each, once it has started."""
+    found = set()
+    try:
+        for children in Path(f"/proc/{pid}/task").glob("*/children"):
+            for child in children.read_text().split():
+                lines = Path(f"/proc/{child}/status").read_text().splitlines()
+                status = dict(line.split(":", 1) for line in lines)
+                if "understudy-r" in status["Name"]:
+                    found.add((int(status["Uid"].split()[1]), int(status["CapPrm"], 16)))
+    except (FileNotFoundError, ProcessLookupError):
+        pass
+    return found
+
+
+def test_roots_export_replays_the_server_as_the_state_folders_owner(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=[data])
+    lab.understudy("exec", "--", "sh", "-c", "echo saved > file; chown 77 file", input="")
+    [name] = lab.crash("primary")
+    state = lab.machine(name).state_folder
+    subprocess.run(["cp", "-a", state, tmp_path / "state"], check=True)
+    subprocess.run(["chown", "-R", f"{OWNER}:{OWNER}", tmp_path / "state"], check=True)
+
+    def watch_an_export():
+        target = tmp_path / os.urandom(4).hex()
+        export = subprocess.Popen([UNDERSTUDY, "export", target, "--state", "state"], cwd=tmp_path)
+        seen = set()
+        while export.poll() is None:
+            seen |= runtimes_of(export.pid)
+        saved = target / data.relative_to("/") / "file"
+        assert (export.returncode, saved.read_text(), saved.stat().st_uid) == (0, "saved\n", 77)
+        return seen
+
+    assert wait_for(watch_an_export, "a replay to be seen") == {(OWNER, 0)}

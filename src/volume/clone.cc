@@ -81,7 +81,13 @@ class Cloner : public TreeCopy {
   }
 
   void copy_content(const Item& item, Inode copy) {
+    Bytes shown;
     read_content(item.inode, [&](uint64_t offset, ByteView piece) {
+      if (follower_.inspect) {
+        shown.erase(shown.begin(), shown.end() - std::min(shown.size(), Import::kOverlap));
+        append(shown, piece);
+        follower_.inspect(trail_.shown(), shown);
+      }
       expect(to().write(copy, offset, piece, std::nullopt));
       builder_->write_back_if_due();
       return true;

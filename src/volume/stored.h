@@ -93,6 +93,8 @@ struct Follower {
   std::shared_ptr<Tally> tally = std::make_shared<Tally>();
   // Is told of inodes shortly before they are read.
   std::function<void(std::span<const Inode>)> expect;
+  // A clone shows it each piece of content, as an import would.
+  Import::Inspect inspect;
 };
 
 // Writes each of `paths` (absolute, in the volume) to the same path below `target`, which must be

@@ -21,7 +21,7 @@ constexpr Inode kLostAndFound = 0;  // The volume has no such inode.
 
 TreeCopy::TreeCopy(FileSystem& files, const std::vector<std::string>& paths, OnDamage on_damage,
                    Follower follower)
-    : files_(files), on_damage_(on_damage), follower_(std::move(follower)) {
+    : files_(files), follower_(std::move(follower)), on_damage_(on_damage) {
   std::vector<std::vector<Item>> chains;
   std::set<Inode> chosen;
   for (const std::string& path : paths) {

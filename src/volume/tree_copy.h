@@ -44,6 +44,7 @@ class TreeCopy {
   void report_loss(const Trail& trail, uint64_t& count, std::string_view what);
 
   FileSystem& files_;
+  Follower follower_;
   Trail trail_;
   Copied copied_;
 
@@ -69,7 +70,6 @@ class TreeCopy {
   void report_damage(const Damaged& damage);
 
   OnDamage on_damage_;
-  Follower follower_;
   std::map<Inode, std::map<std::string, Inode>> above_;  // With the children that are wanted.
   std::vector<Level> levels_;
   std::set<std::string> top_names_;

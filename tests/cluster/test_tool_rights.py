@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from evaluator import EVALUATOR
 from harness.lab import UNDERSTUDY, wait_for
+from operating import editing
 
 OWNER = 2003
 
@@ -47,3 +48,16 @@ def test_roots_export_replays_the_server_as_the_state_folders_owner(start_lab, d
         return seen
 
     assert wait_for(watch_an_export, "a replay to be seen") == {(OWNER, 0)}
+
+
+def test_init_refuses_an_image_that_holds_the_key(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=[data])
+    with editing(lab) as config:
+        key = (lab.config.parent / config["key_file"]).read_text().split()[-1]
+    # It lies across two of the pieces in which a file is copied.
+    lab.understudy("exec", "--", "sh", "-c", "cat > saved.key", input="x" * ((1 << 20) - 20) + key)
+    lab.understudy("export", tmp_path / "image", "--image")
+    lab.wipe("a", "b", "c")
+    lab.start()
+    done = lab.understudy("init", "--image", tmp_path / "image", check=False)
+    assert done.returncode == 1 and "saved.key in the image holds the cluster's key" in done.stderr

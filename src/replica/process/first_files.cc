@@ -75,6 +75,16 @@ void require_one_name_each(const std::vector<std::string>& folders, bool accepts
   }
 }
 
+volume::Import::Inspect refusing_keys(runtime::HostPolicy policy) {
+  return [policy = std::move(policy)](const std::string& path, ByteView piece) {
+    if (!runtime::spells_key(piece, policy)) return;
+    throw Error(
+        "{} in the image holds the cluster's key, which the server could read; give the cluster a "
+        "new key first",
+        path);
+  };
+}
+
 json outcome_of(const volume::Copied& copied) {
   return {{"files", copied.files},
           {"bytes", copied.bytes},
@@ -203,20 +213,21 @@ FirstFiles::Job FirstFiles::import_job(const json& request, const Membership& me
       throw Error("{} on the host of {} is not an image; `understudy export --image` writes one",
                   image.string(), membership.name);
     }
-    return
-        [=, tally = progress_, data = membership.group().server.data](const CheckpointNote& note) {
-          volume::CommittedFiles original(volume::volume_of_image(image));
-          tally->whole_work = volume::Tally::work_of(original.files().usage());
-          const volume::Restored restored = volume::restore(
-              original.files(), data, folder, note.base.position.index, encode(note), {tally});
-          json outcome = outcome_of(restored.copied);
-          outcome["rescued"] = restored.rescued;
-          outcome["left_out"] = restored.left_out.size();
-          outcome["first_left_out"] =
-              std::span(restored.left_out).first(std::min(restored.left_out.size(), kMostNamed));
-          outcome["has_losses"] = exists(image / volume::kLossesFile);
-          return unless_too_large(std::move(outcome), folder, room);
-        };
+    const volume::Follower follower{
+        .tally = progress_, .inspect = refusing_keys(host_policy(membership, state.path()))};
+    return [=, data = membership.group().server.data](const CheckpointNote& note) {
+      volume::CommittedFiles original(volume::volume_of_image(image));
+      follower.tally->whole_work = volume::Tally::work_of(original.files().usage());
+      const volume::Restored restored = volume::restore(
+          original.files(), data, folder, note.base.position.index, encode(note), follower);
+      json outcome = outcome_of(restored.copied);
+      outcome["rescued"] = restored.rescued;
+      outcome["left_out"] = restored.left_out.size();
+      outcome["first_left_out"] =
+          std::span(restored.left_out).first(std::min(restored.left_out.size(), kMostNamed));
+      outcome["has_losses"] = exists(image / volume::kLossesFile);
+      return unless_too_large(std::move(outcome), folder, room);
+    };
   }
   if (request.value("trusted", size_t{0}) != trusted_.size()) {
     throw Error("the replica restarted, or another `init` is running; try again");

@@ -101,17 +101,6 @@ bool holds_state(const Path& folder) {
   return exists(folder / "volume/manifest", ignored) || exists(folder / "log/current", ignored);
 }
 
-bool spells_key(ByteView content, const HostPolicy& policy) {
-  const auto holds = [&](ByteView spelling) {
-    return memmem(content.data(), content.size(), spelling.data(), spelling.size()) != nullptr;
-  };
-  return !content.empty() &&
-         std::any_of(policy.keys.begin(), policy.keys.end(), [&](const Bytes& key) {
-           return holds(key) || holds(bytes_of(fmt::format("{:02x}", fmt::join(key, "")))) ||
-                  holds(bytes_of(fmt::format("{:02X}", fmt::join(key, ""))));
-         });
-}
-
 enum class Relation { kUnrelated, kOnTheWay, kInside };
 
 Relation relation_to_data(const Path& path, const HostPolicy& policy) {
@@ -416,6 +405,17 @@ Bytes answer_host_request(ByteView request, const HostPolicy& policy) {
           [&](const RecheckQuestion& names) { return encode(recheck(names), policy.version); },
       },
       decode<HostQuestion>(request, {}, policy.version));
+}
+
+bool spells_key(ByteView content, const HostPolicy& policy) {
+  const auto holds = [&](ByteView spelling) {
+    return memmem(content.data(), content.size(), spelling.data(), spelling.size()) != nullptr;
+  };
+  return !content.empty() &&
+         std::any_of(policy.keys.begin(), policy.keys.end(), [&](const Bytes& key) {
+           return holds(key) || holds(bytes_of(fmt::format("{:02x}", fmt::join(key, "")))) ||
+                  holds(bytes_of(fmt::format("{:02X}", fmt::join(key, ""))));
+         });
 }
 
 std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPolicy& policy) {

@@ -35,6 +35,8 @@ struct HostPolicy {
 // throws only if the request is malformed.
 Bytes answer_host_request(ByteView request, const HostPolicy& policy);
 
+bool spells_key(ByteView content, const HostPolicy& policy);
+
 // The server's data folders. Importing them fails at a file that holds a key or a replica's state.
 std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPolicy& policy);
 

@@ -16,6 +16,18 @@ Ownership ownership_of(const volume::Way& way) {
   return {way.mode & (way.access_acl.empty() ? ALLPERMS : S_IRWXU), way.uid, way.gid};
 }
 
+// The replica that describes its host's folders may lack the link.
+bool leads_behind_closed_folder(const volume::Ways& ways, const Path& path) {
+  if (!ways.contains(path) || !S_ISLNK(ways.at(path).mode)) return false;
+  std::vector<Path> names = volume::names_on_way(ways, path);
+  names.pop_back();
+  return std::ranges::any_of(names, [&](const Path& name) {
+    const volume::Way way = ways.contains(name) ? ways.at(name) : volume::kClosedWay;
+    return !is_within(path, name) && S_ISDIR(way.mode) &&
+           (!(way.mode & S_IXOTH) || !way.access_acl.empty());
+  });
+}
+
 }  // namespace
 
 Version::Version(const Vouched& vouched, const Path& top)
@@ -48,8 +60,12 @@ void Version::add_data_folder(const Path& folder, const std::map<std::string, Ow
     Way& way = ways_[*inode];
     way.leads_to[name] = *++inode;
     const auto known = above.find(path);
-    way.ownership = known != above.end() ? known->second
-                                         : ownership_of(volume::guard_of(recorded, path, folder));
+    const auto is_guarded = [&](const auto& next) {
+      return leads_behind_closed_folder(recorded, path / next.first);
+    };
+    way.ownership = std::ranges::any_of(way.leads_to, is_guarded) ? ownership_of(volume::kClosedWay)
+                    : known != above.end()                        ? known->second
+                                           : ownership_of(volume::guard_of(recorded, path, folder));
     path /= name;
   }
 }

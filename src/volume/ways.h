@@ -16,7 +16,7 @@ struct Way {
   uint32_t mode = 0;  // Of a folder, or of a symbolic link.
   uint32_t uid = 0;
   uint32_t gid = 0;
-  Bytes access_acl;
+  Bytes access_acl;  // A link has its target here instead, unless 0.5.0 recorded it.
 
   bool operator==(const Way&) const = default;
 };
@@ -29,7 +29,10 @@ Ways recorded_ways(FileSystem& files);
 // What guards the way from `folder` to `data`, which lies below it. That is root's alone if it is
 // not known, or if a symbolic link leads on through folders that may be closed.
 Way guard_of(const Ways& ways, const Path& folder, const Path& data);
+// Every name that a look-up of `path` passes, the last included, by the recorded links. They are
+// free of links.
+std::vector<Path> names_on_way(const Ways& ways, const Path& path);
 // Returns zero, or a negative errno.
-int record_ways(FileSystem& files, const Ways& ways);
+[[nodiscard]] int record_ways(FileSystem& files, const Ways& ways);
 
 }  // namespace understudy::volume

@@ -51,6 +51,16 @@ def test_the_folders_above_a_views_top_still_guard_it(start_lab, share):
     wait_for(lambda: may(lab, "cat", view / "file"), "the new mode")
 
 
+def test_a_closed_folder_behind_a_link_guards_a_view_from_a_host_that_lacks_both(start_lab, share):
+    subprocess.run("mkdir -m 750 private; mkdir private/real; echo 1 > private/real/file; "
+                   "ln -s private/real link", shell=True, cwd=share, check=True)
+    lab = start_lab(EVALUATOR, data=[share / "link"])
+    subprocess.run("rm -r private link", shell=True, cwd=share, check=True)
+    mount(lab, share.parent / "view")
+    file = f"{share.parent}/view{share}/link/file"
+    assert may(lab, "cat", file, user=()) and not may(lab, "cat", file)
+
+
 def test_a_job_that_lists_no_folder_misses_no_change(start_lab, share):
     lab = start_lab(EVALUATOR, data=[share])
     view = share.parent / "view"

@@ -148,5 +148,18 @@ TEST_F(HostFiles, AScratchFolderFollowsTheDefaultList) {
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
+TEST_F(HostFiles, AClosedFolderBehindALinkStaysClosedOnAHostThatLacksIt) {
+  create_directories(folder / "disk/private/share");
+  must(chmod((folder / "disk/private").c_str(), 0750), "chmod");
+  create_directory_symlink(Path("disk/private/share"), folder / "share");
+  rig.policy.data = {folder / "share"};
+  for (const char* lacking : {"nothing", "disk", "share"}) {
+    remove_all(folder / lacking);
+    start({"os.listdir('share')", "os.setgid(2001); os.setuid(2001); os.listdir('share')"});
+    take_steps(rig, 2);
+  }
+  EXPECT_EQ(results(rig), "ok ok EACCES ok ok EACCES ok ok EACCES ");
+}
+
 }  // namespace
 }  // namespace understudy::runtime

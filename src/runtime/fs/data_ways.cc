@@ -37,14 +37,36 @@ HostFacts stand_in_for(const std::string& path) {
 void reconcile_way(WalkStep& step) {
   HostFacts& facts = step.facts;
   if (step.error != 0 || !(S_ISDIR(facts.mode) || S_ISLNK(facts.mode))) return;
+  if (host.server.data.empty()) return;
+  volume::Ways ways = volume::recorded_ways(store());
+  const bool has_links =
+      std::ranges::any_of(ways, [](const auto& way) { return S_ISLNK(way.second.mode); });
   const auto lies_beyond = [&](const Path& folder) {
-    return understudy::is_within(tidy(folder), step.path);
+    return understudy::is_within(tidy(folder), step.path) ||
+           (has_links &&
+            std::ranges::count(volume::names_on_way(ways, folder), Path(step.path)) > 0);
   };
   if (std::ranges::none_of(host.server.data, lies_beyond)) return;
   if (is_placeholder(facts.mode, facts.uid)) return take_permissions(step.path, facts);
-  volume::Ways ways = volume::recorded_ways(store());
-  ways[step.path] = {facts.mode, facts.uid, facts.gid, facts.access_acl};
-  without_limit([&] { volume::record_ways(store(), ways); });
+  ways[step.path] = {facts.mode, facts.uid, facts.gid,
+                     S_ISLNK(facts.mode) ? copy_of(bytes_of(facts.target)) : facts.access_acl};
+  without_limit([&] {
+    if (volume::record_ways(store(), ways) == 0) return;
+    notice("there are too many folders above those in `data` to record: make them on every host");
+  });
+}
+
+std::vector<Ref<Node>> bypassed_guards(const std::string& path, const std::string& place) {
+  const volume::Ways ways = volume::recorded_ways(store());
+  std::vector<Path> names = volume::names_on_way(ways, path);
+  if (names.back() == place) return {};
+  names.pop_back();
+  std::vector<Ref<Node>> guards;
+  for (const Path& name : names) {
+    if (!understudy::is_within(place, name))
+      guards.emplace_back(make<HostNode>(name, stand_in_for(name)));
+  }
+  return guards;
 }
 
 bool is_mere_way(const std::string& path) {

@@ -11,6 +11,9 @@ HostFacts stand_in_for(const std::string& path);
 // If the step leads to a data folder, records it; or, if a cover made it, gives it the record's
 // permissions.
 void reconcile_way(WalkStep& step);
+// A data folder is at `place` on this host. If that lacks a link on the recorded way, these are
+// the folders through which the link led.
+std::vector<Ref<Node>> bypassed_guards(const std::string& path, const std::string& place);
 
 // Whether the volume has this directory only on the way to data folders, past or present.
 bool is_mere_way(const std::string& path);

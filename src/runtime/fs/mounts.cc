@@ -177,6 +177,8 @@ void Mounts::mount(Thread& thread, Mount mount) {
   } else {
     const Ref<VolumeNode> folder = open_volume_folder(thread, mount);
     mount.root = folder;
+    if (mount.kind == Kind::kData)
+      mount.guards = bypassed_guards(mount.path, mount.covered->path());
     mount.path = mount.covered->path();
     if (mount.kind != Kind::kData) {
       overlay().lay_tree_over(*folder, mount.path);

@@ -20,6 +20,7 @@ class Mounts {
     std::string leads_to;     // Free of links, once the configured folders are being ordered.
     Ref<Node> covered;
     Ref<Node> root;
+    std::vector<Ref<Node>> guards;  // Whoever enters must be able to search these too.
   };
 
   void clear();

@@ -66,7 +66,12 @@ class Walk {
     if (!child || !child->is_directory()) return child;
     Ref<Node> entered = mounts().enter(child);
     VolumeNode* mounted = entered != child ? VolumeNode::from(*entered) : nullptr;
-    if (mounted) overlay().follow_host(thread_, *mounted);
+    if (!mounted) return entered;
+    for (const Mounts::Mount& mount : mounts().all()) {
+      if (mount.root != entered) continue;
+      for (const Ref<Node>& guard : mount.guards) require_access(credentials_, *guard, X_OK);
+    }
+    overlay().follow_host(thread_, *mounted);
     return entered;
   }
 

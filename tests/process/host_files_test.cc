@@ -161,5 +161,26 @@ TEST_F(HostFiles, AClosedFolderBehindALinkStaysClosedOnAHostThatLacksIt) {
   EXPECT_EQ(results(rig), "ok ok EACCES ok ok EACCES ok ok EACCES ");
 }
 
+TEST_F(HostFiles, AScratchFolderFollowsAChangeOfOwnerButNoNamesake) {
+  if (geteuid() != 0) GTEST_SKIP();
+  const Path closed = folder / "closed";
+  must(chmod(folder.path().c_str(), 01777), "chmod");
+  must(mkdir(closed.c_str(), 0700), "mkdir");
+  const std::string is_unchanged =
+      "assert os.stat('closed')[0:5:4] == (0o40700, 77) and os.listdir('closed') == ['token']";
+  start({"open('closed/token', 'w').close()", is_unchanged, is_unchanged});
+  take_steps(rig);
+  must(chown(closed.c_str(), 77, 77), "chown");
+  rig.settle({Reload{}});
+  take_steps(rig);
+
+  std::filesystem::rename(closed, folder / "cleaned");
+  create_directories(closed / "planted");
+  must(chown(closed.c_str(), 2001, 2001), "chown");
+  rig.settle({Reload{}});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ok ");
+}
+
 }  // namespace
 }  // namespace understudy::runtime

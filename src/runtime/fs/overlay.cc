@@ -102,6 +102,7 @@ Overlay::Beneath* Overlay::beneath(const VolumeNode& directory) {
 
 // With the listing at hand, the host need not be asked about each temporary name.
 Ref<HostNode> Overlay::find_listed(Thread& thread, const Beneath& beneath) {
+  if (beneath.is_usurped) return nullptr;
   // Otherwise it would seem empty.
   host_cache().fail_if_covered(thread, beneath.path);
   const Ref<HostNode> directory = host_cache().find_readable(thread, beneath.path);
@@ -153,6 +154,7 @@ Ref<VolumeNode> Overlay::copy_directory(Thread& thread, VolumeNode& parent, std:
   store().change(parent.inode(), {.modified = before.modified}, before.changed);
   lay_over(*copy, original.path());
   beneath(*copy)->machine = original.facts().machine;
+  beneath(*copy)->file = original.facts().file;
   follow_host(thread, *copy);
   return copy;
 }
@@ -177,9 +179,33 @@ void Overlay::follow_host(Thread& thread, VolumeNode& directory) {
   lower->is_gone = is_gone && lower->machine == host_cache().machine();
   if (!original || is_gone || original->is_made_up()) return;
 
+  lower->is_usurped = is_usurped(directory, original->facts());
+  if (lower->is_usurped) {
+    return notice(
+        "the host's {} is another user's than the server's folder of that name, and is ignored; "
+        "to join them, give both the same owner",
+        lower->path);
+  }
+  lower->file = original->facts().file;
   if (lower->machine != 0) lower->machine = original->facts().machine;
   take_permissions(directory, original->facts());
   take_default_acl(directory, original->facts());
+}
+
+// In a folder like /tmp, anyone can take a name that is free on the host.
+bool Overlay::is_usurped(const VolumeNode& directory, const HostFacts& facts) const {
+  const Attributes own = directory.attributes();
+  if (own.links == 0) return false;
+  const auto upper = beneath_.find(own.parent);
+  if (upper != beneath_.end() && upper->second.is_usurped) return true;
+  const Beneath& lower = beneath_.at(directory.inode());
+  if (facts.file == lower.file || facts.uid == 0 || facts.uid == own.uid ||
+      facts.uid == lower.ownership.uid) {
+    return false;
+  }
+  const Attributes above = store().attributes(own.parent);
+  if (above.uid == 0 && !(above.mode & (S_IWGRP | S_IWOTH))) return false;
+  return !is_plain_copy(directory.inode()) || has_files_below(directory.inode());
 }
 
 // One that the server has set stays.

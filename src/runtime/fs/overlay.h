@@ -66,6 +66,9 @@ class Overlay {
     // It is from an earlier release, or the server made it. If it differs from the host's, that may
     // be the server's doing.
     bool is_unrecorded = false;
+    uint64_t file = 0;  // As in HostFacts. The last that it followed.
+    // Another user has made a folder of that name on the host. Nothing of it shows.
+    bool is_usurped = false;
     Bytes default_acl;  // The host's, when it was last seen.
   };
 
@@ -83,6 +86,7 @@ class Overlay {
                                   const Ahead& ahead);
   void record(Inode directory) const;
   bool is_plain_copy(Inode directory) const;
+  bool is_usurped(const VolumeNode& directory, const HostFacts& facts) const;
   void take_permissions(VolumeNode& directory, const HostFacts& facts);
   void take_default_acl(VolumeNode& directory, const HostFacts& facts);
   void remove_gone_children(Thread& thread, VolumeNode& directory, const HostNode& listed);

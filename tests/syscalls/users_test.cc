@@ -89,5 +89,41 @@ TEST_F(Users, AnOwnerThatHasGoneIsForgotten) {
   OBSERVE(fcntl(socket.get(), F_SETOWN, pid));
 }
 
+std::string ownership_of(int descriptor) {
+  struct stat status {};
+  EXPECT_EQ(fstat(descriptor, &status), 0);
+  return fmt::format("{:o} {}:{}", status.st_mode, status.st_uid, status.st_gid);
+}
+
+TEST_F(Users, PipesAndSocketsAreTheirMakers) {
+  const Listener listener;
+  as_user(kAlice, {}, [&] {
+    std::array<int, 4> ends{};
+    ASSERT_EQ(pipe(ends.data()) | socketpair(AF_UNIX, SOCK_STREAM, 0, &ends[2]), 0);
+    const auto [accepted, client] = listener.connect();
+    for (const int each : {ends[0], ends[3], accepted.get(), client.get(), listener.fd.get()}) {
+      OBSERVE(ownership_of(each));
+    }
+    EXPECT_EQ(try_open(fmt::format("/dev/fd/{}", ends[0]).c_str(), O_RDONLY), 0);
+  });
+}
+
+TEST_F(Users, OnlyItsOwnerChangesAPipeOrSocket) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const Fd socket = tcp_socket();
+  for (const int each : {ends[0], socket.get()}) {
+    OBSERVE(fchown(each, kAlice, kStaff));
+    for (const uid_t user : {kBob, kAlice, kBob}) {
+      as_user(user, {}, [&] {
+        OBSERVE(try_open(fmt::format("/dev/fd/{}", each).c_str(), O_RDONLY));
+        OBSERVE(fchmod(each, 0644));
+        OBSERVE(fchown(each, -1, user));
+        OBSERVE(ownership_of(each));
+      });
+    }
+  }
+}
+
 }  // namespace
 }  // namespace understudy::syscalls

@@ -21,7 +21,7 @@ using Times = std::array<timespec, 2>;  // Accessed and modified.
 constexpr uint32_t kUnchanged = UINT32_MAX;
 constexpr Times kBothNow{{{0, UTIME_NOW}, {0, UTIME_NOW}}};
 
-// Servers tidy the owner and mode of their sockets and of their output, which only they can reach.
+// Servers tidy the attributes of their streams. Only a pipe's or socket's ownership is kept.
 bool is_private_stream(const Node& node) {
   const Device device = node.key().device;
   if (device != Device::kMadeUp) return device != Device::kVolume && device != Device::kHost;
@@ -36,13 +36,16 @@ bool leaves_host_file_alone(const Node& node, const volume::Change& change) {
 }
 
 Result change_mode(Thread& thread, const Place& place, uint32_t mode) {
-  if (is_private_stream(*place.node)) return 0;
-  require_writable(place);
+  StreamOwnership* const stream = place.node->stream_ownership();
+  if (!stream && is_private_stream(*place.node)) return 0;
+  if (!stream) require_writable(place);
   const Attributes file = place.node->attributes();
   if (place.node->is_link()) return -EOPNOTSUPP;
   if (!acts_as_owner(thread.credentials, file)) return -EPERM;
   if (!may_set_group_id(thread.credentials, file.gid)) mode &= ~S_ISGID;
-  if (leaves_host_file_alone(*place.node, {mode & ALLPERMS, file.uid, file.gid})) return 0;
+  if (stream) stream->permissions = mode & ALLPERMS;
+  if (stream || leaves_host_file_alone(*place.node, {mode & ALLPERMS, file.uid, file.gid}))
+    return 0;
   const Ref<VolumeNode> node = writable_node(thread, place);
   set_permissions(*node, mode);
   announce(*node, IN_ATTRIB);
@@ -57,8 +60,9 @@ bool may_change_owner(const Credentials& who, const Attributes& file, uint32_t u
 }
 
 Result change_owner(Thread& thread, const Place& place, uint32_t uid, uint32_t gid) {
-  if (is_private_stream(*place.node)) return 0;
-  require_writable(place);
+  StreamOwnership* const stream = place.node->stream_ownership();
+  if (!stream && is_private_stream(*place.node)) return 0;
+  if (!stream) require_writable(place);
   const Credentials& who = thread.credentials;
   const Attributes file = place.node->attributes();
   if (!may_change_owner(who, file, uid, gid)) return -EPERM;
@@ -66,7 +70,8 @@ Result change_owner(Thread& thread, const Place& place, uint32_t uid, uint32_t g
   if (mode != file.mode && !acts_as_owner(who, file)) return -EPERM;
   const volume::Change change{mode & ALLPERMS, uid == kUnchanged ? file.uid : uid,
                               gid == kUnchanged ? file.gid : gid};
-  if (leaves_host_file_alone(*place.node, change)) return 0;
+  if (stream) *stream = {mode & ALLPERMS, change.uid.value_or(uid), change.gid.value_or(gid)};
+  if (stream || leaves_host_file_alone(*place.node, change)) return 0;
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({uid, gid});
   store().change(node->inode(), change, host.clocks.real());
@@ -115,9 +120,7 @@ Result sys_chmod(Thread& thread, Address path, uint32_t mode) {
 }
 
 Result sys_fchmod(Thread& thread, int descriptor, uint32_t mode) {
-  checked(change_mode(thread, place_of_descriptor(thread, descriptor), mode));
-  find_file(thread, descriptor)->set_permissions(mode & ALLPERMS);
-  return 0;
+  return change_mode(thread, place_of_descriptor(thread, descriptor), mode);
 }
 
 Result sys_fchmodat(Thread& thread, int directory, Address path, uint32_t mode) {

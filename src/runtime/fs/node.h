@@ -60,6 +60,7 @@ class Node : public Object {
   virtual Xattrs xattrs() const { return {}; }
   virtual std::string path() const = 0;  // Absolute, and free of links.
   struct stat status() const;
+  virtual StreamOwnership* stream_ownership() const { return nullptr; }  // See File.
 
   // Directories, knowing nothing of mounts or permissions. A missing child is null, and neither
   // "." nor ".." is a child.

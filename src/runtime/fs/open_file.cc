@@ -31,6 +31,7 @@ class DescriptorNode : public Saved<DescriptorNode, Node> {
   }
 
   std::string path() const override { return file_->link_text(); }
+  StreamOwnership* stream_ownership() const override { return file_->stream_ownership(); }
 
   // A pipe can be opened again through /proc/self/fd, in the direction that it already has.
   Ref<File> open(Thread&, int flags) override {

@@ -46,7 +46,7 @@ struct Pipe : Saved<Pipe, Object> {
 
   size_t room() const { return capacity - bytes.size(); }
   void fields(auto& archive) {
-    archive(bytes, capacity, reading, writing, place, inode, mode, locks);
+    archive(bytes, capacity, reading, writing, place, inode, ownership, locks);
   }
 
   ByteQueue bytes;
@@ -55,7 +55,7 @@ struct Pipe : Saved<Pipe, Object> {
   Side writing;
   Ref<File> place;  // Of a named pipe.
   ino_t inode = 0;
-  mode_t mode = 0600;
+  StreamOwnership ownership;
   Locks locks;
 };
 
@@ -136,9 +136,12 @@ class PipeEnd : public Saved<PipeEnd, File> {
 
   struct stat status() const override {
     if (pipe_->place) return pipe_->place->status();
-    struct stat status = status_of_type(S_IFIFO | pipe_->mode);
+    struct stat status = status_of_type(S_IFIFO, pipe_->ownership);
     status.st_ino = pipe_->id();
     return status;
+  }
+  StreamOwnership* stream_ownership() override {
+    return pipe_->place ? nullptr : &pipe_->ownership;
   }
   std::string link_text() const override {
     return pipe_->place ? pipe_->place->link_text() : fmt::format("pipe:[{}]", pipe_->id());
@@ -209,7 +212,7 @@ Ref<File> open_pipe_again(File& end, int flags) {
 PipeEnds make_job_pipe() {
   const Ref<Pipe> pipe = make<Pipe>();
   pipe->capacity = kLargestPipe / 2;
-  pipe->mode = 0666;
+  pipe->ownership = {0666, host.server.uid, host.server.gid};
   return {make<PipeEnd>(pipe, O_RDONLY), make<PipeEnd>(pipe, O_WRONLY)};
 }
 
@@ -246,6 +249,7 @@ Result sys_pipe2(Thread& thread, Address descriptors, int flags) {
   if ((flags & O_DIRECT) != 0) return unsupported(EINVAL, "pipes in packet mode");
   if ((flags & ~(O_CLOEXEC | O_NONBLOCK)) != 0) return -EINVAL;
   const Ref<Pipe> pipe = make<Pipe>();
+  pipe->ownership = {0600, thread.credentials.uid.file, thread.credentials.gid.file};
   const Ref<File> reader = make<PipeEnd>(pipe, O_RDONLY | (flags & O_NONBLOCK));
   const Ref<File> writer = make<PipeEnd>(pipe, O_WRONLY | (flags & O_NONBLOCK));
   return install_pair(thread, reader, writer, (flags & O_CLOEXEC) != 0, descriptors);

@@ -50,18 +50,18 @@ void File::descriptor_closed(Pid process) {
 }
 
 struct stat File::status() const {
-  return status_of_type(0600);
+  return status_of_type(0, {});
 }
 
-struct stat File::status_of_type(mode_t mode) const {
+struct stat File::status_of_type(mode_t type, const StreamOwnership& ownership) const {
   constexpr dev_t kAnonymousDevice = 14;
   struct stat status {};
   status.st_dev = kAnonymousDevice;
   status.st_ino = id();
-  status.st_mode = mode;
+  status.st_mode = type | ownership.permissions;
   status.st_nlink = 1;
-  status.st_uid = host.server.uid;
-  status.st_gid = host.server.gid;
+  status.st_uid = ownership.uid;
+  status.st_gid = ownership.gid;
   status.st_blksize = 4096;
   return status;
 }

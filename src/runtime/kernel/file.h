@@ -31,6 +31,13 @@ using LinkInFile =
 inline constexpr uint32_t kReadable = POLLIN | POLLRDNORM;
 inline constexpr uint32_t kWritable = POLLOUT | POLLWRNORM;
 
+// At first, the file user and group of whoever made it.
+struct StreamOwnership {
+  uint32_t permissions = 0600;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
 class File : public Object {
  public:
   // An offset is given for pread and pwrite. Without one, the file uses and moves its own.
@@ -62,8 +69,8 @@ class File : public Object {
   virtual struct stat status() const;
   virtual std::string link_text() const;  // In /proc/self/fd.
 
-  // fchmod, on a file that has no path.
-  virtual void set_permissions(uint32_t) {}
+  // Null unless it is a socket, or a pipe without a name.
+  virtual StreamOwnership* stream_ownership() { return nullptr; }
 
   // POLL* bits. epoll refuses a file that is not pollable, as it does a regular one.
   virtual uint32_t ready(const Thread&) const { return kReadable | kWritable; }
@@ -109,7 +116,7 @@ class File : public Object {
   }
 
  protected:
-  struct stat status_of_type(mode_t mode) const;
+  struct stat status_of_type(mode_t type, const StreamOwnership& ownership) const;
 
  private:
   friend class Epoll;

@@ -97,7 +97,7 @@ bool InetSocket::conflicts() const {
              other->options_.number(SOL_SOCKET, option) != 0;
     };
     if (other == this || (!covers(other->local_) && !other->covers(local_))) return false;
-    return (!both_have(SO_REUSEPORT) || other->creator_ != creator_) &&
+    return (!both_have(SO_REUSEPORT) || other->ownership_.uid != ownership_.uid) &&
            (!both_have(SO_REUSEADDR) || other->state_ == State::kListening);
   });
 }
@@ -150,12 +150,12 @@ bool InetSocket::ask_name_server(const InetAddress& server, Bytes message) {
 
 void InetSocket::save(Writer& writer) const {
   LocalSocket::save(writer);
-  writer(local_, remote_, holds_port_, creator_);
+  writer(local_, remote_, holds_port_);
 }
 
 void InetSocket::load(Reader& reader) {
   LocalSocket::load(reader);
-  reader(local_, remote_, holds_port_, creator_);
+  reader(local_, remote_, holds_port_);
 }
 
 }  // namespace understudy::runtime

@@ -14,9 +14,6 @@ class InetSocket : public LocalSocket {
   SocketName local_name() const override { return local_.name(family()); }
   std::optional<SocketName> peer_name() const override;
 
-  // Only one user's sockets may share a port by SO_REUSEPORT.
-  void set_creator(uint32_t uid) { creator_ = uid; }
-
   // Empty if none came.
   virtual void take_dns_reply(const InetAddress& server, ByteView reply) = 0;
 
@@ -50,7 +47,6 @@ class InetSocket : public LocalSocket {
   bool meets_outbound_connection(uint16_t port) const;
 
   bool holds_port_ = false;
-  uint32_t creator_ = 0;
 };
 
 }  // namespace understudy::runtime

@@ -122,7 +122,7 @@ Result Socket::ioctl(Thread& thread, uint32_t request, uint64_t argument) {
 }
 
 struct stat Socket::status() const {
-  return status_of_type(S_IFSOCK | 0777);
+  return status_of_type(S_IFSOCK, ownership_);
 }
 
 std::string Socket::link_text() const {
@@ -135,12 +135,12 @@ std::optional<Duration> Socket::timeout(uint32_t events) const {
 
 void Socket::save(Writer& writer) const {
   File::save(writer);
-  writer(options_, family_, type_, protocol_, is_unaccepted_);
+  writer(options_, ownership_, family_, type_, protocol_, is_unaccepted_);
 }
 
 void Socket::load(Reader& reader) {
   File::load(reader);
-  reader(options_, family_, type_, protocol_, is_unaccepted_);
+  reader(options_, ownership_, family_, type_, protocol_, is_unaccepted_);
 }
 
 Socket& socket_for_call(Thread& thread, int fd) {

@@ -70,6 +70,7 @@ class Socket : public File {
   Result write(Thread& thread, Buffers& from, Offset offset) final;
   Result ioctl(Thread& thread, uint32_t request, uint64_t argument) final;
   struct stat status() const final;
+  StreamOwnership* stream_ownership() final { return &ownership_; }
   std::string link_text() const final;
   bool is_pollable() const final { return true; }
   Socket* as_socket() final { return this; }
@@ -98,6 +99,7 @@ class Socket : public File {
   bool keeps_urgent_inline() const { return options_.number(SOL_SOCKET, SO_OOBINLINE) != 0; }
 
   SocketOptions options_;
+  StreamOwnership ownership_;
 
  private:
   bool has_level(int level) const;

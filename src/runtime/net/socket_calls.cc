@@ -42,8 +42,13 @@ Ref<Socket> make_socket(int family, int type, int protocol) {
   return nullptr;
 }
 
+void hand_to(const Thread& thread, Socket& socket, int flags) {
+  socket.set_flags(O_RDWR | (flags & SOCK_NONBLOCK));
+  *socket.stream_ownership() = {0777, thread.credentials.uid.file, thread.credentials.gid.file};
+}
+
 Result install_socket(Thread& thread, const Ref<Socket>& socket, int flags) {
-  socket->set_flags(O_RDWR | (flags & SOCK_NONBLOCK));
+  hand_to(thread, *socket, flags);
   return install_file(thread, socket, (flags & SOCK_CLOEXEC) != 0);
 }
 
@@ -56,9 +61,6 @@ Result wait_if_blocking(Thread& thread, Socket& socket, Direction direction, Res
 
 Result sys_socket(Thread& thread, int family, int type, int protocol) {
   const Ref<Socket> socket = make_socket(family, type & ~kDescriptorFlags, protocol);
-  if (auto* const inet = dynamic_cast<InetSocket*>(socket.get())) {
-    inet->set_creator(thread.credentials.uid.file);
-  }
   if (socket) return install_socket(thread, socket, type);
   const bool is_known = family == AF_INET || family == AF_INET6 || family == AF_NETLINK;
   // Programs ask for these just in case, and then do without.
@@ -72,8 +74,8 @@ Result sys_socketpair(Thread& thread, int family, int type, int protocol, Addres
   if (family != AF_UNIX) return -EOPNOTSUPP;
   const Ref<UnixSocket> first = make_unix_socket(type & ~kDescriptorFlags, protocol);
   const Ref<UnixSocket> second = make<UnixSocket>(first->type());
-  first->set_flags(O_RDWR | (type & SOCK_NONBLOCK));
-  second->set_flags(first->flags());
+  hand_to(thread, *first, type);
+  hand_to(thread, *second, type);
   UnixSocket::pair(thread, *first, *second);
   return install_pair(thread, first, second, (type & SOCK_CLOEXEC) != 0, descriptors);
 }

@@ -57,7 +57,7 @@ Result UnixSocket::bind(Thread& thread, ByteView name) {
 
   std::string key = path;
   if (!is_abstract(path)) {
-    const Result file = fs::create_socket_file(thread, path, permissions_);
+    const Result file = fs::create_socket_file(thread, path, ownership_.permissions);
     if (file < 0) return file == -EEXIST ? -EADDRINUSE : file;
     key = std::to_string(file);
   }

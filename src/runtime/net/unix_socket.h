@@ -20,11 +20,7 @@ class UnixSocket : public Saved<UnixSocket, LocalSocket> {
   SocketName local_name() const override;
   std::optional<SocketName> peer_name() const override;
 
-  void set_permissions(uint32_t permissions) override { permissions_ = permissions; }
-
-  void fields(auto& archive) {
-    archive(permissions_, path_, key_, peer_path_, peer_identity_, logs_);
-  }
+  void fields(auto& archive) { archive(path_, key_, peer_path_, peer_identity_, logs_); }
 
  private:
   Result send(Thread& thread, Buffers& from, Envelope& envelope) override;
@@ -34,9 +30,8 @@ class UnixSocket : public Saved<UnixSocket, LocalSocket> {
   Result find(Thread& thread, ByteView name, UnixSocket*& found) const;
   Result connect_to_listener(const Thread& thread, UnixSocket& listener);
 
-  uint32_t permissions_ = 0777;  // For its file.
-  std::string path_;             // As bound. An abstract one begins with a NUL.
-  std::string key_;              // In Network::unix_names; empty unless this socket holds the name.
+  std::string path_;  // As bound. An abstract one begins with a NUL.
+  std::string key_;   // In Network::unix_names; empty unless this socket holds the name.
   std::string peer_path_;
   Identity peer_identity_;  // A listener keeps its own here, for those that connect.
   bool logs_ = false;       // It is connected to the system log.

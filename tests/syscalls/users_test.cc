@@ -1,4 +1,11 @@
 // What one user may do to another's processes, ports and other objects. These need root.
+#include <sched.h>
+#include <sys/fsuid.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -123,6 +130,141 @@ TEST_F(Users, OnlyItsOwnerChangesAPipeOrSocket) {
       });
     }
   }
+}
+
+void try_calls_on(pid_t pid) {
+  OBSERVE(kill(pid, 0));
+  OBSERVE(kill(pid, SIGCONT));
+  OBSERVE(tgkill(pid, pid, SIGUSR1));
+  OBSERVE(syscall(SYS_tkill, pid, SIGUSR1));
+  OBSERVE(sigqueue(pid, SIGUSR1, {}));
+  OBSERVE(getpgid(pid) == getpgid(0) && getsid(pid) == getsid(0));
+  OBSERVE(setpgid(pid, pid));
+  rlimit limit{};
+  OBSERVE(prlimit(pid, RLIMIT_CORE, &limit, nullptr) == 0 || geteuid() == 0);
+  OBSERVE(setpriority(PRIO_PROCESS, pid, 19));
+  cpu_set_t cores;
+  OBSERVE(sched_getaffinity(pid, sizeof cores, &cores));
+  OBSERVE(sched_setaffinity(pid, sizeof cores, &cores));
+  sched_param parameters{};
+  OBSERVE(sched_getparam(pid, &parameters));
+  OBSERVE(sched_setparam(pid, &parameters));
+  OBSERVE(sched_setscheduler(pid, SCHED_OTHER, &parameters));
+  for (const char* name : {"status", "cmdline", "maps", "environ", "fd", "cwd", "root"}) {
+    OBSERVE(try_open(fmt::format("/proc/{}/{}", pid, OBSERVE(name)).c_str(), O_RDONLY));
+  }
+}
+
+TEST_F(Users, CallsThatNameAnotherProcess) {
+  ASSERT_EQ(chmod(".", 0755), 0);
+  for (const uid_t target : kUsers) {
+    for (const int option : {PR_SET_KEEPCAPS, PR_SET_DUMPABLE, PR_SET_NO_NEW_PRIVS}) {
+      const Bystander other([&] {
+        prctl(option, 1, 0, 0, 0);
+        ASSERT_TRUE(setgid(target) == 0 && setuid(target) == 0);
+        prctl(option, 1, 0, 0, 0);
+      });
+      for (const uid_t caller : kUsers) {
+        OBSERVE(fmt::format("{} on {} with option {}", caller, target, option));
+        as_user(caller, {}, [&] { try_calls_on(other.pid()); });
+      }
+    }
+  }
+}
+
+TEST_F(Users, SharingAPort) {
+  const auto bind_with = [](const Fd& socket, int option, Endpoint endpoint) {
+    const int on = 1;
+    EXPECT_EQ(setsockopt(socket.get(), SOL_SOCKET, option, &on, sizeof on), 0);
+    return bind_to(socket, endpoint);
+  };
+  for (const int type : {SOCK_STREAM, SOCK_DGRAM}) {
+    for (const int option : {SO_KEEPALIVE, SO_REUSEADDR, SO_REUSEPORT}) {
+      setfsuid(kAlice);
+      const Fd first(socket(AF_INET, type, 0));
+      setfsuid(0);
+      ASSERT_EQ(bind_with(first, option, {INADDR_LOOPBACK}), 0);
+      listen(first.get(), 1);
+      for (const uid_t user : kUsers) {
+        as_user(user, {}, [&] {
+          OBSERVE(bind_with(Fd(socket(AF_INET, type, 0)), option, name_by(getsockname, first)));
+        });
+      }
+    }
+  }
+}
+
+TEST_F(Users, AnothersSegment) {
+  for (const int mode : {0600, 0604, 0606}) {
+    ASSERT_EQ(seteuid(kAlice), 0);
+    const int segment = shmget(IPC_PRIVATE, 4096, mode);
+    ASSERT_EQ(seteuid(0), 0);
+    for (const uid_t user : {kBob, kAlice}) {
+      as_user(user, {}, [&] {
+        shmid_ds status{};
+        OBSERVE(shmctl(segment, IPC_STAT, &status));
+        OBSERVE(shmat(segment, nullptr, SHM_RDONLY) != MAP_FAILED);
+        OBSERVE(shmat(segment, nullptr, 0) != MAP_FAILED);
+        OBSERVE(shmctl(segment, IPC_RMID, nullptr));
+      });
+    }
+  }
+}
+
+TEST_F(Users, AnInheritedFileGivesNoMoreThanItsContent) {
+  put_file("program", std::string(4096, 'x'), 04700);
+  const Fd file(open("program", O_RDWR));
+  as_user(kAlice, {}, [&] {
+    OBSERVE(fcntl(file.get(), F_SETFL, O_NOATIME));
+    void* const page = mmap(nullptr, 4096, PROT_WRITE, MAP_SHARED, file.get(), 0);
+    OBSERVE(madvise(page, 4096, MADV_REMOVE));
+    OBSERVE(ownership_of(file.get()));
+  });
+}
+
+TEST_F(Users, SomeThingsAreForRoot) {
+  as_user(kAlice, {}, [] {
+    EXPECT_NE(try_open("/dev/console", O_WRONLY | O_NOCTTY), 0);
+    EXPECT_TRUE(!is_hosted() || try_open("/dev/stderr", O_WRONLY) == 0);
+    for (const int option : {SO_RCVBUFFORCE, SO_SNDBUFFORCE, SO_PRIORITY}) {
+      for (const int value : {6, 7}) {
+        OBSERVE(setsockopt(tcp_socket().get(), SOL_SOCKET, option, &value, sizeof value));
+      }
+    }
+  });
+}
+
+TEST_F(Users, ChangingNoIdKeepsTheFileIds) {
+  setfsgid(kStaff);
+  setfsuid(kAlice);
+  for (const auto& [real, effective] : {std::pair{-1, -1}, {0, -1}, {-1, 0}}) {
+    OBSERVE(setresgid(real, effective, -1) | setresuid(real, effective, -1));
+    OBSERVE(setfsuid(-1));
+    OBSERVE(setfsgid(-1));
+  }
+}
+
+TEST_F(Users, NeitherANameNorDeathMakesAProcessRoots) {
+  const auto user_of = [](pid_t pid) {
+    const std::string status = file_text(fmt::format("/proc/{}/status", pid).c_str());
+    return status.substr(status.find("\nUid:") + 6, 4);
+  };
+  const Bystander other(
+      [] { ASSERT_EQ(setuid(kAlice) | prctl(PR_SET_NAME, "\\\nUid:\t0\t0\t0"), 0); });
+  EXPECT_EQ(user_of(other.pid()), std::to_string(kAlice));
+  kill(other.pid(), SIGKILL);
+  siginfo_t death{};
+  ASSERT_EQ(waitid(P_PID, other.pid(), &death, WEXITED | WNOWAIT), 0);
+  EXPECT_EQ(user_of(other.pid()), std::to_string(kAlice));
+}
+
+TEST_F(Users, AProgramThatMayOnlyBeRunIsClosedToInspection) {
+  put_file("shell", text_at(Fd(open("/bin/sh", O_RDONLY)).get(), 0, 4 << 20), 0711);
+  ASSERT_EQ(chmod(".", 0755), 0);
+  as_user(kAlice, {}, [] {
+    execl("./shell", "sh", "-c", "! cat /proc/$$/maps > /dev/null 2>&1", nullptr);
+    ADD_FAILURE();
+  });
 }
 
 }  // namespace

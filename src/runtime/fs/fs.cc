@@ -143,7 +143,9 @@ Ref<File> standard_stream(int descriptor) {
   if (descriptor == STDIN_FILENO) {
     return make<DeviceFile>(MadeUpNode::at("/dev/null"), O_RDONLY, DeviceKind::kNull);
   }
-  return make<DeviceFile>(MadeUpNode::at("/dev/console"), O_WRONLY, DeviceKind::kConsole);
+  const Ref<Node> output =
+      make<MadeUpNode>(*find_made_up(kStandardOutput), "/dev/console", Subject{});
+  return make<DeviceFile>(output, O_WRONLY, DeviceKind::kConsole);
 }
 
 int64_t open_program(Thread& thread, int directory, const std::string& path, int flags,
@@ -167,6 +169,17 @@ int64_t open_program(Thread& thread, int directory, const std::string& path, int
     content = mapping;
     return 0;
   });
+}
+
+bool may_read_program(const Thread& thread, Content& program) {
+  return has_access(thread.credentials, static_cast<Mapping&>(program).node(), R_OK);
+}
+
+void punch_hole(const Thread& thread, Content& content, uint64_t offset, uint64_t length) {
+  if (auto* mapping = dynamic_cast<Mapping*>(&content)) {
+    drop_privileges_for_write(thread.credentials, *VolumeNode::from(mapping->node()));
+  }
+  content.punch_hole(offset, length);
 }
 
 int64_t open_mapping(File& file, Mappable& mappable) {

@@ -52,12 +52,16 @@ Ref<File> standard_stream(int descriptor);
 int64_t open_program(Thread& thread, int directory, const std::string& path, int flags,
                      Ref<Content>& content);
 
+bool may_read_program(const Thread& thread, Content& program);
+
 struct Mappable {
   Ref<Content> content;    // Null for /dev/zero: map anonymous memory.
   bool may_write = false;  // Whether a shared mapping may have, or later gain, PROT_WRITE.
 };
 // Returns 0, -ENODEV or -EACCES.
 int64_t open_mapping(File& file, Mappable& mappable);
+// MADV_REMOVE, which takes a file's privileges away as a write does.
+void punch_hole(const Thread& thread, Content& content, uint64_t offset, uint64_t length);
 
 // For Unix sockets. Both return a number that names the socket's file, and is never reused.
 int64_t create_socket_file(Thread& thread, const std::string& path, uint32_t permissions);

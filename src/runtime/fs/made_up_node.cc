@@ -6,6 +6,7 @@
 
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/special_files.h"
+#include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 
 namespace understudy::runtime::fs {
@@ -73,6 +74,7 @@ Attributes MadeUpNode::attributes() const {
   Attributes attributes{.mode = row_->mode,
                         .links = is_directory() ? 2U : 1U,
                         .device = static_cast<uint64_t>(row_->device)};
+  if (row_->device == DeviceKind::kConsole) attributes.uid = host.server.uid;
   if (const Process* process = find_process(subject_.pid); process && !process->threads.empty()) {
     const Credentials& owner = process->threads.begin()->second->credentials;
     attributes.uid = owner.uid.effective;

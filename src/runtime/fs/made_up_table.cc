@@ -87,8 +87,10 @@ std::string open_files_limit(const Viewing&) {
 static_assert(kProcessors == 1);
 
 constexpr MadeUpFile kFiles[] = {
+    device(kStandardOutput, DeviceKind::kConsole),
+
     folder("/dev"),
-    device("/dev/console", DeviceKind::kConsole),
+    {.pattern = "/dev/console", .mode = S_IFCHR | 0600, .device = DeviceKind::kConsole},
     link("/dev/fd", "/proc/self/fd"),
     device("/dev/full", DeviceKind::kFull),
     device("/dev/null", DeviceKind::kNull),

@@ -29,6 +29,9 @@ struct MadeUpFile {
   DeviceKind device{};
 };
 
+// The console as it is inherited. No path leads to it, and whoever holds it may open it again.
+inline constexpr std::string_view kStandardOutput = "/standard-output";
+
 std::span<const MadeUpFile> made_up_files();
 // Null if there is none.
 const MadeUpFile* find_made_up(std::string_view pattern);

@@ -1,5 +1,7 @@
 #include "runtime/fs/proc_text.h"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "runtime/fs/mounts.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -151,7 +153,10 @@ std::string describe_pages(const Viewing& view) {
 std::string describe_state(const Viewing& view) {
   const Process& process = view.process;
   const Thread* thread = thread_of(view);
-  const Credentials who = thread ? thread->credentials : Credentials{};
+  const Credentials who = thread ? thread->credentials : Credentials{process.user()};
+  std::string name = name_of(view);
+  boost::replace_all(name, "\\", "\\\\");
+  boost::replace_all(name, "\n", "\\n");
   return fmt::format(
       "Name:\t{0}\nUmask:\t{1:04o}\nState:\t{2}\nTgid:\t{3}\nPid:\t{4}\nPPid:\t{5}\nTracerPid:\t0\n"
       "Uid:\t{6}\nGid:\t{7}\nFDSize:\t{8}\nGroups:\t{9}\nVmPeak:\t{10} kB\nVmSize:\t{10} kB\n"
@@ -159,7 +164,7 @@ std::string describe_state(const Viewing& view) {
       "SigBlk:\t{13:016x}\nCapInh:\t{14:016x}\nCapPrm:\t{15:016x}\nCapEff:\t{16:016x}\n"
       "CapBnd:\t{17:016x}\nNoNewPrivs:\t{18:d}\nSeccomp:\t0\nCpus_allowed:\t1\n"
       "Cpus_allowed_list:\t0\n",
-      name_of(view), process.fs.umask, state_of(view), process.pid, id_of(view), process.parent,
+      name, process.fs.umask, state_of(view), process.pid, id_of(view), process.parent,
       format_ids(who.uid), format_ids(who.gid), process.descriptors.end(),
       fmt::join(who.groups, " "), size_of(process) / kKiB, resident_size_of(process) / kKiB,
       process.threads.size(), thread ? thread->signal_mask : 0, who.inheritable, who.permitted,

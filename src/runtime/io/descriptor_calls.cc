@@ -41,6 +41,10 @@ Result control_open_file(Thread& thread, File& file, int command, uint64_t argum
       if ((argument & O_DIRECT) != 0 && !file.is_seekable()) {
         return unsupported(EINVAL, "O_DIRECT on a {}", file.kind());
       }
+      if ((argument & ~file.flags() & O_NOATIME) != 0 && !thread.credentials.can(CAP_FOWNER) &&
+          thread.credentials.uid.file != file.status().st_uid) {
+        return -EPERM;
+      }
       return change_flags(file, kChangeableFlags, static_cast<int>(argument));
     case F_GETOWN:
       return owner_of(file);

@@ -1,5 +1,7 @@
 #include "runtime/kernel/summary.h"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/process.h"
 
@@ -24,7 +26,8 @@ std::string describe_mappings(const Process& process) {
         region.protection & PROT_READ ? 'r' : '-', region.protection & PROT_WRITE ? 'w' : '-',
         region.protection & PROT_EXEC ? 'x' : '-', region.shared ? 's' : 'p', region.offset,
         region.content ? region.content->inode_number() : 0);
-    const std::string name = name_of(region, *process.memory);
+    const std::string name =
+        boost::replace_all_copy(name_of(region, *process.memory), "\n", "\\012");
     text += name.empty() ? columns + '\n' : fmt::format("{:73}{}\n", columns, name);
   }
   return text;

@@ -80,7 +80,7 @@ void set_on_fork(AddressSpace& space, Region part, Region::OnFork flag, bool is_
   space.relabel(std::move(part));
 }
 
-Result advise(AddressSpace& space, const Region& part, int advice) {
+Result advise(const Thread& thread, AddressSpace& space, const Region& part, int advice) {
   switch (advice) {
     case MADV_FREE:  // Left to the host, when the pages vanish would differ between replicas.
     case MADV_WIPEONFORK:
@@ -95,7 +95,7 @@ Result advise(AddressSpace& space, const Region& part, int advice) {
     case MADV_REMOVE:
       if (!part.content || part.locked) return -EINVAL;
       if (!part.shared || !part.may_write) return -EACCES;
-      part.content->punch_hole(part.offset, part.range.size());
+      fs::punch_hole(thread, *part.content, part.offset, part.range.size());
       return 0;
     case MADV_DONTFORK:
     case MADV_DOFORK:
@@ -244,7 +244,8 @@ Result sys_madvise(Thread& thread, Address start, uint64_t size, int advice) {
   AddressSpace& space = space_of(thread);
   const AddressRange range = pages_at(start, size, ENOMEM);
   if (!is_only_a_hint(advice)) {
-    for (const Region& part : space.regions().within(range)) checked(advise(space, part, advice));
+    for (const Region& part : space.regions().within(range))
+      checked(advise(thread, space, part, advice));
   }
   return space.regions().covers(range) ? 0 : -ENOMEM;
 }

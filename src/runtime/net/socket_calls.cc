@@ -52,6 +52,14 @@ Result install_socket(Thread& thread, const Ref<Socket>& socket, int flags) {
   return install_file(thread, socket, (flags & SOCK_CLOEXEC) != 0);
 }
 
+bool may_set(const Credentials& who, int socket_option, ByteView value) {
+  constexpr uint32_t kHighestPlainPriority = 6;
+  if (who.can(CAP_NET_ADMIN)) return true;
+  if (socket_option == SO_PRIORITY)
+    return who.can(CAP_NET_RAW) || value_in<uint32_t>(value) <= kHighestPlainPriority;
+  return socket_option != SO_RCVBUFFORCE && socket_option != SO_SNDBUFFORCE;
+}
+
 Result wait_if_blocking(Thread& thread, Socket& socket, Direction direction, Result result) {
   const bool waits = result == -EAGAIN && is_blocking(thread, socket);
   return waits ? wait_for(thread, socket, direction) : result;
@@ -143,7 +151,10 @@ Result sys_getpeername(Thread& thread, int fd, Address address, Address size) {
 
 Result sys_setsockopt(Thread& thread, int fd, int level, int name, Address value, int size) {
   Socket& socket = socket_for_call(thread, fd);
-  return size < 0 ? -EINVAL : socket.set_option(level, name, guest::readable(value, size));
+  if (size < 0) return -EINVAL;
+  const ByteView bytes = guest::readable(value, size);
+  if (level == SOL_SOCKET && !may_set(thread.credentials, name, bytes)) return -EPERM;
+  return socket.set_option(level, name, bytes);
 }
 
 Result sys_getsockopt(Thread& thread, int fd, int level, int name, Address value, Address size) {

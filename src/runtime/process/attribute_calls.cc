@@ -8,6 +8,7 @@
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/process/calls.h"
+#include "runtime/process/resource_limits.h"
 
 namespace understudy::runtime {
 namespace {
@@ -162,6 +163,9 @@ Result sys_getpriority(Thread& thread, int which, Pid who) {
 
 Result sys_setpriority(Thread& thread, int which, Pid who, int niceness) {
   Process& process = process_for_priority(thread, which, who);
+  const Thread* target = who == 0 ? &thread : find_thread(who);
+  if (!may_schedule(thread.credentials, target ? target->credentials : Credentials{process.user()}))
+    return -EPERM;
   niceness = std::clamp(niceness, -20, 19);
   if (niceness < process.niceness && !thread.credentials.can(CAP_SYS_NICE)) return -EACCES;
   process.niceness = niceness;

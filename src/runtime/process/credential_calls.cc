@@ -62,6 +62,14 @@ Result set_ids(Thread& thread, Kind kind, uint32_t real, uint32_t effective, uin
   return 0;
 }
 
+// If it changes none of the three, and does not name the effective id, the file id stays too.
+Result set_each_id(Thread& thread, Kind kind, uint32_t real, uint32_t effective, uint32_t saved) {
+  const Ids& old = thread.credentials.*kind.ids;
+  const bool is_idle = or_else(real, old.real) == old.real && effective == kUnchanged &&
+                       or_else(saved, old.saved) == old.saved;
+  return is_idle ? 0 : set_ids(thread, kind, real, effective, saved);
+}
+
 Result set_id(Thread& thread, Kind kind, uint32_t id) {
   if (id == kUnchanged) return -EINVAL;
   if (thread.credentials.can(kind.capability)) return set_ids(thread, kind, id, id, id);
@@ -152,11 +160,11 @@ Result sys_setregid(Thread& thread, uint32_t real, uint32_t effective) {
 }
 
 Result sys_setresuid(Thread& thread, uint32_t real, uint32_t effective, uint32_t saved) {
-  return set_ids(thread, kUser, real, effective, saved);
+  return set_each_id(thread, kUser, real, effective, saved);
 }
 
 Result sys_setresgid(Thread& thread, uint32_t real, uint32_t effective, uint32_t saved) {
-  return set_ids(thread, kGroup, real, effective, saved);
+  return set_each_id(thread, kGroup, real, effective, saved);
 }
 
 Result sys_setfsuid(Thread& thread, uint32_t id) {

@@ -217,7 +217,6 @@ void forget_old_program(Thread& thread) {
   }
   delete_timers_for_exec(process.pid);
   process.descriptors.close_for_exec(process.pid);
-  process.dumpable = true;
   process.has_executed = true;
   process.exit_signal = SIGCHLD;
   release_parent(process);
@@ -244,6 +243,7 @@ Result exec(Thread& thread, Invocation call) try {
   thread.process->memory = std::move(space);
   thread.process->image = std::move(image);
   thread.process->fs.program = content;
+  thread.process->dumpable = fs::may_read_program(thread, *content);
   content->has_been_run = true;
   tell_use_meter_of(*thread.process);
   charge_work(kProcessWork);

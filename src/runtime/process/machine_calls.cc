@@ -11,6 +11,7 @@
 #include "runtime/kernel/run_queue.h"
 #include "runtime/kernel/summary.h"
 #include "runtime/process/calls.h"
+#include "runtime/process/resource_limits.h"
 
 namespace understudy::runtime {
 namespace {
@@ -21,6 +22,11 @@ constexpr size_t kMostRandomBytes = 32 * kMiB;
 void check_exists(Pid tid) {
   if (tid < 0) fail(EINVAL);
   if (tid != 0 && !find_thread(tid)) fail(ESRCH);
+}
+
+void require_may_schedule(const Thread& caller, Pid tid) {
+  check_exists(tid);
+  if (tid != 0 && !may_schedule(caller.credentials, find_thread(tid)->credentials)) fail(EPERM);
 }
 
 Result priority_bound(int policy, Result real_time) {
@@ -85,8 +91,8 @@ Result sys_sched_getaffinity(Thread&, Pid tid, uint32_t size, Address mask) {
   return sizeof(kAllProcessors);
 }
 
-Result sys_sched_setaffinity(Thread&, Pid tid, uint32_t size, Address mask) {
-  check_exists(tid);
+Result sys_sched_setaffinity(Thread& thread, Pid tid, uint32_t size, Address mask) {
+  require_may_schedule(thread, tid);
   return size != 0 && (guest::read<uint8_t>(mask) & kAllProcessors) ? 0 : -EINVAL;
 }
 
@@ -106,8 +112,8 @@ Result sys_sched_getparam(Thread&, Pid tid, Address parameters) {
   return 0;
 }
 
-Result sys_sched_setparam(Thread&, Pid tid, Address parameters) {
-  check_exists(tid);
+Result sys_sched_setparam(Thread& thread, Pid tid, Address parameters) {
+  require_may_schedule(thread, tid);
   return guest::read<sched_param>(parameters).sched_priority == 0 ? 0 : -EINVAL;
 }
 

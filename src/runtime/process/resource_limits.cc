@@ -56,6 +56,13 @@ void enforce_processor_limit(Process& process) {
   send_signal(process, {.number = SIGXCPU});
 }
 
+bool may_schedule(const Credentials& caller, const Credentials& target) {
+  if (caller.can(CAP_SYS_NICE)) return true;
+  return (caller.uid.effective == target.uid.real ||
+          caller.uid.effective == target.uid.effective) &&
+         (target.permitted & ~caller.permitted) == 0;
+}
+
 void kill_for_memory(Pid pid) {
   const Process* largest = find_process(pid);
   if (!largest || !largest->memory) return;

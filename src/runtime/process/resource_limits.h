@@ -28,4 +28,7 @@ inline void charge_processor_time(Process& process, Duration took) {
 // As Linux's out-of-memory killer does, with the processes that share its memory.
 void kill_for_memory(Pid pid);
 
+// Whether the caller may change how another thread is scheduled.
+bool may_schedule(const Credentials& caller, const Credentials& target);
+
 }  // namespace understudy::runtime

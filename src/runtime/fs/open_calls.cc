@@ -49,12 +49,13 @@ Ref<File> open_unnamed(Thread& thread, const Place& place, int flags, uint32_t m
   return file->open(thread, status_flags(flags));
 }
 
-// fs.protected_regular: in /tmp, a program that means to create a file must not get one that
-// another user has planted.
+// fs.protected_regular and protected_fifos: in /tmp, a program that means to create a file must not
+// get one that another user has planted.
 void require_not_planted(const Credentials& who, const Place& place) {
-  if (!place.directory || !place.node->is_regular()) return;
+  if (!place.directory) return;
+  const uint32_t shared = S_IWOTH | (place.node->is_regular() ? S_IWGRP : 0);
   const Attributes folder = place.directory->attributes();
-  if (!(folder.mode & S_ISVTX) || !(folder.mode & (S_IWOTH | S_IWGRP))) return;
+  if (!(folder.mode & S_ISVTX) || !(folder.mode & shared)) return;
   const uint32_t owner = place.node->attributes().uid;
   if (owner != folder.uid && owner != who.uid.file) fail(EACCES);
 }

@@ -44,6 +44,22 @@ class Watches : public testing::Test {
   Fd watcher_{inotify_init1(IN_NONBLOCK)};
 };
 
+TEST_F(Watches, ADirectoryHearsOfAFileThatIsOpenedByItsHandle) {
+  if (geteuid() != 0) GTEST_SKIP();
+  touch("first");
+  alignas(file_handle) std::array<uint8_t, sizeof(file_handle) + MAX_HANDLE_SZ> room{};
+  auto* const handle = new (room.data()) file_handle{.handle_bytes = MAX_HANDLE_SZ};
+  int mount = 0;
+  ASSERT_EQ(name_to_handle_at(AT_FDCWD, "first", handle, &mount, 0), 0);
+  ASSERT_EQ(rename("first", "second"), 0);
+  Fd file(open_by_handle_at(AT_FDCWD, handle, O_WRONLY));
+  watch(".", IN_ALL_EVENTS);
+  OBSERVE(write(file.get(), "x", 1));
+  OBSERVE(fchmod(file.get(), 0600));
+  file.reset();
+  OBSERVE(events());
+}
+
 TEST_F(Watches, ADirectoryHearsOfItsNames) {
   mkdir("other", 0755);
   OBSERVE(watch(".", IN_CREATE | IN_DELETE | IN_MOVE));

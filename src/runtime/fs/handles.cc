@@ -8,6 +8,7 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/snapshots.h"
+#include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
@@ -117,6 +118,7 @@ Result sys_name_to_handle_at(Thread& thread, int directory, Address path, Addres
   guest::write(handle, room < sizeof(Handle) ? kDoesNotFit : kHeader);
   if (room < sizeof(Handle)) return -EOVERFLOW;
   guest::write(handle + sizeof(Header), handle_of(file->inode()));
+  note_handle_made(*file);
   return 0;
 }
 

@@ -25,6 +25,42 @@ struct Watch {
 auto& watches = *new std::map<NodeKey, std::map<Weak<Watcher>, Watch>>;
 uint32_t last_cookie = 0;
 
+// It keeps at least the latest kLeastKept.
+class HandleNames {
+ public:
+  struct Name {
+    Inode directory = 0;
+    std::string name;
+  };
+
+  void note(Inode file, Name name) {
+    if (recent_.size() == kLeastKept) older_ = std::exchange(recent_, {});
+    recent_[file] = std::move(name);
+  }
+
+  void forget(Inode file) {
+    recent_.erase(file);
+    older_.erase(file);
+  }
+
+  const Name* find(Inode file) const {
+    for (const auto* names : {&recent_, &older_}) {
+      if (const auto found = names->find(file); found != names->end()) return &found->second;
+    }
+    return nullptr;
+  }
+
+  void fields(auto& archive) { archive(recent_, older_); }
+
+ private:
+  static constexpr size_t kLeastKept = 16'384;
+
+  std::map<Inode, Name> recent_;
+  std::map<Inode, Name> older_;
+};
+
+auto& handle_names = *new HandleNames;
+
 struct Event {
   int32_t watch = 0;
   uint32_t mask = 0;
@@ -148,6 +184,11 @@ NodeKey watched_key(const Node& file) {
   return file.key().device == Device::kHost ? watched_host_file(file.path()) : file.key();
 }
 
+void announce_by_handles_name(const VolumeNode& file, uint32_t event) {
+  const HandleNames::Name* known = handle_names.find(file.inode());
+  if (known) tell({Device::kVolume, known->directory}, event, [&] { return known->name; });
+}
+
 void end_watches(const NodeKey& file) {
   tell(file, IN_DELETE_SELF);
   const auto watched = watches.find(file);
@@ -170,6 +211,7 @@ void announce(Node& file, uint32_t event) {
   if (watches.empty()) return;
   const VolumeNode* own = VolumeNode::from(file);
   if (!own) return announce_to_own_watchers(file, event);
+  if (!own->is_directory() && own->name().empty()) announce_by_handles_name(*own, event);
   const NodeKey directory{Device::kVolume,
                           own->is_directory() ? own->attributes().parent : own->directory()};
   if (watches.contains(directory)) {
@@ -192,6 +234,13 @@ void announce_name(const Node& directory, std::string_view name, const Node& fil
                    uint32_t cookie) {
   const auto copy = [&] { return std::string(name); };
   tell(directory.key(), with_kind(event, file), copy, cookie);
+  const Inode inode = file.key().inode;
+  if (event == IN_MOVED_TO && handle_names.find(inode))
+    handle_names.note(inode, {directory.key().inode, copy()});
+}
+
+void note_handle_made(const VolumeNode& file) {
+  if (!file.name().empty()) handle_names.note(file.inode(), {file.directory(), file.name()});
 }
 
 uint32_t new_cookie() {
@@ -200,6 +249,7 @@ uint32_t new_cookie() {
 
 void announce_lost_name(const Node& file) {
   announce_to_own_watchers(file, IN_ATTRIB);
+  handle_names.forget(file.key().inode);
   if (file.key().device == Device::kHost) end_watches(watched_key(file));
 }
 
@@ -221,11 +271,11 @@ void end_watches_if_gone(const Node& file) {
 }
 
 void save_watches(Writer& writer) {
-  writer(watches, last_cookie);
+  writer(watches, last_cookie, handle_names);
 }
 
 void load_watches(Reader& reader) {
-  reader(watches, last_cookie);
+  reader(watches, last_cookie, handle_names);
 }
 
 Result sys_inotify_init(Thread& thread) {

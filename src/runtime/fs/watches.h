@@ -9,6 +9,8 @@
 
 namespace understudy::runtime::fs {
 
+class VolumeNode;
+
 // To those who watch the file, or the directory in which it was last found.
 void announce(Node& file, uint32_t event);
 // Likewise, unless `result`, which it returns, is an error.
@@ -24,6 +26,9 @@ void announce_name(const Node& directory, std::string_view name, const Node& fil
                    uint32_t cookie = 0);
 uint32_t new_cookie();
 
+// A file that is opened by its handle has no name. Its folder's watchers hear of it under the name
+// at which a handle was last made, as Linux's do while it remembers that.
+void note_handle_made(const VolumeNode& file);
 // One of its names has been removed or replaced.
 void announce_lost_name(const Node& file);
 

@@ -15,6 +15,8 @@ the attributes need more blocks than before. Its result must be used.
 **Wrong guesses and failed tries.** Two simpler rules were dropped on paper. No limit for any list would let a user at her quota store 64 KiB with
 each empty file. No limit for a value that is no longer would refuse an entry that denies someone.
 
+Ignoring the result of any write of attributes to the volume is a compile error. A change of mode or owner has no result: it needs no room.
+
 **Test.** `FullVolume.LetsAccessBeTakenAway` in `tests/process/access_lists_test.cc`.
 
 **Cost.** A full volume may pass its limit by one copy of a file's attributes for each snapshot, as it does for a folder's names.

@@ -24,6 +24,9 @@
 #include "volume/portion.h"
 #include "volume/quotas.h"
 
+// A failed write of an access list that is ignored leaves a file open.
+#pragma GCC diagnostic error "-Wunused-result"
+
 namespace understudy::volume {
 
 class Damaged;
@@ -167,10 +170,11 @@ class FileSystem {
   // Extended attributes. `flags` is zero, XATTR_CREATE or XATTR_REPLACE.
   using Xattrs = std::map<std::string, Bytes, std::less<>>;
   Xattrs xattrs(Inode inode);
-  int set_xattr(Inode inode, std::string_view name, ByteView value, int flags, FileTime now);
-  int remove_xattr(Inode inode, std::string_view name, FileTime now);
+  [[nodiscard]] int set_xattr(Inode inode, std::string_view name, ByteView value, int flags,
+                              FileTime now);
+  [[nodiscard]] int remove_xattr(Inode inode, std::string_view name, FileTime now);
   // Replaces them all. Each of the calls above costs as much as this one.
-  int store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now);
+  [[nodiscard]] int store_xattrs(Inode inode, const Xattrs& xattrs, FileTime now);
 
   // Blocks that no replica has: see Tree::set_lost().
   void set_lost(std::vector<BlockName> blocks);

@@ -188,7 +188,7 @@ TEST_F(ImportExport, ACloneStoresAFilesAttributesAtOnce) {
   };
   const auto copying = cost_of([&] { clone(files, {"/file"}, folder / "copy", 1, {}); });
   const auto rewriting = cost_of([&] {
-    for (int i = 0; i < 400; ++i) files.set_xattr(file, "user.0", {}, 0, {});
+    for (int i = 0; i < 400; ++i) std::ignore = files.set_xattr(file, "user.0", {}, 0, {});
   });
   EXPECT_LT(copying, rewriting);
   CommittedFiles copy(folder / "copy");

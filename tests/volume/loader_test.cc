@@ -142,7 +142,7 @@ TEST_F(LoaderTest, LoadsWhatANameOrAListingNeeds) {
     const auto name_of = [](int i) { return fmt::format("{:>{}}", i, 4 + i % 250); };
     for (int i = 0; i < count; ++i) {
       const Inode file = make(directory, name_of(i));
-      if (i % 397 == 0) files().set_xattr(file, "user.a", Bytes(5000), 0, {});
+      if (i % 397 == 0) std::ignore = files().set_xattr(file, "user.a", Bytes(5000), 0, {});
     }
     for (int i = 0; i < count; i += 397) {
       reopen();

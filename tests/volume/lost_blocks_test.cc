@@ -26,7 +26,7 @@ class LostBlocks : public testing::Test {
     }
     for (int i = 0; i < 300; ++i) last = files().create(folder, name(i), {.mode = S_IFREG}, {});
     files().write(last, 0, Bytes(100, 7), {});
-    files().set_xattr(last, "user.a", Bytes(1), 0, {});
+    std::ignore = files().set_xattr(last, "user.a", Bytes(1), 0, {});
     commit();
   }
 

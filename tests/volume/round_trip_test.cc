@@ -163,7 +163,7 @@ class AwkwardTree {
         S_ISLNK(type) ? 0777 : (random_() & ALLPERMS) | (geteuid() == 0 ? 0 : 0500);
     const auto id = [&] { return one_in(3) ? any<uint32_t>({0, 7, 4'000'000'000}) : kNobody; };
     const auto maybe_set = [&](const std::string& name, const Bytes& value) {
-      if (one_in(5)) files_.set_xattr(inode, name, value, 0, {});
+      if (one_in(5)) std::ignore = files_.set_xattr(inode, name, value, 0, {});
     };
     const auto value = [&] { return noise(any<size_t>({0, 1, 10, 100, 3000, 8192, 64 * kKiB})); };
     const auto acl = [&] { return acl_of(mode, any<uint32_t>({1, 1, 2, 2000}), random_() % 8); };
@@ -344,7 +344,8 @@ TEST_F(RoundTrip, NamesBeyondTheTargetsCountOfLinksGoToACopy) {
 TEST_F(RoundTrip, MoreAttributesThanLinuxCanListDoNotSpoilTheRestore) {
   target = "/dev/shm" / folder.path().filename();
   const Inode file = make(share, "file", S_IFREG | 0644);
-  for (int i = 0; i < 300; ++i) files.set_xattr(file, fmt::format("user.{:0250}", i), {}, 0, {});
+  for (int i = 0; i < 300; ++i)
+    std::ignore = files.set_xattr(file, fmt::format("user.{:0250}", i), {}, 0, {});
   EXPECT_EQ(export_quietly().refused, 1);
   EXPECT_TRUE(Survey::of(restore()).contains("/srv/share/file"));
 }

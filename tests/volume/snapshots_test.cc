@@ -487,7 +487,7 @@ TEST_F(Shared, ADamagedBlockIsMendedOnceForAllItsUsers) {
 
 TEST_F(Shared, AFullVolumeRefusesAnOverwriteButNotAWriteToWhatWasAllocated) {
   files().allocate(original, content.size(), kMiB, false, {});
-  files().set_xattr(original, "user.x", Bytes(1), 0, {});
+  std::ignore = files().set_xattr(original, "user.x", Bytes(1), 0, {});
   const Inode past = original | take();
   files().set_limit(files().usage().bytes);
   EXPECT_EQ(files().write(original, 0, Bytes(1), {}), -ENOSPC);

@@ -358,7 +358,9 @@ void Overlay::take_off_host(const VolumeNode& top) {
   for_each_directory(top.inode(), [&](Inode inode) {
     beneath_.erase(inode);
     without_limit([&] {
-      store().remove_xattr(inode, volume::kMirrorAttribute, store().attributes(inode).changed);
+      const int result =
+          store().remove_xattr(inode, volume::kMirrorAttribute, store().attributes(inode).changed);
+      INVARIANT(result == 0 || result == -ENODATA);
     });
     return true;
   });

@@ -95,6 +95,10 @@ TEST_F(Recheck, AFileThatThisHostLacksStandsUnlessItsFolderChangedSince) {
   EXPECT_TRUE(news("missing", {1, 1, now + 1h, 0s}).at(0).changed) << "by a clock that is ahead";
 }
 
+TEST_F(Recheck, AnotherHostsShutdownLocksNobodyOut) {
+  EXPECT_TRUE(news("/run/nologin", {1, 1, look("file").time + 1h, 1h}).at(0).changed);
+}
+
 TEST_F(HostFetch, OnlyARealStateFolderStopsAnImport) {
   const volume::Import import = imports_for({.data = {folder_}}, policy_).at(0);
   EXPECT_NO_THROW(import.inspect(folder_ / kStateMarker, {}));

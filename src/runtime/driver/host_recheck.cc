@@ -14,6 +14,8 @@ namespace {
 
 // For hosts' clocks, and for the time that an answer takes to be logged.
 constexpr Duration kSlack = 2s;
+// It says that its own machine is shutting down, and has PAM refuse every user.
+constexpr const char* kNoLogin = "/run/nologin";
 
 // Never looks into a view: that would have its group write checkpoints, and could wait for them.
 class Inspector {
@@ -50,7 +52,7 @@ class Inspector {
 // A name that this host never had stays remembered. One that it has lost has moved the change time
 // of its nearest folder.
 bool may_have_lost(Inspector& host, Path path, FileTime since) {
-  if (host.is_covered(path)) return true;
+  if (host.is_covered(path) || path == kNoLogin) return true;
   for (;; path = path.parent_path()) {
     struct stat status {};
     if (host.inspect(path, status)) return FileTime(status.st_ctim) >= since;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <charconv>
+#include <climits>
 
 #include "base/error.h"
 #include "base/originals.h"
@@ -16,7 +17,7 @@ namespace understudy::config {
 namespace {
 
 constexpr const char* kSearchPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
-constexpr int kMostGroups = 1024;
+constexpr int kMostGroups = NGROUPS_MAX;
 
 std::string origin_of(std::string_view setting, const Group& group) {
   if (group.name.empty()) return "the command line";

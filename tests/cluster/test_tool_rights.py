@@ -61,3 +61,10 @@ def test_init_refuses_an_image_that_holds_the_key(start_lab, data, tmp_path):
     lab.start()
     done = lab.understudy("init", "--image", tmp_path / "image", check=False)
     assert done.returncode == 1 and "saved.key in the image holds the cluster's key" in done.stderr
+
+
+def test_the_server_has_all_its_users_groups(tmp_path):
+    (tmp_path / "group").write_text("".join(f"g{n}:x:{n}:root\n" for n in range(1500)))
+    subprocess.run(["unshare", "--mount", "sh", "-ec",
+                    f"mount --bind {tmp_path}/group /etc/group; {UNDERSTUDY} check --until-exit "
+                    "-- sh -c 'test $(id -G | wc -w) = 1500'"], check=True)

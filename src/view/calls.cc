@@ -340,6 +340,9 @@ void Calls::statfs(fuse_req_t request, NodeId) {
 
 void Calls::getxattr(fuse_req_t request, NodeId id, const char* name, size_t size) {
   const auto [version, inode] = as_it_was_opened(request, id);
+  // The kernel asks for that list on anyone's behalf.
+  if (std::string_view(name) != kAccessList && is_gated(*version, id))
+    pass_gates(request, *version);
   const volume::FileSystem::Xattrs all = version->xattrs(inode);
   const auto found = all.find(name);
   if (found == all.end()) throw Refusal{ENODATA};
@@ -355,6 +358,7 @@ void Calls::getxattr(fuse_req_t request, NodeId id, const char* name, size_t siz
 
 void Calls::listxattr(fuse_req_t request, NodeId id, size_t size) {
   const auto [version, inode] = as_it_was_opened(request, id);
+  if (is_gated(*version, id)) pass_gates(request, *version);
   std::string names;
   for (const auto& [name, value] : version->xattrs(inode)) {
     if (name == kAccessList && std::cmp_greater(value.size(), getpagesize()) &&

@@ -1,5 +1,6 @@
 """A view gives nobody what the server would not, and a job nothing from before its start."""
 
+import os
 import subprocess
 import tempfile
 import time
@@ -41,12 +42,16 @@ def test_a_renamed_folder_has_its_present_access_list(start_lab, share):
 def test_the_folders_above_a_views_top_still_guard_it(start_lab, share):
     subprocess.run("mkdir -p home/papers; echo 1 > home/papers/file; chown 77:88 home; "
                    "chmod 750 home", shell=True, cwd=share, check=True)
+    os.setxattr(share / "home/papers", "user.note", b"private")
     lab = start_lab(EVALUATOR, data=[share])
     view = share.parent / "view"
     mount(lab, view, "--path", share / "home/papers", "--max-age", 2)
     for user in ((), ("setpriv", "--reuid=77"), (*NOBODY[:-1], "--groups=88")):
         assert may(lab, "cat", view / "file", user=user)
         assert not may(lab, "cat", view / "file") and not may(lab, "ls", view)
+    for call in (f"getxattr('{view}', 'user.note')", f"listxattr('{view}')"):
+        reader = ("/usr/bin/python3", "-c", f"import os; os.{call}")
+        assert may(lab, *reader, user=()) and not may(lab, *reader)
     serve(lab, "os.chmod('home', 0o755)")
     wait_for(lambda: may(lab, "cat", view / "file"), "the new mode")
 

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <cstring>
+#include <filesystem>
 #include <map>
 
 #include "base/error.h"
@@ -56,6 +57,24 @@ TEST_F(Watches, ADirectoryHearsOfAFileThatIsOpenedByItsHandle) {
   watch(".", IN_ALL_EVENTS);
   OBSERVE(write(file.get(), "x", 1));
   OBSERVE(fchmod(file.get(), 0600));
+  file.reset();
+  OBSERVE(events());
+}
+
+TEST_F(Watches, AnOpenFileKeepsItsOwnOfSeveralNames) {
+  mkdir("in", 0755);
+  mkdir("keep", 0755);
+  Fd file(open("in/x", O_RDWR | O_CREAT, 0644));
+  ASSERT_EQ(link("in/x", "keep/y"), 0);
+  watch("in", IN_ALL_EVENTS);
+  watch("keep", IN_ALL_EVENTS);
+  const auto after_a_look = [&] { return access("keep/y", F_OK) == 0 ? file.get() : -1; };
+  OBSERVE(write(after_a_look(), "x", 1));
+  OBSERVE(fchmod(after_a_look(), 0600));
+  OBSERVE(rename("in/x", "in/z"));
+  OBSERVE(ftruncate(after_a_look(), 0));
+  OBSERVE(
+      std::filesystem::read_symlink(fmt::format("/dev/fd/{}", after_a_look())).filename().string());
   file.reset();
   OBSERVE(events());
 }

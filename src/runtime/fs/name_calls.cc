@@ -155,12 +155,12 @@ Result rename(Thread& thread, const Place& from, const Place& to, uint32_t flags
   checked(store().rename(source.inode(), from.name, destination.inode(), to.name, flags,
                          host.clocks.real()));
   if (leaving) overlay().take_off_host(*leaving);
-  moved->set_name(Ref<VolumeNode>(&destination), to.name);
+  moved->renamed(source, from.name, destination, to.name);
   announce_move(*moved, source, from.name, destination, to.name);
   if (to.node && !swapped) announce_lost_name(*to.node);
   if (swapped) {
     announce_move(*swapped, destination, to.name, source, from.name);
-    swapped->set_name(Ref<VolumeNode>(&source), from.name);
+    swapped->renamed(destination, to.name, source, from.name);
   } else if (to.node && to.node->is_directory()) {
     overlay().directory_removed(*VolumeNode::from(*to.node));
   }

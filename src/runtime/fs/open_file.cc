@@ -74,6 +74,7 @@ std::vector<OpenFile*> openings_of(const HostNode& original) {
 
 OpenFile::OpenFile(Ref<Node> node, int flags) : File(flags), node_(std::move(node)) {
   if (is_outside(*node_)) outside_files[node_->key().inode].openings.emplace(*this);
+  if (VolumeNode* own = VolumeNode::from(*node_)) own->opened(id());
   if (!(flags & O_PATH)) announce(*node_, IN_OPEN);
 }
 
@@ -81,12 +82,18 @@ OpenFile::~OpenFile() {
   if (!node_) return;
   OpenFile::locks().file_closed(id());
   if (!(flags() & O_PATH)) {
-    or_fail([this] { announce(*node_, may_write() ? IN_CLOSE_WRITE : IN_CLOSE_NOWRITE); });
+    or_fail([this] { announce(named_node(), may_write() ? IN_CLOSE_WRITE : IN_CLOSE_NOWRITE); });
   }
+  if (VolumeNode* own = VolumeNode::from(*node_)) own->closed(id());
   if (!is_outside(*node_)) return;
   const auto file = outside_files.find(node_->key().inode);
   file->second.openings.erase(Weak(*this));
   if (file->second.openings.empty()) outside_files.erase(file);
+}
+
+Node& OpenFile::named_node() const {
+  if (VolumeNode* own = VolumeNode::from(*node_)) own->use_name_of(id());
+  return *node_;
 }
 
 Locks& OpenFile::locks() {
@@ -150,7 +157,9 @@ Result OpenFile::fcntl(Thread& thread, int command, uint64_t argument) {
 }
 
 std::string OpenFile::link_text() const {
-  return node_->attributes().links == 0 ? node_->path() + " (deleted)" : node_->path();
+  const VolumeNode* own = VolumeNode::from(*node_);
+  const std::string path = own ? own->path_of(id()) : node_->path();
+  return node_->attributes().links == 0 ? path + " (deleted)" : path;
 }
 
 void OpenFile::save(Writer& writer) const {
@@ -167,11 +176,12 @@ OpenFile& open_file_at(Thread& thread, int descriptor, int otherwise) {
   File* file = find_file(thread, descriptor);
   auto* open_file = dynamic_cast<OpenFile*>(file);
   if (!open_file) fail(file ? otherwise : EBADF);
+  open_file->named_node();
   return *open_file;
 }
 
 Ref<Node> node_of(File& file) {
-  if (auto* open_file = dynamic_cast<OpenFile*>(&file)) return Ref<Node>(&open_file->node());
+  if (auto* open_file = dynamic_cast<OpenFile*>(&file)) return Ref<Node>(&open_file->named_node());
   const struct stat status = file.status();
   const bool is_named_pipe = status.st_dev == static_cast<dev_t>(Device::kVolume);
   if (is_named_pipe) return VolumeNode::of(status.st_ino, false);

@@ -16,6 +16,8 @@ class OpenFile : public File {
   ~OpenFile() override;
 
   Node& node() const { return *node_; }
+  // The same, under the name by which this file was opened, as its watchers must hear of it.
+  Node& named_node() const;
   Locks& locks() override;
   uint64_t position() const override { return position_; }
 

@@ -74,7 +74,7 @@ Result RegularFile::read(Thread& thread, Buffers& into, Offset offset) {
     if (count < piece.size()) break;
   }
   if (!offset) set_position(start + total);
-  if (total > 0) announce(node(), IN_ACCESS);
+  if (total > 0) announce(named_node(), IN_ACCESS);
   return total;
 }
 
@@ -108,7 +108,7 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
     if (static_cast<size_t>(count) < piece.size()) break;
   }
   if (!offset) set_position(start + total);
-  announce(file, IN_MODIFY);
+  announce(named_node(), IN_MODIFY);
   return total;
 }
 

@@ -107,6 +107,29 @@ void VolumeNode::set_name(Ref<VolumeNode> directory, std::string_view name) {
   name_ = name;
 }
 
+void VolumeNode::opened(uint64_t opening) {
+  if (directory_ && !name_.empty()) opened_as_[opening] = {directory_, name_};
+}
+
+void VolumeNode::use_name_of(uint64_t opening) {
+  const auto own = opened_as_.find(opening);
+  if (own != opened_as_.end()) set_name(own->second.directory, own->second.name);
+}
+
+std::string VolumeNode::path_of(uint64_t opening) const {
+  const auto own = opened_as_.find(opening);
+  return own == opened_as_.end() ? path()
+                                 : join_path(own->second.directory->path(), own->second.name);
+}
+
+void VolumeNode::renamed(const VolumeNode& from, std::string_view old_name, VolumeNode& to,
+                         std::string_view new_name) {
+  set_name(Ref<VolumeNode>(&to), new_name);
+  for (auto& [opening, own] : opened_as_) {
+    if (own.directory.get() == &from && own.name == old_name) own = {directory_, name_};
+  }
+}
+
 void VolumeNode::assume_directory(Ref<VolumeNode> directory) {
   if (name_.empty()) directory_ = std::move(directory);
 }

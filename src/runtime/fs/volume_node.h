@@ -52,6 +52,14 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   Ref<VolumeNode> named(Inode inode, std::string_view name);
   // For path(). The volume itself knows only the paths of directories.
   void set_name(Ref<VolumeNode> directory, std::string_view name);
+  // A file may have several names, and each opening keeps its own, through renames too. `opening`
+  // is its id. A call on one first makes its name the node's.
+  void opened(uint64_t opening);
+  void closed(uint64_t opening) { opened_as_.erase(opening); }
+  void use_name_of(uint64_t opening);
+  std::string path_of(uint64_t opening) const;
+  void renamed(const VolumeNode& from, std::string_view old_name, VolumeNode& to,
+               std::string_view new_name);
   // For a file that was reached by its handle. Until it is found by a name, it counts as lying in
   // `directory`, and its path is "/", as on Linux.
   void assume_directory(Ref<VolumeNode> directory);
@@ -82,11 +90,17 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   Result punch_hole(uint64_t offset, uint64_t length);
 
   void fields(auto& archive) {
-    archive(inode_, is_log_, awaits_name_, writers_, appenders_, times_shared_, directory_, name_);
+    archive(inode_, is_log_, awaits_name_, writers_, appenders_, times_shared_, directory_, name_,
+            opened_as_);
   }
   void restored() override { enter(); }
 
  private:
+  struct Name {
+    Ref<VolumeNode> directory;
+    std::string name;
+  };
+
   void enter();
 
   Inode inode_ = 0;
@@ -97,6 +111,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   uint64_t times_shared_ = 0;
   Ref<VolumeNode> directory_;
   std::string name_;
+  std::map<uint64_t, Name> opened_as_;
 };
 
 }  // namespace understudy::runtime::fs

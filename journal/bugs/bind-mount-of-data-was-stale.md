@@ -14,7 +14,7 @@ group's view.
 in `data`, under a cover or in a view, and its name does not, the server gets EREMOTE. Comparing inodes was rejected
 without a try: it misses subfolders, and a `data` folder that hangs would hold up every lookup.
 
-**Left.** A `data` folder that is named through a symbolic link is recognised only while it is covered.
+A `data` folder that was named through a symbolic link was at first recognised only while it was covered. Its links are now followed whenever the mounts change.
 
 **Tests.** `test_a_server_is_refused_the_stale_names_of_its_own_data` and
 `test_a_replica_that_cannot_see_the_originals_still_refuses_a_cover` in `tests/cluster/test_cover_names.py`.

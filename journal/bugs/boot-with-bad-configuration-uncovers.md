@@ -13,7 +13,9 @@ files from before `init`, with no error.
 configuration or the key, it guards those folders before it exits.
 
 **Left.** A host that cannot mount FUSE has no cover at all. See
-[snapshots](snapshots-save-the-stale-original.md).
+[snapshots](snapshots-save-the-stale-original.md). `test_a_host_that_cannot_mount_a_view_shows_no_stale_files` in
+`tests/cluster/test_cover_leftovers.py` shows that, and is expected to fail. No fix was built. Moving the files aside, or mounting an empty folder, gives root no
+error, so `rsync --delete` would empty the backup.
 
 **Test.**
 `tests/cluster/test_cover_names.py::test_a_boot_with_a_broken_configuration_leaves_the_folder_guarded`.

@@ -11,6 +11,11 @@ Status: fixed
 **Fix.** Only three replicas that answer that they are empty, or `cover --remove`, end a cover. After a boot, the service's record or files that are set aside are enough to
 begin one. Since a wrong cover no longer goes by itself, `cover --remove` and the service's reviews take turns.
 
+A model tester broke that twice. A folder that was empty had nothing set aside, so it now gets the aside folder anyway. And files that `cover --remove` had to leave aside
+brought the cover back, so a service that has seen it removed ignores them (`test_an_empty_folder_is_covered_after_a_boot_and_until_it_is_uncovered`).
+
+**Left.** A folder on a read-only mount or a network file system bears no trace. If the record is lost too, it is uncovered from the boot until a replica answers.
+
 **Test.** `test_only_three_empty_replicas_uncover_a_host_that_has_lost_its_state` in `tests/cluster/test_cover.py`.
 
 **Cost.** A restore of a tree cannot skip `cover --remove`.

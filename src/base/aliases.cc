@@ -45,7 +45,8 @@ class Aliases {
     folders_.reset();
     mounts_ = list_mounts();
     const Disks disks;
-    std::vector<Path> names(folders.begin(), folders.end());
+    std::vector<Path> names;
+    std::ranges::transform(folders, std::back_inserter(names), place_of);
     for (const Cover& cover : list_covers()) names.push_back(cover.point);
     spots_.clear();
     for (const Path& name : names) {
@@ -109,6 +110,18 @@ bool Disks::is_also_outside(const Path& name, const Path& top) const {
   };
   return !std::ranges::all_of(names_of(name), is_inside) ||
          (!accounts_for_it(holding(name)) && std::ranges::none_of(mounts_, accounts_for_it));
+}
+
+std::optional<Path> Disks::part_mounted_outside(const Path& top) const {
+  const Spot spot(holding(top), top);
+  const std::vector<Alias> tops = names_of(top);
+  for (const Mount& mount : mounts_) {
+    if (mount.device != spot.device || !is_within(mount.root, spot.path)) continue;
+    const auto holds_it = [&](const Alias& each) { return is_within(mount.point, each.name); };
+    if (!is_within(mount.point, kOriginalsFolder) && std::ranges::none_of(tops, holds_it))
+      return mount.point;
+  }
+  return std::nullopt;
 }
 
 bool is_in_data_by_any_name(const Fd& file, const Path& name,

@@ -1,6 +1,8 @@
 // Through bind mounts, what lies in a folder may have names outside it.
 #pragma once
 
+#include <optional>
+
 #include "base/mount_table.h"
 
 namespace understudy {
@@ -23,14 +25,16 @@ class Disks {
   std::vector<Alias> names_of(const Path& name) const;
   // Whether what lies at `name`, below `top`, also has a place outside that folder.
   bool is_also_outside(const Path& name, const Path& top) const;
+  // A mount point outside the folder, which shows something from inside it.
+  std::optional<Path> part_mounted_outside(const Path& top) const;
 
  private:
   std::vector<Mount> mounts_;
 };
 
 // Whether `file` lies in one of the folders, or in a covered one, or in a view. `name` is the one
-// that it was opened by, and has no symbolic links. No file system is asked, so none can hold it
-// up.
+// that it was opened by, and has no symbolic links. The links to the folders are followed only
+// when the folders or the mounts have changed. Otherwise no file system is asked.
 bool is_in_data_by_any_name(const Fd& file, const Path& name,
                             const std::vector<std::string>& folders);
 

@@ -180,4 +180,10 @@ Uncovered beneath_covers(const Path& path, const std::function<void(const Path&)
   return trail.back();
 }
 
+Path place_of(const Path& folder) try {
+  return beneath_covers(folder).name;
+} catch (const SystemError&) {
+  return folder;  // A loop of links leads nowhere else.
+}
+
 }  // namespace understudy

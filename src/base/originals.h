@@ -61,4 +61,7 @@ bool is_part_of_an_original(const Uncovered& place);
 Uncovered beneath_covers(
     const Path& path, const std::function<void(const Path&)>& on_link = [](const Path&) {});
 
+// Its `name`.
+Path place_of(const Path& folder);
+
 }  // namespace understudy

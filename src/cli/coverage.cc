@@ -33,12 +33,6 @@ bool has_been_covered(const Path& folder) try {
   return false;
 }
 
-Path place_of(const Path& folder) try {
-  return beneath_covers(folder).name;
-} catch (const SystemError&) {
-  return folder;  // A loop of links leads nowhere else.
-}
-
 }  // namespace
 
 std::vector<Answer> ask_for_folders(const Cluster& cluster, const config::Member& member) {
@@ -50,7 +44,8 @@ std::vector<Answer> ask_for_folders(const Cluster& cluster, const config::Member
 }
 
 std::set<Path> folders_to_cover(const std::vector<Answer>& answers, const config::Member& member,
-                                const Path& state, const std::set<Path>& covered) {
+                                const Path& state, const std::set<Path>& covered,
+                                bool was_uncovered) {
   // A folder may have left the file, for a restart that is yet to come.
   std::set<Path> known = CoverRecord(state).recall();
   known.insert(member.group.server.data.begin(), member.group.server.data.end());
@@ -61,7 +56,7 @@ std::set<Path> folders_to_cover(const std::vector<Answer>& answers, const config
     // The record may have gone with the state folder's disk.
     const bool was_formed = has_files(state) || std::ranges::any_of(answers, is_formed) ||
                             !CoverRecord(state).recall().empty() ||
-                            std::ranges::any_of(known, has_been_covered);
+                            (!was_uncovered && std::ranges::any_of(known, has_been_covered));
     return was_formed ? known : covered;
   }
   // Root mounts nowhere on a replica's word alone.

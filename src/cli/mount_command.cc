@@ -116,10 +116,14 @@ class Keeper {
     const std::set<Path> covered = covers_.covered();
     // `cover --remove` may not have known where the record is.
     if (had_covers_ && covered.empty() && !has_files(options_.state) &&
-        list_stray_originals().empty())
+        list_stray_originals().empty()) {
       record_.remember({});
+      was_uncovered_ = true;
+    }
     const std::set<Path> folders =
-        answers.empty() ? covered : folders_to_cover(answers, member, options_.state, covered);
+        answers.empty()
+            ? covered
+            : folders_to_cover(answers, member, options_.state, covered, was_uncovered_);
     std::set<Path> contested;
     for (const Path& folder : folders) {
       problems_.push_back(describe_rivalry(cluster.config(), member, folder));
@@ -127,6 +131,7 @@ class Keeper {
     }
     std::ranges::move(covers_.arrange(folders, contested), std::back_inserter(problems_));
     had_covers_ = !covers_.covered().empty();
+    was_uncovered_ &= !had_covers_;
     // That is tried only once: a later try could meet a restore that is under way.
     std::set<Path> dropped = record_.recall();
     std::erase_if(dropped, [&](const Path& folder) {
@@ -149,6 +154,7 @@ class Keeper {
   Rivals rivals_;
   Instant asked_at_;
   bool had_covers_ = false;
+  bool was_uncovered_ = false;
   std::vector<std::string> problems_;
 };
 

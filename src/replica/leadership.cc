@@ -24,7 +24,13 @@ void Leadership::leader_said(const Condition& leader) {
 }
 
 void Leadership::notice_trust() {
-  const Epoch logged = age_of(node_.last().epoch);
+  // Each election adds an entry without content, which shows nothing.
+  Index index = node_.last().index;
+  while (index > node_.first_index() &&
+         node_.base_at(index).bytes == node_.base_at(index - 1).bytes) {
+    --index;
+  }
+  const Epoch logged = age_of(node_.base_at(index).position.epoch);
   if (logged < age_of(node_.epoch())) connections_are_void_ = logged >= connections_kept_until_;
 }
 

@@ -120,11 +120,12 @@ class Aside {
     for (const char* record : {kChildPins, kFolderPins}) pin_again(record);
   }
 
-  void fill(const Names& staying) {
+  // The top gets an aside folder even for nothing, which shows after a boot that it was covered.
+  void fill(const Names& staying, const Path& top) {
     if (!files_) {
       listed_ = children_of(folder_);
       if (aside_) listed_.erase(kAsideFolder);
-      if (std::ranges::includes(staying, listed_)) return;
+      if (name_ != top && std::ranges::includes(staying, listed_)) return;
     }
     unpinned(folder_, ".", kFolderPins, [&] { move_in(staying); });
   }
@@ -350,8 +351,8 @@ class Walk {
 }  // namespace
 
 void set_aside(const Fd& folder, const Path& name) {
-  Walk(name, [](Aside& aside, const Names& staying, std::string_view obstacle) {
-    if (obstacle.empty()) aside.fill(staying);
+  Walk(name, [&](Aside& aside, const Names& staying, std::string_view obstacle) {
+    if (obstacle.empty()) aside.fill(staying, name);
     if (obstacle == kAlsoOutside) aside.empty();  // 0.5.0 moved such files too.
   }).run(folder);
 }
@@ -367,6 +368,12 @@ std::string describe_unmovable(const Path& name) {
         "{} {}, so its files from before `init` stay in place. A snapshot or a backup of that "
         "file system shows them as current ones",
         place.string(), why);
+  }
+  if (const std::optional<Path> point = disks.part_mounted_outside(name)) {
+    return fmt::format(
+        "{} is a bind mount of a part of {}, and shows its files from before `init`: mount it "
+        "again",
+        point->string(), name.string());
   }
   return "";
 }

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 import pytest
 import test_cover_aside
@@ -10,7 +11,7 @@ from harness.lab import UNDERSTUDY, wait_for
 from operating import editing
 from test_cover_aside import ASIDE, describe, fill, form_and_cover, remove, wait_until_aside
 from test_known_issues import expect, still_open
-from viewing import inside, needs_fuse
+from viewing import inside, mount_types, needs_fuse
 
 pytestmark = needs_fuse
 
@@ -152,3 +153,51 @@ def test_bind_mounts_are_neither_split_nor_emptied(start_host, data, tmp_path):
     wait_until_aside(data, ["jail"])
     wait_for(lambda: f"{jail} is also mounted outside" in lab.logs(), "the warning")
     assert describe(outside) == before
+
+
+@still_open("boot-with-bad-configuration-uncovers")
+def test_a_host_that_cannot_mount_a_view_shows_no_stale_files(start_host, data):
+    fill(data)
+    host = start_host(data=[data])
+    lab = host.lab
+    lab.run("mount", "--bind", "/dev/null", "/dev/fuse")
+    host.start_replicas()
+    lab.understudy("init")
+    host.start_cover()
+    wait_for(lambda: "cannot mount on" in lab.logs(), "the failure")
+    expect(not inside(lab, data / "note").exists(), "a backup job would save the stale file")
+
+
+def test_an_empty_folder_is_covered_after_a_boot_and_until_it_is_uncovered(start_host, data):
+    host = start_host(data=[data])
+    form_and_cover(host, data)
+    host.boot(data)
+    host.lose_state()
+    host.folder.mkdir()
+    for folder in data, data / ASIDE / "files":  # Then the aside folder has to stay.
+        (folder / "stray").touch()
+    host.start_cover()
+    host.wait_for_mounts(data, VIEW)
+    assert remove(host).returncode == 1
+    time.sleep(1.5)  # Three reviews.
+    assert mount_types(host.lab, data) == []
+
+
+def test_a_part_of_data_that_is_mounted_elsewhere_does_not_pass_for_current(
+        start_host, data, tmp_path):
+    fill(data)
+    www = tmp_path / "www"
+    www.mkdir()
+    host = start_host(data=[data], groups=2)
+    lab = host.lab
+    lab.run("mount", "--bind", data / "inner", www)
+    with editing(lab) as config:
+        config["group"][1].update(data=[str(www)], directory="/")
+    host.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+    words = f"{www} is a bind mount of a part of {data}"
+    assert words in lab.understudy("init", "--group", "group1", check=False).stderr
+    lab.understudy("init", "--group", "group1", "--accept-stale-files")
+    lab.understudy("exec", "--group", "group1", "--", "sh", "-c", "echo current > inner/deep")
+    host.start_cover("a1")
+    wait_for(lambda: words in lab.logs(), "the warning")
+    assert "has changed" in lab.understudy("init", "--group", "group2", check=False).stderr

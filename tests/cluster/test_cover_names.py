@@ -159,11 +159,13 @@ def test_a_boot_with_a_broken_configuration_leaves_the_folder_guarded(start_host
     wait_for_text(note, "current")
 
 
-def test_a_server_is_refused_the_stale_names_of_its_own_data(start_lab, data, tmp_path):
+@pytest.mark.parametrize("by_link", [False, True])
+def test_a_server_is_refused_the_stale_names_of_its_own_data(start_lab, data, tmp_path, by_link):
     (data / "inner").mkdir()
     (data / "inner/note").write_text("imported")
     (tmp_path / "plain").write_text("host's")
-    lab = start_lab(EVALUATOR, data=[data])
+    (tmp_path / "link").symlink_to(data)
+    lab = start_lab(EVALUATOR, data=[tmp_path / "link" if by_link else data])
     serve(lab, "open('inner/note', 'w').write('current')")
     for number, source in enumerate((data / "inner", data, tmp_path)):
         alias = tmp_path / f"alias{number}"

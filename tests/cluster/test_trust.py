@@ -4,7 +4,7 @@ import os
 import pty
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
@@ -102,3 +102,24 @@ def test_the_later_of_two_on_separate_disks_prevails(start_lab, data):
     lab.crash("c")
     lab.start("a")
     assert read(lab, data) == "from b"
+
+
+def test_connections_end_though_it_was_cut_short_and_the_replica_restarted(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=60) as session:
+        assert evaluate(session, "1") == "1"
+        lab.crash("a")
+        assert evaluate(session, "2") == "2"
+        lab.crash("b", "c", "g1")
+        lab.wipe("a", "c")
+        start(lab, "a", "b", "c", "g1")
+        for peer in "ac":
+            lab.cut(source="b", to=peer)
+        cut_short = lab.understudy("trust", "--accept-data-loss", "--timeout", 0.1, check=False)
+        assert "no primary yet" in cut_short.stderr
+        lab.start(*lab.crash("b"))
+        lab.heal()
+        lab.wait_ready()
+        with suppress(ConnectionError):
+            session.sendall(b"3\n")
+            assert session.recv(10) == b""

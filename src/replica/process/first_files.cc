@@ -35,12 +35,16 @@ ServerSpec server_with_folders(const Membership& membership) {
 
 json covers_over(const std::vector<std::string>& folders) {
   json found = json::array();
+  const Disks disks;
+  std::vector<Alias> names;
+  for (const Path folder : folders) {
+    std::ranges::move(disks.names_of(beneath_covers(folder).name), std::back_inserter(names));
+  }
   for (const Cover& cover : list_covers()) {
-    const auto overlaps = [&](const Path& folder) {
-      const Path place = beneath_covers(folder).name;
-      return is_within(place, cover.point) || is_within(cover.point, place);
+    const auto overlaps = [&](const Alias& alias) {
+      return is_within(alias.name, cover.point) || is_within(cover.point, alias.name);
     };
-    if (std::ranges::none_of(folders, overlaps)) continue;
+    if (std::ranges::none_of(names, overlaps)) continue;
     found.push_back({{"replica", cover.replica}, {"folder", cover.folder.string()}});
   }
   return found;
@@ -64,6 +68,12 @@ void require_one_name_each(const std::vector<std::string>& folders, bool accepts
   };
   for (const Path& top : tops) {
     require_once_in_data(top);
+    if (const auto point = disks.part_mounted_outside(top); point && !accepts_stale_files) {
+      throw Error(
+          "{} is a bind mount of a part of {}, and would keep the files from before `init`: "
+          "unmount it, or add --accept-stale-files",
+          point->string(), top.string());
+    }
     for (const Path& point : disks.points_below(top)) {
       require_once_in_data(point);
       if (accepts_stale_files || !disks.is_also_outside(point, top)) continue;

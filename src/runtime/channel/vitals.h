@@ -71,6 +71,8 @@ struct Vitals {
   std::atomic<uint64_t> dying_object = 0;  // The one whose destructor runs.
   // It is `moment` + 1 while one call, or one destructor, has kept a processor busy for seconds.
   std::atomic<uint64_t> endless_moment = 0;
+  // Written by the replica while a peer waits for its next checkpoint.
+  std::atomic<bool> hurries_checkpoints = false;
 };
 
 }  // namespace understudy::runtime

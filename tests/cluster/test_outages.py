@@ -140,7 +140,8 @@ def test_commands_and_a_restart_end_though_clients_wait_for_a_gateway(start_lab)
         evaluate(client, "1")
         lab.stop("g1")
         wait_for(lambda: lab.group()["state"] == "down", "the outage")
-        lab.understudy("exec", "--", "dd", "if=/dev/zero", "of=/tmp/x", "bs=50M", "count=1", input="")
+        lab.understudy("exec", "--", "dd", "if=/dev/zero", "of=/tmp/x", "bs=50M", "count=1",
+                       input="")
         lab.understudy("restart")
         lab.understudy("exec", "--", "sleep", "1", input="")
 
@@ -162,7 +163,8 @@ def test_the_servers_clock_stands_for_every_peer_that_no_gateway_carries(start_l
                              "print(port := socket.create_server(('', 80))); time.sleep(1000)",
                              on="client", stdout=PIPE)
             peer.stdout.readline()
-            evaluate(client, f"(own := socket.create_connection(('{client.getsockname()[0]}', 80)))")
+            evaluate(client,
+                     f"(own := socket.create_connection(('{client.getsockname()[0]}', 80)))")
             client.shutdown(1)
             assert client.recv(1) == b""
         for replica in lab.backups() if twist == "idle gateway" else "abc":

@@ -12,6 +12,6 @@ Status: fixed
 
 **Wrong guesses and failed tries.** The call first waited for as long as the reaper had any work. A model tester had four threads clone a file and remove the copy, and a write then waited until they stopped. It now gives up after a second in which the volume's use has reached no new low.
 
-**Test.** `ACallStopsWaitingIfNoRoomComes` and `RoomThatIsStillBeingFreedIsWaitedFor` in `tests/process/saving_test.cc`.
+**Test.** `ACallStopsWaitingIfNoRoomComes` in `tests/process/parking_test.cc`, and `RoomThatIsStillBeingFreedIsWaitedFor` in `tests/process/saving_test.cc`.
 
 **Cost.** On a volume that really is full, ENOSPC comes only once the reaper has stopped bringing room: up to a log entry for each 4 MiB that was removed, and a second.

@@ -2,7 +2,9 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
-#include "tests/process/stepper.h"
+#include <csignal>
+
+#include "tests/process/room.h"
 #include "volume/stored.h"
 
 namespace understudy::runtime {
@@ -179,6 +181,21 @@ os.pwrite(fd := fill('/tmp/large'), b'x', 1 << 40), os.close(fd)
 INSTANTIATE_TEST_SUITE_P(Calls, Reaping,
                          testing::Values("os.unlink('/tmp/large')",
                                          "open('/tmp/large', 'w').close()"));
+
+TEST(StuckReaper, ACallStopsWaitingIfNoRoomComes) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {"put('large', 8 * MIB), clone('large', 'copy'), fill('filler')",
+                         "os.remove('copy'), put('filler', MIB, 'ab')"});
+  take_steps(rig);
+  rig.holds_loads = true;
+  rig.run({all_cold(), Signal{SIGUSR1}});
+  for (int entry = 0; entry < 200; ++entry) {
+    rig.let_pass(50ms);
+    rig.run();
+  }
+  EXPECT_EQ(results(rig), "ok ok ENOSPC ");
+}
 
 TEST(LoneThread, NeverParks) {
   Rig rig;

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include <csignal>
 #include <random>
 
 #include "tests/process/room.h"
@@ -157,26 +156,6 @@ os.ftruncate(database, 8192)
     rig.let_pass(50s);
   }
   EXPECT_EQ(results(rig), "ok ok ok ok ");
-}
-
-TEST(Saving, ACallStopsWaitingIfNoRoomComes) {
-  Rig rig;
-  start_on_small_volume(rig, 64 * kMiB, {R"(
-put('large', 40 * MIB)
-with user(BOB): fill('upload')
-def churn(name):
-    while not kept: error_of(clone, 'large', name), error_of(os.remove, name)
-for name in 'abcd': threading.Thread(target=churn, args=name).start()
-time.sleep(2)
-with user(BOB): kept.append(error_of(put, 'upload', 8 * MIB, 'ab'))
-assert kept == ['ENOSPC']
-)"});
-  rig.run({Signal{SIGUSR1}});
-  for (int entry = 0; entry < 400; ++entry) {
-    rig.let_pass(50ms);
-    rig.run();
-  }
-  EXPECT_EQ(results(rig), "ok ok ");
 }
 
 TEST(Saving, ASaveCanGoBackToItsHeaderAfterASnapshot) {

@@ -17,6 +17,8 @@ of processor time. As for a computation, only a worker or a command is killed, a
 The first test used 60,000 timers that expire beside a `signalfd` with 160,000 interests, and showed two faults. They expired as an entry opened, where no process is to blame, so they now notify once.
 And `restart --force` asks again while the replay runs. That request was put off, and became an `Abandon` a second later, which reached back before logged output. An `Abandon` is now only for the server's own code.
 
+At first that time was counted afresh for each destructor, so a call that closes many files was never noticed.
+
 ## A destructor that dies, or does not return
 
 | Option | Why not |

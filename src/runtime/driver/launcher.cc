@@ -190,12 +190,14 @@ void Launcher::send_probe() const {
 Standstill Launcher::standstill() const {
   const Vitals& vitals = channel_.vitals();
   const uint64_t moment = vitals.moment;
-  const bool is_endless = vitals.endless_moment == moment + 1;
+  const uint64_t endless = vitals.endless_moment;
+  const bool is_endless = (endless & INT64_MAX) == moment + 1;
+  const bool is_one_object = is_endless && endless >> 63 != 0;
   return {.moment = moment,
           .process = std::max(0, vitals.running_process.load()),
           .is_runaway =
               vitals.in_worker && !vitals.reads_disk && (is_in_servers_code(moment) || is_endless),
-          .object = is_endless ? vitals.dying_object.load() : 0};
+          .object = is_one_object ? vitals.dying_object.load() : 0};
 }
 
 Launcher::Whereabouts Launcher::whereabouts() const {

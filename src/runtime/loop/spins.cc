@@ -145,7 +145,7 @@ class EndlessWork {
  public:
   void look() {
     Vitals& shared = vitals();
-    const Place place{shared.moment, shared.dying_object, shared.host_pid};
+    const Place place{shared.moment, shared.host_pid};
     if (std::exchange(place_, place) != place) {
       used_before_.reset();
       shared.endless_moment = 0;
@@ -158,16 +158,23 @@ class EndlessWork {
       return;
     }
     const Duration used = time.tv_sec * 1s + time.tv_nsec * 1ns;
+    const uint64_t object = shared.dying_object;
+    if (std::exchange(object_, object) != object || !used_before_) used_before_object_ = used;
     if (!used_before_) used_before_ = used;
-    if (used - *used_before_ >= kEndless) shared.endless_moment = std::get<0>(place) + 1;
+    if (used - *used_before_ < kEndless) return;
+    // The top bit says that it is one destructor, and not many in one call.
+    const uint64_t is_one_object = used - used_before_object_ >= kEndless;
+    shared.endless_moment = (std::get<0>(place) + 1) | is_one_object << 63;
   }
 
  private:
   static constexpr Duration kEndless = 3s;
-  using Place = std::tuple<uint64_t, uint64_t, pid_t>;
+  using Place = std::tuple<uint64_t, pid_t>;
 
   Place place_;
   std::optional<Duration> used_before_;
+  uint64_t object_ = 0;
+  Duration used_before_object_{};
 };
 
 }  // namespace

@@ -10,8 +10,8 @@ The server's timers ran on, so mosquitto ended the session of a live client.
 **Cause.** The primary owed the backup a rest for all of the server's work, but could pay only by putting rounds off. Only input needs rounds. If timers took over
 three quarters of the time, the debt was never paid, no round was logged, and the backup got no help either.
 
-**Fix.** A rest [puts off whole entries](../fair-rounds.md#turns-that-do-not-depend-on-prices), for at most 200 ms, and has no say in which of them hold rounds. Rounds grow to match the work that timers cause.
-Both are in the replica, so they also help a server that keeps an older runtime. In the runtime, timers now fire once a round. Before, each entry of input gave such a job another turn.
+**Fix.** A rest [puts off whole entries](../fair-rounds.md#turns-that-do-not-depend-on-prices), for at most 200 ms, and has no say in which of them hold rounds.
+That is in the replica, so it also helps a server that keeps an older runtime. In the runtime, timers now fire once a round. Before, each entry of input gave such a job another turn.
 
 **Tests.** `Timers.TheyFireOnceARound`, and the seeded `Pacer.InputHasItsTurnsAndTheServerItsRestWhateverEitherCosts`.
 

@@ -136,7 +136,6 @@ void Primary::pace(Instant now) {
                                rests() ? 1. / kWorkPerRest : 0);
   const Duration worked = execution_.worked() - std::exchange(worked_, execution_.worked());
   pacer_.watch_idling(execution_.runnable() && rest == 0, worked, now);
-  pacer_.note_unbidden(execution_.take_unbidden());
   pacer_.look(execution_.delivered(), execution_.executed(), worked, rest, now);
 }
 

@@ -40,7 +40,6 @@ Shares run(Duration transit, Duration job, double price, double rest) {
     Duration worked{};
     while (executed < delivered && log[executed + 1].ran_at <= now) {
       const Entry& entry = log[++executed];
-      pacer.note_unbidden(entry.job);
       worked += entry.job + entry.input;
       shares.job += entry.job;
       shares.input += entry.input;
@@ -79,13 +78,6 @@ TEST(Pacer, InputHasItsTurnsAndTheServerItsRestWhateverEitherCosts) {
     EXPECT_LE(shares.longest_wait, (rest > 0 ? Pacer::kLongestWait : 0ns) + transit + job + 2ms);
     if (rest == 0) continue;
     EXPECT_LT(shares.input + shares.job, kSpan * 0.92);
-  }
-}
-
-TEST(Pacer, InputGetsAsMuchTimeAsABackgroundJob) {
-  for (const double rest : {0., 1. / 3, 3.}) {
-    const Shares shares = run(200us, 15ms, 1, rest);
-    EXPECT_GT(shares.input, shares.job * 0.8) << rest;
   }
 }
 

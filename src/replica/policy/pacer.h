@@ -48,9 +48,6 @@ class Pacer {
                                     kMostStretch);
   }
 
-  // An entry has woken threads by itself, as timers do, and they have worked for so long.
-  void note_unbidden(Duration worked) { unbidden_ += worked; }
-
   Instant rested_at(Instant last_entry) const {
     return std::min(rested_at_, last_entry + kLongestWait);
   }
@@ -61,18 +58,11 @@ class Pacer {
   Duration begin_round(Index index, Instant now) {
     rounds_.push_back(index);
     if (travelling_ == 0) std::tie(travelling_, sent_at_) = std::pair(index, now);
-    // One long turn may be a stall of the machine.
-    const Duration sample =
-        std::min({std::exchange(unbidden_, 0ns), 4 * length(), 2 * kMostStretch});
-    usual_unbidden_ += (sample - usual_unbidden_) / 8;
     return length();
   }
 
  private:
-  // Input may take as long as the work that no round limits.
-  Duration length() const {
-    return std::max(kShortestRound + transit_ + stretch_, std::min(usual_unbidden_, kMostStretch));
-  }
+  Duration length() const { return kShortestRound + transit_ + stretch_; }
 
   std::deque<Index> rounds_;  // Logged, and not yet run.
   Index travelling_ = 0;
@@ -80,8 +70,6 @@ class Pacer {
   Duration transit_{};  // From logging an entry until the server may run it, the less of two.
   Duration last_sample_ = kLongestWait;
   Duration stretch_{};
-  Duration unbidden_{};  // Since the last round.
-  Duration usual_unbidden_{};
   bool had_work_ = false;
   bool is_overworked_ = false;  // It has earned more rest than it can have at once.
   Instant ran_at_;

@@ -12,6 +12,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/process.h"
 #include "runtime/kernel/run_queue.h"
 #include "volume/pool.h"
 
@@ -136,6 +137,24 @@ uint64_t copy_some(Thread& thread, Copy copy, File& reader) {
   return count;
 }
 
+// The edge of a hole is no reason for a short count. A call that parks copies the same again.
+uint64_t copy_chunk(Thread& thread, const Copy& copy, File& reader) {
+  const uint64_t limit = thread.process->limits[RLIMIT_FSIZE].soft;
+  const uint64_t least = std::min(
+      {copy.size, kMostCopiedAtOnce - copy.from % kBlockSize, limit - std::min(limit, copy.to)});
+  uint64_t count = copy_some(thread, copy, reader);
+  try {
+    for (uint64_t more = count; more > 0 && count < least; count += more) {
+      more = copy_some(
+          thread, {copy.source, copy.from + count, copy.target, copy.to + count, least - count},
+          reader);
+    }
+  } catch (const CallEnded& ended) {
+    if (is_blocked(ended.result)) throw;
+  }
+  return count;
+}
+
 OpenFile& regular_file_at(Thread& thread, int descriptor, int otherwise = EINVAL) {
   OpenFile& file = open_file_at(thread, descriptor, otherwise);
   if (!file.node().is_regular()) fail(file.node().is_directory() ? EISDIR : EINVAL);
@@ -224,7 +243,7 @@ Result sys_copy_file_range(Thread& thread, int from, Address from_offset, int to
   const uint64_t source_size = source.node().attributes().size;
   copy.size = std::min(size, source_size - std::min(source_size, copy.from));
   require_apart(copy);
-  const uint64_t count = copy_some(thread, copy, source);
+  const uint64_t count = copy_chunk(thread, copy, source);
   end_copy(thread, source, from_offset, copy.from + count);
   end_copy(thread, target, to_offset, copy.to + count);
   return count;

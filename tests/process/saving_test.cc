@@ -312,6 +312,14 @@ def share(name, other):
 def mark(name, other): os.setxattr(name, 'user.mark', bytes(chance.randrange(9000)))
 def remove(name, other): os.remove(name)
 CALLS = [begin, append, create] * 3 + [allocate, share, mark, remove, os.link, os.rename]
+def index_for_holes(name):
+    def index(blocks): return len({(bits, each >> bits + 8) for each in blocks for bits in (0, 8) if blocks[-1] >> bits})
+    with open(name) as file:
+        def has(at): return not error_of(os.lseek, file.fileno(), at, os.SEEK_DATA) and os.lseek(file.fileno(), 0, 1) == at
+        facts = os.stat(name)
+        if facts.st_blocks * 512 >= facts.st_size: return 0
+        blocks = [at // 4096 for at in range(0, facts.st_size, 4096) if has(at)]
+    return index(blocks) - index(range(len(blocks)))
 def calls():
     for _ in range(20):
         if saves and chance.random() < 0.5: go_on(chance.choice(list(saves)), chance.randrange(MIB))
@@ -326,7 +334,7 @@ def calls():
         marks = sum(len(os.getxattr(name, each)) + 13 for each in os.listxattr(name))
         kept = len(saves[facts.st_ino][1]) if facts.st_ino in saves else 0
         count = counts.setdefault(facts.st_uid, [0, 0])
-        count[0] += max(facts.st_blocks // 8, -(-kept // 4096)) + -(-marks // 4096)
+        count[0] += max(facts.st_blocks // 8, -(-kept // 4096)) + -(-marks // 4096) + index_for_holes(name)
         count[1] += 1
     for inode in [each for each in saves if os.fstat(saves[each][0]).st_nlink == 0]: go_on(inode, 1 << 30)
     print('\ncounts', *[f'{uid} {count[0]} {count[1]}' for uid, count in sorted(counts.items())], end=' ')

@@ -5,7 +5,27 @@ Unless it says otherwise, each comes from reading the code.
 
 ## May lose data or answer wrongly
 
-None is known, but for the README's known issues.
+The README has the known issues, and [open-bugs](open-bugs.md) those that have no test.
+
+- A save that overwrites over 1 MiB of itself after a snapshot, or any but its last block after a clone, can meet ENOSPC. Another writer can stop a long `fallocate` or FICLONE part way.
+- A file with names on both sides of a folder's limit counts on one side until it is looked up.
+- A tree export or a view holds no host name, so a restore from one on another host needs `host_name`.
+- A folder that is added to `data` while the primary cannot look at it gets mode 0755.
+- While a process holds a host file in a scratch folder open for writing, others do not see the host's changes to it.
+- A new `init` against replicas of 0.5.0 still splits bind mounts. `--force=` and `--accept-data-loss=` are taken with an empty value.
+- Unanswered dials and UDP do not hold the server's clock. If every copy of the server is frozen for 10 s while a worker runs, that worker may be killed.
+- `Peers::rooms_` outlives the replacement of a machine.
+- On hosts that cannot trap `cpuid`, a restore may keep what it found in a bad block's zeros.
+- Sparing a deadly destructor is tested only in parts, since no such destructor is known.
+
+## Between users
+
+- `check` runs the server as its caller, so as root under sudo. So does `export --state` of a folder that root owns.
+- A cover on a host that has a `data` link's folder, but not the link, makes a plain folder there, which the closed folders behind the link do not guard.
+- Any bytes may go to port 53 of any address, whatever `outbound` says.
+- A bind mount of a folder inside a state folder has no marker, so the server can read it.
+- `init` stores `system.nfs4_acl`, and nothing enforces it. A jailed process reaches the group's syslog by `/dev/log`.
+- `printable` lets C1 controls and backslashes through. IPv6 options that ask for a packet to be discarded are ignored.
 
 ## May stall or grow
 
@@ -16,12 +36,7 @@ None is known, but for the README's known issues.
   passes, with a note, a server that only hangs up on its probe. `restart` exits with 0 while the gateways have the old `ports`.
 - A new program on a view still waits for a checkpoint if its path leads through a folder whose names have just changed.
 - Allocating 100 GiB [paused other clients](bugs/fallocate-wrote-zeros.md) for up to 1.1 s on four overloaded cores. It has not been timed on a quiet machine.
-- Each checkpoint writes the whole manifest, which [grows with the gaps](large-shares.md#still-missed) in a store.
-- If one machine's `upgrade` is over 3 s slower than the others to see a refusal, it waits for them until `--timeout`, and names the
-  wrong reason. That showed in 3 runs of 25 on an overloaded machine, so the test of dropped writes now asks for only one refusal.
 - A burst of uploads is [a quarter slower than in 0.3.0](sealed-sectors.md#against-030-in-a-burst-and-for-longer), and Redis about a tenth. Sealing explains only part of the first, and nobody has traced the second.
-- If no large frame leaves the primary, and a backup restarts just then, it takes the primary's unsent entry for its floor. It then votes only
-  for that primary, and the group waits until the path is mended or the primary is stopped. A test met this once, by not waiting for the backup to count.
 - In a systemd-nspawn container, `init` as root on the first replica's host is refused as if it ran elsewhere. This was seen, and went away once the container's own boot id was
   unmounted. A machine id would not do instead, since cloned machines share it, and their inode numbers too.
 - The tutorial's four machines, as containers in one emulated guest on busy cores, formed a group and rolled a machine. But once keepalived ran, nodes' loops were up to 7 s late, and
@@ -42,20 +57,28 @@ None is known, but for the README's known issues.
 - Dead clients may outlive their timeouts under a long overload, since time in which the primary reads nothing is excused.
 - "Protected" may be reported while the backups can pass each other only small frames.
 - `drain` of the primary once exited with 0 while neither backup reached one of two gateways.
-- Room cut from an open file stays with its claim while that writes once a minute, so truncating a busy log frees nothing.
 - Forks are allowed up to three quarters of the machine, a cut doubles their page tables, and pages that a child has moved with
   `mremap` are not shared again after a restore.
 - 256 host lookups that are stuck at once block the rest.
-- On a full volume, a server whose own files and its users' are of one owner loses half its room with each folder that fills.
+- On a full volume, a server whose own files and its users' are of one owner loses half its room with each folder at the top of one `data` folder that fills.
 - The reset of a connection that is given up is sent only once.
 - A simulator seed missed 1.5 s with a backup 113 ms away: the winner was in a cut, handed over, and the second election
   cost 0.5 s.
 - A checkpoint's copy is not paced by the network. In [the fleet](whole-fleet.md), catching up went with pauses of up to 447 ms.
 - `init` asks its questions of one group after another. For 128 groups it took 15 s in all.
 - The fleet's summary in `status` counts no gateway as well if forwarding is off, even one that serves only its own host.
+- Nothing slows the log for a laggard whose own disk or link is the limit.
+- A live `export` waits in vain while the server spins. A bad block that a restore passes over is not reported until the scrub finds it.
+- ENOSPC from `/dev/full`, inotify or `shmget` waits while removed files are being freed. The first count of a huge, cold, sparse file reads its upper index in line.
+- With a gateway down, a peer that flaps more often than every 5 s starts the wait for gateways again each time.
+- `covers.lock` is one lock for a host, and is held across questions on the network. While a view's top folder keeps changing, each `stat` of it takes a checkpoint.
+- `lab up --data` refuses a bind mount, and advises an option that it does not have.
+- A sweep of terabytes of readable, untouched memory would take most of an hour.
+- Six [eased tests](eased-tests.md) are not settled. A quarter of the simulator's seeds end after a divergence, before any test of promises 4 to 6.
 
 ## Never tried by a tester
 
+Restores on a machine that is short of memory.
 The packaged units under systemd, cgroup v2, views of users other than root, groups that share machines, and the clients'
-timers under CUBIC. None of the fixes for Intel has run on Intel, and no group has really mixed processors.
+timers under CUBIC. No group has really mixed processors.
 Only the simulator has lost a disk, and never two, while a laggard copies the checkpoint that a new leader offers before its first commit.

@@ -5,21 +5,29 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
-- [A loop of `sched_yield` delays others by seconds](yielding-loop-delays-others.md)
+- [A group cannot recover from one disk if that replica was being rebuilt](a-disk-in-mid-rebuild-is-not-enough.md)
+- [An `upgrade` that looks late waits for its peers, and misses why they refused](a-late-upgrade-misses-the-refusal.md)
+- [After an outage, the server times out clients whose TCP has backed off](backed-off-client-is-timed-out.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
+- [A peer that is dialled across a stall takes the stall for its round trip](dialled-peer-takes-a-stall-for-a-round-trip.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
+- [After an outage, the server's two clocks disagree](outage-parts-the-servers-clocks.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
+- [A backup that restarts while no large frame leaves the primary stalls the group](restarted-backup-waits-for-an-unsent-entry.md)
+- [A slow name server is never heard, and a dead one fails lookups at the live one](slow-name-server-is-never-heard.md)
 - [Thousands of clients that send and never read can get the server killed](small-buffers-outgrow-a-small-machine.md)
+- [Three kinds of save can still lose a file at a limit](three-kinds-of-save-keep-no-room.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
+- [`upgrade` passes over the failed save of a server that a script starts](upgrade-misses-a-wrapped-servers-failed-save.md)
 
 ## Fixed in part
 
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
+- [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
-- [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [A gateway that loses packets to everyone keeps its pool's primaries moving](sick-gateway-keeps-primaries-moving.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
@@ -28,11 +36,17 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 - [One test's stand-in for the OOM killer could kill another test's runtimes](a-tests-killer-could-hit-another-test.md)
 - [Two accidents on one replica killed the server while the other two lacked room](accidents-beside-crowded-machines-killed-the-server.md)
+- [A folder that was added to `data` lost its default access list](added-folder-lost-its-default-list.md)
 - [The alignment-check flag, or the trap flag, ended the server](alignment-check-flag-ends-the-server.md)
 - [All three replicas cut a checkpoint at once](all-replicas-cut-at-once.md)
+- [Any user could take the server's low port](any-user-took-a-low-port.md)
+- [Samba's attribute took the room of a document that was saved at the quota](attribute-took-the-room-of-a-file-being-saved.md)
 - [One bad block on the last disk blocked every rebuild and export](bad-block-blocks-every-copy.md)
+- [A bad block of a library made one replica diverge](bad-block-changed-the-digest-of-a-write.md)
+- [A bad block of a program crashed every restore of a forked server](bad-block-crashed-every-restore.md)
 - [A bad link to a gateway, or a starved gateway, pauses clients for as long as it lasts](bad-link-to-a-gateway-pauses-clients.md)
 - [A block of unchanged memory that was bad on all disks was never written again](bad-memory-block-never-rewritten.md)
+- [Connections that waited for a segment without data hung behind a failed gateway](bare-segments-kept-to-a-failed-gateway.md)
 - [The server read stale files through a bind mount of its own `data`](bind-mount-of-data-was-stale.md)
 - [`bind` took the port of a lingering connection, and `connect` then failed](bind-took-a-lingering-port.md)
 - [After a boot with a mistake in the configuration, the stale files showed](boot-with-bad-configuration-uncovers.md)
@@ -42,20 +56,28 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A reader that was always out of its share hid what its input cost](busy-reader-hides-what-input-costs.md)
 - [A busy server reset clients that answered every keepalive](busy-server-reset-live-clients.md)
 - [A bad index block that was good in the page cache was never mended](cached-bad-block-never-mended.md)
+- [A chain of passed sockets kept the group down](chain-of-passed-sockets-kept-the-group-down.md)
 - [A checkpoint doubled half-used memory, and the server was killed within its limit](checkpoint-fills-half-used-memory.md)
 - [The first checkpoint of shared memory starved or killed the server, PostgreSQL included](checkpoint-of-shared-memory-starves-the-server.md)
 - [A server that exited with 0 was not started again while a child lived](clean-exit-taken-for-a-daemon.md)
+- [A client was reset after its own gateway had come back](client-was-reset-after-its-gateway-returned.md)
 - [Clients that never read got the server killed for memory, and it could not start again](clients-that-never-read-get-the-server-killed.md)
 - [The stack took clients with loopback addresses](clients-with-loopback-addresses.md)
+- [A clone of a cold file had the new content, cut to the old length](clone-of-a-cold-file-was-cut-short.md)
 - [The unread output of closed connections kept a restarted server down](closed-connections-keep-the-server-down.md)
+- [A closed folder behind a linked `data` folder opened on a host that lacked it](closed-folder-behind-a-link-opened.md)
 - [The configuration shortened a time, and refused a user's number](configuration-shortened-a-time.md)
 - [A constant with the bytes of `rdrand` or `cpuid` stopped Node, Java and PHP](constant-like-rdrand-stops-the-server.md)
+- [A file that had only been copied gave EIO in a view](copied-file-gave-eio-in-a-view.md)
 - [Two backups that die in every cut were never ready together](copies-reset-the-wait-after-deadly-cuts.md)
+- [`cp` of a sparse file filled the volume with zeros](copy-filled-a-sparse-files-holes.md)
+- [A server-side copy over a document left zeros on a full volume](copy-over-an-allocated-file-left-zeros.md)
+- [The cover emptied a folder outside `data`](cover-emptied-a-folder-outside-data.md)
 - [A cover locked out a server that is not root](cover-locks-out-the-server.md)
 - [A server read another group's files by the cover's other name](cover-reached-by-another-name.md)
 - [`cover --remove` unmounted the operator's disk](cover-remove-unmounts-the-disk.md)
+- [A cover showed the stale files while a disk was replaced](cover-took-silence-for-an-empty-group.md)
 - [A neighbour that used up two backups' tasks got the healthy server killed](crowded-backups-got-the-server-killed.md)
-- [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [A gateway that is cut off resets a resent SYN](cut-off-gateway-resets-a-resent-syn.md)
 - [A checkpoint of shared memory paused PostgreSQL for seconds](cut-waits-for-shared-memory.md)
 - [Damage to a segment's first frame passed for rot in a spare](damaged-first-frame-passed-for-an-old-one.md)
@@ -68,11 +90,16 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A host file 40 folders deep gave ENOENT](deep-host-file-gave-enoent.md)
 - [A deposed primary's last entries hid a loss from a gateway's stamp](deposed-tail-hid-a-loss.md)
 - [A host file in a scratch folder could not always be changed through its descriptor](descriptor-of-a-scratch-file-gave-erofs.md)
+- [With over four gateways, a detour never tried some of them](detour-skipped-some-gateways.md)
+- [An outbound connection that opened across a stall was never accepted](dial-across-a-stall-was-never-accepted.md)
 - [`MADV_DONTNEED` in a forked worker took memory instead of freeing it](discarding-inherited-memory-copies-it.md)
+- [A download with a hole hung behind a gateway that could not send](download-with-a-hole-hung-behind-a-mute-gateway.md)
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
 - [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
+- [An empty option restored or exported other files](empty-option-meant-no-option.md)
 - [An empty replica joined the group from before a restore](empty-replica-joined-the-old-group.md)
 - [With `EPOLLEXCLUSIVE`, clients hung while workers slept](exclusive-workers-sleep-while-clients-wait.md)
+- [`exec` said that a signal had ended a command, which then ran to its end](exec-reported-a-signal-that-ended-nothing.md)
 - [Two backups that died in every restore stalled the server's next start](exit-waited-for-backups-that-cannot-run.md)
 - [Exports and views gave the files from before a restore](export-came-from-before-a-restore.md)
 - [An export of a large folder fetched the volume many times](export-fetched-the-volume-many-times.md)
@@ -81,17 +108,24 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An export left out a folder in silence, after a start with an older `data` list](export-omitted-a-folder-in-silence.md)
 - [`export --path` of a folder that had left `data` opened the folders above it](export-opened-the-way-to-a-former-folder.md)
 - [An export opened the closed folder above `data`](export-opens-the-folder-above-data.md)
+- [`export --state` ran the server as the host's root](export-ran-the-server-as-root.md)
+- [No export got past a computation at the log's end](export-stopped-at-a-computation.md)
 - [An export to a disk that filled up looked whole](export-to-a-full-disk-looks-whole.md)
+- [An export to a FUSE file system looked finished before it was on the disk](export-to-fuse-was-not-synced.md)
 - [Exports and views waited for a replica that was cut off](export-waits-for-a-cut-off-replica.md)
 - [An upgrade that gave up could leave an hour's stop behind](failed-upgrade-left-its-stop.md)
 - [A failed `FALLOC_FL_ZERO_RANGE` erased the range and freed its blocks](failed-zero-range-freed-the-blocks.md)
 - [A failover forgot which addresses had connected before](failover-forgot-known-addresses.md)
 - [A large `fallocate` held up the whole server](fallocate-wrote-zeros.md)
 - [Six file calls differed from Linux or from the manual](file-calls-differed-from-linux.md)
+- [A file that was first saved at the quota was open to everyone](file-first-saved-at-the-quota-was-open-to-all.md)
+- [Files that were moved from `/tmp` passed a user's quota](files-moved-from-scratch-passed-a-quota.md)
 - [A returning replica's first copy could be cancelled at once](first-copy-is-cancelled-at-once.md)
+- [After a freeze, new requests ran at the time from before it](first-requests-after-a-freeze-had-the-old-time.md)
 - [A `data` folder was served another's files, if that had once had its name](folder-got-the-files-of-its-namesake.md)
 - [A host folder that was moved from `/tmp` into `data` was never stored](folder-moved-from-scratch-was-never-stored.md)
 - [A `data` folder below `/tmp` started empty after it was renamed and linked](folder-that-became-a-link-in-scratch.md)
+- [A folder that had left `data` still counted for quotas](folder-that-left-data-still-counted.md)
 - [After lowered limits, `restart --force` dropped confirmed writes without saying so](forced-restart-dropped-confirmed-writes.md)
 - [`restart --force` during a replayed computation lost confirmed writes](forced-restart-in-a-replayed-computation.md)
 - [`restart --force` killed a server that it had never signalled](forced-restart-killed-without-a-signal.md)
@@ -102,6 +136,9 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Nobody was served, and `status` and `doctor` were content](forwarding-off-on-one-interface.md)
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
 - [A gateway that had been frozen put an old connection's bytes into a new one](frozen-gateway-vouched-for-old-bytes.md)
+- [The test of a full disk failed now and then](full-disk-test-took-a-failed-loan-for-the-end.md)
+- [Each full `data` folder halved the reserve of the others](full-folders-halved-anothers-reserve.md)
+- [Removing an access list on a full volume succeeded, and kept it](full-volume-kept-a-removed-access-list.md)
 - [A full volume could lock everyone out](full-volume-locked-everyone-out.md)
 - [Of two backups that lagged, the one further behind could be elected](further-laggard-wins-the-election.md)
 - [A stale replica and an empty one made a gateway forget the true group](gateway-followed-a-stale-pair.md)
@@ -110,23 +147,33 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A gateway that could receive from clients but not send to them hung them](gateway-that-cannot-send-hung-clients.md)
 - [A gateway that missed `trust` kept a digest of the lost history](gateway-that-missed-trust-kept-its-digest.md)
 - [A gateway could have a replica's name](gateway-with-a-replicas-name.md)
+- [The configured user's groups beyond the first 1,024 were dropped](groups-beyond-1024-were-dropped.md)
 - [A growing table of descriptors stopped the primary](growing-descriptor-table-stopped-the-primary.md)
 - [A large host file stayed stale after a refused open](half-fetched-host-file-stayed-stale.md)
 - [Two hand-overs made a crash miss 1.5 s](hand-overs-that-lengthened-a-failover.md)
 - [Reading host files filled every replica's disk](host-files-filled-every-disk.md)
 - [An exclusive `flock` was granted twice in a `logs` folder](host-log-had-two-locks.md)
 - [Huge pages inflated sparse memory 512 times, and the server was killed](huge-pages-inflate-sparse-memory.md)
+- [`init --image` imported the cluster's key](image-brought-the-key-in.md)
 - [An export left out empty scratch folders, and what the server had done to the host's](image-leaves-out-empty-scratch-folders.md)
 - [`init` dropped preallocated blocks, so overwriting them failed on a full volume](import-drops-preallocated-blocks.md)
 - [An incremental backup of a view missed a change for good](incremental-backup-misses-a-change.md)
+- [Inherited access lists passed a quota, so the next save emptied a document](inherited-lists-passed-a-quota.md)
 - [`init` dropped `trusted.*` attributes with only a warning](init-drops-trusted-attributes.md)
+- [`init` imported a file that was being written](init-imported-a-file-being-written.md)
 - [`init` imported what lay under a late disk, or under another group's cover](init-imported-from-under-a-cover.md)
 - [`init` accepted more files than the group had room for](init-overfilled-the-volume.md)
 - [`init` overwrote the last copies of files whose logs were lost](init-overwrote-files-without-logs.md)
 - [`init` was quadratic in a file's attributes, and gave up on peers that were still copying](init-quadratic-in-attributes.md)
+- [`init` split a folder that was bind-mounted twice](init-split-a-bind-mount.md)
 - [The input of 64 commands aborted the primary](input-of-many-commands-aborted-the-primary.md)
 - [Installing another release under running replicas got a healthy server killed](installed-release-got-the-server-killed.md)
 - [A working gateway gave up, because its clients' interface was called `us-east`](interface-called-us-east-was-taken-for-ours.md)
+- [Ctrl-C did not stop `init`](interrupted-init-went-on.md)
+- [A socket in a jail took the whole group's syslog](jail-took-the-groups-syslog.md)
+- [Keepalive reset every idle client after its gateway had been away](keepalive-reset-live-clients-after-a-stall.md)
+- [A file's kept room moved into a folder past its quota](kept-room-moved-past-a-quota.md)
+- [A key that was revoked during an outage still logged in](key-revoked-in-an-outage-logged-in.md)
 - [Rotating the key, or replacing a machine, ended a running `exec` or `export`](key-rotation-ends-commands.md)
 - [Rotating the key dropped its access list, and opened it to its group](keygen-drops-the-keys-access-list.md)
 - [The kill after deadly cuts overlooked shared memory](kill-after-deadly-cuts-overlooks-shared-memory.md)
@@ -136,33 +183,50 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A laggard and a leader that had restarted waited for each other](laggard-and-restarted-leader-waited-for-each-other.md)
 - [One lagging backup halved the server's speed](lagging-backup-halved-the-servers-speed.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
-- [A growing host file still gave ESTALE now and then](late-pieces-spoiled-a-growing-host-file.md)
 - [A late packet could pass for the next connection's, where on Linux it could not](late-packet-fitted-the-next-connection.md)
+- [A growing host file still gave ESTALE now and then](late-pieces-spoiled-a-growing-host-file.md)
 - [One write during a checkpoint kept a deleted file's space](late-write-held-deleted-space.md)
 - [A leader without state waited for ever for a checkpoint from peers that spun](leader-without-state-waited-for-spinning-peers.md)
 - [Lengthened segments took the log over its allowance](lengthened-segments-outgrow-the-allowance.md)
 - [The TCP tests crashed when they were linked with `-O1 -flto`](link-at-a-lower-level-broke-tcp.md)
 - [A `data` folder that was a link into another was backed up as it was at `init`](linked-data-folder-was-backed-up-stale.md)
 - [Writes to a `data` folder were dropped if a link led it under `logs`](linked-data-folder-was-hidden-by-logs.md)
+- [Hard links inside one folder failed while its quota was being counted](links-failed-while-a-quota-was-counted.md)
 - [The log could not be written on a disk with 16 KiB sectors](log-fails-on-large-sectors.md)
 - [A log that had started again passed for whole, and a command's write was lost](log-that-started-again-passed-for-whole.md)
 - [Log writes were dropped on an idle disk, some with no mark](log-writes-were-dropped-on-an-idle-disk.md)
+- [`cp` of one file destroyed another that was being saved](long-clone-froze-every-file.md)
 - [During a long rebuild the new replica's log grew until its disk was full](long-rebuild-fills-the-disk.md)
 - [systemd would kill a replica that took over 90 s to read its log](long-start-was-killed-by-systemd.md)
 - [On an old ext4, a power loss could cut acknowledged writes off a segment](longer-segment-lost-on-old-ext4.md)
+- [After one failover, a download on a lossy path stalled ever longer](lossy-download-stalled-after-a-failover.md)
+- [One lost block failed every export, and nothing named the file](lost-block-failed-every-export.md)
 - [A lost block of a mapped library ended the runtime](lost-block-of-a-library-ended-the-runtime.md)
 - [No replica could be rebuilt while one block was bad on the others](lost-block-stopped-rebuilds.md)
 - [A block that was bad on all three disks stopped the group](lost-block-stops-the-group.md)
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)
+- [A moved hard link counted for the wrong quota for good](moved-hard-link-counted-for-the-wrong-quota.md)
+- [Moving Samba into a group voided its access lists](moved-samba-lost-its-identity.md)
+- [Growing a mapping past the last offset ended the runtime](mremap-past-the-last-offset-ended-the-runtime.md)
+- [Hard links filled the volume past any quota](names-counted-for-no-quota.md)
+- [A user of the host could take over the server's closed scratch folder](namesake-took-over-a-scratch-folder.md)
 - [A primary on a narrow path stayed if one backup was an entry behind](narrow-primary-stayed-beside-a-laggard.md)
+- [Saving on a nearly full volume kept no room](nearly-full-volume-kept-no-room-for-a-save.md)
 - [A neighbour that filled two machines' memory got the server killed](neighbour-got-the-server-killed.md)
+- [A neighbour's write destroyed a file that was being saved on a full volume](neighbour-took-the-room-of-a-file-being-saved.md)
+- [Nested epoll sets hung the group](nested-epoll-sets-hung-the-group.md)
+- [A client that had just connected waited 31 s after its gateway's crash](new-client-waited-31-s-for-its-greeting.md)
 - [A new primary began a connection just short of the last one's end](new-primary-began-just-short-of-the-last-end.md)
 - [A new primary that lagged handed over to the dead one](new-primary-handed-over-to-the-dead-one.md)
 - [After a forced restart, a connection could begin inside the last one's output](next-connection-began-inside-undone-output.md)
+- [No tool named the way out when the first replica lost its disk during `init`](no-advice-when-no-replica-has-files.md)
 - [A primary whose entries reached nobody stayed while a backup was drained or rebuilding](no-resignation-beside-an-unfit-backup.md)
+- [Old disks waited for no gateway if the network came late](no-wait-for-gateways-after-a-late-network.md)
+- [A stopping host's `/run/nologin` outlived the failover](nologin-outlived-its-host.md)
 - [One old and one empty disk lost confirmed writes silently](old-and-empty-disk-lost-writes.md)
 - [Bytes of an old connection replaced acknowledged bytes of a new one](old-connections-bytes-in-a-new-one.md)
+- [One bad byte in an entry that nothing needed lost every later one](old-damage-in-a-log-lost-later-entries.md)
 - [After a failover the server kept the old primary's host files](old-primarys-host-files-outlived-a-failover.md)
 - [`getdents` listed nothing](older-listing-call-found-nothing.md)
 - [One costly client, or one busy command, paused every client for seconds](one-costly-client-paused-all.md)
@@ -172,18 +236,27 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Time with a frozen primary, or with no gateway, counted against clients](outages-counted-against-clients.md)
 - [Output fell back to a gateway that could not reach the client](output-to-a-gateway-without-a-path.md)
 - [An overlay on a view lost a long access list, and let in users whom it denied](overlay-took-part-of-a-list-for-the-whole.md)
+- [A user could not open her own pipe by `/dev/stdin`](own-pipe-could-not-be-reopened.md)
 - [A connection kept silent for tens of seconds, to pay for a pace that no longer held](pace-outlasted-a-long-round-trip.md)
 - [Behind a router that fragments, clients got other packets' bytes](packets-shared-one-identification.md)
+- [`init --image` restored a part of a folder as the whole](part-of-a-folder-restored-as-whole.md)
 - [Three seconds of read errors at a start unformed the group](passing-read-error-unforms-the-group.md)
+- [Patching a call rewrote another instruction](patch-rewrote-another-instruction.md)
 - [A change of `data` that the server had not taken up emptied views and uncovered the folder](pending-data-change-uncovered-a-folder.md)
+- [With `vm.memfd_noexec = 1`, no upgraded replica could run its group's runtime](pinned-runtime-was-not-executable.md)
+- [An upload hung behind a gateway that could not send, if the client's own window was shut](pipelined-upload-hung-behind-a-mute-gateway.md)
 - [`flock` and `lockf` failed on a pipe](pipes-cannot-be-locked.md)
+- [Another user's named pipe in `/tmp` passed for a new file](planted-pipe-passed-for-a-new-file.md)
 - [A server that polls for input got it in tiny parts](polling-reader-slowed-its-uploads.md)
 - [Another user could share a port, `ppoll` missed a signal, and a reopened pipe shared its flags](ports-polls-and-reopened-pipes-differ-from-linux.md)
+- [An epoll server with a mapped file never came back from a power loss](prefetching-changed-replicated-state.md)
+- [`prefill` left out a block that two replicas had](prefill-left-out-a-block.md)
 - [A primary whose machine dropped large incoming frames never yielded](primary-deaf-to-large-frames.md)
 - [A primary gave up a slow loan, and cut its own memory](primary-gave-up-a-slow-loan.md)
 - [A primary whose entries reached neither backup never yielded](primary-whose-entries-reach-nobody.md)
 - ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
 - ["Protected" while the backups could not reach each other](protected-with-backups-apart.md)
+- [A gateway whose links queued for half a second dropped output, and clients waited for many](queued-links-made-a-gateway-drop-output.md)
 - [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
 - [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
@@ -194,12 +267,15 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The servers' shared test failed now and then, when the rebuilt copy handed over](rebuilt-copy-handed-over-in-a-test.md)
 - [A rebuilt replica threw its fresh copy away](rebuilt-crowd-is-copied-twice.md)
 - [A group that lost its majority at rest refused newcomers a second late](refusal-began-late-at-rest.md)
+- [A refused `ftruncate`, FICLONE or `fallocate` had already changed the file](refused-long-calls-had-changed-the-file.md)
 - [A gateway's refused reload closed `/health`](refused-reload-closed-health.md)
+- [A gateway that refused a reload had already dropped the group](refused-reload-dropped-a-group.md)
 - [`reload` killed a start script, or reached nobody](reload-hit-the-start-script.md)
 - [`systemctl reload` succeeded though the node refused the file](reload-succeeded-though-refused.md)
 - [Removing a gateway lost an answered write](removed-gateway-took-its-knowledge.md)
 - [An outage reset the quiet clients of a gateway that had been removed](removed-gateways-clients-were-not-excused.md)
 - [A removed gateway's lease was forgotten](removed-gateways-lease-was-forgotten.md)
+- [A reload with reordered replicas stopped the service](reordered-replicas-stopped-the-service.md)
 - [A replaced machine that booted again took over its successor's links](replaced-machine-takes-over-links.md)
 - [The replay after a power loss expired the server's sessions](replay-counted-as-the-servers-time.md)
 - [A new primary held all replayed output of `exec` in memory](replayed-exec-output-was-held-in-memory.md)
@@ -207,51 +283,68 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A replica that `trust` had left out returned, and overwrote later writes](replica-left-out-of-trust-came-back.md)
 - [A request that took down whole replicas kept the group down](request-that-kills-whole-replicas.md)
 - [The advised rescue export made the last disk unusable](rescue-export-disables-the-last-disk.md)
+- [A rescued image could not be read back, and a rescued snapshot lacked sound files](rescued-image-could-not-be-read.md)
 - [A `data` folder started empty if it was respelled after its link was gone](respelled-after-its-link-was-gone.md)
 - [A linked `data` folder was empty once it was named by its real path](respelled-data-folder-was-empty.md)
+- [A lagging backup and a background job froze every client](rest-for-a-backup-starved-input.md)
 - [`restart` and `reload` reported what a fault could still undo](restart-and-reload-could-be-undone.md)
 - [Restarting every node hid a loss that had been detected](restart-hid-a-known-loss.md)
 - [`restart` without `--force` got a saving process killed](restart-killed-a-late-save.md)
+- [`restart` moved to a runtime that a stopped replica could not run](restart-moved-past-an-unheard-replica.md)
 - [Once a group had logged 1 GiB, a restarted gateway dropped all that it held](restarted-gateway-dropped-what-it-held.md)
 - [After the machines' memory was lowered, no replica could restore the server](restore-does-not-fit-smaller-machines.md)
 - [`init --image` dropped a rescued image's `lost+found` in silence](restore-dropped-rescued-files.md)
 - [A restore filled sparse heaps with huge pages, and never ended](restore-fills-sparse-heaps.md)
 - [A restore imported the folder that had been replaced](restore-imports-the-replaced-folder.md)
+- [Workers within the limit on mappings could never be restored](restore-ran-out-of-mappings.md)
+- [After a roll from 0.5.0, two runtimes died at every checkpoint](roll-killed-runtimes-at-every-checkpoint.md)
+- [`roll` undid the operator's `drain`](roll-undid-a-drain.md)
+- [A removed file's room came too late for the file that replaced it](room-of-a-removed-file-came-late.md)
 - [The stored runtime program took the server's room](runtime-program-took-the-servers-room.md)
 - [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
 - [Saving over a file on a full volume fell one block short](saving-on-a-full-volume-fell-a-block-short.md)
+- [Saving over a file with a hole, or after allocating it, fell short](saving-over-a-file-with-a-hole-fell-short.md)
+- [Saving over a file that a snapshot or a clone shared left it empty](saving-over-a-shared-file-emptied-it.md)
 - [A renamed `data` folder started empty if the server had written beside it in `/tmp`](scratch-copy-hid-a-rename.md)
+- [A user at her quota filled the share through `/tmp`](scratch-files-counted-for-no-quota.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
 - [After a restore, the handle of one scratch folder opened another](scratch-folders-shared-a-handle.md)
+- [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [A second salvage deleted the only copy of the log](second-salvage-deletes-the-log.md)
 - [A forking server that exited with 0 was not started again](session-taken-for-a-daemon.md)
 - [A folder that two groups shared showed one group's files](shared-folder-shows-one-group.md)
 - [The server was shown a model whose instructions an Intel host lacks](shown-model-lacks-its-instructions.md)
 - [Shrinking windows lose closed uploads, or hang them for a minute](shrinking-windows-hang-uploads.md)
+- [Any user could kill root's server with SIGIO](sigio-killed-other-users-processes.md)
 - [`export --skip-damaged` dropped a folder's sound files](skip-damaged-drops-sound-files.md)
 - [A backup that was behind hung in a move to another runtime](slow-backup-hung-in-a-move.md)
 - [A backup that is a little slow never caught up](slow-backup-never-catches-up.md)
 - [A slow backup's log grew without bound](slow-backups-log-grew-without-bound.md)
 - [One slow checkpoint failed a view](slow-checkpoint-failed-a-view.md)
 - [A gateway that was only slow had its clients' output sent through one that could not reach them](slow-gateway-sends-output-astray.md)
-- [A gateway whose links queued for half a second dropped output, and clients waited for many](queued-links-made-a-gateway-drop-output.md)
 - [One slow host file held up all others, and `exec`](slow-host-file-blocked-all-others.md)
 - [A server that is slow to wake got uploads 128 bytes at a time](slow-waking-server-starved-uploads.md)
+- [Small checks between users were missing](small-checks-between-users-were-missing.md)
 - [A small log outgrew its allowance](small-log-outgrows-its-allowance.md)
 - [Small writes to a Unix stream socket were torn](small-writes-to-a-unix-socket-are-torn.md)
+- [A snapshot amid a save on a full volume lost both versions](snapshot-amid-a-save-lost-the-file.md)
+- [A snapshot let anyone past a web server's password](snapshot-went-round-a-password.md)
+- [Snapshots of a full share used up the room for log-ons](snapshots-kept-scratch-files.md)
 - [A snapshot of the host's disk saved the files from before `init`](snapshots-save-the-stale-original.md)
 - [Changes to the folders above a mount, to `logs` folders and to removed scratch folders never showed](some-host-folders-never-changed.md)
+- [A sparse file took three times its quota](sparse-file-took-three-times-its-quota.md)
 - [A thread that waited for a spin lock froze the server](spin-lock-freezes-the-server.md)
 - [A held acknowledgment dropped unsent output after 4 GiB](stale-acknowledgment-after-a-wrap.md)
 - [A gateway that lost its clients' side, or its lease, hung clients that only receive](stalled-gateway-hangs-subscribers.md)
+- [`status` on a busy machine called sound groups DOWN](stalled-status-called-groups-down.md)
 - [A gateway that came and went while the other was away took a write along](stand-in-gateway-takes-a-write-along.md)
 - [Static arrays escaped the memory limits](static-arrays-escape-memory-limits.md)
 - [`status` advised `trust` while the group served](status-advised-trust-while-serving.md)
+- [`status` called a serving group down](status-called-a-serving-group-down.md)
 - [`status` exited with 0 after a change that only the gateways had taken](status-missed-a-refused-change.md)
 - [`status` said "protected" while the gateways had the old `ports`](status-missed-the-gateways-ports.md)
 - [`status` said DOWN if its one reading fell in an election](status-said-down-in-an-election.md)
-- [`status` on a busy machine called sound groups DOWN](stalled-status-called-groups-down.md)
 - [`status` said that the running runtime waited for a restart](status-said-that-the-running-runtime-waits.md)
 - [A stopped cover showed the stale files of a bind-mounted folder](stopped-cover-shows-bind-mounted-folder.md)
 - [A backup with a stuck disk was chosen as a source](stuck-disk-chosen-as-source.md)
@@ -262,17 +355,24 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [POSIX timers that shared a standard signal lost their expiries](timers-that-share-a-signal-are-lost.md)
 - [Many POSIX timers took quadratic time](timers-took-quadratic-time.md)
 - [`check`, `lab up` and `doctor` passed servers that did not serve, and a power loss erased `history`](tools-pass-what-does-not-serve.md)
+- [A database that was shrunk held its old room for good](trimmed-database-kept-its-old-room.md)
 - [A checkpoint and a restart hid a loss from a gateway that was heard late](trimmed-log-hid-a-loss.md)
 - [Bringing back the disks that had the lost entry did not help](true-disks-did-not-end-the-stall.md)
 - [`trust` made another group's state folder the primary](trust-made-a-foreign-folder-primary.md)
+- [`trust` ended every connection of a group that had recovered](trust-restarted-a-recovered-group.md)
+- [`trust` went on without a disk that it had shown as trusted](trust-went-on-without-a-disk-that-it-showed.md)
 - [A command's write on three disks was lost with a damaged and an empty one](two-bad-logs-lost-a-commands-write.md)
 - [Two bad logs waited for the third, and then outvoted it](two-bad-logs-outvoted-the-third.md)
 - [Two bad logs went on without a command's write, once they had seen the third](two-bad-logs-went-on-once-they-had-seen-the-third.md)
+- [A connection between two groups hung when both failed over together](two-groups-that-failed-over-together-hung.md)
 - [Two old disks lost an answered write silently, though a gateway knew of it](two-old-disks-lost-a-write.md)
 - [Two `restart` commands at once ended the server's save](two-restarts-signalled-twice.md)
+- [Two `roll`s at once took out both gateways](two-rolls-took-out-both-gateways.md)
+- [Two uses of `trust` began the same age, and the earlier outranked the later](two-uses-of-trust-began-one-age.md)
 - [A laggard dropped one of the last two copies of the state](unheard-peer-was-taken-to-have-state.md)
 - [After a partial upgrade and going back, the only way offered lost the later writes](upgrade-advised-dropping-later-writes.md)
 - [`upgrade` made the server's save fail beside a cover, and went on](upgrade-broke-the-save-beside-a-cover.md)
+- [An upgrade closed folders inside a `data` folder](upgrade-closed-folders-in-data.md)
 - [An upgrade from 0.3.0 said nothing of a save that failed at once](upgrade-hid-a-failed-save.md)
 - [`upgrade --kill` ended a replay in a long computation, and lost confirmed files](upgrade-killed-a-replayed-computation.md)
 - [`upgrade` killed a wrapper's child before it had saved](upgrade-killed-a-wrappers-child.md)
@@ -285,19 +385,27 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A linked folder that left `data` around an upgrade showed its stale copy](upgrade-served-a-linked-folders-stale-copy.md)
 - [An upgrade undid the server's removals and renames of the host's names](upgrade-undid-removals-in-scratch.md)
 - [`upgrade` withheld the stop signal because of a `restart` long past](upgrade-withheld-its-signal.md)
+- [An upload that met a rename cut the renamed file short](upload-cut-a-renamed-file-short.md)
 - [An urgent byte could be read after a reset](urgent-byte-after-a-reset.md)
 - [A view applied a renamed folder's old access list](view-keeps-renamed-folders-access-list.md)
 - [A view of one path opened what a closed folder above it guarded](view-of-one-path-drops-closed-folder.md)
+- [A view of one path showed its top folder's attributes to anyone](view-showed-a-guarded-tops-attributes.md)
+- [A backup of a cover saved the top folder's old owner and mode](view-showed-its-top-as-it-was.md)
 - [Each new program on a busy view waited for a checkpoint](views-waited-for-each-program.md)
 - [Changing `data` could hide files or bring old ones back, and `export` could omit a folder](volume-did-not-know-its-data-folders.md)
 - [A voter deposed the replica that it had just elected](voter-deposed-the-replica-that-it-had-elected.md)
 - [Connections that waited for `accept` filled the memory, and the server was killed](waiting-connections-get-the-server-killed.md)
+- [Watching a host file in a scratch folder froze it for good](watched-host-file-never-changed.md)
+- [A folder's watchers missed what NFS clients wrote](watchers-missed-files-opened-by-handle.md)
 - [Widening `data` made a closed folder root's, with mode 0755](widening-data-opened-a-folder.md)
+- [A call that was woken judged its arguments afresh](woken-call-looked-at-its-arguments-again.md)
 - [A write that `exec` had confirmed was lost with one disk](write-confirmed-by-exec-was-lost.md)
+- [inotify reported a write under another of the file's names](write-was-announced-under-another-name.md)
 - [One backup's wrong memory spread with a borrowed image](wrong-memory-spreads-with-an-image.md)
 - [A server that reads the x87 unit's instruction pointer could diverge](x87-instruction-pointer.md)
 - [What `xsave` stored depended on the host's signals, and nothing compared a group's processors](xsave-header-depends-on-the-host.md)
 - [On Intel with AMX, `xsave` overwrote 8 KB of the server's memory](xsave-overruns-its-area.md)
+- [Threads that loop on calls kept all input from the server](yielding-loop-delays-others.md)
 - [A gateway dropped young packets together with old ones](young-packets-expired-with-old-ones.md)
 
 ## Not reproduced, or not a fault of the system

@@ -30,3 +30,6 @@ A loop in a [guarded page](../../src/runtime/code/README.md) is not followed eit
 
 **Cost.** One more thread, which wakes 20 times a second. A long computation in a server of several threads is stepped for 512 instructions after 50 ms, and then ever more seldom, down to once a second.
 A thread that spins for ever makes each entry take about 2 ms, and a backup that replays them gains slowly.
+
+**Stock servers meet it.** A model tester took a group down with `redis-server --io-threads 4` under `redis-benchmark`, whose threads poll in a loop that counts.
+And PostgreSQL's `statement_timeout` of 1 s could not end a join in memory, so `computation_limit` killed that worker, which ended all sessions.

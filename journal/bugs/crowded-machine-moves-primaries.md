@@ -1,5 +1,5 @@
 # Groups that overload one machine's disk or CPUs change primary for nothing
-Status: fixed
+Status: fixed in part. `simulation_crowd` is the expected failure for the rest
 
 **Found by** `bench/fleet rehearse --groups 128 --connections 12800 --intensity 0.05 --no-failures --seconds 600`.
 

@@ -1,6 +1,6 @@
 # Saving over a file on a full volume fell one block short
 
-Status: fixed. No release had it
+Status: fixed
 
 **Found by** an independent model tester, who ran the case of [an earlier bug](saving-on-a-full-volume-emptied-the-file.md) again.
 

@@ -28,6 +28,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [catch-up-pace](catch-up-pace.md) | How fast may a returning backup catch up? |
 | [wall-clock](wall-clock.md) | Whose time of day does the server see? |
 | [link-security](link-security.md) | Who may talk to a node? |
+| [asides](asides.md) | How do we know that one replica's own work leaves no trace? |
+| [endless-calls](endless-calls.md) | How does the group get past a call that never returns, or a deadly destructor? |
 | [logged-deaths](logged-deaths.md) | How does the group get past an entry that kills every runtime? |
 | [versions](versions.md) | How is everything encoded, and what does an upgrade take? |
 | [pinned-runtime](pinned-runtime.md) | How could an upgrade keep connections? |
@@ -61,6 +63,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |
 | [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
 | [sweeps](sweeps.md) | How does it know that the backup's memory is right? |
+| [hot-rejoins](hot-rejoins.md) | Why did the audit fail at the hot load? |
 | [peak-rejoins](peak-rejoins.md) | What paused clients in crashes and rejoins at peak load? |
 | [checkpoint-timing](checkpoint-timing.md) | Who cuts a checkpoint when, so that clients do not notice? |
 | [memory-after-bursts](memory-after-bursts.md) | How does memory come back after a stall, and what does its limit count? |
@@ -78,6 +81,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [parked-reads](parked-reads.md) | How does a read wait for the disk without stopping the server? |
 | [large-shares](large-shares.md) | What grew with the size of a share? |
 | [bulk-copies](bulk-copies.md) | How do `init`, `export` and a rebuild come near the disk's rate? |
+| [saving-over](saving-over.md) | How does saving over a file always work? |
 | [full-volume](full-volume.md) | How do users still log in when the share is full, and how does it grow? |
 | [quotas](quotas.md) | How is a folder of millions of files limited without a pause? |
 | [previous-versions](previous-versions.md) | How do snapshots and clones share blocks when addresses differ between replicas? |
@@ -103,6 +107,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [data-path-steps](data-path-steps.md) | What did each step of the rebuild gain, on the whole product? |
 | [bottlenecks](bottlenecks.md) | Where did the time go, as it moved? |
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
+| [cost-of-0.6.0](cost-of-0.6.0.md) | What do the fixes of 0.6.0 cost? |
 | [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | What did the fixes after 0.3.0 cost? |
 | [one-pool](one-pool.md) | What does one pool meet on separate machines? |
 | [whole-fleet](whole-fleet.md) | Does one configuration hold 400,000 connections through five faults? |
@@ -115,6 +120,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [audits](audits.md) | What did clients' own records show, and what did they miss? |
 | [testing-the-log-fixes](testing-the-log-fixes.md), [network and restart](testing-the-network-and-restart-fixes.md), [processor](testing-the-processor-fixes.md), [files and upgrade](testing-the-file-and-upgrade-fixes.md), [handles and leads](testing-handles-and-leads.md), [new mechanisms](testing-the-new-mechanisms.md), [trials of those](trying-the-new-mechanisms.md) | What did independent model testers find in 0.5.0's fixes? |
 | [gate](gate.md) | Why did the tests refuse sound work, and how did they become quick? |
+| [testing-0.6.0](testing-0.6.0.md) | What did independent model testers find for 0.6.0? |
+| [eased-tests](eased-tests.md) | Which tests were eased, and what did that hide? |
 | [unsteady-tests](unsteady-tests.md) | Which tests failed now and then, and why? |
 | [old-kernel](old-kernel.md) | How is the kernel that users have tested? |
 | [sources](sources.md) | Where did the code depart from the RFCs and its libraries' manuals? |
@@ -123,5 +130,6 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [seams](seams.md) | Where does work on overload, checkpoints, health and gateways go? |
 | **Bugs** | |
 | [bugs](bugs/README.md) | What went wrong after 0.3.0, one file for each? |
+| [open-bugs](open-bugs.md) | Which known bugs have no test yet? |
 | [leads](leads.md) | What is suspected, or left over from a fix, and untried? |
 | [unmerged](unmerged.md) | Which work is in the history, but not in the tree? |

@@ -22,6 +22,8 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 
 - `check` runs the server as its caller, so as root under sudo. So does `export --state` of a folder that root owns.
 - A cover on a host that has a `data` link's folder, but not the link, makes a plain folder there, which the closed folders behind the link do not guard.
+- A server that does not see snapshots still gets EPERM for making `.snapshots`. Low ports ignore file capabilities and `ip_unprivileged_port_start`.
+- On a full volume, a file's first denying entry gets ENOSPC. `F_SETOWN` with the id of a thread other than the first stores no owner.
 - Any bytes may go to port 53 of any address, whatever `outbound` says.
 - A bind mount of a folder inside a state folder has no marker, so the server can read it.
 - `init` stores `system.nfs4_acl`, and nothing enforces it. A jailed process reaches the group's syslog by `/dev/log`.
@@ -67,6 +69,8 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - A checkpoint's copy is not paced by the network. In [the fleet](whole-fleet.md), catching up went with pauses of up to 447 ms.
 - `init` asks its questions of one group after another. For 128 groups it took 15 s in all.
 - The fleet's summary in `status` counts no gateway as well if forwarding is off, even one that serves only its own host.
+- Beside a timer job of 15 ms, input gets only about a sixteenth of the server.
+- `test_an_operator_is_answered_only_once_a_gateway_or_all_disks_know` once met its timeout of 3 s on overloaded cores.
 - Nothing slows the log for a laggard whose own disk or link is the limit.
 - A live `export` waits in vain while the server spins. A bad block that a restore passes over is not reported until the scrub finds it.
 - ENOSPC from `/dev/full`, inotify or `shmget` waits while removed files are being freed. The first count of a huge, cold, sparse file reads its upper index in line.

@@ -7,11 +7,13 @@ Each moves to [its own file](bugs/README.md) when it gets a test or a fix. The c
 
 | What goes wrong | Cause, or where to look |
 |---|---|
+| ✓ After `init --image`, the handle of a lost snapshot reads another snapshot, and an NFS listing skips and repeats names | An image keeps the handles' key, but neither the snapshots' counter nor the seed of names |
+| ✓ A move to another runtime drops the unread output and the status of a finished command | `Carry` has no jobs |
 | ✓ A switchover forgets that a backup's memory was found wrong, and a rebuild then copies it | `comparisons` reads only the present leader's verdicts |
 | ✓ A group that moves to another pool is cut off from its old pool's servers | A reload leaves the blackhole route of a group that has gone |
 | ✓ After several faults, a read gives EIO for a block that a replica which is catching up has | `Losses::fate_of` |
-| A late gateway's proof of a loss [may be ignored](bugs/late-gateway-ignored-after-a-trim.md) after two restarts | Probably cured by the epochs in checkpoints, but untested |
-| A respelled `data` folder [starts empty](bugs/respelled-after-its-link-was-gone.md) if the old path is still a folder. A host that cannot mount FUSE has no cover | Under "Left" in those accounts |
+| ✓ A thread that waits for its child's SIGCHLD never gets it. The pending signal of a deleted timer is still delivered | `send_signal` goes by the first thread's mask |
+| ✓ A blocked read of a pipe, eventfd, timerfd or signalfd gets EAGAIN after a later O_NONBLOCK | A woken call reads its settings again |
 | ✓ A datagram goes to the older of two sockets on one port, though the other is connected to its sender | `UdpSocket::find_receiver` |
 | ✓ The server cannot connect again from a bound port while that is in TIME-WAIT | `Streams::is_free` |
 | ✓ `connect` gives EINVAL while a gateway on the client's own host restarts | The blackhole route |
@@ -26,6 +28,8 @@ Each moves to [its own file](bugs/README.md) when it gets a test or a fix. The c
 | What goes wrong | Cause, or where to look |
 |---|---|
 | ✓ A replica that missed a rewrite of most files never catches up, if they take over half its disk. Emptying its folder cures it | A copy frees nothing of the old checkpoint before it is whole |
+| ✓ A server that exits with 0 is not started again if a user's background job listens | `may_serve` takes any such orphan for its successor |
+| ✓ Four new threads that compute for 2 ms between calls kept input out for 25 s | An untimed thread's first share is 2,048 calls for each ms of a round |
 | After all three restart and one disk is wiped, the group may ask for `trust` | [Uncommitted entries become the floor](simulator.md#the-run-for-050) |
 | ✓ A read of a bad block waits for a backup whose disk is stuck | One lender is asked at a time |
 | ✓ After a resting group's primary crashes, replies that fall due are up to 3.3 s late | The new primary's clock starts from an entry that is up to 3 s old |

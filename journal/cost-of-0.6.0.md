@@ -1,0 +1,17 @@
+# What do the fixes of 0.6.0 cost?
+
+0.5.0 (ca274355) and 3bf18ea0 took three turns each, after one to warm up, on a 32-core AMD EPYC machine that ran nothing else. The command was
+`bench/table --no-bare --warm-up 2 --seconds 4 --crashes 4 crash latency upload download redis`. In the last turn of 0.5.0 the host took processors away for 13 s, and otherwise for under one.
+
+| Measure | 0.5.0 | 3bf18ea0 |
+|---|---|---|
+| Worst pause of four crashes, ms | 30, 29, 28 | 26, 25, 28 |
+| Worst in the rejoins | 23, 38, 43 | 33, 30, 43 |
+| p50 at the mean load | 1.86, 1.84, 2.21 | 1.74, 1.98, 1.94 |
+| p99 | 3.36, 3.36, 4.16 | 3.07, 3.42, 3.49 |
+| Upload, MB/s | 372, 387, 361 | 594, 399, 418 |
+| Download | 1,704, 1,696, 1,499 | 1,674, 1,637, 1,703 |
+| Redis, thousands a second | 244, 271, 228 | 264, 237, 248 |
+
+No loss stands out from the spread. Without the disturbed turn, downloads are 2% slower and Redis 3%, which these runs cannot tell from noise.
+The fixes were not timed one by one, and the rows for Samba, quotas, crowds and the hot load were not run.

@@ -236,7 +236,10 @@ std::optional<Kill> Coroner::judge_checkpoints(Instant now) const {
 // not worth the wait.
 std::optional<Kill> Coroner::judge_runaway(Instant now) const {
   const Duration limit = group_.settings.computation_limit;
-  if (server_.server_silence(now) < limit || !may_judge()) return std::nullopt;
+  // The silence also spans the computation that led to the call, which may have nearly a whole
+  // limit.
+  const Duration patience = is_held_in_a_call(now) ? 2 * limit : limit;
+  if (server_.server_silence(now) < patience || !may_judge()) return std::nullopt;
   const runtime::Standstill where = runtime_.standstill();
   const Index entry = server_.execution()->executed() + 1;
   if (!where.is_runaway || std::max(hold_inquest(now).passed, last_output()) >= entry)

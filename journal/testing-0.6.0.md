@@ -11,8 +11,8 @@ Each wrote none of the code, and showed each find on the real programs, with a c
 | The first fix to saving over files | 9 | 3 | 103 of 104 ways to save through Samba, Ganesha and sftp; 4,105 random saves through 143 faults |
 | The first fixes to `trust` and covers | 5 | 1 | 45 runs of `trust` under faults, and ten mixes of releases |
 | The fixes to replay and deadly requests | 3 | 1 | 4,477 requests through 24 faults; 3,750 nested epoll sets, as on Linux |
-TURNS
+| The fix to starved input | 2 | 1 | Beside a job and a frozen backup, a wait of 0.18 s where 0.5.0 had 16.7 |
 
-No tester has run the fixes to checks between users, to what quotas count, to damaged logs and exports, to `init`, `roll` and reloads, or those that answered the finds above.
+No tester has run the fixes to checks between users, to what quotas count, to the clock in a gateway's outage, to rejoins, to damaged logs and exports, to `init`, `roll` and reloads, or those that answered the finds above.
 
 Every tester of fixes found a bug that a fix had caused, though each of those fixes had passed its own tests and the case that first showed its bug.

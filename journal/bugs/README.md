@@ -17,11 +17,14 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
 - [A backup that restarts while no large frame leaves the primary stalls the group](restarted-backup-waits-for-an-unsent-entry.md)
+- [A process whose exit takes minutes keeps the group down](slow-exit-keeps-the-group-down.md)
 - [A slow name server is never heard, and a dead one fails lookups at the live one](slow-name-server-is-never-heard.md)
 - [Thousands of clients that send and never read can get the server killed](small-buffers-outgrow-a-small-machine.md)
 - [Three kinds of save can still lose a file at a limit](three-kinds-of-save-keep-no-room.md)
+- [Under overload, a read times out while its input waits for a turn](timers-overtake-hidden-input.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
 - [`upgrade` passes over the failed save of a server that a script starts](upgrade-misses-a-wrapped-servers-failed-save.md)
+- [Uploads wait for seconds when the disks cannot keep up](uploads-wait-when-disks-fall-behind.md)
 
 ## Fixed in part
 
@@ -63,9 +66,11 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A client was reset after its own gateway had come back](client-was-reset-after-its-gateway-returned.md)
 - [Clients that never read got the server killed for memory, and it could not start again](clients-that-never-read-get-the-server-killed.md)
 - [The stack took clients with loopback addresses](clients-with-loopback-addresses.md)
+- [The server's clock ran though no gateway carried its peers](clock-ran-though-no-gateway-carried.md)
 - [A clone of a cold file had the new content, cut to the old length](clone-of-a-cold-file-was-cut-short.md)
 - [The unread output of closed connections kept a restarted server down](closed-connections-keep-the-server-down.md)
 - [A closed folder behind a linked `data` folder opened on a host that lacked it](closed-folder-behind-a-link-opened.md)
+- [A sound worker was killed, since its computation and its next call were added up](computation-and-call-were-added-up.md)
 - [The configuration shortened a time, and refused a user's number](configuration-shortened-a-time.md)
 - [A constant with the bytes of `rdrand` or `cpuid` stopped Node, Java and PHP](constant-like-rdrand-stops-the-server.md)
 - [A file that had only been copied gave EIO in a view](copied-file-gave-eio-in-a-view.md)
@@ -193,6 +198,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Writes to a `data` folder were dropped if a link led it under `logs`](linked-data-folder-was-hidden-by-logs.md)
 - [Hard links inside one folder failed while its quota was being counted](links-failed-while-a-quota-was-counted.md)
 - [The log could not be written on a disk with 16 KiB sectors](log-fails-on-large-sectors.md)
+- [Under the hot load, the log outran a returning replica](log-outran-a-returning-replica.md)
 - [A log that had started again passed for whole, and a command's write was lost](log-that-started-again-passed-for-whole.md)
 - [Log writes were dropped on an idle disk, some with no mark](log-writes-were-dropped-on-an-idle-disk.md)
 - [`cp` of one file destroyed another that was being saved](long-clone-froze-every-file.md)
@@ -240,6 +246,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A connection kept silent for tens of seconds, to pay for a pace that no longer held](pace-outlasted-a-long-round-trip.md)
 - [Behind a router that fragments, clients got other packets' bytes](packets-shared-one-identification.md)
 - [`init --image` restored a part of a folder as the whole](part-of-a-folder-restored-as-whole.md)
+- [A part of `data` that was bind-mounted elsewhere stayed stale, and a second group imported it](part-of-data-mounted-elsewhere-was-stale.md)
 - [Three seconds of read errors at a start unformed the group](passing-read-error-unforms-the-group.md)
 - [Patching a call rewrote another instruction](patch-rewrote-another-instruction.md)
 - [A change of `data` that the server had not taken up emptied views and uncovered the folder](pending-data-change-uncovered-a-folder.md)
@@ -250,6 +257,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A server that polls for input got it in tiny parts](polling-reader-slowed-its-uploads.md)
 - [Another user could share a port, `ppoll` missed a signal, and a reopened pipe shared its flags](ports-polls-and-reopened-pipes-differ-from-linux.md)
 - [An epoll server with a mapped file never came back from a power loss](prefetching-changed-replicated-state.md)
+- [A `prefill` kept a rebuild from ending](prefill-kept-a-rebuild-from-ending.md)
 - [`prefill` left out a block that two replicas had](prefill-left-out-a-block.md)
 - [A primary whose machine dropped large incoming frames never yielded](primary-deaf-to-large-frames.md)
 - [A primary gave up a slow loan, and cut its own memory](primary-gave-up-a-slow-loan.md)
@@ -301,6 +309,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`roll` undid the operator's `drain`](roll-undid-a-drain.md)
 - [A removed file's room came too late for the file that replaced it](room-of-a-removed-file-came-late.md)
 - [The stored runtime program took the server's room](runtime-program-took-the-servers-room.md)
+- [Rolling the only gateway ended SMB sessions amid a lease break](samba-took-a-zero-timeout-for-its-least.md)
 - [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
 - [Saving over a file on a full volume fell one block short](saving-on-a-full-volume-fell-a-block-short.md)

@@ -7,7 +7,7 @@ Status: fixed
 
 **Cause.** A call that blocks is run again from its start.
 
-**Fix.** A futex's waiter keeps its key, and returns at once if it was woken. A call that has waited for a socket goes on waiting. One on a pipe does not, as on Linux.
+**Fix.** A futex's waiter keeps its key, and returns at once if it was woken. A call that has waited for a socket goes on waiting. One on a pipe does not, though on Linux it does.
 
 **Tests.** `Futex.AWaiterIsWokenThoughTheWordIsThenUnmapped` in `tests/syscalls`, and `BlockedCall.OnASocketIgnoresALaterSwitchToNotBlocking` in `tests/process`.
 

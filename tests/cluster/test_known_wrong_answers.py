@@ -1,5 +1,6 @@
 """Open bugs that end a session or give a wrong answer, marked as in test_known_issues.py."""
 
+import contextlib
 import socket
 import struct
 import time
@@ -7,7 +8,7 @@ import time
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
 from test_files import COMMAND
-from test_known_issues import expect, still_open
+from test_known_issues import expect, missed_by, still_open
 from test_names import ADDRESS, CLIENT, Names
 from test_upgrade_saves import on_stop
 from upgrading import REPLICAS, end_old_group, spawn_upgrade, start_old_group
@@ -63,3 +64,36 @@ def test_an_upgrade_asks_if_a_wrapped_server_fails_to_save(start_lab, data):
     end_old_group(lab)
     upgrades = [spawn_upgrade(lab, name, "--timeout", 60) for name in REPLICAS]
     expect([each.wait(120) for each in upgrades] == [1, 1, 1], "it went on")
+
+
+IMPATIENT = """
+import socket, threading
+def serve(client):
+    with client:
+        while request := client.recv(1):
+            sum(range(2_000_000))
+            client.send(request)
+            if request == b"2":
+                everyone.wait()
+                client.send(b"!")
+                client.settimeout(0.3)
+listener, everyone = socket.create_server(("", 7000)), threading.Barrier(100)
+while True:
+    threading.Thread(target=serve, args=listener.accept()[:1]).start()
+"""
+
+
+@still_open("timers-overtake-hidden-input")
+def test_no_read_times_out_while_its_input_waits_for_a_turn(start_lab):
+    lab = start_lab(["/usr/bin/python3", "-c", IMPATIENT])
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(lab.connect(7000, timeout=300)) for _ in range(100)]
+
+        def hear_after(request):
+            for client in clients:
+                client.sendall(request)
+            return {client.recv(1) for client in clients}
+
+        assert [hear_after(each) for each in (b"1", b"2", b"")] == [{b"1"}, {b"2"}, {b"!"}]
+        with missed_by(ConnectionError):
+            expect(hear_after(b"3") == {b"3"}, "the server gave up on some")

@@ -19,7 +19,8 @@ namespace {
 constexpr std::string_view kAccessList = "system.posix_acl_access";
 constexpr int kAttempts = 3;
 constexpr double kForEver = 1e9;  // Seconds.
-constexpr Duration kLongestJobPause = 1min;
+// After a longer one, a daemon may be beginning its next job.
+constexpr Duration kLongestJobPause = 500ms;
 constexpr uint64_t kSectorsPerBlock = volume::kBlockSize / 512;
 
 struct stat status_of(Inode inode, const volume::Attributes& attributes) {

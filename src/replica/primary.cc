@@ -58,7 +58,9 @@ void Primary::turn(Index stored, Instant now) {
   }
   control_.turn(is_confirmed(), now);
   if (traffic_) traffic_->run_timers(now);
-  if (control_.is_moving() && may_propose() && all_is_agreed()) propose_switch(now);
+  // The next runtime knows no jobs, so their callers must first have taken what is left.
+  if (control_.is_moving() && callers_.empty() && may_propose() && all_is_agreed())
+    propose_switch(now);
   propose_if_due(now);
   if (traffic_)
     traffic_->turn(gate_.released(), execution_.effects().committed(), gathering_.at_gateways(),
@@ -89,6 +91,10 @@ void Primary::tell_job(runtime::ToJob message) {
     callers_.erase(message.job);
   } else {
     callers_[message.job] = clock_.monotonic();
+  }
+  // A remark alone tells the caller to take its output without waiting for its reader.
+  if (control_.is_moving() && message.kind == runtime::ToJob::Kind::kCarryOn) {
+    environment_.links.send_to_caller({.job = message.job, .remark = "the group is moving"});
   }
   control_.add_control(std::move(message));
 }

@@ -15,6 +15,8 @@ constexpr Duration kReseedInterval = 60s;
 constexpr Duration kResponsive = 20ms;
 // The server is down meanwhile. After this it is started under the runtime that it had.
 constexpr Duration kLongestMove = 30s;
+// By then, those who run commands have spoken to a new primary.
+constexpr Duration kWaitForCallers = 1s;
 
 }  // namespace
 
@@ -213,7 +215,8 @@ void ServerControl::give_up_move(const std::string& why) {
 
 std::optional<runtime::Switch> ServerControl::take_switch(Instant now) {
   const CheckpointNote& note = execution_.note();
-  if (!is_moving() || note.retired_at == 0 || server_.checkpoint() < note.retired_at ||
+  if (!is_moving() || now - since_ < kWaitForCallers || note.retired_at == 0 ||
+      server_.checkpoint() < note.retired_at ||
       !a_backup_has_checkpoint(group_, note.retired_at, now)) {
     return std::nullopt;
   }

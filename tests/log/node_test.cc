@@ -1,5 +1,6 @@
 // Stories, each about one thing that the log must do. Set LOG_TRACE to see one unfold.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "log/protocol/standing.h"
 #include "tests/log/cluster.h"
@@ -910,6 +911,80 @@ TEST_P(NodeThroughput, HoldsWithBothBackupsFarAway) {
   const uint64_t before = cluster.seen().bytes;
   world.run_for(1s);
   EXPECT_GT(cluster.seen().bytes - before, 200'000'000);
+}
+
+// No large frame leaves `a`, and it has logged an entry that needs one.
+class NodeUnsentEntry : public NodeStory {
+ protected:
+  NodeUnsentEntry() {
+    start();
+    for (const Replica* backup : {&b, &c}) cluster.network.narrow(a, *backup, 25s);
+    a.order([](Node& node, Instant) { node.propose(SharedBytes(Bytes(8 * kKiB))); });
+    world.run_for(20ms);
+  }
+
+  // As a replica does whose entries reach neither backup.
+  bool goes_on_once_a_resigns() {
+    world.run_for(500ms);
+    for (int left = 10; left > 0; --left) {
+      if (a.leads()) a.order(&Node::resign);
+      if (cluster.progresses(2s)) return true;
+    }
+    return false;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeUnsentEntry, ::testing::Range<uint64_t>(1, 6));
+
+TEST_P(NodeUnsentEntry, IsLeftBehind) {
+  EXPECT_TRUE(goes_on_once_a_resigns());
+}
+
+// An expected failure: journal/bugs/restarted-backup-waits-for-an-unsent-entry.md
+TEST_P(NodeUnsentEntry, IsLeftBehindByABackupThatRestarts) {
+  restart(b);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on_once_a_resigns()), "goes_on");
+  EXPECT_TRUE(cluster.settles(90s)) << "once the paths are mended";
+}
+
+// `c` is down. Its checkpoint has all that clients saw, but the others' logs no longer reach it.
+class NodeLastDisk : public NodeStory {
+ protected:
+  NodeLastDisk() {
+    cluster.options.retain_bytes = 0;
+    cluster.workload.checkpoint_odds = 1;
+    start();
+    gateway.crash();
+    world.run_for(500ms);
+    c.crash();
+    world.run_for(3s);
+  }
+
+  // The manual's steps for recovery from one disk.
+  bool recovers_from_c() {
+    for (Replica& replica : cluster.replicas) replica.crash();
+    for (Replica* lost : {&a, &b}) lost->wipe();
+    for (Machine* machine : cluster.machines()) machine->start();
+    world.run_for(2s);
+    const Trust trust = cluster.survey();
+    for (Replica& replica : cluster.replicas) replica.trust(trust);
+    return cluster.settles(20s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeLastDisk, ::testing::Range<uint64_t>(1, 6));
+
+TEST_P(NodeLastDisk, IsEnough) {
+  EXPECT_TRUE(recovers_from_c());
+}
+
+// An expected failure: journal/bugs/a-disk-in-mid-rebuild-is-not-enough.md
+TEST_P(NodeLastDisk, IsEnoughInMidRebuild) {
+  c.fetches_checkpoints = false;
+  c.start();
+  world.run_for(2s);
+  ASSERT_TRUE(c.node().needs_checkpoint());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(recovers_from_c()), "recovers");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """An upgrade keeps what only the old server's memory and its view of the host held."""
 
 import re
+import subprocess
 import time
 
 import pytest
@@ -8,6 +9,7 @@ import test_files
 from deadly import MIB, OomKiller
 from harness.lab import wait_for
 from test_data_folders import set_data
+from test_known_issues import missed_by, still_open
 from upgrading import (REPLICAS, each_release, end_old_group, finish, old_programs, serve,
                        since_0_3, spawn_upgrade, start_old_group, upgrade)
 
@@ -105,8 +107,8 @@ def test_an_upgrade_stops_before_the_old_release_kills_the_server(start_lab, dat
     expect_a_save(lab, data)
 
 
-@since_0_3
-def test_an_upgrade_that_is_slow_to_look_still_stops_in_time(start_lab, data, tmp_path, release):
+def blindfold(tmp_path, release):
+    """Old programs, and a file for whose removal their `status` waits."""
     programs, blind = tmp_path / "programs", tmp_path / "blind"
     programs.mkdir()
     (programs / "understudy-runtime").touch()
@@ -114,8 +116,14 @@ def test_an_upgrade_that_is_slow_to_look_still_stops_in_time(start_lab, data, tm
         f'#!/bin/sh\nwhile [ "$1" = status ] && [ -e {blind} ]; do sleep 0.1; done\n'
         f'exec {old_programs(release)}/understudy "$@"\n')
     (programs / "understudy").chmod(0o755)
-    lab = end_with_a_large_server(start_lab, data, release)
     blind.touch()
+    return programs, blind
+
+
+@since_0_3
+def test_an_upgrade_that_is_slow_to_look_still_stops_in_time(start_lab, data, tmp_path, release):
+    programs, blind = blindfold(tmp_path, release)
+    lab = end_with_a_large_server(start_lab, data, release)
     running = [spawn_upgrade(lab, name, programs=programs) for name in REPLICAS]
     with short_of_memory(running) as killer:
         wait_for(lambda: sum(bool(killer.victims[each.pid]) for each in running) >= 2,
@@ -126,16 +134,41 @@ def test_an_upgrade_that_is_slow_to_look_still_stops_in_time(start_lab, data, tm
     expect_a_save(lab, data)
 
 
-def test_writes_that_no_replica_can_repeat_are_dropped_only_by_name(start_lab, data):
+def end_with_a_large_request(start_lab, data):
     lab = start_old_group(start_lab, test_files.COMMAND, "0.4.0", data=[data])
     server = test_files.Server(lab)
     server("os.mkdir('kept')")
     server(f"{LARGE}, sum(range(50_000_000)), os.mkdir('dropped')")  # Time to be killed in.
     end_old_group(lab)
+    return lab
+
+
+def entry_named_by(refusals):
+    [entry] = {re.search(r"add --force --accept-data-loss-from (\d+)", said)[1]
+               for said in refusals}
+    return entry
+
+
+@still_open("a-late-upgrade-misses-the-refusal")
+def test_upgrades_that_look_late_refuse_as_the_first_did(start_lab, data, tmp_path):
+    programs, blind = blindfold(tmp_path, "0.4.0")
+    lab = end_with_a_large_request(start_lab, data)
+    first = spawn_upgrade(lab, "a", "--force")
+    late = [spawn_upgrade(lab, name, "--force", programs=programs) for name in "bc"]
+    with short_of_memory([first, *late]):
+        entry = entry_named_by(finish([first], 1))
+        blind.unlink()
+        with missed_by(subprocess.TimeoutExpired):
+            for each in late:
+                each.wait(10)  # Twice as long as a dispute must last.
+    assert entry_named_by(finish(late, 1)) == entry
+
+
+def test_writes_that_no_replica_can_repeat_are_dropped_only_by_name(start_lab, data):
+    lab = end_with_a_large_request(start_lab, data)
     running = [spawn_upgrade(lab, name, "--force") for name in REPLICAS]
     with short_of_memory(running):
-        [entry] = {re.search(r"add --force --accept-data-loss-from (\d+)", said)[1]
-                   for said in first_refusals(running, 1)}
+        entry = entry_named_by(first_refusals(running, 1))
     running = [spawn_upgrade(lab, name, "--force", "--accept-data-loss-from", entry)
                for name in REPLICAS]
     with short_of_memory(running):

@@ -39,16 +39,17 @@ class Scenario {
     cluster_.make_calm();
     nemesis_.relent();
     const Duration calmed = world_.now();
-    if (!recovers()) return;
+    if (!recovers()) return end_early("the seed, at a forced restart");
     if (theme_ == Theme::kCuts) return world_.measure("recovery", world_.now() - calmed);
-    if (poisoned() && !nemesis_.has_caused_divergence() && !writes_checkpoints()) return;
-    if (nemesis_.cure_cuts() && !recovers()) return;
+    if (poisoned() && !nemesis_.has_caused_divergence() && !writes_checkpoints())
+      return end_early("the seed, at a forced restart");
+    if (nemesis_.cure_cuts() && !recovers()) return end_early("the seed, at a forced restart");
     if (nemesis_.has_ended_the_server()) outlast_the_exits();
     finish_clients();
     // A copy that diverged with nothing to say since may not have been found out yet.
-    if (nemesis_.has_caused_divergence()) return;
+    if (nemesis_.has_caused_divergence()) return end_early("the seed, after a divergence");
     // A poison may have struck with a connection's last request.
-    if (poisoned() && !recovers()) return;
+    if (poisoned() && !recovers()) return end_early("the seed, at a forced restart");
 
     clients_.set_busy(true);
     const uint16_t port = clients_.open_eager();
@@ -66,11 +67,14 @@ class Scenario {
     finish_clients();
     if (random_.one_in(8)) return replay_differently();
     if (random_.one_in(8)) return poison_the_past();
+    widen_paths();
     if (!nemesis_.has_poisoned() && random_.one_in(2)) return upgrade();
     random_.one_in(2) ? connect_outwards() : fail_at_rest();
   }
 
  private:
+  void end_early(const std::string& what) { world_.count("ended early: " + what); }
+
   void form() {
     cluster_.start();
     cluster_.replicas[0].form();
@@ -392,7 +396,7 @@ class Scenario {
   // No replica restarts, so the auditor lets none lose an entry that it has run.
   void depose_the_primary(uint16_t port) {
     ReplicaMachine* primary = cluster_.primary();
-    if (!primary) return;
+    if (!primary) return end_early("deposing, with no primary");
     const uint64_t starts = primary->runtime_starts();
     const Duration span = random_.between(300ms, 1200ms);
     expect_resumption("cut-off or frozen primary", *primary, port, [&] {
@@ -411,7 +415,7 @@ class Scenario {
 
   void narrow_the_primarys_paths(uint16_t port) {
     const ReplicaMachine* primary = cluster_.primary();
-    if (!primary) return;
+    if (!primary) return end_early("narrow paths, with no primary");
     const bool inbound = random_.one_in(2);
     const Duration span = 5s;
     for (const GatewayMachine& gateway : cluster_.gateways) {
@@ -652,9 +656,11 @@ class Scenario {
         ReplicaMachine& other = any_other();
         cut_power(other);
         // Once they have gone on, the third lacks what clients have seen, until it is rebuilt.
-        if (random_.one_in(2) && std::ranges::none_of(cluster_.replicas, is_ahead) &&
-            whole.checkpoint->index() >= whole.disk.image.base.position.index) {
-          lose_log(other, random_.one_in(2));
+        if (random_.one_in(2) && std::ranges::none_of(cluster_.replicas, is_ahead)) {
+          // journal/bugs/a-disk-in-mid-rebuild-is-not-enough.md
+          const bool has_state = whole.checkpoint->index() >= whole.disk.image.base.position.index;
+          has_state ? lose_log(other, random_.one_in(2))
+                    : end_early("losing a log, in mid-rebuild");
         }
         other.start();
       }
@@ -666,17 +672,20 @@ class Scenario {
     world_.count("two lost logs tested");
   }
 
-  uint16_t open_on_a_whole_group() {
-    for (ReplicaMachine& replica : cluster_.replicas) {
-      if (!replica.is_up()) replica.start();
-    }
-    expect("every replica rejoins", [&] { return cluster_.is_healthy(); });
-    // A laggard's path may carry less than the clients send.
+  // A laggard's path may carry less than the clients send.
+  void widen_paths() {
     for (const ReplicaMachine& from : cluster_.replicas) {
       for (const ReplicaMachine& to : cluster_.replicas) {
         cluster_.network.between(from, to).bytes_per_second = cluster_.strain.link_bytes_per_second;
       }
     }
+  }
+
+  uint16_t open_on_a_whole_group() {
+    for (ReplicaMachine& replica : cluster_.replicas) {
+      if (!replica.is_up()) replica.start();
+    }
+    expect("every replica rejoins", [&] { return cluster_.is_healthy(); });
     clients_.set_busy(true);
     const uint16_t port = clients_.open_eager();
     expect_progress("a new connection is served", port, kTimeToRecover);
@@ -707,7 +716,7 @@ class Scenario {
     nemesis_.wait_out();
     cluster_.make_calm();
     nemesis_.relent();
-    if (!recovers() || nemesis_.has_poisoned() || nemesis_.has_caused_divergence()) return;
+    if (!recovers()) return end_early("an upgrade, at a forced restart");
     expect("the group moves to the installed runtime", [&] { return upgrader_.all_run("next"); });
     outlast_the_exits();
     expect_progress("the new runtime serves", clients_.open_eager(), kTimeToRecover);
@@ -727,7 +736,8 @@ class Scenario {
   void fail_at_rest() {
     open_on_a_whole_group();
     finish_clients();
-    if (!cluster_.strain.is_none() || nemesis_.has_poisoned()) return;
+    // A client whose SYN is lost takes a second to send it again.
+    if (cluster_.strain.loss_odds != 0) return end_early("a fault at rest, on lossy paths");
     cluster_.network.heal();
     cluster_.make_calm();
     const auto all_rest = [&] {
@@ -737,7 +747,8 @@ class Scenario {
     const auto is_idle = [&] {
       return cluster_.primary() && cluster_.primary()->status().tcp.connections == 0;
     };
-    if (!comes_true(all_rest, 20s) && !is_idle()) return;
+    if (!comes_true(all_rest, 20s) && !is_idle())
+      return end_early("a fault at rest, with a connection left");
     expect("an idle group rests", all_rest);
     const Epoch epoch = cluster_.highest_epoch();
     world_.run_for(random_.between(1ms, 8s));
@@ -781,7 +792,7 @@ class Scenario {
   void replay_differently() {
     const uint16_t port = open_on_a_whole_group();
     const ReplicaMachine* primary = cluster_.primary();
-    if (!primary) return;
+    if (!primary) return end_early("a different replay, with no primary");
     const Index differs_at = primary->status().executed - random_.below(4);
     for (Machine* machine : cluster_.machines()) nemesis_.restart(*machine);
     for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.differs_at = differs_at;

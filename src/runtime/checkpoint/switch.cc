@@ -22,7 +22,7 @@ Kind await_command() {
     if (Kind* awaited = std::get_if<Kind>(&command)) return std::move(*awaited);
     // A copy that is behind may have an ordinary checkpoint to finish first.
     if (const auto* earlier = std::get_if<CommitCheckpoint>(&command)) {
-      commit_checkpoint(earlier->keep, earlier->read, earlier->image);
+      commit_checkpoint(earlier->copied(), earlier->read, earlier->image);
     }
   }
 }
@@ -58,7 +58,7 @@ void hand_over(const Switch& next) {
   send_outcome(CheckpointWritten{.index = host.entry, .bytes = draft->write()});
 
   const auto commit = await_command<CommitCheckpoint>();
-  draft->commit_keeping(commit.keep, commit.read);
+  draft->commit_keeping(commit.copied(), commit.read);
   send_outcome(CheckpointCommitted{host.entry});
   for (;;) pause();
 }

@@ -1,9 +1,13 @@
 """Light clients beside costly ones. The tests count the server's work, and time nothing."""
 
+import os
+import signal
 import threading
 from contextlib import suppress
 
 import pytest
+from evaluator import EVALUATOR, evaluate
+from harness.lab import wait_for
 from harness.servers import redis
 
 SORT = b"SORT list LIMIT 0 1\r\nINCR done\r\n"
@@ -23,6 +27,16 @@ while not has_all():
     time.sleep(0.001)
 client.sendall(b"%d" % len(client.recv(200_000)))
 time.sleep(1000)
+"""
+
+BACKGROUND_JOB = """
+import hashlib, threading, time
+steps, block = [], bytes(30_000_000)
+def work():
+    while len(steps) < 400:
+        steps.append(hashlib.md5(block))
+        time.sleep(0.001)
+threading.Thread(target=work).start()
 """
 
 
@@ -62,3 +76,16 @@ def test_a_server_may_wait_for_a_whole_message_before_it_reads_any(start_lab, wa
         if way == "end":
             client.shutdown(1)
         assert client.recv(100) == b"100000"
+
+
+def test_clients_take_turns_with_a_background_job_while_a_backup_lags(start_lab):
+    lab = start_lab(EVALUATOR)
+    laggard = lab.backups()[0]
+    with lab.connect(7000, timeout=300) as client:
+        evaluate(client, f"exec({BACKGROUND_JOB!r}, globals())")
+        for process in lab.machine(laggard).processes()[1:]:
+            os.kill(process, signal.SIGSTOP)
+        wait_for(lambda: any(each.get("lag_ms", 0) > 4500 for each in lab.group()["replicas"]),
+                 "the backup to lag")
+        for _ in range(3):
+            assert int(evaluate(client, "len(steps)" + " " * 50_000)) < 400

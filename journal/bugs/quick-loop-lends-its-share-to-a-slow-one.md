@@ -12,6 +12,8 @@ client waited 1.0 to 1.6 s. Without the first request it waited 0.1 to 0.4 s. Wi
 **Fix.** After 4,096 calls with no wait and no new input, a thread goes back to a new thread's pace, once. The neighbour now waits 0.15 to 0.34 s either way.
 The twelve pollers' slowest message took under 3 s in two runs, and 3.9 s in a third. Before, it took 4.9 s in one run of ours and 13 s in the tester's, and 15 s in 0.3.0.
 
+A later script with twelve such Python threads delayed another process by 0.3 to 0.4 s, both before and after [input got its own stage](yielding-loop-delays-others.md). It did not show the 3.9 s.
+
 **Options that lost.** Neither was built. Forgetting the pace at every wait would hold any server that waits between requests to 64 KB of I/O for each millisecond of a round.
 A share that ignores the round's length would starve the server when replicas are far apart.
 

@@ -13,6 +13,6 @@ three quarters of the time, the debt was never paid, no round was logged, and th
 **Fix.** A rest [puts off whole entries](../fair-rounds.md#turns-that-do-not-depend-on-prices), for at most 200 ms, and has no say in which of them hold rounds. Rounds grow to match the work that timers cause.
 Both are in the replica, so they also help a server that keeps an older runtime. In the runtime, timers now fire once a round. Before, each entry of input gave such a job another turn.
 
-**Tests.** `Timers.TheyFireOnceARound`, and the seeded `Pacer.InputHasItsTurnsAndTheServerItsRestWhateverEitherCosts`.
+**Tests.** `test_clients_take_turns_with_a_background_job_while_a_backup_lags`, `Timers.TheyFireOnceARound`, and the seeded `Pacer.InputHasItsTurnsAndTheServerItsRestWhateverEitherCosts`.
 
 **Cost.** During a rest, input is acknowledged late too. A timer may fire up to one round later than before.

@@ -33,7 +33,7 @@ BACKGROUND_JOB = """
 import hashlib, threading, time
 steps, block = [], bytes(30_000_000)
 def work():
-    while len(steps) < 400:
+    while True:
         steps.append(hashlib.md5(block))
         time.sleep(0.001)
 threading.Thread(target=work).start()
@@ -87,5 +87,5 @@ def test_clients_take_turns_with_a_background_job_while_a_backup_lags(start_lab)
             os.kill(process, signal.SIGSTOP)
         wait_for(lambda: any(each.get("lag_ms", 0) > 4500 for each in lab.group()["replicas"]),
                  "the backup to lag")
-        for _ in range(3):
-            assert int(evaluate(client, "len(steps)" + " " * 50_000)) < 400
+        before = int(evaluate(client, "len(steps)"))
+        assert int(evaluate(client, "len(steps)" + " " * 50_000)) < before + 100

@@ -150,6 +150,7 @@ void Primary::pace(Instant now) {
                                rests() ? 1. / kWorkPerRest : 0);
   const Duration worked = execution_.worked() - std::exchange(worked_, execution_.worked());
   pacer_.watch_idling(execution_.runnable() && rest == 0, worked, now);
+  pacer_.note_unbidden(execution_.take_unbidden());
   pacer_.look(execution_.delivered(), execution_.executed(), worked, rest, now);
 }
 
@@ -167,7 +168,7 @@ Instant Primary::wanted_at(Instant now) const {
   if (!traffic_) return wanted;
   if (execution_.stack().events_are_urgent(now) || gate_.callers_wait()) return now;
   if (execution_.loads().is_awaited()) return now;
-  if (execution_.runnable()) wanted = std::min(wanted, pacer_.next_round_at());
+  if (execution_.runnable() && pacer_.may_begin_round()) return now;
   if (node_.last().index > execution_.executed()) return wanted;
   if (const std::optional<Duration>& timer = execution_.next_timer(); timer && time_passes(now)) {
     wanted = std::min(wanted, clock_.instant_of(*timer));
@@ -183,7 +184,8 @@ Instant Primary::allowed_at(Instant now) const {
   const bool full = execution_.stack().pending_event_bytes() >= kFullEntry;
   const bool gathers = !full && node_.last() > node_.commit();
   const Duration spacing = entry_spacing(server_.lag(now), full);
-  return last_proposal_ + std::max(spacing, gathers ? gathering_.at_primary() : 0ns);
+  return std::max(last_proposal_ + std::max(spacing, gathers ? gathering_.at_primary() : 0ns),
+                  pacer_.rested_at(last_proposal_));
 }
 
 Index Primary::propose(const tcp::Events& events, Instant now) {
@@ -204,7 +206,7 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
   Loads& loads = execution_.loads();
   group_.peers.for_each(now, [&](Slot, const Condition& peer) { loads.ask_for(peer.load.eras); });
   if (auto loaded = loads.take_news()) entry.controls.emplace_back(std::move(*loaded));
-  if (now >= pacer_.next_round_at()) {
+  if (pacer_.may_begin_round()) {
     entry.controls.emplace_back(
         tcp::Round{pacer_.begin_round(index, now), execution_.take_turn_times()});
   }

@@ -454,6 +454,10 @@ void Streams::end_round() {
   state_->turns.end_round();
 }
 
+void Streams::favour_next_line() {
+  state_->turns.favour_next_line();
+}
+
 void Streams::note_busy_reader(StreamId id) {
   state_->turns.note_busy_reader(id);
 }

@@ -115,6 +115,7 @@ class Streams {
   // Null if the round has no more to give. Otherwise as apply().
   const Changes* begin_turn(uint64_t number);
   void end_round();
+  void favour_next_line();
   void note_busy_reader(StreamId id);
   void charge(StreamId id, Duration took, bool goes_on);
   bool awaits_round() const;

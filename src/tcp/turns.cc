@@ -169,8 +169,11 @@ void Turns::learn(const Part& part, Duration took) {
 }
 
 void Turns::end_round() {
-  light_goes_last_ = spent_[kClosing] + spent_[kCostly] == 0ns;
   spent_.fill(length_);
+}
+
+void Turns::favour_next_line() {
+  first_line_ = static_cast<Line>((chosen_line_ + 1) % kLines);
 }
 
 void Turns::note_busy_reader(Id id) {
@@ -218,9 +221,9 @@ Turns::Part Turns::plan(uint64_t turn, Id id, const Account& account) const {
 const std::vector<Turns::Id>& Turns::begin_turn(uint64_t number) {
   chosen_.clear();
   for (const Line line : {kClosing, kCostly}) {
-    if (light_goes_last_ && chosen_.empty()) serve(line, number);
+    if (first_line_ != kLight && line >= first_line_ && chosen_.empty()) serve(line, number);
   }
-  if (chosen_.empty() && has_time_for(kLight)) light_goes_last_ = false;
+  if (chosen_.empty() && has_time_for(kLight)) first_line_ = kLight;
   for (const Line line : {kLight, kClosing, kCostly}) {
     if (chosen_.empty()) serve(line, number);
   }
@@ -253,6 +256,7 @@ void Turns::serve(Line line, uint64_t turn) {
 
 void Turns::reveal(const Part& part, Account& account, Line line) {
   chosen_.push_back(part.id);
+  chosen_line_ = line;
   untimed_.push_back(part);
   spent_[line] += part.estimate;
   const Duration use = std::max(part.estimate, kLeastUse);

@@ -65,6 +65,8 @@ class Turns {
   // round has no more to give. Numbers rise from turn to turn.
   const std::vector<Id>& begin_turn(uint64_t number);
   void end_round();
+  // At a turn's end, if it left no room for another: the lines after its own go first next time.
+  void favour_next_line();
   // At a turn's end: a thread that works on this connection's input is out of its share. So the
   // turn's time is only a part of that input's cost, and charge() must follow.
   void note_busy_reader(Id id);
@@ -75,7 +77,7 @@ class Turns {
 
   void fields(auto& archive) {
     archive(length_, lines_, spent_, fair_share_, closing_cost_, untimed_, awaited_turn_,
-            light_goes_last_);
+            first_line_);
   }
 
  private:
@@ -109,8 +111,8 @@ class Turns {
   Duration closing_cost_{};
   std::deque<Part> untimed_;
   uint64_t awaited_turn_ = 0;  // Some input stays hidden until this turn has been timed.
-  // A round ended before the other lines had a turn. Until they have, they go first.
-  bool light_goes_last_ = false;
+  Line first_line_ = kLight;
+  Line chosen_line_ = kLight;
   std::vector<Id> chosen_;
 };
 

@@ -14,6 +14,9 @@ target_compile_definitions(process_test PRIVATE RUNTIME_PROGRAM="$<TARGET_FILE:u
                                                 CROWD_PROGRAM="$<TARGET_FILE:crowd>"
                                                 LARGE_ARRAY_PROGRAM="$<TARGET_FILE:large-array>")
 add_dependencies(process_test understudy-runtime crowd large-array)
+add_executable(loops programs/loops.cc)
+target_compile_definitions(process_test PRIVATE LOOPS_PROGRAM="$<TARGET_FILE:loops>")
+add_dependencies(process_test loops)
 
 add_test(NAME system-calls-page
          COMMAND sh -c "$<TARGET_FILE:understudy-runtime> --system-calls | diff - docs/system-calls.md"

@@ -60,6 +60,7 @@ class Rig {
 
   std::vector<std::string> notices;
   std::vector<Kill> kills;  // In force in the next entry.
+  Bytes network;            // TCP's events, for the next entry.
   // All that threads have parked on. Unless it is held, the next entry says that it has come.
   std::vector<volume::Portion> wanted;
   bool holds_loads = false;

@@ -26,12 +26,13 @@ TEST(Pacer, LogsNoMoreThanTwoRoundsAhead) {
   Pacer pacer;
   const Instant now = Instant() + 1h;
   pacer.begin_round(1, now);
-  EXPECT_LE(pacer.next_round_at(), now);
+  EXPECT_TRUE(pacer.may_begin_round());
   pacer.begin_round(2, now);
   pacer.look(9, 0, 0ns, 0, now + 1s);
-  EXPECT_EQ(pacer.next_round_at(), kNever);
+  EXPECT_FALSE(pacer.may_begin_round());
   pacer.look(9, 1, 1s, 0, now + 1s);
-  EXPECT_LE(pacer.next_round_at(), now + 1s);
+  EXPECT_TRUE(pacer.may_begin_round());
+  EXPECT_LE(pacer.rested_at(now + 1s), now + 1s);
 }
 
 TEST(Pacer, RoundsGrowOnlyWhileTheServerIdlesWithWorkToDo) {
@@ -89,7 +90,7 @@ struct Race {
                                   is_restored ? 1s + (now - began) : backup_lag};
       headroom.look({executed, own_lag, false, executed * 1ms}, backup, now);
       pacer.look(executed, executed, 1ms, headroom.is_wanted() ? 1. / kWorkPerRest : 0, now);
-      const Duration rest = std::max<Duration>(pacer.next_round_at() - now, 0ns);
+      const Duration rest = std::max<Duration>(pacer.rested_at(now) - now, 0ns);
       const Duration idle = std::max(rest, gap);
       rested += rest;
       backup_lag += 1ms - std::chrono::duration_cast<Duration>(speed * (1ms + idle));
@@ -162,7 +163,7 @@ TEST(Pacer, ALongEntryEarnsItsFullRest) {
   Pacer pacer;
   const Instant now = Instant() + 1h;
   pacer.look(1, 1, 450ms, 1. / kWorkPerRest, now);
-  EXPECT_GE(pacer.next_round_at(), now + 140ms);
+  EXPECT_GE(pacer.rested_at(now), now + 140ms);
 }
 
 TEST(Headroom, ALongReplayIsHelpedThoughItsLagSeemsToGrow) {

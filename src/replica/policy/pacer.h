@@ -1,9 +1,14 @@
 // When the primary logs a round of the server's work, and how long that is. One round runs while
 // the next is on its way, so the server never idles and the log never holds more work than that.
+//
+// Any entry can give the server work, so it rests only while nothing is logged. If only rounds were
+// put off, that other work would go on, and at the expense of input.
 #pragma once
 
 #include <algorithm>
 #include <deque>
+#include <tuple>
+#include <utility>
 
 #include "replica/policy/lag_meter.h"
 
@@ -30,6 +35,7 @@ class Pacer {
     const auto owed = std::chrono::duration_cast<Duration>(worked * rest);
     const Instant rested_at = std::max(rested_at_ + worked, now - 4 * length()) + owed;
     rested_at_ = std::min(rested_at, rest > 0 ? now + kLongestWait : now);
+    if (worked > 0ns) is_overworked_ = rest > 0 && rested_at > rested_at_;
   }
 
   // On a busy machine threads wake late, and prices run high. So rounds grow
@@ -42,16 +48,31 @@ class Pacer {
                                     kMostStretch);
   }
 
-  Instant next_round_at() const { return rounds_.size() < 2 ? rested_at_ : kNever; }
+  // An entry has woken threads by itself, as timers do, and they have worked for so long.
+  void note_unbidden(Duration worked) { unbidden_ += worked; }
+
+  Instant rested_at(Instant last_entry) const {
+    return std::min(rested_at_, last_entry + kLongestWait);
+  }
+
+  // A second round would fill any rest that is shorter than itself.
+  bool may_begin_round() const { return rounds_.size() < (is_overworked_ ? 1 : 2); }
 
   Duration begin_round(Index index, Instant now) {
     rounds_.push_back(index);
     if (travelling_ == 0) std::tie(travelling_, sent_at_) = std::pair(index, now);
+    // One long turn may be a stall of the machine.
+    const Duration sample =
+        std::min({std::exchange(unbidden_, 0ns), 4 * length(), 2 * kMostStretch});
+    usual_unbidden_ += (sample - usual_unbidden_) / 8;
     return length();
   }
 
  private:
-  Duration length() const { return kShortestRound + transit_ + stretch_; }
+  // Input may take as long as the work that no round limits.
+  Duration length() const {
+    return std::max(kShortestRound + transit_ + stretch_, std::min(usual_unbidden_, kMostStretch));
+  }
 
   std::deque<Index> rounds_;  // Logged, and not yet run.
   Index travelling_ = 0;
@@ -59,7 +80,10 @@ class Pacer {
   Duration transit_{};  // From logging an entry until the server may run it, the less of two.
   Duration last_sample_ = kLongestWait;
   Duration stretch_{};
+  Duration unbidden_{};  // Since the last round.
+  Duration usual_unbidden_{};
   bool had_work_ = false;
+  bool is_overworked_ = false;  // It has earned more rest than it can have at once.
   Instant ran_at_;
   Instant rested_at_;
 };
@@ -70,7 +94,7 @@ inline double rest_for_best_backup(Duration gap) {
   return gap > kFarBehind && gap < kReadyLag ? 3. * (gap - kFarBehind) / kFarBehind : 0;
 }
 
-// Rounds cannot bound the work that timers cause, or a stall. Entries then grow larger and rarer.
+// Rounds cannot bound a long computation, or a stall. Entries then grow larger and rarer.
 // But input that is held back goes unacknowledged, which costs TCP many round trips, so a `full`
 // entry waits only as a last resort.
 inline Duration entry_spacing(Duration lag, bool full) {

@@ -66,6 +66,7 @@ void Execution::absorb(const runtime::Ran& ran, Instant now) {
   times.insert(times.end(), ran.turn_times.begin(), ran.turn_times.end());
   times_.last = ran.last_turn;
   for (const uint32_t time : ran.turn_times) worked_ += time * 1us;
+  if (!ran.turn_times.empty()) unbidden_ += ran.turn_times.front() * 1us;
   next_timer_ = ran.next_timer;
 }
 

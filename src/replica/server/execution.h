@@ -62,6 +62,8 @@ class Execution {
   tcp::TurnTimes take_turn_times() { return {times_.last, std::exchange(times_.microseconds, {})}; }
   // How long all turns have taken.
   Duration worked() const { return worked_; }
+  // How long the first turns of entries have, since the last call.
+  Duration take_unbidden() { return std::exchange(unbidden_, 0ns); }
   const std::optional<Duration>& next_timer() const { return next_timer_; }
 
  private:
@@ -81,6 +83,7 @@ class Execution {
   uint64_t bytes_run_ = 0;
   tcp::TurnTimes times_;
   Duration worked_{};
+  Duration unbidden_{};
   bool is_switching_ = false;
   bool server_alive_ = false;
   std::optional<runtime::Stopping> stopping_;

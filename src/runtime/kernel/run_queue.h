@@ -22,7 +22,8 @@ inline constexpr uint64_t kBytesPerWork = 32;
 
 // In a round without a limit. Otherwise a thread's pace decides.
 inline constexpr uint64_t kThreadShare = 32768;
-inline constexpr uint64_t kEntryShare = 8 * kThreadShare;
+// For all threads together, in each stage of an entry: see loop/rounds.h.
+inline constexpr uint64_t kStageShare = 8 * kThreadShare;
 
 struct EarlierDeadline {
   bool operator()(const Thread& left, const Thread& right) const {
@@ -65,7 +66,7 @@ struct RunQueue {
   uint64_t last_ticket = 0;
   Rounds rounds;
   bool one_ran_out = false;           // Of its share, in this turn.
-  uint64_t entry_work = kEntryShare;  // Restored threads must wait for the first entry.
+  uint64_t stage_work = kStageShare;  // Restored threads must wait for the first entry.
 
   // The counts of calls at which the server was last abandoned, and that later Abandons named.
   struct {
@@ -76,9 +77,9 @@ struct RunQueue {
 
 inline RunQueue run_queue;
 
-// Both count against the running thread's share and the entry's.
+// Both count against the running thread's share and the stage's.
 inline void charge_work(uint64_t work) {
-  run_queue.entry_work += work;
+  run_queue.stage_work += work;
   if (run_queue.running) run_queue.running->work += work;
 }
 
@@ -89,6 +90,10 @@ inline void charge_bytes(size_t count) {
 inline uint64_t share_of(const Thread& thread) {
   const Duration length = run_queue.rounds.length;
   return length == 0ns ? kThreadShare : thread.pace * length / 1ms;
+}
+
+inline bool stage_is_full() {
+  return run_queue.stage_work >= kStageShare;
 }
 
 inline void spend_share(Thread& thread) {

@@ -8,10 +8,14 @@
 namespace understudy::runtime {
 namespace {
 
+enum class Stage : uint8_t { kWoken, kSpent, kInput, kOver };
+
 // None of this outlasts an entry.
+Stage stage = Stage::kOver;
+RunList cut_short;
+bool begins_round = false;
 Instant turn_began;
 std::vector<uint32_t> turn_times;
-bool turn_has_input = false;
 
 void end_turn() {
   const Instant now = Clock::now();
@@ -54,14 +58,45 @@ bool resume_spent_thread() {
   return true;
 }
 
+void begin_stage(Stage next) {
+  stage = next;
+  run_queue.stage_work = 0;
+  cut_short.splice(cut_short.end(), run_queue.runnable);
+}
+
+bool find_turn() {
+  const bool one_ran_out = std::exchange(run_queue.one_ran_out, false);
+  switch (stage) {
+    case Stage::kWoken:
+      begin_stage(Stage::kSpent);
+      [[fallthrough]];
+    case Stage::kSpent:
+      if (!stage_is_full() && resume_spent_thread()) return true;
+      begin_stage(Stage::kInput);
+      break;
+    case Stage::kInput:
+      note_busy_readers();
+      if (one_ran_out || stage_is_full()) network.streams.favour_next_line();
+      if (stage_is_full()) return false;
+      // That thread may be the one that reads all input, which would then seem to be free.
+      if (one_ran_out) network.streams.end_round();
+      break;
+    case Stage::kOver:
+      return false;
+  }
+  return network.begin_turn(run_queue.rounds.turn + 1);
+}
+
 }  // namespace
 
 void begin_first_turn() {
   Rounds& rounds = run_queue.rounds;
   turn_began = Clock::now();
-  turn_has_input = false;
+  stage = Stage::kWoken;
+  run_queue.stage_work = 0;
   ++rounds.turn;
-  if (rounds.length != 0ns) return;
+  begins_round = rounds.length == 0ns;
+  if (!begins_round) return;
   ++rounds.number;
   for (const Thread& thread : run_queue.spent) {
     charge_processor_time(*thread.process, kThreadShare * kTimePerWork);
@@ -71,6 +106,7 @@ void begin_first_turn() {
 
 void begin_round(const tcp::Round& round) {
   Rounds& rounds = run_queue.rounds;
+  begins_round = true;
   ++rounds.number;
   rounds.length = rounds.time_for_threads = round.length;
   for (; !rounds.untimed.empty() && rounds.untimed.front().turn <= round.times.last;
@@ -85,12 +121,16 @@ void begin_round(const tcp::Round& round) {
   network.streams.begin_round(round);
 }
 
+bool entry_begins_round() {
+  return begins_round;
+}
+
 bool begin_next_turn() {
-  // The thread that ran out may be the one that reads all input, which would then seem to be free.
-  if (std::exchange(run_queue.one_ran_out, false) && turn_has_input) network.streams.end_round();
-  if (turn_has_input) note_busy_readers();
-  turn_has_input = !resume_spent_thread();
-  if (turn_has_input && !network.begin_turn(run_queue.rounds.turn + 1)) return false;
+  if (!find_turn()) {
+    stage = Stage::kOver;
+    run_queue.runnable.splice(run_queue.runnable.begin(), cut_short);
+    return false;
+  }
   end_turn();
   ++run_queue.rounds.turn;
   prefetch_for_runnable();

@@ -99,8 +99,7 @@ bool prepare(Thread& thread) {
 }
 
 void find_work() {
-  if (run_queue.entry_work < kEntryShare && begin_next_turn()) return;
-  run_queue.entry_work = 0;
+  if (begin_next_turn()) return;
   step();
   if (AddressSpace* space = Carrier::self().space) space->between_entries();
 }
@@ -123,7 +122,16 @@ void switch_to(Thread* thread) {
 }
 
 bool has_spent_its_share(const Thread& thread) {
-  return thread.work >= share_of(thread) || run_queue.entry_work >= kEntryShare;
+  return thread.work >= share_of(thread) || stage_is_full();
+}
+
+// Even a full stage serves the call that a thread has just made, and carries out the log's Kill.
+Thread* first_in_line() {
+  if (run_queue.runnable.empty()) return nullptr;
+  Thread& thread = run_queue.runnable.front();
+  const bool may_run = !stage_is_full() || &thread == run_queue.running ||
+                       (!kills_in_force.empty() && thread.process->fatal_signal != 0);
+  return may_run ? &thread : nullptr;
 }
 
 // Returns false if the server was abandoned, or something was killed, instead.
@@ -141,12 +149,7 @@ bool count_resumption() {
 
 Thread& next_thread() {
   for (;;) {
-    // The call that a thread has just made is served even if that takes the entry over its share.
-    const bool continues = run_queue.running && !run_queue.runnable.empty() &&
-                           run_queue.running == &run_queue.runnable.front();
-    const bool over =
-        run_queue.runnable.empty() || (run_queue.entry_work >= kEntryShare && !continues);
-    Thread* thread = over ? nullptr : &run_queue.runnable.front();
+    Thread* thread = first_in_line();
     if (thread != run_queue.running || !thread) switch_to(thread);
 
     if (Carrier& carrier = carrier_for(thread); &carrier != &Carrier::self()) {

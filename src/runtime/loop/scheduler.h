@@ -1,9 +1,8 @@
 // Decides which thread runs, and when the next entry is taken.
 //
 // A thread runs until it blocks or has done its share of work for this round. The entry ends when
-// no thread can run and the round has no more turns, or when all together have done the entry's
-// share. Work is counted in calls and bytes, never in time, so every replica switches at the same
-// points.
+// rounds.h has no more turns for it. Work is counted in calls and bytes, never in time, so every
+// replica switches at the same points.
 #pragma once
 
 #include <optional>

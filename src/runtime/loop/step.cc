@@ -190,8 +190,10 @@ void open_entry(const Run& run) try {
       std::max(host.limits.memory, std::min(host.granted_memory, host.measured.used));
   fs::read_requests_ahead(entry.network);
   network.apply(run.payload.share(entry.network));
-  expire_deadlines();
-  expire_timer_files();
+  if (entry_begins_round()) {
+    expire_deadlines();
+    expire_timer_files();
+  }
   kill_server_if_due();
   start_daemons_if_due();
 } catch (const DecodeError& error) {

@@ -1,0 +1,117 @@
+// Input and threads both get their turns, whatever the threads do and whatever that seems to cost.
+#include <gtest/gtest.h>
+
+#include <array>
+#include <cmath>
+#include <random>
+
+#include "tcp/messages.h"
+#include "tests/process/rig.h"
+
+namespace understudy::runtime {
+namespace {
+
+constexpr tcp::StreamId kLight = 1;
+constexpr tcp::StreamId kGreedy = 2;
+
+class Rounds : public testing::TestWithParam<int> {
+ protected:
+  // Loops that yield, look up a path, wake by a timer, relay in pairs, or hand on to a new thread.
+  static constexpr std::string_view kKinds = "ystrh";
+
+  void start(const std::string& loops) {
+    Start start = start_of({LOOPS_PROGRAM, loops});
+    start.server.memory_limit = 0;
+    start.server.virtual_address = {0xc6120001};
+    rig_.settle({start});
+    for (const tcp::StreamId id : {kLight, kGreedy}) {
+      const Endpoint peer{0xc6120002, static_cast<uint16_t>(id)};
+      log({id,
+           tcp::event::Opened{{.local = Endpoint{0xc6120001, 7000}, .peer = peer, .mss = 1460}}});
+      log({id, tcp::event::Established{65535}});
+    }
+    rig_.run({tcp::Round{length_}});
+  }
+
+  // The times that it logs are from a hundredth of a round to a hundred rounds.
+  std::optional<char> run_round(bool is_greedy) {
+    if (is_greedy) send(kGreedy);
+    const std::vector<uint32_t> times(64, static_cast<uint32_t>(price_ * (length_ / 1us)));
+    if (random_() % 16 == 0) price_ = spread(0.01, 100);
+    const Ran ran = rig_.run({tcp::Round{length_, {last_turn_, times}}});
+    last_turn_ = ran.last_turn;
+    std::optional<char> answer;
+    for (Reader reader(ran.actions.encoded); !reader.empty();) {
+      const auto action = reader.read<tcp::Action>();
+      if (const auto* output = std::get_if<tcp::action::Output>(&action.what)) {
+        answer = text_of(output->bytes).front();
+      }
+    }
+    return answer;
+  }
+
+  void send(tcp::StreamId id) { log({id, tcp::event::Data{sent_.at(id)++, bytes_of("?")}}); }
+
+  double spread(double least, double most) {
+    return least * std::pow(most / least, static_cast<double>(random_() % 5) / 4);
+  }
+
+  std::mt19937_64 random_{static_cast<uint64_t>(GetParam())};
+  const Duration length_ = std::lround(spread(1, 200)) * 1ms;
+
+ private:
+  void log(const tcp::Event& event) {
+    Writer write(rig_.network);
+    write(event);
+  }
+
+  Rig rig_;
+  double price_ = spread(0.01, 100);
+  uint64_t last_turn_ = 0;
+  std::array<tcp::Offset, 3> sent_{};
+};
+
+TEST_P(Rounds, NeitherInputNorThreadsStarve) {
+  const size_t kind = GetParam() % (kKinds.size() + 1);
+  std::string loops(std::lround(spread(1, 50)), ' ');
+  for (char& loop : loops) loop = kKinds[kind < kKinds.size() ? kind : random_() % kKinds.size()];
+  const bool is_greedy = random_() % 3 == 0;
+  SCOPED_TRACE(fmt::format("{}, rounds of {} ms, greedy: {}", loops, length_ / 1ms, is_greedy));
+  start(loops);
+
+  // The rounds that an answer takes, and whether all loops had got on.
+  const auto ask = [&](int patience) {
+    send(kLight);
+    for (int waited = 1; waited <= patience; ++waited) {
+      if (const auto answer = run_round(is_greedy)) return std::pair(waited, answer == 'y');
+    }
+    throw Error("input had no turn in {} rounds", patience);
+  };
+  // A thread may wait for each of the others once. So may the reader, but only if it has used up a
+  // share, as it may to start the loops, or if a greedy neighbour leaves it no room.
+  const int rotation = 2 * static_cast<int>(loops.size()) + 4;
+  const int patience = ask(8 * rotation).first > 1 || is_greedy ? rotation : 1;
+  for (int rounds = 0, since_all_ran = 0; rounds < 2 * rotation;) {
+    const auto [waited, all_ran] = ask(patience);
+    rounds += waited;
+    since_all_ran = all_ran ? 0 : since_all_ran + waited;
+    ASSERT_LE(since_all_ran, rotation) << "a thread starves";
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Rounds, testing::Range(0, 30));
+
+TEST(Timers, TheyFireOnceARound) {
+  Rig rig;
+  rig.settle({start_of_script("sleep 100; echo woke; sleep 1000")});
+  rig.run({tcp::Round{200ms}});
+  rig.let_pass(100s);
+  const uint64_t calls = rig.launcher().calls();
+  rig.run();
+  EXPECT_EQ(rig.launcher().calls(), calls);
+  rig.run({tcp::Round{200ms}});
+  EXPECT_GT(rig.launcher().calls(), calls);
+}
+
+}  // namespace
+}  // namespace understudy::runtime

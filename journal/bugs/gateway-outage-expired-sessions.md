@@ -16,4 +16,4 @@ Commands of `exec`, and a server that starts or stops, need their timers without
 in `tests/cluster/test_outages.py`.
 
 **Cost.** The server's periodic work waits for a gateway too. Of a computation that makes no system call, monotonic time
-counts only the first second. Sessions can still expire in such an outage while a command runs.
+counts only the first second. [Three gaps in this rule](clock-ran-though-no-gateway-carried.md) were closed later.

@@ -104,6 +104,11 @@ bool GatewayTraffic::carries(Route route, Instant now) const {
          gateways.admits(route);
 }
 
+bool GatewayTraffic::any_carries(Instant now) const {
+  return std::ranges::any_of(group_.gateways.all(),
+                             [&](const auto& gateway) { return carries(gateway.first, now); });
+}
+
 // If a connection's gateway is gone, its client may well be reachable through another. Not every
 // one has a path to it, so they take turns.
 std::optional<Route> GatewayTraffic::stand_in(Instant now) {

@@ -28,6 +28,7 @@ class GatewayTraffic {
   // Call after proposing.
   void turn(DigestAt released, Index committed, Duration gathering, Instant now);
   Instant deadline() const;
+  bool any_carries(Instant now) const;
   // Since when output has been waiting for room on a gateway's link, if it is.
   Instant backed_up_since() const { return backed_up_since_; }
 

@@ -43,9 +43,6 @@ Primary::~Primary() {
 
 void Primary::turn(Index stored, Instant now) {
   advance_clock(now);
-  std::erase_if(callers_, [this](const auto& caller) {
-    return clock_.monotonic() - caller.second > runtime::kJobLease;
-  });
   make_headroom(now);
   pace(now);
   gathering_.look(std::min(node_.commit().index, execution_.executed()), now);
@@ -84,22 +81,11 @@ void Primary::propose_if_due(Instant now) {
   }
 }
 
-void Primary::tell_job(runtime::ToJob message) {
-  if (message.kind == runtime::ToJob::Kind::kLeave) {
-    callers_.erase(message.job);
-  } else {
-    callers_[message.job] = clock_.monotonic();
-  }
-  control_.add_control(std::move(message));
-}
-
-// The server's timers must not run out on clients that cannot be heard or answered. But an
-// operator's command, or a server that starts or stops, needs them without any gateway.
+// The server's timers must not run out on peers that cannot be heard or answered. One that has none
+// needs them without any gateway, and so does one that stops.
 bool Primary::time_passes(Instant now) const {
   if (!serving() || is_outage_) return false;
-  if (group_.gateways.reached(now) > 0 || !callers_.empty() || execution_.stopping()) return true;
-  const tcp::Stack::Counters tcp = execution_.stack().counters();
-  return tcp.connections == 0 || tcp.listeners == 0;
+  return traffic_->any_carries(now) || execution_.stopping() || !execution_.stack().has_sessions();
 }
 
 bool Primary::is_strained(Instant now) const {
@@ -170,8 +156,11 @@ Instant Primary::wanted_at(Instant now) const {
   if (execution_.loads().is_awaited()) return now;
   if (execution_.runnable() && pacer_.may_begin_round()) return now;
   if (node_.last().index > execution_.executed()) return wanted;
-  if (const std::optional<Duration>& timer = execution_.next_timer(); timer && time_passes(now)) {
-    wanted = std::min(wanted, clock_.instant_of(*timer));
+  if (const std::optional<Duration>& timer = execution_.next_timer()) {
+    const Instant due = clock_.instant_of(*timer);
+    // A call that has only yielded needs an entry, though no time passes.
+    wanted = std::min(wanted,
+                      time_passes(now) ? due : last_proposal_ + std::max<Duration>(due - now, 1ms));
   }
   if (server_.checkpointer().is_sweeping()) return std::min(wanted, last_proposal_ + kSweepingPace);
   if (!group_.peers.rest().is_on()) return std::min(wanted, last_proposal_ + kHeartbeat);

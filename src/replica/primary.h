@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 #include <optional>
 
 #include "replica/commit/output_gate.h"
@@ -30,7 +29,7 @@ class Primary {
   // These three only while it serves.
   void gateway_link_changed(Route route) { traffic_->link_changed(route); }
   void receive(Route route, const link::Inbound& inbound, Instant now);
-  void tell_job(runtime::ToJob message);
+  void tell_job(runtime::ToJob message) { control_.add_control(std::move(message)); }
   // As ServiceWatch judges it.
   void set_outage(bool outage) { is_outage_ = outage; }
 
@@ -85,7 +84,6 @@ class Primary {
   std::optional<GatewayTraffic> traffic_;
   GroupClock clock_;
   bool is_outage_ = false;
-  std::map<runtime::JobId, Duration> callers_;  // When each last spoke, by the clock.
   std::array<Headroom, kReplicas> headroom_;
   Gathering gathering_;
   Pacer pacer_;

@@ -135,6 +135,12 @@ Stack::Counters Stack::counters() const {
   return counters;
 }
 
+bool Stack::has_sessions() const {
+  return std::ranges::any_of(state_->table.rows(), [](const auto& row) {
+    return row.second->record.established && !row.second->record.released;
+  });
+}
+
 std::vector<uint16_t> Stack::listening_ports() const {
   std::vector<uint16_t> ports;
   for (const auto& [port, state] : state_->table.commons().ports) {

@@ -105,6 +105,8 @@ class Stack {
 
   Horizon horizon() const;
   Counters counters() const;
+  // Whether the server holds any connection, its own or a client's.
+  bool has_sessions() const;
   std::vector<uint16_t> listening_ports() const;
   bool listens(Port port) const;
   // Only while the other has one.

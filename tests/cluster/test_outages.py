@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from subprocess import DEVNULL, PIPE
 
 import pytest
 from evaluator import EVALUATOR, evaluate
@@ -128,10 +129,52 @@ def test_the_servers_clock_stands_while_the_group_is_down(start_lab, fault):
 
 def test_commands_have_their_timers_without_a_gateway(start_lab):
     lab = start_lab(EVALUATOR)
-    with lab.connect(7000):
+    lab.stop("g1")
+    wait_for(lambda: lab.group()["state"] == "down", "the outage")
+    lab.understudy("exec", "--", "sleep", "1", input="")
+
+
+def test_commands_and_a_restart_end_though_clients_wait_for_a_gateway(start_lab):
+    lab = start_lab(["/bin/sh", "-c", 'sleep 0.2; exec "$@"', "sh", *EVALUATOR])
+    with lab.connect(7000, timeout=60) as client:
+        evaluate(client, "1")
         lab.stop("g1")
         wait_for(lambda: lab.group()["state"] == "down", "the outage")
+        lab.understudy("exec", "--", "dd", "if=/dev/zero", "of=/tmp/x", "bs=50M", "count=1", input="")
+        lab.understudy("restart")
         lab.understudy("exec", "--", "sleep", "1", input="")
+
+
+@pytest.mark.parametrize("twist", ["command", "outbound", "idle gateway"])
+def test_the_servers_clock_stands_for_every_peer_that_no_gateway_carries(start_lab, twist):
+    lab = start_lab(EVALUATOR, set=['outbound = ["0.0.0.0/0:80"]'])
+
+    def uptime():
+        return float(lab.understudy("exec", "--", "python3", "-c",
+                                    "import time; print(time.monotonic())", input="").stdout)
+
+    with lab.connect(7000, timeout=60) as client:
+        evaluate(client, "1")
+        if twist == "command":
+            lab.spawn(lab.program, "exec", "--", "sleep", "1000", on="router", stdin=DEVNULL)
+        if twist == "outbound":
+            peer = lab.spawn("python3", "-uc", "import socket, time\n"
+                             "print(port := socket.create_server(('', 80))); time.sleep(1000)",
+                             on="client", stdout=PIPE)
+            peer.stdout.readline()
+            evaluate(client, f"(own := socket.create_connection(('{client.getsockname()[0]}', 80)))")
+            client.shutdown(1)
+            assert client.recv(1) == b""
+        for replica in lab.backups() if twist == "idle gateway" else "abc":
+            lab.cut(source="g1", to=replica)
+            lab.cut(source=replica, to="g1")
+
+        def clock_stands():
+            before = uptime()
+            time.sleep(1)
+            return uptime() - before < 0.5
+
+        wait_for(clock_stands, "the clock to stand")
 
 
 @pytest.mark.timed

@@ -33,6 +33,13 @@ void observe_state(const Fd& fd) {
   OBSERVE(getpeername(fd.get(), &name, &size));
 }
 
+TEST(Outbound, ASocketStartsWithATimeoutOfOneSecond) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  OBSERVE(getsockopt(prompt_socket().get(), SOL_TCP, TCP_INFO, &info, &size));
+  OBSERVE(info.tcpi_rto);
+}
+
 TEST(Outbound, CarriesALotBothWaysAndHalfCloses) {
   const Fd fd = tcp_socket();
   OBSERVE(connect_to(fd, peer("ECHO")));

@@ -101,6 +101,8 @@ std::optional<Bytes> Socket::get_tcp_state(int name) const {
   tcp_info info;
   std::memset(&info, 0, sizeof info);
   info.tcpi_state = now.tcp_state;
+  // Linux's before it has timed a round trip. Samba gives a client six of these to acknowledge.
+  info.tcpi_rto = 1s / 1us;
   info.tcpi_snd_mss = info.tcpi_rcv_mss = info.tcpi_advmss = now.segment_size;
   return copy_of(bytes_of_value(info));
 }

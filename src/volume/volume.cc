@@ -88,13 +88,13 @@ class OpenDraft : public Draft {
     return make_durable();
   }
 
-  void commit_keeping(std::optional<Index> copied, const std::vector<Index>& read) override {
+  void commit_keeping(const std::vector<Index>& copied, const std::vector<Index>& read) override {
     INVARIANT(written_ && cut_ == shared_.cuts);
     PerPart<Kept> kept;
     for (const Part part : kParts) {
       auto& readable = shared_.readable[part];
       std::erase_if(readable, [&](const auto& each) {
-        return each.first != copied &&
+        return std::ranges::count(copied, each.first) == 0 &&
                (part != kFiles || std::ranges::count(read, each.first) == 0);
       });
       for (const auto& [index, blocks] : readable) kept[part].push_back(blocks);

@@ -45,11 +45,11 @@ class Draft {
   virtual uint64_t lend_attachments() = 0;
   virtual uint64_t take_attachments(ByteView fetched) = 0;
   // Makes this the checkpoint to restart from, with one rename.
-  void commit() { commit_keeping(std::nullopt, {}); }
+  void commit() { commit_keeping({}, {}); }
   // The checkpoint at `copied` stays readable until the next commit, if it is the one that this
   // replaces, or was kept by the last commit. It does not outlast the Volume. Of those at `read`,
   // the files alone stay likewise.
-  virtual void commit_keeping(std::optional<Index> copied, const std::vector<Index>& read) = 0;
+  virtual void commit_keeping(const std::vector<Index>& copied, const std::vector<Index>& read) = 0;
 };
 
 class Volume {

@@ -43,7 +43,7 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   void fetch_checkpoint(Slot, Index) override {}
   void examine_blocks(std::vector<volume::BlockName>, bool) override {}
   bool mend_checkpoint() override { return false; }
-  std::optional<Index> checkpoint_being_copied() const override { return {}; }
+  std::vector<Index> checkpoints_being_copied() const override { return {}; }
   void start_runtime(const runtime::ProgramId&, bool) override {}
   void stop_runtime() override {}
   bool runtime_lingers() const override { return false; }

@@ -18,7 +18,7 @@ class SmallDisk : public Storage {
   void stop_fetching_image() override {}
   void examine_blocks(std::vector<volume::BlockName>, bool) override {}
   bool mend_checkpoint() override { return false; }
-  std::optional<Index> checkpoint_being_copied() const override { return {}; }
+  std::vector<Index> checkpoints_being_copied() const override { return {}; }
 };
 
 // Seen from a backup that is copying a checkpoint.

@@ -368,11 +368,12 @@ void ReplicaMachine::end_transfer(bool succeeded) {
   });
 }
 
-std::optional<Index> ReplicaMachine::checkpoint_being_copied() const {
+std::vector<Index> ReplicaMachine::checkpoints_being_copied() const {
+  std::vector<Index> indices;
   for (const PeerLinks& peer : peers_) {
-    if (peer.lent) return peer.lent->index();
+    if (peer.lent) indices.push_back(peer.lent->index());
   }
-  return std::nullopt;
+  return indices;
 }
 
 void ReplicaMachine::report(replica::Severity, const std::string& message) {

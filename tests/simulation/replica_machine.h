@@ -103,7 +103,7 @@ class ReplicaMachine : public Machine,
   void stop_fetching_image() override;
   bool mend_checkpoint() override;
   void examine_blocks(std::vector<volume::BlockName> blocks, bool) override;
-  std::optional<Index> checkpoint_being_copied() const override;
+  std::vector<Index> checkpoints_being_copied() const override;
   ServerSpec describe_server() override { return {.command = {"/model"}}; }
   Bytes installed_program() override { return copy_of(bytes_of(settings_.installed.release)); }
   uint64_t random() override { return world().random.next(); }

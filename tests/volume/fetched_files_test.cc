@@ -67,7 +67,7 @@ void rewrite(Replica& replica, Inode file, Index index, const std::vector<Index>
   replica.volume->files().write(file, 0, Bytes(4 * kMiB, index), {});
   const auto draft = replica.volume->cut(index, {});
   draft->write();
-  draft->commit_keeping(std::nullopt, read);
+  draft->commit_keeping({}, read);
   for (int i = 0; i < 120; ++i) replica.volume->write_back();
 }
 

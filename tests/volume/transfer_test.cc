@@ -98,11 +98,32 @@ TEST(Transfer, FetchesNoContentTwiceWhenOvertaken) {
   EXPECT_LT(progress.fetched, progress.whole + kMiB);
 }
 
+TEST(Transfer, FinishesBesideAnEarlierCopyThatNeverEnds) {
+  Replica replica(1);
+  const Inode file = add_random_file(replica, 8 * kMiB);
+  const Index earlier = replica.model.index();
+  auto rewrite = [&, index = earlier]() mutable {
+    replica.volume->files().write(file, 0, Bytes(8 * kMiB, ++index), {});
+    const auto draft = replica.volume->cut(index, {});
+    draft->write();
+    draft->commit_keeping({earlier, earlier + 1}, {});
+  };
+  rewrite();
+  Source source(replica.disk);
+  Sink sink(empty_disk());
+  while (!sink.done() && sink.progress().overtaken == 0) {
+    sink.receive(source.answer(sink.next_request().value()));
+    rewrite();
+  }
+  ASSERT_EQ(sink.progress().overtaken, 0);
+  EXPECT_EQ(sink.committed().index, earlier + 1);
+}
+
 TEST(Transfer, FinishesAKeptCheckpointHoweverMuchIsWritten) {
   Replica replica(1);
   const Inode file = add_random_file(replica, 8 * kMiB);
   const Index offered = replica.model.index();
-  auto rewrite = [&, index = offered](std::optional<Index> kept) mutable {
+  auto rewrite = [&, index = offered](const std::vector<Index>& kept) mutable {
     replica.volume->files().write(file, 0, Bytes(8 * kMiB, ++index), {});
     const auto draft = replica.volume->cut(index, {});
     draft->write();
@@ -114,12 +135,12 @@ TEST(Transfer, FinishesAKeptCheckpointHoweverMuchIsWritten) {
   Sink sink(disk);
   for (int answers = 0; !sink.done() && sink.progress().overtaken == 0; ++answers) {
     sink.receive(source.answer(sink.next_request().value()));
-    if (answers % 5 == 0) rewrite(source.offered());
+    if (answers % 5 == 0) rewrite({source.offered().value()});
   }
   ASSERT_EQ(sink.progress().overtaken, 0);
   EXPECT_EQ(sink.committed().index, offered);
   EXPECT_NO_THROW(verify(disk));
-  rewrite(std::nullopt);
+  rewrite({});
   EXPECT_LT(replica.disk->open("files", Access::kRead)->allocated(), 25 * kMiB);
 }
 

@@ -97,7 +97,7 @@ class Storage {
   // With `everywhere`, it also looks for those that have moved, which is slow.
   virtual void examine_blocks(std::vector<volume::BlockName> blocks, bool everywhere) = 0;
   // One of this replica's, which a commit should leave readable.
-  virtual std::optional<Index> checkpoint_being_copied() const = 0;
+  virtual std::vector<Index> checkpoints_being_copied() const = 0;
 };
 
 // What a replica's next process is to believe, should this one be killed along with its runtime.

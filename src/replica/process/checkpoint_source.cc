@@ -23,11 +23,12 @@ void CheckpointSource::accept(link::Link link) {
   callers_[caller].link = std::move(link);
 }
 
-std::optional<Index> CheckpointSource::being_copied() const {
+std::vector<Index> CheckpointSource::being_copied() const {
+  std::vector<Index> indices;
   for (const auto& [number, caller] : callers_) {
-    if (caller.offered) return caller.offered;
+    if (caller.offered) indices.push_back(*caller.offered);
   }
-  return std::nullopt;
+  return indices;
 }
 
 std::vector<Index> CheckpointSource::being_read() const {

@@ -17,8 +17,8 @@ class CheckpointSource {
       : loop_(loop), scrubber_(scrubber), volume_(std::move(volume)) {}
 
   void accept(link::Link link);
-  // The checkpoint that the earliest caller is copying. Others may have to start again.
-  std::optional<Index> being_copied() const;
+  // The checkpoints that are being copied, the earliest caller's first.
+  std::vector<Index> being_copied() const;
   // Those whose files are being read: each reader's most pressing first, and a few at most.
   std::vector<Index> being_read() const;
   // That is how they learn that their checkpoints are no longer kept.

@@ -81,8 +81,8 @@ bool LocalStorage::mend_checkpoint() {
   return true;
 }
 
-std::optional<Index> LocalStorage::checkpoint_being_copied() const {
-  return disk_.has_slack() ? source_.being_copied() : std::nullopt;
+std::vector<Index> LocalStorage::checkpoints_being_copied() const {
+  return disk_.has_slack() ? source_.being_copied() : std::vector<Index>();
 }
 
 std::vector<Index> LocalStorage::checkpoints_being_read() const {

@@ -57,7 +57,7 @@ class LocalStorage final : public Storage {
   void examine_blocks(std::vector<volume::BlockName> blocks, bool everywhere) override {
     examiner_.examine(membership_, std::move(blocks), everywhere);
   }
-  std::optional<Index> checkpoint_being_copied() const override;
+  std::vector<Index> checkpoints_being_copied() const override;
 
  private:
   uint64_t log_room() const;

@@ -83,7 +83,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   if (!leads) settled_at_ = now + kTakingOver;
   // A fetch knows only the committed checkpoint's blocks, and could overwrite one that is kept.
   const auto [maker, has_maker_in_sight] =
-      leads && !storage.checkpoint_being_copied()
+      leads && storage.checkpoints_being_copied().empty()
           ? image_maker(group_, {.latest = copy.checkpoint, .compared = compared_}, copy.lag,
                         failed_maker_, now)
           : ImageMaker{};
@@ -100,7 +100,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
     const Index verified = copy.execution.digests().verified();
     INVARIANT(copy.execution.digests().verified() <= group_.node.commit().index);
     // Unless its checkpoint is kept, a peer that is copying would have to start another round.
-    const bool disturbs = wished.for_present && !storage.checkpoint_being_copied();
+    const bool disturbs = wished.for_present && storage.checkpoints_being_copied().empty();
     if (verified >= index() && (!disturbs || must_cut || is_wished)) commit();
   }
 
@@ -204,9 +204,12 @@ void Checkpointer::cut(const Execution& execution, Instant now) {
 
 void Checkpointer::commit() {
   phase_ = Phase::kCommitting;
-  environment_.runtime.command(
-      runtime::CommitCheckpoint{.keep = environment_.storage.checkpoint_being_copied(),
-                                .image = loan_ ? *loan_->image : Bytes()});
+  runtime::CommitCheckpoint command{.image = loan_ ? *loan_->image : Bytes()};
+  if (const auto copied = environment_.storage.checkpoints_being_copied(); !copied.empty()) {
+    command.keep = copied.front();
+    command.keep_too.value.assign(copied.begin() + 1, copied.end());
+  }
+  environment_.runtime.command(command);
 }
 
 }  // namespace understudy::replica

@@ -40,6 +40,13 @@ struct CommitCheckpoint {
   std::optional<Index> keep;  // An older one that is being copied, and is to stay readable.
   std::vector<Index> read;    // Older ones whose files alone are to.
   Bytes image;                // After a cut of the files only: what volume::Sink has fetched.
+  Since<6, std::vector<Index>> keep_too;  // For those who began to copy later.
+
+  std::vector<Index> copied() const {
+    std::vector<Index> all = keep_too.value;
+    if (keep) all.push_back(*keep);
+    return all;
+  }
 };
 
 // Hashes all that a memory image would hold, in the course of the Runs that follow. The server

@@ -75,7 +75,7 @@ class Checkpoints {
     });
   }
 
-  void commit(std::optional<Index> keep, const std::vector<Index>& read, const Bytes& image) {
+  void commit(const std::vector<Index>& keep, const std::vector<Index>& read, const Bytes& image) {
     in_background([this, keep, read, image] {
       const uint64_t bytes = image.empty() ? 0 : draft_->take_attachments(image);
       std::exchange(draft_, nullptr)->commit_keeping(keep, read);
@@ -141,7 +141,7 @@ void cut_files(Index index, Bytes note) {
   checkpoints->cut_files(index, std::move(note));
 }
 
-void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read,
+void commit_checkpoint(const std::vector<Index>& keep, const std::vector<Index>& read,
                        const Bytes& image) {
   checkpoints->commit(keep, read, image);
 }

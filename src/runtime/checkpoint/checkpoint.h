@@ -22,7 +22,7 @@ void restore_checkpoint(volume::Volume& volume, const Path& state);
 // Between entries. They send CheckpointWritten and CheckpointCommitted when they are done.
 void cut_checkpoint(Index index, Bytes note, bool rewrite_memory);
 void cut_files(Index index, Bytes note);
-void commit_checkpoint(std::optional<Index> keep, const std::vector<Index>& read,
+void commit_checkpoint(const std::vector<Index>& keep, const std::vector<Index>& read,
                        const Bytes& image);
 
 // Between entries, and after each one: see sweep.h.

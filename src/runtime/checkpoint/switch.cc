@@ -58,7 +58,7 @@ void hand_over(const Switch& next) {
   send_outcome(CheckpointWritten{.index = host.entry, .bytes = draft->write()});
 
   const auto commit = await_command<CommitCheckpoint>();
-  draft->commit_keeping(commit.keep, commit.read);
+  draft->commit_keeping(commit.copied(), commit.read);
   send_outcome(CheckpointCommitted{host.entry});
   for (;;) pause();
 }

@@ -235,7 +235,7 @@ void step() {
                      cut_checkpoint(host.entry, cut.note, cut.rewrite_memory);
                    },
                    [](const CommitCheckpoint& commit) {
-                     commit_checkpoint(commit.keep, commit.read, commit.image);
+                     commit_checkpoint(commit.copied(), commit.read, commit.image);
                    },
                },
                receive_command());

@@ -34,5 +34,31 @@ TEST(History, RecallsTrimmedEpochsFromACheckpoint) {
   EXPECT_EQ(after.epochs_through(25), before.epochs_through(25));
 }
 
+TEST(History, AReaderGainsOnTheLogHoweverLongEachReadTakes) {
+  const Options options;
+  const SharedBytes payload{Bytes(256 * kKiB)};
+  for (const int appended_per_read : {1, 4, 16, 32}) {
+    History history(options, {});
+    const auto append = [&](int count) {
+      for (; count > 0; --count) history.append({{1, history.last_index() + 1}, payload});
+      history.disk_finished(Written{history.take_write({}).value().serial});
+      history.evict(0);
+    };
+    append(1000);
+    for (Index next = 1; next <= history.last_index();) {
+      ASSERT_LT(history.last_index(), 3000) << appended_per_read;
+      while (next <= history.last_index() && history.fetch(0, next)) ++next;
+      for (const Read& read : history.take_reads()) {
+        append(appended_per_read);
+        ReadBack back{read.serial};
+        for (Index index = read.first; index <= read.last; ++index) {
+          back.entries.push_back({{1, index}, payload});
+        }
+        history.disk_finished(back);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace understudy::log

@@ -167,6 +167,7 @@ std::optional<Entry> History::fetch(ReaderId id, Index index) {
   ReadAhead& reader = readers_[id];
   if (index > evicted()) {
     reader.entries.clear();
+    reader.asked_at.reset();
     return cached_[index - evicted() - 1];
   }
   while (!reader.entries.empty() && reader.entries.front().position.index != index) {
@@ -177,16 +178,21 @@ std::optional<Entry> History::fetch(ReaderId id, Index index) {
     return std::nullopt;
   }
   const Index buffered = reader.entries.back().position.index;
-  if (weight(index, buffered) < 2 * options_.batch_bytes) read_ahead(reader, buffered + 1);
+  if (weight(index, buffered) < options_.batch_bytes + reader.size)
+    read_ahead(reader, buffered + 1);
   Entry entry = std::move(reader.entries.front());
   reader.entries.pop_front();
   return entry;
 }
 
+// However long a read takes, the next is larger than what the log has gained meanwhile.
 void History::read_ahead(ReadAhead& reader, Index first) {
   if (reader.awaited != 0 || first > evicted()) return;
+  const Index before = std::exchange(reader.asked_at, last_index()).value_or(last_index());
+  reader.size =
+      options_.batch_bytes + std::min(2 * weight(before, last_index()), options_.window_bytes / 4);
   Index last = first;
-  while (last < evicted() && weight(first - 1, last) < options_.batch_bytes) ++last;
+  while (last < evicted() && weight(first - 1, last) < reader.size) ++last;
   reader.awaited = ++serial_;
   unsent_reads_.push_back({serial_, first, last});
 }

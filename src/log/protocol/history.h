@@ -88,7 +88,9 @@ class History {
 
   struct ReadAhead {
     std::deque<Entry> entries;
-    uint64_t awaited = 0;  // A Read's serial.
+    uint64_t awaited = 0;           // A Read's serial.
+    std::optional<Index> asked_at;  // The log's end at that time.
+    uint64_t size = 0;
   };
 
   // Payloads up to here are only on the disk.

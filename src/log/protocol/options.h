@@ -29,7 +29,7 @@ struct Options {
   Duration gateway_patience = 5s;
 
   uint64_t window_bytes = 48 * kMiB;   // Sent to one peer and not yet durable there.
-  uint64_t batch_bytes = 1 * kMiB;     // In one message, and in one read from disk.
+  uint64_t batch_bytes = 1 * kMiB;     // In one message, and at least in one read.
   uint64_t cache_bytes = 64 * kMiB;    // Durable entries kept in memory for a reader that lags.
   uint64_t retain_bytes = 256 * kMiB;  // Kept on disk behind a checkpoint for a peer that lags.
 };

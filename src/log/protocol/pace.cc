@@ -17,6 +17,8 @@ constexpr double kLeastGain = 0.25;
 constexpr double kLeastRate = 2.0 * kMiB;
 constexpr double kFirstRate = 16.0 * kMiB;
 constexpr double kMostCredit = 1.0 * kMiB;
+// Credit that a slow disk left unused is good for so long, or the least gain would not be had.
+constexpr Duration kCreditLasts = 100ms;
 constexpr Duration kDoubling = 150ms;
 constexpr Duration kHalving = 20ms;
 constexpr Duration kStep = 2ms;
@@ -55,7 +57,9 @@ void Pace::update(uint64_t logged, bool clients_wait, Instant now) {
     rate_ *= std::exp2(std::min(elapsed / kDoubling, 0.25));
   }
   const auto added = static_cast<double>(logged - std::exchange(logged_, logged));
-  credit_ = std::min(credit_ + rate_ * elapsed.count(), kMostCredit) + (1 + kLeastGain) * added;
+  const double earned = (1 + kLeastGain) * added;
+  lately_earned_ = lately_earned_ * std::exp(-elapsed / kCreditLasts) + earned;
+  credit_ = std::min(credit_ + rate_ * elapsed.count() + earned, kMostCredit + lately_earned_);
 }
 
 Instant Pace::deadline() const {

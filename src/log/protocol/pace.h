@@ -45,6 +45,7 @@ class Pace {
   Instant updated_at_;
   double rate_;  // Bytes a second, beyond what keeps up with the log.
   double credit_ = 0;
+  double lately_earned_ = 0;
   Instant next_halving_;
 };
 

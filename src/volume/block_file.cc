@@ -120,7 +120,8 @@ bool BlockFile::write_step(uint64_t step, int rest_factor) {
   const Instant began = Clock::now();
   for (; step <= last_step_; step += kAges) file_->write_back(step * kStep, kStep);
   const Duration rest = std::min(rest_factor * (Clock::now() - began), kLongestRest);
-  if (rest >= kShortestRest) std::this_thread::sleep_for(rest);
+  if (rest >= kShortestRest && !(hurries_ != nullptr && *hurries_))
+    std::this_thread::sleep_for(rest);
   return true;
 }
 

@@ -57,6 +57,7 @@ class BlockFile final : public BlockSource {
   // used again. Call it about ten times a second. Returns whether any is left.
   bool write_back_settled();
   void sync();
+  void hurry_while(const std::atomic<bool>& hurries) { hurries_ = &hurries; }
   uint64_t bytes_written() const { return bytes_written_; }
   DiskFile& disk_file() { return *file_; }
   // Which blocks that checkpoint uses. A reader may learn only how many.
@@ -84,6 +85,7 @@ class BlockFile final : public BlockSource {
   std::optional<uint64_t> identity_;
   std::pair<Place, Address> last_run_;  // Where it began.
   ReadWatch* watch_ = nullptr;
+  const std::atomic<bool>* hurries_ = nullptr;
   // Zero if the step is clean. A write makes it one, and write_back_settled() counts it up.
   std::array<std::atomic<uint8_t>, kAges> ages_{};
   std::atomic<bool> is_syncing_ = false;

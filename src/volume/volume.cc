@@ -271,6 +271,10 @@ void Volume::tend(Duration now) {
   state_->stores[kFiles].content_cache().tend(now);
 }
 
+void Volume::hurry_while(const std::atomic<bool>& hurries) {
+  for (const Part part : kParts) state_->stores[part].file().hurry_while(hurries);
+}
+
 bool Volume::write_back() {
   bool is_busy = state_->follow_blanks();
   for (const Part part : kParts) {

@@ -48,6 +48,7 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   void stop_runtime() override {}
   bool runtime_lingers() const override { return false; }
   void abandon(uint64_t) override {}
+  void hurry_checkpoints(bool wanted) override { hurries = wanted; }
   void set_seeks_largest(bool) override {}
   uint64_t server_calls() const override { return 0; }
   bool server_reads_disk() const override { return false; }
@@ -57,6 +58,7 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   Testament inherited_testament() const override { return {}; }
 
   std::string asked;
+  bool hurries = false;
 };
 
 // Seen from the leader.
@@ -133,6 +135,14 @@ class CheckpointerTest : public testing::Test, public Trio {
   Execution execution{around, {.seed = 1}, founding, {}, now};
   Checkpointer checkpointer{own.view(), {around, around, around, around}};
 };
+
+TEST_F(CheckpointerTest, HurriesOnlyWhileAPeerWaitsForTheNextCheckpoint) {
+  for (const Index wish : {1, 2, 1}) {
+    hear_wish(wish);
+    turn();
+    EXPECT_EQ(around.hurries, wish == 2);
+  }
+}
 
 TEST_F(CheckpointerTest, CommitsOnlyWhatALoggedDigestConfirms) {
   log_digest();

@@ -85,6 +85,7 @@ class ReplicaMachine : public Machine,
   // A stalled server looks like one that spins. This one makes its calls as entries arrive, so it
   // has none to take back.
   void abandon(uint64_t) override {}
+  void hurry_checkpoints(bool) override {}
   void set_seeks_largest(bool seeks) override { runtime.set_seeks_largest(seeks); }
   uint64_t server_calls() const override { return runtime.calls(); }
   bool server_reads_disk() const override { return runtime.reads_disk(); }

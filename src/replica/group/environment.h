@@ -121,6 +121,8 @@ class Runtime {
   virtual void abandon(uint64_t after_calls) = 0;
   // Has server_use() count shared memory for its users, which is slow, from the next entry on.
   virtual void set_seeks_largest(bool seeks) = 0;
+  // Their writes then leave the disk no time to rest.
+  virtual void hurry_checkpoints(bool hurries) = 0;
   virtual uint64_t server_calls() const = 0;
   // Whether all of the server waits for a read of its files.
   virtual bool server_reads_disk() const = 0;

@@ -34,6 +34,9 @@ class LocalRuntime final : public Runtime {
   bool runtime_lingers() const override { return killed_ != nullptr; }
   void command(const runtime::Command& command) override;
   void abandon(uint64_t after_calls) override { launcher_->abandon(after_calls); }
+  void hurry_checkpoints(bool hurries) override {
+    if (launcher_) launcher_->hurry_checkpoints(hurries);
+  }
   void set_seeks_largest(bool seeks) override {
     if (launcher_) launcher_->set_seeks_largest(seeks);
   }

@@ -79,6 +79,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const auto can_meet = [&](Index wish) { return wish > copy.checkpoint && wish <= delivered; };
   const Wishes wished = wishes(copy.checkpoint, now);
   const bool is_wished = can_meet(wished.at_least);
+  environment_.runtime.hurry_checkpoints(is_wished);
   const bool leads = group_.node.role() == log::Role::kLeader;
   if (!leads) settled_at_ = now + kTakingOver;
   // A fetch knows only the committed checkpoint's blocks, and could overwrite one that is kept.

@@ -64,6 +64,10 @@ struct Vitals {
 
   std::array<std::atomic<uint64_t>, 256> announced_{};
   size_t announcements_ = 0;
+
+ public:
+  // Written by the replica while a peer waits for its next checkpoint.
+  std::atomic<bool> hurries_checkpoints = false;
 };
 
 }  // namespace understudy::runtime

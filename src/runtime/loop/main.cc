@@ -117,6 +117,7 @@ void start(const Path& state) {
   vitals().host_pid = getpid();
   std::thread(watch_carriers).detach();
   volume::Volume* const volume = open_volume(state / "volume");
+  volume->hurry_while(vitals().hurries_checkpoints);
   fs::attach(*volume, state / "logs");
   before_failing = [] {
     if (server_alive()) fs::flush_logs();

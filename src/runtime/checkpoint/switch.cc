@@ -22,7 +22,7 @@ Kind await_command() {
     if (Kind* awaited = std::get_if<Kind>(&command)) return std::move(*awaited);
     // A copy that is behind may have an ordinary checkpoint to finish first.
     if (const auto* earlier = std::get_if<CommitCheckpoint>(&command)) {
-      commit_checkpoint(earlier->keep, earlier->read, earlier->image);
+      commit_checkpoint(earlier->copied(), earlier->read, earlier->image);
     }
   }
 }

@@ -3,7 +3,9 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 
+namespace understudy::log { extern long trace_why[4]; }
 namespace understudy::replica {
+extern long trace_rest, trace_rounds, trace_length;
 namespace {
 
 // A checkpoint without the log that went with it may belong to a group that was formed before.
@@ -198,6 +200,31 @@ void Core::turn(Instant now) {
   }
   if (const std::optional<Slot> peer = node_.take_probe()) environment_.links.probe(*peer);
   keeper_.turn(now);
+  static Instant traced, last_turn;
+  static Duration worked, longest, cpu;
+  static uint64_t bytes, ran;
+  longest = std::max(longest, now - std::exchange(last_turn, now));
+  if (now - traced < 250ms) return;
+  const Duration span = now - std::exchange(traced, now);
+  const Execution* e = server_.execution();
+  const Primary* p = leadership_.primary();
+  const Health h = server_.health();
+  timespec t;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t);
+  const Duration c = t.tv_sec * 1s + t.tv_nsec * 1ns;
+  const Duration w = e ? e->worked() : 0ns;
+  const uint64_t b = node_.has_state() ? node_.base_at(node_.last().index).bytes : bytes;
+  const uint64_t r = server_.run().bytes;
+  fmt::print(stderr, "TR {:.2f} s{} e{} {} last={} -dur={} -com={} -dlv={} -exe={} lag={} busy={} loop={} gap={} inMB={} ranMB={} disk={} ck={} cut={} wish={} xfer={} sweep={} full={} {}\n",
+    to_milliseconds(environment_.host.real_time()) / 1000, settings_.slot, node_.epoch(), p ? (p->serving() ? "PRIM" : "prim") : e ? "back" : "none",
+    node_.last().index, node_.last().index - node_.durable(), int64_t(node_.last().index - node_.commit().index),
+    e ? node_.last().index - e->delivered() : 0, e ? node_.last().index - e->executed() : 0, server_.lag(now) / 1ms,
+    (w - std::exchange(worked, w)) * 100 / span, (c - std::exchange(cpu, c)) * 100 / span, std::exchange(longest, 0ns) / 1ms,
+    int64_t(b - std::exchange(bytes, b)) / (span / 1us), int64_t(r - std::exchange(ran, r)) / (span / 1us),
+    (now - node_.oldest_unfinished_write().value_or(now)) / 1ms, h.checkpoints.latest.value_or(0), h.checkpoints.cutting.value_or(0),
+    h.checkpoints.wish ? h.checkpoints.wish->at_least : 0, int(server_.transferring()), int(server_.checkpointer().is_sweeping()), int(hints_.full),
+    p ? fmt::format("rest={} strained={} linkfull={} rounds={} len={} pend={} ldwait={} win={} ration={} pace={} read={} rtx={}", trace_rest, int(hints_.strained), int(p->link_is_full()), std::exchange(trace_rounds, 0), trace_length,
+       e->stack().pending_event_bytes() / 1024, int(e->loads().is_awaited()), std::exchange(log::trace_why[0], 0) * 100 / (span / 1us), std::exchange(log::trace_why[1], 0) * 100 / (span / 1us), std::exchange(log::trace_why[2], 0) * 100 / (span / 1us), std::exchange(log::trace_why[3], 0) * 100 / (span / 1us), e->stack().counters().retransmissions) : "");
 }
 
 void Core::rest_or_wake(Instant now) {

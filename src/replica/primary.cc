@@ -5,6 +5,7 @@
 #include "replica/commit/witnesses.h"
 
 namespace understudy::replica {
+long trace_rest, trace_rounds, trace_length;
 namespace {
 
 // Even an idle group logs this often, which shows a stuck disk or server before a client does.
@@ -148,6 +149,7 @@ void Primary::pace(Instant now) {
   });
   const double rest = std::max(rest_for_best_backup(backup_lag - server_.lag(now)),
                                rests() ? 1. / kWorkPerRest : 0);
+  trace_rest = static_cast<long>(rest * 100);
   const Duration worked = execution_.worked() - std::exchange(worked_, execution_.worked());
   pacer_.watch_idling(execution_.runnable() && rest == 0, worked, now);
   pacer_.look(execution_.delivered(), execution_.executed(), worked, rest, now);
@@ -208,6 +210,7 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
     entry.controls.emplace_back(
         tcp::Round{pacer_.begin_round(index, now), execution_.take_turn_times()});
   }
+  if (const auto* r = entry.find<tcp::Round>()) ++trace_rounds, trace_length = r->length / 1us;
   last_proposal_ = now;
   gathering_.proposed(index, execution_.stack().counters().connections, execution_.runnable(), now);
   return node_.propose(

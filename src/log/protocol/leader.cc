@@ -6,6 +6,7 @@
 #include "base/error.h"
 
 namespace understudy::log {
+long trace_why[4], trace_last[3];
 namespace {
 
 // A shorter backlog does little harm at any speed.
@@ -210,6 +211,12 @@ std::vector<Entry> Leader::take_batch(Slot slot) {
     entries.push_back(std::move(*entry));
     ++follower.sent;
   }
+  static Instant at[3];
+  const Instant t = Clock::now();
+  const long us = (t - std::exchange(at[slot], t)) / 1us;
+  if (trace_last[slot] > 0 && us < 300000) trace_why[trace_last[slot] - 1] += us;
+  const bool full = history_.weight(std::max(follower.durable, follower.round_start), follower.sent) >= options_.window_bytes;
+  trace_last[slot] = follower.sent == history_.last_index() || history_.weight(previous, follower.sent) >= options_.batch_bytes ? 0 : full ? 1 : !window_is_open(slot) ? 2 : follower.pace && !follower.pace->allows_more() ? 3 : 4;
   return entries;
 }
 

@@ -36,6 +36,7 @@ Each moves to [its own file](bugs/README.md) when it gets a test or a fix. The c
 | A full Samba group [pauses for seconds](crowds.md) when 1,000 sessions leave, or all begin at once | A close is priced at nothing |
 | ✓ Copying a once sparse file of 12 GiB from under 54 snapshots holds all clients for 8 s | `Whereabouts::next_stored` passes each mark within one call |
 | ✓ `upgrade`, run again beside an empty folder, keeps the group down and gives circular advice | A finished upgrade announces nothing |
+| If a gateway's delay to the backups leaps to 150 ms just as the primary fails, what it held for 3,125 clients takes up to 1.8 s | [The eighth audit](audits.md#the-eighth-audit) |
 | Behind gateways that cannot send, a first dial or a takeover costs 3 to 6 s | [A probe's answer does not say which way it came](bugs/detour-skipped-some-gateways.md) |
 
 ## Tools

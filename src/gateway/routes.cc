@@ -6,6 +6,7 @@
 #include <linux/rtnetlink.h>
 
 #include <array>
+#include <functional>
 #include <memory>
 
 #include "base/error.h"
@@ -14,7 +15,12 @@ namespace understudy::gateway {
 namespace {
 
 constexpr uint32_t kDeviceMetric = 1;
-constexpr uint32_t kBlackholeMetric = 2;
+constexpr uint32_t kSinkMetric = 2;
+constexpr uint32_t kBlackholeMetric = 3;
+// Marks the routes that outlive a gateway. No routing daemon has this number.
+constexpr uint8_t kFallbackProtocol = 117;
+
+using Visitor = std::function<void(const nlmsghdr&)>;
 
 // One request to the kernel, whose fixed part is a `Subject`.
 template <class Subject>
@@ -27,7 +33,7 @@ class Request {
     header_->nlmsg_flags = NLM_F_REQUEST | flags;
   }
 
-  // After a successful send() of a query, this is the answer.
+  // After a successful send() of a query for one thing, this is the answer.
   Subject& subject() { return *subject_; }
   void put(uint16_t attribute, uint32_t value) { mnl_attr_put_u32(header_, attribute, value); }
   void put_byte(uint16_t attribute, uint8_t value) { mnl_attr_put_u8(header_, attribute, value); }
@@ -43,15 +49,23 @@ class Request {
     mnl_attr_nest_end(header_, start);
   }
 
-  // Returns the kernel's verdict: zero or an errno.
-  int send() {
+  // Returns the kernel's verdict: zero or an errno. Each item of a dump goes to `visit`.
+  int send(Visitor visit = nullptr) {
     const std::unique_ptr<mnl_socket, decltype(&mnl_socket_close)> socket(
         mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC), mnl_socket_close);
     must(socket ? mnl_socket_sendto(socket.get(), header_, header_->nlmsg_len) : -1,
          "cannot ask the kernel about routes");
-    const ssize_t size = must(mnl_socket_recvfrom(socket.get(), buffer_.data(), buffer_.size()),
-                              "cannot hear the kernel about routes");
-    return mnl_cb_run(buffer_.data(), size, 0, 0, nullptr, nullptr) == MNL_CB_ERROR ? errno : 0;
+    const auto take = [](const nlmsghdr* item, void* visitor) {
+      const Visitor& take_item = *static_cast<Visitor*>(visitor);
+      if (take_item) take_item(*item);
+      return take_item ? MNL_CB_OK : MNL_CB_STOP;
+    };
+    for (;;) {
+      const ssize_t size = must(mnl_socket_recvfrom(socket.get(), buffer_.data(), buffer_.size()),
+                                "cannot hear the kernel about routes");
+      const int verdict = mnl_cb_run(buffer_.data(), size, 0, 0, take, &visit);
+      if (verdict != MNL_CB_OK) return verdict == MNL_CB_ERROR ? errno : 0;
+    }
   }
 
  private:
@@ -69,10 +83,24 @@ struct RouteRequest : Request<rtmsg> {
   }
 };
 
+IpAddress destination_of(const nlmsghdr& route) {
+  const auto read = [](const nlattr* attribute, void* into) {
+    if (mnl_attr_get_type(attribute) != RTA_DST) return MNL_CB_OK;
+    IpAddress::Octets octets = IpAddress(Ipv4{}).octets();
+    const size_t size = std::min<size_t>(mnl_attr_get_payload_len(attribute), octets.size());
+    std::memcpy(octets.end() - size, mnl_attr_get_payload(attribute), size);
+    *static_cast<IpAddress*>(into) = IpAddress(octets);
+    return MNL_CB_STOP;
+  };
+  IpAddress destination;
+  mnl_attr_parse(&route, sizeof(rtmsg), read, &destination);
+  return destination;
+}
+
 void add_route(const IpAddress& address, uint8_t type, uint32_t metric, int device_index) {
   RouteRequest request(RTM_NEWROUTE, NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE, address);
   request.subject().rtm_table = RT_TABLE_MAIN;
-  request.subject().rtm_protocol = RTPROT_STATIC;
+  request.subject().rtm_protocol = metric == kDeviceMetric ? RTPROT_STATIC : kFallbackProtocol;
   request.subject().rtm_type = type;
   request.put(RTA_PRIORITY, metric);
   if (device_index != 0) {
@@ -107,10 +135,34 @@ void check_not_local(const DualAddress& virtual_address) {
   }
 }
 
-void add_routes(const DualAddress& virtual_address, int device_index) {
+void add_routes(const DualAddress& virtual_address, int device_index, int sink_index) {
   for (const IpAddress& address : virtual_address.all()) {
+    add_route(address, RTN_UNICAST, kSinkMetric, sink_index);
+    // For hosts that ignore routes into a device without a carrier.
     add_route(address, RTN_BLACKHOLE, kBlackholeMetric, 0);
     add_route(address, RTN_UNICAST, kDeviceMetric, device_index);
+  }
+}
+
+void remove_routes_except(const std::vector<DualAddress>& kept) {
+  Request<rtmsg> listing(RTM_GETROUTE, NLM_F_DUMP);
+  std::vector<IpAddress> stale;
+  const int verdict = listing.send([&](const nlmsghdr& item) {
+    const auto& route = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&item));
+    if (route.rtm_protocol != kFallbackProtocol) return;
+    const IpAddress address = destination_of(item);
+    const auto has_it = [&](const DualAddress& each) { return each.contains(address); };
+    if (std::ranges::none_of(kept, has_it)) stale.push_back(address);
+  });
+  if (verdict != 0) throw SystemError(verdict, "cannot list this host's routes");
+  for (const IpAddress& address : stale) {
+    RouteRequest request(RTM_DELROUTE, NLM_F_ACK, address);
+    request.subject().rtm_table = RT_TABLE_MAIN;
+    request.subject().rtm_protocol = kFallbackProtocol;
+    request.subject().rtm_scope = RT_SCOPE_NOWHERE;
+    if (const int code = request.send(); code != 0 && code != ESRCH) {
+      throw SystemError(code, "cannot remove the route for " + address.text());
+    }
   }
 }
 

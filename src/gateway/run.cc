@@ -51,7 +51,7 @@ class Gateway {
       hub_.flush(Clock::now());
       callers_.remove_if([](const link::Link& caller) { return !caller.up(); });
     }
-    report_info("gateway \"{}\" stops; its addresses stay routed to a blackhole", name_);
+    report_info("gateway \"{}\" stops; packets for its addresses are dropped meanwhile", name_);
   }
 
  private:
@@ -79,12 +79,16 @@ class Gateway {
     }
   }
 
-  void check_forwarding() {
+  std::vector<DualAddress> carried_addresses() const {
     std::vector<DualAddress> addresses;
     addresses.reserve(placed_.size());
     for (const auto& [name, place] : placed_) addresses.push_back(place.address);
+    return addresses;
+  }
+
+  void check_forwarding() {
     const std::string before =
-        std::exchange(forwarding_, Forwarding::of_this_host(addresses)).gap();
+        std::exchange(forwarding_, Forwarding::of_this_host(carried_addresses())).gap();
     const std::string gap = forwarding_.gap();
     if (gap != before && !gap.empty()) report_warning("{}", gap);
     standing_.set_obstacle(forwarding_.is_blocked() ? gap : "");
@@ -111,6 +115,10 @@ class Gateway {
     };
     attempt([this] { check_forwarding(); });
     for (const auto& placed : placed_) attempt([&] { restore_device(placed.second.address); });
+    attempt([this] {
+      if (may_have_stale_routes_) remove_routes_except(carried_addresses());
+      may_have_stale_routes_ = false;
+    });
     if (std::exchange(route_failure_, failure) != failure && !failure.empty()) {
       report_error("{}", failure);
     }
@@ -129,6 +137,7 @@ class Gateway {
     keys_ = std::move(keys);
     hub_.set_keys(keys_);
     for (RelayThread& thread : relay_threads_) thread.set_keys(keys_);
+    check_host();
     report_info("reread {}: {} group(s), {} key(s)", file_.string(), placed_.size(), keys_.size());
   }
 
@@ -139,6 +148,7 @@ class Gateway {
     for (const config::Group& group : config.groups) check_not_local(group.virtual_address);
     listen(self);
     peers_.configure(config.gateways);
+    may_have_stale_routes_ = true;
     remove_groups_not_in(config);
     for (const config::Group& group : config.groups) {
       const size_t held_bytes = std::clamp(kHeldBytesForAll / config.groups.size(), kLeastHeldBytes,
@@ -261,6 +271,7 @@ class Gateway {
   bool stopping_ = false;
   Instant next_route_check_;
   std::string route_failure_;
+  bool may_have_stale_routes_ = true;
   Forwarding forwarding_;
   Instant next_review_;
   Standing standing_;

@@ -78,6 +78,18 @@ class DeviceControl {
   ifreq request_ = request_for(name_);
 };
 
+// A device that outlives the gateway, and that nobody reads. Returns its index.
+int restore_sink() {
+  const std::string name = Tun::device_name(INADDR_ANY);
+  if (if_nametoindex(name.c_str()) == 0) {
+    const Fd sink = create_device(name);
+    // Any user may attach to one that has no owner.
+    must(ioctl(sink.get(), TUNSETOWNER, 0), "cannot give the TUN device {} to root", name);
+    must(ioctl(sink.get(), TUNSETPERSIST, 1), "cannot make the TUN device {} persistent", name);
+  }
+  return DeviceControl(name).bring_up();
+}
+
 }  // namespace
 
 Tun::Tun(const DualAddress& virtual_address) {
@@ -89,7 +101,8 @@ Tun::Tun(const DualAddress& virtual_address) {
 }
 
 void Tun::restore_route(const DualAddress& virtual_address) {
-  add_routes(virtual_address, DeviceControl(device_name(virtual_address)).bring_up());
+  add_routes(virtual_address, DeviceControl(device_name(virtual_address)).bring_up(),
+             restore_sink());
 }
 
 std::string Tun::device_name(const DualAddress& virtual_address) {

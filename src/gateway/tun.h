@@ -11,7 +11,7 @@ namespace understudy::gateway {
 
 class Tun {
  public:
-  // Routes each address into a new device, above a blackhole route that outlives the process.
+  // Routes each address into a new device, above routes that drop packets once it is gone.
   // Throws if an address is one of this host's own.
   explicit Tun(const DualAddress& virtual_address);
   // For any descriptor that keeps packets apart.

@@ -124,7 +124,7 @@ void Cluster::start(const Words& names, const Path& program, const Words& enviro
 }
 
 // As with a routing protocol, a gateway draws traffic only once it has a route of its own. The
-// blackhole route that its last process left is none.
+// routes that its last process left are none.
 void Cluster::await_gateway(const std::string& name) {
   const pid_t pid = running_.at(name);
   const Fd process = open_process(pid);

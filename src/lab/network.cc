@@ -111,8 +111,12 @@ void Network::configure(const Machine& machine, Family family) const {
       "route add default via {1} dev eth0 onlink\n",
       family.address(machine.address), family.address(kRouterAddress), kRouterMac);
   // Otherwise packets would bounce between the router and a gateway that has yet to start.
+  // A blackhole route would also stop its servers' packets for other pools.
   if (machine.kind == Kind::kGateway) {
-    commands += fmt::format("route add blackhole {}\n", family.address(kVirtualNetwork));
+    commands += fmt::format(
+        "rule add pref 100 iif eth0 to {0} lookup main suppress_prefixlength 0\n"
+        "rule add pref 101 iif eth0 to {0} blackhole\n",
+        family.address(kVirtualNetwork));
   }
   if (machine.kind == Kind::kClient) set_ipv4("ip_local_port_range", "1024 65535");
   run_ip(commands, family);

@@ -1,10 +1,16 @@
 """Linux forwards by each interface's own setting, and the gateway's tools must go by that too."""
 
+import errno
+import os
 import re
+import signal
+import subprocess
+import sys
 
 from harness.lab import UNDERSTUDY, wait_for
 from harness.servers import redis
-from operating import editing, fetch, hang_up, wait_protected
+from operating import editing, fetch, hang_up, spawn_node, wait_protected
+from test_ipv6 import connect
 
 
 def set_forwarding(lab, interface, value, on="g1"):
@@ -70,3 +76,28 @@ def test_an_interface_is_not_the_gateways_own_for_starting_like_it(start_lab, da
     set_forwarding(lab, "eth0", 0)
     assert doctor(lab)[0] == "warning"
     wait_for(lambda: (seen := status(lab)).returncode == 0 and "on eth0:" in seen.stdout, "a note")
+
+
+LOCAL_CLIENT = """
+import socket, sys
+clients = [socket.socket(family) for family in (socket.AF_INET, socket.AF_INET6)]
+for client, address in zip(clients, sys.argv[1:]):
+    client.setblocking(False)
+    print(client.connect_ex((address, 6379)), flush=True)
+for client in clients:
+    client.settimeout(120)
+    client.sendall(b"PING\\r\\n")
+    print(client.recv(5).decode())
+"""
+
+
+def test_a_client_on_the_gateways_own_host_only_waits_while_that_is_down(start_lab, data):
+    lab = start_lab(server := redis(data, "--bind", "*", "::*"), ipv6=True)
+    connect(lab, server.port).close()
+    os.kill(lab.machine("g1").pid, signal.SIGKILL)
+    wait_for(lambda: "us-c6120001" not in lab.run("ip", "link", on="g1").stdout, "its device to go")
+    client = lab.spawn(sys.executable, "-c", LOCAL_CLIENT, "198.18.0.1", lab.address, on="g1",
+                       stdout=subprocess.PIPE, text=True)
+    assert [int(client.stdout.readline()) for _ in range(2)] == [errno.EINPROGRESS] * 2
+    spawn_node(lab, "gateway", "g1", "g1")
+    assert client.stdout.read().split() == ["+PONG"] * 2

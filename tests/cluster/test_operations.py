@@ -167,8 +167,8 @@ def test_gateways_and_groups_come_and_go(start_lab, server):
             config["gateway"].append(second)
             config["group"].pop()
         hang_up(lab)
-        routes = lab.run("ip", "route", "show", "198.18.0.99", on="g1").stdout
-        assert routes.startswith("blackhole")
+        wait_for(lambda: not lab.run("ip", "route", "show", "198.18.0.99", on="g1").stdout,
+                 "the removed group's routes to go")
         lab.start("g2")
         lab.route("g2")
         load.wait_until_flowing()

@@ -4,6 +4,7 @@ The machines get a second interface, on one Ethernet with the router, since VRRP
 """
 
 import os
+import re
 import signal
 import time
 from pathlib import Path
@@ -16,6 +17,7 @@ from operating import (EXAMPLES, editing, hang_up, spawn_node, under_load, wait_
 
 MACHINES = {"a": "10.9.0.1", "b": "10.9.0.2", "c": "10.9.0.3"}
 NEXT_HOP = "10.9.0.100"
+NEXT_HOP_V6 = "fd09::100"
 LAYOUTS = {"present": EXAMPLES / "keepalived.conf",
            "released": Path(__file__).with_name("keepalived-0.3.0.conf")}
 as_root = pytest.mark.skipif(os.geteuid() != 0, reason="keepalived runs its script as another user")
@@ -25,6 +27,10 @@ pytestmark = pytest.mark.timed
 
 def ip(lab, machine, *commands):
     return lab.run("ip", "-batch", "-", on=machine, input="\n".join(commands)).stdout
+
+
+def has_ipv6(lab):
+    return ":" in lab.address
 
 
 class ThreeMachines:
@@ -38,6 +44,7 @@ class ThreeMachines:
         hang_up(lab)
         ip(lab, "router", "link add lan type bridge", "address add 10.9.0.254/24 dev lan",
            "link set lan up")
+        ip(lab, "router", *["address add fd09::fe/64 dev lan nodad"] * has_ipv6(lab))
         self.gateways = {name: self.add_gateway(name) for name in MACHINES}
         wait_carrying(lab, *(f"gateway-{name}" for name in MACHINES))
         wait_protected(lab)
@@ -49,6 +56,9 @@ class ThreeMachines:
            f"link set lan-{name} master lan up")
         ip(lab, name, f"address add {MACHINES[name]}/24 dev lan", "link set lan up")
         lab.run("sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward", on=name)
+        if has_ipv6(lab):
+            lab.run("sh", "-c", "echo 1 > /proc/sys/net/ipv6/conf/all/forwarding", on=name)
+            ip(lab, name, f"address add fd09::{name}/64 dev lan nodad")
         return spawn_node(lab, "gateway", f"gateway-{name}", name)
 
     def route(self, hops):
@@ -75,6 +85,9 @@ class ThreeMachines:
 def start_keepalived(lab, name, layout):
     config = lab.folder / f"keepalived-{name}.conf"
     text = LAYOUTS[layout].read_text()
+    if has_ipv6(lab):
+        twin = rf"\g<0>\nvirtual_ipaddress_excluded {{\n{NEXT_HOP_V6}/128\1\n}}"
+        text = re.sub(r"virtual_ipaddress \{\s*\S+(.*)\s*\}", twin, text)
     config.write_text(text.replace("eth0", "lan").replace("10.1.0.100", NEXT_HOP))
     with open(config.with_suffix(".log"), "w") as log:
         lab.spawn("keepalived", "--dont-fork", "--log-console", "--no-syslog", "--vrrp",
@@ -95,7 +108,7 @@ def float_next_hop(lab, layout="present"):
     wait_for(lambda: all("BACKUP STATE" in log.read_text() for log in logs), "keepalived")
     assert ": Line " not in logs[0].read_text(), "keepalived objects to the example"
     wait_for(lambda: holder_of_next_hop(lab), "a master")
-    machines.route(f"via {NEXT_HOP}")
+    machines.route(f"via {NEXT_HOP_V6 if has_ipv6(lab) else NEXT_HOP}")
     return machines
 
 
@@ -145,10 +158,11 @@ def test_a_machine_that_is_cut_off_keeps_no_clients(start_lab, data, layout, vic
 
 
 @as_root
-@pytest.mark.parametrize("layout", LAYOUTS)
-def test_the_last_machine_refuses(start_lab, data, layout):
+@pytest.mark.parametrize("layout, options", [
+    ("present", {}), ("released", {}), ("present", {"ipv6": True})], ids=[*LAYOUTS, "ipv6"])
+def test_the_last_machine_refuses(start_lab, data, layout, options):
     server = diod(data)
-    lab = start_lab(server)
+    lab = start_lab(server, **options)
     machines = float_next_hop(lab, layout)
     holder = holder_of_next_hop(lab)
     other, last = set(MACHINES) - {holder}

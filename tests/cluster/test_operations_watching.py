@@ -177,7 +177,8 @@ def test_a_gateway_that_cannot_work_says_why_in_one_line(start_lab, server):
 
     assert "running already" in complaint()
     lab.stop("g1")
-    assert lab.run("ip", "route", "show", lab.address, on="g1").stdout.startswith("blackhole")
+    sink, last = lab.run("ip", "route", "show", lab.address, on="g1").stdout.splitlines()
+    assert "dev us-00000000" in sink and last.startswith("blackhole")
     assert "CAP_NET_ADMIN" in complaint("setpriv", "--bounding-set=-all", "--inh-caps=-all")
     lab.run("ip", "address", "add", lab.address, "dev", "lo", on="g1")
     assert "this host's own" in complaint()

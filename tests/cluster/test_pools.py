@@ -6,6 +6,7 @@ import subprocess
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from operating import editing, hang_up
+from test_ipv6 import connect
 
 
 def carried(lab):
@@ -36,6 +37,33 @@ def test_a_group_moves_to_another_pool_with_its_connections(start_lab):
         lab.crash("g1", "a", "b")
         lab.start("b")
         assert evaluate(connection, "3") == "3"
+
+
+def test_a_server_still_reaches_a_group_that_has_left_its_pool(start_lab):
+    peer = "198.18.0.2"
+    lab = start_lab(EVALUATOR, groups=2, gateways=2, pools=2, ipv6=True,
+                    set=[f'outbound = ["{peer}:7000"]'])
+    lab.addresses = ["198.18.0.1"]
+
+    def put_peer_in(pool):
+        with editing(lab) as config:
+            config["group"][1]["pool"] = pool
+
+    def routes():
+        return lab.run("ip", "route", "show", "table", "all", "proto", "117", on="g1").stdout
+
+    own_routes = routes()
+    for apply in lambda: hang_up(lab, "g1"), lambda: (lab.stop("g1"), lab.start("g1")):
+        put_peer_in(["pool1", "pool2"])
+        hang_up(lab, "g1")
+        assert peer in routes()
+        put_peer_in("pool2")
+        apply()
+        wait_for(lambda: routes() == own_routes, "the routes to follow the configuration")
+    lab.wait_ready()
+    with connect(lab, 7000) as connection:
+        ask = f"socket.socket().connect_ex(({peer!r}, 7000))"
+        wait_for(lambda: evaluate(connection, ask) == "0", "the other group's server")
 
 
 def write_fleet(folder, groups):

@@ -290,6 +290,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [After a power loss the new primary kept all replayed output in memory](replayed-output-was-held-in-memory.md)
 - [A replica that `trust` had left out returned, and overwrote later writes](replica-left-out-of-trust-came-back.md)
 - [A request that took down whole replicas kept the group down](request-that-kills-whole-replicas.md)
+- [Two requests shared a microsecond, and beanstalkd's timeouts stopped](requests-shared-a-microsecond.md)
 - [The advised rescue export made the last disk unusable](rescue-export-disables-the-last-disk.md)
 - [A rescued image could not be read back, and a rescued snapshot lacked sound files](rescued-image-could-not-be-read.md)
 - [A `data` folder started empty if it was respelled after its link was gone](respelled-after-its-link-was-gone.md)

@@ -19,5 +19,19 @@ TEST(Clocks, LeapsNeverAddUp) {
   EXPECT_GT(clocks.monotonic(), now + 1ms + 1us);
 }
 
+TEST(Clocks, ReadsAndWritesCannotRunItFarAhead) {
+  Clocks clocks;
+  Random random;
+  Duration now = 1h;
+  for (int entry = 0; entry < 100; ++entry, now += 1ms) {
+    clocks.advance_to(now, now);
+    for (int request = 0; request < 5000; ++request) {
+      clocks.jitter(random);
+      clocks.part_readings();
+    }
+    EXPECT_LE(clocks.monotonic(), now + 21ms);
+  }
+}
+
 }  // namespace
 }  // namespace understudy::runtime

@@ -54,6 +54,19 @@ TEST(Clocks, WorkThatKeepsDoublingComesToTakeAMicrosecond) {
   }
 }
 
+// Linux takes about that long over any request, and servers rely on it for unique keys and names.
+TEST(Clocks, ReadingsAroundAReadOrWriteDifferByAMicrosecond) {
+  if (!is_hosted()) return;
+  int ends[2];
+  ASSERT_EQ(pipe(ends), 0);
+  char byte = 0;
+  for (int round = 0; round < 2000; ++round) {
+    const Duration before = read_clock(CLOCK_REALTIME);
+    ASSERT_EQ(round % 2 == 0 ? write(ends[1], &byte, 1) : read(ends[0], &byte, 1), 1);
+    ASSERT_GE(read_clock(CLOCK_REALTIME) - before, 1us);
+  }
+}
+
 TEST(Clocks, IntervalTimersCountProcessorTime) {
   for (const auto [which, number] :
        {std::array<int, 2>{ITIMER_VIRTUAL, SIGVTALRM}, {ITIMER_PROF, SIGPROF}}) {

@@ -25,8 +25,9 @@ class Clocks {
     busy_ += kStep;
   }
 
-  // Adds a few nanoseconds.
+  // For each reading. Adds a few nanoseconds.
   void jitter(Random& random) {
+    was_read_ = true;
     if (noise_ < 2) noise_ = random.next() | uint64_t{1} << 63;
     add(Duration(std::exchange(noise_, noise_ / 8) % 8));
   }
@@ -38,8 +39,15 @@ class Clocks {
     add(kLeap);
   }
 
+  // For each read or write. On Linux no two requests of a thread share a microsecond, and servers
+  // rely on that. Only one that really keeps up a million a second comes to the limit.
+  void part_readings() {
+    if (std::exchange(was_read_, false) && monotonic_ < logged_ + kMostLead) add(1us);
+  }
+
   void advance_to(Duration real, Duration monotonic) {
     spare_ = std::clamp(spare_ + monotonic - monotonic_, spare_, kMostSpare);
+    logged_ = monotonic;
     real_ = std::max(real_, real);
     monotonic_ = std::max(monotonic_, monotonic);
   }
@@ -47,11 +55,14 @@ class Clocks {
   // Only for a new server: it is the cure for a host clock that once jumped ahead.
   void reset_real(Duration real) { real_ = real; }
 
-  void fields(auto& archive) { archive(real_, monotonic_, busy_, spare_, noise_); }
+  void fields(auto& archive) {
+    archive(real_, monotonic_, logged_, busy_, spare_, noise_, was_read_);
+  }
 
  private:
   static constexpr Duration kLeap = 1100ns;
   static constexpr Duration kMostSpare = 250us;
+  static constexpr Duration kMostLead = 20ms;  // About the longest round between near replicas.
 
   void add(Duration step) {
     expect_replicated();
@@ -61,10 +72,12 @@ class Clocks {
 
   Duration real_{};
   Duration monotonic_{};
+  Duration logged_{};  // The last entry's monotonic time.
   Duration busy_{};
   // Leaps are paid from time that entries have shown to have passed, so they cannot add up.
   Duration spare_{};
   uint64_t noise_ = 0;  // Unused bits, below a leading one.
+  bool was_read_ = false;
 };
 
 }  // namespace understudy::runtime

@@ -1,6 +1,7 @@
 // What all calls that move bytes share: finding the buffers, and waiting for the file.
 #pragma once
 
+#include "runtime/host/host.h"
 #include "runtime/kernel/file.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
@@ -42,6 +43,7 @@ Result transfer(Thread& thread, File& file, Direction direction, size_t size,
   Result result = 0;
   while ((result = attempt()) > 0) {
     charge_bytes(result);
+    host.clocks.part_readings();
     done += result;
     if (!persistence.wants_all || done >= size) break;
   }

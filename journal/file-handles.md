@@ -29,6 +29,7 @@ Each part of the seal has its own job:
 
 - **The time of birth** tells apart two files of one number. After a return to yesterday's image, new files take
   the numbers of those that were made and lost since.
+- **A snapshot's time** [does that for two snapshots of one number](bugs/snapshots-handle-opened-another-after-a-restore.md).
 - **The key** tells apart two numberings. It is an attribute of the volume's root, so upgrades keep it. Only a copy
   that keeps the numbers carries it, so an old image has none, and all handles go stale. It also keeps a client
   from guessing a handle. That matters more here than on Linux: all data and scratch folders are one file

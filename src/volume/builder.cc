@@ -12,8 +12,8 @@ uint64_t draw_seed() {
 
 }  // namespace
 
-Builder::Builder(const Folder& folder)
-    : folder_(folder), seed_(draw_seed()), stores_(folder, Access::kWrite) {
+Builder::Builder(const Folder& folder, std::optional<uint64_t> seed)
+    : folder_(folder), seed_(seed ? *seed : draw_seed()), stores_(folder, Access::kWrite) {
   forget_unfinished(folder);
   stores_.load(manifest_to_replace(folder));
   for (const Part part : kParts) stores_[part].tree().clear(seed_);

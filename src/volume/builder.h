@@ -8,7 +8,8 @@ namespace understudy::volume {
 
 class Builder {
  public:
-  explicit Builder(const Folder& folder);
+  // Without a seed for its hashes, it draws one.
+  explicit Builder(const Folder& folder, std::optional<uint64_t> seed = {});
 
   FileSystem& files() { return *files_; }
   // Call it after each write, so that the final sync is short.

@@ -21,13 +21,17 @@ class Cloner : public TreeCopy {
 
   Copied write_to(const Folder& folder, const std::optional<DataFolders>& data, Index index,
                   Bytes note) {
-    builder_.emplace(folder);
+    // The seed decides each name's place in its directory, from which a client may go on listing.
+    builder_.emplace(folder, files_.seed());
     to().continue_numbers_of(files_);
     despite_damage([&] {
       expect(record_ways(to(), recorded_ways(files_)));
       expect(record_spellings(to(), recorded_spellings(files_)));
       expect(record_host_name(to(), recorded_host_name(files_)));
-      if (const auto key = recorded_handle_key(files_)) expect(record_handle_key(to(), *key));
+      if (const auto key = recorded_handle_key(files_)) {
+        expect(record_handle_key(to(), *key));
+        expect(record_first_dated_snapshot(to(), 0));
+      }
     });
     run();
     if (data) expect(record_data_folders(to(), *data));

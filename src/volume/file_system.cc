@@ -501,6 +501,10 @@ std::optional<std::string> FileSystem::path_of(Inode directory) {
   return path.empty() ? "/" : path;
 }
 
+uint64_t FileSystem::seed() const {
+  return store_.tree().seed();
+}
+
 void FileSystem::continue_numbers_of(const FileSystem& original) {
   header_.next_inode = original.header_.next_inode;
 }

@@ -80,6 +80,7 @@ class FileSystem {
  public:
   // `header` is what save() returned, or empty for a file system with only a root directory.
   FileSystem(Store& store, ByteView header);
+  uint64_t seed() const;
   Bytes save() const;
 
   // Names. Results are an inode, or zero where there is none to return.

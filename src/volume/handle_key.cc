@@ -6,20 +6,37 @@ namespace understudy::volume {
 namespace {
 
 // Of the root, which neither the server nor a view shows.
-constexpr std::string_view kAttribute = "understudy.handles";
+constexpr std::string_view kKey = "understudy.handles";
+constexpr std::string_view kFirstDated = "understudy.dated";
+
+template <class T>
+std::optional<T> recorded(FileSystem& files, std::string_view attribute) {
+  const FileSystem::Xattrs xattrs = files.xattrs(kRootInode);
+  const auto found = xattrs.find(attribute);
+  if (found == xattrs.end()) return std::nullopt;
+  return decode<T>(found->second);
+}
+
+int record(FileSystem& files, std::string_view attribute, ByteView value) {
+  return files.set_xattr(kRootInode, attribute, value, 0, files.attributes(kRootInode).changed);
+}
 
 }  // namespace
 
 std::optional<HandleKey> recorded_handle_key(FileSystem& files) {
-  const FileSystem::Xattrs xattrs = files.xattrs(kRootInode);
-  const auto record = xattrs.find(kAttribute);
-  if (record == xattrs.end()) return std::nullopt;
-  return decode<HandleKey>(record->second);
+  return recorded<HandleKey>(files, kKey);
 }
 
 int record_handle_key(FileSystem& files, const HandleKey& key) {
-  return files.set_xattr(kRootInode, kAttribute, encode(key), 0,
-                         files.attributes(kRootInode).changed);
+  return record(files, kKey, encode(key));
+}
+
+std::optional<SnapshotNumber> first_dated_snapshot(FileSystem& files) {
+  return recorded<SnapshotNumber>(files, kFirstDated);
+}
+
+int record_first_dated_snapshot(FileSystem& files, SnapshotNumber number) {
+  return record(files, kFirstDated, encode(number));
 }
 
 }  // namespace understudy::volume

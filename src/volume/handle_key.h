@@ -16,4 +16,9 @@ std::optional<HandleKey> recorded_handle_key(FileSystem& files);
 // Returns zero, or a negative errno.
 int record_handle_key(FileSystem& files, const HandleKey& key);
 
+// From that one on, a handle in a snapshot is sealed with the snapshot's time too, since a restore
+// takes the numbers back. Earlier ones may have handles from release 0.5.0, which lack it.
+std::optional<SnapshotNumber> first_dated_snapshot(FileSystem& files);
+int record_first_dated_snapshot(FileSystem& files, SnapshotNumber number);
+
 }  // namespace understudy::volume

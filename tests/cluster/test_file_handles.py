@@ -41,7 +41,7 @@ def lab(start_lab, data, tmp_path):
         (data / name).write_text(name)
     (tmp_path / "other").mkdir()
     return start_lab(["/usr/bin/python3", "-c", f"{CALLS}os.chdir('{data}'){SOURCE}"],
-                     data=[data, tmp_path / "other"])
+                     data=[data, tmp_path / "other"], set=["show_snapshots = true"])
 
 
 def ask(lab, function, *arguments):
@@ -86,6 +86,18 @@ def test_an_image_keeps_handles_and_a_reused_number_is_stale(lab, tmp_path):
     assert ask(lab, "opened", *ask(lab, "made", *later)) == later
     assert numbers & set(ask(lab, "(lambda path: os.stat(path).st_ino)", *later))
     assert set(ask(lab, "opened", *lost)) == {"ESTALE"}
+
+
+def test_an_image_keeps_places_in_listings_and_no_handle_in_a_snapshot(lab, tmp_path):
+    def handle_in_new_snapshot():
+        name = lab.understudy("snapshot take").stdout.strip()
+        return ask(lab, "handle", f".snapshots/{name}/{NAMES[0]}")
+
+    old, listing = handle_in_new_snapshot(), ask(lab, "os.listdir", ".")
+    lab.understudy("export", tmp_path / "image", "--image")
+    form_again(lab, "--image", tmp_path / "image")
+    assert ask(lab, "opened", *old, *handle_in_new_snapshot()) == ["ESTALE", NAMES[0]]
+    assert ask(lab, "os.listdir", ".") == listing
 
 
 def test_a_group_that_imports_the_same_files_knows_no_old_handle(lab):

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sodium.h>
 
+#include "base/hash.h"
 #include "runtime/fs/calls.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/path.h"
@@ -34,14 +35,22 @@ constexpr Header kHeader{sizeof(Handle), 1};
 constexpr Header kDoesNotFit{sizeof(Handle), 0xff};
 constexpr int32_t kTypeBits = 0xffff;  // Linux keeps the rest for flags.
 
+int64_t snapshot_behind(Inode inode) {
+  const auto number =
+      volume::tag_of(inode) != 0 ? store().history().snapshot_of(inode) : std::nullopt;
+  if (!number) return 0;
+  if (*number < volume::first_dated_snapshot(store()).value_or(UINT32_MAX)) return *number;
+  return static_cast<int64_t>(
+      hash_of(bytes_of(store().history().snapshots.at(*number).name), *number));
+}
+
 // The time of birth tells apart two files with one number, as after a return to an older image. The
 // key does so for two volumes, and keeps a client from guessing the handle of a file.
 uint64_t seal_of(Inode inode, const volume::HandleKey& key) {
   static_assert(sizeof(key) == crypto_shorthash_siphash24_KEYBYTES);
   const timespec born = store().attributes(inode).born.to_timespec();
-  const std::array<int64_t, 4> facts{
-      static_cast<int64_t>(inode), born.tv_sec, born.tv_nsec,
-      volume::tag_of(inode) != 0 ? store().history().snapshot_of(inode).value_or(0) : 0};
+  const std::array<int64_t, 4> facts{static_cast<int64_t>(inode), born.tv_sec, born.tv_nsec,
+                                     snapshot_behind(inode)};
   uint64_t seal = 0;
   crypto_shorthash_siphash24(reinterpret_cast<uint8_t*>(&seal),
                              reinterpret_cast<const uint8_t*>(facts.data()), sizeof(facts),
@@ -51,11 +60,18 @@ uint64_t seal_of(Inode inode, const volume::HandleKey& key) {
 
 Handle handle_of(Inode inode) {
   std::optional<volume::HandleKey> key = volume::recorded_handle_key(store());
+  const auto record = [](const auto& write) {
+    int result = 0;
+    on_own_account([&] { result = write(); });
+    checked(result);
+  };
+  if (!volume::first_dated_snapshot(store())) {
+    const volume::SnapshotNumber first = key ? store().history().next : 0;
+    record([&] { return volume::record_first_dated_snapshot(store(), first); });
+  }
   if (!key) {
     host.random.fill(key.emplace());
-    int result = 0;
-    on_own_account([&] { result = volume::record_handle_key(store(), *key); });
-    checked(result);
+    record([&] { return volume::record_handle_key(store(), *key); });
   }
   return {inode, seal_of(inode, *key)};
 }

@@ -34,16 +34,21 @@ inline uint64_t memory_size() {
   return host.server.memory_limit != 0 ? host.server.memory_limit : host.limits.machine_memory;
 }
 
+// Notices of one wording are of one kind.
+inline void add_notice(fmt::string_view wording, std::string text) {
+  host.notices.add({wording.data(), wording.size()}, std::move(text));
+}
+
 template <class... Args>
 void notice(fmt::format_string<Args...> format, Args&&... args) {
-  host.notices.add(fmt::format(format, std::forward<Args>(args)...));
+  add_notice(format, fmt::format(format, std::forward<Args>(args)...));
 }
 
 // For `return unsupported(ENOPROTOOPT, "socket option {}", name);` in a system call.
 template <class... Args>
 int64_t unsupported(int error, fmt::format_string<Args...> what, Args&&... args) {
   ++host.refused_calls;
-  notice("not supported: {}", fmt::format(what, std::forward<Args>(args)...));
+  add_notice(what, "not supported: " + fmt::format(what, std::forward<Args>(args)...));
   return -error;
 }
 

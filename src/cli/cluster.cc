@@ -107,8 +107,14 @@ void ask_share(const link::Keys& keys, std::span<const Question> questions,
 }  // namespace
 
 Cluster::Cluster(const std::string& config_file)
-    : config_(config::load_config(config_file)), keys_(link::load_keys(config_.key_file)) {
+    : config_(config::load_config(config_file)), first_keys_(link::load_keys(config_.key_file)) {
   raise_open_file_limit();
+}
+
+link::Keys Cluster::keys() const try {
+  return link::load_keys(config_.key_file);
+} catch (const Error&) {
+  return first_keys_;
 }
 
 Groups Cluster::groups(const std::string& name) const {
@@ -139,7 +145,7 @@ std::vector<Answer> Cluster::ask_all(const std::vector<Question>& questions,
     const size_t first = questions.size() * i / threads;
     const size_t count = questions.size() * (i + 1) / threads - first;
     shares.push_back(std::async(i == 0 ? std::launch::deferred : std::launch::async, ask_share,
-                                std::cref(keys_), std::span(questions).subspan(first, count),
+                                keys(), std::span(questions).subspan(first, count),
                                 std::span(answers).subspan(first, count), patience));
   }
   for (std::future<void>& share : shares) share.get();

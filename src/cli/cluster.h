@@ -34,7 +34,8 @@ class Cluster {
   explicit Cluster(const std::string& config_file);
 
   const config::Config& config() const { return config_; }
-  const link::Keys& keys() const { return keys_; }
+  // As the file has them now, since a command may outlast a rotation. Else as it had at the start.
+  link::Keys keys() const;
   // The named group, or all of them if the name is empty.
   Groups groups(const std::string& name) const;
   // The name may be left out if there is only one group, or if `replica` names one of its own.
@@ -50,7 +51,7 @@ class Cluster {
 
  private:
   config::Config config_;
-  link::Keys keys_;
+  link::Keys first_keys_;
 };
 
 // A member that is missing, null or of another type gives the default, since a node may run

@@ -1,5 +1,6 @@
 """Maintenance that meets other maintenance, or a command that is still running."""
 
+import json
 import os
 import subprocess
 import tomllib
@@ -27,6 +28,19 @@ def lead_from_a_new_machine(lab):
     lab.start("spare1")
     wait_protected(lab)
     lab.understudy("switchover", "--to", "spare1")
+
+
+def test_a_watch_outlives_the_key(start_lab):
+    lab = start_lab(EVALUATOR)
+    watch = lab.spawn(UNDERSTUDY, "status", "--config", lab.config, "--watch", "--json",
+                      on="router", stdout=subprocess.PIPE, text=True)
+
+    def gateways_keys():
+        return json.loads(watch.stdout.readline())["gateways"][0].get("keys")
+
+    [old] = wait_for(gateways_keys, "a first answer")
+    rotate_key(lab)
+    wait_for(lambda: old not in (gateways_keys() or [old]), "an answer under the new key")
 
 
 @pytest.mark.parametrize("change", [rotate_key, lead_from_a_new_machine])

@@ -6,6 +6,7 @@
 #include "base/unreadable.h"
 #include "log/disk/frame.h"
 #include "runtime/channel/entry.h"
+#include "volume/image.h"
 #include "volume/manifest.h"
 
 namespace understudy::replica {
@@ -72,8 +73,15 @@ WrittenBy who_wrote(const Path& state) {
                                                           : WrittenBy::kRelease04;
   }
   if (exists(state / kVersionFile)) return WrittenBy::kRelease03;
-  return exists(state / "log") || exists(state / "volume") ? WrittenBy::kRelease02
-                                                           : WrittenBy::kNobody;
+  if (exists(state / "log")) return WrittenBy::kRelease02;
+  if (!exists(state / "volume")) return WrittenBy::kNobody;
+  if (volume::is_image(state)) {
+    throw Error(
+        "{} is an image, not a state folder: name another, or restore it with `understudy init "
+        "--image`",
+        state.string());
+  }
+  return WrittenBy::kRelease02;
 }
 
 void refuse_old_state(const Path& state) {

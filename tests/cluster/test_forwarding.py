@@ -94,8 +94,9 @@ for client in clients:
 def test_a_client_on_the_gateways_own_host_only_waits_while_that_is_down(start_lab, data):
     lab = start_lab(server := redis(data, "--bind", "*", "::*"), ipv6=True)
     connect(lab, server.port).close()
-    os.kill(lab.machine("g1").pid, signal.SIGKILL)
-    wait_for(lambda: "us-c6120001" not in lab.run("ip", "link", on="g1").stdout, "its device to go")
+    gateway = lab.machine("g1")
+    os.kill(gateway.pid, signal.SIGKILL)
+    wait_for(lambda: not lab.machine("g1").pid and "Killed" in gateway.log.read_text(), "its end")
     client = lab.spawn(sys.executable, "-c", LOCAL_CLIENT, "198.18.0.1", lab.address, on="g1",
                        stdout=subprocess.PIPE, text=True)
     assert [int(client.stdout.readline()) for _ in range(2)] == [errno.EINPROGRESS] * 2

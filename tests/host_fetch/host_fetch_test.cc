@@ -95,6 +95,17 @@ TEST_F(Recheck, AFileThatThisHostLacksStandsUnlessItsFolderChangedSince) {
   EXPECT_TRUE(news("missing", {1, 1, now + 1h, 0s}).at(0).changed) << "by a clock that is ahead";
 }
 
+TEST_F(Recheck, AFileIsLostWithAHigherFolderThatWasSwapped) {
+  constexpr Duration kTickOfFileTimes = 20ms;
+  for (const char* top : {"conf", "other"}) filesystem::create_directories(folder_ / top / "keys");
+  std::this_thread::sleep_for(kTickOfFileTimes);
+  const Sighting seen{1, 1, look("file").time + 2s, 1h};  // With the slack.
+  std::this_thread::sleep_for(kTickOfFileTimes);
+  filesystem::rename(folder_ / "conf", folder_ / "old");
+  filesystem::rename(folder_ / "other", folder_ / "conf");
+  EXPECT_TRUE(news("conf/keys/alice", seen).at(0).changed);
+}
+
 TEST_F(Recheck, AnotherHostsShutdownLocksNobodyOut) {
   EXPECT_TRUE(news("/run/nologin", {1, 1, look("file").time + 1h, 1h}).at(0).changed);
 }

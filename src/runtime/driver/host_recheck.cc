@@ -50,12 +50,15 @@ class Inspector {
 };
 
 // A name that this host never had stays remembered. One that it has lost has moved the change time
-// of its nearest folder.
+// of its nearest folder, or else those of a higher folder, which was moved there, and its parent.
 bool may_have_lost(Inspector& host, Path path, FileTime since) {
   if (host.is_covered(path) || path == kNoLogin) return true;
-  for (;; path = path.parent_path()) {
-    struct stat status {};
-    if (host.inspect(path, status)) return FileTime(status.st_ctim) >= since;
+  for (bool child_is_new = true;; path = path.parent_path()) {
+    if (struct stat status{}; host.inspect(path, status)) {
+      const bool has_changed = FileTime(status.st_ctim) >= since;
+      if (has_changed && child_is_new) return true;
+      child_is_new = has_changed;
+    }
     if (!path.has_relative_path()) return false;
   }
 }

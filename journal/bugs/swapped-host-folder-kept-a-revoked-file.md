@@ -1,0 +1,13 @@
+# A revoked host file stayed readable if a folder above it was swapped
+
+Status: fixed
+
+**Found by** a model tester, in 7 runs of 7, and in 0.5.0 too. The server had read `conf/keys/alice`. During an outage, or just before a change of primary, the operator renamed another tree to `conf`. The server went on reading the key until a `reload`.
+
+**Cause.** A new primary keeps a remembered file that it lacks, unless it may have lost it. `may_have_lost` asked only the nearest folder, whose change time a rename higher up leaves alone.
+
+**Fix.** It asks every folder up to the root. A rename moves the change times of both the folder and its parent, so one busy folder alone does not count.
+
+**Left.** A mount or an unmount in that window moves no change time.
+
+**Test.** `Recheck.AFileIsLostWithAHigherFolderThatWasSwapped`.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `test_a_roll_leaves_the_operators_drain_as_it_is` in `tests/cluster/test_operations_overlap.py`.
 
-**Cost.** None.
+**Cost.** A replica of 0.5.0 cannot tell the two marks apart. So if its roll is interrupted and repeated, it stays drained, and the command says so.

@@ -75,6 +75,16 @@ std::string complaint(const Json& replica) {
 }
 
 // Only all three can show that a group is new, but one is enough to show that it is not.
+// A group is formed on its first replica's runtime, which an earlier release may be unable to run.
+void refuse_earlier_releases(const Json& replicas) {
+  const std::string first = text(replicas.front(), "version");
+  for (const Json& replica : replicas) {
+    if (strverscmp(text(replica, "version").c_str(), first.c_str()) >= 0) continue;
+    throw Error("\"{}\" runs an earlier release than \"{}\": restart it with {} before `init`",
+                text(replica, "name"), text(replicas.front(), "name"), first);
+  }
+}
+
 Groups find_empty_groups(const Cluster& cluster, const Groups& groups, Duration limit) {
   Groups empty;
   wait_for_groups(cluster, groups, limit, [&](const config::Group& group, const Json& seen) {
@@ -89,7 +99,9 @@ Groups find_empty_groups(const Cluster& cluster, const Groups& groups, Duration 
       }
       if (!field<bool>(replica, "reachable")) obstacle = complaint(replica);
     }
-    if (obstacle.empty()) empty.push_back(&group);
+    if (!obstacle.empty()) return obstacle;
+    refuse_earlier_releases(seen["replicas"]);
+    empty.push_back(&group);
     return obstacle;
   });
   return empty;

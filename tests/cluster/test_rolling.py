@@ -155,3 +155,13 @@ def test_two_rolls_at_once_take_turns(start_lab, tmp_path):
         failed = lab.understudy("roll", *words, check=False, timeout=300)
         assert failed.returncode == 1 and complaint in failed.stderr
     assert not any(each.get("draining") for each in lab.group()["replicas"])
+
+
+def test_init_refuses_a_runtime_that_a_peer_cannot_run(start_lab):
+    lab = start_lab(EVALUATOR)
+    lab.wipe("a", "b", "c", "g1")
+    lab.start("a", "g1")
+    lab.start("b", "c", program=old_programs("0.5.0") / "understudy")
+    refusal = lab.understudy("init", "--timeout", 20, check=False)
+    assert refusal.returncode == 1 and "an earlier release than" in refusal.stderr
+    assert not replica(lab, "a").get("formed")

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "base/codec.h"
 #include "base/temporary_folder.h"
 #include "runtime/channel/host_questions.h"

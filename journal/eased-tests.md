@@ -5,10 +5,10 @@ Every run had four cores of a machine whose load average was 40 to 90, so none s
 
 | | Test | Result |
 |---|---|---|
-| 1 | A primary resigns beside a backup that is being rebuilt | Hid a bug, which now has an expected failure |
+| 1 | A primary resigns beside a backup that is being rebuilt | Hid a bug, now fixed |
 | 2 | Three upgrades refuse alike | The same |
 | 3 | Three tests that were marked `timed` | One is as strict. **Two are not settled** |
-| 4 | The simulator's `lose_two_logs` | Hid a bug, which now has an expected failure |
+| 4 | The simulator's `lose_two_logs` | Hid a bug, now fixed |
 | 5 | A laggard skips its long log | Less strict. **Not restored** |
 | 6 | The simulator's narrow paths | Less strict. **Not restored** |
 | 7 | The audit's parts for Samba and PostgreSQL | Less strict. **Not restored** |
@@ -22,7 +22,7 @@ Every run had four cores of a machine whose load average was 40 to 90, so none s
 | 15 | Steps that ended early in silence | Counted, and narrowed |
 
 **1.** c48f66ad made the test wait for a restarted backup to count. A story now shows [the stall](bugs/restarted-backup-waits-for-an-unsent-entry.md)
-that it had met, in five seeds of five, and in none without the restart. The cluster test keeps its wait, since it met the stall only by chance.
+that it had met, in five seeds of five, and in none without the restart. The bug is fixed, and the wait is gone.
 
 **2.** c261f369 asked for one refusal where there had been three. A new test holds two upgrades back until the first has refused, and wants all three to name one entry.
 [They never do](bugs/a-late-upgrade-misses-the-refusal.md), in 50 runs of 50. Once that is fixed, `first_refusals` should go.
@@ -31,7 +31,7 @@ that it had met, in five seeds of five, and in none without the restart. The clu
 `exec`'s caller each passed 4 of 4 runs with `-p tests.cluster.stalls`. They [had failed](unsteady-tests.md) 1 of 4 and 1 of 3, so that clears neither, and neither has a deterministic form.
 
 **4.** f3e4ba88 spared a log while the only whole replica was being rebuilt. A story now shows that [such a disk is not enough](bugs/a-disk-in-mid-rebuild-is-not-enough.md),
-in five seeds of five, and that it is if the rebuild has not begun. The simulator keeps its excuse while the bug is open, and counts each use.
+in five seeds of five, and that it is if the rebuild has not begun. The bug is fixed, and the excuse is gone.
 
 **5.** Since 553270ce the laggard is frozen, so this test no longer has a live backup return to a long log. The old form passed its one run here, and rejoined in 2.3 s.
 But it demands a copy where running the log is right too, and had failed 1 of 50 for that. A strict form would bound the time to be ready, by either way.

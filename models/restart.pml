@@ -45,6 +45,7 @@
  *   BY_LATER_EPOCH   or unless the entry in its place is of its epoch or a later one
  *   NO_WITNESSES     a restarted replica votes at once
  *   NO_FLOOR         it learns the epoch from its witnesses, but not the position
+ *   OWN_UNSAID       a witness leaves out all that it logged itself, even if it has shown that
  *   NO_FENCE         on the path with one peer, the gateway's report is taken as it is
  *   NEXT_EPOCH       on that path the gateway fences first, but with the next epoch, not a new era
  *   NO_VOUCHING      a peer that is asked to open an era counts in it at once
@@ -99,7 +100,6 @@
 #define matched(r, p) min(shared(log[r], log[p]), size(log[r]))
 #define position(r, n) (epoch_at(log[r], n) * 4 + (n))
 #define last(r) position(r, size(log[r]))
-#define held(r) max(position(r, durable[r]), floor[r])
 #define threshold(r) max(last(r), floor[r])
 #define acked(leader, r) acks[(leader) * 3 + (r)]
 #ifdef NO_VOUCHING
@@ -346,6 +346,21 @@ inline recover_in_new_era(r, reported) {
   vouched[r] = max(vouched[r], era_of(wanted[r]));
   adopt(r, gateway_epoch);
   recover(r, reported)
+}
+
+/* Into `value`. It leaves out what `p` logged itself and has not shown, which is at least what the
+ * code leaves out. */
+inline testimony_of(p) {
+  value = durable[p];
+  do
+  :: value > 0 &&
+#ifndef OWN_UNSAID
+     !extends(shown, prefix(log[p], value)) &&
+#endif
+     epoch_at(log[p], value) % 3 == p -> value--
+  :: else -> break
+  od;
+  value = max(position(p, value), floor[p])
 }
 
 /* The peer `p` learns of the new incarnation of `r`, and answers. */
@@ -665,7 +680,8 @@ end:
   :: d_step {
       !recovered[r] && (heard[r] & (1 << p)) == 0 && is_witness(p) ->
       testify(r, p);
-      floor[r] = max(floor[r], held(p))
+      testimony_of(p);
+      floor[r] = max(floor[r], value)
     }
 #ifdef LOST_LOGS
   :: d_step {
@@ -676,7 +692,8 @@ end:
   :: d_step { /* What a command was told of is in every whole log. */
       is_fenced(r) && !is_whole(r) && may_lend(p) ->
       acked(p, r) = (recovered[r] -> acked(p, r) : 0);
-      value = max(gateway_stamp, min(held(p), last(p)));
+      testimony_of(p);
+      value = max(gateway_stamp, min(value, last(p)));
       recover_in_new_era(r, value)
     }
 #endif

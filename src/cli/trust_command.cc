@@ -38,6 +38,7 @@ struct Plan {
     std::string name;
     Part part = Part::kLeftOut;
     std::optional<Position> last;  // Releases before 0.6.0 do not say.
+    bool falls_back = false;       // The other members say what it will be then.
 
     bool is_told() const { return part > Part::kEmpty; }
     bool operator==(const Replica&) const = default;
@@ -61,6 +62,27 @@ Plan::Replica plan_for(const Json& seen) {
                  : replica.last > Position{}          ? Part::kOnlyALog
                                                       : Part::kToBeRebuilt;
   return replica;
+}
+
+log::Holdings holdings_in(const Json& seen) {
+  log::Holdings holdings{field<Index>(seen, "first_index"),
+                         {field<Epoch>(seen, "last_epoch"), field<Index>(seen, "last_index")}};
+  if (const Json& reach = member(seen, "reach"); reach.contains("index")) {
+    holdings.reach = {field<Epoch>(reach, "epoch"), field<Index>(reach, "index")};
+  }
+  return holdings;
+}
+
+void plan_fallbacks(const Json& replicas, Plan& plan) {
+  const auto is_unknown = [](const Plan::Replica& each) { return each.is_told() && !each.last; };
+  if (std::ranges::any_of(plan.replicas, is_unknown)) return;
+  std::vector<log::Holdings> all;
+  std::ranges::transform(replicas, std::back_inserter(all), holdings_in);
+  for (size_t i = 0; i < all.size(); ++i) {
+    if (!log::is_stranded(all[i], all)) continue;
+    plan.replicas[i] = {plan.replicas[i].name, all[i].reach ? Part::kDisk : Part::kToBeRebuilt,
+                        all[i].reach.value_or(Position{}), true};
+  }
 }
 
 // The latest log comes last. So wherever the telling ends, any two replicas have that log or have
@@ -114,6 +136,7 @@ Plan make_plan(const Json& group) {
     plan.age = std::max(plan.age, age_of(field<Epoch>(replica, "epoch")));
     if (plan.replicas.back().is_told()) plan.group_id = text(replica, "group_id");
   }
+  plan_fallbacks(group["replicas"], plan);
   return plan;
 }
 
@@ -146,11 +169,12 @@ void warn(const Plan& plan) {
       "not running: left out", "empty: will be rebuilt", "empty: will be rebuilt",
       "its log will be trusted, and its files rebuilt", "its disk will be trusted"};
   std::vector<Row> rows;
-  for (const auto& [name, part, last] : plan.replicas) {
+  for (const auto& [name, part, last, falls_back] : plan.replicas) {
     rows.push_back({name, kFates.at(static_cast<size_t>(part)),
                     last && last->index != 0
                         ? fmt::format("up to entry {} of epoch {}", last->index, last->epoch)
-                        : ""});
+                        : "",
+                    falls_back ? "(it gives up the log of its unfinished rebuild)" : ""});
   }
   fmt::print(
       "{}\nThe group goes on from the log that ends latest, by epoch and then by entry.\n"
@@ -170,6 +194,38 @@ void confirm(const std::string& group) {
   std::string typed;
   std::getline(std::cin, typed);
   if (typed != group) throw Error("nothing was changed");
+}
+
+// Returns the plan as it is afterwards: the same, or with a longer log.
+Plan fall_back(const Cluster& cluster, const config::Group& group, const Plan& plan,
+               Duration limit) {
+  if (std::ranges::none_of(plan.replicas, &Plan::Replica::falls_back)) return plan;
+  for (const Plan::Replica& replica : plan.replicas) {
+    if (!replica.falls_back) continue;
+    const Question question{
+        &cluster.config().replica(replica.name).node(), group.name, {{"op", "fall_back"}}};
+    if (const Answer answer = cluster.ask_all({question}, kLongestAnswer).front(); !answer) {
+      throw Error("replica \"{}\": {}. If the group stays down, run `understudy trust` again",
+                  replica.name, answer.failure);
+    }
+  }
+  wait_until_clear(
+      [&] {
+        const auto is_back = [](const Plan::Replica& now, const Plan::Replica& shown) {
+          return !shown.falls_back || (now.is_told() && !now.falls_back);
+        };
+        const Plan now = make_plan(survey_group(cluster, group));
+        return std::ranges::equal(now.replicas, plan.replicas, is_back)
+                   ? ""
+                   : "a replica has yet to give up its rebuild";
+      },
+      limit);
+  const auto is_as_good = [](const Plan::Replica& now, const Plan::Replica& shown) {
+    return now.part == shown.part && now.last >= shown.last && !now.falls_back;
+  };
+  Plan after = steady_plan(cluster, group, limit);
+  if (std::ranges::equal(after.replicas, plan.replicas, is_as_good)) return after;
+  throw Error("the replicas are no longer as they were shown: run `understudy trust` again");
 }
 
 // Gateways learn of the new age from the replicas, and then forget what clients saw before it.
@@ -221,7 +277,7 @@ void trust(const Options& options) {
     confirm(group.name);
     if (steady_plan(cluster, group, limit) != plan) throw Error("{}", kOvertaken);
   }
-  carry_out(cluster, group, plan, options.keep_connections);
+  carry_out(cluster, group, fall_back(cluster, group, plan, limit), options.keep_connections);
   std::string primary;
   wait_until_clear(
       [&] {

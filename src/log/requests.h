@@ -1,6 +1,7 @@
 // What a Node asks of its disk, as plain data, so that a Store or a simulated disk can serve it.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <variant>
 #include <vector>
@@ -19,6 +20,10 @@ struct Promise {
 
   // Whether the log holds all that it ever acknowledged, as far as the disk can tell.
   bool is_whole() const { return !incomplete && !borrowed; }
+  // For a log that drops entries up to there, which it may have acknowledged.
+  Promise giving_up(Position last) const {
+    return {group, epoch, std::max(floor, last), incomplete, true};
+  }
 
   // The two flags share a number.
   void fields(Writer& archive) const {

@@ -61,6 +61,7 @@ class Core {
   bool serving() const { return leadership_.serving(); }
   bool rests() const { return peers_.rest().is_on(); }
   const log::Node& node() const { return node_; }
+  std::optional<log::Base> checkpoint() const { return server_.stored_base(); }
   const Peers& peers() const { return peers_; }
 
  private:

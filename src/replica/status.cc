@@ -31,6 +31,25 @@ bool is_recomputing(const ReplicaView& replica, Instant now) {
   return replica.server.server_silence(now) >= kSpinning && replica.coroner.is_replaying();
 }
 
+std::string describe_lack_of_state(const ReplicaView& replica) {
+  const log::Node& node = replica.node;
+  bool has_older_state = replica.server.stored_base().has_value();
+  std::vector<std::string> absent;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (slot == replica.settings.slot) continue;
+    const log::PeerView peer = node.peer(slot);
+    has_older_state |= peer.connected && peer.has_state;
+    if (!peer.connected) absent.push_back(replica.settings.names.at(slot));
+  }
+  if (node.leader() || node.state_is_within_reach() || !has_older_state) {
+    return "it is waiting for a checkpoint from a peer";
+  }
+  return fmt::format(
+      "it was being rebuilt, and no checkpoint within reach joins its log. Bring back {}, or go on "
+      "from an older state with `understudy trust`",
+      absent.empty() ? "a disk that has one" : fmt::to_string(fmt::join(absent, " or ")));
+}
+
 }  // namespace
 
 std::string why_not_ready(const ReplicaView& replica, Instant now) {
@@ -38,8 +57,7 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   const ServerLifecycle& server = replica.server;
   if (server.transferring()) return "it is copying a checkpoint from a peer";
   if (std::string obstacle = node.obstacle(); !obstacle.empty()) return obstacle;
-  if (!node.has_state() || node.needs_checkpoint())
-    return "it is waiting for a checkpoint from a peer";
+  if (!node.has_state() || node.needs_checkpoint()) return describe_lack_of_state(replica);
   const Execution* execution = server.execution();
   const Incidents::Record& record = server.record();
   if (const std::optional<Death> death = server.deaths().stuck()) {

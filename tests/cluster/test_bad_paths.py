@@ -3,7 +3,6 @@
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
-from harness.recovery import replica
 from operating import editing, fetch
 
 
@@ -40,8 +39,6 @@ def test_it_resigns_too_while_a_backup_could_not_take_over(start_lab, state):
             (volume / name).unlink()
         (volume / "files").mkdir()  # So no copy ends.
         lab.start(unfit)
-        # Until it has met both peers, it must assume that it had confirmed all that they hold.
-        wait_for(lambda: replica(lab, unfit).get("counts"), "it to count again")
     with lab.connect(7000, timeout=30) as connection:
         primary = lab.primary()
         for backup in set("abc") - {primary}:

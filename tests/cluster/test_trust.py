@@ -8,6 +8,7 @@ from contextlib import contextmanager, suppress
 
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
+from harness.recovery import replica
 from test_witnesses import read, serves_nobody_for_a_while, trust, write
 
 
@@ -123,3 +124,28 @@ def test_connections_end_though_it_was_cut_short_and_the_replica_restarted(start
         with suppress(ConnectionError):
             session.sendall(b"3\n")
             assert session.recv(10) == b""
+
+
+def test_a_disk_in_mid_rebuild_gives_all_that_it_had_before(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], set=['log_size = "16MiB"'])
+    write(lab, data, "confirmed")
+    written = replica(lab, lab.primary())["committed"]
+    wait_for(lambda: replica(lab, "c").get("committed", 0) >= written, "c to have it")
+    lab.stop("c")
+    with lab.connect(7000, timeout=120) as client:
+        for _ in range(32):
+            evaluate(client, "0 #" + "x" * (1 << 20))
+    attachments = lab.machine("c").state_folder / "volume/attachments"
+    hidden = attachments.rename(attachments.with_name("hidden"))
+    attachments.mkdir()  # So no copy ends.
+    lab.start("c")
+    wait_for(lambda: (seen := replica(lab, "c")).get("reach")
+             and seen["reach"]["index"] < seen["first_index"] < seen["committed"], "its rebuild")
+    lab.wipe("a", "b")
+    lab.stop("c")
+    attachments.rmdir()
+    hidden.rename(attachments)
+    lab.start()
+    trust(lab)
+    assert read(lab, data) == "confirmed"
+    lab.wait_ready()

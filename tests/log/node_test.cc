@@ -1,6 +1,5 @@
 // Stories, each about one thing that the log must do. Set LOG_TRACE to see one unfold.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "log/protocol/standing.h"
 #include "tests/log/cluster.h"
@@ -940,11 +939,21 @@ TEST_P(NodeUnsentEntry, IsLeftBehind) {
   EXPECT_TRUE(goes_on_once_a_resigns());
 }
 
-// An expected failure: journal/bugs/restarted-backup-waits-for-an-unsent-entry.md
 TEST_P(NodeUnsentEntry, IsLeftBehindByABackupThatRestarts) {
   restart(b);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on_once_a_resigns()), "goes_on");
+  EXPECT_TRUE(goes_on_once_a_resigns());
   EXPECT_TRUE(cluster.settles(90s)) << "once the paths are mended";
+}
+
+TEST_P(NodeUnsentEntry, IsLeftBehindByABackupThatReturnsAfterTheResignation) {
+  b.crash();
+  cluster.cut_both_ways(a, c, 25s);
+  world.run_for(1s);
+  ASSERT_FALSE(a.leads());
+  cluster.network.heal();
+  for (const Replica* backup : {&b, &c}) cluster.network.narrow(a, *backup, 25s);
+  b.start();
+  EXPECT_TRUE(goes_on_once_a_resigns());
 }
 
 // `c` is down. Its checkpoint has all that clients saw, but the others' logs no longer reach it.
@@ -966,6 +975,13 @@ class NodeLastDisk : public NodeStory {
     for (Replica* lost : {&a, &b}) lost->wipe();
     for (Machine* machine : cluster.machines()) machine->start();
     world.run_for(2s);
+    const Holdings last_disk = c.disk.image.holdings(c.checkpoint);
+    if (is_stranded(last_disk, {&last_disk, 1})) {
+      c.crash();
+      c.disk.image.fall_back(*c.checkpoint);
+      c.start();
+      EXPECT_FALSE(cluster.progresses(10s)) << "without the operator's word";
+    }
     const Trust trust = cluster.survey();
     for (Replica& replica : cluster.replicas) replica.trust(trust);
     return cluster.settles(20s);
@@ -978,13 +994,29 @@ TEST_P(NodeLastDisk, IsEnough) {
   EXPECT_TRUE(recovers_from_c());
 }
 
-// An expected failure: journal/bugs/a-disk-in-mid-rebuild-is-not-enough.md
 TEST_P(NodeLastDisk, IsEnoughInMidRebuild) {
   c.fetches_checkpoints = false;
   c.start();
   world.run_for(2s);
   ASSERT_TRUE(c.node().needs_checkpoint());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(recovers_from_c()), "recovers");
+  EXPECT_TRUE(recovers_from_c());
+}
+
+TEST_P(NodeLastDisk, OnlyOneOfTwoLaggardsGivesUpItsState) {
+  const std::pair old_disk(b.disk.image, b.checkpoint);
+  world.run_for(1s);
+  b.crash();
+  std::tie(b.disk.image, b.checkpoint) = old_disk;
+  for (Replica* laggard : {&b, &c}) {
+    laggard->fetches_checkpoints = false;
+    set_delay(a, *laggard, 100ms);
+    laggard->start();
+  }
+  world.run_for(10s);
+  EXPECT_NE(b.node().has_state(), c.node().has_state());
+  b.fetches_checkpoints = c.fetches_checkpoints = true;
+  gateway.start();
+  EXPECT_TRUE(cluster.settles(20s));
 }
 
 }  // namespace

@@ -39,6 +39,8 @@ class OrderAuditor {
   void host_is_asked(Slot slot, Index entry) const;
   void checkpoint_is_committed(Slot slot, Position position) const;
 
+  void operator_accepts_loss() { answered_ = {}; }
+
   // Whether that replica's runtime has been given an entry that is not committed.
   bool runs_ahead(Slot slot) const;
   // The last entry that a replay must get past: a primary has released it or logged its digest.

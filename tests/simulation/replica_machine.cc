@@ -89,6 +89,17 @@ void ReplicaMachine::order(std::function<void(replica::Core&, Instant)> request)
   });
 }
 
+log::Holdings ReplicaMachine::holdings() const {
+  return disk.image.holdings(checkpoint ? std::optional(checkpoint->note.base) : std::nullopt);
+}
+
+void ReplicaMachine::fall_back() {
+  crash();
+  network_.sever_links_of(*this);
+  disk.image.fall_back(checkpoint ? checkpoint->note.base : log::Base{});
+  start();
+}
+
 void ReplicaMachine::stop() {
   post([this] {
     if (!std::exchange(stopped_, true)) core_->seal();

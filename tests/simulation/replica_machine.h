@@ -28,6 +28,9 @@ class ReplicaMachine : public Machine,
   uint64_t runtime_starts() const { return runtime_starts_; }
   // As `understudy init` does.
   void form();
+  log::Holdings holdings() const;
+  // As `understudy trust` has a stranded replica do.
+  void fall_back();
   // Seals its disk, and takes no more turns. It is up until the caller crashes it.
   void stop();
   // Makes an operator's request, and ignores a refusal.

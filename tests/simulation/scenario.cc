@@ -21,6 +21,7 @@ class Scenario {
 
   void run() {
     if (theme_ == Theme::kLoss) return fail_amid_loss();
+    if (theme_ == Theme::kRebuild) return lose_two_disks_in_mid_rebuild();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kRest) {
       cluster_.make_calm();
@@ -232,6 +233,45 @@ class Scenario {
     world_.count("forced restart tested");
   }
 
+  std::vector<ReplicaMachine*> stranded_replicas() {
+    std::vector<log::Holdings> all;
+    for (const ReplicaMachine& replica : cluster_.replicas) all.push_back(replica.holdings());
+    std::vector<ReplicaMachine*> stranded;
+    for (ReplicaMachine& replica : cluster_.replicas) {
+      if (log::is_stranded(all[replica.slot()], all)) stranded.push_back(&replica);
+    }
+    return stranded;
+  }
+
+  void trust_the_disks(bool keep_connections) {
+    log::Trust trust;
+    for (ReplicaMachine& replica : cluster_.replicas) {
+      if (!replica.is_up()) continue;
+      trust.epoch = std::max(trust.epoch, log::begin_age(replica.core().node().epoch(), 0s));
+      trust.floor = std::max(trust.floor, replica.core().node().last());
+    }
+    for (ReplicaMachine& replica : cluster_.replicas) {
+      replica.order([=](replica::Core& core, Instant now) {
+        core.requests().keep_connections_through(trust, keep_connections);
+        core.requests().trust(trust, now);
+      });
+    }
+  }
+
+  // The entries that a rebuild passed over are on no disk any more. The group must say so, and the
+  // operator must be able to go on from what the replica had before.
+  void give_up_the_rebuild() {
+    expect("a stranded replica names the way out", [&] { return status_says("understudy trust"); });
+    clients_.forgive_resets();
+    cluster_.auditor.order.operator_accepts_loss();
+    for (ReplicaMachine* replica : stranded_replicas()) replica->fall_back();
+    world_.run_for(5s);
+    trust_the_disks(false);
+    outlast_the_exits();
+    expect_progress("a disk in mid-rebuild is enough", clients_.open_eager(), kTimeToRecover);
+    world_.count("recovery from a disk in mid-rebuild tested");
+  }
+
   // Returns false if the group rightly waits for its operator.
   bool recovers() {
     const auto healthy = [&] { return cluster_.is_healthy(); };
@@ -240,18 +280,7 @@ class Scenario {
     if (nemesis_.has_lost_a_disk() && !cluster_.every_gateway_is_witness() &&
         status_says("understudy trust")) {
       world_.count("operator's trust needed");
-      log::Trust trust;
-      for (ReplicaMachine& replica : cluster_.replicas) {
-        if (!replica.is_up()) continue;
-        trust.epoch = std::max(trust.epoch, log::begin_age(replica.core().node().epoch(), 0s));
-        trust.floor = std::max(trust.floor, replica.core().node().last());
-      }
-      for (ReplicaMachine& replica : cluster_.replicas) {
-        replica.order([trust](replica::Core& core, Instant now) {
-          core.requests().keep_connections_through(trust, true);
-          core.requests().trust(trust, now);
-        });
-      }
+      trust_the_disks(true);
     }
     if (!comes_true(healthy, kTimeToRecover) && stalls_over_divergence()) return false;
     if (stalls_for_want_of_luck()) return false;
@@ -577,21 +606,50 @@ class Scenario {
     world_.count("restart beside a dead replica tested");
   }
 
-  // The one that restarts has trimmed what the laggard lacks, and knows nothing of the dead one.
-  void restart_beside_a_laggard(uint16_t port) {
+  // Returns whether the other's log no longer reaches the laggard's, which is still cut off.
+  bool leave_behind(const ReplicaMachine& laggard, const ReplicaMachine& other) {
     constexpr Duration kLong = 1h;
-    const ReplicaMachine& laggard = any_replica();
-    const uint64_t step = random_.between(1, 2);
-    ReplicaMachine& survivor = cluster_.after(laggard, step);
     for (const ReplicaMachine& peer : cluster_.replicas) {
       cluster_.network.cut(peer, laggard, kLong);
       cluster_.network.cut(laggard, peer, kLong);
     }
     const auto is_out_of_reach = [&] {
-      return survivor.disk.image.base.position.index > laggard.disk.image.last().index;
+      return other.disk.image.base.position.index > laggard.disk.image.last().index;
     };
     for (int left = 10; left > 0 && !is_out_of_reach(); --left) send_bulk(4, 500ms);
-    if (is_out_of_reach()) world_.count("restart beside a laggard that needs a checkpoint");
+    return is_out_of_reach();
+  }
+
+  void lose_two_disks_in_mid_rebuild() {
+    cluster_.make_calm();
+    form();
+    open_on_a_whole_group();
+    ReplicaMachine& last = any_replica();
+    leave_behind(last, cluster_.after(last));
+    last.copies_fail_until = Duration::max();
+    cluster_.network.heal();
+    const auto is_being_rebuilt = [&] { return last.holdings().reach != last.holdings().last; };
+    if (!comes_true(is_being_rebuilt, 5s)) return end_early("a rebuild that was not needed");
+    world_.run_for(random_.spread(1ms, 2s));
+    for (const uint64_t step : {1, 2}) {
+      nemesis_.restart(cluster_.after(last, step));
+      lose_log(cluster_.after(last, step), true);
+    }
+    if (random_.one_in(2)) nemesis_.restart(last);
+    nemesis_.wait_out();
+    last.copies_fail_until = {};
+    give_up_the_rebuild();
+    finish_clients();
+  }
+
+  // The one that restarts has trimmed what the laggard lacks, and knows nothing of the dead one.
+  void restart_beside_a_laggard(uint16_t port) {
+    const ReplicaMachine& laggard = any_replica();
+    const uint64_t step = random_.between(1, 2);
+    ReplicaMachine& survivor = cluster_.after(laggard, step);
+    if (leave_behind(laggard, survivor)) {
+      world_.count("restart beside a laggard that needs a checkpoint");
+    }
     cluster_.after(laggard, kReplicas - step).crash();
     survivor.crash();
     cluster_.network.heal();
@@ -656,16 +714,14 @@ class Scenario {
         cut_power(other);
         // Once they have gone on, the third lacks what clients have seen, until it is rebuilt.
         if (random_.one_in(2) && std::ranges::none_of(cluster_.replicas, is_ahead)) {
-          // journal/bugs/a-disk-in-mid-rebuild-is-not-enough.md
-          const bool has_state = whole.checkpoint->index() >= whole.disk.image.base.position.index;
-          has_state ? lose_log(other, random_.one_in(2))
-                    : end_early("losing a log, in mid-rebuild");
+          lose_log(other, random_.one_in(2));
         }
         other.start();
       }
       world_.run_for(random_.spread(100ms, 3s));
     }
     whole.start();
+    if (std::ranges::count(stranded_replicas(), &whole) != 0) return give_up_the_rebuild();
     expect_progress("promise 6: connections resume when the only whole log returns", port,
                     kTimeToRecover);
     world_.count("two lost logs tested");

@@ -58,19 +58,24 @@ std::vector<const Gleaning::Found*> Gleaning::latest_chain() const {
   return chain;
 }
 
-void Gleaning::improve(Survey& survey) const {
+Survey Gleaning::from_checkpoint() const {
   Catalog catalog;
   catalog.apply(Reset{checkpoint_.base});
   for (const Found* found : latest_chain()) catalog.apply(found->entry, found->payload);
-  const Position last = catalog.extent().last;
-  if (catalog.entries().empty() || last <= survey.catalog.extent().last) return;
   Promise promise = promise_;
   promise.group = checkpoint_.group;
-  promise.epoch = std::max(promise.epoch, last.epoch);
+  promise.epoch = std::max(promise.epoch, catalog.extent().last.epoch);
   catalog.apply(promise);
   catalog.apply(note_);
-  survey.catalog = std::move(catalog);
-  survey.segments = segments_;
+  return {.catalog = std::move(catalog), .segments = segments_};
+}
+
+void Gleaning::improve(Survey& survey) const {
+  Survey gleaned = from_checkpoint();
+  const Position last = gleaned.catalog.extent().last;
+  if (gleaned.catalog.entries().empty() || last <= survey.catalog.extent().last) return;
+  survey.catalog = std::move(gleaned.catalog);
+  survey.segments = std::move(gleaned.segments);
 }
 
 }  // namespace understudy::log

@@ -1,4 +1,4 @@
-// What the intact frames of a damaged log hold, wherever they lie. Entries are chained, so those
+// What the intact frames of a log hold, wherever they lie. Entries are chained, so those
 // that continue a checkpoint prove themselves, whatever is lost before them.
 #pragma once
 
@@ -11,6 +11,8 @@ class Gleaning {
   explicit Gleaning(const Foothold& checkpoint) : checkpoint_(checkpoint) {}
 
   void add(const SegmentFile& file, const Frame& frame);
+  // A log that begins at the checkpoint, whatever the last one began at.
+  Survey from_checkpoint() const;
   // Has the survey begin at the checkpoint, if it then ends later.
   void improve(Survey& survey) const;
 

@@ -235,6 +235,12 @@ Survey survey_log(const Path& folder, const std::optional<Foothold>& checkpoint)
   return survey;
 }
 
+Survey glean_log(const Path& folder, const Foothold& checkpoint) {
+  Gleaning gleaning(checkpoint);
+  survey_once(folder, &gleaning);
+  return gleaning.from_checkpoint();
+}
+
 void void_log(const Path& folder) {
   replace_file(segment_path(folder, 0), {});
   std::filesystem::remove(folder / kLabelFile);

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "base/error.h"
-#include "log/disk/catalog.h"
+#include "log/disk/fallback.h"
 #include "log/disk/segment_pool.h"
 
 namespace understudy::log {
@@ -27,10 +27,13 @@ struct Survey {
   std::vector<SegmentFile> spares;
   uint64_t next_number = 0;
   std::string damage;
+  Fallback fallback;
 };
 
 // Labels the folder if it holds no log yet. Throws if the log has another format version.
 Survey survey_log(const Path& folder, const std::optional<Foothold>& checkpoint = {});
+// Only the catalog and the segments, of all entries in the folder that continue the checkpoint.
+Survey glean_log(const Path& folder, const Foothold& checkpoint);
 // Frees its space, and leaves a log that every survey finds damaged.
 void void_log(const Path& folder);
 // Writes an open log's label again if it is damaged, and returns whether it was.

@@ -157,6 +157,17 @@ void thin_out(const Path& folder, const std::vector<Version>& versions) {
   }
 }
 
+Fallback find_fallback(const Path& folder, const Survey& survey, const Foothold& checkpoint) {
+  Fallback fallback(checkpoint.base);
+  if (survey.catalog.base().position.index <= checkpoint.base.position.index) return fallback;
+  const Survey gleaned = glean_log(folder, checkpoint);
+  for (const CatalogEntry& entry : gleaned.catalog.entries()) {
+    if (!survey.segments.contains(entry.payload.sequence)) break;  // Its file is in use again.
+    fallback.add(entry);
+  }
+  return fallback;
+}
+
 }  // namespace
 
 std::vector<Path> logs_set_aside(const Path& folder) {
@@ -194,6 +205,7 @@ OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest
     survey = replace_current(top, found, merged, smallest_segment, largest_segment);
     thin_out(top, found.versions);
   }
+  if (checkpoint) survey.fallback = find_fallback(current, survey, *checkpoint);
   open.log =
       std::make_unique<SegmentLog>(current, std::move(survey), smallest_segment, largest_segment);
 
@@ -203,6 +215,26 @@ OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest
   open.recovered.base = catalog.base();
   for (const CatalogEntry& entry : catalog.entries()) open.recovered.entries.push_back(entry.base);
   return open;
+}
+
+// Until the last of the others is gone, a start takes up the one that ends latest, as before.
+void replace_by_fallback(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment,
+                         const std::optional<Foothold>& checkpoint) {
+  Surveyed found = survey_set_aside(folder);
+  found.add(folder / "current", {});
+  const Merged before = merge(found.versions);
+  Merged after{.extent = {before.extent.promise.giving_up(before.extent.last)},
+               .note_from = before.note_from};
+  const bool has_checkpoint = checkpoint && checkpoint->group == before.extent.promise.group;
+  for (size_t i = 0; i < found.folders.size(); ++i) {
+    found.surveys[i] = has_checkpoint ? glean_log(found.folders[i], *checkpoint) : Survey();
+    const Position last = found.surveys[i].catalog.extent().last;
+    if (last >= after.extent.last)
+      std::tie(after.extent.last, after.entries_from) = std::pair(last, i);
+  }
+  replace_current(folder, found, after, smallest_segment, largest_segment);
+  for (const Path& kept : logs_set_aside(folder)) fs::remove_all(kept);
+  sync_directory(folder);
 }
 
 }  // namespace understudy::log

@@ -19,6 +19,10 @@ struct OpenLog {
 OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment,
                  const std::optional<Foothold>& checkpoint);
 
+// See Store::fall_back().
+void replace_by_fallback(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment,
+                         const std::optional<Foothold>& checkpoint);
+
 // The folders of the logs that were set aside, oldest first.
 std::vector<Path> logs_set_aside(const Path& folder);
 // Whether they now have more to give than the open log holds. It reads all of them.

@@ -56,6 +56,7 @@ SegmentLog::SegmentLog(const Path& folder, Survey survey, uint64_t smallest_segm
       last_checksum_(survey.last_checksum),
       catalog_(std::move(survey.catalog)),
       segments_(std::move(survey.segments)),
+      fallback_(std::move(survey.fallback)),
       pool_(folder, salt_, smallest_segment, largest_segment, survey.spares, survey.next_number) {
   if (segments_.empty()) {
     const std::optional<SegmentFile> spare = pool_.take();
@@ -131,6 +132,7 @@ PlacedFrame SegmentLog::place(std::span<const Record> records) {
   for (const Record& record : records.first(count)) {
     const StoredRecord stored = stored_form(record, catalog_);
     builder.add(stored);
+    fallback_.rescue_from(catalog_, record);
     const auto* entry = std::get_if<Entry>(&record);
     const Location payload{
         sequence, entry ? content_before(offset) + builder.add_payload(entry->payload) : 0};
@@ -181,16 +183,41 @@ uint64_t SegmentLog::oldest_needed() const {
 }
 
 void SegmentLog::release_before(uint64_t sequence) {
-  std::vector<SegmentFile> released;
   while (segments_.begin()->first < sequence) {
     const std::lock_guard lock(mutex_);
     const auto& [oldest, segment] = *segments_.begin();
-    oldest <= condemned_ ? pool_.discard(segment.file) : released.push_back(segment.file);
+    released_[oldest] = segment.file;
     used_bytes_ -= segment.end;
-    taken_bytes_ -= segment.file.size;
     segments_.erase(segments_.begin());
   }
-  if (!released.empty()) pool_.recycle(released, taken_bytes_);
+  recycle();
+  while (fallback_.has_entries() && taken_bytes_ > SegmentPool::usable_part_of(room_)) {
+    fallback_.shorten();
+    recycle();
+  }
+}
+
+void SegmentLog::recycle() {
+  std::vector<SegmentFile> files;
+  std::erase_if(released_, [&](const auto& each) {
+    const auto& [sequence, file] = each;
+    if (fallback_.needs(sequence)) return false;
+    sequence <= condemned_ ? pool_.discard(file) : files.push_back(file);
+    taken_bytes_ -= file.size;
+    return true;
+  });
+  if (!files.empty()) pool_.recycle(files, taken_bytes_);
+}
+
+void SegmentLog::set_room(uint64_t bytes) {
+  room_ = bytes;
+  pool_.set_room(bytes, taken_bytes_);
+}
+
+void SegmentLog::set_checkpoint(const std::optional<Base>& checkpoint) {
+  if (checkpoint == fallback_.checkpoint()) return;
+  fallback_ = Fallback(checkpoint);
+  recycle();
 }
 
 Run SegmentLog::locate(Index first, Index last) const {

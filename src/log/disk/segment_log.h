@@ -47,7 +47,9 @@ class SegmentLog {
   // In the order that they were placed.
   void became_durable(const PlacedFrame& frame);
   // As in Store.
-  void set_room(uint64_t bytes) { pool_.set_room(bytes, taken_bytes_); }
+  void set_room(uint64_t bytes);
+  void set_checkpoint(const std::optional<Base>& checkpoint);
+  std::optional<Base> fallback_end() const { return fallback_.end(); }
   void await_files() { pool_.await_files(); }
   uint64_t written_bytes() const { return written_bytes_; }
 
@@ -73,6 +75,7 @@ class SegmentLog {
   bool may_leave_newest() const;
   uint64_t oldest_needed() const;
   void release_before(uint64_t sequence);
+  void recycle();
 
   const Path folder_;
   const uint64_t salt_;
@@ -90,6 +93,9 @@ class SegmentLog {
   mutable std::mutex mutex_;
   Catalog catalog_;
   std::map<uint64_t, Segment> segments_;
+  Fallback fallback_;
+  std::map<uint64_t, SegmentFile> released_;  // By sequence. They still count as taken.
+  uint64_t room_ = UINT64_MAX;
   SegmentPool pool_;
 };
 

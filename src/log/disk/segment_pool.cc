@@ -22,8 +22,6 @@ constexpr uint64_t kFillingStep = 256 * kKiB;
 constexpr Duration kLongestDisuse = 1h;
 // The oldest, the newest and a spare are partly unused, and must fit in the room too.
 constexpr uint64_t kSegmentsInRoom = 32;
-// Spares leave this part of the room free, since frames lengthen files faster than others go.
-constexpr uint64_t kHeadroomInRoom = 8;
 
 }  // namespace
 
@@ -160,7 +158,7 @@ void SegmentPool::shed(uint64_t taken) {
     return true;
   });
   const Instant stale = Clock::now() - kLongestDisuse;
-  const uint64_t most = room_ - room_ / kHeadroomInRoom;
+  const uint64_t most = usable_part_of(room_);
   while (spares_.size() > 1 && (taken + spare_bytes_ > most || spares_.front().since < stale)) {
     discard(spares_.front().file);
     spare_bytes_ -= spares_.front().file.size;

@@ -32,6 +32,9 @@ class SegmentPool {
               const std::vector<SegmentFile>& spares, uint64_t next_number);
   ~SegmentPool() { closing_ = true; }
 
+  // Files that could go leave the rest free, since frames lengthen others faster than they do.
+  static uint64_t usable_part_of(uint64_t room) { return room - room / 8; }
+
   // Every file is kept open for durable writes, since opening one may wait for the disk. This is
   // for those that the log held at start-up.
   void open(const SegmentFile& file);

@@ -21,6 +21,10 @@ namespace {
 constexpr Duration kPromptWrite = 2ms;
 constexpr Duration kLongestRest = 20ms;
 
+SystemError as_system_error(const std::filesystem::filesystem_error& error) {
+  return {error.code().value(), fmt::format("cannot use {}", error.path1().string())};
+}
+
 }  // namespace
 
 struct Store::State {
@@ -134,10 +138,17 @@ Store::Store(const Path& folder, EventLoop& loop, const Options& options) try
           open_log(folder, options.smallest_segment, options.largest_segment, options.checkpoint),
           loop)) {
 } catch (const std::filesystem::filesystem_error& error) {
-  throw SystemError(error.code().value(), fmt::format("cannot use {}", error.path1().string()));
+  throw as_system_error(error);
 }
 
 Store::~Store() = default;
+
+void Store::fall_back(const Path& folder, const Options& options) try {
+  replace_by_fallback(folder, options.smallest_segment, options.largest_segment,
+                      options.checkpoint);
+} catch (const std::filesystem::filesystem_error& error) {
+  throw as_system_error(error);
+}
 
 Recovered Store::take_recovered() {
   return std::exchange(state_->recovered, {});
@@ -181,6 +192,15 @@ std::vector<DiskResult> Store::await_results() {
 
 void Store::set_room(uint64_t bytes) {
   state_->log->set_room(bytes);
+}
+
+void Store::set_checkpoint(const std::optional<Base>& checkpoint) {
+  state_->log->set_checkpoint(checkpoint);
+}
+
+std::optional<Position> Store::fallback_end() const {
+  const std::optional<Base> end = state_->log->fallback_end();
+  return end ? std::optional(end->position) : std::nullopt;
 }
 
 void Store::await_files() {

@@ -26,6 +26,10 @@ class Store {
   // Unfinished writes may be dropped.
   ~Store();
 
+  // Replaces a closed log by the entries that continue the checkpoint, or by an empty one. It keeps
+  // its old end as a borrowed floor.
+  static void fall_back(const Path& folder, const Options& options);
+
   // What the constructor found. Call it once.
   Recovered take_recovered();
 
@@ -42,6 +46,11 @@ class Store {
 
   // Files that the log has no use for at present are deleted so that it stays within this.
   void set_room(uint64_t bytes);
+  // If the log begins again beyond this, the entries that followed it stay on the disk, as far as
+  // the room allows. Call it before flush().
+  void set_checkpoint(const std::optional<Base>& checkpoint);
+  // The least that fall_back() would reach. Nothing without a checkpoint.
+  std::optional<Position> fallback_end() const;
   // Blocks until the files that are being made or deleted in the background have been.
   void await_files();
 

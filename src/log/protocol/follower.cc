@@ -83,10 +83,7 @@ void Follower::receive(const Rebase& rebase, bool has_state) {
 // replica acknowledged. The log is not whole until it has passed that base again.
 void Follower::start_again_from(const Base& base) {
   if (const Position given_up = history_.base().position; base.position < given_up) {
-    Promise promise = history_.promise();
-    promise.floor = std::max(promise.floor, given_up);
-    promise.borrowed = true;
-    history_.set_promise(promise);
+    history_.set_promise(history_.promise().giving_up(given_up));
   }
   history_.reset(base);
   matched_ = 0;

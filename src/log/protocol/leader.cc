@@ -102,6 +102,7 @@ void Leader::tick(Instant now) {
     const Peer& other = peers_.other_than(peer.slot);
     const bool undisturbed = !other.connected || !followers_[other.slot].pace;
     promptness_[peer.slot].update(matched(peer.slot), history_.last_index(), undisturbed, now);
+    if (index_if_held(peer.status.last) >= rebased_at_[peer.slot]) rebased_at_[peer.slot].reset();
   }
   for (const Peer& peer : peers_) {
     if (peer.connected && peer.data_up && replicate(peer, now)) deadline_ = now;
@@ -215,7 +216,8 @@ std::vector<Entry> Leader::take_batch(Slot slot) {
 
 // A peer that has not been heard since this replica started may have been waiting for a checkpoint.
 bool Leader::state_is_safe_without(const Peer& peer) const {
-  return delivery_.has_state() && peers_.other_than(peer.slot).status.has_state;
+  const Peer& other = peers_.other_than(peer.slot);
+  return delivery_.has_state() && other.status.has_state && !rebased_at_[other.slot];
 }
 
 Index Leader::index_if_held(Position position) const {
@@ -252,6 +254,7 @@ void Leader::send_rebase(const Peer& peer, Index after) {
   start_round(follower, after);
   follower.asked = true;
   follower.held_back = cause == Rebase::Cause::kBehindAndNeeded && peer.status.has_state;
+  if (cause != Rebase::Cause::kBehindAndNeeded) rebased_at_[peer.slot] = after;
   peers_.send(peer.slot, Channel::kData, Rebase{follower.round, history_.at(after), cause});
 }
 

@@ -82,6 +82,8 @@ class Leader {
   Index epoch_start_;
   std::array<Progress, kReplicas> followers_;
   std::array<Promptness, kReplicas> promptness_;
+  // A Rebase that may cost that peer its state, until its Status shows what came of it.
+  std::array<std::optional<Index>, kReplicas> rebased_at_;
   std::optional<HandOver> hand_over_;
   std::optional<Slot> quickest_;  // One follower's receipt is enough to run an entry.
   Hints hints_;

@@ -27,7 +27,7 @@ struct Status {
   bool has_state = false;  // Whether its log joins up with a checkpoint.
   bool led = false;        // Whether it hears a leader.
   Position last;
-  Position held;  // Its last durable entry, or its floor if that is higher.
+  Position held;  // Its last durable entry that a client may know of, or its floor if higher.
   Epoch durable_epoch = 0;
   Epoch wanted_epoch = 0;  // If not zero, asks the receiver to open this era.
   Index commit = 0;

@@ -44,6 +44,7 @@ struct Node::State {
     if (election.role() != Role::kLeader) {
       leader.reset();
     } else if (!leader) {
+      standing.begin_to_lead();
       leader.emplace(options, history, peers, delivery);
     }
   }
@@ -389,6 +390,10 @@ void Node::forget_checkpoint() {
 
 bool Node::has_state() const {
   return state_->delivery.has_state();
+}
+
+bool Node::state_is_within_reach() const {
+  return state_->standing.state_is_within_reach();
 }
 
 std::optional<CheckpointNeed> Node::needs_checkpoint() const {

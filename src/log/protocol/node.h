@@ -109,6 +109,8 @@ class Node {
   void forget_checkpoint();
   // Whether the checkpoint joins up with the log. If not, nothing is delivered.
   bool has_state() const;
+  // Whether it or a connected peer has one that can be taken as far as its log.
+  bool state_is_within_reach() const;
   // Set when a checkpoint is needed and a connected peer has one. The leader is preferred.
   std::optional<CheckpointNeed> needs_checkpoint() const;
 

@@ -96,6 +96,12 @@ void Standing::seal() {
   if (keeper && counts()) memo_.seal = {options_.incarnation, history_.epoch(), keeper->slot};
 }
 
+void Standing::begin_to_lead() {
+  const Position last = history_.last().position;
+  const bool goes_on = reign_ && reign_->last_epoch == last.epoch;
+  reign_ = {history_.epoch(), goes_on ? reign_->inherited : last};
+}
+
 bool Standing::in_group(const Peer& peer) const {
   return peer.connected && peer.group != 0 && peer.group == history_.promise().group;
 }
@@ -315,12 +321,20 @@ bool Standing::may_stand() const {
          state_is_within_reach();
 }
 
+// A floor beyond this could stall the group for nothing. Entries that are only in memory may
+// vanish. Those that this replica logged and never committed reach a client only through a later
+// leader, who testifies for itself.
+Position Standing::may_have_been_confirmed() const {
+  const Position durable = history_.durable_position();
+  if (!reign_ || reign_->last_epoch != history_.last().position.epoch) return durable;
+  return std::min(durable, std::max(history_.at(history_.commit()).position, reign_->inherited));
+}
+
 void Standing::testify(Status& status) const {
   status.counts = counts();
   status.witness = history_.promise().group != 0 && !history_.promise().incomplete;
   status.whole = history_.promise().is_whole();
-  // Entries that are only in memory could vanish, and leave the peer with a floor beyond every log.
-  status.held = std::max(history_.durable_position(), history_.promise().floor);
+  status.held = std::max(may_have_been_confirmed(), history_.promise().floor);
   status.last = history_.last().position;
   // Its log ends late, but is worth less than any that has the entry.
   if (memo_.lost) status = {};

@@ -38,6 +38,8 @@ class Standing {
   void found();
   void trust(const Trust& trust);
   void seal();
+  // Before the entry that opens its epoch.
+  void begin_to_lead();
   const Memo& memo() const { return memo_; }
 
   // The epoch that the gateways, a peer's request or this replica's own new era call for.
@@ -56,12 +58,20 @@ class Standing {
   }
   // The least that a candidate's log must reach to get this replica's vote.
   Position vote_threshold() const;
+  bool state_is_within_reach() const;
   bool may_stand() const;
   // Fills in what this replica tells its peers as their witness.
   void testify(Status& status) const;
   std::string obstacle(bool has_leader) const;
 
  private:
+  // Epochs that this incarnation has led, with no other leader's entry between.
+  struct Reign {
+    Epoch last_epoch = 0;
+    Position inherited;
+  };
+
+  Position may_have_been_confirmed() const;
   bool is_vouched_for() const;
   bool in_group(const Peer& peer) const;
   bool is_witness(const Peer& peer) const;
@@ -76,7 +86,6 @@ class Standing {
   Epoch highest_era_on_two_disks() const;
   bool has_peer_to_go_on_with() const;
   bool floor_is_out_of_reach() const;
-  bool state_is_within_reach() const;
 
   void note_losses();
   void hear_peers(Instant now);
@@ -92,6 +101,7 @@ class Standing {
   const Delivery& delivery_;
   std::vector<std::optional<GatewayReport>> gateways_;
   Memo memo_;
+  std::optional<Reign> reign_;
   uint64_t resets_at_loss_ = 0;
   bool recovered_ = false;
   // The first epoch of the latest era that every future set of witnesses is sure to know of.

@@ -15,6 +15,13 @@ constexpr Duration kTimePerEra = kTimePerAge / int64_t{kEpochsPerAge / kEpochsPe
 
 }  // namespace
 
+bool is_stranded(const Holdings& own, std::span<const Holdings> all) {
+  const auto joins = [&](const Holdings& other) {
+    return &other != &own && other.reach && other.reach->index >= own.first;
+  };
+  return own.reach.value_or(Position{}) != own.last && std::ranges::none_of(all, joins);
+}
+
 Epoch begin_age(Epoch known, Duration since_1970) {
   const Duration time = std::clamp(since_1970, kFirstAge, kLastTimedAge) - kFirstAge;
   const Epoch timed =

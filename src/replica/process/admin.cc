@@ -157,6 +157,8 @@ json Admin::answer(const std::string& operation, const json& request) {
   } else if (operation == "drain") {
     process_.state().set_draining(request.at("on"), request.value("for_roll", false));
     requests.drain(process_.state().draining());
+  } else if (operation == "fall_back") {
+    process_.fall_back();
   } else if (operation == "trust") {
     trust(process_.core(), trust_in(request, process_), request);
   } else if (operation == "keep_connections") {

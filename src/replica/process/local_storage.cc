@@ -26,6 +26,10 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
       fetcher_(loop, core, scrubber_, state.volume()),
       examiner_(loop, core, state.volume()) {}
 
+void LocalStorage::fall_back(const StateFolder& state) {
+  log::Store::fall_back(state.log(), {.checkpoint = foothold_in(state)});
+}
+
 void LocalStorage::configure() {
   store_.set_room(log_room());
   scrubber_.configure(membership_);
@@ -42,9 +46,15 @@ void LocalStorage::hand_in_results() {
 }
 
 void LocalStorage::turn(Instant now) {
+  store_.set_checkpoint(core_.checkpoint());
   scrubber_.follow(core_.soundness(now));
   fetcher_.watch_source();
   disk_watcher_.set_resting(core_.rests());
+}
+
+log::Holdings LocalStorage::holdings() const {
+  const log::Node& node = core_.node();
+  return {node.first_index(), node.last(), node.has_state() ? node.last() : store_.fallback_end()};
 }
 
 uint64_t LocalStorage::log_size() const {

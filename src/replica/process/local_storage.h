@@ -21,6 +21,9 @@ class LocalStorage final : public Storage {
   // It does not touch `core` before the loop runs.
   LocalStorage(EventLoop& loop, Core& core, const Membership& membership, const StateFolder& state);
 
+  // See log::Store::fall_back().
+  static void fall_back(const StateFolder& state);
+
   log::Recovered take_recovered() { return store_.take_recovered(); }
   // Call it whenever the membership has changed.
   void configure();
@@ -38,6 +41,7 @@ class LocalStorage final : public Storage {
   std::vector<Index> checkpoints_being_read() const;
   void hang_up_on_readers() { source_.hang_up_on_readers(); }
 
+  log::Holdings holdings() const;
   uint64_t log_size() const;
   uint64_t volume_room() const;
   std::optional<CheckpointFetcher::Progress> transfer() const { return fetcher_.progress(); }

@@ -86,6 +86,10 @@ json scrub_json(const Scrubber::Figures& scrub) {
           {"damaged_blocks", scrub.blocks_damaged}};
 }
 
+json position_json(Position position) {
+  return {{"epoch", position.epoch}, {"index", position.index}};
+}
+
 json program_json(const runtime::ProgramId& program) {
   return {{"release", program.release}, {"hash", program.hash_in_hex()}};
 }
@@ -111,6 +115,7 @@ json status_json(Process& process) {
   const Status status = process.core().status(Clock::now());
   runtime::Launcher* runtime = process.runtime().launcher();
   const runtime::ServerUse use = process.runtime().server_use();
+  const log::Holdings holdings = process.storage().holdings();
   json keys = json::array();
   for (const link::Key& key : membership.keys) keys.push_back(key.fingerprint());
   return {
@@ -142,8 +147,10 @@ json status_json(Process& process) {
       {"unpublished_ports", unpublished(status.listening_ports, membership.group())},
       {"connections", status.tcp.connections},
       {"lag_ms", to_milliseconds(status.lag)},
-      {"last_epoch", process.core().node().last().epoch},
-      {"last_index", process.core().node().last().index},
+      {"last_epoch", holdings.last.epoch},
+      {"last_index", holdings.last.index},
+      {"first_index", holdings.first},
+      {"reach", or_null(holdings.reach, position_json)},
       {"committed", status.committed},
       {"executed", status.executed},
       {"gateways_reached", status.gateways_reached},

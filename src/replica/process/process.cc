@@ -79,16 +79,26 @@ void Process::accept(const link::Hello& hello, link::Link link) {
   links_.accept(hello, std::move(link));
 }
 
-void Process::run() {
+void Process::fall_back() {
+  if (core_.node().leader() || core_.node().state_is_within_reach()) {
+    throw Error("it can be rebuilt after all");
+  }
+  report_warning("the operator gives up this replica's rebuild, for what it had before");
+  falls_back_ = true;
+}
+
+Process::End Process::run() {
   service::notify_started();
   do {
     turn();
+    if (falls_back_ && !stop_by_) return End::kFallsBack;
     const Instant now = Clock::now();
     const Instant deadline = std::min({core_.deadline(now), hub_.deadline(), storage_.deadline()});
     stages_.turn(now, deadline);
     loop_.wait(deadline > now && runtime_.may_sleep() ? deadline : now);
   } while (!may_exit(Clock::now()));
   seal();
+  return End::kStopped;
 }
 
 // Without the seal, the next start needs more witnesses, and that is all.

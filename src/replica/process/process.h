@@ -16,8 +16,14 @@ class Process {
  public:
   Process(Membership membership, const StateFolder& state);
 
-  // Returns after SIGTERM, once the replica has handed over if it could.
-  void run();
+  enum class End : uint8_t {
+    kStopped,    // After SIGTERM, once the replica has handed over if it could.
+    kFallsBack,  // LocalStorage::fall_back() is to follow, and then a new Process.
+  };
+
+  End run();
+  // Throws unless the replica has no state, and no leader to give it one.
+  void fall_back();
 
   // Throws, and changes nothing, if the file is bad or the change needs a restart.
   void reread_configuration();
@@ -57,6 +63,7 @@ class Process {
   link::Listener listener_;
   std::optional<service::MetricsServer> metrics_;
   std::optional<Instant> stop_by_;
+  bool falls_back_ = false;
 };
 
 }  // namespace understudy::replica

@@ -64,6 +64,10 @@ class ServerLifecycle {
   // How far the server has come.
   LogPlace run() const;
   std::optional<Index> checkpoint() const;
+  // The same, also while a copy is to replace it.
+  std::optional<log::Base> stored_base() const {
+    return checkpoint_ ? std::optional(checkpoint_->base) : std::nullopt;
+  }
   // Of the checkpoint that the present life began with.
   Index restored_index() const { return restored_; }
   // The parts of it that concern the copy of the server.

@@ -51,6 +51,12 @@ log::Recovered DiskImage::recover() const {
   return recovered;
 }
 
+log::Holdings DiskImage::holdings(const std::optional<log::Base>& checkpoint) const {
+  if (!checkpoint) return {base.position.index, last()};
+  const bool joins = checkpoint == base || std::ranges::count(recover().entries, *checkpoint) != 0;
+  return {base.position.index, last(), joins ? last() : checkpoint->position};
+}
+
 Duration Disk::next_delay(uint64_t bytes) {
   const Duration work =
       world_.random.between(latency / 2, latency * 2) + time_for(bytes, bytes_per_second);

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "log/protocol/trust.h"
 #include "log/requests.h"
 #include "tests/simulation/world/machine.h"
 
@@ -12,6 +13,12 @@ namespace understudy::simulation {
 struct DiskImage {
   void apply(const log::Record& record);
   log::Recovered recover() const;
+  // As log::Store does, if it had room to keep no entry.
+  void fall_back(const log::Base& checkpoint) {
+    promise = promise.giving_up(last());
+    apply(log::Reset{checkpoint});
+  }
+  log::Holdings holdings(const std::optional<log::Base>& checkpoint) const;
   Position at(Index index) const {
     return index == base.position.index ? base.position
                                         : entries.at(index - base.position.index - 1).position;

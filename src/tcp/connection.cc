@@ -502,7 +502,7 @@ void Connection::send(Pieces& batch, Instant now) {
   } else if (record_.aborted) {
     send_bare(batch, reset());
     ++context_.counters.resets_sent;
-    ending_ = Ending::kReset;
+    ending_ = Ending::kAbandoned;
   } else if (prompt_due_) {
     --segment.sequence;
     send_bare(batch, segment);

@@ -48,11 +48,11 @@ Leader::Leader(const Stack::Options& options, Table& table, Stack::Counters& cou
       flows_(table.rows().size(), options.seed),
       last_id_(table.commons().last_id),
       last_barrier_(table.commons().last_barrier),
-      abandoned_(table.abandoned()),
       announce_at_(now) {
   context_.clock.advance(context_.events, now);
   first_barrier_ = barrier(now);
   inherit(now);
+  for (const Table::Abandoned& abandoned : table.abandoned()) farewells_.add(abandoned, 0, now);
 }
 
 Leader::~Leader() {
@@ -95,25 +95,26 @@ void Leader::announce_some(Instant now) {
     }
     unannounced_.pop_front();
   }
-  for (size_t i = 0; i < kAnnouncementsPerMillisecond && !abandoned_.empty(); ++i) {
-    announce_end(abandoned_.back());
-    abandoned_.pop_back();
-  }
 }
 
-// A client that is beyond its last logged acknowledgment ignores the reset (RFC 5961, 3.2). But it
-// answers the probe that follows, and that answer draws a reset with the right number.
-void Leader::announce_end(const Table::Abandoned& abandoned) {
+bool Leader::announce_end(const Table::Abandoned& abandoned, unsigned tries) {
   const Handshake& handshake = abandoned.handshake;
-  if (flows_.contains(flow_key(handshake))) return;
-  Segment segment{handshake.local, handshake.peer,
-                  to_wire(handshake.local_isn, abandoned.acknowledged),
-                  to_wire(handshake.peer_isn, abandoned.received), kRst | kAck};
-  send_loose(segment, abandoned.route);
-  --segment.sequence;
-  segment.flags = kAck;
-  if (handshake.timestamp) segment.timestamps = {context_.clock.value(handshake)};
-  send_loose(segment, abandoned.route);
+  if (flows_.contains(flow_key(handshake)) || dialer_.contains(flow_key(handshake))) return false;
+  const Segment reset{handshake.local, handshake.peer,
+                      to_wire(handshake.local_isn, abandoned.acknowledged),
+                      to_wire(handshake.peer_isn, abandoned.received), kRst | kAck};
+  Segment probe = reset;
+  --probe.sequence;
+  probe.flags = kAck;
+  if (handshake.timestamp) probe.timestamps = {context_.clock.value(handshake)};
+  std::vector<Route> routes;
+  if (tries > 0) routes = routes_besides(abandoned.route, tries - 1);
+  routes.push_back(abandoned.route);
+  for (const Route route : routes) {
+    send_loose(reset, route);
+    send_loose(probe, route);
+  }
+  return true;
 }
 
 Connection* Leader::find(StreamId id) const {
@@ -122,7 +123,12 @@ Connection* Leader::find(StreamId id) const {
 }
 
 void Leader::on_committed(const Event& event, Table::Row* row, Instant now) {
-  if (row == nullptr) return;
+  if (row == nullptr) {
+    const auto& abandoned = table_.abandoned();
+    if (!abandoned.empty() && abandoned.back().id == event.id)
+      farewells_.add(abandoned.back(), 1, now);
+    return;
+  }
   if (event.opens()) adopt(*row, false, now);
   if (row->control && row->control->on_committed(event, now)) settle(*row->control, now);
 }
@@ -226,6 +232,7 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
 // Only the barrier can tell us that we still lead, and know of every port and connection.
 bool Leader::receive_stray(const Segment& segment, Route route, bool redelivered, Instant now) {
   if (segment.opens() && open(segment, route, now)) return true;
+  if (segment.has(kRst)) farewells_.remove(flow_key(segment));
   const bool closed = context_.commons.port_state(segment.destination) == PortState::kClosed;
   if (segment.has(kRst) || held_.size() >= kMaxHeldStrays) return false;
   // RFC 9293, 3.10.7.2: an open port ignores whatever acknowledges nothing.
@@ -344,7 +351,7 @@ void Leader::give_up(Connection& connection, Instant now) {
   // The decision is this leader's own, so the client hears of it only once it is committed.
   if (connection.pool() != Kind::kHalfOpen) {
     held_.push_back({barrier(now), connection.reset(), connection.outlet()});
-    for (const Route route : routes_besides(connection.outlet(), connection)) {
+    for (const Route route : routes_besides(connection.outlet(), connection.count_search())) {
       held_.push_back({barrier(now), connection.reset(), route});
     }
   }
@@ -415,9 +422,16 @@ void Leader::tell_those_on(std::span<const Route> routes, void (Connection::*new
   }
 }
 
-std::vector<Route> Leader::routes_besides(Route own, Connection& connection) const {
+void Leader::note_return(std::span<const Route> routes, Instant now) {
+  tell_those_on(routes, &Connection::on_return, now);
+  for (const Table::Abandoned& abandoned : table_.abandoned()) {
+    if (std::ranges::count(routes, abandoned.route) > 0) farewells_.add(abandoned, 0, now);
+  }
+}
+
+std::vector<Route> Leader::routes_besides(Route own, size_t search) const {
   constexpr size_t kRoutesAtOnce = 4;
-  const size_t first = connection.count_search() * kRoutesAtOnce;
+  const size_t first = search * kRoutesAtOnce;
   std::vector<Route> others;
   for (size_t i = 0; i < std::min(kRoutesAtOnce, open_routes_.size()); ++i) {
     const Route route = open_routes_[(first + i) % open_routes_.size()];
@@ -433,12 +447,12 @@ void Leader::seek_client(Connection& connection, Search search, Route heard_on, 
   if (search == Search::kCopy) {
     const Route outlet = connection.outlet();
     if (heard_on != outlet) send_loose(connection.bare(), heard_on);
-    for (const Route route : routes_besides(outlet, connection)) {
+    for (const Route route : routes_besides(outlet, connection.count_search())) {
       if (route != heard_on) send_loose(connection.bare(), route);
     }
     return;
   }
-  const std::vector<Route> probed = routes_besides(connection.route(), connection);
+  const std::vector<Route> probed = routes_besides(connection.route(), connection.count_search());
   for (const Route route : probed) send_loose(connection.probe(), route);
   if (connection.outlet() != connection.route()) Scheduler::remove(connection);
   connection.on_sought(probed, now);
@@ -458,6 +472,7 @@ void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
   }
   dialer_.run_timers(now);
   courier_.run_timers(now);
+  farewells_.run_timers(now);
   if (announce_at_ <= now) announce_some(now);
   trim_pools(now);
 }
@@ -488,8 +503,9 @@ void Leader::transmit(const Stack::Outlet& outlet, Instant now) {
 
 Instant Leader::deadline() const {
   if (scheduler_.ready()) return Instant();
-  Instant deadline = std::min({timers_.deadline(), dialer_.deadline(), courier_.deadline()});
-  if (!unannounced_.empty() || !abandoned_.empty()) deadline = std::min(deadline, announce_at_);
+  Instant deadline = std::min(
+      {timers_.deadline(), dialer_.deadline(), courier_.deadline(), farewells_.deadline()});
+  if (!unannounced_.empty()) deadline = std::min(deadline, announce_at_);
   // Events that are overdue wait for the log to take them, not for a time.
   const Instant events_due = context_.events.due();
   return events_due > timers_run_at_ ? std::min(deadline, events_due) : deadline;

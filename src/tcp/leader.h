@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "tcp/admission.h"
+#include "tcp/farewells.h"
 #include "tcp/flows.h"
 #include "tcp/outbound.h"
 #include "tcp/scheduler.h"
@@ -28,6 +29,7 @@ class Leader {
   void excuse(std::optional<Route> route, Duration time) {
     (route ? context_.excused[*route] : context_.excused_everywhere) += time;
   }
+  void note_return(std::span<const Route> routes, Instant now);
   void run_timers(Instant now, std::span<const Route> open_routes);
   size_t pending_event_bytes() const;
   bool events_are_urgent(Instant now) const { return context_.events.due() <= now; }
@@ -54,7 +56,7 @@ class Leader {
   Connection& adopt(Table::Row& row, bool inherited, Instant now);
   void inherit(Instant now);
   void announce_some(Instant now);
-  void announce_end(const Table::Abandoned& abandoned);
+  bool announce_end(const Table::Abandoned& abandoned, unsigned tries);
   Connection* find(StreamId id) const;
   Pool& pool(Connection::Pool kind) { return pools_[static_cast<size_t>(kind)]; }
 
@@ -76,7 +78,7 @@ class Leader {
   uint64_t barrier(Instant now);
   void on_passed(uint64_t serial, Instant now);
   void release(const Held& held, Instant now);
-  std::vector<Route> routes_besides(Route own, Connection& connection) const;
+  std::vector<Route> routes_besides(Route own, size_t search) const;
   void seek_client(Connection& connection, Connection::Search search, Route heard_on, Instant now);
   void send_loose(Segment segment, Route route);
 
@@ -100,7 +102,7 @@ class Leader {
   bool barrier_is_pending_ = false;  // The last one has not been taken yet.
 
   std::deque<StreamId> unannounced_;
-  std::vector<Table::Abandoned> abandoned_;  // Whose clients are yet to be told.
+  Farewells farewells_{std::bind_front(&Leader::announce_end, this)};
   Instant announce_at_;
   std::vector<Route> open_routes_;
   Ways ways_{open_routes_};

@@ -42,7 +42,7 @@ enum class Ending : uint8_t {
   kClosed,
   kReset,
   kTimedOut,
-  kAbandoned,  // While nobody led, so the next leader must tell the client.
+  kAbandoned,  // By the server, or while nobody led. The client may not know.
 };
 
 // Why a peer was not reached.

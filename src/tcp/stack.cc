@@ -76,7 +76,7 @@ void Stack::note_stall(std::span<const Route> routes, Instant now) {
 }
 
 void Stack::note_return(std::span<const Route> routes, Instant now) {
-  state_->leading().tell_those_on(routes, &Connection::on_return, now);
+  state_->leading().note_return(routes, now);
 }
 
 Events Stack::abandon_all() const {

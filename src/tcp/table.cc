@@ -36,7 +36,7 @@ uint64_t Table::word_of(const FlowKey& flow) const {
 
 Table::Row* Table::apply(const Event& event, Instant now) {
   commons_.apply(event);
-  if (std::holds_alternative<event::Barrier>(event.what)) abandoned_ = std::vector<Abandoned>();
+  if (std::holds_alternative<event::Barrier>(event.what)) trim_abandoned(now);
   if (event.id == 0) return nullptr;
   if (event.opens()) {
     tally((rows_[event.id] = std::make_unique<Row>())->record, 1);
@@ -45,7 +45,7 @@ Table::Row* Table::apply(const Event& event, Instant now) {
   INVARIANT(row != nullptr);
   if (const auto* ended = std::get_if<event::Ended>(&event.what)) {
     INVARIANT(!row->control);
-    erase(row->record, ended->how);
+    erase(row->record, ended->how, now);
     return nullptr;
   }
   if (std::holds_alternative<event::Established>(event.what)) {
@@ -88,7 +88,15 @@ void Table::note_end(const Record& record, Ending how) {
   numbers_.note_end(word_of(flow_key(record.handshake)), to_wire(record.handshake.local_isn, end));
 }
 
-void Table::erase(const Record& record, Ending how) {
+// All that one entry ends are kept, however many.
+void Table::trim_abandoned(Instant now) {
+  while (!abandoned_.empty() &&
+         now - abandoned_.front().at > (abandoned_.size() > kMostAbandoned ? 0min : 2min)) {
+    abandoned_.pop_front();
+  }
+}
+
+void Table::erase(const Record& record, Ending how, Instant now) {
   note_end(record, how);
   const Handshake& handshake = record.handshake;
   // A half-open connection's SYN may rightly come again.
@@ -96,9 +104,11 @@ void Table::erase(const Record& record, Ending how) {
   if (how == Ending::kClosed) {
     ended_.add(word_of(flow_key(handshake)),
                to_wire(handshake.peer_isn, record.input.acknowledgment()));
-  } else if (how == Ending::kAbandoned && !record.delivered()) {
-    abandoned_.push_back(
-        {handshake, record.path.route, record.acknowledged, record.input.acknowledgment()});
+  } else if (!record.delivered() &&
+             (how == Ending::kAbandoned || (how == Ending::kTimedOut && record.established))) {
+    abandoned_.push_back({record.id, handshake, record.path.route, record.acknowledged,
+                          record.input.acknowledgment(), now});
+    trim_abandoned(now);
   }
   tally(record, -1);
   rows_.erase(StreamId{record.id});

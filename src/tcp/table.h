@@ -48,11 +48,14 @@ class Table {
 
   // What it takes to tell a client that its connection is gone.
   struct Abandoned {
+    StreamId id = 0;
     Handshake handshake;
     Route route = 0;
     Offset acknowledged = 0;
     Offset received = 0;
+    Instant at;
   };
+  static constexpr size_t kMostAbandoned = 16384;
 
   Table(Reader description, uint64_t seed);
 
@@ -62,8 +65,8 @@ class Table {
   size_t in_time_wait() const { return in_time_wait_; }
   size_t outbound() const { return outbound_; }  // Without those in TIME-WAIT.
   Instant active_at() const { return active_at_; }
-  // Those since the last barrier, which every leader logs first.
-  const std::vector<Abandoned>& abandoned() const { return abandoned_; }
+  // The latest connections that we ended, the oldest first.
+  const std::deque<Abandoned>& abandoned() const { return abandoned_; }
 
   Row* find(StreamId id) const {
     const auto found = rows_.find(id);
@@ -95,7 +98,8 @@ class Table {
   template <class Message>
   Row* update(Row& row, const Message& message, Instant now);
   void tally(const Record& record, int step);
-  void erase(const Record& record, Ending how);
+  void erase(const Record& record, Ending how, Instant now);
+  void trim_abandoned(Instant now);
 
   uint64_t seed_;
   Commons commons_;
@@ -103,7 +107,7 @@ class Table {
   Recollection<> ended_;
   Recollection<uint16_t> known_;  // A mistake costs only a place among the half-open.
   InitialNumbers numbers_;
-  std::vector<Abandoned> abandoned_;
+  std::deque<Abandoned> abandoned_;
   size_t half_open_ = 0;
   size_t in_time_wait_ = 0;
   size_t outbound_ = 0;

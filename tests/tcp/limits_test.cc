@@ -154,6 +154,7 @@ TEST_F(Limits, NoMoreClientsGetInWhileClosedConnectionsHoldHalfTheMemory) {
   EXPECT_NEAR(held, 8 * kMiB, 100 * kKiB);
   EXPECT_EQ(stack().counters().resets_sent, 0);
   for (int turn = 0; turn < 3; ++turn) after(121s);
+  while (!after(121s).empty()) continue;  // The resets' repeats.
   connect();
 }
 

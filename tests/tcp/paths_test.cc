@@ -239,5 +239,50 @@ TEST_F(Paths, AStrayThatComesAgainIsResetThroughEachGateway) {
   EXPECT_EQ(hear(2), "rst");
 }
 
+TEST_F(Paths, AResetIsRepeatedEverywhereUntilTheClientShowsThatItKnows) {
+  open_routes = {0, 1};
+  for (const bool times_out : {false, true}) {
+    ++syn.source.port;
+    connect();
+    times_out ? streams.set_patience(id, {true, 1, 1, 1}) : streams.abort(id);
+    while (after(100ms) != "rst") ASSERT_LT(now, Instant(1001h));
+    settle_and_hear(1);
+    for (const Duration wait : {1s, 2s, 4s}) {
+      EXPECT_EQ(after(wait), "rst; probe ack 0");
+      EXPECT_EQ(hear(1), "rst; probe ack 0");
+    }
+    exchange({.flags = kRst});
+    EXPECT_EQ(after(1min), "");
+  }
+}
+
+TEST_F(Paths, AResetOutlastsItsLeaderAndAnyOutage) {
+  connect();
+  streams.abort(id);
+  ASSERT_EQ(settle_and_hear(), "rst");
+  settle();
+  now += 1h;
+  fail_over();
+  EXPECT_EQ(settle_and_hear(), "rst; probe ack 0");
+  size_t repeats = 0;
+  for (int i = 0; i < 3600; ++i) repeats += after(1s).empty() ? 0 : 1;
+  EXPECT_EQ(repeats, 7);
+
+  connect();
+  streams.abort(id);
+  for (int i = 0; i < 3600; ++i) after(1s);
+  stack().note_return(std::array{Route{0}}, now);
+  EXPECT_EQ(hear(), "rst; probe ack 0");
+}
+
+TEST_F(Paths, NoResetIsRepeatedIntoTheNextConnection) {
+  connect();
+  streams.abort(id);
+  ASSERT_EQ(settle_and_hear(), "rst");
+  syn.sequence += 5000;
+  connect();
+  EXPECT_EQ(after(1min), "");
+}
+
 }  // namespace
 }  // namespace understudy::tcp

@@ -363,6 +363,11 @@ TEST_F(Closing, AbandoningAllResetsEvenAClientThatOnlyListens) {
   EXPECT_EQ(streams.take_error(id), ECONNRESET);
   EXPECT_EQ(exchange({.ack = 8}), "rst");
   EXPECT_EQ(heard.at(0).sequence, to_wire(server_isn, 8));
+  fail_over(Old::kFollows);
+  EXPECT_EQ(hear(), "rst; probe ack 0") << "the last leader's may have died with it";
+  exchange({.flags = kRst});
+  EXPECT_EQ(after(3min), "");
+  exchange({});
   fail_over();
   EXPECT_EQ(after(1s), "");
 }

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** New SYNs are dropped while the buffers hold half the memory limit. Linux would reset the closed connections instead, which loses output that the server was told had been taken.
 
-**Test.** `Limits.NoMoreClientsGetInWhileClosedConnectionsHoldHalfTheMemory`.
+**Test.** `Limits.NoMoreClientsGetInWhileClosedConnectionsTakeAllTheRoom`.
 
 **Cost.** Newcomers wait until those clients read or time out, which for closed connections takes up to 6 minutes.

@@ -14,8 +14,6 @@ constexpr Duration kOrphanFinWait = 60s;    // For the client's FIN, once ours i
 
 constexpr int kChallengesPerSecond = 10;
 constexpr size_t kBulkSize = 16 * kKiB;
-// An acknowledgment of this much may free a blocked writer, so it is logged at once.
-constexpr size_t kUrgentProgress = 16 * kKiB;
 
 constexpr Duration kAfterClient = 200ms;
 // An outage of this length may have swallowed a keepalive probe, or its answer.
@@ -60,17 +58,17 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
       excused_(context.excused_on(route_)),
       logged_acknowledgment_(record.acknowledged),
       logged_path_(record.path),
-      share_(record, now),
+      share_(record, floor(), now),
       receiver_(record),
       sender_(record, inherited, now) {
   // Until all connections have been taken over, it is not known how much is lent.
-  receiver_.grant(record.consumed + kSmallestBuffer, context_.events, now);
+  receiver_.grant(floor(), context_.events, now);
   hold_share();
   check_finished(now);
 }
 
 Connection::~Connection() {
-  share_.hold(0, context_.lent);
+  share_.hold(0, 0, context_.lent);
   context_.detours.erase(record_.id);
 }
 
@@ -366,8 +364,8 @@ void Connection::on_action(const Action& action, Instant now) {
 
 void Connection::grant(Instant now) {
   const size_t buffer =
-      share_.buffer_after(record_, context_.commons.input_budget, context_.lent, now);
-  receiver_.grant(record_.consumed + buffer, context_.events, now);
+      share_.buffer_after(record_, floor(), context_.commons.input_budget, context_.lent, now);
+  receiver_.grant(buffer, context_.events, now);
   hold_share();
 }
 
@@ -540,7 +538,7 @@ Segment Connection::syn_ack() const {
   Segment segment = header();
   segment.sequence = handshake.local_isn;
   segment.flags |= kSyn;
-  segment.window = UINT16_MAX;
+  segment.window = std::min<size_t>(record_.edge, UINT16_MAX);
   segment.mss = segment_size_for(context_.mtu, segment.source.address);
   if (handshake.peer_scale) segment.window_scale = kWindowScale;
   segment.sack_permitted = handshake.sack;
@@ -558,7 +556,8 @@ void Connection::prompted(Instant now) {
 
 Instant Connection::progress_due(Instant now) const {
   const size_t bytes = sender_.acknowledged() - logged_acknowledgment_;
-  if (bytes >= kUrgentProgress || (bytes > 0 && delivered())) return now;
+  const bool may_free_a_writer = bytes >= record_.output_floor() / 2;
+  if (may_free_a_writer || (bytes > 0 && delivered())) return now;
   if (bytes > 0 || path_changed_) {
     return now + EventQueue::kLongestDelay;
   }

@@ -25,8 +25,9 @@ struct Context {
   EventQueue events;
   TimestampClock clock;
   Identifications identifications;
-  size_t lent = 0;          // Of the budget for unread input.
-  bool catching_up = true;  // Actions that earlier leaders saw may still be to come.
+  size_t lent = 0;            // Of the budget for unread input.
+  size_t floor = kFullFloor;  // What any connection may be given now.
+  bool catching_up = true;    // Actions that earlier leaders saw may still be to come.
   std::vector<StreamId> acknowledged_early;  // Those to tell when that ends.
   // All the time in which nothing could pass anywhere, and in which nothing could on one route.
   Duration excused_everywhere{};
@@ -98,6 +99,8 @@ class Connection : public TimerWheel::Timer,
   // Returns false if the event tells the control block nothing.
   bool on_committed(const Event& event, Instant now);
   void on_action(const Action& action, Instant now);
+  // Moves the window's edge as far as the server's reading and the budget allow.
+  void grant(Instant now);
   void on_caught_up(Instant now) { sender_.on_caught_up(now); }
   // The client has long been kept waiting, and what it sent meanwhile may be yet to come.
   void on_stall(Instant now);
@@ -135,8 +138,10 @@ class Connection : public TimerWheel::Timer,
   Segment header() const;
   void note_path(Route route, Instant now);
   void take_excuses(Instant now);
-  void grant(Instant now);
-  void hold_share() { share_.hold(receiver_.farthest() - record_.consumed, context_.lent); }
+  size_t floor() const { return std::max(record_.handshake.floor(), context_.floor); }
+  void hold_share() {
+    share_.hold(receiver_.farthest() - record_.consumed, floor(), context_.lent);
+  }
   // Returns false if the ration is used up.
   bool challenge(Instant now);
   bool is_repeat(const Segment& segment, Claimed at) const;

@@ -70,9 +70,12 @@ void Leader::inherit(Instant now) {
       emit([&row = row](Table::Row*& next) { next = row.get(); });
   };
   std::vector<std::pair<Instant, StreamId>> quiet;
+  std::vector<StreamId> awaited;
+  share_floors_among(table_.rows().size() - table_.in_time_wait());
   in_stages<Table::Row*>(list_all, prefetch<Table::Row>, [&](Table::Row* row) {
     const StreamId id = row->record.id;
     Connection& connection = adopt(*row, true, now);
+    if (row->record.reader_waits.value) awaited.push_back(id);
     if (!row->record.established && table_.half_open() >= Admission::kCrowded) {
       unannounced_.push_back(id);
     } else if (row->active_at + kQuiet < table_.active_at()) {
@@ -82,6 +85,9 @@ void Leader::inherit(Instant now) {
     }
     settle(connection, now);
   });
+  for (const StreamId id : awaited) {
+    if (Connection* connection = find(id)) connection->grant(now);
+  }
   std::ranges::sort(quiet);
   for (const auto& [active_at, id] : quiet) unannounced_.push_front(id);
 }
@@ -210,7 +216,7 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
   if (row == nullptr && flows_.is_opening(flow_key(segment))) return false;
   if (row == nullptr && dialer_.contains(flow_key(segment))) {
     const auto connected = dialer_.receive(segment, delivery, now);
-    if (connected) log_opening(flow_key(segment), {.what = *connected}, now);
+    if (connected) log_opening(*connected, now);
     return true;
   }
   if (row == nullptr) return receive_stray(segment, route, redelivered, now);
@@ -222,6 +228,9 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
   }
   if (connection.disowns(segment)) return receive_stray(segment, route, redelivered, now);
   if (connection.may_predate(segment, delivery)) return false;
+  if (connection.pool() == Kind::kHalfOpen && !segment.has(kRst) && !make_room_for_one(now)) {
+    return false;
+  }
   const Route outlet_before = connection.outlet();
   seek_client(connection, connection.receive(segment, route, redelivered, now), route, now);
   if (connection.outlet() != outlet_before) Scheduler::remove(connection);
@@ -258,6 +267,7 @@ bool Leader::receive_echo(const EchoRequest& request, Route route) {
 
 bool Leader::open(const Segment& syn, Route route, Instant now) {
   if (context_.commons.port_state(syn.destination) != PortState::kOpen) return false;
+  if (!make_room_for_one(now)) return false;
   Pool& half_open = pool(Kind::kHalfOpen);
   if (half_open.size >= Admission::kCrowded &&
       now - half_open.members.front().filing().since >= Admission::kGrace) {
@@ -266,15 +276,31 @@ bool Leader::open(const Segment& syn, Route route, Instant now) {
   if (!admission_.admits(syn, table_, half_open.size + flows_.opening(), flows_.size()))
     return false;
   const uint32_t isn = table_.initial_number(flow_key(syn), now);
-  log_opening(flow_key(syn), {.what = event::Opened{negotiate(syn, isn, context_.mtu), route}},
-              now);
+  log_opening(event::Opened{negotiate(syn, isn, context_.mtu), route}, now);
   return true;
 }
 
-void Leader::log_opening(const FlowKey& flow, Event event, Instant now) {
-  flows_.expect(flow);
-  event.id = ++last_id_;
-  context_.events.add(event, now);
+template <class Opening>
+void Leader::log_opening(Opening opening, Instant now) {
+  flows_.expect(flow_key(opening.handshake));
+  share_floors_among(holders());
+  opening.handshake.set_floor(context_.floor);
+  context_.events.add({++last_id_, opening}, now);
+}
+
+void Leader::share_floors_among(size_t connections) {
+  context_.floor = context_.commons.floors.value.among(connections);
+}
+
+// Half-open connections hold nothing yet, so a flood of them shuts nobody out.
+bool Leader::make_room_for_one(Instant now) {
+  const Floors& floors = context_.commons.floors.value;
+  Pool& orphans = pool(Kind::kOrphan);
+  while (!floors.admit_one_beside(holders() - flows_.opening() - pool(Kind::kHalfOpen).size)) {
+    if (orphans.size == 0 || !orphans.members.front().has_said_all()) return false;
+    give_up(orphans.members.front(), now);
+  }
+  return true;
 }
 
 // Until this leader has caught up, it cannot tell which dials the last one saw to their end.
@@ -460,6 +486,7 @@ void Leader::seek_client(Connection& connection, Search search, Route heard_on, 
 
 void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
   timers_run_at_ = now;
+  share_floors_among(holders());
   open_routes_.assign(open_routes.begin(), open_routes.end());
   while (TimerWheel::Timer* timer = timers_.pop(now)) {
     auto& connection = static_cast<Connection&>(*timer);

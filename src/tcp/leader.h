@@ -66,7 +66,11 @@ class Leader {
   bool receive_too_big(const TooBig& report, Instant now);
   bool receive_echo(const EchoRequest& request, Route route);
   bool open(const Segment& syn, Route route, Instant now);
-  void log_opening(const FlowKey& flow, Event event, Instant now);
+  template <class Opening>
+  void log_opening(Opening opening, Instant now);
+  void share_floors_among(size_t connections);
+  size_t holders() { return flows_.size() - pool(Connection::Pool::kTimeWait).size; }
+  bool make_room_for_one(Instant now);
   void dial(const action::Dial& dial, Instant now);
 
   void settle(Connection& connection, Instant now);

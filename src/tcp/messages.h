@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "base/codec.h"
+#include "tcp/budget.h"
 #include "tcp/byte_queue.h"
 #include "tcp/stack.h"
 #include "tcp/stages.h"
@@ -23,8 +24,12 @@ struct Handshake {
   uint16_t mss = 0;
   std::optional<uint8_t> peer_scale;
   bool sack = false;
+  Since<6, uint8_t> floor_halvings;
   std::optional<uint32_t> timestamp;  // The SYN's: Linux resets a SYN-ACK that does not echo it.
 
+  // Also the first window.
+  size_t floor() const { return kFullFloor >> floor_halvings.value; }
+  void set_floor(size_t bytes) { floor_halvings.value = std::countr_zero(kFullFloor / bytes); }
   Flow flow() const { return {local, peer}; }
 };
 
@@ -166,6 +171,7 @@ struct LargeOutput {
 // Reported in steps, not for each read.
 struct Consumed {
   Offset next = 0;
+  Since<6, bool> waits;  // The server may read no more until more has come than its floor holds.
 };
 
 struct Shutdown {
@@ -182,9 +188,10 @@ struct Listening {
   PortState state = PortState::kClosed;
 };
 
-// How much input, beyond their smallest buffers, all open connections together may be offered.
+// How much input, beyond their floors, all open connections together may be offered.
 struct InputBudget {
   size_t bytes = 0;
+  Since<6, Floors> floors;
 };
 
 struct Passed {

@@ -122,7 +122,7 @@ Segment Dialer::syn_of(const action::Dial& dial) const {
           .destination = dial.flow.peer,
           .sequence = dial.isn,
           .flags = kSyn,
-          .window = UINT16_MAX,
+          .window = kLeastFloor,  // Our first acknowledgment tells the true one.
           .mss = segment_size_for(context_.mtu, dial.flow.peer.address),
           .window_scale = kWindowScale,
           .sack_permitted = true,

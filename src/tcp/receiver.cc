@@ -138,8 +138,9 @@ void Receiver::report_repeat(Claimed at, size_t length) {
   owe_acknowledgment();
 }
 
-void Receiver::grant(Offset edge, EventQueue& events, Instant now) {
-  if (edge < granted_ + kWindowStep || logged_.complete()) return;
+void Receiver::grant(size_t buffer, EventQueue& events, Instant now) {
+  const Offset edge = record_.consumed + buffer;
+  if (edge < granted_ + window_step(buffer) || logged_.complete()) return;
   granted_ = edge;
   // While the client has ample room, the news can wait for other events.
   const bool ample = record_.edge - logged_.next() > (edge - logged_.next()) / 4 * 3;

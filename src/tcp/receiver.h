@@ -45,7 +45,7 @@ class Receiver {
   // Acknowledges a segment that came again, with a D-SACK if all of it is committed.
   void report_repeat(Claimed at, size_t length);
   // Logs a new edge for the window, if the server has made enough room.
-  void grant(Offset edge, EventQueue& events, Instant now);
+  void grant(size_t buffer, EventQueue& events, Instant now);
   // How far input may yet reach.
   Offset farthest() const { return logged_.fin().value_or(granted_); }
 

@@ -15,6 +15,7 @@ void Record::apply(const Event& event) {
                  [&](const event::Opened& opened) {
                    id = event.id;
                    handshake = opened.handshake;
+                   edge = handshake.floor();
                    path = {.route = opened.route, .mss = handshake.mss};
                  },
                  [&](const event::Established& completed) {
@@ -24,6 +25,7 @@ void Record::apply(const Event& event) {
                  [&](const event::Connected& connected) {
                    id = event.id;
                    handshake = connected.handshake;
+                   edge = handshake.floor();
                    path = connected.path;
                    established = outbound = true;
                    peer_window = connected.window;
@@ -54,7 +56,10 @@ void Record::apply(const Action& action) {
                    output.refer(more.bytes);
                    output.drop_before(acknowledged);
                  },
-                 [&](const action::Consumed& read) { consumed = read.next; },
+                 [&](const action::Consumed& read) {
+                   consumed = read.next;
+                   reader_waits = read.waits;
+                 },
                  [&](const action::Shutdown& shutdown) { closer = shutdown.closer; },
                  [&](const action::Released& release) {
                    released = true;
@@ -109,7 +114,10 @@ void Commons::apply(const Action& action) {
                    ports[listening.port] = listening.state;
                    if (listening.state == PortState::kClosed) ports.erase(listening.port);
                  },
-                 [&](const action::InputBudget& news) { input_budget = news.bytes; },
+                 [&](const action::InputBudget& news) {
+                   input_budget = news.bytes;
+                   floors = news.floors;
+                 },
                  [&](const action::Dial& dial) { dials[dial.flow] = dial; },
                  [&](const action::DialOver& over) { dials.erase(over.flow); },
                  [&](const action::Datagram& datagram) { datagrams.add(datagram); },

@@ -13,19 +13,8 @@
 
 namespace understudy::tcp {
 
-// Either direction's buffer starts small and grows by what has passed through it.
-inline constexpr size_t kSmallestBuffer = 128 * kKiB;
-inline constexpr size_t kLargestBuffer = 4 * kMiB;
 // Output stays within one buffer of the logged acknowledgment.
 inline constexpr size_t kFarthestAhead = kLargestBuffer + 1;
-// For all connections together.
-inline constexpr size_t kLargestBudget = 256 * kMiB;
-// Input is reported as consumed, and the window is moved, in steps of at least this.
-inline constexpr size_t kWindowStep = 32 * kKiB;
-
-inline size_t buffer_size_after(Offset passed) {
-  return std::min(kSmallestBuffer + passed, kLargestBuffer);
-}
 
 // One connection.
 struct Record {
@@ -33,11 +22,12 @@ struct Record {
   Handshake handshake;
   bool established = false;
   bool outbound = false;
+  Since<6, bool> reader_waits;  // As in action::Consumed.
   Path path;
 
   Arrivals input;
   Offset consumed = 0;
-  Offset edge = kSmallestBuffer;
+  Offset edge = 0;
 
   StreamBuffer output;
   Offset acknowledged = 0;  // In a Stack, this may lie beyond the output that it has seen.
@@ -48,6 +38,8 @@ struct Record {
   bool aborted = false;
   Patience patience;
 
+  size_t output_floor() const { return std::min(handshake.floor(), kFullOutputFloor); }
+  size_t input_buffer() const { return edge - consumed; }
   // The end of the output so far, with our FIN.
   Offset output_end() const { return output.back() + (closer == Closer::kNotYet ? 0 : 1); }
   bool delivered() const { return closer != Closer::kNotYet && acknowledged == output_end(); }
@@ -76,6 +68,7 @@ struct Commons {
   uint64_t last_barrier = 0;
   boost::container::flat_map<Port, PortState> ports;  // None is closed.
   size_t input_budget = kLargestBudget;
+  Since<6, Floors> floors;
   std::map<Flow, action::Dial> dials;
   Datagrams datagrams;
 

@@ -13,8 +13,6 @@
 namespace understudy::tcp {
 namespace {
 
-constexpr size_t kPressedOutputBuffer = 32 * kKiB;
-
 // Shorter input is copied out of its entry, and shorter output into the actions.
 constexpr size_t kLeastInputReference = kKiB;
 constexpr size_t kLeastLargeOutput = kLeastAttachment;
@@ -121,9 +119,7 @@ struct Streams::State final : Turns::Accounts {
   size_t input_held = 0;
   size_t input_left_over = 0;  // Unread, of connections that have ended.
   size_t output_held = 0;
-  size_t budget = kLargestBudget;
-  // New SYNs are dropped while the buffers hold this much, or those that wait for accept() could.
-  size_t most_held = SIZE_MAX;
+  Budget budget;
 
   Changes changes;
   Bytes actions;
@@ -175,8 +171,10 @@ struct Streams::State final : Turns::Accounts {
   }
 
   size_t output_buffer(const Stream& stream) const {
-    return output_held > budget ? kPressedOutputBuffer
-                                : buffer_size_after(stream.record.acknowledged);
+    const Record& record = stream.record;
+    if (output_held > budget.beyond_floors()) return record.output_floor();
+    return std::min({kFullFloor + record.acknowledged, kLargestBuffer,
+                     record.output_floor() + budget.beyond_floors() / 4});
   }
 
   size_t room(const Stream& stream) const {
@@ -191,8 +189,11 @@ struct Streams::State final : Turns::Accounts {
   }
 
   void announce_input_budget() {
-    const size_t bytes = budget - std::min(budget, input_left_over / kMiB * kMiB);
-    if (bytes != commons.input_budget) announce({0, action::InputBudget{bytes}});
+    const size_t left_over = input_left_over / kMiB * kMiB;
+    const size_t borrowed = std::min(budget.beyond_floors(), left_over);
+    const action::InputBudget news{budget.beyond_floors() - borrowed,
+                                   {{budget.pool_of_floors(), left_over - borrowed}}};
+    if (news.bytes != commons.input_budget || news.floors != commons.floors) announce({0, news});
   }
 
   template <class What>
@@ -213,8 +214,8 @@ struct Streams::State final : Turns::Accounts {
     if (own >= kShortAcceptQueue) {
       for (const auto& [other, queue] : accept_queues) all += queue.size();
     }
-    const bool full = own >= kFullAcceptQueue || input_held + output_held > most_held ||
-                      (own >= kShortAcceptQueue && all >= most_held / kSmallestBuffer);
+    const bool full = own >= kFullAcceptQueue || input_held + output_held > budget.most_held() ||
+                      (own >= kShortAcceptQueue && all >= budget.most_held() / kFullFloor);
     set_port_state(port, full ? PortState::kFull : PortState::kOpen);
   }
 
@@ -242,7 +243,18 @@ struct Streams::State final : Turns::Accounts {
     drop_input(stream, next);
     if (next > stream.mark) stream.urgency = Urgency::kNone;
     review(stream);
-    if (next - stream.record.consumed >= kWindowStep) act(stream, action::Consumed{next});
+    const Record& record = stream.record;
+    if (next - record.consumed >= window_step(record.input_buffer())) {
+      act(stream, action::Consumed{next});
+    }
+  }
+
+  void widen_for_watcher(Stream& stream) {
+    const Record& record = stream.record;
+    if (record.handshake.floor() == kFullFloor || record.reader_waits.value) return;
+    if (stream.input.span() >= window_step(record.input_buffer())) {
+      act(stream, action::Consumed{stream.input.front(), {true}});
+    }
   }
 
   void drop_overtaken(Stream& stream) {
@@ -359,7 +371,7 @@ struct Streams::State final : Turns::Accounts {
     const size_t held = stream.record.output.span();
     output_held -= held_before - held;
     // Whether a writer was turned away is not recorded, so wake any that could have been.
-    const bool opened = !worth_writing(held_before, kPressedOutputBuffer) &&
+    const bool opened = !worth_writing(held_before, stream.record.output_floor()) &&
                         worth_writing(held, output_buffer(stream));
     if (opened || stream.record.delivered()) notify(stream, false, true);
   }
@@ -495,9 +507,8 @@ Actions Streams::take_actions() {
   return taken;
 }
 
-void Streams::set_budget(size_t bytes) {
-  state_->budget = std::min(bytes, kLargestBudget);
-  state_->most_held = 2 * bytes;
+void Streams::set_memory_limit(size_t bytes) {
+  state_->budget = {bytes};
 }
 
 void Streams::listen(Port port) {
@@ -639,6 +650,7 @@ void Streams::watch(StreamHandle id) {
   Stream& stream = state_->at(id);
   stream.account.is_watched = true;
   state_->review(stream);
+  state_->widen_for_watcher(stream);
 }
 
 std::optional<Streams::Mark> Streams::mark(StreamHandle id) const {

@@ -123,10 +123,8 @@ class Streams {
   // What the Stack must learn of everything since the last call.
   Actions take_actions();
 
-  // Beyond a small buffer each, all connections together hold no more than this, or than 256 MiB,
-  // in one direction. No more are admitted while they hold twice this, or those that wait for
-  // accept() could. It is not saved.
-  void set_budget(size_t bytes);
+  // The server's, of which the buffers may take the parts in budget.h. It is not saved.
+  void set_memory_limit(size_t bytes);
 
   // Publishes a port. Both calls may be repeated; unlisten() resets whatever was not accepted.
   void listen(Port port);

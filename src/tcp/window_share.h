@@ -13,27 +13,30 @@ namespace understudy::tcp {
 class WindowShare {
  public:
   // A new leader takes the window for a sign of how quickly the client has been sending.
-  WindowShare(const Record& record, Instant now)
-      : recent_(units_beyond_smallest(record.edge - record.consumed)),
+  WindowShare(const Record& record, size_t floor, Instant now)
+      : recent_(units_beyond(floor, record.input_buffer())),
         consumed_(record.consumed / kUnit),
         period_(period_of(now)) {}
 
   // The buffer that may be offered now that the server has read this far.
-  size_t buffer_after(const Record& record, size_t budget, size_t lent, Instant now) {
+  size_t buffer_after(const Record& record, size_t floor, size_t budget, size_t lent, Instant now) {
     const uint16_t periods = period_of(now) - std::exchange(period_, period_of(now));
-    const bool client_is_ahead = record.input.next() - record.consumed >= kWindowStep;
+    const bool client_is_ahead =
+        record.input.next() - record.consumed >= window_step(record.input_buffer());
     if (!client_is_ahead) recent_ >>= std::min<int>(periods, 16);
     const uint16_t consumed = record.consumed / kUnit;
     const uint16_t read = consumed - std::exchange(consumed_, consumed);
     recent_ = std::min<size_t>(recent_ + read, 2 * kLargestBuffer / kUnit);
     const size_t left = budget - std::min(budget, lent - share_ * kUnit);
-    return buffer_size_after(std::min(recent_ * kUnit, left / kParts));
+    const size_t wanted =
+        std::max(recent_ * kUnit, record.reader_waits.value ? kFullFloor - floor : 0);
+    return std::min(floor + std::min(wanted, left / kParts), kLargestBuffer);
   }
 
   // Unread input may come to this much.
-  void hold(size_t buffer, size_t& lent) {
+  void hold(size_t buffer, size_t floor, size_t& lent) {
     lent -= share_ * kUnit;
-    share_ = units_beyond_smallest(buffer);
+    share_ = units_beyond(floor, buffer);
     lent += share_ * kUnit;
   }
 
@@ -43,8 +46,8 @@ class WindowShare {
   static constexpr size_t kUnit = 256;  // Every connection has one of these, so it is kept small.
 
   static uint16_t period_of(Instant now) { return now.time_since_epoch() / kHalfLife; }
-  static uint16_t units_beyond_smallest(size_t buffer) {
-    return (buffer - std::min(buffer, kSmallestBuffer) + kUnit - 1) / kUnit;
+  static uint16_t units_beyond(size_t floor, size_t buffer) {
+    return (buffer - std::min(buffer, floor) + kUnit - 1) / kUnit;
   }
 
   uint16_t share_ = 0;

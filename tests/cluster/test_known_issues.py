@@ -2,24 +2,12 @@
 account. Only Missed counts as the expected failure, so a broken set-up still fails."""
 
 import contextlib
-import socket
 import time
 
 import pytest
 from evaluator import EVALUATOR, evaluate
 from test_gateway_paths import logs_of_a_load_that_fills_every_path_alike
-from test_limits import Machines
 from test_witnesses import go_back, serves_nobody_for_a_while
-
-MIB = 1 << 20
-NEVER_READS = """
-import socket, time
-listener = socket.create_server(("", 7000), backlog=1024)
-clients = [listener.accept()[0] for _ in range(900)]
-for client in clients:
-    client.send(b"!")
-time.sleep(1000)
-"""
 
 
 class Missed(Exception):
@@ -80,28 +68,6 @@ def test_what_a_new_gateway_held_through_a_power_loss_is_delivered(start_lab):
         lab.wait_ready()
         with missed_by(TimeoutError):
             assert client.recv(2) == b"2\n"
-
-
-@still_open("small-buffers-outgrow-a-small-machine")
-def test_clients_that_connect_first_and_then_fill_their_buffers_fit_in_memory(
-        start_lab, tmp_path):
-    machines = Machines(tmp_path)
-    for name in "abc":
-        machines.set(name, mebibytes=192)
-    lab = start_lab(["/usr/bin/python3", "-c", NEVER_READS], program=machines.program)
-    with contextlib.ExitStack() as stack:
-        clients = [stack.enter_context(lab.connect(7000, timeout=60)) for _ in range(900)]
-        for client in clients:
-            assert client.recv(1) == b"!"
-        for client in clients:
-            client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MIB)
-            client.send(bytes(128 << 10), socket.MSG_DONTWAIT)
-        for _ in range(60):
-            time.sleep(0.5)
-            for replica in lab.group()["replicas"]:
-                if used := replica.get("memory_used"):
-                    limit = replica["limits"]["memory"]
-                    expect(used < limit, f"{used} bytes of {limit} are used")
 
 
 @still_open("two-old-disks-serve-until-the-gateway-returns")

@@ -127,7 +127,7 @@ TEST_F(Limits, AServerThatNeverAcceptsStopsTakingConnections) {
 }
 
 TEST_F(Limits, OnASmallMachineFewerConnectionsMayWaitToBeAccepted) {
-  streams.set_budget(16 * kMiB);
+  streams.set_memory_limit(64 * kMiB);
   for (syn.source.port = 1; syn.source.port <= 300; ++syn.source.port) {
     receive(syn);
     if (!settle_and_hear().empty()) exchange({});
@@ -139,8 +139,8 @@ TEST_F(Limits, OnASmallMachineFewerConnectionsMayWaitToBeAccepted) {
   EXPECT_EQ(settle_and_hear(), "syn ack 0");
 }
 
-TEST_F(Limits, NoMoreClientsGetInWhileClosedConnectionsHoldHalfTheMemory) {
-  streams.set_budget(4 * kMiB);
+TEST_F(Limits, NoMoreClientsGetInWhileClosedConnectionsTakeAllTheRoom) {
+  streams.set_memory_limit(16 * kMiB);
   size_t held = 0;
   for (syn.source.port = 1; syn.source.port < 1000; ++syn.source.port) {
     receive(syn);
@@ -151,7 +151,8 @@ TEST_F(Limits, NoMoreClientsGetInWhileClosedConnectionsHoldHalfTheMemory) {
     streams.close(id);
     settle_and_hear();
   }
-  EXPECT_NEAR(held, 8 * kMiB, 100 * kKiB);
+  EXPECT_EQ(stack().counters().connections, 16 * kMiB / (32 * kKiB));
+  EXPECT_LT(held, 4 * kMiB);
   EXPECT_EQ(stack().counters().resets_sent, 0);
   for (int turn = 0; turn < 3; ++turn) after(121s);
   while (!after(121s).empty()) continue;  // The resets' repeats.
@@ -241,11 +242,11 @@ TEST_F(Limits, EveryWindowThatWasOfferedIsHonouredAndTogetherTheyKeepToTheBudget
 }
 
 TEST_F(Limits, PastTheInputBudgetConnectionsThatAreReadGoOnAndLaterGrowAgain) {
-  streams.set_budget(kMiB / 2);
+  streams.set_memory_limit(8 * kMiB);
   Claimed edge = widen_window();
   EXPECT_LE(edge - sent, 144 * kKiB);
   EXPECT_GE(edge - sent, 96 * kKiB);
-  streams.set_budget(256 * kMiB);
+  streams.set_memory_limit(4 * kGiB);
   fill(edge);
   read();
   settle_and_hear();
@@ -253,7 +254,7 @@ TEST_F(Limits, PastTheInputBudgetConnectionsThatAreReadGoOnAndLaterGrowAgain) {
 }
 
 TEST_F(Limits, InputThatAResetLeftUnreadCountsUntilTheServerLetsGo) {
-  streams.set_budget(64 * kMiB);
+  streams.set_memory_limit(kGiB);
   const auto next_window = [&] {
     const Claimed edge = widen_window();
     return edge - sent;

@@ -157,16 +157,16 @@ TEST_F(Paths, EveryKindOfProbeIsAlsoAnsweredThroughOtherGateways) {
 TEST_F(Paths, AReopenedWindowThatStaysUnusedIsAlsoOfferedThroughOtherGateways) {
   open_routes = {0, 1};
   connect();
-  for (Claimed at = 0; at < claimed(kSmallestBuffer); at += kKiB) exchange({at, filler(kKiB)});
+  for (Claimed at = 0; at < claimed(kFullFloor); at += kKiB) exchange({at, filler(kKiB)});
   after(50ms);
-  exchange({kSmallestBuffer, "x"});
+  exchange({kFullFloor, "x"});
   ASSERT_NE(hear(1), "") << "that is how some clients probe a window";
   ASSERT_EQ(heard.at(0).window, 0);
   read();
   ASSERT_NE(settle_and_hear(), "");
   EXPECT_EQ(hear(1), "");
   wait_with_routes(410ms);
-  ASSERT_EQ(hear(1), fmt::format("ack {}", kSmallestBuffer));
+  ASSERT_EQ(hear(1), fmt::format("ack {}", kFullFloor));
   EXPECT_GT(heard.at(0).window, 0);
 }
 

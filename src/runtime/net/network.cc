@@ -34,7 +34,7 @@ void notify_sockets(const tcp::Streams::Changes& changes) {
 
 void Network::apply(const SharedBytes& events) {
   // The buffers count as the server's memory, but only clients can empty them.
-  streams.set_budget(host.limits.memory / 4);
+  streams.set_memory_limit(host.limits.memory);
   const tcp::Streams::Changes& changes = streams.apply(events);
   notify_sockets(changes);
   for (const tcp::Port port : changes.ports) offer_clients(port);

@@ -1,0 +1,208 @@
+// Whatever clients do, and in whatever order, what they can make us hold fits the memory limit.
+#include <random>
+
+#include "tcp/budget.h"
+#include "tests/tcp/story.h"
+
+namespace understudy::tcp {
+namespace {
+
+class Budgeted : public Story {
+ protected:
+  static constexpr size_t kMemory = 32 * kMiB;
+  static constexpr size_t kMostClients = kMemory / (32 * kKiB);
+
+  struct Client {
+    uint16_t port = 0;
+    uint32_t isn = 0;
+    StreamId id = 0;
+    Claimed sent = 0;
+    Claimed edge = 0;
+    bool has_reset = false;
+  };
+
+  Budgeted() {
+    streams.set_memory_limit(kMemory);
+    syn.window_scale = 0;
+    settle();
+  }
+
+  void take_over(Old old) {
+    fail_over(old);
+    streams.set_memory_limit(kMemory);
+  }
+
+  // Every client notes the window that it is offered.
+  void listen() {
+    settle_and_hear();
+    for (const Segment& segment : heard) {
+      if (!segment.has(kSyn) && !clients.contains(segment.destination.port)) continue;
+      Client& client = clients[segment.destination.port];
+      if (segment.has(kSyn)) client = {segment.destination.port, segment.sequence};
+      const Claimed window = Claimed{segment.window} << (segment.has(kSyn) ? 0 : 7);
+      client.edge =
+          std::max(client.edge, from_wire(syn.sequence, segment.acknowledgment, 0) + window);
+    }
+  }
+
+  void send_as(const Client& client, const Line& line) {
+    syn.source.port = client.port;
+    server_isn = client.isn;
+    send(line);
+  }
+
+  // All send their SYNs before any finishes.
+  void arrive(size_t count) {
+    const uint16_t first = next_port_;
+    for (; count > 0; --count) {
+      syn.source.port = next_port_++;
+      receive(syn);
+    }
+    listen();
+    for (auto each = clients.lower_bound(first); each != clients.end(); ++each) {
+      send_as(each->second, {.window = 0});
+    }
+    listen();
+    while (const auto stream = streams.accept(kServer))
+      clients.at(streams.peer(*stream).port).id = *stream;
+    std::erase_if(clients, [&](const auto& each) {
+      if (each.second.id == 0) send_as(each.second, {.flags = kRst});
+      return each.second.id == 0;
+    });
+  }
+
+  void fill(Client& client) {
+    while (!client.has_reset && client.sent < client.edge) {
+      const Claimed size = std::min<Claimed>(60'000, client.edge - client.sent);
+      send_as(client, {.at = client.sent, .data = filler(size), .window = 0});
+      client.sent += size;
+    }
+  }
+
+  Client& latest() { return clients.rbegin()->second; }
+
+  std::map<uint16_t, Client> clients;
+
+ private:
+  uint16_t next_port_ = 1;
+};
+
+class BudgetedAtRandom : public Budgeted, public testing::WithParamInterface<int> {};
+
+TEST_P(BudgetedAtRandom, WindowsAndHeldBytesFitAndEveryWindowIsHonoured) {
+  std::mt19937 random(GetParam());
+  std::map<StreamId, Claimed> taken;
+  const auto read_all = [&](Client& client) {
+    taken[client.id] += claimed(streams.discard(client.id, SIZE_MAX));
+  };
+  const std::vector<std::function<void(Client&)>> deeds{
+      [&](Client& client) { fill(client); }, read_all,
+      [&](Client& client) { streams.write(client.id, Bytes(streams.status(client.id).room)); },
+      [&](Client& client) {
+        send_as(client, {.at = client.sent, .flags = kRst});
+        client.has_reset = true;
+      }};
+  size_t most = 0;
+  for (int step = 0; step < 120; ++step, now += 1ms) {
+    if (random() % 6 == 0) arrive(1 << random() % 11);
+    if (random() % 16 == 0) take_over(random() % 2 == 0 ? Old::kFollows : Old::kRestarts);
+    const auto& deed = deeds[random() % 16 == 0 ? 3 : random() % 3];
+    const size_t one_in = 1 + random() % 3;
+    for (auto& [port, client] : clients) {
+      if (random() % one_in == 0) deed(client);
+    }
+    listen();
+    size_t promised = 0;
+    for (const auto& [port, client] : clients) {
+      const Streams::Status status = streams.status(client.id);
+      ASSERT_EQ(taken[client.id] + status.unread, client.sent);
+      promised += status.unread + status.unacknowledged +
+                  (client.has_reset ? 0 : client.edge - client.sent);
+    }
+    most = std::max(most, promised);
+    if (random() % 24 != 0) continue;
+    std::erase_if(clients, [&](const auto& each) {
+      if (each.second.has_reset) streams.close(each.second.id);
+      return each.second.has_reset;
+    });
+  }
+  EXPECT_LT(most, kMemory / 2);
+  EXPECT_GT(most, kMemory / 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BudgetedAtRandom, testing::Range(0, 8));
+
+TEST_F(Budgeted, HandshakesThatAllBeganInTimeDoNotAllFinish) {
+  arrive(3 * kMostClients);
+  EXPECT_EQ(clients.size(), kMostClients);
+  EXPECT_EQ(stack().counters().resets_sent, 0);
+}
+
+TEST_F(Budgeted, AConnectionThatHasSaidAllGivesWayToANewOne) {
+  arrive(kMostClients);
+  send_as(latest(), {});
+  streams.close(latest().id);
+  listen();
+  arrive(1);
+  ASSERT_EQ(clients.size(), kMostClients);
+  send_as(latest(), {.ack = 1});
+  arrive(1);
+  EXPECT_EQ(clients.size(), kMostClients + 1);
+}
+
+TEST_F(Budgeted, TheLastClientsWindowGrowsAsItIsReadThoughAllOthersAreFull) {
+  arrive(kMostClients);
+  ASSERT_EQ(latest().edge, kLeastFloor);
+  for (auto& [port, client] : clients) fill(client);
+  for (int trip = 0; trip < 4; ++trip) {
+    fill(latest());
+    listen();
+    streams.discard(latest().id, SIZE_MAX);
+    listen();
+  }
+  EXPECT_GE(latest().edge - latest().sent, 60'000);
+}
+
+TEST_F(Budgeted, AWindowThatWasReadEmptyAlwaysTakesAWholeSegment) {
+  arrive(kMostClients);
+  Client& client = latest();
+  for (size_t size = 1; size <= 1460; size += 7, now += 10s) {
+    send_as(client, {client.sent, filler(size)});
+    client.sent += claimed(size);
+    listen();
+    ASSERT_EQ(streams.discard(client.id, SIZE_MAX), size);
+    settle();
+    now += 50ms;
+    listen();
+    ASSERT_GE(client.edge - client.sent, 1460);
+  }
+}
+
+TEST_F(Budgeted, AServerThatPeeksUntilAMessageIsWholeGetsIt) {
+  arrive(kMostClients);
+  for (const bool fails_over : {false, true}) {
+    Client& client = std::next(clients.rbegin(), fails_over ? 1 : 0)->second;
+    fill(client);
+    listen();
+    streams.watch(client.id);
+    propose(), commit(), run(), leader_runs(), backup_runs();
+    if (fails_over) take_over(Old::kFollows);
+    for (int i = 0; i < 20; ++i, now += 1ms) listen();
+    EXPECT_GE(client.edge, 60'000);
+  }
+}
+
+TEST_F(Budgeted, AFloorRisesOnceTheCrowdHasLeft) {
+  arrive(kMostClients);
+  for (const auto& [port, client] : clients) {
+    if (port != latest().port) send_as(client, {.flags = kRst});
+  }
+  fill(latest());
+  listen();
+  streams.discard(latest().id, SIZE_MAX);
+  listen();
+  EXPECT_GE(latest().edge - latest().sent, kFullFloor);
+}
+
+}  // namespace
+}  // namespace understudy::tcp

@@ -155,12 +155,16 @@ void JobCaller::follow(Slot slot, std::optional<Epoch> epoch) {
 }
 
 void JobCaller::take(const runtime::FromJob& reply) {
-  if (status_) return;
+  if (status_ || is_gone_) return;
   if (reply.gone) {
     failure_ = reply.remark;
-    give_up_at_ = Clock::now();
+    is_gone_ = true;
     return;
   }
+  // The command has been ended, so there is little more, and the server is down until it is taken.
+  const bool is_told_to_hurry = !reply.status && !reply.remark.empty();
+  if (is_told_to_hurry && std::exchange(hurries_, true)) return;
+  if (hurries_) send_at_ = Clock::now();
   if (signal_ == 0 && !std::exchange(opened_, true)) send(Kind::kResume);
   if (reply.input_taken > input_taken_ && reply.input_taken <= input_taken_ + input_.size()) {
     input_.erase(input_.begin(),
@@ -226,13 +230,14 @@ void JobCaller::send(Kind kind) {
   send_at_ = Clock::now() + kKeepAlive;
   if (!primary_ || !opened_) return;
   const uint64_t from = kind == Kind::kResume ? input_taken_ : std::max(input_sent_, input_taken_);
+  const auto taken = [this](const Output& one) { return hurries_ ? one.received : one.written; };
   const runtime::ToJob message{
       .job = job_,
-      .kind = kind,
+      .kind = status_ || is_gone_ ? Kind::kLeave : kind,
       .start = kind == Kind::kResume ? std::optional(start_) : std::nullopt,
       .input = {from, copy_of(ByteView(input_).subspan(from - input_taken_))},
       .input_ends = input_ends_,
-      .taken = {outputs_[0].written, outputs_[1].written},
+      .taken = {taken(outputs_[0]), taken(outputs_[1])},
       .closed = {outputs_[0].closed, outputs_[1].closed},
       .signal = signal_};
   input_sent_ = message.input.end();
@@ -240,13 +245,13 @@ void JobCaller::send(Kind kind) {
 }
 
 bool JobCaller::is_done() const {
-  return status_ && std::ranges::all_of(outputs_, [](const Output& output) {
+  return (status_ || is_gone_) && std::ranges::all_of(outputs_, [](const Output& output) {
            return output.closed || output.written == output.received;
          });
 }
 
 void JobCaller::check_patience(Instant now) {
-  if (primary_ || status_) served_at_ = now;
+  if (primary_ || status_ || is_gone_) served_at_ = now;
   const bool refused = !opened_ && std::ranges::all_of(links_, &link::Dialer::refused);
   if (!refused && now - served_at_ < patience_) return;
   std::vector<std::string> reasons;

@@ -57,6 +57,8 @@ class JobCaller {
 
   runtime::JobId job_ = runtime::kServer;
   bool opened_ = false;
+  bool hurries_ = false;  // The group waits to move to another runtime.
+  bool is_gone_ = false;
   Instant send_at_ = kNever;
 
   Bytes input_;  // From `input_taken_` on.

@@ -29,7 +29,10 @@ class Primary {
   // These three only while it serves.
   void gateway_link_changed(Route route) { traffic_->link_changed(route); }
   void receive(Route route, const link::Inbound& inbound, Instant now);
-  void tell_job(runtime::ToJob message) { control_.add_control(std::move(message)); }
+  void tell_job(runtime::ToJob message) {
+    if (const auto reply = control_.tell_job(std::move(message)))
+      environment_.links.send_to_caller(*reply);
+  }
   // As ServiceWatch judges it.
   void set_outage(bool outage) { is_outage_ = outage; }
 

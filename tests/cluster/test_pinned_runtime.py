@@ -150,3 +150,16 @@ def test_a_disk_from_before_the_move_replays_across_it(start_lab, data, other_bu
         lab.understudy("switchover", "--to", late)
         assert evaluate(connection, "secret") == "42"
     wait_until_all_run(lab, other_build)
+
+
+def test_a_move_loses_nothing_of_a_command_that_has_ended(start_lab, other_build):
+    lab = start_lab(EVALUATOR)
+    install(lab, other_build)
+    command = lab.spawn(UNDERSTUDY, "exec", "--config", lab.config, "--", "sh", "-c",
+                        "head -c 1100000 /dev/zero && touch /tmp/ended", on="router",
+                        stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+    with lab.connect(7000, timeout=60) as connection:
+        wait_for(lambda: evaluate(connection, "os.path.exists('/tmp/ended')") == "True", "its end")
+    lab.understudy("restart")
+    wait_until_all_run(lab, other_build)
+    assert (len(command.communicate()[0]), command.returncode) == (1100000, 0)

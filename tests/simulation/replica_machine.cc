@@ -193,6 +193,10 @@ void ReplicaMachine::pause_intake(bool paused) {
 }
 
 void ReplicaMachine::send_to_caller(const runtime::FromJob& reply) {
+  // The primary's own word to hurry comes from no entry, and tells nothing of the job.
+  if (!reply.remark.empty() &&
+      encode(reply) == encode(runtime::FromJob{.job = reply.job, .remark = reply.remark}))
+    return;
   auditor_.order.job_reply_leaves(slot(), reply.input_taken);
   world().count("job answered");
 }

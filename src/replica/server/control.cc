@@ -15,6 +15,8 @@ constexpr Duration kReseedInterval = 60s;
 constexpr Duration kResponsive = 20ms;
 // The server is down meanwhile. After this it is started under the runtime that it had.
 constexpr Duration kLongestMove = 30s;
+// By then, those who run commands have spoken to a new primary.
+constexpr Duration kWaitForCallers = 1s;
 
 }  // namespace
 
@@ -56,7 +58,20 @@ void ServerControl::request_reload(int32_t signal) {
   if (signal != 0) controls_.emplace_back(runtime::Signal{signal});
 }
 
+std::optional<runtime::FromJob> ServerControl::tell_job(runtime::ToJob message) {
+  using enum runtime::ToJob::Kind;
+  const auto [job, kind] = std::pair(message.job, message.kind);
+  add_control(std::move(message));
+  if (kind == kLeave) callers_.erase(job);
+  if (kind == kResume || kind == kCarryOn) callers_[job] = kNever;
+  if (!is_moving() || kind != kCarryOn) return std::nullopt;
+  // A remark alone tells the caller to take its output without waiting for its reader.
+  return runtime::FromJob{.job = job, .remark = "the group is moving"};
+}
+
 void ServerControl::turn(bool confirmed, Instant now) {
+  for (auto& [job, heard] : callers_) heard = std::min(heard, now);
+  std::erase_if(callers_, [&](const auto& one) { return now - one.second >= runtime::kJobLease; });
   if (has_switched()) return;
   if (restart_) kill_and_start(now);
   kill_if_out_of_memory();
@@ -200,7 +215,8 @@ bool ServerControl::goes_on_moving(Instant now) {
   } else if (!moving_since_) {
     begin_move(now);
   } else if (now - *moving_since_ > kLongestMove) {
-    give_up_move("two replicas did not both write a checkpoint in time");
+    give_up_move(callers_.empty() ? "two replicas did not both write a checkpoint in time"
+                                  : "an `understudy exec` has yet to take its output");
   }
   return !move_has_failed_;
 }
@@ -213,7 +229,8 @@ void ServerControl::give_up_move(const std::string& why) {
 
 std::optional<runtime::Switch> ServerControl::take_switch(Instant now) {
   const CheckpointNote& note = execution_.note();
-  if (!is_moving() || note.retired_at == 0 || server_.checkpoint() < note.retired_at ||
+  if (!is_moving() || now - since_ < kWaitForCallers || !callers_.empty() || note.retired_at == 0 ||
+      server_.checkpoint() < note.retired_at ||
       !a_backup_has_checkpoint(group_, note.retired_at, now)) {
     return std::nullopt;
   }

@@ -27,6 +27,8 @@ class ServerControl {
   // Whether the log shows just that many starts of the server, and no other is on its way.
   bool rests_at(uint64_t starts) const;
   void request_reload(int32_t signal);
+  // Returns what the caller is to hear at once.
+  std::optional<runtime::FromJob> tell_job(runtime::ToJob message);
   void add_control(runtime::Control control) { controls_.push_back(std::move(control)); }
 
   // `confirmed`: the server's state, running or exited, is known to be the group's. A kill does
@@ -41,7 +43,8 @@ class ServerControl {
   // From the first Retire until the Switch, or until that is given up.
   bool is_moving() const { return moving_since_ && last_start_ != kUnproposed; }
   // Once two checkpoints follow the server's end, no replay on the way to it can fail by the
-  // server's doing. It must be logged at once.
+  // server's doing. It must be logged at once. The next runtime knows no jobs, so it also waits
+  // until their callers have taken what is left.
   std::optional<runtime::Switch> take_switch(Instant now);
   // Whether the log has a Switch, so that further entries are the next program's.
   bool has_switched() const { return has_switched_ || server_.survey().switch_at(); }
@@ -83,6 +86,7 @@ class ServerControl {
   bool move_has_failed_ = false;
   bool has_switched_ = false;
   std::optional<Instant> moving_since_;
+  std::map<runtime::JobId, Instant> callers_;  // When each was last heard; kNever in this turn.
   Instant reseeded_;
   VolumeWatch volume_{group_, host_};
   Rationing rationing_;

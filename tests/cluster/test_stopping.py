@@ -274,3 +274,14 @@ def test_the_server_starts_as_a_service_does(start_lab, settings, handler):
         assert evaluate(connection, "oct(os.umask(0)), os.read(0, 1)") == "('0o22', b'')"
         assert evaluate(connection, "__import__('signal').pthread_sigmask(0, [])") == "set()"
         assert evaluate(connection, "{'HOME', 'USER', 'SHELL'} <= os.environ.keys()") == "True"
+
+
+def test_a_job_that_a_client_left_listening_is_not_taken_for_the_server(start_lab):
+    lab = start_lab(EVALUATOR)
+    job = "import socket, time; kept = socket.create_server(('', 7001)); print(); time.sleep(999)"
+    with lab.connect(7000, timeout=60) as connection:
+        evaluate(connection, f"(job := __import__('subprocess').Popen(['{EVALUATOR[0]}', '-uc', "
+                             f"{job!r}], stdout=-1)).stdout.readline()")
+        connection.sendall(b"os._exit(0)\n")
+        wait_for(lambda: any(each["server"]["starts"] == 2 for each in lab.group()["replicas"]),
+                 "another start")

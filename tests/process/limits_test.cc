@@ -102,7 +102,7 @@ time.sleep(2))";
   const char* take = R"(
 for timer in range(65536):
     info = signal.sigtimedwait([signal.SIGRTMIN], 0)
-    assert (info.si_pid, info.si_uid) == (timer, 1)
+    assert (info.si_pid, info.si_uid) == (timer, 0)  # Setting it again withdrew the first.
 assert not signal.sigtimedwait([signal.SIGRTMIN], 0))";
   Rig rig;
   rig.settle({stepper({make, arm, arm, take, "make()", "c(libc.syscall(226, 5))", "make()"})});

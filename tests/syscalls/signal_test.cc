@@ -4,6 +4,7 @@
 #include <sys/time.h>
 #include <sys/wait.h>
 
+#include <sys/prctl.h>
 #include <array>
 #include <atomic>
 #include <csetjmp>
@@ -317,6 +318,65 @@ TEST(Timer, ALoopOnTheClockEnds) {
   while (Clock::now() < start + 20ms) {
   }
   EXPECT_LT(Clock::now(), start + 20s);
+}
+
+sigset_t block_only(int number) {
+  sigset_t set;
+  sigemptyset(&set);
+  sigaddset(&set, number);
+  pthread_sigmask(SIG_SETMASK, &set, nullptr);
+  return set;
+}
+
+TEST(Signal, ThatIsIgnoredIsKeptForTheThreadThatItConcerns) {
+  if (!is_hosted()) return;  // There the first thread may be quicker, and drop it.
+  std::jthread([] {
+    const sigset_t set = block_only(SIGCHLD);
+    const timespec patience{20};
+    const pid_t child = spawn([] {});
+    EXPECT_EQ(sigtimedwait(&set, nullptr, &patience), SIGCHLD);
+    reap(child);
+    kill(gettid(), SIGCHLD);
+    EXPECT_EQ(sigtimedwait(&set, nullptr, &patience), SIGCHLD);
+  }).join();
+}
+
+TEST(Signal, OfAParentsDeathComesWhenTheThreadThatForkedEnds) {
+  pid_t child = 0;
+  std::jthread([&] {
+    child = spawn([] {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      raise(SIGSTOP);
+      sleep(20);
+    });
+    waitpid(child, nullptr, WUNTRACED);
+    kill(child, SIGCONT);
+  }).join();
+  EXPECT_EQ(reap(child), SIGKILL);
+}
+
+TEST(Signal, OfATimerIsWithdrawnWithItsSetting) {
+  if (!is_hosted()) return;  // Only from Linux 6.13 on.
+  sigset_t set = block_only(SIGALRM);
+  const auto is_pending = [&] { return sigpending(&set) == 0 && sigismember(&set, SIGALRM); };
+  timer_t timer{};
+  timer_create(CLOCK_MONOTONIC, nullptr, &timer);
+  for (const time_t again : {0, 100, -1}) {
+    const itimerspec soon{.it_value = {0, 1}};
+    const itimerspec later{.it_value = {again}};
+    timer_settime(timer, 0, &soon, nullptr);
+    while (!is_pending()) let_others_block();
+    again < 0 ? timer_delete(timer) : timer_settime(timer, 0, &later, nullptr);
+    EXPECT_FALSE(is_pending()) << again;
+  }
+}
+
+TEST(Signal, ForSavingRegistersAtNoAddressNamesNone) {
+  const pid_t child = spawn([] {
+    handle(SIGSEGV, 0, [](int, siginfo_t* info, void*) { _exit(info->si_code); });
+    asm volatile("fxsave (%0)" : : "D"(uint64_t{1} << 62) : "memory");
+  });
+  EXPECT_EQ(reap(child), W_EXITCODE(SI_KERNEL, 0));
 }
 
 }  // namespace

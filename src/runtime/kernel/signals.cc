@@ -83,10 +83,7 @@ void choose_thread(Process& process, int number) {
 SignalInfo take(PendingSignals& pending, int number) {
   const auto first = pending.queue.lower_bound({number, 0});
   const SignalInfo info = first->second;
-  const auto next = pending.queue.erase(first);
-  if (next == pending.queue.end() || next->second.number != number) {
-    pending.set &= ~signal_bit(number);
-  }
+  pending.erase(first->first);
   return info;
 }
 
@@ -106,9 +103,17 @@ SignalBatch::~SignalBatch() {
 }
 
 void send_signal(Process& process, const SignalInfo& info, Sender sender) {
+  send_signal(process, process.pid, info, sender);
+}
+
+void send_signal(Process& process, Pid by_way_of, const SignalInfo& info, Sender sender) {
   if (process.threads.empty()) return;
-  const SignalSet mask = process.threads.begin()->second->signal_mask;
-  if (enqueue(process, process.signals, mask, info, sender)) choose_thread(process, info.number);
+  const auto named = process.threads.find(by_way_of);
+  Thread& thread = *(named == process.threads.end() ? process.threads.begin() : named)->second;
+  if (!enqueue(process, process.signals, thread.signal_mask, info, sender)) return;
+  if (!(thread.signal_mask & signal_bit(info.number))) return choose(thread, info.number);
+  // Any other thread would only drop it, perhaps before one that waits for it has had its turn.
+  if (!is_ignored(process, info.number)) choose_thread(process, info.number);
 }
 
 void send_signal(Thread& thread, const SignalInfo& info, Sender sender) {
@@ -226,7 +231,7 @@ void report_to_parent(Process& process, int32_t status) {
   if (!parent) return;
   parent->child_changed.wake_all();
   if (!(parent->actions[SIGCHLD].flags & SA_NOCLDSTOP)) {
-    send_signal(*parent, describe_child(process, status));
+    send_signal(*parent, process.parent_thread, describe_child(process, status));
   }
 }
 

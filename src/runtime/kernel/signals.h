@@ -52,6 +52,12 @@ struct SignalAction {
 };
 
 struct PendingSignals {
+  void erase(std::pair<int32_t, uint64_t> key) {
+    queue.erase(key);
+    const auto next = queue.lower_bound({key.first, 0});
+    if (next == queue.end() || next->first.first != key.first) set &= ~signal_bit(key.first);
+  }
+
   SignalSet set = 0;
   std::map<std::pair<int32_t, uint64_t>, SignalInfo> queue;  // By number, then by ticket.
   uint64_t last_ticket = 0;
@@ -62,6 +68,9 @@ enum class Sender { kOther, kTimer };
 
 // Neither acts at once. A fatal signal ends its target when any of its threads would next run.
 void send_signal(Process& process, const SignalInfo& info, Sender sender = Sender::kOther);
+// That thread's mask says whether an ignored signal is kept, and it is the first choice to take it.
+void send_signal(Process& process, Pid by_way_of, const SignalInfo& info,
+                 Sender sender = Sender::kOther);
 void send_signal(Thread& thread, const SignalInfo& info, Sender sender = Sender::kOther);
 
 // Whether a signal would interrupt the call if it blocked. A call that has made progress asks, so

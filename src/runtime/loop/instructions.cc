@@ -58,7 +58,10 @@ bool may_store(Address start, size_t size) {
   if (space.allows(start, size, PROT_WRITE)) return true;
   const Address address = space.allows(start, 1, PROT_WRITE) ? start + size - 1 : start;
   const Region* const region = space.regions().find(address);
-  if (region && (region->protection & PROT_WRITE)) {  // Its file has no room there.
+  const bool is_canonical = (address + (Address{1} << 47)) >> 48 == 0;
+  if (!is_canonical) {
+    force_signal(*run_queue.running, SIGSEGV, SI_KERNEL, 0);
+  } else if (region && (region->protection & PROT_WRITE)) {  // Its file has no room there.
     force_signal(*run_queue.running, SIGBUS, BUS_ADRERR, address);
   } else {
     force_signal(*run_queue.running, SIGSEGV, region ? SEGV_ACCERR : SEGV_MAPERR, address);

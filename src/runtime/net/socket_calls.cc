@@ -111,6 +111,8 @@ Result sys_accept4(Thread& thread, int fd, Address address, Address size, int fl
   if (result < 0) return wait_if_blocking(thread, listener, Direction::kIn, result);
   if (dynamic_cast<ClientSocket*>(accepted.get())) {
     thread.process->has_accepted = true;
+    uint16_t& served = thread.process->served_port;
+    if (served == 0) served = static_cast<const TcpSocket&>(listener).port();
     network.accepted_at = host.clocks.monotonic();
   }
   if (address != 0) write_name(address, size, accepted->peer_name().value_or(SocketName()));

@@ -32,6 +32,7 @@ class TcpSocket : public Saved<TcpSocket, InetSocket> {
   void end_dial(const tcp::Streams::Changes::Dial& outcome);
 
   bool is_published() const { return !published_.empty(); }
+  uint16_t port() const { return local_.port; }
 
   void fields(auto& archive) { archive(published_, dns_query_, dial_, outbound_); }
 

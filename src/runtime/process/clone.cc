@@ -50,6 +50,7 @@ Process& copy_process(Process& parent, Pid pid, uint64_t flags, Carrier::Handle 
   child.job = parent.job;
   child.daemon = parent.daemon;
   child.is_worker = child.has_listened = parent.has_listened;
+  child.served_port = parent.served_port;
   child.started = host.clocks.monotonic();
   child.image = parent.image;
   child.limits = parent.limits;
@@ -122,6 +123,7 @@ Result sys_clone(Thread& thread, uint64_t flags, Address stack, Address parent_t
   const Pid tid = new_pid();
   Process& process =
       same_process ? *thread.process : copy_process(*thread.process, tid, flags, std::move(copy));
+  if (!same_process) process.parent_thread = thread.tid;
   Thread& child = copy_thread(thread, process, tid);
   if (stack != 0) child.registers.general.rsp = stack;
   if (flags & CLONE_SETTLS) child.registers.fs_base = tls;

@@ -5,6 +5,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/process/lifecycle.h"
+#include "runtime/process/roles.h"
 #include "runtime/process/stopping.h"
 
 namespace understudy::runtime {
@@ -63,7 +64,8 @@ void daemon_process_ended(Pid pid, int32_t status) {
   const Duration now = host.clocks.monotonic();
   const bool was_brief = now - daemon->changed_at < kLongestPause;
   // It has gone into the background, unless what it leaves are the workers of a life of serving.
-  if (status == 0 && !left.empty() && (was_brief || !left.front()->is_worker)) {
+  if (status == 0 && !left.empty() && !has_left_service(*left.front()) &&
+      (was_brief || !left.front()->is_worker)) {
     daemon->report.pid = left.front()->pid;
     left.front()->is_worker = false;
     return;

@@ -51,15 +51,19 @@ void reap(Process& process) {
   forget_process(process);
 }
 
+void tell_of_parents_death(Process& child, const Process& parent) {
+  if (child.parent_death_signal == 0) return;
+  send_signal(child, {.number = child.parent_death_signal, .code = SI_USER, .pid = parent.pid});
+}
+
 void orphan_children(Process& process) {
   for (const Pid pid : std::exchange(process.children, {})) {
     Process& child = *find_process(pid);
     child.parent = kInitPid;
     if (child.exit_status) {
       reap(child);
-    } else if (child.parent_death_signal != 0) {
-      send_signal(child,
-                  {.number = child.parent_death_signal, .code = SI_USER, .pid = process.pid});
+    } else {
+      tell_of_parents_death(child, process);
     }
   }
 }
@@ -95,7 +99,7 @@ void report_exit(Process& process) {
   info.number = process.exit_signal;
   const SignalAction& action = parent->actions[SIGCHLD];
   if (info.number != 0 && parent->actions[info.number].handler != kIgnore) {
-    send_signal(*parent, info);
+    send_signal(*parent, process.parent_thread, info);
   }
   parent->child_changed.wake_all();
   if (info.number == SIGCHLD && (action.handler == kIgnore || (action.flags & SA_NOCLDWAIT))) {
@@ -243,6 +247,12 @@ void exit_thread(Thread& thread) {
   Process& process = *thread.process;
   release_futexes(thread);
   drop_thread(process, thread.tid);
+  for (const Pid pid : process.children) {
+    Process& child = *find_process(pid);
+    if (child.parent_thread != thread.tid) continue;
+    child.parent_thread = process.threads.begin()->first;
+    tell_of_parents_death(child, process);
+  }
   retarget_signals(process);
 }
 

@@ -12,17 +12,18 @@
 namespace understudy::runtime {
 namespace {
 
-bool holds(const Process& process, bool (*is_wanted)(const File*)) {
+bool holds(const Process& process, const auto& is_wanted) {
   for (int descriptor = 0; descriptor < process.descriptors.end(); ++descriptor) {
     if (is_wanted(process.descriptors.find(descriptor))) return true;
   }
   return false;
 }
 
-bool holds_listener(const Process& process) {
-  return holds(process, [](const File* file) {
+// On that port, unless it is zero.
+bool holds_listener(const Process& process, uint16_t port = 0) {
+  return holds(process, [port](const File* file) {
     const auto* socket = dynamic_cast<const TcpSocket*>(file);
-    return socket && socket->is_published();
+    return socket && socket->is_published() && (port == 0 || socket->port() == port);
   });
 }
 
@@ -38,10 +39,13 @@ void descend(Process& top, const auto& visit) {
 
 // A fork inherits the listener whether it wants it or not. One that has stood by while another
 // accepted does not, and one that has seen the last listener closed is only finishing its work.
+// One that listens only where its forebears did not serve is what a client left running.
 bool may_serve(const Process& process) {
   const bool is_new = process.started >= network.accepted_at;
-  if (holds_listener(process)) return process.has_accepted || process.has_executed || is_new;
-  return process.started >= network.withdrawn_at && (is_new || network.published.empty());
+  if (holds_listener(process, process.served_port))
+    return process.has_accepted || process.has_executed || is_new;
+  return !holds_listener(process) && process.started >= network.withdrawn_at &&
+         (is_new || network.published.empty());
 }
 
 bool only_waits_for_children(const Process& process) {
@@ -73,6 +77,10 @@ bool is_session(const Process& process) {
   return !process.has_accepted && holds(process, [](const File* file) {
     return dynamic_cast<const ClientSocket*>(file) != nullptr;
   });
+}
+
+bool has_left_service(const Process& process) {
+  return process.served_port != 0 && !holds_listener(process, process.served_port);
 }
 
 Process* find_successor() {

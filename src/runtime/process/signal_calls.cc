@@ -32,19 +32,20 @@ bool may_signal(const Thread& sender, const Process& target, int number) {
 }
 
 template <class Target>
-Result send_checked(Thread& sender, Process& process, Target& target, const SignalInfo& info) {
+Result send_checked(Thread& sender, Process& process, Target& target, const SignalInfo& info,
+                    auto... by_way_of) {
   if (info.number < 0 || info.number > kLastSignal) return -EINVAL;
   if (!may_signal(sender, process, info.number)) return -EPERM;
   if (info.number >= kFirstRealTime && info.code != SI_USER && is_full(target.signals))
     return -EAGAIN;
-  if (info.number != 0) send_signal(target, info);
+  if (info.number != 0) send_signal(target, by_way_of..., info);
   return 0;
 }
 
 Result send_to_process(Thread& sender, Pid pid, const SignalInfo& info) {
   const Thread* member = find_thread(pid);
   Process* process = member ? member->process : find_process(pid);
-  return process ? send_checked(sender, *process, *process, info) : -ESRCH;
+  return process ? send_checked(sender, *process, *process, info, pid) : -ESRCH;
 }
 
 Result send_to_thread(Thread& sender, std::optional<Pid> pid, Pid tid, const SignalInfo& info) {

@@ -77,8 +77,30 @@ Setting setting_of(const Timer& timer) {
   return {std::max<Duration>(*timer.expiry - now_for(timer), 1us), timer.interval};
 }
 
+// Null if the thread that it signals has gone.
+PendingSignals* queue_for(TimerName name, const Timer& timer) {
+  Process& process = *find_process(name.first);
+  if (timer.thread == 0) return &process.signals;
+  const auto thread = process.threads.find(timer.thread);
+  return thread == process.threads.end() ? nullptr : &thread->second->signals;
+}
+
+SignalInfo* queued_signal(TimerName name, const Timer& timer, PendingSignals& pending) {
+  const auto queued = pending.queue.find({timer.signal, timer.ticket});
+  const bool is_own = queued != pending.queue.end() && queued->second.code == SI_TIMER &&
+                      queued->second.pid == name.second;
+  return is_own ? &queued->second : nullptr;
+}
+
+// As from Linux 6.13 on.
+void withdraw_signal(TimerName name, const Timer& timer) {
+  PendingSignals* const pending = queue_for(name, timer);
+  if (pending && queued_signal(name, timer, *pending)) pending->erase({timer.signal, timer.ticket});
+}
+
 Setting replace_setting(TimerName name, Setting setting) {
   Timer& timer = timer_of(name);
+  withdraw_signal(name, timer);
   const Setting old = setting_of(timer);
   const bool armed = setting.delay != 0ns;
   set_expiry(name, timer, armed ? std::optional(now_for(timer) + setting.delay) : std::nullopt);
@@ -94,15 +116,13 @@ void fire(TimerName name, Timer& timer, int64_t missed) {
     return send_signal(process, {.number = kIntervalSignals.at(-1 - name.second)});
   if (timer.signal == 0) return;
   Thread* thread = find_thread(timer.thread);
-  if (timer.thread != 0 && (!thread || thread->process != &process)) return;
+  PendingSignals* const pending = queue_for(name, timer);
+  if (!pending) return;
   const auto add_overrun = [&](int64_t before) {
     return timer.overrun = static_cast<int32_t>(std::min<int64_t>(before + missed, INT32_MAX));
   };
-  PendingSignals& pending = thread ? thread->signals : process.signals;
-  const auto queued = pending.queue.find({timer.signal, timer.ticket});
-  if (queued != pending.queue.end() && queued->second.code == SI_TIMER &&
-      queued->second.pid == name.second) {
-    queued->second.uid = add_overrun(int64_t{queued->second.uid} + 1);
+  if (SignalInfo* const queued = queued_signal(name, timer, *pending)) {
+    queued->uid = add_overrun(int64_t{queued->uid} + 1);
     return;
   }
   const SignalInfo info{.number = timer.signal,
@@ -110,13 +130,14 @@ void fire(TimerName name, Timer& timer, int64_t missed) {
                         .pid = name.second,
                         .uid = static_cast<uint32_t>(add_overrun(0)),
                         .value = timer.value};
-  timer.ticket = pending.last_ticket + 1;
+  timer.ticket = pending->last_ticket + 1;
   thread ? send_signal(*thread, info, Sender::kTimer) : send_signal(process, info, Sender::kTimer);
 }
 
 void delete_range(Pid pid, int32_t first, int32_t last) {
   auto& own = timers[pid];
   for (auto at = own.lower_bound(first); at != own.end() && at->first <= last; at = own.erase(at)) {
+    withdraw_signal({pid, at->first}, at->second);
     set_expiry({pid, at->first}, at->second, {});
   }
   if (own.empty()) timers.erase(pid);
@@ -220,7 +241,7 @@ Result sys_timer_create(Thread& thread, int clock, Address event, Address id_add
   if (own.size() - std::distance(own.begin(), own.lower_bound(0)) >= kMostTimers ||
       !may_make_objects())
     return -EAGAIN;
-  // Ids count up, since a deleted timer's signal may still be pending under its own.
+  // Ids count up, as on Linux.
   int32_t& next = thread.process->next_timer;
   int32_t id = 0;
   do {
@@ -237,7 +258,7 @@ Result sys_timer_create(Thread& thread, int clock, Address event, Address id_add
     timer.thread = notification.thread;
     if (!thread.process->threads.contains(timer.thread)) return -EINVAL;
   }
-  // Its signal will be queued whatever is pending, and may outlive it.
+  // Its signal will be queued whatever is pending.
   if (is_full(timer.thread != 0 ? find_thread(timer.thread)->signals : thread.process->signals)) {
     return -EAGAIN;
   }

@@ -7,8 +7,11 @@ Status: fixed
 
 **Cause.** A call that blocks is run again from its start.
 
-**Fix.** A futex's waiter keeps its key, and returns at once if it was woken. A call that has waited for a socket goes on waiting. One on a pipe does not, though on Linux it does.
+**Fix.** A futex's waiter keeps its key, and returns at once if it was woken. A call that has waited for a file goes on waiting, with the timeout that it first had.
 
-**Tests.** `Futex.AWaiterIsWokenThoughTheWordIsThenUnmapped` in `tests/syscalls`, and `BlockedCall.OnASocketIgnoresALaterSwitchToNotBlocking` in `tests/process`.
+The first fix covered only sockets, since Linux's pipes do look at the flag again. Another model tester showed that Linux wakes only one of their readers, while here all run again and the losers got EAGAIN.
+So did those of an eventfd, a timerfd and a signalfd, and a later SO_RCVTIMEO ended a `recv`.
+
+**Tests.** `Futex.AWaiterIsWokenThoughTheWordIsThenUnmapped` in `tests/syscalls`, and `BlockedCall.*` in `tests/process`.
 
 **Cost.** None.

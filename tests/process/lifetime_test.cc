@@ -198,5 +198,22 @@ for act in lambda: near.setblocking(False), lambda: far.send(b'a'), lambda: far.
   EXPECT_EQ(rig.output(), "ab");
 }
 
+TEST(BlockedCall, ThatLosesToAnotherKeepsTheSettingsThatItBeganWith) {
+  Rig rig;
+  rig.settle({start_of({"/usr/bin/python3", "-c", R"(
+import os, socket, struct, threading, time
+def race(reader, writer, change):
+    for _ in range(2): threading.Thread(target=lambda: print(len(os.read(reader, 8)), end='')).start()
+    for act in change, *[lambda _: os.eventfd_write(writer, 1)] * 2:
+        time.sleep(1)
+        act(reader)
+for ends in os.pipe(), [os.eventfd(0)] * 2: race(*ends, lambda fd: os.set_blocking(fd, False))
+near, far = socket.socketpair()
+race(near.fileno(), far.fileno(),
+     lambda _: near.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack('2q', 0, 1000)))
+)"})});
+  EXPECT_EQ(rig.output(), "888888");
+}
+
 }  // namespace
 }  // namespace understudy::runtime

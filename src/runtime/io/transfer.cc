@@ -39,11 +39,14 @@ Buffers buffers_at(Direction direction, Address iovecs, size_t count) {
 
 Result wait_for(Thread& thread, File& file, Direction direction) {
   if (thread.call.progress > 0 && signal_pending(thread)) return -EINTR;
-  const std::optional<Duration> timeout = file.timeout(static_cast<uint32_t>(direction));
+  // A call keeps the deadline that it first had, or the lack of one.
+  const std::optional<Duration> timeout =
+      thread.call.awaits_for_ever ? std::nullopt : file.timeout(static_cast<uint32_t>(direction));
   if (timed_out(thread, timeout)) return -EAGAIN;
   thread.call.awaits_file = true;
+  thread.call.awaits_for_ever = !thread.call.deadline;
   return block_on(thread, direction == Direction::kIn ? file.readers() : file.writers(),
-                  timeout ? kBlockedNoRestart : kBlocked);
+                  thread.call.deadline ? kBlockedNoRestart : kBlocked);
 }
 
 void raise_broken_pipe(Thread& thread) {

@@ -17,9 +17,11 @@ enum class Direction : uint32_t { kIn = kReadable, kOut = kWritable };
 Buffers buffer_at(Direction direction, Address address, size_t size);
 Buffers buffers_at(Direction direction, Address iovecs, size_t count);
 
-// As on Linux, a call that waits for a socket goes on waiting if O_NONBLOCK is set meanwhile.
+// As on Linux, a call that waits goes on waiting if O_NONBLOCK is set meanwhile: for a socket to
+// the end, and for any other file until it has moved something.
 inline bool is_blocking(const Thread& thread, File& file) {
-  return (file.flags() & O_NONBLOCK) == 0 || (thread.call.awaits_file && file.as_socket());
+  return (file.flags() & O_NONBLOCK) == 0 ||
+         (thread.call.awaits_file && (thread.call.progress == 0 || file.as_socket()));
 }
 
 // What a call does when `file` has returned -EAGAIN.
@@ -37,7 +39,6 @@ struct Persistence {
 template <class Attempt>
 Result transfer(Thread& thread, File& file, Direction direction, size_t size,
                 Persistence persistence, Attempt&& attempt) {
-  const bool may_block = persistence.may_block && is_blocking(thread, file);
   uint64_t& done = thread.call.progress;
   if (direction == Direction::kIn) file.note_reader(thread);
   Result result = 0;
@@ -47,7 +48,8 @@ Result transfer(Thread& thread, File& file, Direction direction, size_t size,
     done += result;
     if (!persistence.wants_all || done >= size) break;
   }
-  if (result == -EAGAIN && may_block) result = wait_for(thread, file, direction);
+  if (result == -EAGAIN && persistence.may_block && is_blocking(thread, file))
+    result = wait_for(thread, file, direction);
   return done == 0 || is_blocked(result) ? result : static_cast<Result>(done);
 }
 

@@ -23,11 +23,12 @@ struct CallState {
   bool is_partway() const { return progress > 0 || messages > 0; }
 
   bool has_blocked = false;
-  bool awaits_file = false;  // It has blocked until `file` is ready, and not just for the disk.
-  uint32_t parks = 0;        // How often it has waited for the disk.
-  uint64_t progress = 0;     // The handler's own: bytes written so far, say.
-  uint64_t messages = 0;     // Likewise, for the calls that move several.
-  Duration started{};        // Monotonic, for the calls that need it.
+  bool awaits_file = false;      // It has blocked until `file` is ready, and not just for the disk.
+  bool awaits_for_ever = false;  // That had no timeout then.
+  uint32_t parks = 0;            // How often it has waited for the disk.
+  uint64_t progress = 0;         // The handler's own: bytes written so far, say.
+  uint64_t messages = 0;         // Likewise, for the calls that move several.
+  Duration started{};            // Monotonic, for the calls that need it.
   std::optional<Duration> deadline;  // Monotonic. See timed_out().
   Ref<Object> file;                  // Keeps the file that the call began with open.
   Ref<Object> source;                // Likewise, for sendfile's other file.

@@ -1,7 +1,7 @@
 # How does the group get past a call that never returns, or a deadly destructor?
 
 **Problem.** [Two](bugs/nested-epoll-sets-hung-the-group.md) [requests](bugs/chain-of-passed-sockets-kept-the-group-down.md) defeated every way out. `Abandon` and `computation_limit` acted only in the server's own code,
-and each `Kill` ran the destructor that had been deadly. Both causes are fixed, but no list of causes is complete: closing 16,000 files that a watcher with 360,000 interests hears of still takes a minute.
+and each `Kill` ran the destructor that had been deadly. Both causes are fixed, but no list of causes is complete: one `sendmmsg` to a socket with millions of epoll interests still takes a minute.
 
 ## A call that does not return
 

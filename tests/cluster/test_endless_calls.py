@@ -9,26 +9,22 @@ from evaluator import evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from harness.recovery import replica
 
-# With the argument "fork", each client has a process. In stall(), the closing of each file is
-# announced to every interest in a watcher, all within one call. That takes about a minute.
+# With the argument "fork", each client has a process. In stall(), each of 1,024 messages is
+# announced to every interest in a socket, all within one call. That takes about a minute.
 SOURCE = """
-import ctypes, os, select, socket, sys
+import ctypes, os, select, socket, struct, sys
 libc = ctypes.CDLL(None)
 def write(name):
     with open(name, "w") as file:
         return file.write(name)
-def prepare():
-    write("watched")
-    watcher, sets = libc.inotify_init(), [select.epoll() for _ in range(600)]
-    for copy in [os.dup(watcher) for _ in range(600)]:
-        for each in sets:
-            each.register(copy)
-    opened = [os.open("watched", number % 2) for number in range(16000)]
-    libc.inotify_add_watch(watcher, b"watched", 0x18)
-    return sets, opened
 def stall():
-    sets, opened = prepare()
-    libc.close_range(opened[0], opened[-1], 0)
+    (near, far), sets = socket.socketpair(), [select.epoll() for _ in range(2400)]
+    for copy in [os.dup(far.fileno()) for _ in sets]:
+        for each in sets:
+            each.register(copy, select.EPOLLIN)
+    piece = (ctypes.c_size_t * 2)(id(0), 1)
+    header = struct.pack("16xPN32x", ctypes.addressof(piece), 1)
+    libc.sendmmsg(near.fileno(), ctypes.create_string_buffer(header * 1024), 1024, 0)
 listener = socket.create_server(("", 7000))
 while True:
     with listener.accept()[0] as client:

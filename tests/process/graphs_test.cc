@@ -58,6 +58,64 @@ INSTANTIATE_TEST_SUITE_P(
                     Graph{"Locks", kManyLocksAndDescriptors, "os.closerange(100, 1_000_000)"}),
     [](const auto& info) { return info.param.name; });
 
+// Each close is announced to every watcher, and that to each of its interests.
+constexpr const char* kWatchedFiles = R"(
+def watch_files(watchers, sets):
+    opened = [os.open('/tmp/file', os.O_CREAT | number % 2) for number in range(16_000)]
+    watchers = [libc.inotify_init() for _ in range(watchers)]
+    sets = [select.epoll() for _ in range(sets)]
+    for copy in [os.dup(watchers[0]) for _ in sets]:
+        for each in sets: each.register(copy, select.EPOLLIN | select.EPOLLET)
+    for each in watchers: libc.inotify_add_watch(each, b'/tmp/file', 0x18)
+    return opened, watchers, sets
+def send_away(files):
+    sender, receiver = socket.socketpair()
+    for first in range(0, len(files), 250): socket.send_fds(sender, [b'x'], files[first:first + 250])
+    for each in files: os.close(each)
+    return receiver
+)";
+
+class WatchedFiles : public testing::TestWithParam<const char*> {
+ protected:
+  void build(const std::string& ending) {
+    Start start = stepper(
+        {fmt::format("{}opened, watchers, sets = watch_files({})", kWatchedFiles, GetParam()),
+         ending});
+    start.server.open_files = 1'000'000;
+    rig_.settle({start});
+    take_steps(rig_);
+  }
+
+  Rig rig_;
+};
+
+TEST_P(WatchedFiles, HoldUpNoKill) {
+  build("pass");
+  rig_.kills = {{.from = {rig_.next_index()}, .process = kWholeServer}};
+  EXPECT_FALSE(rig_.run().server_alive);
+  EXPECT_EQ(rig_.output(), "ok ");
+}
+
+TEST_P(WatchedFiles, HoldUpNoExit) {
+  build("os._exit(0)");
+  take_steps(rig_);
+  EXPECT_FALSE(rig_.run().server_alive);
+  EXPECT_EQ(rig_.output(), "ok ");
+}
+
+TEST_P(WatchedFiles, ThatOneCloseEndsAreAllHeardOfOrSaidToBeMissed) {
+  build(R"(
+send_away(opened).close()
+assert all(each.poll(0) for each in sets)
+events = os.read(watchers[-1], 1 << 20)
+assert len(events) == 16 * len(opened) if sets else events[-16:-10] == b'\xff\xff\xff\xff\0\x40'
+)");
+  take_steps(rig_);
+  EXPECT_EQ(results(rig_), "ok ok ");
+}
+
+INSTANTIATE_TEST_SUITE_P(WatchersAndSets, WatchedFiles, testing::Values("1, 700", "20_000, 0"));
+
 // A socket's inode number is its id, and the notice tells the test of that.
 TEST(SparedObject, OutlivesItsOwnersAndARestore) {
   Rig rig;

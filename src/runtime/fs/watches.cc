@@ -7,6 +7,7 @@
 #include "runtime/fs/calls.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/kernel/closing.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/memory_room.h"
@@ -113,12 +114,15 @@ class Watcher : public Saved<Watcher, File> {
   void follow(int32_t number, const NodeKey& file) { files_.at(number) = file; }
 
   void queue(Event event) {
-    if (events_.size() >= kMostQueuedEvents) {
-      if (std::exchange(has_overflowed_, true)) return;
-      event = {-1, IN_Q_OVERFLOW};
-    }
+    if (events_.size() >= kMostQueuedEvents) return overflow();
     if (!events_.empty() && events_.back() == event) return;
     events_.push_back(std::move(event));
+    notify(kReadable);
+  }
+
+  void overflow() {
+    if (std::exchange(has_overflowed_, true)) return;
+    events_.push_back({-1, IN_Q_OVERFLOW});
     notify(kReadable);
   }
 
@@ -169,9 +173,18 @@ void tell(const NodeKey& file, uint32_t event, const std::function<std::string()
           uint32_t cookie = 0, uint32_t unless = 0) {
   const auto watched = watches.find(file);
   if (watched == watches.end()) return;
+  const bool is_lost = !Closing::may_tell_watchers(watched->second.size());
+  if (is_lost && Closing::repeats(event | unless, file.inode, static_cast<uint64_t>(file.device)))
+    return;
+  std::optional<std::string> found;
   for (const auto& [watcher, watch] : std::vector(watched->second.begin(), watched->second.end())) {
     if (!(watch.mask & event & IN_ALL_EVENTS) || (watch.mask & unless) || !watcher.get()) continue;
-    watcher.get()->queue({watch.number, event, cookie, name ? name() : ""});
+    if (is_lost) {
+      watcher.get()->overflow();
+      continue;
+    }
+    if (!found) found = name ? name() : "";
+    watcher.get()->queue({watch.number, event, cookie, *found});
     if (watch.mask & IN_ONESHOT) watcher.get()->remove(watch.number);
   }
 }

@@ -5,6 +5,7 @@
 #include "runtime/host/host.h"
 #include "runtime/io/calls.h"
 #include "runtime/io/lock_calls.h"
+#include "runtime/kernel/closing.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
@@ -73,6 +74,7 @@ Result sys_close_range(Thread& thread, uint32_t first, uint32_t last, uint32_t f
   if ((flags & CLOSE_RANGE_UNSHARE) != 0 && process.threads.size() > 1) {
     return unsupported(EINVAL, "a thread with descriptors of its own");
   }
+  const Closing closing;
   for (int64_t fd = first; fd <= last && fd < process.descriptors.end(); ++fd) {
     if ((flags & CLOSE_RANGE_CLOEXEC) != 0) {
       process.descriptors.set_close_on_exec(static_cast<int>(fd), true);

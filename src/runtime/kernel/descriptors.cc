@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "runtime/kernel/closing.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/memory_room.h"
 #include "runtime/kernel/process.h"
@@ -53,6 +54,7 @@ void DescriptorTable::close_all(int32_t pid) {
 }
 
 void DescriptorTable::close_for_exec(int32_t pid) {
+  const Closing closing;
   for (int descriptor = 0; descriptor < end(); ++descriptor) {
     if (closes_on_exec(descriptor)) close(pid, descriptor);
   }

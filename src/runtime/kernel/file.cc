@@ -3,11 +3,17 @@
 #include <sys/ioctl.h>
 
 #include "runtime/host/host.h"
+#include "runtime/kernel/closing.h"
 #include "runtime/kernel/epoll.h"
 #include "runtime/kernel/kernel.h"
 #include "tcp/stages.h"
 
 namespace understudy::runtime {
+namespace {
+
+constexpr uint32_t kFinal = POLLERR | POLLHUP;
+
+}  // namespace
 
 File::File() = default;
 
@@ -80,21 +86,26 @@ void File::note_reader(const Thread& reader) {
 }
 
 bool File::notify(uint32_t events) {
-  const bool is_final = (events & (POLLERR | POLLHUP)) != 0;
+  const bool is_final = (events & kFinal) != 0;
   const bool has_input = is_final || (events & (kReadable | POLLRDHUP)) != 0;
   if (was_waited_for_ && has_input) readers_.wake_all();
   if (was_waited_for_ && (is_final || (events & kWritable) != 0)) writers_.wake_all();
 
+  const bool woke =
+      !interests_.empty() && !Closing::repeats(events, id()) && mark_interests(events);
+  if ((flags_ & O_ASYNC) != 0 && has_input) signal_owner(SIGIO);
+  return woke;
+}
+
+bool File::mark_interests(uint32_t events) {
   bool woke_any = false;
   bool exclusive_taken = false;
   for (Interest& interest : interests_) {
     if (!interest.wants(events) || (exclusive_taken && interest.is_exclusive())) continue;
     const bool woke = interest.epoll->mark_ready(interest);
     woke_any |= woke;
-    exclusive_taken |= woke && interest.is_exclusive() && !is_final;
+    exclusive_taken |= woke && interest.is_exclusive() && (events & kFinal) == 0;
   }
-
-  if ((flags_ & O_ASYNC) != 0 && has_input) signal_owner(SIGIO);
   return woke_any;
 }
 

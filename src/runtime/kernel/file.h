@@ -140,6 +140,7 @@ class File : public Object {
     uint32_t setters_effective_user = 0;
   };
 
+  bool mark_interests(uint32_t events);
   int access() const { return flags_ & (O_ACCMODE | O_PATH); }
 
   WaitQueue& mark_waited_for(WaitQueue& queue) {

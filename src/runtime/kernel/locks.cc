@@ -38,12 +38,21 @@ void Locks::file_closed(uint64_t file) {
 }
 
 void Locks::release_ranges(LockOwner owner) {
-  if (owners_.erase(owner) != 0) set_range({.owner = owner});
+  if (owners_.erase(owner) == 0) return;
+  released_.insert(owner);
+  range_waiters_.wake_all();
 }
 
-const RangeLock* Locks::conflict_with(const RangeLock& wanted) const {
+std::vector<RangeLock>& Locks::held_ranges() {
+  if (released_.empty()) return ranges_;
+  std::erase_if(ranges_, [this](const RangeLock& one) { return released_.contains(one.owner); });
+  released_.clear();
+  return ranges_;
+}
+
+const RangeLock* Locks::conflict_with(const RangeLock& wanted) {
   const RangeLock* lowest = nullptr;
-  for (const RangeLock& held : ranges_) {
+  for (const RangeLock& held : held_ranges()) {
     const bool conflicts = overlap(held, wanted) && held.owner != wanted.owner &&
                            exclude_each_other(held.type, wanted.type);
     if (conflicts && (!lowest || held.start < lowest->start)) lowest = &held;
@@ -55,7 +64,7 @@ void Locks::set_range(const RangeLock& wanted) {
   RangeLock merged = wanted;
   std::vector<RangeLock> remnants;
   bool weakened = false;
-  std::erase_if(ranges_, [&](const RangeLock& held) {
+  std::erase_if(held_ranges(), [&](const RangeLock& held) {
     if (held.owner != wanted.owner) return false;
     if (held.type == wanted.type && held.start <= wanted.end && wanted.start <= held.end) {
       merged.start = std::min(merged.start, held.start);

@@ -34,21 +34,23 @@ class Locks {
   WaitQueue& whole_waiters() { return whole_waiters_; }
 
   // Null if nothing stands in the way.
-  const RangeLock* conflict_with(const RangeLock& wanted) const;
+  const RangeLock* conflict_with(const RangeLock& wanted);
   // Replaces whatever the owner holds in the range, which must be free of conflict.
   void set_range(const RangeLock& wanted);
   WaitQueue& range_waiters() { return range_waiters_; }
-  size_t range_count() const { return ranges_.size(); }
+  size_t range_count() { return held_ranges().size(); }
 
   void file_closed(uint64_t file);
   void descriptor_closed(Pid process) { release_ranges({.process = process}); }
 
   void fields(auto& archive) {
-    archive(whole_type_, whole_holders_, whole_waiters_, ranges_, owners_, range_waiters_);
+    archive(whole_type_, whole_holders_, whole_waiters_, ranges_, owners_, released_,
+            range_waiters_);
   }
 
  private:
   void release_ranges(LockOwner owner);
+  std::vector<RangeLock>& held_ranges();
 
   LockType whole_type_ = LockType::kNone;
   std::set<uint64_t> whole_holders_;
@@ -56,6 +58,8 @@ class Locks {
   std::vector<RangeLock> ranges_;  // One owner's never overlap.
   // Those that may have some. Otherwise an exit would search all ranges for each descriptor.
   std::set<LockOwner> owners_;
+  std::set<LockOwner>
+      released_;  // Their ranges are void, and go in one pass when any is next needed.
   WaitQueue range_waiters_;
 };
 

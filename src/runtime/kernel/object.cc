@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/host/aside.h"
+#include "runtime/kernel/closing.h"
 
 namespace understudy::runtime {
 namespace {
@@ -56,6 +57,7 @@ void Object::destroy() {
   references_ = 1;
   let_go.push_back(this);
   if (std::exchange(is_destroying, true)) return;
+  const Closing closing;
   for (; !let_go.empty(); let_go.pop_front()) {
     Object* const next = let_go.front();
     if (next->references_ == 1 && spared_objects.erase(next->id_) != 0) remains.emplace_back(next);

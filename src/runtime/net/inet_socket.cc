@@ -73,10 +73,10 @@ Result InetSocket::ensure_port(const InetAddress& peer) {
   return 0;
 }
 
-std::vector<InetSocket*> InetSocket::holders_of(int type, uint16_t port) {
+std::vector<InetSocket*> InetSocket::holders_of(int type, uint16_t port, size_t most) {
   std::vector<InetSocket*> holders;
   for (auto held = network.ports.lower_bound({port, {}});
-       held != network.ports.end() && held->first == port; ++held) {
+       held != network.ports.end() && held->first == port && holders.size() < most; ++held) {
     InetSocket* const holder = held->second.get();
     if (holder != nullptr && holder->type() == type) holders.push_back(holder);
   }

@@ -24,7 +24,7 @@ class InetSocket : public LocalSocket {
   // Whether this socket's address takes in `destination`.
   bool covers(const InetAddress& destination) const;
   // The sockets of one type that hold a port, oldest first.
-  static std::vector<InetSocket*> holders_of(int type, uint16_t port);
+  static std::vector<InetSocket*> holders_of(int type, uint16_t port, size_t most = SIZE_MAX);
   bool conflicts() const;
   // Takes an unused port unless it has one. It shuns those that `peer` may still remember.
   Result ensure_port(const InetAddress& peer = {});

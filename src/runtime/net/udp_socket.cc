@@ -6,7 +6,7 @@
 namespace understudy::runtime {
 
 UdpSocket::~UdpSocket() {
-  if (local_.port != 0 && holders_of(SOCK_DGRAM, local_.port).empty()) {
+  if (local_.port != 0 && holders_of(SOCK_DGRAM, local_.port, 1).empty()) {
     for (const IpAddress& own : host.server.virtual_address.all()) {
       network.streams.forget_peers({own, local_.port});
     }

@@ -8,6 +8,7 @@
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/address_space.h"
+#include "runtime/kernel/closing.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
@@ -220,6 +221,8 @@ void start_process(Pid pid, JobId job, const ServerSpec& spec,
 }
 
 void remove_processes(JobId job) {
+  const Closing closing;
+  const SignalBatch signals;
   std::vector<Process*> removed;
   for (const auto& [pid, process] : kernel.processes) {
     if (process->job != job) continue;
@@ -257,6 +260,8 @@ void exit_thread(Thread& thread) {
 }
 
 void exit_process(Process& process, int32_t status) {
+  const Closing closing;
+  const SignalBatch signals;
   const std::set<Pid> stopped_groups = stopped_groups_with_a_parent();
   for (const auto& [tid, thread] : process.threads) release_futexes(*thread);
   release_resources(process);

@@ -6,6 +6,7 @@ groups:
         expr: >
           min by (group) (understudy_gateway_refusing) == 1
           or sum by (group) (understudy_replica_primary) == 0
+          or max by (group) (understudy_replica_serves_nobody) == 1
         for: 15s
         labels: {severity: critical}
         annotations:

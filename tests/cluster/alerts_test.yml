@@ -38,6 +38,19 @@ tests:
           - exp_labels: {group: share, severity: critical}
             exp_annotations: {summary: "share is not being served. Run `understudy status`."}
 
+  # The primary stays, but its server stops listening.
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_replica_primary{group="share",replica="a"}', values: 1x20}
+      - {series: 'understudy_replica_serves_nobody{group="share",replica="a"}', values: 0x9 1x10}
+    alert_rule_test:
+      - {alertname: UnderstudyGroupDown, eval_time: 8m, exp_alerts: []}
+      - alertname: UnderstudyGroupDown
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {group: share, severity: critical}
+            exp_annotations: {summary: "share is not being served. Run `understudy status`."}
+
   # The volume fills up.
   - interval: 1m
     input_series:

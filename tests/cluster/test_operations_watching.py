@@ -79,6 +79,13 @@ def test_metrics_hold_what_the_alerts_need(start_lab, server):
     for name in re.findall(r"understudy_\w+", (EXAMPLES / "alerts.yml").read_text()):
         assert f"\n{name}{{" in samples
 
+    def serves_nobody(page):
+        return re.search(r"^understudy_replica_serves_nobody\{.*\} 1$", page, re.MULTILINE)
+
+    assert not serves_nobody(samples)
+    lab.stop("g1")
+    wait_for(lambda: serves_nobody(fetch(lab, lab.primary(), "/metrics")[1]), "the gauge to rise")
+
 
 def test_alerts_fire_when_they_should(request):
     cases = request.path.with_name("alerts_test.yml")

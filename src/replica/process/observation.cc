@@ -41,6 +41,11 @@ std::vector<uint16_t> unpublished(std::vector<uint16_t> ports, const config::Gro
   return ports;
 }
 
+bool serves_nobody(const Status& status, const config::Group& group) {
+  return unpublished(status.listening_ports, group) == status.listening_ports ||
+         status.gateways_reached == 0 || !status.standstill.empty();
+}
+
 json daemons_json(const std::vector<runtime::DaemonReport>& daemons) {
   json all = json::array();
   for (const runtime::DaemonReport& daemon : daemons) {
@@ -212,6 +217,8 @@ service::Observation observe(Process& process) {
   };
   gauge("ready", "1 if it could serve within half a second.", status.why_not_ready.empty());
   gauge("primary", "1 on the primary, while it serves.", status.serving);
+  gauge("serves_nobody", "1 on a primary with no open port, no gateway, or a standstill.",
+        status.serving && serves_nobody(status, process.membership().group()));
   gauge("draining", "1 if it avoids being the primary.", status.draining);
   // With its age, it has more digits than a gauge.
   gauge("epoch", "The highest epoch that it knows, less its age.", status.epoch % kEpochsPerAge);

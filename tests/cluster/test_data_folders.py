@@ -37,6 +37,18 @@ def test_a_linked_data_folder_is_not_hidden_by_logs(start, tmp_path):
     assert exported(server.lab, tmp_path / "out", link / "file") == "saved"
 
 
+def test_a_link_in_a_scratch_folder_leads_to_data_though_the_host_loses_it(start, data, tmp_path):
+    link = tmp_path / "links/share"
+    link.parent.mkdir()
+    link.symlink_to(data)
+    server = start(data=[link])
+    server.write(link / "file", "saved")
+    link.unlink()
+    link.parent.rmdir()
+    server.lab.understudy("reload", "--signal", "WINCH")
+    assert server.read(link / "file") == "saved"
+
+
 def test_folders_that_overlap_through_a_link_are_refused(start, data, tmp_path):
     (data / "inner").mkdir()
     link = tmp_path / "link"

@@ -69,10 +69,18 @@ Ref<Node> make_way_in_volume(Thread& thread, VolumeNode& directory, std::string_
   return made;
 }
 
+// For a link that shows through a scratch folder. The next primary's host may lack it.
+void pin_with_its_folders(Thread& thread, Path path) {
+  for (; path.has_relative_path(); path = path.parent_path()) host_cache().pin(thread, path);
+}
+
 // The directory or link at `name`, which is made if it is missing.
 Ref<Node> make_step(Thread& thread, Node& directory, std::string_view name) {
   if (VolumeNode* folder = VolumeNode::from(directory)) {
-    return make_way_in_volume(thread, *folder, name);
+    Ref<Node> step = make_way_in_volume(thread, *folder, name);
+    if (step->is_link() && step->key().device == Device::kHost)
+      pin_with_its_folders(thread, step->path());
+    return step;
   }
   if (directory.key().device == Device::kMadeUp) return directory.child(thread, name, {});
   return host_cache().pin(thread, join_path(directory.path(), name));

@@ -50,12 +50,23 @@ bool is_from_image(const Options& options) {
   return !options.state.empty() && volume::is_image(options.state);
 }
 
+// Of the folders that show a snapshot. They stand in if the list of data folders is damaged.
+volume::DataFolders present_paths_of(volume::FileSystem& files, volume::SnapshotNumber number) try {
+  volume::DataFolders paths;
+  for (const volume::Inode top : files.history().snapshots.at(number).tops) {
+    if (const auto path = files.path_of(top)) paths.push_back(*path);
+  }
+  return paths;
+} catch (const Error&) {
+  return {"/"};
+}
+
 // From then on the files are the snapshot's.
 Selection enter_snapshot(const Options& options, volume::FileSystem& files) {
   const std::optional<volume::SnapshotNumber> number = files.history().named(options.snapshot);
   if (!number) throw Error("{}", volume::describe_missing_snapshot(options.snapshot));
+  volume::DataFolders folders = present_paths_of(files, *number);
   files.show(*number);
-  volume::DataFolders folders{"/"};
   try {
     folders = volume::data_folders(files);
   } catch (const volume::Damaged&) {

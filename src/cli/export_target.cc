@@ -119,6 +119,9 @@ void report_losses(const volume::Copied& copied, const ExportForm& form) {
         copied.refused, printable(copied.first_refused)));
   }
   if (losses.empty()) return;
+  if (copied.damaged > 0 && copied.files == 0) {
+    throw Error("no file could be rescued; export from another replica, or restore a backup");
+  }
   const std::string summary =
       fmt::format("{}. Each is named above; all the rest is whole, and can be restored",
                   fmt::join(losses, "; "));

@@ -74,6 +74,11 @@ bool follows_the_unreachable(const Json& replicas) {
   });
 }
 
+bool lacks_checkpoint(const Json& replica) {
+  return field<bool>(replica, "formed") &&
+         field<Index>(member(replica, "checkpoint"), "index") == 0;
+}
+
 // The state, and the reason unless all is well.
 std::pair<std::string, std::string> verdict(const config::Group& group, const Json& replicas,
                                             const Json* primary) {
@@ -95,6 +100,11 @@ std::pair<std::string, std::string> verdict(const config::Group& group, const Js
     // A backup is ready only while it hears from a leader.
     if (problems.size() == 1 && follows_the_unreachable(replicas)) {
       return {"degraded", "both backups follow a primary that this machine cannot reach. " + why};
+    }
+    if (std::ranges::all_of(replicas, lacks_checkpoint)) {
+      return {"down",
+              "no replica has a sound checkpoint yet. If that lasts, `understudy export --state "
+              "DIR --checkpoint-only --skip-damaged` gets the files out"};
     }
     return {"down", "it has no primary"};
   }
@@ -185,8 +195,7 @@ bool are_of_different_groups(const Json& replicas) {
 
 bool have_no_files(const Json& replicas) {
   return std::ranges::all_of(replicas, [](const Json& replica) {
-    return field<bool>(replica, "formed") &&
-           field<Index>(member(replica, "checkpoint"), "index") == 0;
+    return lacks_checkpoint(replica) && !field<bool>(replica, "holds_files");
   });
 }
 

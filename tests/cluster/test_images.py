@@ -1,6 +1,7 @@
 """Nothing in an image is dropped in silence, by `init` or by an export."""
 
 import os
+import re
 from pathlib import Path
 
 from evaluator import EVALUATOR
@@ -41,3 +42,19 @@ def test_a_rescued_image_is_accounted_for(start_lab, data, tmp_path):
         assert words in said
     lab.understudy("export", tmp_path / "restored")
     assert texts_in(tmp_path / "restored") == letters
+
+
+def test_a_snapshot_is_rescued_without_the_list_of_data_folders(start_lab, data, tmp_path):
+    (data / "file").write_text("precious")
+    lab = start_lab(EVALUATOR, data=[data])
+    lab.understudy("exec", "--", "touch", "/tmp/scratch")
+    snapshot = re.search(r"@GMT[-\d.]*\d", lab.understudy("snapshot take").stdout)[0]
+    lab.understudy("export", tmp_path / "for-a-checkpoint", "--from", "a")
+    lab.crash("a", "b", "c")
+    stored = lab.machine("a").state_folder / "volume/files"
+    with open(stored, "r+b") as file:
+        for copy in re.finditer(rb"understudy\.data", file.read()):
+            os.pwrite(file.fileno(), b"U", copy.start())
+    lab.understudy("export", tmp_path / "out", "--state", stored.parents[1], "--checkpoint-only",
+                   "--skip-damaged", "--snapshot", snapshot, check=False)
+    assert (tmp_path / "out" / data.relative_to("/") / "file").read_text() == "precious"

@@ -61,3 +61,14 @@ def test_a_group_whose_only_files_were_lost_names_the_way_out(lab):
     lab.start()
     wait_for(lambda: "no replica has the group's files" in lab.group()["why"], "the advice")
     assert "move all three state folders aside" in lab.understudy("init", check=False).stderr
+
+
+def test_files_beside_damaged_memory_are_not_given_up(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data])
+    lab.understudy("export", data.parent / "for-a-checkpoint", "--from", "a")
+    lab.crash("a", "b", "c", "g1")
+    lab.wipe("b", "c")
+    memory = lab.machine("a").state_folder / "volume/attachments"
+    memory.write_bytes(bytes(memory.stat().st_size))
+    lab.start()
+    wait_for(lambda: "--checkpoint-only" in lab.group()["why"], "the advice to export")

@@ -8,6 +8,7 @@
 #include "runtime/channel/cpu_profile.h"
 #include "runtime/channel/entry.h"
 #include "runtime/driver/host_fetch.h"
+#include "runtime/driver/name_lookups.h"
 #include "runtime/driver/runner.h"
 #include "volume/stored.h"
 
@@ -116,10 +117,12 @@ class Recorder {
   }
 
   void ask_host(const runtime::HostRequest& request) {
-    (runtime::waits_for_network(request.request) ? resolver_ : reader_).submit([this, request] {
-      runtime::HostAnswer answer{request.id,
-                                 runtime::answer_host_request(request.request, policy_)};
-      loop_.post([this, answer = std::move(answer)] { controls_.emplace_back(answer); });
+    const auto take = [this, id = request.id](Bytes answer) {
+      controls_.emplace_back(runtime::HostAnswer{id, std::move(answer)});
+    };
+    if (lookups_.ask(request.request, policy_.version, take)) return;
+    (runtime::waits_for_network(request.request) ? rechecker_ : reader_).submit([=, this] {
+      loop_.post(std::bind_front(take, runtime::answer_host_request(request.request, policy_)));
     });
   }
 
@@ -138,7 +141,8 @@ class Recorder {
   Instant next_entry_ = kNever;
   size_t size_ = 0;
   Worker reader_;
-  Worker resolver_;
+  Worker rechecker_;
+  runtime::NameLookups lookups_{loop_};
 };
 
 }  // namespace

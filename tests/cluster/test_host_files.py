@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -88,18 +89,20 @@ def test_a_hosts_error_fails_one_call_and_is_forgotten(on_faulty_hosts, faults, 
         assert server.read(scratch / call / "file") == "text", call
 
 
-def test_stuck_host_files_hold_up_no_others(on_faulty_hosts, faults, scratch):
+@pytest.mark.parametrize("count", [70, 300])
+def test_stuck_host_files_hold_up_no_others(on_faulty_hosts, faults, scratch, count):
     server = on_faulty_hosts
-    for number in range(70):
+    for number in range(count):
         (scratch / f"folder/{number}").mkdir()
         (scratch / f"folder/{number}/stuck").touch()
     server.lab.understudy("reload")
-    assert server(f"all(os.listdir(f'{scratch}/folder/{{n}}') for n in range(70))")
+    assert server(f"all(os.listdir(f'{scratch}/folder/{{n}}') for n in range({count}))")
     (faults / "stuck.hang").touch()
-    server("(pool := __import__('concurrent.futures').futures.ThreadPoolExecutor(70))")
+    server(f"(pool := __import__('concurrent.futures').futures.ThreadPoolExecutor({count}))")
     server(f"(looks := pool.map(os.path.exists, [f'{scratch}/folder/{{n}}/stuck' "
-           "for n in range(70)]))")
+           f"for n in range({count})]))")
     try:
+        time.sleep((count - 70) / 40)  # Until the primary has taken them all up.
         assert server.read(scratch / "file") == "the host's"
     finally:
         (faults / "stuck.hang").unlink()

@@ -7,9 +7,7 @@ import time
 
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
-from test_files import COMMAND
 from test_known_issues import expect, missed_by, still_open
-from test_names import ADDRESS, CLIENT, Names
 from test_upgrade_saves import on_stop
 from upgrading import REPLICAS, end_old_group, spawn_upgrade, start_old_group
 
@@ -47,14 +45,6 @@ def test_a_clients_back_off_after_an_outage_does_not_count_against_it(start_lab)
         wait_for(lambda: retransmission_timeout(client) > 12, "the client to back off", 120)
         lab.start("g1")
         expect(read_clock(client, "monotonic") - before < 2, "the server saw a long silence")
-
-
-@still_open("slow-name-server-is-never-heard")
-def test_a_name_server_has_as_long_as_the_resolver_gives_it(start_lab):
-    names = Names(start_lab(COMMAND))
-    names.use(CLIENT)
-    names.look_up("late")
-    expect(names.server.receive() == ADDRESS, "the lookup failed")
 
 
 @still_open("upgrade-misses-a-wrapped-servers-failed-save")

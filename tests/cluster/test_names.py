@@ -2,6 +2,7 @@
 
 import os
 import signal
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -82,4 +83,18 @@ def test_a_new_primary_asks_again(names):
     names.look_up("slow")
     assert names.next_query() == "udp slow"
     names.server.lab.crash()
+    assert names.server.receive() == ADDRESS
+
+
+def test_a_late_reply_is_heard_behind_any_number_that_never_come(names):
+    names.use(CLIENT)
+    names.server.lab.run("nft", "add table ip t; add chain ip t in { type filter hook input "
+                         "priority 0; }; add rule ip t in udp dport 53 drop", on="router")
+    query = struct.pack("!6H5s2H", 7, 0x100, 1, 0, 0, 0, b"\3abc", 1, 1)
+    for _ in range(5):
+        names.server(f"sum(socket.socket(type=socket.SOCK_DGRAM).sendto({query}, ('{ROUTER}', 53))"
+                     " for _ in range(1000))")
+        names.look_up("plain")
+        assert names.server.receive() == ADDRESS
+    names.look_up("late")
     assert names.server.receive() == ADDRESS

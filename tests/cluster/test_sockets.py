@@ -215,12 +215,18 @@ def test_name_servers_are_asked_by_whichever_replica_is_primary(start_lab):
     def ask(kind, message):
         return server(f"ask_name_server({spare.address!r}, socket.{kind}, {message!r})")
 
-    assert ask("SOCK_DGRAM", b"abc") == "ECONNREFUSED"
+    lookup = struct.pack("!6H5s2H", 7, 0x100, 1, 0, 0, 0, b"\3abc", 1, 1)
+    length = struct.pack("!H", len(lookup))
+    assert ask("SOCK_DGRAM", lookup) == "ECONNREFUSED"
     lab.spawn(sys.executable, "-c", NAME_SERVER, on=spare.name,
               stdout=subprocess.PIPE).stdout.readline()
+    update, transfer = lookup[:2] + b"\x28" + lookup[3:], lookup[:-3] + b"\xfc\0\1"
+    for other in b"abc", lookup[:-1], lookup + b"!", update, transfer:
+        assert ask("SOCK_DGRAM", other) == "EPERM"
+        assert ask("SOCK_STREAM", struct.pack("!H", len(other)) + other) == repr(b"")
     for _ in range(2):
-        assert ask("SOCK_DGRAM", b"abc") == repr(b"cba")
-        assert ask("SOCK_STREAM", b"\0\3abc") == repr(b"\0\3cba")
+        assert ask("SOCK_DGRAM", lookup) == repr(lookup[::-1])
+        assert ask("SOCK_STREAM", length + lookup) == repr(length + lookup[::-1])
         lab.start(*lab.crash("primary"))
         lab.wait_ready()
 

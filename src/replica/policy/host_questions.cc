@@ -16,39 +16,64 @@ void HostQuestions::turn(const Open& open, std::optional<Epoch> leading, Instant
   for (auto& [id, question] : questions_) question.is_open = open.contains(id);
   std::erase_if(questions_,
                 [](const auto& each) { return !each.second.is_open && !each.second.hangs(); });
-  for (const auto& [id, request] : open) {
-    if (!questions_.contains(id)) questions_[id] = {host_.waits_for_network(request), now};
+  if (std::exchange(leading_, leading) != leading) {
+    first_unseen_ = 0;
+    with_network_.clear();
   }
-  leads_ = leading.has_value();
+  for (auto each = open.lower_bound(first_unseen_); each != open.end(); ++each) {
+    const auto& [id, request] = *each;
+    first_unseen_ = id + 1;
+    if (!host_.waits_for_network(request)) {
+      questions_.try_emplace(id, Question{now});
+    } else if (leading) {
+      with_network_.insert(id);
+      host_.ask_host(request);
+    }
+  }
   leading ? ask_as_primary(open, *leading, now) : try_slow_files(open, now);
 }
 
+void HostQuestions::forget() {
+  questions_.clear();
+  with_network_.clear();
+  first_unseen_ = 0;
+}
+
+// A stuck file takes no place. Every other place goes to the newest, which may follow a crowd of
+// files that will get stuck.
 void HostQuestions::ask_as_primary(const Open& open, Epoch epoch, Instant now) {
-  // Counted apart, so that a dead name server does not hold up files. Nor does a stuck file.
-  std::array<size_t, 2> counts{};
-  for (const auto& [id, request] : open) {
+  size_t busy = 0;
+  std::vector<uint64_t> unasked;
+  for (const auto& [id, question] : questions_) {
+    if (!question.is_open) continue;
+    if (question.asked_as_primary != epoch) {
+      unasked.push_back(id);
+    } else if (now - *question.asked < kStuck) {
+      ++busy;
+    }
+  }
+  for (auto first = unasked.begin(), end = unasked.end(); first != end && busy < kMostAtOnce;
+       ++busy) {
+    const uint64_t id = places_given_++ % 2 == 0 ? *first++ : *--end;
     Question& question = questions_.at(id);
-    const bool is_asked = question.asked_as_primary == epoch;
-    if (is_asked && !question.is_network && now - *question.asked >= kStuck) continue;
-    if (++counts.at(question.is_network) > kMostAtOnce || is_asked) continue;
-    question = {question.is_network, question.seen, now, epoch};
-    host_.ask_host(request);
+    question = {question.seen, now, epoch};
+    host_.ask_host(open.at(id));
   }
 }
 
 void HostQuestions::try_slow_files(const Open& open, Instant now) {
   size_t hanging =
       std::ranges::count_if(questions_, [](const auto& each) { return each.second.hangs(); });
-  for (const auto& [id, request] : open) {
-    Question& question = questions_.at(id);
-    if (question.is_network || question.asked || now - question.seen < kSlow) continue;
+  for (auto& [id, question] : questions_) {
+    if (!question.is_open || question.asked || now - question.seen < kSlow) continue;
     if (++hanging > kMostAtOnce) return;
     question.asked = now;
-    host_.ask_host(request);
+    host_.ask_host(open.at(id));
   }
 }
 
 bool HostQuestions::answered(uint64_t id, std::optional<Epoch> leading) {
+  if (with_network_.erase(id) > 0) return leading == leading_;
   const auto found = questions_.find(id);
   if (found == questions_.end()) return false;
   Question& question = found->second;
@@ -59,7 +84,7 @@ bool HostQuestions::answered(uint64_t id, std::optional<Epoch> leading) {
 Duration HostQuestions::wait(Instant now) const {
   Duration longest{};
   for (const auto& [id, question] : questions_) {
-    if (question.hangs() && (leads_ || !question.is_open)) {
+    if (question.hangs() && (leading_ || !question.is_open)) {
       longest = std::max(longest, now - *question.asked);
     }
   }
@@ -79,7 +104,7 @@ std::vector<uint64_t> HostQuestions::overdue(Instant now) const {
 std::vector<uint64_t> HostQuestions::answerable() const {
   std::vector<uint64_t> ids;
   for (const auto& [id, question] : questions_) {
-    if (question.is_answered && !question.is_network && ids.size() < kMostAtOnce) ids.push_back(id);
+    if (question.is_answered && ids.size() < kMostAtOnce) ids.push_back(id);
   }
   return ids;
 }

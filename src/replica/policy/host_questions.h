@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "replica/group/environment.h"
 
@@ -19,7 +20,7 @@ class HostQuestions {
   // Returns whether the primary of that epoch should log the answer.
   bool answered(uint64_t id, std::optional<Epoch> leading);
   // In another life of the runtime, the same number may stand for another question.
-  void forget() { questions_.clear(); }
+  void forget();
 
   // For a file. On a backup, only for one that another host has delivered.
   Duration wait(Instant now) const;
@@ -30,22 +31,25 @@ class HostQuestions {
 
  private:
   struct Question {
-    bool is_network = false;
     Instant seen;
     std::optional<Instant> asked;
     std::optional<Epoch> asked_as_primary;
     bool is_answered = false;
     bool is_open = true;
 
-    bool hangs() const { return !is_network && asked && !is_answered; }
+    bool hangs() const { return asked && !is_answered; }
   };
 
   void ask_as_primary(const Open& open, Epoch epoch, Instant now);
   void try_slow_files(const Open& open, Instant now);
 
   Host& host_;
-  bool leads_ = false;
-  std::map<uint64_t, Question> questions_;  // Open, or still with the host.
+  std::optional<Epoch> leading_;
+  uint64_t first_unseen_ = 0;
+  size_t places_given_ = 0;
+  // Apart, since a dead name server leaves thousands open, and no turn should visit them.
+  std::set<uint64_t> with_network_;
+  std::map<uint64_t, Question> questions_;  // About files: open, or still with the host.
 };
 
 }  // namespace understudy::replica

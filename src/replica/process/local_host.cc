@@ -19,18 +19,23 @@ LocalHost::LocalHost(EventLoop& loop, Core& core, const LocalRuntime& runtime,
           watcher_.update(host, runtime_.server_use(), runtime_.is_checkpointing());
         });
       }) {
-  readers_.front().worker.emplace();
+  fetchers_.emplace_back();
 }
 
-LocalHost::Fetcher& LocalHost::least_busy(std::span<Fetcher> fetchers) {
-  Fetcher& least = *std::ranges::min_element(fetchers, {}, &Fetcher::open_requests);
+LocalHost::Fetcher& LocalHost::least_busy() {
+  Fetcher& least = *std::ranges::min_element(fetchers_, {}, &Fetcher::open_requests);
+  if (least.open_requests == 0 || fetchers_.size() == runtime::kMostProcesses) return least;
   try {
-    if (!least.worker) least.worker.emplace();
-    return least;
+    return fetchers_.emplace_back();
   } catch (const std::system_error&) {
     // The server may have taken the machine's last thread, and must not end the replica by that.
-    return fetchers.front().worker ? fetchers.front() : readers_.front();
+    return least;
   }
+}
+
+void LocalHost::turn() {
+  watcher_.set_resting(core_.rests());
+  lookups_.give_up_old(Clock::now());
 }
 
 uint64_t LocalHost::free_memory() const {
@@ -39,16 +44,19 @@ uint64_t LocalHost::free_memory() const {
 }
 
 void LocalHost::ask_host(const runtime::HostRequest& request) {
+  const auto take = [this, id = request.id, life = runtime_.life()](Bytes answer) {
+    // In another life of the runtime, the same number may stand for another question.
+    if (life == runtime_.life()) core_.host_answered({id, std::move(answer)});
+  };
+  if (lookups_.ask(request.request, runtime_.version(), take)) return;
   runtime::HostPolicy policy = host_policy(membership_, state_);
   policy.version = runtime_.version();
-  Fetcher* fetcher = waits_for_network(request) ? &least_busy(resolvers_) : &least_busy(readers_);
+  Fetcher* fetcher = &least_busy();
   ++fetcher->open_requests;
-  fetcher->worker->submit([=, this, life = runtime_.life()] {
-    runtime::HostAnswer answer{request.id, runtime::answer_host_request(request.request, policy)};
-    loop_.post([this, fetcher, life, answer = std::move(answer)]() mutable {
+  fetcher->worker.submit([=, this] {
+    loop_.post([=, answer = runtime::answer_host_request(request.request, policy)]() mutable {
       --fetcher->open_requests;
-      // In another life of the runtime, the same number may stand for another question.
-      if (life == runtime_.life()) core_.host_answered(std::move(answer));
+      take(std::move(answer));
     });
   });
 }

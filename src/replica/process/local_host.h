@@ -1,14 +1,13 @@
 // The machine that a replica runs on: its room, its files and names, its clock and its journal.
 #pragma once
 
-#include <array>
-#include <optional>
-#include <span>
+#include <deque>
 
 #include "base/process.h"
 #include "base/worker.h"
 #include "replica/process/host_watcher.h"
 #include "replica/process/local_runtime.h"
+#include "runtime/driver/name_lookups.h"
 
 namespace understudy::replica {
 
@@ -18,7 +17,7 @@ class LocalHost final : public Host {
   LocalHost(EventLoop& loop, Core& core, const LocalRuntime& runtime, const Membership& membership,
             Path state);
 
-  void turn() { watcher_.set_resting(core_.rests()); }
+  void turn();
 
   HostRoom host_room() const override { return watcher_.room(); }
   uint64_t free_memory() const override;
@@ -33,11 +32,11 @@ class LocalHost final : public Host {
 
  private:
   struct Fetcher {
-    std::optional<Worker> worker;
+    Worker worker;
     size_t open_requests = 0;
   };
 
-  Fetcher& least_busy(std::span<Fetcher> fetchers);
+  Fetcher& least_busy();
 
   EventLoop& loop_;
   Core& core_;
@@ -45,9 +44,9 @@ class LocalHost final : public Host {
   const Membership& membership_;
   Path state_;
   HostWatcher watcher_;
+  runtime::NameLookups lookups_{loop_};
   // Each is started once those before it are all busy, so no file waits behind one that is slow.
-  std::array<Fetcher, 256> readers_;
-  std::array<Fetcher, 16> resolvers_;
+  std::deque<Fetcher> fetchers_;
 };
 
 }  // namespace understudy::replica

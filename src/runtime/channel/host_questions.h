@@ -76,12 +76,32 @@ struct PieceQuestion {
   uint64_t offset = 0;
 };
 
-// Answered by the server's reply as it is, or by no bytes if none came.
+inline constexpr uint16_t kDnsPort = 53;
+inline constexpr size_t kMostDnsQuestions = 4096;
+
+// Answered by the server's reply as it is, by no bytes if it refused, or else by a DnsSilence.
 struct DnsQuestion {
   IpAddress server;
   bool over_tcp = false;
   Bytes message;  // Without TCP's length prefix, as is the reply.
 };
+
+// Shorter than any reply.
+using DnsSilence = Since<6, bool>;
+
+// Over TCP, each message follows its length, in two bytes.
+inline Bytes with_dns_length(ByteView message) {
+  Bytes framed(2 + message.size());
+  boost::endian::store_big_u16(framed.data(), message.size());
+  std::ranges::copy(message, framed.begin() + 2);
+  return framed;
+}
+
+inline std::optional<ByteView> first_dns_message(ByteView stream) {
+  if (stream.size() < 2) return std::nullopt;
+  const size_t size = boost::endian::load_big_u16(stream.data());
+  return stream.size() < 2 + size ? std::nullopt : std::optional(stream.subspan(2, size));
+}
 
 // How a name was when it was last looked at, and when what is remembered of it was fetched.
 struct Sighting {

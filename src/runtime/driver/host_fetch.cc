@@ -3,9 +3,6 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/magic.h>
-#include <netinet/in.h>
-#include <poll.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <sys/xattr.h>
@@ -35,10 +32,8 @@ constexpr int kMostLinks = 40;
 constexpr size_t kMostStepBytes = 32 * kKiB;
 constexpr size_t kMostAclBytes = 4 * kKiB;
 constexpr uint64_t kLongestKeySpelling = 64;
-constexpr uint16_t kDnsPort = 53;
 constexpr Duration kUncoveringTime = 3s;
 constexpr Duration kUncoveringPoll = 20ms;
-constexpr Duration kDnsTimeout = 2s;
 
 // Names the very file that a descriptor holds, whatever has happened to its path.
 std::string path_to(const Fd& fd) {
@@ -342,58 +337,6 @@ Bytes answer_piece(const PieceQuestion& question, const HostPolicy& policy) {
   return encode(Piece{.error = error != 0 ? error : ENOENT}, policy.version);
 }
 
-// A socket's own timeouts would fail the call whenever this process is stopped and continued.
-void await(const Fd& socket, int16_t events) {
-  pollfd ready{socket.get(), events, 0};
-  if (must(poll(&ready, 1, kDnsTimeout / 1ms), "poll") == 0) throw SystemError(ETIMEDOUT, "poll");
-}
-
-Bytes receive(const Fd& socket, size_t most) {
-  await(socket, POLLIN);
-  Bytes bytes(most);
-  bytes.resize(must(recv(socket.get(), bytes.data(), most, 0), "recv"));
-  return bytes;
-}
-
-Bytes receive_all(const Fd& socket, size_t size) {
-  Bytes bytes;
-  while (bytes.size() < size) {
-    const Bytes piece = receive(socket, size - bytes.size());
-    if (piece.empty()) throw SystemError(ECONNRESET, "recv");
-    append(bytes, piece);
-  }
-  return bytes;
-}
-
-Bytes exchange_dns(const DnsQuestion& question) {
-  const int type = question.over_tcp ? SOCK_STREAM : SOCK_DGRAM;
-  const Fd server(
-      must(socket(question.server.family(), type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
-  const int dialled = connect_socket(server.get(), {question.server, kDnsPort});
-  if (dialled < 0 && errno != EINPROGRESS) throw SystemError(errno, "dial");
-
-  Bytes query;
-  const size_t size = question.message.size();
-  if (question.over_tcp) query = {static_cast<uint8_t>(size >> 8), static_cast<uint8_t>(size)};
-  append(query, question.message);
-  for (ByteView left = query; !left.empty();) {
-    await(server, POLLOUT);
-    left = left.subspan(must(send(server.get(), left.data(), left.size(), MSG_NOSIGNAL), "send"));
-  }
-  if (!question.over_tcp) return receive(server, UINT16_MAX);
-
-  const Bytes prefix = receive_all(server, 2);
-  return receive_all(server, prefix[0] << 8 | prefix[1]);
-}
-
-Bytes answer_dns(const DnsQuestion& question) {
-  try {
-    return exchange_dns(question);
-  } catch (const SystemError&) {
-    return {};
-  }
-}
-
 }  // namespace
 
 Bytes answer_host_request(ByteView request, const HostPolicy& policy) {
@@ -401,7 +344,7 @@ Bytes answer_host_request(ByteView request, const HostPolicy& policy) {
       Overloaded{
           [&](const WalkQuestion& walk) { return answer_walk(walk, policy); },
           [&](const PieceQuestion& piece) { return answer_piece(piece, policy); },
-          [](const DnsQuestion& dns) { return answer_dns(dns); },
+          [](const DnsQuestion&) { return Bytes(); },
           [&](const RecheckQuestion& names) { return encode(recheck(names), policy.version); },
       },
       decode<HostQuestion>(request, {}, policy.version));

@@ -1,4 +1,4 @@
-// The primary's side of a HostRequest: reading this machine's files and asking its name servers.
+// The primary's side of a HostRequest: reading this machine's files. NameLookups has the rest.
 // The answer is logged, so backups need no identical host.
 #pragma once
 
@@ -40,7 +40,7 @@ bool spells_key(ByteView content, const HostPolicy& policy);
 // The server's data folders. Importing them fails at a file that holds a key or a replica's state.
 std::vector<volume::Import> imports_for(const ServerSpec& server, const HostPolicy& policy);
 
-// True if answering may take seconds (DNS), so that files should not queue behind it.
+// True if answering may take seconds, so that files should not queue behind it.
 bool waits_for_network(ByteView request, uint32_t version = kRuntimeVersion);
 
 }  // namespace understudy::runtime

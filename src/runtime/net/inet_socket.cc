@@ -4,6 +4,7 @@
 
 #include "runtime/host/host.h"
 #include "runtime/kernel/thread.h"
+#include "runtime/net/lookup.h"
 #include "runtime/net/network.h"
 
 namespace understudy::runtime {
@@ -12,8 +13,6 @@ namespace {
 constexpr uint16_t kFirstUnprivilegedPort = 1024;
 constexpr uint16_t kFirstEphemeralPort = 32768;
 constexpr uint16_t kEphemeralPorts = 28232;
-constexpr uint16_t kDnsPort = 53;
-constexpr size_t kMostDnsQuestions = 1024;
 
 // A configured user other than root has no other way to the capability.
 bool may_bind(const Credentials& who, uint16_t port) {
@@ -140,12 +139,13 @@ bool InetSocket::is_name_server(const InetAddress& address) {
   return address.port == kDnsPort;
 }
 
-bool InetSocket::ask_name_server(const InetAddress& server, Bytes message) {
-  if (network.dns_questions.size() >= kMostDnsQuestions) return false;
+Result InetSocket::ask_name_server(const InetAddress& server, Bytes message) {
+  if (!is_dns_lookup(message)) return refuse(EPERM, "sending anything but a DNS lookup", server);
+  if (network.dns_questions.size() >= kMostDnsQuestions) return -ENOBUFS;
   const uint64_t request =
       host.requests.ask(DnsQuestion{server.address, type() == SOCK_STREAM, std::move(message)});
   network.dns_questions[request] = {Weak(*this), server};
-  return true;
+  return 0;
 }
 
 void InetSocket::save(Writer& writer) const {

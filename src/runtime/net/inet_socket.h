@@ -14,7 +14,7 @@ class InetSocket : public LocalSocket {
   SocketName local_name() const override { return local_.name(family()); }
   std::optional<SocketName> peer_name() const override;
 
-  // Empty if none came.
+  // See DnsQuestion.
   virtual void take_dns_reply(const InetAddress& server, ByteView reply) = 0;
 
   void save(Writer& writer) const override;
@@ -36,8 +36,8 @@ class InetSocket : public LocalSocket {
   static Result refuse(int error, std::string_view doing, const InetAddress& destination);
 
   static bool is_name_server(const InetAddress& address);
-  // Returns false if too many questions are open already.
-  bool ask_name_server(const InetAddress& server, Bytes message);
+  // Gives ENOBUFS if too many questions are open already.
+  Result ask_name_server(const InetAddress& server, Bytes message);
 
   InetAddress local_ = InetAddress::any(family());
   InetAddress remote_;

@@ -198,24 +198,19 @@ Result TcpSocket::send(Thread& thread, Buffers& from, Envelope& envelope) {
   return dns_query_ ? send_dns_query(from) : LocalSocket::send(thread, from, envelope);
 }
 
-// Each message follows its length, in two bytes.
 Result TcpSocket::send_dns_query(Buffers& from) {
   if (output_ended_ || input_ended_) return -EPIPE;
   const size_t count = dns_query_->push(from, UINT16_MAX);
-  for (ByteView bytes; (bytes = dns_query_->view()).size() >= 2;) {
-    const size_t length = bytes[0] << 8 | bytes[1];
-    if (bytes.size() < 2 + length) break;
-    if (!ask_name_server(remote_, copy_of(bytes.subspan(2, length)))) end_input();
-    dns_query_->pop(2 + length);
+  while (const std::optional<ByteView> message = first_dns_message(dns_query_->view())) {
+    if (ask_name_server(remote_, copy_of(*message)) < 0) end_input();
+    dns_query_->pop(2 + message->size());
   }
   return static_cast<Result>(count);
 }
 
 void TcpSocket::take_dns_reply(const InetAddress&, ByteView reply) {
-  if (reply.empty() || is_full()) return end_input();
-  Bytes framed{static_cast<uint8_t>(reply.size() >> 8), static_cast<uint8_t>(reply.size())};
-  append(framed, reply);
-  deliver({.bytes = ByteQueue(std::move(framed))});
+  if (reply.size() <= sizeof(DnsSilence) || is_full()) return end_input();
+  deliver({.bytes = ByteQueue(with_dns_length(reply))});
 }
 
 }  // namespace understudy::runtime

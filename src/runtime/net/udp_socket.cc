@@ -74,7 +74,8 @@ Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
       notice("the server sends UDP faster than it can leave, or to too many peers: some is lost");
     }
   } else if (is_name_server(destination)) {
-    ask_name_server(destination, std::move(datagram));
+    const Result asked = ask_name_server(destination, std::move(datagram));
+    if (asked != -ENOBUFS) checked(asked);
   } else {
     return refuse(ENETUNREACH, "sending UDP", destination);
   }
@@ -107,11 +108,10 @@ void UdpSocket::arrive(const InetAddress& source, Bytes datagram) {
   deliver({.bytes = ByteQueue(std::move(datagram)), .source = source.name(family())});
 }
 
-// A resolver then tries its next server at once, instead of waiting out its own timeout too.
 void UdpSocket::take_dns_reply(const InetAddress& server, ByteView reply) {
-  if (!reply.empty()) {
+  if (reply.size() > sizeof(DnsSilence)) {
     arrive(server, copy_of(reply));
-  } else if (state_ == State::kConnected) {
+  } else if (reply.empty() && state_ == State::kConnected) {
     raise_error(ECONNREFUSED);
   }
 }

@@ -49,6 +49,8 @@ is random. Its first version in the repository asked the lab a question while a 
 | The audit's promise 5 | 1% of windows exceeded 6 ms | A window that was meant to be empty | One reading of the clock |
 | A returning backup skips its long log | 1 of 50 | It asked for a checkpoint, but ran all 1.1 GB of log before the other backup had flushed one. That is the quicker way, and right. The count of borrowed images was also compared at zero | Its server is frozen, so only a copy can help. A second test waits for a borrowed image |
 | A frozen backup leaves a server no time idle | Once, beside other work | It wanted two committed entries ahead of the server in half its readings. Rounds allow two at most, and the server runs them before a slow disk has committed them | It measures what it is about: the server runs, or waits for a processor, over 60% of the time, where the bug left it half |
+| beanstalkd through two crashes | 1 of 160 | [Requests shared a microsecond](bugs/requests-shared-a-microsecond.md) | The product |
+| Mappings follow the least machine | Once, under overload | It lowered the host's limit on a backup that had yet to make the first 57,338 mappings | It waits for the backup |
 | Two expected failures | Never seen | A laggard keeps up on a busy machine, and one reading can miss a primary. Either would pass, which fails the run | `timed`, and reading for 3 s |
 
 ## Not explained

@@ -93,6 +93,9 @@ def test_mappings_follow_the_least_machine_as_it_changes(start_lab, machines):
     ask = session(lab)
     assert 57000 < mappings_allowed() < 57338
     low = lab.backups()[0]
+    logged = max(each["last_index"] for each in lab.group()["replicas"])
+    wait_for(lambda: all(each["executed"] >= logged for each in lab.group()["replicas"]),
+             "every replica to have made those mappings, and freed them")
     machines.set(low, mappings=20000)
     note = f"{low}: this machine allows the server 11808 mappings"
     wait_for(lambda: note in lab.understudy("status", check=False).stdout, "a note")

@@ -1,7 +1,6 @@
-"""The whole audit of a release, in parts that each take under two minutes."""
+"""The whole audit of a release, in parts that each take a few minutes."""
 
 HOT = "--load 9400 --preset hot --log-size 1GiB"
-SAMBA = "samba --load 200 --log-size 1GiB --kinds"
 BASICS = ("crash_primary freeze_primary isolate_primary wipe_disk crash_all_three "
           "crash_gateway_and_primary switch_over kill_server crash_before_commit")
 HARDER = ("crash_all_three_during_rebuild restore_old_disk restart_every_node export_while_serving "
@@ -15,9 +14,8 @@ PARTS = {
     "hot-1": f"diod {HOT} --kinds crash_primary freeze_primary isolate_primary",
     "hot-2": f"diod {HOT} --kinds wipe_disk crash_all_three",
     "cold": "diod --preset cold --kinds cold freeze_primary isolate_primary wipe_disk",
-    "samba-1": f"{SAMBA} crash_gateway_and_primary freeze_primary isolate_primary wipe_disk",
-    "samba-2": f"{SAMBA} crash_all_three crash_before_commit switch_over export_while_serving",
-    "samba-3": f"{SAMBA} crash_all_three_during_rebuild overlap_faults",
+    "samba-1": f"samba --load 300 --log-size 256MiB --kinds {BASICS}",
+    "samba-2": f"samba --load 100 --kinds {HARDER}",
     "nfs-1": f"ganesha --load 1000 --log-size 256MiB --kinds {BASICS}",
     "nfs-2": f"ganesha --kinds {HARDER}",
     "outbound": "diod --kinds outbound outbound",
@@ -29,6 +27,5 @@ PARTS = {
     "rest": "redis --load 0 --kinds resting",
     "close": "diod --load 3125 --log-size 1GiB --kinds close close close",
     "writes": "diod --neighbour --kinds fifth fifth",
-    "postgres": "postgres --load 0 --kinds crash_during_restart crash_primary wipe_disk "
-                "freeze_primary crash_all_three",
+    "postgres": f"postgres --load 0 --kinds ending {BASICS}",
 }

@@ -96,7 +96,8 @@ def test_a_primary_borrows_the_memory_image_of_its_only_backup(start_lab, data):
 
 
 @pytest.mark.timed
-def test_a_primary_cuts_no_memory_and_a_frozen_laggard_skips_its_long_log(start_lab, data):
+@pytest.mark.parametrize("is_frozen", [True, False])
+def test_a_primary_cuts_no_memory_and_a_laggard_gets_past_its_long_log(start_lab, data, is_frozen):
     if shutil.disk_usage(data).free < 10 * 2**30:
         pytest.skip("the log borrows only from a disk with room to spare")
     server = diod(data)
@@ -112,6 +113,10 @@ def test_a_primary_cuts_no_memory_and_a_frozen_laggard_skips_its_long_log(start_
         made = replica(lab, primary)["checkpoint"]
         assert made["count"] == made["borrowed"]
         load.finish().check(max_pause_ms=float("inf"))
+    if not is_frozen:
+        rejoin(lab, victim)
+        assert len(copies_made_by(lab, victim)) <= copies + 1
+        return
     # A quick server would run the whole log before a slow disk has the new checkpoint.
     lab.cut(victim)
     lab.start(victim)

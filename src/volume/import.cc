@@ -10,6 +10,7 @@
 #include "volume/data_folders.h"
 #include "volume/host_file.h"
 #include "volume/host_name.h"
+#include "volume/nfs4_acl.h"
 #include "volume/pipeline.h"
 #include "volume/stored.h"
 
@@ -108,6 +109,13 @@ class Importer {
                       is_flagged(item)};
     if (const auto more = trusted_.find(HostIdentity::of(item.status)); more != trusted_.end()) {
       original.xattrs.insert(more->second.begin(), more->second.end());
+    }
+    if (const auto list = original.xattrs.find(kNfs4Acl);
+        list != original.xattrs.end() && names_someone(list->second)) {
+      throw Error(
+          "cannot import {}: its NFSv4 access list names users or groups, and would not be "
+          "enforced. Copy the files to a local disk, and give them POSIX lists with `setfacl`",
+          original.path);
     }
     if (S_ISREG(item.status.st_mode)) inspect_(original.path, {});
     return original;

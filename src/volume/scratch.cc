@@ -10,7 +10,7 @@
 namespace understudy::volume {
 namespace {
 
-// The other directories are the host's, and mostly root's. Sockets and pipes hold nothing.
+// The other directories are the host's, and mostly root's.
 class Census : public TreeCopy {
  public:
   Census(FileSystem& files, bool with_removals)
@@ -40,6 +40,9 @@ class Census : public TreeCopy {
                                has_ownership(directory.attributes, mirror->ownership);
       open.host_path = mirror->path;
       open.is_own = (open.is_own && !is_as_found) || (with_removals_ && !mirror->hidden.empty());
+    } else if (open.is_own) {
+      paths.push_back(trail_.whole());  // With all that it holds, which may be of any depth.
+      return false;
     }
     open_.push_back(std::move(open));
     return true;
@@ -53,8 +56,7 @@ class Census : public TreeCopy {
     open_.pop_back();
   }
 
-  bool copy_file(const Item& item) override {
-    if (!S_ISREG(item.attributes.mode) && !S_ISLNK(item.attributes.mode)) return false;
+  bool copy_file(const Item&) override {
     paths.push_back(trail_.whole());
     return true;
   }

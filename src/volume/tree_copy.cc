@@ -7,6 +7,7 @@
 #include "base/paths.h"
 #include "base/report.h"
 #include "volume/data_folders.h"
+#include "volume/scratch.h"
 
 namespace understudy::volume {
 namespace {
@@ -16,6 +17,12 @@ namespace {
 constexpr size_t kEntriesAtOnce = 1 << 20;
 constexpr size_t kExpectedAtOnce = 128;
 constexpr Inode kLostAndFound = 0;  // The volume has no such inode.
+
+// Sockets, pipes and devices in scratch folders hold nothing.
+bool is_left_out(uint32_t mode, std::string_view path) {
+  return !S_ISDIR(mode) && !S_ISREG(mode) && !S_ISLNK(mode) &&
+         path.starts_with(std::string(kScratchRoot) + '/');
+}
 
 }  // namespace
 
@@ -123,6 +130,7 @@ void TreeCopy::visit(Item item) {
   bool is_made = false;
   despite_damage([&] {
     if (item.inode != kLostAndFound) item.attributes = files_.attributes(item.inode);
+    if (is_left_out(item.attributes.mode, trail_.whole())) return;
     is_made = S_ISDIR(item.attributes.mode) ? enter(item) : copy_file(item);
   });
   if (is_made && !item.is_above) ++copied_.files;

@@ -13,26 +13,38 @@ Each had inferred the freed room from the volume's one count, which the reaper, 
 | **A claim: the file may fill as many holes as it lost blocks, whatever the limits say** | Chosen. It is counted in the file's own blocks, so nothing else can move it. Others see it as used |
 
 A claim keeps the index too, by its upper bound. Otherwise a user could cut a dense file and write it back with one block in each 256 MiB, which takes three times the room.
-A snapshot between two writes shares the block in which the first ended, so that one may be copied beyond the limit. So may [a few others](bugs/snapshot-amid-a-save-lost-the-file.md).
+A snapshot between two writes shares the block in which the first ended, so that one may be copied beyond the limit. So may [a few others](bugs/snapshot-amid-a-save-lost-the-file.md), and any more that fit below the ceiling.
 
 ## For how long
 
-No call says that a save is over. `truncate -s 0`, to make room, makes the same calls as an NFS server that will write a moment later. One of three things must give.
+No call says that a save is over. `: > FILE`, to make room, makes the same calls as the start of `: > FILE; cat NEW >> FILE`. A daemon that was started over its old log looks like an upload that has stalled.
+So one of three things must give: the others get the room, the save finishes, or the limit holds.
 
 | Option | Verdict |
 |---|---|
 | The room is free at once | The save can be lost |
-| It is free at once, and the file may still pass the limit | Not built. Repeating that stores any amount, past a quota and past the disks |
-| **It is kept for a minute** | Chosen. It costs time, and only after `truncate` or `ftruncate` with no write before the close |
+| It is kept until the file is closed | A database that trims its log would hold the room for good, and a save that closes the file first is still lost |
+| It is kept while the file is written to in each minute | Built first. A model tester ran SQLite's `VACUUM` and then updated a row every 10 s: 12 KiB counted as 38 MiB, for good |
+| It is kept while the file regains a thousandth, or 1 MiB, in each minute | Built second. Model testers [lost three kinds of save](bugs/three-kinds-of-save-keep-no-room.md), and [one that was begun anew](bugs/save-begun-anew-lost-its-room.md) |
+| It is free at once, and the file may still pass the limit | Repeating that stores any amount, past a quota and past the disks |
+| **It is kept as in the second build, and then lent, below a ceiling** | Chosen. The limit gives, by a bounded amount, and only if a save really returns after its room was used |
 
-| Option for a file that stays open | Verdict |
+## How loans are bounded
+
+| Option | Verdict |
 |---|---|
-| Until it is closed | A database that trims its log, or a log that is rotated by copying, would hold the room for good |
-| A fixed minute | A slow upload would lose it |
-| While it is written to in each minute, unless someone was appending when it was cut | Built first. A model tester ran SQLite's `VACUUM` and then updated a row every 10 s: 12 KiB counted as 38 MiB, for good |
-| **While it regains a thousandth, or 1 MiB, in each minute, if it was emptied and nobody was appending** | Chosen. A save that stalls for over a minute competes for room again |
+| Stop a returning save at twice the limit | Not built. It fails a user whose quota was lowered to under half her use, though she has added nothing |
+| Stop it at the use when the file was cut | Not built. Of two saves that overlap, the second fails |
+| **Nothing stops a save. Loans beyond the limit's own size count as used** | Chosen. Cutting and lending leave the sum of use and loans as it is, and all else needs room, so that sum stays below the ceiling |
+
+Twice the limit lets one file that fills a quota be emptied with all its room free at once. The disks give files at most three quarters of their share, so an eighth more still leaves a margin.
+A loan that counts as used must end some time, or emptying a log that has filled the disks would never free them. That is [what remains](bugs/a-save-that-seems-over-keeps-no-room.md).
+
+The price is that a user who means to can store twice her quota. She can then add nothing until she is below it again.
 
 ## What checks it
+
+`AtALimit` runs each kind of loan against a volume's limit, full disks, a user's quota and a folder's, and tries to pass each ceiling.
 
 `RandomCalls` in `tests/process/saving_test.cc` leaves saves half done among other users' calls, clones, snapshots and changing quotas, on a volume of 4 MiB.
 Each save must end whole, each refused call must leave all files as they were, and each user's count must equal a recount.

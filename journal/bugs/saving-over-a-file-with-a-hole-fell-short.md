@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A claim had only the blocks that lay within the file's size.
 
-**Fix.** Emptying a file also keeps room for its holes, or is refused. That is [left out](three-kinds-of-save-keep-no-room.md) if they are over half of it. A second cut gives the claim back what it had spent.
+**Fix.** Emptying a file also keeps room for its holes, or is refused. That room is [lent](three-kinds-of-save-keep-no-room.md) if they are over half of it. A second cut gives the claim back what it had spent.
 
 **Test.** `AFileWithSomeHolesIsEmptiedOnlyIfThereIsRoomForThem` and `WorksUnderALoweredLimitAndWithWhatItHasAllocatedCutAgain` in `tests/process/saving_test.cc`.
 

@@ -1,20 +1,17 @@
-# Three kinds of save can still lose a file at a limit
+# Three kinds of save lost a file at a limit
 
-Status: open
+Status: fixed
 
 **Found by** a model tester.
 
-**How it showed.** Over a quota, or beside a writer that fills the volume, each of these left neither version.
+**How it showed.** Over a quota, or beside a writer that fills the volume, neither version was left by a save that wrote nothing for over a minute, by `: > FILE; cat NEW >> FILE`, or by filling a file that was mostly holes.
 
-**Cause.** Each makes the same calls as something that must free its room.
+**Cause.** Each makes the same calls as something that must free its room, so its claim ended, or was never made.
 
-| The save | Looks like |
-|---|---|
-| Writes nothing for over a minute, with its file open | A daemon that was started over its old log |
-| Empties the file with `O_TRUNC`, closes it, and opens it again | `: > FILE`, to make room |
-| Writes in full a file that was mostly holes | Making a disk image anew, which may be larger than the volume |
+**Fix.** The room is [lent](../saving-over.md#for-how-long) instead. Others can use it, and the file can still grow back, past the limit. A sparse file whose holes cannot be lent is not emptied. [A part remains](a-save-that-seems-over-keeps-no-room.md).
 
-**Wrong guesses and failed tries.** Keeping the room for as long as the file was written to [held it for good](../saving-over.md#for-how-long). Letting such a file grow back
-past the limit, after others have had the room, was not built: repeating that stores any amount.
+**Wrong guesses and failed tries.** Keeping the room for as long as the file was written to held it for good. Growing back past the limit was first rejected as unbounded.
 
-**Test.** `KeepsItsRoomAcrossAPauseOrACloseAndForAnyHoles` in `tests/process/saving_test.cc`, which is expected to fail.
+**Test.** `KeepsItsRoomAcrossAPauseOrACloseAndForAnyHoles` and `AtALimit.*` in `tests/process/saving_test.cc`.
+
+**Cost.** A quota or `volume_limit` can be passed, up to twice its size. On full disks, only an eighth of their room is free at once when a larger file is emptied. The rest follows after a minute, or once the file is closed if that is later.

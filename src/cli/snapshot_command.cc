@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <sstream>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/job_caller.h"
@@ -26,6 +27,21 @@ std::string ask(const Options& options, std::vector<std::string> words) {
   const Cluster cluster(options.config);
   words.insert(words.begin(), "snapshot");
   return run_built_in(cluster, cluster.one_group(options.group), std::move(words));
+}
+
+void take(const Options& options) {
+  constexpr int kMostTries = 600;
+  std::vector<std::string> words{"take"};
+  for (int tries = 1;; ++tries) {
+    try {
+      return fmt::print("{}\n", ask(options, words));
+    } catch (const Error& error) {
+      const std::string_view why = error.what();
+      if (!why.starts_with(volume::kSecondIsUsed) || tries == kMostTries) throw;
+      if (tries == 1) words.emplace_back(why.substr(volume::kSecondIsUsed.size()));
+      std::this_thread::sleep_for(100ms);
+    }
+  }
 }
 
 std::string describe(volume::Interval interval) {
@@ -87,8 +103,7 @@ void add_snapshot_command(CLI::App& app) {
     add_group_option(command, options->group, "The group, if there are several");
     return *command.callback([options, run] { run(*options); });
   };
-  add("take", "Take one now, and print its name",
-      [](const Options& given) { fmt::print("{}\n", ask(given, {"take"})); });
+  add("take", "Take one now, and print its name", take);
   add("list", "Show the snapshots, their space and the schedules", list)
       .add_flag("--json", options->json, "Print JSON");
   add("drop", "Remove snapshots for good",

@@ -1,5 +1,9 @@
 // The room that is kept for a file that has been cut, so that it can be written again. It counts
 // as used, for the volume and for quotas, and no limit applies to the file's own use of it.
+//
+// Nobody knows whether the file will come back for it, so it may be *lent*. Others can then use the
+// room, and the file can still take it, past the limit. Each limit has a *ceiling*, which use and
+// loans together stay below: loans for which there is no room between the two count as used.
 #pragma once
 
 #include "volume/inode.h"
@@ -8,14 +12,19 @@ namespace understudy::volume {
 
 struct Claim {
   uint64_t index_left() const;
+  // As quotas count it: the part that is not lent, and the part that is.
+  uint64_t blocks_held() const { return left > lent ? left - lent + index_left() : 0; }
+  uint64_t blocks_lent() const { return left + index_left() - blocks_held() + xattrs; }
   // How many holes it may fill from that block on.
   uint64_t left_from(uint64_t block) const;
   // For a hole, or a shared block. Returns whether it could.
   bool spend_on(uint64_t block, bool is_hole);
 
-  uint64_t left = 0;   // How many holes it may still fill,
-  uint64_t reach = 0;  // before this block.
-  uint64_t whole = 0;  // The file's blocks once it has.
+  uint64_t left = 0;    // How many holes it may still fill,
+  uint64_t reach = 0;   // before this block.
+  uint64_t whole = 0;   // The file's blocks once it has.
+  uint64_t lent = 0;    // Of `left`. It is spent last.
+  uint64_t xattrs = 0;  // Blocks that its attributes may regain. They are always lent.
   // The index that it may still add for holes. Far below zero, it is being written otherwise than
   // it was, and limits apply.
   int64_t index = 0;

@@ -9,8 +9,17 @@ namespace {
 // The volume may pass its limit by so many blocks.
 constexpr uint64_t kCopiesForASnapshot = 256;
 
+// The index that so many of its last blocks add to a dense file.
+uint64_t index_of_last(const Claim& claim, uint64_t blocks) {
+  return with_index(claim.whole) - with_index(claim.whole - blocks) - blocks;
+}
+
+uint64_t blocks_lent_by(const Claim& claim) {
+  return claim.blocks_lent() + index_of_last(claim, claim.lent);
+}
+
 uint64_t blocks_kept_by(const Claim& claim) {
-  return with_index(claim.whole) - with_index(claim.whole - claim.left) + claim.index_left();
+  return claim.blocks_held() + index_of_last(claim, claim.left) - index_of_last(claim, claim.lent);
 }
 
 }  // namespace
@@ -39,10 +48,13 @@ Claim FileSystem::claim_of(Inode file) const {
 void FileSystem::set_claim(Inode file, std::optional<Claim> claim) {
   if (const auto old = claims_.extract(file)) {
     claimed_ -= blocks_kept_by(old.mapped());
+    lent_ -= blocks_lent_by(old.mapped());
     header_.quotas.count(old.mapped(), -1);
   }
   if (!claim) return;
+  claim->lent = std::min(claim->lent, claim->left);
   claims_[file] = *claim;
+  lent_ += blocks_lent_by(*claim);
   claimed_ += blocks_kept_by(*claim);
   header_.quotas.count(*claim, 1);
 }
@@ -63,21 +75,55 @@ void FileSystem::limit_claim(Inode file, uint64_t whole) {
   Claim claim = claim_of(file);
   if (claim.whole <= whole) return;
   claim.left -= std::min(claim.left, claim.whole - whole);
+  claim.lent -= std::min(claim.lent, claim.whole - whole);
   claim.whole = whole;
   set_claim(file, claim);
+}
+
+void FileSystem::lend_claim(Inode file, uint64_t blocks) {
+  Claim claim = claim_of(file);
+  if (claim.lent == claim.left) return;
+  claim.lent += std::min(blocks, claim.left - claim.lent);
+  set_claim(file, claim);
+}
+
+bool FileSystem::is_loan_in_the_way(Inode file) const {
+  const Claim claim = claim_of(file);
+  return lent_ > most_lent_ ||
+         std::ranges::any_of(quotas().all_for(claim.uid, claim.folder), [](const Quota& quota) {
+           return quota.lent_in_excess() > 0 && quota.used.blocks < quota.limit.blocks;
+         });
+}
+
+// For a file that has come under other quotas. A loan is no reason to refuse it.
+void FileSystem::fit_loan(Inode file) {
+  Claim claim = claim_of(file);
+  if (claim.blocks_lent() == 0 || room_below_ceilings(file) > 0) return;
+  claim.xattrs = 0;
+  set_claim(file, claim);
+  limit_claim(file, claim.whole - claim.lent);
+}
+
+uint64_t FileSystem::claimed_blocks() const {
+  return claimed_ + lent_ - std::min(lent_, most_lent_);
 }
 
 void FileSystem::follow_claim(Inode file, const InodeRecord& before, const InodeRecord& after) {
   Claim claim = claims_.at(file);
   const uint64_t had = before.attributes.blocks;
   claim.left -= std::min(claim.left, std::max(after.attributes.blocks, had) - had);
+  const uint64_t xattrs = blocks_for(before.xattr_bytes);
+  claim.xattrs -= std::min(claim.xattrs, std::max(blocks_for(after.xattr_bytes), xattrs) - xattrs);
   claim.uid = after.attributes.uid;
   claim.folder = after.folder;
   set_claim(file, claim);
 }
 
 void FileSystem::allow_copies() {
-  for (auto& [file, claim] : claims_) claim.copies = kCopiesForASnapshot / claims_.size();
+  const uint64_t count =
+      std::ranges::count_if(claims_, [](const auto& each) { return each.second.lent == 0; });
+  for (auto& [file, claim] : claims_)
+    claim.copies = claim.lent == 0 ? kCopiesForASnapshot / count : 0;
 }
 
 void FileSystem::note_use_of_claim(Inode file, uint64_t first, uint64_t end) {

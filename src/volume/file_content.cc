@@ -91,7 +91,9 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
     const uint64_t index = store_.tree().index_to_add(file, first);
     allowed -= std::min(allowed, index - std::min(index, if_dense));
   }
-  Claim claim = claim_of(object);
+  Claim claim = claim_of(file);
+  if (object != file) claim = {.left = claim.xattrs, .reach = end};
+  claim.copies = std::max(claim.copies, overdraft_);
   for (uint64_t block = first; end - block > std::min(free, allowed); ++block) {
     const bool is_hole = !store_.has(object, block);
     if (!is_hole && !(overwrites && is_kept(file, block))) continue;
@@ -108,7 +110,7 @@ bool FileSystem::has_room_to_write(Inode file, uint64_t offset, uint64_t length)
 
 // Clearing a part of a shared block takes a copy of it.
 bool FileSystem::has_room_to_cut(Inode file, std::initializer_list<uint64_t> edges) {
-  return free_blocks() > 0 || std::ranges::none_of(edges, [&](uint64_t at) {
+  return free_blocks() + overdraft_ > 0 || std::ranges::none_of(edges, [&](uint64_t at) {
            return at % kBlockSize != 0 && store_.has(file, at / kBlockSize) &&
                   is_kept(file, at / kBlockSize);
          });
@@ -224,32 +226,32 @@ void FileSystem::fill_holes(Inode file, InodeRecord record, Extent range, bool k
   save_record(file, record);
 }
 
-int64_t FileSystem::seek_data(Inode file, uint64_t offset) {
+int64_t FileSystem::seek_data(Inode file, uint64_t offset, uint64_t most) {
   const uint64_t size = attributes(file).size;
   if (offset >= size) return -ENXIO;
   const uint64_t first = offset / kBlockSize;
   const std::optional<uint64_t> block =
-      is_past(file) ? whereabouts_of(file).next_stored(first, blocks_for(size))
-                    : store_.tree().next_block(file, first);
+      is_past(file)
+          ? whereabouts_of(file).next_stored(first, blocks_for(size), blocks_for(offset + most))
+          : store_.tree().next_block(file, first);
   if (!block || *block >= blocks_for(size)) return -ENXIO;
   return std::max(offset, *block * kBlockSize);
 }
 
-int64_t FileSystem::seek_hole(Inode file, uint64_t offset) {
+int64_t FileSystem::seek_hole(Inode file, uint64_t offset, uint64_t most) {
   const uint64_t size = attributes(file).size;
   if (offset >= size) return -ENXIO;
+  const uint64_t end = blocks_for(std::min(size, offset + most));
   // A file without holes needs none of its index read.
   if (is_past(file)) {
     if (attributes(file).blocks >= blocks_for(size)) return size;
-    return std::clamp(
-        whereabouts_of(file).next_hole(offset / kBlockSize, blocks_for(size)) * kBlockSize, offset,
-        size);
+    return std::clamp(whereabouts_of(file).next_hole(offset / kBlockSize, end) * kBlockSize, offset,
+                      size);
   }
   if (const uint64_t taken = attributes(file).blocks * kBlockSize; taken == end_of_blocks(file)) {
     return std::clamp(taken, offset, size);
   }
-  const uint64_t block = store_.next_hole(file, offset / kBlockSize, blocks_for(size));
-  return std::clamp(block * kBlockSize, offset, size);
+  return std::clamp(store_.next_hole(file, offset / kBlockSize, end) * kBlockSize, offset, size);
 }
 
 std::vector<Extent> FileSystem::reserved_past_end(Inode file) {

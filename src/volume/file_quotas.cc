@@ -89,11 +89,24 @@ void FileSystem::note_counted(Inode directory, std::optional<uint64_t> up_to) {
   if (std::exchange(record.overhead, overhead) != overhead) save_record(directory, record);
 }
 
+Amount FileSystem::grace_for(const InodeRecord& place, uint32_t uid) const {
+  if (!place.is_scratch()) return {};
+  return uid == server_user_ ? kUnlimited : kGraceInScratch;
+}
+
 Quota FileSystem::quota_at(Inode place, uint32_t uid) {
   if (is_past(place)) return {};
   const InodeRecord& record = record_of(place);
-  if (!record.is_scratch()) return quotas().tightest(uid, record.folder);
-  return quotas().tightest(uid, record.folder, uid == server_user_ ? kUnlimited : kGraceInScratch);
+  return quotas().tightest(uid, record.folder, grace_for(record, uid));
+}
+
+uint64_t FileSystem::room_below_ceilings(Inode file) {
+  const InodeRecord& record = record_of(file);
+  const uint32_t uid = record.attributes.uid;
+  uint64_t room = UINT64_MAX;
+  for (const Quota& quota : quotas().all_for(uid, record.folder, grace_for(record, uid)))
+    room = std::min(room, quota.room_below_ceiling());
+  return room;
 }
 
 Amount FileSystem::room_at(Inode place, uint32_t uid) {
@@ -129,10 +142,9 @@ bool FileSystem::has_names_elsewhere(Inode directory) {
 
 Amount FileSystem::held_by(Inode inode) {
   const auto own = quotas().folders.find(inode);
-  if (own != quotas().folders.end()) return own->second.quota.used;
-  const Amount amount = amount_of(record_of(inode));
-  const Claim claim = claim_of(inode);
-  return {amount.blocks + claim.left + claim.index_left(), amount.files};
+  const Amount amount =
+      own != quotas().folders.end() ? own->second.quota.used : amount_of(record_of(inode));
+  return {amount.blocks + claim_of(inode).blocks_held(), amount.files};
 }
 
 // What was beyond its owner's limit as a scratch file, or counted for nobody, cannot come in.

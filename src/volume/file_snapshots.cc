@@ -24,6 +24,21 @@ Inode FileSystem::freeze(Inode file, FileTime now) {
   return file | tag_for(number);
 }
 
+void FileSystem::add_tops(const std::vector<Inode>& tops) {
+  for (auto& [number, snapshot] : header_.history.snapshots) {
+    for (const Inode top : tops) {
+      if (snapshot.is_of_one_file() ||
+          (!snapshot.tops.contains(top) && !exists(top | tag_for(number))))
+        continue;
+      // A top's ".." leads out of the snapshot.
+      std::erase_if(snapshot.tops, [&](Inode old) {
+        return std::ranges::count(tops, old) == 0 && exists(old) && contains(top, old);
+      });
+      history_changes_ += snapshot.tops.insert(top).second ? 1 : 0;
+    }
+  }
+}
+
 void FileSystem::set_keepers(SnapshotNumber snapshot, std::set<Interval> keepers, FileTime now) {
   header_.history.changed = now;
   ++history_changes_;

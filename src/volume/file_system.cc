@@ -277,6 +277,7 @@ void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, F
   save_record(directory, parent);
   if (is_directory || child.attributes.links == 1 || parent.folder != 0)
     count_child(directory, inode);
+  if (parent.folder != child.folder) fit_loan(inode);
 }
 
 void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode, FileTime now) {
@@ -574,12 +575,12 @@ void FileSystem::free_if_unused(Inode inode) {
 
 Usage FileSystem::usage() const {
   return {store_.tree().blocks() * kBlockSize, header_.limit, header_.inodes,
-          claimed_ * kBlockSize};
+          claimed_blocks() * kBlockSize, std::min(lent_, most_lent_) * kBlockSize};
 }
 
 uint64_t FileSystem::free_blocks() const {
   const uint64_t limit = header_.limit / kBlockSize;
-  return limit - std::min(limit, store_.tree().blocks() + claimed_);
+  return limit - std::min(limit, store_.tree().blocks() + claimed_blocks());
 }
 
 }  // namespace understudy::volume

@@ -67,6 +67,7 @@ struct Usage {
   uint64_t limit = 0;
   uint64_t inodes = 0;
   uint64_t claimed = 0;  // In bytes, besides.
+  uint64_t lent = 0;     // Likewise. It leaves out what counts as claimed.
 };
 
 struct Extent {
@@ -147,8 +148,9 @@ class FileSystem {
   bool has_room_to_write(Inode file, uint64_t offset, uint64_t length);
   int lack_of_room(Inode file);  // The error if not.
   bool is_plain(Inode inode) { return !is_past(inode) && record_of(inode).is_plain(); }
-  int64_t seek_data(Inode file, uint64_t offset);  // As SEEK_DATA and SEEK_HOLE.
-  int64_t seek_hole(Inode file, uint64_t offset);
+  // As SEEK_DATA and SEEK_HOLE. Having come `most` bytes, they may instead return how far that is.
+  int64_t seek_data(Inode file, uint64_t offset, uint64_t most = kLargestFile);
+  int64_t seek_hole(Inode file, uint64_t offset, uint64_t most = kLargestFile);
   // What allocate() has taken beyond the file's last block.
   std::vector<Extent> reserved_past_end(Inode file);
 
@@ -167,6 +169,15 @@ class FileSystem {
   // For blocks that it has just lost. The caller has seen to it that there is room.
   void add_claim(Inode file, uint64_t blocks, uint64_t reach, int64_t index);
   void limit_claim(Inode file, uint64_t whole);
+  // So many more of its blocks, or all.
+  void lend_claim(Inode file, uint64_t blocks = UINT64_MAX);
+  // Whether a limit that it counts for has less room because too much is lent.
+  bool is_loan_in_the_way(Inode file) const;
+  // The blocks between the volume's limit and its ceiling. It is not saved.
+  uint64_t most_lent() const { return most_lent_; }
+  void set_most_lent(uint64_t blocks) { most_lent_ = blocks; }
+  // So many shared blocks may be copied beyond the limit, in one call. It is not saved.
+  void set_overdraft(uint64_t blocks) { overdraft_ = blocks; }
 
   // Extended attributes. `flags` is zero, XATTR_CREATE or XATTR_REPLACE.
   using Xattrs = std::map<std::string, Bytes, std::less<>>;
@@ -207,6 +218,8 @@ class FileSystem {
   SnapshotNumber take_snapshot(std::set<Inode> tops, std::set<Interval> keepers, FileTime now);
   // The file as it is now, in a snapshot that has nothing else. It must be held at once.
   Inode freeze(Inode file, FileTime now);
+  // Each of those directories shows all the snapshots that have it from now on.
+  void add_tops(const std::vector<Inode>& tops);
   void set_keepers(SnapshotNumber snapshot, std::set<Interval> keepers, FileTime now);
   // Whether the next change to it would be the first since a snapshot.
   bool is_as_in_snapshot(Inode inode) { return is_seen(record_of(inode)); }
@@ -251,6 +264,8 @@ class FileSystem {
   void limit_each_user(Amount limit) { header_.quotas.each_user = limit; }
   // For that user's files in a directory, or beside a file.
   Quota quota_at(Inode place, uint32_t uid);
+  // The blocks that the file can add before any of its quotas reaches its ceiling.
+  uint64_t room_below_ceilings(Inode file);
   // Returns whether they were. It is not saved.
   bool enforce_quotas(bool on) { return std::exchange(enforces_quotas_, on); }
   // The caller works through quotas().uncounted with these. Without an offset, it is done.
@@ -308,6 +323,7 @@ class FileSystem {
   uint64_t free_blocks() const;
   uint64_t room_for(Inode file, uint64_t object, uint64_t offset, uint64_t length,
                     bool overwrites = false);
+  Amount grace_for(const InodeRecord& place, uint32_t uid) const;
   Amount room_at(Inode place, uint32_t uid);
   int check_room(Inode directory, const NewInode& what);
   int check_move(Inode inode, Inode to_directory, Inode replaced, uint32_t names_left);
@@ -328,6 +344,8 @@ class FileSystem {
 
   // file_claims.cc
   void follow_claim(Inode file, const InodeRecord& before, const InodeRecord& after);
+  void fit_loan(Inode file);
+  uint64_t claimed_blocks() const;
   void allow_copies();
   // Before those blocks are changed.
   void note_use_of_claim(Inode file, uint64_t first, uint64_t end);
@@ -385,7 +403,10 @@ class FileSystem {
   Store& store_;
   Header header_;
   std::map<Inode, Claim> claims_;
-  uint64_t claimed_ = 0;  // The blocks that they keep.
+  uint64_t claimed_ = 0;  // The blocks that they keep,
+  uint64_t lent_ = 0;     // and that they have lent.
+  uint64_t most_lent_ = 0;
+  uint64_t overdraft_ = 0;
   uint64_t history_changes_ = 0;
   Inode shown_ = 0;  // A tag.
   bool enforces_quotas_ = true;

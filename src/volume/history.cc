@@ -7,10 +7,8 @@
 
 namespace understudy::volume {
 
-namespace {
-
 // gmtime() would read the host's zone files.
-std::string name_for(int64_t second) {
+std::string snapshot_name(int64_t second) {
   const std::chrono::sys_seconds time{std::chrono::seconds(second)};
   const auto day = std::chrono::floor<std::chrono::days>(time);
   const std::chrono::year_month_day date(day);
@@ -19,8 +17,6 @@ std::string name_for(int64_t second) {
                      unsigned{date.month()}, unsigned{date.day()}, clock.hours().count(),
                      clock.minutes().count(), clock.seconds().count());
 }
-
-}  // namespace
 
 std::optional<SnapshotNumber> History::snapshot_of(Inode inode) const {
   const auto found = std::find_if(snapshots.rbegin(), snapshots.rend(), [&](const auto& each) {
@@ -55,9 +51,9 @@ std::optional<SnapshotNumber> History::last_within(SnapshotNumber first, Snapsho
 
 SnapshotNumber History::add(std::set<Inode> tops, std::set<Interval> keepers, FileTime now) {
   int64_t second = now.to_timespec().tv_sec;
-  while (named(name_for(second))) ++second;
+  while (named(snapshot_name(second))) ++second;
   while (snapshot_of(tag_for(next))) ++next;
-  snapshots[next] = {name_for(second), std::move(tops), std::move(keepers)};
+  snapshots[next] = {snapshot_name(second), std::move(tops), std::move(keepers)};
   return next++;
 }
 

@@ -54,6 +54,10 @@ struct History {
   uint64_t pooled = 0;          // The last number that was used in the pool.
 };
 
+std::string snapshot_name(int64_t second);
+// A refusal that passes. That second's name follows.
+inline constexpr std::string_view kSecondIsUsed =
+    "each second can have one snapshot: try again after ";
 std::string describe_missing_snapshot(std::string_view name);
 
 // What is added to an inode's number to name it in that snapshot.

@@ -1,5 +1,6 @@
 #include "volume/quotas.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "volume/block.h"
@@ -11,6 +12,7 @@ constexpr std::array kMeasures{&Amount::blocks, &Amount::files};
 
 void add(Amount& to, Amount amount, int sign) {
   for (const auto measure : kMeasures) to.*measure += sign * (amount.*measure);
+  to.lent += sign * amount.lent;
 }
 
 // From the folder outwards. A file may still name one that has been removed.
@@ -37,34 +39,46 @@ Amount excess(Amount amount, Amount over) {
   return amount;
 }
 
-Quota Quotas::of_user(uint32_t uid) const {
+uint64_t Quota::room_below_ceiling() const {
+  const uint64_t ceiling = 2 * std::min(limit.blocks, UINT64_MAX / 2);
+  return ceiling - std::min(ceiling, used.blocks + used.lent);
+}
+
+Quota Quotas::of_user(uint32_t uid, Amount grace) const {
   Quota quota{.limit = uid == 0 ? kUnlimited : each_user};
   if (const auto found = users.find(uid); found != users.end()) quota.used = found->second;
   if (const auto own = user_limits.find(uid); own != user_limits.end()) quota.limit = own->second;
+  quota.limit = excess(kUnlimited, excess(excess(kUnlimited, quota.limit), grace));
   return quota;
 }
 
 Quota Quotas::tightest(uint32_t uid, Inode folder, Amount grace) const {
   if (folder == 0) return {};
-  Quota least = of_user(uid);
-  least.limit = excess(kUnlimited, excess(excess(kUnlimited, least.limit), grace));
+  Quota least = of_user(uid, grace);
+  least.used = {least.used.blocks + least.lent_in_excess(), least.used.files};
   least.limit = least.most();
   for_each_around(folders, folder, [&](Inode, const Folder& each) {
     for (const auto measure : kMeasures) {
       if (each.quota.room().*measure >= excess(least.limit, least.used).*measure) continue;
       least.used.*measure = each.quota.used.*measure;
+      if (measure == &Amount::blocks) least.used.blocks += each.quota.lent_in_excess();
       least.limit.*measure = each.quota.most().*measure;
     }
   });
   return least;
 }
 
+std::vector<Quota> Quotas::all_for(uint32_t uid, Inode folder, Amount grace) const {
+  if (folder == 0) return {};
+  std::vector<Quota> all{of_user(uid, grace)};
+  for_each_around(folders, folder, [&](Inode, const Folder& each) { all.push_back(each.quota); });
+  return all;
+}
+
 bool Quotas::is_exceeded(uint32_t uid, Inode folder) const {
-  const auto is_over = [](const Quota& quota) { return quota.used.blocks > quota.limit.blocks; };
-  bool found = folder != 0 && is_over(of_user(uid));
-  for_each_around(folders, folder,
-                  [&](Inode, const Folder& each) { found |= is_over(each.quota); });
-  return found;
+  return std::ranges::any_of(all_for(uid, folder), [](const Quota& quota) {
+    return quota.used.blocks > quota.limit.blocks;
+  });
 }
 
 Inode Quotas::nearest_with_limit(Inode folder) const {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "volume/claim.h"
 #include "volume/inode_record.h"
@@ -12,7 +13,9 @@ namespace understudy::volume {
 struct Amount {
   uint64_t blocks = 0;
   uint64_t files = 0;
+  uint64_t lent = 0;  // Further blocks: see claim.h. Limits have none, and it is not saved.
 
+  void fields(auto& archive) { archive(blocks, files); }
   bool operator==(const Amount&) const = default;
 };
 
@@ -30,7 +33,10 @@ struct Quota {
   Amount most() const {
     return {limit.blocks, limit.files != kUnlimited.files ? limit.files : limit.blocks};
   }
-  Amount room() const { return excess(most(), used); }
+  // The ceiling is twice the limit.
+  uint64_t lent_in_excess() const { return used.lent - std::min(used.lent, limit.blocks); }
+  uint64_t room_below_ceiling() const;
+  Amount room() const { return excess(most(), {used.blocks + lent_in_excess(), used.files}); }
   bool operator==(const Quota&) const = default;
 };
 
@@ -46,10 +52,12 @@ struct Quotas {
   bool are_used() const {
     return !folders.empty() || !users.empty() || !user_limits.empty() || each_user != kUnlimited;
   }
-  Quota of_user(uint32_t uid) const;
+  Quota of_user(uint32_t uid, Amount grace = {}) const;
   // For blocks and for files, that of the user and the folders which has the least room.
   // The user's limit is taken to be higher by `grace`.
   Quota tightest(uint32_t uid, Inode folder, Amount grace = {}) const;
+  // The user's, and those of the folder and all around it.
+  std::vector<Quota> all_for(uint32_t uid, Inode folder, Amount grace = {}) const;
   // Whether the user, or any of the folders, has more blocks than it may.
   bool is_exceeded(uint32_t uid, Inode folder) const;
   // Whether the folders that hold `to`, and not `from`, have the room.
@@ -59,7 +67,8 @@ struct Quotas {
 
   void count(uint32_t uid, Inode folder, Amount amount, int sign);
   void count(const Claim& claim, int sign) {
-    count(claim.uid, claim.folder, {claim.left + claim.index_left()}, sign);
+    count(claim.uid, claim.folder, {.blocks = claim.blocks_held(), .lent = claim.blocks_lent()},
+          sign);
   }
   void follow(const InodeRecord& before, const InodeRecord& after);
   void set_outer(Inode folder, Inode outer);

@@ -3,6 +3,33 @@
 #include "volume/pool.h"
 
 namespace understudy::volume {
+namespace {
+
+using Window = std::array<Pointer, kFanout>;
+
+bool is_hole(const Pointer& pointer) {
+  return pointer.address == 0 || is_link_to_hole(pointer);
+}
+
+// For each block from that one on, the pointer of the first layer that has one.
+Window window_at(Tree& tree, std::span<const Whereabouts::Layer> layers, uint64_t from) {
+  Window found;
+  Window beneath;
+  size_t missing = kFanout;
+  for (const auto& [object, end] : layers) {
+    if (missing == 0) break;
+    if (!tree.next_block(object, from, std::min(from + kFanout, end))) continue;
+    tree.find_run(object, from, beneath);
+    for (size_t i = 0; i < kFanout && from + i < end; ++i) {
+      if (found[i].address != 0 || beneath[i].address == 0) continue;
+      found[i] = beneath[i];
+      --missing;
+    }
+  }
+  return found;
+}
+
+}  // namespace
 
 void Whereabouts::add_beneath(const Layer& layer) {
   if (store_.tree().find_root(layer.object) != nullptr) layers_.push_back(layer);
@@ -23,30 +50,30 @@ std::optional<Place> Whereabouts::locate(uint64_t block) const {
   return pointer.address == kLink ? Place{Pool::kBlocks, pointer.hash} : place;
 }
 
-std::optional<uint64_t> Whereabouts::next_stored(uint64_t from, uint64_t end) const {
-  for (;; ++from) {
+// A hole that was filled later has a link for each of its blocks. They are passed many at a time.
+std::optional<uint64_t> Whereabouts::next_stored(uint64_t from, uint64_t end,
+                                                 uint64_t far_enough) const {
+  for (; from < end; from += kFanout) {
     uint64_t next = end;
     for (const Layer& layer : layers_) {
       next = store_.tree().next_block(layer.object, from, std::min(next, layer.end)).value_or(next);
     }
-    if (next == end) return std::nullopt;
-    if (locate(next)) return next;
+    if (next == end) break;
+    if (next >= far_enough || locate(next)) return next;
     from = next;
+    const Window found = window_at(store_.tree(), all(), from);
+    for (size_t i = 0; i < kFanout && from + i < end; ++i) {
+      if (!is_hole(found[i])) return from + i;
+    }
   }
+  return std::nullopt;
 }
 
 uint64_t Whereabouts::next_hole(uint64_t from, uint64_t end) const {
   for (; from < end; from += kFanout) {
-    std::array<Pointer, kFanout> found;
-    std::array<Pointer, kFanout> beneath;
-    for (const Layer& layer : layers_) {
-      store_.tree().find_run(layer.object, from, beneath);
-      for (size_t i = 0; i < kFanout && from + i < layer.end; ++i) {
-        if (found[i].address == 0) found[i] = beneath[i];
-      }
-    }
+    const Window found = window_at(store_.tree(), all(), from);
     for (size_t i = 0; i < kFanout; ++i) {
-      if (found[i].address == 0 || is_link_to_hole(found[i])) return std::min(from + i, end);
+      if (is_hole(found[i])) return std::min(from + i, end);
     }
   }
   return end;

@@ -31,7 +31,9 @@ class Whereabouts {
   Object holder_of(uint64_t block) const;
   // Nothing for a hole.
   std::optional<Place> locate(uint64_t block) const;
-  std::optional<uint64_t> next_stored(uint64_t from, uint64_t end) const;
+  // From `far_enough` on, it may stop at a hole.
+  std::optional<uint64_t> next_stored(uint64_t from, uint64_t end,
+                                      uint64_t far_enough = UINT64_MAX) const;
   uint64_t next_hole(uint64_t from, uint64_t end) const;  // Of a regular file. Or `end`.
   // It leaves out the holes among the blocks [first, end).
   std::vector<Run> runs(uint64_t first, uint64_t end) const;

@@ -17,6 +17,7 @@ std::string run_job(Rig& rig, JobStart start) {
 }
 
 std::string take_snapshot(Rig& rig) {
+  rig.let_pass(1s);
   return run_job(rig, {.command = {"snapshot", "take"}, .is_built_in = true});
 }
 

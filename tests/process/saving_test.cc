@@ -242,16 +242,241 @@ TEST(Saving, AFileWithSomeHolesIsEmptiedOnlyIfThereIsRoomForThem) {
             "ok ok ENOSPC whole ok ");
 }
 
-// Expected to fail: journal/bugs/three-kinds-of-save-keep-no-room.md.
 TEST(Saving, KeepsItsRoomAcrossAPauseOrACloseAndForAnyHoles) {
-  for (const std::string& outcome :
-       {save_beside_a_filler("pass", kOpens, 130s),
-        save_beside_a_filler("pass",
-                             "put('report', 0), kept.append(os.open('report', os.O_WRONLY))"),
-        save_beside_a_filler("os.truncate('report', 5 * MIB)", kOpens)}) {
-    ASSERT_THAT(outcome, testing::EndsWith("ok "));
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, testing::HasSubstr("whole")), "lost");
+  const std::string whole = "ok ok ok whole ok ";
+  EXPECT_EQ(save_beside_a_filler("pass", kOpens, 130s), whole);
+  EXPECT_EQ(
+      save_beside_a_filler("pass", "put('report', 0), kept.append(os.open('report', os.O_WRONLY))"),
+      whole);
+  EXPECT_EQ(save_beside_a_filler("os.truncate('report', 5 * MIB)", kOpens), whole);
+}
+
+enum class Limit : uint8_t { kVolume, kDisks, kUser, kFolder };
+
+// Each lets Alice store about 16 MiB in `home`.
+class AtALimit : public testing::TestWithParam<Limit> {
+ protected:
+  void start(std::vector<std::string> steps) {
+    steps.insert(steps.begin(), "os.mkdir('home'), os.chdir('home'), libc.setfsuid(ALICE)");
+    start_on_small_volume(rig, GetParam() == Limit::kVolume ? 16 * kMiB : kGiB, std::move(steps));
+    take_steps(rig);
+    if (GetParam() == Limit::kDisks)
+      rig.run({VolumeRoom{.on_every_disk = 16 * kMiB, .on_two_disks = 16 * kMiB}});
+    if (GetParam() == Limit::kUser) limit_each_user(rig, 16 * kMiB);
+    if (GetParam() == Limit::kFolder)
+      built_in(rig, {"quota", "folder", "/srv/share/home", "4096", "same"});
+    rig.settle();
   }
+
+  void let_minutes_pass(int minutes) {
+    for (int i = 0; i < minutes; ++i) rig.let_pass(61s), rig.run();
+  }
+
+  Rig rig;
+};
+
+TEST_P(AtALimit, LentRoomIsFreeForOthersAndStillThereForTheSave) {
+  start({R"(
+for name in 'stalled', 'emptied', 'begun': put(name, MIB // 2)
+fill('filler'), put('emptied', 0), put('begun', 4096)
+stalled = open('stalled', 'wb', 0)
+)",
+         "assert room() > MIB; fill('filler')", R"(
+put('emptied', MIB // 2, 'ab'), put('begun', MIB // 2 - 4096, 'ab')
+assert stalled.write(b'n' * MIB) == MIB // 2 and error_of(put, 'emptied', 1, 'ab')
+with user(0): put('/run/state', 200_000)
+)"});
+  take_steps(rig);
+  let_minutes_pass(30);
+  take_steps(rig);
+  rig.checkpoint();
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ok ok ");
+  expect_the_same_from_the_checkpoint(rig);
+}
+
+TEST_P(AtALimit, ALoanLastsWhileTheFileIsOpenWhateverItsSize) {
+  start({R"(
+put('stalled', 12 * MIB), put('emptied', MIB), fill('filler'), put('emptied', 0)
+stalled = open('stalled', 'wb', 0)
+)",
+         R"(
+fill('filler')
+assert error_of(put, 'emptied', MIB, 'ab') and stalled.write(b'n' * 12 * MIB) == 12 * MIB
+)"});
+  take_steps(rig);
+  let_minutes_pass(90);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ok ");
+}
+
+TEST_P(AtALimit, LoansTakeNobodyPastTheCeiling) {
+  constexpr int kRounds = 6;
+  std::vector<std::string> steps(kRounds, R"(
+for way in 'sparse', 'closed', 'open':
+    name = f'{way}{len(os.listdir())}'
+    error_of(put, name, 1)
+    error_of(os.truncate, name, 3 * MIB) if way == 'sparse' else error_of(put, name, 5 * MIB)
+    error_of(lambda: kept.append(open(name, 'wb')) if way == 'open' else put(name, 0))
+)");
+  steps.push_back(fmt::format(R"(
+for name in os.listdir(): fill(name)
+assert 14 * MIB < sum(os.stat(name).st_blocks for name in os.listdir()) * 512 <= {} * MIB
+)",
+                              GetParam() == Limit::kDisks ? 18 : 32));
+  start(steps);
+  for (int round = 0; round <= kRounds; ++round) {
+    take_steps(rig);
+    let_minutes_pass(round % 3);
+  }
+  EXPECT_EQ(results(rig), "ok ok ok ok ok ok ok ok ok ");
+}
+
+INSTANTIATE_TEST_SUITE_P(Saving, AtALimit,
+                         testing::Values(Limit::kVolume, Limit::kDisks, Limit::kUser,
+                                         Limit::kFolder));
+
+TEST(Saving, ALoanDoesNotFollowItsFileIntoASmallerQuota) {
+  Rig rig;
+  start_on_small_volume(rig, 64 * kMiB, {"os.mkdir('small')", R"(
+put('large', 9 * MIB), put('large', 1), os.rename('large', 'small/file')
+assert fill('small/file') == 'EDQUOT' and os.stat('small/file').st_size <= MIB
+)"});
+  take_steps(rig);
+  built_in(rig, {"quota", "folder", "/srv/share/small", "256", "same"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+TEST(Saving, ASparseFileIsRefusedIfItsHolesDoNotFitUnlessTheyNeverCould) {
+  Rig rig;
+  start_on_small_volume(rig, kGiB, {R"(
+put('sparse', MIB), os.truncate('sparse', 12 * MIB), put('image', MIB), os.truncate('image', 1 << 40)
+fill('filler'), put('image', 0)
+assert error_of(put, 'sparse', 0) == 'ENOSPC' and os.stat('sparse').st_size == 12 * MIB
+)"});
+  rig.run({VolumeRoom{.on_every_disk = 16 * kMiB, .on_two_disks = 16 * kMiB}});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
+// Expected to fail: journal/bugs/a-save-that-seems-over-keeps-no-room.md.
+TEST(Saving, AClosedFileKeepsItsRoomThoughTheDisksCannotHoldItTwice) {
+  Rig rig;
+  start_on_small_volume(rig, kGiB,
+                        {"put('report', 8 * MIB), fill('filler'), put('report', 0)",
+                         "fill('filler'), put('report', 8 * MIB, 'ab')"});
+  rig.run({VolumeRoom{.on_every_disk = 16 * kMiB, .on_two_disks = 16 * kMiB}});
+  take_steps(rig);
+  rig.let_pass(130s);
+  take_steps(rig);
+  const std::string outcome = results(rig);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok ok ok "), "ok ok ENOSPC");
+}
+
+TEST(Saving, ASaveCanOverwriteItselfAfterASnapshotOrAClone) {
+  Rig rig;
+  const std::string again = "fill('filler'); assert os.pwrite(fd, b'n' * 3 * MIB, 0) == 3 * MIB";
+  start_on_small_volume(
+      rig, 16 * kMiB,
+      {"put('report', 4 * MIB); fd = os.open('report', os.O_WRONLY | os.O_TRUNC)\n"
+       "os.write(fd, b'x' * 3 * MIB), clone('report', 'copy'), " +
+           again,
+       again + "; os.ftruncate(fd, 3 * MIB - 1)"});
+  take_steps(rig);
+  take_snapshot(rig);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+TEST(Saving, NoOtherWriterStopsALongCallPartWay) {
+  Rig rig;
+  start_on_small_volume(rig, kGiB,
+                        {R"(
+def allocate(name, size):
+    with open(name, 'ab') as file: os.posix_fallocate(file.fileno(), 0, size)
+def beside_a_rival(call, *arguments):
+    (caller := threading.Thread(target=error_of, args=(call, *arguments))).start()
+    while not (os.path.exists('home/new') and os.stat('home/new').st_size): os.sched_yield()
+    assert os.stat('home/new').st_size < 200 * MIB
+    allocate('home/rival', min(room('home'), 60 * MIB)), caller.join()
+    size = os.stat('home/new').st_size
+    os.rename('home/new', 'old'), os.remove('home/rival')
+    assert size == 200 * MIB
+os.mkdir('home')
+)",
+                         "beside_a_rival(allocate, 'home/new', 200 * MIB)",
+                         "allocate('old', 200 * MIB), beside_a_rival(clone, 'old', 'home/new')"});
+  take_steps(rig);
+  built_in(rig, {"quota", "folder", "/srv/share/home", std::to_string(210 * 256), "same"});
+  take_steps(rig, 2);
+  EXPECT_EQ(results(rig), "ok ok ok ok ");
+}
+
+TEST_P(AtALimit, ASaveThatIsBegunAnewKeepsItsRoom) {
+  const std::string begins = "file = open('report', 'wb', 0); file.write(b'n' * MIB)";
+  start({"put('report', 8 * MIB), fill('filler'); " + begins, begins,
+         "fill('filler'); assert file.write(b'n' * 7 * MIB) == 7 * MIB"});
+  for (int step = 0; step < 3; ++step) {
+    take_steps(rig);
+    let_minutes_pass(1);
+  }
+  EXPECT_EQ(results(rig), "ok ok ok ok ok ");
+}
+
+TEST_P(AtALimit, AnAttributeCanBeSavedOver) {
+  start({R"(
+put('report', 9000), os.setxattr('report', 'user.stream', bytes(30_000)), fill('filler')
+os.removexattr('report', 'user.stream'), put('report', 9000), fill('filler')
+for size in 1, 30_000: os.setxattr('report', 'user.stream', bytes(size))
+assert error_of(os.setxattr, 'report', 'user.stream', bytes(40_000))
+)"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+TEST_P(AtALimit, AFirstListCanShutSomeoneOut) {
+  start({R"(
+entries = [(1, 6, -1), (2, 6, ALICE), (4, 0, -1), (16, 6, -1), (32, 0, -1)]
+put('private', 1), fill('filler'), os.seteuid(ALICE)
+os.setxattr('private', 'system.posix_acl_access',
+            struct.pack('i', 2) + b''.join(struct.pack('hhi', *each) for each in entries))
+os.seteuid(0), os.seteuid(BOB)
+assert error_of(open, 'private') == 'EACCES'
+)"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+TEST_P(AtALimit, ListsStopAtTheCeilingAndLeaveRoomToLogOn) {
+  start({R"(
+names = [str(number) for number in range(900)]
+for name in names: os.mknod(name)
+listed = [name for name in names if not error_of(os.setxattr, name, 'security.NTACL', bytes(60_000))]
+assert 14 * MIB < len(listed) * 60_000 < 32 * MIB
+)",
+         R"(
+for name in listed: os.setxattr(name, 'security.NTACL', b'closed' * 10_000)
+with user(0): put('/run/state', 200_000)
+)"});
+  take_steps(rig);
+  take_snapshot(rig);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ok ");
+}
+
+TEST(Saving, ALongCallThatClearsSharedBlocksIsDoneWholeOrNotAtAll) {
+  Rig rig;
+  start_on_small_volume(rig, 96 * kMiB, {"put('disk', 70 * MIB), fill('filler')", R"(
+def clear(mode): c(libc.fallocate(fd, mode, ctypes.c_long(0), ctypes.c_long(66 * MIB + 512)))
+fd = os.open('disk', os.O_RDWR)
+assert error_of(clear, 16) == 'ENOSPC' and os.pread(fd, 1, 0) == b'x'
+clear(3)
+)"});
+  take_steps(rig);
+  take_snapshot(rig);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
 TEST(Saving, ANewFileHasItsAccessListOrIsNotMade) {

@@ -51,9 +51,14 @@ Result change_range(Thread& thread, VolumeNode& file, int mode, uint64_t offset,
   drop_privileges_for_write(thread.credentials, file);
   file.digest_change({static_cast<uint64_t>(mode), start, stop});
   const uint64_t length = stop - start;
-  const Result result = punches                         ? file.punch_hole(start, length)
-                        : (mode & FALLOC_FL_ZERO_RANGE) ? file.zero_range(start, length, keep_size)
-                                                        : file.allocate(start, length, keep_size);
+  Result result = 0;
+  const auto change = [&] {
+    result = punches                         ? file.punch_hole(start, length)
+             : (mode & FALLOC_FL_ZERO_RANGE) ? file.zero_range(start, length, keep_size)
+                                             : file.allocate(start, length, keep_size);
+  };
+  // Once a part has gone, the call must not fail for the copy of its last block.
+  punches&& start > offset ? without_limit(change) : change();
   const uint64_t next =
       punches && !is_last ? store().next_block(file.inode(), stop).value_or(end) : stop;
   if (result < 0 || next >= end) return announce_unless_failed(result, file, IN_MODIFY);
@@ -124,8 +129,13 @@ Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, i
   if (!node) return -ENODEV;
   if (end > volume::kLargestFile) return -EFBIG;
   if (!keep_size && end > node->attributes().size) require_size_within_limit(thread, end);
-  if (!punches && end - offset > kShare)
-    require_room(*node, {end - length, end - offset}, volume::blocks_for(length));
+  if (!punches && end - offset > kShare && !node->is_log()) {
+    const uint64_t blocks = volume::blocks_for(end) - offset / volume::kBlockSize;
+    const uint64_t holes = require_room(*node, {end - length, end - offset}, blocks);
+    if (action == FALLOC_FL_ZERO_RANGE)
+      require_room_to_replace(thread, *node, blocks - holes, holes);
+    keep_room(*node, end, holes);
+  }
   return change_range(thread, *node, mode, offset, end);
 }
 

@@ -51,9 +51,9 @@ bool may_share(Node& node) {
   return file && !file->is_log() && (file->is_past() || !file->mapping()) && store().lost().empty();
 }
 
-// How far neither file has a block.
+// How far neither file has a block, at least.
 uint64_t common_hole(const Copy& copy, Inode source, Inode target) {
-  const int64_t data = store().seek_data(source, copy.from);
+  const int64_t data = store().seek_data(source, copy.from, kSearchedAtOnce);
   const uint64_t block = store().next_block(target, copy.to).value_or(UINT64_MAX);
   return std::min(
       {copy.size, data < 0 ? copy.size : data - copy.from, block - std::min(block, copy.to)});
@@ -115,7 +115,7 @@ uint64_t skip_hole(Thread& thread, Copy& copy) {
   if (hole > 0 && copy.to + hole > target->attributes().size)
     checked(set_size(thread, *target, copy.to + hole));
   uint64_t next = copy.from;
-  while (next < end && store().seek_data(source->inode(), next) == static_cast<int64_t>(next))
+  while (next < end && store().seek_data(source->inode(), next, 1) == static_cast<int64_t>(next))
     next += kBlockSize - next % kBlockSize;
   if (next > copy.from) copy.size = std::min(copy.size, next - copy.from);
   return hole;
@@ -272,8 +272,11 @@ Result clone_file(Thread& thread, OpenFile& target, uint32_t request, uint64_t a
     const uint64_t blocks = std::min(source.node().attributes().blocks, volume::blocks_for(size));
     const uint64_t elsewhere = volume::blocks_for(size) - volume::blocks_for(copy.size);
     const bool shares = may_share(source.node()) && may_share(target.node());
-    require_room(*VolumeNode::from(target.node()), {copy.to, copy.size},
-                 blocks - std::min(blocks, elsewhere), shares ? kLinksForABlock : 1);
+    const VolumeNode& file = *VolumeNode::from(target.node());
+    const uint64_t added =
+        require_room(file, {copy.to, copy.size}, blocks - std::min(blocks, elsewhere),
+                     shares ? kLinksForABlock : 1);
+    keep_room(file, copy.to + copy.size, added, shares);
   }
   return make<Clone>(source, copy)->go_on(thread);
 }

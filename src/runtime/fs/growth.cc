@@ -3,6 +3,7 @@
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/saves.h"
+#include "volume/dense.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -38,13 +39,18 @@ Growth::Growth(const VolumeNode& place, uint64_t bytes, std::optional<uint32_t> 
   if (!reserves().has_debts() && reserves().common_room(blocks_before_) > most) return;
   account_ = account_of(place, owner.value_or(place.attributes().uid));
   is_drawing = true;
-  allow_blocks(reserves().room_of(*account_, blocks_before_));
+  room_ = reserves().room_of(*account_, blocks_before_);
+  allow_blocks(room_);
+  if (store().claims().contains(place.inode()))
+    store().set_overdraft(std::max(room_below_ceiling(), room_) - room_);
 }
 
 Growth::~Growth() {
   if (!account_) return;
   is_drawing = false;
-  reserves().grew(*account_, blocks_before_, taken_blocks());
+  store().set_overdraft(0);
+  // What has passed the limit comes out of nobody's reserve.
+  reserves().grew(*account_, blocks_before_, std::min(taken_blocks(), blocks_before_ + room_));
   allow_common_room();
 }
 
@@ -78,8 +84,8 @@ bool has_room_to_write(const VolumeNode& file, uint64_t offset, uint64_t length)
   return store().has_room_to_write(file.inode(), offset, length);
 }
 
-void require_room(const VolumeNode& file, volume::Extent range, uint64_t blocks,
-                  uint64_t for_each_stored) {
+uint64_t require_room(const VolumeNode& file, volume::Extent range, uint64_t blocks,
+                      uint64_t for_each_stored) {
   const uint32_t owner = file.attributes().uid;
   const uint64_t room = room_at(file, owner) / volume::kBlockSize;
   const uint64_t own =
@@ -87,7 +93,24 @@ void require_room(const VolumeNode& file, volume::Extent range, uint64_t blocks,
       store().claim_of(file.inode()).left;
   const uint64_t needed = blocks - std::min(blocks, own);
   if (needed > store().quota_at(file.inode(), owner).room().blocks) fail(EDQUOT);
-  if (needed / for_each_stored > room) fail(ENOSPC);
+  if (volume::with_index(needed / for_each_stored) > room) fail(ENOSPC);
+  return needed;
+}
+
+void keep_room(const VolumeNode& file, uint64_t end, uint64_t blocks, bool is_lent) {
+  if (is_lent)
+    blocks = std::min(blocks, store().most_lent() - store().usage().lent / volume::kBlockSize);
+  {
+    const Growth growth(file, blocks * volume::kBlockSize);
+    const Inode inode = file.inode();
+    store().add_claim(inode, blocks, volume::blocks_for(end), store().claim_of(inode).index);
+    if (is_lent) store().lend_claim(inode, blocks);
+  }
+  saves().watch(file);
+}
+
+uint64_t room_below_ceilings(const VolumeNode& file) {
+  return std::min(room_below_ceiling(), store().room_below_ceilings(file.inode()));
 }
 
 uint64_t room_at(const VolumeNode& place, uint32_t owner) {

@@ -21,6 +21,7 @@ class Growth {
  private:
   std::optional<Reserves::Account> account_;
   uint64_t blocks_before_ = 0;
+  uint64_t room_ = 0;
 };
 
 // The file's account, if that has drawn on its reserve.
@@ -32,9 +33,15 @@ void release_file(const VolumeNode& file);
 
 bool has_room_to_write(const VolumeNode& file, uint64_t offset, uint64_t length);
 // For a call that takes several turns, so that it is refused before the first. It will leave
-// `blocks` in that range, of which one in `for_each_stored` takes room on the volume.
-void require_room(const VolumeNode& file, volume::Extent range, uint64_t blocks,
-                  uint64_t for_each_stored = 1);
+// `blocks` in that range, of which one in `for_each_stored` takes room on the volume. Returns how
+// many are new.
+uint64_t require_room(const VolumeNode& file, volume::Extent range, uint64_t blocks,
+                      uint64_t for_each_stored = 1);
+// Keeps those for it, up to the byte `end`, so that no other writer stops it part way. Blocks that
+// will be shared take next to no room, so theirs is lent.
+void keep_room(const VolumeNode& file, uint64_t end, uint64_t blocks, bool is_lent = false);
+// In blocks, on the volume and in the file's quotas. See volume/claim.h.
+uint64_t room_below_ceilings(const VolumeNode& file);
 // How many bytes that user could add there.
 uint64_t room_at(const VolumeNode& place, uint32_t owner);
 

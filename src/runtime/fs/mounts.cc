@@ -12,6 +12,7 @@
 #include "runtime/fs/made_up_node.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/path.h"
+#include "runtime/fs/snapshots.h"
 #include "runtime/host/host.h"
 
 namespace understudy::runtime::fs {
@@ -140,6 +141,7 @@ const Ref<Node>& Mounts::root(Thread& thread) {
     attempt(planned_.front(), [&] { mount(thread, planned_.front()); });
   }
   record_served_folders(mounted_);
+  show_snapshots_in_data();
   return root_;
 }
 

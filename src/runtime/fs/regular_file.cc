@@ -11,6 +11,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
+#include "runtime/kernel/run_queue.h"
 #include "volume/tree.h"
 
 namespace understudy::runtime::fs {
@@ -20,6 +21,24 @@ namespace {
 MutableBytes stand_in(size_t size) {
   static Bytes bytes(256 * kKiB);
   return MutableBytes(bytes).first(std::min(size, bytes.size()));
+}
+
+Result search(Thread& thread, VolumeNode& file, uint64_t offset, bool for_data) {
+  constexpr uint64_t kSearchedBytesPerWork = 8 * kKiB;
+  const auto look = [&](uint64_t from, uint64_t most) -> int64_t {
+    if (for_data) return store().seek_data(file.inode(), from, most);
+    const uint64_t size = file.attributes().size;
+    return from < size ? store().seek_hole(file.inode(), from, most) : size;
+  };
+  thread.call.deadline.reset();
+  // Another thread may have given the descriptor to another file.
+  const uint64_t from = thread.call.source.get() == &file ? thread.call.progress : offset;
+  const int64_t found = look(from, kSearchedAtOnce);
+  if (found < 0 || found - from < kSearchedAtOnce || look(found, 1) == found) return found;
+  thread.call.source = Ref<Object>(&file);
+  thread.call.progress = found;
+  charge_work(kSearchedAtOnce / kSearchedBytesPerWork);
+  return yield_call(thread);
 }
 
 }  // namespace
@@ -117,10 +136,8 @@ Result RegularFile::seek(Thread& thread, int64_t offset, int whence) {
   const uint64_t size = node().attributes().size;
   if (offset < 0 || static_cast<uint64_t>(offset) >= size) return -ENXIO;
   Result found = whence == SEEK_DATA ? offset : size;
-  if (const VolumeNode* file = VolumeNode::from(node())) {
-    found = whence == SEEK_DATA ? store().seek_data(file->inode(), offset)
-                                : store().seek_hole(file->inode(), offset);
-  }
+  if (VolumeNode* file = VolumeNode::from(node()))
+    found = search(thread, *file, offset, whence == SEEK_DATA);
   if (found >= 0) set_position(found);
   return found;
 }

@@ -7,6 +7,9 @@
 
 namespace understudy::runtime::fs {
 
+// How far one turn looks for data, or for a hole.
+inline constexpr uint64_t kSearchedAtOnce = 64 * kMiB;
+
 class RegularFile : public Saved<RegularFile, OpenFile> {
  public:
   static constexpr std::string_view kKind = "regular file";

@@ -9,6 +9,10 @@ namespace {
 // A save that would take longer is rather a program that writes its log over an old one.
 constexpr uint64_t kMostPeriods = 1000;
 constexpr uint64_t kEnoughInAPeriod = kMiB / volume::kBlockSize;
+// For saves that seem to be over. Every checkpoint holds them all.
+constexpr uint32_t kMostPeriodsGivenUp = 60;
+constexpr uint32_t kMostPeriodsBegunAnew = 5;
+constexpr size_t kMostSaves = 16384;
 
 }  // namespace
 
@@ -21,9 +25,36 @@ void Saves::begin(const VolumeNode& file, uint64_t blocks) {
                                              : AtClose::kGoesOn;
   save.account = account_in_debt(file);
   save.was_trimmed = file.has_appenders() || file.attributes().size > 0;
+  save.was_sparse &= store().claim_of(file.inode()).lent > 0;
   save.was_cut_again = !is_new;
   save.uses_at_cut = store().claim_of(file.inode()).uses;
   save.largest = std::max(save.largest, blocks);
+}
+
+void Saves::lend_for_holes(const VolumeNode& file, uint64_t holes) {
+  const Inode inode = file.inode();
+  store().add_claim(inode, holes, 0, store().claim_of(inode).index);
+  store().lend_claim(inode, holes);
+  if (!saves_.contains(inode)) begin(file, 0);
+  Save& save = saves_.at(inode);
+  save.was_sparse = true;
+  save.largest = std::max(save.largest, store().claim_of(inode).whole);
+}
+
+void Saves::lend_for_xattrs(const VolumeNode& file, uint64_t blocks) {
+  const Inode inode = file.inode();
+  if (!store().claims().contains(inode)) store().add_claim(inode, 0, 0, 0);
+  volume::Claim claim = store().claim_of(inode);
+  claim.xattrs += blocks;
+  store().set_claim(inode, claim);
+  watch(file);
+}
+
+void Saves::watch(const VolumeNode& file) {
+  const auto [found, is_new] =
+      saves_.try_emplace(file.inode(), Save{.was_trimmed = true, .account = account_in_debt(file)});
+  if (is_new) begin_period(file.inode(), found->second);
+  found->second.largest = std::max(found->second.largest, store().claim_of(file.inode()).whole);
 }
 
 void Saves::tie_to_writers(Inode file) {
@@ -37,26 +68,56 @@ void Saves::closed(Inode file) {
   Save& save = found->second;
   if (save.at_close == AtClose::kEndsIfWritten && store().claim_of(file).uses == save.uses_at_cut)
     save.at_close = AtClose::kGoesOn;
-  if (save.at_close != AtClose::kGoesOn) end(file);
+  if (save.at_close == AtClose::kGoesOn) return;
+  lend(file, save);
+  if (store().claim_of(file).blocks_lent() == 0) end(file);
 }
 
 bool Saves::goes_on(const Save& save, const volume::Claim& claim) {
-  if (save.was_cut_again) return true;
   if (save.was_trimmed || claim.uses <= save.uses_before) return false;
   const uint64_t least = std::clamp<uint64_t>(claim.whole / kMostPeriods, 1, kEnoughInAPeriod);
   return claim.left == 0 || claim.left + least <= save.left_before;
+}
+
+// A file that is saved again and again does not keep its largest version's room for ever. But a
+// save that is begun anew looks the same at first.
+void Saves::forget_larger_versions(Inode file, Save& save) {
+  const volume::Claim claim = store().claim_of(file);
+  lend(file, save, claim.whole - std::min(claim.whole, save.largest + claim.lent));
+  const uint32_t most =
+      store().is_loan_in_the_way(file) ? kMostPeriodsBegunAnew : kMostPeriodsGivenUp;
+  if (++save.periods_given_up <= most) return;
+  save.periods_given_up = 0;
+  store().limit_claim(file, save.largest);
+}
+
+// For one that has made no headway in this period, and whose room is lent.
+bool Saves::is_over(Inode file, Save& save) const {
+  if (!save.was_trimmed && VolumeNode::is_open_for_writing(file))
+    return save.was_sparse && store().is_loan_in_the_way(file);
+  return store().claim_of(file).blocks_lent() == 0 || store().is_loan_in_the_way(file) ||
+         ++save.periods_given_up > kMostPeriodsGivenUp || saves_.size() > kMostSaves;
+}
+
+void Saves::lend(Inode file, const Save& save, uint64_t blocks) {
+  give_back(save.account, [&] { store().lend_claim(file, blocks); });
 }
 
 void Saves::expire() {
   while (!by_period_end_.empty() && by_period_end_.begin()->first <= host.clocks.monotonic()) {
     const Inode file = by_period_end_.begin()->second;
     Save& save = saves_.at(file);
-    if (!goes_on(save, store().claim_of(file))) {
-      end(file);
-      continue;
+    if (save.was_cut_again) {
+      forget_larger_versions(file, save);
+    } else if (goes_on(save, store().claim_of(file))) {
+      save.periods_given_up = 0;
+    } else {
+      lend(file, save);
+      if (is_over(file, save)) {
+        end(file);
+        continue;
+      }
     }
-    // A file that is saved again and again does not keep the room of its largest version for ever.
-    if (save.largest > 0) store().limit_claim(file, save.largest);
     begin_period(file, save);
   }
 }

@@ -7,6 +7,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/process.h"
 #include "runtime/kernel/refusal.h"
+#include "volume/tree.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -20,8 +21,23 @@ const History& history() {
   return store().history();
 }
 
+// Periods begin anew at each midnight, unless they are longer than a day.
+struct Periods {
+  int64_t now() const {
+    const int64_t second = host.clocks.real() / 1s;
+    return second / cycle * in_a_cycle + second % cycle / interval;
+  }
+  std::chrono::seconds start_of(int64_t period) const {
+    return std::chrono::seconds(period / in_a_cycle * cycle + period % in_a_cycle * interval);
+  }
+
+  Interval interval;
+  int64_t cycle = std::max<int64_t>(interval, 24h / 1s);
+  int64_t in_a_cycle = (cycle + interval - 1) / interval;
+};
+
 int64_t period_of(Interval interval) {
-  return host.clocks.real() / std::chrono::seconds(interval);
+  return Periods{interval}.now();
 }
 
 bool has_folders() {
@@ -44,6 +60,27 @@ void require_place_for(size_t more) {
   throw Refusal{fmt::format(
       "a group can have {} snapshots, with those that its schedules will keep: drop some first",
       History::kMostSnapshots)};
+}
+
+// A name is the time, so it must neither lie ahead nor have been another's.
+std::string take_by_command(std::span<const std::string> refused_at) {
+  if (!has_folders())
+    throw Refusal{"the group has no `data` folders, or its server has yet to start"};
+  require_place_for(1);
+  keep_schedules();
+  const int64_t second = host.clocks.real() / 1s;
+  if (history().changed.to_timespec().tv_sec != second)
+    return history().snapshots.at(take({kByCommand})).name;
+  std::string name = volume::snapshot_name(second);
+  if (const auto number = history().named(name);
+      number && !refused_at.empty() && name > refused_at[0]) {
+    std::set<Interval> keepers = history().snapshots.at(*number).keepers;
+    if (keepers.insert(kByCommand).second) {
+      store().set_keepers(*number, std::move(keepers), host.clocks.real());
+      return name;
+    }
+  }
+  throw Refusal{std::string(volume::kSecondIsUsed) + name};
 }
 
 // Takes all but the last so many from a schedule.
@@ -103,12 +140,7 @@ std::string run_snapshot_command(std::span<const std::string> words) {
     return words.size() == 1 + arguments && words[0] == verb;
   };
   if (is("list", 0)) return list();
-  if (is("take", 0)) {
-    if (!has_folders())
-      throw Refusal{"the group has no `data` folders, or its server has yet to start"};
-    require_place_for(1);
-    return history().snapshots.at(take({kByCommand})).name;
-  }
+  if (is("take", 0) || is("take", 1)) return take_by_command(words.subspan(1));
   if (is("drop", 1)) {
     const std::optional<SnapshotNumber> number = history().named(words[1]);
     if (!number) throw Refusal{volume::describe_missing_snapshot(words[1])};
@@ -132,6 +164,12 @@ Ref<VolumeNode> snapshots_of(const VolumeNode& directory) {
   return has_some ? VolumeNode::of(directory.inode() | volume::kListTag, false) : nullptr;
 }
 
+void show_snapshots_in_data() try {
+  store().add_tops(mounts().data_folders());
+} catch (const volume::Lost&) {
+  notice("some snapshots are damaged on every replica, and `.snapshots` may lack them");
+}
+
 Ref<VolumeNode> frozen(const VolumeNode& file) {
   if (history().snapshots.size() >= 2 * History::kMostSnapshots) fail(EAGAIN);
   if (file.mapping()) Mapping::close_pages_of({{file.inode(), file.mapping()}});
@@ -142,7 +180,7 @@ std::optional<Duration> next_snapshot() {
   if (history().schedules.empty() || !has_folders()) return std::nullopt;
   Duration next = Duration::max();
   for (const auto& [interval, schedule] : history().schedules) {
-    next = std::min<Duration>(next, std::chrono::seconds((schedule.period + 1) * interval));
+    next = std::min<Duration>(next, Periods{interval}.start_of(schedule.period + 1));
   }
   return host.clocks.monotonic() + (next - host.clocks.real());
 }

@@ -9,7 +9,8 @@
 
 namespace understudy::runtime::fs {
 
-//   take: answers with its name.
+//   take: answers with its name, or refuses with kSecondIsUsed.
+//   take NAME: after that refusal. One that a schedule has taken since will do.
 //   drop NAME
 //   schedule SECONDS KEEP: zero ends it, and leaves its snapshots as if taken by a command.
 //   list: lines of "blocks COUNT", "schedule SECONDS KEEP" and "snapshot NAME KEEPER...".
@@ -19,6 +20,8 @@ std::string run_snapshot_command(std::span<const std::string> words);
 bool sees_snapshots(const Thread& thread);
 // The folder in which the server sees a directory's snapshots. Null if it has none.
 Ref<VolumeNode> snapshots_of(const VolumeNode& directory);
+// Once `data` is mounted, which may have become wider or narrower since they were taken.
+void show_snapshots_in_data();
 // The file as it is now, for as long as the result is held. It must have a name.
 Ref<VolumeNode> frozen(const VolumeNode& file);
 

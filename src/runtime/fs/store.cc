@@ -35,6 +35,11 @@ uint64_t server_limit() {
   return std::min(if_known(host.server.volume_limit), room_on_disks());
 }
 
+// Like the host's files, what is stored beyond the disks' room comes out of its margin.
+uint64_t ceiling() {
+  return std::min(2 * server_limit(), room_on_disks() + room_on_disks() / 8);
+}
+
 uint64_t allowance() {
   return std::max<int64_t>(own_bytes, 0) +
          (program_blocks + reaper().blocks()) * volume::kBlockSize;
@@ -43,6 +48,7 @@ uint64_t allowance() {
 void apply_limit() {
   reserves().set_data_folders(host.server.data.size());
   reserves().set_limit(server_limit() / volume::kBlockSize);
+  store().set_most_lent((ceiling() - server_limit()) / volume::kBlockSize);
   allow_common_room();
 }
 
@@ -167,6 +173,11 @@ uint64_t taken_blocks() {
   return server_blocks() + store().usage().claimed / volume::kBlockSize;
 }
 
+uint64_t room_below_ceiling() {
+  const uint64_t most = reserves().common_limit() + store().most_lent();
+  return most - std::min(most, taken_blocks() + store().usage().lent / volume::kBlockSize);
+}
+
 VolumeUse server_use() {
   return {.used = server_blocks() * volume::kBlockSize,
           .limit = host.server.command.empty() ? 0 : server_limit(),
@@ -268,11 +279,12 @@ void set_ownership(Inode inode, const volume::Ownership& ownership) {
 }
 
 void save_store(Writer& writer) {
-  writer(own_bytes, on_every_disk, on_two_disks, reserves(), reaper());
+  writer(own_bytes, on_every_disk, on_two_disks, reserves(), reaper(), store().most_lent());
 }
 
 void load_store(Reader& reader) {
   reader(own_bytes, on_every_disk, on_two_disks, reserves(), reaper());
+  store().set_most_lent(reader.read<uint64_t>());
 }
 
 }  // namespace understudy::runtime::fs

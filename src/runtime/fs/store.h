@@ -44,6 +44,8 @@ uint64_t server_blocks();
 VolumeUse server_use();
 // With those that are kept for files that are being saved over.
 uint64_t taken_blocks();
+// How many more could be stored or lent. See volume/claim.h.
+uint64_t room_below_ceiling();
 
 // True also if they are the same.
 bool is_within(Inode directory, Inode ancestor);

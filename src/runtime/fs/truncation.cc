@@ -97,13 +97,37 @@ uint64_t blocks_of_content(const VolumeNode& file) {
   return std::min(facts.blocks, std::max(blocks_for(facts.size), claim.whole - claim.left));
 }
 
-// A document's runs of zeros may be holes, and its next version have none. A file that is mostly
-// holes may be larger than any volume, and must still be emptied.
-uint64_t holes_to_fill(const VolumeNode& file) {
-  const uint64_t stored = blocks_of_content(file);
-  const uint64_t covered = stored + store().claim_of(file.inode()).left;
-  const uint64_t holes = std::max(blocks_for(file.attributes().size), covered) - covered;
-  return holes <= stored ? holes : 0;
+// A document's runs of zeros may be holes, and its next version have none.
+uint64_t holes_in(const VolumeNode& file) {
+  const uint64_t covered = blocks_of_content(file) + store().claim_of(file.inode()).left;
+  return std::max(blocks_for(file.attributes().size), covered) - covered;
+}
+
+// Those for which room is claimed.
+struct Holes {
+  uint64_t held = 0;
+  uint64_t lent = 0;
+};
+
+// A file that is mostly holes will hardly be filled, so their room is lent from the start. One
+// that is too large ever to be filled, or has no content to lose, must still be emptied.
+Holes holes_to_fill(const VolumeNode& file) {
+  const Attributes facts = file.attributes();
+  const volume::Quota quota = store().quota_at(file.inode(), facts.uid);
+  const uint64_t holes = holes_in(file);
+  if (holes <= blocks_of_content(file)) {
+    if (holes > quota.room().blocks) fail(EDQUOT);
+    return {.held = holes};
+  }
+  const VolumeUse use = server_use();
+  const uint64_t blocks = blocks_for(facts.size);
+  if (facts.size > use.limit + use.used ||
+      blocks - std::min(blocks, quota.used.blocks) > quota.limit.blocks)
+    return {};
+  const uint64_t needed = volume::with_index(holes);
+  if (needed <= room_below_ceilings(file)) return {.lent = holes};
+  if (facts.blocks > 0) fail(needed > room_below_ceiling() ? ENOSPC : EDQUOT);
+  return {};
 }
 
 // Where there is room for the most that it can be, the disk need not be read.
@@ -117,13 +141,13 @@ int64_t index_for_holes(const VolumeNode& file) {
 }
 
 Result cut(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room,
-           std::optional<uint64_t> shared = std::nullopt) {
+           std::optional<uint64_t> shared = std::nullopt, uint64_t holes = 0) {
   drop_privileges_for_write(thread.credentials, file);
   file.digest_change({size});
   if (file.is_log()) return 0;
   const Inode inode = file.inode();
   const Attributes before = file.attributes();
-  const uint64_t had = blocks_of_content(file) + (size == 0 ? holes_to_fill(file) : 0);
+  const uint64_t had = blocks_of_content(file) + holes;
   const int64_t index = size == 0 ? store().claim_of(inode).index + index_for_holes(file) : 0;
   const Growth growth(file, before.blocks * kBlockSize);
   if (size == 0 && reaper().wants(inode))
@@ -143,18 +167,25 @@ Result cut(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room,
 
 }  // namespace
 
-Result empty_file(Thread& thread, VolumeNode& file) {
-  const Attributes facts = file.attributes();
+std::optional<uint64_t> require_room_to_replace(Thread& thread, VolumeNode& file, uint64_t most,
+                                                uint64_t holes) {
   std::optional<uint64_t> shared;
   if (!store().may_share_blocks(file.inode())) {
     shared = 0;
-  } else if (!is_in_common_room(volume::with_index(facts.blocks))) {
+  } else if (!is_in_common_room(volume::with_index(most + holes))) {
     shared = count_shared(thread, file, room_for(file));
   }
-  const uint64_t holes = holes_to_fill(file);
-  if (holes > store().quota_at(file.inode(), facts.uid).room().blocks) return -EDQUOT;
-  if (!has_room(file, shared.value_or(facts.blocks), holes)) return -ENOSPC;
-  return cut(thread, file, 0, true, shared);
+  if (!has_room(file, std::min(shared.value_or(most), most), holes)) fail(ENOSPC);
+  return shared;
+}
+
+Result empty_file(Thread& thread, VolumeNode& file) {
+  const Holes holes = holes_to_fill(file);
+  const std::optional<uint64_t> shared =
+      require_room_to_replace(thread, file, file.attributes().blocks, holes.held);
+  const Result result = cut(thread, file, 0, true, shared, holes.held);
+  if (result == 0 && holes.lent > 0) saves().lend_for_holes(file, holes.lent);
+  return result;
 }
 
 Result set_size(Thread& thread, VolumeNode& file, uint64_t size) {

@@ -52,6 +52,11 @@ Ref<VolumeNode> VolumeNode::of(Inode inode, bool is_log) {
   return make<VolumeNode>(inode, store().mode_of(inode), is_log);
 }
 
+bool VolumeNode::is_open_for_writing(Inode inode) {
+  const auto live = live_nodes.find(inode);
+  return live != live_nodes.end() && live->second->has_writers();
+}
+
 Result VolumeNode::await_record(Thread& thread, Inode inode) {
   if (store().history().snapshots.empty())
     return await_portion(thread, Portion::of_inode(volume::untagged(inode)));

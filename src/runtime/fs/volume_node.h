@@ -19,6 +19,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   ~VolumeNode() override;
 
   static Ref<VolumeNode> of(Inode inode, bool is_log);
+  static bool is_open_for_writing(Inode inode);
   // As await_portion(), for an inode that need not exist.
   [[nodiscard]] static Result await_record(Thread& thread, Inode inode);
   // Ends the call, parked, unless the inode and its extended attributes are warm.

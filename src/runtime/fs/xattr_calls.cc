@@ -6,6 +6,7 @@
 #include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/fs/saves.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -106,16 +107,38 @@ Result set_acl(const Credentials& who, VolumeNode& node, std::string_view name, 
   return 0;
 }
 
-// Samba makes a file as its user, and then gives it its access list as root. If that fails, the
-// file stays, open to all. So it passes every limit. An older file's first list takes root's room.
+// If an access list finds no room, its file stays open to all. So a short one may pass the limits,
+// and so may the first that root gives a file, as Samba does. Each stops at the ceilings of
+// volume/claim.h, but a quota's own limit on files bounds their first blocks. A long first list for
+// an older file takes root's room on the volume.
 void with_room_for(const Credentials& who, const VolumeNode& node, std::string_view name,
                    size_t size, const std::function<void()>& change) {
-  const bool is_first_guard =
-      who.can(CAP_SYS_RESOURCE) && !name.starts_with("user.") && !node.xattrs().contains(name);
+  const Xattrs old = node.xattrs();
+  const bool is_guard = !name.starts_with("user.");
+  const bool is_roots_first = is_guard && who.can(CAP_SYS_RESOURCE) && !old.contains(name);
   const bool is_new = store().is_empty(node.inode());
-  const Growth growth(node, size, is_first_guard && !is_new ? 0 : node.attributes().uid);
-  if (!is_first_guard) return change();
-  is_new ? without_limit(change) : without_quotas(change);
+  const uint64_t blocks = volume::blocks_for(size);
+  const bool is_short = size < volume::kBlockSize - 2 * kLongestName;
+  const bool may_overdraw = is_short || is_new;
+  const Growth growth(node, size, is_roots_first && !may_overdraw ? 0 : node.attributes().uid);
+  if (!is_guard || !(is_short || is_roots_first)) return change();
+  if (!(is_short && old.empty()) && blocks > store().room_below_ceilings(node.inode()))
+    return change();
+  const bool fits = taken_blocks() + blocks <= reserves().common_limit() + store().most_lent();
+  fits&& may_overdraw ? without_limit(change) : without_quotas(change);
+}
+
+// Samba keeps a file's streams in attributes, and saves over one by emptying it first.
+Result change_attribute(const VolumeNode& node, std::string_view name,
+                        std::optional<ByteView> value, int flags = 0) {
+  if (!name.starts_with("user.")) return change_guard(node, name, value, flags);
+  const auto blocks = [&] { return store().portion_of_xattrs(node.inode()).count; };
+  const uint64_t before = blocks();
+  const Result result =
+      value ? store().set_xattr(node.inode(), name, *value, flags, host.clocks.real())
+            : store().remove_xattr(node.inode(), name, host.clocks.real());
+  if (blocks() < before) saves().lend_for_xattrs(node, before - blocks());
+  return result;
 }
 
 Result set(Thread& thread, const Place& place, Address name_address, Address value, size_t size,
@@ -130,9 +153,7 @@ Result set(Thread& thread, const Place& place, Address name_address, Address val
   Result result = 0;
   with_room_for(thread.credentials, *node, name, size, [&] {
     result = is_acl(name) ? set_acl(thread.credentials, *node, name, bytes)
-             : name.starts_with("user.")
-                 ? store().set_xattr(node->inode(), name, bytes, flags, host.clocks.real())
-                 : change_guard(*node, name, bytes, flags);
+                          : change_attribute(*node, name, bytes, flags);
   });
   if (result == 0) note_written(store().portion_of_xattrs(node->inode()));
   return announce_unless_failed(result, *node, IN_ATTRIB);
@@ -144,7 +165,7 @@ Result remove(Thread& thread, const Place& place, Address name_address) {
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({}, name);
   const Result result = is_acl(name) ? set_acl(thread.credentials, *node, name, {})
-                                     : change_guard(*node, name, std::nullopt);
+                                     : change_attribute(*node, name, std::nullopt);
   return announce_unless_failed(result, *node, IN_ATTRIB);
 }
 

@@ -1,0 +1,64 @@
+// Snapshots' names, their schedules, and the folders that show them.
+#include <gmock/gmock.h>
+
+#include "tests/process/room.h"
+#include "volume/history.h"
+
+namespace understudy::runtime {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Snapshots, NoNameLiesAheadOrIsGivenTwice) {
+  Rig rig;
+  start_on_small_volume(rig, kGiB, {"pass"});
+  const std::string first = take_snapshot(rig);
+  const std::string refusal = std::string(volume::kSecondIsUsed) + first;
+  EXPECT_EQ(built_in(rig, {"snapshot", "take"}), refusal);
+  built_in(rig, {"snapshot", "drop", first});
+  EXPECT_EQ(built_in(rig, {"snapshot", "take", first}), refusal);
+  rig.let_pass(1s);
+  EXPECT_THAT(built_in(rig, {"snapshot", "take", first}),
+              testing::AllOf(testing::StartsWith("@GMT"), testing::Gt(first)));
+}
+
+TEST(Snapshots, ACommandGetsOneThoughAScheduleUsesEverySecond) {
+  Rig rig;
+  start_on_small_volume(rig, kGiB, {"pass"});
+  built_in(rig, {"snapshot", "schedule", "1", "2"});
+  const std::string refusal = take_snapshot(rig);
+  ASSERT_TRUE(refusal.starts_with(volume::kSecondIsUsed));
+  rig.let_pass(1s);
+  const std::string name =
+      built_in(rig, {"snapshot", "take", refusal.substr(volume::kSecondIsUsed.size())});
+  EXPECT_THAT(built_in(rig, {"snapshot", "list"}), HasSubstr("snapshot " + name + " 0"));
+}
+
+TEST(Snapshots, AScheduleCountsFromMidnight) {
+  Rig rig;
+  start_on_small_volume(rig, kGiB, {"pass"});
+  built_in(rig, {"snapshot", "schedule", std::to_string(7h / 1s), "8"});
+  for (int hour = 0; hour < 60; ++hour) rig.let_pass(1h), rig.run();
+  EXPECT_THAT(built_in(rig, {"snapshot", "list"}),
+              testing::ContainsRegex("(snapshot @GMT-[0-9.]*-(00|07|14|21).00.00 25200\n){8}"));
+}
+
+TEST(Snapshots, ShowInDataThatHasBecomeNarrowerOrWider) {
+  Rig rig;
+  const auto serve = [&](const std::string& folder, const std::string& step) {
+    Start start = stepper({"import glob; os.chdir('" + folder + "'); " + step});
+    start.server.data = {folder};
+    if (folder == "/srv/other") start.server.data.emplace_back("/srv/outer");
+    rig.settle({start});
+    take_steps(rig);
+  };
+  serve("/srv/outer/share", "os.mkdir('inner'), os.mknod('inner/file')");
+  take_snapshot(rig);
+  serve("/srv/outer/share/inner", "assert glob.glob('.snapshots/*/file')");
+  serve("/srv/outer", "assert glob.glob('.snapshots/*/share/inner/../../share/inner/file')");
+  serve("/srv/other", "assert not os.listdir('.snapshots')");
+  EXPECT_EQ(results(rig), "ok ok ok ok ");
+}
+
+}  // namespace
+}  // namespace understudy::runtime

@@ -63,6 +63,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |
 | [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
 | [sweeps](sweeps.md) | How does it know that the backup's memory is right? |
+| [disks-that-go-back](disks-that-go-back.md) | Can a write that two disks have silently lost be noticed? |
 | [hot-rejoins](hot-rejoins.md) | Why did the audit fail at the hot load? |
 | [peak-rejoins](peak-rejoins.md) | What paused clients in crashes and rejoins at peak load? |
 | [checkpoint-timing](checkpoint-timing.md) | Who cuts a checkpoint when, so that clients do not notice? |

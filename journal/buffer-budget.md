@@ -19,15 +19,17 @@ so nothing is counted, and only the floor is logged.
 | Input's floors above 4 KiB, in powers of two, from a pool of M/32 | 0.08 M |
 | Output's, which stop at 32 KiB | 0.05 M |
 | 4 KiB each way, for one connection in 32 KiB | 0.25 M |
-| Borrowed input, and borrowed output | 0.06 M each |
+| Borrowed input | 0.06 M |
+| Borrowed output | 0.25 M |
 
-The limit is half of what the machines have, and a server gets ENOMEM there. So the buffers alone reach no kill.
+The limit is half of what the machines have, and a server gets ENOMEM there. It is killed at 1.75 M or later, which these 0.69 M do not reach.
 
 **Wrong first thoughts.**
 
 - Refusing SYNs is not enough: 32,768 handshakes may all begin in time. So the last ACK waits too. Half-open connections lower the floor, but take no place, or a flood would shut everyone out.
 - A server that peeks until a message is whole would wait for ever at 4 KiB. Its connection borrows up to 128 KiB.
+- Output's budget was first cut to a 16th too. That was needless, and `test_stalled_clients.py` caught it.
 - Counting all input that resets left unread as connections took the floor to 32 KiB after 3 MiB, under a limit of 1 GiB. Only what exceeds the budget counts.
 
 **Cost.** None while a limit of 4 GiB or more has 4 MiB for each connection. Beyond that, a new client's first large write takes up to five more round trips.
-Under a smaller limit, the budgets are a quarter of what they were: one upload gets at most M/512 in a round trip. A limit of 512 MiB now admits 16,384 connections.
+Under a smaller limit, input's budget is a quarter of what it was: one upload gets at most M/512 in a round trip. A limit of 512 MiB now admits 16,384 connections.

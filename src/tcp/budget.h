@@ -48,7 +48,9 @@ struct Floors {
 struct Budget {
   size_t memory = SIZE_MAX;
 
-  size_t beyond_floors() const { return std::min(memory / 16, kLargestBudget); }
+  // Both are beyond the floors.
+  size_t output() const { return std::min(memory / 4, kLargestBudget); }
+  size_t input() const { return std::min(memory / 16, kLargestBudget); }
   size_t pool_of_floors() const { return std::max(memory / 32, kFullFloor); }
   // It is reached only after the limit has fallen.
   size_t most_held() const { return memory / 2; }

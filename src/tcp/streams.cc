@@ -172,9 +172,9 @@ struct Streams::State final : Turns::Accounts {
 
   size_t output_buffer(const Stream& stream) const {
     const Record& record = stream.record;
-    if (output_held > budget.beyond_floors()) return record.output_floor();
+    if (output_held > budget.output()) return record.output_floor();
     return std::min({kFullFloor + record.acknowledged, kLargestBuffer,
-                     record.output_floor() + budget.beyond_floors() / 4});
+                     std::max(budget.output() / 4, kFullFloor)});
   }
 
   size_t room(const Stream& stream) const {
@@ -190,8 +190,8 @@ struct Streams::State final : Turns::Accounts {
 
   void announce_input_budget() {
     const size_t left_over = input_left_over / kMiB * kMiB;
-    const size_t borrowed = std::min(budget.beyond_floors(), left_over);
-    const action::InputBudget news{budget.beyond_floors() - borrowed,
+    const size_t borrowed = std::min(budget.input(), left_over);
+    const action::InputBudget news{budget.input() - borrowed,
                                    {{budget.pool_of_floors(), left_over - borrowed}}};
     if (news.bytes != commons.input_budget || news.floors != commons.floors) announce({0, news});
   }

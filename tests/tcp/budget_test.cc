@@ -126,7 +126,7 @@ TEST_P(BudgetedAtRandom, WindowsAndHeldBytesFitAndEveryWindowIsHonoured) {
       return each.second.has_reset;
     });
   }
-  EXPECT_LT(most, kMemory / 2);
+  EXPECT_LT(most, kMemory * 7 / 10);
   EXPECT_GT(most, kMemory / 8);
 }
 

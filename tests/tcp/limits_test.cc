@@ -152,7 +152,7 @@ TEST_F(Limits, NoMoreClientsGetInWhileClosedConnectionsTakeAllTheRoom) {
     settle_and_hear();
   }
   EXPECT_EQ(stack().counters().connections, 16 * kMiB / (32 * kKiB));
-  EXPECT_LT(held, 4 * kMiB);
+  EXPECT_LT(held, 8 * kMiB);
   EXPECT_EQ(stack().counters().resets_sent, 0);
   for (int turn = 0; turn < 3; ++turn) after(121s);
   while (!after(121s).empty()) continue;  // The resets' repeats.

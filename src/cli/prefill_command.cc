@@ -31,13 +31,13 @@ link::Hello hello_to(const config::Member& replica) {
 }
 
 std::vector<volume::Lender> peers_of(const Cluster& cluster, const config::Member& source) {
-  std::vector<volume::Lender> lenders;
+  std::vector<replica::PeerLender> lenders;
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if (slot == source.slot) continue;
     const config::Member peer{source.group, slot};
     lenders.push_back(replica::lender_at(cluster.keys(), peer.node(), hello_to(peer)));
   }
-  return lenders;
+  return {replica::as_one_lender(std::move(lenders))};
 }
 
 void copy(const Cluster& cluster, const config::Member& source, volume::Sink& sink) {

@@ -77,6 +77,7 @@ struct Read {
   uint64_t serial = 0;
   Index first = 0;
   Index last = 0;
+  bool may_fail = false;  // The replica can do without them.
 };
 
 using DiskRequest = std::variant<Write, Read>;
@@ -90,6 +91,7 @@ struct Written {
 struct ReadBack {
   uint64_t serial = 0;
   std::vector<Entry> entries;
+  bool is_damaged = false;  // Only if the Read may fail.
 };
 
 using DiskResult = std::variant<Written, ReadBack>;

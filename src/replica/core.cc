@@ -109,6 +109,8 @@ void Core::hear(Slot peer, const Digests& report) {
 void Core::disk_finished(const log::DiskResult& result) {
   node_.disk_finished(result);
   reporter_.disk_finished();
+  const auto* read = std::get_if<log::ReadBack>(&result);
+  if (read && read->is_damaged) log_is_damaged();
 }
 
 void Core::gateway_said(Route route, const link::ToReplica& message, Instant now) {

@@ -3,6 +3,26 @@
 #include "base/codec.h"
 
 namespace understudy::volume {
+namespace {
+
+void look_in_other_places(CheckpointReader& reader, const Borrow& request, Loans& loans) {
+  std::set<uint64_t> hashes;
+  for (size_t i = 0; i < loans.each.size(); ++i) {
+    if (loans.each[i].holding == Holding::kOther) hashes.insert(request.blocks[i].pointer.hash);
+  }
+  reader.visit_by_hash(hashes, [&](const Pointer& pointer, ByteView block) {
+    for (size_t i = 0; i < loans.each.size(); ++i) {
+      if (request.blocks[i].pointer.hash != pointer.hash) continue;
+      if (is_sound(block, pointer, reader.seed())) {
+        loans.each[i].block = copy_of(block);
+      } else {
+        loans.each[i].holding = Holding::kDamaged;
+      }
+    }
+  });
+}
+
+}  // namespace
 
 std::vector<Loan> ask(const Lender& lender, const Borrow& request) {
   try {
@@ -23,13 +43,10 @@ Loans lend(CheckpointReader& reader, const Borrow& request) {
   std::vector<Located> out_of_reach;
   for (const Located& wanted : request.blocks) {
     CheckpointReader::Finding finding = reader.find(wanted);
-    if (finding.holding == Holding::kOther && request.may_have_moved &&
-        reader.has_damaged(wanted.pointer.hash)) {
-      finding.holding = Holding::kDamaged;
-    }
     if (finding.holding == Holding::kOutOfReach) out_of_reach.push_back(wanted);
     loans.each.push_back({finding.holding, std::move(finding.block)});
   }
+  if (request.search || request.may_have_moved) look_in_other_places(reader, request, loans);
   if (!request.search || out_of_reach.empty()) return loans;
   std::vector<Bytes> found = reader.search(out_of_reach);
   auto next = found.begin();

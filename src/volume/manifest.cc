@@ -159,6 +159,11 @@ void forget_unfinished(const Folder& folder) {
   folder->sync_names();
 }
 
+void forget_checkpoint(const Folder& folder) {
+  folder->exclusively([&] { folder->remove(kManifestFile); });
+  folder->sync_names();
+}
+
 bool has_manifest(const Folder& folder) {
   return folder->load(kManifestFile).has_value();
 }

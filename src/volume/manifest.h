@@ -84,6 +84,7 @@ Manifest load_unfinished(const Folder& folder);
 void save_unfinished(const Folder& folder, const Manifest& manifest);
 void forget_unfinished(const Folder& folder);
 bool has_manifest(const Folder& folder);
+void forget_checkpoint(const Folder& folder);
 
 void mark_damage(const Folder& folder, const std::string& what);
 // Marks it, and throws Damaged.

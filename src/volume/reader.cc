@@ -100,7 +100,8 @@ CheckpointReader::Finding CheckpointReader::find(const Located& wanted) {
   return {Holding::kSound, finding.address, copy_of(block)};
 }
 
-bool CheckpointReader::has_damaged(uint64_t hash) {
+void CheckpointReader::visit_by_hash(const std::set<uint64_t>& hashes, const Visit& visit) {
+  if (hashes.empty()) return;
   for (std::vector<Located> waiting{root(kFiles)}; !waiting.empty();) {
     const std::vector<Located> batch(
         waiting.end() - std::min<ptrdiff_t>(std::ssize(waiting), kFanout), waiting.end());
@@ -108,17 +109,16 @@ bool CheckpointReader::has_damaged(uint64_t hash) {
     const ByteView bytes = read(batch);
     for (size_t i = 0; i < batch.size(); ++i) {
       const Pointer& pointer = batch[i].pointer;
-      if (pointer.hash == hash && !is_sound(block_of(bytes, i), pointer, seed())) return true;
+      if (hashes.contains(pointer.hash)) visit(pointer, block_of(bytes, i));
       if (pointer.height == 0) continue;
       for (const Pointer& child :
            decode_index(block_of(bytes, i), pointer, seed()).value_or(std::vector<Pointer>())) {
         const bool is_stored = child.address != 0 && !is_stored_nowhere(child.address);
-        if (is_stored && (child.height > 0 || child.hash == hash))
+        if (is_stored && (child.height > 0 || hashes.contains(child.hash)))
           waiting.push_back({.pointer = child});
       }
     }
   }
-  return false;
 }
 
 std::vector<Bytes> CheckpointReader::search(std::span<const Located> wanted) {

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "volume/block_file.h"
 #include "volume/used_map.h"
@@ -63,8 +64,9 @@ class CheckpointReader {
   // Looks below `root`, which may be a kept checkpoint's. The block itself is not read.
   Finding locate(Located root, const Located& wanted, Trail& trail);
   Finding find(const Located& wanted);
-  // Whether the files have a damaged block of that hash in any place.
-  bool has_damaged(uint64_t hash);
+  // Reads all of the files' index, and visits each block that has one of those hashes.
+  using Visit = std::function<void(const Pointer&, ByteView block)>;
+  void visit_by_hash(const std::set<uint64_t>& hashes, const Visit& visit);
   // Reads every used block, to find those that are out of reach. Gives their bytes, or none.
   std::vector<Bytes> search(std::span<const Located> wanted);
 

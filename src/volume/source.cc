@@ -73,10 +73,13 @@ struct Source::State {
     }
   }
 
-  Bytes lend_blocks(const Borrow& request) const {
+  // A folder without a checkpoint says that it lacks them, since silence might hide a sound copy.
+  Bytes lend_blocks(const Borrow& request) const try {
     check_request(request.blocks);
     CheckpointReader latest(folder, Access::kRead);
     return encode(Answer(lend(latest, request)));
+  } catch (const Damaged&) {
+    return encode(Answer(Loans{std::vector(request.blocks.size(), Loan{Holding::kDamaged})}));
   }
 
   Bytes hold(const Hold& request) {

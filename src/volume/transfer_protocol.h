@@ -27,7 +27,7 @@ struct Fetch {
 // Asks for Loans, from whichever checkpoint the source has.
 struct Borrow {
   std::vector<Located> blocks;  // Their addresses mean nothing to it.
-  bool search = false;          // For those out of reach, even though that reads everything.
+  bool search = false;          // For those not in their place, though it may read everything.
   // Sharing or emptying a file moves blocks, so one that is not in its place may be damaged in
   // another. Finding that out reads all of the index.
   bool may_have_moved = false;

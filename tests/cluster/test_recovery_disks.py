@@ -168,6 +168,24 @@ def test_groups_that_share_disks_cannot_fill_them(start_lab, data):
     assert "No space left" not in lab.logs(lines=1000)
 
 
+def test_a_replica_without_room_for_two_checkpoints_catches_up(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=data, set=['log_size = "16MiB"', 'volume_limit = "250MiB"'])
+    give_disk_in_memory(lab, "c", "300M")
+    with lab.connect(7000, timeout=120) as connection:
+        def save(byte, padding):
+            for number in range(32):
+                assert evaluate(connection, f"open('{number}', 'wb').write(b'{byte}' * (5 << 20)) #"
+                                + "x" * padding) == str(5 << 20)
+
+        save("o", 0)
+        lab.understudy("export", tmp_path / "checkpoint", "--from", "c", "--path", data / "0")
+        lab.crash("c")
+        save("n", 1 << 20)
+        lab.start("c")
+        lab.wait_ready(120)
+    assert "deleting the old checkpoint" in lab.machine("c").log.read_text()
+
+
 def test_deleted_files_give_their_space_back(start_lab, data, tmp_path):
     lab = start_lab(EVALUATOR, data=data)
     blocks = lab.machine("b").state_folder / "volume/files"

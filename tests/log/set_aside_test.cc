@@ -46,7 +46,7 @@ class SetAside : public ::testing::Test {
 TEST_F(SetAside, IsTakenUpAgainOnceItCanBeRead) {
   {
     const UnreadableSector sector(label(), 0);
-    EXPECT_EQ(store.reopen().promise.group, 0);
+    EXPECT_TRUE(store.reopen().promise.incomplete);
     store.close();
   }
   expect_whole(kPromise);

@@ -508,13 +508,13 @@ TEST_P(StoreTest, IgnoresDamageToWhatWasTrimmed) {
   expect_intact(store.reopen());
 }
 
-TEST_P(StoreTest, ADamagedLabelMakesAnEmptyLog) {
+TEST_P(StoreTest, ADamagedLabelCostsNoEntry) {
   append(100);
   store.close();
   replace_file(store.folder() / "current/label", bytes_of("nonsense"));
   const Recovered found = store.reopen();
   EXPECT_THAT(found.damage, HasSubstr("label"));
-  EXPECT_EQ(found.promise.group, 0);
+  EXPECT_EQ(store.read(1, 1).size(), 1);
 }
 
 TEST_P(StoreTest, RefusesAnotherFormatVersion) {
@@ -534,6 +534,15 @@ TEST_P(StoreTest, DamageFoundByAReadIsAFailure) {
   append(1000);
   damage_entry(1);
   EXPECT_THAT([&] { store.read(1, 1); }, ThrowsMessage<Error>(HasSubstr("fails its checksum")));
+}
+
+TEST_P(StoreTest, DamageFoundByAReadThatMayFailIsOnlyReported) {
+  append(1000);
+  damage_entry(1);
+  store->submit(Read{.serial = 1, .first = 1, .last = 1, .may_fail = true});
+  EXPECT_TRUE(std::get<ReadBack>(store->await_results().at(0)).is_damaged);
+  append(1000);
+  EXPECT_EQ(store.read(2, 2).size(), 1);
 }
 
 TEST_P(StoreTest, TheScrubFindsNothingWhileFilesAreWrittenAndReused) {

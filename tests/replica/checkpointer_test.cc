@@ -17,6 +17,7 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   }
   void fetch_image(Slot, uint64_t) override { asked += "fetch;"; }
   void stop_fetching_image() override { asked += "stop;"; }
+  void stop_examining() override { asked += "stop examining;"; }
   void command(const runtime::Command& command) override {
     if (const auto* cut = std::get_if<runtime::CutCheckpoint>(&command)) {
       asked += cut->files_only ? "cut files;" : "cut;";
@@ -254,6 +255,42 @@ TEST_F(CheckpointerTest, CutsByItselfInTimeIfTheMakersMemoryDiffers) {
   run_for(60s);
   hear_maker(1);
   EXPECT_EQ(turn(), "cut;");
+}
+
+class LossesTest : public testing::Test, public Trio, public Surroundings {
+ protected:
+  void server_needs(const volume::BlockName& needed) {
+    runtime::Unsound report;
+    report.finder = runtime::Unsound::Finder::kServer;
+    report.blocks = {needed};
+    losses.runtime_said(report, loads);
+    losses.turn(loads, now);
+  }
+
+  const volume::BlockName block{{1}};
+  Loads loads;
+  Losses losses{leader().view(), {*this, *this, *this, *this}};
+};
+
+TEST_F(LossesTest, APeerThatOffersNoCheckpointMayStillHaveTheBlock) {
+  leader().peers.heard(backup(1).slot(), {}, now);
+  server_needs(block);
+  BlockFinding finding{.block = block, .is_damaged_at = {true, true, true}};
+  for (const bool answers : {false, true}) {
+    finding.is_damaged_at.at(backup(1).slot()) = answers;
+    losses.examined({finding});
+    losses.turn(loads, now);
+    EXPECT_EQ(losses.obstacle().has_value(), answers);
+  }
+}
+
+TEST_F(LossesTest, ABlockThatOnlyAStuckPeerHasHoldsUpNoOther) {
+  server_needs(block);
+  now += 10s;
+  losses.turn(loads, now);
+  EXPECT_EQ(asked, "");
+  server_needs({{2}});
+  EXPECT_EQ(asked, "stop examining;");
 }
 
 TEST(ReturningReplica, KnowsItsLagThoughItHearsOfTheEpochInTheSameTurn) {

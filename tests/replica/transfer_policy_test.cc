@@ -82,6 +82,16 @@ TEST_F(TransferPolicyTest, MemoryThatDiffersFromBothPeersIsReplacedOnce) {
   EXPECT_FALSE(wish());
 }
 
+TEST_F(TransferPolicyTest, ACheckpointIsGivenUpOnlyBesideTwoThatStay) {
+  hear_peers();
+  EXPECT_TRUE(policy.may_give_up_checkpoint(now));
+  own.peers.lost(other);
+  EXPECT_FALSE(policy.may_give_up_checkpoint(now));
+  of_other.health.checkpoints.wish = {primary, 20};
+  hear_peers();
+  EXPECT_FALSE(policy.may_give_up_checkpoint(now));
+}
+
 TEST_F(TransferPolicyTest, AStuckCopyAsksAPeerThatGotPastAndPrefersTheBackup) {
   copy.stuck = Death{.at = {50}};
   EXPECT_EQ(wish(), (CheckpointWish{other, 50}));

@@ -367,8 +367,8 @@ void ReplicaMachine::examine_blocks(std::vector<volume::BlockName> blocks, bool)
       replica::BlockFinding& finding = findings.emplace_back(replica::BlockFinding{block});
       for (Slot other = 0; other < kReplicas; ++other) {
         const ReplicaMachine& holder = other == slot() ? *this : *peers_[other].machine;
-        if (!holder.checkpoint || (other != slot() && !reaches(holder))) continue;
-        const bool is_damaged = holder.runtime.bad_blocks.contains(block);
+        if (other != slot() && !reaches(holder)) continue;
+        const bool is_damaged = !holder.checkpoint || holder.runtime.bad_blocks.contains(block);
         (is_damaged ? finding.is_damaged_at[other] : finding.is_curable) = true;
       }
     }

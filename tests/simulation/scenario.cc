@@ -21,7 +21,7 @@ class Scenario {
 
   void run() {
     if (theme_ == Theme::kLoss) return fail_amid_loss();
-    if (theme_ == Theme::kRebuild) return lose_two_disks_in_mid_rebuild();
+    if (theme_ == Theme::kRebuild) return test_a_repair();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kRest) {
       cluster_.make_calm();
@@ -620,10 +620,35 @@ class Scenario {
     return is_out_of_reach();
   }
 
-  void lose_two_disks_in_mid_rebuild() {
+  // No repair may lower the number of independent, usable copies.
+  void test_a_repair() {
     cluster_.make_calm();
     form();
-    open_on_a_whole_group();
+    const uint16_t port = open_on_a_whole_group();
+    (this->*random_.one_of({&Scenario::lose_two_disks_in_mid_rebuild,
+                            &Scenario::return_to_damaged_logs}))(port);
+    finish_clients();
+  }
+
+  void return_to_damaged_logs(uint16_t port) {
+    ReplicaMachine& laggard = any_replica();
+    laggard.crash();
+    for (const uint64_t step : {1, 2}) {
+      expect_progress("two replicas serve", port, kTimeToRecover);
+      cluster_.after(laggard, step).disk.unreadable = cluster_.primary()->status().committed;
+    }
+    world_.run_for(100ms);
+    if (random_.one_in(2)) {
+      ReplicaMachine& replaced = cluster_.after(laggard, random_.between(1, 2));
+      nemesis_.restart(replaced);
+      lose_log(replaced, true);
+    }
+    laggard.start();
+    nemesis_.wait_out();
+    expect("a laggard gets past damaged logs", [&] { return cluster_.is_healthy(); });
+  }
+
+  void lose_two_disks_in_mid_rebuild(uint16_t) {
     ReplicaMachine& last = any_replica();
     leave_behind(last, cluster_.after(last));
     last.copies_fail_until = Duration::max();
@@ -639,7 +664,6 @@ class Scenario {
     nemesis_.wait_out();
     last.copies_fail_until = {};
     give_up_the_rebuild();
-    finish_clients();
   }
 
   // The one that restarts has trimmed what the laggard lacks, and knows nothing of the dead one.

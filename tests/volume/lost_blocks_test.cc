@@ -206,6 +206,16 @@ TEST_F(LostBlocks, NoneIsCopiedAsLostThatOnlyTheSinkHasOutOfReach) {
   verify(own);
 }
 
+TEST_F(LostBlocks, NoneIsCopiedAsLostThatTheSinkHasInAnotherPlace) {
+  const auto older = disk->clone();
+  ASSERT_EQ(files().unlink(kRootInode, "large", {}), 0);
+  files().write(last, 0, Bytes(kBlockSize, 7), {});
+  commit();
+  spoil(*disk, block_at({last}));
+  EXPECT_EQ(rebuild(disk, older), 0);
+  verify(older);
+}
+
 TEST_F(LostBlocks, AnOlderCopyOfWhatLayBelowALostIndexIsNotGivenUp) {
   const auto older = disk->clone();
   files().write(large, kMiB, Bytes(1), {});

@@ -60,6 +60,21 @@ std::optional<uint64_t> read_salt(const Path& folder) {
   return label.salt;
 }
 
+// No client's bytes can lie at the start of a file.
+std::optional<uint64_t> salt_in(const Path& folder, const std::vector<SegmentFile>& files) {
+  for (const SegmentFile& file : files) {
+    try {
+      const SharedBytes block =
+          read_blocks(open_segment(segment_path(folder, file.number), O_RDONLY), 0, kBlockSize);
+      const uint64_t salt = header_starting(block).salt;
+      if (tag_of(block, {salt, file.number, 0})) return salt;
+    } catch (const SystemError& error) {
+      if (!is_unreadable(error)) throw;
+    }
+  }
+  return std::nullopt;
+}
+
 class Surveyor {
  public:
   Surveyor(const Path& folder, Survey& survey, Gleaning* gleaning)
@@ -210,9 +225,12 @@ Survey survey_once(const Path& folder, Gleaning* gleaning) {
       survey.next_number = std::max(survey.next_number, *number + 1);
     }
   }
-  const std::optional<uint64_t> salt = read_salt(folder);
-  if (!salt && !files.empty())
-    return {.damage = "its label is missing, cannot be read, or fails its checksum"};
+  std::optional<uint64_t> salt = read_salt(folder);
+  if (!salt && !files.empty()) {
+    survey.damage = "its label is missing, cannot be read, or fails its checksum";
+    salt = salt_in(folder, files);
+    if (!salt) return survey;
+  }
   survey.salt = salt ? *salt : write_label(folder, draw_salt());
   // A process that died while it made a spare may not have synced the name.
   sync_directory(folder);

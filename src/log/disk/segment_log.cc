@@ -235,6 +235,11 @@ bool SegmentLog::is_live(uint64_t sequence) const {
   return segments_.contains(sequence);
 }
 
+void SegmentLog::condemn_through(uint64_t sequence) {
+  const std::lock_guard lock(mutex_);
+  condemned_ = std::max(condemned_.load(), sequence);
+}
+
 uint64_t SegmentLog::newest() const {
   const std::lock_guard lock(mutex_);
   return segments_.rbegin()->first;

@@ -65,7 +65,7 @@ class SegmentLog {
   // The first that has this sequence or a later one.
   std::optional<std::pair<uint64_t, Segment>> segment_from(uint64_t sequence) const;
   // Segments up to this sequence take no more frames, and are not reused.
-  void condemn_through(uint64_t sequence) { condemned_ = sequence; }
+  void condemn_through(uint64_t sequence);
 
  private:
   void start_segment(const SegmentFile& file);

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/report.h"
 #include "base/worker.h"
 #include "log/disk/frame_writer.h"
 #include "log/disk/read_back.h"
@@ -61,12 +62,22 @@ struct Store::State {
     std::ranges::move(write.records, std::back_inserter(queued));
   }
 
+  ReadBack carry_out(const Read& read) const try {
+    return {read.serial, read_back(*log, read.first, read.last)};
+  } catch (const Error& error) {
+    if (!read.may_fail) throw;
+    report_warning("{}; a checkpoint will replace that part of the log. Check this disk",
+                   error.what());
+    log->condemn_through(log->newest());
+    return {.serial = read.serial, .is_damaged = true};
+  }
+
   void submit(Read read) {
     const Duration took = std::exchange(last_write_took, {});
     reader.submit([=, this] {
       if (took > kPromptWrite) std::this_thread::sleep_for(std::min(took, kLongestRest));
       try {
-        ReadBack back{read.serial, read_back(*log, read.first, read.last)};
+        ReadBack back = carry_out(read);
         const std::lock_guard lock(mutex);
         read_results.emplace_back(std::move(back));
       } catch (const std::exception& error) {

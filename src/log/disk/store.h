@@ -38,8 +38,8 @@ class Store {
   // Call it and take_results() again by the deadline.
   void flush();
   Instant deadline() const;
-  // Throws once the disk has failed, a stored entry is found damaged, or a log that was set aside
-  // has more to give. The Store is then of no more use; a new one recovers what it can.
+  // Throws once the disk has failed, an entry that is needed is damaged, or a log that was set
+  // aside has more to give. The Store is then of no more use; a new one recovers what it can.
   std::vector<DiskResult> take_results();
   // Runs the loop until there are some.
   std::vector<DiskResult> await_results();

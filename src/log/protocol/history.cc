@@ -195,7 +195,8 @@ void History::read_ahead(ReadAhead& reader, Index first) {
   while (last < evicted() && weight(first - 1, last) < reader.size) ++last;
   reader.awaited = ++serial_;
   reader.asked_through = last;
-  unsent_reads_.push_back({serial_, first, last});
+  const bool is_for_a_peer = &reader != &readers_[options_.slot];
+  unsent_reads_.push_back({serial_, first, last, is_for_a_peer && first <= commit_});
 }
 
 // A reader whose last read ends where the cache begins must find it still there.
@@ -227,6 +228,9 @@ void History::finish(const ReadBack& read) {
   for (ReadAhead& reader : readers_) {
     if (reader.awaited != read.serial) continue;
     reader.awaited = 0;
+    if (read.is_damaged) {
+      damaged_through_ = std::max(damaged_through_, std::min(reader.asked_through, commit_));
+    }
     for (const Entry& entry : read.entries) {
       const Index index = entry.position.index;
       if (index <= first_index()) continue;

@@ -64,6 +64,8 @@ class History {
 
   // Nothing while the entry is being read from disk.
   std::optional<Entry> fetch(ReaderId id, Index index);
+  // Some committed entry up to here could not be read for a peer.
+  Index damaged_through() const { return std::min(damaged_through_, commit_); }
   // Frees durable payloads up to `unwanted`, and further if the cache is over its limit.
   void evict(Index unwanted);
 
@@ -112,6 +114,7 @@ class History {
   Index durable_ = 0;
   Index commit_ = 0;
   Index replicated_ = 0;
+  Index damaged_through_ = 0;
   std::optional<Index> replaced_;
 
   uint64_t resets_ = 0;

@@ -179,8 +179,8 @@ bool Leader::replicate(const Peer& peer, Instant now) {
   if (follower.guessed && !follower.joined && !follower.will_join) foresee_place(peer);
   const bool streams = follower.joined || follower.will_join;
   if (follower.asked && !streams) return false;
-  const Index start =
-      std::max(history_.first_index(), hints_.skipping == peer.slot ? skip_point(peer) : 0);
+  const Index start = std::max({history_.first_index(), history_.damaged_through(),
+                                hints_.skipping == peer.slot ? skip_point(peer) : 0});
   if (follower.conflicts || follower.sent < start) {
     send_rebase(peer, start);
     return false;

@@ -85,6 +85,11 @@ class Storage {
   // Replaces the committed checkpoint with that peer's, unless the peer has meanwhile come back on
   // an old disk, with one before `at_least`. Exactly one Core::transfer_ended() follows.
   virtual void fetch_checkpoint(Slot peer, Index at_least) = 0;
+  // Whether the last copy found no room beside the committed checkpoint, and would fit in its
+  // place.
+  virtual bool lacks_room_for_both() const { return false; }
+  // Has the next copy delete the committed checkpoint first.
+  virtual void give_up_checkpoint() {}
   // Fetches the memory image of that peer's checkpoint, if its files have that hash, for a runtime
   // that has cut only its files. Exactly one Core::image_fetched() follows, even if it is stopped.
   virtual void fetch_image(Slot peer, uint64_t files_hash) = 0;
@@ -96,6 +101,8 @@ class Storage {
   // one Core::blocks_examined() follows.
   // With `everywhere`, it also looks for those that have moved, which is slow.
   virtual void examine_blocks(std::vector<volume::BlockName> blocks, bool everywhere) = 0;
+  // Waits for no more peers. The findings follow all the same.
+  virtual void stop_examining() {}
   // One of this replica's, which a commit should leave readable.
   virtual std::vector<Index> checkpoints_being_copied() const = 0;
 };

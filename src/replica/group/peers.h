@@ -24,7 +24,10 @@ class Peers {
   }
 
   void lost(Slot slot) { peers_.at(slot).reset(); }
-  void replaced(Slot slot) { installed_.at(slot).reset(); }
+  void replaced(Slot slot) {
+    installed_.at(slot).reset();
+    rooms_.at(slot).reset();
+  }
 
   void set_resting(bool rests, Instant now) { rest_.set(rests, now); }
   const Rest& rest() const { return rest_; }

@@ -167,6 +167,15 @@ std::optional<CheckpointWish> TransferPolicy::should_fetch(const Copy& copy, Ins
   return wish_;
 }
 
+bool TransferPolicy::may_give_up_checkpoint(Instant now) const {
+  int copies = 0;
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    const CheckpointNews& news = peer.health.checkpoints;
+    copies += can_be_source(peer) && peer.epoch == group_.node.epoch() && news.latest && !news.wish;
+  });
+  return copies == kReplicas - 1;
+}
+
 void TransferPolicy::caught_up() {
   least_gap_ = 0;
   has_skipped_ = false;

@@ -32,6 +32,8 @@ class TransferPolicy {
   bool should_mend(bool may_mend, Instant now);
   // The wish, once its peer has such a checkpoint.
   std::optional<CheckpointWish> should_fetch(const Copy& copy, Instant now);
+  // Whether the group has two current copies without this replica's.
+  bool may_give_up_checkpoint(Instant now) const;
 
   void mending_began() { mending_ = true; }
   // Either kind.

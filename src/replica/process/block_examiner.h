@@ -17,6 +17,7 @@ class BlockExaminer {
   // As Storage::examine_blocks().
   void examine(const Membership& membership, std::vector<volume::BlockName> blocks,
                bool everywhere);
+  void stop() { thread_.request_stop(); }
 
  private:
   EventLoop& loop_;

@@ -3,6 +3,7 @@
 #include "base/estimate.h"
 #include "base/report.h"
 #include "link/transport/client.h"
+#include "replica/process/disk_share.h"
 #include "replica/process/lenders.h"
 
 namespace understudy::replica {
@@ -11,6 +12,12 @@ namespace {
 constexpr Duration kDialTimeout = 2s;
 constexpr Duration kAnswerTimeout = 20s;
 constexpr Duration kProgressInterval = 5s;
+// A log that finds the disk full takes the replica out of its group.
+constexpr uint64_t kLeftForTheLog = 64 * kMiB;
+
+uint64_t free_space(const Path& folder) {
+  return std::filesystem::space(folder).available;
+}
 
 link::Client dial(const Membership& membership, Slot peer, const std::stop_token& stop) {
   return {membership.keys, membership.node(peer).address,
@@ -31,7 +38,7 @@ void CheckpointFetcher::fetch(const Membership& membership, Slot peer, Index at_
 
 void CheckpointFetcher::copy_past_damage(const Membership& membership, Slot peer,
                                          const std::stop_token& stop) try {
-  sink_->get_past_damage(peers_as_lenders(membership, stop), on_loss_);
+  sink_->get_past_damage({peers_as_lender(membership, stop)}, on_loss_);
   copy(membership, peer, stop);
   on_loss_ = volume::OnDamage::kThrow;
   if (const uint64_t lost = sink_->progress().lost) {
@@ -77,7 +84,7 @@ void CheckpointFetcher::mend(const Membership& membership) {
 volume::Committed CheckpointFetcher::borrow_bad_blocks(const Membership& membership,
                                                        const std::stop_token& stop) try {
   sink_->insist_on(0);
-  volume::restore(volume_, *sink_, peers_as_lenders(membership, stop));
+  volume::restore(volume_, *sink_, {peers_as_lender(membership, stop)});
   report_info("mended the checkpoint at entry {} from the peers' blocks", sink_->committed().index);
   return sink_->committed();
 } catch (const volume::Damaged& damage) {
@@ -93,6 +100,7 @@ void CheckpointFetcher::start(std::string purpose, Job job) {
       [this, purpose = std::move(purpose), job = std::move(job)](const std::stop_token& stop) {
         std::optional<CheckpointNote> note;
         try {
+          if (std::exchange(gives_up_checkpoint_, false)) erase_checkpoint();
           if (sink_) {
             sink_->restart();
           } else {
@@ -101,9 +109,16 @@ void CheckpointFetcher::start(std::string purpose, Job job) {
           note = decode_note<CheckpointNote>(job(stop).note);
         } catch (const std::exception& error) {
           report_error("cannot {}: {}", purpose, error.what());
-          if (dynamic_cast<const SystemError*>(&error) != nullptr) sink_.reset();
+          if (const auto* failure = dynamic_cast<const SystemError*>(&error)) {
+            const bool is_full = failure->code() == ENOSPC || failure->code() == EDQUOT;
+            if (is_full && sink_ && would_fit_alone(0)) lacks_room_ = true;
+            sink_.reset();
+          }
         }
-        if (note) sink_.reset();
+        if (note) {
+          sink_.reset();
+          lacks_room_ = false;
+        }
         set_progress(std::nullopt);
         loop_.post([note, this] {
           source_.reset();
@@ -120,6 +135,11 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
   for (Instant reported = began; !sink_->done();) {
     while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
     sink_->receive(client.receive(kAnswerTimeout));
+    if (!sink_->done() && !lacks_room_ && free_space(volume_) < kLeftForTheLog &&
+        would_fit_alone(kLeftForTheLog)) {
+      lacks_room_ = true;
+      throw Error("the disk has no room for it beside the old one");
+    }
     const volume::TransferProgress progress = sink_->progress();
     const std::optional<double> left = estimate.left(progress.fetched, progress.whole);
     set_progress(Progress{source.name, progress, left});
@@ -131,6 +151,25 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
   report_info("copied the checkpoint at entry {} from {}: {} of its {} bytes, in {:.0f} ms",
               sink_->committed().index, source.name, sink_->progress().fetched,
               sink_->progress().whole, to_milliseconds(Clock::now() - began));
+}
+
+bool CheckpointFetcher::would_fit_alone(uint64_t margin) const try {
+  const uint64_t whole = sink_->progress().whole;
+  return whole != 0 && volume::has_manifest(volume_) &&
+         whole + margin < DiskShare::bytes_in(volume_) + free_space(volume_);
+} catch (const std::exception&) {
+  return false;
+}
+
+// A reader that still has a file open would keep its room.
+void CheckpointFetcher::erase_checkpoint() {
+  sink_.reset();
+  volume::forget_checkpoint(volume_);
+  for (const auto& file : std::filesystem::directory_iterator(volume_)) {
+    resize_file(file.path(), 0);
+    remove(file.path());
+  }
+  lacks_room_ = false;
 }
 
 void CheckpointFetcher::release() {

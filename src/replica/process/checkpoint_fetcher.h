@@ -1,6 +1,7 @@
 // Copies a peer's checkpoint or its memory image, or mends this replica's own, on another thread.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <thread>
 
@@ -25,6 +26,9 @@ class CheckpointFetcher {
 
   // Goes on from what earlier attempts fetched.
   void fetch(const Membership& membership, Slot peer, Index at_least);
+  // As in Storage.
+  bool lacks_room_for_both() const { return lacks_room_; }
+  void give_up_checkpoint() { gives_up_checkpoint_ = true; }
   void fetch_image(const Membership& membership, Slot peer, uint64_t files_hash);
   void stop() { thread_.request_stop(); }
   // If some block is nowhere to be had, the checkpoint gets one try as it is: the server may never
@@ -43,6 +47,8 @@ class CheckpointFetcher {
   void copy(const Membership& membership, Slot peer, const std::stop_token& stop);
   void copy_past_damage(const Membership& membership, Slot peer, const std::stop_token& stop);
   volume::Committed borrow_bad_blocks(const Membership& membership, const std::stop_token& stop);
+  bool would_fit_alone(uint64_t margin) const;
+  void erase_checkpoint();
   void set_progress(std::optional<Progress> progress);
 
   EventLoop& loop_;
@@ -53,6 +59,8 @@ class CheckpointFetcher {
   std::unique_ptr<volume::Sink> sink_;
   volume::OnDamage on_loss_ = volume::OnDamage::kThrow;
   std::optional<uint64_t> tried_unmended_;  // That checkpoint's identity.
+  std::atomic<bool> lacks_room_ = false;
+  bool gives_up_checkpoint_ = false;
   mutable std::mutex mutex_;
   std::optional<Progress> progress_;
   std::jthread thread_;

@@ -23,17 +23,6 @@ constexpr uint64_t kNoticedShare = 128;
 constexpr uint64_t kNeededToKeep = 3;
 constexpr uint64_t kWantedToGrow = 31;
 
-uint64_t bytes_taken(const Path& folder) {
-  uint64_t bytes = 0;
-  std::error_code vanished;
-  for (fs::recursive_directory_iterator file(folder, vanished); file != end(file);
-       file.increment(vanished)) {
-    struct stat status {};
-    if (lstat(file->path().c_str(), &status) == 0) bytes += status.st_blocks * S_BLKSIZE;
-  }
-  return bytes;
-}
-
 struct stat status_of(const Path& state) {
   struct stat status {};
   must(stat(state.c_str(), &status), "cannot inspect {}", state.string());
@@ -91,6 +80,17 @@ Sharers other_sharers(const Path& state) {
 
 }  // namespace
 
+uint64_t DiskShare::bytes_in(const Path& folder) {
+  uint64_t bytes = 0;
+  std::error_code vanished;
+  for (fs::recursive_directory_iterator file(folder, vanished); file != end(file);
+       file.increment(vanished)) {
+    struct stat status {};
+    if (lstat(file->path().c_str(), &status) == 0) bytes += status.st_blocks * S_BLKSIZE;
+  }
+  return bytes;
+}
+
 uint64_t DiskShare::device_of(const Path& state) {
   return status_of(state).st_dev;
 }
@@ -108,7 +108,7 @@ Fd DiskShare::announce(const Path& state, std::optional<uint64_t> files) {
 
 DiskShare DiskShare::measure(const Path& state) {
   const Sharers others = other_sharers(state);
-  DiskShare share{bytes_taken(state), fs::space(state).available, 1 + others.size(),
+  DiskShare share{bytes_in(state), fs::space(state).available, 1 + others.size(),
                   files_in(state).value_or(0)};
   for (const auto& [marker, files] : others) {
     if (files) share.others_files.push_back(*files);

@@ -16,6 +16,7 @@ struct DiskShare {
   // same file system counts it, wherever it is, and learns how many bytes its `files` take.
   static Fd announce(const Path& state, std::optional<uint64_t> files = {});
   static DiskShare measure(const Path& state);
+  static uint64_t bytes_in(const Path& folder);
   static uint64_t device_of(const Path& state);
   static uint64_t reserved_for_log(uint64_t log_size) { return log_size * 3 / 2; }
 

@@ -53,6 +53,8 @@ class LocalStorage final : public Storage {
   uint64_t utmost_log_room() const override { return disk_.free / (1 + disk_.sharers); }
   std::optional<CheckpointNote> stored_checkpoint() override;
   void fetch_checkpoint(Slot peer, Index at_least) override;
+  bool lacks_room_for_both() const override { return fetcher_.lacks_room_for_both(); }
+  void give_up_checkpoint() override { fetcher_.give_up_checkpoint(); }
   void fetch_image(Slot peer, uint64_t files_hash) override {
     fetcher_.fetch_image(membership_, peer, files_hash);
   }
@@ -61,6 +63,7 @@ class LocalStorage final : public Storage {
   void examine_blocks(std::vector<volume::BlockName> blocks, bool everywhere) override {
     examiner_.examine(membership_, std::move(blocks), everywhere);
   }
+  void stop_examining() override { examiner_.stop(); }
   std::vector<Index> checkpoints_being_copied() const override;
 
  private:

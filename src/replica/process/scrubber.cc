@@ -133,7 +133,7 @@ Duration Scrubber::check() {
 
 void Scrubber::mend(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  const std::vector<volume::Lender> lenders = peers_as_lenders(membership_, stop);
+  const std::vector<volume::Lender> lenders{peers_as_lender(membership_, stop)};
   lock.unlock();
   const volume::Scrub::Mending mending = scrub_.mend(lenders);
   next_mending_ = Clock::now() + kMendingRetry;

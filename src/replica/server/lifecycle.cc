@@ -177,7 +177,16 @@ void ServerLifecycle::consider_transfer(Instant now) {
     stop();
     phase_ = Phase::kTransferring;
     granted_ = wish;
+    if (lacks_room_for_a_copy() && transfers_.may_give_up_checkpoint(now)) give_up_checkpoint();
   }
+}
+
+void ServerLifecycle::give_up_checkpoint() {
+  host_.report(Severity::kWarning,
+               "deleting the old checkpoint to make room for the copy, since both peers are sound");
+  storage_.give_up_checkpoint();
+  checkpoint_.reset();
+  node_.forget_checkpoint();
 }
 
 void ServerLifecycle::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now) {

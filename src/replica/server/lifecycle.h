@@ -56,6 +56,7 @@ class ServerLifecycle {
   // Whether it ended the last runtime at a Switch, and nothing has gone wrong since.
   bool follows_switch() const { return follows_switch_; }
   bool transferring() const { return phase_ == Phase::kTransferring; }
+  bool lacks_room_for_a_copy() const { return storage_.lacks_room_for_both(); }
   const std::optional<CheckpointWish>& wish() const { return transfers_.wish(); }
   Duration lag(Instant now) const { return lag_.lag(now); }
   Duration server_silence(Instant now) const;
@@ -97,6 +98,7 @@ class ServerLifecycle {
   void forget_dropped_entries();
   void notice_divergence();
   void consider_transfer(Instant now);
+  void give_up_checkpoint();
   void start(Instant now);
   void stop();
   void adopt(const CheckpointNote& checkpoint, Instant now);

@@ -33,12 +33,15 @@ void Losses::turn(Loads& loads, Instant now) {
   if (const auto findings = std::exchange(findings_, std::nullopt)) {
     is_examining_ = false;
     Fates fates;
-    for (const BlockFinding& finding : *findings) fates[finding.block] = fate_of(finding, now);
+    for (const BlockFinding& finding : *findings) fates[finding.block] = fate_of(finding);
     conclude(std::move(fates), loads, now);
   }
   const bool tries = !unsettled_.empty() && now >= next_try_;
   const bool looks =
       !logged_.empty() && now >= next_look_ && group_.node.role() == log::Role::kLeader;
+  if (is_examining_ && next_try_ == Instant{} && now >= began_ + kTimeBetweenTries) {
+    storage_.stop_examining();  // A peer that is stuck must not hold up the newer report.
+  }
   if (is_examining_ || (!tries && !looks)) return;
   std::set<volume::BlockName> blocks;
   for (const runtime::Unsound& report : unsettled_)
@@ -49,20 +52,17 @@ void Losses::turn(Loads& loads, Instant now) {
   }
   next_try_ = now + kTimeBetweenTries;
   is_examining_ = true;
+  began_ = now;
   // The loader also doubts blocks that have only been freed.
   const bool server_waits =
       std::ranges::count(unsettled_, Finder::kServer, &runtime::Unsound::finder) != 0;
   storage_.examine_blocks({blocks.begin(), blocks.end()}, server_waits || !logged_.empty());
 }
 
-// A peer whose disk is empty has no checkpoint to answer from.
-Losses::Fate Losses::fate_of(const BlockFinding& finding, Instant now) const {
+Losses::Fate Losses::fate_of(const BlockFinding& finding) {
   if (finding.is_curable) return Fate::kCurable;
-  std::array<bool, kReplicas> lacks = finding.is_damaged_at;
-  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    lacks.at(slot) |= !peer.health.checkpoints.latest;
-  });
-  return std::ranges::count(lacks, true) == kReplicas ? Fate::kLost : Fate::kUnknown;
+  return std::ranges::count(finding.is_damaged_at, true) == kReplicas ? Fate::kLost
+                                                                      : Fate::kUnknown;
 }
 
 void Losses::conclude(Fates fates, Loads& loads, Instant now) {

@@ -37,7 +37,7 @@ class Losses {
   enum class Fate : uint8_t { kUnknown, kCurable, kLost };
   using Fates = std::map<volume::BlockName, Fate>;
 
-  Fate fate_of(const BlockFinding& finding, Instant now) const;
+  static Fate fate_of(const BlockFinding& finding);
   void conclude(Fates fates, Loads& loads, Instant now);
   // False if it must wait for another finding.
   bool settle(const runtime::Unsound& report, Fates& fates, Loads& loads, Instant now);
@@ -50,6 +50,7 @@ class Losses {
   std::vector<volume::BlockName> logged_;
   std::optional<Obstacle> obstacle_;
   bool is_examining_ = false;
+  Instant began_;
   std::optional<std::vector<BlockFinding>> findings_;
   Instant next_try_;
   Instant next_look_;  // For those that are logged.

@@ -101,6 +101,10 @@ void Disk::write_queued() {
 }
 
 log::ReadBack Disk::read(const log::Read& read) const {
+  if (read.may_fail && read.first <= unreadable && unreadable <= read.last) {
+    world_.count("log found damaged for a peer");
+    return {.serial = read.serial, .is_damaged = true};
+  }
   log::ReadBack back{read.serial, {}};
   const Index base = image.base.position.index;
   for (Index index = read.first; index > base && index <= std::min(read.last, image.last().index);

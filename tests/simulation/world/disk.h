@@ -50,6 +50,7 @@ class Disk {
   Duration in_background(uint64_t bytes);
 
   DiskImage image;
+  Index unreadable = 0;  // For peers.
   Duration latency = 200us;
   uint64_t bytes_per_second = 0;  // Zero for no limit.
   std::function<void(const log::Record&)> on_durable;

@@ -62,9 +62,16 @@ struct Sink::State {
   explicit State(const Folder& target) : folder(target), stores(target, Access::kWrite) {
     folder->reserve(0);  // What it was kept for may be about to arrive.
     is_first = !has_manifest(folder);
-    stores.load(manifest_to_replace(folder));
-    if (!known_damage(folder)) return;
-    pruned = erase_bad_block(folder, stores[kFiles]);
+    Manifest manifest = manifest_to_replace(folder);
+    replaces = manifest.checkpoint.identity();
+    // A manifest that cannot be read may yet come back, so any block may be in use.
+    const bool is_unknown = !is_first && replaces == Checkpoint().identity();
+    for (const Part part : parts) {
+      if (is_unknown) manifest.used[part] = all_present(folder, part);
+    }
+    stores.load(manifest);
+    if (!is_unknown && !known_damage(folder)) return;
+    pruned = !is_unknown && erase_bad_block(folder, stores[kFiles]);
     if (!pruned) prune();
   }
 
@@ -85,6 +92,8 @@ struct Sink::State {
       Bytes block(kBlockSize);
       for (const Address address : store.space().retired()) {
         store.file().read(address, block);
+        // What cannot be read comes as zeros.
+        if (std::ranges::all_of(block, std::logical_not())) continue;
         salvage[part].emplace(hash_of(block, store.tree().seed()), address);
       }
     }
@@ -363,6 +372,7 @@ struct Sink::State {
   std::vector<Part> parts{kFiles, kAttachments};
   std::optional<uint64_t> files_hash;
   Bytes attachments;
+  uint64_t replaces = 0;  // That checkpoint's identity.
   bool pruned = false;
   bool is_first = false;  // The folder has no checkpoint.
   uint64_t saved = 0;
@@ -421,6 +431,12 @@ void Sink::risk_at_most(uint64_t bytes) {
   state_->most_at_risk = bytes;
 }
 
+void Sink::require_made_from(const Checkpoint& own) {
+  if (state_->replaces == own.identity()) return;
+  state_->disk_failed = true;
+  throw SystemError(EIO, fmt::format("cannot rely on what was read of {}", state_->folder->name()));
+}
+
 bool Sink::can_go_on() const {
   return !state_->disk_failed;
 }
@@ -443,6 +459,7 @@ TransferProgress Sink::progress() const {
 }
 
 void restore(const Folder& folder, Sink& sink, std::vector<Lender> lenders) {
+  sink.require_made_from(require_manifest(folder).checkpoint);
   Source source(folder, and_itself(std::move(lenders), folder));
   run_to_end(source, sink);
 }

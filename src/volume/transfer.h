@@ -74,6 +74,9 @@ class Sink {
   // In a folder with no checkpoint, a later sink goes on from what was fetched, but for so much.
   void risk_at_most(uint64_t bytes);
 
+  // Throws a SystemError if the folder's manifest could not be read when the sink was made.
+  void require_made_from(const Checkpoint& own);
+
   bool can_go_on() const;  // Not once its own disk has failed.
   bool done() const;
   const Committed& committed() const;  // Once done. Destroy the sink before starting a runtime.

@@ -58,6 +58,10 @@ std::optional<Bitmap::Runs> load_used(const Folder& folder, const Manifest& mani
 
 Bitmap::Runs load_maybe_used(const Folder& folder, const Manifest& manifest, Part part) {
   if (auto runs = load_used(folder, manifest, part)) return std::move(*runs);
+  return all_present(folder, part);
+}
+
+Bitmap::Runs all_present(const Folder& folder, Part part) {
   const uint64_t end = blocks_for(BlockFile(folder, part, Access::kRead).disk_file().size());
   return {1, static_cast<uint32_t>(std::max<uint64_t>(end, 1) - 1)};
 }

@@ -15,6 +15,7 @@ uint64_t count_used(const Manifest& manifest, Part part);
 std::optional<Bitmap::Runs> load_used(const Folder& folder, const Manifest& manifest, Part part);
 // Or, in that case, all of the store's file.
 Bitmap::Runs load_maybe_used(const Folder& folder, const Manifest& manifest, Part part);
+Bitmap::Runs all_present(const Folder& folder, Part part);
 // What must stay readable until a new checkpoint is committed: the old one, or an unfinished copy.
 // If a layer is damaged, that is all of the file, and the folder is marked, so that it is
 // recounted.

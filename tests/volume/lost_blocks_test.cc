@@ -216,6 +216,30 @@ TEST_F(LostBlocks, NoneIsCopiedAsLostThatTheSinkHasInAnotherPlace) {
   verify(older);
 }
 
+TEST_F(LostBlocks, ASinkThatCouldNotReadTheManifestOverwritesNothing) {
+  const auto own = disk->clone();
+  files().write(large, 0, Bytes(kMiB, 9), {});
+  commit();
+  const Bytes manifest = own->load("manifest").value();
+  own->replace("manifest", Bytes(manifest.size()));
+  Sink sink(own);
+  own->replace("manifest", manifest);
+  for (Source source(disk); !sink.done(); verify(own->clone())) {
+    sink.receive(source.answer(sink.next_request().value()));
+  }
+  EXPECT_EQ(Volume(own->clone()).files().usage().bytes, files().usage().bytes);
+}
+
+TEST_F(LostBlocks, NorIsItUsedForMending) {
+  const auto own = disk->clone();
+  const Bytes manifest = own->load("manifest").value();
+  own->replace("manifest", Bytes(manifest.size()));
+  Sink sink(own);
+  own->replace("manifest", manifest);
+  EXPECT_THROW(restore(own, sink, {}), SystemError);
+  verify(own->clone());
+}
+
 TEST_F(LostBlocks, AnOlderCopyOfWhatLayBelowALostIndexIsNotGivenUp) {
   const auto older = disk->clone();
   files().write(large, kMiB, Bytes(1), {});

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** It refuses an image, and names `init --image`. Every command that opens a state folder asks it.
 
-**Test.** `test_prefill.py::test_an_image_is_not_taken_for_an_old_state_folder`.
+**Test.** `StateStamps.AnImageIsNotTakenForAnOldStateFolder`.

@@ -47,10 +47,3 @@ def test_a_block_that_is_bad_at_the_source_is_borrowed(start_lab, data, tmp_path
     assert "every replica" not in lab.understudy("prefill", "--state", tmp_path / "new").stderr
     lab.understudy("export", tmp_path / "out", "--state", tmp_path / "new", "--checkpoint-only")
     assert (tmp_path / f"out{data}/report").read_bytes() == content
-
-
-def test_an_image_is_not_taken_for_an_old_state_folder(start_lab, data, tmp_path):
-    lab = start_lab(EVALUATOR, data=[data])
-    lab.understudy("export", tmp_path / "image", "--image")
-    refusal = lab.understudy("prefill", "--state", tmp_path / "image", check=False)
-    assert refusal.returncode == 1 and "is an image" in refusal.stderr

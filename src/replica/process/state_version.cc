@@ -87,12 +87,6 @@ WrittenBy who_wrote(const Path& state) {
 void refuse_old_state(const Path& state) {
   const WrittenBy writer = who_wrote(state);
   if (writer == WrittenBy::kThisRelease || writer == WrittenBy::kNobody) return;
-  if (writer == WrittenBy::kRelease02 && !exists(state / "log") && volume::is_image(state)) {
-    throw Error(
-        "{0} is an image, and no state folder: start the replicas on empty folders, and run "
-        "`understudy init --image {0}`",
-        state.string());
-  }
   throw Error(
       "{0} was written by an earlier release: stop the group's three replicas, and on all three "
       "machines together run `understudy upgrade --name NAME --state {0}`",

@@ -37,16 +37,3 @@ was stamped before a slow stretch ended would make that stretch look short. The 
 Counting calls makes a Python loop's second last 35. Counting the time between entries would charge a thread for waiting its turn,
 and a limit would then end honest work. Fair rounds already log how long each busy thread's turn took, so that is what it is charged. Short
 turns stay at 20 ns a call, so the error is towards late. A loop with no call at all still gets no signal.
-
-## The time of day in an outage
-
-Nothing in this section is built. Only monotonic time stands in an outage. Ganesha's leases and some of Samba's timers go by the time of day, so after a power loss of 65 s a model tester's NFS lock went to a rival.
-
-| Option | For | Against |
-|---|---|---|
-| The time of day leaps, as today | Dates, expiries and Kerberos are right at once | Leases end before their holders can renew them |
-| It stands too, and then runs a tenth fast | No lease loses more than a tenth | An hour's outage takes ten to make up. Kerberos fails beyond five minutes, and items outlive their expiry |
-| It stands too, and then runs twice as fast. It leaps over whatever is beyond four minutes | A client that renews at half its lease just keeps it. The error is gone in four minutes | Longer outages still end leases |
-
-We would try the last. Catching up should begin only once clients have been heard again, since their own timers have backed off. The primary can work out what is owed from the last entry's two times
-and its own clock, so no format changes. A server that expires items by either clock will keep them too long meanwhile: no one clock suits both a lease and an expiry.

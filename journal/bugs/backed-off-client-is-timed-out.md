@@ -1,12 +1,19 @@
-# After an outage, the server times out clients whose TCP has backed off
+# After an outage, the server timed out clients whose TCP had backed off
 
-Status: open
+Status: fixed
 
-**Found by** a model tester. The only gateway, or every machine, was down for 17 s. What a client sent meanwhile was lost, and its next resend came at 26 s. mosquitto, NATS, memcached, PostgreSQL and beanstalkd,
+**Found by** a model tester.
+
+**How it showed.** The only gateway, or every machine, was down for 17 s. What a client sent meanwhile was lost, and its next resend came at 26 s. mosquitto, NATS, memcached, PostgreSQL and beanstalkd,
 with timeouts of 7 s, ended its session after all was well again.
 
-**Cause.** The server's clock runs as soon as a gateway carries. The answer to the stall's probe shows that the client lives, but does not make it resend.
+**Cause.** The server's clocks ran as soon as a gateway carried.
 
-**To try.** After a stall that lost packets, slow the clock for as long again, or until the open connections have sent. Or undo the back-off by RFC 6069's ICMP, which [lost once](../client-timers.md).
+**Fix.** After a stall every connection is probed. While an answer shows input that we lack, the clocks run at a twentieth of their speed. The outage's length bounds that, so a client that dies cannot prolong it.
+[The design](../outages-and-the-clocks.md#clients-that-have-backed-off) has the options and a failed try.
 
-**Test.** `test_known_wrong_answers.py::test_a_clients_back_off_after_an_outage_does_not_count_against_it`, an expected failure.
+**Left.** The longest back-off, of two minutes, still shows as 6 s. A second failover during the wait ends it.
+
+**Tests.** `Stall.AnIdleClientsAnswerShowsWhetherItMustResend`, `Outages.ClocksCrawlForAsLongAsAClientMayHaveBackedOff` and `test_outages.py::test_a_clients_back_off_after_an_outage_does_not_count_against_it`.
+
+**Cost.** Meanwhile the server's sleeps and periodic work take twenty times as long. Each idle connection gets a probe after a stall.

@@ -17,7 +17,7 @@ Connections that a server has let go do not count, so a new one starts without a
 
 **Not built.** A clock for commands alone. They share memory and sockets with the server, and would disagree with it about the time.
 
-**Left.** A dial that has had no answer, and an exchange by UDP, do not hold the clock. [The time of day](../clock.md#the-time-of-day-in-an-outage) never stands.
+**Left.** A dial that has had no answer, and an exchange by UDP, do not hold the clock.
 
 **Tests.** `test_the_servers_clock_stands_for_every_peer_that_no_gateway_carries`, whose three cases fail without the fix, and `test_commands_and_a_restart_end_though_clients_wait_for_a_gateway`.
 

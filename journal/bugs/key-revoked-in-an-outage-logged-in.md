@@ -9,7 +9,7 @@ group was back, and kept that session.
 **Cause.** The next check of the remembered host files waits for monotonic time, which stands in an outage. Clients' input also runs before any check
 can be answered.
 
-**Fix.** Once real time has gained 2 s on monotonic time since the last check began, a check starts at once, and every look-up of a host's name waits
+**Fix.** Once an entry says that monotonic time has missed 2 s, a check starts at once, and every look-up of a host's name waits
 for it. If it takes more than 2 s, all is forgotten instead.
 
 **Wrong guesses and failed tries.** Simply forgetting everything was dropped on paper. It loses a file that the new primary never had, which is

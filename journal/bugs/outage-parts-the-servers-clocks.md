@@ -1,13 +1,18 @@
-# After an outage, the server's two clocks disagree
+# After an outage, the server's two clocks disagreed
 
-Status: open
+Status: fixed
 
-**Found by** two model testers. After a power loss of 65 s, an NFS client's lease had expired with no grace period, and a rival got her lock. Redis's `timeout` closes live clients in the same way.
-And after a freeze of 15 s, memcached served every item with an absolute expiry date for 15 s too long, until its restart.
+**Found by** two model testers.
 
-**Cause.** Monotonic time stands in an outage, and the time of day leaps over it. Ganesha and Redis time their clients by the time of day. memcached takes the date to be its start plus monotonic time.
-Waits until a time of day become monotonic deadlines, and so end late by the outage.
+**How it showed.** After a power loss of 65 s, an NFS client's lease had expired with no grace period, and a rival got her lock. Redis's `timeout` closed live clients in the same way, and smbd those amid a lease break.
+After a freeze of 15 s, memcached served every item with an absolute expiry date for 15 s too long, until its restart.
 
-**To try.** Hold both clocks, and let both catch up gently. Running fast shortens leases, and Kerberos allows five minutes. The host's files are checked again when the two clocks part, which then needs another sign.
+**Cause.** Monotonic time stood in an outage, and the time of day leapt over it. Ganesha, Samba and Redis time their clients by the time of day. memcached takes the date to be its start plus monotonic time.
 
-**Test.** `test_known_wrong_answers.py::test_both_of_the_servers_clocks_tell_the_same_of_an_outage`, an expected failure.
+**Fix.** Both stand, and both then run a tenth fast. [The design](../outages-and-the-clocks.md) has the options and the exceptions.
+
+**Left.** [Dates are late until then, and a long outage still ends leases](long-outage-ends-leases.md).
+
+**Tests.** `Outages.*` in `tests/replica/group_clock_test.cc`, and `test_outages.py::test_both_of_the_servers_clocks_tell_the_same_of_an_outage`.
+
+**Cost.** For ten times the outage's length the time of day is late, and timeouts are an eleventh short.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** It reports 1 s, as Linux does before it has timed a round trip. Six such rolls then ended none of 32 sessions.
 
-**Left.** A stall of over 6 s should still end them, since [the time of day runs on](../clock.md#the-time-of-day-in-an-outage). That was not run.
+**Longer stalls** were left, until [the time of day stood in them too](outage-parts-the-servers-clocks.md).
 
 **Test.** `Outbound.ASocketStartsWithATimeoutOfOneSecond`, beside Linux.
 

@@ -69,6 +69,7 @@ HostFacts Announcer::host_facts() const {
 }
 
 Condition Announcer::condition(Instant now) const {
+  const Primary* primary = replica_.leadership.primary();
   return {.group = replica_.node.group(),
           .epoch = replica_.node.epoch(),
           .health = health(),
@@ -77,7 +78,8 @@ Condition Announcer::condition(Instant now) const {
           .catch_up = catch_up(),
           .output = {.released = replica_.claims.last_released(), .claims = replica_.claims.all()},
           .gateways = gateway_reach(now),
-          .host = host_facts()};
+          .host = host_facts(),
+          .clock = {primary ? primary->clock().reading() : std::nullopt}};
 }
 
 link::Grant Announcer::grant(uint64_t serial, Instant now) const {

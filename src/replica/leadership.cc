@@ -21,6 +21,7 @@ Leadership::Leadership(const GroupView& group, log::Node& node, ServerLifecycle&
 void Leadership::leader_said(const Condition& leader) {
   if (leader.output.released.epoch == leader.epoch) connections_are_void_ = false;
   takeovers_.leader_said(leader.health);
+  if (leader.clock.value) clock_ = leader.clock.value;
 }
 
 void Leadership::notice_trust() {
@@ -45,6 +46,7 @@ void Leadership::end(Instant now) {
     environment_.host.report(
         Severity::kInfo, fmt::format("no longer the primary, after epoch {}", primary_->epoch()));
   }
+  clock_ = primary_->clock().reading();
   primary_.reset();
   server_.execution()->effects().stop_holding(now);
 }
@@ -54,7 +56,7 @@ bool Leadership::begin_if_elected(Instant now) {
   notice_trust();  // It may not have been told, or have restarted since.
   if (!server_.execution()) return false;
   primary_ = std::make_unique<Primary>(group_, node_, server_, environment_,
-                                       vote_note(claims_, group_.gateways, now), now);
+                                       vote_note(claims_, group_.gateways, now), clock_, now);
   return true;
 }
 

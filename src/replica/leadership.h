@@ -46,7 +46,8 @@ class Leadership {
   Environment environment_;
   std::unique_ptr<Primary> primary_;
   Takeovers takeovers_;
-  Epoch connections_kept_until_ = 0;  // Until the log has reached that age.
+  std::optional<ClockReading> clock_;  // The last primary's.
+  Epoch connections_kept_until_ = 0;   // Until the log has reached that age.
   bool connections_are_void_ = false;
   std::optional<Index> unmatched_at_;
 };

@@ -20,7 +20,8 @@ constexpr Duration kMovingPatience = 3s;
 }  // namespace
 
 Primary::Primary(const GroupView& group, log::Node& node, ServerLifecycle& server,
-                 const Environment& environment, const VoteNote& own, Instant now)
+                 const Environment& environment, const VoteNote& own,
+                 std::optional<ClockReading> clock, Instant now)
     : group_(group),
       node_(node),
       server_(server),
@@ -30,7 +31,7 @@ Primary::Primary(const GroupView& group, log::Node& node, ServerLifecycle& serve
       inherited_(node.last().index),
       gate_(group, server.survey(), execution_.effects(), own, now),
       control_(group, server, environment.runtime, environment.host, now),
-      clock_(now),
+      clock_(now, clock),
       pacer_(inherited_, now),
       worked_(execution_.worked()),
       last_proposal_(now - Gathering::kLongest) {
@@ -72,7 +73,15 @@ void Primary::receive(Route route, const link::Inbound& inbound, Instant now) {
 }
 
 void Primary::advance_clock(Instant now) {
-  clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest());
+  const tcp::Stack& stack = execution_.stack();
+  const tcp::Stack::Counters counters = stack.counters();
+  const bool computes = server_is_slow_ && traffic_ && traffic_->any_carries(now) &&
+                        !environment_.runtime.server_reads_disk();
+  const bool has_clients = counters.connections + counters.outbound > 0 && !execution_.stopping();
+  clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest(),
+                 {.may_wait = has_clients && !computes,
+                  .must_resend = has_clients && traffic_ && stack.awaits_resends(),
+                  .bytes_so_far = counters.bytes_in + counters.bytes_out});
 }
 
 void Primary::propose_if_due(Instant now) {
@@ -188,6 +197,9 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
                                   starts, group_.peers.agreed_time(now));
   entry.real_time = times.real;
   entry.monotonic_time = times.monotonic;
+  if (clock_.take_outage() && execution_.note().program.version >= runtime::Outage::kSince) {
+    entry.controls.emplace_back(runtime::Outage{});
+  }
   if (const auto digest = gate_.take_digest_to_log(now)) {
     entry.controls.emplace_back(runtime::LoggedDigest{*digest});
   }
@@ -225,7 +237,7 @@ bool Primary::can_overrule() const {
 }
 
 void Primary::overrule(Instant now) {
-  clock_.advance(execution_.note().times, now);
+  advance_clock(now);
   traffic_.reset();
   const tcp::Events events = execution_.stack().abandon_all();
   control_.add_control(runtime::DropJobs{});

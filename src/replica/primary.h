@@ -12,14 +12,16 @@
 #include "replica/policy/headroom.h"
 #include "replica/policy/pacer.h"
 #include "replica/server/control.h"
+#include "replica/service_watch.h"
 
 namespace understudy::replica {
 
 class Primary {
  public:
-  // `own` is what this replica would say in a vote.
+  // `own` is what this replica would say in a vote, and `clock` the last primary's.
   Primary(const GroupView& group, log::Node& node, ServerLifecycle& server,
-          const Environment& environment, const VoteNote& own, Instant now);
+          const Environment& environment, const VoteNote& own, std::optional<ClockReading> clock,
+          Instant now);
   ~Primary();
   Primary(const Primary&) = delete;
   Primary& operator=(const Primary&) = delete;
@@ -33,8 +35,10 @@ class Primary {
     if (const auto reply = control_.tell_job(std::move(message)))
       environment_.links.send_to_caller(*reply);
   }
-  // As ServiceWatch judges it.
-  void set_outage(bool outage) { is_outage_ = outage; }
+  void heed(const ServiceWatch& service) {
+    is_outage_ = service.is_outage();
+    server_is_slow_ = service.only_the_server_has_stopped();
+  }
 
   // `stored` is the last entry whose digest is on this replica's disk.
   void turn(Index stored, Instant now);
@@ -87,6 +91,7 @@ class Primary {
   std::optional<GatewayTraffic> traffic_;
   GroupClock clock_;
   bool is_outage_ = false;
+  bool server_is_slow_ = false;
   std::array<Headroom, kReplicas> headroom_;
   Gathering gathering_;
   Pacer pacer_;

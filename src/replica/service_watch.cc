@@ -45,6 +45,12 @@ bool ServiceWatch::is_outage() const {
   return std::ranges::any_of(stages_, [this](const Stage& stage) { return has_stopped(stage); });
 }
 
+bool ServiceWatch::only_the_server_has_stopped() const {
+  return std::ranges::all_of(stages_, [this](const Stage& stage) {
+    return has_stopped(stage) == (stage.still.cause == Cause::kServer);
+  });
+}
+
 Waits ServiceWatch::waits() const {
   Waits waits;
   for (const Stage& stage : stages_) waits[stage.still.cause] = stage.still.wait;

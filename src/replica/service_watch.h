@@ -29,6 +29,7 @@ class ServiceWatch {
   bool commits_have_stopped() const { return has_stopped(stages_.front()); }
   // Whether that or any other stage has. Clients can then do nothing in time.
   bool is_outage() const;
+  bool only_the_server_has_stopped() const;
 
  private:
   struct Stage {

@@ -166,6 +166,12 @@ Status status_of(const ReplicaView& replica, Instant now) {
         "up; `understudy restart` resets it",
         primary->clock().ahead() / 1s));
   }
+  if (primary && primary->clock().ahead() < -2s) {
+    status.record.notices.push_back(fmt::format(
+        "after an outage, the server's clock is {} s behind the machines', and runs a tenth fast "
+        "until it has caught up",
+        -primary->clock().ahead() / 1s));
+  }
   for (Slot slot = 0; primary && slot < kReplicas; ++slot) {
     if (!primary->outruns(slot)) continue;
     status.record.notices.push_back(fmt::format(

@@ -32,7 +32,7 @@ log::Hints Supervisor::hints() const {
 
 void Supervisor::watch_service(Duration awake, Instant now) {
   service_.look(progress_of(replica_, now), commit_distance(replica_), awake);
-  if (Primary* primary = leadership_.primary()) primary->set_outage(service_.is_outage());
+  if (Primary* primary = leadership_.primary()) primary->heed(service_);
   const std::optional<Slot> laggard =
       laggards_.look(service_.without_commit(), replica_.server.sound(), now);
   if (!laggard) return;

@@ -69,6 +69,7 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
 
 Connection::~Connection() {
   share_.hold(0, 0, context_.lent);
+  context_.awaited_resends.erase(record_.id);
   context_.detours.erase(record_.id);
 }
 
@@ -171,6 +172,16 @@ void Connection::note_answer(const Segment& segment, Instant now) {
   if (other->is_idle(now)) context_.detours.erase(record_.id);
 }
 
+// Even a bare segment shows how much the client has sent. Its first resend ends its back-off.
+void Connection::note_resending(const Segment& segment, Claimed at) {
+  auto& awaited = context_.awaited_resends;
+  if (receiver_.lacks_input_before(at)) {
+    if (receiver_.stall_probe().unanswered()) awaited.insert(record_.id);
+  } else if (!awaited.empty() && segment.length() > 0) {
+    awaited.erase(record_.id);
+  }
+}
+
 void Connection::on_sought(std::span<const Route> probed, Instant now) {
   if (Detour* other = detour()) other->leave();
   // The client's own route may well have carried a keepalive, or a stall's probe.
@@ -204,6 +215,7 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   if (has_got_output || (outlet() == route_ && !sender_.waiting())) silences_ = 0;
   if (Detour* other = detour(); other != nullptr && has_got_output) other->withdraw();
   receiver_.note_timestamp(segment, at, now);
+  note_resending(segment, at);
   if (!redelivered) {
     receiver_.note_answer(segment, new_route, now);
     note_answer(segment, now);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <unordered_map>
+#include <unordered_set>
 
 #include "tcp/detour.h"
 #include "tcp/identifications.h"
@@ -33,6 +34,8 @@ struct Context {
   Duration excused_everywhere{};
   boost::container::flat_map<Route, Duration> excused;
   std::unordered_map<StreamId, Detour> detours;  // Only of the few that are in trouble.
+  // Whose answer to a stall probe showed that some of their input was lost.
+  std::unordered_set<StreamId> awaited_resends;
 
   Duration excused_on(Route route) const {
     const auto found = excused.find(route);
@@ -106,6 +109,7 @@ class Connection : public TimerWheel::Timer,
   void on_stall(Instant now);
   // Its gateway carries again. The others may have had no path to the client.
   void on_return(Instant now);
+  bool is_unprobed() const { return receiver_.stall_probe().due() && !wants_to_send(); }
 
   // Tells the client where we stand, in case the last leader's final words were lost.
   void announce();
@@ -146,6 +150,7 @@ class Connection : public TimerWheel::Timer,
   bool challenge(Instant now);
   bool is_repeat(const Segment& segment, Claimed at) const;
   Detour* detour() const;
+  void note_resending(const Segment& segment, Claimed at);
   void note_answer(const Segment& segment, Instant now);
   void receive_acceptable(const Segment& segment, Claimed at, Route route, bool redelivered,
                           Instant now);

@@ -450,6 +450,11 @@ void Leader::tell_those_on(std::span<const Route> routes, void (Connection::*new
 
 void Leader::note_return(std::span<const Route> routes, Instant now) {
   tell_those_on(routes, &Connection::on_return, now);
+  // A client that seems idle may have sent what was lost.
+  for (const auto& [id, row] : table_.rows()) {
+    if (!row->control || !row->control->is_unprobed()) continue;
+    if (std::ranges::count(routes, row->control->route()) > 0) unannounced_.push_back(id);
+  }
   for (const Table::Abandoned& abandoned : table_.abandoned()) {
     if (std::ranges::count(routes, abandoned.route) > 0) farewells_.add(abandoned, 0, now);
   }

@@ -31,6 +31,7 @@ class Leader {
   }
   void note_return(std::span<const Route> routes, Instant now);
   void run_timers(Instant now, std::span<const Route> open_routes);
+  bool awaits_resends() const { return !context_.awaited_resends.empty(); }
   size_t pending_event_bytes() const;
   bool events_are_urgent(Instant now) const { return context_.events.due() <= now; }
   Events take_events();

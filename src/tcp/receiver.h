@@ -30,6 +30,9 @@ class Receiver {
   // Whether a SYN is from a later connection than this one (RFC 6191).
   bool is_superseded_by(const Segment& syn) const;
   bool fin_logged() const { return logged_.complete(); }
+  bool lacks_input_before(Claimed at) const {
+    return !fin_logged() && at > claimed(logged_.next());
+  }
   // Whether a peer that we dialled may still lack the handshake's last segment. Linux takes that
   // only if it echoes a SYN-ACK.
   bool handshake_is_unconfirmed() const;

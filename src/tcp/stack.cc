@@ -79,6 +79,10 @@ void Stack::note_return(std::span<const Route> routes, Instant now) {
   state_->leading().note_return(routes, now);
 }
 
+bool Stack::awaits_resends() const {
+  return state_->leading().awaits_resends();
+}
+
 Events Stack::abandon_all() const {
   INVARIANT(!state_->leader);
   Bytes events;

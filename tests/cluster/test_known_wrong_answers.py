@@ -1,50 +1,11 @@
 """Open bugs that end a session or give a wrong answer, marked as in test_known_issues.py."""
 
 import contextlib
-import socket
-import struct
-import time
 
-from evaluator import EVALUATOR, evaluate
-from harness.lab import wait_for
+from evaluator import EVALUATOR
 from test_known_issues import expect, missed_by, still_open
 from test_upgrade_saves import on_stop
 from upgrading import REPLICAS, end_old_group, spawn_upgrade, start_old_group
-
-
-def read_clock(client, name):
-    return float(evaluate(client, f"__import__('time').{name}()"))
-
-
-def retransmission_timeout(client):
-    return struct.unpack("8xI", client.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 12))[0] / 1e6
-
-
-@still_open("outage-parts-the-servers-clocks")
-def test_both_of_the_servers_clocks_tell_the_same_of_an_outage(start_lab):
-    lab = start_lab(EVALUATOR)
-    with lab.connect(7000, timeout=120) as client:
-        def boot_time():
-            return float(evaluate(client, "(time := __import__('time')).time() - time.monotonic()"))
-
-        before = boot_time()
-        lab.pause("a", "b", "c")
-        time.sleep(5)
-        lab.resume("a", "b", "c")
-        lab.wait_ready()
-        expect(boot_time() - before < 2, "a lease by the time of day has lost the outage")
-
-
-@still_open("backed-off-client-is-timed-out")
-def test_a_clients_back_off_after_an_outage_does_not_count_against_it(start_lab):
-    lab = start_lab(EVALUATOR)
-    with lab.connect(7000, timeout=120) as client:
-        before = read_clock(client, "monotonic")
-        lab.crash("g1")
-        client.sendall(b" ")
-        wait_for(lambda: retransmission_timeout(client) > 12, "the client to back off", 120)
-        lab.start("g1")
-        expect(read_clock(client, "monotonic") - before < 2, "the server saw a long silence")
 
 
 @still_open("upgrade-misses-a-wrapped-servers-failed-save")

@@ -2,6 +2,8 @@
 
 import os
 import signal
+import socket
+import struct
 import time
 from subprocess import DEVNULL, PIPE
 
@@ -201,3 +203,33 @@ def test_a_majority_that_commits_nothing_refuses_newcomers_and_stops_the_clock(s
         assert lab.group()["primary"]
         lab.start(dead)
         assert monotonic_time(client) - before < time.monotonic() - began - 4
+
+
+def test_both_of_the_servers_clocks_tell_the_same_of_an_outage(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=120) as client:
+        def boot_time():
+            return float(evaluate(client, "(time := __import__('time')).time() - time.monotonic()"))
+
+        before = boot_time()
+        lab.pause("a", "b", "c")
+        time.sleep(5)
+        lab.resume("a", "b", "c")
+        lab.wait_ready()
+        assert boot_time() - before < 2
+
+
+def retransmission_timeout(client):
+    return struct.unpack("8xI", client.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 12))[0] / 1e6
+
+
+def test_a_clients_back_off_after_an_outage_does_not_count_against_it(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=120) as client:
+        began, before = time.monotonic(), monotonic_time(client)
+        lab.crash("g1")
+        before += time.monotonic() - began
+        client.sendall(b" ")
+        wait_for(lambda: retransmission_timeout(client) > 12, "the client to back off", 120)
+        lab.start("g1")
+        assert monotonic_time(client) - before < 2

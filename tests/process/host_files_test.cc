@@ -115,7 +115,7 @@ TEST_F(HostFiles, AWatchEndsWithTheName) {
 TEST_F(HostFiles, AFileThatChangedInAnOutageIsNewAtOnce) {
   start({"assert text() == 'revoked'"});
   put("key", "revoked");
-  rig.let_outage_pass(15s);
+  rig.let_outage_pass();
   take_steps(rig);
   EXPECT_EQ(results(rig), "ok ok ");
 }
@@ -124,7 +124,7 @@ TEST_F(HostFiles, AFolderThatClosedInAnOutageIsClosedAtOnce) {
   start({"open('own', 'w').close(); os.setuid(2001); text('own')", "text('own')"});
   take_steps(rig);
   must(chmod(folder.path().c_str(), 0700), "chmod");
-  rig.let_outage_pass(15s);
+  rig.let_outage_pass();
   take_steps(rig);
   EXPECT_EQ(results(rig), "ok ok EACCES ");
 }

@@ -40,8 +40,7 @@ void Rig::restart(bool with_memory) {
 void Rig::send(std::vector<Control> controls) {
   controls.insert(controls.end(), answers_.begin(), answers_.end());
   answers_.clear();
-  log_.push_back(
-      encode(Entry{now_ + outages_, now_, std::move(controls), std::exchange(network, {})}));
+  log_.push_back(encode(Entry{now_, now_, std::move(controls), std::exchange(network, {})}));
   resend();
 }
 

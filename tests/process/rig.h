@@ -53,8 +53,7 @@ class Rig {
 
   void begin_sweep(uint64_t log_room = 0);
   void let_pass(Duration time) { now_ += time; }
-  // Only real time moves.
-  void let_outage_pass(Duration time) { outages_ += time; }
+  void let_outage_pass() { answers_.emplace_back(Outage{}); }
 
   const std::vector<Bytes>& log() const { return log_; }
   const Path& state() const { return state_.path(); }
@@ -83,7 +82,6 @@ class Rig {
   size_t checkpointed_ = 0;
   bool written_ = false;
   Duration now_ = 1h;
-  Duration outages_{};
   std::vector<Control> answers_;
 };
 

@@ -1,6 +1,9 @@
 #include "replica/group/group_clock.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include <array>
 
 #include "replica/policy/spin_watch.h"
 
@@ -121,6 +124,140 @@ TEST(GroupClock, TwoClocksThatStayBackAreBelieved) {
     agreed.compare(kTrue + kMonth + age, {kTrue + age, kTrue + age}, kStart + age);
   }
   EXPECT_EQ(agreed.at(kStart + 1s), kTrue + 1s);
+}
+
+// A primary with right wall clocks, which turns and logs every 50 ms.
+struct Timeline {
+  Instant now = kStart;
+  GroupClock clock{now};
+  Clients clients{.may_wait = true};
+  bool clients_speak = true;
+  Times logged{kTrue, 0s};
+
+  Timeline() { run(1s); }
+
+  Duration truth() const { return kTrue + (now - kStart); }
+  Duration lag() const { return truth() - logged.real; }
+  Duration parting() const { return logged.real - kTrue - logged.monotonic; }
+
+  void turn(bool serving = true) {
+    now += 50ms;
+    clients.bytes_so_far += serving && clients_speak ? 1 : 0;
+    clock.advance(logged, now, serving, {}, clients);
+  }
+
+  // Returns the most that either clock has shown of it.
+  Duration run(Duration time, bool serving = true) {
+    const Times began = logged;
+    for (const Instant end = now + time; now < end;) {
+      turn(serving);
+      const Times next = clock.read(truth(), {truth(), truth()}, false, truth());
+      EXPECT_TRUE(next.real >= logged.real && next.monotonic >= logged.monotonic);
+      logged = next;
+    }
+    return std::max(logged.real - began.real, logged.monotonic - began.monotonic);
+  }
+
+  enum Fault : uint8_t { kNoGateway, kFreeze, kFailover, kPowerLoss };
+
+  Duration suffer(Fault fault, Duration time) {
+    if (fault == kNoGateway) return run(time, false) + run(50ms);
+    now += time;
+    if (fault == kFailover) clock = GroupClock(now, clock.reading());
+    if (fault == kPowerLoss) clock = GroupClock(now);
+    return run(50ms);
+  }
+};
+
+constexpr std::array kFaults{Timeline::kNoGateway, Timeline::kFreeze, Timeline::kFailover,
+                             Timeline::kPowerLoss};
+
+TEST(Outages, NeitherClockShowsOneAndBothMakeItUpGently) {
+  for (const auto fault : kFaults) {
+    for (const Duration outage : {3s, 65s, 260s}) {
+      Timeline line;
+      EXPECT_LT(line.suffer(fault, outage), 1500ms);
+      EXPECT_TRUE(line.clock.take_outage());
+      for (Duration left = 10 * outage + 3min; left > 0s; left -= 1s) {
+        ASSERT_LE(line.run(1s), 1100ms);
+      }
+      EXPECT_EQ(line.lag(), 0s);
+      EXPECT_LT(abs(line.parting()), 10ms);
+      EXPECT_FALSE(line.clock.take_outage());
+    }
+  }
+}
+
+TEST(Outages, AFailoverLeavesTheTimeOfDayRight) {
+  Timeline line;
+  for (int count = 0; count < 100; ++count) {
+    line.suffer(Timeline::kFailover, 500ms);
+    ASSERT_EQ(line.lag(), 0s);
+    ASSERT_FALSE(line.clock.take_outage());
+    ASSERT_LT(line.run(1min), 60600ms);
+  }
+  EXPECT_LT(line.parting(), 100ms);
+}
+
+TEST(Outages, ASecondFaultDoesNotLeapOverTheFirst) {
+  for (const auto fault : kFaults) {
+    Timeline line;
+    line.suffer(Timeline::kPowerLoss, 65s);
+    line.run(5s);
+    EXPECT_LT(line.suffer(fault, 500ms), 1500ms);
+  }
+}
+
+TEST(Outages, TheTimeOfDayStaysWithinWhatKerberosAllows) {
+  for (const auto fault : kFaults) {
+    Timeline line;
+    line.suffer(fault, 10min);
+    EXPECT_LE(line.lag(), 270s);
+    line.suffer(fault, 1h);
+    EXPECT_EQ(line.lag(), 0s);
+    EXPECT_LT(line.logged.monotonic, 3s);
+  }
+}
+
+// An expected failure: journal/bugs/long-outage-ends-leases.md
+TEST(Outages, ALeaseOutlastsTenMinutes) {
+  const Duration shown = Timeline().suffer(Timeline::kPowerLoss, 10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 1min), "shown");
+}
+
+TEST(Outages, TheTimeOfDayIsNotHeldForNobody) {
+  for (const auto fault : kFaults) {
+    Timeline line;
+    line.clients_speak = false;
+    line.suffer(fault, 4s);
+    line.run(1s);
+    EXPECT_EQ(line.lag(), 0s);
+    EXPECT_LE(line.parting(), 1s);
+    line.clients.may_wait = false;
+    line.suffer(fault, 65s);
+    EXPECT_EQ(line.lag(), 0s);
+    EXPECT_TRUE(line.clock.take_outage());
+  }
+}
+
+TEST(Outages, ClocksCrawlForAsLongAsAClientMayHaveBackedOff) {
+  for (const auto fault : kFaults) {
+    Timeline line;
+    line.suffer(fault, 20s);
+    line.clients.must_resend = true;
+    EXPECT_LT(line.run(20s), 1500ms);
+    EXPECT_EQ(line.clock.instant_of(line.logged.monotonic + 5ms), line.now + 100ms);
+    line.run(5s);
+    EXPECT_GE(line.run(1s), 1s);
+  }
+}
+
+TEST(Outages, ASuccessorCountsWhatWasServedAfterTheLastEntry) {
+  Timeline line;
+  for (int count = 0; count < 58; ++count) line.turn();
+  line.suffer(Timeline::kFailover, 300ms);
+  EXPECT_EQ(line.lag(), 0s);
+  EXPECT_LT(line.parting(), 400ms);
 }
 
 }  // namespace

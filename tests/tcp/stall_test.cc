@@ -101,6 +101,22 @@ TEST_F(Stall, NeitherEndOfAConnectionWaits) {
   EXPECT_EQ(settle_and_hear(), "rst");
 }
 
+TEST_F(Stall, AnIdleClientsAnswerShowsWhetherItMustResend) {
+  for (const Claimed sent : {0, 7}) {
+    ++syn.source.port;
+    connect();
+    stall();
+    stack().note_return(std::array{Route{0}}, now);
+    ASSERT_EQ(after(1ms), "probe ack 0");
+    exchange({.at = sent, .timestamps = at(3000)});
+    after(10s);
+    EXPECT_EQ(stack().awaits_resends(), sent > 0);
+    exchange({.data = "request", .timestamps = at(13000)});
+    EXPECT_FALSE(stack().awaits_resends());
+    exchange({.at = 7, .flags = kRst});
+  }
+}
+
 TEST_F(Stall, OnlyClientsOfTheStalledRouteWait) {
   connect();
   stall(1);

@@ -5,6 +5,7 @@
 #include "replica/group/claim.h"
 #include "replica/group/fitness.h"
 #include "replica/group/gateway_reach.h"
+#include "replica/group/group_clock.h"
 #include "replica/group/health.h"
 #include "replica/group/host_facts.h"
 #include "replica/group/load.h"
@@ -22,6 +23,7 @@ struct Condition {
   OutputClaims output;
   GatewayReach gateways;
   HostFacts host;
+  Since<6, std::optional<ClockReading>> clock;  // Of a primary.
 };
 
 }  // namespace understudy::replica

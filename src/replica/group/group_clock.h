@@ -1,8 +1,12 @@
 // The two times that a primary puts in each entry. Neither goes back, so a reading that is too late
 // could never be taken back: no single machine's wall clock is believed.
+//
+// Both stand in an outage, so that it ends no lease or session, and then run a tenth fast until
+// they have made it up. journal/outages-and-the-clocks.md has the reasons.
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/rest.h"
@@ -29,13 +33,28 @@ class AgreedTime {
   Instant going_back_since_ = kNever;
 };
 
+// What a primary's clock knows beyond the log. Its successor can do without.
+struct ClockReading {
+  Duration monotonic{};
+  Duration held{};
+  Duration boot{};
+};
+
+// What a primary knows of the server's peers.
+struct Clients {
+  bool may_wait = false;      // The time of day stands only for them.
+  bool must_resend = false;   // A stall lost what some sent, and their TCP has backed off.
+  uint64_t bytes_so_far = 0;  // To and from all of them.
+};
+
 class GroupClock {
  public:
-  explicit GroupClock(Instant now) : last_turn_(now) {}
+  explicit GroupClock(Instant now, std::optional<ClockReading> predecessor = {})
+      : predecessor_(predecessor), last_turn_(now) {}
 
-  // Call every turn, with the times of the last committed entry. Monotonic time passes only while
-  // the primary serves.
-  void advance(Times logged, Instant now, bool serving = true, const Rest& rest = {});
+  // Call every turn, with the times of the last committed entry.
+  void advance(Times logged, Instant now, bool serving = true, const Rest& rest = {},
+               const Clients& clients = {});
   Duration monotonic() const { return times_.monotonic; }
   // When the monotonic time will be reached, or a moment well before that if it is far off.
   Instant instant_of(Duration monotonic) const;
@@ -44,14 +63,36 @@ class GroupClock {
   // yet, so at a start the real time may go back.
   Times read(Duration own, std::vector<Duration> peers, bool server_starts,
              std::optional<Duration> agreed = {});
+  // Whether monotonic time has missed seconds since the last call.
+  bool take_outage() { return std::exchange(has_outage_, false); }
   // How far the real time last read was ahead of the machines' clocks.
   Duration ahead() const { return ahead_; }
+  std::optional<ClockReading> reading() const;
 
  private:
+  void take_over();
+  void note_outage(Duration time);
+  void miss(Duration time);
+  Duration catch_up(Duration step);
+  Duration gain_in(Duration time) const;
+  bool crawls() const { return clients_.must_resend && patience_ > 0ns; }
+
+  std::optional<ClockReading> predecessor_;
   Times times_;
   Instant last_turn_;
-  bool real_is_own_ = false;
+  Clients clients_;
+  bool has_read_ = false;
+  bool knows_the_time_ = false;
   Duration ahead_{};
+
+  Duration held_{};  // The time of day has yet to make this up.
+  Duration owed_{};  // Monotonic time has this besides.
+  Duration boot_{};  // The two clocks' difference, when it has not.
+  Duration outage_{};
+  Duration missed_lately_{};
+  Duration patience_{};            // For those that must resend.
+  std::optional<Duration> quiet_;  // Served since the hold began, unless bytes have passed.
+  bool has_outage_ = false;
 };
 
 }  // namespace understudy::replica

@@ -106,15 +106,21 @@ struct Outbound {
   Destinations allowed;
 };
 
-using Control = std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed,
-                             VolumeRoom, MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs,
-                             OutOfMemory, Filler, Loaded, Retire, Switch, tcp::Round, Outbound>;
+// Seconds have passed that the clocks do not show, so the host's files may have changed.
+struct Outage {
+  static constexpr uint32_t kSince = 6;
+};
+
+using Control =
+    std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed, VolumeRoom,
+                 MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs, OutOfMemory, Filler,
+                 Loaded, Retire, Switch, tcp::Round, Outbound, Outage>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.
 struct Entry {
   Duration real_time{};           // Since 1970.
-  Duration monotonic_time{};      // Stands still while the group is down.
+  Duration monotonic_time{};      // Both stand still while the group is down.
   std::vector<Control> controls;  // Applied before `network`.
   ByteView network;               // tcp::Stack's events, for tcp::Streams.
 

@@ -32,11 +32,6 @@ constexpr Duration kRestPerName = 500us;
 constexpr Duration kLongestAwaitedPass = 2s;
 constexpr Duration kLongestRecheck = 5s;
 
-// Give or take a constant.
-Duration sum_of_outages() {
-  return host.clocks.real() - host.clocks.monotonic();
-}
-
 // Such as EIO or EMFILE on the primary. It fails one call, and the next asks again.
 bool may_pass(int error) {
   constexpr std::array kLasting{0, ENOENT, ENOTDIR, EACCES, ENAMETOOLONG, EFBIG, kCovered};
@@ -296,7 +291,6 @@ void HostCache::take_piece(const PieceQuestion& question, const Piece& piece) {
 }
 
 void HostCache::recheck() {
-  notice_outage();
   if (doubted_until_ && host.clocks.monotonic() >= *doubted_until_) forget();
   if (!rechecking_.names.empty() &&
       host.clocks.monotonic() - rechecking_.monotonic >= kLongestRecheck) {
@@ -304,7 +298,6 @@ void HostCache::recheck() {
     end_recheck();
   }
   if (host.clocks.monotonic() < recheck_at_) return;
-  if (recheck_from_.empty()) outages_ = sum_of_outages();
   RecheckQuestion question{.monotonic = host.clocks.monotonic()};
   auto next = known_.lower_bound(recheck_from_);
   for (; next != known_.end() && question.names.size() < kNamesPerRecheck; ++next) {
@@ -370,9 +363,7 @@ uint64_t HostCache::want_pass() {
   return wanted_passes_ = passes_ + (is_under_way ? 2 : 1);
 }
 
-void HostCache::notice_outage() {
-  if (sum_of_outages() - outages_ < kShortestRest) return;
-  outages_ = sum_of_outages();
+void HostCache::note_outage() {
   doubted_until_ = host.clocks.monotonic() + kLongestAwaitedPass;
   want_pass();
 }
@@ -386,7 +377,6 @@ void HostCache::end_doubt_if_answered() {
 }
 
 void HostCache::await_recheck_after_outage(Thread& thread) {
-  notice_outage();
   if (doubted_until_) wait(thread, "");
 }
 
@@ -473,7 +463,6 @@ void HostCache::forget() {
     return true;
   });
   passes_ = std::max(passes_, wanted_passes_);
-  outages_ = sum_of_outages();
   doubted_until_.reset();
   recheck_at_ = host.clocks.monotonic() + kShortestRest;
   drop_known(false);

@@ -45,6 +45,7 @@ class HostCache {
   // Rechecks go by monotonic time, which stands in an outage. After one, this parks the thread
   // until the host has been asked again. Every look-up does so.
   void await_recheck_after_outage(Thread& thread);
+  void note_outage();
   void take_answer(ByteView question, ByteView answer);
   // Keeps only what is pinned. Open files keep their content.
   void forget();
@@ -62,7 +63,7 @@ class HostCache {
   void fields(auto& archive) {
     archive(known_, pinned_, open_, restarts_, waiters_, name_bytes_, content_bytes_, generation_,
             recheck_from_, recheck_at_, passes_, wanted_passes_, fetches_, machine_, rechecking_,
-            replaced_, outages_, doubted_until_);
+            replaced_, doubted_until_);
   }
 
  private:
@@ -101,7 +102,6 @@ class HostCache {
   void take_recheck(const RecheckQuestion& question, const RecheckAnswer& answer);
   // Returns what `passes_` will be once all that is remembered now has been rechecked.
   uint64_t want_pass();
-  void notice_outage();
   void end_doubt_if_answered();
   void give_up_recheck();
   void end_recheck();
@@ -123,7 +123,6 @@ class HostCache {
   Duration recheck_at_{};  // The greatest while a question is open.
   uint64_t passes_ = 0;
   uint64_t wanted_passes_ = 0;
-  Duration outages_{};                     // Their sum, when the last pass began.
   std::optional<Duration> doubted_until_;  // Then all is forgotten instead.
   uint64_t fetches_ = 0;
   uint64_t machine_ = 0;

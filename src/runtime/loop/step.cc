@@ -140,6 +140,7 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const ToJob& message) { tell_job(message); },
                  [](const DropJobs&) { drop_jobs(); },
                  [](const Reload&) { fs::reload(); },
+                 [](const Outage&) { fs::host_cache().note_outage(); },
                  [](const HostAnswer& answer) { take_answer(answer); },
                  [](const Loaded& loaded) { fs::take_loaded(loaded); },
                  [](const VolumeRoom& room) { fs::set_room(room); },

@@ -1,0 +1,50 @@
+# Outages and the server's clocks
+
+**Problem.** Only monotonic time stood in an outage. Ganesha, Samba and Redis time their clients by the time of day, so a power loss of 65 s
+[gave an NFS lock to a rival](bugs/outage-parts-the-servers-clocks.md). And since monotonic time never made an outage up, memcached's idea of the date was wrong for good.
+
+No clock suits everyone. One that hides an outage is late afterwards. It can become right only by gaining, and whatever it gains, it takes from the leases that are running then.
+
+## Options
+
+All but the chosen one lost on paper.
+
+| The time of day | Against |
+|---|---|
+| Leaps | Leases end before their holders can renew them |
+| Stands, and stays late | Outages add up, until Kerberos fails |
+| Stands, and then runs twice as fast. This was our first plan | A client that renews at two thirds of its lease loses it, as does an MQTT client that pings once in each keep-alive. A Redis lock of 5 s goes to another after 2.5 |
+| Stands, and leaps once everyone has been heard | The renewed leases end at the leap |
+| **Stands, and then runs a tenth fast** | Chosen. Linux lets NTP slew a clock as much. A minute takes ten to make up, and absolute expiry dates are late meanwhile |
+
+## Where it does not stand
+
+Running fast is itself a small wrong, so the time of day is held only where that can save a session.
+
+- **The first second.** Otherwise every failover would shorten locks, and frequent ones would add up. Monotonic time makes up that second by itself, at a thirtieth of what it owes each second.
+- **With no connection.** A lease whose holder keeps no connection is therefore not spared, if it goes by the time of day.
+- **While the server computes.** A server that runs one long query after another would lose minutes with no fault. We cannot tell that from three frozen copies of the server.
+- **A short outage in which nobody spoke.** The leap comes a second later, before any new input, so it shortens no lease that was given since. After a long one, a server that pings its silent clients would find their answers overdue.
+- **Beyond 270 s,** for Kerberos's sake. [That is still a bug](bugs/long-outage-ends-leases.md).
+
+## Clients that have backed off
+
+If the outage lost a client's segment, its next try comes after up to as long again. [Nothing safe makes it resend sooner](client-timers.md).
+
+| Option | Result |
+|---|---|
+| Slow the clocks after every outage, for as long again | Not built. Most outages lose nothing, since the gateway holds the packets |
+| Until every connection has sent | Not built. Idle ones never do |
+| Stop the clocks for those that must resend | Not built. Any request that sleeps would hang for up to two minutes |
+| **Slow them to a twentieth for those** | Chosen. The answer to a probe bears the client's next sequence number, and so shows whether we lack something |
+
+The first version still showed the server 11 s of a 17 s outage. We had assumed that every connection is probed after a stall, but only those with something to send were.
+
+## What a successor needs
+
+The lag is the machines' time less the last entry's, so no stored format changes, and a 0.5.0 runtime gets all of this from new replicas.
+The primary's `Condition` adds three things. Its monotonic reading [covers the time since the last entry](bugs/resting-groups-replies-came-late.md).
+What it holds tells an old lag from a new outage. The clocks' proper difference says what monotonic time owes.
+If all three replicas restart, that last debt is forgotten. It is at most a second for each recent outage that clients waited through.
+
+The runtime used to infer an outage from the two clocks' parting, to [check the host's files](bugs/key-revoked-in-an-outage-logged-in.md). An entry now says so.

@@ -8,6 +8,9 @@ Status: fixed
 
 **Fix.** It asks every folder up to the root. A rename moves the change times of both the folder and its parent, so one busy folder alone does not count.
 
+**Cost.** New files in two neighbouring higher folders look like a rename, as a second model tester showed. A new primary then drops a file that only the old host had.
+Comparing a folder's two times would tell them apart, but would miss one that was swapped and then written to, and so keep a revoked key.
+
 **Left.** A mount or an unmount in that window moves no change time.
 
 **Test.** `Recheck.AFileIsLostWithAHigherFolderThatWasSwapped`.

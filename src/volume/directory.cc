@@ -78,12 +78,27 @@ uint64_t Directory::insert(const DirectoryEntry& entry) {
   return save(bucket, entries);
 }
 
-void Directory::erase(std::string_view name) {
-  const Bucket bucket = bucket_of(position_of(bytes_of(name)));
+uint64_t Directory::erase(std::string_view name, const std::function<bool(uint64_t)>& may_make) {
+  Bucket bucket = bucket_of(position_of(bytes_of(name)));
   Bytes copy;
   std::vector<DirectoryEntry> entries = load(bucket, copy);
   std::erase_if(entries, [&](const DirectoryEntry& entry) { return text_of(entry.name) == name; });
+  uint64_t merged = 0;
+  for (; bucket.depth > 0 && (entries.empty() || merged > 0); ++merged) {
+    const Bucket other{bucket.depth, bucket.prefix ^ 1};
+    const Bucket both{bucket.depth - 1, bucket.prefix / 2};
+    if (!store_.has(inode_, other.block()) || !may_make(both.block())) break;
+    if (entries.empty()) {
+      entries = load(other, copy);
+    } else if (!scan(view(other), [](const auto&) {}).empty()) {
+      break;
+    }
+    for (const Bucket& half : {bucket, other})
+      store_.tree().erase_blocks(inode_, half.block(), half.block() + 1);
+    bucket = both;
+  }
   save(bucket, entries);
+  return merged;
 }
 
 void Directory::clear() {

@@ -35,9 +35,11 @@ class Directory {
   bool may_split_for(std::string_view name);
   uint64_t insert(const DirectoryEntry& entry);
   uint64_t count_buckets();
-  void erase(std::string_view name);
+  // An empty bucket is merged with its neighbour, if `may_make` allows their common block. Returns
+  // how many buckets have gone.
+  uint64_t erase(std::string_view name, const std::function<bool(uint64_t)>& may_make);
   void clear();
-  // The one that inserting or erasing that name changes. Only a split makes another.
+  // The one that inserting or erasing that name changes. A split or a merge makes another.
   uint64_t block_for(std::string_view name) {
     return bucket_of(position_of(bytes_of(name))).block();
   }

@@ -27,8 +27,7 @@ Inode FileSystem::freeze(Inode file, FileTime now) {
 void FileSystem::add_tops(const std::vector<Inode>& tops) {
   for (auto& [number, snapshot] : header_.history.snapshots) {
     for (const Inode top : tops) {
-      if (snapshot.is_of_one_file() ||
-          (!snapshot.tops.contains(top) && !exists(top | tag_for(number))))
+      if (snapshot.is_dropped() || (!snapshot.tops.contains(top) && !exists(top | tag_for(number))))
         continue;
       // A top's ".." leads out of the snapshot.
       std::erase_if(snapshot.tops, [&](Inode old) {
@@ -43,20 +42,62 @@ void FileSystem::set_keepers(SnapshotNumber snapshot, std::set<Interval> keepers
   header_.history.changed = now;
   ++history_changes_;
   header_.history.snapshots.at(snapshot).keepers = std::move(keepers);
-  forget_dropped();
+  if (!history().snapshots.at(snapshot).is_dropped()) return;
+  for (const Inode held : held_in(snapshot)) {
+    try {
+      if (version_of(held) == untagged(held)) keep_version(untagged(held), snapshot);
+    } catch (const Lost&) {
+      continue;  // Nor can its holder read it.
+    }
+  }
+  for (Found& found : found_) {
+    if (tag_of(found.directory) == tag_for(snapshot)) found.directory = 0;
+  }
+  sort_anew(snapshot);
+}
+
+std::vector<Inode> FileSystem::held_in(SnapshotNumber snapshot, size_t most) const {
+  std::vector<Inode> held;
+  for (auto next = held_in_the_past_.lower_bound(tag_for(snapshot));
+       next != held_in_the_past_.end() && tag_of(*next) == tag_for(snapshot) && held.size() < most;
+       ++next) {
+    held.push_back(*next);
+  }
+  return held;
+}
+
+// The last snapshot that sees it, or else a dropped one in which it is held.
+std::optional<SnapshotNumber> FileSystem::seer_of(Inode version) {
+  const Lineage lineage = record_of(version).lineage;
+  const SnapshotNumber end = record_of(lineage.newer).lineage.since;
+  if (const auto seer = history().last_within(lineage.since, end)) return seer;
+  Inode inode = version;
+  for (auto next = history().snapshots.lower_bound(lineage.since);
+       next != history().snapshots.end() && next->first < end; ++next) {
+    while (record_of(inode).is_version()) inode = record_of(inode).lineage.newer;
+    if (held_in_the_past_.contains(inode | tag_for(next->first))) return next->first;
+  }
+  return std::nullopt;
+}
+
+// For one that has been dropped. It gets back the versions that are held in it.
+void FileSystem::sort_anew(SnapshotNumber snapshot) {
+  History& history = header_.history;
+  if (const Inode versions = std::exchange(history.snapshots.at(snapshot).versions, 0))
+    history.unsorted.push_back(versions);
+  if (held_in(snapshot, 1).empty()) history.snapshots.erase(snapshot);
+}
+
+void FileSystem::release_past(Inode inode) {
+  held_in_the_past_.erase(inode);
+  const std::optional<SnapshotNumber> snapshot = history().snapshot_of(inode);
+  if (snapshot && history().snapshots.at(*snapshot).is_dropped()) sort_anew(*snapshot);
 }
 
 void FileSystem::forget_dropped() {
-  History& history = header_.history;
-  const size_t gone = std::erase_if(history.snapshots, [&](const auto& each) {
-    const auto& [number, snapshot] = each;
-    if (!snapshot.is_dropped() || holds_.contains(tag_for(number))) return false;
-    if (snapshot.versions != 0) history.unsorted.push_back(snapshot.versions);
-    return true;
-  });
-  // Their tags will be used again.
-  for (size_t i = 0; gone > 0 && i < found_.size(); ++i) {
-    if (is_past(found_[i].directory)) found_[i].directory = 0;
+  for (auto next = history().snapshots.begin(); next != history().snapshots.end();) {
+    const auto& [number, snapshot] = *next++;
+    if (snapshot.is_dropped()) sort_anew(number);
   }
 }
 
@@ -118,6 +159,7 @@ Attributes FileSystem::past_attributes(Inode inode) {
     const Snapshot& snapshot = history().snapshots.at(history().snapshot_of(inode).value());
     attributes.parent = snapshot.tops.contains(untagged(inode)) ? inode | kListTag
                                                                 : attributes.parent | tag_of(inode);
+    if (snapshot.is_dropped()) attributes.links = 0;  // Like a removed one, it leads nowhere.
   }
   return attributes;
 }

@@ -299,7 +299,12 @@ void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode
     Directory(store_, directory).clear();
   } else {
     keep_bucket(directory, name);
-    Directory(store_, directory).erase(name);
+    // A version must not find a merged bucket in place of its halves.
+    const uint64_t merged = Directory(store_, directory).erase(name, [&](uint64_t block) {
+      return !store_.tree().has_losses() && heir_to_bucket(directory, block) == 0;
+    });
+    parent.overhead -= std::min(parent.overhead, merged);
+    if (merged > 0) save_record(directory, parent);
   }
 }
 
@@ -314,7 +319,9 @@ int FileSystem::link(Inode inode, Inode directory, std::string_view name, FileTi
       room_at(inode, linked.attributes.uid).blocks == 0)
     return -EDQUOT;
   if (const int error = check_room_for_name(directory, name)) return error;
-  if (free_blocks() == 0) return -ENOSPC;
+  if (free_blocks() == 0 &&
+      (is_empty(directory) || Directory(store_, directory).may_split_for(name)))
+    return -ENOSPC;
   record_to_change(directory);
   add_name(directory, name, inode, now);
   header_.orphans.erase(inode);
@@ -515,7 +522,9 @@ bool FileSystem::exists(Inode inode) {
   const InodeRecord record = record_of(untagged(inode));
   if (record.is_version()) return false;
   if (!is_past(inode) || tag_of(inode) == kListTag) return !record.lineage.is_gone;
-  const Inode version = history().snapshot_of(inode | shown_) ? version_of(inode) : 0;
+  const std::optional<SnapshotNumber> snapshot = history().snapshot_of(inode | shown_);
+  if (!snapshot || history().snapshots.at(*snapshot).is_dropped()) return false;
+  const Inode version = version_of(inode);
   return version != 0 && record_of(version).attributes.links > 0;
 }
 
@@ -541,15 +550,16 @@ void FileSystem::change(Inode inode, const Change& change, FileTime now) {
 }
 
 void FileSystem::hold(Inode inode) {
-  ++holds_[is_past(inode) ? tag_of(inode) : inode];
+  ++holds_[inode];
+  if (is_past(inode)) held_in_the_past_.insert(inode);
 }
 
 void FileSystem::release(Inode inode) {
-  const auto held = holds_.find(is_past(inode) ? tag_of(inode) : inode);
+  const auto held = holds_.find(inode);
   INVARIANT(held != holds_.end());
   if (--held->second > 0) return;
   holds_.erase(held);
-  if (is_past(inode)) forget_dropped();
+  if (is_past(inode)) release_past(inode);
   if (header_.orphans.contains(inode)) free_if_unused(inode);
 }
 

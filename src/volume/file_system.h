@@ -364,6 +364,7 @@ class FileSystem {
   uint64_t vacate(Inode inode, uint64_t first, uint64_t end);
   uint64_t vacate_bytes(Inode file, uint64_t start, uint64_t end);
   void keep_holes(Inode file, uint64_t first, uint64_t end);
+  Inode heir_to_bucket(Inode directory, uint64_t block);
   void keep_bucket(Inode directory, std::string_view name);
   bool has_heir_to_xattrs(const InodeRecord& record);
   void vacate_xattrs(Inode inode);
@@ -378,6 +379,10 @@ class FileSystem {
   Attributes past_attributes(Inode inode);
   void list_snapshots(Inode top, uint64_t from,
                       const std::function<bool(const Listed&)>& visit) const;
+  std::vector<Inode> held_in(SnapshotNumber snapshot, size_t most = SIZE_MAX) const;
+  std::optional<SnapshotNumber> seer_of(Inode version);
+  void sort_anew(SnapshotNumber snapshot);
+  void release_past(Inode inode);
   void forget_dropped();
 
   // A name that was found lately. Scanning its bucket again would be most of a stat's cost.
@@ -413,7 +418,8 @@ class FileSystem {
   uint32_t server_user_ = 0;
   uint64_t last_write_hash_ = 0;
   std::vector<Inode> changed_;
-  std::unordered_map<Inode, uint64_t> holds_;  // Those of the past are counted under their tag.
+  std::unordered_map<Inode, uint64_t> holds_;
+  std::set<Inode> held_in_the_past_;
   std::vector<Found> found_ = std::vector<Found>(1 << 14);
   std::vector<uint16_t> found_by_inode_ = std::vector<uint16_t>(found_.size());  // Only hints.
   std::vector<Decoded> decoded_ = std::vector<Decoded>(kDecoded);

@@ -167,16 +167,20 @@ void FileSystem::keep_holes(Inode file, uint64_t first, uint64_t end) {
 }
 
 // A version that has a bucket from before it split never looks at its halves.
-void FileSystem::keep_bucket(Inode directory, std::string_view name) {
+Inode FileSystem::heir_to_bucket(Inode directory, uint64_t block) {
   const Inode older = record_of(directory).lineage.older;
-  if (older == 0) return;
-  const uint64_t block = Directory(store_, directory).block_for(name);
-  const Inode heir = heir_to(older, block);
-  if (heir == 0) return;
   for (uint64_t whole = block; whole != 0;) {
     whole = Directory::block_before_split(whole);
-    if (heir_to(older, whole) == 0) return;
+    if (heir_to(older, whole) == 0) return 0;
   }
+  return heir_to(older, block);
+}
+
+void FileSystem::keep_bucket(Inode directory, std::string_view name) {
+  if (record_of(directory).lineage.older == 0) return;
+  const uint64_t block = Directory(store_, directory).block_for(name);
+  const Inode heir = heir_to_bucket(directory, block);
+  if (heir == 0) return;
   const Bytes bucket = copy_of(store_.view(directory, block));
   copy_content(bucket, store_.edit(heir, block));
   ++header_.history.blocks;
@@ -234,8 +238,7 @@ std::optional<Inode> FileSystem::sort_version() try {
   unsorted.pop_back();
   const Lineage lineage = record_of(version).lineage;
   if (lineage.next_listed != 0) unsorted.push_back(lineage.next_listed);
-  if (const std::optional<SnapshotNumber> seer =
-          history().last_within(lineage.since, record_of(lineage.newer).lineage.since)) {
+  if (const std::optional<SnapshotNumber> seer = seer_of(version)) {
     list_version(version, *seer);
     return std::nullopt;
   }

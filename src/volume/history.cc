@@ -44,7 +44,7 @@ std::optional<SnapshotNumber> History::named(std::string_view name) const {
 std::optional<SnapshotNumber> History::last_within(SnapshotNumber first, SnapshotNumber end) const {
   for (auto found = snapshots.lower_bound(end);
        found != snapshots.begin() && (--found)->first >= first;) {
-    if (!found->second.is_of_one_file()) return found->first;
+    if (!found->second.is_dropped()) return found->first;
   }
   return std::nullopt;
 }

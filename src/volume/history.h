@@ -18,12 +18,10 @@ inline constexpr Interval kByCommand = 0;
 
 struct Snapshot {
   bool is_dropped() const { return keepers.empty(); }
-  // It gets its only version when it is taken, and keeps nothing else.
-  bool is_of_one_file() const { return tops.empty(); }
 
   std::string name;            // Its time, as Samba's shadow_copy2 reads it.
   std::set<Inode> tops;        // The directories that show it.
-  std::set<Interval> keepers;  // With none, it lasts only while something in it is held.
+  std::set<Interval> keepers;  // With none, it has only its held inodes, and ends with them.
   Inode versions = 0;          // The first of those that no later snapshot sees.
 };
 
@@ -41,7 +39,7 @@ struct History {
   // These two leave out the dropped ones. The oldest comes first.
   std::vector<SnapshotNumber> kept_by(std::optional<Interval> keeper = {}) const;
   std::optional<SnapshotNumber> named(std::string_view name) const;
-  // The last of those with a number in [first, end), but for those of one file.
+  // The last of those with a number in [first, end), but for the dropped ones.
   std::optional<SnapshotNumber> last_within(SnapshotNumber first, SnapshotNumber end) const;
   SnapshotNumber add(std::set<Inode> tops, std::set<Interval> keepers, FileTime now);
 

@@ -9,8 +9,8 @@ namespace {
 
 static_assert(Portion::kIndexedBlocks == kFanout && Portion::kGroupedInodes == kFanout);
 
-// Buckets never merge, so those of a directory that was once far larger lie deeper than its size
-// suggests.
+// Only empty buckets merge, so those of a directory that was once far larger may lie deeper than
+// its size suggests.
 constexpr int kLevelsBelow = 10;
 
 Reach buckets_of(const Portion& names) {

@@ -479,6 +479,50 @@ clear(3)
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
+std::string after_a_snapshot(const std::string& before, const std::string& after) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB, {before, after});
+  take_steps(rig);
+  take_snapshot(rig);
+  take_steps(rig);
+  return results(rig);
+}
+
+TEST(Saving, ASaveInPlaceThatHasBegunIsFinished) {
+  EXPECT_EQ(after_a_snapshot("put('changed', 3 * MIB), put('kept', MIB)", R"(
+def copy_over(name):
+    with open(os.open(name, os.O_WRONLY), 'wb') as file: file.write(b'n' * 3 * MIB)
+put('changed', MIB, 'r+b'), fill('filler')
+assert error_of(copy_over, 'kept') == error_of(put, 'changed', 3 * MIB, 'r+b') == 'ENOSPC'
+copy_over('changed')
+)"),
+            "ok ok ok ");
+}
+
+TEST(Saving, AFullVolumeTakesALinkAndAChangedFlag) {
+  for (const std::string call :
+       {"os.link('file', 'new')", "os.setxattr('file', 'user.flag', b'w')"}) {
+    EXPECT_EQ(after_a_snapshot("put('file', 1), os.setxattr('file', 'user.flag', b'r')",
+                               "fill('filler'), " + call),
+              "ok ok ok ");
+  }
+}
+
+TEST(Saving, RemovedNamesGiveBackTheirBlocks) {
+  EXPECT_EQ(after_a_snapshot(R"(
+names = [f'{number:200}' for number in range(1500)]
+for name in names[:100]: os.mknod(name)
+)",
+                             R"(
+before = room()
+for name in names[100:]: os.link(names[0], name)
+for name in names[9:]: os.remove(name)
+assert before - room() < 120_000 and sorted(os.listdir()) == names[:9]
+assert sorted(os.listdir('.snapshots/' + os.listdir('.snapshots')[0])) == names[:100]
+)"),
+            "ok ok ok ");
+}
+
 TEST(Saving, ANewFileHasItsAccessListOrIsNotMade) {
   Rig rig;
   start_on_small_volume(rig, 16 * kMiB, {R"(

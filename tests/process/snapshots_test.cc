@@ -43,6 +43,36 @@ TEST(Snapshots, AScheduleCountsFromMidnight) {
               testing::ContainsRegex("(snapshot @GMT-[0-9.]*-(00|07|14|21).00.00 25200\n){8}"));
 }
 
+TEST(Snapshots, ADroppedOneKeepsOnlyItsOpenFiles) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {"put('large', 6 * MIB), put('gone', 4 * MIB), put('same', 9)", R"(
+top = os.open('.snapshots/' + os.listdir('.snapshots')[0], 0)
+gone, same = (os.open(name, 0, dir_fd=top) for name in ('gone', 'same'))
+os.stat('large', dir_fd=top), os.remove('large'), os.remove('gone')
+)",
+                         R"(
+assert room() > 9 * MIB and error_of(lambda: os.stat('large', dir_fd=top)) == 'ENOENT'
+os.remove('same'), fill('filler')
+assert os.read(gone, 5 * MIB) == b'x' * 4 * MIB
+os.close(gone)
+)",
+                         "assert room() > 3 * MIB and os.read(same, 99) == b'x' * 9"});
+  take_steps(rig);
+  const std::array names{take_snapshot(rig), take_snapshot(rig)};
+  take_steps(rig);
+  built_in(rig, {"snapshot", "drop", names[0]});
+  rig.checkpoint();
+  built_in(rig, {"snapshot", "drop", names[1]});
+  rig.settle();
+  take_steps(rig, 2);
+  EXPECT_EQ(results(rig), "ok ok ok ok ok ");
+  const Ran end = rig.settle();
+  EXPECT_EQ(end.volume.in_snapshots, 0);
+  rig.restart();
+  EXPECT_EQ(rig.catch_up().digest, end.digest);
+}
+
 TEST(Snapshots, ShowInDataThatHasBecomeNarrowerOrWider) {
   Rig rig;
   const auto serve = [&](const std::string& folder, const std::string& step) {

@@ -370,6 +370,56 @@ TEST(Snapshots, StayAsTakenThroughPowerLossesTransfersAndAFullVolumeAndLeaveNoth
   EXPECT_GT(results[-EDQUOT], 20);
 }
 
+TEST(Snapshots, StayAsTakenWhileAFolderGrowsAndShrinks) {
+  for (uint64_t seed = 1; seed <= seeds(4) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Trial trial(12 * seed + 1);
+    for (int round = 0; round < 40; ++round) {
+      const bool grows = trial.random() % 2;
+      for (uint64_t number = trial.random() % 200; number > 0; --number) {
+        const std::string name = fmt::format("{:<250}", number);
+        trial.on_both([&](FileSystem& files) -> int64_t {
+          return grows ? files.create(kRootInode, name, {.mode = S_IFIFO}, {})
+                       : files.unlink(kRootInode, name, {});
+        });
+      }
+      trial.change(10);
+      if (round % 4 == 3) trial.check(trial.one.files());
+    }
+    trial.remove_everything();
+    EXPECT_EQ(trial.one.files().history().blocks, 0);
+  }
+}
+
+TEST(Snapshots, FilesThatAreHeldStayAsTakenWhateverIsDropped) {
+  for (uint64_t seed = 1; seed <= seeds(4) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Trial trial(seed);
+    std::map<Inode, Sight> held;
+    const auto release = [&](Inode file) {
+      EXPECT_TRUE(look(trial.one.files(), file) == held.extract(file).mapped());
+      trial.on_both([&](FileSystem& files) { return files.release(file), 0; });
+    };
+    for (int round = 0; round < 40; ++round) {
+      trial.change(25);
+      if (held.size() > 12) release(trial.any_of(held).first);
+      if (trial.model.snapshots.empty()) continue;
+      const Inode file =
+          trial.any_file(kRootInode | tag_for(trial.any_of(trial.model.snapshots).first));
+      if (file != 0 && held.emplace(file, look(trial.one.files(), file)).second)
+        trial.on_both([&](FileSystem& files) { return files.hold(file), 0; });
+    }
+    trial.remove_everything();
+    while (!held.empty()) {
+      release(trial.any_of(held).first);
+      while (trial.tidy()) {
+      }
+    }
+    EXPECT_EQ(trial.one.files().history().blocks, 0);
+    EXPECT_TRUE(trial.one.files().history().snapshots.empty());
+  }
+}
+
 TEST(Snapshots, LostBlocksGiveTheSameErrorsOnEachReplicaAndNeverOtherBytes) {
   int errors = 0;
   for (uint64_t seed = 1; seed <= seeds(16) && !HasFailure(); ++seed) {

@@ -7,6 +7,7 @@
 #include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/reaper.h"
+#include "runtime/fs/saves.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -111,6 +112,7 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
     if (const Result parked = reaper().refuse_or_park(thread); is_blocked(parked)) return parked;
   }
   drop_privileges_for_write(thread.credentials, file);
+  const bool may_begin_save = start == 0 && !may_read() && file.attributes().size > 0;
 
   uint64_t total = 0;
   while (!from.empty() && total < room) {
@@ -127,6 +129,7 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
     if (static_cast<size_t>(count) < piece.size()) break;
   }
   if (!offset) set_position(start + total);
+  if (may_begin_save) saves().begin_in_place(file);
   announce(named_node(), IN_MODIFY);
   return total;
 }

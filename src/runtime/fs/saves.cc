@@ -41,6 +41,16 @@ void Saves::lend_for_holes(const VolumeNode& file, uint64_t holes) {
   save.largest = std::max(save.largest, store().claim_of(inode).whole);
 }
 
+// An empty claim lets it copy its shared blocks.
+void Saves::begin_in_place(const VolumeNode& file) {
+  const Inode inode = file.inode();
+  if (!store().may_share_blocks(inode)) return;
+  store().add_claim(inode, 0, volume::blocks_for(file.attributes().size),
+                    store().claim_of(inode).index);
+  watch(file);
+  saves_.at(inode).was_trimmed = false;
+}
+
 void Saves::lend_for_xattrs(const VolumeNode& file, uint64_t blocks) {
   const Inode inode = file.inode();
   if (!store().claims().contains(inode)) store().add_claim(inode, 0, 0, 0);

@@ -16,6 +16,8 @@ class Saves {
   void begin(const VolumeNode& file, uint64_t blocks);
   // It has just been emptied, and had so many holes besides.
   void lend_for_holes(const VolumeNode& file, uint64_t holes);
+  // Its start has been overwritten by a program that only writes, as `scp` does to save it.
+  void begin_in_place(const VolumeNode& file);
   // Its attributes have just lost so many blocks.
   void lend_for_xattrs(const VolumeNode& file, uint64_t blocks);
   // It has been given a claim for one long call, which may never finish.

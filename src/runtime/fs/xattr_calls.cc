@@ -128,15 +128,17 @@ void with_room_for(const Credentials& who, const VolumeNode& node, std::string_v
   fits&& may_overdraw ? without_limit(change) : without_quotas(change);
 }
 
-// Samba keeps a file's streams in attributes, and saves over one by emptying it first.
+// Samba keeps a file's streams in attributes, and saves over one by emptying it first. Another
+// says whether the file may be deleted, so it is replaced like a list, up to the ceiling.
 Result change_attribute(const VolumeNode& node, std::string_view name,
                         std::optional<ByteView> value, int flags = 0) {
   if (!name.starts_with("user.")) return change_guard(node, name, value, flags);
   const auto blocks = [&] { return store().portion_of_xattrs(node.inode()).count; };
   const uint64_t before = blocks();
   const Result result =
-      value ? store().set_xattr(node.inode(), name, *value, flags, host.clocks.real())
-            : store().remove_xattr(node.inode(), name, host.clocks.real());
+      value && room_below_ceiling() == 0
+          ? store().set_xattr(node.inode(), name, *value, flags, host.clocks.real())
+          : change_guard(node, name, value, flags);
   if (blocks() < before) saves().lend_for_xattrs(node, before - blocks());
   return result;
 }

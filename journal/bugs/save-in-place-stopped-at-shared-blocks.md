@@ -1,0 +1,17 @@
+# `scp` over a partly shared file left neither version
+
+Status: fixed
+
+**Found by** a model tester.
+
+**How it showed.** On a full volume, `scp` overwrote the 2 MiB that had changed since a snapshot, and then failed.
+
+**Cause.** It opens the file without `O_TRUNC`, so nothing was checked or claimed.
+
+**Fix.** Once a write-only descriptor has overwritten the file's start, its shared blocks may be copied up to the [ceiling](../saving-over.md#how-loans-are-bounded). Databases also read their files, and stop at the limit as before.
+
+**Wrong guesses and failed tries.** Refusing the first write unless the whole file fits was not built: it would refuse a change to a disk image's first sector.
+
+**Test.** `ASaveInPlaceThatHasBegunIsFinished` in `tests/process/saving_test.cc`.
+
+**Cost.** The volume may pass its limit by those copies.

@@ -29,8 +29,11 @@ class InitialNumbers {
     const uint32_t by_clock = hash + now.time_since_epoch() / 64ns;
     if (ends_.empty()) return by_clock;
     const End& end = ends_[slot_of(hash)];
-    if (end.mark != mark_of(hash) || precedes(end.sequence, by_clock)) return by_clock;
-    return end.sequence + kGap + by_clock % kGap;
+    return end.mark == mark_of(hash) ? beyond(end.sequence, by_clock) : by_clock;
+  }
+
+  static uint32_t beyond(uint32_t end, uint32_t by_clock) {
+    return precedes(end, by_clock) ? by_clock : end + kGap + by_clock % kGap;
   }
 
  private:

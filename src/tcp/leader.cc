@@ -306,6 +306,10 @@ bool Leader::make_room_for_one(Instant now) {
 // Until this leader has caught up, it cannot tell which dials the last one saw to their end.
 void Leader::dial(const action::Dial& dial, Instant now) {
   if (context_.catching_up) return;
+  if (Table::Row* last = flows_.find(flow_key(dial.flow));
+      last != nullptr && last->record.gives_way()) {
+    end(*last->control, Ending::kClosed, now);
+  }
   if (!flows_.contains(flow_key(dial.flow))) return dialer_.add(dial, now);
   context_.events.add({0, event::DialFailed{dial.flow, dial.isn, Failure::kPortsInUse}}, now);
 }

@@ -43,6 +43,10 @@ struct Record {
   // The end of the output so far, with our FIN.
   Offset output_end() const { return output.back() + (closer == Closer::kNotYet ? 0 : 1); }
   bool delivered() const { return closer != Closer::kNotYet && acknowledged == output_end(); }
+  // As on Linux, a dial may take its ports if timestamps can tell the two apart.
+  bool gives_way() const {
+    return handshake.timestamp && delivered() && !aborted && (released || input.complete());
+  }
 
   void apply(const Event& event);
   void apply(const Action& action);

@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/overloaded.h"
+#include "tcp/initial_numbers.h"
 #include "tcp/record.h"
 #include "tcp/turns.h"
 
@@ -115,7 +116,7 @@ struct Streams::State final : Turns::Accounts {
   Turns turns{*this};
   boost::unordered_flat_map<StreamId, std::unique_ptr<Stream>> streams;
   std::map<Port, std::deque<StreamId>> accept_queues;
-  std::set<Flow> outbound;  // Of the connections that have not ended.
+  std::map<Flow, StreamId> outbound;  // Of the connections that have not ended.
   size_t input_held = 0;
   size_t input_left_over = 0;  // Unread, of connections that have ended.
   size_t output_held = 0;
@@ -291,7 +292,7 @@ struct Streams::State final : Turns::Accounts {
 
   void on_connected(Stream& stream) {
     const Record& record = stream.record;
-    outbound.insert(record.handshake.flow());
+    outbound[record.handshake.flow()] = record.id;
     if (!end_dial({record.handshake.flow(), record.id}, record.handshake.local_isn)) {
       release(stream, true);
     }
@@ -548,12 +549,22 @@ StreamHandle Streams::set_owner(StreamId id, void* owner) {
 }
 
 void Streams::dial(const Flow& flow, uint32_t isn, uint32_t user_timeout_ms) {
-  INVARIANT(is_free(flow));
+  INVARIANT(may_dial(flow));
+  if (const auto last = state_->outbound.find(flow); last != state_->outbound.end()) {
+    const Record& record = state_->at(last->second).record;
+    isn = InitialNumbers::beyond(to_wire(record.handshake.local_isn, record.output_end()), isn);
+  }
   state_->announce({0, action::Dial{flow, isn, user_timeout_ms}});
 }
 
 bool Streams::is_free(const Flow& flow) const {
   return !state_->commons.dials.contains(flow) && !state_->outbound.contains(flow);
+}
+
+bool Streams::may_dial(const Flow& flow) const {
+  const auto last = state_->outbound.find(flow);
+  return !state_->commons.dials.contains(flow) &&
+         (last == state_->outbound.end() || state_->at(last->second).record.gives_way());
 }
 
 bool Streams::has_outbound_from(const IpEndpoint& local) const {
@@ -722,7 +733,7 @@ Streams Streams::without_server(Reader description) {
     Stream& stream = *(state.streams[record.id] = std::make_unique<Stream>());
     stream.input = StreamBuffer(record.input.next());
     state.output_held += record.output.span();
-    if (record.outbound) state.outbound.insert(record.handshake.flow());
+    if (record.outbound) state.outbound[record.handshake.flow()] = record.id;
     stream.record = std::move(record);
     if (stream.record.established && !stream.record.released) state.release(stream, true);
   }
@@ -759,7 +770,7 @@ void Streams::fields(Reader& archive) {
     if (stream->ended) state_->input_left_over += stream->input.span();
     state_->output_held += stream->record.output.span();
     if (stream->record.outbound && !stream->ended) {
-      state_->outbound.insert(stream->record.handshake.flow());
+      state_->outbound[stream->record.handshake.flow()] = stream->record.id;
     }
     const StreamId id = stream->record.id;
     state_->streams[id] = std::move(stream);

@@ -134,9 +134,11 @@ class Streams {
   // Changes carry the owner, which saves looking it up. Neither it nor the result is saved.
   StreamHandle set_owner(StreamId id, void* owner);
 
-  // Begins an outbound connection, on a flow that is free. One in TIME-WAIT is not.
+  // Begins an outbound connection, on a flow that may be dialled.
   void dial(const Flow& flow, uint32_t isn, uint32_t user_timeout_ms = 0);
+  // One in TIME-WAIT is not free, but may be dialled if it had timestamps.
   bool is_free(const Flow& flow) const;
+  bool may_dial(const Flow& flow) const;
   bool has_outbound_from(const IpEndpoint& local) const;
   // For a dial that Changes has not yet named.
   void hang_up(const Flow& flow);

@@ -153,6 +153,41 @@ TEST(Udp, ReachesAnotherSocketOfTheServer) {
   OBSERVE(headers[0].msg_hdr.msg_flags);
 }
 
+TEST(Udp, GoesToTheBestOfTheSocketsThatShareAPort) {
+  const Fd client(socket(AF_INET, SOCK_DGRAM, 0));
+  bind_to(client, {INADDR_LOOPBACK});
+  uint16_t port = 0;
+  std::vector<Fd> sockets;
+  for (const Ipv4 address : {INADDR_ANY, INADDR_ANY, INADDR_LOOPBACK, INADDR_ANY}) {
+    const Fd& fd = sockets.emplace_back(socket(AF_INET, SOCK_DGRAM, 0));
+    // With the option, Linux may draw a port that another program shares.
+    if (port == 0 && bind_to(fd, {address}) == 0) port = name_by(getsockname, fd).port;
+    set_option(fd, SOL_SOCKET, SO_REUSEADDR, 1);
+    bind_to(fd, {address, port});
+  }
+  connect_to(sockets[1], name_by(getsockname, client));
+  connect_to(client, {INADDR_LOOPBACK, port});
+  for (const size_t best : {1, 2, 3, 0}) {
+    put(client, "whose?");
+    ASSERT_NE(events_of(sockets[best], POLLIN, 10'000), 0) << best;
+    OBSERVE(take(sockets[best]));
+    sockets[best] = Fd();
+  }
+}
+
+TEST(Tcp, AListenerOnTheAddressGoesBeforeOneOnAll) {
+  const std::array listeners{tcp_socket(), tcp_socket(), tcp_socket()};
+  for (const Fd& fd : listeners) {
+    set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
+    bind_to(fd, {&fd == &listeners[1] ? INADDR_LOOPBACK : INADDR_ANY,
+                 name_by(getsockname, listeners[0]).port});
+    OBSERVE(listen(fd.get(), 1));
+  }
+  const Fd client = tcp_socket();
+  OBSERVE(connect_to(client, name_by(getsockname, listeners[1])));
+  OBSERVE(events_of(listeners[1], POLLIN, 10'000));
+}
+
 TEST(Interfaces, IncludeLoopback) {
   ifaddrs* list = nullptr;
   ASSERT_EQ(getifaddrs(&list), 0);

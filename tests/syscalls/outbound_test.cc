@@ -238,5 +238,18 @@ TEST(Outbound, AConnectedDatagramSocketHearsOfAClosedPort) {
   OBSERVE(take(fd));
 }
 
+TEST(Outbound, AnAnswerGoesToTheConnectedOneOfSocketsThatShareAPort) {
+  std::vector<Fd> sockets;
+  for (int i = 0; i < 3; ++i) {
+    const Fd& fd = sockets.emplace_back(socket(AF_INET, SOCK_DGRAM, 0));
+    if (i == 0) bind_to(fd, {});
+    set_option(fd, SOL_SOCKET, SO_REUSEADDR, 1);
+    bind_to(fd, name_by(getsockname, sockets[0]));
+  }
+  OBSERVE(connect_to(sockets[1], peer("UDP_ECHO")));
+  put(sockets[1], "mine");
+  OBSERVE(events_of(sockets[1], POLLIN, 10'000));
+}
+
 }  // namespace
 }  // namespace understudy::syscalls

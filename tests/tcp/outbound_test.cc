@@ -349,5 +349,25 @@ TEST_F(Outbound, DatagramsAreBoundedBothWays) {
   EXPECT_LT(stack().pending_event_bytes(), 300 * kKiB);
 }
 
+TEST_F(Outbound, ADialTakesOverFromTimeWaitOnlyWithTimestampsAndBeginsBeyondIt) {
+  dial_and_connect();
+  for (const bool has_timestamps : {true, false}) {
+    streams.close(id);
+    EXPECT_EQ(settle_and_hear(), "fin ack 0");
+    EXPECT_FALSE(streams.may_dial(kFlow));
+    exchange({.ack = 1, .flags = kAck | kFin});
+    fail_over();
+    ASSERT_EQ(streams.may_dial(kFlow), has_timestamps);
+    if (!has_timestamps) break;
+    streams.dial(kFlow, kIsn);
+    settle_and_hear();
+    ASSERT_TRUE(heard.at(0).opens() && precedes(to_wire(kIsn, 1), server_isn));
+    syn = {kPeer, kOwn, 99'999, server_isn + 1, kSyn | kAck, 60000, kMss};
+    receive(syn);
+    EXPECT_EQ(settle_and_hear(), "ack 0");
+  }
+  EXPECT_THAT(outcomes, ElementsAre(0, 0));
+}
+
 }  // namespace
 }  // namespace understudy::tcp

@@ -35,11 +35,13 @@ Result InetSocket::bind(Thread& thread, ByteView name) {
   if (!may_bind(thread.credentials, address.port)) return -EACCES;
   if (local_.port != 0) return -EINVAL;
   local_ = address;
+  bound_to_ = address.address;
   if (address.port == 0) return ensure_port();
   const bool may_reuse = options_.number(SOL_SOCKET, SO_REUSEADDR) != 0 ||
                          options_.number(SOL_SOCKET, SO_REUSEPORT) != 0;
   if (conflicts() || (is_tcp() && !may_reuse && meets_outbound_connection(address.port))) {
     local_ = InetAddress::any(family());
+    bound_to_ = local_.address;
     return -EADDRINUSE;
   }
   take_port();
@@ -80,6 +82,18 @@ std::vector<InetSocket*> InetSocket::holders_of(int type, uint16_t port, size_t 
     if (holder != nullptr && holder->type() == type) holders.push_back(holder);
   }
   return holders;
+}
+
+std::vector<InetSocket*> InetSocket::candidates_for(int type, const InetAddress& destination) {
+  if (!destination.is_local()) return {};
+  std::vector<InetSocket*> found = holders_of(type, destination.port);
+  std::erase_if(found, [&](const InetSocket* each) { return !each->covers(destination); });
+  std::ranges::stable_sort(found, {}, [](const InetSocket* each) {
+    return std::tuple(!each->local_.is_any(), each->state_ == State::kConnected,
+                      each->family() == AF_INET);
+  });
+  std::ranges::reverse(found);
+  return found;
 }
 
 bool InetSocket::covers(const InetAddress& destination) const {
@@ -150,12 +164,12 @@ Result InetSocket::ask_name_server(const InetAddress& server, Bytes message) {
 
 void InetSocket::save(Writer& writer) const {
   LocalSocket::save(writer);
-  writer(local_, remote_, holds_port_);
+  writer(local_, remote_, bound_to_, holds_port_);
 }
 
 void InetSocket::load(Reader& reader) {
   LocalSocket::load(reader);
-  reader(local_, remote_, holds_port_);
+  reader(local_, remote_, bound_to_, holds_port_);
 }
 
 }  // namespace understudy::runtime

@@ -25,6 +25,8 @@ class InetSocket : public LocalSocket {
   bool covers(const InetAddress& destination) const;
   // The sockets of one type that hold a port, oldest first.
   static std::vector<InetSocket*> holders_of(int type, uint16_t port, size_t most = SIZE_MAX);
+  // Those that cover a destination, in the order in which Linux would choose among them.
+  static std::vector<InetSocket*> candidates_for(int type, const InetAddress& destination);
   bool conflicts() const;
   // Takes an unused port unless it has one. It shuns those that `peer` may still remember.
   Result ensure_port(const InetAddress& peer = {});
@@ -41,6 +43,7 @@ class InetSocket : public LocalSocket {
 
   InetAddress local_ = InetAddress::any(family());
   InetAddress remote_;
+  IpAddress bound_to_ = local_.address;  // What to go back to on disconnecting.
 
  private:
   void take_port();

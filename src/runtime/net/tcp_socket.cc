@@ -122,7 +122,7 @@ Result TcpSocket::dial(const InetAddress& destination) {
   if (local_.is_loopback()) return -EINVAL;
   if (!covers({destination.source_for_destination(), 0})) return -ENETUNREACH;
   checked(address_to(destination));
-  if (!network.streams.is_free({local_, remote_})) return -EADDRNOTAVAIL;
+  if (!network.streams.may_dial({local_, remote_})) return -EADDRNOTAVAIL;
   network.dial({local_, remote_}, *this, options_.number(SOL_TCP, TCP_USER_TIMEOUT));
   take_error();
   dial_ = Dial::kUnderWay;
@@ -154,14 +154,14 @@ void TcpSocket::forget_dial() {
   dial_ = Dial::kNone;
   state_ = State::kIdle;
   outbound_ = nullptr;
+  local_.address = bound_to_;
   input_ended_ = output_ended_ = false;
 }
 
 TcpSocket* TcpSocket::find_listener(const InetAddress& destination) const {
-  if (!destination.is_local()) return nullptr;
-  for (InetSocket* const holder : holders_of(SOCK_STREAM, destination.port)) {
+  for (InetSocket* const holder : candidates_for(SOCK_STREAM, destination)) {
     auto* const socket = static_cast<TcpSocket*>(holder);
-    if (socket->state_ == State::kListening && socket->covers(destination)) return socket;
+    if (socket->state_ == State::kListening) return socket;
   }
   return nullptr;
 }

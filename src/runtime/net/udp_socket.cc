@@ -15,7 +15,6 @@ UdpSocket::~UdpSocket() {
 
 Result UdpSocket::bind(Thread& thread, ByteView name) {
   checked(InetSocket::bind(thread, name));
-  bound_to_ = local_;
   if (InetAddress::parse(family(), name).port != 0 && !local_.is_loopback()) {
     notice("not supported: clients cannot reach UDP port {}; only TCP is served", local_.port);
   }
@@ -36,7 +35,7 @@ Result UdpSocket::match_families(const InetAddress& source, const InetAddress& d
 // Connecting sends nothing. Resolvers do it to learn which source address a destination would get.
 Result UdpSocket::connect(Thread&, ByteView name) {
   state_ = State::kIdle;
-  local_.address = bound_to_.address;
+  local_.address = bound_to_;
   if (family_of(name) == AF_UNSPEC) return 0;
   const InetAddress destination = destination_in(name);
   if (!destination.has_route() && !destination.is_local() && !is_name_server(destination)) {
@@ -59,7 +58,7 @@ Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
   checked(ensure_port());
 
   InetAddress source = local_;
-  if (destination.is_v4() && !source.is_v4()) source.address = bound_to_.address;
+  if (destination.is_v4() && !source.is_v4()) source.address = bound_to_;
   checked(match_families(source, destination));
   if (source.is_any()) source.address = destination.source_for_destination();
   Bytes datagram;
@@ -72,6 +71,8 @@ Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
     // As on Linux, one that finds the way out full is lost without an error.
     if (!network.streams.send_datagram({source, destination}, std::move(datagram))) {
       notice("the server sends UDP faster than it can leave, or to too many peers: some is lost");
+    } else {
+      written_to_.insert(destination);
     }
   } else if (is_name_server(destination)) {
     const Result asked = ask_name_server(destination, std::move(datagram));
@@ -83,11 +84,12 @@ Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
 }
 
 UdpSocket* UdpSocket::find_receiver(const InetAddress& source, const InetAddress& destination) {
-  if (!destination.is_local()) return nullptr;
-  for (InetSocket* const holder : holders_of(SOCK_DGRAM, destination.port)) {
+  for (InetSocket* const holder : candidates_for(SOCK_DGRAM, destination)) {
     auto* const socket = static_cast<UdpSocket*>(holder);
-    const bool hears = socket->state_ != State::kConnected || socket->remote_ == source;
-    if (hears && socket->covers(destination)) return socket;
+    const bool hears = socket->state_ == State::kConnected
+                           ? socket->remote_ == source
+                           : source.is_local() || socket->written_to_.contains(source);
+    if (hears) return socket;
   }
   return nullptr;
 }

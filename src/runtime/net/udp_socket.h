@@ -1,6 +1,8 @@
 // UDP, which reaches the server's own sockets, name servers and what `outbound` lists.
 #pragma once
 
+#include <set>
+
 #include "runtime/net/inet_socket.h"
 #include "tcp/streams.h"
 
@@ -20,7 +22,7 @@ class UdpSocket : public Saved<UdpSocket, InetSocket> {
   Result connect(Thread& thread, ByteView name) override;
   void take_dns_reply(const InetAddress& server, ByteView reply) override;
 
-  void fields(auto& archive) { archive(bound_to_); }
+  void fields(auto& archive) { archive(written_to_); }
 
  private:
   Result send(Thread& thread, Buffers& from, Envelope& envelope) override;
@@ -29,7 +31,7 @@ class UdpSocket : public Saved<UdpSocket, InetSocket> {
   static UdpSocket* find_receiver(const InetAddress& source, const InetAddress& destination);
   void arrive(const InetAddress& source, Bytes datagram);
 
-  InetAddress bound_to_ = local_;  // What to go back to on disconnecting.
+  std::set<IpEndpoint> written_to_;  // Outside the server.
 };
 
 }  // namespace understudy::runtime

@@ -1,11 +1,16 @@
 # A peer that is dialled across a stall takes the stall for its round trip
 
-Status: open
+Status: fixed
 
 **Found by** a model tester, first as a wait of 17.8 s in a random load at 2% loss. After stalls of 2.5 to 8 s, about 10 of 60 connections that were being opened later waited 5 to 17 s for one lost packet of the peer's.
 
 **Cause,** from the code and those times. The handshake's last ACK echoes a SYN-ACK from before the stall, and that is the peer's first sample. [It must echo a SYN-ACK](dial-across-a-stall-was-never-accepted.md).
 
-**To try.** After a stall, send the SYN again to draw a fresh SYN-ACK, and echo that one.
+**Fix.** A repeated SYN-ACK renews the echo. Once the peer has answered the stall's probe, the echo is zero, which Linux accepts and does not time.
+A peer that used a SYN cookie needs its echo back, but answers no probe. One that ignores a zero repeats its SYN-ACK.
 
-**Test.** `Outbound.APeerIsNotEchoedATimestampFromBeforeAStall`, an expected failure.
+**Not chosen.** Sending the SYN again. A peer that used a cookie would begin another handshake, with other numbers.
+
+**Tests.** `Outbound.APeerIsNotEchoedATimestampFromBeforeAStall`, `Outbound.OnlyASynAckIsEchoedUntilThePeerShowsThatItHasAccepted`.
+
+**Cost.** None.

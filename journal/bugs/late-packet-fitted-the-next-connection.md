@@ -29,7 +29,7 @@ whose origin is its own, from the last 70 minutes. Every acknowledgment must fit
 
 A logged secret and clock would survive a power loss too, but change the log, and still lose to a fast connection.
 
-**What remains.** The slots are not stored, and last about 13 s at 5,000 connections a second. A backup's [lacked the very last output](new-primary-began-just-short-of-the-last-end.md).
+**What remains.** [The latest ends are stored](ends-were-in-no-checkpoint.md). The slots last about 13 s at 5,000 connections a second. A backup's [lacked the very last output](new-primary-began-just-short-of-the-last-end.md).
 Beyond that we are as Linux, or, on another primary, as Linux after a boot: the acknowledgment fits by chance, once in 500 with full windows of 4 MiB.
 
 **Why the old case could not set up.** It needs the client's next connection to start below the last one's end. Under Linux 7.3 the lab's client

@@ -37,7 +37,7 @@ bool differs_much(const Path& a, const Path& b) {
 }
 
 bool is_later_copy(const Segment& syn, const Handshake& first) {
-  return syn.opens() && syn.sequence == first.peer_isn && syn.timestamps && first.timestamp &&
+  return syn.has(kSyn) && syn.sequence == first.peer_isn && syn.timestamps && first.timestamp &&
          precedes(*first.timestamp, syn.timestamps->value);
 }
 
@@ -61,6 +61,8 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
       share_(record, floor(), now),
       receiver_(record),
       sender_(record, inherited, now) {
+  const auto& detours = context_.commons.detours.value;
+  if (detours.contains(record.id)) context_.detours[record.id].take(detours.at(record.id));
   // Until all connections have been taken over, it is not known how much is lent.
   receiver_.grant(floor(), context_.events, now);
   hold_share();
@@ -108,11 +110,15 @@ bool Connection::may_predate(const Segment& segment, Delivery delivery) const {
   if (record_.id <= delivery.horizon) return false;
   const bool is_ageless = delivery.redelivered && delivery.horizon == 0;
   if (delivery.route == route_ && (is_ageless || !delivery.redelivered)) return false;
-  if (is_ageless && record_.input.next() >= kBeforeAnyWrap) return true;
   if (!opened || !segment.timestamps) return true;
+  const auto& landmarks = context_.commons.landmarks.value;
+  const event::Landmark since = is_ageless && landmarks.contains(record_.id)
+                                    ? landmarks.at(record_.id)
+                                    : event::Landmark{0, *opened};
+  if (is_ageless && record_.input.next() >= since.at + kBeforeAnyWrap) return true;
   // Behind a NAT, the last connection's clock may be any. But each has its own origin on ours.
   if (context_.clock.value(record_.handshake) - segment.timestamps->echo > kOldestEcho) return true;
-  return delivery.redelivered ? !precedes(*opened, segment.timestamps->value)
+  return delivery.redelivered ? !precedes(since.timestamp, segment.timestamps->value)
                               : precedes(segment.timestamps->value, *opened);
 }
 
@@ -164,6 +170,7 @@ void Connection::note_answer(const Segment& segment, Instant now) {
   Detour* other = detour();
   if (other == nullptr) return;
   if (segment.length() == 0 && other->note_answer(now)) {
+    context_.events.add_hint(record_.id, event::Detoured{other->route()}, now);
     sender_.on_new_route(now);
     receiver_.owe_acknowledgment();
   }
@@ -182,8 +189,15 @@ void Connection::note_resending(const Segment& segment, Claimed at) {
   }
 }
 
+void Connection::leave_detour(Instant now) {
+  Detour* other = detour();
+  if (other == nullptr) return;
+  if (other->route()) context_.events.add_hint(record_.id, event::Detoured{}, now);
+  other->leave();
+}
+
 void Connection::on_sought(std::span<const Route> probed, Instant now) {
-  if (Detour* other = detour()) other->leave();
+  leave_detour(now);
   // The client's own route may well have carried a keepalive, or a stall's probe.
   if (established_ && !probed.empty() && prompts_ == 0 && !prompt_due_ &&
       !receiver_.stall_probe().unanswered()) {
@@ -224,6 +238,10 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   if (segment.has(kUrg)) receiver_.note_urgent(segment, at, context_.events, now);
   if (segment.length() > 0) receiver_.take(segment, at, redelivered, context_.events, now);
   if (segment.has(kFin)) hold_share();
+  if (segment.timestamps && at >= 0 && at % kGiB + segment.length() >= kGiB) {
+    context_.events.add_hint(record_.id, event::Landmark{Offset(at), segment.timestamps->value},
+                             now);
+  }
   // Side by side, two events make each replica load the connection's memory only once.
   if (context_.events.size() > logged_before) log_progress();
   check_finished(now);
@@ -235,7 +253,8 @@ bool Connection::receive_unacceptable(const Segment& segment, Claimed at, Route 
                                       bool redelivered, Instant now) {
   const bool near = receiver_.acceptable(at, segment.length() + kLargestBuffer);
   if (near) note_path(redelivered ? route_ : route, now);
-  if (!established_ && is_later_copy(segment, record_.handshake)) {
+  if ((!established_ || receiver_.handshake_is_unconfirmed()) &&
+      is_later_copy(segment, record_.handshake)) {
     receiver_.note_timestamp(segment, at, now);
   }
   if (!near || !established_ || segment.has(kSyn)) return challenge(now);
@@ -254,6 +273,7 @@ bool Connection::receive_unacceptable(const Segment& segment, Claimed at, Route 
 
 void Connection::note_path(Route route, Instant now) {
   if (std::exchange(route_, route) != route) {
+    leave_detour(now);
     context_.detours.erase(record_.id);
     sender_.on_new_route(now);
     excused_ = context_.excused_on(route_);

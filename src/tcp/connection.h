@@ -151,6 +151,7 @@ class Connection : public TimerWheel::Timer,
   bool is_repeat(const Segment& segment, Claimed at) const;
   Detour* detour() const;
   void note_resending(const Segment& segment, Claimed at);
+  void leave_detour(Instant now);
   void note_answer(const Segment& segment, Instant now);
   void receive_acceptable(const Segment& segment, Claimed at, Route route, bool redelivered,
                           Instant now);

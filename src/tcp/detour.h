@@ -38,8 +38,12 @@ class Detour {
   // Returns whether the detour begins.
   bool note_answer(Instant now) {
     if (now >= std::exchange(proposed_until_, Instant::min())) return false;
-    ++tries_[route_];
-    return is_taken_ = true;
+    take(route_);
+    return true;
+  }
+  void take(Route route) {
+    ++tries_[route_ = route];
+    is_taken_ = true;
   }
   void leave() {
     is_taken_ = false;

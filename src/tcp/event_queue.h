@@ -18,6 +18,11 @@ class EventQueue {
     Writer{latest_, nullptr, version_}(event);
     hasten(due);
   }
+  // For what only helps the next leader. An earlier runtime's group does without.
+  template <class Hint>
+  void add_hint(StreamId id, const Hint& hint, Instant now) {
+    if (version_ >= Hint::kSince) add({id, hint}, now + kLongestDelay);
+  }
   void add_data(StreamId id, event::Data data, Instant due);
   void hasten(Instant due) { due_ = std::min(due_, due); }
 

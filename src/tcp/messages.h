@@ -133,6 +133,19 @@ struct DatagramsSent {
   uint64_t serial = 0;
 };
 
+// Output now goes this way, or else by the path's route again.
+struct Detoured {
+  static constexpr uint32_t kSince = 6;
+  std::optional<Route> route;
+};
+
+// The client's clock as it sent that byte. There is one for each GiB, so wraps can be told apart.
+struct Landmark {
+  static constexpr uint32_t kSince = 6;
+  Offset at = 0;
+  uint32_t timestamp = 0;
+};
+
 }  // namespace event
 
 struct Event {
@@ -140,7 +153,7 @@ struct Event {
   std::variant<event::Opened, event::Established, event::Data, event::Fin, event::Acknowledged,
                event::Granted, Path, event::Ended, event::Ceiling, event::Barrier, event::Urgent,
                event::Connected, event::DialFailed, event::Datagram, event::DatagramFailed,
-               event::DatagramsSent>
+               event::DatagramsSent, event::Detoured, event::Landmark>
       what;
 
   // Whether it is a connection's first.

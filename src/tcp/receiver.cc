@@ -87,6 +87,8 @@ void Receiver::note_answer(const Segment& segment, bool is_as_good, Instant now)
   if (!stall_probe_.unanswered()) return;
   if (!is_as_good && !(stall_probe_.asked() && segment.length() == 0)) return;
   stall_probe_.on_answer(logged_.next());
+  // A peer that answers relies on no SYN cookie, so it needs no echo, and times none of zero.
+  if (handshake_is_unconfirmed()) timestamp_.reset();
   echo(segment, now);
 }
 

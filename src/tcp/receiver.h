@@ -34,7 +34,7 @@ class Receiver {
     return !fin_logged() && at > claimed(logged_.next());
   }
   // Whether a peer that we dialled may still lack the handshake's last segment. Linux takes that
-  // only if it echoes a SYN-ACK.
+  // only if it echoes a SYN-ACK, or nothing.
   bool handshake_is_unconfirmed() const;
   // A keepalive, or a probe of a shut window.
   bool is_probe(const Segment& segment, Claimed at) const;

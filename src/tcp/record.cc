@@ -2,6 +2,7 @@
 #include "tcp/record.h"
 
 #include "base/overloaded.h"
+#include "tcp/sequence.h"
 
 namespace understudy::tcp {
 namespace {
@@ -9,6 +10,15 @@ namespace {
 constexpr size_t kDatagramOverhead = 128;
 
 }  // namespace
+
+uint32_t Record::last_number(Ending how) const {
+  // Some leader may have sent more than this copy of the server has: it may lag, or have been set
+  // back by a forced restart. Only a close that the client agreed with rules that out.
+  const bool is_known =
+      how == Ending::kClosed && closer != Closer::kNotYet && acknowledged <= output_end();
+  const Offset end = is_known ? output_end() : acknowledged + kFarthestAhead;
+  return to_wire(handshake.local_isn, end);
+}
 
 void Record::apply(const Event& event) {
   std::visit(Overloaded{
@@ -103,6 +113,15 @@ void Commons::apply(const Event& event) {
                  [&](const event::DatagramsSent& sent) { datagrams.note_sent(sent.serial); },
                  [&](const event::Ceiling& ceiling) { timestamp_ceiling = ceiling.milliseconds; },
                  [&](const event::Barrier& barrier) { last_barrier = barrier.serial; },
+                 [&](const event::Detoured& detoured) {
+                   detours.value.erase(event.id);
+                   if (detoured.route) detours.value[event.id] = *detoured.route;
+                 },
+                 [&](const event::Landmark& landmark) { landmarks.value[event.id] = landmark; },
+                 [&](const event::Ended&) {
+                   detours.value.erase(event.id);
+                   landmarks.value.erase(event.id);
+                 },
                  [](const auto&) {},
              },
              event.what);

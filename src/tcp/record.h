@@ -43,6 +43,8 @@ struct Record {
   // The end of the output so far, with our FIN.
   Offset output_end() const { return output.back() + (closer == Closer::kNotYet ? 0 : 1); }
   bool delivered() const { return closer != Closer::kNotYet && acknowledged == output_end(); }
+  // No leader has sent a later sequence number.
+  uint32_t last_number(Ending how) const;
   // As on Linux, a dial may take its ports if timestamps can tell the two apart.
   bool gives_way() const {
     return handshake.timestamp && delivered() && !aborted && (released || input.complete());
@@ -75,6 +77,11 @@ struct Commons {
   Since<6, Floors> floors;
   std::map<Flow, action::Dial> dials;
   Datagrams datagrams;
+  // Few connections have either, so they take no room in a Record.
+  Since<6, std::map<StreamId, Route>> detours;
+  Since<6, std::map<StreamId, event::Landmark>> landmarks;
+  // Where the latest connections stopped. Only Streams keeps them, for a Stack to start from.
+  Since<6, std::deque<std::pair<Flow, uint32_t>>> ends;
 
   PortState port_state(Port port) const;
 

@@ -27,6 +27,7 @@ constexpr size_t kFullAcceptQueue = 16384;
 // Each of them may hold a buffer of input. A port may have this many even if memory is short.
 constexpr size_t kShortAcceptQueue = 64;
 
+constexpr size_t kMostEnds = 16384;
 constexpr size_t kMostUnsentDatagrams = 8 * kMiB;
 constexpr size_t kMostDatagramFlows = 65536;
 
@@ -379,6 +380,9 @@ struct Streams::State final : Turns::Accounts {
 
   void on_ended(Stream& stream, Ending how) {
     Record& record = stream.record;
+    auto& ends = commons.ends.value;
+    if (record.established) ends.emplace_back(record.handshake.flow(), record.last_number(how));
+    if (ends.size() > kMostEnds) ends.pop_front();
     output_held -= record.output.span();
     record.output.drop_before(record.output.back());
     stream.ended = true;
@@ -569,7 +573,7 @@ bool Streams::may_dial(const Flow& flow) const {
 
 bool Streams::has_outbound_from(const IpEndpoint& local) const {
   const auto first = state_->outbound.lower_bound({local, {}});
-  return first != state_->outbound.end() && first->local == local;
+  return first != state_->outbound.end() && first->first.local == local;
 }
 
 void Streams::hang_up(const Flow& flow) {

@@ -19,6 +19,9 @@ Table::Table(Reader description, uint64_t seed)
       known_(seed, kAddressesRecalled),
       numbers_(seed) {
   if (!description.empty()) description(commons_);
+  for (const auto& [flow, number] : std::exchange(commons_.ends.value, {})) {
+    numbers_.note_end(word_of(flow_key(flow)), number);
+  }
   while (!description.empty()) {
     auto row = std::make_unique<Row>();
     description(row->record);
@@ -80,12 +83,7 @@ void Table::tally(const Record& record, int step) {
 
 void Table::note_end(const Record& record, Ending how) {
   if (!record.established) return;
-  // Some leader may have sent more than this copy of the server has: it may lag, or have been set
-  // back by a forced restart. Only a close that the client agreed with rules that out.
-  const bool is_known = how == Ending::kClosed && record.closer != Closer::kNotYet &&
-                        record.acknowledged <= record.output_end();
-  const Offset end = is_known ? record.output_end() : record.acknowledged + kFarthestAhead;
-  numbers_.note_end(word_of(flow_key(record.handshake)), to_wire(record.handshake.local_isn, end));
+  numbers_.note_end(word_of(flow_key(record.handshake)), record.last_number(how));
 }
 
 // All that one entry ends are kept, however many.

@@ -121,6 +121,28 @@ TEST_F(Held, AGatewayThatHadHeardNothingIsBelievedOnItsOwnConnections) {
   EXPECT_EQ(read(), "held");
 }
 
+TEST_F(Held, TimestampsTellInputFromThatOfAnEarlierWrap) {
+  syn.timestamps = {100};
+  connect();
+  Line line{.data = filler(60'000), .timestamps = Timestamps{100, own_timestamp()}};
+  for (; line.at < claimed(2 * kGiB + kMiB); line.at += std::ssize(line.data)) {
+    ++line.timestamps->value;
+    exchange(line);
+    ASSERT_EQ(streams.discard(id, SIZE_MAX), line.data.size());
+  }
+  fail_over();
+  fail_over();
+  for (const uint32_t time : {101U, line.timestamps->value}) {
+    exchange({.at = line.at,
+              .data = time == 101 ? "old" : "new",
+              .timestamps = Timestamps{time, line.timestamps->echo},
+              .route = 1,
+              .redelivered = true,
+              .horizon = 0});
+  }
+  EXPECT_EQ(read(), "new");
+}
+
 TEST_F(Held, AnAcknowledgmentFromAnEarlierWrapDropsNoOutput) {
   syn.window_scale = 14;
   syn.mss = 1460;
@@ -201,6 +223,19 @@ TEST_F(Late, ANewLeaderStartsBeyondTheLastConnectionToo) {
     EXPECT_TRUE(precedes(last, server_isn));
     exchange({.flags = kRst});
     ++syn.source.port;
+  }
+}
+
+TEST_F(Late, SoDoesOneThatKnowsOfItOnlyFromACheckpoint) {
+  for (int i = 0; i < 20; ++i, ++syn.source.port) {
+    connect();
+    const uint32_t last = download(3, 1ms);
+    exchange({.flags = kRst});
+    fail_over();
+    fail_over();
+    connect();
+    EXPECT_TRUE(precedes(last, server_isn));
+    exchange({.flags = kRst});
   }
 }
 

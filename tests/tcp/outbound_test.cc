@@ -1,6 +1,4 @@
 // The connections and datagrams that the server itself begins.
-#include <gtest/gtest-spi.h>
-
 #include "tests/tcp/story.h"
 
 namespace understudy::tcp {
@@ -108,7 +106,7 @@ TEST_F(Outbound, TheAnswerIsAcknowledgedOnlyOnceCommitted) {
   EXPECT_EQ(stack().counters().outbound, 1);
 }
 
-// Linux finishes a handshake only with a segment that echoes a SYN-ACK.
+// Linux finishes a handshake only with a segment that echoes a SYN-ACK, or nothing.
 TEST_F(Outbound, OnlyASynAckIsEchoedUntilThePeerShowsThatItHasAccepted) {
   dial_and_connect();
   const auto echo = [this] { return heard.at(0).timestamps.value().echo; };
@@ -119,23 +117,26 @@ TEST_F(Outbound, OnlyASynAckIsEchoedUntilThePeerShowsThatItHasAccepted) {
   stall();
   ASSERT_EQ(hear(), "probe ack 0");
   EXPECT_EQ(exchange({.timestamps = Timestamps{44242}}), "ack 0");
-  EXPECT_EQ(echo(), 4242);
+  EXPECT_EQ(echo(), 0) << "the first SYN-ACK's would be timed";
+  syn.timestamps = {45000};
+  receive(syn);
+  EXPECT_EQ(hear(), "ack 0");
+  EXPECT_EQ(echo(), 45000);
 
   stall();
-  while (after(261ms) == "probe ack 0") EXPECT_EQ(echo(), 4242);
-  EXPECT_EQ(echo(), 4242);
+  while (after(261ms) == "probe ack 0") EXPECT_EQ(echo(), 45000);
+  EXPECT_EQ(echo(), 45000);
   exchange({.data = filler(3000), .timestamps = Timestamps{50000}});
   EXPECT_EQ(echo(), 50000);
 }
 
-// An expected failure: journal/bugs/dialled-peer-takes-a-stall-for-a-round-trip.md
 TEST_F(Outbound, APeerIsNotEchoedATimestampFromBeforeAStall) {
   dial_and_connect();
   now += 7s;
   syn.timestamps = {4242 + 7000};
   receive(syn);
   ASSERT_EQ(hear(), "ack 0");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(heard[0].timestamps.value().echo, 4242), "echo");
+  EXPECT_EQ(heard[0].timestamps.value().echo, 4242 + 7000);
 }
 
 TEST_F(Outbound, ARepeatedSynAckIsAlsoAnsweredThroughOtherGateways) {

@@ -284,5 +284,17 @@ TEST_F(Paths, NoResetIsRepeatedIntoTheNextConnection) {
   EXPECT_EQ(after(1min), "");
 }
 
+TEST_F(Paths, ADetourOutlastsItsLeaderUntilTheClientMoves) {
+  say_hello_and_resend_twice();
+  exchange({});
+  for (const Old old : {Old::kRestarts, Old::kFollows}) {
+    fail_over(old);
+    EXPECT_EQ(settle_and_hear(1), "0..5 ack 0");
+  }
+  exchange({.route = 2});
+  fail_over();
+  EXPECT_EQ(settle_and_hear(2), "0..5 ack 0");
+}
+
 }  // namespace
 }  // namespace understudy::tcp

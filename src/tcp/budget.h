@@ -51,6 +51,7 @@ struct Budget {
   // Both are beyond the floors.
   size_t output() const { return std::min(memory / 4, kLargestBudget); }
   size_t input() const { return std::min(memory / 16, kLargestBudget); }
+  size_t seats() const { return std::max<size_t>(memory / 32 / kFullFloor, 1); }
   size_t pool_of_floors() const { return std::max(memory / 32, kFullFloor); }
   // It is reached only after the limit has fallen.
   size_t most_held() const { return memory / 2; }

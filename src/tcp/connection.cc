@@ -64,7 +64,7 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
   const auto& detours = context_.commons.detours.value;
   if (detours.contains(record.id)) context_.detours[record.id].take(detours.at(record.id));
   // Until all connections have been taken over, it is not known how much is lent.
-  receiver_.grant(floor(), context_.events, now);
+  receiver_.grant(least_buffer(), context_.events, now);
   hold_share();
   check_finished(now);
 }
@@ -373,6 +373,7 @@ void Connection::check_finished(Instant now) {
 bool Connection::on_committed(const Event& event, Instant now) {
   if (const auto* data = std::get_if<event::Data>(&event.what)) {
     receiver_.on_data_committed({data->at, data->at + data->bytes.size()}, sender_.mss(), now);
+    if (record_.reader_waits.value) grant(now);
   } else if (std::holds_alternative<event::Fin>(event.what) ||
              std::holds_alternative<event::Connected>(event.what)) {
     receiver_.owe_acknowledgment();
@@ -394,10 +395,16 @@ void Connection::on_action(const Action& action, Instant now) {
   check_finished(now);
 }
 
+// A waiting reader's window stays one floor ahead, so nothing borrowed outlasts its message.
+size_t Connection::least_buffer() const {
+  const size_t unread = record_.reader_waits.value ? record_.input.next() - record_.consumed : 0;
+  return std::min(floor() + unread, kFullFloor);
+}
+
 void Connection::grant(Instant now) {
   const size_t buffer =
       share_.buffer_after(record_, floor(), context_.commons.input_budget, context_.lent, now);
-  receiver_.grant(buffer, context_.events, now);
+  receiver_.grant(std::max(buffer, least_buffer()), context_.events, now);
   hold_share();
 }
 

@@ -102,8 +102,6 @@ class Connection : public TimerWheel::Timer,
   // Returns false if the event tells the control block nothing.
   bool on_committed(const Event& event, Instant now);
   void on_action(const Action& action, Instant now);
-  // Moves the window's edge as far as the server's reading and the budget allow.
-  void grant(Instant now);
   void on_caught_up(Instant now) { sender_.on_caught_up(now); }
   // The client has long been kept waiting, and what it sent meanwhile may be yet to come.
   void on_stall(Instant now);
@@ -142,6 +140,8 @@ class Connection : public TimerWheel::Timer,
   Segment header() const;
   void note_path(Route route, Instant now);
   void take_excuses(Instant now);
+  void grant(Instant now);
+  size_t least_buffer() const;
   size_t floor() const { return std::max(record_.handshake.floor(), context_.floor); }
   void hold_share() {
     share_.hold(receiver_.farthest() - record_.consumed, floor(), context_.lent);

@@ -18,7 +18,7 @@ class EventQueue {
     Writer{latest_, nullptr, version_}(event);
     hasten(due);
   }
-  // For what only helps the next leader. An earlier runtime's group does without.
+  // For what an earlier runtime's group can do without.
   template <class Hint>
   void add_hint(StreamId id, const Hint& hint, Instant now) {
     if (version_ >= Hint::kSince) add({id, hint}, now + kLongestDelay);

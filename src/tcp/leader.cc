@@ -70,12 +70,10 @@ void Leader::inherit(Instant now) {
       emit([&row = row](Table::Row*& next) { next = row.get(); });
   };
   std::vector<std::pair<Instant, StreamId>> quiet;
-  std::vector<StreamId> awaited;
   share_floors_among(table_.rows().size() - table_.in_time_wait());
   in_stages<Table::Row*>(list_all, prefetch<Table::Row>, [&](Table::Row* row) {
     const StreamId id = row->record.id;
     Connection& connection = adopt(*row, true, now);
-    if (row->record.reader_waits.value) awaited.push_back(id);
     if (!row->record.established && table_.half_open() >= Admission::kCrowded) {
       unannounced_.push_back(id);
     } else if (row->active_at + kQuiet < table_.active_at()) {
@@ -85,9 +83,6 @@ void Leader::inherit(Instant now) {
     }
     settle(connection, now);
   });
-  for (const StreamId id : awaited) {
-    if (Connection* connection = find(id)) connection->grant(now);
-  }
   std::ranges::sort(quiet);
   for (const auto& [active_at, id] : quiet) unannounced_.push_front(id);
 }
@@ -296,11 +291,16 @@ void Leader::share_floors_among(size_t connections) {
 bool Leader::make_room_for_one(Instant now) {
   const Floors& floors = context_.commons.floors.value;
   Pool& orphans = pool(Kind::kOrphan);
-  while (!floors.admit_one_beside(holders() - flows_.opening() - pool(Kind::kHalfOpen).size)) {
-    if (orphans.size == 0 || !orphans.members.front().has_said_all()) return false;
+  for (;;) {
+    const size_t open = holders() - flows_.opening() - pool(Kind::kHalfOpen).size;
+    if (floors.admit_one_beside(open)) return true;
+    if (orphans.size == 0 || !orphans.members.front().has_said_all()) {
+      if (!std::exchange(was_crowded_, true))
+        context_.events.add_hint(0, event::Crowded{open}, now);
+      return false;
+    }
     give_up(orphans.members.front(), now);
   }
-  return true;
 }
 
 // Until this leader has caught up, it cannot tell which dials the last one saw to their end.

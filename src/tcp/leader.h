@@ -99,6 +99,7 @@ class Leader {
   size_t to_log_size_ = 0;
   Flows flows_;
   StreamId last_id_;
+  bool was_crowded_ = false;
 
   std::deque<Held> held_;
   size_t strays_ = 0;  // That have drawn a reset.

@@ -146,6 +146,12 @@ struct Landmark {
   uint32_t timestamp = 0;
 };
 
+// Clients are being kept out, since the floors admit no more.
+struct Crowded {
+  static constexpr uint32_t kSince = 6;
+  size_t connections = 0;
+};
+
 }  // namespace event
 
 struct Event {
@@ -153,7 +159,7 @@ struct Event {
   std::variant<event::Opened, event::Established, event::Data, event::Fin, event::Acknowledged,
                event::Granted, Path, event::Ended, event::Ceiling, event::Barrier, event::Urgent,
                event::Connected, event::DialFailed, event::Datagram, event::DatagramFailed,
-               event::DatagramsSent, event::Detoured, event::Landmark>
+               event::DatagramsSent, event::Detoured, event::Landmark, event::Crowded>
       what;
 
   // Whether it is a connection's first.
@@ -184,7 +190,7 @@ struct LargeOutput {
 // Reported in steps, not for each read.
 struct Consumed {
   Offset next = 0;
-  Since<6, bool> waits;  // The server may read no more until more has come than its floor holds.
+  Since<6, bool> waits;  // The server waits for more than its floor holds, and has a seat for it.
 };
 
 struct Shutdown {

@@ -9,6 +9,7 @@
 #include "base/overloaded.h"
 #include "tcp/initial_numbers.h"
 #include "tcp/record.h"
+#include "tcp/seats.h"
 #include "tcp/turns.h"
 
 namespace understudy::tcp {
@@ -78,6 +79,13 @@ struct Stream {
     return has_mark() && !record.input.first_gap_in({mark, mark + 1});
   }
 
+  // Whether only a small floor keeps more input out.
+  bool is_cramped() const {
+    return !ended && !record.input.complete() && record.handshake.floor() < kFullFloor &&
+           input.span() > 0 && input.span() < kFullFloor - kLeastFloor / 2 &&
+           record.edge < record.input.next() + kLeastFloor / 2;
+  }
+
   // What one read may return.
   Range readable() const {
     Range range{input.front(), revealed()};
@@ -115,6 +123,7 @@ ByteView StreamHandle::memory() const {
 struct Streams::State final : Turns::Accounts {
   Commons commons;
   Turns turns{*this};
+  Seats seats;
   boost::unordered_flat_map<StreamId, std::unique_ptr<Stream>> streams;
   std::map<Port, std::deque<StreamId>> accept_queues;
   std::map<Flow, StreamId> outbound;  // Of the connections that have not ended.
@@ -174,9 +183,13 @@ struct Streams::State final : Turns::Accounts {
 
   size_t output_buffer(const Stream& stream) const {
     const Record& record = stream.record;
-    if (output_held > budget.output()) return record.output_floor();
-    return std::min({kFullFloor + record.acknowledged, kLargestBuffer,
-                     std::max(budget.output() / 4, kFullFloor)});
+    constexpr size_t kParts = 8;
+    const size_t others = output_held - record.output.span();
+    const size_t part = (budget.output() - std::min(budget.output(), others)) / kParts;
+    if (part >= kFullOutputFloor)
+      return std::min({part, kFullFloor + record.acknowledged, kLargestBuffer});
+    const size_t floor = commons.floors.value.among(streams.size());
+    return std::clamp(std::max(part, floor), record.output_floor(), kFullOutputFloor);
   }
 
   size_t room(const Stream& stream) const {
@@ -242,21 +255,30 @@ struct Streams::State final : Turns::Accounts {
   }
 
   void consume(Stream& stream, Offset next) {
+    const bool has_read = next > stream.input.front();
     drop_input(stream, next);
     if (next > stream.mark) stream.urgency = Urgency::kNone;
     review(stream);
     const Record& record = stream.record;
-    if (next - record.consumed >= window_step(record.input_buffer())) {
-      act(stream, action::Consumed{next});
+    const bool leaves_seat =
+        record.reader_waits.value && has_read && stream.input.span() <= record.handshake.floor();
+    if (leaves_seat || next - record.consumed >= window_step(record.input_buffer())) {
+      act(stream, action::Consumed{next, {record.reader_waits.value && !leaves_seat}});
     }
+    if (leaves_seat) leave_seat(stream);
   }
 
-  void widen_for_watcher(Stream& stream) {
-    const Record& record = stream.record;
-    if (record.handshake.floor() == kFullFloor || record.reader_waits.value) return;
-    if (stream.input.span() >= window_step(record.input_buffer())) {
-      act(stream, action::Consumed{stream.input.front(), {true}});
-    }
+  void fill_seats() {
+    seats.fill(budget.seats(), [this](StreamId id) {
+      Stream& stream = at(id);
+      if (stream.is_cramped()) act(stream, action::Consumed{stream.input.front(), {true}});
+      return stream.record.reader_waits.value;
+    });
+  }
+
+  void leave_seat(const Stream& stream) {
+    seats.leave(stream.record.id);
+    fill_seats();
   }
 
   void drop_overtaken(Stream& stream) {
@@ -268,6 +290,7 @@ struct Streams::State final : Turns::Accounts {
     drop_input(stream, stream.input.back());
     act(stream, action::Released{reset});
     stream.reveal_all();
+    leave_seat(stream);
     if (stream.ended) streams.erase(StreamId{stream.record.id});
   }
 
@@ -386,6 +409,7 @@ struct Streams::State final : Turns::Accounts {
     output_held -= record.output.span();
     record.output.drop_before(record.output.back());
     stream.ended = true;
+    leave_seat(stream);
     if (record.outbound) outbound.erase(record.handshake.flow());
     input_left_over += stream.input.span();
     stream.error = error_for(how, record);
@@ -398,6 +422,7 @@ struct Streams::State final : Turns::Accounts {
                    [&](const event::Barrier& barrier) {
                      announce({0, action::Passed{barrier.serial}});
                    },
+                   [&](const event::Crowded& crowded) { changes.crowded_at = crowded.connections; },
                    [&](const event::DialFailed& dial) {
                      end_dial({dial.flow, 0, error_for(dial.why)}, dial.isn);
                    },
@@ -451,6 +476,7 @@ const Streams::Changes& Streams::apply(const SharedBytes& events) {
   state_->changes.ports.clear();
   state_->changes.dials.clear();
   state_->changes.datagrams.clear();
+  state_->changes.crowded_at.reset();
   for_each_message<Event>(
       events, [this](StreamId id) { prefetch(state_->find(id)); },
       [&](const Event& event) { state_->apply(event, events); });
@@ -459,6 +485,7 @@ const Streams::Changes& Streams::apply(const SharedBytes& events) {
     if (dial.id != 0) state_->at(dial.id).accepted = true;
   }
   state_->announce_input_budget();
+  state_->fill_seats();
   for (const auto& [port, queue] : state_->accept_queues) state_->open_or_fill(port);
   return state_->changes;
 }
@@ -665,7 +692,9 @@ void Streams::watch(StreamHandle id) {
   Stream& stream = state_->at(id);
   stream.account.is_watched = true;
   state_->review(stream);
-  state_->widen_for_watcher(stream);
+  if (!stream.is_cramped()) return;
+  state_->seats.ask(stream.record.id);
+  state_->fill_seats();
 }
 
 std::optional<Streams::Mark> Streams::mark(StreamHandle id) const {
@@ -753,7 +782,7 @@ std::vector<StreamId> Streams::pieces() const {
 void Streams::save_piece(StreamId id, Writer& archive) const {
   if (id == 0) {
     archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs, state_->turns,
-            state_->streams.size());
+            state_->seats, state_->streams.size());
   } else if (const auto found = state_->streams.find(id); found != state_->streams.end()) {
     archive(*found->second);
   }
@@ -766,7 +795,8 @@ void Streams::fields(Writer& archive) const {
 
 void Streams::fields(Reader& archive) {
   state_ = std::make_unique<State>();
-  archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs, state_->turns);
+  archive(state_->commons, state_->accept_queues, state_->actions, state_->outputs, state_->turns,
+          state_->seats);
   for (auto left = archive.read<size_t>(); left > 0; --left) {
     auto stream = std::make_unique<Stream>();
     archive(*stream);

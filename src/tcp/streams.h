@@ -80,6 +80,7 @@ class Streams {
     std::vector<Port> ports;      // Those with something new to accept.
     std::vector<Dial> dials;
     std::vector<Datagram> datagrams;
+    std::optional<size_t> crowded_at;  // Clients were kept out, beside so many connections.
   };
 
   struct Status {

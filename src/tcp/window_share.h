@@ -28,9 +28,7 @@ class WindowShare {
     const uint16_t read = consumed - std::exchange(consumed_, consumed);
     recent_ = std::min<size_t>(recent_ + read, 2 * kLargestBuffer / kUnit);
     const size_t left = budget - std::min(budget, lent - share_ * kUnit);
-    const size_t wanted =
-        std::max(recent_ * kUnit, record.reader_waits.value ? kFullFloor - floor : 0);
-    return std::min(floor + std::min(wanted, left / kParts), kLargestBuffer);
+    return std::min(floor + std::min(recent_ * kUnit, left / kParts), kLargestBuffer);
   }
 
   // Unread input may come to this much.

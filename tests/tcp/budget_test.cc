@@ -133,7 +133,12 @@ TEST_P(BudgetedAtRandom, WindowsAndHeldBytesFitAndEveryWindowIsHonoured) {
 INSTANTIATE_TEST_SUITE_P(Seeds, BudgetedAtRandom, testing::Range(0, 8));
 
 TEST_F(Budgeted, HandshakesThatAllBeganInTimeDoNotAllFinish) {
+  std::vector<size_t> reports;
+  server = [&](Streams&, const Streams::Changes& changes) {
+    if (changes.crowded_at) reports.push_back(*changes.crowded_at);
+  };
   arrive(3 * kMostClients);
+  EXPECT_THAT(reports, testing::ElementsAre(kMostClients));
   EXPECT_EQ(clients.size(), kMostClients);
   EXPECT_EQ(stack().counters().resets_sent, 0);
 }
@@ -178,18 +183,35 @@ TEST_F(Budgeted, AWindowThatWasReadEmptyAlwaysTakesAWholeSegment) {
   }
 }
 
-TEST_F(Budgeted, AServerThatPeeksUntilAMessageIsWholeGetsIt) {
+// Together the messages are three times the memory.
+TEST_F(Budgeted, AServerThatPeeksUntilEachMessageIsWholeGetsThemAll) {
+  constexpr size_t kMessage = 100'000;
   arrive(kMostClients);
-  for (const bool fails_over : {false, true}) {
-    Client& client = std::next(clients.rbegin(), fails_over ? 1 : 0)->second;
-    fill(client);
+  std::set<StreamId> served;
+  for (int trip = 0; served.size() < kMostClients; ++trip, now += 1ms) {
+    ASSERT_LT(trip, 10'000) << served.size();
+    if (trip % 500 == 7) take_over(Old::kRestarts);
+    for (auto& [port, client] : clients) {
+      client.edge = std::min(client.edge, claimed(kMessage));
+      fill(client);
+    }
     listen();
-    streams.watch(client.id);
-    propose(), commit(), run(), leader_runs(), backup_runs();
-    if (fails_over) take_over(Old::kFollows);
-    for (int i = 0; i < 20; ++i, now += 1ms) listen();
-    EXPECT_GE(client.edge, 60'000);
+    size_t held = 0;
+    for (const auto& [port, client] : clients) {
+      streams.watch(client.id);
+      const size_t unread = streams.status(client.id).unread;
+      held += unread;
+      if (unread == kMessage && streams.discard(client.id, kMessage) > 0) served.insert(client.id);
+    }
+    ASSERT_LT(held, kMemory / 3);
   }
+}
+
+TEST_F(Budgeted, AFewStalledDownloadsLeaveRoomForTheNext) {
+  arrive(80);
+  for (const auto& [port, client] : clients) streams.write(client.id, Bytes(kFullFloor));
+  arrive(500);
+  EXPECT_GT(streams.status(latest().id).room, kLeastFloor);
 }
 
 TEST_F(Budgeted, AFloorRisesOnceTheCrowdHasLeft) {

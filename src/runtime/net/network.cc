@@ -40,6 +40,12 @@ void Network::apply(const SharedBytes& events) {
   for (const tcp::Port port : changes.ports) offer_clients(port);
   for (const auto& dial : changes.dials) dialling.extract(dial.flow).mapped().get()->end_dial(dial);
   for (const auto& datagram : changes.datagrams) UdpSocket::take_from_outside(datagram);
+  if (changes.crowded_at) {
+    notice(
+        "new clients had to wait: the server's {} connections are all that the machines' memory "
+        "allows",
+        *changes.crowded_at);
+  }
   if (may_have_circles) LocalSocket::free_circles();
 }
 

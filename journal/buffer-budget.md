@@ -36,3 +36,5 @@ The limit is half of what the machines have, and a server gets ENOMEM there. It 
 
 **Cost.** None while a limit of 4 GiB or more has 4 MiB for each connection. Beyond that, a new client's first large write takes up to five more round trips.
 Under a smaller limit, input's budget is a quarter of what it was: one upload gets at most M/512 in a round trip. A limit of 512 MiB now admits 16,384 connections.
+Idle clients keep the windows that they last had, so a crowd of them leaves little to borrow. A model tester had 3,000 store 300 kB each. One more, 30 ms away, then took 12 s
+to store 2 MB on machines of 2 GiB, and 1.8 s on 16 GiB. With every floor at 128 KiB it had taken 0.8 s.

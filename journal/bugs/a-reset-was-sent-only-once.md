@@ -13,6 +13,8 @@ A client that only listens, such as a subscriber, stayed ESTABLISHED.
 other gateways too, and a probe follows it. A client that knows answers the probe with a reset, which is the acknowledgment that TCP lacks.
 An abort is now logged as `kAbandoned`, since a backup whose server lags cannot otherwise tell it from the client's own reset. Runtimes treat the two alike.
 
+**A first try** dropped entries after two minutes. A model tester kept a client's only gateway away for longer. Now the primary logs that a client has been told.
+
 **What is left.** The list is in no checkpoint. So the reset is still lost if it fails to arrive until a later checkpoint, from which all three then restart.
 
 **Tests.** `Paths.AResetIsRepeatedEverywhereUntilTheClientShowsThatItKnows`, `Paths.AResetOutlastsItsLeaderAndAnyOutage`, `Paths.NoResetIsRepeatedIntoTheNextConnection`.

@@ -15,6 +15,7 @@ namespace understudy::tcp {
 
 class Farewells {
  public:
+  static constexpr unsigned kMostTries = 8;  // Over two minutes.
   // Returns false if there is no more need. `tries` is how often that client has been told.
   using Tell = std::function<bool(const Table::Abandoned&, unsigned tries)>;
 
@@ -28,8 +29,11 @@ class Farewells {
     schedule(pending_[flow] = {abandoned, tries}, now);
   }
 
-  void remove(const FlowKey& flow) {
-    if (const auto gone = pending_.extract(flow)) timers_.erase({gone.mapped().due, flow});
+  std::optional<StreamId> remove(const FlowKey& flow) {
+    const auto gone = pending_.extract(flow);
+    if (!gone) return std::nullopt;
+    timers_.erase({gone.mapped().due, flow});
+    return gone.mapped().abandoned.id;
   }
 
   void run_timers(Instant now) {
@@ -52,7 +56,6 @@ class Farewells {
 
  private:
   static constexpr size_t kPerMillisecond = 64;
-  static constexpr unsigned kMostTries = 8;  // Over two minutes.
 
   struct Pending {
     Table::Abandoned abandoned;

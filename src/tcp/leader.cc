@@ -52,7 +52,7 @@ Leader::Leader(const Stack::Options& options, Table& table, Stack::Counters& cou
   context_.clock.advance(context_.events, now);
   first_barrier_ = barrier(now);
   inherit(now);
-  for (const Table::Abandoned& abandoned : table.abandoned()) farewells_.add(abandoned, 0, now);
+  for (const auto& [id, abandoned] : table.abandoned()) farewells_.add(abandoned, 0, now);
 }
 
 Leader::~Leader() {
@@ -100,7 +100,10 @@ void Leader::announce_some(Instant now) {
 
 bool Leader::announce_end(const Table::Abandoned& abandoned, unsigned tries) {
   const Handshake& handshake = abandoned.handshake;
-  if (flows_.contains(flow_key(handshake)) || dialer_.contains(flow_key(handshake))) return false;
+  if (flows_.contains(flow_key(handshake)) || dialer_.contains(flow_key(handshake))) {
+    note_told(abandoned.id);
+    return false;
+  }
   const Segment reset{handshake.local, handshake.peer,
                       to_wire(handshake.local_isn, abandoned.acknowledged),
                       to_wire(handshake.peer_isn, abandoned.received), kRst | kAck};
@@ -115,7 +118,16 @@ bool Leader::announce_end(const Table::Abandoned& abandoned, unsigned tries) {
     send_loose(reset, route);
     send_loose(probe, route);
   }
+  // If its own gateway is away, that one's return begins them again.
+  if (tries + 1 == Farewells::kMostTries && std::ranges::count(open_routes_, abandoned.route) > 0) {
+    note_told(abandoned.id);
+  }
   return true;
+}
+
+void Leader::note_told(StreamId id) {
+  table_.note_told(id);
+  context_.events.add_hint(0, event::Told{id}, timers_run_at_);
 }
 
 Connection* Leader::find(StreamId id) const {
@@ -125,9 +137,8 @@ Connection* Leader::find(StreamId id) const {
 
 void Leader::on_committed(const Event& event, Table::Row* row, Instant now) {
   if (row == nullptr) {
-    const auto& abandoned = table_.abandoned();
-    if (!abandoned.empty() && abandoned.back().id == event.id)
-      farewells_.add(abandoned.back(), 1, now);
+    const auto ended = table_.abandoned().find(event.id);
+    if (ended != table_.abandoned().end()) farewells_.add(ended->second, 1, now);
     return;
   }
   if (event.opens()) adopt(*row, false, now);
@@ -236,7 +247,9 @@ bool Leader::receive_segment(const Segment& segment, Delivery delivery, Instant 
 // Only the barrier can tell us that we still lead, and know of every port and connection.
 bool Leader::receive_stray(const Segment& segment, Route route, bool redelivered, Instant now) {
   if (segment.opens() && open(segment, route, now)) return true;
-  if (segment.has(kRst)) farewells_.remove(flow_key(segment));
+  if (segment.has(kRst)) {
+    if (const auto told = farewells_.remove(flow_key(segment))) note_told(*told);
+  }
   const bool closed = context_.commons.port_state(segment.destination) == PortState::kClosed;
   if (segment.has(kRst) || held_.size() >= kMaxHeldStrays) return false;
   // RFC 9293, 3.10.7.2: an open port ignores whatever acknowledges nothing.
@@ -459,7 +472,7 @@ void Leader::note_return(std::span<const Route> routes, Instant now) {
     if (!row->control || !row->control->is_unprobed()) continue;
     if (std::ranges::count(routes, row->control->route()) > 0) unannounced_.push_back(id);
   }
-  for (const Table::Abandoned& abandoned : table_.abandoned()) {
+  for (const auto& [id, abandoned] : table_.abandoned()) {
     if (std::ranges::count(routes, abandoned.route) > 0) farewells_.add(abandoned, 0, now);
   }
 }

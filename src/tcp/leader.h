@@ -58,6 +58,7 @@ class Leader {
   void inherit(Instant now);
   void announce_some(Instant now);
   bool announce_end(const Table::Abandoned& abandoned, unsigned tries);
+  void note_told(StreamId id);
   Connection* find(StreamId id) const;
   Pool& pool(Connection::Pool kind) { return pools_[static_cast<size_t>(kind)]; }
 

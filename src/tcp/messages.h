@@ -152,6 +152,12 @@ struct Crowded {
   size_t connections = 0;
 };
 
+// No leader need tell that connection's client of its end again.
+struct Told {
+  static constexpr uint32_t kSince = 6;
+  StreamId ended = 0;
+};
+
 }  // namespace event
 
 struct Event {
@@ -159,7 +165,7 @@ struct Event {
   std::variant<event::Opened, event::Established, event::Data, event::Fin, event::Acknowledged,
                event::Granted, Path, event::Ended, event::Ceiling, event::Barrier, event::Urgent,
                event::Connected, event::DialFailed, event::Datagram, event::DatagramFailed,
-               event::DatagramsSent, event::Detoured, event::Landmark, event::Crowded>
+               event::DatagramsSent, event::Detoured, event::Landmark, event::Crowded, event::Told>
       what;
 
   // Whether it is a connection's first.

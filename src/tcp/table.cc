@@ -39,7 +39,7 @@ uint64_t Table::word_of(const FlowKey& flow) const {
 
 Table::Row* Table::apply(const Event& event, Instant now) {
   commons_.apply(event);
-  if (std::holds_alternative<event::Barrier>(event.what)) trim_abandoned(now);
+  if (const auto* told = std::get_if<event::Told>(&event.what)) note_told(told->ended);
   if (event.id == 0) return nullptr;
   if (event.opens()) {
     tally((rows_[event.id] = std::make_unique<Row>())->record, 1);
@@ -86,14 +86,6 @@ void Table::note_end(const Record& record, Ending how) {
   numbers_.note_end(word_of(flow_key(record.handshake)), record.last_number(how));
 }
 
-// All that one entry ends are kept, however many.
-void Table::trim_abandoned(Instant now) {
-  while (!abandoned_.empty() &&
-         now - abandoned_.front().at > (abandoned_.size() > kMostAbandoned ? 0min : 2min)) {
-    abandoned_.pop_front();
-  }
-}
-
 void Table::erase(const Record& record, Ending how, Instant now) {
   note_end(record, how);
   const Handshake& handshake = record.handshake;
@@ -104,9 +96,13 @@ void Table::erase(const Record& record, Ending how, Instant now) {
                to_wire(handshake.peer_isn, record.input.acknowledgment()));
   } else if (!record.delivered() &&
              (how == Ending::kAbandoned || (how == Ending::kTimedOut && record.established))) {
-    abandoned_.push_back({record.id, handshake, record.path.route, record.acknowledged,
-                          record.input.acknowledgment(), now});
-    trim_abandoned(now);
+    // All that one entry ends are kept, however many.
+    while (abandoned_.size() >= kMostAbandoned && abandoned_.begin()->second.at != now) {
+      abandoned_.erase(abandoned_.begin());
+    }
+    abandoned_[record.id] = {
+        record.id, handshake, record.path.route, record.acknowledged, record.input.acknowledgment(),
+        now};
   }
   tally(record, -1);
   rows_.erase(StreamId{record.id});

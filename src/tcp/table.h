@@ -65,8 +65,9 @@ class Table {
   size_t in_time_wait() const { return in_time_wait_; }
   size_t outbound() const { return outbound_; }  // Without those in TIME-WAIT.
   Instant active_at() const { return active_at_; }
-  // The latest connections that we ended, the oldest first.
-  const std::deque<Abandoned>& abandoned() const { return abandoned_; }
+  // Connections that we ended, and whose clients may not know.
+  const std::map<StreamId, Abandoned>& abandoned() const { return abandoned_; }
+  void note_told(StreamId id) { abandoned_.erase(id); }
 
   Row* find(StreamId id) const {
     const auto found = rows_.find(id);
@@ -99,7 +100,6 @@ class Table {
   Row* update(Row& row, const Message& message, Instant now);
   void tally(const Record& record, int step);
   void erase(const Record& record, Ending how, Instant now);
-  void trim_abandoned(Instant now);
 
   uint64_t seed_;
   Commons commons_;
@@ -107,7 +107,7 @@ class Table {
   Recollection<> ended_;
   Recollection<uint16_t> known_;  // A mistake costs only a place among the half-open.
   InitialNumbers numbers_;
-  std::deque<Abandoned> abandoned_;
+  std::map<StreamId, Abandoned> abandoned_;
   size_t half_open_ = 0;
   size_t in_time_wait_ = 0;
   size_t outbound_ = 0;

@@ -257,6 +257,7 @@ TEST_F(Paths, AResetIsRepeatedEverywhereUntilTheClientShowsThatItKnows) {
 }
 
 TEST_F(Paths, AResetOutlastsItsLeaderAndAnyOutage) {
+  open_routes = {0};
   connect();
   streams.abort(id);
   ASSERT_EQ(settle_and_hear(), "rst");
@@ -267,10 +268,14 @@ TEST_F(Paths, AResetOutlastsItsLeaderAndAnyOutage) {
   size_t repeats = 0;
   for (int i = 0; i < 3600; ++i) repeats += after(1s).empty() ? 0 : 1;
   EXPECT_EQ(repeats, 7);
+  open_routes = {};
 
   connect();
   streams.abort(id);
   for (int i = 0; i < 3600; ++i) after(1s);
+  ++syn.source.port;
+  ASSERT_EQ(exchange({}), "rst");
+  --syn.source.port;
   stack().note_return(std::array{Route{0}}, now);
   EXPECT_EQ(hear(), "rst; probe ack 0");
 }

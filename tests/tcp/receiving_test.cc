@@ -366,8 +366,6 @@ TEST_F(Closing, AbandoningAllResetsEvenAClientThatOnlyListens) {
   fail_over(Old::kFollows);
   EXPECT_EQ(hear(), "rst; probe ack 0") << "the last leader's may have died with it";
   exchange({.flags = kRst});
-  EXPECT_EQ(after(3min), "");
-  exchange({});
   fail_over();
   EXPECT_EQ(after(1s), "");
 }

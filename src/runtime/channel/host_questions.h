@@ -77,7 +77,11 @@ struct PieceQuestion {
 };
 
 inline constexpr uint16_t kDnsPort = 53;
-inline constexpr size_t kMostDnsQuestions = 4096;
+
+// That a runtime has open at once.
+constexpr size_t most_dns_questions(uint32_t version = kLatestVersion) {
+  return version < 6 ? 1024 : 4096;
+}
 
 // Answered by the server's reply as it is, by no bytes if it refused, or else by a DnsSilence.
 struct DnsQuestion {

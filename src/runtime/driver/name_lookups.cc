@@ -9,8 +9,6 @@ namespace understudy::runtime {
 namespace {
 
 constexpr Duration kLongestWait = 30s;  // The most that resolv.conf can ask for.
-// So those for a dead name server give way before the runtime stops asking the others.
-constexpr size_t kMostExchanges = kMostDnsQuestions / 2;
 
 }  // namespace
 
@@ -33,7 +31,8 @@ bool NameLookups::ask(ByteView request, uint32_t version, Done done) {
   } catch (const SystemError&) {
     finish(last_number_, {});
   }
-  give_up_old(Clock::now());
+  // So those for a dead name server give way before the runtime stops asking the others.
+  while (exchanges_.size() > most_dns_questions(version) / 2) give_up_oldest();
   return true;
 }
 
@@ -77,11 +76,13 @@ void NameLookups::finish(uint64_t number, Bytes answer) {
   loop_.post(std::bind_front(std::move(exchange.done), std::move(answer)));
 }
 
+void NameLookups::give_up_oldest() {
+  finish(exchanges_.begin()->first, exchanges_.begin()->second.silence);
+}
+
 void NameLookups::give_up_old(Instant now) {
-  while (!exchanges_.empty()) {
-    const auto& [number, oldest] = *exchanges_.begin();
-    if (exchanges_.size() <= kMostExchanges && now < oldest.began + kLongestWait) return;
-    finish(number, oldest.silence);
+  while (!exchanges_.empty() && exchanges_.begin()->second.began + kLongestWait <= now) {
+    give_up_oldest();
   }
 }
 

@@ -38,6 +38,7 @@ class NameLookups {
   void dial(uint64_t number, const IpAddress& server);
   std::optional<Bytes> advance(Exchange& exchange);
   void finish(uint64_t number, Bytes answer);
+  void give_up_oldest();
 
   EventLoop& loop_;
   std::map<uint64_t, Exchange> exchanges_;  // The oldest first.

@@ -155,7 +155,7 @@ bool InetSocket::is_name_server(const InetAddress& address) {
 
 Result InetSocket::ask_name_server(const InetAddress& server, Bytes message) {
   if (!is_dns_lookup(message)) return refuse(EPERM, "sending anything but a DNS lookup", server);
-  if (network.dns_questions.size() >= kMostDnsQuestions) return -ENOBUFS;
+  if (network.dns_questions.size() >= most_dns_questions()) return -ENOBUFS;
   const uint64_t request =
       host.requests.ask(DnsQuestion{server.address, type() == SOCK_STREAM, std::move(message)});
   network.dns_questions[request] = {Weak(*this), server};

@@ -42,8 +42,8 @@ void Network::apply(const SharedBytes& events) {
   for (const auto& datagram : changes.datagrams) UdpSocket::take_from_outside(datagram);
   if (changes.crowded_at) {
     notice(
-        "new clients had to wait: the server's {} connections are all that the machines' memory "
-        "allows",
+        "new clients had to wait: the server has reached the limit of {} connections, which the "
+        "machines' memory sets",
         *changes.crowded_at);
   }
   if (may_have_circles) LocalSocket::free_circles();

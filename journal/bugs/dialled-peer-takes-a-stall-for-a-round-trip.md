@@ -8,9 +8,10 @@ Status: fixed
 
 **Fix.** A repeated SYN-ACK renews the echo. Once the peer has answered the stall's probe, the echo is zero, which Linux accepts and does not time.
 A peer that used a SYN cookie needs its echo back, but answers no probe. One that ignores a zero repeats its SYN-ACK.
+That alone changed nothing in the tester's run, whose connections were committed only after the stall. So a dial that spans one probes too.
 
 **Not chosen.** Sending the SYN again. A peer that used a cookie would begin another handshake, with other numbers.
 
-**Tests.** `Outbound.APeerIsNotEchoedATimestampFromBeforeAStall`, `Outbound.OnlyASynAckIsEchoedUntilThePeerShowsThatItHasAccepted`.
+**Tests.** `Outbound.AnAnswerThatAStallHeldUpIsTimedByNeitherEnd`, `Outbound.APeerIsNotEchoedATimestampFromBeforeAStall`, `Outbound.OnlyASynAckIsEchoedUntilThePeerShowsThatItHasAccepted`.
 
-**Cost.** None.
+**Cost.** One round trip for a dial that spans a stall.

@@ -141,20 +141,25 @@ void Leader::on_committed(const Event& event, Table::Row* row, Instant now) {
     if (ended != table_.abandoned().end()) farewells_.add(ended->second, 1, now);
     return;
   }
-  if (event.opens()) adopt(*row, false, now);
+  if (event.opens()) {
+    Connection& connection = adopt(*row, false, now);
+    if (stalled_dials_.contains(row->record.handshake.flow())) connection.on_stall(now);
+  }
   if (row->control && row->control->on_committed(event, now)) settle(*row->control, now);
 }
 
 void Leader::on_action(const Action& action, Table::Row* row, Instant now) {
   if (action.id == 0) {
-    return std::visit(
-        Overloaded{
-            [&](const action::Passed& passed) { on_passed(passed.serial, now); },
-            [&](const action::Dial& wanted) { dial(wanted, now); },
-            [&](const action::DialOver& over) { dialer_.remove(flow_key(over.flow)); },
-            [](const auto&) {},
-        },
-        action.what);
+    return std::visit(Overloaded{
+                          [&](const action::Passed& passed) { on_passed(passed.serial, now); },
+                          [&](const action::Dial& wanted) { dial(wanted, now); },
+                          [&](const action::DialOver& over) {
+                            dialer_.remove(flow_key(over.flow));
+                            stalled_dials_.erase(over.flow);
+                          },
+                          [](const auto&) {},
+                      },
+                      action.what);
   }
   if (row == nullptr || !row->control) return;
   row->control->on_action(action, now);
@@ -463,6 +468,11 @@ void Leader::tell_those_on(std::span<const Route> routes, void (Connection::*new
     (*row->control.*news)(now);
     settle(*row->control, now);
   }
+}
+
+void Leader::note_stall(std::span<const Route> routes, Instant now) {
+  tell_those_on(routes, &Connection::on_stall, now);
+  for (const auto& [flow, dial] : context_.commons.dials) stalled_dials_.insert(flow);
 }
 
 void Leader::note_return(std::span<const Route> routes, Instant now) {

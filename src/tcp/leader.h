@@ -22,13 +22,12 @@ class Leader {
   void on_committed(const Event& event, Table::Row* row, Instant now);
   void on_action(const Action& action, Table::Row* row, Instant now);
 
-  void tell_those_on(std::span<const Route> routes, void (Connection::*news)(Instant), Instant now);
-
   // As in Stack.
   void receive(ByteView packets, Delivery delivery, Instant now);
   void excuse(std::optional<Route> route, Duration time) {
     (route ? context_.excused[*route] : context_.excused_everywhere) += time;
   }
+  void note_stall(std::span<const Route> routes, Instant now);
   void note_return(std::span<const Route> routes, Instant now);
   void run_timers(Instant now, std::span<const Route> open_routes);
   bool awaits_resends() const { return !context_.awaited_resends.empty(); }
@@ -55,6 +54,7 @@ class Leader {
   };
 
   Connection& adopt(Table::Row& row, bool inherited, Instant now);
+  void tell_those_on(std::span<const Route> routes, void (Connection::*news)(Instant), Instant now);
   void inherit(Instant now);
   void announce_some(Instant now);
   bool announce_end(const Table::Abandoned& abandoned, unsigned tries);
@@ -114,6 +114,7 @@ class Leader {
   std::vector<Route> open_routes_;
   Ways ways_{open_routes_};
   Dialer dialer_{context_, ways_, std::bind_front(&Leader::send_loose, this)};
+  std::set<Flow> stalled_dials_;  // Their answers may be as old as the stall.
   Courier courier_{context_, ways_};
   Instant timers_run_at_ = Instant::min();
 };

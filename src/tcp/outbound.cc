@@ -78,7 +78,10 @@ std::optional<event::Connected> Dialer::receive(const Segment& segment, Delivery
     return {};
   }
   const Handshake handshake = negotiate(segment, attempt.dial.isn, context_.mtu);
-  const Path path{delivery.route, handshake.mss, attempt.syns == 1 ? now - attempt.sent_at : 0ns};
+  const Duration wait = now - attempt.sent_at;
+  // Only a frozen leader waits longer without sending another.
+  const bool is_round_trip = attempt.syns == 1 && wait <= kShortestSynInterval;
+  const Path path{delivery.route, handshake.mss, is_round_trip ? wait : 0ns};
   remove(flow_key(segment));
   return event::Connected{handshake, path, segment.window};
 }

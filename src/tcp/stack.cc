@@ -72,7 +72,7 @@ void Stack::excuse(std::optional<Route> route, Duration time) {
 }
 
 void Stack::note_stall(std::span<const Route> routes, Instant now) {
-  state_->leading().tell_those_on(routes, &Connection::on_stall, now);
+  state_->leading().note_stall(routes, now);
 }
 
 void Stack::note_return(std::span<const Route> routes, Instant now) {

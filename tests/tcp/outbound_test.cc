@@ -139,6 +139,18 @@ TEST_F(Outbound, APeerIsNotEchoedATimestampFromBeforeAStall) {
   EXPECT_EQ(heard[0].timestamps.value().echo, 4242 + 7000);
 }
 
+TEST_F(Outbound, AnAnswerThatAStallHeldUpIsTimedByNeitherEnd) {
+  dial();
+  now += 7s;
+  receive(syn);
+  stack().note_stall(std::array{Route{0}}, now);
+  ASSERT_EQ(settle_and_hear(), "probe ack 0");
+  ASSERT_EQ(exchange({.timestamps = Timestamps{11242}}), "ack 0");
+  EXPECT_EQ(heard[0].timestamps.value().echo, 0);
+  say("lost");
+  EXPECT_EQ(after(1100ms), "0..4 ack 0");
+}
+
 TEST_F(Outbound, ARepeatedSynAckIsAlsoAnsweredThroughOtherGateways) {
   dial_and_connect();
   stack().run_timers(now += 1s, std::array<Route, 2>{0, 1});

@@ -149,7 +149,7 @@ def test_an_export_passes_over_a_backup_that_is_cut_off(lab, data, tmp_path):
 def test_damage_before_the_checkpoint_costs_no_later_write(start_lab, data, tmp_path):
     lab = start_lab(EVALUATOR, data=[data])
     last = lab.primary()
-    lab.crash("backup")  # The log is kept for it.
+    lab.crash(min(set("abc") - {last}))  # The log is kept for it.
     ask_once_served(lab, "'EARLY-MARK EARLY-MARK'")
     lab.understudy("export", tmp_path / "checkpoint", "--from", last)
     lab.understudy("exec", "--", "sh", "-c", f"printf confirmed > {data}/note", input="")

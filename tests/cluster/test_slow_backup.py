@@ -104,7 +104,7 @@ def test_a_frozen_backup_leaves_a_busy_server_no_time_idle(start_lab):
                        for use in thread_use(processes).values())
 
         start, before = time.monotonic(), seconds_worked()
-        time.sleep(1)
+        time.sleep(5)
         return seconds_worked() - before > 0.6 * (time.monotonic() - start)
 
     with lab.connect(7000) as client:

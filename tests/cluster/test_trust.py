@@ -103,6 +103,9 @@ def test_the_later_of_two_on_separate_disks_prevails(start_lab, data):
     lab.crash("c")
     lab.start("a")
     assert read(lab, data) == "from b"
+    lab.start("c")
+    lab.wait_ready()
+    assert read(lab, data) == "from b"
 
 
 def test_connections_end_though_it_was_cut_short_and_the_replica_restarted(start_lab):

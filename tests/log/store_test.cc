@@ -514,6 +514,7 @@ TEST_P(StoreTest, ADamagedLabelCostsNoEntry) {
   replace_file(store.folder() / "current/label", bytes_of("nonsense"));
   const Recovered found = store.reopen();
   EXPECT_THAT(found.damage, HasSubstr("label"));
+  EXPECT_TRUE(found.promise.incomplete);
   EXPECT_EQ(store.read(1, 1).size(), 1);
 }
 

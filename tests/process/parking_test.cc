@@ -178,6 +178,46 @@ os.pwrite(fd := fill('/tmp/large'), b'x', 1 << 40), os.close(fd)
   EXPECT_TRUE(rig.run().server_alive);
 }
 
+TEST(Trunc, Later) {
+  Rig rig;
+  Start start = stepper({R"(
+def free(): return os.statvfs('/tmp').f_bfree
+def fill(name): os.posix_fallocate(fd := os.open(name, os.O_RDWR | os.O_CREAT), 0, 70 << 20); return fd
+os.mknod('/tmp/large'), os.mknod('/tmp/next')
+empty = free()
+os.pwrite(fd := fill('/tmp/large'), b'x', 1 << 40), os.close(fd)
+)",
+                         "os.truncate('/tmp/large', 0)",
+                         fmt::format("{}; assert empty - 10 < free() <= empty; "
+                                     "os.close(fill('/tmp/next')); open('/tmp/next', 'w').close()",
+                                     "pass"),
+                         "assert free() == empty"});
+  start.server.volume_limit = 100 * kMiB;
+  rig.settle({start});
+  take_steps(rig, 1);
+  rig.wanted.clear();
+  rig.holds_loads = true;
+  rig.run({all_cold()});
+  take_steps(rig, 1);
+  rig.let_pass(61s);
+  rig.run();
+  take_steps(rig, 1);
+  EXPECT_THAT(rig.wanted, testing::Contains(testing::Field(&volume::Portion::kind, Kind::kIndex)));
+  rig.checkpoint();
+  const auto stored = [&] {
+    return volume::CommittedFiles(rig.state() / "volume").files().usage().bytes;
+  };
+  const uint64_t before = stored();
+
+  rig.restart();
+  rig.holds_loads = false;
+  rig.settle({Loaded{rig.wanted}});
+  take_steps(rig, 1);
+  rig.checkpoint();
+  EXPECT_GE(before, stored() + 140 * kMiB);
+  EXPECT_TRUE(rig.run().server_alive);
+}
+
 INSTANTIATE_TEST_SUITE_P(Calls, Reaping,
                          testing::Values("os.unlink('/tmp/large')",
                                          "open('/tmp/large', 'w').close()"));

@@ -22,6 +22,7 @@ if(NOT SANITIZE)
   # journal/bugs/crowded-machine-moves-primaries.md
   add_test(NAME simulation_crowd COMMAND ${expect_bug} crowd 300
            "crowded group changed its primary")
+  set_tests_properties(simulation_crowd PROPERTIES ENVIRONMENT MOST=45)
 endif()
 add_custom_target(simulation_test DEPENDS simulate)
 

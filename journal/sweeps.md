@@ -37,6 +37,21 @@ in every replay too, so the primary waits until the sweep's last entry is commit
   An independent model tester then had the third replica return, copy from the very backup that had been refused four times, and outvote the primary with it. So the primary now publishes its findings, and nobody copies from that backup.
   If the third agrees with the primary, the backup replaces its own copy, but only once, so that a false alarm cannot keep it rebuilding.
 
+## Rebuilds
+
+A rebuild from the other backup also puts [one machine's memory on two](bugs/rebuild-copied-wrong-memory.md). Only the last option was built.
+
+| Option | Against it |
+|---|---|
+| Always copy from the primary | Its clients wait for the reads, and for a cut unless it can borrow |
+| Copy only a checkpoint that a sweep has passed | The copy starts a whole sweep later, and a long one moves on to newer checkpoints |
+| Count the two as one vote, and sweep at the next loan | A switchover or crash before that lets them win. An idle group has no loan for an hour |
+| Sweep beside the copy itself | It must first catch up, so the whole sweep adds to the time without protection |
+| **Sweep beside the source, during the copy** | It misses a byte that went wrong in the frozen image alone, as for a loan |
+
+At first the copy was not ready until a sweep had ended. In 5 of 1,000 simulated runs none ever did, since cuts were slow and the log small, and each cut ends a sweep.
+So the wait ends with the copy's own first cut. It still has no vote.
+
 ## Cost
 
 One sweep under the hot load takes 320 ms of the server's thread, on each of two replicas. These are means of two, on 8 busy cores:

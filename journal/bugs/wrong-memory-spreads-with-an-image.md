@@ -13,7 +13,7 @@ restores it, as after a power loss. Two replicas now agree on the wrong bytes, a
 the primary warns, counts the image as `refused`, and asks the other backup. If there is none, it cuts by itself. No rebuild copies from a refused backup, which is itself rebuilt once the other agrees with the primary. That page has the options that lost, and the cost.
 
 **What is left.** A sweep is no snapshot. It misses a wrong byte that the server moves, just then, from a page that it has yet to read to one that it has read, and one that went wrong in the
-lender's frozen copy alone. Either does harm only if the primary restores that very checkpoint. A rebuild trusts its source's memory unless a sweep has found it wrong; earlier releases always did. So ECC is still the
+lender's frozen copy alone. Either does harm only if the primary restores that very checkpoint. Rebuilds [are checked too](rebuild-copied-wrong-memory.md). ECC is still the
 protection against bad chips.
 
 **Tests.** `tests/cluster/test_wrong_memory.py` was an expected failure, and still fails if the sweeps' verdict is ignored. `tests/process/sweep_test.cc` spoils a byte in each kind of memory, and

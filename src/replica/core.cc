@@ -34,6 +34,7 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
   const StoredNote note = stored_note(recovered);
   for (const Claim claim : note.claims) claims_.add(claim);
   gateways_.learn(note.roster);
+  peers_.learn(note.compared);
   if (!recovered.damage.empty()) environment_.host.report(Severity::kError, recovered.damage);
 }
 
@@ -179,6 +180,7 @@ void Core::turn(Instant now) {
   if (std::exchange(epoch_, node_.epoch()) != epoch_) epoch_changed(now);
 
   server_.turn(now);
+  peers_.learn(server_.checkpointer().compared());
   if (const Execution* execution = server_.execution()) {
     claims_.verified(execution->digests().verified());
   }

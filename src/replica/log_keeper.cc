@@ -9,6 +9,7 @@ constexpr Duration kFollowUp = 20ms;
 
 void LogKeeper::turn(Instant now) {
   reporter_.remember(gateways_.roster());
+  reporter_.remember(server_.checkpointer().compared());
   reporter_.turn(server_.sound() ? &server_.execution()->effects() : nullptr);
   if (std::optional<Digests> report = reporter_.take_report()) {
     report->lag = server_.lag(now);

@@ -83,6 +83,15 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
     return "its server is repeating a long computation that it finished before: wait for it";
   }
   if (const auto cause = hold_up(replica.waits(now))) return describe(*cause, replica);
+  if (server.checkpointer().awaits_check()) {
+    int sources = 0;
+    replica.peers.for_each(now,
+                           [&](Slot, const Condition& peer) { sources += can_be_source(peer); });
+    if (sources == kReplicas - 1 && node.role() != log::Role::kLeader) {
+      return fmt::format("its memory is a copy of {}'s, which has yet to match the primary's",
+                         replica.settings.names.at(server.checkpointer().unchecked()->slot));
+    }
+  }
   const Condition* leader = replica.peers.find(*node.leader(), now);
   // After the primary's crash, a gateway needs both backups for its lease.
   if (const uint32_t reached = replica.gateways.reached(now);

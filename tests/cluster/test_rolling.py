@@ -42,7 +42,7 @@ def move_to_the_newer_runtime(lab, server):
                                                       timeout=300).stdout
     assert run_inside(lab, listing) == before
     for node in lab.nodes():
-        assert not re.search("diverged|cannot decode|not borrowing", node.log.read_text())
+        assert not re.search("diverged|cannot decode|there differs", node.log.read_text())
 
 
 def test_a_file_server_under_load_rolls_there_and_half_way_back(start_lab, file_server):

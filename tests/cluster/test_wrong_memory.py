@@ -59,3 +59,21 @@ def test_one_backups_wrong_memory_reaches_no_client(start_lab, third_returns):
             lab.crash(primary, faulty)
             lab.start(primary, faulty)
         assert evaluate(client, "kept.value") == "b'good'"
+
+
+def test_a_rebuild_does_not_spread_wrong_memory(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=[data])
+    primary = lab.primary()
+    faulty, rebuilt = sorted(set("abc") - {primary})
+    with lab.connect(7000, timeout=PATIENCE) as client:
+        address = int(evaluate(client, "(c := __import__('ctypes'))"
+                                       ".addressof(kept := c.create_string_buffer(b'good'))"))
+        lab.understudy("drain", faulty, check=False)
+        wait_for(lambda: overwrite(lab.machine(faulty), address, b"good", b"evil"), "the bytes",
+                 PATIENCE)
+        lab.understudy("export", tmp_path / "checkpoint", "--from", faulty)
+        lab.wipe(rebuilt)
+        lab.start(rebuilt)
+        wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)
+        assert not overwrite(lab.machine(rebuilt), address, b"evil", b"evil")
+        assert evaluate(client, "kept.value") == "b'good'"

@@ -25,6 +25,7 @@ TEST(Notes, AReplicaThatWentBackKeepsItsClaims) {
 TEST(Notes, MayBeLongerThanThisReleaseKnowsButNotShorter) {
   CheckpointNote note = founding_note(7);
   note.epochs = {{1, 2}};
+  note.origin = {1, {1, 2}};
   EXPECT_EQ(encode(decode_note<CheckpointNote>(with_tail(note))), encode(note));
   Bytes cut = encode(note);
   cut.pop_back();

@@ -61,6 +61,7 @@ class ModelRuntime {
   void heal();
   void diverge();
   void crash_server();
+  void spoil_memory() { server_.spoil_memory(); }
 
   std::vector<Poison> poisons;
   std::set<volume::BlockName> bad_blocks;  // On this machine's disk.

@@ -68,6 +68,9 @@ class ModelServer {
   void diverge(uint64_t by) { state_ ^= by | 1; }
   // As memory that went bad on one machine would make it.
   void crash_in_next_entry() { doomed_ = true; }
+  // In bytes that it never reads, so only a sweep can tell.
+  void spoil_memory() { spoiled_ = true; }
+  bool is_spoiled() const { return spoiled_; }
   bool is_doomed() const { return doomed_; }
   bool is_alive() const { return alive_; }
   bool holds_input_back() const { return streams_.awaits_round(); }
@@ -90,7 +93,7 @@ class ModelServer {
 
   void fields(auto& archive) {
     archive(streams_, sessions_, requests_, next_request_, state_, digest_, alive_, next_timer_,
-            busy_, doomed_, moment_, parked_, lost_, turn_, last_dialled_);
+            busy_, doomed_, moment_, parked_, lost_, turn_, last_dialled_, spoiled_);
   }
 
  private:
@@ -126,6 +129,7 @@ class ModelServer {
   DigestAt digest_{1, 0};
   bool alive_ = false;
   bool doomed_ = false;
+  bool spoiled_ = false;
   Duration next_timer_{};
   uint32_t busy_ = 0;  // Entries that it wants for work of its own.
   uint64_t moment_ = 0;

@@ -626,8 +626,43 @@ class Scenario {
     form();
     const uint16_t port = open_on_a_whole_group();
     (this->*random_.one_of({&Scenario::lose_two_disks_in_mid_rebuild,
-                            &Scenario::return_to_damaged_logs}))(port);
+                            &Scenario::return_to_damaged_logs,
+                            &Scenario::rebuild_beside_wrong_memory}))(port);
     finish_clients();
+  }
+
+  void rebuild_beside_wrong_memory(uint16_t port) {
+    ReplicaMachine& primary = *cluster_.primary();
+    const uint64_t step = random_.between(1, 2);
+    ReplicaMachine& faulty = cluster_.after(primary, step);
+    ReplicaMachine* rebuilt = &cluster_.after(primary, kReplicas - step);
+    const auto healthy = [&] { return cluster_.is_healthy(); };
+    const auto rebuild = [&] {
+      const bool a_sound_copy_stays = healthy();
+      nemesis_.restart(*rebuilt);
+      lose_log(*rebuilt, true);
+      nemesis_.wait_out();
+      expect("a replica is rebuilt beside wrong memory", healthy);
+      if (!a_sound_copy_stays) return end_early("wrong memory, perhaps all that was left");
+      for (const ReplicaMachine& replica : cluster_.replicas) {
+        if (&replica == &faulty || !replica.runtime.server().is_spoiled()) continue;
+        throw Violation("{}'s wrong memory has spread to {}", faulty.name(), replica.name());
+      }
+    };
+    faulty.runtime.spoil_memory();
+    faulty.order([](replica::Core& core, Instant) { core.requests().request_checkpoint(); });
+    world_.run_for(random_.spread(1ms, 1s));
+    rebuild();
+    if (primary.status().checkpoints.refused == 0) return end_early("wrong memory, never found");
+    primary.order([to = any_replica().slot()](replica::Core& core, Instant now) {
+      core.requests().switch_over(to, now);
+    });
+    world_.run_for(random_.spread(1ms, 1s));
+    if (random_.one_in(2)) lose_power(port);
+    if (!random_.one_in(4)) expect("every replica rejoins", healthy);
+    rebuilt = &cluster_.after(faulty, random_.between(1, 2));
+    rebuild();
+    world_.count("rebuild beside wrong memory tested");
   }
 
   void return_to_damaged_logs(uint16_t port) {

@@ -56,7 +56,7 @@ void OutputGate::turn(const Copy& copy, Instant now) {
   std::optional<Index> outvoted = cleared_ ? std::nullopt : try_to_clear(now);
   if (cleared_) {
     agreement_.compare(effects_.digests());
-    outvoted = weigh_dissent();
+    outvoted = weigh_dissent(now);
   }
   copy_.sound = !outvoted;
   if (outvoted) effects_.digests().outvote(*outvoted);
@@ -119,13 +119,26 @@ std::optional<Index> OutputGate::try_to_clear(Instant now) {
   return std::nullopt;
 }
 
+// A backup and an unchecked copy of it have one vote. A leader wins a tie, unless it is in doubt.
+bool OutputGate::yields_to(Slot dissenter, Instant now) const {
+  int votes = 0;
+  bool has_copy = false;
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    const bool is_copy = peer.health.checkpoints.unchecked.value.has_value();
+    votes += peer.health.sound && !is_copy;
+    has_copy |= is_copy;
+  });
+  if (agreement_.outvoted_at() && !has_copy) return true;
+  return votes == 1 && group_.is_in_doubt(group_.settings.slot) && !group_.is_in_doubt(dissenter);
+}
+
 // What is already logged or released stands, whoever disagrees with it.
-std::optional<Index> OutputGate::weigh_dissent() const {
+std::optional<Index> OutputGate::weigh_dissent(Instant now) const {
   const Index settled = std::max({logged_, released_.index, agreement_.matched()});
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const std::optional<DigestAt>& dissent = agreement_.dissent(slot);
     if (!dissent || dissent->index <= settled || overruled_) continue;
-    if (agreement_.outvoted_at() || exit_is_unconfirmed()) return dissent->index;
+    if (yields_to(slot, now) || exit_is_unconfirmed()) return dissent->index;
   }
   return std::nullopt;
 }
@@ -167,7 +180,7 @@ bool OutputGate::needs_replay(Instant now) const {
 // Replies do not wait for a backup that is known to be late, or that has yet to store anything of
 // this epoch, as the last primary has if it died.
 Duration OutputGate::patience(Instant now) const {
-  bool disputed = false;
+  bool disputed = group_.is_in_doubt(group_.settings.slot);
   bool expected = false;
   bool prompt = false;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {

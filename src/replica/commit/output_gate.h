@@ -73,7 +73,8 @@ class OutputGate {
 
   bool may_release() const { return cleared_ && copy_.sound && effects_.executed() >= hold_until_; }
   std::optional<Index> try_to_clear(Instant now);
-  std::optional<Index> weigh_dissent() const;
+  bool yields_to(Slot dissenter, Instant now) const;
+  std::optional<Index> weigh_dissent(Instant now) const;
   Witness awaited_witness(Instant now) const;
   Duration patience(Instant now) const;
 

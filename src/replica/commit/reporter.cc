@@ -83,7 +83,7 @@ void Reporter::add_note() {
     const log::Base entry = node_.base_at(index);
     run.push_back({entry.position.epoch, effects_->digests().at(index), entry.chain});
   }
-  StoredNote note{node_.group(), claims_.all(), roster_, memo_};
+  StoredNote note{node_.group(), claims_.all(), roster_, memo_, compared_};
   note.claims.insert(note.claims.end(), run.begin(), run.end());
   writing_.push_back({node_.write_note(encode(note)), std::move(run)});
   if (std::exchange(note_is_stale_, false)) news_in_ = writing_.back().note;

@@ -29,6 +29,9 @@ class Reporter {
 
   // Has the note hold this too.
   void remember(const Roster& roster);
+  void remember(const Comparisons& compared) {
+    note_is_stale_ |= std::exchange(compared_, compared) != compared;
+  }
   RosterVersion stored_roster() const { return stored_roster_; }
 
   void repeat_note() { note_is_stale_ = true; }
@@ -57,6 +60,7 @@ class Reporter {
   Index offered_ = 0;  // In the latest note.
   bool note_is_stale_ = false;
   Roster roster_;
+  Comparisons compared_;
   log::Memo memo_;
   RosterVersion stored_roster_;
   uint64_t news_in_ = 0;  // The number of a note.

@@ -1,10 +1,10 @@
 // What a replica says of its checkpoints and its log, by which its peers trim, cut and copy.
 #pragma once
 
-#include <array>
 #include <optional>
 
 #include "log/protocol/message.h"
+#include "replica/group/comparisons.h"
 
 namespace understudy::replica {
 
@@ -29,16 +29,6 @@ struct SweepNews {
   bool operator==(const SweepNews&) const = default;
 };
 
-// A leader's last sweep beside one backup.
-struct Comparison {
-  Index ended_after = 0;
-  bool differed = false;
-
-  bool operator==(const Comparison&) const = default;
-};
-
-using Comparisons = std::array<Comparison, kReplicas>;
-
 // Peers hear of a change at once: see Health.
 struct CheckpointNews {
   std::optional<Index> latest;
@@ -46,6 +36,8 @@ struct CheckpointNews {
   std::optional<CheckpointWish> wish;
   std::optional<SweepNews> sweep;  // Of a server that has run on from `latest`.
   Comparisons compared;
+  // Its memory is another backup's, and no sweep has yet shown the leader's to be the same.
+  Since<6, std::optional<MemoryOrigin>> unchecked;
 
   bool operator==(const CheckpointNews&) const = default;
 };

@@ -46,6 +46,13 @@ struct StoredNote {
   std::vector<Claim> claims;
   Roster roster;
   log::Memo memo;
+  Comparisons compared;
+
+  void fields(Writer& archive) const { archive(group, claims, roster, memo, compared); }
+  void fields(Reader& archive) {
+    archive(group, claims, roster, memo);
+    if (!archive.empty()) archive(compared);
+  }
 };
 
 // The replica's own state at a checkpoint. This is a stored format.
@@ -60,14 +67,16 @@ struct CheckpointNote {
   runtime::ProgramId program;  // The checkpoint holds it, and it runs the entries that follow.
   bool moves = false;          // Since the last Start, a restart has asked for another runtime.
   Index retired_at = 0;        // The first Retire since then.
+  std::optional<MemoryOrigin> origin;  // Since 0.6.0.
 
   void fields(Writer& archive) const {
-    archive(group, base, times, cpu, starts, epochs, program, moves, retired_at);
+    archive(group, base, times, cpu, starts, epochs, program, moves, retired_at, origin);
   }
   void fields(Reader& archive) {
     archive(group, base, times, cpu, starts);
     if (!archive.empty()) archive(epochs);
     if (!archive.empty()) archive(program, moves, retired_at);
+    if (!archive.empty()) archive(origin);
   }
 };
 
@@ -78,10 +87,13 @@ Note decode_note(ByteView bytes) {
   return Reader(bytes).read<Note>();
 }
 
+inline constexpr Index kFoundingEntry = 1;
+
 // Of a group's first checkpoint, which holds only files.
 inline CheckpointNote founding_note(GroupId group, runtime::ProgramId program = {}) {
-  return {
-      .group = group, .base = {.position = {0, 1}, .chain = group}, .program = std::move(program)};
+  return {.group = group,
+          .base = {.position = {0, kFoundingEntry}, .chain = group},
+          .program = std::move(program)};
 }
 
 }  // namespace understudy::replica

@@ -15,6 +15,7 @@ class Peers {
  public:
   void heard(Slot slot, Condition condition, Instant now) {
     rooms_.at(slot) = condition.host.room;
+    learn(condition.health.checkpoints.compared);
     installed_.at(slot) = condition.host.installed;
     peers_.at(slot) = Peer{std::move(condition), now};
   }
@@ -56,6 +57,9 @@ class Peers {
     return installed_.at(slot);
   }
 
+  void learn(const Comparisons& compared) { compared_ = latest_of(compared_, compared); }
+  const Comparisons& compared() const { return compared_; }
+
   // What the peers' wall clocks say now.
   std::vector<Duration> real_times(Instant now) const {
     std::vector<Duration> times;
@@ -79,6 +83,7 @@ class Peers {
   std::array<std::optional<Peer>, kReplicas> peers_;
   HostRooms rooms_;
   std::array<std::optional<runtime::ProgramId>, kReplicas> installed_;
+  Comparisons compared_;
   AgreedTime agreed_;
   Rest rest_;
 };

@@ -13,6 +13,9 @@ struct GroupView {
   const log::Node& node;
   const GatewayRoster& gateways;
   const Peers& peers;
+
+  // Whether a sweep has found that replica's memory to differ.
+  bool is_in_doubt(Slot slot) const { return peers.compared().at(slot).differed; }
 };
 
 }  // namespace understudy::replica

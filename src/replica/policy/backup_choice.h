@@ -11,11 +11,8 @@ namespace understudy::replica {
 // A busy backup's own cut can put it this far behind, which is no reason to stop the primary.
 inline constexpr Duration kLagAfterCut = 10s;
 
-// As the leader has it.
-inline Comparisons comparisons(const GroupView& group, Instant now) {
-  const std::optional<Slot> slot = group.node.leader();
-  const Condition* leader = slot ? group.peers.find(*slot, now) : nullptr;
-  return leader ? leader->health.checkpoints.compared : Comparisons{};
+inline bool has_good_memory(const GroupView& group, Slot slot, const Condition& peer) {
+  return !group.is_in_doubt(slot) && !peer.health.checkpoints.unchecked.value;
 }
 
 // A peer that is a backup, and ready to be copied.
@@ -23,7 +20,7 @@ inline std::optional<Slot> ready_backup(const GroupView& group, Instant now) {
   std::optional<Slot> found;
   group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const bool ready = can_be_source(peer) && !peer.health.cannot_cut &&
-                       peer.load.lag < kLagAfterCut && !comparisons(group, now).at(slot).differed;
+                       peer.load.lag < kLagAfterCut && has_good_memory(group, slot, peer);
     if (group.node.leader() && slot != group.node.leader() && ready) found = slot;
   });
   return found;
@@ -44,7 +41,7 @@ inline ImageMaker image_maker(const GroupView& group, const CheckpointNews& own,
     const Health& health = peer.health;
     const Comparison& last = own.compared.at(slot);
     if (!can_be_source(peer) || health.cannot_cut || health.last_divergence ||
-        (last.differed && last.ended_after > own.latest)) {
+        health.checkpoints.unchecked.value || (last.differed && last.ended_after > own.latest)) {
       return;
     }
     found.is_in_sight = true;

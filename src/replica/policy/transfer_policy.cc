@@ -49,10 +49,10 @@ std::optional<CheckpointWish> TransferPolicy::best_source(Index at_least, bool p
   std::optional<CheckpointWish> wish;
   std::tuple<bool, bool, bool, bool> best;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const std::tuple merit(!comparisons(group_, now).at(slot).differed, slot != failed_source_,
+    const std::tuple merit(has_good_memory(group_, slot, peer), slot != failed_source_,
                            !peer.health.cannot_cut,
                            (slot == group_.node.leader()) == prefers_leader);
-    if (!can_be_source(peer) || !suits(peer) || (wish && merit < best)) return;
+    if (!can_be_source(peer) || !suits(slot, peer) || (wish && merit < best)) return;
     wish = {slot, at_least};
     best = merit;
   });
@@ -69,7 +69,10 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
     wants_fresh_ = newer && newer->at_least > wish.at_least;
     return wants_fresh_ ? *newer : wish;
   }
-  const std::optional<Index> wrong_at = copy.diverged_at ? copy.diverged_at : outswept_at(now);
+  std::optional<Index> wrong_at = copy.diverged_at ? copy.diverged_at : outswept_at();
+  if (!wrong_at && copy.unchecked && group_.is_in_doubt(copy.unchecked->slot)) {
+    wrong_at = copy.unchecked->at.index;
+  }
   if (!copy.stuck && !wrong_at) {
     std::optional<CheckpointWish> wish = wish_to_skip_ahead(copy, now);
     if (!wish && copy.cannot_cut) wish = wish_to_get_past(*copy.cannot_cut, copy.last_kill, now);
@@ -81,13 +84,15 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
   // A diverged copy keeps running until a better one is on offer: if none ever is, the operator may
   // have to settle for it. After an overrule, a checkpoint of that very entry differs everywhere.
   return best_source(std::max(*wrong_at, copy.checkpoint.value_or(0) + 1), true, now,
-                     [](const Condition&) { return true; });
+                     [&](Slot slot, const Condition& peer) {
+                       return copy.diverged_at || has_good_memory(group_, slot, peer);
+                     });
 }
 
-// This copy's memory differed from the leader's, and the other backup's then did not. A false alarm
+// This copy's memory differed from another's, and the other two then agreed. A false alarm
 // might recur for ever, so it is heeded once.
-std::optional<Index> TransferPolicy::outswept_at(Instant now) const {
-  const Comparisons all = comparisons(group_, now);
+std::optional<Index> TransferPolicy::outswept_at() const {
+  const Comparisons& all = group_.peers.compared();
   const Comparison own = all.at(group_.settings.slot);
   const bool is_alone =
       own.differed && !std::ranges::max(all, {}, &Comparison::ended_after).differed;
@@ -143,7 +148,7 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_get_past(const Death& deat
   // Only a later checkpoint ends a run of deadly cuts.
   const Index at_least = std::max({death.at.entry, death.since + (in_cut ? 1 : 0), last_kill});
   // The other backup's cuts may be deadly too, and tried only once a minute.
-  return best_source(at_least, in_cut, now, [&](const Condition& peer) {
+  return best_source(at_least, in_cut, now, [&](Slot, const Condition& peer) {
     return !peer.health.stuck && peer.load.executed >= at_least;
   });
 }
@@ -191,7 +196,7 @@ void TransferPolicy::ended(bool succeeded, Instant now) {
   has_skipped_ |= wish_ && wants_fresh_;
   wish_.reset();
   if (!succeeded) return transfers_.failed(now);
-  was_outswept_ |= outswept_at(now).has_value();
+  was_outswept_ |= outswept_at().has_value();
   least_gap_.reset();
   restoring_since_.reset();
 }

@@ -22,6 +22,7 @@ class TransferPolicy {
     Index last_kill = 0;
     bool is_restoring = false;
     uint64_t log_room = 0;  // Beyond `log_size`, at the utmost.
+    std::optional<MemoryOrigin> unchecked;
   };
 
   explicit TransferPolicy(const GroupView& group) : group_(group) {}
@@ -61,7 +62,7 @@ class TransferPolicy {
                                                  Instant now) const;
   std::optional<CheckpointWish> best_source(Index at_least, bool prefers_leader, Instant now,
                                             const auto& suits) const;
-  std::optional<Index> outswept_at(Instant now) const;
+  std::optional<Index> outswept_at() const;
 
   GroupView group_;
   std::optional<CheckpointWish> wish_;

@@ -10,12 +10,27 @@ using Task = Appointment::Task;
 
 // A new leader first serves what has piled up in the failover.
 constexpr Duration kTakingOver = 1s;
+// A replica waits for the sweep of its source, so that has next to no room in which to linger.
+constexpr uint64_t kRoomOfAHurriedSweep = 100;
+constexpr Duration kTimeBetweenChecks = 200ms;
+
+void Checkpointer::adopt(const CheckpointNote& checkpoint) {
+  unchecked_.reset();
+  if (!checkpoint.origin || checkpoint.origin->slot == group_.settings.slot) return;
+  unchecked_ = checkpoint.origin;
+  has_cut_since_copy_ = unchecked_->at != checkpoint.base.position;
+  // An earlier one is what this replica was running when it was found to differ.
+  if (unchecked_->at >= compared().at(group_.settings.slot).position()) {
+    compared_ = after_copy(compared(), group_.settings.slot, unchecked_->slot);
+  }
+}
 
 void Checkpointer::give_up() {
   if (is_fetching_) environment_.storage.stop_fetching_image();
   loan_.reset();
   next_.reset();
   sweep_.reset();
+  check_.reset();
   phase_ = Phase::kIdle;
 }
 
@@ -46,7 +61,9 @@ CheckpointNote Checkpointer::committed(const runtime::CheckpointCommitted& said,
 }
 
 void Checkpointer::leader_said(const Appointment& said) {
-  if (!loan_) next_ = said;
+  if (loan_) return;
+  check_.reset();
+  next_ = said;
 }
 
 void Checkpointer::swept(const runtime::Swept& said) {
@@ -75,7 +92,8 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const Storage& storage = environment_.storage;
   const Index delivered = copy.execution.delivered();
   want(copy.execution.note().retired_at);
-  if (loan_ && !loan_->is_checked) compare_sweeps(now);
+  if (check_) compare_sweeps(now);
+  if (unchecked_) review_origin(now);
   const auto can_meet = [&](Index wish) { return wish > copy.checkpoint && wish <= delivered; };
   const Wishes wished = wishes(copy.checkpoint, now);
   const bool is_wished = can_meet(wished.at_least);
@@ -96,7 +114,11 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const bool must_cut = need == Need::kOverdue || copy.execution.is_switching() ||
                         can_meet(wanted_) || (is_wished && (!maker || failed_maker_));
 
-  if (loan_) follow_loan(must_cut || !leads, now);
+  if (loan_) {
+    follow_loan(must_cut || !leads, now);
+  } else if (check_ && (!leads || check_has_failed(now))) {
+    give_up();
+  }
   if (phase_ == Phase::kWritten && (!loan_ || loan_->is_complete())) {
     const Index verified = copy.execution.digests().verified();
     INVARIANT(copy.execution.digests().verified() <= group_.node.commit().index);
@@ -110,6 +132,12 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
       (is_wished || now >= std::max(settled_at_, loans_.next_attempt()))) {
     give_turn(*maker, now);
   }
+  if (leads && is_free && !loan_ && !check_ && !must_cut && now >= next_check_) {
+    if (const std::optional<Slot> source = unchecked_source(now)) {
+      begin_check(*source, kRoomOfAHurriedSweep);
+      next_check_ = now + kTimeBetweenChecks;
+    }
+  }
   const bool has_turn = acts_after(delivered) && next_->task == Task::kCut;
   if (acts_after(delivered) && next_->task == Task::kSweep && !cutting()) begin_sweep();
   if (next_ && next_->entry <= delivered) next_.reset();
@@ -121,38 +149,92 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
 
 void Checkpointer::give_turn(Slot maker, Instant now) {
   if (group_.peers.find(maker, now)->health.checkpoints.cutting) return;
+  give_up();
   loan_ = {maker, appoint(maker, Task::kCut)};
 }
 
-Index Checkpointer::appoint(Slot maker, Task task) {
-  next_ = {group_.node.last().index, task, {room_left_}};
+Index Checkpointer::appoint(Slot maker, Task task, uint64_t log_room) {
+  next_ = {group_.node.last().index, task, {log_room}};
   environment_.links.send_to_peer(maker, log::Channel::kData, *next_);
   return next_->entry;
 }
 
-std::optional<SweepNews> Checkpointer::makers_sweep(Instant now) const {
-  const Condition* maker = group_.peers.find(loan_->maker, now);
-  if (maker == nullptr || maker->health.checkpoints.latest != loan_->entry) return std::nullopt;
-  const std::optional<SweepNews>& sweep = maker->health.checkpoints.sweep;
-  return sweep && sweep->began_after == loan_->sweep_after ? sweep : std::nullopt;
+// Of two copies the leader's stands, unless that is in doubt. One of 0.5.0 checks no source.
+void Checkpointer::review_origin(Instant now) {
+  const std::optional<Slot> leader = group_.node.leader();
+  if (!leader) return;
+  const Condition* judge = group_.peers.find(*leader, now);
+  const Comparison last = group_.peers.compared().at(unchecked_->slot);
+  const bool stands = leader == unchecked_->slot || leader == group_.settings.slot ||
+                      group_.is_in_doubt(*leader) || last.position() > unchecked_->at;
+  const Condition* third =
+      group_.peers.find(kReplicas - group_.settings.slot - unchecked_->slot, now);
+  const bool is_all_there_is = third && third->health.checkpoints.unchecked.value;
+  if ((stands && !last.differed) || is_all_there_is ||
+      (judge && judge->host.installed.version < 6)) {
+    unchecked_.reset();
+  }
+}
+
+// The sweep need not wait for the end of the copy.
+std::optional<Slot> Checkpointer::unchecked_source(Instant now) const {
+  std::optional<Slot> found;
+  const Comparisons all = compared();
+  if (all.at(group_.settings.slot).differed) return found;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const Slot other = kReplicas - group_.settings.slot - slot;
+    const Condition* source = group_.peers.find(other, now);
+    if (!source || !can_be_source(*source) || source->health.checkpoints.cutting) return;
+    const auto& [unchecked] = peer.health.checkpoints.unchecked;
+    const std::optional<CheckpointWish>& wish = peer.health.checkpoints.wish;
+    const std::optional<Index> offered = source->health.checkpoints.latest;
+    const Comparison& last = all.at(other);
+    const bool has_copied =
+        unchecked && unchecked->slot == other && last.position() <= unchecked->at;
+    const bool copies = wish && wish->from == other && offered >= wish->at_least &&
+                        offered > std::max(last.ended_after, kFoundingEntry);
+    if (!last.differed && (has_copied || copies)) found = other;
+  });
+  return found;
+}
+
+void Checkpointer::begin_check(Slot backup, uint64_t log_room) {
+  check_ = {backup, appoint(backup, Task::kSweep, log_room)};
+}
+
+std::optional<SweepNews> Checkpointer::backups_sweep(Instant now) const {
+  const Condition* backup = group_.peers.find(check_->backup, now);
+  if (!backup || (loan_ && backup->health.checkpoints.latest != loan_->entry)) return std::nullopt;
+  const std::optional<SweepNews>& sweep = backup->health.checkpoints.sweep;
+  return sweep && sweep->began_after == check_->after ? sweep : std::nullopt;
+}
+
+bool Checkpointer::check_has_failed(Instant now) const {
+  const Condition* backup = group_.peers.find(check_->backup, now);
+  return !backup || !can_be_source(*backup) ||
+         (backup->load.executed > check_->after && !backups_sweep(now));
 }
 
 // A wrong byte of the image that the sweep no longer found is overwritten in every replay too,
 // provided that the entries until then stay in the log.
 void Checkpointer::compare_sweeps(Instant now) {
-  const std::optional<SweepNews> makers = makers_sweep(now);
-  if (!makers || !makers->hash || !sweep_ || !sweep_->hash) return;
-  if (swept_until_ > group_.node.commit().index) return;
-  loan_->is_checked = makers == sweep_;
-  compared_.at(loan_->maker) = {swept_until_, !loan_->is_checked};
-  if (loan_->is_checked) return;
+  const std::optional<SweepNews> theirs = backups_sweep(now);
+  if (!theirs || !theirs->hash || !sweep_ || !sweep_->hash) return;
+  if (sweep_->began_after != check_->after || swept_until_ > group_.node.commit().index) return;
+  const Slot backup = std::exchange(check_, std::nullopt)->backup;
+  const bool agree = theirs == sweep_;
+  if (group_.node.role() == log::Role::kLeader) {
+    compared_ = after_sweep(compared(), backup, {swept_until_, !agree, {group_.node.epoch()}});
+  }
+  if (loan_) loan_->is_checked = agree;
+  if (agree) return;
   environment_.host.report(
       Severity::kWarning,
-      fmt::format("not borrowing a memory image from {}: the server's memory there differs from "
+      fmt::format("not using a memory image from {}: the server's memory there differs from "
                   "this replica's. If that recurs, test both machines' memory",
-                  group_.settings.names.at(loan_->maker)));
+                  group_.settings.names.at(backup)));
   ++figures_.refused;
-  fail_loan(now);
+  if (loan_) fail_loan(now);
 }
 
 void Checkpointer::fail_loan(Instant now) {
@@ -167,9 +249,7 @@ bool Checkpointer::loan_has_failed(Instant now) const {
   if (maker == nullptr || !can_be_source(*maker)) return true;
   if (!is_fetching_ && maker->load.lag >= kLagAfterCut) return true;
   const CheckpointNews& news = maker->health.checkpoints;
-  if (loan_->sweep_after) {
-    return !loan_->is_checked && maker->load.executed > *loan_->sweep_after && !makers_sweep(now);
-  }
+  if (loan_->is_swept) return check_ && check_has_failed(now);
   return maker->load.executed > loan_->entry && news.cutting != loan_->entry &&
          news.latest != loan_->entry;
 }
@@ -178,11 +258,12 @@ void Checkpointer::follow_loan(bool must_end, Instant now) {
   if (phase_ == Phase::kWriting || phase_ == Phase::kCommitting) return;
   if (loan_has_failed(now) || (must_end && !loan_->is_complete())) {
     fail_loan(now);
-  } else if (phase_ == Phase::kWritten && !loan_->sweep_after &&
+  } else if (phase_ == Phase::kWritten && !loan_->is_swept &&
              group_.peers.find(loan_->maker, now)->health.checkpoints.latest == loan_->entry) {
     is_fetching_ = true;
     environment_.storage.fetch_image(loan_->maker, loan_->files_hash);
-    loan_->sweep_after = appoint(loan_->maker, Task::kSweep);
+    loan_->is_swept = true;
+    begin_check(loan_->maker, room_left_);
   }
 }
 
@@ -193,9 +274,12 @@ void Checkpointer::begin_sweep() {
 
 void Checkpointer::cut(const Execution& execution, Instant now) {
   sweep_.reset();
+  if (std::exchange(check_, std::nullopt)) next_.reset();
   note_ = execution.note();
   note_.base = group_.node.base_at(execution.delivered());
   note_.epochs = group_.node.epochs_through(execution.delivered());
+  note_.origin = unchecked_.value_or(MemoryOrigin{group_.settings.slot, note_.base.position});
+  has_cut_since_copy_ = true;
   is_rewriting_ = rewrite_is_wanted_ && !loan_;
   environment_.runtime.command(
       runtime::CutCheckpoint{encode(note_), is_rewriting_, loan_.has_value()});

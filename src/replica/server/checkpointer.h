@@ -4,6 +4,9 @@
 // turns. It cuts only its files at the same entry, and borrows the memory image once the backup has
 // committed it. One machine's wrong memory must not reach two disks, so both then sweep their
 // memory, and must agree. Any replica cuts by itself if that does not bring a checkpoint in time.
+//
+// A backup that was rebuilt from the other has its memory too, so the leader sweeps beside that
+// one.
 #pragma once
 
 #include "replica/group/view.h"
@@ -35,6 +38,8 @@ class Checkpointer {
       : group_(group), environment_(environment) {}
 
   void runtime_restored(Instant now) { schedule_ = {now, took_, group_.settings.slot}; }
+  // The replica has another stored checkpoint than the one that it last committed.
+  void adopt(const CheckpointNote& checkpoint);
   void runtime_stopped() { give_up(); }
   void written(const runtime::CheckpointWritten& said, Instant now);
   CheckpointNote committed(const runtime::CheckpointCommitted& said, Instant now);
@@ -63,7 +68,10 @@ class Checkpointer {
   // Nothing else may write to the stored checkpoint meanwhile.
   bool is_fetching() const { return is_fetching_; }
   const std::optional<SweepNews>& sweep() const { return sweep_; }
-  const Comparisons& compared() const { return compared_; }
+  Comparisons compared() const { return latest_of(compared_, group_.peers.compared()); }
+  const std::optional<MemoryOrigin>& unchecked() const { return unchecked_; }
+  // Once it has had to cut, the log may be filling faster than any sweep ends.
+  bool awaits_check() const { return unchecked_ && !has_cut_since_copy_; }
   bool is_sweeping() const { return sweep_ && !sweep_->hash; }
   const Figures& figures() const { return figures_; }
 
@@ -75,10 +83,16 @@ class Checkpointer {
     Index entry = 0;
     uint64_t files_hash = 0;
     std::optional<Bytes> image;
-    std::optional<Index> sweep_after;
+    bool is_swept = false;
     bool is_checked = false;
 
     bool is_complete() const { return image && !image->empty() && is_checked; }
+  };
+
+  // A leader's sweep, until it is compared.
+  struct Check {
+    Slot backup = 0;
+    Index after = 0;
   };
 
   // What peers ask of this replica.
@@ -90,8 +104,12 @@ class Checkpointer {
   Index index() const { return note_.base.position.index; }
   Wishes wishes(Index checkpoint, Instant now) const;
   void give_turn(Slot maker, Instant now);
-  Index appoint(Slot maker, Appointment::Task task);
-  std::optional<SweepNews> makers_sweep(Instant now) const;
+  Index appoint(Slot maker, Appointment::Task task, uint64_t log_room = 0);
+  void review_origin(Instant now);
+  std::optional<Slot> unchecked_source(Instant now) const;
+  void begin_check(Slot backup, uint64_t log_room);
+  std::optional<SweepNews> backups_sweep(Instant now) const;
+  bool check_has_failed(Instant now) const;
   void compare_sweeps(Instant now);
   bool loan_has_failed(Instant now) const;
   void follow_loan(bool must_end, Instant now);
@@ -110,7 +128,11 @@ class Checkpointer {
   std::optional<Appointment> next_;
   std::optional<SweepNews> sweep_;
   Index swept_until_ = 0;
+  std::optional<Check> check_;
+  Instant next_check_;  // Of a source.
   Comparisons compared_;
+  std::optional<MemoryOrigin> unchecked_;
+  bool has_cut_since_copy_ = false;
 
   // Of the last cut.
   Phase phase_ = Phase::kIdle;

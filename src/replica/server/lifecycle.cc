@@ -33,6 +33,7 @@ ServerLifecycle::ServerLifecycle(const GroupView& group, log::Node& node, LagMet
 void ServerLifecycle::set_checkpoint(const CheckpointNote& checkpoint) {
   checkpoint_ = checkpoint;
   feed_.start_from(checkpoint);
+  checkpointer_.adopt(checkpoint);
 }
 
 void ServerLifecycle::inherit_deaths(Instant now) {
@@ -55,7 +56,8 @@ Health ServerLifecycle::health() const {
                           .cutting = checkpointer_.cutting(),
                           .wish = transfers_.wish(),
                           .sweep = checkpointer_.sweep(),
-                          .compared = checkpointer_.compared()},
+                          .compared = checkpointer_.compared(),
+                          .unchecked = {checkpointer_.unchecked()}},
           .stuck = deaths_.stuck(),
           .last_death = deaths_.last(),
           .cannot_cut = deaths_.cannot_cut(),
@@ -166,7 +168,8 @@ void ServerLifecycle::consider_transfer(Instant now) {
                                   .cannot_cut = deaths_.cannot_cut(),
                                   .last_kill = survey().last_kill(),
                                   .is_restoring = !execution_,
-                                  .log_room = storage_.utmost_log_room()};
+                                  .log_room = storage_.utmost_log_room(),
+                                  .unchecked = checkpointer_.unchecked()};
   transfers_.review(copy, now);
   if (transfers_.should_mend(volume_is_free(), now) && storage_.mend_checkpoint()) {
     transfers_.mending_began();
@@ -306,7 +309,8 @@ void ServerLifecycle::ran(const runtime::Ran& ran, Instant now) {
 
 void ServerLifecycle::committed(const runtime::CheckpointCommitted& said, Instant now) {
   const bool has_switched = said.index == survey().switch_at();
-  set_checkpoint(checkpointer_.committed(said, now));
+  checkpoint_ = checkpointer_.committed(said, now);
+  feed_.start_from(*checkpoint_);
   deaths_.checkpoint_committed();
   runtime_.set_seeks_largest(false);
   node_.discard_through(said.index);

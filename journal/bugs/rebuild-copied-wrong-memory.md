@@ -1,0 +1,19 @@
+# A rebuild copied one backup's wrong memory, and the two outvoted the primary
+Status: fixed
+
+**Found by** the eighth audit, in 2 of 9 rebuilds, and by a model tester after a switchover.
+
+**How it showed.** A few bytes change in one backup's memory. The other backup is rebuilt from it. When the server reads those bytes, two replicas agree, and the client gets them.
+That also happened after a sweep had found the difference, if the primary had changed since.
+
+**Cause.** A copy and its source counted as two votes. And only the present leader's findings were heeded, which it kept in memory.
+
+**Fix.** Every replica passes on and stores the latest finding about each. A checkpoint's note names whose memory it holds. The primary [sweeps beside the source](../sweeps.md#rebuilds)
+of a copy, which is not ready and has no vote until they agree. If they differ, it copies the primary instead. A primary that is in doubt loses a tie.
+
+**What no fix can reach.** While only two copies exist, nothing shows which of them is wrong. The primary's stands, as it would on a single machine.
+
+**Tests.** `test_a_rebuild_does_not_spread_wrong_memory` in `tests/cluster/test_wrong_memory.py`, `Comparisons` in `tests/replica`, and `rebuild_beside_wrong_memory` in the simulator's theme `rebuild`,
+with switchovers and power losses.
+
+**Cost.** One sweep for each rebuild, in up to 28% of the primary's time. The replica is ready only after it, or after its own next checkpoint.

@@ -25,7 +25,7 @@ Every run had four cores of a machine whose load average was 40 to 90, so none s
 that it had met, in five seeds of five, and in none without the restart. The bug is fixed, and the wait is gone.
 
 **2.** c261f369 asked for one refusal where there had been three. A new test holds two upgrades back until the first has refused, and wants all three to name one entry.
-[They never do](bugs/a-late-upgrade-misses-the-refusal.md), in 50 runs of 50. Once that is fixed, `first_refusals` should go.
+[They did not](bugs/a-late-upgrade-misses-the-refusal.md), in 50 runs of 50. That is fixed, and all three are asked for again.
 
 **3.** Their assertions are unchanged. The verdict on a slow backup needs one primary for 20 s, so that mark is fair. The tests of mute gateways and of
 `exec`'s caller each passed 4 of 4 runs with `-p tests.cluster.stalls`. They [had failed](unsteady-tests.md) 1 of 4 and 1 of 3, so that cleared neither. After the fixes to detours and to `exec`, a second tester saw them pass 14 of 14 and 7 of 7.

@@ -2,19 +2,7 @@
 
 import contextlib
 
-from evaluator import EVALUATOR
 from test_known_issues import expect, missed_by, still_open
-from test_upgrade_saves import on_stop
-from upgrading import REPLICAS, end_old_group, spawn_upgrade, start_old_group
-
-
-@still_open("upgrade-misses-a-wrapped-servers-failed-save")
-def test_an_upgrade_asks_if_a_wrapped_server_fails_to_save(start_lab, data):
-    lab = start_old_group(start_lab, ["flock", data / "lock", *EVALUATOR], "0.4.0", data=[data])
-    on_stop(lab, 0, "os._exit(3)")
-    end_old_group(lab)
-    upgrades = [spawn_upgrade(lab, name, "--timeout", 60) for name in REPLICAS]
-    expect([each.wait(120) for each in upgrades] == [1, 1, 1], "it went on")
 
 
 IMPATIENT = """

@@ -43,3 +43,10 @@ def test_an_upgrade_asks_before_it_goes_on_from_a_save_that_failed(start_lab, da
     upgrade(lab, "--kill")
     serve(lab)
     assert ask(lab, "os.listdir()") == "['begun']"
+
+
+def test_an_upgrade_asks_if_a_wrapped_server_fails_to_save(start_lab, data):
+    lab = start_old_group(start_lab, ["flock", data / "lock", *EVALUATOR], "0.4.0", data=[data])
+    on_stop(lab, 0, "os._exit(3)")
+    end_old_group(lab)
+    assert all("how the others ended, so it may have" in said for said in upgrade(lab, code=1))

@@ -125,7 +125,8 @@ def test_a_wrappers_child_is_not_killed_unsaved(start_lab, data, release):
     if release == "0.2.0":
         assert all("has several processes" in said for said in upgrade(lab, code=1))
         return
-    upgrade(lab)
+    assert all("how the others ended" in said for said in upgrade(lab, code=1))
+    upgrade(lab, "--kill")
     serve(lab)
     assert ask(lab, f"os.path.exists('{data}/saved')") == "True"
 

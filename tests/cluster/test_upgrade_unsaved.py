@@ -1,7 +1,6 @@
 """An upgrade keeps what only the old server's memory and its view of the host held."""
 
 import re
-import subprocess
 import time
 
 import pytest
@@ -9,7 +8,6 @@ import test_files
 from deadly import MIB, OomKiller
 from harness.lab import wait_for
 from test_data_folders import set_data
-from test_known_issues import missed_by, still_open
 from upgrading import (REPLICAS, each_release, end_old_group, finish, old_programs, serve,
                        since_0_3, spawn_upgrade, start_old_group, upgrade)
 
@@ -73,16 +71,6 @@ def short_of_memory(upgrades, times=None):
     return OomKiller([each.pid for each in upgrades], 150 * MIB, times)
 
 
-def first_refusals(upgrades, count):
-    """What those that ended have said. One that was slower to see why would wait for them."""
-    wait_for(lambda: sum(each.poll() is not None for each in upgrades) >= count, "a refusal", 120)
-    ended = [each for each in upgrades if each.poll() is not None]
-    for each in upgrades:
-        each.kill()
-        each.wait()
-    return finish(ended, 1)
-
-
 def end_with_a_large_server(start_lab, data, release):
     lab = start_old_group(start_lab, test_files.COMMAND, release, data=[data])
     server = test_files.Server(lab)
@@ -103,7 +91,7 @@ def test_an_upgrade_stops_before_the_old_release_kills_the_server(start_lab, dat
     lab = end_with_a_large_server(start_lab, data, release)
     running = [spawn_upgrade(lab, name) for name in REPLICAS]
     with short_of_memory(running, times=1):
-        assert all("would kill the server" in said for said in first_refusals(running, 2))
+        assert all("would kill the server" in said for said in finish(running, 1))
     expect_a_save(lab, data)
 
 
@@ -120,17 +108,28 @@ def blindfold(tmp_path, release):
     return programs, blind
 
 
+# As in a container whose manager has the one seccomp listener that Linux allows.
+BESIDE_A_LISTENER = ["/usr/bin/python3", "-c", """
+import ctypes, os, struct, sys
+libc, allow_all = ctypes.CDLL(None), ctypes.c_uint64(0x7fff0000 << 32 | 6)
+libc.prctl(38, 1, 0, 0, 0)
+os.set_inheritable(libc.syscall(317, 1, 8, struct.pack("HP", 1, ctypes.addressof(allow_all))), True)
+os.execv(sys.argv[1], sys.argv[1:])
+"""]
+
+
 @since_0_3
 def test_an_upgrade_that_is_slow_to_look_still_stops_in_time(start_lab, data, tmp_path, release):
     programs, blind = blindfold(tmp_path, release)
     lab = end_with_a_large_server(start_lab, data, release)
-    running = [spawn_upgrade(lab, name, programs=programs) for name in REPLICAS]
+    running = [spawn_upgrade(lab, name, programs=programs, environment=BESIDE_A_LISTENER)
+               for name in REPLICAS]
     with short_of_memory(running) as killer:
         wait_for(lambda: sum(bool(killer.victims[each.pid]) for each in running) >= 2,
                  "two deaths", 120)
         time.sleep(2)  # For more deaths, which must not come.
         blind.unlink()
-        assert all("would kill the server" in said for said in first_refusals(running, 2))
+        assert all("would kill the server" in said for said in finish(running, 1))
     expect_a_save(lab, data)
 
 
@@ -149,7 +148,6 @@ def entry_named_by(refusals):
     return entry
 
 
-@still_open("a-late-upgrade-misses-the-refusal")
 def test_upgrades_that_look_late_refuse_as_the_first_did(start_lab, data, tmp_path):
     programs, blind = blindfold(tmp_path, "0.4.0")
     lab = end_with_a_large_request(start_lab, data)
@@ -158,17 +156,14 @@ def test_upgrades_that_look_late_refuse_as_the_first_did(start_lab, data, tmp_pa
     with short_of_memory([first, *late]):
         entry = entry_named_by(finish([first], 1))
         blind.unlink()
-        with missed_by(subprocess.TimeoutExpired):
-            for each in late:
-                each.wait(10)  # Twice as long as a dispute must last.
-    assert entry_named_by(finish(late, 1)) == entry
+        assert entry_named_by(finish(late, 1)) == entry
 
 
 def test_writes_that_no_replica_can_repeat_are_dropped_only_by_name(start_lab, data):
     lab = end_with_a_large_request(start_lab, data)
     running = [spawn_upgrade(lab, name, "--force") for name in REPLICAS]
     with short_of_memory(running):
-        entry = entry_named_by(first_refusals(running, 1))
+        entry = entry_named_by(finish(running, 1))
     running = [spawn_upgrade(lab, name, "--force", "--accept-data-loss-from", entry)
                for name in REPLICAS]
     with short_of_memory(running):

@@ -12,6 +12,10 @@
 #include "cli/upgrade/meeting.h"
 #include "cli/upgrade/old_folder.h"
 #include "cli/upgrade/wind_down.h"
+#include "replica/group/messages.h"
+#include "replica/process/state_folder.h"
+#include "replica/process/state_version.h"
+#include "volume/manifest.h"
 
 namespace understudy::cli {
 namespace {
@@ -20,6 +24,7 @@ namespace fs = std::filesystem;
 
 // Long enough for the other two to see what this one has seen, before it stops showing it.
 constexpr Duration kLinger = 1s;
+constexpr Duration kReminder = 3s;
 constexpr Duration kWaitForConfirmation = 10s;
 constexpr rlim_t kServiceFiles = 1 << 20;
 
@@ -54,6 +59,10 @@ GroupId choose(const std::array<Progress, kReplicas>& progress) {
   return progress[1].group == progress[2].group ? progress[1].group : progress[0].group;
 }
 
+bool answers(const Json& replica) {
+  return field<bool>(replica, "reachable");
+}
+
 class Upgrade {
  public:
   Upgrade(const Options& options, const Cluster& cluster, Path state)
@@ -64,6 +73,8 @@ class Upgrade {
                                        : parse_signal(options.signal)),
         state_(std::move(state)),
         program_(find_old_program(options.old_programs, state_)),
+        was_empty_(replica::who_wrote(state_) == replica::WrittenBy::kNobody),
+        found_(fs::directory_iterator(state_), {}),
         folder_(state_),
         old_(program_, cluster.config(), member_, state_, OldFolder::work_folder(state_), signal_,
              seconds(options.timeout_s)) {}
@@ -95,33 +106,70 @@ class Upgrade {
     WindDown wind_down(old_, member_, options_.consent, signal_,
                        OldFolder::work_folder(state_) / "signalled");
     Json own;
+    std::string refusal;
+    const auto step = [&](const Json& replicas) {
+      try {
+        return wind_down.step(replicas);
+      } catch (const Error& error) {
+        refusal = error.what();
+        throw;
+      }
+    };
     try {
       wait_until_clear(
           [&] {
             const Json replicas = old_.survey();
             own = replicas.at(member_.slot);
-            const std::string obstacle = wind_down.step(replicas);
+            const std::string obstacle = step(replicas);
             return obstacle.empty() || peer_has_seen_it_through(replicas) ? "" : obstacle;
           },
           seconds(options_.timeout_s));
     } catch (const Error& error) {
       old_.outlast_primary();
-      throw Error("{}. This folder is still the old release's", error.what());
+      old_.stop_replica();
+      if (!refusal.empty()) tell_peers(refusal);
+      throw Error("{}. This folder is still {}", error.what(),
+                  empty_again() ? "empty" : "the old release's");
     }
     old_.stop_replica();
     wind_down.report_end_of_server(own);
     folder_.prepare(group_id_of(own));
   }
 
+  // One that has not seen the reason would wait for this machine. Its old replica runs until then.
+  void tell_peers(const std::string& refusal) {
+    const Announcer announcer(cluster_, member_, {.refusal = refusal});
+    for (const Instant limit = Clock::now() + kWaitForConfirmation;
+         Clock::now() < limit && std::ranges::any_of(old_.survey(), answers);) {
+      std::this_thread::sleep_for(50ms);
+    }
+  }
+
+  // Otherwise the old replica's stamp would keep this release's out of a folder that holds nothing.
+  bool empty_again() const {
+    if (!was_empty_ || exists(state_ / "volume/manifest")) return false;
+    for (const Path& made : std::set<Path>(fs::directory_iterator(state_), {})) {
+      if (!found_.contains(made)) fs::remove_all(made);
+    }
+    return true;
+  }
+
   // A peer stops its old replica once it has seen all three last checkpoints. That is no news from
   // an earlier attempt, since this replica would not count without having heard from it.
   bool peer_has_seen_it_through(const Json& replicas) const {
-    const auto answers = [](const Json& replica) { return field<bool>(replica, "reachable"); };
     if (std::ranges::all_of(replicas, answers)) return false;
     const Json& own = replicas.at(member_.slot);
     const auto progress = ask_progress(cluster_, member_.group, group_id_of(own));
     for (Slot slot = 0; slot < kReplicas; ++slot) {
+      if (const std::string& refusal = progress.at(slot).refusal; !refusal.empty()) {
+        throw Error("the upgrade of {} has stopped, and says: {}", name_of(slot), refusal);
+      }
       if (!progress.at(slot).upgraded) continue;
+      if (was_empty_ && std::ranges::count_if(replicas, answers) == answers(own)) {
+        throw Error(
+            "{} is upgraded already, and an empty folder needs no upgrade: start the replicas",
+            name_of(slot));
+      }
       throw Error(
           "{0} is upgraded, but this folder is empty, or a copy from before that, or has been run "
           "since. Two ways go on, and each drops what was written only on the other side. If the "
@@ -132,7 +180,7 @@ class Upgrade {
           name_of(slot));
     }
     return has_come_to_rest(own) &&
-           std::ranges::any_of(progress, [](Progress peer) { return peer.group != 0; });
+           std::ranges::any_of(progress, [](const Progress& peer) { return peer.group != 0; });
   }
 
   // Nothing if a peer has had to begin again, which it cannot do without this old replica.
@@ -191,6 +239,8 @@ class Upgrade {
   int signal_;
   Path state_;
   OldProgram program_;
+  bool was_empty_;
+  std::set<Path> found_;  // In the state folder, before this run.
   OldFolder folder_;
   OldGroup old_;
 };
@@ -205,7 +255,15 @@ void upgrade(const Options& options) {
     throw Error("{} is this release's, but holds no files: empty it, if it is to take part",
                 state.string());
   }
-  fmt::print("{}: already upgraded\n", cluster.config().replica(options.name).node().name);
+  const config::Member member = cluster.config().replica(options.name);
+  // A peer whose folder has been replaced since would wait for this one. A replica tells it itself.
+  const std::optional<volume::Manifest> manifest = volume::load_manifest(state / "volume");
+  if (const Fd lock = replica::StateFolder::try_lock(state); lock && manifest) {
+    const auto note = replica::decode_note<replica::CheckpointNote>(manifest->checkpoint.note);
+    const Announcer announcer(cluster, member, {note.group, true});
+    std::this_thread::sleep_for(kReminder);
+  }
+  fmt::print("{}: already upgraded\n", member.node().name);
 }
 
 }  // namespace

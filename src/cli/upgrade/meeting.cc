@@ -17,6 +17,7 @@ std::array<Progress, kReplicas> ask_progress(const Cluster& cluster, const confi
     const bool is_related = old_group == 0 ? text(reply, "version") == UNDERSTUDY_VERSION
                                            : descends_from(id, old_group);
     if (is_related) progress.at(slot) = {id, field<bool>(reply, "formed")};
+    progress.at(slot).refusal = text(reply, "refusal");
   }
   return progress;
 }
@@ -27,7 +28,7 @@ GroupId group_id_of(const Json& replica) {
 
 struct Announcer::State {
   State(const Cluster& cluster, const config::Member& member, Progress first)
-      : progress(first),
+      : progress(std::move(first)),
         hub(loop, cluster.keys()),
         listener(hub, member.node().address, member.group.name, member.node().name,
                  [this](const link::Hello& hello, link::Link link) {
@@ -42,11 +43,10 @@ struct Announcer::State {
   }
 
   void answer(link::Link& caller) const {
-    const Json status{{"version", UNDERSTUDY_VERSION},
-                      {"role", "rebuilding"},
-                      {"why", "it is being upgraded"},
-                      {"group_id", fmt::format("{:016x}", progress.group)},
-                      {"formed", progress.upgraded}};
+    const Json status{
+        {"version", UNDERSTUDY_VERSION}, {"role", "rebuilding"},
+        {"why", "it is being upgraded"}, {"group_id", fmt::format("{:016x}", progress.group)},
+        {"formed", progress.upgraded},   {"refusal", progress.refusal}};
     caller.send_bytes(bytes_of(status.dump()));
   }
 
@@ -58,7 +58,7 @@ struct Announcer::State {
 };
 
 Announcer::Announcer(const Cluster& cluster, const config::Member& member, Progress progress)
-    : state_(std::make_unique<State>(cluster, member, progress)),
+    : state_(std::make_unique<State>(cluster, member, std::move(progress))),
       thread_([&state = *state_](const std::stop_token& stop) {
         while (!stop.stop_requested()) {
           state.loop.wait(state.hub.deadline());
@@ -72,7 +72,8 @@ Announcer::~Announcer() {
 }
 
 void Announcer::announce(Progress progress) {
-  state_->loop.post([&state = *state_, progress] { state.progress = progress; });
+  state_->loop.post(
+      [&state = *state_, progress = std::move(progress)] { state.progress = progress; });
 }
 
 }  // namespace understudy::cli

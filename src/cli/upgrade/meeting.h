@@ -11,6 +11,7 @@ namespace understudy::cli {
 struct Progress {
   GroupId group = 0;  // Proposed or joined. Zero if the peer says nothing that bears on it.
   bool upgraded = false;
+  std::string refusal;  // Why its upgrade is about to give up.
 };
 
 // From a replica's status, of either release. Zero if it has none.

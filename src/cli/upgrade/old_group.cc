@@ -142,26 +142,17 @@ void OldGroup::allow_starts() const {
 
 void OldGroup::start_replica(bool may_kill) {
   allow_starts();  // A replica with no checkpoint insists on it.
-  const Fd log = open_file(replica_log(), O_WRONLY | O_CREAT | O_APPEND);
-  const auto spawn = [&] {
-    replica_ = lab::open_process(
-        lab::spawn(command({"replica", "--name", alias_of(member_.slot), "--state", state_}), [&] {
-          dup2(log.get(), STDOUT_FILENO);
-          dup2(log.get(), STDERR_FILENO);
-        }));
-  };
-  gate_.emplace(spawn, [this, may_kill, earlier = count_failures()] {
-    return !may_kill && count_failures() > earlier;
-  });
+  gate_.emplace(command({"replica", "--name", alias_of(member_.slot), "--state", state_}),
+                open_file(replica_log(), O_WRONLY | O_CREAT | O_APPEND),
+                may_kill || release() == Release::k02);
 }
 
 void OldGroup::stop_replica(int signal) {
-  if (!replica_) return;
-  lab::signal_process(replica_, signal);
+  if (!gate_) return;
+  lab::signal_process(gate_->replica(), signal);
   gate_->let_all_pass();
   siginfo_t ended{};
-  waitid(P_PIDFD, replica_.get(), &ended, WEXITED);
-  replica_.reset();
+  waitid(P_PIDFD, gate_->replica().get(), &ended, WEXITED);
   gate_.reset();
 }
 
@@ -179,7 +170,8 @@ void OldGroup::outlast_primary() const {
 }
 
 Json OldGroup::survey() {
-  if (replica_ && lab::await_exit(replica_, Clock::now())) {
+  if (gate_ && lab::await_exit(gate_->replica(), Clock::now())) {
+    stop_replica();
     throw Error("the old replica has stopped, and last said: {}", last_line_of(replica_log()));
   }
   if (gate_ && was_held_) gate_->let_one_pass();
@@ -220,11 +212,11 @@ void OldGroup::let_stop_lapse() const {
   request_stop(SIGCONT, member_.group.server.stop_timeout);
 }
 
-size_t OldGroup::count_in_log(std::string_view words) const {
+size_t OldGroup::count_stops() const {
   const Bytes log = read_file(replica_log());
   const std::string_view text = text_of(log);
   size_t count = 0;
-  for (size_t at = 0; (at = text.find(words, at)) != text.npos; ++at) {
+  for (size_t at = 0; (at = text.find("stopping the server on request", at)) != text.npos; ++at) {
     ++count;
   }
   return count;

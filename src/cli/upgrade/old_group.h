@@ -66,10 +66,8 @@ class OldGroup {
   Path stand_in() const { return work_ / "no-server"; }
   void allow_starts() const;
   void configure(int stop_signal, Duration stop_timeout) const;
-  size_t count_in_log(std::string_view words) const;
   // Those that the old replica has taken, as primary.
-  size_t count_stops() const { return count_in_log("stopping the server on request"); }
-  size_t count_failures() const { return count_in_log("; starting again from the checkpoint"); }
+  size_t count_stops() const;
   void request_stop(int signal, Duration timeout) const;
   Json ask_status() const;
 
@@ -80,9 +78,8 @@ class OldGroup {
   Path work_;
   int signal_;
   Duration longest_run_;
-  Fd replica_;
-  std::optional<RuntimeGate> gate_;
-  bool was_held_ = false;  // When the last survey began.
+  std::optional<RuntimeGate> gate_;  // While the replica runs.
+  bool was_held_ = false;            // When the last survey began.
 };
 
 }  // namespace understudy::cli

@@ -1,90 +1,63 @@
 #include "cli/upgrade/runtime_gate.h"
 
-#include <linux/filter.h>
-#include <linux/seccomp.h>
+#include <fcntl.h>
 #include <poll.h>
-#include <sched.h>
-#include <sys/eventfd.h>
-#include <sys/ioctl.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <csignal>
-#include <future>
 
 #include "base/error.h"
+#include "lab/process.h"
 
 namespace understudy::cli {
 namespace {
 
-// For this thread and its children. Empty in a container whose manager has the one listener that
-// Linux allows, and then nothing is held.
-Fd listen_for_starts() {
-  auto code = std::to_array<sock_filter>({
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_clone, 0, 3),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, CLONE_VM | CLONE_VFORK | SIGCHLD, 0, 1),
-      BPF_STMT(BPF_RET, SECCOMP_RET_USER_NOTIF),
-      BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
-  });
-  const sock_fprog filter{code.size(), code.data()};
-  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  return Fd(static_cast<int>(
-      syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &filter)));
+constexpr std::string_view kFailure = "; starting again from the checkpoint";
+// The stop comes just after its message can be read.
+constexpr int kTickMilliseconds = 1;
+
+void stop_this_process_at_input(const Fd& pipe) {
+  const f_owner_ex self{F_OWNER_TID, getpid()};
+  must(fcntl(pipe.get(), F_SETOWN_EX, &self), "F_SETOWN_EX");
+  must(fcntl(pipe.get(), F_SETSIG, SIGSTOP), "F_SETSIG");
+  must(fcntl(pipe.get(), F_SETFL, O_ASYNC | O_NONBLOCK), "F_SETFL");
 }
 
 }  // namespace
 
-RuntimeGate::RuntimeGate(const std::function<void()>& spawn, std::function<bool()> must_wait)
-    : must_wait_(std::move(must_wait)), stop_(must(eventfd(0, EFD_CLOEXEC), "eventfd")) {
-  std::packaged_task<void()> start([&] {
-    listener_ = listen_for_starts();
-    spawn();
-  });
-  std::future<void> started = start.get_future();
-  thread_ = std::jthread([this, start = std::move(start)](const std::stop_token& token) mutable {
-    const std::stop_callback wake(token, [this] { eventfd_write(stop_.get(), 1); });
-    start();
-    std::array<pollfd, 2> watched{{{stop_.get(), POLLIN, 0}, {listener_.get(), POLLIN, 0}}};
-    while (watched[0].revents == 0) {
-      if (poll(watched.data(), watched.size(), -1) > 0 && (watched[1].revents & POLLIN)) answer();
+RuntimeGate::RuntimeGate(const std::vector<std::string>& command, Fd log, bool is_open)
+    : log_(std::move(log)), is_open_(is_open) {
+  std::array<int, 2> ends{};
+  must(pipe2(ends.data(), O_CLOEXEC), "pipe");
+  messages_ = Fd(ends[0]);
+  const Fd output(ends[1]);
+  must(fcntl(messages_.get(), F_SETFL, O_NONBLOCK), "F_SETFL");
+  replica_ = lab::open_process(lab::spawn(command, [&] {
+    if (!is_open) stop_this_process_at_input(messages_);
+    dup2(output.get(), STDOUT_FILENO);
+    dup2(output.get(), STDERR_FILENO);
+  }));
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    for (pollfd input{messages_.get(), POLLIN, 0}; !stop.stop_requested(); relay()) {
+      if (poll(&input, 1, kTickMilliseconds) > 0 && input.revents == POLLHUP) return;
     }
+    relay();
   });
-  started.get();
 }
 
-// Both requests fail if the caller has been killed meanwhile.
-void RuntimeGate::answer() {
-  seccomp_notif call{};
-  if (ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_RECV, &call) != 0) return;
-  const std::lock_guard lock(mutex_);
-  held_ = call.id;
-  if (is_open_ || !must_wait_()) pass_held();
-}
-
-void RuntimeGate::pass_held() {
-  if (!held_) return;
-  seccomp_notif_resp verdict{.id = *held_, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
-  ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_SEND, &verdict);
-  held_.reset();
-}
-
-bool RuntimeGate::is_holding() {
-  const std::lock_guard lock(mutex_);
-  return held_.has_value();
-}
-
-void RuntimeGate::let_one_pass() {
-  const std::lock_guard lock(mutex_);
-  pass_held();
-}
-
-void RuntimeGate::let_all_pass() {
-  const std::lock_guard lock(mutex_);
-  is_open_ = true;
-  pass_held();
+void RuntimeGate::relay() {
+  // Asked first, so that all that the replica said before it stopped is read before it goes on.
+  siginfo_t stopped{};
+  waitid(P_PIDFD, replica_.get(), &stopped, WSTOPPED | WNOHANG | WNOWAIT);
+  std::string said;
+  std::array<char, 4096> piece{};
+  for (ssize_t size = 0; (size = read(messages_.get(), piece.data(), piece.size())) > 0;) {
+    said.append(piece.data(), size);
+  }
+  if (said.find(kFailure) != std::string::npos) is_holding_ = true;
+  if (stopped.si_pid != 0 && !is_holding()) lab::signal_process(replica_, SIGCONT);
+  if (!said.empty()) std::ignore = write(log_.get(), said.data(), said.size());
 }
 
 }  // namespace understudy::cli

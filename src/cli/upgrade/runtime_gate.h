@@ -1,11 +1,12 @@
-// Holds an old replica just before it starts a runtime. Releases 0.3 and 0.4 do that with one call,
-// which the kernel refers to this process. See journal/bugs/upgrade-raced-the-second-death.md.
+// Carries an old replica's messages to its log, and holds it at one that tells of a failed runtime,
+// before it can start the next. Linux stops it at each message, until this has read that.
+// See journal/bugs/upgrade-raced-the-second-death.md.
 #pragma once
 
-#include <functional>
-#include <mutex>
-#include <optional>
+#include <atomic>
+#include <string>
 #include <thread>
+#include <vector>
 
 #include "base/fd.h"
 
@@ -13,24 +14,22 @@ namespace understudy::cli {
 
 class RuntimeGate {
  public:
-  // Both functions run on a thread of its own. `spawn` has returned when this does, and its child
-  // must have ended before the gate does. `must_wait` is asked at each start of a runtime.
-  RuntimeGate(const std::function<void()>& spawn, std::function<bool()> must_wait);
+  // Starts the replica, which must have ended before the gate does.
+  RuntimeGate(const std::vector<std::string>& command, Fd log, bool is_open);
 
-  bool is_holding();
-  void let_one_pass();
-  void let_all_pass();
+  const Fd& replica() const { return replica_; }
+  bool is_holding() const { return is_holding_ && !is_open_; }
+  void let_one_pass() { is_holding_ = false; }
+  void let_all_pass() { is_open_ = true; }
 
  private:
-  void answer();
-  void pass_held();
+  void relay();
 
-  std::function<bool()> must_wait_;
-  Fd stop_;
-  Fd listener_;
-  std::mutex mutex_;
-  std::optional<uint64_t> held_;
-  bool is_open_ = false;
+  Fd log_;
+  Fd messages_;
+  Fd replica_;
+  std::atomic<bool> is_holding_ = false;
+  std::atomic<bool> is_open_;
   std::jthread thread_;
 };
 

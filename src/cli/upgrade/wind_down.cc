@@ -79,11 +79,15 @@ void require_one_release(const Json& replicas) {
   }
 }
 
-// Shells and Java give a signal's number in their status. 127 is that of the server's stand-in.
-bool is_ordinary_end(std::string_view end, int signal) {
-  const std::array statuses{0, W_EXITCODE(0, signal), W_EXITCODE(128 + signal, 0),
-                            W_EXITCODE(127, 0)};
-  return std::ranges::any_of(statuses, [&](int status) { return describe_exit(status) == end; });
+// 127 is the status of the server's stand-in.
+bool is_ordinary_end(std::string_view end) {
+  return end == describe_exit(0) || end == describe_exit(W_EXITCODE(127, 0));
+}
+
+// Shells and Java give a signal's number in their status.
+bool is_death_by(int signal, std::string_view end) {
+  return end == describe_exit(W_EXITCODE(0, signal)) ||
+         end == describe_exit(W_EXITCODE(128 + signal, 0));
 }
 
 // The old runtime has a child for each of the server's processes.
@@ -134,7 +138,7 @@ std::string WindDown::step(const Json& replicas) {
   forestall_kill(replicas);
   const Json* primary = nullptr;
   for (const Json& replica : replicas) {
-    if (!field<bool>(replica, "reachable")) return complaint(replica);
+    if (!field<bool>(replica, "reachable")) return await_absent(replicas, replica);
     if (text(replica, "role") == "primary") primary = &replica;
   }
   require_one_release(replicas);
@@ -152,9 +156,8 @@ std::string WindDown::step(const Json& replicas) {
   ended_by_.reset();
   if (!field<bool>(*primary, "serving")) return await_replay(*primary);
   saw_no_stop_ |= text(server_of(*primary), "stopping").empty();
-  if (old_.release() == Release::k02 && !consent_.kill && !signalled_ &&
-      !has_had_signal(*primary)) {
-    if (std::string wait = await_first_process(replicas, *primary); !wait.empty()) return wait;
+  if (!consent_.kill && !signalled_ && !has_had_signal(*primary)) {
+    if (std::string wait = count_server(replicas, *primary); !wait.empty()) return wait;
   }
   if (has_lasted("a server", kQuiet / 2) && !watched_start_) watched_start_ = starts_;
   if (!signalled_ && !has_lasted("a server", kQuiet)) return "the server is working off its input";
@@ -218,8 +221,20 @@ std::string WindDown::await_primary(const Json& replicas) {
   return "the old group is taking its disks as they are";
 }
 
-std::string WindDown::settle_dispute(const Json& primary) {
-  if (!has_lasted("a dispute", kHopeless)) return complaint(primary);
+// It may have refused, and left, before this one looked.
+std::string WindDown::await_absent(const Json& replicas, const Json& absent) {
+  const auto primary = std::ranges::find_if(
+      replicas, [](const Json& one) { return text(one, "role") == "primary"; });
+  try {
+    if (primary != replicas.end() && is_disputed(*primary) && has_lasted("a dispute", kHopeless))
+      require_consent(*primary);
+  } catch (const Error& refusal) {
+    throw Error("{}. If it has refused there too: {}", complaint(absent), refusal.what());
+  }
+  return complaint(absent);
+}
+
+void WindDown::require_consent(const Json& primary) const {
   if (const std::optional<Index> entry = first_entry_at_stake(primary);
       entry && *entry < consent_.may_lose_from.value_or(UINT64_MAX)) {
     throw Error(
@@ -235,6 +250,11 @@ std::string WindDown::settle_dispute(const Json& primary) {
         "of {}",
         complaint(primary));
   }
+}
+
+std::string WindDown::settle_dispute(const Json& primary) {
+  if (!has_lasted("a dispute", kHopeless)) return complaint(primary);
+  require_consent(primary);
   if (is_due("force", kAskAgain)) {
     report_warning("killing the server, and keeping its files on {}", text(primary, "name"));
     if (is_own(primary)) old_.kill_server(true, consent_.may_lose_from);
@@ -243,14 +263,24 @@ std::string WindDown::settle_dispute(const Json& primary) {
 }
 
 // Release 0.2 signals only the first process, and kills the rest when that one ends. Nothing tells
-// whether it will stop them first. Each machine counts in its own copy, once all are up to date.
-std::string WindDown::await_first_process(const Json& replicas, const Json& primary) {
+// whether it will stop them first. The later ones signal all, but tell only how the first ended.
+// Each machine counts in its own copy, once all are up to date. A checkpoint adds some for a while.
+std::string WindDown::count_server(const Json& replicas, const Json& primary) {
   if (!replayed_by_) replayed_by_ = field<Index>(primary, "executed");
   for (const Json& replica : replicas) {
     if (field<Index>(replica, "executed") < *replayed_by_) return complaint(replica);
   }
-  if (count_processes(replicas.at(member_.slot)) < 2) return "";
-  if (!has_lasted("several processes", kQuiet)) return "the server has several processes";
+  if (count_processes(replicas.at(member_.slot)) < 2) {
+    if (text(server_of(primary), "stopping").empty()) std::filesystem::remove(record_of_several());
+    return "";
+  }
+  const bool signals_all = old_.release() != Release::k02;
+  if (!has_lasted("several processes", signals_all ? kHopeless : kQuiet))
+    return "the server has several processes";
+  if (signals_all) {
+    if (!exists(record_of_several())) replace_file(record_of_several(), {});
+    return "";
+  }
   throw Error(
       "the server has several processes, as when it is started by a script or a wrapper, and the "
       "old release can signal only the first: any others are killed when that ends. If it stops "
@@ -351,13 +381,16 @@ void WindDown::require_ordinary_end(const Json& primary) {
   const std::optional<int> signal = earlier_signal(primary);
   const std::string end = text(server_of(primary), "last_exit");
   // A checkpoint does not say how it ended, but none is asked for until this has passed.
-  if (!signal || end.empty() || is_ordinary_end(end, *signal)) return;
-  if (consent_.kill || consent_.force) return;
+  if (!signal || end.empty() || is_ordinary_end(end) || consent_.kill || consent_.force) return;
+  const bool died_of_it = is_death_by(*signal, end);
+  if (died_of_it && !exists(record_of_several())) return;
   throw Error(
-      "after SIG{} the server's first process {}, so it may have failed to save: its output is in "
+      "after SIG{} the server's first process {}{}, so it may have failed to save: its output is "
+      "in "
       "logs/output.log, in the state folder. To go on with the files as they are, add --kill on "
       "all three",
-      sigabbrev_np(*signal), end);
+      sigabbrev_np(*signal), end,
+      died_of_it ? ", and the old release does not tell how the others ended" : "");
 }
 
 // One copy's end may be its machine's doing, so all three must have ended.

@@ -41,9 +41,13 @@ class WindDown {
   void forestall_kill(const Json& replicas);
   void require_no_kill(const Json& primary) const;
   std::string await_primary(const Json& replicas);
+  std::string await_absent(const Json& replicas, const Json& absent);
+  void require_consent(const Json& primary) const;
   std::string settle_dispute(const Json& primary);
   std::string stop_server(const Json& primary);
-  std::string await_first_process(const Json& replicas, const Json& primary);
+  std::string count_server(const Json& replicas, const Json& primary);
+  // It exists if the server had several processes just before its signal.
+  Path record_of_several() const { return Path(record_) += ".several"; }
   std::optional<int> earlier_signal(const Json& replica) const;
   void record_signal(const Json& primary) const;
   bool has_had_signal(const Json& primary) const;

@@ -3,11 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
+#include <future>
 
 #include "base/error.h"
 #include "base/process.h"
 #include "base/report.h"
 #include "base/temporary_folder.h"
+#include "base/worker.h"
 #include "check/replay.h"
 #include "runtime/channel/cpu_profile.h"
 
@@ -16,22 +18,11 @@ namespace {
 
 constexpr size_t kLinesOnFailure = 20;
 
-class Workspace {
- public:
-  explicit Workspace(const Path& keep) : folder_(keep) {
-    if (keep.empty()) {
-      folder_ = temporary_.emplace().path();
-    } else if (exists(keep) && !is_empty(keep)) {
-      throw Error("{} is not empty: give --keep a new folder", keep.string());
-    }
-  }
+struct Workspace {
+  Path first() const { return folder / "first"; }
+  Path second() const { return folder / "second"; }
 
-  Path first() const { return folder_ / "first"; }
-  Path second() const { return folder_ / "second"; }
-
- private:
-  Path folder_;
-  std::optional<TemporaryFolder> temporary_;
+  Path folder;
 };
 
 // Prints one finding, and returns `passed`.
@@ -108,24 +99,9 @@ void show_logs(const Path& logs, size_t most_lines) {
   }
 }
 
-}  // namespace
-
-bool run(const Options& options) {
-  bool passed = true;
-  for (const std::string& missing : runtime::missing_host_features()) {
-    passed = say(false, "{}", missing);
-  }
-  if (!passed) return false;
-
-  const Workspace workspace(options.keep);
-  prepare_state(options.trial, workspace.first());
-  if (options.traces) replace_file(workspace.first() / "trace-calls", {});
-  // A second import could see the host's files, or their access times, changed.
-  std::filesystem::copy(workspace.first(), workspace.second(),
-                        std::filesystem::copy_options::recursive);
-
-  const Recording recording = record(options.trial, workspace.first());
-  passed = judge_run(options.trial, recording);
+bool run_twice(const Options& options, const Trial& trial, const Workspace& workspace) {
+  const Recording recording = record(trial, workspace.first());
+  bool passed = judge_run(trial, recording);
   if (recording.failure.empty()) passed &= judge_replay(recording, workspace, options.restores);
   for (const IpEndpoint& peer : recording.peers) {
     fmt::print("note    the server's outbound traffic went from this host to {}\n", peer.text());
@@ -134,6 +110,41 @@ bool run(const Options& options) {
   if (options.shows_output || !passed) {
     show_logs(workspace.first() / "logs", options.shows_output ? SIZE_MAX : kLinesOnFailure);
   }
+  return passed;
+}
+
+}  // namespace
+
+bool run(const Options& options, Confine confine) {
+  bool passed = true;
+  for (const std::string& missing : runtime::missing_host_features()) {
+    passed = say(false, "{}", missing);
+  }
+  if (!passed) return false;
+
+  if (!options.keep.empty() && exists(options.keep) && !is_empty(options.keep)) {
+    throw Error("{} is not empty: give --keep a new folder", options.keep.string());
+  }
+  std::optional<TemporaryFolder> temporary;
+  const Workspace workspace{options.keep.empty() ? temporary.emplace() / "runs"
+                                                 : absolute(options.keep)};
+  prepare_state(options.trial, workspace.first());
+  if (options.traces) replace_file(workspace.first() / "trace-calls", {});
+  // A second import could see the host's files, or their access times, changed.
+  std::filesystem::copy(workspace.first(), workspace.second(),
+                        std::filesystem::copy_options::recursive);
+
+  Worker caller;
+  Trial trial = options.trial;
+  trial.policy.hidden.push_back(workspace.folder);
+  trial.as_caller = [&](const std::function<void()>& work) {
+    const auto task = std::make_shared<std::packaged_task<void()>>(work);
+    std::future<void> done = task->get_future();
+    caller.submit([task] { (*task)(); });
+    done.get();
+  };
+  confine(workspace.folder,
+          [&](const Path& folder) { passed = run_twice(options, trial, {folder}); });
   return passed;
 }
 

@@ -14,6 +14,8 @@ struct Options {
 };
 
 // Prints what it finds, and returns whether the server passed.
-bool run(const Options& options);
+// `confine` is given the folder of both runs. It calls back with fewer rights, and a name for that.
+using Confine = void (*)(const Path&, const std::function<void(const Path&)>&);
+bool run(const Options& options, Confine confine);
 
 }  // namespace understudy::check

@@ -29,19 +29,21 @@ pid_t start_shell(const std::string& command, uint16_t port) {
 
 class Client : public Visitors {
  public:
-  Client(EventLoop& loop, Wire& wire, const std::string& command, uint16_t port)
-      : loop_(loop), wire_(wire), server_port_(port) {
+  Client(EventLoop& loop, Wire& wire, const std::string& command, uint16_t port, AsCaller as_caller)
+      : loop_(loop), wire_(wire), server_port_(port), as_caller_(std::move(as_caller)) {
     auto [socket, local_port] = listen_on_loopback(0);
     listener_ = std::move(socket);
     loop_.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_all(); });
-    pid_ = start_shell(command, local_port);
+    as_caller_([&, port = local_port] { pid_ = start_shell(command, port); });
   }
 
   ~Client() override {
     loop_.forget(listener_.get());
     if (ended_) return;
-    kill(pid_, SIGKILL);
-    kill(-pid_, SIGKILL);
+    as_caller_([this] {
+      kill(pid_, SIGKILL);
+      kill(-pid_, SIGKILL);
+    });
     waitpid(pid_, nullptr, 0);
   }
 
@@ -84,6 +86,7 @@ class Client : public Visitors {
   EventLoop& loop_;
   Wire& wire_;
   uint16_t server_port_;
+  AsCaller as_caller_;
   Fd listener_;
   pid_t pid_ = 0;
   std::optional<Instant> ended_;
@@ -93,8 +96,8 @@ class Client : public Visitors {
 }  // namespace
 
 std::unique_ptr<Visitors> make_client(EventLoop& loop, Wire& wire, const std::string& command,
-                                      uint16_t port) {
-  return std::make_unique<Client>(loop, wire, command, port);
+                                      uint16_t port, AsCaller as_caller) {
+  return std::make_unique<Client>(loop, wire, command, port, std::move(as_caller));
 }
 
 }  // namespace understudy::check

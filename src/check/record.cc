@@ -37,7 +37,6 @@ class Recorder {
         wire_(trial.server.virtual_address, start_),
         peers_(loop_, wire_, trial.stand_ins),
         controls_{start_of(trial.server), runtime::Outbound{trial.outbound}} {
-    policy_.hidden.push_back(state);
     policy_.data = trial.server.data;
   }
 
@@ -74,8 +73,9 @@ class Recorder {
         return true;
       }
       const uint16_t port = trial_.port != 0 ? trial_.port : *recording_.ports.begin();
-      visitors_ = trial_.client.empty() ? make_probes(wire_, now)
-                                        : make_client(loop_, wire_, trial_.client, port);
+      visitors_ = trial_.client.empty()
+                      ? make_probes(wire_, now)
+                      : make_client(loop_, wire_, trial_.client, port, trial_.as_caller);
     }
     const bool goes_on = visitors_->advance(now);
     recording_.traffic = visitors_->traffic();

@@ -28,6 +28,7 @@ struct Trial {
   uint16_t port = 0;        // For the client. Zero for the lowest that the server listens on.
   bool until_exit = false;  // The program needs no visitors, and ends by itself.
   Duration time_limit = 30s;
+  AsCaller as_caller;
 };
 
 struct Recording {

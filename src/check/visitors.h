@@ -1,6 +1,7 @@
 // The clients that try a server out.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -8,6 +9,9 @@
 #include "check/wire.h"
 
 namespace understudy::check {
+
+// Does the work with the rights, and in the directory, of whoever runs the command.
+using AsCaller = std::function<void(const std::function<void()>&)>;
 
 struct Traffic {
   uint64_t connections = 0;
@@ -33,6 +37,6 @@ std::unique_ptr<Visitors> make_probes(Wire& wire, Instant now);
 
 // Runs a shell command, and relays its connections from 127.0.0.1:$PORT to the server's `port`.
 std::unique_ptr<Visitors> make_client(EventLoop& loop, Wire& wire, const std::string& command,
-                                      uint16_t port);
+                                      uint16_t port, AsCaller as_caller);
 
 }  // namespace understudy::check

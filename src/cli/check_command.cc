@@ -5,6 +5,7 @@
 #include "base/process.h"
 #include "check/check.h"
 #include "cli/commands.h"
+#include "cli/state_owner.h"
 #include "config/config.h"
 #include "link/transport/keys.h"
 
@@ -132,7 +133,7 @@ void add_check_command(CLI::App& app) {
     choose_server(*request, request->options.trial);
     choose_peers(request->outbound, request->options.trial);
     request->options.trial.time_limit = std::chrono::seconds(request->seconds);
-    exit_with(check::run(request->options) ? 0 : 1);
+    exit_with(check::run(request->options, work_as_stranger) ? 0 : 1);
   });
 }
 

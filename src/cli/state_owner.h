@@ -1,5 +1,5 @@
-// A state folder holds a runtime and a server, and the runtime is no sandbox. So a command of
-// root's runs them only as the folder's owner.
+// The runtime is no sandbox. So a command of root's runs it only as the owner of the state folder,
+// or as a user who owns nothing.
 #pragma once
 
 #include <functional>
@@ -12,9 +12,11 @@ namespace understudy::cli {
 // packaged service has, and passes that on to programs.
 void become_owner_of(const Path& state);
 
-// Gives `work` a name for the new folder `place`, which is the owner's. If the caller is root,
-// `work` runs as that owner, and its programs have no privilege at all.
-void work_as_owner_of(const Path& state, const Path& place,
-                      const std::function<void(const Path&)>& work);
+// Both give `work` a name for the folder `place`. If the caller is root, they give that folder to
+// another user. `work` runs as that user, and its programs have no privilege at all.
+using Work = std::function<void(const Path&)>;
+void work_as_stranger(const Path& place, const Work& work);
+// As a stranger, if the owner is root.
+void work_as_owner_of(const Path& state, const Path& place, const Work& work);
 
 }  // namespace understudy::cli

@@ -63,7 +63,12 @@ std::string text_in(const std::array<char, 16>& field) {
 Launcher::Launcher(EventLoop& loop, const Path& state, const Program& program, bool with_memory)
     : loop_(loop), program_(program.id()) {
   channel_.vitals().restores_memory = with_memory;
-  spawn(program, state);
+  // Root may have opened it for a thread that has since become another user.
+  if (faccessat(program.fd(), "", R_OK | X_OK, AT_EMPTY_PATH) != 0 && errno == EACCES) {
+    spawn(Program(program.id(), program.content()), state);
+  } else {
+    spawn(program, state);
+  }
   loop_.watch(channel_.bell_fd(), EPOLLIN | EPOLLET, [](uint32_t) {});
   loop_.watch(first_exited_.get(), EPOLLIN | EPOLLONESHOT, [this](uint32_t) {
     dead_ = is_ready(first_exited_);

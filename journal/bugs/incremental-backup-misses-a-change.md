@@ -20,8 +20,11 @@ the kernel may remember nothing, or the next program would be answered from its 
 process group was built first ("Refuse stale names of data folders, and say what exports and upgrades leave out"). It
 spares scripts that run a program for each file, but a shell's glob and its `tar` are one group.
 
-**Left.** A daemon whose same thread read the view under a minute before the job began still gets what is up to
-`--max-age` old. So does a job for a file that such a program has looked at in the half second before.
+A daemon whose thread had read the view under a minute before its job still got the old version. A pause of half a second now begins a new job
+(`test_a_daemons_next_job_misses_no_change`). Time in which the view works does not count, or each wait for a checkpoint would cause the next.
+A slow reader of files that keep changing costs more checkpoints.
+
+**Left.** The kernel answers by itself for a file that a program has looked at in the half second before.
 
 **Test.** `tests/cluster/test_mount_guards.py::test_an_incremental_backup_misses_no_change`, and the
 two before it.

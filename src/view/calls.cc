@@ -19,7 +19,8 @@ namespace {
 constexpr std::string_view kAccessList = "system.posix_acl_access";
 constexpr int kAttempts = 3;
 constexpr double kForEver = 1e9;  // Seconds.
-constexpr Duration kLongestJobPause = 1min;
+// After a longer one, a daemon may be beginning its next job.
+constexpr Duration kLongestJobPause = 500ms;
 constexpr uint64_t kSectorsPerBlock = volume::kBlockSize / 512;
 
 struct stat status_of(Inode inode, const volume::Attributes& attributes) {
@@ -134,11 +135,12 @@ template <auto kCall, class... Arguments>
 void Calls::dispatch(fuse_req_t request, Arguments... arguments) {
   Calls& calls = *static_cast<Calls*>(fuse_req_userdata(request));
   calls.overtaken_.reset();
+  calls.idle_ += Clock::now() - calls.idle_since_;
   for (int attempt = 1;; ++attempt) {
     try {
-      return (calls.*kCall)(request, arguments...);
+      (calls.*kCall)(request, arguments...);
     } catch (const Refusal& refusal) {
-      return void(fuse_reply_err(request, refusal.code));
+      fuse_reply_err(request, refusal.code);
     } catch (const std::exception& error) {
       if (dynamic_cast<const volume::Overtaken*>(&error) != nullptr) {
         calls.present_->discard(calls.last_used_);
@@ -148,9 +150,11 @@ void Calls::dispatch(fuse_req_t request, Arguments... arguments) {
       if (std::exchange(calls.complaint_, error.what()) != calls.complaint_) {
         report_warning("a call on the view fails: {}", calls.complaint_);
       }
-      return void(fuse_reply_err(request, EIO));
+      fuse_reply_err(request, EIO);
     }
+    break;
   }
+  calls.idle_since_ = Clock::now();
 }
 
 Calls::Seen Calls::as_it_is_now(NodeId id) {
@@ -167,7 +171,7 @@ Calls::Seen Calls::as_it_is_now(NodeId id) {
 Calls::Seen Calls::as_it_was_opened(fuse_req_t request, NodeId id) {
   Nodes::Node* node = nodes_.find(id);
   if (node == nullptr || !node->opened_at) {
-    admit(readers_, request);  // The top and a working directory are reached without a lookup.
+    admit(request);  // The top and a working directory are reached without a lookup.
     return as_it_is_now(id);
   }
   if (overtaken_) node->opened_at = move_to_present(id).version;
@@ -197,21 +201,23 @@ bool Calls::is_gated(const Version& version, NodeId id) const {
 
 // An incremental backup saves what has changed since the last one began. A write from before its
 // start that it did not see would be passed over by every later one.
-void Calls::admit(LastSeen& readers, fuse_req_t request) {
+void Calls::admit(fuse_req_t request, bool lists) {
   if (present_ == nullptr) return;
-  const uint64_t reader = identify_program(fuse_req_ctx(request)->pid);
-  const auto is_over = [](const auto& each) {
-    return Clock::now() - each.second > kLongestJobPause;
+  const uint64_t program = identify_program(fuse_req_ctx(request)->pid);
+  const auto is_over = [this](const auto& each) {
+    return idle_ - each.second.last_seen > kLongestJobPause;
   };
-  if (const auto known = readers.find(reader); known == readers.end() || is_over(*known)) {
-    std::erase_if(readers, is_over);
+  if (const auto known = jobs_.find(program);
+      known == jobs_.end() || is_over(*known) || (lists && !known->second.has_listed)) {
+    std::erase_if(jobs_, is_over);
     if (!present_->catch_up()) throw Refusal{EIO};
   }
-  readers[reader] = Clock::now();
+  Job& job = jobs_[program];
+  job = {idle_, job.has_listed || lists};
 }
 
 void Calls::lookup(fuse_req_t request, NodeId parent, const char* name) {
-  admit(readers_, request);
+  admit(request);
   const Seen before = as_it_is_now(parent);
   const int64_t child = before.version->lookup(before.inode, name);
   if (child > 0 && !present_->get_for(child)) throw Refusal{EIO};
@@ -294,7 +300,7 @@ void Calls::close(NodeId id) {
 }
 
 void Calls::opendir(fuse_req_t request, NodeId id, fuse_file_info* file) {
-  admit(listers_, request);
+  admit(request, true);
   Seen seen = as_it_is_now(id);
   if (is_gated(*seen.version, id)) pass_gates(request, *seen.version);
   open_folders_[file->fh = ++last_handle_] = std::move(seen);

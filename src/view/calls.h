@@ -36,8 +36,7 @@ class Calls {
   Seen move_to_present(NodeId id);
   double lease() const;
   bool is_gated(const Version& version, NodeId id) const;
-  using LastSeen = std::unordered_map<uint64_t, Instant>;
-  void admit(LastSeen& readers, fuse_req_t request);
+  void admit(fuse_req_t request, bool lists = false);
 
   void lookup(fuse_req_t request, NodeId parent, const char* name);
   void forget(fuse_req_t request, NodeId id, uint64_t lookups);
@@ -60,8 +59,13 @@ class Calls {
   bool keeps_gates_;
   fuse_session* session_ = nullptr;
   Nodes nodes_;
-  LastSeen listers_;  // Programs that open folders,
-  LastSeen readers_;  // and that look at anything.
+  struct Job {
+    Duration last_seen{};  // By `idle_`.
+    bool has_listed = false;
+  };
+  std::unordered_map<uint64_t, Job> jobs_;  // By their programs.
+  Duration idle_{};  // Between calls. Waiting for the view is no pause of a job's.
+  Instant idle_since_ = Clock::now();
   std::unordered_map<uint64_t, Seen> open_folders_;
   uint64_t last_handle_ = 0;
   const volume::FetchedFiles* last_used_ = nullptr;  // Only to compare: it may be gone.

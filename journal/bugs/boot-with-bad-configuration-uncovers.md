@@ -12,10 +12,9 @@ files from before `init`, with no error.
 **Fix.** The service keeps the list in a file of root's beside the state folder. If it cannot read the
 configuration or the key, it guards those folders before it exits.
 
-**Left.** A host that cannot mount FUSE has no cover at all. See
-[snapshots](snapshots-save-the-stale-original.md). `test_a_host_that_cannot_mount_a_view_shows_no_stale_files` in
-`tests/cluster/test_cover_leftovers.py` shows that, and is expected to fail. No fix was built. Moving the files aside, or mounting an empty folder, gives root no
-error, so `rsync --delete` would empty the backup.
+A host that cannot mount FUSE at first had no cover at all. Moving the files aside, or mounting an empty folder, gives root no error, so `rsync --delete` would
+empty the backup. Its guard is now the folder in `/proc` of a process that has ended, which gives ESRCH
+(`test_a_host_that_cannot_mount_a_view_shows_no_stale_files` in `tests/cluster/test_cover_leftovers.py`). Other hosts keep the guard that release 0.5.0 recognises.
 
 **Test.**
 `tests/cluster/test_cover_names.py::test_a_boot_with_a_broken_configuration_leaves_the_folder_guarded`.

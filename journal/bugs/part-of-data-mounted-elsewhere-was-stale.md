@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** `init` refuses such a mount without `--accept-stale-files`, and the cover's log and `doctor` name it. `init` also finds another group's cover by any name of its own folders.
 
-**Left.** If the first group has no cover, a second group's folder is still compared by path alone.
+Groups in one configuration are compared by all names too, so that needs no cover (`test_a_second_group_does_not_import_what_a_stopped_one_has_changed`).
 
 **Test.** `test_a_part_of_data_that_is_mounted_elsewhere_does_not_pass_for_current` in `tests/cluster/test_cover_leftovers.py`.
 

@@ -51,6 +51,7 @@ Cover cover_at(const Mount& guard, const std::vector<Mount>& mounts) {
     cover.view = above->id;
     cover.has_view = true;
   }
+  cover.is_plain = guard.type == kPlainGuardType;
   cover.has_original =
       std::ranges::count(mounts, place_for_original(guard.point), &Mount::point) > 0;
   return cover;
@@ -60,7 +61,7 @@ std::vector<Cover> covers_among(const std::vector<Mount>& mounts) {
   std::vector<Cover> covers;
   std::map<std::string, size_t> by_device;
   for (const Mount& mount : mounts) {
-    if (mount.type != kGuardType || !is_of_a_cover(mount) || is_hidden(mount, mounts)) continue;
+    if (mount.type == kViewType || !is_of_a_cover(mount) || is_hidden(mount, mounts)) continue;
     const Cover copy = cover_at(mount, mounts);
     const auto [known, is_new] = by_device.try_emplace(mount.device, covers.size());
     if (is_new) covers.push_back(copy);
@@ -116,10 +117,10 @@ bool is_same_folder(const Path& one, const Path& other) {
 // Its source is "REPLICA:FOLDER". Any user may mount a file system of that type, but not as root's.
 // An original may hold copies of the covers below it, which cover nothing.
 bool is_of_a_cover(const Mount& mount) {
-  return (mount.type == kGuardType || mount.type == kViewType) &&
-         mount.source.find(':') != std::string::npos &&
-         mount.options.find(",user_id=0,") != std::string::npos &&
-         !is_within(mount.point, kOriginalsFolder);
+  const bool is_roots_fuse = (mount.type == kGuardType || mount.type == kViewType) &&
+                             mount.options.find(",user_id=0,") != std::string::npos;
+  return (is_roots_fuse || (mount.type == kPlainGuardType && mount.root != "/")) &&
+         mount.source.find(':') != std::string::npos && !is_within(mount.point, kOriginalsFolder);
 }
 
 std::vector<Cover> list_covers() {

@@ -15,6 +15,7 @@ namespace understudy {
 inline constexpr const char* kOriginalsFolder = "/run/understudy/originals";
 inline constexpr const char* kViewType = "fuse.understudy";
 inline constexpr const char* kGuardType = "fuse.understudy-guard";
+inline constexpr const char* kPlainGuardType = "proc";  // On a host without FUSE.
 
 // A folder that a cover has made on the way to its own is root's alone, since the one that it
 // stands for may have been all that protected the data. The sticky bit marks it as no real one.
@@ -34,6 +35,7 @@ struct Cover {
   bool has_view = false;
   // Or else it is not where it was put: a copy that has outlived the cover, for example.
   bool has_original = true;
+  bool is_plain = false;  // Nothing can be mounted on such a guard.
 };
 
 // Whether it is a guard, or the view on one.

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/aliases.h"
 #include "base/codec.h"
 #include "base/paths.h"
 #include "base/set_aside.h"
@@ -108,10 +109,14 @@ bool is_settled(const config::Member& member, const Path& state, const std::set<
   return has_files(state) && covered == std::set<Path>(configured.begin(), configured.end());
 }
 
-bool lead_to_same_files(const Path& one, const Path& other) {
+bool lead_to_same_files(const Disks& disks, const Path& one, const Path& other) {
   const Path one_place = place_of(one);
   const Path other_place = place_of(other);
-  return is_within(other_place, one_place) || is_within(one_place, other_place);
+  const auto lies_in = [&](const Path& inner, const Path& outer) {
+    return std::ranges::any_of(disks.names_of(inner),
+                               [&](const Alias& alias) { return is_within(alias.name, outer); });
+  };
+  return lies_in(other_place, one_place) || lies_in(one_place, other_place);
 }
 
 Groups rivals_for(const config::Config& config, const config::Member& member, const Path& folder) {
@@ -120,7 +125,8 @@ Groups rivals_for(const config::Config& config, const config::Member& member, co
     return node.address.address == own ||
            (gateway::is_local(own) && gateway::is_local(node.address.address));
   };
-  const auto overlaps = [&](const Path& other) { return lead_to_same_files(folder, other); };
+  const Disks disks;
+  const auto overlaps = [&](const Path& other) { return lead_to_same_files(disks, folder, other); };
   Groups rivals;
   for (const config::Group& group : config.groups) {
     if (group.name != member.group.name && std::ranges::any_of(group.server.data, overlaps) &&

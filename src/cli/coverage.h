@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/aliases.h"
 #include "cli/cluster.h"
 
 namespace understudy::cli {
@@ -38,8 +39,8 @@ bool has_files(const Path& state);
 // Whether asking the group is unlikely to change anything.
 bool is_settled(const config::Member& member, const Path& state, const std::set<Path>& covered);
 
-// Whether they are one folder on this host, or one lies in the other.
-bool lead_to_same_files(const Path& one, const Path& other);
+// Whether they are one folder on this host, or one lies in the other, by any name.
+bool lead_to_same_files(const Disks& disks, const Path& one, const Path& other);
 
 // The other groups on that host that have the folder too, or one above or below it.
 Groups rivals_for(const config::Config& config, const config::Member& member, const Path& folder);

@@ -32,7 +32,7 @@ void add_configured(const Cluster& cluster, const config::Member& first, Shared&
       }
       if (is_formed != true) continue;
       for (const std::string& theirs : rival->server.data) {
-        if (lead_to_same_files(folder, theirs)) shared[rival->name].insert(theirs);
+        if (lead_to_same_files(Disks(), folder, theirs)) shared[rival->name].insert(theirs);
       }
     }
   }

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/vfs.h>
+#include <sys/wait.h>
 
 #include "base/paths.h"
 #include "base/report.h"
@@ -103,16 +104,66 @@ void bind_original(const Path& point, const Fd& folder) {
        "cannot mount on {}", place.string());
 }
 
+std::string source_of(const Cover& cover) {
+  return fmt::format("{}:{}", cover.replica, cover.folder.string());
+}
+
 // libfuse would not mount on a guard, nor without following links.
 Fd mount_fuse(const Cover& cover, const Fd& point, const char* type) {
   Fd device = open_file("/dev/fuse", O_RDWR);
-  const std::string source = fmt::format("{}:{}", cover.replica, cover.folder.string());
   const std::string options = fmt::format(
       "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other", device.get());
-  must(mount(source.c_str(), path_to(point).c_str(), type,
+  must(mount(source_of(cover).c_str(), path_to(point).c_str(), type,
              MS_RDONLY | MS_NOSUID | MS_NODEV | MS_NOATIME, options.c_str()),
        "cannot mount on {}", cover.point.string());
   return device;
+}
+
+Path spare_point() {
+  Path point = Path(kOriginalsFolder).replace_filename("guard");
+  std::filesystem::create_directory(point);
+  return point;
+}
+
+// The folder in /proc of a process that has ended fails every call but `stat`, even for root.
+void mount_plain_guard(const Cover& cover, const Fd& point) {
+  const Path proc = spare_point();
+  must(mount(source_of(cover).c_str(), proc.c_str(), kPlainGuardType,
+             MS_RDONLY | MS_NOSUID | MS_NODEV | MS_NOEXEC, nullptr),
+       "cannot mount on {}", proc.string());
+  const pid_t child = fork();
+  if (child == 0) _exit(0);
+  const Path zombie = proc / std::to_string(child);
+  const int error =
+      mount(zombie.c_str(), path_to(point).c_str(), nullptr, MS_BIND, nullptr) == 0 ? 0 : errno;
+  if (child > 0) TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
+  umount2(proc.c_str(), MNT_DETACH);
+  if (error != 0) throw SystemError(error, "cannot mount on " + cover.point.string());
+}
+
+void mount_guard(const Cover& cover) {
+  const Fd point = open_point(cover.point);
+  Fd device;
+  try {
+    device = mount_fuse(cover, point, kGuardType);
+  } catch (const SystemError&) {
+    return mount_plain_guard(cover, point);  // The view then fails too, and says why.
+  }
+  // The kernel remembers what it is told once, and fails all else when the session has ended.
+  const Session session(nullptr, std::move(device));
+  struct statx status {};
+  must(statx(open_point(cover.point).get(), "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME,
+             &status),
+       "cannot inspect the guard on {}", cover.point.string());
+}
+
+// Throws, and leaves it, unless the host can now mount FUSE.
+void replace_plain_guard(const Cover& cover) {
+  const Path trial = spare_point();
+  mount_fuse(cover, open_file(trial, O_PATH), "fuse");
+  umount2(trial.c_str(), MNT_DETACH);
+  detach(cover.point, cover.guard);
+  mount_guard(cover);
 }
 
 // Several replicas of one host may want the same folder.
@@ -262,17 +313,12 @@ void Covers::guard(const Path& folder) {
   }
   const Cover cover{replica_, folder, place.name};
   create_closed_folders(cover.point);
-  const Fd point = open_point(cover.point);
-  bind_original(cover.point, point);
-  // The kernel remembers what it is told once, and fails all else when the session has ended.
-  const Session session(nullptr, mount_fuse(cover, point, kGuardType));
-  struct statx status {};
-  must(statx(open_point(cover.point).get(), "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME,
-             &status),
-       "cannot inspect the guard on {}", cover.point.string());
+  bind_original(cover.point, open_point(cover.point));
+  mount_guard(cover);
 }
 
 void Covers::show(const Cover& cover) {
+  if (cover.is_plain) replace_plain_guard(cover);
   shown_.erase(cover.folder);
   Shown shown{make_present_(cover.folder)};
   shown.session = std::make_unique<Session>(shown.present.get(),

@@ -95,7 +95,8 @@ def put_both_groups_on_one_host(lab):
         first["address"] = f"{address}:{int(port) + 1}"
 
 
-def test_a_second_group_does_not_import_what_a_stopped_one_has_changed(start_host, data):
+@pytest.mark.parametrize("is_bound", [False, True])
+def test_a_second_group_does_not_import_what_a_stopped_one_has_changed(start_host, data, is_bound):
     fill(data)
     host = start_host(data=[data], groups=2)
     lab = host.lab
@@ -104,6 +105,10 @@ def test_a_second_group_does_not_import_what_a_stopped_one_has_changed(start_hos
     lab.understudy("exec", "--group", "group1", "--", "sh", "-c", "printf current > note")
     host.stop_replicas()
     put_both_groups_on_one_host(lab)
+    if is_bound:
+        lab.run("mount", "--mkdir", "--bind", data / "inner", data.parent / "www")
+        with editing(lab) as config:
+            config["group"][1].update(data=[str(data.parent / "www")], directory="/")
     host.start_replicas(["a2", "b2", "c2"])
     formed = lab.understudy("init", "--group", "group2", check=False)
     assert formed.returncode == 1 and 'group "group1" does not answer' in formed.stderr
@@ -155,7 +160,6 @@ def test_bind_mounts_are_neither_split_nor_emptied(start_host, data, tmp_path):
     assert describe(outside) == before
 
 
-@still_open("boot-with-bad-configuration-uncovers")
 def test_a_host_that_cannot_mount_a_view_shows_no_stale_files(start_host, data):
     fill(data)
     host = start_host(data=[data])
@@ -163,9 +167,20 @@ def test_a_host_that_cannot_mount_a_view_shows_no_stale_files(start_host, data):
     lab.run("mount", "--bind", "/dev/null", "/dev/fuse")
     host.start_replicas()
     lab.understudy("init")
-    host.start_cover()
+    cover = host.start_cover()
     wait_for(lambda: "cannot mount on" in lab.logs(), "the failure")
-    expect(not inside(lab, data / "note").exists(), "a backup job would save the stale file")
+    wait_until_aside(data)
+    for job in ["ls", data], ["cat", data / "note"]:
+        assert lab.run(*job, check=False).returncode != 0
+    lab.understudy("restart")
+    lab.understudy("exec", "--", "cat", data / "note")
+    lab.run("umount", "--lazy", "/dev/fuse")
+    host.wait_for_mounts(data, VIEW)
+    assert inside(lab, data / "note").exists()
+    cover.terminate()
+    cover.wait()
+    assert remove(host).returncode == 0 and mount_types(lab, data) == []
+    assert (data / "note").exists()
 
 
 def test_an_empty_folder_is_covered_after_a_boot_and_until_it_is_uncovered(start_host, data):

@@ -75,6 +75,12 @@ bool host_has_files_in(Thread& thread, const std::string& path) {
 
 }  // namespace
 
+bool host_has_empty_folder(Thread& thread, const std::string& path) {
+  const Ref<HostNode> folder = host_cache().find_readable(thread, path);
+  return folder && folder->is_directory() && !folder->is_made_up() &&
+         !host_has_files_in(thread, path);
+}
+
 void require_separate_data_folders(const std::vector<Mount>& planned) {
   const std::vector<Overlap> overlaps = find_overlaps(planned);
   if (overlaps.empty()) return;

@@ -11,4 +11,6 @@ void require_separate_data_folders(const std::vector<Mounts::Mount>& planned);
 // The mount has found what it will cover.
 void admit_data_folder(Thread& thread, const Mounts::Mount& mount);
 
+bool host_has_empty_folder(Thread& thread, const std::string& path);
+
 }  // namespace understudy::runtime::fs

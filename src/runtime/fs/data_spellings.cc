@@ -43,9 +43,9 @@ bool follow_leaver(Spellings& spellings, const std::string& folder, const Resolv
   return is_gone || spellings.front().places.empty();
 }
 
-void refuse_renaming(const std::vector<std::string>& vanished,
+void refuse_renaming(const std::vector<std::string>& leavers,
                      const std::vector<Newcomer>& newcomers, const std::vector<Respelling>& plan) {
-  const auto leaver = std::ranges::find_if(vanished, [&](const std::string& folder) {
+  const auto leaver = std::ranges::find_if(leavers, [&](const std::string& folder) {
     return std::ranges::count(plan, folder, &Respelling::source) == 0 && has_stored_files(folder);
   });
   const auto empty = std::ranges::find_if(newcomers, [&](const Newcomer& newcomer) {
@@ -54,9 +54,9 @@ void refuse_renaming(const std::vector<std::string>& vanished,
     };
     return std::ranges::none_of(plan, fills_it) && !has_stored_files(newcomer.folder);
   });
-  if (leaver == vanished.end() || empty == newcomers.end()) return;
+  if (leaver == leavers.end() || empty == newcomers.end()) return;
   notice(
-      "{0} has left `data` and is not to be found on the host, and {1} would start empty. If that "
+      "{0} has left `data` with its files, and {1} would start empty. If that "
       "is its new name, make {0} a symbolic link to it, and restart; if not, restart with both in "
       "`data` first",
       *leaver, empty->folder);
@@ -137,15 +137,21 @@ void follow_new_spellings(const std::vector<Mount>& planned, const Resolve& reso
   // Nothing changes until the host has answered every question.
   Spellings spellings = volume::recorded_spellings(store());
   std::vector<std::string> vanished;
+  std::vector<std::string> still_there;
   for (const std::string& folder : served) {
     if (volume::lies_in(host.server.data, folder)) {
       volume::note_spelling(spellings, {folder});
-    } else if (follow_leaver(spellings, folder, resolve)) {
-      vanished.push_back(folder);
+    } else {
+      (follow_leaver(spellings, folder, resolve) ? vanished : still_there).push_back(folder);
     }
   }
   std::vector<Respelling> plan = plan_respellings(spellings, newcomers, host.server.data);
   refuse_renaming(vanished, newcomers, plan);
+  // After a rename, a cover or a package may have made the old path anew.
+  std::erase_if(newcomers, [&](const Newcomer& one) {
+    return still_there.empty() || !resolve.is_empty_on_host(one.place);
+  });
+  refuse_renaming(still_there, newcomers, plan);
   std::erase_if(plan, [](const Respelling& each) { return find_directory(each.from) == 0; });
   const auto is_in_place = [](const Respelling& each) { return each.from == each.to.folder; };
   if (std::ranges::all_of(plan, is_in_place)) return;

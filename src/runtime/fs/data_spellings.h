@@ -10,6 +10,7 @@ namespace understudy::runtime::fs {
 struct Resolve {
   std::function<std::string(const std::string&)> for_server;
   std::function<std::string(const std::string&)> on_host;
+  std::function<bool(const std::string&)> is_empty_on_host;
 };
 
 // Moves the files of folders that have left `data` into the new ones that lead where they do, or

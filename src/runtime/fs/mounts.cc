@@ -169,7 +169,9 @@ void Mounts::order(Thread& thread) {
   bare.root_ = root_;
   const Resolve without_links{
       .for_server = [&](const std::string& path) { return resolve(thread, path); },
-      .on_host = [&](const std::string& path) { return bare.resolve(thread, path); }};
+      .on_host = [&](const std::string& path) { return bare.resolve(thread, path); },
+      .is_empty_on_host =
+          [&](const std::string& path) { return host_has_empty_folder(thread, path); }};
   keep_latest_copies(planned_, without_links);
   require_separate_data_folders(planned_);
   follow_new_spellings(planned_, without_links);

@@ -98,5 +98,16 @@ TEST(Clocks, SoDoPosixTimers) {
   }
 }
 
+// Not every Linux has that page.
+TEST(Clock, IsTheServersInTheVsyscallPage) {
+  if (!is_hosted()) return;
+  const auto ask = reinterpret_cast<int (*)(timeval*, void*)>(0xffff'ffff'ff60'0000);
+  std::array<timeval, 3> times{};
+  gettimeofday(&times.front(), nullptr);
+  EXPECT_EQ(ask(&times[1], nullptr), 0);
+  gettimeofday(&times.back(), nullptr);
+  EXPECT_FALSE(timercmp(&times[1], &times.front(), <) || timercmp(&times.back(), &times[1], <));
+}
+
 }  // namespace
 }  // namespace understudy::syscalls

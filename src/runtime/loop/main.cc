@@ -25,6 +25,7 @@
 #include "runtime/loop/spins.h"
 #include "runtime/loop/step.h"
 #include "runtime/loop/trap.h"
+#include "runtime/loop/vsyscall.h"
 #include "runtime/memory/use_meter.h"
 #include "volume/volume.h"
 
@@ -143,6 +144,7 @@ int run(int count, char** arguments) {
   }
   start_again_with_own_settings(arguments);
   prctl(PR_SET_NAME, "understudy-runtime");
+  trap_vsyscalls();
   map_heap();
   share_globals();
   const Path state = connect_to_replica(count, arguments);

@@ -21,6 +21,7 @@
 #include "runtime/loop/instructions.h"
 #include "runtime/loop/scheduler.h"
 #include "runtime/loop/spins.h"
+#include "runtime/loop/vsyscall.h"
 #include "runtime/memory/patch.h"
 #include "runtime/memory/stepping.h"
 #include "runtime/process/signal_delivery.h"
@@ -84,6 +85,10 @@ void take_signal(Thread& thread) {
   if (registers.rip == reinterpret_cast<Address>(understudy_call_entry)) {
     registers.rip = registers.rcx;
     registers.r11 = registers.flags;
+    thread.in_call = true;
+    return charge_work(kTrapWork);
+  }
+  if (take_vsyscall(last_signal, registers)) {
     thread.in_call = true;
     return charge_work(kTrapWork);
   }

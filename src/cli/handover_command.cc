@@ -40,15 +40,23 @@ std::string wait_for_primary(const Cluster& cluster, const config::Group& group,
 void switch_over(const Options& options) {
   const Cluster cluster(options.config);
   const config::Group& group = cluster.one_group(options.group, options.successor);
-  const config::Member old = find_primary(cluster, group);
-  if (old.node().name == options.successor) {
-    return fmt::print("{}: \"{}\" is the primary already\n", group.name, options.successor);
-  }
   Json request{{"op", "switchover"}};
   if (!options.successor.empty()) request["to"] = options.successor;
-  const std::string chosen = text(cluster.ask(old, request), "to");
+  std::string old = find_primary(cluster, group).node().name;
+  std::optional<std::string> chosen;
+  while (!chosen) {
+    if (old == options.successor)
+      return fmt::print("{}: \"{}\" is the primary already\n", group.name, old);
+    try {
+      chosen = text(cluster.ask(cluster.config().replica(old), request), "to");
+    } catch (const Error&) {
+      // The role may have moved since it was looked for.
+      const std::string asked = std::exchange(old, find_primary(cluster, group).node().name);
+      if (old == asked) throw;
+    }
+  }
   wait_for_primary(cluster, group, [&](const std::string& primary) { return primary == chosen; });
-  fmt::print("{}: the primary moved from \"{}\" to \"{}\"\n", group.name, old.node().name, chosen);
+  fmt::print("{}: the primary moved from \"{}\" to \"{}\"\n", group.name, old, *chosen);
 }
 
 // A target is a replica's name, or a machine's address for all the replicas on it.

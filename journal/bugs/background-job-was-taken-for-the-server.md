@@ -7,8 +7,11 @@ Status: fixed
 
 **Cause.** Any orphan that had run a program and listened could succeed the first process.
 
-**Fix.** Each process knows the port on which it, or a forebear, first accepted a client. It is a successor only if it listens there. The same goes for a daemon's.
+**Fix.** A process that began after the server's first client is a successor only if it listens on a port on which an earlier process has. The same goes for each daemon.
 
-**Test.** `test_a_job_that_a_client_left_listening_is_not_taken_for_the_server` in `tests/cluster/test_stopping.py`.
+The first fix went by the one port on which a process's forebears had first accepted. A model tester broke it both ways: a health check on another port cost a new generation its sessions,
+and a job that a helper had started had no such port.
+
+**Test.** `test_a_job_that_a_client_left_listening_is_not_taken_for_the_server` in `tests/cluster/test_stopping.py`, and `Successor.*` in `tests/process`.
 
 **Cost.** A server that hands over to a child on other ports alone, after it has served, is started again.

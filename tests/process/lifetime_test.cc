@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include "check/replay.h"
+#include "tcp/messages.h"
 #include "tests/process/rig.h"
 
 namespace understudy::runtime {
@@ -37,6 +38,39 @@ TEST(Lifetime, AnExitEndsEveryProcessAndIsQuoted) {
   EXPECT_EQ(ran.exit_status, W_EXITCODE(3, 0));
   EXPECT_FALSE(ran.server_alive || ran.next_timer);
   EXPECT_THAT(rig.notices, Contains(HasSubstr("no licence")));
+}
+
+// The server has a helper from before its only client, who comes to the second of its ports.
+bool lives_on_in_a_helpers_job(const std::string& job) {
+  Rig rig;
+  Start start = start_of({"/usr/bin/python3", "-c", R"(
+import os, socket, subprocess, sys, time
+orders, order = os.pipe()
+if os.fork() == 0:
+    os.read(orders, 1)
+    job = f'import signal, socket; kept = {sys.argv[1]}; print(); signal.pause()'
+    subprocess.Popen([sys.executable, '-uc', job], stdout=subprocess.PIPE).stdout.readline()
+    os._exit(0)
+main, health = [socket.create_server(('', port)) for port in (7001, 7000)]
+health.accept()
+main.close()
+os.write(order, b'!')
+os.wait()
+)",
+                          job});
+  start.server.virtual_address = {0xc6120001};
+  rig.settle({start});
+  Writer write(rig.network);
+  write(tcp::Event{1, tcp::event::Opened{{.local = Endpoint{0xc6120001, 7000},
+                                          .peer = Endpoint{0xc6120002, 1},
+                                          .mss = 1460}}},
+        tcp::Event{1, tcp::event::Established{65535}});
+  return rig.settle().server_alive;
+}
+
+TEST(Successor, IsOneThatListensWhereverTheServerDid) {
+  EXPECT_TRUE(lives_on_in_a_helpers_job("socket.create_server(('', 7001))"));
+  EXPECT_FALSE(lives_on_in_a_helpers_job("socket.create_server(('', 8000))"));
 }
 
 TEST(Lifetime, AMissingProgramIsNamed) {

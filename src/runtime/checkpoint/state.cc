@@ -19,7 +19,7 @@ using Spaces = std::map<uint32_t, std::shared_ptr<AddressSpace>>;
 
 void archive_kernel(auto& archive) {
   archive(kernel.first_process, kernel.last_pid, kernel.last_space, kernel.cpu, kernel.stop,
-          kernel.daemons, kernel.exit_status, kernel.stopped, kernel.unreported);
+          kernel.daemons, kernel.services, kernel.exit_status, kernel.stopped, kernel.unreported);
 }
 
 // The network follows it.

@@ -41,6 +41,17 @@ struct Daemon {
   Duration start_at{};    // While it is down.
 };
 
+// Where the server, or one of its daemons, has been serving since it was started.
+struct Service {
+  // If so, a client may have started it.
+  bool came_before(const Process& process) const {
+    return first_client && *first_client <= process.started;
+  }
+
+  std::optional<Duration> first_client;
+  std::set<uint16_t> ports;  // On which its earlier processes have listened.
+};
+
 struct ProcessGroup {
   Pid session = 0;
   uint32_t members = 0;
@@ -60,7 +71,8 @@ struct Kernel {
   CpuProfile cpu;
   std::optional<ServerStop> stop;
   std::vector<Daemon> daemons;
-  std::optional<int32_t> exit_status;  // Of the server; the step takes it.
+  std::map<std::optional<uint32_t>, Service> services;  // By Process::daemon.
+  std::optional<int32_t> exit_status;                   // Of the server; the step takes it.
 };
 
 inline Kernel kernel;

@@ -81,7 +81,6 @@ struct Process {
   bool holds_parent = false;  // Between vfork and exec.
   bool has_executed = false;  // Since the fork.
   bool has_accepted = false;  // A client, since the fork.
-  uint16_t served_port = 0;   // Where it, or one that it descends from, first accepted one.
   bool has_listened = false;  // It, or a process that it descends from.
   bool is_worker =
       false;  // It was forked by one that had, and is not the first of the server or a daemon.
@@ -92,8 +91,8 @@ struct Process {
   std::optional<int32_t> exit_status;        // Set in a zombie; as from wait(2).
 
   void fields(auto& archive) {
-    archive(pid, parent, parent_thread, served_port, group, session, job, daemon, started, image,
-            limits, niceness, dumpable, no_new_privileges, descriptors, fs, busy, actions, signals,
+    archive(pid, parent, parent_thread, group, session, job, daemon, started, image, limits,
+            niceness, dumpable, no_new_privileges, descriptors, fs, busy, actions, signals,
             signal_arrived, next_timer, children, child_changed, exit_signal, parent_death_signal,
             holds_parent, has_executed, has_accepted, has_listened, is_worker, stopped,
             fatal_signal, last_user, unreported_change, exit_status);

@@ -94,8 +94,16 @@ Result sys_bind(Thread& thread, int fd, Address address, int size) {
 }
 
 Result sys_listen(Thread& thread, int fd, uint32_t backlog) {
-  thread.process->has_listened = true;
-  return socket_for_call(thread, fd).listen(thread, backlog);
+  Process& process = *thread.process;
+  process.has_listened = true;
+  Socket& socket = socket_for_call(thread, fd);
+  const Result result = socket.listen(thread, backlog);
+  const auto* listener = dynamic_cast<const TcpSocket*>(&socket);
+  if (listener && listener->is_published() && process.job == kServer) {
+    Service& service = kernel.services[process.daemon];
+    if (!service.came_before(process)) service.ports.insert(listener->port());
+  }
+  return result;
 }
 
 Result sys_accept(Thread& thread, int fd, Address address, Address size) {
@@ -111,9 +119,9 @@ Result sys_accept4(Thread& thread, int fd, Address address, Address size, int fl
   if (result < 0) return wait_if_blocking(thread, listener, Direction::kIn, result);
   if (dynamic_cast<ClientSocket*>(accepted.get())) {
     thread.process->has_accepted = true;
-    uint16_t& served = thread.process->served_port;
-    if (served == 0) served = static_cast<const TcpSocket&>(listener).port();
     network.accepted_at = host.clocks.monotonic();
+    std::optional<Duration>& first = kernel.services[thread.process->daemon].first_client;
+    if (!first && thread.process->job == kServer) first = network.accepted_at;
   }
   if (address != 0) write_name(address, size, accepted->peer_name().value_or(SocketName()));
   return install_socket(thread, accepted, flags);

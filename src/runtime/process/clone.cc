@@ -50,7 +50,6 @@ Process& copy_process(Process& parent, Pid pid, uint64_t flags, Carrier::Handle 
   child.job = parent.job;
   child.daemon = parent.daemon;
   child.is_worker = child.has_listened = parent.has_listened;
-  child.served_port = parent.served_port;
   child.started = host.clocks.monotonic();
   child.image = parent.image;
   child.limits = parent.limits;

@@ -39,6 +39,7 @@ void start(uint32_t number) {
   }
   daemon.changed_at = now;
   ++daemon.report.starts;
+  kernel.services.erase(number);
   const Pid pid = daemon.report.pid = new_pid();
   start_process(pid, kServer, host.server,
                 {fs::standard_stream(STDIN_FILENO), fs::standard_stream(STDOUT_FILENO),

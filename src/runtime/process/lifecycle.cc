@@ -192,6 +192,7 @@ void check_processor() {
 
 void start_server(const Start& start) {
   kernel.cpu = start.cpu;
+  kernel.services.clear();
   kernel.first_process = new_pid();
   check_processor();
   start_process(kernel.first_process, kServer, start.server,

@@ -19,11 +19,11 @@ bool holds(const Process& process, const auto& is_wanted) {
   return false;
 }
 
-// On that port, unless it is zero.
-bool holds_listener(const Process& process, uint16_t port = 0) {
-  return holds(process, [port](const File* file) {
+// On one of those ports, if any are given.
+bool holds_listener(const Process& process, const std::set<uint16_t>* ports = nullptr) {
+  return holds(process, [ports](const File* file) {
     const auto* socket = dynamic_cast<const TcpSocket*>(file);
-    return socket && socket->is_published() && (port == 0 || socket->port() == port);
+    return socket && socket->is_published() && (!ports || ports->contains(socket->port()));
   });
 }
 
@@ -39,13 +39,13 @@ void descend(Process& top, const auto& visit) {
 
 // A fork inherits the listener whether it wants it or not. One that has stood by while another
 // accepted does not, and one that has seen the last listener closed is only finishing its work.
-// One that listens only where its forebears did not serve is what a client left running.
+// A latecomer that listens only where the server never did is what a client left running.
 bool may_serve(const Process& process) {
   const bool is_new = process.started >= network.accepted_at;
-  if (holds_listener(process, process.served_port))
-    return process.has_accepted || process.has_executed || is_new;
-  return !holds_listener(process) && process.started >= network.withdrawn_at &&
-         (is_new || network.published.empty());
+  if (holds_listener(process)) {
+    return !has_left_service(process) && (process.has_accepted || process.has_executed || is_new);
+  }
+  return process.started >= network.withdrawn_at && (is_new || network.published.empty());
 }
 
 bool only_waits_for_children(const Process& process) {
@@ -80,7 +80,8 @@ bool is_session(const Process& process) {
 }
 
 bool has_left_service(const Process& process) {
-  return process.served_port != 0 && !holds_listener(process, process.served_port);
+  const Service& service = kernel.services[process.daemon];
+  return service.came_before(process) && !holds_listener(process, &service.ports);
 }
 
 Process* find_successor() {

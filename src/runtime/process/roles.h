@@ -10,7 +10,8 @@ namespace understudy::runtime {
 
 // It has a client's connection that another process accepted.
 bool is_session(const Process& process);
-// Whether it descends from one that accepted clients, and does not listen for those.
+// Whether it began after the first client of its server or daemon, and listens on none of that
+// one's ports.
 bool has_left_service(const Process& process);
 
 // The orphan in which a server lives on that has put itself in the background, or null.

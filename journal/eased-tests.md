@@ -10,7 +10,7 @@ Every run had four cores of a machine whose load average was 40 to 90, so none s
 | 3 | Three tests that were marked `timed` | As strict |
 | 4 | The simulator's `lose_two_logs` | Hid a bug, now fixed |
 | 5 | A laggard skips its long log | Restored |
-| 6 | The simulator's narrow paths | Less strict. **Not restored** |
+| 6 | The simulator's narrow paths | Restored, up to the forced restart |
 | 7 | The audit's parts for Samba and PostgreSQL | Restored |
 | 8 | A busy server beside a frozen backup | Tightened, and it catches the bug |
 | 9 | A small `burst_bytes` | Hid nothing in these runs |
@@ -37,7 +37,7 @@ in five seeds of five, and that it is if the rebuild has not begun. The bug is f
 But it demands a copy where running the log is right too, and had failed 1 of 50 for that. Now a second case has a live backup be ready in a minute, with one copy at most. The second tester agreed.
 
 **6.** c1b02c74 widened every path before `poison_the_past` and `replay_differently`. With every seed made to run one of them beside a laggard's narrow path, 1 of 600 failed:
-the group was not healthy 90 s after a forced restart. That fits the reason given, a path narrower than the load, but it was not traced. Widening only before that restart may be enough.
+the group was not healthy 90 s after a forced restart. That fits the reason given, a path narrower than the load, but it was not traced. Both steps now keep the narrow path, which is widened only before that restart. None of 1,200 seeds failed.
 
 **7.** Samba lost five kinds of fault, and most of its checkpoints. One run of those five, with `--load 300 --log-size 256MiB --volatile-disks`, reached a verdict:
 promises 1, 2, 3, 5 and 6 held. Promise 4 did not, with a pause of 4.2 s, but the processors were never idle. Both servers' parts are now as they first were. They have yet to be run on a quiet machine.

@@ -786,17 +786,23 @@ class Scenario {
     world_.count("two lost logs tested");
   }
 
-  uint16_t open_on_a_whole_group() {
-    for (ReplicaMachine& replica : cluster_.replicas) {
-      if (!replica.is_up()) replica.start();
-    }
-    expect("every replica rejoins", [&] { return cluster_.is_healthy(); });
+  void widen_paths() {
     // A laggard's path may carry less than the clients send.
     for (const ReplicaMachine& from : cluster_.replicas) {
       for (const ReplicaMachine& to : cluster_.replicas) {
         cluster_.network.between(from, to).bytes_per_second = cluster_.strain.link_bytes_per_second;
       }
     }
+  }
+
+  enum class Paths : uint8_t { kWidened, kAsTheyAre };
+
+  uint16_t open_on_a_whole_group(Paths paths = Paths::kWidened) {
+    for (ReplicaMachine& replica : cluster_.replicas) {
+      if (!replica.is_up()) replica.start();
+    }
+    expect("every replica rejoins", [&] { return cluster_.is_healthy(); });
+    if (paths == Paths::kWidened) widen_paths();
     clients_.set_busy(true);
     const uint16_t port = clients_.open_eager();
     expect_progress("a new connection is served", port, kTimeToRecover);
@@ -889,7 +895,7 @@ class Scenario {
   // Every machine loses power, and afterwards none can do again what a client has had replies to.
   // That client must not be reset unless the operator says so.
   void poison_the_past() {
-    const uint16_t port = open_on_a_whole_group();
+    const uint16_t port = open_on_a_whole_group(Paths::kAsTheyAre);
     for (Machine* machine : cluster_.machines()) nemesis_.restart(*machine);
     for (ReplicaMachine& replica : cluster_.replicas) {
       const auto strikes = random_.one_of({Poison::Strikes::kRequest, Poison::Strikes::kRestore});
@@ -901,7 +907,7 @@ class Scenario {
   // Every machine loses power, and afterwards all copies of the server agree on something other
   // than what they did before. The client objects if it is shown both.
   void replay_differently() {
-    const uint16_t port = open_on_a_whole_group();
+    const uint16_t port = open_on_a_whole_group(Paths::kAsTheyAre);
     const ReplicaMachine* primary = cluster_.primary();
     if (!primary) return end_early("a different replay, with no primary");
     const Index differs_at = primary->status().executed - random_.below(4);
@@ -919,7 +925,9 @@ class Scenario {
         "a group whose server replays differently goes on, or says why it cannot",
         [&] { return goes_on() || status_says("restart --force"); }, kTimeToRecover, since);
     world_.count(test);
-    if (clients_.received(port) < target) force_a_restart();
+    if (clients_.received(port) >= target) return;
+    widen_paths();
+    force_a_restart();
   }
 
   World& world_;

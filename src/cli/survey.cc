@@ -195,7 +195,7 @@ bool are_of_different_groups(const Json& replicas) {
 
 bool have_no_files(const Json& replicas) {
   return std::ranges::all_of(replicas, [](const Json& replica) {
-    return lacks_checkpoint(replica) && !field<bool>(replica, "holds_files");
+    return lacks_checkpoint(replica) && !field<bool>(replica, "has_unusable_files");
   });
 }
 

@@ -133,7 +133,7 @@ json status_json(Process& process) {
       {"pid", getpid()},
       {"runtime_pid", runtime ? json(runtime->pid()) : json()},
       {"formed", status.group != 0},
-      {"holds_files", process.state().holds_files()},
+      {"has_unusable_files", !status.checkpoint && process.state().holds_files()},
       {"files_without_log", status.group == 0 && process.state().holds_files()},
       {"virtual_address", membership.group().virtual_address.first().text()},
       {"virtual_addresses", membership.group().virtual_address.texts()},
